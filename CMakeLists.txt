@@ -1,0 +1,33 @@
+cmake_minimum_required(VERSION 3.25)
+project(halvard VERSION 0.1.0 LANGUAGES C CXX)
+
+set(CMAKE_CXX_STANDARD 20)
+set(CMAKE_CXX_STANDARD_REQUIRED ON)
+set(CMAKE_CXX_EXTENSIONS OFF)
+set(CMAKE_EXPORT_COMPILE_COMMANDS ON)
+if(NOT CMAKE_BUILD_TYPE)
+  set(CMAKE_BUILD_TYPE Release)
+endif()
+
+option(HALVARD_TESTS "Build the tests and micro-benchmarks" ON)
+set(HALVARD_SANITIZE "" CACHE STRING "Sanitizers, such as address,undefined or thread")
+
+include(cmake/toolchain.cmake)
+include(cmake/dependencies.cmake)
+
+file(GLOB_RECURSE core_sources CONFIGURE_DEPENDS src/*.cpp)
+file(GLOB_RECURSE cli_sources CONFIGURE_DEPENDS src/cli/*.cpp)
+list(REMOVE_ITEM core_sources ${cli_sources})
+
+add_library(halvard_core STATIC ${core_sources})
+target_include_directories(halvard_core PUBLIC src)
+target_link_libraries(halvard_core PUBLIC halvard_dependencies)
+
+add_executable(halvard ${cli_sources})
+target_link_libraries(halvard PRIVATE halvard_core)
+target_compile_definitions(halvard PRIVATE HALVARD_VERSION="${PROJECT_VERSION}")
+
+if(HALVARD_TESTS)
+  enable_testing()
+  add_subdirectory(tests)
+endif()

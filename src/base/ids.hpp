@@ -1,0 +1,52 @@
+#pragma once
+
+#include <fmt/format.h>
+
+#include <compare>
+#include <cstdint>
+#include <limits>
+
+namespace halvard {
+
+/// A position in some sequence. Positions in different sequences do not mix.
+template <class Tag, class Number>
+struct Ordinal {
+  Number value = 0;
+
+  static constexpr Ordinal max() { return {std::numeric_limits<Number>::max()}; }
+
+  constexpr auto operator<=>(const Ordinal&) const = default;
+  constexpr Ordinal operator+(Number steps) const { return {value + steps}; }
+  constexpr Ordinal operator-(Number steps) const { return {value - steps}; }
+  constexpr Number operator-(Ordinal earlier) const { return value - earlier.value; }
+  constexpr Ordinal& operator++() {
+    ++value;
+    return *this;
+  }
+};
+
+/// A pulse ID, as given by the timing system.
+using Pulse = Ordinal<struct PulseTag, uint64_t>;
+/// An entry's position in its stream. Offsets start at 0 and run on across segments.
+using Offset = Ordinal<struct OffsetTag, uint64_t>;
+/// A segment's position in its stream's chain.
+using Epoch = Ordinal<struct EpochTag, uint64_t>;
+/// A share's number within its stream.
+using Share = Ordinal<struct ShareTag, uint32_t>;
+
+/// A source's position in its instrument's description.
+using SourceIndex = uint32_t;
+/// Runs count from 1 in each instrument.
+using RunId = uint64_t;
+inline constexpr RunId kNoRun = 0;
+/// Names one binning for good: a rebinned histogram keeps its name and gets a new id.
+using HistogramId = uint32_t;
+
+}  // namespace halvard
+
+template <class Tag, class Number>
+struct fmt::formatter<halvard::Ordinal<Tag, Number>> : fmt::formatter<Number> {
+  auto format(halvard::Ordinal<Tag, Number> ordinal, fmt::format_context& context) const {
+    return fmt::formatter<Number>::format(ordinal.value, context);
+  }
+};

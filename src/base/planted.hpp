@@ -1,0 +1,23 @@
+#pragma once
+
+namespace halvard {
+
+/// Bugs that the simulator switches on, to show that its checks would catch them.
+enum class Bug {
+  kNone,
+  kMissingSync,
+  kMissingFence,
+  kTrustedEmptyDisk,
+  kDeltaAddedTwice,
+  kPublishBeforeCommit,
+  kReplayFromWrongOffset,
+};
+
+/// Only test programs assign to this; the `halvard` program has no way to.
+inline thread_local Bug planted_bug = Bug::kNone;
+
+inline bool planted(Bug bug) {
+  return planted_bug == bug;
+}
+
+}  // namespace halvard

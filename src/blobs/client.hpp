@@ -1,0 +1,35 @@
+#pragma once
+
+#include <cstdint>
+#include <functional>
+#include <memory>
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "runtime/env.hpp"
+
+namespace halvard::blobs {
+
+struct Blob {
+  uint64_t version = 0;
+  Bytes data;
+};
+
+/// Snapshots on the log nodes. A (name, version) always has the same meaning, so anyone may write
+/// it and nothing is fenced. Only the last few versions of a name are kept. All of it can be
+/// recomputed from the log, so a missing or damaged blob only costs a longer replay.
+class Client {
+ public:
+  virtual ~Client() = default;
+
+  /// Reports, within a few seconds, whether two log nodes hold it.
+  virtual Pending put(const std::string& name, Blob blob, std::function<void(bool)> done) = 0;
+  /// Finds the highest intact version up to `at_most`, on the log nodes that answer promptly.
+  virtual Pending get(const std::string& name, uint64_t at_most,
+                      std::function<void(std::optional<Blob>)> done) = 0;
+};
+
+std::unique_ptr<Client> make_client(Env& env, std::vector<Address> logs);
+
+}  // namespace halvard::blobs

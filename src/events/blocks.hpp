@@ -1,0 +1,31 @@
+#pragma once
+
+#include <cstdint>
+#include <optional>
+#include <span>
+#include <vector>
+
+#include "base/bytes.hpp"
+
+namespace halvard::events {
+
+/// Events are bit-packed in self-delimiting blocks of at most this many.
+inline constexpr size_t kBlockEvents = 256;
+
+/// Packs events, in order. `pixels` is as long as `tofs_ns`, or empty for a monitor (pixel 0).
+Bytes pack(std::span<const uint32_t> pixels, std::span<const int32_t> tofs_ns);
+
+struct BlockIndex {
+  uint64_t events = 0;
+  /// Where each block ends.
+  std::vector<uint32_t> ends;
+};
+
+/// Checks that `blocks` is nothing but whole blocks. Whatever passes can be unpacked and folded.
+[[nodiscard]] std::optional<BlockIndex> index_blocks(std::span<const uint8_t> blocks);
+
+/// Appends the events of `blocks`. Returns false if they are malformed.
+[[nodiscard]] bool unpack(std::span<const uint8_t> blocks, std::vector<uint32_t>& pixels,
+                          std::vector<int32_t>& tofs_ns);
+
+}  // namespace halvard::events

@@ -1,0 +1,54 @@
+#pragma once
+
+#include <cstdint>
+#include <optional>
+#include <span>
+#include <vector>
+
+#include "base/codec.hpp"
+
+namespace halvard {
+
+/// Where events went before any histogram saw them. For each histogram,
+/// binned + outside + masked + unknown + vetoed = saved.
+struct Tallies {
+  uint64_t saved = 0;
+  uint64_t vetoed = 0;
+  uint64_t unknown = 0;
+  uint64_t masked = 0;
+
+  Tallies& operator+=(const Tallies& more) {
+    saved += more.saved;
+    vetoed += more.vetoed;
+    unknown += more.unknown;
+    masked += more.masked;
+    return *this;
+  }
+  bool operator==(const Tallies&) const = default;
+  MSGPACK_DEFINE(saved, vetoed, unknown, masked)
+};
+
+struct HistogramCounts {
+  HistogramId id = 0;
+  /// How many bins the whole histogram has.
+  uint32_t size = 0;
+  uint64_t binned = 0;
+  /// Off its axis, or from a pixel or monitor that it does not cover.
+  uint64_t outside = 0;
+  /// The non-zero bins, sparse or dense, with counts of up to 64 bits.
+  Bytes bins;
+  MSGPACK_DEFINE(id, size, binned, outside, bins)
+};
+
+/// Counts as they travel and are stored: a delta, a sum of deltas, or totals.
+struct Counts {
+  Tallies tallies;
+  /// In order of id.
+  std::vector<HistogramCounts> histograms;
+  MSGPACK_DEFINE(tallies, histograms)
+};
+
+/// The sum of `parts`, or nothing if one is malformed. Histograms with different ids stay apart.
+[[nodiscard]] std::optional<Counts> merge(std::span<const Counts> parts);
+
+}  // namespace halvard

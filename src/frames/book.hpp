@@ -1,0 +1,42 @@
+#pragma once
+
+#include <map>
+#include <optional>
+#include <vector>
+
+#include "fold/totals.hpp"
+#include "frames/commit.hpp"
+
+namespace halvard {
+
+/// An instrument's state after some prefix of its frame stream, without the bins. It is a pure
+/// function of the commits, so the roots and every gateway hold the same one.
+struct Book {
+  /// The offset of the next commit.
+  Offset next;
+  /// By source and share, the first pulse not yet counted.
+  std::vector<std::vector<Pulse>> frontier;
+  /// The end of the newest published window.
+  Pulse published;
+  /// The last frame of each published window that is not complete, by its first pulse.
+  std::map<Pulse, Frame> open;
+  /// The first pulse of the last provisional frame.
+  std::optional<Pulse> guessed;
+  /// Those of the newest published window.
+  Settings settings;
+  /// Runs that are planned, going on, or finished but not yet retired.
+  std::map<RunId, RunSummary> runs;
+  std::vector<Backfill> backfills;
+  /// By source, each sensor's last reading before the frontier.
+  std::vector<std::map<std::string, Reading>> readings;
+  Offset timing_next;
+
+  void apply(const Commit& commit);
+  /// Every window before this pulse is complete.
+  Pulse complete_before() const { return open.empty() ? published : open.begin()->first; }
+
+  MSGPACK_DEFINE(next, frontier, published, open, guessed, settings, runs, backfills, readings,
+                 timing_next)
+};
+
+}  // namespace halvard

@@ -1,0 +1,140 @@
+#pragma once
+
+// What the root writes to an instrument's frame stream. An entry's head is a `Commit`, and its body
+// is the `CommitBody` with the bins that it adds. Its reach is the end of the newest window so far.
+
+#include <cstdint>
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "fold/counts.hpp"
+#include "ingest/records.hpp"
+
+namespace halvard {
+
+inline constexpr uint32_t kCommitFormat = 1;
+
+/// Wall-clock moments on a window's way, for measuring: the latest over its parts.
+struct Stamps {
+  int64_t ingested_ns = 0;
+  int64_t read_ns = 0;
+  int64_t folded_ns = 0;
+  int64_t gathered_ns = 0;
+  MSGPACK_DEFINE(ingested_ns, read_ns, folded_ns, gathered_ns)
+};
+
+/// One publication of one window. It states the window's counts so far, not what is new.
+struct Frame {
+  /// Its entry's offset plus 1.
+  uint64_t seq = 0;
+  Window window;
+  bool complete = false;
+  /// Whether this window has been published before.
+  bool correction = false;
+  /// The late sources, and the workers whose shares are missing though their source is not late.
+  std::vector<std::string> missing;
+  /// The sources of which anything is missing.
+  std::vector<SourceIndex> incomplete_sources;
+  /// By source.
+  std::vector<Tallies> tallies;
+  std::vector<Reading> readings;
+  /// Each sensor's last reading before the window, once its source has closed the window.
+  std::vector<Reading> in_force;
+  /// Its run's saved events so far, over all windows; 0 between runs.
+  uint64_t run_events = 0;
+  Stamps stamps;
+
+  uint64_t events() const {
+    uint64_t sum = 0;
+    for (const Tallies& source : tallies) sum += source.saved;
+    return sum;
+  }
+  MSGPACK_DEFINE(seq, window, complete, correction, missing, incomplete_sources, tallies, readings,
+                 in_force, run_events, stamps)
+};
+
+/// Some shares of one source, whose frontier moves past a frame's window. A sensor source counts
+/// as having the one share 0.
+struct Coverage {
+  SourceIndex source = 0;
+  std::vector<Share> shares;
+  MSGPACK_DEFINE(source, shares)
+};
+
+/// What a sum is normalised by: exactly the pulses that it covers.
+struct Exposure {
+  uint64_t pulses = 0;
+  uint64_t good_pulses = 0;
+  /// Of the pulses that are not vetoed.
+  double charge_uah = 0;
+  /// By source.
+  std::vector<Tallies> tallies;
+  MSGPACK_DEFINE(pulses, good_pulses, charge_uah, tallies)
+};
+
+/// The stretch of a run that one binning covers.
+struct HistogramSpan {
+  HistogramSpec spec;
+  Pulse begin;
+  Pulse end;
+  Exposure exposure;
+  MSGPACK_DEFINE(spec, begin, end, exposure)
+};
+
+/// Whether the workers' own totals, summed through the tree, equal the root's.
+enum class Audit : uint8_t { kPending, kEqual, kDifferent };
+
+struct RunSummary {
+  RunPlan plan;
+  /// The times of its first and last pulses so far.
+  int64_t start_ns = 0;
+  int64_t end_ns = 0;
+  Exposure exposure;
+  std::vector<HistogramSpan> histograms;
+  /// Once it is finished, the entry of the frame stream whose body is its final totals.
+  std::optional<Offset> totals_at;
+  Audit audit = Audit::kPending;
+  MSGPACK_DEFINE(plan, start_ns, end_ns, exposure, histograms, totals_at, audit)
+};
+
+struct Commit {
+  uint32_t format = kCommitFormat;
+  /// A frame. `covers` and the body's counts match one to one, and add to its window and its run.
+  std::optional<Frame> frame;
+  std::vector<Coverage> covers;
+  /// The frame only says that the timing system is late. Its window is a guess at the next one.
+  bool provisional = false;
+  /// The frame is for a skipped stretch of pulse IDs with nothing in it. Viewers are not shown it.
+  bool hidden = false;
+  /// Present when the frame's window is the first with these settings.
+  std::optional<Settings> settings;
+
+  /// Commands from the timing stream, whose entries before `timing_next` are now accounted for.
+  std::vector<RunPlan> runs;
+  std::vector<Backfill> backfills;
+  Offset timing_next;
+
+  /// The body's one `Counts` is this backfill, and adds to its run.
+  std::optional<Backfill> backfilled;
+  /// The run is finished, and the body's one `Counts` is its final totals.
+  std::optional<RunSummary> finished;
+  /// The run has been audited and catalogued, and leaves the book.
+  std::optional<RunSummary> retired;
+  MSGPACK_DEFINE(format, frame, covers, provisional, hidden, settings, runs, backfills, timing_next,
+                 backfilled, finished, retired)
+};
+
+struct CommitBody {
+  std::vector<Counts> counts;
+  MSGPACK_DEFINE(counts)
+};
+
+/// The etcd key under which the root catalogues a finished run's encoded `RunSummary`.
+inline std::string run_key(const std::string& instrument, RunId run) {
+  return fmt::format("runs/{}/{:010}", instrument, run);
+}
+
+}  // namespace halvard
+
+MSGPACK_ADD_ENUM(halvard::Audit)

@@ -1,0 +1,51 @@
+#pragma once
+
+#include <functional>
+#include <map>
+#include <memory>
+
+#include "blobs/client.hpp"
+#include "frames/book.hpp"
+#include "instrument/instrument.hpp"
+#include "log/client.hpp"
+
+namespace halvard {
+
+/// Keeps an instrument's book and run totals: restores the newest checkpoint, and then applies
+/// every later commit of the frame stream, for ever.
+class Follower {
+ public:
+  struct Events {
+    /// A commit has arrived. Neither the book nor the totals include it yet.
+    std::function<void(const Commit&, const CommitBody&)> on_commit;
+    /// Now they do.
+    std::function<void(const Commit&, const CommitBody&)> on_applied;
+  };
+
+  Follower(Env& env, log::Client& log, blobs::Client& blobs, const Instrument& instrument,
+           Events events);
+
+  const Book& book() const { return book_; }
+  /// The bins of a run that is in the book and has any, or null.
+  const Totals* totals(RunId run) const;
+  /// Saves the present state in the background, unless a save is under way.
+  void checkpoint();
+
+ private:
+  void restore(uint64_t at_most);
+  void follow();
+  void apply(const log::Delivery& entry);
+
+  Env& env_;
+  log::Client& log_;
+  blobs::Client& blobs_;
+  const Instrument& instrument_;
+  Events events_;
+  Book book_;
+  std::map<RunId, Totals> totals_;
+  std::unique_ptr<log::Reader> reader_;
+  Pending restoring_;
+  Pending saving_;
+};
+
+}  // namespace halvard

@@ -1,0 +1,76 @@
+#pragma once
+
+#include <functional>
+#include <memory>
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "ingest/records.hpp"
+#include "runtime/env.hpp"
+
+namespace halvard {
+
+/// An order to an instrument. It becomes a record, so it takes effect at one pulse everywhere.
+struct Command {
+  static constexpr MessageType kType = 0x0401;
+
+  enum class Kind : uint8_t {
+    kStartRun,
+    kStopRun,
+    /// Adds `histogram`, or rebins the one with its name. Ingest gives it its id.
+    kSetHistogram,
+    kRemoveHistogram,
+    kSetMask,
+    kSetVetoMask,
+    /// An operator's order that signs a silent source off.
+    kCloseSource,
+  };
+
+  Kind kind = Kind::kStartRun;
+  /// Random. A repeat of a recent id gets the first answer, and has no second effect.
+  uint64_t id = 0;
+  /// Who gave it.
+  std::string by;
+  /// The first pulse under the new order. Without it, the next possible one.
+  std::optional<Pulse> at;
+  /// The run's title, or the name of the histogram to remove or of the source to close.
+  std::string name;
+  Preset preset;
+  /// If not `kNoRun`, only this run is stopped.
+  RunId run = kNoRun;
+  HistogramSpec histogram;
+  /// Also fill the histogram from the start of the run.
+  bool backfill = false;
+  std::vector<PixelRange> mask;
+  uint32_t veto_mask = 0;
+  MSGPACK_DEFINE(kind, id, by, at, name, preset, run, histogram, backfill, mask, veto_mask)
+};
+
+struct CommandReply {
+  static constexpr MessageType kType = 0x0402;
+
+  uint64_t id = 0;
+  /// Empty if the command is saved. Otherwise it names the cause.
+  std::string error;
+  /// With an error: no ingest answered, so the command may yet take effect.
+  bool in_doubt = false;
+  Pulse at;
+  RunId run = kNoRun;
+  HistogramId histogram = 0;
+  MSGPACK_DEFINE(id, error, in_doubt, at, run, histogram)
+};
+
+/// Gets commands to whichever ingest can record them, trying for a few seconds.
+class CommandClient {
+ public:
+  virtual ~CommandClient() = default;
+  /// Gives the command an id if it has none.
+  virtual Pending send(Command command, std::function<void(CommandReply)> done) = 0;
+};
+
+std::unique_ptr<CommandClient> make_command_client(Env& env, std::vector<Address> ingests);
+
+}  // namespace halvard
+
+MSGPACK_ADD_ENUM(halvard::Command::Kind)

@@ -1,0 +1,129 @@
+#pragma once
+
+// What ingest writes at the head of each entry of a source's stream. The body is event blocks.
+
+#include <cstdint>
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "instrument/settings.hpp"
+
+namespace halvard {
+
+inline constexpr uint32_t kRecordFormat = 1;
+
+struct PulseInfo {
+  Pulse pulse;
+  int64_t time_ns = 0;
+  double charge_uah = 0;
+  uint32_t veto_bits = 0;
+  /// Whether the bits overlap the veto mask in force.
+  bool vetoed = false;
+  bool operator==(const PulseInfo&) const = default;
+  MSGPACK_DEFINE(pulse, time_ns, charge_uah, veto_bits, vetoed)
+};
+
+struct Reading {
+  Pulse pulse;
+  std::string name;
+  double value = 0;
+  /// When it was taken, or 0 for its pulse's time.
+  int64_t time_ns = 0;
+  bool operator==(const Reading&) const = default;
+  MSGPACK_DEFINE(pulse, name, value, time_ns)
+};
+
+/// The pulses from `begin` up to, but not including, `end`. The timing stream's writer cuts windows
+/// and records them, so no reader can disagree about them. They tile all pulse IDs from 0: each
+/// ends at the next multiple of the window length, or earlier where a command takes effect or the
+/// timing system signs off. A stretch that the timing system skipped is one window with no
+/// `pulses`.
+struct Window {
+  Pulse begin;
+  Pulse end;
+  RunId run = kNoRun;
+  /// Where that run began.
+  Pulse run_begin;
+  uint64_t settings_version = 0;
+  /// An entry of the timing stream, this one or a recent one, whose head holds those settings.
+  Offset settings_at;
+  /// For each source, how often it had joined when the window was cut.
+  std::vector<uint64_t> joins;
+  std::vector<PulseInfo> pulses;
+  bool operator==(const Window&) const = default;
+  MSGPACK_DEFINE(begin, end, run, run_begin, settings_version, settings_at, joins, pulses)
+};
+
+/// A run stops by itself once it reaches any of these that is not 0.
+struct Preset {
+  double seconds = 0;
+  double charge_uah = 0;
+  /// Events that are not vetoed: of `monitor`, or of all detectors if that is empty.
+  uint64_t counts = 0;
+  std::string monitor;
+  bool operator==(const Preset&) const = default;
+  MSGPACK_DEFINE(seconds, charge_uah, counts, monitor)
+};
+
+/// A run as commanded. It is recorded whenever it changes: when it is started, at the latest in
+/// the entry with its first window, and when its end is fixed.
+struct RunPlan {
+  RunId id = kNoRun;
+  std::string title;
+  Pulse begin;
+  /// One past its last pulse.
+  std::optional<Pulse> end;
+  Preset preset;
+  std::string started_by;
+  std::string stopped_by;
+  bool operator==(const RunPlan&) const = default;
+  MSGPACK_DEFINE(id, title, begin, end, preset, started_by, stopped_by)
+};
+
+/// An order to fill a histogram that was added at `end` from the start of its run.
+struct Backfill {
+  RunId run = kNoRun;
+  HistogramSpec histogram;
+  Pulse end;
+  bool operator==(const Backfill&) const = default;
+  MSGPACK_DEFINE(run, histogram, end)
+};
+
+/// Written as the stream's watermark passes `cut`, a multiple of the barrier interval.
+struct Barrier {
+  Pulse cut;
+  /// No entry before this one tells about a pulse from `cut` on. At most the barrier's own offset.
+  Offset resume_at;
+  MSGPACK_DEFINE(cut, resume_at)
+};
+
+struct Record {
+  uint32_t format = kRecordFormat;
+  /// The watermark, in every record: no later entry tells about a pulse before this one.
+  Pulse closed;
+  /// In every record, the last join that has signed off. The source adds nothing more to a window
+  /// whose `joins` for it is this or less.
+  uint64_t signed_off = 0;
+  /// The body's events, which all belong to one pulse.
+  Pulse pulse;
+  uint64_t events = 0;
+  std::vector<Reading> readings;
+  std::optional<Barrier> barrier;
+
+  // Only in the timing stream, where an entry's reach is the end of the last window.
+  std::vector<Window> windows;
+  std::vector<RunPlan> runs;
+  std::vector<Backfill> backfills;
+  /// Present when they change, and again after each barrier, so that old entries are not needed.
+  std::optional<Settings> settings;
+  /// Whether the timing system has signed off, so that no further window is due.
+  bool idle = false;
+
+  /// When ingest took it, for measuring.
+  int64_t received_ns = 0;
+  MSGPACK_DEFINE(format, closed, signed_off, pulse, events, readings, barrier, windows, runs,
+                 backfills, settings, idle, received_ns)
+};
+
+}  // namespace halvard

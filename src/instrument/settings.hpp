@@ -1,0 +1,63 @@
+#pragma once
+
+#include <cstdint>
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "base/codec.hpp"
+
+namespace halvard {
+
+/// Pixel ids from `first` to `last`, both included.
+struct PixelRange {
+  uint32_t first = 0;
+  uint32_t last = 0;
+  bool operator==(const PixelRange&) const = default;
+  MSGPACK_DEFINE(first, last)
+};
+
+/// In microseconds, angstrom, angstrom and 1/angstrom.
+enum class Quantity : uint8_t { kTimeOfFlight, kWavelength, kDSpacing, kQ };
+
+struct Axis {
+  Quantity quantity = Quantity::kTimeOfFlight;
+  double low = 0;
+  double high = 0;
+  uint32_t bins = 0;
+  bool logarithmic = false;
+  bool operator==(const Axis&) const = default;
+  MSGPACK_DEFINE(quantity, low, high, bins, logarithmic)
+};
+
+/// Without an axis, a detector image: one bin for each pixel, bank after bank, row after row.
+/// With one, pixel groups by that axis: bin = group * axis.bins + the bin on the axis.
+struct HistogramSpec {
+  HistogramId id = 0;
+  std::string name;
+  std::optional<Axis> axis;
+  /// Each bank's pixels are cut into this many equal groups. With 0 all banks form one group.
+  uint32_t groups_per_bank = 0;
+  /// If not empty, only these pixels count, as one group.
+  std::vector<PixelRange> region;
+  /// If not empty, this monitor's events count instead of the banks', as one group.
+  std::string monitor;
+  bool operator==(const HistogramSpec&) const = default;
+  MSGPACK_DEFINE(id, name, axis, groups_per_bank, region, monitor)
+};
+
+/// The part of an instrument that may change while it runs. It travels in the timing stream.
+struct Settings {
+  /// Counts from 1, and rises with every change.
+  uint64_t version = 0;
+  std::vector<HistogramSpec> histograms;
+  std::vector<PixelRange> mask;
+  /// A pulse is vetoed if its veto bits overlap these.
+  uint32_t veto_mask = ~uint32_t{0};
+  bool operator==(const Settings&) const = default;
+  MSGPACK_DEFINE(version, histograms, mask, veto_mask)
+};
+
+}  // namespace halvard
+
+MSGPACK_ADD_ENUM(halvard::Quantity)

@@ -1,0 +1,81 @@
+#pragma once
+
+#include <functional>
+#include <memory>
+#include <optional>
+#include <string>
+#include <variant>
+#include <vector>
+
+#include "log/entry.hpp"
+#include "runtime/env.hpp"
+
+namespace halvard::log {
+
+/// The processes that hold the log.
+struct Roster {
+  std::vector<Address> logs;
+  /// They serve what the log nodes have trimmed.
+  std::vector<Address> archivers;
+};
+
+struct WriterEvents {
+  /// The stream is ours. `next` is the offset that the first append gets; everything before it is
+  /// committed. `last` is the entry before it without its body, or nothing if the stream is new.
+  std::function<void(Offset next, std::optional<Entry> last)> on_open;
+  /// Every entry before `end` is synced on two log nodes.
+  std::function<void(Offset end)> on_committed;
+  /// Another writer took over. Uncommitted entries may or may not survive. This writer is finished.
+  std::function<void()> on_fenced;
+};
+
+/// The one writer of a stream. It takes the stream over from any earlier writer, and rides out
+/// lost log nodes and a lost etcd by itself, for as long as it lives.
+class Writer {
+ public:
+  virtual ~Writer() = default;
+
+  /// Only between `on_open` and `on_fenced`. The caller bounds `uncommitted_bytes`.
+  virtual Offset append(Entry entry) = 0;
+  virtual size_t uncommitted_bytes() const = 0;
+  /// False while the log nodes' disks have only their reserve left. Entries without blocks still
+  /// fit; the caller holds back those with blocks.
+  virtual bool has_room() const = 0;
+  /// Why it cannot open or commit just now, as a plain sentence. Empty if it can.
+  virtual std::string trouble() const = 0;
+};
+
+struct ReadOptions {
+  std::string stream;
+  /// From a pulse, reading starts at or before the first entry whose reach passes it. If there is
+  /// no such entry yet, it starts at or before the stream's last entry.
+  std::variant<Offset, Pulse> from;
+  Slice slice;
+  /// A lazy reader's entries are held back, for at most 100 ms, until one of them `wakes`.
+  bool lazy = false;
+};
+
+/// Delivers a stream's committed entries in order, each once, from whichever replica or archiver
+/// has them. It needs no etcd, waits for a stream that does not exist yet, and never gives up.
+class Reader {
+ public:
+  virtual ~Reader() = default;
+  /// While paused, nothing is delivered and a bounded amount is buffered.
+  virtual void set_paused(bool paused) = 0;
+};
+
+/// A process's way into the log. Its writers and readers share its links, and it outlives them.
+/// Callbacks are never made from inside a call, and may destroy the writer or reader that made
+/// them.
+class Client {
+ public:
+  virtual ~Client() = default;
+
+  virtual std::unique_ptr<Writer> write(const std::string& stream, WriterEvents events) = 0;
+  virtual std::unique_ptr<Reader> read(ReadOptions options,
+                                       std::function<void(Delivery)> on_entry) = 0;
+};
+
+std::unique_ptr<Client> make_client(Env& env, Roster roster);
+
+}  // namespace halvard::log

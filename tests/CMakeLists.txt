@@ -1,0 +1,29 @@
+find_package(GTest REQUIRED)
+find_package(benchmark REQUIRED)
+include(GoogleTest)
+
+# Every .cpp that is not a test, a benchmark or a fuzz target is support code that all may use.
+file(GLOB_RECURSE support CONFIGURE_DEPENDS *.cpp)
+list(FILTER support EXCLUDE REGEX "_(test|bench|fuzz|main)\\.cpp$")
+add_library(halvard_testing STATIC ${support})
+target_include_directories(halvard_testing PUBLIC .)
+target_link_libraries(halvard_testing PUBLIC halvard_core GTest::gtest GTest::gmock)
+
+# Each folder's tests make one program, <folder>_tests.
+file(GLOB folders CONFIGURE_DEPENDS RELATIVE ${CMAKE_CURRENT_SOURCE_DIR} *)
+foreach(folder ${folders})
+  file(GLOB_RECURSE tests CONFIGURE_DEPENDS ${folder}/*_test.cpp)
+  if(tests)
+    add_executable(${folder}_tests ${tests})
+    target_link_libraries(${folder}_tests PRIVATE halvard_testing GTest::gtest_main)
+    gtest_discover_tests(${folder}_tests WORKING_DIRECTORY ${PROJECT_SOURCE_DIR}
+                         DISCOVERY_MODE PRE_TEST)
+  endif()
+endforeach()
+
+file(GLOB_RECURSE programs CONFIGURE_DEPENDS *_bench.cpp *_main.cpp)
+foreach(source ${programs})
+  get_filename_component(name ${source} NAME_WE)
+  add_executable(${name} ${source})
+  target_link_libraries(${name} PRIVATE halvard_testing benchmark::benchmark)
+endforeach()

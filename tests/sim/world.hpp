@@ -1,0 +1,74 @@
+#pragma once
+
+#include <functional>
+#include <map>
+#include <memory>
+#include <random>
+#include <set>
+
+#include "runtime/env.hpp"
+#include "runtime/role.hpp"
+
+namespace halvard::sim {
+
+/// A whole cluster in one thread, with simulated time, network and etcd. A seed repeats a run.
+class World {
+ public:
+  /// Starts a process. The process lasts as long as the object that this returns.
+  using Boot = std::function<std::shared_ptr<void>(Env&)>;
+
+  explicit World(uint64_t seed);
+  ~World();
+
+  /// Adds a process and starts it.
+  void add(const Address& address, Boot boot);
+  /// Adds a process that runs nothing, for a test to act through.
+  Env& add_client(const Address& address);
+  /// What the process's `Boot` returned, or null while it is dead.
+  template <class T>
+  T* find(const Address& address) {
+    return static_cast<T*>(object_of(address));
+  }
+
+  /// Its peers see their links close, unless `silently`, as when its machine loses power.
+  void kill(const Address& address, bool silently = false);
+  /// Starts a dead process again. Does nothing to a live one.
+  void restart(const Address& address);
+  void set_paused(const Address& address, bool paused);
+  /// Everything that the process does happens up to this much later.
+  void set_slow(const Address& address, Duration delay);
+  /// Holds what `from` sends to `to`. Either may be `*`, and etcd's address is `etcd`.
+  void cut(const Address& from, const Address& to);
+  void mend(const Address& from, const Address& to);
+  /// Closes all the process's links, losing what was on its way.
+  void reset_links(const Address& address);
+  /// Ends every pause, slowness and cut, and restarts the dead.
+  void heal();
+
+  /// While etcd is down, calls time out, and some swaps take effect all the same.
+  void set_etcd_up(bool up);
+  /// Each message takes between these two times.
+  void set_latency(Duration least, Duration most);
+
+  Instant now() const;
+  std::mt19937_64& random();
+  /// Uniform from 0 to `bound` - 1.
+  uint64_t below(uint64_t bound);
+  Duration between(Duration least, Duration most);
+  /// Runs `action` outside any process.
+  void after(Duration delay, std::function<void()> action);
+  void run_for(Duration duration);
+  /// Returns whether `done` came true within `limit`.
+  [[nodiscard]] bool run_until(const std::function<bool()>& done, Duration limit);
+  /// A hash of every delivery so far. Two runs of one seed must agree on it.
+  uint64_t fingerprint() const;
+
+  struct State;
+
+ private:
+  void* object_of(const Address& address);
+
+  std::unique_ptr<State> state_;
+};
+
+}  // namespace halvard::sim
