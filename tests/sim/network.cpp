@@ -1,0 +1,211 @@
+#include <array>
+
+#include "sim/state.hpp"
+
+namespace halvard::sim {
+namespace {
+
+/// What the two kernels hold before a sender sees a backlog.
+constexpr size_t kSocketBufferBytes = size_t{256} << 10;
+/// When TCP's keep-alive would notice a peer that vanished.
+constexpr Duration kKeepAlive = 10s;
+
+}  // namespace
+
+/// Both ends of a link. Side 0 dialled.
+class Connection : public std::enable_shared_from_this<Connection> {
+ public:
+  struct Item {
+    enum Kind { kOpen, kMessage, kClose } kind = kMessage;
+    Message message;
+    Instant due;
+  };
+
+  struct End {
+    Process* process = nullptr;
+    Link* link = nullptr;
+    bool closed = false;
+    bool reading = true;
+    /// On its way to this end.
+    std::deque<Item> inbound;
+    size_t inbound_bytes = 0;
+  };
+
+  Connection(World::State& world, Process* from, Process* to) : world_(world) {
+    ends[0].process = from;
+    ends[1].process = to;
+  }
+
+  void push(size_t side, Item::Kind kind, Message message = {}, Duration extra = {}) {
+    End& end = ends.at(side);
+    if (end.closed) return;
+    Instant due = world_.now + extra + world_.latency();
+    if (end.process != nullptr) due += world_.between({}, end.process->slowness);
+    if (!end.inbound.empty()) due = std::max(due, end.inbound.back().due);
+    end.inbound_bytes += message.body.size();
+    end.inbound.push_back({kind, std::move(message), due});
+    pump_at(due, side);
+  }
+
+  void pump_at(Instant when, size_t side) {
+    world_.at(when, [self = shared_from_this(), side] { self->pump(side); });
+  }
+
+  size_t backlog_from(size_t side) const {
+    const size_t bytes = ends.at(1 - side).inbound_bytes;
+    return bytes > kSocketBufferBytes ? bytes - kSocketBufferBytes : 0;
+  }
+
+  void hang_up(size_t side) {
+    End& end = ends.at(side);
+    end.link = nullptr;
+    end.closed = true;
+    end.inbound.clear();
+    end.inbound_bytes = 0;
+    const bool silent = end.process != nullptr && end.process->died_silently;
+    if (silent) drop_inbound(1 - side);
+    push(1 - side, Item::kClose, {}, silent ? kKeepAlive : Duration{});
+  }
+
+  /// A packet has reached an end that no longer exists, and its machine says so.
+  void reset(size_t side) {
+    drop_inbound(side);
+    push(side, Item::kClose);
+  }
+
+  std::array<End, 2> ends;
+
+ private:
+  void drop_inbound(size_t side) {
+    ends.at(side).inbound.clear();
+    ends.at(side).inbound_bytes = 0;
+  }
+
+  bool held(size_t side) const {
+    const End& end = ends.at(side);
+    const Process* sender = ends.at(1 - side).process;
+    if (end.process == nullptr) return false;
+    return end.process->paused || end.process->died_silently || !end.reading ||
+           (sender != nullptr && world_.is_cut(sender->address, end.process->address));
+  }
+
+  void pump(size_t side) {
+    End& end = ends.at(side);
+    while (!end.inbound.empty() && end.inbound.front().due <= world_.now && !held(side)) {
+      const Item item = std::move(end.inbound.front());
+      end.inbound.pop_front();
+      const bool backlogged = backlog_from(1 - side) > 0;
+      end.inbound_bytes -= item.message.body.size();
+      if (backlogged && backlog_from(1 - side) == 0) tell_drained(1 - side);
+      deliver(side, item);
+    }
+  }
+
+  void tell_drained(size_t side) {
+    world_.in_process(*ends.at(side).process, {}, [self = shared_from_this(), side] {
+      const Link* link = self->ends.at(side).link;
+      if (link != nullptr && link->on_drained) std::function(link->on_drained)();
+    });
+  }
+
+  void deliver(size_t side, const Item& item);
+
+  World::State& world_;
+};
+
+namespace {
+
+class SimLink : public Link {
+ public:
+  SimLink(World::State& world, std::shared_ptr<Connection> connection, size_t side)
+      : world_(world), connection_(std::move(connection)), side_(side) {
+    connection_->ends.at(side_).link = this;
+  }
+  ~SimLink() override { connection_->hang_up(side_); }
+
+  void send_packet(Packet packet) override {
+    if (connection_->ends.at(side_).closed) return;
+    const Connection::End& peer = connection_->ends.at(1 - side_);
+    if (peer.closed && peer.process != nullptr && peer.process->env &&
+        !connection_->ends.at(side_).inbound.empty() &&
+        connection_->ends.at(side_).inbound.back().due > world_.now + 1s) {
+      connection_->reset(side_);
+    }
+    connection_->push(1 - side_, Connection::Item::kMessage,
+                      {packet.type, Bytes::join(packet.body)});
+  }
+  size_t backlog_bytes() const override { return connection_->backlog_from(side_); }
+  void set_reading(bool reading) override {
+    connection_->ends.at(side_).reading = reading;
+    if (reading) connection_->pump_at(world_.now, side_);
+  }
+  std::string peer_name() const override {
+    const Process* peer = connection_->ends.at(1 - side_).process;
+    return peer != nullptr ? peer->address : "";
+  }
+  bool peer_may(Right /*right*/, std::string_view /*instrument*/) const override { return true; }
+
+ private:
+  World::State& world_;
+  std::shared_ptr<Connection> connection_;
+  size_t side_;
+};
+
+}  // namespace
+
+void Connection::deliver(size_t side, const Item& item) {
+  End& end = ends.at(side);
+  world_.fingerprint = world_.fingerprint * 1099511628211U + item.message.type +
+                       item.message.body.size() +
+                       static_cast<uint64_t>(world_.now.time_since_epoch().count());
+  if (item.kind == Item::kOpen) {
+    if (end.process != nullptr && end.process->accept) {
+      end.process->accept(std::make_unique<SimLink>(world_, shared_from_this(), side));
+    } else {
+      hang_up(side);
+    }
+  } else if (item.kind == Item::kClose) {
+    end.closed = true;
+    drop_inbound(side);
+    // The callbacks are copied, since they may destroy the link.
+    if (end.link != nullptr && end.link->on_close) {
+      std::function(end.link->on_close)("connection closed");
+    }
+  } else if (end.link != nullptr && end.link->on_message) {
+    std::function(end.link->on_message)(item.message);
+  }
+}
+
+std::unique_ptr<Link> dial(World::State& world, Process& from, const Address& to) {
+  const auto found = world.processes.find(to);
+  auto connection = std::make_shared<Connection>(
+      world, &from, found == world.processes.end() ? nullptr : &found->second);
+  world.connections.push_back(connection);
+  connection->push(1, Connection::Item::kOpen);
+  return std::make_unique<SimLink>(world, connection, 0);
+}
+
+void retry_connections(World::State& world) {
+  world.connections.remove_if([](const auto& weak) { return weak.expired(); });
+  for (const auto& weak : world.connections) {
+    const auto connection = weak.lock();
+    for (const size_t side : {0U, 1U}) {
+      if (!connection->ends.at(side).inbound.empty()) {
+        connection->pump_at(world.now + world.latency(), side);
+      }
+    }
+  }
+}
+
+void reset_connections(World::State& world, const Process& process) {
+  for (const auto& weak : world.connections) {
+    const auto connection = weak.lock();
+    if (connection &&
+        (connection->ends[0].process == &process || connection->ends[1].process == &process)) {
+      connection->reset(0);
+      connection->reset(1);
+    }
+  }
+}
+
+}  // namespace halvard::sim

@@ -1,0 +1,65 @@
+#pragma once
+
+#include <deque>
+#include <list>
+
+#include "sim/world.hpp"
+
+namespace halvard::sim {
+
+struct Process {
+  Address address;
+  World::Boot boot;
+  /// Rises at each death, so that what was meant for an earlier life is dropped.
+  uint64_t life = 0;
+  bool paused = false;
+  bool died_silently = false;
+  Duration slowness{};
+  std::unique_ptr<Env> env;
+  std::shared_ptr<void> object;
+  std::function<void(std::unique_ptr<Link>)> accept;
+  /// What fell due during a pause.
+  std::vector<std::function<void()>> deferred;
+};
+
+class Connection;
+
+struct World::State {
+  explicit State(uint64_t seed) : random(seed) {}
+
+  uint64_t below(uint64_t bound) { return random() % bound; }
+  Duration between(Duration least, Duration most) {
+    return least + Duration(below(static_cast<uint64_t>((most - least).count()) + 1));
+  }
+  Duration latency() { return between(least_latency, most_latency); }
+  bool is_cut(const Address& from, const Address& to) const {
+    return !cuts.empty() &&
+           (cuts.contains({from, to}) || cuts.contains({from, "*"}) || cuts.contains({"*", to}));
+  }
+
+  void at(Instant when, std::function<void()> action) { agenda.emplace(when, std::move(action)); }
+  /// Runs `action` in the process's present life, once it is awake.
+  void in_process(Process& process, Duration delay, std::function<void()> action);
+
+  std::mt19937_64 random;
+  Instant now{1000s};
+  uint64_t fingerprint = 0;
+  Duration least_latency = 50us;
+  Duration most_latency = 500us;
+  std::set<std::pair<Address, Address>> cuts;
+  bool etcd_up = true;
+  int64_t etcd_revision = 0;
+  std::map<std::string, MetaValue> etcd;
+  std::map<Address, Process> processes;
+  std::list<std::weak_ptr<Connection>> connections;
+  std::multimap<Instant, std::function<void()>> agenda;
+};
+
+std::unique_ptr<Link> dial(World::State& world, Process& from, const Address& to);
+/// Delivers whatever a pause, a cut or a silent death has been holding up.
+void retry_connections(World::State& world);
+void reset_connections(World::State& world, const Process& process);
+
+std::unique_ptr<MetaStore> make_etcd_client(World::State& world, Process& process);
+
+}  // namespace halvard::sim
