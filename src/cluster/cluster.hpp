@@ -1,0 +1,47 @@
+#pragma once
+
+#include <filesystem>
+#include <map>
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "cluster/facility.hpp"
+#include "shell/network.hpp"
+
+namespace halvard::cluster {
+
+/// A running cluster, as a `client.toml` tells of it: the facility file and a `[client]` table.
+struct Cluster {
+  /// The `client.toml` itself.
+  std::filesystem::path file;
+  Facility facility;
+  shell::Credentials credentials;
+  /// The data directory of the `halvard up` that wrote the file, and that `up`'s host.
+  /// Both are empty in a token holder's file.
+  std::filesystem::path data;
+  std::string host;
+  /// The ports that were picked, if the facility file fixes none.
+  std::map<Address, uint16_t> ports;
+
+  /// For `shell::RealEnv`. Its routes follow later changes to the file.
+  shell::Network network() const;
+  std::optional<shell::Route> route(const Address& address) const;
+
+  /// Whether gateways use HTTPS and need a token for watching: whenever a host is not loopback.
+  bool exposed() const;
+  /// The host and port of a gateway's HTTP server.
+  shell::Route web_route(const Process& gateway) const;
+  /// Such as `http://127.0.0.1:7041`, one for each gateway.
+  std::vector<std::string> gateway_urls() const;
+
+  /// Where a log node, archiver or etcd member of this host keeps its data.
+  std::filesystem::path data_of(const Address& address) const { return data / address; }
+  /// The id of a process of this host, if it is alive. It asks the kernel, and not the process.
+  std::optional<int> pid_of(const Address& address) const;
+};
+
+/// Reads `file`, or if that is empty the file that `HALVARD_CLUSTER` names. Throws `Error`.
+Cluster load_cluster(const std::filesystem::path& file = {});
+
+}  // namespace halvard::cluster

@@ -1,0 +1,46 @@
+#pragma once
+
+#include <cstdint>
+#include <filesystem>
+#include <functional>
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "runtime/env.hpp"
+
+namespace halvard::shell {
+
+/// Where a process listens. A dialler takes the Unix socket if there is one, and otherwise TLS.
+struct Route {
+  /// In a directory that only the cluster's user can enter.
+  std::filesystem::path socket;
+  std::string host;
+  /// 0 if it does not listen on TCP.
+  uint16_t port = 0;
+};
+
+/// How a process proves who it is, and recognises the cluster.
+struct Credentials {
+  /// The certificate of the cluster's authority, as PEM text.
+  std::string authority;
+  /// A member's certificate and key. An outsider has none, and shows its token instead.
+  std::filesystem::path certificate;
+  std::filesystem::path key;
+  /// A member's token is the operator's, which has every right.
+  std::string token;
+
+  bool member() const { return !key.empty(); }
+};
+
+/// All that a `RealEnv` knows about the cluster around it.
+struct Network {
+  /// Nothing if the address is unknown.
+  std::function<std::optional<Route>(const Address&)> route;
+  std::vector<Address> etcd;
+  Credentials credentials;
+  /// Where a listener keeps its copy of the tokens, for starting without etcd. May be empty.
+  std::filesystem::path token_cache;
+};
+
+}  // namespace halvard::shell

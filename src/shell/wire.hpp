@@ -1,0 +1,58 @@
+#pragma once
+
+// What a link puts on its socket. Each message is a header and then its MessagePack body.
+// The dialler's first message is a `Hello`; it need not wait for an answer, and gets none.
+// A listener that refuses something sends a `Refusal` and closes.
+
+#include <bit>
+#include <cstdint>
+#include <string>
+
+#include "runtime/message.hpp"
+
+namespace halvard::shell {
+
+inline constexpr uint16_t kWireVersion = 1;
+
+/// Little-endian.
+struct WireHeader {
+  uint32_t body_bytes = 0;
+  MessageType type = 0;
+  uint16_t version = kWireVersion;
+};
+static_assert(sizeof(WireHeader) == 8 && std::endian::native == std::endian::little);
+
+struct Hello {
+  static constexpr MessageType kType = 0x0003;
+
+  /// The dialler's address, and the address that it means to reach.
+  std::string from;
+  std::string to;
+  /// Empty from a member, which has proved itself by its certificate or its user id.
+  std::string token;
+  MSGPACK_DEFINE(from, to, token)
+};
+
+struct Refusal {
+  static constexpr MessageType kType = 0x0004;
+
+  std::string reason;
+  MSGPACK_DEFINE(reason)
+};
+
+/// A link's `on_close` reason starts with this when the peer sent a `Refusal`.
+inline constexpr std::string_view kRefusedPrefix = "refused: ";
+
+inline constexpr size_t kMaxHelloBytes = 1024;
+/// The largest message from a peer that is not a member.
+inline constexpr size_t kMaxOutsiderMessageBytes = size_t{64} << 20;
+/// To one process: of peers that have not proved themselves yet, and of each token.
+inline constexpr size_t kMaxStrangerLinks = 1024;
+inline constexpr size_t kMaxLinksPerToken = 512;
+
+/// Outsiders may speak the sources' and the commands' protocols, and no other.
+constexpr bool open_to_outsiders(MessageType type) {
+  return type >> 8 == 3 || type >> 8 == 4;
+}
+
+}  // namespace halvard::shell
