@@ -1,13 +1,54 @@
 #pragma once
 
+#include <array>
 #include <cstdint>
+#include <optional>
 #include <string>
+#include <string_view>
 #include <vector>
 
 #include "base/time.hpp"
 #include "instrument/settings.hpp"
 
 namespace halvard {
+
+/// In metres from the sample: z along the beam, y up, x to the beam's left.
+using Position = std::array<double, 3>;
+
+/// Columns on a circle around the sample, in the horizontal plane.
+struct Arc {
+  /// The angles from the beam of the first and the last column. Negative is to the beam's right.
+  double first_degrees = 0;
+  double last_degrees = 0;
+  double pixel_height_m = 0;
+};
+
+/// A flat panel.
+struct Panel {
+  Position first_pixel{};
+  Position column_step{};
+  Position row_step{};
+};
+
+/// DIFC, in microseconds per angstrom, rising evenly from a bank's first pixel to its last.
+struct DifcRamp {
+  double first = 0;
+  double last = 0;
+};
+
+/// What the description says about a bank's place. Read it through `BankGeometry`.
+struct Placement {
+  /// From the sample, or 0 if not stated.
+  double distance_m = 0;
+  std::optional<Arc> arc;
+  std::optional<Panel> panel;
+  std::optional<DifcRamp> difc;
+  /// The path of a table with a row for each pixel, or empty. What it gives overrides the above.
+  std::string pixel_file;
+  /// What that table's columns give.
+  bool file_has_positions = false;
+  bool file_has_difc = false;
+};
 
 /// A rectangle of pixels, row after row. Row 0 is at the bottom, and column 0 on the left.
 struct Bank {
@@ -16,6 +57,9 @@ struct Bank {
   uint32_t height = 0;
   /// The ids of its pixels in that order: width * height in all.
   std::vector<PixelRange> ids;
+  Placement placement;
+
+  uint32_t pixels() const { return width * height; }
 };
 
 enum class SourceKind : uint8_t { kTiming, kDetector, kMonitor, kSensors };
@@ -33,6 +77,8 @@ struct SourceSpec {
   std::vector<Sensor> sensors;
   /// Into how many shares its stream is cut. 0 for the timing system and for sensors.
   uint32_t shares = 0;
+  /// A monitor's distance from the moderator, or 0 if not stated.
+  double flight_path_m = 0;
 };
 
 /// How many processes of each role an instrument has.
@@ -57,7 +103,12 @@ struct Instrument {
   uint32_t barrier_pulses = 600;
   /// How long after its last pulse period a window closes, for flight times beyond one period.
   Duration close_delay{};
+  /// As stated in the description, or 0 if flight times lie within one pulse period.
+  Duration longest_flight_time{};
+  /// From the moderator to the sample, or 0 if not stated.
+  double moderator_distance_m = 0;
   std::vector<Bank> banks;
+  /// The timing system, then the detectors, the monitors and the sensor sources.
   std::vector<SourceSpec> sources;
   /// The settings that it starts with.
   Settings settings;
@@ -68,6 +119,12 @@ struct Instrument {
 
   Duration window_period() const {
     return Duration(static_cast<int64_t>(1e9 * window_pulses / pulse_hz));
+  }
+  std::optional<SourceIndex> find_source(std::string_view source_name) const {
+    for (SourceIndex source = 0; source < sources.size(); ++source) {
+      if (sources[source].name == source_name) return source;
+    }
+    return std::nullopt;
   }
   std::string stream_of(SourceIndex source) const { return name + "/" + sources[source].name; }
   /// No source may be named `frames`.

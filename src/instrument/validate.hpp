@@ -1,0 +1,35 @@
+#pragma once
+
+#include <cstdint>
+#include <optional>
+#include <span>
+#include <string>
+
+#include "instrument/instrument.hpp"
+
+namespace halvard {
+
+inline constexpr uint32_t kMaxPixels = 1U << 24;
+inline constexpr uint32_t kMaxBanks = 1024;
+inline constexpr uint32_t kMaxSources = 256;
+inline constexpr uint32_t kMaxHistograms = 32;
+inline constexpr uint32_t kMaxAxisBins = 1U << 20;
+inline constexpr uint32_t kMaxHistogramBins = 1U << 24;
+/// Over all of an instrument's histograms.
+inline constexpr uint32_t kMaxTotalBins = 1U << 26;
+/// In a mask or a region.
+inline constexpr uint32_t kMaxRanges = 1U << 16;
+
+// Each returns the cause, fit to show to a user, or nothing if all is well.
+
+/// Ranges may overlap, come in any order and span gaps, but each must hold at least one pixel.
+[[nodiscard]] std::optional<std::string> check_ranges(const Instrument& instrument,
+                                                      std::span<const PixelRange> ranges);
+/// Ignores the histogram's id.
+[[nodiscard]] std::optional<std::string> check_histogram(const Instrument& instrument,
+                                                         const HistogramSpec& spec);
+/// Checks every histogram and the mask, that names and ids are distinct, and the limits on the sum.
+[[nodiscard]] std::optional<std::string> check_settings(const Instrument& instrument,
+                                                        const Settings& settings);
+
+}  // namespace halvard
