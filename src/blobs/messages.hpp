@@ -1,0 +1,49 @@
+#pragma once
+
+// A client dials a log node, sends one request, and closes the link once it has the answer.
+
+#include <cstdint>
+#include <string>
+
+#include "runtime/message.hpp"
+
+namespace halvard::blobs {
+
+inline constexpr size_t kMaxNameBytes = 512;
+
+struct Put {
+  static constexpr MessageType kType = 0x0201;
+
+  std::string name;
+  uint64_t version = 0;
+  Bytes data;
+  /// Of `data`, so that a damaged message is not kept under a good checksum.
+  uint64_t sum = 0;
+  MSGPACK_DEFINE(name, version, data, sum)
+};
+
+struct PutReply {
+  static constexpr MessageType kType = 0x0202;
+
+  bool held = false;
+  MSGPACK_DEFINE(held)
+};
+
+struct Get {
+  static constexpr MessageType kType = 0x0203;
+
+  std::string name;
+  uint64_t at_most = 0;
+  MSGPACK_DEFINE(name, at_most)
+};
+
+struct GetReply {
+  static constexpr MessageType kType = 0x0204;
+
+  bool found = false;
+  uint64_t version = 0;
+  Bytes data;
+  MSGPACK_DEFINE(found, version, data)
+};
+
+}  // namespace halvard::blobs

@@ -1,0 +1,43 @@
+#pragma once
+
+#include <map>
+#include <memory>
+#include <optional>
+#include <string>
+
+#include "blobs/client.hpp"
+#include "store/file_system.hpp"
+
+namespace halvard::blobs {
+
+/// A shelf keeps the highest versions of each name, and this many.
+inline constexpr size_t kKeptVersions = 4;
+/// A shelf with this many names refuses new ones.
+inline constexpr size_t kMaxNames = 65536;
+
+/// Where a log node keeps blobs. Calls block, and come from one thread at a time.
+class Shelf {
+ public:
+  virtual ~Shelf() = default;
+
+  /// Returns whether it now holds that version.
+  [[nodiscard]] virtual bool put(const std::string& name, const Blob& blob) = 0;
+  /// The highest intact version up to `at_most`.
+  virtual std::optional<Blob> get(const std::string& name, uint64_t at_most) = 0;
+};
+
+/// A power cut may lose the last few seconds' blobs. Throws `Error` if it cannot make `directory`.
+std::shared_ptr<Shelf> open_disk_shelf(
+    const store::Path& directory,
+    std::shared_ptr<store::FileSystem> file_system = store::local_file_system());
+
+/// The disk shelf's twin, for the simulator, which may lose or change `blobs` as a disk might.
+class MemoryShelf : public Shelf {
+ public:
+  bool put(const std::string& name, const Blob& blob) override;
+  std::optional<Blob> get(const std::string& name, uint64_t at_most) override;
+
+  std::map<std::string, std::map<uint64_t, Bytes>> blobs;
+};
+
+}  // namespace halvard::blobs

@@ -1,0 +1,31 @@
+#pragma once
+
+#include <functional>
+#include <memory>
+
+#include "store/file_system.hpp"
+#include "store/store.hpp"
+
+namespace halvard::store {
+
+/// Runs a function on the process's thread, later and in order of calling. Any thread may call it.
+using Post = std::function<void(std::function<void()>)>;
+
+struct DiskOptions {
+  /// It is created if need be. Only one process can have it open.
+  Path directory;
+  /// The most that the entries' files may take, including the reserve.
+  uint64_t limit_bytes = uint64_t{16} << 30;
+  /// The most memory for recent entries. Those older than a few seconds leave before it is reached.
+  size_t cache_bytes = size_t{512} << 20;
+  /// The index takes 24 bytes of memory for each entry. A full index counts as a full disk.
+  size_t max_entries = size_t{8} << 20;
+  /// If null, the local one, with the switch of `faults.hpp`.
+  std::shared_ptr<FileSystem> file_system;
+};
+
+/// Blocks until it knows what the directory holds. Throws `Error` if it cannot be used.
+/// Destroying the store waits for the write under way, and makes no more callbacks.
+std::unique_ptr<Store> open_disk_store(DiskOptions options, Post post);
+
+}  // namespace halvard::store
