@@ -9,11 +9,24 @@ if(NOT CMAKE_BUILD_TYPE)
   set(CMAKE_BUILD_TYPE Release)
 endif()
 
-option(HALVARD_TESTS "Build the tests and micro-benchmarks" ON)
+find_package(GTest QUIET)
+find_package(benchmark QUIET)
+include(CMakeDependentOption)
+set(can_test OFF)
+if(GTest_FOUND AND benchmark_FOUND)
+  set(can_test ON)
+endif()
+option(HALVARD_TESTS "Build the tests and micro-benchmarks" ${can_test})
+option(HALVARD_FUZZ "Build the libFuzzer targets (needs Clang)" OFF)
 set(HALVARD_SANITIZE "" CACHE STRING "Sanitizers, such as address,undefined or thread")
+cmake_dependent_option(HALVARD_PAGE "Build the web page" ON "NOT HALVARD_SANITIZE" OFF)
 
 include(cmake/toolchain.cmake)
 include(cmake/dependencies.cmake)
+include(cmake/page.cmake)
+
+# Generated headers hang on this target, so that a linter can have them without a build.
+add_custom_target(generated)
 
 file(GLOB_RECURSE core_sources CONFIGURE_DEPENDS src/*.cpp)
 file(GLOB_RECURSE cli_sources CONFIGURE_DEPENDS src/cli/*.cpp)
@@ -22,6 +35,7 @@ list(REMOVE_ITEM core_sources ${cli_sources})
 add_library(halvard_core STATIC ${core_sources})
 target_include_directories(halvard_core PUBLIC src)
 target_link_libraries(halvard_core PUBLIC halvard_dependencies)
+add_dependencies(halvard_core generated)
 
 add_executable(halvard ${cli_sources})
 target_link_libraries(halvard PRIVATE halvard_core)

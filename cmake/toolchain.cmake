@@ -9,9 +9,20 @@ if(HALVARD_SANITIZE)
   add_link_options(-fsanitize=${HALVARD_SANITIZE})
 endif()
 
-if(CMAKE_CXX_COMPILER_ID STREQUAL "GNU")
+if(HALVARD_FUZZ)
+  add_compile_options(-fsanitize=fuzzer-no-link)
+endif()
+
+if(CMAKE_CXX_COMPILER_ID STREQUAL "Clang")
+  # GCC is the reference compiler, and each Clang brings new warnings.
+  add_compile_options(-Wno-error)
+elseif(CMAKE_CXX_COMPILER_ID STREQUAL "GNU")
   # GCC 12 reports these wrongly inside std::string and std::optional.
   add_compile_options(-Wno-restrict -Wno-maybe-uninitialized)
+  if(HALVARD_SANITIZE)
+    # Instrumentation misleads the first three, and Asio has the fences that the last is about.
+    add_compile_options(-Wno-array-bounds -Wno-stringop-overflow -Wno-stringop-overread -Wno-tsan)
+  endif()
 endif()
 
 find_program(CCACHE ccache)

@@ -1,0 +1,98 @@
+# shellcheck shell=bash
+# What the scripts share. Sourcing it moves to the top of the checkout.
+
+set -euo pipefail
+cd "$(dirname "${BASH_SOURCE[0]}")/.."
+
+cores=$(nproc)
+cache=${XDG_CACHE_HOME:-$HOME/.cache}/halvard
+# Debian's Python, which sees Debian's numpy and pytest whatever else is on the PATH.
+# shellcheck disable=SC2034
+python=/usr/bin/python3
+
+say() { printf '==> %s\n' "$*" >&2; }
+
+die() {
+  printf '%s: %s\n' "$0" "$*" >&2
+  exit 1
+}
+
+as_root() {
+  if [ "$(id -u)" = 0 ]; then
+    "$@"
+  elif command -v sudo >/dev/null; then
+    sudo "$@"
+  else
+    die "this needs root, and there is no sudo. As root, run: $*"
+  fi
+}
+
+apt_get() {
+  as_root env DEBIAN_FRONTEND=noninteractive apt-get -qq -o DPkg::Lock::Timeout=300 "$@"
+}
+
+# install_missing LIST...: installs what is missing of scripts/packages/LIST.txt.
+install_missing() {
+  command -v dpkg-query >/dev/null || {
+    say "This is not Debian: install the equivalents of scripts/packages/*.txt yourself."
+    return
+  }
+  local list package missing=()
+  for list in "$@"; do
+    while read -r package; do
+      [ "$(dpkg-query -W -f '${db:Status-Status}' "$package" 2>/dev/null)" = installed ] ||
+        missing+=("$package")
+    done < <(grep -v '^#' "scripts/packages/$list.txt")
+  done
+  # Node.js often comes from elsewhere, and then conflicts with Debian's npm.
+  command -v npm >/dev/null || missing+=(npm)
+  [ ${#missing[@]} -gt 0 ] || return 0
+
+  say "Installing ${missing[*]}"
+  apt_get update
+  # Debian's etcd package would start a system-wide member. Halvard runs its own.
+  if [[ " ${missing[*]} " == *" etcd-server "* ]] && [ -d /run/systemd/system ]; then
+    as_root systemctl mask etcd.service
+  fi
+  apt_get install -y --no-install-recommends "${missing[@]}" >/dev/null
+}
+
+# conda_prefix PACKAGE...: prints the folder of a cached conda-forge environment with these.
+# Fails if there is none and no micromamba to make it.
+conda_prefix() {
+  local prefix
+  prefix=$cache/conda-$(printf '%s\n' "$@" | sha256sum | cut -c1-12)
+  if [ ! -e "$prefix/complete" ]; then
+    command -v micromamba >/dev/null || return 1
+    say "Installing $* from conda-forge"
+    mkdir -p "$cache"
+    # shellcheck disable=SC2016
+    flock "$prefix.lock" bash -c '[ -e "$0/complete" ] || {
+      rm -rf "$0" && micromamba create -q -y -p "$0" -c conda-forge "$@" && touch "$0/complete"
+    }' "$prefix" "$@" >&2 || return 1
+  fi
+  echo "$prefix"
+}
+
+# configure FOLDER [CMAKE OPTION...]
+configure() {
+  cmake -B "$1" -G Ninja --log-level=WARNING "${@:2}" >/dev/null
+}
+
+# compile FOLDER [TARGET...]: a compiler can take 2 GiB, so memory limits the jobs too.
+compile() {
+  local jobs
+  jobs=$(awk '/^MemAvailable/ { print int($2 / 2097152) + 1 }' /proc/meminfo)
+  ninja -C "$1" -j "$((jobs < cores ? jobs : cores))" "${@:2}"
+}
+
+# unit_tests FOLDER [CTEST OPTION...]
+unit_tests() {
+  ctest --test-dir "$1" -j "$cores" --timeout 600 --output-on-failure --no-tests=error "${@:2}" |
+    grep -v -E '^ +Start +[0-9]+:| Passed +[0-9.]+ sec$'
+}
+
+# python_tests FOLDER [PYTEST OPTION...]: most start a cluster, so each gets several cores.
+python_tests() {
+  HALVARD=$PWD/$1/halvard "$python" -m pytest -n "$((cores / 4))" "${@:2}"
+}
