@@ -1,0 +1,94 @@
+#pragma once
+
+#include <cstdint>
+#include <optional>
+#include <span>
+#include <string>
+#include <vector>
+
+#include "ingest/records.hpp"
+
+namespace halvard {
+
+/// Pulse IDs are below this, so that JSON and JavaScript hold them exactly.
+inline constexpr Pulse kPulseLimit{uint64_t{1} << 53};
+inline constexpr size_t kMaxBatchEvents = size_t{4} << 20;
+inline constexpr size_t kMaxBatchBytes = size_t{48} << 20;
+/// The most readings, and the most timing pulses, in one batch.
+inline constexpr size_t kMaxBatchItems = 4096;
+inline constexpr size_t kMaxCursorBytes = size_t{64} << 10;
+/// The most pulses that a source may have told about without closing them.
+inline constexpr size_t kMaxOpenPulses = 4096;
+
+/// What a source sends at one time. Every part is optional. It is saved whole or refused whole.
+struct Batch {
+  /// Events of this one pulse, from a detector or a monitor. `event_batch` fills these three.
+  Pulse pulse;
+  Bytes blocks;
+  uint64_t checksum = 0;
+  /// From a source of sensors.
+  std::vector<Reading> readings;
+  /// From the timing system: each pulse once. IDs that it closes without declaring are skipped.
+  std::vector<PulseInfo> pulses;
+  /// The watermark: after this batch, nothing more comes for any pulse before this one.
+  /// One that is not beyond the last changes nothing.
+  Pulse closed;
+  /// Says that pulse IDs really do leap ahead here. The timing system must say so. Another source
+  /// that says so waits a minute, rather than seconds, for the timing system to bear it out.
+  bool jump = false;
+  /// Replaces the saved cursor, which the next `Standing` gives back. It means nothing to Halvard.
+  std::optional<Bytes> cursor;
+  /// The source is leaving. All its pulses are closed, and no window waits for it any more.
+  bool sign_off = false;
+  MSGPACK_DEFINE(pulse, blocks, checksum, readings, pulses, closed, jump, cursor, sign_off)
+};
+
+/// Packs events. `pixels` is as long as `tofs_ns`, or empty for a monitor. Any thread may call it.
+/// Throws `Error` if the lengths differ or pass `kMaxBatchEvents`.
+Batch event_batch(Pulse pulse, std::span<const uint32_t> pixels, std::span<const int32_t> tofs_ns);
+
+/// Roughly the memory that a batch holds. Buffers and flow control count in this measure.
+size_t weight_of(const Batch& batch);
+
+/// What is saved of a pulse that is not closed yet.
+struct OpenPulse {
+  Pulse pulse;
+  uint64_t events = 0;
+  /// Its readings; or, for the timing system, 1 because it is declared.
+  uint64_t items = 0;
+  bool operator==(const OpenPulse&) const = default;
+  MSGPACK_DEFINE(pulse, events, items)
+};
+
+/// Where a source's stream stands as it connects. No earlier life of the source can add to this.
+struct Standing {
+  /// Pulses before this one are refused.
+  Pulse closed;
+  std::vector<OpenPulse> open;
+  Bytes cursor;
+  /// Who ordered the source closed, if that is how its last life ended.
+  std::string closed_by;
+  MSGPACK_DEFINE(closed, open, cursor, closed_by)
+};
+
+/// What became of a batch. Each batch gets exactly one, in the order of sending.
+struct Outcome {
+  enum Fate : uint8_t {
+    /// It is synced on two log nodes.
+    kSaved,
+    /// It is not in the log, and never will be.
+    kRefused,
+    /// The source stopped waiting for it after sending it. It may be in the log.
+    kInDoubt,
+  };
+
+  /// What `send` returned. Batches count from 1.
+  uint64_t number = 0;
+  Fate fate = kSaved;
+  /// Why, unless it is saved.
+  std::string reason;
+  Pulse pulse;
+  uint64_t events = 0;
+};
+
+}  // namespace halvard

@@ -1,0 +1,88 @@
+#pragma once
+
+#include <filesystem>
+#include <functional>
+#include <memory>
+#include <span>
+#include <string>
+
+#include "source/core.hpp"
+
+namespace halvard {
+
+namespace cluster {
+struct Cluster;
+}
+
+struct SourceTotals {
+  uint64_t saved_batches = 0;
+  uint64_t saved_events = 0;
+  /// Refused, or given up in doubt.
+  uint64_t lost_batches = 0;
+  uint64_t lost_events = 0;
+  /// Why the first of those was lost.
+  std::string first_loss;
+  uint64_t switches = 0;
+};
+
+/// A source of events, timing or readings, with a thread of its own. Any thread may call any
+/// method. Once the source has failed, a call that sends or waits throws `Error` with the cause.
+class Source {
+ public:
+  struct Options {
+    /// As in `SourceOptions`.
+    size_t buffer_bytes = SourceOptions().buffer_bytes;
+    bool follow_timing = true;
+    /// How long the constructor waits to join.
+    Duration connect_limit = 20s;
+    /// Called on the source's thread, once for each batch, in order. It must not wait on the
+    /// source. Without it, a batch that is not saved makes the next call that sends or waits throw.
+    std::function<void(const Outcome&)> on_outcome;
+  };
+
+  /// Joins as the source `name` of `instrument`. `cluster_file` is a `client.toml`.
+  Source(const std::filesystem::path& cluster_file, const std::string& instrument,
+         const std::string& name, Options options);
+  Source(const cluster::Cluster& cluster, const std::string& instrument, const std::string& name,
+         Options options);
+  /// Gives up whatever is unacknowledged. Without `sign_off`, windows wait for the source's return.
+  ~Source();
+  Source(const Source&) = delete;
+  Source& operator=(const Source&) = delete;
+
+  /// Where its stream stood when it joined.
+  const Standing& standing() const;
+
+  /// Waits while the buffer is full, and returns the batch's number.
+  uint64_t send(Batch batch);
+  /// Waits for at most `limit`. Returns 0, and leaves `batch` as it is, if there is still no room.
+  [[nodiscard]] uint64_t try_send(Batch& batch, Duration limit = {});
+
+  // Shorthands for `send`. Each returns the number of its last batch.
+
+  /// Any number of events of one pulse. With `last`, it also closes that pulse.
+  uint64_t send_events(Pulse pulse, std::span<const uint32_t> pixels,
+                       std::span<const int32_t> tofs_ns, bool last = false);
+  /// Declares a pulse and closes it. With `jump`, its ID may be any distance ahead.
+  uint64_t send_pulse(const PulseInfo& pulse, bool jump = false);
+  uint64_t send_reading(Reading reading);
+  /// Nothing more comes for `pulse` or any before it.
+  uint64_t close_through(Pulse pulse);
+
+  /// Waits until every batch so far has had its outcome. Returns false if `limit` comes first.
+  [[nodiscard]] bool flush(Duration limit = Duration::max());
+  /// Leaves for good, and flushes.
+  [[nodiscard]] bool sign_off(Duration limit = Duration::max());
+  /// Fails the source with `reason`, which wakes every waiting call.
+  void abandon(const std::string& reason);
+
+  SourceTotals totals() const;
+  /// Why nothing is being acknowledged, as a plain sentence. Empty if all is well.
+  std::string trouble() const;
+
+ private:
+  struct State;
+  std::unique_ptr<State> state_;
+};
+
+}  // namespace halvard
