@@ -1,0 +1,225 @@
+"""One cluster of real processes, in a directory of its own and on ports that it picks."""
+
+import contextlib
+import itertools
+import json
+import os
+import re
+import shutil
+import signal
+import struct
+import tempfile
+import tomllib
+import urllib.error
+import urllib.parse
+import urllib.request
+from pathlib import Path
+
+import numpy as np
+import psutil
+
+from .program import PATIENCE, PROGRAM, Child, halvard, wait_for
+
+# Processes inherit this variable, so it finds ours even after `halvard up` has been killed.
+MARK = "HALVARD_TEST_DIRECTORY"
+
+
+class Cluster:
+    def __init__(self, config, env=None, program=PROGRAM):
+        """`config` is the text of a facility file. Methods address its first instrument."""
+        self.program = program
+        # Short, because the path of a Unix socket holds only 107 bytes.
+        self.directory = Path(tempfile.mkdtemp(prefix="halvard-"))
+        self.data = self.directory / "data"
+        self.client_file = self.data / "client.toml"
+        self.config = self.directory / "facility.toml"
+        self.config.write_text(config)
+        self.name = tomllib.loads(config)["instrument"][0]["name"]
+        self.env = os.environ | {
+            "HALVARD_CLUSTER": str(self.client_file),
+            "HALVARD_DISK_FAULTS": "1",
+            MARK: str(self.directory),
+        }
+        for sanitizer in ("ASAN_OPTIONS", "UBSAN_OPTIONS", "TSAN_OPTIONS"):
+            options = os.environ.get(sanitizer, "")
+            self.env[sanitizer] = f"{options} log_path={self.directory}/sanitizer"
+        self.env |= env or {}
+        self.up = None
+        self.ready = None
+        self._children = []
+        self._numbers = itertools.count()
+
+    # Life
+
+    def start(self, *options):
+        """Runs `halvard up` until it is ready. After `stop` or a kill, this resumes."""
+        self.up = up = self.spawn("up", self.config, "--data", self.data, *options)
+
+        def ready_line():
+            assert up.running(), f"halvard up ended:\n{up.errors()[-4000:]}"
+            return next((line for _, line in up.lines if line.startswith("ready")), None)
+
+        self.ready = wait_for(ready_line, "the cluster to be ready")
+        return self
+
+    def stop(self):
+        """Interrupts `halvard up`, and returns its exit code."""
+        return self.up.stop()
+
+    def members(self):
+        """The live processes that `halvard up` started, directly or not, and itself."""
+        clients = {child.pid for child in self._children if child is not self.up}
+        return [process for process in self._marked() if process.pid not in clients]
+
+    def kill_everything(self):
+        """Kills all members as one, so that none sees another die. Returns how many there were."""
+        killed = set()
+        while members := self.members():
+            for how in (signal.SIGSTOP, signal.SIGKILL):
+                for process in members:
+                    with contextlib.suppress(psutil.NoSuchProcess):
+                        process.send_signal(how)
+            killed.update(process.pid for process in members)
+        self.up.wait(check=False)
+        return len(killed)
+
+    def close(self):
+        """Ends every process, deletes the data, and fails if a process broke an invariant."""
+        if self.up:
+            self.kill_everything()
+        for child in self._children:
+            child.stop(signal.SIGKILL)
+        reports = [file.read_text(errors="replace") for file in self.directory.glob("sanitizer*")]
+        for log in sorted(self.directory.rglob("*.log")):
+            text = log.read_text(errors="replace")
+            reports += re.findall(r".*(?:broken invariant|terminate called).*", text, re.I)
+            if text:
+                # pytest shows this only if the test failed.
+                print(f"--- {log.relative_to(self.directory)}\n{text[-3000:]}")
+        if not os.environ.get("HALVARD_KEEP_DATA"):
+            shutil.rmtree(self.directory)
+        assert not reports, "\n".join(reports)[:20000]
+
+    def _marked(self):
+        found = []
+        for process in psutil.process_iter():
+            with contextlib.suppress(psutil.Error):
+                if process.environ().get(MARK) == str(self.directory):
+                    found.append(process)
+        return found
+
+    # Commands
+
+    def run(self, *arguments, check=True):
+        """Runs a `halvard` command against this cluster."""
+        return halvard(*arguments, check=check, env=self.env, program=self.program)
+
+    def spawn(self, *arguments):
+        """Starts a `halvard` command against this cluster, in the background."""
+        log = self.directory / f"{next(self._numbers)}-{arguments[0]}.log"
+        self._children.append(Child([self.program, *arguments], log, self.env))
+        return self._children[-1]
+
+    def start_generator(self, seconds, *options, rate="100k", seed=7, run=True, name=None):
+        """Returns a `Child` whose `ledger()` gives the pulses acknowledged so far."""
+        file = self.directory / f"{next(self._numbers)}-ledger.jsonl"
+        file.touch()
+        options += ("--rate", rate, "--seconds", seconds, "--seed", seed, "--ledger", file)
+        child = self.spawn("generate", name or self.name, *options, *(["--run"] if run else []))
+        child.ledger = lambda: [json.loads(line) for line in file.read_text().split("\n")[:-1]]
+        return child
+
+    def generate(self, seconds, *options, **keywords):
+        """Plays the instrument to the end, and returns the ledger."""
+        generator = self.start_generator(seconds, *options, **keywords)
+        generator.wait()
+        return generator.ledger()
+
+    def watch(self, *options, name=None):
+        """Returns a `Child` whose `records()` are the frames."""
+        return self.spawn("watch", name or self.name, "--json", *options)
+
+    def status(self, role=None, **fields):
+        """The processes of `halvard status --json` that have these fields."""
+        wanted = fields | ({"role": role} if role else {})
+        everyone = json.loads(self.run("status", "--json", check=False).stdout)["processes"]
+        return [one for one in everyone if all(one.get(k) == v for k, v in wanted.items())]
+
+    def process(self, role=None, **fields):
+        """Waits for a live process with these fields, and returns the first."""
+        return wait_for(
+            lambda: next((one for one in self.status(role, **fields) if one.get("pid")), None),
+            f"a live process with {role or ''} {fields}",
+        )
+
+    def signal(self, process, how):
+        """Signals a process from `status`. Fails if it is gone, since the fault then never fired."""
+        victim = psutil.Process(process["pid"])
+        assert victim.environ().get(MARK) == str(self.directory), f"{process} is not ours"
+        victim.send_signal(how)
+
+    @contextlib.contextmanager
+    def paused(self, *processes):
+        for process in processes:
+            self.signal(process, signal.SIGSTOP)
+        try:
+            yield
+        finally:
+            for process in processes:
+                with contextlib.suppress(psutil.Error):
+                    psutil.Process(process["pid"]).resume()
+
+    # The gateways
+
+    @property
+    def client(self):
+        """The `[client]` table of `client.toml`."""
+        return tomllib.loads(self.client_file.read_text())["client"]
+
+    def fetch(self, path, body=None, name=None, **query):
+        """Asks any gateway. A path without a leading slash is relative to the instrument."""
+        if not path.startswith("/"):
+            path = f"/api/instruments/{name or self.name}/{path}".rstrip("/")
+        if query:
+            path += "?" + urllib.parse.urlencode(query)
+        headers = {"Authorization": f"Bearer {self.client['token']}"}
+        if body is not None:
+            headers["Content-Type"] = "application/json"
+            body = json.dumps(body).encode()
+        opener = urllib.request.build_opener(urllib.request.ProxyHandler({}))
+        turns = itertools.cycle(self.client["gateways"])
+
+        def attempt():
+            try:
+                request = urllib.request.Request(next(turns) + path, body, headers)
+                with opener.open(request, timeout=PATIENCE / 6) as answer:
+                    return [answer.read()]
+            except urllib.error.HTTPError as error:
+                if error.code != 503:
+                    error.add_note(error.read().decode())
+                    raise
+            except OSError:
+                pass
+            return None
+
+        return wait_for(attempt, f"an answer to {path}")[0]
+
+    def api(self, path, body=None, **query):
+        return json.loads(self.fetch(path, body, **query))
+
+    def bins(self, histogram, span, **query):
+        """Every bin of a histogram, summed over a span such as `run:1`, and the header."""
+        picture = self.fetch(f"histograms/{histogram}", sum=span, **query)
+        (length,) = struct.unpack_from("<I", picture, 4)
+        header = json.loads(picture[8 : 8 + length])
+        cells = np.frombuffer(picture, f"<u{int(header['dtype'][1:]) // 8}", offset=8 + length)
+        return cells.astype(np.int64), header
+
+    def audited_run(self, run, name=None):
+        """Waits until a run is finished and the workers have checked it, and returns it."""
+
+        def audited():
+            runs = self.api("runs", name=name)["runs"]
+            return next((r for r in runs if r["id"] == run and r["audit"] != "pending"), None)
+
+        return wait_for(audited, f"run {run} to be finished and audited")

@@ -1,0 +1,47 @@
+import contextlib
+
+import pytest
+
+from .cluster import Cluster
+from .program import PROGRAM, ROOT
+
+
+@contextlib.contextmanager
+def _starter():
+    with contextlib.ExitStack() as clusters:
+
+        def start(example="small", *, text=None, edit=None, env=None, program=PROGRAM, up=True):
+            """Starts `examples/EXAMPLE.toml`, or the facility file `text`.
+
+            `edit` maps pieces of the file to their replacements. With `up=False` the caller
+            calls `start`.
+            """
+            text = text or (ROOT / "examples" / f"{example}.toml").read_text()
+            for old, new in (edit or {}).items():
+                assert old in text, f"the facility file has no {old!r}"
+                text = text.replace(old, new)
+            cluster = Cluster(text, env, program)
+            clusters.callback(cluster.close)
+            return cluster.start() if up else cluster
+
+        yield start
+
+
+@pytest.fixture
+def start_cluster():
+    """A function that starts clusters. They are ended and deleted after the test."""
+    with _starter() as start:
+        yield start
+
+
+@pytest.fixture(scope="module")
+def start_shared_cluster():
+    """The same, for fixtures that a module's tests share."""
+    with _starter() as start:
+        yield start
+
+
+@pytest.fixture
+def cluster(start_cluster):
+    """A fresh `examples/small.toml`."""
+    return start_cluster()
