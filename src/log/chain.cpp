@@ -1,0 +1,85 @@
+#include "log/chain.hpp"
+
+#include <algorithm>
+#include <tuple>
+
+namespace halvard::log {
+namespace {
+
+constexpr uint32_t kViewFormat = 1;
+
+struct Envelope {
+  uint32_t format = 0;
+  uint64_t sum = 0;
+  Bytes view;
+  MSGPACK_DEFINE(format, sum, view)
+};
+
+}  // namespace
+
+bool Chain::newer_than(const Chain& other) const {
+  return std::tie(claimed, version) > std::tie(other.claimed, other.version);
+}
+
+const Segment* Chain::segment_at(Offset offset) const {
+  const auto after = std::ranges::upper_bound(segments, offset, {}, &Segment::begin);
+  return after == segments.begin() ? nullptr : &*std::prev(after);
+}
+
+Offset Chain::end_of(const Segment& segment) const {
+  return &segment == &segments.back() ? Offset::max() : std::next(&segment)->begin;
+}
+
+void Chain::extend(Segment next) {
+  if (!segments.empty() && segments.back().begin >= next.begin) {
+    next.begin = segments.back().begin;
+    segments.pop_back();
+  }
+  const bool continues = !segments.empty() && segments.back().epoch == next.epoch &&
+                         segments.back().nodes == next.nodes;
+  if (!continues) segments.push_back(std::move(next));
+}
+
+void Chain::set_archived(Offset end) {
+  archived = std::max(archived, end);
+  settled = std::max(settled, archived);
+  if (const Segment* first = segment_at(kept_from())) {
+    segments.erase(segments.begin(), segments.begin() + (first - segments.data()));
+  }
+}
+
+bool View::merge(const View& other) {
+  const bool newer = other.chain.newer_than(chain);
+  if (newer) chain = other.chain;
+  committed = std::max({committed, other.committed, chain.settled});
+  return newer;
+}
+
+std::string chain_key(std::string_view stream) {
+  return std::string(kChainPrefix).append(stream);
+}
+
+Bytes store_view(const View& view) {
+  const Bytes encoded = encode(view);
+  return encode(Envelope{kViewFormat, checksum(encoded.span()), encoded});
+}
+
+std::optional<View> load_view(const Bytes& stored) {
+  const std::optional<Envelope> envelope = decode<Envelope>(stored);
+  if (!envelope || envelope->format != kViewFormat ||
+      envelope->sum != checksum(envelope->view.span())) {
+    return std::nullopt;
+  }
+  return decode<View>(envelope->view);
+}
+
+std::map<std::string, View> saved_views(const std::map<std::string, Bytes>& notes) {
+  std::map<std::string, View> views;
+  for (const auto& [key, value] : notes) {
+    if (!key.starts_with(kChainPrefix)) continue;
+    if (const std::optional<View> view = load_view(value)) views[view->chain.stream] = *view;
+  }
+  return views;
+}
+
+}  // namespace halvard::log
