@@ -1,8 +1,9 @@
 #pragma once
 
-#include <filesystem>
 #include <string>
 #include <vector>
+
+#include "cluster/cluster.hpp"
 
 namespace halvard::client {
 
@@ -11,8 +12,12 @@ struct Access {
   /// Such as `http://127.0.0.1:8400`.
   std::vector<std::string> urls;
   std::string token;
-  /// The certificate that the gateways' are signed by, for `https`.
-  std::filesystem::path authority;
+  /// For `https`: the certificate that the gateways' are signed by, as PEM text.
+  std::string authority;
 };
+
+inline Access access_to(const cluster::Cluster& cluster) {
+  return {cluster.gateway_urls(), cluster.credentials.token, cluster.credentials.authority};
+}
 
 }  // namespace halvard::client

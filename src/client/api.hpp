@@ -1,0 +1,33 @@
+#pragma once
+
+#include <nlohmann/json.hpp>
+
+#include <string>
+
+#include "base/time.hpp"
+#include "client/access.hpp"
+
+namespace halvard::client {
+
+/// Blocking calls to one instrument's HTTP API (docs/api.md), at whichever gateway answers.
+/// Each throws an `Error` with the gateway's words if it is refused, or if `patience` runs out.
+class Api {
+ public:
+  Api(Access access, const std::string& instrument, Duration patience = 15s);
+
+  /// `path` follows `/api/instruments/NAME`, as in `/runs`.
+  std::string fetch(const std::string& path);
+  nlohmann::json get(const std::string& path);
+  /// Takes effect once, however often it has to be sent.
+  nlohmann::json command(nlohmann::json body);
+
+ private:
+  std::string call(const std::string& path, const std::string& body);
+
+  Access access_;
+  std::string prefix_;
+  Duration patience_;
+  size_t current_ = 0;
+};
+
+}  // namespace halvard::client
