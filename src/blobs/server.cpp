@@ -2,8 +2,6 @@
 
 #include <atomic>
 
-#include "blobs/messages.hpp"
-
 namespace halvard::blobs {
 namespace {
 
@@ -35,37 +33,42 @@ Server::Server(Env& env, std::shared_ptr<Shelf> shelf)
   shared_->shelf = std::move(shelf);
 }
 
-bool Server::Session::handle(const Message& message) {
-  if (request_.waiting()) return false;
-  const std::shared_ptr<Shared>& shared = server_.shared_;
-  const auto on_put = [&](const Put& put) {
-    if (put.name.size() > kMaxNameBytes || shared->queued_bytes > kMaxQueuedBytes) {
-      ++shared->refused;
-      link_.send(PutReply{});
-      return;
-    }
-    // The bytes stay counted for as long as the work is queued, whether or not it ever runs.
-    shared->queued_bytes += put.data.size();
-    const std::shared_ptr<PutReply> reply(new PutReply,
-                                          [shared, size = put.data.size()](auto* old) {
-                                            shared->queued_bytes -= size;
-                                            std::default_delete<PutReply>()(old);
-                                          });
-    request_ = server_.env_.offload([shared, put, reply] { reply->held = shared->store(put); },
-                                    [this, reply] { link_.send(*reply); });
-  };
-  const auto on_get = [&](const Get& get) {
-    ++shared->gets;
-    const auto reply = std::make_shared<GetReply>();
-    request_ = server_.env_.offload(
-        [shared, get, reply] {
-          if (const std::optional<Blob> blob = shared->shelf->get(get.name, get.at_most)) {
-            *reply = {true, blob->version, blob->data};
-          }
-        },
-        [this, reply] { link_.send(*reply); });
-  };
-  return dispatch(message, on_put, on_get);
+void Server::adopt(std::unique_ptr<Link> link, const Message& first) {
+  const auto session = sessions_.insert(sessions_.end(), Session{std::move(link)});
+  session->link->on_close = [this, session](const std::string&) { sessions_.erase(session); };
+  session->link->on_message = [this, session](const Message&) { sessions_.erase(session); };
+  const bool valid = dispatch(
+      first, [&](const Put& request) { put(*session, request); },
+      [&](const Get& request) { get(*session, request); });
+  if (!valid) sessions_.erase(session);
+}
+
+void Server::put(Session& session, const Put& request) {
+  if (request.name.size() > kMaxNameBytes || shared_->queued_bytes > kMaxQueuedBytes) {
+    ++shared_->refused;
+    session.link->send(PutReply{});
+    return;
+  }
+  // The bytes stay counted for as long as the work is queued, whether or not it ever runs.
+  shared_->queued_bytes += request.data.size();
+  const std::shared_ptr<void> counted(nullptr, [shared = shared_, size = request.data.size()](
+                                                   void*) { shared->queued_bytes -= size; });
+  const auto reply = std::make_shared<PutReply>();
+  session.request = env_.offload(
+      [shared = shared_, request, reply, counted] { reply->held = shared->store(request); },
+      [&session, reply] { session.link->send(*reply); });
+}
+
+void Server::get(Session& session, const Get& request) {
+  ++shared_->gets;
+  const auto reply = std::make_shared<GetReply>();
+  session.request = env_.offload(
+      [shared = shared_, request, reply] {
+        if (const std::optional<Blob> blob = shared->shelf->get(request.name, request.at_most)) {
+          *reply = {true, blob->version, blob->data};
+        }
+      },
+      [&session, reply] { session.link->send(*reply); });
 }
 
 void Server::add_to(Report& report) const {

@@ -1,7 +1,9 @@
 #pragma once
 
+#include <list>
 #include <memory>
 
+#include "blobs/messages.hpp"
 #include "blobs/shelf.hpp"
 #include "runtime/env.hpp"
 #include "runtime/role.hpp"
@@ -13,30 +15,24 @@ class Server {
  public:
   Server(Env& env, std::shared_ptr<Shelf> shelf);
 
-  /// Whether a message is one for a `Session`.
-  static bool wants(const Message& message) { return message.type >> 8 == 2; }
-
-  /// One link's requests. It must not outlive the link or the server.
-  class Session {
-   public:
-    Session(Server& server, Link& link) : server_(server), link_(link) {}
-    /// Returns false if the message is malformed or out of turn. The caller then closes the link.
-    [[nodiscard]] bool handle(const Message& message);
-
-   private:
-    Server& server_;
-    Link& link_;
-    Pending request_;
-  };
-
+  /// Takes over a link and its first message. Anything but a blob request closes the link.
+  void adopt(std::unique_ptr<Link> link, const Message& first);
   /// Adds its metrics to the log node's.
   void add_to(Report& report) const;
 
  private:
   struct Shared;
+  struct Session {
+    std::unique_ptr<Link> link;
+    Pending request;
+  };
+
+  void put(Session& session, const Put& request);
+  void get(Session& session, const Get& request);
 
   Env& env_;
   std::shared_ptr<Shared> shared_;
+  std::list<Session> sessions_;
 };
 
 }  // namespace halvard::blobs

@@ -20,6 +20,8 @@ struct DiskOptions {
   size_t cache_bytes = size_t{512} << 20;
   /// The index takes 24 bytes of memory for each entry. A full index counts as a full disk.
   size_t max_entries = size_t{8} << 20;
+  /// Called once, after a write or sync has failed. Only a new process can write again.
+  std::function<void(const std::string& reason)> on_failure;
   /// If null, the local one, with the switch of `faults.hpp`.
   std::shared_ptr<FileSystem> file_system;
 };

@@ -8,6 +8,7 @@
 
 #include "log/entry.hpp"
 #include "runtime/pending.hpp"
+#include "runtime/role.hpp"
 
 namespace halvard::store {
 
@@ -69,6 +70,8 @@ class Store {
   virtual Space space() const = 0;
   virtual uint64_t used_bytes() const = 0;
   virtual uint64_t free_bytes() const = 0;
+  /// Adds the disk's own problems and metrics to the log node's.
+  virtual void add_to(Report& /*report*/) const {}
 };
 
 }  // namespace halvard::store
