@@ -1,5 +1,6 @@
 #pragma once
 
+#include <array>
 #include <cstdint>
 #include <optional>
 #include <span>
@@ -27,5 +28,15 @@ struct BlockIndex {
 /// Appends the events of `blocks`. Returns false if they are malformed.
 [[nodiscard]] bool unpack(std::span<const uint8_t> blocks, std::vector<uint32_t>& pixels,
                           std::vector<int32_t>& tofs_ns);
+
+/// One block's events. The entries from `events` on hold nothing of meaning.
+struct Block {
+  alignas(64) std::array<uint32_t, kBlockEvents> pixels{};
+  alignas(64) std::array<int32_t, kBlockEvents> tofs_ns{};
+  size_t events = 0;
+};
+
+/// Unpacks the first of `blocks`, and moves past it. Returns false if it is malformed or absent.
+[[nodiscard]] bool unpack_next(std::span<const uint8_t>& blocks, Block& block);
 
 }  // namespace halvard::events

@@ -43,11 +43,9 @@ struct Placement {
   std::optional<Arc> arc;
   std::optional<Panel> panel;
   std::optional<DifcRamp> difc;
-  /// The path of a table with a row for each pixel, or empty. What it gives overrides the above.
-  std::string pixel_file;
-  /// What that table's columns give.
-  bool file_has_positions = false;
-  bool file_has_difc = false;
+  /// The paths of tables with a row for each pixel, or empty.
+  std::string position_file;
+  std::string difc_file;
 };
 
 /// A rectangle of pixels, row after row. Row 0 is at the bottom, and column 0 on the left.
@@ -79,6 +77,8 @@ struct SourceSpec {
   uint32_t shares = 0;
   /// A monitor's distance from the moderator, or 0 if not stated.
   double flight_path_m = 0;
+
+  bool has_events() const { return kind == SourceKind::kDetector || kind == SourceKind::kMonitor; }
 };
 
 /// How many processes of each role an instrument has.

@@ -11,7 +11,7 @@
 namespace halvard {
 
 /// Reads and checks one `[[instrument]]` table. Throws `Error`, naming the line and the cause.
-/// It reads only the headings of pixel files, whose paths are relative to the table's own file.
+/// It does not open pixel files, whose paths are relative to the table's own file.
 /// The key `hosts` is allowed and left to the caller.
 Instrument load_instrument(const toml::table& table);
 
@@ -24,5 +24,9 @@ Instrument parse_instrument(std::string_view text);
 /// Reads the pixel files in full, and throws `Error` if a row is wrong or missing.
 /// Call it once before a cluster starts, so that no worker is the first to find out.
 void check_pixel_files(const Instrument& instrument);
+
+/// Copies the pixel files that a parsed facility file names into `folder`, under names taken from
+/// their content, and points the table at the copies. Editing an original then changes no bin.
+void keep_pixel_files(toml::table& facility, const std::filesystem::path& folder);
 
 }  // namespace halvard

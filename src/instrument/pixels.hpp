@@ -32,6 +32,10 @@ class PixelMap {
   struct Stretch {
     PixelRange ids;
     PixelPlace first;
+
+    PixelPlace place_of(uint32_t id) const {
+      return {first.bank, first.position + (id - ids.first), first.image_bin + (id - ids.first)};
+    }
   };
 
   explicit PixelMap(const Instrument& instrument);

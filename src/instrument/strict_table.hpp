@@ -19,7 +19,7 @@ toml::table parse_toml_file(const std::filesystem::path& path);
 class StrictTable {
  public:
   /// Throws at once on a key that is not among `keys`, suggesting the nearest that is.
-  StrictTable(const toml::table& table, std::initializer_list<std::string_view> keys);
+  StrictTable(const toml::table& table, const std::vector<std::string_view>& keys);
 
   bool has(std::string_view key) const { return table_->contains(key); }
 

@@ -1,0 +1,99 @@
+#include "instrument/geometry.hpp"
+
+#include <algorithm>
+#include <cmath>
+#include <limits>
+#include <numbers>
+
+#include "instrument/pixel_file.hpp"
+
+namespace halvard {
+namespace {
+
+constexpr double kUnknown = std::numeric_limits<double>::quiet_NaN();
+
+/// By Taylor's series, because `sin` differs in its last bit between libraries and CPUs.
+double sine(double degrees) {
+  const double x = degrees * (std::numbers::pi / 180);
+  double series = 1;
+  for (int n = 40; n > 0; n -= 2) series = 1 - series * (x * x) / (n * (n + 1));
+  return x * series;
+}
+
+double ramp(double first, double last, uint32_t index, uint32_t count) {
+  return first + (last - first) * index / std::max(count - 1, 1U);
+}
+
+bool has_positions(const Placement& placement) {
+  return placement.arc || placement.panel || !placement.position_file.empty();
+}
+
+}  // namespace
+
+Position position_at(double distance_m, double degrees) {
+  return {distance_m * sine(degrees), 0, distance_m * sine(90 - std::abs(degrees))};
+}
+
+bool has_flight_paths(const Instrument& instrument, const Bank& bank) {
+  return instrument.moderator_distance_m > 0 &&
+         (has_positions(bank.placement) || bank.placement.distance_m > 0);
+}
+
+bool has_difc(const Instrument& instrument, const Bank& bank) {
+  const Placement& placement = bank.placement;
+  return placement.difc || !placement.difc_file.empty() ||
+         (instrument.moderator_distance_m > 0 && has_positions(placement));
+}
+
+BankGeometry::BankGeometry(const Instrument& instrument, uint32_t bank)
+    : bank_(&instrument.banks[bank]),
+      moderator_distance_m_(instrument.moderator_distance_m > 0 ? instrument.moderator_distance_m
+                                                                : kUnknown) {
+  const Placement& placement = bank_->placement;
+  for (uint32_t column = 0; placement.arc && column < bank_->width; ++column) {
+    const Arc& arc = *placement.arc;
+    const double degrees = ramp(arc.first_degrees, arc.last_degrees, column, bank_->width);
+    columns_.push_back(position_at(placement.distance_m, degrees));
+  }
+  if (!placement.position_file.empty()) file_positions_ = read_position_file(instrument, bank);
+  if (!placement.difc_file.empty()) file_difc_ = read_difc_file(instrument, bank);
+}
+
+Position BankGeometry::position_of(uint32_t position) const {
+  if (!file_positions_.empty()) return file_positions_[position];
+  const Placement& placement = bank_->placement;
+  const uint32_t row = position / bank_->width;
+  const uint32_t column = position % bank_->width;
+  Position place{kUnknown, kUnknown, kUnknown};
+  if (placement.arc) {
+    place = columns_[column];
+    place[1] = (row - (bank_->height - 1) / 2.0) * placement.arc->pixel_height_m;
+  } else if (const auto& panel = placement.panel) {
+    for (size_t axis = 0; axis < place.size(); ++axis) {
+      place[axis] = panel->first_pixel[axis] + column * panel->column_step[axis] +
+                    row * panel->row_step[axis];
+    }
+  }
+  return place;
+}
+
+PixelGeometry BankGeometry::at(uint32_t position) const {
+  const Placement& placement = bank_->placement;
+  PixelGeometry pixel{position_of(position), kUnknown, kUnknown};
+  if (has_positions(placement)) {
+    const auto [x, y, z] = pixel.position;
+    const double l2 = std::sqrt(x * x + y * y + z * z);
+    pixel.flight_path_m = moderator_distance_m_ + l2;
+    pixel.difc = kDifcFactor * pixel.flight_path_m * std::sqrt((1 - z / l2) / 2);
+  } else if (placement.distance_m > 0) {
+    pixel.flight_path_m = moderator_distance_m_ + placement.distance_m;
+  }
+  if (!file_difc_.empty()) {
+    pixel.difc = file_difc_[position];
+  } else if (placement.difc) {
+    pixel.difc = ramp(placement.difc->first, placement.difc->last, position, bank_->pixels());
+  }
+  return pixel;
+}
+
+}  // namespace halvard

@@ -1,0 +1,156 @@
+#include "instrument/number_table.hpp"
+
+#include <algorithm>
+#include <cctype>
+#include <charconv>
+#include <cmath>
+
+#include "base/error.hpp"
+
+namespace halvard {
+namespace {
+
+constexpr size_t kMaxTitleLines = 200;
+constexpr size_t kShownCharacters = 40;
+
+std::string_view trim(std::string_view text) {
+  constexpr std::string_view kPadding = " \t\r\"'";
+  text.remove_prefix(std::min(text.find_first_not_of(kPadding), text.size()));
+  return text.substr(0, text.find_last_not_of(kPadding) + 1);
+}
+
+/// "Two-Theta" becomes "twotheta".
+std::string letters_of(std::string_view text) {
+  std::string letters;
+  for (const char letter : text) {
+    const auto code = static_cast<unsigned char>(letter);
+    if (std::isalnum(code) != 0) letters += static_cast<char>(std::tolower(code));
+  }
+  return letters;
+}
+
+bool is_among(std::string_view text, const NumberTable::Names& names) {
+  return std::ranges::find(names, letters_of(text)) != names.end();
+}
+
+size_t unit_start(std::string_view heading) {
+  return std::min(heading.find_first_of("(["), heading.size());
+}
+
+}  // namespace
+
+NumberTable::NumberTable(std::filesystem::path path, const Names& key)
+    : path_(std::move(path)), file_(path_) {
+  if (!file_ || !std::filesystem::is_regular_file(path_)) {
+    throw Error("cannot read {}", path_.string());
+  }
+  while (line_number_ < kMaxTitleLines && next_line()) {
+    // numpy and gnuplot write the headings as a comment.
+    if (line_.starts_with('#')) line_.erase(0, 1);
+    for (const char separator : {'\t', ';', ',', '|', ' '}) {
+      separator_ = separator;
+      split();
+      headings_.assign(cells_.begin(), cells_.end());
+      if (headings_.size() > 1 && column(key)) return;
+    }
+  }
+  throw Error("{}: found no row of headings with '{}'; the file must be UTF-8 text", path_.string(),
+              key.front());
+}
+
+void NumberTable::fail(std::string_view cause) const {
+  throw Error("{}:{}: {}", path_.string(), line_number_, cause);
+}
+
+bool NumberTable::next_line() {
+  ++line_number_;
+  return static_cast<bool>(std::getline(file_, line_));
+}
+
+void NumberTable::split() {
+  cells_.clear();
+  const std::string_view line = line_;
+  bool quoted = false;
+  size_t start = 0;
+  for (size_t at = 0; at <= line.size(); ++at) {
+    if (at < line.size() && line[at] == '"') quoted = !quoted;
+    const bool cut = at == line.size() || (!quoted && line[at] == separator_) ||
+                     (separator_ == ' ' && line[at] == '\t');
+    if (!cut) continue;
+    const std::string_view cell = trim(line.substr(start, at - start));
+    if (separator_ != ' ' || !cell.empty()) cells_.push_back(cell);
+    start = at + 1;
+  }
+  while (!cells_.empty() && cells_.back().empty()) cells_.pop_back();
+}
+
+std::optional<size_t> NumberTable::column(const Names& names, const Names& units) const {
+  std::optional<size_t> found;
+  for (size_t index = 0; index < headings_.size(); ++index) {
+    const std::string_view heading = headings_[index];
+    if (!is_among(heading.substr(0, unit_start(heading)), names)) continue;
+    if (found) fail(fmt::format("'{}' and '{}' name the same column", headings_[*found], heading));
+    const std::string_view unit = heading.substr(unit_start(heading));
+    if (!units.empty() && !letters_of(unit).empty() && !is_among(unit, units)) {
+      fail(fmt::format("'{}' must be in {}", heading, units.front()));
+    }
+    found = index;
+  }
+  return found;
+}
+
+bool NumberTable::next_row() {
+  while (next_line()) {
+    if (trim(line_).starts_with('#')) continue;
+    split();
+    if (cells_.size() > headings_.size()) {
+      fail(fmt::format("this row has {} values for {} headings", cells_.size(), headings_.size()));
+    }
+    if (!cells_.empty() && !std::ranges::equal(cells_, headings_)) return true;
+  }
+  if (!doubtful_.empty() && !decimal_mark_is_certain_) {
+    line_number_ = doubtful_line_;
+    fail(
+        fmt::format("the comma in '{}' may mark decimals or thousands; write a decimal point and "
+                    "no thousands separator",
+                    doubtful_));
+  }
+  return false;
+}
+
+void NumberTable::note_decimal_mark(std::string_view cell) {
+  const size_t mark = cell.find_first_of(".,");
+  if (mark == std::string_view::npos) return;
+  if (decimal_mark_ != 0 && decimal_mark_ != cell[mark]) {
+    fail(fmt::format("'{}' has '{}' where earlier numbers have '{}'; write no thousands separator",
+                     cell, cell[mark], decimal_mark_));
+  }
+  decimal_mark_ = cell[mark];
+  const std::string_view whole = cell.substr(0, mark).substr(cell.starts_with('-') ? 1 : 0);
+  if (decimal_mark_ == '.' || cell.size() - mark != 4 || whole.size() > 3 || whole == "0") {
+    decimal_mark_is_certain_ = true;
+  } else if (doubtful_.empty()) {
+    doubtful_ = cell;
+    doubtful_line_ = line_number_;
+  }
+}
+
+double NumberTable::number(size_t column) {
+  if (column >= cells_.size() || cells_[column].empty()) {
+    fail(fmt::format("'{}' has no value", headings_[column]));
+  }
+  const std::string_view cell = cells_[column];
+  std::string digits(cell.substr(cell.starts_with('+') ? 1 : 0));
+  std::ranges::replace(digits, ',', '.');
+  double value = 0;
+  const char* end = digits.data() + digits.size();
+  const auto [stop, error] = std::from_chars(digits.data(), end, value);
+  if (error != std::errc() || stop != end || !std::isfinite(value)) {
+    fail(fmt::format("'{}' must be a plain number, not {:?}", headings_[column],
+                     cell.substr(0, kShownCharacters)));
+  }
+  note_decimal_mark(cell);
+  return value;
+}
+
+}  // namespace halvard
