@@ -1,5 +1,6 @@
 #pragma once
 
+#include <functional>
 #include <memory>
 
 #include "base/time.hpp"
@@ -15,6 +16,10 @@ struct DiskFault {
   bool full = false;
   bool fail_sync = false;
 };
+
+/// `inner`, suffering whatever `fault` returns at each moment. Any thread may call `fault`.
+std::shared_ptr<FileSystem> with_faults(std::shared_ptr<FileSystem> inner,
+                                        std::function<DiskFault()> fault);
 
 /// A process obeys `inject_fault` only if it was started with this environment variable set to 1.
 inline constexpr const char* kFaultSwitch = "HALVARD_DISK_FAULTS";

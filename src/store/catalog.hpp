@@ -1,0 +1,61 @@
+#pragma once
+
+#include "store/index.hpp"
+#include "store/journal_file.hpp"
+
+namespace halvard::store {
+
+inline Slot slot_of(const JournalFile& file, const Place& place) {
+  return {place.reach, file.number, place.position, place.length};
+}
+
+/// Which entry lies in which journal file, and so which files are still needed.
+class Catalog {
+ public:
+  /// `on_empty` is told of each finished file whose last entry has gone.
+  Catalog(uint64_t file_bytes, std::function<void(const JournalFile&)> on_empty)
+      : file_bytes_(file_bytes), on_empty_(std::move(on_empty)) {}
+
+  /// Files come oldest first. A second copy of an entry replaces the first.
+  void hold(const SegmentId& segment, const JournalFile& file, const Place& place);
+  /// Nothing more will be added to the newest file.
+  void finish_file();
+  void trim(const SegmentId& segment, Offset end);
+  /// The entry must be held.
+  void erase(const SegmentId& segment, Offset offset);
+
+  const std::map<SegmentId, SegmentIndex>& segments() const { return segments_; }
+  const Slot* find(const SegmentId& segment, Offset offset) const;
+  const JournalFile& file_of(const Slot& slot) const { return files_.at(slot.file).name; }
+  /// The places of consecutive entries from `from` that share a file: at least one if `from` is
+  /// held, and then up to `max_bytes`.
+  std::vector<Place> places(const SegmentId& segment, Offset from, size_t max_bytes) const;
+
+  /// The oldest finished file that is kept for only a few entries.
+  std::optional<JournalFile> thin_file() const;
+  Contents contents_of(const JournalFile& file) const;
+
+  size_t entries() const { return entries_; }
+  uint64_t used_bytes() const { return used_bytes_; }
+
+ private:
+  struct FileUse {
+    JournalFile name;
+    uint64_t size = 0;
+    uint64_t live_bytes = 0;
+  };
+
+  void grow(FileUse& use, uint64_t size);
+  void release(const Slot& slot);
+  void drop_if_empty(uint32_t number);
+
+  uint64_t file_bytes_;
+  std::function<void(const JournalFile&)> on_empty_;
+  std::map<SegmentId, SegmentIndex> segments_;
+  std::map<uint32_t, FileUse> files_;
+  std::optional<uint32_t> unfinished_;
+  size_t entries_ = 0;
+  uint64_t used_bytes_ = 0;
+};
+
+}  // namespace halvard::store

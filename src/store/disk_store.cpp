@@ -1,0 +1,336 @@
+#include "store/disk_store.hpp"
+
+#include <spdlog/spdlog.h>
+
+#include <algorithm>
+#include <system_error>
+
+#include "base/error.hpp"
+#include "store/catalog.hpp"
+#include "store/entry_cache.hpp"
+#include "store/faults.hpp"
+#include "store/journal_writer.hpp"
+#include "store/lane.hpp"
+
+namespace halvard::store {
+namespace {
+
+constexpr uint64_t kMiB = uint64_t{1} << 20;
+constexpr uint64_t kMinLimitBytes = 2 * kMiB;
+constexpr uint64_t kMaxFileBytes = 64 * kMiB;
+constexpr uint64_t kMaxReserveBytes = 1024 * kMiB;
+/// This much of the disk is always left to others, such as etcd.
+constexpr uint64_t kLeftToOthersBytes = 256 * kMiB;
+constexpr size_t kReaderThreads = 3;
+constexpr size_t kSurveyThreads = 8;
+/// A thin file is usually about to be trimmed away. Its entries are moved if it lasts this long.
+constexpr Duration kThinPatience = 2s;
+
+size_t size_of(const log::Entry& entry) {
+  return entry.head.size() + entry.state.size() + entry.body.size();
+}
+
+/// Everything here runs on the process's thread, but for what is handed to `readers_`.
+class DiskStore : public Store {
+ public:
+  DiskStore(DiskOptions options, Post post)
+      : options_(std::move(options)),
+        post_(std::move(post)),
+        files_(*options_.file_system),
+        lock_(files_.lock(options_.directory)),
+        file_bytes_(round_up(std::min(options_.limit_bytes / 32, kMaxFileBytes), kBlockBytes)),
+        notes_(load_value<Notes>(files_, options_.directory / kNotesFile).value_or(Notes())),
+        cache_(options_.cache_bytes),
+        catalog_(file_bytes_, [this](const JournalFile& file) { janitor_.retire(file); }),
+        janitor_(options_.file_system, options_.directory, file_bytes_) {
+    const uint32_t last = recover();
+    writer_.emplace(janitor_, last + 1, file_bytes_,
+                    [this](std::vector<Write> writes, Duration took, const std::string& failure) {
+                      later([this, writes = std::move(writes), took, failure]() mutable {
+                        finish(writes, took, failure);
+                      });
+                    });
+  }
+
+  void append(const SegmentId& segment, log::Entry entry,
+              std::function<void(WriteStatus)> done) override {
+    const bool fits = free_bytes() > unsynced_bytes_ + size_of(entry) &&
+                      catalog_.entries() < options_.max_entries;
+    submit({{segment, std::move(entry)}, fits ? WriteStatus::kSynced : WriteStatus::kFull},
+           {std::move(done)});
+  }
+
+  Pending read(const SegmentId& segment, Offset from, size_t max_bytes,
+               std::function<void(std::vector<log::Entry>)> done) override {
+    auto [handle, guarded] = Pending::guard(std::move(done));
+    fetch(segment, from, max_bytes, std::move(guarded));
+    return std::move(handle);
+  }
+
+  std::vector<SegmentId> segments() const override {
+    std::vector<SegmentId> ids;
+    for (const auto& [id, index] : catalog_.segments()) ids.push_back(id);
+    return ids;
+  }
+
+  std::vector<OffsetRange> held(const SegmentId& segment) const override {
+    const auto index = catalog_.segments().find(segment);
+    return index == catalog_.segments().end() ? std::vector<OffsetRange>() : index->second.held();
+  }
+
+  std::optional<Offset> seek(const SegmentId& segment, Pulse pulse) const override {
+    const auto index = catalog_.segments().find(segment);
+    return index == catalog_.segments().end() ? std::nullopt : index->second.seek(pulse);
+  }
+
+  void trim(const SegmentId& segment, Offset end) override {
+    catalog_.trim(segment, end);
+    compact();
+  }
+
+  void set_note(const std::string& key, Bytes value) override {
+    // A copy, so that a note does not keep a whole receive buffer alive.
+    janitor_.save_note(key, notes_[key] = Bytes::copy_of(value.span()));
+  }
+  const Notes& notes() const override { return notes_; }
+
+  size_t unsynced_bytes() const override { return unsynced_bytes_; }
+  uint64_t used_bytes() const override { return catalog_.used_bytes(); }
+
+  uint64_t free_bytes() const override {
+    // Two more files take space: the one being written, and the next.
+    const uint64_t taken = std::min(catalog_.used_bytes() + 2 * file_bytes_, options_.limit_bytes);
+    const uint64_t disk = std::max(janitor_.available_bytes(), kLeftToOthersBytes);
+    return std::min(options_.limit_bytes - taken, disk - kLeftToOthersBytes);
+  }
+
+  Space space() const override {
+    const uint64_t free = free_bytes();
+    if (free < kBlockBytes || catalog_.entries() >= options_.max_entries) return Space::kFull;
+    const uint64_t reserve = std::min(options_.limit_bytes / 4, kMaxReserveBytes);
+    const bool low =
+        free < reserve + unsynced_bytes_ || catalog_.entries() >= options_.max_entries / 4 * 3;
+    return low ? Space::kReserve : Space::kPlenty;
+  }
+
+  void add_to(Report& report) const override {
+    if (!failure_.empty()) report.problems.push_back("The disk failed: " + failure_ + ".");
+    for (const auto& [name, value] : counters_) report.metrics[name] = value;
+    report.metrics["disk_cache_bytes"] = static_cast<double>(cache_.bytes());
+    report.metrics["disk_entries"] = static_cast<double>(catalog_.entries());
+  }
+
+ private:
+  using Answer = std::function<void(std::vector<log::Entry>)>;
+
+  /// What to do when a write is over: tell its caller, or finish moving the entry from a slot.
+  struct Turn {
+    std::function<void(WriteStatus)> done;
+    std::optional<Slot> moved_from;
+  };
+
+  void submit(Write write, Turn turn) {
+    unsynced_bytes_ += size_of(write.stored.entry);
+    turns_.push_back(std::move(turn));
+    writer_->submit(std::move(write));
+  }
+
+  /// Any thread may call it.
+  void later(std::function<void()> action) {
+    post_([alive = std::weak_ptr(alive_), action = std::move(action)] {
+      if (!alive.expired()) action();
+    });
+  }
+
+  /// Loads the index, and returns the highest file number.
+  uint32_t recover() {
+    const std::vector<JournalFile> journal = list_journal(files_, options_.directory);
+    std::vector<std::future<Survey>> surveys;
+    Lane lane(kSurveyThreads);
+    for (const JournalFile& file : journal) {
+      auto task = std::make_shared<std::packaged_task<Survey()>>([this, file] {
+        Survey survey = survey_file(files_, options_.directory, file);
+        // A killed process may have written what it never synced.
+        if (survey.scan && !survey.contents.empty()) {
+          files_.open(options_.directory / file.name(), FileSystem::Mode::kWrite)->sync();
+        }
+        return survey;
+      });
+      surveys.push_back(task->get_future());
+      lane.run([task] { (*task)(); });
+    }
+    for (size_t file = 0; file < journal.size(); ++file) adopt(journal[file], surveys[file]);
+    return journal.empty() ? 0 : journal.back().number;
+  }
+
+  void adopt(const JournalFile& file, std::future<Survey>& future) {
+    Survey survey;
+    try {
+      survey = future.get();
+    } catch (const std::system_error& error) {
+      spdlog::error("{}; the file is left alone, and other log nodes hold its entries",
+                    error.what());
+      ++counters_["disk_corrupt_total"];
+      return;
+    }
+    if (survey.scan && survey.scan->corrupt > 0) {
+      spdlog::error("{} is corrupt in {} places", file.name(), survey.scan->corrupt);
+      counters_["disk_corrupt_total"] += static_cast<double>(survey.scan->corrupt);
+    }
+    if (survey.scan && survey.scan->torn) {
+      spdlog::info("the last write to {} is incomplete", file.name());
+      ++counters_["disk_torn_tails_total"];
+    }
+    if (survey.contents.empty()) return janitor_.retire(file);
+    if (survey.scan) janitor_.save_table(file, survey.contents);
+    for (const auto& [segment, places] : survey.contents) {
+      for (const Place& place : places) catalog_.hold(segment, file, place);
+    }
+    catalog_.finish_file();
+  }
+
+  void finish(std::vector<Write>& writes, Duration took, const std::string& failure) {
+    const std::weak_ptr<bool> alive = alive_;
+    const Instant now = std::chrono::steady_clock::now();
+    ++counters_["disk_syncs_total"];
+    counters_["disk_sync_seconds_total"] += to_seconds(took);
+    for (Write& write : writes) {
+      auto& [segment, entry] = write.stored;
+      const Offset offset = entry.offset;
+      const Turn turn = std::move(turns_.front());
+      turns_.pop_front();
+      unsynced_bytes_ -= size_of(entry);
+      const bool synced = write.status == WriteStatus::kSynced;
+      if (turn.moved_from) {
+        if (synced && lies_at(segment, offset, *turn.moved_from)) {
+          catalog_.hold(segment, write.file, write.place);
+        }
+        --moving_;
+        continue;
+      }
+      if (synced) {
+        catalog_.hold(segment, write.file, write.place);
+        cache_.add(*catalog_.find(segment, offset), std::move(entry), now);
+      }
+      turn.done(write.status);
+      if (alive.expired()) return;
+    }
+    if (failure.empty() && writes.back().status == WriteStatus::kSynced) compact();
+    if (failure.empty()) return;
+    if (!std::exchange(failure_, failure).empty()) return;
+    spdlog::error("{}; this process writes nothing more", failure);
+    if (options_.on_failure) options_.on_failure(failure);
+  }
+
+  bool lies_at(const SegmentId& segment, Offset offset, const Slot& slot) const {
+    const Slot* const current = catalog_.find(segment, offset);
+    return current != nullptr && *current == slot;
+  }
+
+  /// Answers from memory, or else from the one file that holds the first entry.
+  void fetch(const SegmentId& segment, Offset from, size_t max_bytes, Answer answer) {
+    std::vector<log::Entry> entries;
+    size_t bytes = 0;
+    while (const Slot* slot = catalog_.find(segment, from + entries.size())) {
+      const log::Entry* const entry = cache_.find(*slot);
+      if (entry == nullptr && entries.empty()) {
+        return load(segment, catalog_.places(segment, from, max_bytes),
+                    [=, this](std::vector<log::Entry> loaded) {
+                      if (loaded.empty()) return fetch(segment, from, max_bytes, answer);
+                      answer(std::move(loaded));
+                    });
+      }
+      bytes += slot->length;
+      if (entry == nullptr || (!entries.empty() && bytes > max_bytes)) break;
+      entries.push_back(*entry);
+    }
+    later([answer = std::move(answer), entries = std::move(entries)]() mutable {
+      answer(std::move(entries));
+    });
+  }
+
+  /// Reads held entries of one file up to the first bad one, which is then no longer held, unless
+  /// it was trimmed or written again in the meantime.
+  void load(const SegmentId& segment, const std::vector<Place>& places, const Answer& answer) {
+    ++counters_["disk_reads_total"];
+    const JournalFile file = catalog_.file_of(*catalog_.find(segment, places.front().offset));
+    readers_.run([=, this] {
+      later([=, this,
+             loaded = read_entries(files_, options_.directory, file, segment, places)]() mutable {
+        const Place* const bad = loaded.size() < places.size() ? &places[loaded.size()] : nullptr;
+        if (bad != nullptr && lies_at(segment, bad->offset, slot_of(file, *bad))) {
+          spdlog::error("entry {} of {} is damaged in {}", bad->offset, segment.stream,
+                        file.name());
+          ++counters_["disk_corrupt_total"];
+          catalog_.erase(segment, bad->offset);
+        }
+        answer(std::move(loaded));
+      });
+    });
+  }
+
+  /// Writes the last entries of a thin file again, so that an idle stream cannot pin it.
+  void compact() {
+    const Instant now = std::chrono::steady_clock::now();
+    const bool pressed = space() != Space::kPlenty;
+    if (moving_ > 0 || !failure_.empty() || (!pressed && now < next_compaction_)) return;
+    const std::optional<JournalFile> file = catalog_.thin_file();
+    if (!file || (!pressed && file->number > seen_thin_)) {
+      seen_thin_ = file ? file->number : 0;
+      next_compaction_ = now + kThinPatience;
+      return;
+    }
+    for (const auto& [segment, places] : catalog_.contents_of(*file)) move(segment, *file, places);
+  }
+
+  void move(const SegmentId& segment, const JournalFile& file, const std::vector<Place>& places) {
+    ++moving_;
+    load(segment, places, [=, this](std::vector<log::Entry> entries) {
+      moving_ += entries.size() - 1;
+      for (size_t entry = 0; entry < entries.size(); ++entry) {
+        submit({{segment, std::move(entries[entry])}}, {{}, slot_of(file, places[entry])});
+      }
+    });
+  }
+
+  DiskOptions options_;
+  Post post_;
+  FileSystem& files_;
+  std::shared_ptr<void> lock_;
+  uint64_t file_bytes_;
+  const std::shared_ptr<bool> alive_ = std::make_shared<bool>();
+
+  Notes notes_;
+  size_t unsynced_bytes_ = 0;
+  std::deque<Turn> turns_;
+  EntryCache cache_;
+  Catalog catalog_;
+  /// The reads and writes of the compaction under way.
+  size_t moving_ = 0;
+  uint32_t seen_thin_ = 0;
+  Instant next_compaction_;
+  std::string failure_;
+  std::map<std::string, double> counters_{{"disk_corrupt_total", 0}, {"disk_torn_tails_total", 0}};
+
+  // These own threads that use what is above, so they go first.
+  Janitor janitor_;
+  std::optional<JournalWriter> writer_;
+  Lane readers_{kReaderThreads};
+};
+
+}  // namespace
+
+std::unique_ptr<Store> open_disk_store(DiskOptions options, Post post) {
+  if (options.limit_bytes < kMinLimitBytes) {
+    throw Error("a log node's size limit must be at least {} MiB", kMinLimitBytes / kMiB);
+  }
+  try {
+    if (!options.file_system) options.file_system = file_system_for(options.directory);
+    options.file_system->make_directory(options.directory);
+    return std::make_unique<DiskStore>(std::move(options), std::move(post));
+  } catch (const std::system_error& error) {
+    throw Error("{}", error.what());
+  }
+}
+
+}  // namespace halvard::store

@@ -1,0 +1,63 @@
+#pragma once
+
+#include <future>
+
+#include "store/janitor.hpp"
+
+namespace halvard::store {
+
+/// One append on its way to the disk and back.
+struct Write {
+  StoredEntry stored;
+  /// Whatever is not `kSynced` on the way in is only passed on, to keep its turn.
+  WriteStatus status = WriteStatus::kSynced;
+
+  // Filled in for those that are synced.
+  JournalFile file;
+  Place place;
+};
+
+/// Writes and syncs appends on its own thread. All that arrive during one sync share the next.
+class JournalWriter {
+ public:
+  /// Called on that thread, in order. `failure` is empty until a write or sync has failed.
+  using Finished =
+      std::function<void(std::vector<Write> writes, Duration took, const std::string& failure)>;
+
+  /// It never adds to an old file, whose tail may be torn.
+  JournalWriter(Janitor& janitor, uint32_t first_number, uint64_t file_bytes, Finished finished);
+  ~JournalWriter();
+
+  /// The caller bounds the queue.
+  void submit(Write write);
+
+ private:
+  void work();
+  void place(Write write);
+  void flush();
+  void rotate();
+  void prepare();
+
+  Janitor& janitor_;
+  uint64_t file_bytes_;
+  Finished finished_;
+
+  // Only the thread touches these.
+  JournalFile name_;
+  std::unique_ptr<File> file_;
+  JournalFile next_name_;
+  std::future<std::unique_ptr<File>> next_file_;
+  Contents contents_;
+  Batch batch_;
+  size_t batch_bytes_ = 0;
+  std::vector<Write> batched_;
+  std::string failure_;
+
+  std::mutex mutex_;
+  std::condition_variable changed_;
+  std::vector<Write> queue_;
+  bool stopping_ = false;
+  std::jthread thread_;
+};
+
+}  // namespace halvard::store
