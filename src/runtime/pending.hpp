@@ -35,6 +35,8 @@ class [[nodiscard]] Pending {
   /// True until the callback starts or is cancelled.
   bool waiting() const { return waiting_ && *waiting_; }
   void cancel() { waiting_.reset(); }
+  /// Expires on cancelling, so that a timer queue need not wake up for a cancelled callback.
+  std::weak_ptr<const void> watch() const { return waiting_; }
 
  private:
   std::shared_ptr<bool> waiting_;
