@@ -62,6 +62,7 @@ class Access {
   TokenTable table_;
   int64_t revision_ = 0;
   Pending refreshing_;
+  Pending saving_;
 };
 
 }  // namespace halvard::shell

@@ -20,6 +20,10 @@ struct Route {
   uint16_t port = 0;
 };
 
+bool is_loopback(const std::string& host);
+/// The address that a server on `host` binds: the host itself if it is loopback, or else any.
+std::string listening_address(const std::string& host);
+
 /// How a process proves who it is, and recognises the cluster.
 struct Credentials {
   /// The certificate of the cluster's authority, as PEM text.

@@ -17,6 +17,8 @@ class context;
 
 namespace halvard::shell {
 
+class EtcdClient;
+
 /// The `Env` of a real process: one event loop on the thread that calls `run`. A program may have
 /// several, on different threads. It must outlive its links and whatever else uses it.
 class RealEnv final : public Env {
@@ -44,8 +46,11 @@ class RealEnv final : public Env {
 
   /// For code with sockets of its own.
   boost::asio::io_context& io();
-  /// Checks outsiders' tokens. From the first call on it follows their list in etcd.
+  /// Checks outsiders' tokens. From the first call on it follows their list in etcd, and
+  /// `listen` takes outsiders' links too.
   Access& access();
+  /// For looking after etcd's members.
+  EtcdClient& etcd();
   /// For an HTTPS server: shows this host's certificate and asks for none.
   boost::asio::ssl::context& https_server_context();
   /// For a client: accepts only certificates from the cluster's authority.

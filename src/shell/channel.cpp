@@ -1,0 +1,95 @@
+#include "shell/channel.hpp"
+
+#include <sys/socket.h>
+
+#include <boost/asio/io_context.hpp>
+
+namespace halvard::shell {
+
+Channel::Channel(boost::asio::io_context& io, Descriptor socket, std::unique_ptr<TlsSession> tls)
+    : socket_(io, socket.release()), tls_(std::move(tls)) {}
+
+void Channel::handshake(std::function<void()> done) {
+  const bool finished = !tls_ || tls_->handshake(failure_);
+  const bool flushed = flush();
+  if (!failure_.empty() || (finished && flushed)) return done();
+  when(flushed ? Wait::wait_read : Wait::wait_write,
+       [this, done = std::move(done)] { handshake(done); });
+}
+
+size_t Channel::read(std::span<const iovec> into) {
+  if (!failure_.empty()) return 0;
+  if (tls_) return tls_->read(into, failure_);
+  const ssize_t count =
+      ::readv(socket_.native_handle(), into.data(), static_cast<int>(into.size()));
+  if (count > 0) return static_cast<size_t>(count);
+  if (count == 0) {
+    failure_ = kPeerClosed;
+  } else if (errno != EAGAIN && errno != EINTR) {
+    failure_ = last_error();
+  }
+  return 0;
+}
+
+size_t Channel::write(std::span<const iovec> from) {
+  if (!tls_) return send(from);
+  if (!flush() || write_failed_) return 0;
+  const size_t taken = tls_->encrypt(from);
+  if (taken == 0) write_failed_ = true;
+  flush();
+  return taken;
+}
+
+bool Channel::flush() {
+  if (!tls_ || tls_->unsent().empty()) return true;
+  const iovec piece{tls_->unsent().data(), tls_->unsent().size()};
+  tls_->mark_sent(send({&piece, 1}));
+  return write_failed_ || tls_->unsent().empty();
+}
+
+size_t Channel::send(std::span<const iovec> from) {
+  if (write_failed_) return 0;
+  msghdr message{};
+  message.msg_iov = const_cast<iovec*>(from.data());  // NOLINT(*-const-cast): it is only read
+  message.msg_iovlen = from.size();
+  const ssize_t count = ::sendmsg(socket_.native_handle(), &message, MSG_NOSIGNAL);
+  if (count >= 0) return static_cast<size_t>(count);
+  if (errno != EAGAIN && errno != EINTR) write_failed_ = true;
+  return 0;
+}
+
+void Channel::when(Wait what, std::function<void()> callback) {
+  socket_.async_wait(what, [self = shared_from_this(), callback = std::move(callback)](
+                               const boost::system::error_code& /*error*/) {
+    if (self->socket_.is_open()) callback();
+  });
+}
+
+void Channel::when_readable(std::function<void()> callback) {
+  when(Wait::wait_read, std::move(callback));
+}
+
+void Channel::when_writable(std::function<void()> callback) {
+  when(Wait::wait_write, std::move(callback));
+}
+
+bool Channel::peer_is_member() {
+  if (tls_) return tls_->peer_has_certificate();
+  ucred peer{};
+  socklen_t size = sizeof peer;
+  return ::getsockopt(socket_.native_handle(), SOL_SOCKET, SO_PEERCRED, &peer, &size) == 0 &&
+         (peer.uid == ::geteuid() || peer.uid == 0);
+}
+
+void Channel::finish_writing() {
+  ::shutdown(socket_.native_handle(), SHUT_WR);
+}
+
+void Channel::close(std::string reason) {
+  if (failure_.empty()) failure_ = std::move(reason);
+  write_failed_ = true;
+  boost::system::error_code ignored;
+  socket_.close(ignored);
+}
+
+}  // namespace halvard::shell

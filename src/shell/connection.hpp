@@ -1,0 +1,71 @@
+#pragma once
+
+#include <functional>
+#include <memory>
+#include <optional>
+
+#include "runtime/link.hpp"
+#include "shell/access.hpp"
+#include "shell/channel.hpp"
+#include "shell/framing.hpp"
+#include "shell/loop.hpp"
+
+namespace halvard::shell {
+
+/// Carries a link's messages over a channel. It outlives its `Link` for as long as it takes to
+/// send what was queued.
+class Connection : public std::enable_shared_from_this<Connection> {
+ public:
+  explicit Connection(Loop& loop) : loop_(loop) {}
+  ~Connection();
+  Connection(const Connection&) = delete;
+  Connection& operator=(const Connection&) = delete;
+
+  /// Makes the one `Link` that gets this connection's callbacks.
+  std::unique_ptr<Link> make_link();
+  /// Starts to send and to deliver. Until then messages are queued.
+  void attach(std::shared_ptr<Channel> channel);
+  /// Names a peer that is one of the cluster's own, or an outsider with its rights.
+  void admit_member(const std::string& name);
+  void admit_outsider(Principal principal);
+
+  void send(Packet packet);
+  /// Closes, and tells the link why.
+  void fail(const std::string& reason);
+  /// The same, after telling the peer why.
+  void refuse(const std::string& reason);
+  bool open() const { return phase_ == Phase::kOpen; }
+
+  /// Sees each message before the link does, and returns whether it has dealt with it.
+  std::function<bool(const Message&)> intercept;
+  /// Keeps an attempt to connect alive.
+  std::shared_ptr<void> opening;
+  Inbox inbox;
+
+ private:
+  class Handle;
+  enum class Phase { kOpen, kLingering, kClosed };
+
+  void schedule_read();
+  void read();
+  bool read_once();
+  void deliver();
+  void write();
+  void notify_closed(const std::string& reason);
+  void linger();
+  void close();
+
+  Loop& loop_;
+  std::shared_ptr<Channel> channel_;
+  Link* link_ = nullptr;
+  Phase phase_ = Phase::kOpen;
+  Outbox outbox_;
+  Traffic* traffic_ = nullptr;
+  Principal peer_;
+  bool reading_ = true;
+  bool read_scheduled_ = false;
+  bool write_scheduled_ = false;
+  Pending lingering_;
+};
+
+}  // namespace halvard::shell

@@ -1,0 +1,67 @@
+#pragma once
+
+#include <list>
+#include <map>
+#include <memory>
+
+#include "runtime/role.hpp"
+#include "shell/connection.hpp"
+#include "shell/network.hpp"
+
+namespace halvard::shell {
+
+/// Accepts connections, and lets a peer through once it has proved who it is. Outsiders are held to
+/// their own protocols and limits, and are shut out when their token is revoked.
+class Listener {
+ public:
+  /// Throws `Error` if the route's socket or port cannot be had.
+  Listener(Loop& loop, TlsContexts& tls, Address own, const Route& route);
+  ~Listener();
+  Listener(const Listener&) = delete;
+  Listener& operator=(const Listener&) = delete;
+
+  std::function<void(std::unique_ptr<Link>)> accept;
+  std::function<Report()> report;
+  /// While this is null, only members get in.
+  const Access* access = nullptr;
+
+ private:
+  struct Port {
+    std::shared_ptr<Channel> ready;
+    int socket = -1;
+    bool tls = false;
+    Pending retry;
+  };
+  /// A peer that has not greeted yet.
+  struct Stranger {
+    std::shared_ptr<Channel> channel;
+    std::shared_ptr<Connection> connection;
+    Pending deadline;
+  };
+  struct Outsider {
+    std::string token;
+    std::weak_ptr<Connection> connection;
+  };
+
+  void add_port(Descriptor socket, bool tls);
+  void accept_from(Port& port);
+  void meet(Descriptor socket, bool tls);
+  void dismiss(uint64_t id);
+  void greet(uint64_t id, const Message& message);
+  std::string admit(const Hello& hello, Stranger& stranger);
+  bool screen(Connection& connection, bool member, const Message& message) const;
+  void recheck_tokens();
+
+  Loop& loop_;
+  TlsContexts& tls_;
+  Address own_;
+  std::list<Port> ports_;
+  uint64_t next_id_ = 0;
+  std::map<uint64_t, Stranger> strangers_;
+  std::vector<Outsider> outsiders_;
+  /// The links of a process whose role accepts none. They serve only for reports.
+  std::map<uint64_t, std::unique_ptr<Link>> unclaimed_;
+  Pending rechecking_;
+};
+
+}  // namespace halvard::shell

@@ -1,0 +1,23 @@
+#pragma once
+
+#include <cstddef>
+#include <map>
+#include <string>
+
+namespace halvard::shell {
+
+/// Makes `malloc` reuse large buffers, keeping up to about this much freed memory. By default it
+/// maps and unmaps each, and the page faults cost more than filling the buffer does.
+void retain_freed_memory(size_t bytes);
+
+/// Raises the limit on open files as far as is allowed.
+void allow_many_files();
+
+/// Sends spdlog's messages to standard error as `time=… level=… process=… message="…"` lines.
+/// A flood is cut to a few lines a second, and the next line says how many were left out.
+void start_logging(const std::string& process);
+
+/// `pid`, `cpu_seconds_total`, `resident_bytes` and `private_bytes`. Empty if there is no process.
+std::map<std::string, double> usage_of(int pid);
+
+}  // namespace halvard::shell
