@@ -153,7 +153,7 @@ class Cluster:
         )
 
     def signal(self, process, how):
-        """Signals a process from `status`. Fails if it is gone, since the fault then never fired."""
+        """Signals a process from `status`. Fails if it is gone, as the fault then never fired."""
         victim = psutil.Process(process["pid"])
         assert victim.environ().get(MARK) == str(self.directory), f"{process} is not ours"
         victim.send_signal(how)
