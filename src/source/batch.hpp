@@ -47,6 +47,12 @@ struct Batch {
 /// Throws `Error` if the lengths differ or pass `kMaxBatchEvents`.
 Batch event_batch(Pulse pulse, std::span<const uint32_t> pixels, std::span<const int32_t> tofs_ns);
 
+/// What `checksum` must be, for the batch's pulse and blocks.
+uint64_t checksum_of(const Batch& batch);
+
+/// Which of the limits above a batch passes, if any.
+[[nodiscard]] std::optional<std::string> check_size(const Batch& batch);
+
 /// Roughly the memory that a batch holds. Buffers and flow control count in this measure.
 size_t weight_of(const Batch& batch);
 

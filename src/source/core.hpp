@@ -42,7 +42,7 @@ class SourceCore {
 
   /// The caller holds back while this is false. Room comes with an outcome.
   virtual bool has_room() const = 0;
-  /// Returns the batch's number. Only before `sign_off`, `abandon` and `on_failed`.
+  /// Returns the batch's number. Once the life is over, it is refused.
   virtual uint64_t send(Batch batch) = 0;
   /// Stops for good. Every batch that is still waiting gets its outcome from inside this call.
   virtual void abandon(const std::string& reason) = 0;

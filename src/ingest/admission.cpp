@@ -1,0 +1,132 @@
+#include "ingest/admission.hpp"
+
+#include <algorithm>
+#include <cmath>
+#include <map>
+
+#include "instrument/spelling.hpp"
+
+namespace halvard::ingest {
+namespace {
+
+using Cause = std::optional<std::string>;
+
+Cause check_kind(const SourceSpec& spec, const Batch& batch) {
+  if (!batch.blocks.empty() && spec.kind != SourceKind::kDetector &&
+      spec.kind != SourceKind::kMonitor) {
+    return fmt::format("'{}' is not a detector or a monitor, so it cannot send events", spec.name);
+  }
+  if (!batch.pulses.empty() && spec.kind != SourceKind::kTiming) {
+    return fmt::format("'{}' is not the timing system, so it cannot declare pulses", spec.name);
+  }
+  if (!batch.readings.empty() && spec.kind != SourceKind::kSensors) {
+    return fmt::format("'{}' has no sensors, so it cannot send readings", spec.name);
+  }
+  return std::nullopt;
+}
+
+Cause check_values(const SourceSpec& spec, const Batch& batch) {
+  for (const Reading& reading : batch.readings) {
+    if (std::ranges::find(spec.sensors, reading.name, &Sensor::name) == spec.sensors.end()) {
+      std::vector<std::string_view> names;
+      for (const Sensor& sensor : spec.sensors) names.emplace_back(sensor.name);
+      if (check_name(reading.name)) return "a reading's name is not that of a sensor";
+      return fmt::format("'{}' has no sensor '{}'; {}", spec.name, reading.name,
+                         suggest(reading.name, names));
+    }
+    if (!std::isfinite(reading.value)) {
+      return fmt::format("the reading of '{}' is not a finite number", reading.name);
+    }
+  }
+  for (const PulseInfo& info : batch.pulses) {
+    if (!std::isfinite(info.charge_uah) || info.charge_uah < 0) {
+      return fmt::format("pulse {} has a proton charge of {}", info.pulse, info.charge_uah);
+    }
+  }
+  return std::nullopt;
+}
+
+Cause check_pulses(const StreamState& state, const Batch& batch) {
+  std::map<Pulse, uint64_t> items;
+  if (!batch.blocks.empty()) items[batch.pulse];
+  for (const Reading& reading : batch.readings) ++items[reading.pulse];
+  for (const PulseInfo& info : batch.pulses) ++items[info.pulse];
+
+  const Pulse highest = std::max(batch.closed, items.empty() ? Pulse{} : items.rbegin()->first);
+  if (highest >= kPulseLimit) {
+    return fmt::format("pulse {} is wild: pulse IDs are below {}", highest, kPulseLimit);
+  }
+  if (!items.empty() && items.begin()->first < state.closed) {
+    return fmt::format("pulse {} is closed: this source's first open pulse is {}",
+                       items.begin()->first, state.closed);
+  }
+  for (const OpenEntry& open : state.open) items[open.saved.pulse] += open.saved.items;
+  for (const auto& [pulse, count] : items) {
+    if (state.timing && count > 1) return fmt::format("pulse {} is declared twice", pulse);
+    if (count > kMaxPulseReadings) {
+      return fmt::format("pulse {} would have over {} readings", pulse, kMaxPulseReadings);
+    }
+  }
+  if (std::cmp_greater(std::distance(items.lower_bound(batch.closed), items.end()),
+                       kMaxOpenPulses)) {
+    return fmt::format("over {} pulses would be open: close the earlier ones", kMaxOpenPulses);
+  }
+  return std::nullopt;
+}
+
+/// The timing system's first pulse ever may be anything. After that it must announce a jump.
+Cause check_jump(const Instrument& instrument, const StreamState& state, const Batch& batch) {
+  if (!state.timing || batch.jump) return std::nullopt;
+  std::vector<Pulse> steps{batch.closed};
+  for (const PulseInfo& info : batch.pulses) steps.push_back(info.pulse);
+  std::ranges::sort(steps);
+  Pulse known = state.open.empty() ? state.closed : state.open.back().saved.pulse;
+  for (const Pulse step : steps) {
+    if (known != Pulse{} && step > known + allowed_lead(instrument)) {
+      return fmt::format("pulse {} is wild: timing is at pulse {}, and announced no jump", step,
+                         known);
+    }
+    known = std::max(known, step);
+  }
+  return std::nullopt;
+}
+
+}  // namespace
+
+Verdict judge(const Instrument& instrument, SourceIndex source, const StreamState& state,
+              const Batch& batch) {
+  Verdict verdict;
+  Cause cause;
+  if (!batch.blocks.empty()) {
+    if (auto index = events::index_blocks(batch.blocks.span())) verdict.index = std::move(*index);
+    if (batch.checksum != checksum_of(batch)) {
+      cause = fmt::format("the events of pulse {} do not match their checksum", batch.pulse);
+    } else if (verdict.index.ends.empty()) {
+      cause = fmt::format("the events of pulse {} are not whole blocks", batch.pulse);
+    } else if (verdict.index.events > kMaxBatchEvents) {
+      cause = fmt::format("a batch holds at most {} events", kMaxBatchEvents);
+    }
+  }
+  if (!state.session.ended.empty()) cause = state.session.ended;
+  if (!cause) cause = check_size(batch);
+  if (!cause) cause = check_kind(instrument.sources[source], batch);
+  if (!cause) cause = check_values(instrument.sources[source], batch);
+  if (!cause) cause = check_pulses(state, batch);
+  if (!cause) cause = check_jump(instrument, state, batch);
+  verdict.refusal = cause.value_or("");
+  return verdict;
+}
+
+Pulse reach_of(const Batch& batch) {
+  Pulse reach = batch.closed;
+  if (!batch.blocks.empty()) reach = std::max(reach, batch.pulse + 1);
+  for (const Reading& reading : batch.readings) reach = std::max(reach, reading.pulse + 1);
+  for (const PulseInfo& info : batch.pulses) reach = std::max(reach, info.pulse + 1);
+  return reach;
+}
+
+uint64_t allowed_lead(const Instrument& instrument) {
+  return std::max(uint64_t{64}, static_cast<uint64_t>(10 * instrument.pulse_hz));
+}
+
+}  // namespace halvard::ingest

@@ -1,0 +1,31 @@
+#pragma once
+
+#include <string>
+
+#include "events/blocks.hpp"
+#include "ingest/state.hpp"
+#include "instrument/instrument.hpp"
+
+namespace halvard::ingest {
+
+/// The most readings that one pulse may have from one source.
+inline constexpr uint64_t kMaxPulseReadings = uint64_t{1} << 16;
+
+struct Verdict {
+  /// Why the batch is refused. Empty if it may be saved.
+  std::string refusal;
+  events::BlockIndex index;
+};
+
+/// Judges a batch by its stream's state alone. For a source other than the timing system, the
+/// caller must still hold `reach_of` against the timing stream.
+Verdict judge(const Instrument& instrument, SourceIndex source, const StreamState& state,
+              const Batch& batch);
+
+/// One past the highest pulse that a batch tells about or closes.
+Pulse reach_of(const Batch& batch);
+
+/// How far beyond a watermark a pulse ID may lie without being wild: ten seconds' worth.
+uint64_t allowed_lead(const Instrument& instrument);
+
+}  // namespace halvard::ingest

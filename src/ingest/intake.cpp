@@ -1,0 +1,213 @@
+#include "ingest/intake.hpp"
+
+#include <utility>
+
+namespace halvard::ingest {
+namespace {
+
+// A pulse ID far ahead may be a jump that the timing stream has not told of yet, so it waits.
+// It is wild once timing has gone on without jumping, or after a longer time if timing stands
+// still.
+constexpr Duration kWildWait = 200ms;
+constexpr Duration kWildWaitWithoutTiming = 3s;
+constexpr Duration kAnnouncedJumpWait = 60s;
+constexpr Duration kHoldPoll = 20ms;
+/// A pulse's time may be old, as in a backlog. One this far in the future means a wrong clock.
+constexpr Duration kClockTolerance = 60s;
+
+}  // namespace
+
+Intake::Intake(const Context& context, Link& link, Stream& stream, SourceIndex source,
+               const source::Open& open)
+    : context_(context),
+      link_(link),
+      stream_(stream),
+      source_(source),
+      open_(open),
+      fresh_writer_(!stream.held()) {
+  stream_.attach(*this);
+  on_progress();
+}
+
+Intake::~Intake() {
+  stream_.detach(*this);
+}
+
+void Intake::on_progress() {
+  if (stream_.scribe() == nullptr) return;
+  if (phase_ == Phase::kOpening) confirm();
+  if (phase_ == Phase::kConfirming && stream_.committed(confirmed_by_)) admit();
+  if (phase_ == Phase::kSending) acknowledge();
+}
+
+/// Nothing is concluded from the state until it is known to be both committed and the newest.
+void Intake::confirm() {
+  if (stream_.congested()) return;
+  Scribe& scribe = *stream_.scribe();
+  if (scribe.state().session.id != open_.session && !open_.established) {
+    scribe.begin_session(open_.session);
+  } else if (!fresh_writer_) {
+    scribe.probe();
+  }
+  confirmed_by_ = scribe.next();
+  phase_ = Phase::kConfirming;
+}
+
+void Intake::admit() {
+  const Scribe& scribe = *stream_.scribe();
+  const StreamState& state = scribe.state();
+  if (state.session.id != open_.session) {
+    return reject(fmt::format("another source has connected as '{}'", open_.source));
+  }
+  if (state.joined || !state.session.ended.empty()) {
+    phase_ = Phase::kSending;
+    last_sequence_ = state.session.settled.through;
+    link_.send(source::Welcome{state.session.settled, scribe.standing(), state.session.ended});
+    return send_tick();
+  }
+  phase_ = Phase::kJoining;
+  joining_ = std::make_unique<Router::Errand>(context_.router,
+                                              Order{.join = Join{source_, state.signed_off + 1}},
+                                              [this](const CommandReply& reply) {
+                                                stream_.scribe()->join(reply.at);
+                                                confirmed_by_ = stream_.scribe()->next();
+                                                phase_ = Phase::kConfirming;
+                                              });
+}
+
+void Intake::take(source::Parcel parcel) {
+  // Parcels that crossed with `Dropped` are sent again after the next `Welcome`.
+  if (phase_ != Phase::kSending) return;
+  if (parcel.sequence != ++last_sequence_) {
+    return reject(fmt::format("parcel {} came where {} was due", parcel.sequence, last_sequence_));
+  }
+  if (unacknowledged_bytes_ >= source::kMaxFlightBytes || parcel.settled >= parcel.sequence ||
+      parcel.sequence - parcel.settled > source::kMaxFlightParcels ||
+      arrivals_.size() + written_.size() >= source::kMaxFlightParcels) {
+    return reject("too much was sent without waiting for acknowledgements");
+  }
+  const size_t weight = weight_of(parcel.batch);
+  unacknowledged_bytes_ += weight;
+  arrivals_.push_back({std::move(parcel), context_.env.now(), weight, context_.timing.closed});
+  drain();
+}
+
+void Intake::drain() {
+  holding_.clear();
+  while (!arrivals_.empty()) {
+    Arrival& next = arrivals_.front();
+    if (!next.verdict) {
+      next.verdict =
+          judge(context_.instrument, source_, stream_.scribe()->state(), next.parcel.batch);
+    }
+    if (next.verdict->refusal.empty() && hold(next)) {
+      if (!retrying_.waiting()) retrying_ = context_.env.after(kHoldPoll, [this] { drain(); });
+      return;
+    }
+    write(std::move(next));
+    arrivals_.pop_front();
+  }
+}
+
+bool Intake::hold(Arrival& arrival) {
+  const Batch& batch = arrival.parcel.batch;
+  const StreamState& state = stream_.scribe()->state();
+  const Pulse timing = context_.timing.closed;
+  const Pulse reach = reach_of(batch);
+  if (source_ != kTimingSource &&
+      reach > std::max(state.closed, timing) + allowed_lead(context_.instrument)) {
+    Duration limit = kWildWaitWithoutTiming;
+    if (timing > arrival.timing && timing > state.reach) limit = kWildWait;
+    if (batch.jump) limit = kAnnouncedJumpWait;
+    if (context_.env.now() - arrival.at >= limit) {
+      arrival.verdict->refusal =
+          fmt::format("pulse {} is wild: this source is at pulse {}, and timing at {}", reach - 1,
+                      state.closed, timing);
+      return false;
+    }
+    holding_ = fmt::format("Pulse {} is waiting for the timing system to jump there.", reach - 1);
+  } else if (!batch.blocks.empty() && !stream_.has_room()) {
+    holding_ = stream_.trouble();
+  }
+  return !holding_.empty();
+}
+
+void Intake::write(Arrival arrival) {
+  const Verdict& verdict = *arrival.verdict;
+  StreamCounts& counts = stream_.counts();
+  if (verdict.refusal.empty()) {
+    counts.events += verdict.index.events;
+    counts.bytes += arrival.parcel.batch.blocks.size();
+  } else {
+    ++counts.refused_batches;
+    counts.refused_events += verdict.index.events;
+    stream_.complain(fmt::format("A batch was refused: {}.", verdict.refusal));
+  }
+  for (const PulseInfo& info : arrival.parcel.batch.pulses) {
+    if (info.time_ns > context_.env.wall_ns() + kClockTolerance.count()) {
+      stream_.complain(fmt::format(
+          "Pulse {} has a time in the future: a clock is wrong. Counts do not depend on it.",
+          info.pulse));
+    }
+  }
+  const uint64_t sequence = arrival.parcel.sequence;
+  stream_.scribe()->take(std::move(arrival.parcel), std::move(*arrival.verdict));
+  written_.push_back({stream_.scribe()->next(), sequence, arrival.at, arrival.weight});
+}
+
+void Intake::acknowledge() {
+  source::Ack ack;
+  for (; !written_.empty() && stream_.committed(written_.front().end); written_.pop_front()) {
+    ack.through = written_.front().sequence;
+    unacknowledged_bytes_ -= written_.front().weight;
+    ++stream_.counts().acknowledgements;
+    stream_.counts().acknowledgement_time += context_.env.now() - written_.front().arrived_at;
+  }
+  if (ack.through == 0) return;
+  ack.refusals = stream_.scribe()->state().session.settled.refusals;
+  link_.send(ack);
+}
+
+source::Pong Intake::pong() const {
+  if (!holding_.empty()) return {written_.empty(), holding_};
+  if (phase_ == Phase::kJoining) return {false, "The timing stream has not recorded the join yet."};
+  return {false, stream_.trouble()};
+}
+
+void Intake::on_timing() {
+  if (phase_ != Phase::kSending) return;
+  drain();
+  send_tick();
+}
+
+void Intake::send_tick() {
+  const Instrument& instrument = context_.instrument;
+  if (instrument.sources[source_].kind != SourceKind::kSensors || link_.backlog_bytes() > 0) return;
+  const Pulse closed = context_.timing.closed;
+  const uint64_t left = instrument.window_pulses - closed.value % instrument.window_pulses;
+  link_.send(source::Tick{closed, closed + (context_.timing.idle ? 0 : left),
+                          static_cast<int64_t>(1e9 / instrument.pulse_hz)});
+}
+
+void Intake::on_dropped() {
+  link_.send(source::Dropped{});
+  leave();
+}
+
+void Intake::reject(std::string reason) {
+  stream_.complain(fmt::format("A connection was turned away: {}.", reason));
+  link_.send(source::Rejected{std::move(reason)});
+  leave();
+  stream_.detach(*this);
+}
+
+void Intake::leave() {
+  phase_ = Phase::kOver;
+  joining_.reset();
+  retrying_.cancel();
+  arrivals_.clear();
+  written_.clear();
+  holding_.clear();
+}
+
+}  // namespace halvard::ingest

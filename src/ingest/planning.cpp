@@ -1,0 +1,159 @@
+#include "ingest/planning.hpp"
+
+#include <algorithm>
+#include <cmath>
+
+#include "ingest/timeline.hpp"
+#include "instrument/spelling.hpp"
+#include "instrument/validate.hpp"
+
+namespace halvard::ingest {
+namespace {
+
+using Kind = Command::Kind;
+
+template <class... Args>
+CommandReply refuse(fmt::format_string<Args...> text, Args&&... args) {
+  return {.error = fmt::format(text, std::forward<Args>(args)...)};
+}
+
+std::optional<std::string> check_preset(const Instrument& instrument, const Preset& preset) {
+  for (const double amount : {preset.seconds, preset.charge_uah}) {
+    if (!std::isfinite(amount) || amount < 0) return fmt::format("a preset cannot be {}", amount);
+  }
+  if (preset.monitor.empty()) return std::nullopt;
+  const auto source = instrument.find_source(preset.monitor);
+  if (source && instrument.sources[*source].kind == SourceKind::kMonitor) return std::nullopt;
+  return fmt::format("there is no monitor '{:.64}'", preset.monitor);
+}
+
+CommandReply start_run(Pulse closed, const Command& command, TimingState& state, Record& record) {
+  Pulse begin = command.at.value_or(closed);
+  if (!state.runs.empty()) {
+    const RunPlan& last = state.runs.back();
+    if (!last.end) return refuse("run {} has not been stopped", last.id);
+    if (command.at && begin < *last.end) {
+      return refuse("run {} goes on until pulse {}", last.id, *last.end);
+    }
+    begin = std::max(begin, *last.end);
+  }
+  if (state.runs.size() >= kMaxPlanned) return refuse("{} runs are planned already", kMaxPlanned);
+  state.runs.push_back({.id = ++state.last_run,
+                        .title = command.name,
+                        .begin = begin,
+                        .preset = command.preset,
+                        .started_by = command.by});
+  record.runs.push_back(state.runs.back());
+  return {.at = begin, .run = state.last_run};
+}
+
+CommandReply stop_run(Pulse closed, const Command& command, TimingState& state, Record& record) {
+  const Pulse at = command.at.value_or(closed);
+  const auto run = std::ranges::find_if(state.runs, [&](const RunPlan& plan) {
+    return command.run == kNoRun ? plan.end.value_or(at) >= at : plan.id == command.run;
+  });
+  if (run == state.runs.end()) {
+    if (command.run > state.last_run) return refuse("there is no run {}", command.run);
+    if (command.run != kNoRun) return refuse("run {} has already stopped", command.run);
+    return command.at ? refuse("no run is going on at pulse {}", at) : refuse("no run is going on");
+  }
+  if (run->end && *run->end < at) return refuse("run {} stops at pulse {}", run->id, *run->end);
+  if (command.at && at < run->begin) {
+    return refuse("run {} does not begin until pulse {}", run->id, run->begin);
+  }
+  CommandReply reply{.at = at, .run = run->id};
+  const bool cancelled = at < run->begin;
+  run->begin = std::min(run->begin, at);
+  run->end = at;
+  run->stopped_by = command.by;
+  record.runs.push_back(*run);
+  if (cancelled) state.runs.erase(run);
+  return reply;
+}
+
+CommandReply plan_settings(const Instrument& instrument, Settings settings, Pulse closed,
+                           Command command, TimingState& state) {
+  const Pulse at = command.at.value_or(closed);
+  command.at = at;
+  CommandReply reply{.at = at};
+  if (command.kind == Kind::kSetHistogram) {
+    reply.histogram = command.histogram.id = state.last_histogram + 1;
+  }
+  std::vector<Command> planned = state.planned;
+  const uint64_t id = command.id;
+  planned.insert(std::ranges::upper_bound(planned, command.at, {}, &Command::at),
+                 std::move(command));
+
+  size_t ahead = 0;
+  size_t ranges = 0;
+  for (const Command& step : planned) {
+    auto cause = change_settings(settings, step);
+    if (!cause) cause = check_settings(instrument, settings);
+    if (cause && step.id == id) return refuse("{}", *cause);
+    if (cause) return refuse("the change planned for pulse {} would fail: {}", *step.at, *cause);
+    if (*step.at > closed) {
+      ++ahead;
+      ranges += step.mask.size() + step.histogram.region.size();
+    }
+  }
+  if (ahead > kMaxPlanned || ranges > kMaxPlannedRanges) {
+    return refuse("at most {} changes, with {} pixel ranges in all, can be planned ahead",
+                  kMaxPlanned, kMaxPlannedRanges);
+  }
+  state.planned = std::move(planned);
+  state.last_histogram = std::max(state.last_histogram, reply.histogram);
+  return reply;
+}
+
+}  // namespace
+
+bool changes_settings(const Command& command) {
+  return command.kind == Kind::kSetHistogram || command.kind == Kind::kRemoveHistogram ||
+         command.kind == Kind::kSetMask || command.kind == Kind::kSetVetoMask;
+}
+
+std::optional<std::string> check_command(const Instrument& instrument, const Command& command) {
+  if (command.id == 0) return "a command needs an id";
+  if (command.at >= kPulseLimit) return fmt::format("pulse IDs are below {}", kPulseLimit);
+  if (std::max({command.name.size(), command.by.size(), command.histogram.name.size(),
+                command.histogram.monitor.size(), command.preset.monitor.size()}) >
+      kMaxTitleBytes) {
+    return fmt::format("a title or a name has at most {} bytes", kMaxTitleBytes);
+  }
+  switch (command.kind) {
+    case Kind::kStartRun:
+      return check_preset(instrument, command.preset);
+    case Kind::kSetHistogram:
+      return check_histogram(instrument, command.histogram);
+    case Kind::kSetMask:
+      return check_ranges(instrument, command.mask);
+    case Kind::kCloseSource:
+      if (command.at) return "a source is closed at once, not at a stated pulse";
+      return check_source_name(instrument, command.name);
+    case Kind::kStopRun:
+    case Kind::kRemoveHistogram:
+    case Kind::kSetVetoMask:
+      return std::nullopt;
+  }
+  return "this kind of command is not known";
+}
+
+std::optional<std::string> check_source_name(const Instrument& instrument, std::string_view name) {
+  if (instrument.find_source(name)) return std::nullopt;
+  if (auto cause = check_name(name)) return "that is not a source's name: " + *cause;
+  std::vector<std::string_view> names;
+  for (const SourceSpec& source : instrument.sources) names.emplace_back(source.name);
+  return fmt::format("{} has no source '{}'; {}", instrument.name, name, suggest(name, names));
+}
+
+CommandReply plan(const Instrument& instrument, const std::optional<Settings>& settings,
+                  Pulse closed, Command command, TimingState& state, Record& record) {
+  if (command.at && *command.at < closed) {
+    return refuse("pulse {} has passed: the next possible one is {}", *command.at, closed);
+  }
+  if (command.kind == Kind::kStartRun) return start_run(closed, command, state, record);
+  if (command.kind == Kind::kStopRun) return stop_run(closed, command, state, record);
+  return plan_settings(instrument, *settings, closed, std::move(command), state);
+}
+
+}  // namespace halvard::ingest

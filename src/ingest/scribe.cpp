@@ -1,0 +1,205 @@
+#include "ingest/scribe.hpp"
+
+#include <algorithm>
+#include <utility>
+
+#include "ingest/planning.hpp"
+
+namespace halvard::ingest {
+namespace {
+
+auto first_from(std::vector<OpenEntry>& open, Pulse pulse) {
+  return std::ranges::lower_bound(open, pulse, {},
+                                  [](const OpenEntry& entry) { return entry.saved.pulse; });
+}
+
+}  // namespace
+
+Scribe::Scribe(const Instrument& instrument, SourceIndex source, std::optional<StreamState> state,
+               Offset next, Outlet outlet)
+    : instrument_(instrument),
+      state_(state.value_or(StreamState{})),
+      next_(next),
+      outlet_(std::move(outlet)) {
+  if (source != kTimingSource) return;
+  if (!state) state_.timing = first_timing_state(instrument);
+  state_.timing->joins.resize(instrument.sources.size());
+  timeline_.emplace(instrument, *state_.timing);
+  if (!state) {
+    Settings settings = instrument.settings;
+    settings.version = state_.timing->settings_version;
+    restore_settings(std::move(settings));
+  }
+}
+
+Standing Scribe::standing() const {
+  Standing standing{
+      .closed = state_.closed, .cursor = state_.cursor, .closed_by = state_.closed_by};
+  for (const OpenEntry& entry : state_.open) standing.open.push_back(entry.saved);
+  return standing;
+}
+
+void Scribe::probe() {
+  write({}, {});
+}
+
+void Scribe::begin_session(uint64_t id) {
+  state_.session = {.id = id};
+  // No window waits for the timing system, so it needs no join.
+  state_.joined = state_.joined || timeline_;
+  write({}, {});
+}
+
+void Scribe::join(Pulse from) {
+  state_.joined = true;
+  state_.closed = std::max(state_.closed, from);
+  write({}, {.wakes = true});
+}
+
+void Scribe::take(source::Parcel parcel, Verdict verdict) {
+  source::Ack& settled = state_.session.settled;
+  settled.through = parcel.sequence;
+  std::erase_if(settled.refusals,
+                [&](const source::Refusal& refusal) { return refusal.sequence <= parcel.settled; });
+  if (!verdict.refusal.empty()) {
+    settled.refusals.push_back({parcel.sequence, std::move(verdict.refusal)});
+    return write({}, {});
+  }
+
+  Batch& batch = parcel.batch;
+  Record record;
+  if (!batch.blocks.empty()) {
+    record.pulse = batch.pulse;
+    record.events = verdict.index.events;
+    note(batch.pulse, record.events, 0);
+  }
+  for (const Reading& reading : batch.readings) note(reading.pulse, 0, 1);
+  record.readings = std::move(batch.readings);
+  for (const PulseInfo& info : batch.pulses) {
+    note(info.pulse, 0, 1);
+    auto& declared = state_.timing->declared;
+    declared.insert(std::ranges::upper_bound(declared, info.pulse, {}, &PulseInfo::pulse), info);
+    state_.timing->idle = false;
+  }
+  // A copy, because a slice would keep the whole message alive.
+  if (batch.cursor) state_.cursor = Bytes::copy_of(batch.cursor->span());
+  state_.closed = std::max(state_.closed, batch.closed);
+  state_.closed_by.clear();
+  if (batch.sign_off) sign_off("the source has signed off");
+
+  const uint64_t phase = std::exchange(state_.blocks, state_.blocks + verdict.index.ends.size());
+  write(std::move(record), {.wakes = batch.sign_off,
+                            .body = std::move(batch.blocks),
+                            .block_ends = std::move(verdict.index.ends),
+                            .phase = phase});
+}
+
+void Scribe::note(Pulse pulse, uint64_t events, uint64_t items) {
+  auto entry = first_from(state_.open, pulse);
+  if (entry == state_.open.end() || entry->saved.pulse != pulse) {
+    entry = state_.open.insert(entry, {{.pulse = pulse}, next_});
+  }
+  entry->saved.events += events;
+  entry->saved.items += items;
+}
+
+/// The count rises even if no join is recorded here, since the timing stream may have one already.
+void Scribe::sign_off(std::string why) {
+  ++state_.signed_off;
+  state_.joined = false;
+  state_.session.ended = std::move(why);
+  if (!state_.timing) return;
+  state_.timing->idle = true;
+  if (!state_.open.empty()) {
+    state_.closed = std::max(state_.closed, state_.open.back().saved.pulse + 1);
+  }
+}
+
+std::optional<Offset> Scribe::missing_settings() const {
+  if (!timeline_ || timeline_->settings()) return std::nullopt;
+  return state_.timing->settings_at;
+}
+
+void Scribe::restore_settings(Settings settings) {
+  timeline_->set_settings(std::move(settings));
+  if (state_.timing->restate || !state_.timing->planned.empty()) write({}, {});
+}
+
+CommandReply Scribe::obey(const Order& order) {
+  if (order.join) {
+    uint64_t& joins = state_.timing->joins[order.join->source];
+    joins = std::max(joins, order.join->number);
+    write({}, {.wakes = true});
+    return {.at = state_.timing->forming.begin};
+  }
+
+  const Command& command = order.command;
+  const auto known = std::ranges::find(state_.answers, command.id,
+                                       [](const Answer& answer) { return answer.reply.id; });
+  CommandReply reply;
+  Record record;
+  if (known != state_.answers.end()) {
+    reply = known->reply;
+  } else {
+    if (command.kind == Command::Kind::kCloseSource) {
+      sign_off(fmt::format("{} ordered this source closed", command.by));
+      state_.closed_by = command.by;
+      reply.at = state_.closed;
+    } else {
+      reply =
+          plan(instrument_, timeline_->settings(), state_.closed, command, *state_.timing, record);
+    }
+    reply.id = command.id;
+    if (state_.answers.size() >= kMaxAnswers) state_.answers.erase(state_.answers.begin());
+    state_.answers.push_back({reply, outlet_.wall_ns()});
+  }
+  write(std::move(record), {.wakes = true});
+  return reply;
+}
+
+void Scribe::write(Record record, log::Entry entry) {
+  record.closed = state_.closed;
+  while (timeline_ && timeline_->advance(state_.closed, next_, record)) {
+    append(std::exchange(record, {}), {.wakes = true});
+  }
+  append(std::move(record), std::move(entry));
+}
+
+void Scribe::append(Record record, log::Entry entry) {
+  const auto passes = [&](uint64_t interval) {
+    return record.closed.value / interval > state_.recorded.value / interval;
+  };
+  if (passes(instrument_.barrier_pulses)) {
+    Barrier barrier{record.closed - record.closed.value % instrument_.barrier_pulses, next_};
+    if (timeline_) {
+      state_.timing->restate = true;
+    } else {
+      for (auto open = first_from(state_.open, barrier.cut); open != state_.open.end(); ++open) {
+        barrier.resume_at = std::min(barrier.resume_at, open->first);
+      }
+    }
+    record.barrier = barrier;
+  }
+  if (timeline_) timeline_->restate(next_, record);
+  entry.wakes = entry.wakes || passes(instrument_.window_pulses) || !record.windows.empty();
+
+  state_.recorded = record.closed;
+  state_.reach = std::max(state_.reach, record.closed);
+  if (!timeline_ && !state_.open.empty()) {
+    state_.reach = std::max(state_.reach, state_.open.back().saved.pulse + 1);
+  }
+  state_.open.erase(state_.open.begin(), first_from(state_.open, state_.closed));
+  record.signed_off = state_.signed_off;
+  record.received_ns = outlet_.wall_ns();
+  std::erase_if(state_.answers, [&](const Answer& answer) {
+    return Duration(record.received_ns - answer.given_ns) > kAnswerMemory;
+  });
+
+  entry.reach = state_.reach;
+  entry.head = encode(record);
+  entry.state = encode(state_);
+  ++next_;
+  outlet_.append(std::move(entry));
+}
+
+}  // namespace halvard::ingest

@@ -1,0 +1,66 @@
+#pragma once
+
+#include <functional>
+#include <optional>
+#include <string>
+
+#include "ingest/admission.hpp"
+#include "ingest/order.hpp"
+#include "ingest/state.hpp"
+#include "ingest/timeline.hpp"
+#include "log/entry.hpp"
+
+namespace halvard::ingest {
+
+/// A repeat of a command is recognised while it is among this many, and for this long.
+inline constexpr size_t kMaxAnswers = 128;
+inline constexpr Duration kAnswerMemory = 3600s;
+
+/// Composes one stream's entries. Each change of state is written, with the state after it, as one
+/// entry; so whichever entries survive a takeover, the last of them is a sound place to go on from.
+/// Nothing that it returns may be told to anyone before the entries so far have committed.
+class Scribe {
+ public:
+  struct Outlet {
+    std::function<void(log::Entry)> append;
+    std::function<int64_t()> wall_ns;
+  };
+
+  /// `state` is that of the entry before `next`, or nothing for a new stream.
+  Scribe(const Instrument& instrument, SourceIndex source, std::optional<StreamState> state,
+         Offset next, Outlet outlet);
+  Scribe(const Scribe&) = delete;
+  Scribe& operator=(const Scribe&) = delete;
+
+  const StreamState& state() const { return state_; }
+  Offset next() const { return next_; }
+  Standing standing() const;
+
+  /// Writes an entry that changes nothing. If it commits, this writer is not stale.
+  void probe();
+  void begin_session(uint64_t id);
+  /// Records that windows wait for the source from `from` on.
+  void join(Pulse from);
+  /// Saves or refuses the session's next parcel.
+  void take(source::Parcel parcel, Verdict verdict);
+
+  /// Where the timing stream's settings are, while they still have to be read back.
+  std::optional<Offset> missing_settings() const;
+  void restore_settings(Settings settings);
+  /// A change of settings must wait while they are missing.
+  CommandReply obey(const Order& order);
+
+ private:
+  void note(Pulse pulse, uint64_t events, uint64_t items);
+  void sign_off(std::string why);
+  void write(Record record, log::Entry entry);
+  void append(Record record, log::Entry entry);
+
+  const Instrument& instrument_;
+  StreamState state_;
+  Offset next_;
+  Outlet outlet_;
+  std::optional<Timeline> timeline_;
+};
+
+}  // namespace halvard::ingest

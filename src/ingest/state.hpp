@@ -1,0 +1,94 @@
+#pragma once
+
+// What ingest keeps in each entry's `state`: all that the stream's next writer needs.
+
+#include <cstdint>
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "ingest/commands.hpp"
+#include "ingest/records.hpp"
+#include "source/protocol.hpp"
+
+namespace halvard::ingest {
+
+inline constexpr uint32_t kStateFormat = 1;
+
+struct TimingState {
+  /// The closed pulses that are in no window yet. Only `begin`, `end` and `pulses` are filled in.
+  Window forming;
+  /// Pulses from `forming.end` on, in order.
+  std::vector<PulseInfo> declared;
+  std::vector<uint64_t> joins;
+  bool idle = true;
+
+  uint64_t settings_version = 0;
+  Offset settings_at;
+  uint32_t veto_mask = 0;
+  /// Whether the settings are still to be written again.
+  bool restate = false;
+  HistogramId last_histogram = 0;
+  /// Changes of settings that are still to come, in order of `at`.
+  std::vector<Command> planned;
+
+  /// The runs that have not ended by `forming.begin`, in order.
+  std::vector<RunPlan> runs;
+  RunId last_run = kNoRun;
+  /// Towards the first one's preset.
+  uint64_t run_pulses = 0;
+  double run_charge_uah = 0;
+  MSGPACK_DEFINE(forming, declared, joins, idle, settings_version, settings_at, veto_mask, restate,
+                 last_histogram, planned, runs, last_run, run_pulses, run_charge_uah)
+};
+
+/// The source's latest life.
+struct SessionState {
+  uint64_t id = 0;
+  /// Its last parcel in the log, and the refusals that it may not have heard of.
+  source::Ack settled;
+  /// Why it is over, if it is.
+  std::string ended;
+  MSGPACK_DEFINE(id, settled, ended)
+};
+
+struct OpenEntry {
+  OpenPulse saved;
+  /// The first entry that tells about the pulse.
+  Offset first;
+  MSGPACK_DEFINE(saved, first)
+};
+
+struct Answer {
+  CommandReply reply;
+  int64_t given_ns = 0;
+  MSGPACK_DEFINE(reply, given_ns)
+};
+
+struct StreamState {
+  uint32_t format = kStateFormat;
+  SessionState session;
+  Bytes cursor;
+  /// The source's watermark. In the timing stream, records tell only of whole windows before it.
+  Pulse closed;
+  /// In order of pulse.
+  std::vector<OpenEntry> open;
+  /// While `joined`, the join's number is `signed_off + 1`.
+  uint64_t signed_off = 0;
+  bool joined = false;
+  /// Who ordered the last sign-off, if the source did not.
+  std::string closed_by;
+
+  Pulse reach;
+  /// The last record's watermark.
+  Pulse recorded;
+  /// How many blocks the stream has, so that each share gets every nth whatever a pulse's size.
+  uint64_t blocks = 0;
+  /// To the most recent commands, oldest first.
+  std::vector<Answer> answers;
+  std::optional<TimingState> timing;
+  MSGPACK_DEFINE(format, session, cursor, closed, open, signed_off, joined, closed_by, reach,
+                 recorded, blocks, answers, timing)
+};
+
+}  // namespace halvard::ingest

@@ -1,0 +1,257 @@
+#include "source/core.hpp"
+
+#include <algorithm>
+#include <deque>
+#include <numeric>
+#include <utility>
+
+#include "events/blocks.hpp"
+#include "source/line.hpp"
+#include "source/protocol.hpp"
+
+namespace halvard {
+namespace {
+
+using namespace source;
+
+class Core final : public SourceCore {
+ public:
+  Core(Env& env, SourceOptions options, SourceEvents events)
+      : env_(env),
+        options_(std::move(options)),
+        events_(std::move(events)),
+        session_(env.random() | 1) {
+    // Names that differ in their last digit, as banks' do, spread evenly over the ingests.
+    const size_t first = std::accumulate(options_.name.begin(), options_.name.end(), size_t{0});
+    line_ = std::make_unique<Line>(
+        env, options_.ingests, first,
+        Line::Events{[this] { open(); }, [this](const Message& message) { receive(message); }});
+  }
+
+  bool has_room() const override { return buffered_bytes_ < options_.buffer_bytes; }
+
+  uint64_t send(Batch batch) override {
+    const uint64_t number = ++last_number_;
+    enqueue(number, std::move(batch));
+    return number;
+  }
+
+  void abandon(const std::string& reason) override { end(reason, highest_sent_); }
+
+  std::string trouble() const override { return line_ ? line_->trouble() : ""; }
+  uint64_t switches() const override { return line_ ? line_->switches() : final_switches_; }
+
+ private:
+  struct Waiting {
+    /// 0 for a watermark of the library's own.
+    uint64_t number = 0;
+    Batch batch;
+    size_t weight = 0;
+    /// The batch is too large to send, so an empty one keeps its place.
+    std::optional<Outcome> refused;
+  };
+
+  static Outcome outcome_of(uint64_t number, const Batch& batch, Outcome::Fate fate,
+                            std::string reason) {
+    const auto index = events::index_blocks(batch.blocks.span());
+    return {number, fate, std::move(reason), batch.pulse, index ? index->events : 0};
+  }
+
+  void enqueue(uint64_t number, Batch batch) {
+    std::optional<Outcome> refused;
+    if (auto cause = check_size(batch)) {
+      refused = outcome_of(number, std::exchange(batch, {}), Outcome::kRefused, *cause);
+    }
+    if (established_) stamp(batch);
+    const size_t weight = weight_of(batch);
+    buffered_bytes_ += weight;
+    waiting_.push_back({number, std::move(batch), weight, std::move(refused)});
+    if (ended_) {
+      timer_ = env_.after({}, [this] { end(*ended_, 0); });
+    } else {
+      transmit();
+    }
+  }
+
+  void open() {
+    if (ended_) return;
+    attached_ = false;
+    line_->expect(0);
+    send_open(std::nullopt);
+  }
+
+  void send_open(std::optional<int64_t> stamp) {
+    opened_at_ = env_.now();
+    line_->send(Open{options_.name, session_, established_, stamp, line_->silence_limit().count()});
+  }
+
+  void receive(const Message& message) {
+    if (ended_) return;
+    const bool understood = dispatch(
+        message, [&](const Ack& ack) { acknowledged(ack); },
+        [&](const Tick& tick) { follow(tick); },
+        [&](const Challenge& challenge) {
+          line_->observe(env_.now() - opened_at_);
+          send_open(challenge.stamp);
+        },
+        [&](const Welcome& welcome) { welcomed(welcome); },
+        [&](const Dropped&) {
+          attached_ = false;
+          line_->retry();
+        },
+        [&](const Rejected& rejected) { fail(rejected.reason, highest_sent_); });
+    if (!understood) fail("the ingest sent a message that is not understood", highest_sent_);
+  }
+
+  void welcomed(const Welcome& welcome) {
+    line_->satisfied();
+    in_flight_ = 0;
+    in_flight_bytes_ = 0;
+    if (!settle(welcome.settled)) return;
+    highest_sent_ = settled_;
+    if (!welcome.ended.empty()) return fail(welcome.ended, 0);
+    attached_ = true;
+    closed_ = std::max(closed_, welcome.standing.closed);
+    if (!std::exchange(established_, true)) {
+      for (Waiting& waiting : waiting_) stamp(waiting.batch);
+      if (events_.on_ready) events_.on_ready(welcome.standing);
+    }
+    transmit();
+  }
+
+  void acknowledged(const Ack& ack) {
+    line_->satisfied();
+    if (settle(ack)) transmit();
+  }
+
+  /// Returns false if the life has ended.
+  bool settle(const Ack& ack) {
+    if (ack.through > highest_sent_ || ack.through < settled_) {
+      fail(fmt::format("the log has batch {} as this source's last, but {} were acknowledged",
+                       ack.through, settled_),
+           highest_sent_);
+    }
+    while (!ended_ && settled_ < ack.through) {
+      const auto refusal = std::ranges::find(ack.refusals, settled_ + 1, &Refusal::sequence);
+      if (refusal != ack.refusals.end()) {
+        pop(Outcome::kRefused, refusal->reason);
+        continue;
+      }
+      const bool signed_off = waiting_.front().batch.sign_off;
+      pop(Outcome::kSaved, "");
+      if (signed_off) end("the source has signed off", 0);
+    }
+    return !ended_;
+  }
+
+  void pop(Outcome::Fate fate, const std::string& reason) {
+    const Waiting done = std::move(waiting_.front());
+    waiting_.pop_front();
+    ++settled_;
+    buffered_bytes_ -= done.weight;
+    if (in_flight_ > 0) {
+      --in_flight_;
+      in_flight_bytes_ -= done.weight;
+    }
+    if (done.number == 0 || !events_.on_outcome) return;
+    events_.on_outcome(done.refused ? *done.refused
+                                    : outcome_of(done.number, done.batch, fate, reason));
+  }
+
+  void transmit() {
+    if (!attached_) return;
+    while (in_flight_ < std::min(waiting_.size(), kMaxFlightParcels) &&
+           in_flight_bytes_ < kMaxFlightBytes) {
+      const Waiting& next = waiting_[in_flight_++];
+      in_flight_bytes_ += next.weight;
+      highest_sent_ = settled_ + in_flight_;
+      line_->send(Parcel{highest_sent_, settled_, next.batch});
+    }
+    if (!waiting_.empty()) line_->expect(waiting_.front().weight);
+  }
+
+  /// Parcels up to `in_doubt_through` may be in the log.
+  void end(const std::string& reason, uint64_t in_doubt_through) {
+    attached_ = false;
+    if (!ended_) {
+      ended_ = reason;
+      final_switches_ = line_->switches();
+      // The line may be making this call.
+      hanging_up_ = env_.after({}, [this] { line_.reset(); });
+    }
+    timer_.cancel();
+    while (!waiting_.empty()) {
+      pop(settled_ < in_doubt_through ? Outcome::kInDoubt : Outcome::kRefused, *ended_);
+    }
+  }
+
+  void fail(const std::string& reason, uint64_t in_doubt_through) {
+    end(reason, in_doubt_through);
+    if (events_.on_failed) events_.on_failed(reason);
+  }
+
+  /// Closes the next window just before the timing system does, so that no frame waits for this
+  /// source's round trip. A reading in that last half period is stamped one pulse late.
+  void follow(const Tick& tick) {
+    if (!options_.follow_timing || tick.period_ns <= 0) return;
+    tick_ = tick;
+    ticked_at_ = env_.now();
+    close_before(tick.closed);
+    const Duration period(tick.period_ns);
+    timer_ = env_.after(period * (tick.next - tick.closed) - period / 2,
+                        [this] { close_before(tick_.next); });
+  }
+
+  void close_before(Pulse pulse) {
+    if (pulse <= closed_ || waiting_.size() >= kMaxFlightParcels) return;
+    closed_ = pulse;
+    enqueue(0, Batch{.closed = pulse});
+  }
+
+  void stamp(Batch& batch) const {
+    if (!options_.follow_timing) return;
+    Pulse now = tick_.closed;
+    if (tick_.period_ns > 0) {
+      now = std::min(now + (env_.now() - ticked_at_).count() / tick_.period_ns, tick_.next);
+    }
+    for (Reading& reading : batch.readings) {
+      if (reading.pulse == Pulse{}) reading.pulse = std::max(now, closed_);
+    }
+  }
+
+  Env& env_;
+  SourceOptions options_;
+  SourceEvents events_;
+  uint64_t session_;
+  std::unique_ptr<Line> line_;
+  bool established_ = false;
+  bool attached_ = false;
+  std::optional<std::string> ended_;
+  Instant opened_at_;
+  uint64_t final_switches_ = 0;
+
+  /// The first has the sequence number after `settled_`, and the first `in_flight_` are on the
+  /// link.
+  std::deque<Waiting> waiting_;
+  uint64_t settled_ = 0;
+  uint64_t highest_sent_ = 0;
+  uint64_t last_number_ = 0;
+  size_t buffered_bytes_ = 0;
+  size_t in_flight_ = 0;
+  size_t in_flight_bytes_ = 0;
+
+  Tick tick_;
+  Instant ticked_at_;
+  /// As far as following the timing system has closed.
+  Pulse closed_;
+  Pending timer_;
+  Pending hanging_up_;
+};
+
+}  // namespace
+
+std::unique_ptr<SourceCore> make_source_core(Env& env, SourceOptions options, SourceEvents events) {
+  return std::make_unique<Core>(env, std::move(options), std::move(events));
+}
+
+}  // namespace halvard

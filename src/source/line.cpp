@@ -1,0 +1,153 @@
+#include "source/line.hpp"
+
+#include <algorithm>
+#include <utility>
+
+#include "base/check.hpp"
+
+namespace halvard::source {
+namespace {
+
+constexpr Duration kLeastSilence = 50ms;
+constexpr Duration kLeastProgress = 90ms;
+constexpr Duration kMostPatience = 1500ms;
+/// A message gets extra time for its size, as if the network were this slow.
+constexpr Duration kSlowestByte{500};
+constexpr Duration kFirstPause = 10ms;
+constexpr size_t kMostPauseDoublings = 5;
+constexpr Duration kStandbyRedial = 500ms;
+
+}  // namespace
+
+Line::Line(Env& env, std::vector<Address> ingests, size_t first, Events events)
+    : env_(env),
+      ingests_(std::move(ingests)),
+      turn_(first),
+      events_(std::move(events)),
+      silence_(kLeastSilence),
+      progress_(kLeastProgress) {
+  HALVARD_CHECK(!ingests_.empty());
+  pausing_ = env_.after({}, [this] { connect(); });
+}
+
+void Line::connect() {
+  active_ = standby_ ? std::move(standby_) : env_.dial(ingest(0));
+  active_->on_message = [this](const Message& message) { receive(message); };
+  active_->on_close = [this](const std::string& reason) {
+    leave(fmt::format("{} cannot be reached: {}", ingest(0), reason));
+  };
+  opening_ = true;
+  events_.on_turn();
+  warm_standby();
+}
+
+void Line::warm_standby() {
+  warming_.cancel();
+  if (ingests_.size() < 2) return;
+  standby_ = env_.dial(ingest(1));
+  standby_->on_message = [](const Message&) {};
+  standby_->on_close = [this](const std::string&) {
+    warming_ = env_.after(kStandbyRedial, [this] { warm_standby(); });
+    standby_.reset();
+  };
+}
+
+void Line::receive(const Message& message) {
+  heard_at_ = env_.now();
+  const bool pong = dispatch(message, [&](const Pong& answer) {
+    if (pinged_at_) observe(heard_at_ - *std::exchange(pinged_at_, std::nullopt));
+    if (!waiting_since_) return;
+    if (!answer.trouble.empty()) trouble_ = answer.trouble;
+    if (answer.holding) {
+      held_ = true;
+      waiting_since_ = heard_at_;
+    }
+  });
+  if (!pong) events_.on_message(message);
+}
+
+void Line::expect(size_t bytes) {
+  if (waiting_since_ || !active_) return;
+  const Instant now = env_.now();
+  const Duration most = kMostPatience + kSlowestByte * bytes;
+  silence_limit_ = std::min(silence_.limit(now), most);
+  // A takeover needs several round trips and etcd, and is not worth breaking off lightly.
+  progress_limit_ = std::min(progress_.limit(now), most) * (opening_ ? 3 : 1);
+  waiting_since_ = now;
+  heard_at_ = now;
+  if (!watching_.waiting() || watch_due_ > now + silence_limit_ / 2) arm(silence_limit_ / 2);
+}
+
+void Line::satisfied() {
+  if (waiting_since_ && !opening_ && !held_) {
+    progress_.observe(env_.now(), env_.now() - *waiting_since_);
+  }
+  waiting_since_.reset();
+  opening_ = false;
+  held_ = false;
+  failures_ = 0;
+  trouble_.clear();
+}
+
+void Line::arm(Duration delay) {
+  watch_due_ = env_.now() + delay;
+  watching_ = env_.after(delay, [this] { watch(); });
+}
+
+void Line::watch() {
+  if (!waiting_since_) return;
+  const Instant now = env_.now();
+  const Duration step = silence_limit_ / 2;
+  // This process was held up itself, and the answer may be lying unread.
+  if (now - watch_due_ > step) return arm(step / 4);
+
+  const Duration silent = now - heard_at_;
+  if (pinged_at_ && now - *pinged_at_ >= step && silent >= silence_limit_) {
+    silence_.observe(now, silence_limit_);
+    return leave(fmt::format("{} does not answer", ingest(0)));
+  }
+  if (now - *waiting_since_ >= std::max(progress_limit_, silence_limit_ + step)) {
+    progress_.observe(now, progress_.limit(*waiting_since_));
+    return leave(trouble_.empty() ? fmt::format("{} is saving nothing", ingest(0)) : trouble_);
+  }
+  if (silent < step) return arm(step - silent);
+  if (!pinged_at_) {
+    active_->send(Ping{});
+    pinged_at_ = now;
+  }
+  arm(step);
+}
+
+void Line::leave(std::string why) {
+  trouble_ = std::move(why);
+  active_.reset();
+  pinged_at_.reset();
+  warming_.cancel();
+  ++turn_;
+  ++switches_;
+  pause_then(ingests_.size(), [this] { connect(); });
+}
+
+void Line::retry() {
+  trouble_ = fmt::format("{} lost the stream to another writer", ingest(0));
+  pause_then(1, [this] {
+    opening_ = true;
+    events_.on_turn();
+  });
+}
+
+void Line::pause_then(size_t free_tries, std::function<void()> action) {
+  waiting_since_.reset();
+  held_ = false;
+  Duration pause{};
+  if (failures_ >= free_tries) {
+    // At random, so that two sources which keep taking one stream from each other fall out of step.
+    const Duration most =
+        kFirstPause * (1 << std::min(failures_ - free_tries, kMostPauseDoublings));
+    pause = Duration(env_.random() % static_cast<uint64_t>(most.count()));
+  }
+  ++failures_;
+  pausing_ = env_.after(pause, std::move(action));
+}
+
+}  // namespace halvard::source

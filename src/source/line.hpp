@@ -1,0 +1,85 @@
+#pragma once
+
+#include <functional>
+#include <memory>
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "runtime/env.hpp"
+#include "source/patience.hpp"
+#include "source/protocol.hpp"
+
+namespace halvard::source {
+
+/// A source's connection to whichever ingest serves it, with a second link kept warm. It decides
+/// when to turn to another ingest. It has no timer while its user is not waiting for anything.
+class Line {
+ public:
+  struct Events {
+    /// What was sent before is void: start again with an `Open`.
+    std::function<void()> on_turn;
+    std::function<void(const Message&)> on_message;
+  };
+
+  /// Starts with `ingests[first % size]`.
+  Line(Env& env, std::vector<Address> ingests, size_t first, Events events);
+
+  template <class T>
+  void send(const T& message) {
+    if (active_) active_->send(message);
+  }
+
+  /// An answer is due, to a message of `bytes`. Does nothing if one is due already.
+  void expect(size_t bytes);
+  /// The ingest did what was expected.
+  void satisfied();
+  /// The ingest answered in `round_trip` without touching the log.
+  void observe(Duration round_trip) { silence_.observe(env_.now(), round_trip); }
+  /// The ingest lost the stream. Starts again on the same link, after a pause if this recurs.
+  void retry();
+
+  Duration silence_limit() const { return silence_limit_; }
+  std::string trouble() const { return trouble_; }
+  uint64_t switches() const { return switches_; }
+
+ private:
+  const Address& ingest(size_t ahead) const { return ingests_[(turn_ + ahead) % ingests_.size()]; }
+  void connect();
+  void warm_standby();
+  void receive(const Message& message);
+  void watch();
+  void arm(Duration delay);
+  void leave(std::string why);
+  void pause_then(size_t free_tries, std::function<void()> action);
+
+  Env& env_;
+  std::vector<Address> ingests_;
+  size_t turn_;
+  Events events_;
+  std::unique_ptr<Link> active_;
+  std::unique_ptr<Link> standby_;
+
+  /// For an ingest that says nothing, and for one that answers but achieves nothing.
+  Patience silence_;
+  Patience progress_;
+  /// Both as they were when the present wait began.
+  Duration silence_limit_{};
+  Duration progress_limit_{};
+  std::optional<Instant> waiting_since_;
+  std::optional<Instant> pinged_at_;
+  Instant heard_at_;
+  Instant watch_due_;
+  bool opening_ = true;
+  bool held_ = false;
+  /// Tries in a row that came to nothing.
+  size_t failures_ = 0;
+
+  std::string trouble_;
+  uint64_t switches_ = 0;
+  Pending watching_;
+  Pending pausing_;
+  Pending warming_;
+};
+
+}  // namespace halvard::source

@@ -1,0 +1,214 @@
+#include "source/source.hpp"
+
+#include <algorithm>
+#include <condition_variable>
+#include <deque>
+#include <future>
+#include <mutex>
+#include <thread>
+#include <utility>
+
+#include "base/error.hpp"
+#include "cluster/cluster.hpp"
+#include "ingest/ingest.hpp"
+#include "ingest/planning.hpp"
+#include "shell/real_env.hpp"
+
+namespace halvard {
+
+struct Source::State {
+  using Lock = std::unique_lock<std::mutex>;
+
+  State(const cluster::Cluster& cluster, const Instrument& instrument, const std::string& name,
+        Options given)
+      : options(std::move(given)),
+        label(fmt::format("{}/{}", instrument.name, name)),
+        env("source", cluster.network()),
+        core(make_source_core(
+            env, {name, ingest_addresses(instrument), options.buffer_bytes, options.follow_timing},
+            {[this](const Standing& given) { on_ready(given); },
+             [this](const Outcome& outcome) { on_outcome(outcome); },
+             [this](const std::string& reason) { fail(reason); }})),
+        thread([this] { run(); }) {}
+
+  ~State() {
+    env.post([this] {
+      stopping = true;
+      env.stop();
+    });
+    thread.join();
+    core->abandon("the source was closed");
+  }
+
+  void run() {
+    while (!stopping) {
+      try {
+        env.run();
+      } catch (const std::exception& error) {
+        fail(error.what());
+        env.post([this, reason = std::string(error.what())] { core->abandon(reason); });
+      }
+    }
+  }
+
+  void on_ready(const Standing& given) {
+    const Lock lock(mutex);
+    standing = given;
+    changed.notify_all();
+  }
+
+  void on_outcome(const Outcome& outcome) {
+    if (options.on_outcome) options.on_outcome(outcome);
+    const Lock lock(mutex);
+    buffered_bytes -= weights.front();
+    weights.pop_front();
+    if (outcome.fate == Outcome::kSaved) {
+      ++totals.saved_batches;
+      totals.saved_events += outcome.events;
+    } else {
+      if (totals.lost_batches++ == 0) totals.first_loss = outcome.reason;
+      totals.lost_events += outcome.events;
+      if (!options.on_outcome && !untold_loss) untold_loss = outcome.reason;
+    }
+    totals.switches = core->switches();
+    changed.notify_all();
+  }
+
+  void fail(const std::string& reason) {
+    const Lock lock(mutex);
+    if (!failure) failure = reason;
+    changed.notify_all();
+  }
+
+  /// Returns whether `done` came true. Throws if the source fails or has a loss to tell of.
+  bool wait(Lock& lock, Duration limit, const std::function<bool()>& done) {
+    const auto over = [&] { return failure || untold_loss || done(); };
+    if (limit == Duration::max()) {
+      changed.wait(lock, over);
+    } else {
+      changed.wait_for(lock, limit, over);
+    }
+    if (failure) throw Error("{}: {}", label, *failure);
+    if (untold_loss) {
+      throw Error("{}: a batch was not saved: {}", label, *std::exchange(untold_loss, {}));
+    }
+    return done();
+  }
+
+  const Options options;
+  const std::string label;
+
+  std::mutex mutex;
+  std::condition_variable changed;
+  std::optional<Standing> standing;
+  std::optional<std::string> failure;
+  std::optional<std::string> untold_loss;
+  /// Of each batch without an outcome, whether or not the source's thread has it yet.
+  std::deque<size_t> weights;
+  size_t buffered_bytes = 0;
+  uint64_t last_number = 0;
+  SourceTotals totals;
+
+  // Only the source's thread touches these, apart from `env.post`.
+  shell::RealEnv env;
+  std::unique_ptr<SourceCore> core;
+  bool stopping = false;
+  std::thread thread;
+};
+
+Source::Source(const std::filesystem::path& cluster_file, const std::string& instrument,
+               const std::string& name, Options options)
+    : Source(cluster::load_cluster(cluster_file), instrument, name, std::move(options)) {}
+
+Source::Source(const cluster::Cluster& cluster, const std::string& instrument,
+               const std::string& name, Options options) {
+  const Instrument& described = cluster.facility.instrument(instrument);
+  if (auto cause = ingest::check_source_name(described, name)) throw Error("{}", *cause);
+  state_ = std::make_unique<State>(cluster, described, name, std::move(options));
+  const Duration limit = state_->options.connect_limit;
+  State::Lock lock(state_->mutex);
+  if (state_->wait(lock, limit, [&] { return state_->standing.has_value(); })) return;
+  lock.unlock();
+  throw Error("{} could not join in {} s: {}", state_->label, to_seconds(limit), trouble());
+}
+
+Source::~Source() = default;
+
+const Standing& Source::standing() const {
+  return *state_->standing;
+}
+
+uint64_t Source::send(Batch batch) {
+  return try_send(batch, Duration::max());
+}
+
+uint64_t Source::try_send(Batch& batch, Duration limit) {
+  State& state = *state_;
+  State::Lock lock(state.mutex);
+  const auto has_room = [&] {
+    return state.weights.empty() || state.buffered_bytes < state.options.buffer_bytes;
+  };
+  if (!state.wait(lock, limit, has_room)) return 0;
+  state.buffered_bytes += state.weights.emplace_back(weight_of(batch));
+  // Posting under the lock keeps the core's numbers in step with these.
+  state.env.post(
+      [&state, batch = std::move(batch)]() mutable { state.core->send(std::move(batch)); });
+  return ++state.last_number;
+}
+
+uint64_t Source::send_events(Pulse pulse, std::span<const uint32_t> pixels,
+                             std::span<const int32_t> tofs_ns, bool last) {
+  while (tofs_ns.size() > kMaxBatchEvents && (pixels.empty() || pixels.size() == tofs_ns.size())) {
+    const size_t pixel_count = pixels.empty() ? 0 : kMaxBatchEvents;
+    send(event_batch(pulse, pixels.first(pixel_count), tofs_ns.first(kMaxBatchEvents)));
+    pixels = pixels.subspan(pixel_count);
+    tofs_ns = tofs_ns.subspan(kMaxBatchEvents);
+  }
+  Batch batch = event_batch(pulse, pixels, tofs_ns);
+  if (last) batch.closed = pulse + 1;
+  return send(std::move(batch));
+}
+
+uint64_t Source::send_pulse(const PulseInfo& pulse, bool jump) {
+  return send({.pulses = {pulse}, .closed = pulse.pulse + 1, .jump = jump});
+}
+
+uint64_t Source::send_reading(Reading reading) {
+  return send({.readings = {std::move(reading)}});
+}
+
+uint64_t Source::close_through(Pulse pulse) {
+  return send({.closed = pulse + 1});
+}
+
+bool Source::flush(Duration limit) {
+  State::Lock lock(state_->mutex);
+  const uint64_t last = state_->last_number;
+  return state_->wait(lock, limit,
+                      [&] { return state_->last_number - state_->weights.size() >= last; });
+}
+
+bool Source::sign_off(Duration limit) {
+  Batch batch{.sign_off = true};
+  return try_send(batch, limit) != 0 && flush(limit);
+}
+
+void Source::abandon(const std::string& reason) {
+  state_->fail(reason);
+  state_->env.post([state = state_.get(), reason] { state->core->abandon(reason); });
+}
+
+SourceTotals Source::totals() const {
+  const State::Lock lock(state_->mutex);
+  return state_->totals;
+}
+
+std::string Source::trouble() const {
+  if (std::this_thread::get_id() == state_->thread.get_id()) return state_->core->trouble();
+  const auto answer = std::make_shared<std::promise<std::string>>();
+  auto future = answer->get_future();
+  state_->env.post([state = state_.get(), answer] { answer->set_value(state->core->trouble()); });
+  return future.get();
+}
+
+}  // namespace halvard
