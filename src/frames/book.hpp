@@ -30,13 +30,15 @@ struct Book {
   /// By source, each sensor's last reading before the frontier.
   std::vector<std::map<std::string, Reading>> readings;
   Offset timing_next;
+  /// The entry of the timing stream that holds the newest published window.
+  Offset window_at;
 
   void apply(const Commit& commit);
   /// Every window before this pulse is complete.
   Pulse complete_before() const { return open.empty() ? published : open.begin()->first; }
 
   MSGPACK_DEFINE(next, frontier, published, open, guessed, settings, runs, backfills, readings,
-                 timing_next)
+                 timing_next, window_at)
 };
 
 }  // namespace halvard

@@ -59,7 +59,12 @@ struct Frame {
 struct Coverage {
   SourceIndex source = 0;
   std::vector<Share> shares;
-  MSGPACK_DEFINE(source, shares)
+  /// Into how many shares the stream is cut. It changes only while all have the same frontier.
+  uint32_t share_count = 1;
+  /// What they add to the window.
+  Tallies tallies;
+  std::vector<Reading> readings;
+  MSGPACK_DEFINE(source, shares, share_count, tallies, readings)
 };
 
 /// What a sum is normalised by: exactly the pulses that it covers.
@@ -79,7 +84,10 @@ struct HistogramSpan {
   Pulse begin;
   Pulse end;
   Exposure exposure;
-  MSGPACK_DEFINE(spec, begin, end, exposure)
+  /// Of the run before `begin`, which a backfill would add.
+  Exposure earlier;
+  bool backfilled = false;
+  MSGPACK_DEFINE(spec, begin, end, exposure, earlier, backfilled)
 };
 
 /// Whether the workers' own totals, summed through the tree, equal the root's.
@@ -121,8 +129,10 @@ struct Commit {
   std::optional<RunSummary> finished;
   /// The run has been audited and catalogued, and leaves the book.
   std::optional<RunSummary> retired;
+  /// With a window's first frame, the entry of the timing stream that holds the window.
+  Offset window_at;
   MSGPACK_DEFINE(format, frame, covers, provisional, hidden, settings, runs, backfills, timing_next,
-                 backfilled, finished, retired)
+                 backfilled, finished, retired, window_at)
 };
 
 struct CommitBody {

@@ -1,0 +1,119 @@
+#include "frames/book.hpp"
+
+#include <algorithm>
+
+namespace halvard {
+namespace {
+
+template <class T>
+T& grown_to(std::vector<T>& items, size_t index) {
+  if (items.size() <= index) items.resize(index + 1);
+  return items[index];
+}
+
+void add(Exposure& exposure, const Exposure& more) {
+  exposure.pulses += more.pulses;
+  exposure.good_pulses += more.good_pulses;
+  exposure.charge_uah += more.charge_uah;
+  for (size_t source = 0; source < more.tallies.size(); ++source) {
+    grown_to(exposure.tallies, source) += more.tallies[source];
+  }
+}
+
+/// A window's pulses count with its first frame, and its events as they are covered.
+Exposure added_by(const Commit& commit, const Window& window, bool first) {
+  Exposure added;
+  for (const Coverage& cover : commit.covers) grown_to(added.tallies, cover.source) += cover.tallies;
+  if (!first) return added;
+  for (const PulseInfo& pulse : window.pulses) {
+    ++added.pulses;
+    if (pulse.vetoed) continue;
+    ++added.good_pulses;
+    added.charge_uah += pulse.charge_uah;
+  }
+  return added;
+}
+
+HistogramSpan* span_of(RunSummary& run, HistogramId id) {
+  const auto found = std::ranges::find(run.histograms, id,
+                                       [](const HistogramSpan& span) { return span.spec.id; });
+  return found == run.histograms.end() ? nullptr : &*found;
+}
+
+void extend(RunSummary& run, const Window& window, const Settings& settings) {
+  run.plan.id = window.run;
+  run.plan.begin = window.run_begin;
+  if (!window.pulses.empty()) {
+    if (run.exposure.pulses == 0) run.start_ns = window.pulses.front().time_ns;
+    run.end_ns = window.pulses.back().time_ns;
+  }
+  for (const HistogramSpec& spec : settings.histograms) {
+    if (HistogramSpan* span = span_of(run, spec.id)) {
+      span->end = window.end;
+    } else {
+      run.histograms.push_back({spec, window.begin, window.end, {}, run.exposure});
+    }
+  }
+}
+
+void advance(Book& book, const Coverage& cover, Pulse end) {
+  std::vector<Pulse>& frontier = grown_to(book.frontier, cover.source);
+  if (frontier.size() != cover.share_count) {
+    frontier.assign(cover.share_count, frontier.empty() ? Pulse{} : Pulse(frontier.front()));
+  }
+  for (const Share share : cover.shares) grown_to(frontier, share.value) = end;
+  for (const Reading& reading : cover.readings) {
+    grown_to(book.readings, cover.source)[reading.name] = reading;
+  }
+}
+
+void apply_frame(Book& book, const Commit& commit, const Frame& frame) {
+  const Window& window = frame.window;
+  const bool first = window.end > book.published;
+  if (first) {
+    book.published = window.end;
+    book.window_at = commit.window_at;
+  }
+  for (const Coverage& cover : commit.covers) advance(book, cover, window.end);
+  if (frame.complete) {
+    book.open.erase(window.begin);
+  } else {
+    book.open[window.begin] = frame;
+  }
+  if (window.run == kNoRun) return;
+  RunSummary& run = book.runs[window.run];
+  if (first) extend(run, window, book.settings);
+  const Exposure added = added_by(commit, window, first);
+  add(run.exposure, added);
+  for (HistogramSpan& span : run.histograms) {
+    if (window.begin < span.end) add(window.begin < span.begin ? span.earlier : span.exposure, added);
+  }
+}
+
+void apply_backfill(Book& book, const Backfill& backfill) {
+  std::erase(book.backfills, backfill);
+  const auto run = book.runs.find(backfill.run);
+  if (run == book.runs.end()) return;
+  if (HistogramSpan* span = span_of(run->second, backfill.histogram.id)) {
+    add(span->exposure, std::exchange(span->earlier, {}));
+    span->begin = run->second.plan.begin;
+    span->backfilled = true;
+  }
+}
+
+}  // namespace
+
+void Book::apply(const Commit& commit) {
+  ++next;
+  timing_next = std::max(timing_next, commit.timing_next);
+  for (const RunPlan& plan : commit.runs) runs[plan.id].plan = plan;
+  backfills.insert(backfills.end(), commit.backfills.begin(), commit.backfills.end());
+  if (commit.settings) settings = *commit.settings;
+  if (commit.frame && commit.provisional) guessed = commit.frame->window.begin;
+  if (commit.frame && !commit.provisional) apply_frame(*this, commit, *commit.frame);
+  if (commit.backfilled) apply_backfill(*this, *commit.backfilled);
+  if (commit.finished) runs[commit.finished->plan.id] = *commit.finished;
+  if (commit.retired) runs.erase(commit.retired->plan.id);
+}
+
+}  // namespace halvard

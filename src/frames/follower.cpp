@@ -1,0 +1,92 @@
+#include "frames/follower.hpp"
+
+#include <spdlog/spdlog.h>
+
+namespace halvard {
+namespace {
+
+constexpr uint32_t kCheckpointFormat = 1;
+
+struct Checkpoint {
+  uint32_t format = kCheckpointFormat;
+  Book book;
+  std::map<RunId, Counts> totals;
+  MSGPACK_DEFINE(format, book, totals)
+};
+
+std::string blob_name(const Instrument& instrument) {
+  return instrument.name + "/book";
+}
+
+}  // namespace
+
+Follower::Follower(Env& env, log::Client& log, blobs::Client& blobs, const Instrument& instrument,
+                   Events events)
+    : env_(env), log_(log), blobs_(blobs), instrument_(instrument), events_(std::move(events)) {
+  restore(Offset::max().value);
+}
+
+const Totals* Follower::totals(RunId run) const {
+  const auto found = totals_.find(run);
+  return found == totals_.end() ? nullptr : &found->second;
+}
+
+void Follower::restore(uint64_t at_most) {
+  restoring_ = blobs_.get(blob_name(instrument_), at_most, [this](std::optional<blobs::Blob> blob) {
+    if (!blob || blob->version == 0) return follow();
+    std::optional<Checkpoint> saved = decode<Checkpoint>(blob->data);
+    const bool usable = saved && saved->format <= kCheckpointFormat &&
+                        std::ranges::all_of(saved->totals, [this](const auto& run) {
+                          return totals_[run.first].add(run.second);
+                        });
+    if (!usable) {
+      totals_.clear();
+      return restore(blob->version - 1);
+    }
+    book_ = std::move(saved->book);
+    follow();
+  });
+}
+
+void Follower::follow() {
+  reader_ = log_.read({instrument_.frame_stream(), book_.next, {.whole = true}},
+                      [this](const log::Delivery& entry) { apply(entry); });
+}
+
+void Follower::apply(const log::Delivery& entry) {
+  const auto stop = [&] {
+    spdlog::error("cannot read entry {} of {}: it is malformed, or from a newer release",
+                  entry.offset, instrument_.frame_stream());
+    reader_.reset();
+  };
+  const std::optional<Commit> commit = decode<Commit>(entry.head);
+  const std::optional<CommitBody> body = decode<CommitBody>(Bytes::join(entry.parts));
+  if (!commit || !body || commit->format > kCommitFormat) return stop();
+  if (events_.on_commit) events_.on_commit(*commit, *body);
+
+  RunId run = kNoRun;
+  if (commit->frame) run = commit->frame->window.run;
+  if (commit->backfilled) run = commit->backfilled->run;
+  for (const Counts& counts : body->counts) {
+    if (run != kNoRun && !totals_[run].add(counts)) return stop();
+  }
+  if (commit->retired) totals_.erase(commit->retired->plan.id);
+  book_.apply(*commit);
+  if (events_.on_applied) events_.on_applied(*commit, *body);
+}
+
+void Follower::checkpoint() {
+  if (saving_.waiting()) return;
+  auto data = std::make_shared<Bytes>();
+  saving_ = env_.offload(
+      [data, book = book_, totals = totals_] {
+        Checkpoint checkpoint{.book = book};
+        for (const auto& [run, bins] : totals) checkpoint.totals[run] = bins.to_counts();
+        *data = encode(checkpoint);
+      },
+      [this, data, version = book_.next.value] {
+        saving_ = blobs_.put(blob_name(instrument_), {version, *data}, [](bool /*saved*/) {});
+      });
+}
+
+}  // namespace halvard

@@ -1,0 +1,92 @@
+#include "root/composer.hpp"
+
+#include <set>
+
+#include "instrument/names.hpp"
+#include "tree/outbox.hpp"
+#include "tree/plan.hpp"
+
+namespace halvard::root {
+namespace {
+
+uint64_t run_events(const Book& book, RunId id) {
+  uint64_t events = 0;
+  if (const auto run = book.runs.find(id); run != book.runs.end()) {
+    for (const Tallies& source : run->second.exposure.tallies) events += source.saved;
+  }
+  return events;
+}
+
+void name_missing(const Instrument& instrument, const std::vector<Progress>& progress,
+                  Frame& frame) {
+  frame.missing.clear();
+  frame.incomplete_sources.clear();
+  std::set<uint32_t> workers;
+  for (SourceIndex source = 0; source < progress.size(); ++source) {
+    const auto& [frontier, closed] = progress[source];
+    const auto lacks = [&](Pulse next) { return next < frame.window.end; };
+    if (std::ranges::none_of(frontier, lacks)) continue;
+    frame.incomplete_sources.push_back(source);
+    if (lacks(closed) && std::ranges::all_of(frontier, lacks)) {
+      frame.missing.push_back(instrument.sources[source].name);
+      continue;
+    }
+    const auto count = static_cast<uint32_t>(frontier.size());
+    for (Share share; share.value < count; ++share) {
+      if (lacks(frontier[share.value])) {
+        workers.insert(tree::home_worker(instrument, source, count, share));
+      }
+    }
+  }
+  for (const uint32_t worker : workers) frame.missing.push_back(worker_name(worker));
+  frame.complete = frame.incomplete_sources.empty();
+}
+
+}  // namespace
+
+Commit compose(const Instrument& instrument, const Book& book, const Window& window,
+               const Gathered& gathered, const std::vector<Progress>& progress) {
+  const auto last = book.open.find(window.begin);
+  Frame frame = last != book.open.end() ? last->second : Frame{.window = window};
+  frame.correction = last != book.open.end() || book.guessed == window.begin;
+  frame.tallies.resize(instrument.sources.size());
+  frame.run_events = run_events(book, window.run);
+  tree::raise(frame.stamps, gathered.stamps);
+  for (const Coverage& cover : gathered.covers) {
+    frame.tallies[cover.source] += cover.tallies;
+    if (window.run != kNoRun) frame.run_events += cover.tallies.saved;
+    frame.readings.insert(frame.readings.end(), cover.readings.begin(), cover.readings.end());
+    if (cover.source < book.readings.size()) {
+      for (const auto& [name, reading] : book.readings[cover.source]) {
+        frame.in_force.push_back(reading);
+      }
+    }
+  }
+  std::ranges::stable_sort(frame.readings, {}, &Reading::pulse);
+  name_missing(instrument, progress, frame);
+  const bool hidden = window.pulses.empty() && frame.events() == 0 && frame.readings.empty() &&
+                      book.guessed != window.begin;
+  return {.frame = std::move(frame), .covers = gathered.covers, .hidden = hidden};
+}
+
+Commit compose_provisional(const Instrument& instrument, const Book& book, const Window& last) {
+  const uint64_t length = instrument.window_pulses;
+  Window guess{.begin = last.end,
+               .end = {(last.end.value / length + 1) * length},
+               .settings_version = last.settings_version};
+  for (const auto& [id, run] : book.runs) {
+    if (run.plan.begin <= guess.begin && guess.begin < run.plan.end.value_or(Pulse::max())) {
+      guess.run = id;
+      guess.run_begin = run.plan.begin;
+    }
+  }
+  Frame frame{.window = guess,
+              .correction = book.guessed == guess.begin,
+              .missing = {instrument.sources[kTimingSource].name},
+              .incomplete_sources = {kTimingSource},
+              .run_events = run_events(book, guess.run)};
+  frame.tallies.resize(instrument.sources.size());
+  return {.frame = std::move(frame), .provisional = true};
+}
+
+}  // namespace halvard::root

@@ -1,0 +1,32 @@
+#pragma once
+
+#include "frames/book.hpp"
+#include "instrument/instrument.hpp"
+
+namespace halvard::root {
+
+/// What has been gathered for one window since its last frame.
+struct Gathered {
+  /// These two match one to one.
+  std::vector<Coverage> covers;
+  CommitBody body;
+  Stamps stamps;
+};
+
+/// How far each source has come, with everything gathered counted in.
+struct Progress {
+  /// By share, the first pulse not yet gathered. Empty for the timing source.
+  std::vector<Pulse> frontier;
+  /// The source itself has closed every window before this pulse.
+  Pulse closed;
+};
+
+/// The next frame of `window`: its last one in `book`, if any, plus what was gathered since.
+/// Everything gathered for earlier windows must already be in `book`.
+Commit compose(const Instrument& instrument, const Book& book, const Window& window,
+               const Gathered& gathered, const std::vector<Progress>& progress);
+
+/// A frame that says that the timing system is late with the window after `last`.
+Commit compose_provisional(const Instrument& instrument, const Book& book, const Window& last);
+
+}  // namespace halvard::root

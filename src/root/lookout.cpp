@@ -1,0 +1,99 @@
+#include "root/lookout.hpp"
+
+#include "instrument/names.hpp"
+
+namespace halvard::root {
+namespace {
+
+/// How long a frame may be overdue from a leader that is silent, and from one that is not.
+constexpr Duration kSilentGrace = 25ms;
+constexpr Duration kTalkingGrace = 300ms;
+/// With no frame due, there is no hurry.
+constexpr Duration kIdleSilence = 400ms;
+constexpr Duration kRedialDelay = 50ms;
+/// A link that has said nothing for this long may be dead without either end knowing.
+constexpr Duration kRedialSilence = 2s;
+
+}  // namespace
+
+Lookout::Lookout(Context& context, uint32_t index, Duration reluctance,
+                 std::function<void()> take_over)
+    : context_(context),
+      reluctance_(reluctance + index * 5ms),
+      take_over_(std::move(take_over)),
+      patience_(45ms, 1s),
+      // When all start together, the first root goes first.
+      heard_at_(context.env.now() + index * 50ms),
+      commit_at_(context.env.now()) {
+  const Instrument& instrument = context.instrument;
+  for (uint32_t other = 0; other < instrument.processes.roots; ++other) {
+    if (other == index) continue;
+    connect(peers_.emplace_back(Peer{address_in(instrument.name, process_name("root", other))}));
+  }
+  timing_ = read_records(
+      *context.log, {instrument.stream_of(kTimingSource), Pulse::max(), {}, true},
+      [this](Offset /*offset*/, const Record& record, const auto& /*parts*/) {
+        if (record.windows.empty() || record.windows.back().end <= published_) return;
+        if (owed_.size() >= kMaxOwed) owed_.pop_back();
+        owed_.emplace_back(record.windows.back().end,
+                           context_.env.now() + context_.instrument.close_delay);
+        arm();
+      });
+  arm();
+}
+
+void Lookout::connect(Peer& peer) {
+  peer.link = context_.env.dial(peer.address);
+  peer.link->on_message = [this, &peer](const Message& message) {
+    if (!dispatch(message, [&](const Heartbeat& heartbeat) { hear(peer, heartbeat); })) {
+      connect(peer);
+    }
+  };
+  peer.link->on_close = [this, &peer](const std::string& /*reason*/) {
+    if (std::exchange(peer.leading, false)) lost_at_ = context_.env.now();
+    peer.retry = context_.env.after(kRedialDelay, [this, &peer] { connect(peer); });
+    arm();
+  };
+  peer.link->send(Watch{});
+  peer.retry = context_.env.after(kRedialSilence, [this, &peer] { connect(peer); });
+}
+
+void Lookout::hear(Peer& peer, const Heartbeat& heartbeat) {
+  const Instant now = context_.env.now();
+  if (peer.leading) {
+    patience_.observe(std::max(now - peer.heard_at - Heartbeat::kInterval, Duration{}));
+  }
+  peer.leading = true;
+  peer.heard_at = heard_at_ = now;
+  peer.retry = context_.env.after(kRedialSilence, [this, &peer] { connect(peer); });
+  lost_at_.reset();
+  if (!heartbeat.struggling) {
+    struggling_since_.reset();
+  } else if (!struggling_since_) {
+    struggling_since_ = now;
+  }
+  arm();
+}
+
+void Lookout::saw_commit(Pulse published) {
+  commit_at_ = context_.env.now();
+  published_ = published;
+  while (!owed_.empty() && owed_.front().first <= published) owed_.pop_front();
+  arm();
+}
+
+Instant Lookout::deadline() const {
+  Instant due = std::max(heard_at_, commit_at_) + kIdleSilence;
+  if (!owed_.empty()) {
+    const Instant stalled_at = std::max(owed_.front().second, commit_at_);
+    due = std::min({due, std::max(heard_at_ + patience_.value(), stalled_at + kSilentGrace),
+                    stalled_at + kTalkingGrace + patience_.value()});
+  }
+  return std::min({due, lost_at_.value_or(due), struggling_since_.value_or(due)}) + reluctance_;
+}
+
+void Lookout::arm() {
+  timer_ = context_.env.after(deadline() - context_.env.now(), take_over_);
+}
+
+}  // namespace halvard::root

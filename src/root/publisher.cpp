@@ -1,0 +1,250 @@
+#include "root/publisher.hpp"
+
+#include "tree/outbox.hpp"
+
+namespace halvard::root {
+namespace {
+
+/// A partial frame goes out this long after its window is known, which keeps the gap between frames
+/// under two window periods. Where windows usually take longer, it grows up to the second figure.
+constexpr Duration kLeastDeadline = 60ms;
+constexpr Duration kLongestDeadline = 200ms;
+constexpr Duration kCutOffAfter = 300ms;
+/// After this many provisional frames, they slow to one a second.
+constexpr uint32_t kPromptProvisionalFrames = 600;
+
+size_t size_of(const Counts& counts) {
+  size_t bytes = 256;
+  for (const HistogramCounts& histogram : counts.histograms) bytes += histogram.bins.size();
+  return bytes;
+}
+
+}  // namespace
+
+Publisher::Publisher(Context& context, Appender& appender)
+    : context_(context),
+      appender_(appender),
+      progress_(context.instrument.sources.size()),
+      sources_(progress_.size()),
+      patience_(kLeastDeadline, kLongestDeadline),
+      timing_(
+          context, appender.book().published, appender.book().window_at, [this] { advance(); },
+          [this](Offset offset, const Record& record) { take_commands(offset, record); }) {
+  for (SourceIndex source = kTimingSource + 1; source < sources_.size(); ++source) {
+    subscribe(source);
+  }
+}
+
+void Publisher::subscribe(SourceIndex source) {
+  const Book& book = appender_.book();
+  const uint32_t shares = context_.instrument.sources[source].shares;
+  std::vector<Pulse>& frontier = progress_[source].frontier;
+  if (source < book.frontier.size()) frontier = book.frontier[source];
+  if (frontier.empty()) frontier = {book.complete_before()};
+  // The stream can be cut into a new number of shares only where all the old ones stand level.
+  const Pulse lowest = std::ranges::min(frontier);
+  if (lowest == std::ranges::max(frontier)) frontier.assign(std::max(shares, 1U), lowest);
+  progress_[source].closed = lowest;
+  if (shares == 0) {
+    sources_[source].sensors =
+        std::make_unique<Assembler>(context_, ShareSet{source}, lowest, [this] { advance(); });
+    return;
+  }
+  sources_[source].events = std::make_unique<tree::Gatherer>(
+      context_,
+      tree::Subscribe{ShareSet::all(source, static_cast<uint32_t>(frontier.size())), frontier},
+      tree::top_level(context_.instrument), [this, source](tree::Delta delta) {
+        gather(source, std::move(delta));
+        advance();
+      });
+}
+
+void Publisher::gather(SourceIndex source, tree::Delta delta, std::vector<Reading> readings) {
+  const Book& book = appender_.book();
+  if (delta.begin < book.published && !book.open.contains(delta.begin)) return;
+  std::vector<Pulse>& frontier = progress_[source].frontier;
+  for (const Share share : delta.shares) {
+    frontier[share.value] = std::max(frontier[share.value], delta.end);
+  }
+  Gathered& gathered = gathered_[delta.begin];
+  gathered.covers.push_back({source, std::move(delta.shares), static_cast<uint32_t>(frontier.size()),
+                             delta.counts.tallies, std::move(readings)});
+  gathered_bytes_ += size_of(delta.counts);
+  gathered.body.counts.push_back(std::move(delta.counts));
+  delta.stamps.gathered_ns = context_.env.wall_ns();
+  tree::raise(gathered.stamps, delta.stamps);
+}
+
+void Publisher::take_readings() {
+  for (SourceIndex source = 0; source < sources_.size(); ++source) {
+    const auto& sensors = sources_[source].sensors;
+    // Readings are cheap to get, so they are not taken far ahead of the frames.
+    while (sensors && progress_[source].closed <= appender_.book().published) {
+      std::optional<WindowInput> input = sensors->take();
+      if (!input) break;
+      progress_[source].closed = input->window.end;
+      gather(source,
+             {input->window.begin, input->window.end, {Share{0}}, {}, {input->ingested_ns}},
+             std::move(input->readings));
+    }
+  }
+}
+
+void Publisher::take_commands(Offset offset, const Record& record) {
+  if (offset >= appender_.book().timing_next &&
+      (!record.runs.empty() || !record.backfills.empty())) {
+    appender_.append({.runs = record.runs, .backfills = record.backfills, .timing_next = offset + 1});
+  }
+  if (!record.windows.empty()) {
+    const Window& newest = record.windows.back();
+    followed_ = newest.pulses.empty() ? std::nullopt : std::optional(newest);
+    provisional_frames_ = 0;
+    timing_due_ = context_.env.now() + context_.instrument.window_period() + patience_.value();
+  }
+  if (record.idle) followed_.reset();
+}
+
+bool Publisher::has_room() const {
+  return appender_.uncommitted_bytes() < kMaxWaitingBytes / 2;
+}
+
+bool Publisher::is_complete(Pulse end) const {
+  return std::ranges::all_of(progress_, [end](const Progress& source) {
+    return source.frontier.empty() || std::ranges::min(source.frontier) >= end;
+  });
+}
+
+Instant Publisher::deadline(const TimedWindow& next) const {
+  // While a backlog is being worked off, its windows are not late for being old.
+  return std::max(next.known_at + context_.instrument.close_delay + patience_.value(),
+                  published_at_ + context_.instrument.window_period() / 2);
+}
+
+void Publisher::advance() {
+  const Book& book = appender_.book();
+  do {
+    take_readings();
+    while (has_room() && !book.open.empty() && is_complete(book.open.begin()->second.window.end)) {
+      publish(Window(book.open.begin()->second.window), nullptr);
+    }
+  } while (has_room() && publish_next());
+  publish_provisional();
+
+  const bool corrections_wait = !gathered_.empty() && gathered_.begin()->first < book.published;
+  if (corrections_wait && gathered_.size() > kMaxGatheredWindows) {
+    publish_corrections(book.published);
+  } else if (corrections_wait && !correcting_.waiting()) {
+    correcting_ = context_.env.after(context_.instrument.window_period(), [this] {
+      publish_corrections(appender_.book().published);
+      advance();
+    });
+  }
+  const bool full = gathered_bytes_ + appender_.uncommitted_bytes() > kMaxWaitingBytes;
+  for (SourceIndex source = 0; source < sources_.size(); ++source) {
+    // A source that is behind the frames may be what makes room, so it goes on if the log keeps up.
+    if (const auto& events = sources_[source].events) {
+      const bool behind = std::ranges::min(progress_[source].frontier) < book.published;
+      events->set_paused(full && !(behind && has_room()));
+    }
+  }
+  arm_timer();
+}
+
+bool Publisher::publish_next() {
+  const TimedWindow* next = timing_.front();
+  if (next == nullptr || appender_.book().open.size() >= kMaxOpenWindows) return false;
+  const Instant now = context_.env.now();
+  const Duration waited = now - next->known_at - context_.instrument.close_delay;
+  const bool complete = is_complete(next->window.end);
+  const bool crowded =
+      gathered_.size() > kMaxGatheredWindows || gathered_bytes_ > kMaxWaitingBytes / 2;
+  if (!complete && now < deadline(*next) && !crowded) return false;
+  // A window that waits for a source says nothing about how long the tree takes, but one that waits
+  // for the tree alone is a sign that the deadline is too short for this cluster.
+  const bool sources_closed = std::ranges::all_of(sources_, [&](const Source& source) {
+    return !source.events || source.events->available() >= next->window.end;
+  });
+  if (complete || sources_closed) patience_.observe(std::max(waited, Duration{}));
+  const TimedWindow timed = timing_.pop();
+  publish_corrections(timed.window.begin);
+  publish(timed.window, &timed);
+  published_at_ = now;
+  return true;
+}
+
+void Publisher::publish_corrections(Pulse before) {
+  while (!gathered_.empty() && gathered_.begin()->first < before) {
+    publish(Window(appender_.book().open.at(gathered_.begin()->first).window), nullptr);
+  }
+}
+
+void Publisher::publish(const Window& window, const TimedWindow* first) {
+  for (SourceIndex source = 0; source < sources_.size(); ++source) {
+    if (sources_[source].events) progress_[source].closed = sources_[source].events->available();
+  }
+  const Gathered gathered = std::move(gathered_[window.begin]);
+  gathered_.erase(window.begin);
+  for (const Counts& counts : gathered.body.counts) gathered_bytes_ -= size_of(counts);
+  const Book& book = appender_.book();
+  Commit commit = compose(context_.instrument, book, window, gathered, progress_);
+  if (first != nullptr) {
+    commit.window_at = first->offset;
+    if (first->settings->version != book.settings.version) commit.settings = *first->settings;
+  }
+  ++frames_;
+  if (commit.frame && !commit.frame->complete && !commit.hidden) ++partial_frames_;
+  appender_.append(std::move(commit), gathered.body);
+}
+
+void Publisher::publish_provisional() {
+  const Instant now = context_.env.now();
+  if (!followed_ || followed_->end != appender_.book().published || now < timing_due_) return;
+  const bool prompt = ++provisional_frames_ < kPromptProvisionalFrames;
+  timing_due_ = now + (prompt ? context_.instrument.window_period() : 1s);
+  if (appender_.uncommitted_bytes() > 0) return;
+  ++frames_;
+  ++partial_frames_;
+  appender_.append(compose_provisional(context_.instrument, appender_.book(), *followed_));
+}
+
+void Publisher::arm_timer() {
+  std::optional<Instant> due;
+  if (const TimedWindow* next = timing_.front()) {
+    if (has_room() && appender_.book().open.size() < kMaxOpenWindows) due = deadline(*next);
+  } else if (followed_ && followed_->end == appender_.book().published) {
+    due = timing_due_;
+  }
+  if (!due) return timer_.cancel();
+  if (timer_.waiting() && timer_due_ == *due) return;
+  timer_due_ = *due;
+  timer_ = context_.env.after(*due - context_.env.now(), [this] { advance(); });
+}
+
+bool Publisher::cut_off() const {
+  bool any = false;
+  for (const Source& source : sources_) {
+    if (source.events && !source.events->stuck_for(kCutOffAfter)) return false;
+    any = any || source.events;
+  }
+  return any;
+}
+
+void Publisher::add_to(Report& report) const {
+  const Book& book = appender_.book();
+  report.metrics["frames_total"] = static_cast<double>(frames_);
+  report.metrics["partial_frames_total"] = static_cast<double>(partial_frames_);
+  report.metrics["incomplete_windows"] = static_cast<double>(book.open.size());
+  if (provisional_frames_ > 0 && followed_) {
+    report.problems.emplace_back("the timing source is silent; windows wait until it returns");
+  }
+  if (book.open.size() > 2) {
+    report.problems.push_back(fmt::format(
+        "{} windows are incomplete for want of {}; they are corrected when it arrives",
+        book.open.size(), fmt::join(book.open.rbegin()->second.missing, ", ")));
+  }
+  for (const Source& source : sources_) {
+    if (source.events) source.events->add_to(report);
+  }
+}
+
+}  // namespace halvard::root

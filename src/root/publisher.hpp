@@ -1,0 +1,71 @@
+#pragma once
+
+#include <map>
+
+#include "root/appender.hpp"
+#include "root/composer.hpp"
+#include "tree/gatherer.hpp"
+
+namespace halvard::root {
+
+/// Gathers every source, and decides when to publish. A window is published as soon as it is
+/// complete, or as partial at its deadline and again as the rest comes in. Windows are first
+/// published in order, and each share's windows are committed in order.
+class Publisher {
+ public:
+  /// Gathering pauses while this much waits to be appended or committed.
+  static constexpr size_t kMaxWaitingBytes = size_t{96} << 20;
+  /// With more windows than this gathered in part, the oldest goes out as it is.
+  static constexpr size_t kMaxGatheredWindows = 16;
+  /// With this many windows incomplete, no new one is published until the oldest completes.
+  static constexpr size_t kMaxOpenWindows = 200'000;
+
+  Publisher(Context& context, Appender& appender);
+
+  /// Publishes whatever is due. Call it when the log has committed something.
+  void advance();
+  /// Whether the log has had events for a while, and none of them has come up the tree.
+  bool cut_off() const;
+  void add_to(Report& report) const;
+
+ private:
+  struct Source {
+    std::unique_ptr<tree::Gatherer> events;
+    std::unique_ptr<Assembler> sensors;
+  };
+
+  void subscribe(SourceIndex source);
+  void gather(SourceIndex source, tree::Delta delta, std::vector<Reading> readings = {});
+  void take_readings();
+  void take_commands(Offset offset, const Record& record);
+  bool has_room() const;
+  bool is_complete(Pulse end) const;
+  Instant deadline(const TimedWindow& next) const;
+  bool publish_next();
+  void publish_corrections(Pulse before);
+  void publish(const Window& window, const TimedWindow* first);
+  void publish_provisional();
+  void arm_timer();
+
+  Context& context_;
+  Appender& appender_;
+  std::vector<Progress> progress_;
+  std::vector<Source> sources_;
+  std::map<Pulse, Gathered> gathered_;
+  size_t gathered_bytes_ = 0;
+  Patience patience_;
+  Instant published_at_;
+  /// The newest window, while the timing system owes the one after it.
+  std::optional<Window> followed_;
+  /// When to publish a provisional frame, if no window has come by then.
+  Instant timing_due_;
+  uint32_t provisional_frames_ = 0;
+  uint64_t frames_ = 0;
+  uint64_t partial_frames_ = 0;
+  Pending timer_;
+  Instant timer_due_;
+  Pending correcting_;
+  TimingFeed timing_;
+};
+
+}  // namespace halvard::root

@@ -1,0 +1,61 @@
+#pragma once
+
+#include "frames/follower.hpp"
+#include "root/lookout.hpp"
+#include "root/publisher.hpp"
+#include "root/run_steward.hpp"
+#include "runtime/lobby.hpp"
+
+namespace halvard::root {
+
+/// Follows the frame stream, and writes it while it leads. A standby has the leader's whole state
+/// from that stream, so taking over is only fencing it and subscribing at its frontier.
+class Root : public Role {
+ public:
+  /// A standby gets heartbeats only while there are fewer than this many others.
+  static constexpr size_t kMaxWatchers = 16;
+
+  Root(Env& env, const Instrument& instrument, const log::Roster& roster, uint32_t index);
+  Report report() const override;
+
+ private:
+  struct Term {
+    Term(Context& context, log::Writer& writer, const Follower& follower)
+        : appender(writer, follower.book()),
+          publisher(context, appender),
+          steward(context, appender, follower) {}
+
+    Appender appender;
+    Publisher publisher;
+    RunSteward steward;
+  };
+
+  void stand_by();
+  void take_over();
+  void lead_if_ready();
+  void applied(const Commit& commit);
+  void admit(std::unique_ptr<Link> link, const Message& first);
+  void beat();
+
+  Context context_;
+  uint32_t index_;
+  std::unique_ptr<blobs::Client> blobs_;
+  Follower follower_;
+  Offset checkpoint_at_;
+  Duration reluctance_{};
+  Instant tried_at_;
+  uint64_t takeovers_ = 0;
+  std::unique_ptr<Lookout> lookout_;
+  std::unique_ptr<log::Writer> writer_;
+  /// Once the writer is open, the offset that the follower must reach before the term starts.
+  std::optional<Offset> opened_at_;
+  /// When the log last had nothing of ours to commit, or committed something.
+  Instant flowing_at_;
+  std::unique_ptr<Term> term_;
+  std::map<uint64_t, std::unique_ptr<Link>> watchers_;
+  uint64_t next_watcher_ = 0;
+  Pending beat_;
+  Lobby lobby_;
+};
+
+}  // namespace halvard::root

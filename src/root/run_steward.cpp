@@ -1,0 +1,185 @@
+#include "root/run_steward.hpp"
+
+#include <spdlog/spdlog.h>
+
+#include "instrument/names.hpp"
+
+namespace halvard::root {
+namespace {
+
+constexpr Duration kRetryDelay = 500ms;
+
+std::vector<Address> ingests_of(const Instrument& instrument) {
+  std::vector<Address> ingests;
+  for (uint32_t index = 0; index < instrument.processes.ingests; ++index) {
+    ingests.push_back(address_in(instrument.name, process_name("ingest", index)));
+  }
+  return ingests;
+}
+
+bool has_reached_preset(const Instrument& instrument, const RunSummary& run) {
+  const Preset& preset = run.plan.preset;
+  uint64_t counts = 0;
+  const size_t sources = std::min(run.exposure.tallies.size(), instrument.sources.size());
+  for (size_t source = 0; source < sources; ++source) {
+    const SourceSpec& spec = instrument.sources[source];
+    if (preset.monitor.empty() ? spec.kind == SourceKind::kDetector : spec.name == preset.monitor) {
+      counts += run.exposure.tallies[source].saved - run.exposure.tallies[source].vetoed;
+    }
+  }
+  return preset.counts > 0 && counts >= preset.counts;
+}
+
+/// Equal totals give equal bytes. The workers never held a backfill, so it is left out.
+Bytes comparable(const Totals& totals, const RunSummary& run) {
+  Counts counts = totals.to_counts();
+  std::erase_if(counts.histograms, [&](const HistogramCounts& histogram) {
+    return std::ranges::any_of(run.histograms, [&](const HistogramSpan& span) {
+      return span.spec.id == histogram.id && span.backfilled;
+    });
+  });
+  return encode(counts);
+}
+
+Totals totals_of(const Follower& follower, RunId run) {
+  const Totals* totals = follower.totals(run);
+  return totals != nullptr ? *totals : Totals();
+}
+
+}  // namespace
+
+RunSteward::RunSteward(Context& context, Appender& appender, const Follower& follower)
+    : context_(context),
+      appender_(appender),
+      follower_(follower),
+      commands_(make_command_client(context.env, ingests_of(context.instrument))) {
+  advance();
+}
+
+void RunSteward::advance() {
+  if (!stopping_.waiting()) enforce_presets();
+  if (!backfilling_) backfill();
+  if (!finishing_.waiting()) finish();
+  if (!auditing_ && !retiring_.waiting()) audit();
+}
+
+void RunSteward::enforce_presets() {
+  const Book& book = follower_.book();
+  for (const auto& [id, run] : book.runs) {
+    const bool goes_on = book.published + 2 * context_.instrument.window_pulses <
+                         run.plan.end.value_or(Pulse::max());
+    if (!goes_on || !has_reached_preset(context_.instrument, run)) continue;
+    stopping_ = commands_->send({.kind = Command::Kind::kStopRun, .by = "preset", .run = id},
+                                [this](const CommandReply& /*reply*/) {
+                                  stopping_ = context_.env.after(kRetryDelay, [this] { advance(); });
+                                });
+    return;
+  }
+}
+
+std::unique_ptr<tree::SumQuery> RunSteward::sum(tree::SumRequest request,
+                                                std::function<void(std::optional<Counts>)> done) {
+  const Instrument& instrument = context_.instrument;
+  std::vector<tree::SumRequest> requests;
+  for (SourceIndex source = 0; source < instrument.sources.size(); ++source) {
+    request.set = ShareSet::all(source, instrument.sources[source].shares);
+    if (request.set.count > 0) requests.push_back(request);
+  }
+  return std::make_unique<tree::SumQuery>(context_.env, instrument, requests,
+                                          tree::top_level(instrument), std::move(done));
+}
+
+void RunSteward::backfill() {
+  const Book& book = appender_.book();
+  if (book.backfills.empty()) return;
+  const Backfill order = book.backfills.front();
+  const auto run = book.runs.find(order.run);
+  const bool moot = run == book.runs.end() || run->second.totals_at ||
+                    run->second.plan.end.value_or(Pulse::max()) <= order.end;
+  if (moot) return appender_.append({.backfilled = order});
+  // Waiting for its first live window means that it has its span, and that no source is behind.
+  if (book.complete_before() <= order.end) return;
+  if (std::ranges::none_of(run->second.histograms, [&](const HistogramSpan& span) {
+        return span.spec.id == order.histogram.id && span.begin == order.end;
+      })) {
+    return appender_.append({.backfilled = order});
+  }
+  backfilling_ = sum({{}, order.run, run->second.plan.begin, order.end, order.histogram},
+                     [this, order](std::optional<Counts> counts) {
+                       if (counts) {
+                         // The run's tallies have these events already.
+                         counts->tallies = {};
+                         appender_.append({.backfilled = order}, {{std::move(*counts)}});
+                       }
+                       backfilling_.reset();
+                     });
+}
+
+void RunSteward::finish() {
+  const Book& saved = follower_.book();
+  for (const auto& [id, run] : saved.runs) {
+    const auto ahead = appender_.book().runs.find(id);
+    const auto fills = [id = id](const Backfill& order) { return order.run == id; };
+    if (ahead == appender_.book().runs.end() || ahead->second.totals_at || !run.plan.end ||
+        ahead->second.plan != run.plan || std::ranges::any_of(saved.backfills, fills) ||
+        (saved.complete_before() < *run.plan.end && *run.plan.end > run.plan.begin)) {
+      continue;
+    }
+    auto counts = std::make_shared<Counts>();
+    finishing_ = context_.env.offload(
+        [counts, totals = totals_of(follower_, id)] { *counts = totals.to_counts(); },
+        [this, counts, summary = run]() mutable {
+          summary.totals_at = appender_.book().next;
+          appender_.append({.finished = summary}, {{std::move(*counts)}});
+          advance();
+        });
+    return;
+  }
+}
+
+void RunSteward::audit() {
+  for (const auto& [id, run] : follower_.book().runs) {
+    if (!run.totals_at || !run.plan.end || !appender_.book().runs.contains(id)) continue;
+    auditing_ = sum(
+        {{}, id, run.plan.begin, *run.plan.end}, [this, summary = run](std::optional<Counts> sum) {
+          auto verdict = std::make_shared<RunSummary>(summary);
+          retiring_ = context_.env.offload(
+              [verdict, sum = std::move(sum), ours = totals_of(follower_, summary.plan.id)] {
+                Totals theirs;
+                const bool equal = sum && theirs.add(*sum) &&
+                                   comparable(theirs, *verdict) == comparable(ours, *verdict);
+                verdict->audit = equal ? Audit::kEqual : Audit::kDifferent;
+              },
+              [this, verdict] { catalogue(*verdict); });
+          auditing_.reset();
+        });
+    return;
+  }
+}
+
+void RunSteward::catalogue(const RunSummary& run) {
+  const std::string key = run_key(context_.instrument.name, run.plan.id);
+  // A conflict means that an earlier try, or an earlier root, has written it.
+  retiring_ = context_.env.meta().swap(key, 0, encode(run), [this, run](const SwapResult& result) {
+    if (result.outcome == SwapResult::kUnknown) {
+      retiring_ = context_.env.after(kRetryDelay, [this, run] { catalogue(run); });
+      return;
+    }
+    if (run.audit == Audit::kDifferent) {
+      ++audits_failed_;
+      spdlog::error("run {}: the workers' totals differ from the root's", run.plan.id);
+    }
+    appender_.append({.retired = run});
+    advance();
+  });
+}
+
+void RunSteward::add_to(Report& report) const {
+  report.metrics["audits_failed_total"] = static_cast<double>(audits_failed_);
+  if (audits_failed_ > 0) {
+    report.problems.emplace_back(
+        "the workers' totals differed from the root's for a run; check it with `halvard recount`");
+  }
+}
+
+}  // namespace halvard::root

@@ -1,0 +1,70 @@
+#pragma once
+
+#include <map>
+#include <set>
+#include <variant>
+
+#include "runtime/patience.hpp"
+#include "worker/messages.hpp"
+
+namespace halvard::tree {
+
+/// A node's workers. It gives each task to its home worker, and also to a sibling when that one is
+/// late or away. The first answer counts.
+class Crew {
+ public:
+  /// A worker with this many unanswered tasks gets no more. It makes up its totals from the log.
+  static constexpr size_t kMaxUnanswered = 64;
+
+  struct Job {
+    std::variant<worker::Task, worker::SumTask> task;
+    std::shared_ptr<const Settings> settings;
+    uint32_t home = 0;
+    std::function<void(Counts)> done;
+  };
+
+  /// Owns a job: dropping it withdraws the job.
+  using Ticket = std::shared_ptr<void>;
+
+  /// `on_empty` is called when the last worker has gone.
+  Crew(Env& env, bool stand_in, std::function<void()> on_empty);
+
+  void enlist(uint32_t index, std::unique_ptr<Link> link);
+  /// `job.done` is called once, never from inside this call. The crew outlives the ticket.
+  [[nodiscard]] Ticket submit(Job job);
+  bool empty() const { return members_.empty(); }
+  void add_to(Report& report) const;
+
+ private:
+  struct Member {
+    std::unique_ptr<Link> link;
+    uint64_t settings_version = 0;
+    std::set<uint64_t> folds;
+    std::set<uint64_t> sums;
+    /// When it last answered, or was given work while it had none.
+    Instant active_at;
+    bool late = false;
+    Pending deadline;
+    Report report;
+  };
+
+  void place(uint64_t id, Job& job);
+  void place_all();
+  void give(uint32_t index, uint64_t id, Job& job);
+  void receive(uint32_t index, const Message& message);
+  void accept(Member& member, worker::Result result);
+  void watch(uint32_t index);
+  void dismiss(uint32_t index);
+  void withdraw(uint64_t id);
+
+  Env& env_;
+  bool may_stand_in_;
+  std::function<void()> on_empty_;
+  Patience patience_;
+  std::map<uint32_t, Member> members_;
+  std::map<uint64_t, Job> jobs_;
+  uint64_t next_id_ = 1;
+  uint64_t stand_in_tasks_ = 0;
+};
+
+}  // namespace halvard::tree

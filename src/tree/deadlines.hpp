@@ -1,0 +1,23 @@
+#pragma once
+
+#include "base/time.hpp"
+
+// Every level measures from the same moment, when the log has the whole window, so these do not
+// add up. Each leaves the level below time to mend its own trouble first. The deadlines are the
+// least that is allowed: each grows with the delays that its level usually sees.
+namespace halvard::tree {
+
+/// A sibling takes a worker's task.
+inline constexpr Duration kWorkerDeadline = 10ms;
+/// A node sends what it has.
+inline constexpr Duration kNodeHold = 25ms;
+/// Another node takes a node's shares.
+inline constexpr Duration kNodeDeadline = 30ms;
+/// A merger sends what it has.
+inline constexpr Duration kMergerHold = 65ms;
+/// Another merger takes a merger's shares.
+inline constexpr Duration kMergerDeadline = 55ms;
+/// No deadline grows past this.
+inline constexpr Duration kLongestDeadline = 1s;
+
+}  // namespace halvard::tree

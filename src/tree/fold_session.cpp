@@ -1,0 +1,57 @@
+#include "tree/fold_session.hpp"
+
+#include "tree/deadlines.hpp"
+
+namespace halvard::tree {
+
+FoldSession::FoldSession(Context& context, Crew& crew, Link& parent, const Subscribe& subscription,
+                         std::function<void()> end)
+    : context_(context),
+      crew_(crew),
+      subscription_(subscription),
+      outbox_(context.env, parent, subscription, kNodeHold, std::move(end), [this] { pump(); }),
+      assembler_(context, subscription.set, Frontier(subscription).lowest(), [this] { pump(); }) {}
+
+void FoldSession::pump() {
+  while (unstarted_ < kMaxUnstarted && unfinished_bytes_ < kMaxUnfinishedBytes &&
+         unfinished_.size() + outbox_.held_windows() < kMaxUnfinished && !outbox_.congested()) {
+    std::optional<WindowInput> input = assembler_.take();
+    if (!input) return;
+    hand_out(std::move(*input));
+  }
+}
+
+void FoldSession::hand_out(WindowInput input) {
+  const Window& window = input.window;
+  const ShareSet& set = subscription_.set;
+  const Stamps stamps{.ingested_ns = input.ingested_ns, .read_ns = context_.env.wall_ns()};
+  Unfinished& work = unfinished_[window.begin] = {.bytes = input.bytes};
+  unfinished_bytes_ += input.bytes;
+  ++unstarted_;
+  for (size_t i = 0; i < set.shares.size(); ++i) {
+    if (subscription_.frontier[i] > window.begin) continue;
+    const Share share = set.shares[i];
+    work.tickets[share] = crew_.submit(
+        {.task = worker::Task{0, set.with({share}), window.begin, window.end, window.run,
+                              window.run_begin, input.barrier, std::move(input.blocks[i])},
+         .settings = input.settings,
+         .home = home_worker(context_.instrument, set.source, set.count, share),
+         .done = [this, share, stamps, begin = window.begin, end = window.end](Counts counts) {
+           finish({begin, end, {share}, std::move(counts), stamps});
+         }});
+  }
+}
+
+void FoldSession::finish(Delta piece) {
+  Unfinished& work = unfinished_.at(piece.begin);
+  if (!std::exchange(work.started, true)) --unstarted_;
+  work.tickets.erase(piece.shares.front());
+  if (work.tickets.empty()) {
+    unfinished_bytes_ -= work.bytes;
+    unfinished_.erase(piece.begin);
+  }
+  piece.stamps.folded_ns = context_.env.wall_ns();
+  outbox_.add(std::move(piece));
+}
+
+}  // namespace halvard::tree

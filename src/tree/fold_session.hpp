@@ -1,0 +1,44 @@
+#pragma once
+
+#include "tree/crew.hpp"
+#include "tree/outbox.hpp"
+#include "tree/sessions.hpp"
+#include "windows/assembler.hpp"
+
+namespace halvard::tree {
+
+/// A node's work for one subscription: from the log, through its workers, to the parent.
+class FoldSession : public Session {
+ public:
+  /// A backlog is worked off this many windows at a time.
+  static constexpr size_t kMaxUnstarted = 2;
+  /// One late worker holds the others up only once this much waits for it.
+  static constexpr size_t kMaxUnfinished = 1024;
+  static constexpr size_t kMaxUnfinishedBytes = size_t{64} << 20;
+
+  FoldSession(Context& context, Crew& crew, Link& parent, const Subscribe& subscription,
+              std::function<void()> end);
+
+ private:
+  struct Unfinished {
+    std::map<Share, Crew::Ticket> tickets;
+    size_t bytes = 0;
+    /// Whether any of its tasks has been answered.
+    bool started = false;
+  };
+
+  void pump();
+  void hand_out(WindowInput input);
+  void finish(Delta piece);
+
+  Context& context_;
+  Crew& crew_;
+  Subscribe subscription_;
+  std::map<Pulse, Unfinished> unfinished_;
+  size_t unfinished_bytes_ = 0;
+  size_t unstarted_ = 0;
+  Outbox outbox_;
+  Assembler assembler_;
+};
+
+}  // namespace halvard::tree

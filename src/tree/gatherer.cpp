@@ -1,0 +1,52 @@
+#include "tree/gatherer.hpp"
+
+#include "tree/deadlines.hpp"
+
+namespace halvard::tree {
+
+Gatherer::Gatherer(Context& context, const Subscribe& subscription, Level level,
+                   const std::function<void(Delta)>& on_delta)
+    : context_(context),
+      patience_(level == Level::kNodes ? kNodeDeadline : kMergerDeadline, kLongestDeadline),
+      available_(Frontier(subscription).lowest()),
+      watermarks_(context, subscription.set.with({}), available_, [this] {
+        const Pulse before = available_;
+        while (const auto input = watermarks_.take()) available_ = input->window.end;
+        if (available_ == before) return;
+        for (Lane& lane : lanes_) lane.set_available(available_);
+      }) {
+  for (Route& route : routes(context.instrument, subscription.set, level)) {
+    lanes_.emplace_back(context.env, std::move(route), subscription, patience_,
+                        context.instrument.stand_in, on_delta);
+  }
+}
+
+void Gatherer::set_paused(bool paused) {
+  if (std::exchange(paused_, paused) == paused) return;
+  for (Lane& lane : lanes_) lane.set_paused(paused);
+}
+
+bool Gatherer::stuck_for(Duration duration) const {
+  return std::ranges::all_of(lanes_, [&](const Lane& lane) {
+    return lane.owed_since() && context_.env.now() - *lane.owed_since() >= duration;
+  });
+}
+
+void Gatherer::add_to(Report& report) const {
+  double& stand_ins = report.metrics["stand_ins"];
+  for (const Lane& lane : lanes_) {
+    const std::string& source = context_.instrument.sources[lane.route().set.source].name;
+    const Address& home = lane.route().children.front();
+    const auto other = lane.stand_in();
+    if (other) ++stand_ins;
+    if (lane.owed_since() && context_.env.now() - *lane.owed_since() > 1s) {
+      report.problems.push_back(
+          fmt::format("{}'s part of {} is not arriving; it is being asked for again", home, source));
+    } else if (other) {
+      report.problems.push_back(
+          fmt::format("{} was late or is away; {} computes its part of {}", home, *other, source));
+    }
+  }
+}
+
+}  // namespace halvard::tree

@@ -1,0 +1,34 @@
+#pragma once
+
+#include <list>
+
+#include "runtime/role.hpp"
+#include "tree/lane.hpp"
+#include "windows/assembler.hpp"
+
+namespace halvard::tree {
+
+/// Collects some shares of one source from the level below. It reads the source's watermarks too,
+/// so it can tell a late child from a late source without any heartbeat.
+class Gatherer {
+ public:
+  Gatherer(Context& context, const Subscribe& subscription, Level level,
+           const std::function<void(Delta)>& on_delta);
+
+  void set_paused(bool paused);
+  /// The source has closed every window before this pulse.
+  Pulse available() const { return available_; }
+  /// Whether every one of its lanes has owed a window for at least this long.
+  bool stuck_for(Duration duration) const;
+  void add_to(Report& report) const;
+
+ private:
+  Context& context_;
+  Patience patience_;
+  Pulse available_;
+  bool paused_ = false;
+  std::list<Lane> lanes_;
+  Assembler watermarks_;
+};
+
+}  // namespace halvard::tree

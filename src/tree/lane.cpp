@@ -1,0 +1,156 @@
+#include "tree/lane.hpp"
+
+#include "base/planted.hpp"
+
+namespace halvard::tree {
+namespace {
+
+/// The home takes its shares back after keeping up for this many windows.
+constexpr uint32_t kStreakToReturn = 5;
+/// How often a lane in trouble drops useless stand-ins and dials its home afresh.
+constexpr Duration kReviewInterval = 1s;
+/// This many children are tried without slowing down. After that, the trouble is not theirs.
+constexpr uint32_t kPromptAttempts = 3;
+
+Duration backed_off(Duration delay, uint32_t attempts) {
+  const uint32_t doublings = std::min(attempts - std::min(attempts, kPromptAttempts), 10U);
+  return std::max(delay, std::min<Duration>(delay * (1 << doublings), kReviewInterval));
+}
+
+}  // namespace
+
+Lane::Lane(Env& env, Route route, const Subscribe& from, Patience& patience, bool stand_in,
+           std::function<void(Delta)> on_delta)
+    : env_(env),
+      route_(std::move(route)),
+      patience_(patience),
+      may_stand_in_(stand_in && route_.children.size() > 1),
+      on_delta_(std::move(on_delta)),
+      frontier_(Frontier(from).subscription(route_.set)) {
+  open(0);
+}
+
+void Lane::set_available(Pulse end) {
+  available_ = end;
+  watch(false);
+}
+
+void Lane::set_paused(bool paused) {
+  paused_ = paused;
+  for (auto& [child, feed] : feeds_) {
+    feed.link->set_reading(!paused);
+    feed.current_at = env_.now();
+  }
+  watch(true);
+}
+
+std::optional<Address> Lane::stand_in() const {
+  const auto first = feeds_.upper_bound(0);
+  return first == feeds_.end() ? std::nullopt : std::optional(route_.children[first->first]);
+}
+
+void Lane::open(size_t child) {
+  Feed& feed = feeds_[child] = {env_.dial(route_.children[child]), env_.now()};
+  feed.link->on_message = [this, child](const Message& message) {
+    if (!dispatch(message, [&](Delta delta) { receive(child, std::move(delta)); })) lose(child);
+  };
+  feed.link->on_close = [this, child](const std::string& /*reason*/) { lose(child); };
+  feed.link->send(frontier_.subscription(route_.set));
+  if (paused_) feed.link->set_reading(false);
+}
+
+void Lane::open_stand_in() {
+  if (feeds_.size() - feeds_.count(0) >= kMaxStandIns) {
+    feeds_.erase(std::min_element(feeds_.upper_bound(0), feeds_.end(), [](auto& a, auto& b) {
+      return a.second.current_at < b.second.current_at;
+    }));
+  }
+  const size_t others = route_.children.size() - 1;
+  for (size_t tried = 0; tried < others; ++tried) {
+    const size_t child = 1 + next_stand_in_++ % others;
+    if (!feeds_.contains(child)) return open(child);
+  }
+}
+
+void Lane::receive(size_t child, Delta delta) {
+  const Frontier::Fit fit = frontier_.fit(delta);
+  if (fit == Frontier::Fit::kUnusable) return open(child);
+  if (fit == Frontier::Fit::kDuplicate) {
+    credit(child, delta);
+    if (planted(Bug::kDeltaAddedTwice)) on_delta_(std::move(delta));
+    return;
+  }
+  const Pulse before = frontier_.lowest();
+  frontier_.advance(delta);
+  const bool progressed = frontier_.lowest() > before;
+  if (progressed) {
+    // A stand-in's first delivery says how late the home was, not how long the work takes.
+    if (child == 0 || feeds_.at(child).streak > 0) {
+      patience_.observe(owed_since_ ? env_.now() - *owed_since_ : Duration{});
+    }
+    attempts_ = 0;
+    progress_at_ = env_.now();
+  }
+  credit(child, delta);
+  watch(progressed);
+  on_delta_(std::move(delta));
+}
+
+void Lane::credit(size_t child, const Delta& delta) {
+  Feed& feed = feeds_.at(child);
+  const bool current = delta.end >= frontier_.of(delta.shares.front());
+  if (current) feed.current_at = env_.now();
+  feed.streak = current && delta.shares.size() == route_.set.shares.size() ? feed.streak + 1 : 0;
+  if (child == 0 && feed.streak >= kStreakToReturn) {
+    feeds_.erase(feeds_.upper_bound(0), feeds_.end());
+    next_stand_in_ = 0;
+  }
+}
+
+void Lane::lose(size_t child) {
+  feeds_.erase(child);
+  if (feeds_.empty() && !retry_.waiting()) {
+    retry_ = env_.after(attempts_ == 0 ? Duration{} : backed_off(2ms, attempts_), [this] {
+      if (!feeds_.empty()) return;
+      ++attempts_;
+      const bool home_turn = !may_stand_in_ || attempts_ % (kPromptAttempts + 1) == 0;
+      home_turn ? open(0) : open_stand_in();
+    });
+  }
+  if (!review_.waiting()) review_ = env_.after(kReviewInterval / 4, [this] { review(); });
+}
+
+void Lane::watch(bool progressed) {
+  if (paused_ || frontier_.lowest() >= available_) {
+    owed_since_.reset();
+    deadline_.cancel();
+  } else if (progressed || !owed_since_) {
+    owed_since_ = env_.now();
+    deadline_ = env_.after(patience_.value(), [this] { overdue(); });
+  }
+}
+
+void Lane::overdue() {
+  ++attempts_;
+  if (const auto home = feeds_.find(0); home != feeds_.end()) home->second.streak = 0;
+  if (may_stand_in_) open_stand_in();
+  deadline_ = env_.after(backed_off(patience_.value(), attempts_), [this] { overdue(); });
+  if (!review_.waiting()) review_ = env_.after(kReviewInterval, [this] { review(); });
+}
+
+void Lane::review() {
+  // A feed that others have left behind would only catch up through windows that nobody needs.
+  // One that nobody has passed may be the only one that can finish a heavy window, so it stays,
+  // unless it has been silent for so long that its link may be dead.
+  const auto useless = [&](const auto& item) {
+    const Instant current_at = item.second.current_at;
+    return progress_at_ - current_at > kReviewInterval / 2 ||
+           (owed_since_ && env_.now() - std::max(current_at, *owed_since_) > 3 * kReviewInterval);
+  };
+  std::erase_if(feeds_, useless);
+  const bool healthy = feeds_.size() == 1 && feeds_.contains(0) && attempts_ == 0;
+  if (!feeds_.contains(0)) open(0);
+  if (!healthy) review_ = env_.after(kReviewInterval, [this] { review(); });
+}
+
+}  // namespace halvard::tree

@@ -1,0 +1,72 @@
+#pragma once
+
+#include <map>
+
+#include "runtime/patience.hpp"
+#include "tree/frontier.hpp"
+#include "tree/plan.hpp"
+
+namespace halvard::tree {
+
+/// A parent's side of one route. It passes on each window of each share exactly once and in order,
+/// from whichever child delivers it first. When the log has a window that the home child has not
+/// delivered in time, a stand-in computes the same shares, until the home keeps up again.
+class Lane {
+ public:
+  /// The home and this many stand-ins are subscribed at most.
+  static constexpr size_t kMaxStandIns = 2;
+
+  /// `patience` is shared with the lane's peers, so lateness is judged against theirs too.
+  Lane(Env& env, Route route, const Subscribe& from, Patience& patience, bool stand_in,
+       std::function<void(Delta)> on_delta);
+
+  /// The log holds every window before `end`.
+  void set_available(Pulse end);
+  /// While paused, nothing is passed on and nobody is late.
+  void set_paused(bool paused);
+
+  /// Since when it has owed a window without making progress.
+  std::optional<Instant> owed_since() const { return owed_since_; }
+  const Route& route() const { return route_; }
+  /// The child that stands in, if any does.
+  std::optional<Address> stand_in() const;
+
+ private:
+  struct Feed {
+    std::unique_ptr<Link> link;
+    /// When it was opened, or last kept up.
+    Instant current_at;
+    /// For how many windows in a row it has kept up.
+    uint32_t streak = 0;
+  };
+
+  void open(size_t child);
+  void open_stand_in();
+  void receive(size_t child, Delta delta);
+  void credit(size_t child, const Delta& delta);
+  void lose(size_t child);
+  void watch(bool progressed);
+  void overdue();
+  void review();
+
+  Env& env_;
+  Route route_;
+  Patience& patience_;
+  bool may_stand_in_;
+  std::function<void(Delta)> on_delta_;
+  Frontier frontier_;
+  Pulse available_;
+  bool paused_ = false;
+  /// By position in the route; 0 is the home.
+  std::map<size_t, Feed> feeds_;
+  size_t next_stand_in_ = 0;
+  /// Children tried since the last progress.
+  uint32_t attempts_ = 0;
+  std::optional<Instant> owed_since_;
+  Instant progress_at_;
+  Pending deadline_;
+  Pending retry_;
+  Pending review_;
+};
+
+}  // namespace halvard::tree

@@ -1,0 +1,63 @@
+#include "tree/merger.hpp"
+
+#include "instrument/names.hpp"
+#include "tree/deadlines.hpp"
+#include "tree/gatherer.hpp"
+#include "tree/outbox.hpp"
+#include "tree/sum.hpp"
+
+namespace halvard::tree {
+namespace {
+
+class MergeSession : public Session {
+ public:
+  MergeSession(Context& context, Link& parent, const Subscribe& subscription,
+               std::function<void()> end)
+      : outbox_(context.env, parent, subscription, kMergerHold, std::move(end),
+                [this] { gatherer_.set_paused(outbox_.congested()); }),
+        gatherer_(context, subscription, Level::kNodes,
+                  [this](Delta delta) { outbox_.add(std::move(delta)); }) {}
+
+  void add_to(Report& report) const override { gatherer_.add_to(report); }
+
+ private:
+  Outbox outbox_;
+  Gatherer gatherer_;
+};
+
+class SumSession : public Session {
+ public:
+  SumSession(Context& context, Link& parent, const SumRequest& request)
+      : answer_(context.env, parent),
+        query_(context.env, context.instrument, {request}, Level::kNodes,
+               [this](std::optional<Counts> sum) { answer_.finish(std::move(sum)); }) {}
+
+ private:
+  SumAnswer answer_;
+  SumQuery query_;
+};
+
+}  // namespace
+
+Merger::Merger(Env& env, const Instrument& instrument, const log::Roster& roster, uint32_t index)
+    : context_(env, instrument, roster),
+      index_(index),
+      sessions_(
+          instrument,
+          [this](Link& parent, const Subscribe& subscription, std::function<void()> end) {
+            return std::make_unique<MergeSession>(context_, parent, subscription, std::move(end));
+          },
+          [this](Link& parent, const SumRequest& request) {
+            return std::make_unique<SumSession>(context_, parent, request);
+          }),
+      lobby_(env, [this](std::unique_ptr<Link> link, const Message& first) {
+        sessions_.admit(std::move(link), first);
+      }) {}
+
+Report Merger::report() const {
+  Report report{process_name("merger", index_)};
+  sessions_.add_to(report);
+  return report;
+}
+
+}  // namespace halvard::tree

@@ -1,0 +1,59 @@
+#pragma once
+
+// A parent opens one link to a child for each subscription or sum, and closes it to cancel.
+
+#include "base/time.hpp"
+#include "frames/commit.hpp"
+#include "runtime/message.hpp"
+#include "windows/share_set.hpp"
+
+namespace halvard::tree {
+
+/// Asks for every window of these shares, each from its frontier on. The child may sum them.
+struct Subscribe {
+  static constexpr MessageType kType = 0x0501;
+  ShareSet set;
+  /// For each of the shares, the first pulse that the parent has not counted.
+  std::vector<Pulse> frontier;
+  MSGPACK_DEFINE(set, frontier)
+};
+
+/// The counts of one window from exactly the shares that it names.
+struct Delta {
+  static constexpr MessageType kType = 0x0502;
+  Pulse begin;
+  Pulse end;
+  std::vector<Share> shares;
+  Counts counts;
+  Stamps stamps;
+  MSGPACK_DEFINE(begin, end, shares, counts, stamps)
+};
+
+/// Asks for these shares' totals over a run from its first pulse to `end`.
+struct SumRequest {
+  static constexpr MessageType kType = 0x0503;
+  ShareSet set;
+  RunId run = kNoRun;
+  Pulse begin;
+  Pulse end;
+  /// Replay into this histogram alone, instead of those that were in force.
+  std::optional<HistogramSpec> histogram;
+  MSGPACK_DEFINE(set, run, begin, end, histogram)
+};
+
+struct SumReply {
+  static constexpr MessageType kType = 0x0504;
+  Counts counts;
+  MSGPACK_DEFINE(counts)
+};
+
+/// A sum may need a long replay. Whoever works on one says so this often.
+struct Working {
+  static constexpr MessageType kType = 0x0505;
+  static constexpr Duration kInterval = 500ms;
+  /// After this much silence, the sum is given to someone else.
+  static constexpr Duration kPatience = 2s;
+  MSGPACK_DEFINE()
+};
+
+}  // namespace halvard::tree

@@ -1,0 +1,69 @@
+#include "tree/node.hpp"
+
+#include "instrument/names.hpp"
+#include "tree/fold_session.hpp"
+#include "tree/sum.hpp"
+
+namespace halvard::tree {
+namespace {
+
+class SumSession : public Session {
+ public:
+  SumSession(Context& context, Crew& crew, Link& parent, const SumRequest& request)
+      : answer_(context.env, parent),
+        collector_(context.env, request.set.shares.size(),
+                   [this](std::optional<Counts> sum) { answer_.finish(std::move(sum)); }) {
+    for (const Share share : request.set.shares) {
+      worker::SumTask task{.request = request};
+      task.request.set.shares = {share};
+      tickets_.push_back(crew.submit(
+          {.task = std::move(task),
+           .home = home_worker(context.instrument, request.set.source, request.set.count, share),
+           .done = [this](Counts counts) { collector_.add(std::move(counts)); }}));
+    }
+  }
+
+ private:
+  SumAnswer answer_;
+  SumCollector collector_;
+  std::vector<Crew::Ticket> tickets_;
+};
+
+}  // namespace
+
+Node::Node(Env& env, const Instrument& instrument, const log::Roster& roster, uint32_t index)
+    : context_(env, instrument, roster),
+      index_(index),
+      crew_(env, instrument.stand_in, [this] { sessions_.end_all(); }),
+      sessions_(
+          instrument,
+          [this](Link& parent, const Subscribe& subscription, std::function<void()> end) {
+            return std::make_unique<FoldSession>(context_, crew_, parent, subscription,
+                                                 std::move(end));
+          },
+          [this](Link& parent, const SumRequest& request) {
+            return std::make_unique<SumSession>(context_, crew_, parent, request);
+          }),
+      lobby_(env, [this](std::unique_ptr<Link> link, const Message& first) {
+        admit(std::move(link), first);
+      }) {}
+
+void Node::admit(std::unique_ptr<Link> link, const Message& first) {
+  const bool is_worker =
+      dispatch(first, [&](worker::Hello hello) { crew_.enlist(hello.index, std::move(link)); });
+  if (!is_worker && !draining_ && !crew_.empty()) sessions_.admit(std::move(link), first);
+}
+
+void Node::set_draining(bool draining) {
+  draining_ = draining;
+  if (draining) sessions_.end_all();
+}
+
+Report Node::report() const {
+  Report report{node_name(index_), draining_ ? "draining" : "running"};
+  sessions_.add_to(report);
+  crew_.add_to(report);
+  return report;
+}
+
+}  // namespace halvard::tree

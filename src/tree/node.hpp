@@ -1,0 +1,32 @@
+#pragma once
+
+#include "runtime/lobby.hpp"
+#include "runtime/role.hpp"
+#include "tree/crew.hpp"
+#include "tree/sessions.hpp"
+#include "windows/context.hpp"
+
+namespace halvard::tree {
+
+/// Reads the log for whatever shares a parent asks for, has its workers fold them window by window,
+/// and sums their deltas.
+class Node : public Role {
+ public:
+  Node(Env& env, const Instrument& instrument, const log::Roster& roster, uint32_t index);
+  Report report() const override;
+
+  /// A draining node refuses all work, so its parents move its shares to other nodes.
+  void set_draining(bool draining);
+
+ private:
+  void admit(std::unique_ptr<Link> link, const Message& first);
+
+  Context context_;
+  uint32_t index_;
+  bool draining_ = false;
+  Crew crew_;
+  Sessions sessions_;
+  Lobby lobby_;
+};
+
+}  // namespace halvard::tree

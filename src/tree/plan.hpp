@@ -1,0 +1,35 @@
+#pragma once
+
+#include <vector>
+
+#include "instrument/instrument.hpp"
+#include "runtime/env.hpp"
+#include "windows/share_set.hpp"
+
+namespace halvard::tree {
+
+/// Shares of one source that one child sums, and the children that could.
+struct Route {
+  ShareSet set;
+  /// Their home first, and then the stand-ins in the order in which to try them.
+  std::vector<Address> children;
+};
+
+enum class Level { kNodes, kMergers };
+
+/// The worker whose home a share is. Any worker can compute any share: the plan only spreads the
+/// load, so processes that disagree about it still count exactly.
+uint32_t home_worker(const Instrument& instrument, SourceIndex source, uint32_t count, Share share);
+
+/// Splits `set` by its homes among the processes of `level`.
+std::vector<Route> routes(const Instrument& instrument, const ShareSet& set, Level level);
+
+/// The level that the roots gather from.
+inline Level top_level(const Instrument& instrument) {
+  return instrument.processes.mergers > 0 ? Level::kMergers : Level::kNodes;
+}
+
+/// Whether `set`, from a peer, names shares of one of the instrument's event sources.
+bool is_valid(const Instrument& instrument, const ShareSet& set);
+
+}  // namespace halvard::tree

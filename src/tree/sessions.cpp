@@ -1,0 +1,32 @@
+#include "tree/sessions.hpp"
+
+namespace halvard::tree {
+
+void Sessions::admit(std::unique_ptr<Link> link, const Message& request) {
+  if (open_.size() >= kMaxSessions) return;
+  const uint64_t id = next_id_++;
+  const auto end = [this, id] { open_.erase(id); };
+  std::unique_ptr<Session> session;
+  const bool understood = dispatch(
+      request,
+      [&](const Subscribe& subscription) {
+        if (is_valid(instrument_, subscription.set) &&
+            subscription.frontier.size() == subscription.set.shares.size()) {
+          session = subscriber_(*link, subscription, end);
+        }
+      },
+      [&](const SumRequest& sum) {
+        if (is_valid(instrument_, sum.set)) session = summer_(*link, sum);
+      });
+  if (!understood || !session) return;
+  link->on_message = [end](const Message& /*unexpected*/) { end(); };
+  link->on_close = [end](const std::string& /*reason*/) { end(); };
+  open_[id] = {std::move(link), std::move(session)};
+}
+
+void Sessions::add_to(Report& report) const {
+  report.metrics["subscriptions"] = static_cast<double>(open_.size());
+  for (const auto& [id, open] : open_) open.session->add_to(report);
+}
+
+}  // namespace halvard::tree

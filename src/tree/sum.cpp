@@ -1,0 +1,73 @@
+#include "tree/sum.hpp"
+
+namespace halvard::tree {
+namespace {
+
+constexpr Duration kRetryDelay = 50ms;
+
+}  // namespace
+
+SumCollector::SumCollector(Env& env, size_t parts, std::function<void(std::optional<Counts>)> done)
+    : env_(env), expected_(parts), done_(std::move(done)) {
+  if (parts == 0) merging_ = env.after({}, [done = done_] { done(Counts{}); });
+}
+
+void SumCollector::add(Counts part) {
+  parts_.push_back(std::move(part));
+  if (parts_.size() < expected_) return;
+  auto sum = std::make_shared<std::optional<Counts>>();
+  merging_ = env_.offload([sum, parts = std::move(parts_)] { *sum = merge(parts); },
+                          [sum, done = done_] { done(std::move(*sum)); });
+}
+
+SumQuery::SumQuery(Env& env, const Instrument& instrument, const std::vector<SumRequest>& requests,
+                   Level level, std::function<void(std::optional<Counts>)> done)
+    : env_(env) {
+  for (const SumRequest& request : requests) {
+    for (Route& route : routes(instrument, request.set, level)) {
+      Part& part = parts_.emplace_back(Part{request, std::move(route.children)});
+      part.request.set = std::move(route.set);
+      ask(part);
+    }
+  }
+  collector_.emplace(env, parts_.size(), std::move(done));
+}
+
+void SumQuery::ask(Part& part) {
+  part.link = env_.dial(part.children[part.attempts++ % part.children.size()]);
+  part.link->on_close = [this, &part](const std::string& /*reason*/) {
+    ask_again(part, kRetryDelay);
+  };
+  part.link->on_message = [this, &part](const Message& message) {
+    const bool understood = dispatch(
+        message, [&](Working /*working*/) { ask_again(part, Working::kPatience); },
+        [&](SumReply reply) {
+          part.timer.cancel();
+          collector_->add(std::move(reply.counts));
+          part.link.reset();
+        });
+    if (!understood) ask_again(part, kRetryDelay);
+  };
+  part.link->send(part.request);
+  ask_again(part, Working::kPatience);
+}
+
+void SumQuery::ask_again(Part& part, Duration delay) {
+  part.timer = env_.after(delay, [this, &part] { ask(part); });
+}
+
+SumAnswer::SumAnswer(Env& env, Link& parent) : env_(env), parent_(parent) {
+  say_working();
+}
+
+void SumAnswer::say_working() {
+  if (parent_.backlog_bytes() == 0) parent_.send(Working{});
+  timer_ = env_.after(Working::kInterval, [this] { say_working(); });
+}
+
+void SumAnswer::finish(std::optional<Counts> counts) {
+  timer_.cancel();
+  if (counts) parent_.send(SumReply{std::move(*counts)});
+}
+
+}  // namespace halvard::tree

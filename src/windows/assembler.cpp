@@ -1,0 +1,97 @@
+#include "windows/assembler.hpp"
+
+#include "base/planted.hpp"
+#include "windows/record_reader.hpp"
+
+namespace halvard {
+
+Assembler::Assembler(Context& context, const ShareSet& shares, Pulse from,
+                     std::function<void()> on_change, const std::optional<ResumePoint>& resume)
+    : source_(shares.source),
+      share_total_(shares.shares.size()),
+      from_(from),
+      on_change_(std::move(on_change)),
+      timing_(context, from, resume ? std::optional(resume->timing) : std::nullopt, [this] {
+        throttle();
+        on_change_();
+      }) {
+  // Heads of event streams are only used to tell who is late, so once a window is often enough.
+  const bool lazy = shares.shares.empty() && context.instrument.sources[source_].shares > 0;
+  log::ReadOptions options{
+      context.instrument.stream_of(source_), from, {shares.count, shares.shares}, lazy};
+  if (resume) options.from = resume->stream;
+  reader_ = read_records(*context.log, std::move(options),
+                         [this](Offset offset, Record record, std::vector<Bytes> parts) {
+                           absorb(offset, std::move(record), std::move(parts));
+                           throttle();
+                           on_change_();
+                         });
+}
+
+void Assembler::absorb(Offset offset, Record record, std::vector<Bytes> parts) {
+  if (record.events > 0 && record.pulse >= from_ && share_total_ > 0) {
+    for (const Bytes& part : parts) buffered_bytes_ += part.size();
+    pulses_[record.pulse].entries.push_back(std::move(parts));
+  }
+  for (Reading& reading : record.readings) {
+    if (reading.pulse >= from_) pulses_[reading.pulse].readings.push_back(std::move(reading));
+  }
+  if (record.barrier && record.barrier->cut > from_) {
+    barriers_[record.barrier->cut] =
+        planted(Bug::kReplayFromWrongOffset) ? offset : record.barrier->resume_at;
+  }
+  closed_ = record.closed;
+  signed_off_ = record.signed_off;
+  received_ns_ = record.received_ns;
+}
+
+bool Assembler::has_closed(const Window& window) const {
+  const uint64_t joins = source_ < window.joins.size() ? window.joins[source_] : 0;
+  return closed_ >= window.end || signed_off_ >= joins;
+}
+
+std::optional<WindowInput> Assembler::take() {
+  if (timing_.front() == nullptr || !has_closed(timing_.front()->window)) return std::nullopt;
+  TimedWindow timed = timing_.pop();
+  WindowInput input{.window = std::move(timed.window),
+                    .settings = std::move(timed.settings),
+                    .ingested_ns = std::max(received_ns_, timed.received_ns)};
+  input.blocks.resize(share_total_);
+  from_ = input.window.end;
+  while (!pulses_.empty() && pulses_.begin()->first < from_) {
+    move_pulse(pulses_.begin()->first, pulses_.begin()->second, input);
+    pulses_.erase(pulses_.begin());
+  }
+  buffered_bytes_ -= input.bytes;
+  if (const auto barrier = barriers_.find(from_); barrier != barriers_.end()) {
+    input.barrier = ResumePoint{from_, barrier->second, timed.offset};
+  }
+  barriers_.erase(barriers_.begin(), barriers_.upper_bound(from_));
+  throttle();
+  return input;
+}
+
+void Assembler::move_pulse(Pulse pulse, PulseData& data, WindowInput& input) {
+  const auto info = std::ranges::find(input.window.pulses, pulse, &PulseInfo::pulse);
+  const bool vetoed = info != input.window.pulses.end() && info->vetoed;
+  for (std::vector<Bytes>& parts : data.entries) {
+    for (size_t share = 0; share < parts.size(); ++share) {
+      input.bytes += parts[share].size();
+      if (share < share_total_ && !parts[share].empty()) {
+        input.blocks[share].push_back({std::move(parts[share]), vetoed});
+      }
+    }
+  }
+  input.readings.insert(input.readings.end(), data.readings.begin(), data.readings.end());
+}
+
+void Assembler::throttle() {
+  const bool full = buffered_bytes_ > kMaxBufferedBytes ||
+                    pulses_.size() + barriers_.size() > kMaxBufferedPulses;
+  const bool needed = timing_.front() != nullptr && !has_closed(timing_.front()->window);
+  if (paused_ == (full && !needed)) return;
+  paused_ = !paused_;
+  reader_->set_paused(paused_);
+}
+
+}  // namespace halvard

@@ -1,0 +1,23 @@
+#pragma once
+
+#include <map>
+#include <memory>
+
+#include "instrument/instrument.hpp"
+#include "log/client.hpp"
+
+namespace halvard {
+
+/// What every part of a process that reads one instrument's log shares.
+struct Context {
+  Context(Env& process, const Instrument& described, const log::Roster& roster)
+      : env(process), instrument(described), log(log::make_client(process, roster)) {}
+
+  Env& env;
+  const Instrument& instrument;
+  std::unique_ptr<log::Client> log;
+  /// A few versions of the settings, so that a new reader seldom has to fetch them.
+  std::map<uint64_t, std::shared_ptr<const Settings>> settings;
+};
+
+}  // namespace halvard

@@ -1,0 +1,77 @@
+#include "windows/timing_feed.hpp"
+
+#include "windows/record_reader.hpp"
+
+namespace halvard {
+namespace {
+
+constexpr size_t kMaxRememberedSettings = 8;
+
+}  // namespace
+
+TimingFeed::TimingFeed(Context& context, Pulse from, std::optional<Offset> start,
+                       std::function<void()> on_change,
+                       std::function<void(Offset, const Record&)> on_record)
+    : context_(context),
+      from_(from),
+      on_change_(std::move(on_change)),
+      on_record_(std::move(on_record)) {
+  log::ReadOptions options{context.instrument.stream_of(kTimingSource), from, {}, true};
+  if (start) options.from = *start;
+  reader_ = read_records(
+      *context.log, std::move(options),
+      [this](Offset offset, const Record& record, const auto& /*parts*/) { take(offset, record); });
+}
+
+const TimedWindow* TimingFeed::front() const {
+  return !queue_.empty() && queue_.front().settings ? &queue_.front() : nullptr;
+}
+
+TimedWindow TimingFeed::pop() {
+  TimedWindow first = std::move(queue_.front());
+  queue_.pop_front();
+  if (queue_.size() == kMaxQueued / 2) reader_->set_paused(false);
+  resolve_settings();
+  return first;
+}
+
+void TimingFeed::take(Offset offset, const Record& record) {
+  if (record.settings) remember(*record.settings);
+  for (const Window& window : record.windows) {
+    if (window.begin >= from_) {
+      queue_.push_back({window, nullptr, offset, context_.env.now(), record.received_ns});
+    }
+  }
+  if (queue_.size() >= kMaxQueued) reader_->set_paused(true);
+  resolve_settings();
+  if (on_record_) on_record_(offset, record);
+  if (!record.windows.empty()) on_change_();
+}
+
+void TimingFeed::remember(const Settings& settings) {
+  auto& known = context_.settings;
+  if (known.contains(settings.version)) return;
+  if (known.size() >= kMaxRememberedSettings) known.erase(known.begin());
+  known[settings.version] = std::make_shared<const Settings>(settings);
+}
+
+void TimingFeed::resolve_settings() {
+  if (queue_.empty() || queue_.front().settings) return;
+  const Window& window = queue_.front().window;
+  if (const auto known = context_.settings.find(window.settings_version);
+      known != context_.settings.end()) {
+    queue_.front().settings = known->second;
+    settings_reader_.reset();
+  } else if (!settings_reader_) {
+    settings_reader_ = read_records(
+        *context_.log, {context_.instrument.stream_of(kTimingSource), window.settings_at},
+        [this](Offset /*offset*/, const Record& record, const auto& /*parts*/) {
+          if (!record.settings) return;
+          remember(*record.settings);
+          resolve_settings();
+          on_change_();
+        });
+  }
+}
+
+}  // namespace halvard

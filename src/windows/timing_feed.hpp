@@ -1,0 +1,49 @@
+#pragma once
+
+#include <deque>
+
+#include "ingest/records.hpp"
+#include "windows/context.hpp"
+
+namespace halvard {
+
+struct TimedWindow {
+  Window window;
+  std::shared_ptr<const Settings> settings;
+  /// The entry of the timing stream that holds it.
+  Offset offset;
+  Instant known_at;
+  int64_t received_ns = 0;
+};
+
+/// The instrument's windows in order, each with its settings.
+class TimingFeed {
+ public:
+  /// Reading pauses while this many windows have not been taken.
+  static constexpr size_t kMaxQueued = 64;
+
+  /// Yields the windows that begin at `from` or later. `start` may say where to find the first.
+  /// `on_change` is called when a window may have become ready, and `on_record` before it.
+  TimingFeed(Context& context, Pulse from, std::optional<Offset> start,
+             std::function<void()> on_change,
+             std::function<void(Offset, const Record&)> on_record = {});
+
+  /// The next window, or null if it is not known yet.
+  const TimedWindow* front() const;
+  TimedWindow pop();
+
+ private:
+  void take(Offset offset, const Record& record);
+  void remember(const Settings& settings);
+  void resolve_settings();
+
+  Context& context_;
+  Pulse from_;
+  std::function<void()> on_change_;
+  std::function<void(Offset, const Record&)> on_record_;
+  std::deque<TimedWindow> queue_;
+  std::unique_ptr<log::Reader> reader_;
+  std::unique_ptr<log::Reader> settings_reader_;
+};
+
+}  // namespace halvard

@@ -1,0 +1,71 @@
+#include "worker/holdings.hpp"
+
+#include "tree/plan.hpp"
+
+namespace halvard::worker {
+
+Holdings::Holdings(Workshop& workshop, uint32_t index) : workshop_(workshop), index_(index) {}
+
+Duration Holdings::stagger() const {
+  const Instrument& instrument = workshop_.context.instrument;
+  const Duration interval =
+      instrument.window_period() * (instrument.barrier_pulses / instrument.window_pulses);
+  return interval * 3 / 4 * index_ / instrument.processes.workers;
+}
+
+void Holdings::add(Task task, Counts delta) {
+  Env& env = workshop_.context.env;
+  const Instrument& instrument = workshop_.context.instrument;
+  Held& held = held_[task.share];
+  if (env.now() - held.seen_at > kAbandonAfter) held.windows = 0;
+  held.seen_at = env.now();
+  ++held.windows;
+  if (!held.keeper) {
+    held.own = tree::home_worker(instrument, task.share.source, task.share.count,
+                                 task.share.shares.front()) == index_;
+    if (!held.own && held.windows < kWindowsToAdopt) return;
+    held.keeper = std::make_unique<Keeper>(workshop_, task.share, stagger());
+  }
+  task.blocks.clear();
+  held.unadded.emplace_back(std::move(task), std::move(delta));
+  if (held.unadded.size() >= 2 * kMaxUnadded) return settle();
+  // Workers take turns, so that they do not all add in the same window.
+  if ((held.windows + index_) % kMaxUnadded == 0 && !settling_.waiting()) {
+    settling_ = env.after(instrument.window_period() * 2 / 5, [this] { settle(); });
+  }
+}
+
+void Holdings::settle() {
+  const Instant now = workshop_.context.env.now();
+  for (auto& [share, held] : held_) {
+    for (const auto& [task, delta] : held.unadded) held.keeper->add(task, delta);
+    held.unadded.clear();
+  }
+  std::erase_if(held_, [now](const auto& item) {
+    return !item.second.own && now - item.second.seen_at > kAbandonAfter;
+  });
+}
+
+std::optional<Counts> Holdings::find(const tree::SumRequest& request) {
+  settle();
+  const auto found = held_.find(request.set);
+  if (found == held_.end() || !found->second.keeper) return std::nullopt;
+  return found->second.keeper->find(request);
+}
+
+void Holdings::add_to(Report& report) const {
+  double& shares = report.metrics["shares_kept"];
+  double& snapshots = report.metrics["snapshots_total"];
+  double& age = report.metrics["snapshot_age_seconds"];
+  for (const auto& [share, held] : held_) {
+    if (!held.keeper) continue;
+    ++shares;
+    snapshots += static_cast<double>(held.keeper->snapshots());
+    if (workshop_.context.instrument.snapshots) {
+      age = std::max(age, to_seconds(held.seen_at - held.keeper->saved_at()));
+    }
+    if (held.keeper->rebuilding()) report.state = "rebuilding";
+  }
+}
+
+}  // namespace halvard::worker

@@ -1,0 +1,43 @@
+#pragma once
+
+#include <map>
+
+#include "worker/keeper.hpp"
+
+namespace halvard::worker {
+
+/// The shares whose totals a worker keeps: its own, and any that it has stood in for so long that
+/// their home seems gone. Deltas are added in batches, well after their windows have gone out, so
+/// that the accumulators come into the cache once a batch and never delay a frame.
+class Holdings {
+ public:
+  static constexpr size_t kMaxUnadded = 8;
+  /// A stand-in adopts a share after this many windows, and lets go this long after the last.
+  static constexpr uint32_t kWindowsToAdopt = 50;
+  static constexpr Duration kAbandonAfter = 10s;
+
+  Holdings(Workshop& workshop, uint32_t index);
+
+  void add(Task task, Counts delta);
+  std::optional<Counts> find(const tree::SumRequest& request);
+  void add_to(Report& report) const;
+
+ private:
+  struct Held {
+    std::unique_ptr<Keeper> keeper;
+    bool own = false;
+    uint32_t windows = 0;
+    Instant seen_at;
+    std::vector<std::pair<Task, Counts>> unadded;
+  };
+
+  void settle();
+  Duration stagger() const;
+
+  Workshop& workshop_;
+  uint32_t index_;
+  std::map<ShareSet, Held> held_;
+  Pending settling_;
+};
+
+}  // namespace halvard::worker

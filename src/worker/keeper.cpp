@@ -1,0 +1,78 @@
+#include "worker/keeper.hpp"
+
+#include "base/check.hpp"
+#include "worker/snapshot.hpp"
+
+namespace halvard::worker {
+
+Keeper::Keeper(Workshop& workshop, ShareSet share, Duration stagger)
+    : workshop_(workshop),
+      share_(std::move(share)),
+      stagger_(stagger),
+      saved_at_(workshop.context.env.now()) {}
+
+void Keeper::add(const Task& task, const Counts& delta) {
+  if (task.begin < live_.end) return;
+  if (task.run != run_) begin_run(task);
+  if (run_ == kNoRun) {
+    live_.end = task.end;
+    saved_at_ = workshop_.context.env.now();
+    return;
+  }
+  if (task.begin > live_.end) skip_to(task.begin);
+  HALVARD_CHECK(live_.totals.add(delta));
+  live_.end = task.end;
+  if (task.barrier && whole() && workshop_.context.instrument.snapshots) snapshot(*task.barrier);
+}
+
+void Keeper::begin_run(const Task& task) {
+  if (run_ != kNoRun && whole()) {
+    if (ended_.size() >= kMaxEndedRuns) ended_.pop_front();
+    ended_.push_back({run_, live_.end, live_.totals.to_counts()});
+  }
+  rebuild_.reset();
+  run_ = task.run;
+  run_begin_ = task.run_begin;
+  live_ = {run_begin_, run_begin_};
+}
+
+void Keeper::skip_to(Pulse begin) {
+  Stretch before = std::exchange(live_, {begin, begin});
+  if (rebuild_) return rebuild_->extend(begin);
+  rebuild_ = std::make_unique<Rebuild>(workshop_, tree::SumRequest{share_, run_, run_begin_, begin},
+                                       std::move(before), [this](const Totals& earlier) {
+                                         HALVARD_CHECK(live_.totals.add(earlier.to_counts()));
+                                         live_.begin = run_begin_;
+                                         rebuild_.reset();
+                                       });
+}
+
+void Keeper::snapshot(const ResumePoint& barrier) {
+  if (saving_.waiting()) return;
+  Env& env = workshop_.context.env;
+  auto data = std::make_shared<Bytes>();
+  auto put = [this, data, &env, version = barrier.cut.value] {
+    saving_ = workshop_.blobs->put(snapshot_name(workshop_.context.instrument, share_),
+                                   {version, *data}, [this, &env](bool saved) {
+                                     if (!saved) return;
+                                     saved_at_ = env.now();
+                                     ++snapshots_;
+                                   });
+  };
+  auto encode_it = [data, barrier, run = run_, totals = std::make_shared<Totals>(live_.totals)] {
+    *data = encode(Snapshot{.run = run, .resume = barrier, .totals = totals->to_counts()});
+  };
+  saving_ = env.after(stagger_,
+                      [this, &env, encode_it, put] { saving_ = env.offload(encode_it, put); });
+}
+
+std::optional<Counts> Keeper::find(const tree::SumRequest& request) const {
+  if (request.histogram) return std::nullopt;
+  if (request.run == run_ && whole() && request.end == live_.end) return live_.totals.to_counts();
+  for (const Ended& ended : ended_) {
+    if (ended.run == request.run && ended.end == request.end) return ended.totals;
+  }
+  return std::nullopt;
+}
+
+}  // namespace halvard::worker

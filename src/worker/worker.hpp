@@ -1,0 +1,37 @@
+#pragma once
+
+#include <map>
+
+#include "worker/holdings.hpp"
+
+namespace halvard::worker {
+
+/// Folds the tasks that its node gives it, and keeps its shares' run totals.
+class Worker : public Role {
+ public:
+  Worker(Env& env, const Instrument& instrument, const log::Roster& roster, uint32_t index);
+  Report report() const override;
+
+ private:
+  void connect();
+  void reconnect();
+  void receive(const Message& message);
+  bool fold(Task task);
+  bool sum(const SumTask& task);
+  void say_working();
+
+  uint32_t index_;
+  Workshop workshop_;
+  Holdings holdings_;
+  std::unique_ptr<Link> node_;
+  Settings settings_;
+  std::map<uint64_t, std::unique_ptr<Rebuild>> sums_;
+  uint64_t events_ = 0;
+  uint64_t delta_bytes_ = 0;
+  Instant reported_at_;
+  Duration retry_delay_{};
+  Pending retry_;
+  Pending working_;
+};
+
+}  // namespace halvard::worker
