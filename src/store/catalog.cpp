@@ -25,6 +25,13 @@ void Catalog::hold(const SegmentId& segment, const JournalFile& file, const Plac
   if (const std::optional<Slot> old = segments_[segment].put(place.offset, slot)) release(*old);
 }
 
+void Catalog::hold_all(const JournalFile& file, const Contents& contents) {
+  for (const auto& [segment, places] : contents) {
+    for (const Place& place : places) hold(segment, file, place);
+  }
+  finish_file();
+}
+
 void Catalog::finish_file() {
   const std::optional<uint32_t> number = std::exchange(unfinished_, std::nullopt);
   if (!number) return;

@@ -18,8 +18,8 @@ class Catalog {
 
   /// Files come oldest first. A second copy of an entry replaces the first.
   void hold(const SegmentId& segment, const JournalFile& file, const Place& place);
-  /// Nothing more will be added to the newest file.
-  void finish_file();
+  /// Adds a file that will not be written again.
+  void hold_all(const JournalFile& file, const Contents& contents);
   void trim(const SegmentId& segment, Offset end);
   /// The entry must be held.
   void erase(const SegmentId& segment, Offset offset);
@@ -45,6 +45,7 @@ class Catalog {
     uint64_t live_bytes = 0;
   };
 
+  void finish_file();
   void grow(FileUse& use, uint64_t size);
   void release(const Slot& slot);
   void drop_if_empty(uint32_t number);

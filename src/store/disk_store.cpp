@@ -183,10 +183,7 @@ class DiskStore : public Store {
     }
     if (survey.contents.empty()) return janitor_.retire(file);
     if (survey.scan) janitor_.save_table(file, survey.contents);
-    for (const auto& [segment, places] : survey.contents) {
-      for (const Place& place : places) catalog_.hold(segment, file, place);
-    }
-    catalog_.finish_file();
+    catalog_.hold_all(file, survey.contents);
   }
 
   void finish(std::vector<Write>& writes, Duration took, const std::string& failure) {

@@ -42,9 +42,7 @@ Survey survey_file(FileSystem& files, const Path& directory, const JournalFile& 
   survey.scan = scan_records(
       data->read(0, data->size()), file.salt, [&](uint64_t position, const Bytes& payload) {
         if (const std::optional<StoredEntry> stored = decode<StoredEntry>(payload)) {
-          survey.contents[stored->segment].push_back(
-              {stored->entry.offset, stored->entry.reach, static_cast<uint32_t>(position),
-               static_cast<uint32_t>(record_bytes({payload}))});
+          survey.contents[stored->segment].push_back(place_of(stored->entry, position, {payload}));
         }
       });
   return survey;

@@ -31,6 +31,11 @@ struct Place {
   MSGPACK_DEFINE(offset, reach, position, length)
 };
 
+inline Place place_of(const log::Entry& entry, uint64_t position, const Rope& payload) {
+  return {entry.offset, entry.reach, static_cast<uint32_t>(position),
+          static_cast<uint32_t>(record_bytes(payload))};
+}
+
 /// A journal file's entries, in the order written.
 using Contents = std::map<SegmentId, std::vector<Place>>;
 

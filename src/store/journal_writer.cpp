@@ -67,8 +67,7 @@ void JournalWriter::place(Write write) {
       if (!file_ || (batch_.end() > 0 && batch_.end() + length > file_bytes_)) rotate();
       if (length > file_bytes_) file_->reserve(round_up(length, kBlockBytes));
       write.file = name_;
-      write.place = {write.stored.entry.offset, write.stored.entry.reach,
-                     static_cast<uint32_t>(batch_.add(payload)), static_cast<uint32_t>(length)};
+      write.place = place_of(write.stored.entry, batch_.add(payload), payload);
       batch_bytes_ += length;
     } catch (const std::system_error& error) {
       write.status = WriteStatus::kFull;

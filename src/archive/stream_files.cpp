@@ -1,0 +1,336 @@
+#include "archive/stream_files.hpp"
+
+#include <algorithm>
+#include <charconv>
+#include <set>
+#include <system_error>
+
+#include "base/check.hpp"
+
+namespace halvard::archive {
+namespace {
+
+using Mode = FileSystem::Mode;
+using store::Place;
+
+constexpr size_t kKeptTables = 8;
+/// One write is about this large at most, so that a log node on the same disk never waits long.
+constexpr size_t kBatchBytes = size_t{2} << 20;
+
+std::string data_name(Offset begin) {
+  return fmt::format("{:015}.entries", begin);
+}
+
+std::string table_name(const Chunk& chunk) {
+  return fmt::format("{:015}-{}-{}-{}.table", chunk.offsets.begin, chunk.offsets.end, chunk.reach,
+                     chunk.bytes);
+}
+
+/// Takes as many numbers as a name has. The caller checks them by making the name again.
+Chunk parse_name(std::string_view name) {
+  Chunk chunk;
+  const char* next = name.data();
+  const char* const end = next + name.size();
+  for (uint64_t* number :
+       {&chunk.offsets.begin.value, &chunk.offsets.end.value, &chunk.reach.value, &chunk.bytes}) {
+    next = std::from_chars(next, end, *number).ptr;
+    if (next != end) ++next;
+  }
+  return chunk;
+}
+
+/// The places of consecutive entries from `from`, up to about `max_bytes`.
+std::span<const Place> select(std::span<const Place> table, Offset from, size_t max_bytes,
+                              Offset end = Offset::max()) {
+  const auto first = std::ranges::lower_bound(table, from, {}, &Place::offset);
+  auto last = first;
+  for (size_t bytes = 0; last != table.end() && last->offset == from && from < end;
+       ++last, ++from) {
+    bytes += last->length;
+    if (last != first && bytes > max_bytes) break;
+  }
+  return {first, last};
+}
+
+}  // namespace
+
+std::vector<std::string> streams_of(const Instrument& instrument) {
+  std::vector<std::string> streams;
+  for (SourceIndex source = 0; source < instrument.sources.size(); ++source) {
+    streams.push_back(instrument.stream_of(source));
+  }
+  streams.push_back(instrument.frame_stream());
+  return streams;
+}
+
+StreamFiles::StreamFiles(std::shared_ptr<FileSystem> files, Path directory, Mode mode,
+                         Limits limits)
+    : files_(std::move(files)), directory_(std::move(directory)), limits_(limits) {
+  if (mode == Mode::kWrite) files_->make_directory(directory_);
+  std::set<Offset> begins;
+  for (const std::string& name : files_->list(directory_)) {
+    const Chunk chunk = parse_name(name);
+    if (name == data_name(chunk.offsets.begin)) begins.insert(chunk.offsets.begin);
+    if (name == table_name(chunk)) chunks_[chunk.offsets.begin] = chunk;
+    if (mode == Mode::kWrite && name.ends_with(".new")) files_->remove(directory_ / name);
+  }
+  std::erase_if(chunks_, [&](const auto& item) { return !begins.contains(item.first); });
+  for (const Offset begin : begins) {
+    if (!chunks_.contains(begin)) recover(begin, mode);
+  }
+  for (const auto& [begin, chunk] : chunks_) bytes_ += chunk.bytes;
+}
+
+/// The chunk ends at its first missing entry, so that the archiver fetches the rest again. Entries
+/// behind the damage stay in the table, in case the log no longer has them.
+void StreamFiles::recover(Offset begin, Mode mode) {
+  const auto table = std::make_shared<const Table>(scan(begin));
+  if (table->empty()) {
+    if (mode == Mode::kWrite) files_->remove(data_path(begin));
+    return;
+  }
+  const std::unique_ptr<store::File> file = files_->open(data_path(begin), mode);
+  const Chunk chunk{
+      {begin, begin + select(*table, begin, SIZE_MAX).size()}, table->front().reach, file->size()};
+  if (mode == Mode::kWrite) {
+    file->sync();
+    store::save_record(*files_, table_path(chunk), encode_rope(*table));
+    files_->sync_directory(directory_);
+  }
+  chunks_[begin] = chunk;
+  if (tables_.size() < kKeptTables) tables_.emplace_back(begin, table);
+}
+
+Path StreamFiles::data_path(Offset begin) const {
+  return directory_ / data_name(begin);
+}
+
+Path StreamFiles::table_path(const Chunk& chunk) const {
+  return directory_ / table_name(chunk);
+}
+
+/// A chunk that is copied to another stream's directory, or renamed, fails its checksums.
+uint64_t StreamFiles::salt_of(Offset begin) const {
+  const Path name = directory_.parent_path().filename() / directory_.filename() / data_name(begin);
+  return checksum(Bytes::copy_of(name.string()).span());
+}
+
+std::vector<Chunk> StreamFiles::chunks() const {
+  const std::lock_guard lock(mutex_);
+  std::vector<Chunk> all;
+  for (const auto& [begin, chunk] : chunks_) all.push_back(chunk);
+  return all;
+}
+
+std::vector<OffsetRange> StreamFiles::held() const {
+  const std::lock_guard lock(mutex_);
+  std::vector<OffsetRange> ranges;
+  for (const auto& [begin, chunk] : chunks_) {
+    if (ranges.empty() || ranges.back().end < begin) ranges.push_back(chunk.offsets);
+    ranges.back().end = std::max(ranges.back().end, chunk.offsets.end);
+  }
+  return ranges;
+}
+
+Offset StreamFiles::end() const {
+  const std::lock_guard lock(mutex_);
+  return chunks_.empty() ? Offset{} : chunks_.rbegin()->second.offsets.end;
+}
+
+uint64_t StreamFiles::bytes() const {
+  const std::lock_guard lock(mutex_);
+  return bytes_;
+}
+
+std::optional<Offset> StreamFiles::seek(Pulse pulse) const {
+  const std::lock_guard lock(mutex_);
+  if (chunks_.empty()) return std::nullopt;
+  auto chunk = std::prev(chunks_.end());
+  while (chunk != chunks_.begin() && chunk->second.reach > pulse) --chunk;
+  return chunk->first;
+}
+
+StreamFiles::Table StreamFiles::scan(Offset begin) const {
+  Table table;
+  const std::unique_ptr<store::File> file = files_->open(data_path(begin), Mode::kRead);
+  store::scan_records(file->read(0, file->size()), salt_of(begin),
+                      [&](uint64_t position, const Bytes& payload) {
+                        if (const std::optional<log::Entry> entry = decode<log::Entry>(payload)) {
+                          table.push_back(store::place_of(*entry, position, {payload}));
+                        }
+                      });
+  return table;
+}
+
+std::shared_ptr<const StreamFiles::Table> StreamFiles::table_of(const Chunk& chunk) {
+  const Offset begin = chunk.offsets.begin;
+  std::unique_lock lock(mutex_);
+  if (open_table_ && open_table_->front().offset == begin) return open_table_;
+  for (const auto& [first, table] : tables_) {
+    if (first == begin) return table;
+  }
+  lock.unlock();
+  std::optional<Table> loaded = store::load_value<Table>(*files_, table_path(chunk));
+  auto table = std::make_shared<const Table>(loaded ? std::move(*loaded) : scan(begin));
+  lock.lock();
+  tables_.emplace_front(begin, table);
+  if (tables_.size() > kKeptTables) tables_.pop_back();
+  return table;
+}
+
+std::optional<Chunk> StreamFiles::chunk_at(Offset offset) const {
+  const std::lock_guard lock(mutex_);
+  const auto next = chunks_.upper_bound(offset);
+  return next == chunks_.begin() ? std::nullopt : std::optional(std::prev(next)->second);
+}
+
+std::vector<log::Entry> StreamFiles::read(Offset from, size_t max_bytes, Offset end) {
+  const std::optional<Chunk> chunk = chunk_at(from);
+  if (!chunk) return {};
+  try {
+    return read_places(chunk->offsets.begin, select(*table_of(*chunk), from, max_bytes, end));
+  } catch (const std::system_error&) {
+    return {};
+  }
+}
+
+std::optional<Offset> StreamFiles::last_within(Pulse pulse) {
+  const std::optional<Chunk> chunk = chunk_at(seek(pulse).value_or(Offset{}));
+  if (!chunk) return std::nullopt;
+  const std::shared_ptr<const Table> table = table_of(*chunk);
+  const auto beyond = std::ranges::upper_bound(*table, pulse, {}, &Place::reach);
+  return beyond == table->begin() ? std::nullopt : std::optional(std::prev(beyond)->offset);
+}
+
+std::vector<log::Entry> StreamFiles::read_places(Offset begin,
+                                                 std::span<const Place> places) const {
+  std::vector<log::Entry> entries;
+  store::read_records(*files_->open(data_path(begin), Mode::kRead), salt_of(begin), places,
+                      [&](const Place& place, const Bytes& payload) {
+                        std::optional<log::Entry> entry = decode<log::Entry>(payload);
+                        if (!entry || entry->offset != place.offset) return false;
+                        entries.push_back(std::move(*entry));
+                        return true;
+                      });
+  return entries;
+}
+
+/// Writes one batch of the first entries, adds its size to the chunk's, and returns their places.
+StreamFiles::Table StreamFiles::write_verified(store::File& file, Chunk& chunk,
+                                               std::span<const log::Entry> entries) const {
+  const Offset begin = chunk.offsets.begin;
+  const uint64_t position = chunk.bytes;
+  thread_local store::Batch batch;
+  batch.start(salt_of(begin), position);
+  Table places;
+  for (const log::Entry& entry : entries) {
+    const Rope payload = encode_rope(entry);
+    places.push_back(store::place_of(entry, batch.add(payload), payload));
+    if (batch.end() - position >= kBatchBytes || places.size() == limits_.entries) break;
+  }
+  batch.write_to(file);
+  file.sync();
+  size_t intact = 0;
+  store::read_records(file, salt_of(begin), places,
+                      [&](const Place&, const Bytes&) { return ++intact > 0; });
+  if (intact != places.size()) {
+    throw std::system_error(std::make_error_code(std::errc::io_error),
+                            data_path(begin).string() + " does not read back as it was written");
+  }
+  chunk.bytes = batch.end();
+  return places;
+}
+
+void StreamFiles::append(std::span<const log::Entry> entries) {
+  while (!entries.empty()) {
+    HALVARD_CHECK(entries.front().offset >= end());
+    if (!open_file_ || entries.front().offset != end()) finish_chunk();
+    append_batch(entries);
+    entries = entries.subspan(end() - entries.front().offset);
+  }
+}
+
+void StreamFiles::append_batch(std::span<const log::Entry> entries) {
+  // A failure leaves `open_file_` null: nothing more is written behind a batch in doubt.
+  std::unique_ptr<store::File> file = std::move(open_file_);
+  const Offset first = entries.front().offset;
+  Chunk chunk = file ? chunks_.rbegin()->second : Chunk{{first, first}, entries.front().reach};
+  const Offset begin = chunk.offsets.begin;
+  if (!file) {
+    const auto same = chunks_.find(begin);
+    if (same != chunks_.end()) remove(same->second);
+    files_->remove(data_path(begin));
+    file = files_->open(data_path(begin), Mode::kWrite);
+    files_->sync_directory(directory_);
+  }
+  const uint64_t before = chunk.bytes;
+  Table table = open_table_ ? *open_table_ : Table();
+  const Table added = write_verified(*file, chunk, entries);
+  table.insert(table.end(), added.begin(), added.end());
+  chunk.offsets.end = begin + table.size();
+  const bool full = chunk.bytes >= limits_.bytes || table.size() >= limits_.entries;
+  {
+    const std::lock_guard lock(mutex_);
+    chunks_[begin] = chunk;
+    bytes_ += chunk.bytes - before;
+    open_table_ = std::make_shared<const Table>(std::move(table));
+  }
+  if (!full) open_file_ = std::move(file);
+}
+
+void StreamFiles::finish_chunk() {
+  open_file_.reset();
+  if (!open_table_) return;
+  store::save_record(*files_, table_path(chunks_.rbegin()->second), encode_rope(*open_table_));
+  const std::lock_guard lock(mutex_);
+  open_table_.reset();
+}
+
+void StreamFiles::remove(const Chunk& chunk) {
+  const Offset begin = chunk.offsets.begin;
+  files_->remove(table_path(chunk));
+  files_->remove(data_path(begin));
+  const std::lock_guard lock(mutex_);
+  bytes_ -= chunk.bytes;
+  chunks_.erase(begin);
+  forget_table(begin);
+}
+
+void StreamFiles::rewrite(const Chunk& chunk, const std::function<void(log::Entry&)>& edit) {
+  const Offset begin = chunk.offsets.begin;
+  const std::shared_ptr<const Table> old = table_of(chunk);
+  std::vector<log::Entry> entries = read_places(begin, *old);
+  if (entries.size() != old->size()) {
+    throw std::system_error(std::make_error_code(std::errc::io_error),
+                            data_path(begin).string() + " is damaged");
+  }
+  for (log::Entry& entry : entries) edit(entry);
+
+  const Path draft = data_path(begin) += ".new";
+  files_->remove(draft);
+  const std::unique_ptr<store::File> file = files_->open(draft, Mode::kWrite);
+  Chunk edited{chunk.offsets, chunk.reach};
+  Table table;
+  while (table.size() < entries.size()) {
+    const Table added = write_verified(*file, edited, std::span(entries).subspan(table.size()));
+    table.insert(table.end(), added.begin(), added.end());
+  }
+  // Whichever file a crash leaves, it has no table, or its own.
+  files_->remove(table_path(chunk));
+  files_->sync_directory(directory_);
+  files_->rename(draft, data_path(begin));
+  {
+    const std::lock_guard lock(mutex_);
+    bytes_ += edited.bytes - chunk.bytes;
+    chunks_[begin] = edited;
+    forget_table(begin);
+  }
+  files_->sync_directory(directory_);
+  store::save_record(*files_, table_path(edited), encode_rope(table));
+}
+
+void StreamFiles::forget_table(Offset begin) {
+  std::erase_if(tables_, [begin](const auto& table) { return table.first == begin; });
+}
+
+}  // namespace halvard::archive

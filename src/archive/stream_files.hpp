@@ -1,0 +1,100 @@
+#pragma once
+
+// One stream in an archive: a directory of chunks. A chunk is a file of consecutive entries, named
+// after the first. A finished chunk has a table of its entries' places beside it, whose name says
+// where the chunk ends, so that a listing alone tells what the archive holds.
+
+#include <deque>
+#include <mutex>
+
+#include "instrument/instrument.hpp"
+#include "store/journal_file.hpp"
+
+namespace halvard::archive {
+
+using store::FileSystem;
+using store::OffsetRange;
+using store::Path;
+
+/// Where an archive keeps a stream.
+inline Path stream_directory(const Path& archive, const std::string& stream) {
+  return archive / "streams" / stream;
+}
+
+/// An instrument's streams: its sources' in order, and then its frames.
+std::vector<std::string> streams_of(const Instrument& instrument);
+
+struct Chunk {
+  OffsetRange offsets;
+  /// Of its first entry.
+  Pulse reach;
+  uint64_t bytes = 0;
+};
+
+/// Methods that touch the disk block, and throw `std::system_error`. Any thread may ask and read,
+/// but only one at a time may change it.
+class StreamFiles {
+ public:
+  /// A chunk is finished once it has this many bytes or entries.
+  struct Limits {
+    uint64_t bytes = uint64_t{64} << 20;
+    size_t entries = 16384;
+  };
+
+  /// With `kRead` it changes nothing, and an archiver may be at work in the directory.
+  /// With `kWrite` it finishes any chunk that a crash left open.
+  StreamFiles(std::shared_ptr<FileSystem> files, Path directory, FileSystem::Mode mode,
+              Limits limits);
+
+  std::vector<Chunk> chunks() const;
+  std::vector<OffsetRange> held() const;
+  /// Where the last chunk ends.
+  Offset end() const;
+  uint64_t bytes() const;
+  /// An entry at or before the first whose reach passes `pulse`. Nothing if it holds none at all.
+  std::optional<Offset> seek(Pulse pulse) const;
+  /// Consecutive entries: at least one, and up to about `max_bytes` or `end`. None if `from` is
+  /// missing, unreadable or damaged.
+  std::vector<log::Entry> read(Offset from, size_t max_bytes, Offset end = Offset::max());
+  /// The last entry whose reach does not pass `pulse`. It may read a table.
+  std::optional<Offset> last_within(Pulse pulse);
+
+  /// Writes consecutive entries from `end` or later, syncs them, and reads them back from the disk.
+  /// If it throws, some may be held all the same, and the next call starts a new chunk.
+  void append(std::span<const log::Entry> entries);
+  void finish_chunk();
+  /// Deletes a finished chunk.
+  void remove(const Chunk& chunk);
+  /// Replaces a finished chunk with one whose entries have passed through `edit`.
+  void rewrite(const Chunk& chunk, const std::function<void(log::Entry&)>& edit);
+
+ private:
+  using Table = std::vector<store::Place>;
+
+  Path data_path(Offset begin) const;
+  Path table_path(const Chunk& chunk) const;
+  uint64_t salt_of(Offset begin) const;
+  void recover(Offset begin, FileSystem::Mode mode);
+  Table scan(Offset begin) const;
+  std::shared_ptr<const Table> table_of(const Chunk& chunk);
+  std::vector<log::Entry> read_places(Offset begin, std::span<const store::Place> places) const;
+  Table write_verified(store::File& file, Chunk& chunk, std::span<const log::Entry> entries) const;
+  std::optional<Chunk> chunk_at(Offset offset) const;
+  void append_batch(std::span<const log::Entry> entries);
+  void forget_table(Offset begin);
+
+  std::shared_ptr<FileSystem> files_;
+  Path directory_;
+  Limits limits_;
+  std::unique_ptr<store::File> open_file_;
+
+  mutable std::mutex mutex_;
+  std::map<Offset, Chunk> chunks_;
+  uint64_t bytes_ = 0;
+  /// The last chunk's, until it is finished.
+  std::shared_ptr<const Table> open_table_;
+  /// Those read last, by their chunks' first offsets.
+  std::deque<std::pair<Offset, std::shared_ptr<const Table>>> tables_;
+};
+
+}  // namespace halvard::archive

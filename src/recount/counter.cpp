@@ -1,0 +1,235 @@
+#include "recount/counter.hpp"
+
+#include <algorithm>
+#include <cmath>
+
+#include "base/error.hpp"
+#include "events/blocks.hpp"
+#include "instrument/geometry.hpp"
+
+namespace halvard::recount {
+namespace {
+
+constexpr uint32_t kNoGroup = UINT32_MAX;
+
+double axis_value(Quantity quantity, int32_t tof_ns, double flight_path_m, double difc) {
+  const double time_us = tof_ns / 1000.0;
+  switch (quantity) {
+    case Quantity::kTimeOfFlight:
+      return time_us;
+    case Quantity::kWavelength:
+      return 3.956034006e-3 * time_us / flight_path_m;
+    case Quantity::kDSpacing:
+      return time_us / difc;
+    case Quantity::kQ:
+      return 6.283185307179586 / (time_us / difc);
+  }
+  return NAN;
+}
+
+/// (high / low) to the power 1 / bins, from square roots alone.
+double logarithmic_step(const Axis& axis) {
+  double step = 1;
+  double root = axis.high / axis.low;
+  double fraction = 1.0 / axis.bins;
+  for (int bit = 0; bit < 64; ++bit) {
+    root = std::sqrt(root);
+    fraction *= 2;
+    if (fraction < 1) continue;
+    step *= root;
+    fraction -= 1;
+  }
+  return step;
+}
+
+std::vector<double> edges_of(const Axis& axis) {
+  const double step = axis.logarithmic ? logarithmic_step(axis) : 0;
+  std::vector<double> edges{axis.low};
+  for (uint32_t edge = 1; edge < axis.bins; ++edge) {
+    edges.push_back(axis.logarithmic ? edges.back() * step
+                                     : axis.low + (axis.high - axis.low) * edge / axis.bins);
+  }
+  edges.push_back(axis.high);
+  return edges;
+}
+
+/// The last edge that is not above `value`, which lies on the axis. Unlike `std::upper_bound`, this
+/// binary search compiles without branches.
+size_t axis_bin(const std::vector<double>& edges, double value) {
+  size_t first = 0;
+  for (size_t count = edges.size(); count > 1; count -= count / 2) {
+    first += edges[first + count / 2] <= value ? count / 2 : 0;
+  }
+  return first;
+}
+
+void add_tallies(std::vector<Tallies>& sums, const std::vector<Tallies>& more) {
+  for (size_t source = 0; source < sums.size(); ++source) sums[source] += more[source];
+}
+
+}  // namespace
+
+void Sums::add(const Sums& more) {
+  add_tallies(tallies, more.tallies);
+  for (size_t index = 0; index < histograms.size(); ++index) {
+    Histogram& sum = histograms[index];
+    const Histogram& part = more.histograms[index];
+    std::ranges::transform(sum.bins, part.bins, sum.bins.begin(), std::plus());
+    sum.outside += part.outside;
+    add_tallies(sum.tallies, part.tallies);
+  }
+}
+
+Counter::Counter(const Instrument& instrument, const Run& run)
+    : instrument_(instrument), run_(run) {
+  std::vector<std::vector<IdRange>> ids_by_bank;
+  for (uint32_t bank = 0; bank < instrument.banks.size(); ++bank) {
+    auto next = static_cast<uint32_t>(pixels_.size());
+    std::vector<IdRange>& ranges = ids_by_bank.emplace_back();
+    for (const PixelRange& ids : instrument.banks[bank].ids) {
+      ranges.push_back({ids, next});
+      next += ids.last - ids.first + 1;
+    }
+    const BankGeometry geometry(instrument, bank);
+    for (uint32_t position = 0; position < instrument.banks[bank].pixels(); ++position) {
+      const PixelGeometry pixel = geometry.at(position);
+      pixels_.push_back({pixel.flight_path_m, pixel.difc});
+    }
+  }
+  for (const SourceSpec& source : instrument.sources) {
+    std::vector<IdRange>& ranges = ids_.emplace_back();
+    for (const uint32_t bank : source.banks) {
+      ranges.insert(ranges.end(), ids_by_bank[bank].begin(), ids_by_bank[bank].end());
+    }
+    std::ranges::sort(ranges, {}, [](const IdRange& range) { return range.ids.first; });
+  }
+  for (const auto& [version, settings] : run.settings) masked_[version] = pixels_in(settings.mask);
+  for (const HistogramSpan& span : run.summary.histograms) binnings_.push_back(make_binning(span));
+}
+
+std::vector<bool> Counter::pixels_in(const std::vector<PixelRange>& ranges) const {
+  std::vector<bool> inside(pixels_.size());
+  for (const PixelRange& wanted : ranges) {
+    for (const std::vector<IdRange>& source : ids_) {
+      auto range = std::ranges::lower_bound(source, wanted.first, {},
+                                            [](const IdRange& own) { return own.ids.last; });
+      for (; range != source.end() && range->ids.first <= wanted.last; ++range) {
+        const uint64_t last = std::min(wanted.last, range->ids.last);
+        for (uint64_t id = std::max(wanted.first, range->ids.first); id <= last; ++id) {
+          inside[range->first_pixel + (id - range->ids.first)] = true;
+        }
+      }
+    }
+  }
+  return inside;
+}
+
+Counter::Binning Counter::make_binning(const HistogramSpan& span) const {
+  const HistogramSpec& spec = span.spec;
+  if (!spec.axis) return {&span, pixels_.size()};
+  Binning binning{&span, spec.axis->bins, edges_of(*spec.axis)};
+  if (!spec.monitor.empty()) return binning;
+  if (!spec.region.empty()) {
+    for (const bool inside : pixels_in(spec.region))
+      binning.groups.push_back(inside ? 0 : kNoGroup);
+    return binning;
+  }
+  const uint64_t groups = spec.groups_per_bank;
+  for (uint64_t bank = 0; bank < instrument_.banks.size(); ++bank) {
+    const uint64_t pixels = instrument_.banks[bank].pixels();
+    for (uint64_t position = 0; position < pixels; ++position) {
+      binning.groups.push_back(static_cast<uint32_t>(bank * groups + position * groups / pixels));
+    }
+  }
+  binning.size *= std::max<uint64_t>(1, groups * instrument_.banks.size());
+  return binning;
+}
+
+Sums Counter::zero() const {
+  Sums sums{std::vector<Tallies>(instrument_.sources.size())};
+  for (const Binning& binning : binnings_) {
+    sums.histograms.push_back({std::vector<uint64_t>(binning.size), 0, sums.tallies});
+  }
+  return sums;
+}
+
+uint64_t Counter::bin_count() const {
+  uint64_t count = 0;
+  for (const Binning& binning : binnings_) count += binning.size;
+  return count;
+}
+
+std::optional<uint32_t> Counter::pixel_of(SourceIndex source, uint32_t id) const {
+  const auto range = std::ranges::lower_bound(ids_[source], id, {},
+                                              [](const IdRange& own) { return own.ids.last; });
+  if (range == ids_[source].end() || id < range->ids.first) return std::nullopt;
+  return range->first_pixel + (id - range->ids.first);
+}
+
+void Counter::count(SourceIndex source, const Record& record, const Bytes& blocks,
+                    Sums& sums) const {
+  thread_local std::vector<uint32_t> ids;
+  thread_local std::vector<int32_t> tofs_ns;
+  thread_local std::vector<Event> events;
+  ids.clear();
+  tofs_ns.clear();
+  events.clear();
+  if (!events::unpack(blocks.span(), ids, tofs_ns) || ids.size() != record.events) {
+    throw Error("an entry of {} does not hold the {} events of pulse {} that it announces",
+                instrument_.stream_of(source), record.events, record.pulse);
+  }
+
+  const bool vetoed = run_.vetoed(record.pulse);
+  const bool monitor = instrument_.sources[source].kind == SourceKind::kMonitor;
+  const std::vector<bool>& masked = masked_.at(run_.window_of(record.pulse).settings_version);
+  Tallies tallies{.saved = ids.size()};
+  for (size_t event = 0; event < ids.size(); ++event) {
+    if (vetoed) {
+      ++tallies.vetoed;
+    } else if (monitor) {
+      events.push_back({0, tofs_ns[event]});
+    } else if (const std::optional<uint32_t> pixel = pixel_of(source, ids[event]); !pixel) {
+      ++tallies.unknown;
+    } else if (masked[*pixel]) {
+      ++tallies.masked;
+    } else {
+      events.push_back({*pixel, tofs_ns[event]});
+    }
+  }
+
+  sums.tallies[source] += tallies;
+  for (size_t index = 0; index < binnings_.size(); ++index) {
+    const HistogramSpan& span = *binnings_[index].span;
+    if (record.pulse < span.begin || record.pulse >= span.end) continue;
+    sums.histograms[index].tallies[source] += tallies;
+    fill(binnings_[index], source, events, sums.histograms[index]);
+  }
+}
+
+void Counter::fill(const Binning& binning, SourceIndex source, std::span<const Event> events,
+                   Histogram& histogram) const {
+  const HistogramSpec& spec = binning.span->spec;
+  const SourceSpec& from = instrument_.sources[source];
+  const bool monitor = from.kind == SourceKind::kMonitor;
+  if (monitor ? spec.monitor != from.name : !spec.monitor.empty()) {
+    histogram.outside += events.size();
+    return;
+  }
+  if (!spec.axis) {
+    for (const Event& event : events) ++histogram.bins[event.pixel];
+    return;
+  }
+  const Axis axis = *spec.axis;
+  for (const Event& event : events) {
+    const Pixel pixel = monitor ? Pixel{from.flight_path_m, NAN} : pixels_[event.pixel];
+    const uint64_t group = monitor ? 0 : binning.groups[event.pixel];
+    const double value = axis_value(axis.quantity, event.tof_ns, pixel.flight_path_m, pixel.difc);
+    if (group != kNoGroup && value >= axis.low && value < axis.high) {
+      ++histogram.bins[group * axis.bins + axis_bin(binning.edges, value)];
+    } else {
+      ++histogram.outside;
+    }
+  }
+}
+
+}  // namespace halvard::recount

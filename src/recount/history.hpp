@@ -1,0 +1,61 @@
+#pragma once
+
+#include <memory>
+#include <mutex>
+#include <string>
+#include <vector>
+
+#include "instrument/instrument.hpp"
+#include "log/entry.hpp"
+#include "store/file_system.hpp"
+
+namespace halvard::cluster {
+struct Cluster;
+}
+
+namespace halvard::recount {
+
+/// Where to look. Any of them may be missing or damaged, as long as one has each entry.
+struct Directories {
+  std::vector<store::Path> logs;
+  std::vector<store::Path> archives;
+  std::shared_ptr<store::FileSystem> file_system = store::local_file_system();
+};
+
+/// Those of a cluster's directories that are on this host. Throws `Error` if there are none.
+Directories directories_of(const cluster::Cluster& cluster);
+
+/// An instrument's committed entries, read straight from the files of log nodes and archivers,
+/// which may be running or not. It changes nothing. Any number of threads may use it at once.
+class History {
+ public:
+  /// `instrument` outlives it.
+  History(const Instrument& instrument, Directories directories);
+
+  const Instrument& instrument() const { return instrument_; }
+  const Directories& directories() const { return directories_; }
+
+  /// Looks again at what the directories hold.
+  void refresh();
+  /// How far the stream is known to be committed, and how far it is archived.
+  Offset end(const std::string& stream) const;
+  Offset archived(const std::string& stream) const;
+  /// An entry at or before the first whose reach passes `pulse`, or the stream's end.
+  Offset seek(const std::string& stream, Pulse pulse) const;
+  /// Consecutive entries from `from`: at least one, and none from `end` on. Throws `Error` if no
+  /// directory has an intact copy of the first.
+  std::vector<log::Entry> read(const std::string& stream, Offset from, Offset end);
+
+ private:
+  struct Listing;
+
+  std::shared_ptr<Listing> listing() const;
+
+  const Instrument& instrument_;
+  Directories directories_;
+  std::mutex refreshing_;
+  mutable std::mutex mutex_;
+  std::shared_ptr<Listing> listing_;
+};
+
+}  // namespace halvard::recount

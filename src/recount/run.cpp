@@ -1,0 +1,235 @@
+#include "recount/run.hpp"
+
+#include <algorithm>
+#include <thread>
+
+#include "archive/marks.hpp"
+#include "base/error.hpp"
+#include "store/record.hpp"
+
+namespace halvard::recount {
+namespace {
+
+constexpr uint64_t kPieceEntries = 64;
+constexpr Duration kRetryDelay = 200ms;
+/// The files trail the cluster by up to a second or two, so they may not show a stop yet.
+constexpr Duration kPatienceWithoutStop = 3s;
+/// How far back from the timing stream's end a stop is looked for.
+constexpr uint64_t kRecentEntries = 4096;
+
+/// The run is not all on the disks, but it may be soon.
+struct NotYet : Error {
+  using Error::Error;
+};
+
+template <class Head>
+Head head_of(const log::Entry& entry, const std::string& stream) {
+  std::optional<Head> head = decode<Head>(entry.head);
+  if (!head || head->format != Head().format) {
+    throw Error("entry {} of {} has a format that this program cannot read", entry.offset, stream);
+  }
+  return std::move(*head);
+}
+
+/// Visits the entries of `range` until `visit` returns true, and returns whether it did.
+template <class Head>
+bool find_entry(History& history, const std::string& stream, store::OffsetRange range,
+                const std::function<bool(Head&, const log::Entry&)>& visit) {
+  while (range.begin < range.end) {
+    for (const log::Entry& entry : history.read(stream, range.begin, range.end)) {
+      Head head = head_of<Head>(entry, stream);
+      if (visit(head, entry)) return true;
+      ++range.begin;
+    }
+  }
+  return false;
+}
+
+store::OffsetRange from_pulse(const History& history, const std::string& stream, Pulse pulse) {
+  return {history.seek(stream, pulse), history.end(stream)};
+}
+
+void load_totals(History& history, RunId id, Run& run) {
+  const std::string& instrument = history.instrument().name;
+  const std::string stream = history.instrument().frame_stream();
+  store::FileSystem& files = *history.directories().file_system;
+  Offset from = history.archived(stream);
+  for (const store::Path& directory : history.directories().archives) {
+    const store::Path mark = archive::finish_mark(directory, instrument, id);
+    if (std::ranges::count(files.list(mark.parent_path()), mark.filename().string()) > 0) {
+      from = store::load_value<Offset>(files, mark).value_or(Offset{});
+    }
+    if (const auto deletion = store::load_value<archive::Deletion>(
+            files, archive::deletion_mark(directory, instrument, id))) {
+      run.deleted_by = deletion->by;
+    }
+  }
+  const bool found = find_entry<Commit>(
+      history, stream, {from, history.end(stream)}, [&](Commit& commit, const log::Entry& entry) {
+        if (!commit.finished || commit.finished->plan.id != id) return false;
+        const std::optional<CommitBody> body =
+            decode<CommitBody>(Bytes::copy_of(entry.body.span()));
+        if (!body || body->counts.size() != 1 || !commit.finished->plan.end) {
+          throw Error("the totals of run {}, entry {} of {}, are malformed", id, entry.offset,
+                      stream);
+        }
+        run.summary = std::move(*commit.finished);
+        run.totals = body->counts.front();
+        return true;
+      });
+  if (!found) throw NotYet("{} has no finished run {}", instrument, id);
+}
+
+void load_windows(History& history, Run& run) {
+  const std::string stream = history.instrument().stream_of(kTimingSource);
+  const RunId id = run.summary.plan.id;
+  Pulse next = run.begin();
+  const auto take = [&](Record& record, const log::Entry&) {
+    for (Window& window : record.windows) {
+      const bool inside = window.end > run.begin() && window.begin < run.end();
+      if (inside != (window.run == id) ||
+          (inside && (window.begin != next || window.end > run.end()))) {
+        throw Error("the timing stream and the totals disagree on whether pulse {} is in run {}",
+                    window.begin, id);
+      }
+      if (inside) next = run.windows.emplace_back(std::move(window)).end;
+    }
+    return next == run.end();
+  };
+  if (next != run.end() &&
+      !find_entry<Record>(history, stream, from_pulse(history, stream, next), take)) {
+    throw NotYet("the files hold {} only up to pulse {}", stream, next);
+  }
+  for (const Window& window : run.windows) {
+    if (run.settings.contains(window.settings_version)) continue;
+    const Offset at = window.settings_at;
+    const auto record = head_of<Record>(history.read(stream, at, at + 1).front(), stream);
+    if (!record.settings || record.settings->version != window.settings_version) {
+      throw Error("entry {} of {} lacks version {} of the settings", at, stream,
+                  window.settings_version);
+    }
+    run.settings[window.settings_version] = *record.settings;
+  }
+}
+
+/// Goes on to the source's watermark if there is one, even past a sign-off.
+store::OffsetRange find_entries(History& history, const Run& run, SourceIndex source) {
+  const std::string stream = history.instrument().stream_of(source);
+  const std::vector<uint64_t>& joins = run.windows.back().joins;
+  const uint64_t last_join = source < joins.size() ? joins[source] : 0;
+  bool signed_off = last_join == 0;
+  store::OffsetRange range = from_pulse(history, stream, run.begin());
+  const bool closed = find_entry<Record>(history, stream, from_pulse(history, stream, run.end()),
+                                         [&](Record& record, const log::Entry& entry) {
+                                           signed_off = record.signed_off >= last_join;
+                                           range.end = entry.offset + 1;
+                                           return record.closed >= run.end();
+                                         });
+  if (!closed && !signed_off) throw NotYet("the files hold {} only in part", stream);
+  return range;
+}
+
+Run try_load(History& history, RunId id) {
+  Run run;
+  load_totals(history, id, run);
+  load_windows(history, run);
+  const std::vector<SourceSpec>& sources = history.instrument().sources;
+  run.entries.resize(sources.size());
+  for (SourceIndex source = kTimingSource + 1; source < sources.size(); ++source) {
+    if (run.windows.empty() || (run.deleted_by && sources[source].has_events())) continue;
+    run.entries[source] = find_entries(history, run, source);
+  }
+  return run;
+}
+
+bool stopped_lately(History& history, RunId id) {
+  const std::string stream = history.instrument().stream_of(kTimingSource);
+  const Offset end = history.end(stream);
+  return find_entry<Record>(history, stream, {end - std::min(end.value, kRecentEntries), end},
+                            [id](Record& record, const log::Entry&) {
+                              return std::ranges::any_of(record.runs, [id](const RunPlan& plan) {
+                                return plan.id == id && plan.end;
+                              });
+                            });
+}
+
+}  // namespace
+
+const Window& Run::window_of(Pulse pulse) const {
+  return *std::ranges::upper_bound(windows, pulse, {}, &Window::end);
+}
+
+bool Run::vetoed(Pulse pulse) const {
+  return std::ranges::any_of(window_of(pulse).pulses, [pulse](const PulseInfo& info) {
+    return info.pulse == pulse && info.vetoed;
+  });
+}
+
+Run load_run(History& history, RunId id, Duration patience) {
+  const auto start = std::chrono::steady_clock::now();
+  for (bool stopped = false;; history.refresh()) {
+    try {
+      return try_load(history, id);
+    } catch (const NotYet& reason) {
+      const Duration waited = std::chrono::steady_clock::now() - start;
+      if (waited >= std::min(patience, kPatienceWithoutStop)) {
+        stopped = stopped || stopped_lately(history, id);
+        if (!stopped) throw Error("{}", reason.what());
+        if (waited >= patience) {
+          throw Error("{}. The run has been stopped, but a source or the root is not done with it",
+                      reason.what());
+        }
+      }
+    }
+    std::this_thread::sleep_for(kRetryDelay);
+  }
+}
+
+std::vector<Piece> pieces_of(const Run& run, SourceIndex source) {
+  std::vector<Piece> pieces;
+  const auto [begin, end] = run.entries.at(source);
+  if (run.deleted_by && begin == end && run.summary.exposure.tallies.size() > source &&
+      run.summary.exposure.tallies[source].saved > 0) {
+    throw Error("the raw events of run {} were deleted by {}", run.summary.plan.id,
+                *run.deleted_by);
+  }
+  for (Offset offset = begin; offset < end; offset = offset + kPieceEntries) {
+    pieces.push_back({source, offset, std::min(offset + kPieceEntries, end)});
+  }
+  return pieces;
+}
+
+void read_piece(History& history, const Run& run, const Piece& piece,
+                const std::function<void(const Record&, const Bytes&)>& visit) {
+  const auto outside = [&](Pulse pulse) { return pulse < run.begin() || pulse >= run.end(); };
+  find_entry<Record>(history, history.instrument().stream_of(piece.source),
+                     {piece.begin, piece.end}, [&](Record& record, const log::Entry& entry) {
+                       std::erase_if(record.readings, [&](const Reading& reading) {
+                         return outside(reading.pulse);
+                       });
+                       const Bytes blocks = outside(record.pulse) ? Bytes() : entry.body;
+                       if (outside(record.pulse)) record.events = 0;
+                       if (record.events > 0 || !blocks.empty() || !record.readings.empty()) {
+                         visit(record, blocks);
+                       }
+                       return false;
+                     });
+}
+
+std::vector<Reading> readings_before(History& history, const Run& run) {
+  std::vector<Reading> readings;
+  if (run.windows.empty()) return readings;
+  const std::string stream = history.instrument().frame_stream();
+  find_entry<Commit>(history, stream, from_pulse(history, stream, run.begin()),
+                     [&](Commit& commit, const log::Entry&) {
+                       const std::optional<Frame>& frame = commit.frame;
+                       if (!frame || !frame->complete || frame->window.begin != run.begin()) {
+                         return commit.finished && commit.finished->plan.id == run.summary.plan.id;
+                       }
+                       readings = frame->in_force;
+                       return true;
+                     });
+  return readings;
+}
+
+}  // namespace halvard::recount

@@ -1,0 +1,63 @@
+#pragma once
+
+// Reading a finished run offline:
+//   History history(instrument, directories_of(cluster));
+//   const Run run = load_run(history, id);
+//   for (const Piece& piece : pieces_of(run, source)) read_piece(history, run, piece, f);
+// Everything here throws `Error` with the cause.
+
+#include <functional>
+#include <map>
+#include <vector>
+
+#include "frames/commit.hpp"
+#include "recount/history.hpp"
+#include "store/store.hpp"
+
+namespace halvard::recount {
+
+struct Run {
+  /// As the root committed them. `plan.end` is set, and `audit` is still pending.
+  RunSummary summary;
+  Counts totals;
+
+  // From the timing stream.
+  /// They tile the run's pulses, in order.
+  std::vector<Window> windows;
+  /// By version, those of every window.
+  std::map<uint64_t, Settings> settings;
+
+  /// By source, the entries that may tell of the run. Empty for sources whose events are deleted.
+  std::vector<store::OffsetRange> entries;
+  /// Who had its raw events deleted. If set, only sensors can be read.
+  std::optional<std::string> deleted_by;
+
+  Pulse begin() const { return summary.plan.begin; }
+  Pulse end() const { return *summary.plan.end; }
+  /// `pulse` is one of the run's.
+  const Window& window_of(Pulse pulse) const;
+  bool vetoed(Pulse pulse) const;
+};
+
+/// Waits up to `patience` for a run that has been stopped to finish and reach the disks.
+Run load_run(History& history, RunId id, Duration patience = 30s);
+
+/// A stretch of a source's stream. Pieces can be read at once, on different threads.
+struct Piece {
+  SourceIndex source = 0;
+  Offset begin;
+  Offset end;
+};
+
+/// The pieces, in order, that hold all that a detector, monitor or sensor source gave to the run.
+std::vector<Piece> pieces_of(const Run& run, SourceIndex source);
+
+/// Visits the entries that have events or readings of the run, in the order saved, which need not
+/// be that of their pulses. What belongs to other pulses is left out of `record` and `blocks`.
+void read_piece(History& history, const Run& run, const Piece& piece,
+                const std::function<void(const Record& record, const Bytes& blocks)>& visit);
+
+/// Each sensor's last reading before the run.
+std::vector<Reading> readings_before(History& history, const Run& run);
+
+}  // namespace halvard::recount
