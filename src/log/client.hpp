@@ -17,6 +17,9 @@ struct Roster {
   std::vector<Address> logs;
   /// They serve what the log nodes have trimmed.
   std::vector<Address> archivers;
+  /// The streams with most bytes, which are dealt out evenly over the log nodes in this order.
+  /// Any other stream is placed by a hash of its name.
+  std::vector<std::string> busy_streams;
 };
 
 struct WriterEvents {

@@ -1,0 +1,89 @@
+#include "log/chain_editor.hpp"
+
+#include <algorithm>
+
+namespace halvard::log {
+namespace {
+
+constexpr Duration kLeastRetryDelay = 5ms;
+constexpr Duration kMostRetryDelay = 200ms;
+constexpr const char* kNoEtcd = "etcd does not answer";
+
+}  // namespace
+
+ChainEditor::ChainEditor(Env& env, const std::string& stream) : env_(env) {
+  view_.chain.stream = stream;
+}
+
+void ChainEditor::edit(Change change, std::function<void(bool)> done) {
+  change_ = std::move(change);
+  done_ = std::move(done);
+  retry_delay_ = {};
+  step_ = env_.after({}, [this] { attempt(); });
+}
+
+void ChainEditor::learn(const View& view) {
+  if (view.chain.stream == chain().stream) view_.merge(view);
+}
+
+void ChainEditor::attempt() {
+  const std::string key = chain_key(chain().stream);
+  if (!revision_) {
+    step_ = env_.meta().get(key, [this](const std::optional<MetaValue>& value) {
+      value ? on_value(*value) : retry(kNoEtcd);
+    });
+    return;
+  }
+  Chain proposed = chain();
+  if (!change_(proposed)) {
+    finish(false);
+    return;
+  }
+  ++proposed.version;
+  step_ =
+      env_.meta().swap(key, *revision_, store_view({.chain = proposed}),
+                       [this, proposed](const SwapResult& result) { on_swap(result, proposed); });
+}
+
+void ChainEditor::on_value(const MetaValue& value) {
+  if (value.revision != 0) {
+    const std::optional<View> view = load_view(value.value);
+    if (!view) {
+      revision_.reset();
+      retry("its record in etcd is damaged, or comes from a newer version of Halvard");
+      return;
+    }
+    learn(*view);
+  }
+  revision_ = value.revision;
+  attempt();
+}
+
+void ChainEditor::on_swap(const SwapResult& result, Chain proposed) {
+  switch (result.outcome) {
+    case SwapResult::kSwapped:
+      revision_ = result.current.revision;
+      learn({.chain = std::move(proposed)});
+      finish(true);
+      return;
+    case SwapResult::kConflict:
+      on_value(result.current);
+      return;
+    case SwapResult::kUnknown:
+      retry(kNoEtcd);
+      return;
+  }
+}
+
+void ChainEditor::retry(std::string trouble) {
+  trouble_ = std::move(trouble);
+  retry_delay_ = std::clamp(2 * retry_delay_, kLeastRetryDelay, kMostRetryDelay);
+  step_ = env_.after(retry_delay_, [this] { attempt(); });
+}
+
+void ChainEditor::finish(bool changed) {
+  trouble_.clear();
+  std::exchange(done_, {})(changed);
+}
+
+}  // namespace halvard::log

@@ -1,0 +1,32 @@
+#include "log/client.hpp"
+
+#include "log/reader.hpp"
+#include "log/writer.hpp"
+
+namespace halvard::log {
+namespace {
+
+class LinkedClient final : public Client {
+ public:
+  LinkedClient(Env& env, Roster roster) : peers_(env, std::move(roster)) {}
+
+  std::unique_ptr<Writer> write(const std::string& stream, WriterEvents events) override {
+    return make_writer(peers_, stream, std::move(events));
+  }
+
+  std::unique_ptr<Reader> read(ReadOptions options,
+                               std::function<void(Delivery)> on_entry) override {
+    return make_reader(peers_, std::move(options), std::move(on_entry));
+  }
+
+ private:
+  Peers peers_;
+};
+
+}  // namespace
+
+std::unique_ptr<Client> make_client(Env& env, Roster roster) {
+  return std::make_unique<LinkedClient>(env, std::move(roster));
+}
+
+}  // namespace halvard::log

@@ -1,0 +1,156 @@
+#include "log/holder.hpp"
+
+#include <algorithm>
+
+#include "base/planted.hpp"
+#include "log/slicing.hpp"
+
+namespace halvard::log {
+namespace {
+
+/// Entries are refused while this much waits for the disk. Writers offer them again.
+constexpr size_t kMaxUnsyncedBytes = size_t{1} << 30;
+constexpr Duration kMaxLazyDelay = 100ms;
+constexpr Duration kSaveDelay = 250ms;
+
+bool writer_is_current(const Chain& chain, const Append& request) {
+  if (planted(Bug::kMissingFence)) return true;
+  return chain.owner == request.id && chain.claimed == request.segment.epoch;
+}
+
+}  // namespace
+
+Holder::Holder(Env& env, store::Store& store, std::function<void(const View&)> on_advance)
+    : env_(env), store_(store), on_advance_(std::move(on_advance)), boot_(env.random() | 1) {
+  for (const auto& [name, view] : saved_views(store_.notes())) {
+    Replica& replica = open(name).replica;
+    replica.view = view;
+    replica.released = view.committed;
+  }
+}
+
+Holder::Stream& Holder::open(const std::string& stream) {
+  const auto [found, is_new] = streams_.try_emplace(stream);
+  if (is_new) found->second.replica.view.chain.stream = stream;
+  return found->second;
+}
+
+Pong Holder::status() const {
+  return {.boot = boot_, .room = store_.space() == store::Space::kPlenty, .failed = failed_};
+}
+
+void Holder::learn(const View& view) {
+  Stream& stream = open(view.chain.stream);
+  Replica& replica = stream.replica;
+  const Offset committed = replica.view.committed;
+  const Epoch epoch = replica.view.chain.open_epoch();
+  if (!replica.view.merge(view) && replica.view.committed == committed) return;
+  const Chain& chain = replica.view.chain;
+  replica.member = !chain.quorums.empty() &&
+                   std::ranges::count(chain.quorums.back(), Member{env_.address(), boot_}) != 0;
+  if (chain.kept_from() > Offset{}) {
+    for (const store::SegmentId& segment : store_.segments()) {
+      if (segment.stream == chain.stream) store_.trim(segment, chain.kept_from());
+    }
+  }
+  advance(stream, chain.open_epoch() != epoch);
+}
+
+void Holder::append(Append request, Answer answer) {
+  Stream& stream = open(request.segment.stream);
+  const Stored refusal{request.id, request.entry.offset, false, status().room,
+                       request.segment.epoch};
+  if (request.boot != boot_ || !writer_is_current(stream.replica.view.chain, request)) {
+    answer(refusal);
+    return;
+  }
+  // The fence is checked again after the sync, so that fencing never has to wait for the disk.
+  Answer acknowledge = [&stream, answer = std::move(answer),
+                        writer = Append{request.id, request.segment}](Stored stored) {
+    stored.synced = stored.synced && writer_is_current(stream.replica.view.chain, writer);
+    if (stored.synced) {
+      if (std::exchange(stream.acknowledged_epoch, stored.epoch) != stored.epoch) {
+        stream.acknowledged.clear();
+      }
+      insert(stream.acknowledged, stored.offset);
+    }
+    answer(stored);
+  };
+  if (planted(Bug::kMissingSync)) {
+    std::exchange(acknowledge, [](const Stored& /*stored*/) {})(
+        {request.id, refusal.offset, true, refusal.room, refusal.epoch});
+  }
+  copy({request.id, std::move(request.segment), std::move(request.entry)}, std::move(acknowledge));
+  if (planted(Bug::kPublishBeforeCommit)) {
+    const Offset committed = std::exchange(stream.replica.view.committed, refusal.offset + 1);
+    stream.replica.released = refusal.offset + 1;
+    on_advance_(stream.replica.view);
+    stream.replica.view.committed = stream.replica.released = committed;
+  }
+}
+
+void Holder::copy(Copy request, Answer answer) {
+  Stored stored{request.id, request.entry.offset, false, status().room, request.segment.epoch};
+  if (store_.unsynced_bytes() >= kMaxUnsyncedBytes) {
+    answer(stored);
+    return;
+  }
+  Replica& replica = open(request.segment.stream).replica;
+  replica.unsynced[{stored.epoch, stored.offset}] = request.entry;
+  bytes_stored_ += weight(request.entry);
+  store_.append(request.segment, std::move(request.entry),
+                [this, alive = std::weak_ptr(life_), &replica, stored,
+                 answer = std::move(answer)](store::WriteStatus outcome) mutable {
+                  if (alive.expired()) return;
+                  replica.unsynced.erase({stored.epoch, stored.offset});
+                  failed_ = failed_ || outcome == store::WriteStatus::kFailed;
+                  stored.synced = outcome == store::WriteStatus::kSynced;
+                  stored.room = status().room;
+                  answer(stored);
+                });
+}
+
+void Holder::commit(const Commit& commit) {
+  Stream& stream = open(commit.segment.stream);
+  View& view = stream.replica.view;
+  if (commit.segment.epoch > view.chain.open_epoch()) return;
+  view.committed = std::max(view.committed, commit.end);
+  advance(stream, commit.wakes);
+}
+
+Holdings Holder::fence(const Fence& request) {
+  learn(request.view);
+  const Stream& stream = open(request.view.chain.stream);
+  const Epoch epoch = request.view.chain.open_epoch();
+  return {.id = request.id,
+          .view = stream.replica.view,
+          .boot = boot_,
+          .held = store_.held({request.view.chain.stream, epoch}),
+          .acknowledged = stream.acknowledged_epoch == epoch ? stream.acknowledged : Ranges{}};
+}
+
+void Holder::advance(Stream& stream, bool wakes) {
+  Replica& replica = stream.replica;
+  if (wakes) {
+    replica.released = replica.view.committed;
+    stream.release.cancel();
+  } else if (replica.released < replica.view.committed && !stream.release.waiting()) {
+    stream.release = env_.after(kMaxLazyDelay, [this, &stream] { advance(stream, true); });
+  }
+  std::erase_if(stream.acknowledged, [&](const store::OffsetRange& range) {
+    return range.end <= replica.view.committed;
+  });
+  stream.unsaved = true;
+  if (!save_.waiting()) save_ = env_.after(kSaveDelay, [this] { save(); });
+  on_advance_(replica.view);
+}
+
+void Holder::save() {
+  for (auto& [name, stream] : streams_) {
+    if (std::exchange(stream.unsaved, false)) {
+      store_.set_note(chain_key(name), store_view(stream.replica.view));
+    }
+  }
+}
+
+}  // namespace halvard::log

@@ -1,0 +1,208 @@
+#pragma once
+
+// The log's protocol. A client names each of its writers, readers and repairs by an `id`, which the
+// replies repeat. Links keep messages in order, and the protocol relies on that.
+
+#include <optional>
+#include <string>
+#include <variant>
+#include <vector>
+
+#include "log/chain.hpp"
+#include "store/store.hpp"
+
+namespace halvard::log {
+
+constexpr bool is_log_message(MessageType type) {
+  return type >> 8 == 1;
+}
+
+struct Ping {
+  static constexpr MessageType kType = 0x0100;
+  MSGPACK_DEFINE()
+};
+
+struct Pong {
+  static constexpr MessageType kType = 0x0101;
+  uint64_t boot = 0;
+  /// Whether more than the reserve is free.
+  bool room = true;
+  /// A write has failed, so this boot takes no more.
+  bool failed = false;
+  bool operator==(const Pong&) const = default;
+  MSGPACK_DEFINE(boot, room, failed)
+};
+
+// Writing. A writer's id is the `owner` of its chain.
+
+/// Tells a log node of a view.
+struct Learn {
+  static constexpr MessageType kType = 0x0110;
+  View view;
+  /// The writer that sends it, which wants `Described` when it is replaced. 0 from a log node.
+  uint64_t id = 0;
+  MSGPACK_DEFINE(view, id)
+};
+
+struct Append {
+  static constexpr MessageType kType = 0x0111;
+  uint64_t id = 0;
+  store::SegmentId segment;
+  uint64_t boot = 0;
+  Entry entry;
+  MSGPACK_DEFINE(id, segment, boot, entry)
+};
+
+/// Answers `Append` and `Copy`.
+struct Stored {
+  static constexpr MessageType kType = 0x0112;
+  uint64_t id = 0;
+  Offset offset;
+  bool synced = false;
+  bool room = true;
+  /// A late answer to recovery's copy must not pass for one about the new writer's entry.
+  Epoch epoch;
+  MSGPACK_DEFINE(id, offset, synced, room, epoch)
+};
+
+struct Commit {
+  static constexpr MessageType kType = 0x0113;
+  store::SegmentId segment;
+  Offset end;
+  /// Whether an entry that wakes lazy readers has committed since the last such message.
+  bool wakes = false;
+  MSGPACK_DEFINE(segment, end, wakes)
+};
+
+// Taking over and repairing.
+
+struct Describe {
+  static constexpr MessageType kType = 0x0120;
+  uint64_t id = 0;
+  std::string stream;
+  MSGPACK_DEFINE(id, stream)
+};
+
+/// Answers `Describe`, and tells a writer that it has been replaced.
+struct Described {
+  static constexpr MessageType kType = 0x0121;
+  uint64_t id = 0;
+  View view;
+  MSGPACK_DEFINE(id, view)
+};
+
+/// After this the node acknowledges nothing to a writer older than the view's claim.
+struct Fence {
+  static constexpr MessageType kType = 0x0122;
+  uint64_t id = 0;
+  View view;
+  MSGPACK_DEFINE(id, view)
+};
+
+/// Answers `Fence`, about the open segment.
+struct Holdings {
+  static constexpr MessageType kType = 0x0123;
+  uint64_t id = 0;
+  View view;
+  uint64_t boot = 0;
+  std::vector<store::OffsetRange> held;
+  /// What this boot acknowledged, held or not, from the view's commit point on.
+  std::vector<store::OffsetRange> acknowledged;
+  MSGPACK_DEFINE(id, view, boot, held, acknowledged)
+};
+
+struct Fetch {
+  static constexpr MessageType kType = 0x0124;
+  uint64_t id = 0;
+  store::SegmentId segment;
+  store::OffsetRange range;
+  bool with_bodies = true;
+  MSGPACK_DEFINE(id, segment, range, with_bodies)
+};
+
+struct Fetched {
+  static constexpr MessageType kType = 0x0125;
+  uint64_t id = 0;
+  store::SegmentId segment;
+  Offset from;
+  /// Consecutive from `from`, and perhaps fewer than were asked for. Empty if it has none.
+  std::vector<Entry> entries;
+  MSGPACK_DEFINE(id, segment, from, entries)
+};
+
+/// Recovery's copy of an entry. Any boot takes it, since an epoch has one entry for each offset.
+struct Copy {
+  static constexpr MessageType kType = 0x0126;
+  uint64_t id = 0;
+  store::SegmentId segment;
+  Entry entry;
+  MSGPACK_DEFINE(id, segment, entry)
+};
+
+// Reading. A reader subscribes at every log node: one serves it, and the others send notices.
+
+/// Replaces any earlier subscription with this id.
+struct Subscribe {
+  static constexpr MessageType kType = 0x0130;
+  uint64_t id = 0;
+  std::string stream;
+  bool lazy = false;
+  /// 0 asks only for notices. Any other number asks for entries, and is repeated in the replies.
+  uint64_t turn = 0;
+  Offset from;
+  /// If present, it decides where to start.
+  std::optional<Pulse> seek;
+  Slice slice;
+  /// Asks for whole `Entry`s in place of `Delivery`s.
+  bool verbatim = false;
+  MSGPACK_DEFINE(id, stream, lazy, turn, from, seek, slice, verbatim)
+};
+
+struct Unsubscribe {
+  static constexpr MessageType kType = 0x0131;
+  uint64_t id = 0;
+  MSGPACK_DEFINE(id)
+};
+
+/// This node would have sent the entries before `end` by now.
+struct Notice {
+  static constexpr MessageType kType = 0x0132;
+  uint64_t id = 0;
+  Offset end;
+  /// Whether the writer sends to this node.
+  bool member = false;
+  MSGPACK_DEFINE(id, end, member)
+};
+
+struct Batch {
+  static constexpr MessageType kType = 0x0133;
+  uint64_t id = 0;
+  uint64_t turn = 0;
+  /// One of the two is empty.
+  std::vector<Delivery> deliveries;
+  std::vector<Entry> entries;
+  /// As in `Notice`.
+  Offset end;
+  /// The reader answers with `Credit` once it has consumed this batch.
+  bool wants_credit = false;
+  MSGPACK_DEFINE(id, turn, deliveries, entries, end, wants_credit)
+};
+
+struct Credit {
+  static constexpr MessageType kType = 0x0134;
+  uint64_t id = 0;
+  uint64_t turn = 0;
+  MSGPACK_DEFINE(id, turn)
+};
+
+/// The next entry is not here. The subscription goes on with notices only.
+struct Missing {
+  static constexpr MessageType kType = 0x0135;
+  uint64_t id = 0;
+  uint64_t turn = 0;
+  MSGPACK_DEFINE(id, turn)
+};
+
+using Reply = std::variant<Stored, Described, Holdings, Fetched, Notice, Batch, Missing>;
+
+}  // namespace halvard::log

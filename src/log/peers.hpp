@@ -1,0 +1,121 @@
+#pragma once
+
+#include <deque>
+#include <map>
+#include <memory>
+
+#include "log/client.hpp"
+#include "log/messages.hpp"
+
+namespace halvard::log {
+
+/// A log node or an archiver, as a client sees it.
+class Peer {
+ public:
+  Peer(Address address, size_t index, bool archiver)
+      : address_(std::move(address)), index_(index), archiver_(archiver) {}
+
+  const Address& address() const { return address_; }
+  /// Its place in `Peers::all`.
+  size_t index() const { return index_; }
+  bool archiver() const { return archiver_; }
+  /// The last that it said about itself. The boot is 0 if it has never answered.
+  const Pong& status() const { return status_; }
+
+  /// Whether it has answered on the present link. Only then is anything sent.
+  bool connected() const { return connected_; }
+  /// How long ago it was last heard from, or first dialled, to the nearest half second.
+  Duration silence() const { return silence_; }
+  /// Whether it has been heard from lately. A short pause or a lost link does not change this.
+  bool alive() const;
+
+  void send_packet(const Packet& packet) {
+    if (connected_) link_->send_packet(packet);
+  }
+  template <class T>
+  void send(const T& message) {
+    send_packet(Packet::of(message));
+  }
+
+  /// When a reader last found it late. The process's other readers then start elsewhere.
+  std::optional<Instant> late_at;
+
+ private:
+  friend class Peers;
+
+  Address address_;
+  size_t index_;
+  bool archiver_;
+  Pong status_;
+  std::unique_ptr<Link> link_;
+  bool connected_ = false;
+  bool dialled_ = false;
+  bool heard_ = false;
+  Duration silence_{};
+  Duration link_silence_{};
+  Duration silence_limit_{};
+  Duration redial_delay_{};
+  Pending redial_;
+};
+
+/// A process's links to the log: one to each log node, and to the archivers once they are needed.
+/// It redials, notices half-open links, and hands each reply to the listener that it names.
+class Peers {
+ public:
+  /// Gets replies for as long as it lives. Any of its callbacks may destroy it.
+  class Listener {
+   public:
+    Listener(Peers& peers, uint64_t id);
+    virtual ~Listener();
+    Listener(const Listener&) = delete;
+    Listener& operator=(const Listener&) = delete;
+
+    virtual void on_reply(Peer& peer, Reply reply) = 0;
+    /// The peer has connected or disconnected. What was sent to it before may have been lost.
+    virtual void on_link_change(Peer& peer) = 0;
+
+   protected:
+    Peers& peers() const { return peers_; }
+    Env& env() const { return peers_.env_; }
+    uint64_t id() const { return id_; }
+
+   private:
+    Peers& peers_;
+    uint64_t id_;
+  };
+
+  Peers(Env& env, Roster roster);
+
+  Env& env() const { return env_; }
+  const Roster& roster() const { return roster_; }
+  /// The log nodes, and then the archivers.
+  std::deque<Peer>& all() { return peers_; }
+  /// Null if the roster has no such process.
+  Peer* find(const Address& address);
+  void dial_archivers();
+
+  /// Sends to every connected log node.
+  template <class T>
+  void broadcast(const T& message) {
+    const Packet packet = Packet::of(message);
+    for (Peer& peer : peers_) {
+      if (!peer.archiver()) peer.send_packet(packet);
+    }
+  }
+
+ private:
+  void dial(Peer& peer);
+  void drop(Peer& peer);
+  void on_message(Peer& peer, const Message& message);
+  void announce(Peer& peer);
+  void tick();
+
+  Env& env_;
+  Roster roster_;
+  std::deque<Peer> peers_;
+  std::map<uint64_t, Listener*> listeners_;
+  uint64_t ticks_ = 0;
+  Pending tick_;
+};
+
+}  // namespace halvard::log

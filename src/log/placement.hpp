@@ -1,0 +1,16 @@
+#pragma once
+
+#include <string_view>
+#include <vector>
+
+#include "log/client.hpp"
+
+namespace halvard::log {
+
+/// All log nodes, in the order in which `stream` would like to use them.
+std::vector<Address> preferred_nodes(const Roster& roster, std::string_view stream);
+
+/// A number that is the same in every process and build, for spreading load by name.
+uint64_t spread(std::string_view name, uint64_t seed = 0);
+
+}  // namespace halvard::log

@@ -1,0 +1,50 @@
+#pragma once
+
+#include <algorithm>
+#include <optional>
+#include <vector>
+
+#include "store/store.hpp"
+
+namespace halvard::log {
+
+/// A set of offsets, as ranges in order that do not touch.
+using Ranges = std::vector<store::OffsetRange>;
+
+/// The first offset from `offset` on that is not in the set.
+inline Offset run_end(const Ranges& ranges, Offset offset) {
+  const auto range = std::ranges::upper_bound(ranges, offset, {}, &store::OffsetRange::end);
+  return range != ranges.end() && range->begin <= offset ? range->end : offset;
+}
+
+inline bool contains(const Ranges& ranges, Offset offset) {
+  return run_end(ranges, offset) > offset;
+}
+
+/// The parts of `within` that are not in the set.
+inline Ranges gaps(const Ranges& ranges, store::OffsetRange within) {
+  Ranges found;
+  for (const store::OffsetRange& range : ranges) {
+    const Offset end = std::min(range.begin, within.end);
+    if (within.begin < end) found.push_back({within.begin, end});
+    within.begin = std::max(within.begin, range.end);
+  }
+  if (within.begin < within.end) found.push_back(within);
+  return found;
+}
+
+inline void insert(Ranges& ranges, Offset offset) {
+  const auto range = std::ranges::lower_bound(ranges, offset, {}, &store::OffsetRange::end);
+  if (range == ranges.end() || range->begin > offset + 1) {
+    ranges.insert(range, {offset, offset + 1});
+    return;
+  }
+  range->begin = std::min(range->begin, offset);
+  range->end = std::max(range->end, offset + 1);
+  if (const auto next = std::next(range); next != ranges.end() && next->begin == range->end) {
+    range->end = next->end;
+    ranges.erase(next);
+  }
+}
+
+}  // namespace halvard::log

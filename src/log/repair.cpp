@@ -1,0 +1,224 @@
+#include "log/repair.hpp"
+
+#include <spdlog/spdlog.h>
+
+#include <algorithm>
+
+#include "log/placement.hpp"
+#include "log/slicing.hpp"
+
+namespace halvard::log {
+namespace {
+
+constexpr Duration kTick = 500ms;
+constexpr uint64_t kTicksPerPoll = 4;
+constexpr Duration kLeastPatience = 250ms;
+constexpr Duration kMostPatience = 30s;
+constexpr size_t kScrubBytesPerTick = size_t{1} << 20;
+/// A log node that is silent for this long loses its place in old segments, if there is a spare.
+constexpr Duration kLostAfter = 30s;
+
+}  // namespace
+
+Repair::Repair(Peers& peers, Holder& holder)
+    : Listener(peers, peers.env().random()), holder_(holder), job_patience_(kLeastPatience) {
+  poll_etcd();
+  tick_ = env().after(kTick, [this] { tick(); });
+}
+
+void Repair::tick() {
+  tick_ = env().after(kTick, [this] { tick(); });
+  if (++ticks_ % kTicksPerPoll == 0) poll_etcd();
+  share_views();
+  scrub();
+  replace_lost_nodes();
+  if (!job_ && !step_.waiting() && copies_unsynced_ == 0) {
+    cursor_ = {};
+    start_job();
+  }
+}
+
+void Repair::poll_etcd() {
+  if (poll_.waiting()) return;
+  poll_ = env().meta().list(std::string(kChainPrefix),
+                            [this](const std::optional<std::vector<MetaValue>>& values) {
+                              etcd_answers_ = values.has_value();
+                              if (!values) return;
+                              for (const MetaValue& value : *values) {
+                                if (const auto view = load_view(value.value)) holder_.learn(*view);
+                              }
+                            });
+}
+
+// A node that the writer cannot reach, or has left, learns the commit point this way.
+void Repair::share_views() {
+  ripe_ = ripening_;
+  for (const auto& [name, stream] : holder_.streams()) {
+    const View& view = stream.replica.view;
+    if (std::exchange(ripening_[name], view.committed) == view.committed) continue;
+    if (view.chain.segments.empty()) continue;
+    for (const Address& node : view.chain.segments.back().nodes) {
+      if (Peer* peer = peers().find(node)) peer->send(Learn{view});
+    }
+  }
+}
+
+void Repair::on_link_change(Peer& peer) {
+  if (job_ && job_->asked == &peer) ask_next();
+  if (peer.archiver()) return;
+  for (const auto& [name, stream] : holder_.streams()) {
+    if (stream.replica.view.chain.version != 0) peer.send(Learn{stream.replica.view});
+  }
+}
+
+Ranges Repair::holes(const std::string& stream) const {
+  const auto ripe = ripe_.find(stream);
+  if (ripe == ripe_.end()) return {};
+  return holder_.replica(stream).holes(holder_.store(), env().address(), ripe->second);
+}
+
+uint64_t Repair::missing_entries(const std::string& stream) const {
+  uint64_t missing = 0;
+  for (const store::OffsetRange& hole : holes(stream)) missing += hole.end - hole.begin;
+  return missing;
+}
+
+void Repair::start_job() {
+  if (!holder_.status().room || holder_.status().failed) return;
+  for (auto ripe = ripe_.lower_bound(cursor_.first); ripe != ripe_.end(); ++ripe) {
+    const std::string& name = ripe->first;
+    const Replica& replica = holder_.replica(name);
+    for (store::OffsetRange hole : holes(name)) {
+      if (name == cursor_.first) hole.begin = std::max(hole.begin, cursor_.second);
+      if (hole.begin >= hole.end) continue;
+      const Segment& segment = *replica.view.chain.segment_at(hole.begin);
+      // It came from the writer, and this disk is slow.
+      if (replica.unsynced.contains({segment.epoch, hole.begin})) continue;
+
+      job_ = Job{.segment = {name, segment.epoch}, .range = hole};
+      for (Peer& peer : peers().all()) job_->sources.push_back(&peer);
+      const uint64_t seed = env().random();
+      std::ranges::sort(job_->sources, {}, [&](const Peer* peer) {
+        return std::tuple(!peer->archiver(), peer->alive(),
+                          std::ranges::count(segment.nodes, peer->address()),
+                          spread(peer->address(), seed));
+      });
+      job_began_ = env().now();
+      ask_next();
+      return;
+    }
+  }
+}
+
+void Repair::ask_next() {
+  std::erase_if(job_->sources, [](const Peer* peer) { return !peer->connected(); });
+  if (job_->sources.empty()) {
+    peers().dial_archivers();
+    cursor_ = {job_->segment.stream, job_->range.end};
+    job_.reset();
+    step_ = env().after({}, [this] { start_job(); });
+    return;
+  }
+  job_->asked = job_->sources.back();
+  job_->sources.pop_back();
+  job_->asked->send(Fetch{id(), job_->segment, job_->range, true});
+  step_ = env().after(job_patience_, [this] {
+    if (job_->asked->alive()) job_patience_ = std::min(2 * job_patience_, kMostPatience);
+    ask_next();
+  });
+}
+
+void Repair::on_reply(Peer& peer, Reply reply) {
+  const auto* fetched = std::get_if<Fetched>(&reply);
+  if (fetched == nullptr || !job_ || fetched->segment != job_->segment ||
+      fetched->from != job_->range.begin) {
+    return;
+  }
+  const auto fits = [&](const Entry& entry) {
+    return well_formed(entry) && entry.offset < job_->range.end;
+  };
+  if (!fetched->entries.empty() && std::ranges::all_of(fetched->entries, fits)) {
+    store_all(*fetched);
+  } else if (job_->asked == &peer) {
+    ask_next();
+  }
+}
+
+// It then rests for as long as it worked, which leaves the disk and the network to live traffic.
+void Repair::store_all(const Fetched& fetched) {
+  job_.reset();
+  step_.cancel();
+  job_patience_ = std::clamp(4 * (env().now() - job_began_), kLeastPatience, kMostPatience);
+  cursor_ = {fetched.segment.stream, fetched.entries.back().offset + 1};
+  copies_unsynced_ = fetched.entries.size();
+  for (const Entry& entry : fetched.entries) {
+    holder_.copy({id(), fetched.segment, entry}, [this](const Stored& stored) {
+      repaired_entries_ += stored.synced ? 1 : 0;
+      if (--copies_unsynced_ > 0) return;
+      step_ = env().after(std::min(env().now() - job_began_, kTick), [this] { start_job(); });
+    });
+  }
+}
+
+// A read that meets damage makes the store forget the entry, which is then a hole like any other.
+void Repair::scrub() {
+  if (scrub_.waiting()) return;
+  std::vector<store::SegmentId> segments = holder_.store().segments();
+  std::ranges::sort(segments);
+  for (const store::SegmentId& segment : segments) {
+    for (const store::OffsetRange& range : holder_.store().held(segment)) {
+      if (std::pair(segment, range.end) <= scrubbed_) continue;
+      const Offset from =
+          segment == scrubbed_.first ? std::max(range.begin, scrubbed_.second) : range.begin;
+      scrub_ = holder_.store().read(
+          segment, from, kScrubBytesPerTick, [this, segment, from](const std::vector<Entry>& read) {
+            scrubbed_ = {segment, from + std::max<size_t>(read.size(), 1)};
+          });
+      return;
+    }
+  }
+  scrubbed_ = {};
+}
+
+void Repair::replace_lost_nodes() {
+  if (peers().roster().logs.size() < kCopies || (editor_ && editor_->busy())) return;
+  for (const auto& [name, stream] : holder_.streams()) {
+    Chain trial = stream.replica.view.chain;
+    if (!replace_lost_nodes(trial)) continue;
+    spdlog::info("stream {} gets new copies in place of a lost log node's", name);
+    editor_.emplace(env(), name);
+    editor_->learn(stream.replica.view);
+    editor_->edit([this](Chain& chain) { return replace_lost_nodes(chain); },
+                  [this](bool /*changed*/) {
+                    holder_.learn(editor_->view());
+                    peers().broadcast(Learn{editor_->view()});
+                  });
+    return;
+  }
+}
+
+// A segment's nodes only say where copies belong. No decision about what is committed uses them.
+bool Repair::replace_lost_nodes(Chain& chain) {
+  const auto lost = [&](const Address& node) {
+    const Peer* peer = peers().find(node);
+    return (peer != nullptr ? peer->silence() : kTick * static_cast<int64_t>(ticks_)) >= kLostAfter;
+  };
+  bool changed = false;
+  for (Segment& segment : chain.segments) {
+    const auto gone = std::ranges::find_if(segment.nodes, lost);
+    if (gone == segment.nodes.end()) continue;
+    // A node that is itself cut off from the others must not judge them.
+    if (std::ranges::count_if(segment.nodes, lost) > 1 && peers().find(*gone) != nullptr) continue;
+    for (const Address& spare : preferred_nodes(peers().roster(), chain.stream)) {
+      const bool fit = spare == env().address() || peers().find(spare)->alive();
+      if (!fit || std::ranges::count(segment.nodes, spare) != 0) continue;
+      *gone = spare;
+      std::ranges::sort(segment.nodes);
+      changed = true;
+      break;
+    }
+  }
+  return changed;
+}
+
+}  // namespace halvard::log

@@ -1,0 +1,60 @@
+#include "log/replica.hpp"
+
+#include <algorithm>
+
+#include "log/slicing.hpp"
+
+namespace halvard::log {
+
+std::optional<store::SegmentId> Replica::segment_at(Offset offset) const {
+  const Segment* segment = view.chain.segment_at(offset);
+  if (segment == nullptr) return std::nullopt;
+  return store::SegmentId{view.chain.stream, segment->epoch};
+}
+
+void Replica::add_unsynced(store::OffsetRange range, Epoch epoch, size_t max_bytes,
+                           std::vector<Entry>& entries) const {
+  size_t bytes = 0;
+  for (Offset offset = range.begin + entries.size(); offset < range.end; ++offset) {
+    const auto found = unsynced.find({epoch, offset});
+    if (found == unsynced.end()) return;
+    bytes += weight(found->second);
+    if (bytes > max_bytes && !entries.empty()) return;
+    entries.push_back(found->second);
+  }
+}
+
+std::optional<Offset> Replica::seek(const store::Store& store, Pulse pulse) const {
+  const Chain& chain = view.chain;
+  Offset first = view.committed;
+  for (const Segment& segment : chain.segments) {
+    const std::optional<Offset> found = store.seek({chain.stream, segment.epoch}, pulse);
+    if (found && *found < chain.end_of(segment)) {
+      first = std::min(first, *found);
+      break;
+    }
+  }
+  // No held entry before `first` passes the pulse, so the nearest one shows that none does.
+  for (Offset start = first; start > Offset{}; start = start - 1) {
+    const std::optional<store::SegmentId> segment = segment_at(start - 1);
+    if (!segment) return std::nullopt;
+    if (contains(store.held(*segment), start - 1)) return std::min(start, view.committed - 1);
+    if (!unsynced.contains({segment->epoch, start - 1})) return std::nullopt;
+  }
+  return Offset{};
+}
+
+Ranges Replica::holes(const store::Store& store, const Address& node, Offset end) const {
+  const Chain& chain = view.chain;
+  Ranges holes;
+  for (const Segment& segment : chain.segments) {
+    if (std::ranges::count(segment.nodes, node) == 0) continue;
+    const store::OffsetRange range{std::max(segment.begin, chain.kept_from()),
+                                   std::min(chain.end_of(segment), end)};
+    std::ranges::copy(gaps(store.held({chain.stream, segment.epoch}), range),
+                      std::back_inserter(holes));
+  }
+  return holes;
+}
+
+}  // namespace halvard::log

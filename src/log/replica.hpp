@@ -1,0 +1,34 @@
+#pragma once
+
+#include <functional>
+#include <map>
+#include <optional>
+#include <vector>
+
+#include "log/chain.hpp"
+#include "log/ranges.hpp"
+
+namespace halvard::log {
+
+/// What a log node or an archiver has of one stream, by the stream's own offsets.
+struct Replica {
+  View view;
+  /// Lazy readers get the entries before this.
+  Offset released;
+  /// Whether the writer sends to this node.
+  bool member = false;
+  /// Entries on their way to disk. They may commit on the other two nodes first.
+  std::map<std::pair<Epoch, Offset>, Entry> unsynced;
+
+  /// Where a store would keep the entry at `offset`. Nothing if it has left the chain.
+  std::optional<store::SegmentId> segment_at(Offset offset) const;
+  /// Extends `entries`, which begin at `range.begin`, by about `max_bytes` of unsynced ones.
+  void add_unsynced(store::OffsetRange range, Epoch epoch, size_t max_bytes,
+                    std::vector<Entry>& entries) const;
+  /// Where to start reading for `pulse`, as in `ReadOptions`. Nothing if a hole hides the place.
+  std::optional<Offset> seek(const store::Store& store, Pulse pulse) const;
+  /// The committed entries that belong on `node` and that `store` lacks, up to `end`.
+  Ranges holes(const store::Store& store, const Address& node, Offset end) const;
+};
+
+}  // namespace halvard::log

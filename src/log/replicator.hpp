@@ -1,0 +1,65 @@
+#pragma once
+
+#include <deque>
+#include <string>
+#include <vector>
+
+#include "log/peers.hpp"
+
+namespace halvard::log {
+
+/// A live writer's entries on their way to a quorum. It keeps an entry only until that commits: a
+/// member that is too far behind by then never gets it, and repairs the hole from its peers.
+class Replicator {
+ public:
+  Replicator(Peers& peers, uint64_t owner, store::SegmentId segment, Offset next);
+
+  /// From now on only `quorum` commits. The chain lists it, and its members know that chain.
+  void use(const Quorum& quorum);
+  const Quorum& quorum() const { return quorum_; }
+
+  Offset append(Entry entry);
+  /// Returns whether the commit point moved.
+  [[nodiscard]] bool on_stored(const Peer& peer, const Stored& stored);
+  void on_link_change(const Peer& peer);
+  /// Call it a few times a second. It offers refused and withheld entries again.
+  void tick();
+
+  Offset committed() const { return committed_; }
+  size_t uncommitted_bytes() const { return uncommitted_bytes_; }
+  bool has_room() const;
+  /// Why nothing has committed lately. Empty if something has, or if nothing waits.
+  std::string trouble() const;
+
+ private:
+  struct Replica {
+    Member member;
+    Peer* peer = nullptr;
+    Offset next_to_send;
+    /// The weights of the appends that it has not answered, by offset.
+    std::map<Offset, size_t> in_flight;
+    size_t in_flight_bytes = 0;
+    /// What it has synced, from the commit point on.
+    std::vector<store::OffsetRange> synced;
+    Offset commit_sent;
+
+    bool reachable() const { return peer->connected() && peer->status().boot == member.boot; }
+  };
+
+  void send_to(Replica& replica);
+  bool stalled() const;
+
+  Peers& peers_;
+  uint64_t owner_;
+  store::SegmentId segment_;
+  Quorum quorum_;
+  std::vector<Replica> replicas_;
+  std::deque<Entry> uncommitted_;
+  size_t uncommitted_bytes_ = 0;
+  Offset committed_;
+  /// One past the last committed entry that wakes.
+  Offset woken_;
+  uint32_t ticks_without_commit_ = 0;
+};
+
+}  // namespace halvard::log

@@ -1,0 +1,173 @@
+#include "log/session.hpp"
+
+#include <algorithm>
+
+#include "log/archive_port.hpp"
+#include "log/slicing.hpp"
+
+namespace halvard::log {
+namespace {
+
+constexpr size_t kMaxSubscriptions = 16384;
+constexpr size_t kMaxFetches = 1024;
+constexpr size_t kFetchBytes = size_t{4} << 20;
+/// A sliced read is larger, so that a window of a busy stream goes out as one batch.
+constexpr size_t kWholeReadBytes = size_t{1} << 20;
+constexpr size_t kSlicedReadBytes = size_t{4} << 20;
+/// A reader is asked for credit after so many bytes, and may owe so many credits.
+constexpr size_t kCreditBytes = size_t{1} << 20;
+constexpr uint32_t kMaxCreditsAwaited = 3;
+
+Offset end_for(const Subscribe& request, const Replica& replica) {
+  return request.lazy ? replica.released : replica.view.committed;
+}
+
+void keep_before(Offset end, std::vector<Entry>& entries) {
+  std::erase_if(entries, [&](const Entry& entry) { return entry.offset >= end; });
+}
+
+}  // namespace
+
+bool Session::handle(const Message& message) {
+  bool accepted = true;
+  const bool understood = dispatch(
+      message, [&](Ping /*ping*/) { link_->send(library_.status()); },
+      [&](Subscribe request) { accepted = subscribe(std::move(request)); },
+      [&](Unsubscribe request) { subscriptions_.erase(request.id); },
+      [&](Credit credit) {
+        const auto found = subscriptions_.find(credit.id);
+        if (found == subscriptions_.end()) return;
+        Subscription& subscription = found->second;
+        if (subscription.request.turn != credit.turn || subscription.credits_awaited == 0) return;
+        --subscription.credits_awaited;
+        pump(subscription);
+      },
+      [&](const Fetch& request) { accepted = fetch(request); });
+  return understood && accepted;
+}
+
+bool Session::subscribe(Subscribe request) {
+  if (!well_formed(request.slice) || subscriptions_.size() >= kMaxSubscriptions) return false;
+  const Replica& replica = library_.replica(request.stream);
+  Subscription& subscription = subscriptions_[request.id];
+  subscription = {
+      .request = std::move(request), .replica = &replica, .due = replica.view.committed};
+  notify(subscription);
+  pump(subscription);
+  return true;
+}
+
+void Session::on_advance(const std::string& stream) {
+  for (auto& [id, subscription] : subscriptions_) {
+    if (subscription.request.stream == stream) pump(subscription);
+  }
+}
+
+void Session::pump(Subscription& subscription) {
+  Subscribe& request = subscription.request;
+  while (request.turn != 0 && !subscription.read.waiting() &&
+         subscription.credits_awaited < kMaxCreditsAwaited) {
+    if (library_.is_archive()) subscription.due = library_.replica(request.stream).view.committed;
+    const Offset end = std::max(subscription.due, end_for(request, *subscription.replica));
+    const bool waits = (request.seek ? Offset{} : request.from) >= end;
+    if (waits && !library_.is_archive()) break;
+    if (waits || !serve_next(subscription)) {
+      link_->send(Missing{request.id, std::exchange(request.turn, 0)});
+    }
+  }
+  const bool membership_changed =
+      subscription.noticed && subscription.noticed->second != subscription.replica->member;
+  if (request.turn == 0 || membership_changed) notify(subscription);
+}
+
+bool Session::serve_next(Subscription& subscription) {
+  Subscribe& request = subscription.request;
+  const Replica& replica = *subscription.replica;
+  if (request.seek) {
+    const std::optional<Offset> start = replica.seek(library_.store(), *request.seek);
+    if (!start) return false;
+    request.from = *start;
+    request.seek.reset();
+    subscription.due = replica.view.committed;
+  }
+  const Chain& chain = replica.view.chain;
+  const Segment* segment = chain.segment_at(request.from);
+  if (segment == nullptr) return false;
+  const Epoch epoch = segment->epoch;
+  const store::OffsetRange range{
+      request.from,
+      std::min(chain.end_of(*segment), std::max(subscription.due, end_for(request, replica)))};
+
+  if (replica.unsynced.contains({epoch, range.begin})) {
+    std::vector<Entry> entries;
+    replica.add_unsynced(range, epoch, kWholeReadBytes, entries);
+    send_batch(subscription, std::move(entries));
+    return true;
+  }
+  const bool whole = request.verbatim || request.slice.whole;
+  subscription.read = library_.store().read(
+      {chain.stream, epoch}, range.begin, whole ? kWholeReadBytes : kSlicedReadBytes,
+      [this, &subscription, range, epoch](std::vector<Entry> entries) {
+        keep_before(range.end, entries);
+        subscription.replica->add_unsynced(range, epoch, kWholeReadBytes, entries);
+        if (entries.empty()) {
+          Subscribe& asked = subscription.request;
+          link_->send(Missing{asked.id, std::exchange(asked.turn, 0)});
+        } else {
+          send_batch(subscription, std::move(entries));
+        }
+        pump(subscription);
+      });
+  return true;
+}
+
+void Session::send_batch(Subscription& subscription, std::vector<Entry> entries) {
+  Subscribe& request = subscription.request;
+  request.from = entries.back().offset + 1;
+  Batch batch{.id = request.id,
+              .turn = request.turn,
+              .end = std::max(subscription.due, end_for(request, *subscription.replica))};
+  size_t bytes = 0;
+  for (Entry& entry : entries) {
+    bytes += request.verbatim ? weight(batch.entries.emplace_back(std::move(entry)))
+                              : weight(batch.deliveries.emplace_back(cut(entry, request.slice)));
+  }
+  library_.bytes_served += bytes;
+  subscription.bytes_since_credit += bytes;
+  if (subscription.bytes_since_credit >= kCreditBytes) {
+    subscription.bytes_since_credit = 0;
+    ++subscription.credits_awaited;
+    batch.wants_credit = true;
+  }
+  link_->send(batch);
+}
+
+void Session::notify(Subscription& subscription) {
+  const std::pair news(end_for(subscription.request, *subscription.replica),
+                       subscription.replica->member);
+  if (std::exchange(subscription.noticed, news) == news) return;
+  link_->send(Notice{subscription.request.id, news.first, news.second});
+}
+
+bool Session::fetch(const Fetch& request) {
+  std::erase_if(fetches_, [](const Pending& fetch) { return !fetch.waiting(); });
+  if (fetches_.size() >= kMaxFetches) return false;
+  const store::SegmentId segment =
+      library_.is_archive() ? archive_segment(request.segment.stream) : request.segment;
+  const auto answer = [this, request](std::vector<Entry> entries) {
+    keep_before(request.range.end, entries);
+    for (Entry& entry : entries) {
+      if (!request.with_bodies) {
+        entry.body = {};
+        entry.block_ends.clear();
+      }
+      library_.bytes_served += weight(entry);
+    }
+    link_->send(Fetched{request.id, request.segment, request.range.begin, std::move(entries)});
+  };
+  fetches_.push_back(library_.store().read(segment, request.range.begin,
+                                           request.with_bodies ? kFetchBytes : 1, answer));
+  return true;
+}
+
+}  // namespace halvard::log

@@ -1,0 +1,68 @@
+#pragma once
+
+#include <functional>
+#include <list>
+#include <map>
+#include <memory>
+
+#include "log/messages.hpp"
+#include "log/replica.hpp"
+
+namespace halvard::log {
+
+/// What a `Session` serves from: a log node, or an archive.
+class Library {
+ public:
+  virtual ~Library() = default;
+
+  virtual store::Store& store() = 0;
+  /// Stays valid for as long as the library lives. A stream that is not known is empty.
+  virtual const Replica& replica(const std::string& stream) = 0;
+  virtual Pong status() const = 0;
+  /// An archive keeps each stream under one epoch, and sends on a reader that reaches its end.
+  virtual bool is_archive() const = 0;
+
+  uint64_t bytes_served = 0;
+};
+
+/// Serves the readers at the other end of one link.
+class Session {
+ public:
+  Session(Library& library, std::unique_ptr<Link> link)
+      : library_(library), link_(std::move(link)) {}
+
+  Link& link() { return *link_; }
+  size_t readers() const { return subscriptions_.size(); }
+
+  /// Returns false if the message is not one of a reader's, or is malformed or past a limit.
+  [[nodiscard]] bool handle(const Message& message);
+  /// The stream's commit point, release point or chain has changed.
+  void on_advance(const std::string& stream);
+
+ private:
+  struct Subscription {
+    /// `from` and `seek` follow the reader along.
+    Subscribe request;
+    const Replica* replica = nullptr;
+    /// What was committed when it began is never held back.
+    Offset due;
+    std::optional<std::pair<Offset, bool>> noticed;
+    size_t bytes_since_credit = 0;
+    uint32_t credits_awaited = 0;
+    Pending read;
+  };
+
+  bool subscribe(Subscribe request);
+  void pump(Subscription& subscription);
+  bool serve_next(Subscription& subscription);
+  void send_batch(Subscription& subscription, std::vector<Entry> entries);
+  void notify(Subscription& subscription);
+  bool fetch(const Fetch& request);
+
+  Library& library_;
+  std::unique_ptr<Link> link_;
+  std::map<uint64_t, Subscription> subscriptions_;
+  std::list<Pending> fetches_;
+};
+
+}  // namespace halvard::log

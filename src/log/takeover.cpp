@@ -1,0 +1,192 @@
+#include "log/takeover.hpp"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+
+#include "log/ranges.hpp"
+
+namespace halvard::log {
+namespace {
+
+constexpr Duration kLeastPatience = 40ms;
+constexpr Duration kMostPatience = 1s;
+
+}  // namespace
+
+Takeover::Takeover(Peers& peers, ChainEditor& editor, uint64_t owner, Done done)
+    : peers_(peers), editor_(editor), owner_(owner), done_(std::move(done)) {
+  enter(Phase::kAsking);
+}
+
+void Takeover::enter(Phase phase) {
+  phase_ = phase;
+  patience_ = kLeastPatience;
+  retry_ = peers_.env().after(patience_, [this] { ask_again(); });
+  for (Peer& peer : peers_.all()) ask(peer);
+}
+
+void Takeover::ask(Peer& peer) {
+  if (peer.archiver() && phase_ != Phase::kFetchingLast) return;
+  switch (phase_) {
+    case Phase::kAsking:
+      peer.send(Describe{owner_, chain().stream});
+      return;
+    case Phase::kClaiming:
+      return;
+    case Phase::kFindingEnd:
+      peer.send(Fence{owner_, editor_.view()});
+      return;
+    case Phase::kFetchingLast:
+      if (const Segment* segment = chain().segment_at(end_ - 1)) {
+        peer.send(Fetch{owner_, {chain().stream, segment->epoch}, {end_ - 1, end_}, false});
+      }
+      return;
+  }
+}
+
+// The answers bring the nodes' newest chain, and with it any order from an operator.
+void Takeover::ask_again() {
+  patience_ = std::min(2 * patience_, kMostPatience);
+  retry_ = peers_.env().after(patience_, [this] { ask_again(); });
+  copying_until_ = {};
+  if (phase_ == Phase::kFetchingLast) {
+    peers_.dial_archivers();
+    peers_.broadcast(Describe{owner_, chain().stream});
+  }
+  for (Peer& peer : peers_.all()) ask(peer);
+}
+
+void Takeover::on_link_change(Peer& peer) {
+  ask(peer);
+}
+
+void Takeover::on_reply(Peer& peer, Reply reply) {
+  auto* holdings = std::get_if<Holdings>(&reply);
+  if (holdings != nullptr) editor_.learn(holdings->view);
+  if (const auto* described = std::get_if<Described>(&reply)) {
+    editor_.learn(described->view);
+    described_.insert(peer.address());
+  }
+
+  if (phase_ == Phase::kAsking) {
+    // A writer that could not commit must not displace one that can.
+    if (described_.size() >= kSyncsToCommit) claim();
+  } else if (phase_ == Phase::kClaiming) {
+    return;
+  } else if (chain().owner != owner_) {
+    finish(std::nullopt);
+  } else if (auto* fetched = std::get_if<Fetched>(&reply)) {
+    on_fetched(peer, std::move(*fetched));
+  } else if (phase_ == Phase::kFindingEnd) {
+    const auto* stored = std::get_if<Stored>(&reply);
+    if (stored != nullptr && stored->synced && answers_.contains(peer.address())) {
+      insert(answers_[peer.address()].held, stored->offset);
+    }
+    if (holdings != nullptr) answers_[peer.address()] = std::move(*holdings);
+    find_end();
+  }
+}
+
+// The claim comes before any fence, so that without etcd the old writer carries on.
+void Takeover::claim() {
+  enter(Phase::kClaiming);
+  editor_.edit(
+      [this](Chain& chain) {
+        if (chain.owner != owner_) ++chain.claimed;
+        chain.owner = owner_;
+        return true;
+      },
+      [this](bool /*changed*/) {
+        if (chain().owner != owner_) {
+          finish(std::nullopt);
+        } else if (chain().segments.empty()) {
+          finish(Result{});
+        } else {
+          enter(Phase::kFindingEnd);
+        }
+      });
+}
+
+void Takeover::find_end() {
+  end_ = std::max(end_, editor_.view().committed);
+  while (!never_committed(chain(), answers_, end_)) {
+    std::vector<std::pair<Offset, Address>> runs;
+    for (const auto& [address, answer] : answers_) {
+      if (contains(answer.held, end_)) runs.emplace_back(run_end(answer.held, end_), address);
+    }
+    std::ranges::sort(runs, std::greater{});
+    if (runs.size() >= kSyncsToCommit) {
+      end_ = runs[kSyncsToCommit - 1].first;
+      patience_ = kLeastPatience;
+      continue;
+    }
+    if (!runs.empty() && copying_until_ <= end_) {
+      const auto& [until, holder] = runs.front();
+      peers_.find(holder)->send(
+          Fetch{owner_, {chain().stream, chain().open_epoch()}, {end_, until}, true});
+      copying_until_ = end_ + 1;
+    }
+    return;
+  }
+  if (end_ == Offset{}) {
+    finish(Result{});
+  } else {
+    enter(Phase::kFetchingLast);
+  }
+}
+
+void Takeover::on_fetched(const Peer& peer, Fetched fetched) {
+  if (phase_ == Phase::kFetchingLast) {
+    if (fetched.entries.empty() || fetched.entries.front().offset != end_ - 1) return;
+    Entry last = std::move(fetched.entries.front());
+    last.body = {};
+    last.block_ends.clear();
+    finish(Result{end_, std::move(last)});
+  } else if (fetched.entries.empty()) {
+    // The entry turned out to be damaged, and the node's next answer will say so.
+    answers_.erase(peer.address());
+  } else {
+    copy(fetched.entries);
+  }
+}
+
+// Copies go to the segment's own nodes, and to others too if those are not enough.
+void Takeover::copy(const std::vector<Entry>& entries) {
+  const std::vector<Address>& own = chain().segments.back().nodes;
+  for (const Entry& entry : entries) {
+    if (entry.offset < end_) continue;
+    const Packet packet = Packet::of(Copy{owner_, {chain().stream, chain().open_epoch()}, entry});
+    for (const auto& [address, answer] : answers_) {
+      const bool wanted = patience_ > kLeastPatience || std::ranges::count(own, address) != 0;
+      if (wanted && !contains(answer.held, entry.offset)) peers_.find(address)->send_packet(packet);
+    }
+    copying_until_ = std::max(copying_until_, entry.offset + 1);
+  }
+}
+
+void Takeover::finish(std::optional<Result> result) {
+  std::exchange(done_, {})(std::move(result));
+}
+
+std::string Takeover::trouble() const {
+  switch (phase_) {
+    case Phase::kAsking:
+      return "fewer than two log nodes answer";
+    case Phase::kClaiming:
+      return editor_.trouble();
+    case Phase::kFetchingLast:
+      return fmt::format("no log node or archiver that answers has its last entry, {}", end_ - 1);
+    case Phase::kFindingEnd:
+      break;
+  }
+  const bool held = std::ranges::any_of(
+      answers_, [&](const auto& answer) { return contains(answer.second.held, end_); });
+  if (held) return fmt::format("its entry {} is not yet on two log nodes", end_);
+  return fmt::format(
+      "only {} can tell whether its entry {} was saved. If that is lost for good, see "
+      "`halvard log give-up`",
+      fmt::join(undecided_members(chain(), answers_, end_), " or "), end_);
+}
+
+}  // namespace halvard::log

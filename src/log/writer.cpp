@@ -1,0 +1,187 @@
+#include "log/writer.hpp"
+
+#include <fmt/format.h>
+#include <spdlog/spdlog.h>
+
+#include "base/check.hpp"
+#include "log/membership.hpp"
+#include "log/placement.hpp"
+#include "log/replicator.hpp"
+#include "log/takeover.hpp"
+
+namespace halvard::log {
+namespace {
+
+constexpr Duration kTick = 100ms;
+
+/// A writer's life: a takeover, the swap that seals the old segment and opens its own, and then
+/// appends, until it is fenced.
+///
+/// It changes log nodes without ever waiting for etcd. One swap lists the new quorum beside the
+/// old, which goes on committing meanwhile. Once that swap is known to have won, only the new one
+/// commits. A second swap records where that began, and drops the old. A recovery at any moment
+/// finds every quorum that may have committed.
+class ChainWriter final : public Writer, Peers::Listener {
+ public:
+  ChainWriter(Peers& peers, const std::string& stream, WriterEvents events)
+      : Listener(peers, peers.env().random() | 1),
+        events_(std::move(events)),
+        preferred_(preferred_nodes(peers.roster(), stream)),
+        editor_(peers.env(), stream) {
+    takeover_.emplace(peers, editor_, id(), [this](std::optional<Takeover::Result> result) {
+      takeover_.reset();
+      recovered_ = std::move(result);
+      recovered_ ? review() : give_up();
+    });
+    tick_ = env().after(kTick, [this] { tick(); });
+  }
+
+  Offset append(Entry entry) override {
+    HALVARD_CHECK(replicator_.has_value() && !fenced_);
+    return replicator_->append(std::move(entry));
+  }
+
+  size_t uncommitted_bytes() const override {
+    return replicator_ ? replicator_->uncommitted_bytes() : 0;
+  }
+
+  bool has_room() const override { return !replicator_ || replicator_->has_room(); }
+
+  std::string trouble() const override {
+    const std::string& stream = chain().stream;
+    if (fenced_) return fmt::format("Another writer has taken over stream {}.", stream);
+    if (replicator_) {
+      std::string reason = replicator_->trouble();
+      if (reason.empty()) return {};
+      if (!editor_.trouble().empty()) reason += ", and " + editor_.trouble();
+      return fmt::format("Stream {} cannot save: {}.", stream, reason);
+    }
+    std::string reason = "fewer than two log nodes can take entries";
+    if (editor_.busy()) reason = editor_.trouble();
+    if (takeover_) reason = takeover_->trouble();
+    if (reason.empty() || ticks_ == 0) return fmt::format("Stream {} is being opened.", stream);
+    return fmt::format("Stream {} cannot be opened: {}.", stream, reason);
+  }
+
+ private:
+  const Chain& chain() const { return editor_.chain(); }
+  View view() const { return {chain(), replicator_->committed()}; }
+
+  void on_reply(Peer& peer, Reply reply) override {
+    if (fenced_) return;
+    if (takeover_) {
+      takeover_->on_reply(peer, std::move(reply));
+    } else if (const auto* described = std::get_if<Described>(&reply)) {
+      editor_.learn(described->view);
+      if (chain().owner != id()) give_up();
+    } else if (const auto* stored = std::get_if<Stored>(&reply); stored && replicator_) {
+      if (replicator_->on_stored(peer, *stored) && events_.on_committed) {
+        // The callback may destroy this writer, so it runs from a copy.
+        std::function(events_.on_committed)(replicator_->committed());
+      }
+    }
+  }
+
+  void on_link_change(Peer& peer) override {
+    if (fenced_) return;
+    if (takeover_) {
+      takeover_->on_link_change(peer);
+      return;
+    }
+    if (replicator_ && !peer.archiver()) {
+      peer.send(Learn{view(), id()});
+      replicator_->on_link_change(peer);
+    }
+    review();
+  }
+
+  void tick() {
+    tick_ = env().after(kTick, [this] { tick(); });
+    ++ticks_;
+    if (replicator_) replicator_->tick();
+    if (!takeover_) review();
+  }
+
+  /// Starts a swap, if the chain does not list just the quorum that is wanted.
+  void review() {
+    if (editor_.busy()) return;
+    const Quorum best = best_quorum(peers(), preferred_);
+    if (!replicator_ && best.empty()) return;
+    if (replicator_ && chain().quorums.size() == 1 &&
+        (best.empty() || best == replicator_->quorum())) {
+      return;
+    }
+    wanted_ = best.empty() ? replicator_->quorum() : best;
+    editor_.edit([this](Chain& chain) { return replicator_ ? move(chain) : seal(chain); },
+                 [this](bool changed) { on_swapped(changed); });
+  }
+
+  bool seal(Chain& chain) const {
+    if (chain.owner != id() || chain.settled > recovered_->end) return false;
+    chain.extend({chain.claimed, recovered_->end, nodes_for(wanted_, preferred_)});
+    chain.settled = recovered_->end;
+    chain.quorums = {wanted_};
+    return true;
+  }
+
+  bool move(Chain& chain) const {
+    if (chain.owner != id()) return false;
+    const Quorum& active = replicator_->quorum();
+    chain.extend({chain.claimed, active_since_, nodes_for(active, chain.segments.back().nodes)});
+    chain.settled = std::max(chain.settled, replicator_->committed());
+    chain.quorums = {active};
+    if (wanted_ != active) chain.quorums.push_back(wanted_);
+    return true;
+  }
+
+  void on_swapped(bool changed) {
+    if (!changed || chain().owner != id()) {
+      give_up();
+      return;
+    }
+    const bool opening = !replicator_;
+    if (opening) {
+      replicator_.emplace(peers(), id(), store::SegmentId{chain().stream, chain().claimed},
+                          recovered_->end);
+    }
+    peers().broadcast(Learn{view(), id()});
+    if (wanted_ != replicator_->quorum()) {
+      active_since_ = replicator_->committed();
+      replicator_->use(wanted_);
+      spdlog::debug("stream {} continues at entry {} on {} log nodes", chain().stream,
+                    active_since_, wanted_.size());
+    }
+    review();
+    if (opening && events_.on_open) {
+      std::exchange(events_.on_open, {})(recovered_->end, std::exchange(recovered_->last, {}));
+    }
+  }
+
+  void give_up() {
+    fenced_ = true;
+    tick_.cancel();
+    editor_.cancel();
+    if (events_.on_fenced) std::exchange(events_.on_fenced, {})();
+  }
+
+  WriterEvents events_;
+  std::vector<Address> preferred_;
+  ChainEditor editor_;
+  std::optional<Takeover> takeover_;
+  std::optional<Takeover::Result> recovered_;
+  std::optional<Replicator> replicator_;
+  /// The quorum that the swap under way puts forward.
+  Quorum wanted_;
+  Offset active_since_;
+  bool fenced_ = false;
+  uint64_t ticks_ = 0;
+  Pending tick_;
+};
+
+}  // namespace
+
+std::unique_ptr<Writer> make_writer(Peers& peers, const std::string& stream, WriterEvents events) {
+  return std::make_unique<ChainWriter>(peers, stream, std::move(events));
+}
+
+}  // namespace halvard::log

@@ -1,0 +1,43 @@
+#pragma once
+
+#include <memory>
+#include <vector>
+
+#include "blobs/shelf.hpp"
+#include "log/client.hpp"
+#include "log/memory_store.hpp"
+#include "sim/world.hpp"
+
+namespace halvard::sim {
+
+/// Adds the log nodes `log-0`, `log-1`, ... to a world, each with a disk and a shelf for blobs.
+/// Kill, pause and cut them through the world. The two may be destroyed in either order.
+class LogNodes {
+ public:
+  explicit LogNodes(World& world, size_t count = 3, std::vector<Address> archivers = {});
+
+  const log::Roster& roster() const { return roster_; }
+  size_t size() const { return roster_.logs.size(); }
+  const Address& address(size_t node) const { return roster_.logs[node]; }
+  /// For slowing, filling, failing and damaging it.
+  Disk& disk(size_t node) { return storage_[node]->disk; }
+  blobs::MemoryShelf& shelf(size_t node) { return *storage_[node]->shelf; }
+  /// The node must be alive.
+  Report report(size_t node);
+
+  /// Kills the node and swaps its disk, by default for an empty one. It stays dead until restarted.
+  void replace_disk(size_t node, Disk::Contents contents = {});
+
+ private:
+  struct Storage {
+    Disk disk;
+    std::shared_ptr<blobs::MemoryShelf> shelf = std::make_shared<blobs::MemoryShelf>();
+  };
+  struct Process;
+
+  World& world_;
+  log::Roster roster_;
+  std::vector<std::shared_ptr<Storage>> storage_;
+};
+
+}  // namespace halvard::sim

@@ -1,0 +1,165 @@
+#include <gmock/gmock.h>
+
+#include <algorithm>
+
+#include "log/fixture.hpp"
+
+namespace halvard::log {
+namespace {
+
+class ReaderTest : public LogTest {
+ protected:
+  /// Writes one entry, and returns how long after its commit the last reader had it.
+  Duration delay_of_next(TestWriter& writer, const std::vector<TestReader*>& readers) {
+    write(writer, 1);
+    return time_until([&] {
+      return std::ranges::all_of(readers, [&](const TestReader* reader) {
+        return reader->deliveries.size() == writer.next.value;
+      });
+    });
+  }
+
+  std::vector<TestReader*> start_readers(size_t count) {
+    std::vector<TestReader*> readers;
+    for (size_t reader = 0; reader < count; ++reader) {
+      readers.push_back(&start_reader(fmt::format("reader-{}", reader)));
+    }
+    world.run_for(20ms);
+    return readers;
+  }
+
+  double sent_by(size_t node) { return logs.report(node).metrics.at("log_sent_bytes_total"); }
+};
+
+TEST_F(ReaderTest, WaitsForAStreamThatDoesNotExistYet) {
+  TestReader& by_offset = start_reader("r1");
+  TestReader& by_pulse = start_reader("r2", {.stream = kStream, .from = Pulse{3}});
+  world.run_for(5s);
+  write(open_writer("a"), 3);
+  world.run_for(5ms);
+  EXPECT_EQ(by_offset.heads(), names(0, 3));
+  EXPECT_EQ(by_pulse.heads(), names(0, 3));
+}
+
+TEST_F(ReaderTest, NeverSeesAnUncommittedEntry) {
+  TestWriter& old = open_writer("a");
+  const std::vector<TestReader*> readers = start_readers(6);
+  world.cut("a", "log-1");
+  world.cut("a", "log-2");
+  old.append("lost");
+  world.run_for(200ms);
+  world.kill("a", true);
+  world.set_paused("log-0", true);
+  TestWriter& heir = open_writer("b");
+  world.set_paused("log-0", false);
+  write(heir, 2);
+  world.run_for(2s);
+  for (const TestReader* reader : readers) EXPECT_EQ(reader->heads(), names(0, 2));
+}
+
+TEST_F(ReaderTest, GetsTheBlocksOfItsShares) {
+  TestWriter& writer = open_writer("a");
+  writer.writer->append({.wakes = true,
+                         .body = Bytes::copy_of(std::string_view("aabcccdee")),
+                         .block_ends = {2, 3, 6, 7, 9},
+                         .phase = 7});
+  TestReader& reader = start_reader(
+      "r", {.stream = kStream, .slice = {.share_count = 3, .shares = {Share{1}, Share{0}}}});
+  time_until([&] { return reader.deliveries.size() == 1; });
+  EXPECT_EQ(reader.deliveries.at(0).parts.at(0).text(), "aad");
+  EXPECT_EQ(reader.deliveries.at(0).parts.at(1).text(), "ccc");
+}
+
+TEST_F(ReaderTest, SeeksByPulseAcrossWriters) {
+  write(open_writer("a"), 10);
+  write(open_writer("b"), 10);
+  world.run_for(10ms);
+  TestReader& middle = start_reader("r1", {.stream = kStream, .from = Pulse{125}});
+  TestReader& boundary = start_reader("r2", {.stream = kStream, .from = Pulse{100}});
+  TestReader& beyond = start_reader("r3", {.stream = kStream, .from = Pulse{9000}});
+  world.run_for(10ms);
+  EXPECT_EQ(middle.heads(), names(12, 20));
+  EXPECT_EQ(boundary.heads(), names(10, 20));
+  EXPECT_EQ(beyond.heads(), names(19, 20));
+}
+
+TEST_F(ReaderTest, ALazyReaderWaitsForAnEntryThatWakesOrATenthOfASecond) {
+  TestWriter& writer = open_writer("a");
+  TestReader& reader = start_reader("r", {.stream = kStream, .lazy = true});
+  world.run_for(20ms);
+  writer.append("0", 0, false);
+  world.run_for(50ms);
+  EXPECT_TRUE(reader.deliveries.empty());
+  writer.append("1");
+  EXPECT_LT(time_until([&] { return reader.deliveries.size() == 2; }), 10ms);
+  writer.append("2", 0, false);
+  EXPECT_LT(time_until([&] { return reader.deliveries.size() == 3; }), 110ms);
+}
+
+TEST_F(ReaderTest, LosesLittleTimeToAnyOneFaultyNode) {
+  TestWriter& writer = open_writer("a");
+  const std::vector<TestReader*> readers = start_readers(9);
+  const std::vector<std::function<void(const Address&)>> faults = {
+      [&](const Address& node) { world.set_paused(node, true); },
+      [&](const Address& node) { world.kill(node); },
+      [&](const Address& node) { world.kill(node, true); },
+      [&](const Address& node) { world.cut("a", node); },
+      [&](const Address& node) { world.cut(node, "*"); }};
+  for (const auto& fault : faults) {
+    for (const Address& node : logs.roster().logs) {
+      fault(node);
+      for (int entry = 0; entry < 200; ++entry) {
+        if (entry == 40) world.heal();
+        ASSERT_LT(delay_of_next(writer, readers), 40ms);
+        world.run_for(40ms);
+      }
+    }
+  }
+}
+
+TEST_F(ReaderTest, ReadersSpreadOverTheReplicasAndReturnAfterAFault) {
+  TestWriter& writer = open_writer("a");
+  const std::vector<TestReader*> readers = start_readers(30);
+  world.set_paused("log-0", true);
+  delay_of_next(writer, readers);
+  world.heal();
+  world.run_for(4s);
+  delay_of_next(writer, readers);
+  world.run_for(20ms);
+  const std::array before = {sent_by(0), sent_by(1), sent_by(2)};
+  delay_of_next(writer, readers);
+  const double total = sent_by(0) + sent_by(1) + sent_by(2) - before[0] - before[1] - before[2];
+  for (size_t node = 0; node < 3; ++node) EXPECT_GT(sent_by(node) - before.at(node), total / 8);
+}
+
+TEST_F(ReaderTest, APausedReaderBuffersLittleAndSlowsNoWriter) {
+  TestWriter& writer = open_writer("a");
+  TestReader& reader = start_reader("r", {.stream = kStream, .slice = {.whole = true}});
+  reader.reader->set_paused(true);
+  EXPECT_LT(write(writer, 200, 400'000), 10ms);
+  EXPECT_TRUE(reader.deliveries.empty());
+  EXPECT_LT(sent_by(0) + sent_by(1) + sent_by(2), 8e6);
+  reader.reader->set_paused(false);
+  time_until([&] { return reader.deliveries.size() == 200; }, 1s);
+  EXPECT_EQ(reader.heads(), names(0, 200));
+}
+
+TEST_F(ReaderTest, OnASlowNetworkEachEntryIsSentAboutOnce) {
+  world.set_latency(20ms, 80ms);
+  TestWriter& writer = open_writer("a");
+  TestReader& reader = start_reader("r", {.stream = kStream, .slice = {.whole = true}});
+  write(writer, 200, 10'000);
+  time_until([&] { return reader.deliveries.size() == 200; });
+  EXPECT_LT(sent_by(0) + sent_by(1) + sent_by(2), 1.3 * 200 * 10'000);
+}
+
+TEST_F(ReaderTest, NeedsNoEtcd) {
+  write(open_writer("a"), 5);
+  world.set_etcd_up(false);
+  TestReader& reader = start_reader("r");
+  world.run_for(10ms);
+  EXPECT_EQ(reader.heads(), names(0, 5));
+}
+
+}  // namespace
+}  // namespace halvard::log
