@@ -1,0 +1,228 @@
+import { decodePacket, type Packet } from "./decode";
+import { instrumentPath, knownGateways, refusal, token } from "./http";
+import type { Frame, Message, State, View } from "./types";
+
+const TICK_MS = 100;
+/** The views move to the spare gateway once it has been ahead for this long. */
+const BEHIND_MS = 250;
+/** A gateway speaks twice a second. */
+const STALE_MS = 1000;
+const SILENT_MS = 1500;
+const CONNECT_MS = 4000;
+const REDIAL_MS = 500;
+/** After a longer outage the feed starts afresh instead of replaying every frame. */
+const RESUME_MS = 60_000;
+const LINKS = 2;
+
+export type Connection = "connecting" | "connected" | "stale" | "disconnected";
+
+export interface FeedEvents {
+  /** Frames begin after the present one, so earlier ones must be fetched. */
+  onStart(): void;
+  /** In order of `seq`, each once. */
+  onFrame(frame: Frame): void;
+  onState(state: State): void;
+  onConnection(connection: Connection, gateway: string | null, spare: boolean): void;
+}
+
+export interface Watcher {
+  /** Called in an animation frame, never with an older picture than the last. */
+  onPacket(packet: Packet): void;
+  onError(cause: string): void;
+}
+
+interface Link {
+  origin: string;
+  socket: WebSocket;
+  greeted: boolean;
+  heardAt: number;
+  seq: number;
+  behindSince: number | null;
+}
+
+interface Watch extends Watcher {
+  view: View;
+  seq: number;
+  waiting: Packet | null;
+  /** The link of each picture that has yet to be acknowledged. */
+  owed: Link[];
+}
+
+/**
+ * One instrument's frames and pictures, from two gateways at once. Both send frames, and the
+ * active one also sends pictures, so losing a gateway costs one round trip.
+ */
+export class Feed {
+  private links: Link[] = [];
+  private active: Link | null = null;
+  private readonly dialledAt = new Map<string, number>();
+  private readonly watches = new Map<number, Watch>();
+  private nextView = 1;
+  private seq: number | null = null;
+  private heardAt = performance.now();
+  private tickedAt = performance.now();
+  private everConnected = false;
+  private animation: number | null = null;
+  private readonly timer = setInterval(() => this.tick(), TICK_MS);
+
+  constructor(
+    private readonly instrument: string,
+    private readonly events: FeedEvents,
+  ) {
+    this.tick();
+  }
+
+  close(): void {
+    clearInterval(this.timer);
+    this.watches.clear();
+    for (const link of this.links) this.drop(link);
+  }
+
+  /** Returns the function that ends the view. */
+  watch(view: View, watcher: Watcher): () => void {
+    const id = this.nextView++;
+    this.watches.set(id, { ...watcher, view, seq: 0, waiting: null, owed: [] });
+    send(this.active, { type: "view", id, view });
+    return () => {
+      this.watches.delete(id);
+      send(this.active, { type: "view", id, view: null });
+    };
+  }
+
+  private tick(): void {
+    const now = performance.now();
+    // After the page itself has stalled, messages may still be waiting in its queue.
+    const attentive = now - this.tickedAt < STALE_MS / 2;
+    this.tickedAt = now;
+    for (const link of this.links) {
+      if (attentive && now - link.heardAt > (link.greeted ? SILENT_MS : CONNECT_MS)) {
+        this.drop(link);
+      }
+    }
+    if (this.links.length === 0 && now - this.heardAt > RESUME_MS) this.seq = null;
+    this.dial(now);
+    if (attentive) this.review();
+  }
+
+  /** Dials the gateway that has been left alone for longest, if a link is wanted. */
+  private dial(now: number): void {
+    // The spare waits until there is a frame to resume after, unless the first is slow to greet.
+    if (this.links.length >= (this.seq === null && now - this.heardAt < STALE_MS ? 1 : LINKS)) {
+      return;
+    }
+    const lastTry = (origin: string) => this.dialledAt.get(origin) ?? -REDIAL_MS;
+    const [origin] = knownGateways()
+      .filter((candidate) => !this.links.some((link) => link.origin === candidate))
+      .sort((a, b) => lastTry(a) - lastTry(b));
+    if (origin === undefined || now - lastTry(origin) < REDIAL_MS) return;
+    this.dialledAt.set(origin, now);
+
+    const url = `${origin.replace(/^http/, "ws")}${instrumentPath(this.instrument)}/live`;
+    const socket = new WebSocket(url);
+    const link: Link = { origin, socket, greeted: false, heardAt: now, seq: 0, behindSince: null };
+    socket.binaryType = "arraybuffer";
+    socket.onopen = () =>
+      send(link, {
+        type: "subscribe",
+        token: token.peek() ?? undefined,
+        after: this.seq ?? undefined,
+      });
+    socket.onmessage = ({ data }: MessageEvent<string | ArrayBuffer>) => {
+      link.heardAt = this.heardAt = performance.now();
+      if (typeof data === "string") this.onMessage(link, JSON.parse(data) as Message);
+      else this.onPacket(link, decodePacket(data));
+    };
+    socket.onclose = () => {
+      this.drop(link);
+      this.review();
+    };
+    this.links.push(link);
+  }
+
+  private drop(link: Link): void {
+    link.socket.onopen = link.socket.onmessage = link.socket.onclose = null;
+    link.socket.close();
+    this.links = this.links.filter((other) => other !== link);
+    if (this.active === link) this.active = null;
+  }
+
+  /** Moves the views to the link that keeps up, and reports how things stand. */
+  private review(): void {
+    const now = performance.now();
+    const greeted = this.links.filter((link) => link.greeted).sort((a, b) => b.seq - a.seq);
+    const [best] = greeted;
+    const behind = now - (this.active?.behindSince ?? now) > BEHIND_MS;
+    if (best && best !== this.active && (this.active === null || behind)) {
+      for (const [id, { view }] of this.watches) {
+        send(this.active, { type: "view", id, view: null });
+        send(best, { type: "view", id, view });
+      }
+      this.active = best;
+    }
+    const quiet = now - this.heardAt > STALE_MS;
+    let connection: Connection = quiet ? "stale" : "connected";
+    if (!best) connection = this.everConnected || quiet ? "disconnected" : "connecting";
+    this.events.onConnection(connection, this.active?.origin ?? null, greeted.length > 1);
+  }
+
+  private onMessage(link: Link, message: Message): void {
+    switch (message.type) {
+      case "hello":
+        link.greeted = this.everConnected = true;
+        link.seq = message.seq;
+        if (this.seq === null) {
+          this.seq = message.seq;
+          for (const watch of this.watches.values()) watch.seq = 0;
+          this.events.onStart();
+        }
+        this.review();
+        break;
+      case "frame":
+        this.onFrame(link, message);
+        break;
+      case "state":
+        // A gateway that is catching up describes the past.
+        if (link === (this.active ?? link)) this.events.onState(message);
+        break;
+      case "error":
+        if (message.id !== null) this.watches.get(message.id)?.onError(message.error);
+        else if (message.status === 401 || message.status === 403) refusal.value = message.error;
+        break;
+    }
+  }
+
+  private onFrame(link: Link, frame: Frame): void {
+    link.seq = frame.seq;
+    if (frame.seq > (this.seq ?? 0)) {
+      this.seq = frame.seq;
+      for (const other of this.links) other.behindSince ??= performance.now();
+      this.events.onFrame(frame);
+    }
+    if (frame.seq === this.seq) link.behindSince = null;
+  }
+
+  private onPacket(link: Link, packet: Packet): void {
+    const watch = this.watches.get(packet.view);
+    if (!watch || link !== this.active) return;
+    watch.owed.push(link);
+    if (packet.header.seq >= watch.seq) {
+      watch.seq = packet.header.seq;
+      watch.waiting = packet;
+    }
+    // A hidden tab has no animation frames, so it acknowledges nothing and is sent nothing.
+    this.animation ??= requestAnimationFrame(() => this.deliver());
+  }
+
+  private deliver(): void {
+    this.animation = null;
+    for (const [id, watch] of this.watches) {
+      if (watch.waiting) watch.onPacket(watch.waiting);
+      watch.waiting = null;
+      for (const link of watch.owed.splice(0)) send(link, { type: "ack", id });
+    }
+  }
+}
+
+function send(link: Link | null, message: object): void {
+  if (link?.socket.readyState === WebSocket.OPEN) link.socket.send(JSON.stringify(message));
+}

@@ -1,0 +1,208 @@
+// The gateway's messages, as docs/api.md defines them. Only what the page uses is listed.
+
+/** Pulse IDs stay below 2^53, so they are exact. */
+export type Pulse = number;
+/** Pixel ids, both ends included. */
+export type IdRange = [number, number];
+export type Point = [x: number, y: number];
+export type Rectangle = [x: number, y: number, width: number, height: number];
+export type Shape = { bank: string; rectangle: Rectangle } | { bank: string; polygon: Point[] };
+export type Quantity = "tof" | "wavelength" | "d_spacing" | "q";
+
+export interface Axis {
+  quantity: Quantity;
+  low: number;
+  high: number;
+  bins: number;
+  logarithmic: boolean;
+}
+
+export interface Histogram {
+  id: number;
+  name: string;
+  groups: number;
+  groups_per_bank: number;
+  monitor: string | null;
+  region_pixels: number;
+  axis: Axis | null;
+}
+
+export interface Bank {
+  name: string;
+  width: number;
+  height: number;
+  source: string;
+  ids: IdRange[];
+}
+
+export interface Sensor {
+  name: string;
+  unit: string;
+}
+
+export interface Description {
+  name: string;
+  pulse_hz: number;
+  window_pulses: number;
+  rights: string[];
+  banks: Bank[];
+  sources: { name: string; kind: string }[];
+  monitors: string[];
+  sensors: Sensor[];
+}
+
+export interface Exposure {
+  pulses: number;
+  seconds: number;
+  charge_uah: number;
+  events: number;
+  monitors: Record<string, number>;
+}
+
+export interface Preset {
+  seconds?: number;
+  charge_uah?: number;
+  counts?: number;
+  monitor?: string;
+}
+
+export interface Run {
+  id: number;
+  title: string;
+  state: "planned" | "running" | "stopping" | "finished";
+  start_ns: number | null;
+  started_by: string;
+  preset: Preset;
+  exposure: Exposure;
+  histograms: Histogram[];
+  audit: "pending" | "equal" | "different";
+  recount: { equal: boolean } | null;
+}
+
+export interface State {
+  type: "state";
+  live: boolean;
+  problems: string[];
+  run: Run | null;
+  last_run: number | null;
+  histograms: Histogram[];
+  mask: IdRange[];
+  veto_mask: number;
+}
+
+export interface Frame {
+  type: "frame";
+  seq: number;
+  run: number | null;
+  first_pulse: Pulse;
+  last_pulse: Pulse;
+  complete: boolean;
+  correction: boolean;
+  missing: string[];
+  incomplete_sources: string[];
+  events: number;
+  run_events: number;
+  time_ns: number | null;
+  pulses: number;
+  charge_uah: number;
+  monitors: Record<string, number>;
+  readings: { name: string; value: number | null }[];
+  in_force: Record<string, number | null>;
+}
+
+export type Message =
+  | State
+  | Frame
+  | { type: "beat" }
+  | { type: "hello"; seq: number }
+  | { type: "error"; id: number | null; error: string; status?: number };
+
+export interface Overview {
+  name: string;
+  run: Run | null;
+  live: boolean;
+  events_per_s: number;
+  beam_ua: number;
+  complete_share: number;
+  problems: string[];
+}
+
+export interface Cluster {
+  gateways: string[];
+  user: string | null;
+  instruments: Overview[];
+}
+
+export interface Report {
+  name: string;
+  role?: string;
+  state: string;
+  problems: string[];
+  metrics: Record<string, number>;
+  parts: Report[];
+}
+
+export interface View {
+  histogram: string;
+  sum?: string;
+  binning?: number;
+  bank?: string;
+  x?: number;
+  y?: number;
+  width?: number;
+  height?: number;
+  columns?: number;
+  rows?: number;
+  coarse?: boolean;
+  region?: Shape;
+}
+
+export interface Tile {
+  bank: string | null;
+  x: number;
+  y: number;
+  width: number;
+  height: number;
+  step_x: number;
+  step_y: number;
+  columns: number;
+  rows: number;
+  offset: number;
+}
+
+export interface PictureHeader {
+  seq: number;
+  histogram: Histogram;
+  run: number | null;
+  first_pulse: Pulse | null;
+  last_pulse: Pulse | null;
+  complete: boolean;
+  exposure: Exposure;
+  dtype: "u8" | "u16" | "u32" | "u64" | "log8";
+  total: number;
+  low: number;
+  high: number;
+  tiles: Tile[];
+}
+
+export interface RegionHeader {
+  seq: number;
+  pixels: number;
+  windows: { first_pulse: Pulse; counts: number; complete: boolean }[];
+}
+
+export type Command =
+  | { command: "start_run"; title: string; preset: Preset }
+  | { command: "stop_run"; run: number }
+  | {
+      command: "set_histogram";
+      name: string;
+      axis: Axis;
+      groups_per_bank?: number;
+      monitor?: string;
+      region?: Shape;
+      backfill?: boolean;
+    }
+  | { command: "remove_histogram" | "close_source"; name: string }
+  | { command: "set_mask"; mask: IdRange[]; shapes?: Shape[] }
+  | { command: "set_veto_mask"; veto_mask: number };

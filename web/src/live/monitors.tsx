@@ -1,0 +1,55 @@
+import { steady } from "../model/format";
+import { adjust, route } from "../model/route";
+import { overall } from "../model/series";
+import type { Session } from "../model/session";
+import { Menu, named } from "../parts/controls";
+import { Empty, Panel } from "../parts/panel";
+import { THEME } from "../plot/theme";
+import { SpectrumPlot, useSpectrum } from "./spectrum";
+
+function MonitorRates({ session }: { session: Session }) {
+  const recent = session.lastSecond();
+  return (
+    <span class="muted rates">
+      {session.description.monitors.map((name) => {
+        const rate = overall(recent, (slot) => ({
+          amount: slot.monitors[name] ?? 0,
+          over: slot.seconds,
+        }));
+        return (
+          <span>
+            {name} <b>{steady(rate)}</b>/s
+          </span>
+        );
+      })}
+    </span>
+  );
+}
+
+export function Monitors({ session }: { session: Session }) {
+  const all = session.histograms.value?.filter((histogram) => histogram.monitor !== null) ?? [];
+  const chosen = all.find((histogram) => histogram.name === route.value.monitor) ?? all[0];
+  const { loading, downloads } = useSpectrum(session, chosen ? { histogram: chosen.name } : null);
+  const controls = (
+    <>
+      {all.length > 1 && (
+        <Menu
+          label="Monitor"
+          options={named(all)}
+          value={chosen?.name}
+          onChange={(monitor) => adjust({ monitor })}
+        />
+      )}
+      <MonitorRates session={session} />
+    </>
+  );
+  return (
+    <Panel title="Monitors" controls={controls} downloads={downloads}>
+      {session.histograms.value && !chosen ? (
+        <Empty>No histogram counts a monitor. Add one under Setup.</Empty>
+      ) : (
+        <SpectrumPlot loading={loading} colour={THEME.good} />
+      )}
+    </Panel>
+  );
+}

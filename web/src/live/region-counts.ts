@@ -1,0 +1,62 @@
+import { useLayoutEffect, useMemo, useState } from "preact/hooks";
+import type { Pulse, RegionHeader } from "../api/types";
+import { HISTORY_WINDOWS } from "../model/history";
+import type { Region } from "../model/route";
+import type { Session } from "../model/session";
+
+/** A region's counts in each complete window, for as long as the page remembers windows. */
+export class RegionCounts {
+  readonly byWindow = new Map<Pulse, number>();
+  pixels: number | null = null;
+  error: string | null = null;
+
+  add({ pixels, windows }: RegionHeader): void {
+    this.pixels = pixels;
+    this.error = null;
+    for (const { first_pulse, counts, complete } of windows) {
+      if (complete) this.byWindow.set(first_pulse, counts);
+    }
+    for (const oldest of this.byWindow.keys()) {
+      if (this.byWindow.size <= HISTORY_WINDOWS) break;
+      this.byWindow.delete(oldest);
+    }
+  }
+}
+
+export type CountedRegion = Region & { counts: RegionCounts };
+
+/** Counts each region for as long as its shape is among `regions`. */
+export function useRegionCounts(session: Session, regions: Region[]): CountedRegion[] {
+  const kept = useMemo(() => new Map<string, RegionCounts>(), [session]);
+  const [, setNews] = useState({});
+  const image = session.state.value?.histograms.find((histogram) => !histogram.axis)?.name;
+  const keyOf = (region: Region) => JSON.stringify([region.index, region.shape]);
+  const keys = regions.map(keyOf);
+  for (const key of kept.keys()) if (!keys.includes(key)) kept.delete(key);
+  const counted = regions.map((region) => {
+    const counts = kept.get(keyOf(region)) ?? new RegionCounts();
+    kept.set(keyOf(region), counts);
+    return { ...region, counts };
+  });
+
+  useLayoutEffect(() => {
+    if (image === undefined) return undefined;
+    const ends = counted.map(({ shape, counts }) =>
+      session.feed.watch(
+        { histogram: image, region: shape },
+        {
+          onPacket: ({ header }) => {
+            if ("windows" in header) counts.add(header);
+            setNews({});
+          },
+          onError: (error) => {
+            counts.error = error;
+            setNews({});
+          },
+        },
+      ),
+    );
+    return () => ends.forEach((end) => end());
+  }, [session, image, keys.join()]);
+  return counted;
+}

@@ -1,0 +1,213 @@
+import { useState } from "preact/hooks";
+import { saveTable } from "../model/downloads";
+import { plural, withUnit } from "../model/format";
+import { countsUnit, divisor } from "../model/physics";
+import { adjust, route, type Region } from "../model/route";
+import { Grouping, type Measure } from "../model/series";
+import type { Session } from "../model/session";
+import { HistogramDialog } from "../pages/histogram-dialog";
+import { Dialog, Menu, named, NEEDS_STEER, Switch } from "../parts/controls";
+import { Empty, Panel } from "../parts/panel";
+import { Chart, type ChartProps } from "../plot/chart";
+import { regionName, seriesColour } from "../plot/theme";
+import type { CountedRegion } from "./region-counts";
+import { chosenSpectrum, SpectrumPlot, useSpectrum } from "./spectrum";
+import { spanSeconds } from "./trends";
+
+interface Props {
+  session: Session;
+  regions: CountedRegion[];
+}
+
+function changeRegion(index: number, change: (region: Region) => Region[]): void {
+  const regions = route.value.regions?.flatMap((r) => (r.index === index ? change(r) : [r]));
+  adjust({ regions: regions?.length ? regions : undefined });
+}
+
+/** A region's counts over the time, charge or monitor counts of the same windows. */
+function rateOf({ counts }: CountedRegion): Measure {
+  const { per } = route.value;
+  return (slot) => {
+    const amount = counts.byWindow.get(slot.first);
+    if (amount === undefined || slot.standing === "partial") return null;
+    return { amount, over: per === undefined ? slot.seconds : divisor(per, slot) };
+  };
+}
+
+function downloadsOf({ session, regions }: Props) {
+  const { name, sensors } = session.description;
+  const saveCsv = () => {
+    const heading = [
+      ...["time_s", "first_pulse", "seconds", "charge_uah"],
+      ...regions.map(({ index }) => `region_${regionName(index)}`),
+      ...sensors.map((sensor) => withUnit(sensor.name, sensor.unit)),
+    ];
+    const rows = session.slots
+      .filter((slot) => regions.some(({ counts }) => counts.byWindow.has(slot.first)))
+      .map((slot) => [
+        ...[slot.time, slot.first, slot.seconds, slot.charge_uah],
+        ...regions.map(({ counts }) => counts.byWindow.get(slot.first) ?? null),
+        ...slot.sensors,
+      ]);
+    saveTable([name, "regions"], [heading, ...rows]);
+  };
+  return { name: [name, "regions"], caption: name, saveCsv };
+}
+
+function RegionChart(
+  props: { regions: CountedRegion[]; grouping: Grouping } & Pick<ChartProps, "style" | "x">,
+) {
+  const { per } = route.value;
+  const traces = props.regions.map((region) => ({
+    label: regionName(region.index),
+    colour: seriesColour(region.index),
+    curve: props.grouping.curve(rateOf(region)),
+  }));
+  const y = { label: per ? countsUnit(per) : "counts / s", fromZero: props.style === "line" };
+  return (
+    <>
+      <div class="legend">
+        {props.regions.map(({ index, shape, counts }) => (
+          <span style={{ color: seriesColour(index) }}>
+            {regionName(index)}:{" "}
+            {counts.error ?? `${plural(counts.pixels ?? 0, "pixel")} of ${shape.bank}`}
+          </span>
+        ))}
+      </div>
+      <Chart traces={traces} style={props.style} x={props.x} y={y} />
+    </>
+  );
+}
+
+function AgainstTime({ session, regions }: Props) {
+  const grouping = Grouping.byTime(session.slots, spanSeconds());
+  const x = { range: grouping.range, time: true };
+  return (
+    <Panel title="Regions against time" downloads={downloadsOf({ session, regions })}>
+      <RegionChart regions={regions} grouping={grouping} style="line" x={x} />
+    </Panel>
+  );
+}
+
+function AgainstSensor({ session, regions }: Props) {
+  const { sensors } = session.description;
+  const sensor = sensors.find(({ name }) => name === route.value.against) ?? sensors[0];
+  if (!sensor) return null;
+  const slots = session.slots.filter((slot) =>
+    regions.some(({ counts }) => counts.byWindow.has(slot.first)),
+  );
+  const grouping = Grouping.bySensor(slots, sensors.indexOf(sensor));
+  const x = { range: grouping.range, label: withUnit(sensor.name, sensor.unit) };
+  const menu = (
+    <Menu
+      label="Sensor"
+      options={named(sensors)}
+      value={sensor.name}
+      onChange={(against) => adjust({ against })}
+    />
+  );
+  return (
+    <Panel title="Against a sensor" controls={menu} downloads={downloadsOf({ session, regions })}>
+      <RegionChart regions={regions} grouping={grouping} style="points" x={x} />
+    </Panel>
+  );
+}
+
+type Question = "spectrum" | "mask" | "remove";
+
+function RegionDialog(props: {
+  session: Session;
+  region: Region;
+  question: Question;
+  onClose: () => void;
+}) {
+  const { session, region, question, onClose } = props;
+  const { index, shape, histogram = "" } = region;
+  const letter = regionName(index);
+  if (question === "spectrum") {
+    const name = `region_${letter.toLowerCase()}_${Math.random().toString(36).slice(2, 6)}`;
+    const onSaved = (saved: string) => changeRegion(index, (r) => [{ ...r, histogram: saved }]);
+    const start = { name, axis: chosenSpectrum(session)?.axis };
+    return <HistogramDialog {...{ session, start, onSaved, onClose }} region={shape} />;
+  }
+  if (question === "mask") {
+    const mask = session.state.value?.mask ?? [];
+    const apply = () =>
+      session.command({ command: "set_mask", mask, shapes: [shape] }, "The mask changes");
+    return (
+      <Dialog title={`Mask region ${letter}?`} action="Mask" onSubmit={apply} onClose={onClose}>
+        <p>
+          Its pixels stop counting in every histogram, for everyone. Their events are still saved.
+        </p>
+      </Dialog>
+    );
+  }
+  const remove = async () => {
+    const command = { command: "remove_histogram", name: histogram } as const;
+    const removed = await session.command(command, `The histogram ${histogram} ends`);
+    if (removed) changeRegion(index, () => []);
+    return removed;
+  };
+  return (
+    <Dialog title={`Remove region ${letter}?`} action="Remove" onSubmit={remove} onClose={onClose}>
+      <p>Its spectrum, {histogram}, stops counting too.</p>
+    </Dialog>
+  );
+}
+
+function OneRegion({ session, regions }: Props) {
+  const [chosen, setChosen] = useState<number | null>(null);
+  const [question, setQuestion] = useState<Question | null>(null);
+  const region = regions.find(({ index }) => index === chosen) ?? regions.at(-1);
+  const recorded = session.histograms.value?.find(({ name }) => name === region?.histogram);
+  const { loading, downloads } = useSpectrum(
+    session,
+    recorded ? { histogram: recorded.name } : null,
+  );
+  if (!region) return null;
+  const steers = session.may("steer");
+  const steering = { disabled: !steers, title: steers ? undefined : NEEDS_STEER };
+  const remove = () =>
+    recorded && steers ? setQuestion("remove") : changeRegion(region.index, () => []);
+  const controls = (
+    <>
+      <Switch
+        label="Region"
+        options={regions.map(({ index }) => [index, regionName(index)])}
+        value={region.index}
+        onChange={setChosen}
+      />
+      <button {...steering} onClick={() => setQuestion("mask")}>
+        Mask
+      </button>
+      <button onClick={remove}>Remove</button>
+    </>
+  );
+  return (
+    <Panel title="Region" controls={controls} downloads={downloads}>
+      {recorded ? (
+        <SpectrumPlot loading={loading} colour={seriesColour(region.index)} />
+      ) : (
+        <Empty>
+          <button {...steering} onClick={() => setQuestion("spectrum")}>
+            Record its spectrum
+          </button>
+        </Empty>
+      )}
+      {loading.value && <footer>From pulse {loading.value.first_pulse ?? "…"}</footer>}
+      {question && (
+        <RegionDialog {...{ session, region, question }} onClose={() => setQuestion(null)} />
+      )}
+    </Panel>
+  );
+}
+
+export function Regions(props: Props) {
+  return (
+    <div class="regions">
+      <AgainstTime {...props} />
+      <AgainstSensor {...props} />
+      <OneRegion {...props} />
+    </div>
+  );
+}

@@ -1,0 +1,157 @@
+import { useState } from "preact/hooks";
+import type { Preset, Run } from "../api/types";
+import { duration, exact, measured, steady } from "../model/format";
+import { eventRate, overall } from "../model/series";
+import type { Session } from "../model/session";
+import {
+  Dialog,
+  Field,
+  Figure,
+  Menu,
+  NEEDS_STEER,
+  type Answers,
+  type Option,
+} from "../parts/controls";
+
+const SECONDS_PER_HOUR = 3600;
+
+type Goal = "seconds" | "charge_uah" | "counts";
+const UNITS: Record<Goal, string> = { seconds: "Seconds", charge_uah: "µAh", counts: "Counts" };
+
+function StartDialog({ session, onClose }: { session: Session; onClose: () => void }) {
+  const goals: Option<{ goal?: Goal; monitor?: string }>[] = [
+    [{}, "I stop it"],
+    [{ goal: "seconds" }, "a time"],
+    [{ goal: "charge_uah" }, "a proton charge"],
+    [{ goal: "counts" }, "a number of detector counts"],
+    ...session.description.monitors.map((monitor): (typeof goals)[number] => [
+      { goal: "counts", monitor },
+      `a number of counts in ${monitor}`,
+    ]),
+  ];
+  const [chosen, setChosen] = useState(0);
+  const { goal, monitor } = goals[chosen]?.[0] ?? {};
+  const start = (answers: Answers) => {
+    const preset: Preset = goal ? { [goal]: Number(answers("amount")), monitor } : {};
+    const command = { command: "start_run", title: answers("title"), preset } as const;
+    return session.command(command, "The run starts");
+  };
+  const whole = goal === "counts";
+  return (
+    <Dialog title="Start a run" action="Start" onSubmit={start} onClose={onClose}>
+      <Field label="Title">
+        <input name="title" autofocus autocomplete="off" />
+      </Field>
+      <Field label="Count until">
+        <Menu
+          label="Count until"
+          options={goals.map(([, label], index) => [index, label])}
+          value={chosen}
+          onChange={setChosen}
+        />
+      </Field>
+      {goal && (
+        <Field label={UNITS[goal]}>
+          <input
+            name="amount"
+            type="number"
+            required
+            min={whole ? 1 : 1e-9}
+            step={whole ? 1 : "any"}
+          />
+        </Field>
+      )}
+    </Dialog>
+  );
+}
+
+/** How near a run is to the first of its presets that will stop it. */
+function progressOf({ preset, exposure }: Run): { part: number; goal: string } | undefined {
+  const { seconds = 0, charge_uah = 0, counts = 0, monitor } = preset;
+  const inMonitors = Object.values(exposure.monitors).reduce((sum, count) => sum + count, 0);
+  const counted = monitor ? (exposure.monitors[monitor] ?? 0) : exposure.events - inMonitors;
+  return [
+    { part: exposure.seconds / seconds, goal: duration(seconds) },
+    { part: exposure.charge_uah / charge_uah, goal: `${measured(charge_uah)} µAh` },
+    { part: counted / counts, goal: `${exact(counts)} ${monitor ?? ""} counts` },
+  ]
+    .filter(({ part }) => Number.isFinite(part))
+    .sort((a, b) => b.part - a.part)[0];
+}
+
+function RunTitle({ run }: { run: Run | null }) {
+  if (!run) return <h1 class="muted">No run in progress</h1>;
+  const progress = progressOf(run);
+  return (
+    <>
+      <h1>
+        Run {run.id} <bdi title={run.title}>{run.title}</bdi>
+      </h1>
+      <span class="muted">
+        {run.state}
+        {run.started_by && `, started by ${run.started_by}`}
+        {progress && `, until ${progress.goal} `}
+        {progress && <progress value={progress.part} />}
+      </span>
+    </>
+  );
+}
+
+function RunControl({ session, run }: { session: Session; run: Run | null }) {
+  // The dialog keeps its run, so that it cannot stop one that began while it was open.
+  const [asking, setAsking] = useState<"start" | number | null>(null);
+  const close = () => setAsking(null);
+  const steers = session.may("steer");
+  return (
+    <>
+      <button
+        class={run ? "danger" : "primary"}
+        disabled={!steers}
+        title={steers ? undefined : NEEDS_STEER}
+        onClick={() => setAsking(run?.id ?? "start")}
+      >
+        {run ? "Stop run" : "Start run"}
+      </button>
+      {asking === "start" && <StartDialog session={session} onClose={close} />}
+      {typeof asking === "number" && (
+        <Dialog
+          title={`Stop run ${asking}?`}
+          action="Stop"
+          onSubmit={() => session.command({ command: "stop_run", run: asking }, "The run stops")}
+          onClose={close}
+        >
+          <p>It stops for everyone, at the next possible pulse, and cannot be resumed.</p>
+        </Dialog>
+      )}
+    </>
+  );
+}
+
+export function RunBar({ session }: { session: Session }) {
+  const run = session.state.value?.run ?? null;
+  const recent = session.lastSecond();
+  const beam = overall(recent, (slot) => ({ amount: slot.charge_uah, over: slot.seconds }));
+  const frame = session.runFrame.value;
+  const events = frame && frame.run === run?.id ? frame.run_events : run?.exposure.events;
+  return (
+    <section class="run-bar" aria-label="Run">
+      <div class="title">{session.state.value && <RunTitle run={run} />}</div>
+      {run && (
+        <>
+          <Figure label="Run time">{duration(run.exposure.seconds)}</Figure>
+          <Figure label="Run events">{exact(events ?? 0)}</Figure>
+          <Figure label="Run charge" unit="µAh">
+            {run.exposure.charge_uah.toPrecision(4)}
+          </Figure>
+        </>
+      )}
+      <Figure label="Count rate" unit="events/s">
+        {steady(overall(recent, eventRate))}
+      </Figure>
+      <Figure label="Beam" unit="µA">
+        {(beam * SECONDS_PER_HOUR).toFixed(1)}
+      </Figure>
+      <RunControl session={session} run={run} />
+    </section>
+  );
+}

@@ -1,0 +1,125 @@
+import { useMemo } from "preact/hooks";
+import type { Picture } from "../api/decode";
+import type { Axis, Histogram, View } from "../api/types";
+import { saveHistogram } from "../model/downloads";
+import { withUnit } from "../model/format";
+import { usePicture, type Loading } from "../model/hooks";
+import { binsWithin, countsUnit, edge, QUANTITIES, toSpectrum } from "../model/physics";
+import { adjust, route } from "../model/route";
+import type { Session } from "../model/session";
+import { Menu, named, Switch, type Option } from "../parts/controls";
+import { coverage, Empty, Panel, type Downloads } from "../parts/panel";
+import { Chart, type ChartProps } from "../plot/chart";
+import { THEME } from "../plot/theme";
+
+/** A longer spectrum is shown with neighbouring bins together, until it is zoomed. */
+export const MAX_POINTS = 2048;
+export const NO_EXPOSURE = "These pulses have no charge or monitor counts to divide by.";
+
+type Scale = "linear" | "log";
+const SCALES: Option<Scale>[] = [
+  ["linear", "Linear"],
+  ["log", "Log"],
+];
+
+export function ScaleSwitch(props: { value: Scale; onChange: (scale: Scale) => void }) {
+  return <Switch label="Scale" options={SCALES} {...props} />;
+}
+
+interface PlotProps {
+  loading: Loading<Picture>;
+  colour: string;
+  log?: boolean;
+  onZoom?: ChartProps["onZoom"];
+}
+
+export function SpectrumPlot({ loading: { value: picture, error }, ...look }: PlotProps) {
+  const { per } = route.value;
+  const traces = useMemo(() => {
+    const curve = picture && toSpectrum(picture, per);
+    return curve ? [{ label: "", colour: look.colour, curve }] : [];
+  }, [picture, per, look.colour]);
+  const axis = picture?.histogram.axis;
+  const tile = picture?.tiles[0];
+  if (!axis || !tile) return <Empty>{error}</Empty>;
+  if (traces.length === 0) return <Empty>{NO_EXPOSURE}</Empty>;
+  const { label, unit } = QUANTITIES[axis.quantity];
+  const range: [number, number] = [edge(axis, tile.x), edge(axis, tile.x + tile.width)];
+  return (
+    <Chart
+      traces={traces}
+      style="steps"
+      x={{ label: withUnit(label, unit), range, log: axis.logarithmic }}
+      y={{ label: `${countsUnit(per)} per bin`, log: look.log, fromZero: true }}
+      onZoom={look.onZoom}
+    />
+  );
+}
+
+/** Watches a histogram as one spectrum, and offers it for download at full resolution. */
+export function useSpectrum(session: Session, view: View | null) {
+  const { name } = session.description;
+  const whole = view && { ...view, sum: session.sum.value, rows: 1 };
+  const loading = usePicture(session, whole && { ...whole, columns: MAX_POINTS });
+  let downloads: Downloads | undefined;
+  if (whole && loading.value) {
+    downloads = {
+      name: [name, whole.histogram, whole.sum],
+      caption: `${name} · ${whole.bank ?? whole.histogram} · ${coverage(loading.value)}`,
+      saveCsv: () => saveHistogram(name, whole, route.value.per),
+    };
+  }
+  return { loading, downloads };
+}
+
+/** The histogram of the spectrum panel: the one chosen, or else the first that has an axis. */
+export function chosenSpectrum(session: Session): (Histogram & { axis: Axis }) | undefined {
+  const spectra = spectraOf(session);
+  return spectra.find((histogram) => histogram.name === route.value.spectrum) ?? spectra[0];
+}
+
+function spectraOf(session: Session) {
+  return (session.histograms.value ?? []).filter(
+    (histogram): histogram is Histogram & { axis: Axis } =>
+      histogram.axis !== null && histogram.monitor === null,
+  );
+}
+
+export function Spectrum({ session }: { session: Session }) {
+  const { range, counts = "linear" } = route.value;
+  const histogram = chosenSpectrum(session);
+  const bank = histogram?.groups_per_bank ? route.value.bank : undefined;
+  const part = histogram && range && binsWithin(histogram.axis, range);
+  const view = histogram ? { histogram: histogram.name, bank, ...part } : null;
+  const { loading, downloads } = useSpectrum(session, view);
+  const controls = histogram && (
+    <>
+      <Menu
+        label="Histogram"
+        options={named(spectraOf(session))}
+        value={histogram.name}
+        onChange={(spectrum) => adjust({ spectrum, range: undefined })}
+      />
+      <ScaleSwitch value={counts} onChange={(scale) => adjust({ counts: scale })} />
+      {range && <button onClick={() => adjust({ range: undefined })}>Zoom out</button>}
+      <span class="muted">{histogram.region_pixels > 0 ? "a region" : (bank ?? "all banks")}</span>
+    </>
+  );
+  return (
+    <Panel title="Spectrum" controls={controls} downloads={downloads}>
+      {session.histograms.value && !histogram ? (
+        <Empty>There is no spectrum. Add one under Setup.</Empty>
+      ) : (
+        <SpectrumPlot
+          loading={loading}
+          colour={THEME.accent}
+          log={counts === "log"}
+          onZoom={(chosen) => adjust({ range: chosen })}
+        />
+      )}
+      <footer>
+        <output aria-label="Coverage">{loading.value && coverage(loading.value)}</output>
+      </footer>
+    </Panel>
+  );
+}

@@ -1,0 +1,67 @@
+import { adjust, route } from "../model/route";
+import type { Session } from "../model/session";
+import { Switch, type Option } from "../parts/controls";
+
+const MAX_SECONDS = 60;
+const DEFAULT_SECONDS = 10;
+
+function sumOptions(sum: string, seconds: number): Option<string>[] {
+  const options: Option<string>[] = [
+    ["window", "Current window"],
+    [`last:${seconds}`, `Last ${seconds} s`],
+    ["run", "Run totals"],
+  ];
+  const [kind, detail = ""] = sum.split(":");
+  if (kind === "since") options.push([sum, "Since my clear"]);
+  if (kind === "run" && detail) options.push([sum, `Run ${detail}`]);
+  if (kind === "pulses") options.push([sum, `Pulses ${detail}`]);
+  return options;
+}
+
+/** Chooses what every plot of this page adds up, and what it is divided by. */
+export function Toolbar({ session }: { session: Session }) {
+  const sum = session.sum.value;
+  const sliding = sum.startsWith("last:");
+  const seconds = sliding ? Number(sum.slice("last:".length)) : DEFAULT_SECONDS;
+  const monitors = session.description.monitors.map((name): Option<string> => [
+    `monitor:${name}`,
+    `Per ${name}`,
+  ]);
+  const clear = () => adjust({ sum: `since:${(session.slots.at(-1)?.last ?? -1) + 1}` });
+  const setSeconds = (input: HTMLInputElement) => {
+    if (input.reportValidity()) adjust({ sum: `last:${input.valueAsNumber}` });
+  };
+  return (
+    <div class="toolbar">
+      <span class="muted">Show</span>
+      <Switch
+        label="Sum"
+        options={sumOptions(sum, seconds)}
+        value={sum}
+        onChange={(chosen) => adjust({ sum: chosen })}
+      />
+      {sliding && (
+        <input
+          key={seconds}
+          type="number"
+          aria-label="Seconds"
+          required
+          min={1}
+          max={MAX_SECONDS}
+          defaultValue={seconds}
+          onChange={(event) => setSeconds(event.currentTarget)}
+        />
+      )}
+      <button title="Count from now, on this page only. No data is touched." onClick={clear}>
+        Clear my view
+      </button>
+      <span class="muted apart">Normalise</span>
+      <Switch
+        label="Normalise"
+        options={[[undefined, "Raw"], ["charge", "Per µAh"], ...monitors]}
+        value={route.value.per}
+        onChange={(per) => adjust({ per })}
+      />
+    </div>
+  );
+}

@@ -1,0 +1,101 @@
+import { saveTable } from "../model/downloads";
+import { measured, withUnit } from "../model/format";
+import { adjust, route } from "../model/route";
+import { eventRate, Grouping, sensorMean } from "../model/series";
+import type { Session } from "../model/session";
+import { Switch, type Option } from "../parts/controls";
+import { Panel } from "../parts/panel";
+import { Chart } from "../plot/chart";
+import { seriesColour, THEME } from "../plot/theme";
+
+const MAX_SENSOR_PLOTS = 3;
+const SPANS: Option<1 | 5 | 30>[] = [
+  [1, "1 min"],
+  [5, "5 min"],
+  [30, "30 min"],
+];
+
+export const spanSeconds = () => (route.value.minutes ?? 1) * 60;
+
+function saveWindows(session: Session): void {
+  const { name, monitors, sensors } = session.description;
+  const heading = ["time_s", "first_pulse", "last_pulse", "state", "events", "charge_uah"];
+  const rows = session.slots.map((slot) => [
+    ...[slot.time, slot.first, slot.last, slot.standing, slot.events, slot.charge_uah],
+    ...monitors.map((monitor) => slot.monitors[monitor] ?? null),
+    ...slot.sensors,
+  ]);
+  const names = [...monitors, ...sensors.map((sensor) => withUnit(sensor.name, sensor.unit))];
+  saveTable([name, "windows"], [[...heading, ...names], ...rows]);
+}
+
+function SensorChips({ session, shown }: { session: Session; shown: string[] }) {
+  const recent = session.recent(10);
+  const toggle = (name: string) => {
+    const others = shown.filter((other) => other !== name);
+    adjust({ sensors: shown.includes(name) ? others : [...others, name].slice(-MAX_SENSOR_PLOTS) });
+  };
+  return (
+    <div class="chips" role="group" aria-label="Sensors">
+      {session.description.sensors.map(({ name, unit }, index) => {
+        const value = recent.findLast((slot) => slot.sensors[index] !== null)?.sensors[index];
+        return (
+          <button aria-pressed={shown.includes(name)} title={name} onClick={() => toggle(name)}>
+            <span style={{ color: seriesColour(index) }}>{name}</span>
+            <b>
+              {typeof value === "number" ? measured(value, 5) : "–"} <small>{unit}</small>
+            </b>
+          </button>
+        );
+      })}
+    </div>
+  );
+}
+
+/** The count rate and the chosen sensors, one above the other on one time axis. */
+export function Trends({ session }: { session: Session }) {
+  const { name, sensors } = session.description;
+  const shown = route.value.sensors ?? sensors.slice(0, 1).map((sensor) => sensor.name);
+  const grouping = Grouping.byTime(session.slots, spanSeconds());
+  const strips = [
+    { label: "Count rate (events/s)", colour: THEME.accent, measure: eventRate },
+    ...sensors
+      .map((sensor, index) => ({
+        sensor: sensor.name,
+        label: withUnit(sensor.name, sensor.unit),
+        colour: seriesColour(index),
+        measure: sensorMean(index),
+      }))
+      .filter((strip) => shown.includes(strip.sensor)),
+  ];
+  const span = (
+    <Switch
+      label="Span"
+      options={SPANS}
+      value={route.value.minutes ?? 1}
+      onChange={(minutes) => adjust({ minutes })}
+    />
+  );
+  const saveCsv = () => saveWindows(session);
+  const downloads = { name: [name, "trends"], caption: name, saveCsv };
+  return (
+    <Panel title="Rate and sensors" class="trends" controls={span} downloads={downloads}>
+      <div class="strips">
+        {strips.map(({ label, colour, measure }, index) => (
+          <div class="strip" key={label}>
+            <div class="legend">
+              <span style={{ color: colour }}>{label}</span>
+            </div>
+            <Chart
+              traces={[{ label, colour, curve: grouping.curve(measure) }]}
+              style="line"
+              x={{ range: grouping.range, time: true, hidden: index < strips.length - 1 }}
+              y={{ fromZero: index === 0 }}
+            />
+          </div>
+        ))}
+      </div>
+      {sensors.length > 0 && <SensorChips session={session} shown={shown} />}
+    </Panel>
+  );
+}

@@ -1,0 +1,71 @@
+import { describeError, instrumentPath, request, SLOW_ANSWER_TIMEOUT_MS } from "../api/http";
+import type { View } from "../api/types";
+import { FONT, THEME } from "../plot/theme";
+import { notify } from "./notices";
+
+const MAX_NAME_LENGTH = 120;
+const CAPTION_HEIGHT = 34;
+
+function save(content: Blob, parts: string[], extension: string): void {
+  const name = parts.join("-").replace(/[^\p{L}\p{N}_-]+/gu, "-");
+  const link = document.createElement("a");
+  link.href = URL.createObjectURL(content);
+  link.download = `${name.slice(0, MAX_NAME_LENGTH)}.${extension}`;
+  link.click();
+  setTimeout(() => URL.revokeObjectURL(link.href), SLOW_ANSWER_TIMEOUT_MS);
+}
+
+/** Saves a view at full resolution, as the gateway writes it. */
+export function saveHistogram(instrument: string, view: View, per?: string): void {
+  const { histogram, ...options } = view;
+  const query = new URLSearchParams({ format: "csv" });
+  for (const [key, value] of Object.entries({ ...options, normalise: per })) {
+    if (typeof value === "string" || typeof value === "number") query.set(key, String(value));
+  }
+  const path = `${instrumentPath(instrument)}/histograms/${encodeURIComponent(histogram)}`;
+  request(`${path}?${query.toString()}`, SLOW_ANSWER_TIMEOUT_MS).then(
+    (content) => save(content, [instrument, histogram, view.sum ?? "window"], "csv"),
+    (error: unknown) => notify("bad", describeError(error)),
+  );
+}
+
+export type Cell = string | number | null;
+
+function csvField(cell: Cell): string {
+  if (typeof cell !== "string") return cell === null ? "" : String(cell);
+  // A spreadsheet would run text that looks like a formula.
+  const text = /^[=+\-@\t\r]/.test(cell) ? `'${cell}` : cell;
+  return /[",\r\n]/.test(text) ? `"${text.replaceAll('"', '""')}"` : text;
+}
+
+export function saveTable(name: string[], rows: Cell[][]): void {
+  const lines = rows.map((row) => `${row.map(csvField).join(",")}\n`);
+  save(new Blob(lines, { type: "text/csv" }), name, "csv");
+}
+
+/** Saves the canvases and legends within `area` as one picture, under a caption. */
+export function savePicture(area: Element, name: string[], caption: string): void {
+  const bounds = area.getBoundingClientRect();
+  const sheet = document.createElement("canvas");
+  sheet.width = bounds.width * devicePixelRatio;
+  sheet.height = (bounds.height + CAPTION_HEIGHT) * devicePixelRatio;
+  const context = sheet.getContext("2d");
+  if (!context) return;
+  context.scale(devicePixelRatio, devicePixelRatio);
+  context.fillStyle = THEME.panel;
+  context.fillRect(0, 0, sheet.width, sheet.height);
+  context.font = FONT;
+  context.textBaseline = "middle";
+  context.fillStyle = THEME.text;
+  context.fillText(caption, 12, CAPTION_HEIGHT / 2, bounds.width - 24);
+  context.translate(-bounds.left, CAPTION_HEIGHT - bounds.top);
+  for (const part of area.querySelectorAll("canvas, .legend span")) {
+    const { left, top, width, height } = part.getBoundingClientRect();
+    context.fillStyle = getComputedStyle(part).color;
+    if (part instanceof HTMLCanvasElement) context.drawImage(part, left, top, width, height);
+    else context.fillText(part.textContent, left, top + height / 2);
+  }
+  sheet.toBlob((content) => {
+    if (content) save(content, name, "png");
+  });
+}

@@ -1,0 +1,86 @@
+import type { RefObject } from "preact";
+import { useEffect, useLayoutEffect, useState } from "preact/hooks";
+import { toPicture, type Picture } from "../api/decode";
+import { describeError, getJson } from "../api/http";
+import type { View } from "../api/types";
+import type { Session } from "./session";
+
+export interface Loading<Value> {
+  value: Value | null;
+  error: string | null;
+}
+
+const NOTHING_YET = { value: null, error: null };
+
+/** Fetches `path` again and again. The last answer stays while there is an error. */
+export function usePolled<Answer>(path: string | null, periodMs: number): Loading<Answer> {
+  const [result, setResult] = useState<Loading<Answer>>(NOTHING_YET);
+  useLayoutEffect(() => {
+    let ended = false;
+    let timer: number | undefined;
+    const poll = async (from: string) => {
+      const update = await getJson<Answer>(from).then(
+        (value) => ({ value, error: null }),
+        (error: unknown) => ({ error: describeError(error) }),
+      );
+      if (ended) return;
+      setResult((last) => ({ ...last, ...update }));
+      timer = window.setTimeout(() => void poll(from), periodMs);
+    };
+    if (path !== null) void poll(path);
+    return () => {
+      ended = true;
+      clearTimeout(timer);
+      setResult(NOTHING_YET);
+    };
+  }, [path, periodMs]);
+  return result;
+}
+
+/**
+ * The newest picture of a view. While only the rectangle or size changes the last picture stays,
+ * but a picture of one sum is never shown under the name of another.
+ */
+export function usePicture(session: Session, view: View | null): Loading<Picture> {
+  const subject = JSON.stringify([view?.histogram, view?.sum, view?.binning]);
+  const [result, setResult] = useState<Loading<Picture> & { subject?: string }>(NOTHING_YET);
+  useLayoutEffect(() => {
+    if (view === null) return undefined;
+    return session.feed.watch(view, {
+      onPacket: ({ header, cells }) => {
+        if ("tiles" in header) setResult({ value: toPicture(header, cells), error: null, subject });
+      },
+      onError: (error) => setResult({ value: null, error, subject }),
+    });
+  }, [session, JSON.stringify(view)]);
+  return result.subject === subject ? result : NOTHING_YET;
+}
+
+export interface Size {
+  width: number;
+  height: number;
+}
+
+export function useSize(element: RefObject<HTMLElement>): Size {
+  const [size, setSize] = useState<Size>({ width: 0, height: 0 });
+  useLayoutEffect(() => {
+    const target = element.current;
+    if (!target) return undefined;
+    const measure = () => setSize({ width: target.clientWidth, height: target.clientHeight });
+    const observer = new ResizeObserver(measure);
+    observer.observe(target);
+    measure();
+    return () => observer.disconnect();
+  }, [element]);
+  return size;
+}
+
+export function useKey(key: string, action: () => void): void {
+  useEffect(() => {
+    const listener = (event: KeyboardEvent) => {
+      if (event.key === key) action();
+    };
+    addEventListener("keydown", listener);
+    return () => removeEventListener("keydown", listener);
+  });
+}

@@ -1,0 +1,24 @@
+import { signal } from "@preact/signals";
+
+export type Tone = "good" | "warn" | "bad" | "quiet";
+
+export interface Notice {
+  tone: Tone;
+  text: string;
+}
+
+const MAX_NOTICES = 4;
+const GOOD_NEWS_MS = 5000;
+
+export const notices = signal<Notice[]>([]);
+
+export function dismiss(notice: Notice): void {
+  notices.value = notices.value.filter((other) => other !== notice);
+}
+
+/** Good news goes away by itself. Anything else stays until it is dismissed or pushed out. */
+export function notify(tone: Tone, text: string): void {
+  const notice = { tone, text };
+  notices.value = [...notices.value, notice].slice(-MAX_NOTICES);
+  if (tone === "good") setTimeout(() => dismiss(notice), GOOD_NEWS_MS);
+}

@@ -1,0 +1,84 @@
+import { signal } from "@preact/signals";
+import * as z from "zod/mini";
+import { setToken } from "../api/http";
+
+export const MAX_REGIONS = 6;
+export const MAX_CORNERS = 256;
+
+const whole = z.int().check(z.nonnegative());
+const rectangle = z.tuple([whole, whole, z.int().check(z.positive()), z.int().check(z.positive())]);
+const corners = z.array(z.tuple([z.number(), z.number()]));
+const region = z.object({
+  /** From 0, below `MAX_REGIONS`. It gives the region its letter and colour. */
+  index: whole.check(z.lt(MAX_REGIONS)),
+  shape: z.union([
+    z.object({ bank: z.string(), rectangle }),
+    z.object({ bank: z.string(), polygon: corners.check(z.maxLength(MAX_CORNERS)) }),
+  ]),
+  /** The histogram that holds its spectrum. */
+  histogram: z.optional(z.string()),
+});
+
+/** Everything that the address holds. What is left out takes its default. */
+const fields = {
+  instrument: z.string(),
+  tab: z.enum(["overview", "live", "runs", "setup", "health"]),
+  sum: z.string().check(z.regex(/^(window|run|(last|run|since):\d+|pulses:\d+-\d+)$/)),
+  per: z.string().check(z.regex(/^(charge|monitor:.+)$/s)),
+  bank: z.string(),
+  zoom: rectangle,
+  colours: z.enum(["log", "linear"]),
+  spectrum: z.string(),
+  range: z.tuple([z.number(), z.number()]),
+  counts: z.enum(["log", "linear"]),
+  monitor: z.string(),
+  minutes: z.literal([1, 5, 30]),
+  sensors: z.array(z.string()),
+  regions: z.array(region).check(z.maxLength(MAX_REGIONS)),
+  against: z.string(),
+};
+
+export type Route = { [Key in keyof typeof fields]?: z.infer<(typeof fields)[Key]> };
+export type Region = z.infer<typeof region>;
+
+function tryJson(text: string): unknown {
+  try {
+    return JSON.parse(text);
+  } catch {
+    return undefined;
+  }
+}
+
+/** Reads the address. A token is taken out of it, and a field that makes no sense is ignored. */
+function readAddress(): Route {
+  const parameters = new URLSearchParams(location.hash.slice(1));
+  const given = parameters.get("token");
+  if (given !== null) setToken(given);
+  const found: Record<string, unknown> = {};
+  for (const [key, schema] of Object.entries(fields)) {
+    const text = parameters.get(key);
+    if (text !== null) {
+      found[key] = schema.safeParse(text).data ?? schema.safeParse(tryJson(text)).data;
+    }
+  }
+  history.replaceState(null, "", addressOf(found));
+  return found;
+}
+
+export function addressOf(target: Route): string {
+  const parameters = new URLSearchParams();
+  for (const [key, value] of Object.entries(target) as [string, unknown][]) {
+    if (value === undefined) continue;
+    parameters.set(key, typeof value === "string" ? value : JSON.stringify(value));
+  }
+  return `#${parameters.toString().replaceAll("%3A", ":").replaceAll("%2C", ",")}`;
+}
+
+export const route = signal(readAddress());
+addEventListener("hashchange", () => (route.value = readAddress()));
+
+/** Changes the view in place. Links, which the back button undoes, use `addressOf`. */
+export function adjust(change: Route): void {
+  route.value = { ...route.value, ...change };
+  history.replaceState(null, "", addressOf(route.value));
+}

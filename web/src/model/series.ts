@@ -1,0 +1,97 @@
+// Turns windows into the points of the plots against time and against a sensor.
+
+import type { Slot } from "./history";
+import type { Curve } from "./physics";
+
+const TIME_POINTS = 600;
+const SENSOR_POINTS = 60;
+
+/** A window's part in a ratio, or null if it has none. */
+export type Measure = (slot: Slot) => { amount: number; over: number } | null;
+
+/** Sums each group's amounts and divides them by its summed exposure. */
+function ratios(groups: Slot[][], x: number[], measure: Measure): Curve {
+  const curve: Curve = { x, y: [], errors: [] };
+  for (const group of groups) {
+    let amount = 0;
+    let over = 0;
+    for (const slot of group) {
+      const part = measure(slot);
+      amount += part?.amount ?? 0;
+      over += part?.over ?? 0;
+    }
+    curve.y.push(over > 0 ? amount / over : null);
+    curve.errors.push(over > 0 ? Math.sqrt(Math.abs(amount)) / over : 0);
+  }
+  return curve;
+}
+
+/** Windows in groups that share one point of a plot. */
+export class Grouping {
+  private readonly groups: Slot[][] = [];
+  private readonly x: number[] = [];
+
+  /** The last `seconds` before the newest window, which is at the right end of `range`. */
+  static byTime(slots: Slot[], seconds: number): Grouping {
+    const end = slots.findLast((slot) => slot.time !== null)?.time ?? Date.now() / 1000;
+    const grouping = new Grouping([end - seconds, end]);
+    const step = seconds / TIME_POINTS;
+    let previous = -Infinity;
+    let previousEnd = Infinity;
+    for (const slot of slots) {
+      if (slot.time === null || slot.time < end - seconds || slot.time > end) continue;
+      const point = Math.floor(slot.time / step);
+      if (point > previous) {
+        // An empty group breaks the line where the instrument was idle.
+        if (slot.time - previousEnd > Math.max(step, slot.seconds, 1)) grouping.open(previousEnd);
+        grouping.open(slot.time);
+        previous = point;
+      }
+      grouping.groups.at(-1)?.push(slot);
+      previousEnd = slot.time + slot.seconds;
+    }
+    return grouping;
+  }
+
+  /** Equal intervals of a sensor's values. A point lies at the mean value of its windows. */
+  static bySensor(slots: Slot[], sensor: number): Grouping {
+    const known = slots.filter((slot) => typeof slot.sensors[sensor] === "number");
+    const value = (slot: Slot) => slot.sensors[sensor] ?? 0;
+    const low = known.reduce((least, slot) => Math.min(least, value(slot)), Infinity);
+    const high = known.reduce((most, slot) => Math.max(most, value(slot)), -Infinity);
+    const step = (high - low) / SENSOR_POINTS || Math.abs(low) / 100 || 1;
+    const intervals = Array.from({ length: SENSOR_POINTS + 1 }, (): Slot[] => []);
+    for (const slot of known) intervals[Math.round((value(slot) - low) / step)]?.push(slot);
+    const grouping = new Grouping(known.length > 0 ? [low - step, high + step] : [0, 1]);
+    for (const group of intervals.filter((interval) => interval.length > 0)) {
+      grouping.x.push(group.reduce((sum, slot) => sum + value(slot), 0) / group.length);
+      grouping.groups.push(group);
+    }
+    return grouping;
+  }
+
+  private constructor(readonly range: [number, number]) {}
+
+  curve(measure: Measure): Curve {
+    return ratios(this.groups, this.x, measure);
+  }
+
+  private open(x: number): void {
+    this.x.push(x);
+    this.groups.push([]);
+  }
+}
+
+export const eventRate: Measure = (slot) => ({ amount: slot.events, over: slot.seconds });
+
+export function sensorMean(sensor: number): Measure {
+  return (slot) => {
+    const value = slot.sensors[sensor];
+    return typeof value === "number" ? { amount: value, over: 1 } : null;
+  };
+}
+
+/** One ratio over all the slots, or 0. */
+export function overall(slots: Slot[], measure: Measure): number {
+  return ratios([slots], [0], measure).y[0] ?? 0;
+}

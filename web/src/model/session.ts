@@ -1,0 +1,129 @@
+import { batch, computed, effect, signal } from "@preact/signals";
+import { Feed, type Connection } from "../api/feed";
+import { describeError, getJson, giveCommand, instrumentPath } from "../api/http";
+import type { Command, Description, Frame, Run, State } from "../api/types";
+import { History, type Slot } from "./history";
+import { notify } from "./notices";
+import { route } from "./route";
+
+/** How many earlier frames a new page asks for. */
+const BACKLOG_FRAMES = 600;
+const DEFAULT_SUM = "last:10";
+
+/** One instrument as this page sees it. */
+export class Session {
+  readonly state = signal<State | null>(null);
+  readonly connection = signal<Connection>("connecting");
+  readonly gateway = signal<string | null>(null);
+  readonly hasSpare = signal(false);
+  /** The frame with the highest `seq` of any that belongs to a run. */
+  readonly runFrame = signal<Frame | null>(null);
+  readonly feed: Feed;
+  private readonly history: History;
+  private readonly drawn = signal<{ slots: Slot[] }>({ slots: [] });
+  private redraw: number | null = null;
+
+  /** What pictures add up. Unless the viewer chose, a run if that is what there is to see. */
+  readonly sum = computed(() => {
+    const state = this.state.value;
+    const ran = state !== null && (state.run !== null || (!state.live && state.last_run !== null));
+    return route.value.sum ?? (ran ? "run" : DEFAULT_SUM);
+  });
+
+  private readonly pastRun = signal<Run | null>(null);
+  /** The histograms that the sum has: a past run keeps its own. Null until they are known. */
+  readonly histograms = computed(() => {
+    const run = this.pastRun.value;
+    if (!run || this.sum.value !== `run:${run.id}`) return this.state.value?.histograms ?? null;
+    return [...new Map(run.histograms.map((histogram) => [histogram.name, histogram])).values()];
+  });
+  private readonly stopFollowing: () => void;
+
+  constructor(readonly description: Description) {
+    const sensors = description.sensors.map((sensor) => sensor.name);
+    this.history = new History(description.pulse_hz, sensors);
+    this.stopFollowing = effect(() => void this.fetchRun(this.sum.value));
+    this.feed = new Feed(description.name, {
+      onStart: () => void this.fetchBacklog(),
+      onFrame: (frame) => this.add(frame),
+      onState: (state) => (this.state.value = state),
+      onConnection: (connection, gateway, spare) =>
+        batch(() => {
+          this.connection.value = connection;
+          this.gateway.value = gateway;
+          this.hasSpare.value = spare;
+        }),
+    });
+  }
+
+  close(): void {
+    this.feed.close();
+    this.stopFollowing();
+  }
+
+  /** The recent windows. A component that reads them is drawn again when they change. */
+  get slots(): Slot[] {
+    return this.drawn.value.slots;
+  }
+
+  /** The windows of about the last `seconds`. */
+  recent(seconds: number): Slot[] {
+    const { pulse_hz, window_pulses } = this.description;
+    return this.slots.slice(-Math.ceil((seconds * pulse_hz) / window_pulses));
+  }
+
+  /** What rates are measured over: nothing once frames have stopped coming. */
+  lastSecond(): Slot[] {
+    return this.state.value?.live ? this.recent(1) : [];
+  }
+
+  openWindows(): Slot[] {
+    return this.slots.filter((slot) => slot.standing === "partial");
+  }
+
+  may(right: "steer" | "administer"): boolean {
+    return this.description.rights.includes(right);
+  }
+
+  banksOf(sources: readonly string[]): string[] {
+    return this.description.banks.filter((b) => sources.includes(b.source)).map((b) => b.name);
+  }
+
+  /** Gives a command, tells the viewer what came of it, and returns whether it was saved. */
+  async command(command: Command, outcome: string): Promise<boolean> {
+    try {
+      const pulse = await giveCommand(this.description.name, command);
+      notify("good", `${outcome} at pulse ${pulse}.`);
+      return true;
+    } catch (error) {
+      notify("bad", describeError(error));
+      return false;
+    }
+  }
+
+  private add(frame: Frame): void {
+    this.history.add(frame);
+    if (frame.run !== null && frame.seq > (this.runFrame.peek()?.seq ?? 0)) {
+      this.runFrame.value = frame;
+    }
+    this.redraw ??= requestAnimationFrame(() => {
+      this.redraw = null;
+      this.drawn.value = { slots: this.history.slots };
+    });
+  }
+
+  private async fetchRun(sum: string): Promise<void> {
+    if (!sum.startsWith("run:")) return;
+    const path = `${instrumentPath(this.description.name)}/runs/${sum.slice("run:".length)}`;
+    // If there is no such run, its pictures say so.
+    const run = await getJson<Run>(path).catch(() => null);
+    this.pastRun.value = run?.state === "finished" ? run : null;
+  }
+
+  private async fetchBacklog(): Promise<void> {
+    const path = `${instrumentPath(this.description.name)}/frames?last=${BACKLOG_FRAMES}`;
+    // Without the backlog the plots against time merely start now.
+    const answer = await getJson<{ frames: Frame[] }>(path).catch(() => null);
+    for (const frame of answer?.frames ?? []) this.add(frame);
+  }
+}

@@ -1,0 +1,101 @@
+import { useLayoutEffect, useMemo } from "preact/hooks";
+import type { Description } from "../api/types";
+import { useRegionCounts } from "../live/region-counts";
+import { RunBar } from "../live/run-bar";
+import { clock } from "../model/format";
+import type { Tone } from "../model/notices";
+import { addressOf, route } from "../model/route";
+import { Session } from "../model/session";
+import { Badge } from "../parts/controls";
+import { TopBar, type TopBarProps } from "../parts/top-bar";
+import { HealthPage } from "./health";
+import { LivePage } from "./live";
+import { RunsPage } from "./runs";
+import { SetupPage } from "./setup";
+
+const TABS = [
+  ["live", "Live"],
+  ["runs", "Runs"],
+  ["setup", "Setup"],
+  ["health", "Health"],
+] as const;
+
+interface Status {
+  tone: Tone;
+  word: string;
+  /** What the viewer must know before trusting the page. */
+  warning?: string;
+}
+
+function statusOf(session: Session): Status {
+  const state = session.state.value;
+  const connection = session.connection.value;
+  if (connection === "disconnected" || connection === "stale") {
+    const time = session.slots.at(-1)?.time;
+    const age = time ? ` The page shows data from ${clock(time)}.` : "";
+    const word = connection === "stale" ? "Stale" : "Disconnected";
+    return { tone: "bad", word, warning: `No gateway answers. Reconnecting.${age}` };
+  }
+  if (!state) return { tone: "quiet", word: "Connecting" };
+  const warning = state.problems.join(" ") || undefined;
+  if (state.live) return { tone: warning ? "warn" : "good", word: "Live", warning };
+  return warning ? { tone: "bad", word: "Stalled", warning } : { tone: "quiet", word: "Idle" };
+}
+
+function Heading({ session, bar }: { session: Session; bar: TopBarProps }) {
+  const { tone, word, warning } = statusOf(session);
+  const gateway = session.gateway.value;
+  const spare = session.hasSpare.value ? "with a second gateway ready" : "with no second gateway";
+  return (
+    <>
+      <TopBar {...bar}>
+        <nav>
+          {TABS.map(([tab, label]) => (
+            <a
+              href={addressOf({ ...route.value, instrument: session.description.name, tab })}
+              aria-current={tab === (route.value.tab ?? "live") ? "page" : undefined}
+            >
+              {label}
+            </a>
+          ))}
+        </nav>
+        <span class="apart" role="status" title={gateway ? `From ${gateway}, ${spare}` : undefined}>
+          <Badge tone={tone}>{word}</Badge>
+        </span>
+      </TopBar>
+      {warning && (
+        <p class={`banner ${tone}`} role="alert">
+          {warning}
+        </p>
+      )}
+    </>
+  );
+}
+
+function Content({ session }: { session: Session }) {
+  // Regions go on counting while another tab of the page is shown.
+  const regions = useRegionCounts(session, route.value.regions ?? []);
+  switch (route.value.tab) {
+    case "runs":
+      return <RunsPage session={session} />;
+    case "setup":
+      return <SetupPage session={session} />;
+    case "health":
+      return <HealthPage session={session} />;
+    default:
+      return <LivePage session={session} regions={regions} />;
+  }
+}
+
+export function InstrumentPage(props: { description: Description; bar: TopBarProps }) {
+  const { description, bar } = props;
+  const session = useMemo(() => new Session(description), [JSON.stringify(description)]);
+  useLayoutEffect(() => () => session.close(), [session]);
+  return (
+    <>
+      <Heading session={session} bar={bar} />
+      <RunBar session={session} />
+      <Content session={session} />
+    </>
+  );
+}

@@ -1,0 +1,185 @@
+import { useState } from "preact/hooks";
+import type { Histogram, IdRange, State } from "../api/types";
+import { exact, measured, plural } from "../model/format";
+import { notify } from "../model/notices";
+import { QUANTITIES } from "../model/physics";
+import type { Session } from "../model/session";
+import { Dialog, Field, NEEDS_STEER, type Answers } from "../parts/controls";
+import { Panel } from "../parts/panel";
+import { HistogramDialog } from "./histogram-dialog";
+
+interface Props {
+  session: Session;
+  state: State;
+}
+
+function describeAxis({ axis }: Histogram): string {
+  if (!axis) return "Detector image";
+  const { label, unit } = QUANTITIES[axis.quantity];
+  const bins = plural(axis.bins, axis.logarithmic ? "logarithmic bin" : "bin");
+  return `${label}, ${measured(axis.low, 8)} to ${measured(axis.high, 8)} ${unit}, ${bins}`;
+}
+
+function describeSource({ monitor, region_pixels, groups_per_bank }: Histogram): string {
+  if (monitor !== null) return monitor;
+  if (region_pixels > 0) return `A region of ${plural(region_pixels, "pixel")}`;
+  return groups_per_bank > 0 ? `Each bank in ${plural(groups_per_bank, "group")}` : "All banks";
+}
+
+function Histograms({ session, state }: Props) {
+  const [editing, setEditing] = useState<Partial<Histogram> | null>(null);
+  const [removing, setRemoving] = useState<string | null>(null);
+  const disabled = !session.may("steer");
+  const add = (
+    <button class="apart" disabled={disabled} onClick={() => setEditing({})}>
+      Add a histogram
+    </button>
+  );
+  const remove = (name: string) =>
+    session.command({ command: "remove_histogram", name }, `The histogram ${name} ends`);
+  return (
+    <Panel title="Histograms" controls={add}>
+      <table>
+        <tr>
+          <th>Name</th>
+          <th>Axis</th>
+          <th colSpan={2}>Events of</th>
+        </tr>
+        {state.histograms.map((histogram) => (
+          <tr key={histogram.name}>
+            <td>{histogram.name}</td>
+            <td>{describeAxis(histogram)}</td>
+            <td>{describeSource(histogram)}</td>
+            <td class="actions">
+              {histogram.axis && histogram.region_pixels === 0 && (
+                <button disabled={disabled} onClick={() => setEditing(histogram)}>
+                  Rebin
+                </button>
+              )}
+              {histogram.axis && (
+                <button disabled={disabled} onClick={() => setRemoving(histogram.name)}>
+                  Remove
+                </button>
+              )}
+            </td>
+          </tr>
+        ))}
+      </table>
+      {editing && (
+        <HistogramDialog session={session} start={editing} onClose={() => setEditing(null)} />
+      )}
+      {removing !== null && (
+        <Dialog
+          title={`Remove ${removing}?`}
+          action="Remove"
+          onSubmit={() => remove(removing)}
+          onClose={() => setRemoving(null)}
+        >
+          <p>It stops counting for everyone. Runs keep what it has counted.</p>
+        </Dialog>
+      )}
+    </Panel>
+  );
+}
+
+function formatRanges(ranges: IdRange[]): string {
+  return ranges.map(([first, last]) => (first === last ? first : `${first}-${last}`)).join(", ");
+}
+
+/** Reads "5, 100-199". Returns null, and says why, if a part is neither an id nor a range. */
+function parseRanges(text: string): IdRange[] | null {
+  const ranges: IdRange[] = [];
+  for (const part of text
+    .replace(/\s*[-–]\s*/g, "-")
+    .split(/[\s,]+/)
+    .filter(Boolean)) {
+    const [, first, last = first] = /^(\d+)(?:-(\d+))?$/.exec(part) ?? [];
+    if (!(Number(first) <= Number(last))) {
+      notify("bad", `"${part}" is neither a pixel id nor a rising range such as 100-199.`);
+      return null;
+    }
+    ranges.push([Number(first), Number(last)]);
+  }
+  return ranges;
+}
+
+function Mask({ session, state }: Props) {
+  const [editing, setEditing] = useState(false);
+  const pixels = state.mask.reduce((sum, [first, last]) => sum + last - first + 1, 0);
+  const save = (answers: Answers) => {
+    const mask = parseRanges(answers("mask"));
+    return mask !== null && session.command({ command: "set_mask", mask }, "The mask changes");
+  };
+  const change = (
+    <button class="apart" disabled={!session.may("steer")} onClick={() => setEditing(true)}>
+      Change the mask
+    </button>
+  );
+  return (
+    <Panel title="Mask" controls={change}>
+      <p class="clipped">
+        {pixels === 0
+          ? "No pixel is masked."
+          : `${exact(pixels)} masked: ${formatRanges(state.mask)}`}
+      </p>
+      <p class="muted">To mask a shape, draw it on the detector image and press Mask.</p>
+      {editing && (
+        <Dialog
+          title="Change the mask"
+          action="Apply"
+          onSubmit={save}
+          onClose={() => setEditing(false)}
+        >
+          <Field label="Pixel ids and ranges, such as 5, 100-199">
+            <textarea name="mask" rows={6} defaultValue={formatRanges(state.mask)} />
+          </Field>
+        </Dialog>
+      )}
+    </Panel>
+  );
+}
+
+function Vetoes({ session, state }: Props) {
+  const [editing, setEditing] = useState(false);
+  const bits = `0x${state.veto_mask.toString(16)}`;
+  const save = (answers: Answers) =>
+    session.command(
+      { command: "set_veto_mask", veto_mask: Number(answers("bits")) },
+      "The vetoes change",
+    );
+  const change = (
+    <button class="apart" disabled={!session.may("steer")} onClick={() => setEditing(true)}>
+      Change the vetoes
+    </button>
+  );
+  return (
+    <Panel title="Vetoes" controls={change}>
+      <p>A pulse is left out if its veto bits overlap {bits}.</p>
+      {editing && (
+        <Dialog
+          title="Change the vetoes"
+          action="Apply"
+          onSubmit={save}
+          onClose={() => setEditing(false)}
+        >
+          <Field label="Veto bits, such as 0x3">
+            <input name="bits" required pattern="0x[0-9a-fA-F]{1,8}|\d{1,10}" defaultValue={bits} />
+          </Field>
+        </Dialog>
+      )}
+    </Panel>
+  );
+}
+
+export function SetupPage({ session }: { session: Session }) {
+  const state = session.state.value;
+  if (!state) return null;
+  return (
+    <main class="sheet">
+      {!session.may("steer") && <p class="muted">You can look, but not change. {NEEDS_STEER}</p>}
+      <Histograms session={session} state={state} />
+      <Mask session={session} state={state} />
+      <Vetoes session={session} state={state} />
+    </main>
+  );
+}

@@ -1,0 +1,135 @@
+import type { ComponentChildren } from "preact";
+import { useLayoutEffect, useRef, useState } from "preact/hooks";
+import { dismiss, notices, type Tone } from "../model/notices";
+
+export const NEEDS_STEER = "This needs a token with the right to steer.";
+
+export type Option<Value> = [value: Value, label: string];
+
+interface ChoiceProps<Value> {
+  label: string;
+  options: Option<Value>[];
+  value: Value;
+  onChange: (value: Value) => void;
+}
+
+/** A few options side by side, of which one is pressed. */
+export function Switch<Value>({ label, options, value, onChange }: ChoiceProps<Value>) {
+  return (
+    <div class="switch" role="group" aria-label={label}>
+      {options.map(([option, text]) => (
+        <button type="button" aria-pressed={option === value} onClick={() => onChange(option)}>
+          {text}
+        </button>
+      ))}
+    </div>
+  );
+}
+
+export function Menu<Value>({ label, options, value, onChange }: ChoiceProps<Value>) {
+  const menu = useRef<HTMLSelectElement>(null);
+  const chosen = options.findIndex(([option]) => option === value);
+  // Setting the choice on each of ten renders a second would disturb an open menu.
+  useLayoutEffect(() => {
+    if (menu.current) menu.current.selectedIndex = chosen;
+  }, [chosen, options.length]);
+  const choose = (index: number) => {
+    const option = options[index];
+    if (option) onChange(option[0]);
+  };
+  return (
+    <select ref={menu} aria-label={label} onChange={(e) => choose(e.currentTarget.selectedIndex)}>
+      {options.map(([, text]) => (
+        <option>{text}</option>
+      ))}
+    </select>
+  );
+}
+
+export function named(items: { name: string }[]): Option<string>[] {
+  return items.map(({ name }) => [name, name]);
+}
+
+export function Badge({ tone, children }: { tone: Tone; children: ComponentChildren }) {
+  return <span class={`badge ${tone}`}>{children}</span>;
+}
+
+export function Figure(props: { label: string; unit?: string; children: ComponentChildren }) {
+  return (
+    <div class="figure">
+      <span>{props.label}</span>
+      <b>
+        <data aria-label={props.label}>{props.children}</data> <small>{props.unit}</small>
+      </b>
+    </div>
+  );
+}
+
+export function Field({ label, children }: { label: string; children: ComponentChildren }) {
+  return (
+    <label class="field">
+      <span>{label}</span>
+      {children}
+    </label>
+  );
+}
+
+/** A form's fields by name. An unticked box is "". */
+export type Answers = (name: string) => string;
+
+interface DialogProps {
+  title: string;
+  action: string;
+  /** Returns whether the dialog is done. */
+  onSubmit: (answers: Answers) => Promise<boolean> | boolean;
+  onClose: () => void;
+  children: ComponentChildren;
+}
+
+export function Dialog({ title, action, onSubmit, onClose, children }: DialogProps) {
+  const dialog = useRef<HTMLDialogElement>(null);
+  const [busy, setBusy] = useState(false);
+  useLayoutEffect(() => dialog.current?.showModal(), []);
+  const submit = async (form: HTMLFormElement) => {
+    const data = new FormData(form);
+    setBusy(true);
+    const done = await onSubmit((name) => (data.get(name) as string | null) ?? "");
+    setBusy(false);
+    if (done) onClose();
+  };
+  return (
+    <dialog ref={dialog} aria-label={title} onClose={onClose}>
+      <form
+        onSubmit={(event) => {
+          event.preventDefault();
+          void submit(event.currentTarget);
+        }}
+      >
+        <h2>{title}</h2>
+        {children}
+        <footer>
+          <button type="button" onClick={onClose}>
+            Cancel
+          </button>
+          <button class="primary" disabled={busy}>
+            {action}
+          </button>
+        </footer>
+      </form>
+      <Notices />
+    </dialog>
+  );
+}
+
+/** A modal dialog hides the rest of the page, so it shows the notices itself. */
+export function Notices() {
+  return (
+    <div class="notices" role="log">
+      {notices.value.map((notice) => (
+        <button class={notice.tone} title="Dismiss" onClick={() => dismiss(notice)}>
+          {notice.text}
+        </button>
+      ))}
+    </div>
+  );
+}

@@ -1,0 +1,98 @@
+import { interpolateViridis } from "d3-scale-chromatic";
+import type { Picture } from "../api/decode";
+import type { Tile } from "../api/types";
+import { THEME } from "./theme";
+
+export const LEVELS = 256;
+
+/** "#rrggbb" as the word that an `ImageData` holds. */
+function toWord(colour: string): number {
+  const channel = (at: number) => parseInt(colour.slice(at, at + 2), 16);
+  return (0xff000000 | (channel(5) << 16) | (channel(3) << 8) | channel(1)) >>> 0;
+}
+
+export const levelColour = (level: number) => interpolateViridis(level / (LEVELS - 1));
+const PALETTE = Uint32Array.from({ length: LEVELS }, (_, level) => toWord(levelColour(level)));
+const EMPTY = toWord(THEME.well);
+
+/** The values at the two ends of the colour bar. */
+export interface ColourScale {
+  low: number;
+  high: number;
+  log: boolean;
+}
+
+/** Where a value lies on the colour bar, from 0 to 1. */
+export function positionOn({ low, high, log }: ColourScale, value: number): number {
+  return log ? Math.log(value / low) / Math.log(high / low) : (value - low) / (high - low);
+}
+
+/** A tile's counts per pixel, top row first. Cells at its edges may hold fewer pixels. */
+function meansOf(picture: Picture, tile: Tile, divisor: number): Float32Array {
+  const { columns, rows, step_x, step_y, width, height, offset } = tile;
+  const means = new Float32Array(columns * rows);
+  for (let row = 0; row < rows; row++) {
+    const scale = 1 / divisor / Math.min(step_y, height - row * step_y);
+    const from = offset + row * columns;
+    const to = (rows - 1 - row) * columns;
+    for (let column = 0; column < columns; column++) {
+      const across = Math.min(step_x, width - column * step_x);
+      means[to + column] = ((picture.counts[from + column] ?? 0) * scale) / across;
+    }
+  }
+  return means;
+}
+
+function scaleOf(tiles: Float32Array[], log: boolean): ColourScale {
+  let low = Infinity;
+  let high = 0;
+  for (const means of tiles) {
+    for (let i = 0; i < means.length; i++) {
+      const mean = means[i] ?? 0;
+      if (mean > high) high = mean;
+      if (mean > 0 && mean < low) low = mean;
+    }
+  }
+  if (high === 0) return log ? { low: 1, high: 10, log } : { low: 0, high: 1, log };
+  return log ? { low: Math.min(low, high / 2), high, log } : { low: 0, high, log };
+}
+
+export interface Painting {
+  scale: ColourScale;
+  tiles: { tile: Tile; canvas: HTMLCanvasElement }[];
+}
+
+/** Colours pictures, on canvases that it keeps from one to the next. */
+export class Painter {
+  private readonly sheets: { canvas: HTMLCanvasElement; image: ImageData }[] = [];
+
+  paint(picture: Picture, divisor: number, log: boolean): Painting {
+    const tiles = picture.tiles.filter((tile) => tile.columns > 0 && tile.rows > 0);
+    const allMeans = tiles.map((tile) => meansOf(picture, tile, divisor));
+    const scale = scaleOf(allMeans, log);
+    const start = log ? Math.log(scale.low) : 0;
+    const gain = (LEVELS - 1) / ((log ? Math.log(scale.high) : scale.high) - start);
+    const painted = tiles.map((tile, index) => {
+      const { canvas, image } = this.sheet(index, tile);
+      const words = new Uint32Array(image.data.buffer);
+      const means = allMeans[index] ?? [];
+      for (let i = 0; i < means.length; i++) {
+        const mean = means[i] ?? 0;
+        const level = (((log ? Math.log(mean) : mean) - start) * gain + 0.5) | 0;
+        words[i] = mean === 0 ? EMPTY : (PALETTE[level] ?? EMPTY);
+      }
+      canvas.getContext("2d")?.putImageData(image, 0, 0);
+      return { tile, canvas };
+    });
+    return { scale, tiles: painted };
+  }
+
+  private sheet(index: number, { columns, rows }: Tile) {
+    const kept = this.sheets[index];
+    if (kept?.image.width === columns && kept.image.height === rows) return kept;
+    const canvas = document.createElement("canvas");
+    canvas.width = columns;
+    canvas.height = rows;
+    return (this.sheets[index] = { canvas, image: new ImageData(columns, rows) });
+  }
+}
