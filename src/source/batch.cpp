@@ -20,6 +20,20 @@ Batch event_batch(Pulse pulse, std::span<const uint32_t> pixels, std::span<const
   return batch;
 }
 
+std::vector<Batch> event_batches(Pulse pulse, std::span<const uint32_t> pixels,
+                                 std::span<const int32_t> tofs_ns) {
+  std::vector<Batch> batches;
+  while (tofs_ns.size() > kMaxBatchEvents && (pixels.empty() || pixels.size() == tofs_ns.size())) {
+    const size_t pixel_count = pixels.empty() ? 0 : kMaxBatchEvents;
+    batches.push_back(
+        event_batch(pulse, pixels.first(pixel_count), tofs_ns.first(kMaxBatchEvents)));
+    pixels = pixels.subspan(pixel_count);
+    tofs_ns = tofs_ns.subspan(kMaxBatchEvents);
+  }
+  batches.push_back(event_batch(pulse, pixels, tofs_ns));
+  return batches;
+}
+
 uint64_t checksum_of(const Batch& batch) {
   return checksum(batch.blocks.span(), batch.pulse.value);
 }

@@ -47,6 +47,10 @@ struct Batch {
 /// Throws `Error` if the lengths differ or pass `kMaxBatchEvents`.
 Batch event_batch(Pulse pulse, std::span<const uint32_t> pixels, std::span<const int32_t> tofs_ns);
 
+/// The same for any number of events, in as few batches as hold them, and at least one.
+std::vector<Batch> event_batches(Pulse pulse, std::span<const uint32_t> pixels,
+                                 std::span<const int32_t> tofs_ns);
+
 /// What `checksum` must be, for the batch's pulse and blocks.
 uint64_t checksum_of(const Batch& batch);
 

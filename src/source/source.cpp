@@ -158,15 +158,11 @@ uint64_t Source::try_send(Batch& batch, Duration limit) {
 
 uint64_t Source::send_events(Pulse pulse, std::span<const uint32_t> pixels,
                              std::span<const int32_t> tofs_ns, bool last) {
-  while (tofs_ns.size() > kMaxBatchEvents && (pixels.empty() || pixels.size() == tofs_ns.size())) {
-    const size_t pixel_count = pixels.empty() ? 0 : kMaxBatchEvents;
-    send(event_batch(pulse, pixels.first(pixel_count), tofs_ns.first(kMaxBatchEvents)));
-    pixels = pixels.subspan(pixel_count);
-    tofs_ns = tofs_ns.subspan(kMaxBatchEvents);
-  }
-  Batch batch = event_batch(pulse, pixels, tofs_ns);
-  if (last) batch.closed = pulse + 1;
-  return send(std::move(batch));
+  std::vector<Batch> batches = event_batches(pulse, pixels, tofs_ns);
+  if (last) batches.back().closed = pulse + 1;
+  uint64_t number = 0;
+  for (Batch& batch : batches) number = send(std::move(batch));
+  return number;
 }
 
 uint64_t Source::send_pulse(const PulseInfo& pulse, bool jump) {
