@@ -1,95 +1,130 @@
 #include "fold/folder.hpp"
 
 #include <algorithm>
-#include <map>
 
-#include "events/blocks.hpp"
-#include "fold/bins.hpp"
-#include "instrument/geometry.hpp"
+#include "fold/binner.hpp"
+#include "fold/collector.hpp"
+#include "fold/prefetch.hpp"
 #include "instrument/histogram.hpp"
-#include "instrument/pixels.hpp"
 
 namespace halvard {
 namespace {
 
-bool holds(const std::vector<PixelRange>& ranges, uint32_t id) {
-  return std::ranges::any_of(ranges,
-                             [&](PixelRange one) { return one.first <= id && id <= one.last; });
-}
+constexpr size_t kUsualEventBytes = 4;
+/// With an event for this many bytes of a table, most of its cache lines will be wanted.
+constexpr size_t kTableBytesPerEvent = 64;
+
+/// One histogram. It has no collector if none of the source's events can reach it, and no binner
+/// if it is an image.
+struct Target {
+  HistogramId id = 0;
+  uint32_t size = 0;
+  std::optional<Binner> binner;
+  std::optional<Collector> collector;
+};
 
 }  // namespace
 
 struct Folder::State {
-  const Instrument& instrument;
-  const SourceSpec& source;
-  Settings settings;
-  PixelMap pixels;
-  std::map<uint32_t, BankGeometry> banks;
-  std::vector<std::vector<double>> edges;
-
-  std::optional<uint32_t> bin_of(size_t histogram, uint32_t id, PixelPlace place, int32_t tof_ns) {
-    const HistogramSpec& spec = settings.histograms[histogram];
-    const bool is_monitor = source.kind == SourceKind::kMonitor;
-    if (spec.monitor != (is_monitor ? source.name : "")) return std::nullopt;
-    if (!spec.axis) return place.image_bin;
-    if (!spec.region.empty() && !holds(spec.region, id)) return std::nullopt;
-    const PixelGeometry pixel = is_monitor ? PixelGeometry{{}, source.flight_path_m}
-                                           : banks.at(place.bank).at(place.position);
-    const double value = value_of(spec.axis->quantity, tof_ns, pixel.flight_path_m, pixel.difc);
-    if (!(value >= spec.axis->low && value < spec.axis->high)) return std::nullopt;
-    return group_of(instrument, spec, place.bank, place.position) * spec.axis->bins +
-           (std::ranges::upper_bound(edges[histogram], value) - edges[histogram].begin() - 1);
+  State(const Instrument& instrument, const SourceSpec& source, const Settings& settings,
+        const PixelMap& pixels)
+      : locator(instrument, source, pixels, settings.mask),
+        layout{instrument, source, locator.slots()} {
+    for (const uint32_t bank : source.banks) {
+      layout.banks.push_back(
+          {bank, pixels.first_bin_of(bank) - locator.origin(), {instrument, bank}});
+    }
+    std::ranges::sort(layout.banks, {}, &SlottedBank::first_slot);
+    for (const HistogramSpec& spec : settings.histograms)
+      targets.push_back(target_for(spec, pixels));
+    std::ranges::sort(targets, {}, &Target::id);
   }
+
+  std::vector<PixelRange> slots_of(const std::vector<PixelRange>& region,
+                                   const PixelMap& pixels) const {
+    std::vector<PixelRange> slots;
+    for (const PixelRange& range : normalise(region)) {
+      for (const auto& [ids, first] : pixels.within(range)) {
+        if (std::ranges::count(layout.source.banks, first.bank) == 0) continue;
+        const uint32_t slot = first.image_bin - locator.origin();
+        slots.push_back({slot, slot + (ids.last - ids.first)});
+      }
+    }
+    return slots;
+  }
+
+  Target target_for(const HistogramSpec& spec, const PixelMap& pixels) const {
+    Target target{spec.id, shape_of(layout.instrument, spec).size()};
+    const std::vector<PixelRange> region = slots_of(spec.region, pixels);
+    const bool covered = spec.monitor.empty()
+                             ? !layout.banks.empty() && region.empty() == spec.region.empty()
+                             : spec.monitor == layout.source.name;
+    if (covered && spec.axis) {
+      Binner& binner = target.binner.emplace(layout, spec, region);
+      binner.count_from(target.collector.emplace(binner.first(), binner.end()).origin());
+    } else if (covered) {
+      target.collector.emplace(locator.origin(), locator.origin() + locator.slots());
+    }
+    return target;
+  }
+
+  void begin(std::span<const PulseBlocks> pulses) {
+    size_t events = 0;
+    for (const PulseBlocks& pulse : pulses) {
+      if (!pulse.vetoed) events += pulse.blocks.size() / kUsualEventBytes;
+    }
+    for (Target& target : targets) {
+      if (target.collector) target.collector->begin(events);
+      if (target.binner && events * kTableBytesPerEvent >= target.binner->table().size()) {
+        prefetch(target.binner->table());
+      }
+    }
+  }
+
+  void fold_block(Tallies& tallies) {
+    locator.locate(block, hits, tallies);
+    for (Target& target : targets) {
+      if (!target.collector) continue;
+      target.collector->add(target.binner ? target.binner->bin(hits, estimates)
+                                          : std::span(hits.slots).first(hits.events));
+    }
+  }
+
+  events::Block block;
+  Hits hits;
+  Estimates estimates;
+  Locator locator;
+  SourceLayout layout;
+  std::vector<Target> targets;
 };
 
 Folder::Folder(const Instrument& instrument, SourceIndex source, const Settings& settings)
-    : state_(new State{instrument, instrument.sources[source], settings, PixelMap(instrument)}) {
-  std::ranges::sort(state_->settings.histograms, {}, &HistogramSpec::id);
-  for (const uint32_t bank : state_->source.banks)
-    state_->banks.try_emplace(bank, instrument, bank);
-  for (const HistogramSpec& spec : state_->settings.histograms) {
-    state_->edges.push_back(spec.axis ? bin_edges(*spec.axis) : std::vector<double>());
-  }
-}
+    : state_(std::make_unique<State>(instrument, instrument.sources[source], settings,
+                                     PixelMap(instrument))) {}
 
 Folder::~Folder() = default;
 
 std::optional<Counts> Folder::fold(std::span<const PulseBlocks> pulses) {
   Counts counts;
-  std::vector<std::vector<uint32_t>> hits(state_->edges.size());
+  Tallies& tallies = counts.tallies;
+  state_->begin(pulses);
   for (const PulseBlocks& pulse : pulses) {
-    std::vector<uint32_t> ids;
-    std::vector<int32_t> tofs_ns;
-    if (!events::unpack(pulse.blocks.span(), ids, tofs_ns)) return std::nullopt;
-    counts.tallies.saved += ids.size();
-    if (pulse.vetoed) counts.tallies.vetoed += ids.size();
-    for (size_t at = 0; at < ids.size() && !pulse.vetoed; ++at) {
-      const bool is_monitor = state_->source.kind == SourceKind::kMonitor;
-      const auto place = is_monitor ? PixelPlace() : state_->pixels.find(ids[at]);
-      if (!is_monitor && (!place || !state_->banks.contains(place->bank))) {
-        ++counts.tallies.unknown;
-      } else if (!is_monitor && holds(state_->settings.mask, ids[at])) {
-        ++counts.tallies.masked;
+    for (std::span<const uint8_t> rest = pulse.blocks.span(); !rest.empty();) {
+      if (!events::unpack_next(rest, state_->block)) return std::nullopt;
+      tallies.saved += state_->block.events;
+      if (pulse.vetoed) {
+        tallies.vetoed += state_->block.events;
       } else {
-        for (size_t index = 0; index < hits.size(); ++index) {
-          if (auto bin = state_->bin_of(index, ids[at], *place, tofs_ns[at]))
-            hits[index].push_back(*bin);
-        }
+        state_->fold_block(tallies);
       }
     }
   }
-  const Tallies& tallies = counts.tallies;
-  const uint64_t good = tallies.saved - tallies.vetoed - tallies.unknown - tallies.masked;
-  for (size_t index = 0; index < hits.size(); ++index) {
-    std::ranges::sort(hits[index]);
-    bins::Writer writer;
-    for (auto run = hits[index].begin(), end = run; run != hits[index].end(); run = end) {
-      end = std::find_if(run, hits[index].end(), [&](uint32_t bin) { return bin != *run; });
-      writer.add(*run, end - run);
-    }
-    const HistogramSpec& spec = state_->settings.histograms[index];
-    counts.histograms.push_back({spec.id, shape_of(state_->instrument, spec).size(),
-                                 hits[index].size(), good - hits[index].size(), writer.finish()});
+  const uint64_t hits = tallies.saved - tallies.vetoed - tallies.unknown - tallies.masked;
+  counts.histograms.reserve(state_->targets.size());
+  for (Target& target : state_->targets) {
+    const uint64_t binned = target.collector ? target.collector->events() : 0;
+    counts.histograms.push_back({target.id, target.size, binned, hits - binned,
+                                 target.collector ? target.collector->finish() : Bytes()});
   }
   return counts;
 }

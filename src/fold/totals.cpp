@@ -1,20 +1,92 @@
 #include "fold/totals.hpp"
 
-#include <array>
+#include <algorithm>
 #include <map>
 
 #include "fold/bins.hpp"
-#include "instrument/validate.hpp"
+#include "fold/prefetch.hpp"
 
 namespace halvard {
 namespace {
 
-constexpr uint32_t kPageBins = 1024;
-using Page = std::array<uint64_t, kPageBins>;
+using bins::kPageBins;
+
+/// Zeros until it is first written. Copies share it until one of them writes.
+template <class T>
+class CopyOnWrite {
+ public:
+  const T* get() const { return value_.get(); }
+
+  T& edit() {
+    if (value_.use_count() == 1) {
+      // Dropping a reference orders our writes after the reads of a copy that another thread ended.
+      std::shared_ptr<T>(value_).reset();
+    } else {
+      value_ = value_ ? std::make_shared<T>(*value_) : std::make_shared<T>();
+    }
+    return *value_;
+  }
+
+ private:
+  std::shared_ptr<T> value_;
+};
+
+struct alignas(64) LowPage {
+  std::array<uint8_t, kPageBins> bytes{};
+};
+
+/// Adding a delta touches a byte for each bin, and the other eight only once in 256 counts.
+struct PageSum {
+  CopyOnWrite<LowPage> low;
+  CopyOnWrite<bins::WideCounts> wide;
+
+  void add(const bins::Page& page) {
+    LowPage& low_page = low.edit();
+    if (page.header.bits > 8) return add_page(page, wide.edit());
+    bins::WideCounts* counts = nullptr;
+    add_narrow_page(page, low_page.bytes, [&](uint32_t place, uint64_t count) {
+      if (counts == nullptr) counts = &wide.edit();
+      (*counts)[place] += count;
+    });
+  }
+
+  void read(uint32_t first, std::span<uint64_t> out) const {
+    if (low.get() == nullptr) return std::fill(out.begin(), out.end(), 0);
+    bins::join_counts(&low.get()->bytes[first],
+                      wide.get() != nullptr ? &(*wide.get())[first] : nullptr, out);
+  }
+};
 
 struct Histogram {
+  /// Without its bins.
   HistogramCounts head;
-  std::vector<std::shared_ptr<Page>> pages;
+  std::vector<PageSum> pages;
+
+  void add(std::span<const bins::Page> more) {
+    pages.resize(bins::pages_for(head.size));
+    for (size_t index = 0; index < more.size(); ++index) {
+      if (index + 1 < more.size() && more[index + 1].header.bits > 0) {
+        const LowPage* next = pages[more[index + 1].header.number].low.get();
+        if (next != nullptr) prefetch(std::as_bytes(std::span(next->bytes)));
+      }
+      pages[more[index].header.number].add(more[index]);
+    }
+  }
+
+  Bytes encode() const {
+    bins::PageWriter writer;
+    for (uint32_t number = 0; number < pages.size(); ++number) {
+      const PageSum& page = pages[number];
+      if (page.wide.get() != nullptr) {
+        bins::WideCounts counts;
+        page.read(0, counts);
+        writer.write(number, counts);
+      } else if (page.low.get() != nullptr) {
+        writer.write(number, page.low.get()->bytes, bins::Carries::spare());
+      }
+    }
+    return writer.finish();
+  }
 };
 
 }  // namespace
@@ -36,21 +108,16 @@ Totals& Totals::operator=(Totals other) noexcept {
 
 bool Totals::add(const Counts& counts) {
   state_->tallies += counts.tallies;
+  std::vector<bins::Page> pages;
   for (const HistogramCounts& part : counts.histograms) {
-    if (part.size > kMaxHistogramBins) return false;
+    pages.clear();
+    if (!bins::list_pages(part, pages)) return false;
     Histogram& sum =
         state_->histograms.try_emplace(part.id, Histogram{{part.id, part.size}}).first->second;
     if (sum.head.size != part.size) return false;
-    sum.pages.resize(part.size / kPageBins + 1);
     sum.head.binned += part.binned;
     sum.head.outside += part.outside;
-    const bool sound = bins::read(part, [&](uint32_t bin, uint64_t count) {
-      std::shared_ptr<Page>& page = sum.pages[bin / kPageBins];
-      if (page.use_count() != 1)
-        page = page ? std::make_shared<Page>(*page) : std::make_shared<Page>();
-      (*page)[bin % kPageBins] += count;
-    });
-    if (!sound) return false;
+    sum.add(pages);
   }
   return true;
 }
@@ -62,25 +129,23 @@ const Tallies& Totals::tallies() const {
 Counts Totals::to_counts() const {
   Counts counts{state_->tallies};
   for (const auto& [id, sum] : state_->histograms) {
-    bins::Writer writer;
-    for (uint32_t page = 0; page < sum.pages.size(); ++page) {
-      for (uint32_t bin = 0; sum.pages[page] && bin < kPageBins; ++bin) {
-        writer.add(page * kPageBins + bin, (*sum.pages[page])[bin]);
-      }
-    }
-    counts.histograms.emplace_back(sum.head).bins = writer.finish();
+    counts.histograms.emplace_back(sum.head).bins = sum.encode();
   }
   return counts;
 }
 
 void Totals::read(HistogramId id, uint32_t first, std::span<uint64_t> out) const {
-  std::ranges::fill(out, 0);
   const auto found = state_->histograms.find(id);
-  if (found == state_->histograms.end()) return;
-  const auto& pages = found->second.pages;
-  for (size_t at = 0, bin = first; at < out.size() && bin / kPageBins < pages.size(); ++at, ++bin) {
-    if (const auto& page = pages[bin / kPageBins]) out[at] = (*page)[bin % kPageBins];
+  if (found != state_->histograms.end()) {
+    const std::vector<PageSum>& pages = found->second.pages;
+    while (!out.empty() && first / kPageBins < pages.size()) {
+      const size_t count = std::min<size_t>(out.size(), kPageBins - first % kPageBins);
+      pages[first / kPageBins].read(first % kPageBins, out.first(count));
+      out = out.subspan(count);
+      first += static_cast<uint32_t>(count);
+    }
   }
+  std::ranges::fill(out, 0);
 }
 
 }  // namespace halvard

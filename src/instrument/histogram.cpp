@@ -52,8 +52,7 @@ std::vector<double> bin_edges(const Axis& axis) {
   std::vector<double> edges(size_t{axis.bins} + 1, axis.low);
   const double step = axis.logarithmic ? root_of(axis.high / axis.low, axis.bins) : 0;
   for (uint32_t bin = 1; bin < axis.bins; ++bin) {
-    edges[bin] = axis.logarithmic ? edges[bin - 1] * step
-                                  : axis.low + (axis.high - axis.low) * bin / axis.bins;
+    edges[bin] = axis.logarithmic ? edges[bin - 1] * step : linear_edge(axis, bin);
   }
   edges.back() = axis.high;
   return edges;

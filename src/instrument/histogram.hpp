@@ -26,6 +26,11 @@ uint32_t group_of(const Instrument& instrument, const HistogramSpec& spec, uint3
 /// The `bins + 1` edges. Bin k holds the values from edge k up to, but not including, edge k + 1.
 std::vector<double> bin_edges(const Axis& axis);
 
+/// Edge `bin` of a linear axis, other than the last.
+inline double linear_edge(const Axis& axis, uint32_t bin) {
+  return axis.low + (axis.high - axis.low) * bin / axis.bins;
+}
+
 /// "tof", "wavelength", "d_spacing" or "q".
 std::string_view quantity_name(Quantity quantity);
 std::optional<Quantity> parse_quantity(std::string_view name);

@@ -1,0 +1,106 @@
+#include "fold/binner.hpp"
+
+#include <algorithm>
+#include <cmath>
+#include <limits>
+#include <numeric>
+
+#include "instrument/histogram.hpp"
+
+namespace halvard {
+
+Binner::Binner(const SourceLayout& layout, HistogramSpec spec, std::span<const PixelRange> region)
+    : layout_(&layout), spec_(std::move(spec)), axis_(spec_.axis.value_or(Axis())) {
+  model_.divides = axis_.quantity == Quantity::kQ;
+  model_.logarithmic = axis_.logarithmic;
+  model_.bins = axis_.bins;
+  if (axis_.logarithmic) {
+    edges_ = bin_edges(axis_);
+    model_.bins_per_e = static_cast<float>(axis_.bins / std::log(axis_.high / axis_.low));
+  } else {
+    model_.shift = static_cast<float>(axis_.low * axis_.bins / (axis_.high - axis_.low));
+  }
+  model_.scales.assign(layout.slots, std::numeric_limits<float>::quiet_NaN());
+  if (layout.banks.empty()) model_.scales[0] = scale_of({{}, layout.source.flight_path_m});
+  for (const SlottedBank& bank : layout.banks) {
+    const PixelRange whole{bank.first_slot,
+                           bank.first_slot + layout.instrument.banks[bank.number].pixels() - 1};
+    for (const PixelRange& slots : spec_.region.empty() ? std::span(&whole, 1) : region) {
+      const uint32_t last = std::min(slots.last, whole.last);
+      for (uint32_t slot = std::max(slots.first, whole.first); slot <= last; ++slot) {
+        model_.scales[slot] = scale_of(bank.geometry.at(slot - bank.first_slot));
+      }
+    }
+  }
+  if (spec_.groups_per_bank > 0) model_groups();
+}
+
+float Binner::scale_of(const PixelGeometry& pixel) const {
+  const double at_one_ns = value_of(axis_.quantity, 1, pixel.flight_path_m, pixel.difc);
+  return static_cast<float>(axis_.logarithmic ? at_one_ns / axis_.low
+                                              : at_one_ns * axis_.bins / (axis_.high - axis_.low));
+}
+
+void Binner::model_groups() {
+  const Instrument& instrument = layout_->instrument;
+  const SlottedBank& first_bank = layout_->banks.front();
+  first_group_ = first_bank.number * spec_.groups_per_bank;
+  end_group_ = (layout_->banks.back().number + 1) * spec_.groups_per_bank;
+  const double pixels = instrument.banks[first_bank.number].pixels();
+  const double slope = spec_.groups_per_bank / pixels;
+  const double margin =
+      0.5 * std::gcd(spec_.groups_per_bank, static_cast<uint32_t>(pixels)) / pixels;
+  model_.group_slope = static_cast<float>(slope);
+  model_.group_start = static_cast<float>(margin - slope * first_bank.first_slot);
+
+  const auto for_each_pixel = [&](auto visit) {
+    for (const SlottedBank& bank : layout_->banks) {
+      for (uint32_t position = 0; position < instrument.banks[bank.number].pixels(); ++position) {
+        visit(bank.first_slot + position,
+              group_of(instrument, spec_, bank.number, position) - first_group_);
+      }
+    }
+  };
+  bool formula_holds = true;
+  for_each_pixel([&](uint32_t slot, uint32_t group) {
+    formula_holds = formula_holds && model_.group_by_formula(slot) == group;
+  });
+  if (formula_holds) return;
+  model_.groups.resize(layout_->slots);
+  for_each_pixel([&](uint32_t slot, uint32_t group) { model_.groups[slot] = group; });
+}
+
+std::optional<uint32_t> Binner::exact_bin(uint32_t slot, int32_t tof_ns) const {
+  PixelGeometry pixel{{}, layout_->source.flight_path_m};
+  if (!layout_->banks.empty() && axis_.quantity != Quantity::kTimeOfFlight) {
+    const SlottedBank& bank =
+        *std::prev(std::ranges::upper_bound(layout_->banks, slot, {}, &SlottedBank::first_slot));
+    pixel = bank.geometry.at(slot - bank.first_slot);
+  }
+  const double value = value_of(axis_.quantity, tof_ns, pixel.flight_path_m, pixel.difc);
+  if (!(value >= axis_.low && value < axis_.high)) return std::nullopt;
+  const double guess = axis_.logarithmic
+                           ? std::log(value / axis_.low) * model_.bins_per_e
+                           : (value - axis_.low) * axis_.bins / (axis_.high - axis_.low);
+  const auto edge = [&](uint32_t bin) {
+    return axis_.logarithmic ? edges_[bin] : linear_edge(axis_, bin);
+  };
+  uint32_t bin = std::min(static_cast<uint32_t>(guess), axis_.bins - 1);
+  while (value < edge(bin)) --bin;
+  while (bin + 1 < axis_.bins && value >= edge(bin + 1)) ++bin;
+  const uint32_t group =
+      model_.groups.empty() ? model_.group_by_formula(slot) : model_.groups[slot];
+  return model_.origin + group * axis_.bins + bin;
+}
+
+std::span<const uint32_t> Binner::bin(const Hits& hits, Estimates& estimates) const {
+  estimate(model_, hits, estimates);
+  for (const uint32_t at : std::span(estimates.doubts).first(estimates.doubtful)) {
+    if (const auto bin = exact_bin(hits.slots[at], hits.tofs_ns[at])) {
+      estimates.results[estimates.binned++] = *bin;
+    }
+  }
+  return std::span(estimates.results).first(estimates.binned);
+}
+
+}  // namespace halvard

@@ -1,0 +1,48 @@
+#pragma once
+
+#include <cstdint>
+#include <span>
+#include <vector>
+
+#include "fold/page_writer.hpp"
+
+namespace halvard {
+
+/// Counts events into a stretch of one histogram, and encodes the result. Where events are dense
+/// it counts into a scratch byte for each bin. Where they are sparse it sorts them by page.
+class Collector {
+ public:
+  /// Every event will be in a bin from `first` up to, but not including, `end`.
+  Collector(uint32_t first, uint32_t end);
+
+  /// The bin that events are counted from, at or before `first`.
+  uint32_t origin() const { return first_page_ * bins::kPageBins; }
+
+  /// Forgets any earlier events. The estimate affects only speed.
+  void begin(size_t expected_events);
+  /// Adds an event at each of these distances from `origin()`.
+  void add(std::span<const uint32_t> offsets);
+  uint64_t events() const { return events_; }
+  Bytes finish();
+
+ private:
+  void use_scratch();
+  void count(std::span<const uint32_t> offsets);
+  void sort_list();
+  void write_sparse_page(uint32_t page, std::span<const uint16_t> entries,
+                         bins::PageWriter& writer) const;
+
+  uint32_t first_page_;
+  uint32_t pages_;
+  uint64_t events_ = 0;
+  size_t last_bytes_ = 0;
+  bool dense_ = false;
+  std::vector<uint8_t> scratch_;
+  /// The events, or if dense, the bins whose scratch byte carried.
+  std::vector<uint32_t> list_;
+  /// The list as small entries in order of page, and where each page's end.
+  std::vector<uint16_t> entries_;
+  std::vector<uint32_t> ends_;
+};
+
+}  // namespace halvard

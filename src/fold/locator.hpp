@@ -1,0 +1,62 @@
+#pragma once
+
+#include <array>
+#include <cstdint>
+#include <vector>
+
+#include "events/blocks.hpp"
+#include "fold/counts.hpp"
+#include "instrument/pixels.hpp"
+
+namespace halvard {
+
+/// The most lanes that the event loops use. Their arrays have this much room to spare.
+inline constexpr size_t kEventLanes = 16;
+template <class T>
+using EventArray = std::array<T, events::kBlockEvents + kEventLanes>;
+
+/// A block's events that are neither unknown nor masked.
+struct Hits {
+  /// A slot is a pixel's image bin less its source's origin. A monitor has only slot 0.
+  alignas(64) EventArray<uint32_t> slots{};
+  alignas(64) EventArray<int32_t> tofs_ns{};
+  size_t events = 0;
+};
+
+/// Finds the pixels of one source's events.
+class Locator {
+ public:
+  /// Consecutive ids that are all masked, or have consecutive slots.
+  struct Segment {
+    PixelRange ids;
+    uint32_t first_slot = 0;
+  };
+  static constexpr uint32_t kMasked = ~uint32_t{0} - 1;
+  static constexpr uint32_t kUnknown = ~uint32_t{0};
+
+  Locator(const Instrument& instrument, const SourceSpec& source, const PixelMap& pixels,
+          const std::vector<PixelRange>& mask);
+
+  /// The image bin of slot 0, which starts a page.
+  uint32_t origin() const { return origin_; }
+  /// One more than the last slot.
+  uint32_t slots() const { return slots_; }
+
+  /// Adds the events that it leaves out to `tallies`. Spoils `block`.
+  void locate(events::Block& block, Hits& hits, Tallies& tallies) const;
+
+ private:
+  void add_segments(const PixelMap::Stretch& stretch, const std::vector<PixelRange>& mask);
+  void make_table();
+  uint32_t search(uint32_t id) const;
+
+  bool is_monitor_;
+  uint32_t origin_ = 0;
+  uint32_t slots_ = 1;
+  /// In order of id.
+  std::vector<Segment> segments_;
+  /// With many segments, the slot of each id from the first on, and then one `kUnknown`.
+  std::vector<uint32_t> table_;
+};
+
+}  // namespace halvard
