@@ -7,7 +7,7 @@ namespace {
 
 /// A partial frame goes out this long after its window is known, which keeps the gap between frames
 /// under two window periods. Where windows usually take longer, it grows up to the second figure.
-constexpr Duration kLeastDeadline = 60ms;
+constexpr Duration kLeastDeadline = 65ms;
 constexpr Duration kLongestDeadline = 200ms;
 constexpr Duration kCutOffAfter = 300ms;
 /// After this many provisional frames, they slow to one a second.
@@ -67,8 +67,9 @@ void Publisher::gather(SourceIndex source, tree::Delta delta, std::vector<Readin
     frontier[share.value] = std::max(frontier[share.value], delta.end);
   }
   Gathered& gathered = gathered_[delta.begin];
-  gathered.covers.push_back({source, std::move(delta.shares), static_cast<uint32_t>(frontier.size()),
-                             delta.counts.tallies, std::move(readings)});
+  gathered.covers.push_back({source, std::move(delta.shares),
+                             static_cast<uint32_t>(frontier.size()), delta.counts.tallies,
+                             std::move(readings)});
   gathered_bytes_ += size_of(delta.counts);
   gathered.body.counts.push_back(std::move(delta.counts));
   delta.stamps.gathered_ns = context_.env.wall_ns();
@@ -83,8 +84,7 @@ void Publisher::take_readings() {
       std::optional<WindowInput> input = sensors->take();
       if (!input) break;
       progress_[source].closed = input->window.end;
-      gather(source,
-             {input->window.begin, input->window.end, {Share{0}}, {}, {input->ingested_ns}},
+      gather(source, {input->window.begin, input->window.end, {Share{0}}, {}, {input->ingested_ns}},
              std::move(input->readings));
     }
   }
@@ -93,7 +93,8 @@ void Publisher::take_readings() {
 void Publisher::take_commands(Offset offset, const Record& record) {
   if (offset >= appender_.book().timing_next &&
       (!record.runs.empty() || !record.backfills.empty())) {
-    appender_.append({.runs = record.runs, .backfills = record.backfills, .timing_next = offset + 1});
+    appender_.append(
+        {.runs = record.runs, .backfills = record.backfills, .timing_next = offset + 1});
   }
   if (!record.windows.empty()) {
     const Window& newest = record.windows.back();
@@ -238,9 +239,9 @@ void Publisher::add_to(Report& report) const {
     report.problems.emplace_back("the timing source is silent; windows wait until it returns");
   }
   if (book.open.size() > 2) {
-    report.problems.push_back(fmt::format(
-        "{} windows are incomplete for want of {}; they are corrected when it arrives",
-        book.open.size(), fmt::join(book.open.rbegin()->second.missing, ", ")));
+    report.problems.push_back(
+        fmt::format("{} windows are incomplete for want of {}; they are corrected when it arrives",
+                    book.open.size(), fmt::join(book.open.rbegin()->second.missing, ", ")));
   }
   for (const Source& source : sources_) {
     if (source.events) source.events->add_to(report);

@@ -6,7 +6,10 @@
 namespace halvard::tree {
 
 Crew::Crew(Env& env, bool stand_in, std::function<void()> on_empty)
-    : env_(env), may_stand_in_(stand_in), on_empty_(std::move(on_empty)), patience_(kWorkerDeadline, kLongestDeadline) {}
+    : env_(env),
+      may_stand_in_(stand_in),
+      on_empty_(std::move(on_empty)),
+      patience_(kWorkerDeadline, kLongestDeadline) {}
 
 void Crew::enlist(uint32_t index, std::unique_ptr<Link> link) {
   link->on_message = [this, index](const Message& message) { receive(index, message); };
@@ -43,8 +46,11 @@ void Crew::place(uint64_t id, Job& job) {
       home->second.folds.size() < kMaxUnanswered) {
     give(job.home, id, job);
   }
-  if (!may_stand_in_ || members_.empty()) return;
-  if (std::ranges::any_of(members_, [&](auto& item) { return has_it(item.second) && !item.second.late; })) {
+  // A sum may come to any node, so one that waited for its home worker could wait for ever.
+  const bool is_sum = std::holds_alternative<worker::SumTask>(job.task);
+  if ((!may_stand_in_ && !is_sum) || members_.empty()) return;
+  if (std::ranges::any_of(members_,
+                          [&](auto& item) { return has_it(item.second) && !item.second.late; })) {
     return;
   }
   // The same share keeps going to the same sibling, which can then take over its totals.

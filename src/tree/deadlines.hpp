@@ -14,7 +14,7 @@ inline constexpr Duration kNodeHold = 25ms;
 /// Another node takes a node's shares.
 inline constexpr Duration kNodeDeadline = 30ms;
 /// A merger sends what it has.
-inline constexpr Duration kMergerHold = 65ms;
+inline constexpr Duration kMergerHold = 50ms;
 /// Another merger takes a merger's shares.
 inline constexpr Duration kMergerDeadline = 55ms;
 /// No deadline grows past this.

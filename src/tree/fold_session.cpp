@@ -25,7 +25,8 @@ void FoldSession::hand_out(WindowInput input) {
   const Window& window = input.window;
   const ShareSet& set = subscription_.set;
   const Stamps stamps{.ingested_ns = input.ingested_ns, .read_ns = context_.env.wall_ns()};
-  Unfinished& work = unfinished_[window.begin] = {.bytes = input.bytes};
+  Unfinished& work =
+      unfinished_[window.begin] = {.bytes = input.bytes, .available_at = context_.env.now()};
   unfinished_bytes_ += input.bytes;
   ++unstarted_;
   for (size_t i = 0; i < set.shares.size(); ++i) {
@@ -45,13 +46,14 @@ void FoldSession::hand_out(WindowInput input) {
 void FoldSession::finish(Delta piece) {
   Unfinished& work = unfinished_.at(piece.begin);
   if (!std::exchange(work.started, true)) --unstarted_;
+  const Instant available_at = work.available_at;
   work.tickets.erase(piece.shares.front());
   if (work.tickets.empty()) {
     unfinished_bytes_ -= work.bytes;
     unfinished_.erase(piece.begin);
   }
   piece.stamps.folded_ns = context_.env.wall_ns();
-  outbox_.add(std::move(piece));
+  outbox_.add(std::move(piece), available_at);
 }
 
 }  // namespace halvard::tree

@@ -23,6 +23,7 @@ class FoldSession : public Session {
   struct Unfinished {
     std::map<Share, Crew::Ticket> tickets;
     size_t bytes = 0;
+    Instant available_at;
     /// Whether any of its tasks has been answered.
     bool started = false;
   };

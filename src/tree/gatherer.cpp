@@ -13,6 +13,7 @@ Gatherer::Gatherer(Context& context, const Subscribe& subscription, Level level,
         const Pulse before = available_;
         while (const auto input = watermarks_.take()) available_ = input->window.end;
         if (available_ == before) return;
+        available_at_ = context_.env.now();
         for (Lane& lane : lanes_) lane.set_available(available_);
       }) {
   for (Route& route : routes(context.instrument, subscription.set, level)) {
@@ -40,8 +41,8 @@ void Gatherer::add_to(Report& report) const {
     const auto other = lane.stand_in();
     if (other) ++stand_ins;
     if (lane.owed_since() && context_.env.now() - *lane.owed_since() > 1s) {
-      report.problems.push_back(
-          fmt::format("{}'s part of {} is not arriving; it is being asked for again", home, source));
+      report.problems.push_back(fmt::format(
+          "{}'s part of {} is not arriving; it is being asked for again", home, source));
     } else if (other) {
       report.problems.push_back(
           fmt::format("{} was late or is away; {} computes its part of {}", home, *other, source));

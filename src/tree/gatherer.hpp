@@ -18,6 +18,10 @@ class Gatherer {
   void set_paused(bool paused);
   /// The source has closed every window before this pulse.
   Pulse available() const { return available_; }
+  /// When the window that ends at `end` became available, if it is the newest; otherwise now.
+  Instant available_at(Pulse end) const {
+    return end == available_ ? available_at_ : context_.env.now();
+  }
   /// Whether every one of its lanes has owed a window for at least this long.
   bool stuck_for(Duration duration) const;
   void add_to(Report& report) const;
@@ -26,6 +30,7 @@ class Gatherer {
   Context& context_;
   Patience patience_;
   Pulse available_;
+  Instant available_at_;
   bool paused_ = false;
   std::list<Lane> lanes_;
   Assembler watermarks_;

@@ -22,9 +22,9 @@ Outbox::Outbox(Env& env, Link& parent, const Subscribe& subscription, Duration h
   parent.on_drained = on_flow_;
 }
 
-void Outbox::add(Delta piece) {
+void Outbox::add(Delta piece, Instant available_at) {
   if (sent_.fit(piece) == Frontier::Fit::kDuplicate) return;
-  Held& held = held_.try_emplace(piece.begin, Held{.due = env_.now() + hold_}).first->second;
+  Held& held = held_.try_emplace(piece.begin, Held{.due = available_at + hold_}).first->second;
   held.pieces.push_back(std::move(piece));
   flush();
 }

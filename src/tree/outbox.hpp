@@ -20,7 +20,8 @@ class Outbox {
          std::function<void()> on_broken, std::function<void()> on_flow);
 
   /// Each share's window is added once. Windows may come in any order.
-  void add(Delta piece);
+  /// The hold counts from `available_at`, when the log was known to have the whole window.
+  void add(Delta piece, Instant available_at);
   bool congested() const { return parent_.backlog_bytes() > kMaxBacklogBytes; }
   /// How many windows have pieces waiting.
   size_t held_windows() const { return held_.size(); }

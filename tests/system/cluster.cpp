@@ -1,0 +1,186 @@
+#include "system/cluster.hpp"
+
+#include "ingest/ingest.hpp"
+#include "instrument/names.hpp"
+#include "root/root.hpp"
+#include "tree/merger.hpp"
+#include "tree/node.hpp"
+#include "worker/worker.hpp"
+
+namespace halvard::system {
+
+/// What a gateway does, as far as the promises go.
+struct Cluster::Viewer {
+  Viewer(Env& env, Cluster& cluster)
+      : log(log::make_client(env, cluster.logs_.roster())),
+        blobs(blobs::make_client(env, cluster.logs_.roster().logs)),
+        follower(env, *log, *blobs, cluster.instrument_,
+                 {.on_commit = [this, &cluster](const Commit& commit, const CommitBody& /*body*/) {
+                   cluster.show(follower.book().next, commit);
+                 }}) {}
+
+  std::unique_ptr<log::Client> log;
+  std::unique_ptr<blobs::Client> blobs;
+  Follower follower;
+};
+
+Cluster::Cluster(uint64_t seed, size_t pulse_count)
+    : random_(seed),
+      instrument_(make_instrument(random_)),
+      script_(make_script(instrument_, random_, pulse_count)),
+      receipts_(instrument_.sources.size()),
+      world_(seed),
+      logs_(world_, 3 + random_() % 2),
+      operator_(world_.add_client("operator")),
+      commands_(make_command_client(operator_, ingest_addresses(instrument_))) {
+  processes_["log"] = logs_.roster().logs;
+  for (const Address& address : processes_["ingest"] = ingest_addresses(instrument_)) {
+    world_.add(address, [this](Env& env) {
+      return std::shared_ptr<Role>(make_ingest(env, instrument_, logs_.roster()));
+    });
+  }
+  add_tree();
+  add_sources();
+  add_viewer("gateway-0");
+  add_viewer("gateway-1");
+}
+
+template <class RoleType>
+void Cluster::add_role(const std::string& role, const std::string& name, uint32_t index) {
+  world_.add(processes_[role].emplace_back(address_in(instrument_.name, name)),
+             [this, index](Env& env) {
+               return std::make_shared<RoleType>(env, instrument_, logs_.roster(), index);
+             });
+}
+
+void Cluster::add_tree() {
+  const ProcessCounts& counts = instrument_.processes;
+  for (uint32_t i = 0; i < counts.nodes; ++i) add_role<tree::Node>("node", node_name(i), i);
+  for (uint32_t i = 0; i < counts.workers; ++i) {
+    add_role<worker::Worker>("worker", worker_name(i), i);
+  }
+  for (uint32_t i = 0; i < counts.mergers; ++i) {
+    add_role<tree::Merger>("merger", process_name("merger", i), i);
+  }
+  for (uint32_t i = 0; i < counts.roots; ++i) {
+    add_role<root::Root>("root", process_name("root", i), i);
+  }
+}
+
+void Cluster::add_sources() {
+  for (SourceIndex source = 0; source < instrument_.sources.size(); ++source) {
+    const std::string& name = instrument_.sources[source].name;
+    world_.add(processes_["source"].emplace_back("source-" + name), [this, source, name](Env& env) {
+      return std::make_shared<Player>(
+          env,
+          SourceOptions{
+              .name = name, .ingests = ingest_addresses(instrument_), .follow_timing = false},
+          script_.batches[source], start_, receipts_[source]);
+    });
+  }
+}
+
+void Cluster::add_viewer(const Address& address) {
+  world_.add(processes_["gateway"].emplace_back(address),
+             [this](Env& env) { return std::make_shared<Viewer>(env, *this); });
+}
+
+void Cluster::show(Offset offset, const Commit& commit) {
+  const Bytes bytes = encode(commit);
+  const auto [earlier, is_new] = shown_.emplace(offset, bytes);
+  if (earlier->second != bytes) {
+    violations_.push_back(fmt::format("viewers saw two different commits at {}", offset));
+  }
+  if (is_new && commit.frame && !commit.hidden) arrivals_.emplace_back(world_.now(), *commit.frame);
+}
+
+bool Cluster::start() {
+  const bool ready = world_.run_until(
+      [&] { return std::ranges::all_of(receipts_, &Receipts::joined) && leader(); }, 20s);
+  world_.run_for(1500ms);
+  start_ = world_.now();
+  return ready;
+}
+
+void Cluster::command(Command command) {
+  command.by = "operator";
+  commanding_.push_back(commands_->send(command, [this, command](const CommandReply& reply) {
+    if (reply.error.empty()) orders_.push_back({command, reply});
+  }));
+}
+
+std::optional<Address> Cluster::leader() {
+  for (const Address& address : processes_.at("root")) {
+    const auto* root = world_.find<root::Root>(address);
+    if (root != nullptr && root->report().state == "leader") return address;
+  }
+  return std::nullopt;
+}
+
+void Cluster::print_reports() {
+  for (const char* role : {"ingest", "node", "merger", "root"}) {
+    for (const Address& address : processes_[role]) {
+      Report report = world_.find<Role>(address)->report();
+      fmt::print("{} {}: {}\n", address, report.state, fmt::join(report.problems, " | "));
+      for (const Report& part : report.parts) {
+        fmt::print("  {} {}: {}\n", part.name, part.state, fmt::join(part.problems, " | "));
+      }
+    }
+  }
+}
+
+bool Cluster::is_complete() {
+  for (size_t source = 0; source < receipts_.size(); ++source) {
+    if (receipts_[source].saved < script_.batches[source].size()) return false;
+  }
+  return std::ranges::all_of(processes_.at("gateway"), [&](const Address& address) {
+    const Book& book = world_.find<Viewer>(address)->follower.book();
+    return book.open.empty() && book.published > script_.pulses.rbegin()->first;
+  });
+}
+
+std::optional<Duration> Cluster::finish(Duration limit) {
+  const Instant from = world_.now();
+  if (!world_.run_until([&] { return is_complete(); }, limit)) return std::nullopt;
+  const Duration taken = world_.now() - from;
+  const auto answered = [&] { return std::ranges::none_of(commanding_, &Pending::waiting); };
+  const auto audited = [&] {
+    return world_.find<Viewer>("gateway-0")->follower.book().runs.empty();
+  };
+  bool settled = world_.run_until(answered, limit);
+  command({.kind = Command::Kind::kStopRun});
+  settled = settled && world_.run_until(answered, limit);
+  world_.run_for(200ms);
+  if (!settled || !world_.run_until([&] { return audited() && is_complete(); }, limit)) {
+    violations_.emplace_back("commands were not answered, or runs not finished and audited");
+    for (const auto& [id, run] : world_.find<Viewer>("gateway-0")->follower.book().runs) {
+      violations_.push_back(fmt::format("run {} from {} to {} is {}", id, run.plan.begin,
+                                        run.plan.end.value_or(Pulse::max()),
+                                        run.totals_at ? "not audited" : "not finished"));
+    }
+  }
+  return taken;
+}
+
+std::vector<std::string> Cluster::verdict() {
+  std::vector<Seen> stream;
+  const auto client = log::make_client(operator_, logs_.roster());
+  const auto reader = client->read(
+      {instrument_.frame_stream(), Offset{}, {.whole = true}}, [&](const log::Delivery& entry) {
+        stream.push_back({decode<Commit>(entry.head).value(),
+                          decode<CommitBody>(Bytes::join(entry.parts)).value()});
+        show(entry.offset, stream.back().commit);
+      });
+  if (shown_.empty() ||
+      !world_.run_until([&] { return stream.size() > shown_.rbegin()->first.value; }, 20s)) {
+    violations_.emplace_back("commits that viewers saw cannot be read again");
+  }
+  std::vector<std::string> all = violations_;
+  for (const Receipts& source : receipts_) {
+    std::ranges::copy(source.violations, std::back_inserter(all));
+  }
+  std::ranges::copy(judge(script_, orders_, stream), std::back_inserter(all));
+  return all;
+}
+
+}  // namespace halvard::system

@@ -1,0 +1,68 @@
+#pragma once
+
+#include "log/log_nodes.hpp"
+#include "sim/world.hpp"
+#include "system/judge.hpp"
+#include "system/player.hpp"
+
+namespace halvard::system {
+
+/// One instrument with every role of the data's path, its sources and two viewers, in a simulated
+/// world. All of it is the real protocol code.
+class Cluster {
+ public:
+  Cluster(uint64_t seed, size_t pulse_count);
+
+  /// Lets the sources join, and starts the script. Returns false if they could not.
+  [[nodiscard]] bool start();
+  /// Sends a command, and notes the answer for the judge.
+  void command(Command command);
+  /// Stops a run that is still open, and waits until everything is saved, complete and audited.
+  /// Returns how long it took for every window to be complete, or nothing if that never happened.
+  std::optional<Duration> finish(Duration limit);
+  /// Reads the frame stream afresh, and returns every broken promise.
+  std::vector<std::string> verdict();
+
+  const Instrument& instrument() const { return instrument_; }
+  const Script& script() const { return script_; }
+  Instant started_at() const { return start_.value(); }
+  /// When each frame first reached a viewer.
+  const std::vector<std::pair<Instant, Frame>>& arrivals() const { return arrivals_; }
+  /// By role.
+  const std::map<std::string, std::vector<Address>>& processes() const { return processes_; }
+  /// The root that publishes, if one does.
+  std::optional<Address> leader();
+  /// Prints what the roles of the tree say is wrong.
+  void print_reports();
+  sim::World& world() { return world_; }
+  sim::LogNodes& logs() { return logs_; }
+
+ private:
+  struct Viewer;
+
+  template <class RoleType>
+  void add_role(const std::string& role, const std::string& name, uint32_t index);
+  void add_tree();
+  void add_sources();
+  void add_viewer(const Address& address);
+  void show(Offset offset, const Commit& commit);
+  bool is_complete();
+
+  std::mt19937_64 random_;
+  Instrument instrument_;
+  Script script_;
+  std::optional<Instant> start_;
+  std::vector<Receipts> receipts_;
+  std::vector<Order> orders_;
+  std::map<Offset, Bytes> shown_;
+  std::vector<std::pair<Instant, Frame>> arrivals_;
+  std::vector<std::string> violations_;
+  std::map<std::string, std::vector<Address>> processes_;
+  sim::World world_;
+  sim::LogNodes logs_;
+  Env& operator_;
+  std::unique_ptr<CommandClient> commands_;
+  std::vector<Pending> commanding_;
+};
+
+}  // namespace halvard::system

@@ -1,0 +1,105 @@
+#include "system/script.hpp"
+
+#include "instrument/load.hpp"
+
+namespace halvard::system {
+namespace {
+
+constexpr std::string_view kDescription = R"(
+[[instrument]]
+name = "sim"
+pulse_hz = 60
+window_pulses = 6
+moderator_distance = 8
+processes = {{ workers = 6, nodes = 3, mergers = {} }}
+bank = [
+  {{ name = "left", width = 8, height = 8, first_id = 1, distance = 1, two_theta = [40, 80] }},
+  {{ name = "right", width = 8, height = 8, first_id = 101, distance = 1, two_theta = [90, 130] }},
+]
+monitor = [{{ name = "monitor", flight_path = 7 }}]
+sensor = [{{ name = "temperature", unit = "K" }}]
+histogram = [{{ name = "image" }}, {{ name = "tof", axis = "tof", range = [0, 16000], bins = 16 }}]
+)";
+
+std::vector<Event> draw_events(std::mt19937_64& random, const SourceSpec& source) {
+  const uint64_t most = std::array<uint64_t, 8>{1, 1, 20, 20, 20, 20, 20, 700}.at(random() % 8);
+  std::vector<Event> events(random() % most);
+  for (Event& event : events) {
+    // One id in 65 lies past the bank's end.
+    if (!source.banks.empty()) event.pixel = 1 + 100 * source.banks.front() + random() % 65;
+    event.tof_ns = static_cast<int32_t>(random() % 17'000'000);
+  }
+  return events;
+}
+
+Batch batch_of(Pulse pulse, const SourceSpec& source, const std::vector<Event>& events) {
+  std::vector<uint32_t> pixels;
+  std::vector<int32_t> tofs;
+  for (const Event& event : events) {
+    if (!source.banks.empty()) pixels.push_back(event.pixel);
+    tofs.push_back(event.tof_ns);
+  }
+  return event_batch(pulse, pixels, tofs);
+}
+
+/// One source's batches for a pulse. `previous` is the pulse before, unless there was a jump.
+std::vector<Batch> draw_batches(const SourceSpec& spec, SourceIndex source, Pulse pulse,
+                                bool continues, std::mt19937_64& random, Script& script) {
+  PulseTruth& truth = script.pulses[pulse];
+  if (spec.kind == SourceKind::kTiming) {
+    truth.vetoed = random() % 10 == 0;
+    return {{.pulses = {{pulse, static_cast<int64_t>(pulse.value), 0.25, truth.vetoed ? 1U : 0U}},
+             .closed = pulse + 1}};
+  }
+  if (spec.kind == SourceKind::kSensors) {
+    if (random() % 4 == 0) {
+      truth.readings.push_back({pulse, "temperature", static_cast<double>(random() % 300)});
+    }
+    return {{.readings = truth.readings, .closed = pulse + 1}};
+  }
+  truth.events[source] = draw_events(random, spec);
+  std::vector<Batch> batches{batch_of(pulse, spec, truth.events[source])};
+  if (continues) {
+    const std::vector<Event> stragglers = draw_events(random, spec);
+    std::ranges::copy(stragglers, std::back_inserter(script.pulses[pulse - 1].events[source]));
+    batches.push_back(batch_of(pulse - 1, spec, stragglers));
+  }
+  batches.back().closed = pulse;
+  return batches;
+}
+
+}  // namespace
+
+Instrument make_instrument(std::mt19937_64& random) {
+  Instrument instrument = parse_instrument(fmt::format(kDescription, random() % 4 == 0 ? 0 : 2));
+  instrument.barrier_pulses = 30;
+  instrument.stand_in = random() % 8 != 0;
+  return instrument;
+}
+
+Script make_script(const Instrument& instrument, std::mt19937_64& random, size_t pulse_count) {
+  Script script;
+  script.batches.resize(instrument.sources.size());
+  const size_t jump_at = random() % (2 * pulse_count);
+  Pulse pulse{9'100'000'000 + random() % 1000};
+  for (size_t i = 0; i < pulse_count; ++i, ++pulse) {
+    const bool jumps = i == 0 || i == jump_at;
+    if (jumps) pulse = pulse + random() % 1'000'000;
+    const Duration due = instrument.window_period() * (i + 1) / instrument.window_pulses;
+    for (SourceIndex source = 0; source < instrument.sources.size(); ++source) {
+      std::vector<TimedBatch>& batches = script.batches[source];
+      if (jumps) batches.push_back({due, {.closed = pulse, .jump = true}});
+      for (Batch& batch :
+           draw_batches(instrument.sources[source], source, pulse, !jumps, random, script)) {
+        batches.push_back({due, std::move(batch)});
+      }
+      if (i + 1 == pulse_count) batches.push_back({due, {.closed = pulse + 1, .sign_off = true}});
+    }
+  }
+  for (std::vector<TimedBatch>& batches : script.batches) {
+    for (size_t i = 0; i < batches.size(); ++i) batches[i].batch.cursor = encode(i + 1);
+  }
+  return script;
+}
+
+}  // namespace halvard::system

@@ -1,0 +1,42 @@
+#pragma once
+
+#include <map>
+#include <random>
+
+#include "instrument/instrument.hpp"
+#include "source/batch.hpp"
+
+namespace halvard::system {
+
+struct Event {
+  uint32_t pixel = 0;
+  int32_t tof_ns = 0;
+};
+
+/// All that happened in one pulse.
+struct PulseTruth {
+  bool vetoed = false;
+  /// By source.
+  std::map<SourceIndex, std::vector<Event>> events;
+  std::vector<Reading> readings;
+};
+
+struct TimedBatch {
+  /// From the start of the script.
+  Duration due{};
+  Batch batch;
+};
+
+/// What an instrument's sources will send. It has vetoed and empty pulses, unknown pixels, a jump
+/// in pulse IDs, and pulses that stay open while later ones are sent.
+struct Script {
+  std::map<Pulse, PulseTruth> pulses;
+  /// By source. Each batch's cursor is the number of batches up to and including it.
+  std::vector<std::vector<TimedBatch>> batches;
+};
+
+/// Two banks of 64 pixels with ids from 1 and from 101, a monitor and a sensor.
+Instrument make_instrument(std::mt19937_64& random);
+Script make_script(const Instrument& instrument, std::mt19937_64& random, size_t pulse_count);
+
+}  // namespace halvard::system

@@ -1,0 +1,188 @@
+#include "system/storm.hpp"
+
+#include "instrument/names.hpp"
+#include "system/cluster.hpp"
+
+namespace halvard::system {
+namespace {
+
+constexpr size_t kPulses = 240;
+constexpr Duration kStormLength = 4s;
+/// Promise 4.
+constexpr Duration kCorrectedWithin = 5s;
+
+class Storm {
+ public:
+  Storm(Cluster& cluster, StormOutcome& outcome, bool trace)
+      : cluster_(cluster), world_(cluster.world()), outcome_(outcome), trace_(trace) {}
+
+  void run() {
+    const Duration mean_gap = world_.between(40ms, 600ms);
+    const Instant end = world_.now() + kStormLength;
+    for (Duration at{}; at < kStormLength; at += world_.between({}, 1s)) {
+      world_.after(at, [this] { steer(); });
+    }
+    while (world_.now() < end) {
+      world_.run_for(std::min(world_.between({}, 2 * mean_gap), end - world_.now()));
+      strike();
+    }
+    *healed_ = true;
+    for (size_t node = 0; node < cluster_.logs().size(); ++node) mend_disk(node);
+    world_.heal();
+    note("healed");
+  }
+
+ private:
+  void note(const std::string& text) const {
+    if (trace_) fmt::print("{:8.3f} {}\n", to_seconds(world_.now() - cluster_.started_at()), text);
+  }
+
+  void steer() {
+    using Kind = Command::Kind;
+    const uint64_t choice = world_.below(8);
+    if (choice < 3) return cluster_.command({.kind = Kind::kStartRun, .name = "run"});
+    if (choice < 5) return cluster_.command({.kind = Kind::kStopRun});
+    if (choice < 6) {
+      const auto first = static_cast<uint32_t>(1 + world_.below(50));
+      return cluster_.command({.kind = Kind::kSetMask, .mask = {{first, first + 9}}});
+    }
+    const Axis axis{Quantity::kTimeOfFlight, 0, 16000, 2U << world_.below(4)};
+    cluster_.command({.kind = Kind::kSetHistogram,
+                      .histogram = {.name = fmt::format("extra{}", ++histograms_), .axis = axis},
+                      .backfill = true});
+  }
+
+  template <class Items>
+  const auto& pick(const Items& items) {
+    return *std::next(items.begin(), static_cast<ptrdiff_t>(world_.below(items.size())));
+  }
+
+  void fired(const std::string& kind, const std::string& role, const Address& victim,
+             std::function<void()> undo) {
+    ++outcome_.faults[kind + " " + role];
+    const Duration length = world_.between(5ms, world_.below(3) == 0 ? 3s : 400ms);
+    note(fmt::format("{} {} for {:.3f}", kind, victim, to_seconds(length)));
+    world_.after(length, [healed = healed_, undo = std::move(undo)] {
+      if (!*healed) undo();
+    });
+  }
+
+  void strike() {
+    const uint64_t choice = world_.below(40);
+    if (choice == 0) return lose_power();
+    if (choice == 1) {
+      world_.set_etcd_up(false);
+      return fired("stop", "etcd", "etcd", [this] { world_.set_etcd_up(true); });
+    }
+    if (choice == 2) return trouble_disk(world_.below(cluster_.logs().size()));
+    const auto& [role, addresses] = pick(cluster_.processes());
+    Address victim = pick(addresses);
+    if (role == "root" && world_.below(2) == 0) victim = cluster_.leader().value_or(victim);
+    if (choice < 14) return kill(role, victim);
+    if (choice < 24) {
+      world_.set_paused(victim, true);
+      return fired("pause", role, victim, [this, victim] { world_.set_paused(victim, false); });
+    }
+    if (choice < 28) {
+      world_.set_slow(victim, world_.between(1ms, 150ms));
+      return fired("slow", role, victim, [this, victim] { world_.set_slow(victim, {}); });
+    }
+    if (choice < 30) {
+      world_.reset_links(victim);
+      return fired("reset", role, victim, [] {});
+    }
+    cut(role, victim);
+  }
+
+  void kill(const std::string& role, const Address& victim) {
+    std::vector<Address> dead{victim};
+    const ProcessCounts& counts = cluster_.instrument().processes;
+    for (uint32_t worker = 0; role == "node" && worker < counts.workers; ++worker) {
+      if (victim.ends_with(node_name(node_of_worker(worker, counts.workers, counts.nodes)))) {
+        dead.push_back(cluster_.processes().at("worker")[worker]);
+      }
+    }
+    const bool silently = world_.below(3) == 0;
+    for (const Address& address : dead) world_.kill(address, silently);
+    // Promise 1 needs two disks to keep what they synced, so a storm wipes at most one.
+    const bool wipes = role == "log" && world_.below(2) == 0 && !std::exchange(wiped_, true);
+    if (wipes) cluster_.logs().replace_disk(std::stoul(victim.substr(victim.find('-') + 1)));
+    fired(wipes ? "wipe" : "kill", role, victim, [this, dead] {
+      for (const Address& address : dead) world_.restart(address);
+    });
+  }
+
+  void cut(const std::string& role, const Address& victim) {
+    const Address other = world_.below(2) == 0 ? "*" : pick(pick(cluster_.processes()).second);
+    const uint64_t ways = 1 + world_.below(3);
+    if ((ways & 1U) != 0) world_.cut(victim, other);
+    if ((ways & 2U) != 0) world_.cut(other, victim);
+    fired("cut", role, fmt::format("{} and {} (ways {})", victim, other, ways),
+          [this, victim, other] {
+            world_.mend(victim, other);
+            world_.mend(other, victim);
+          });
+  }
+
+  void trouble_disk(size_t node) {
+    sim::Disk& disk = cluster_.logs().disk(node);
+    const bool fills = world_.below(2) == 0;
+    if (fills) {
+      disk.space = store::Space::kFull;
+    } else {
+      disk.slowness = world_.between(10ms, 500ms);
+    }
+    fired(fills ? "fill" : "slow", "disk", cluster_.logs().address(node),
+          [this, node] { mend_disk(node); });
+  }
+
+  void mend_disk(size_t node) {
+    cluster_.logs().disk(node).space = store::Space::kPlenty;
+    cluster_.logs().disk(node).slowness = {};
+  }
+
+  void lose_power() {
+    for (const auto& [role, addresses] : cluster_.processes()) {
+      for (const Address& address : addresses) {
+        world_.kill(address, true);
+        fired("power", "all", address, [this, address = address] { world_.restart(address); });
+      }
+    }
+  }
+
+  Cluster& cluster_;
+  sim::World& world_;
+  StormOutcome& outcome_;
+  bool trace_;
+  bool wiped_ = false;
+  uint32_t histograms_ = 0;
+  std::shared_ptr<bool> healed_ = std::make_shared<bool>(false);
+};
+
+}  // namespace
+
+StormOutcome run_storm(uint64_t seed, bool trace) {
+  StormOutcome outcome;
+  Cluster cluster(seed, kPulses);
+  if (!cluster.start()) return {.violations = {"the cluster did not start"}};
+  Storm storm(cluster, outcome, trace);
+  storm.run();
+  const std::optional<Duration> taken = cluster.finish(60s);
+  outcome.violations = cluster.verdict();
+  if (!taken || *taken > kCorrectedWithin) {
+    outcome.violations.push_back(fmt::format("windows were still incomplete {:.1f} s after healing",
+                                             to_seconds(taken.value_or(60s))));
+  }
+  for (const auto& [at, frame] : cluster.arrivals()) {
+    outcome.partial_frames += frame.complete ? 0 : 1;
+    if (!trace) continue;
+    fmt::print("{:8.3f} frame {} run {} {}..{} events {} missing {}\n",
+               to_seconds(at - cluster.started_at()), frame.seq, frame.window.run,
+               frame.window.begin, frame.window.end, frame.events(), fmt::join(frame.missing, " "));
+  }
+  if (trace) cluster.print_reports();
+  outcome.fingerprint = cluster.world().fingerprint();
+  return outcome;
+}
+
+}  // namespace halvard::system

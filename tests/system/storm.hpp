@@ -1,0 +1,22 @@
+#pragma once
+
+#include <cstdint>
+#include <map>
+#include <string>
+#include <vector>
+
+namespace halvard::system {
+
+struct StormOutcome {
+  std::vector<std::string> violations;
+  /// How often each kind of fault hit each role.
+  std::map<std::string, uint64_t> faults;
+  uint64_t partial_frames = 0;
+  uint64_t fingerprint = 0;
+};
+
+/// Runs a cluster for a few simulated seconds of overlapping faults and live commands, all drawn
+/// from the seed, heals it, and judges what its clients saw. `trace` prints each step.
+StormOutcome run_storm(uint64_t seed, bool trace = false);
+
+}  // namespace halvard::system

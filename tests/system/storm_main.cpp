@@ -1,0 +1,30 @@
+// Runs the seeds from FIRST up to LAST. With one seed, it prints what happens.
+
+#include <spdlog/spdlog.h>
+
+#include "system/storm.hpp"
+
+int main(int argc, char** argv) {
+  if (argc < 2) {
+    fmt::print(stderr, "usage: storm_main FIRST [LAST]\n");
+    return 2;
+  }
+  const bool trace = argc == 2;
+  spdlog::set_level(trace ? spdlog::level::info : spdlog::level::off);
+  const uint64_t first = std::stoull(argv[1]);
+  const uint64_t last = trace ? first : std::stoull(argv[2]);
+  uint64_t failed = 0;
+  uint64_t faults = 0;
+  for (uint64_t seed = first; seed <= last; ++seed) {
+    const halvard::system::StormOutcome outcome = halvard::system::run_storm(seed, trace);
+    for (const auto& [kind, count] : outcome.faults) faults += count;
+    if (outcome.violations.empty()) continue;
+    ++failed;
+    for (size_t i = 0; i < (trace ? outcome.violations.size() : 1); ++i) {
+      fmt::print("seed {}: {}\n", seed, outcome.violations[i]);
+    }
+    std::fflush(stdout);
+  }
+  fmt::print("{} seeds, {} faults, {} failed\n", last - first + 1, faults, failed);
+  return failed == 0 ? 0 : 1;
+}

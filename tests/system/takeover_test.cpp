@@ -1,0 +1,105 @@
+// What one failure costs, in simulated time: these check the protocols' timers, not the machine.
+
+#include <gtest/gtest.h>
+#include <spdlog/spdlog.h>
+
+#include "system/cluster.hpp"
+
+namespace halvard::system {
+namespace {
+
+constexpr size_t kPulses = 300;
+
+struct Cost {
+  Duration longest_wait{};
+  Duration longest_gap{};
+  std::set<std::string> missing;
+};
+
+Cost cost_of(Cluster& cluster) {
+  EXPECT_TRUE(cluster.finish(30s));
+  const auto arrivals = cluster.arrivals();
+  EXPECT_EQ(cluster.verdict(), std::vector<std::string>{});
+  const auto& pulses = cluster.script().pulses;
+  const Instrument& instrument = cluster.instrument();
+  Cost cost;
+  std::optional<Instant> previous;
+  for (const auto& [at, frame] : arrivals) {
+    // A detector closes each pulse one period late, when its stragglers are in.
+    const auto played = std::distance(pulses.begin(), pulses.lower_bound(frame.window.end)) + 1;
+    const Instant closed =
+        cluster.started_at() + instrument.window_period() * played / instrument.window_pulses;
+    if (frame.complete) cost.longest_wait = std::max(cost.longest_wait, at - closed);
+    cost.longest_gap = std::max(cost.longest_gap, at - previous.value_or(at));
+    cost.missing.insert(frame.missing.begin(), frame.missing.end());
+    previous = at;
+  }
+  return cost;
+}
+
+/// Seeds whose instrument has mergers, and stand-ins or none.
+std::vector<uint64_t> seeds_with(bool stand_in, size_t count) {
+  std::vector<uint64_t> seeds;
+  for (uint64_t seed = 0; seeds.size() < count; ++seed) {
+    std::mt19937_64 random(seed);
+    const Instrument instrument = make_instrument(random);
+    if (instrument.stand_in == stand_in && instrument.processes.mergers > 0) seeds.push_back(seed);
+  }
+  return seeds;
+}
+
+using Fault = std::tuple<std::string, bool>;
+class OneFailure : public testing::TestWithParam<Fault> {};
+
+TEST_P(OneFailure, DelaysNoWindowPast250Milliseconds) {
+  spdlog::set_level(spdlog::level::off);
+  const auto& [role, pause] = GetParam();
+  for (const uint64_t seed : seeds_with(true, 6)) {
+    Cluster cluster(seed, kPulses);
+    ASSERT_TRUE(cluster.start());
+    sim::World& world = cluster.world();
+    world.run_for(world.between(1s, 1500ms));
+    const std::vector<Address>& all = cluster.processes().at(role);
+    const Address victim = role == "root" ? cluster.leader().value() : all[seed % all.size()];
+    pause ? world.set_paused(victim, true) : world.kill(victim);
+    world.run_for(2s);
+    world.heal();
+    const Cost cost = cost_of(cluster);
+    const Duration gap_allowed = role == "root" || role == "ingest" ? 400ms : 200ms;
+    EXPECT_LE(to_seconds(cost.longest_wait), 0.25) << "seed " << seed;
+    EXPECT_LE(to_seconds(cost.longest_gap), to_seconds(gap_allowed)) << "seed " << seed;
+  }
+}
+
+INSTANTIATE_TEST_SUITE_P(EachRole, OneFailure,
+                         testing::Combine(testing::Values("worker", "node", "merger", "root",
+                                                          "ingest", "log"),
+                                          testing::Bool()),
+                         [](const auto& fault) {
+                           return std::get<0>(fault.param) +
+                                  (std::get<1>(fault.param) ? "_paused" : "_killed");
+                         });
+
+TEST(NoFailure, GivesNoPartialFrame) {
+  Cluster cluster(seeds_with(true, 1).front(), kPulses);
+  ASSERT_TRUE(cluster.start());
+  const Cost cost = cost_of(cluster);
+  EXPECT_EQ(cost.missing, std::set<std::string>{});
+  EXPECT_LE(to_seconds(cost.longest_wait), 0.025);
+}
+
+TEST(WithoutStandIns, APausedWorkerAloneIsNamedWhileFramesGoOn) {
+  Cluster cluster(seeds_with(false, 1).front(), kPulses);
+  ASSERT_TRUE(cluster.start());
+  sim::World& world = cluster.world();
+  world.run_for(1s);
+  world.set_paused("sim/worker-004", true);
+  world.run_for(2s);
+  world.heal();
+  const Cost cost = cost_of(cluster);
+  EXPECT_EQ(cost.missing, std::set<std::string>{"worker-004"});
+  EXPECT_LE(to_seconds(cost.longest_gap), 0.2);
+}
+
+}  // namespace
+}  // namespace halvard::system
