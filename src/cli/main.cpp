@@ -3,6 +3,7 @@
 #include <map>
 
 #include "cli/command.hpp"
+#include "shell/process_setup.hpp"
 
 namespace halvard::cli {
 namespace {
@@ -41,6 +42,8 @@ Subcommand::Subcommand(const char* name, const char* summary,
 }  // namespace halvard::cli
 
 int main(int argc, char** argv) {
+  halvard::shell::allow_many_files();
+  halvard::shell::retain_freed_memory(halvard::shell::kUsualFreedMemory);
   try {
     return halvard::cli::run(argc, argv);
   } catch (const std::exception& error) {

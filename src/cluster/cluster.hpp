@@ -15,6 +15,7 @@ namespace halvard::cluster {
 struct Cluster {
   /// The `client.toml` itself.
   std::filesystem::path file;
+  std::filesystem::file_time_type written;
   Facility facility;
   shell::Credentials credentials;
   /// The data directory of the `halvard up` that wrote the file, and that `up`'s host.
@@ -39,9 +40,18 @@ struct Cluster {
   std::filesystem::path data_of(const Address& address) const { return data / address; }
   /// The id of a process of this host, if it is alive. It asks the kernel, and not the process.
   std::optional<int> pid_of(const Address& address) const;
+
+  /// Holds this host's sockets and locks.
+  std::filesystem::path run_directory() const { return data / "run"; }
 };
 
+/// The address of a host's `halvard up`.
+inline Address supervisor_address(std::string_view host) {
+  return "up-" + std::string(host);
+}
+
 /// Reads `file`, or if that is empty the file that `HALVARD_CLUSTER` names. Throws `Error`.
+/// A facility file that names its credentials serves too, for whoever holds the operator's key.
 Cluster load_cluster(const std::filesystem::path& file = {});
 
 }  // namespace halvard::cluster

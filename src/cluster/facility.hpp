@@ -1,8 +1,10 @@
 #pragma once
 
+#include <array>
 #include <cstdint>
 #include <filesystem>
 #include <map>
+#include <optional>
 #include <string>
 #include <string_view>
 #include <vector>
@@ -12,11 +14,15 @@
 
 namespace halvard::cluster {
 
+/// The roles in the order of starting. The first `kSharedRoles` serve all instruments.
+inline constexpr std::array<std::string_view, 9> kRoles{
+    "etcd", "log", "archiver", "gateway", "ingest", "root", "merger", "node", "worker"};
+inline constexpr size_t kSharedRoles = 4;
+
 /// One process of the cluster.
 struct Process {
-  /// `etcd`, `log`, `archiver`, `gateway`, `ingest`, `root`, `merger`, `node` or `worker`.
   std::string role;
-  /// Empty for the first four roles, which all instruments share.
+  /// Empty for a shared role.
   std::string instrument;
   uint32_t index = 0;
   std::string host;
@@ -28,6 +34,9 @@ struct Process {
   bool operator==(const Process&) const = default;
 };
 
+/// The shared roles have the first block of ports, and each instrument one of the next.
+inline constexpr uint32_t kPortsPerBlock = 400;
+
 /// The one host of a facility file that names none.
 inline constexpr std::string_view kLocalHost = "127.0.0.1";
 
@@ -38,13 +47,14 @@ struct Facility {
   uint32_t logs = 3;
   uint32_t archivers = 1;
   uint32_t gateways = 2;
-  /// How much disk each log node and each archiver may use. With 0, what its disk has.
+  /// How much disk each log node and each archiver may use. With 0, what its disk has free.
   uint64_t log_limit_bytes = 0;
   uint64_t archive_limit_bytes = 0;
 
   /// The hosts over which a role's processes are dealt, by `role` or by `instrument/role`.
   std::map<std::string, std::vector<std::string>> hosts;
-  /// Each process has a fixed port from here up. With 0, on one host, free ports are picked.
+  /// Each process has a fixed port from here up. It is 0 if no hosts are named: then processes use
+  /// Unix sockets, and free ports are picked for the gateways and ingests.
   uint16_t first_port = 0;
   /// The directory that `halvard init` made. If empty, `halvard up` makes its own.
   std::filesystem::path credentials;
@@ -56,10 +66,24 @@ struct Facility {
   /// Those of one role: of the named instrument, or the shared ones.
   std::vector<Process> processes(std::string_view role, std::string_view instrument = {}) const;
   std::vector<Address> addresses(std::string_view role, std::string_view instrument = {}) const;
-  log::Roster roster() const { return {addresses("log"), addresses("archiver")}; }
+  log::Roster roster() const;
   /// Each host once.
   std::vector<std::string> host_names() const;
+
+  /// Nothing if no process has this address.
+  std::optional<Process> find(std::string_view address) const;
+  /// The port for links, where ports are fixed. Appending instruments or processes moves none.
+  uint16_t port_of(const Process& process) const;
+  /// A gateway's port for HTTP, or the one on which an etcd member hears the others.
+  uint16_t second_port_of(const Process& process) const;
+
+ private:
+  uint32_t count_of(std::string_view role, std::string_view instrument) const;
+  Process place(std::string_view role, std::string_view instrument, uint32_t index) const;
 };
+
+/// The most processes of a role that the fixed ports have room for.
+uint32_t most_of(std::string_view role);
 
 /// Throws an `Error` with the file, the line and the cause.
 Facility load_facility(const std::filesystem::path& file);

@@ -145,8 +145,9 @@ bool Listener::screen(Connection& connection, bool member, const Message& messag
                                   message.type));
     return true;
   }
-  if (message.type != ReportRequest::kType) return false;
-  if (report) connection.send(Packet::of(report()));
+  const auto answer = answers.find(message.type);
+  if (answer == answers.end()) return false;
+  connection.send(answer->second(message));
   return true;
 }
 

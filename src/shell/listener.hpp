@@ -4,7 +4,6 @@
 #include <map>
 #include <memory>
 
-#include "runtime/role.hpp"
 #include "shell/connection.hpp"
 #include "shell/network.hpp"
 
@@ -21,7 +20,8 @@ class Listener {
   Listener& operator=(const Listener&) = delete;
 
   std::function<void(std::unique_ptr<Link>)> accept;
-  std::function<Report()> report;
+  /// The requests that are answered here, and never reach the role.
+  std::map<MessageType, std::function<Packet(const Message&)>> answers;
   /// While this is null, only members get in.
   const Access* access = nullptr;
 

@@ -6,6 +6,8 @@
 
 namespace halvard::shell {
 
+inline constexpr size_t kUsualFreedMemory = size_t{128} << 20;
+
 /// Makes `malloc` reuse large buffers, keeping up to about this much freed memory. By default it
 /// maps and unmaps each, and the page faults cost more than filling the buffer does.
 void retain_freed_memory(size_t bytes);

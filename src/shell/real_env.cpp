@@ -102,8 +102,12 @@ void RealEnv::on_signal(int signal, std::function<void()> callback) {
   await_signals(state_->signals.emplace_back(io(), signal), callback);
 }
 
+void RealEnv::answer(MessageType type, std::function<Packet(const Message&)> reply) {
+  state_->listening().answers[type] = std::move(reply);
+}
+
 void RealEnv::answer_reports(std::function<Report()> report) {
-  state_->listening().report = [this, report = std::move(report)] {
+  answer(ReportRequest::kType, [this, report = std::move(report)](const Message& /*request*/) {
     Report answer = report();
     if (answer.name.empty()) answer.name = address();
     answer.metrics.merge(usage_of(::getpid()));
@@ -112,8 +116,8 @@ void RealEnv::answer_reports(std::function<Report()> report) {
       answer.metrics["received_from_" + role + "_bytes_total"] =
           static_cast<double>(traffic.received);
     }
-    return answer;
-  };
+    return Packet::of(answer);
+  });
 }
 
 asio::io_context& RealEnv::io() {

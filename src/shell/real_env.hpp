@@ -32,6 +32,9 @@ class RealEnv final : public Env {
   void run();
   /// Runs callbacks until `done` holds, and returns false if `limit` or a `stop` comes first.
   bool run_until(const std::function<bool()>& done, Duration limit = Duration::max());
+  void run_for(Duration duration) {
+    run_until([] { return false; }, duration);
+  }
   /// May be called from any thread. `run` may be called again afterwards.
   void stop();
   /// May be called from any thread.
@@ -43,6 +46,8 @@ class RealEnv final : public Env {
   /// `pid`, `cpu_seconds_total`, `resident_bytes`, `private_bytes`, and for each role of peer
   /// `sent_to_<role>_bytes_total` and `received_from_<role>_bytes_total`.
   void answer_reports(std::function<Report()> report);
+  /// Listens, and answers each message of this type before the role sees it.
+  void answer(MessageType type, std::function<Packet(const Message&)> reply);
 
   /// For code with sockets of its own.
   boost::asio::io_context& io();

@@ -1,0 +1,28 @@
+#include <spdlog/spdlog.h>
+
+#include "cli/cluster_option.hpp"
+#include "cli/command.hpp"
+#include "cluster/roles.hpp"
+#include "shell/process_setup.hpp"
+
+namespace halvard::cli {
+namespace {
+
+/// Runs one process of the cluster. Only supervisors call it.
+const Subcommand kServe("serve", "", [](CLI::App& command) -> Action {
+  auto address = std::make_shared<std::string>();
+  command.add_option("address", *address)->required();
+  return [address, load = cluster_option(command)] {
+    shell::start_logging(*address);
+    try {
+      cluster::serve(load(), *address);
+    } catch (const std::runtime_error& error) {
+      spdlog::error("{}", error.what());
+      return 1;
+    }
+    return 0;
+  };
+});
+
+}  // namespace
+}  // namespace halvard::cli

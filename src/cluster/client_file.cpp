@@ -1,0 +1,83 @@
+#include "cluster/client_file.hpp"
+
+#include "base/error.hpp"
+#include "cluster/credentials.hpp"
+#include "cluster/facility_file.hpp"
+#include "instrument/strict_table.hpp"
+#include "shell/files.hpp"
+
+namespace halvard::cluster {
+namespace {
+
+constexpr int64_t kFormat = 1;
+
+toml::table client_table(const Cluster& cluster) {
+  toml::array gateways;
+  for (const std::string& url : cluster.gateway_urls()) gateways.push_back(url);
+  toml::table ingests;
+  toml::table sockets;
+  for (const Instrument& instrument : cluster.facility.instruments) {
+    toml::array ports;
+    toml::array paths;
+    for (const Address& ingest : cluster.facility.addresses("ingest", instrument.name)) {
+      const shell::Route route = cluster.route(ingest).value_or(shell::Route());
+      ports.push_back(fmt::format("{}:{}", route.host, route.port));
+      if (!route.socket.empty()) paths.push_back(route.socket.string());
+    }
+    if (paths.size() == ports.size()) sockets.insert(instrument.name, std::move(paths));
+    ingests.insert(instrument.name, std::move(ports));
+  }
+  toml::table ports;
+  for (const auto& [address, port] : cluster.ports) ports.insert(address, int64_t{port});
+
+  toml::table client{{"format", kFormat},
+                     {"token", cluster.credentials.token},
+                     {"authority", cluster.credentials.authority},
+                     {"gateways", gateways},
+                     {"ingests", ingests},
+                     {"sockets", sockets},
+                     {"ports", ports}};
+  if (cluster.credentials.member()) {
+    client.insert("certificate", cluster.credentials.certificate.string());
+    client.insert("key", cluster.credentials.key.string());
+    client.insert("data", cluster.data.string());
+    client.insert("host", cluster.host);
+  }
+  return client;
+}
+
+}  // namespace
+
+Cluster read_client_file(const toml::table& table, const std::filesystem::path& file) {
+  Cluster cluster{.file = file, .facility = load_facility(table)};
+  const toml::table* found = table["client"].as_table();
+  if (found == nullptr) {
+    if (cluster.facility.hosts.empty()) {
+      throw Error(
+          "{} is a facility file; name the client.toml that `halvard up` wrote in its data "
+          "directory",
+          file.string());
+    }
+    cluster.credentials = load_credentials(cluster.facility.credentials, kOperator);
+    return cluster;
+  }
+  const StrictTable client(*found, {"format", "token", "authority", "gateways", "ingests",
+                                    "sockets", "ports", "certificate", "key", "data", "host"});
+  client.integer("format", kFormat, kFormat);
+  cluster.credentials = {client.text("authority"), client.text("certificate", ""),
+                         client.text("key", ""), client.text("token", "")};
+  cluster.data = client.text("data", "");
+  cluster.host = client.text("host", "");
+  for (const auto& [address, port] : client.table("ports")) {
+    cluster.ports[Address(address.str())] = port.value_or(uint16_t{0});
+  }
+  return cluster;
+}
+
+void write_client_file(const Cluster& cluster, toml::table description) {
+  description.insert_or_assign("client", client_table(cluster));
+  shell::write_private_file(
+      cluster.file, "# Written by halvard. It holds a secret token.\n\n" + to_toml(description));
+}
+
+}  // namespace halvard::cluster

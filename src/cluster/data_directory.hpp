@@ -1,0 +1,16 @@
+#pragma once
+
+#include <filesystem>
+#include <string>
+
+#include "cluster/cluster.hpp"
+
+namespace halvard::cluster {
+
+/// Checks a facility file against what the directory already holds, picks ports, and writes
+/// `client.toml`, from which every process of this host then starts. With an empty `host` it looks
+/// for this machine among the file's. Throws `Error` if the file cannot be used.
+Cluster prepare_data_directory(const std::filesystem::path& facility_file,
+                               const std::filesystem::path& data, const std::string& host);
+
+}  // namespace halvard::cluster

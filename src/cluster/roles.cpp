@@ -1,0 +1,125 @@
+#include "cluster/roles.hpp"
+
+#include <fcntl.h>
+#include <spdlog/spdlog.h>
+#include <sys/stat.h>
+
+#include <csignal>
+
+#include "base/error.hpp"
+#include "blobs/server.hpp"
+#include "cluster/etcd_member.hpp"
+#include "cluster/node_process.hpp"
+#include "cluster/presence.hpp"
+#include "cluster/recipes.hpp"
+#include "cluster/spawn.hpp"
+#include "ingest/ingest.hpp"
+#include "log/node.hpp"
+#include "root/root.hpp"
+#include "shell/process_setup.hpp"
+#include "store/disk_store.hpp"
+#include "tree/merger.hpp"
+#include "worker/worker.hpp"
+
+namespace halvard::cluster {
+namespace {
+
+/// Workers and nodes are many, and their messages are small.
+constexpr size_t kLittleFreedMemory = size_t{4} << 20;
+constexpr Duration kOrphanCheckPause = 10s;
+
+class LogProcess final : public Role {
+ public:
+  LogProcess(shell::RealEnv& env, const Cluster& cluster)
+      : store_(open_store(env, cluster)),
+        blobs_(env, blobs::open_disk_shelf(cluster.data_of(env.address()) / "blobs")),
+        node_(log::make_node(env, *store_, cluster.facility.roster(),
+                             std::bind_front(&blobs::Server::adopt, &blobs_))) {}
+
+  Report report() const override {
+    Report report = node_->report();
+    blobs_.add_to(report);
+    return report;
+  }
+
+ private:
+  static std::unique_ptr<store::Store> open_store(shell::RealEnv& env, const Cluster& cluster) {
+    store::DiskOptions options{.directory = cluster.data_of(env.address())};
+    if (cluster.facility.log_limit_bytes != 0)
+      options.limit_bytes = cluster.facility.log_limit_bytes;
+    options.on_failure = [](const std::string& reason) {
+      throw Error("the disk has failed, and only a new process can use it again: {}", reason);
+    };
+    return store::open_disk_store(std::move(options), std::bind_front(&shell::RealEnv::post, &env));
+  }
+
+  std::unique_ptr<store::Store> store_;
+  blobs::Server blobs_;
+  std::unique_ptr<Role> node_;
+};
+
+class Unwired final : public Role {
+ public:
+  Report report() const override { return {}; }
+};
+
+/// Nobody can find or stop a process whose data directory has been deleted.
+void end_if_orphaned(shell::RealEnv& env, const shell::Descriptor& claim, Pending& timer) {
+  struct stat facts {};
+  if (::fstat(claim.get(), &facts) == 0 && facts.st_nlink == 0) env.stop();
+  timer = env.after(kOrphanCheckPause, [&] { end_if_orphaned(env, claim, timer); });
+}
+
+}  // namespace
+
+std::unique_ptr<Role> make_role(shell::RealEnv& env, const Cluster& cluster,
+                                const Process& process) {
+  const std::string& role = process.role;
+  if (role == "log") return std::make_unique<LogProcess>(env, cluster);
+  if (role == "archiver") return std::make_unique<Unwired>();
+  if (role == "gateway") return std::make_unique<Unwired>();
+  if (role == "node") return make_node_process(env, cluster, process);
+
+  const Instrument& instrument = cluster.facility.instrument(process.instrument);
+  const log::Roster roster = cluster.facility.roster();
+  if (role == "ingest") {
+    env.access();
+    return make_ingest(env, instrument, roster);
+  }
+  if (role == "root") return std::make_unique<root::Root>(env, instrument, roster, process.index);
+  if (role == "merger")
+    return std::make_unique<tree::Merger>(env, instrument, roster, process.index);
+  return std::make_unique<worker::Worker>(env, instrument, roster, process.index);
+}
+
+void serve(const Cluster& cluster, const Address& address) {
+  own_program();
+  const std::optional<Process> process = cluster.facility.find(address);
+  if (!process || process->host != cluster.host)
+    throw Error("{} does not run on this host", address);
+  const shell::Descriptor claim = claim_presence(cluster.run_directory(), address,
+                                                 Recipes(cluster, "/proc/self/exe").of(*process));
+  if (!claim) throw Error("{} is already running", address);
+
+  if (process->role == "etcd") {
+    shell::RealEnv env(address, cluster.network());
+    const std::vector<std::string> command = prepare_etcd_member(env, cluster, *process);
+    // etcd inherits the claim, and makes its sockets in its working directory.
+    ::fcntl(claim.get(), F_SETFD, 0);
+    std::filesystem::current_path(cluster.run_directory());
+    become(command);
+  }
+
+  const bool worker = process->role == "worker";
+  if (worker || process->role == "node") shell::retain_freed_memory(kLittleFreedMemory);
+  shell::RealEnv env(address, cluster.network());
+  for (const int signal : {SIGINT, SIGTERM}) env.on_signal(signal, [&env] { env.stop(); });
+  const std::unique_ptr<Role> role = make_role(env, cluster, *process);
+  if (!worker) env.answer_reports([&role] { return role->report(); });
+  Pending orphan_check;
+  end_if_orphaned(env, claim, orphan_check);
+  if (!worker) spdlog::info("started");
+  env.run();
+}
+
+}  // namespace halvard::cluster

@@ -1,0 +1,32 @@
+#pragma once
+
+#include <filesystem>
+#include <string>
+#include <vector>
+
+#include "base/time.hpp"
+
+namespace halvard::cluster {
+
+/// How long a process that was asked to end has, before it is killed.
+inline constexpr Duration kEndingGrace = 2s;
+
+/// Where this program was when it was first asked. An upgrade puts a new one at the same path.
+const std::filesystem::path& own_program();
+
+/// Starts a child with no input, and returns its id. Its output is appended to `log`, or if that is
+/// empty goes where this process's goes. Throws `Error`.
+int spawn(const std::filesystem::path& program, std::vector<std::string> arguments,
+          const std::filesystem::path& log);
+/// Turns this process into another program, which is looked up in `PATH`. Throws `Error`.
+[[noreturn]] void become(std::vector<std::string> command);
+
+/// Works on a paused process too.
+void ask_to_end(int pid);
+/// Clears away the children that have ended, logging crashes. Returns whether any is still alive.
+bool reap_children();
+
+/// Ends every process that is present in a run directory but `halvard up`, and waits for them.
+void end_everything(const std::filesystem::path& run);
+
+}  // namespace halvard::cluster

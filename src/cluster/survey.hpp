@@ -1,0 +1,46 @@
+#pragma once
+
+#include <functional>
+#include <memory>
+#include <optional>
+#include <vector>
+
+#include "cluster/cluster.hpp"
+#include "runtime/role.hpp"
+#include "shell/real_env.hpp"
+
+namespace halvard::cluster {
+
+struct Finding {
+  /// A host's `halvard up` has the role `up`.
+  Process process;
+  std::optional<int> pid;
+  /// Whether the report is the process's own. If not, its state is `dead`, `paused`, `starting` or
+  /// `unreachable`, and its problems say what is being done.
+  bool answered = false;
+  Report report;
+};
+
+struct Survey {
+  std::vector<Finding> processes;
+  /// One for each of their hosts.
+  std::vector<Finding> supervisors;
+};
+
+/// Asks processes how they are, and waits at most `limit` for those that do not answer; not at all
+/// for one that is known to be paused. A worker is asked through its node, which must be listed
+/// too. Dropping the result cancels it. `cluster` outlives it.
+[[nodiscard]] std::shared_ptr<void> start_survey(shell::RealEnv& env, const Cluster& cluster,
+                                                 std::vector<Process> processes, Duration limit,
+                                                 std::function<void(Survey)> done);
+
+/// The same, running `env` until it is done.
+Survey survey(shell::RealEnv& env, const Cluster& cluster, std::vector<Process> processes,
+              Duration limit = 1s);
+
+/// What the kernel knows of a process of this host: `alive`, `paused` or `dead`, and its usage.
+Report observe(const Cluster& cluster, const Address& address);
+
+Process node_of(const Facility& facility, const Process& worker);
+
+}  // namespace halvard::cluster

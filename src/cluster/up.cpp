@@ -1,0 +1,237 @@
+#include "cluster/up.hpp"
+
+#include <spdlog/spdlog.h>
+#include <sys/prctl.h>
+
+#include <algorithm>
+#include <csignal>
+
+#include "base/error.hpp"
+#include "cluster/data_directory.hpp"
+#include "cluster/etcd_member.hpp"
+#include "cluster/facility_file.hpp"
+#include "cluster/orders.hpp"
+#include "cluster/presence.hpp"
+#include "cluster/spawn.hpp"
+#include "cluster/supervisor.hpp"
+#include "cluster/survey.hpp"
+#include "shell/process_setup.hpp"
+
+namespace halvard::cluster {
+namespace {
+
+namespace fs = std::filesystem;
+
+constexpr Duration kSurveyLimit = 1s;
+constexpr Duration kReadyPause = 50ms;
+constexpr Duration kProgressPause = 10s;
+/// A fresh start fails when a process has ended this many times in a row.
+constexpr uint32_t kHopelessExits = 6;
+constexpr Duration kHousekeepingPause = 2s;
+/// A log that passes this replaces its `.old` copy, and starts again.
+constexpr uintmax_t kMaxLogBytes = uintmax_t{8} << 20;
+
+std::string last_line_of(const fs::path& file) {
+  std::string text = fs::exists(file) ? shell::read_file(file) : "";
+  text.erase(text.find_last_not_of('\n') + 1);
+  return text.substr(text.rfind('\n') + 1);
+}
+
+class Up {
+ public:
+  Up(UpOptions options, Cluster cluster, std::function<void(const Cluster&)> on_ready)
+      : options_(std::move(options)), cluster_(std::move(cluster)), on_ready_(std::move(on_ready)) {
+    for (const int signal : {SIGINT, SIGTERM, SIGHUP})
+      env_.on_signal(signal, [this] { env_.stop(); });
+    env_.answer_reports([this] { return report(); });
+    take_orders(env_, [this](const Order& order) {
+      if (order.kind != Order::Kind::kReload) throw Error("that order is for a node");
+      cluster_ = prepare_data_directory(options_.facility_file, options_.data, cluster_.host);
+      spdlog::info("read {} again", options_.facility_file.string());
+      apply();
+    });
+  }
+
+  void run(bool fresh) {
+    fresh_ = fresh;
+    apply();
+    await_ready();
+    keep_house();
+    env_.run();
+  }
+
+ private:
+  fs::path logs() const { return cluster_.data / "logs"; }
+
+  void apply() {
+    own_ = cluster_.facility.processes();
+    std::erase_if(own_, [&](const Process& process) { return process.host != cluster_.host; });
+    std::vector<Process> children = own_;
+    std::erase_if(children, [](const Process& process) { return process.role == "worker"; });
+    supervisor_.supervise(cluster_, children, own_program());
+    end_strays();
+  }
+
+  /// Those that the file no longer places here. Nodes go first, since they restart their workers.
+  void end_strays() {
+    std::vector<Address> addresses = claimed_addresses(cluster_.run_directory());
+    std::ranges::sort(addresses);
+    bool any = false;
+    for (const Address& address : addresses) {
+      const std::optional<Process> process = cluster_.facility.find(address);
+      if (address == kUpPresence || (process && process->host == cluster_.host)) continue;
+      if (const std::optional<int> pid = cluster_.pid_of(address)) {
+        spdlog::info("ending {}, which no longer belongs on this host", address);
+        ::kill(*pid, SIGKILL);
+        any = true;
+      }
+    }
+    if (any || supervisor_.replacements_left() > 0)
+      strays_ = env_.after(1s, [this] { end_strays(); });
+  }
+
+  void probe(const Process& process, const std::function<void(bool)>& done) {
+    probe_ = start_survey(env_, cluster_, {process}, kSurveyLimit, [done](const Survey& found) {
+      const Finding& finding = found.processes.front();
+      const auto left = finding.report.metrics.find("replacements_left");
+      done(finding.answered && finding.report.state != "starting" &&
+           finding.report.problems.empty() &&
+           (left == finding.report.metrics.end() || left->second == 0));
+    });
+  }
+
+  Report report() const {
+    Report report;
+    supervisor_.add_to(report);
+    report.metrics[kFoundedMetric] = fs::exists(founded_marker(cluster_)) ? 1 : 0;
+    for (const Process& process : own_)
+      report.parts.push_back(observe(cluster_, process.address()));
+    return report;
+  }
+
+  /// A host of a larger cluster does not wait for the others, which may be started after it.
+  bool is_ready(const Finding& finding, const Survey& found) const {
+    const Process& process = finding.process;
+    if (!fresh_ && finding.pid && !finding.answered && finding.report.state != "starting")
+      return true;
+    if (cluster_.facility.host_names().size() > 1)
+      return process.role == "etcd" ? finding.pid.has_value() : finding.answered;
+    if (!finding.answered || !fresh_) return finding.answered;
+    if (process.role == "etcd") return finding.report.problems.empty();
+    return process.role != "root" ||
+           std::ranges::any_of(found.processes, [&](const Finding& other) {
+             return other.process.instrument == process.instrument &&
+                    other.report.state == "leader";
+           });
+  }
+
+  void await_ready() {
+    readiness_ = start_survey(env_, cluster_, own_, kSurveyLimit, [this](const Survey& found) {
+      note_founding(found);
+      std::vector<const Finding*> late;
+      for (const Finding& finding : found.processes) {
+        if (!is_ready(finding, found)) late.push_back(&finding);
+      }
+      if (late.empty()) return on_ready_(cluster_);
+      for (const Finding* finding : late) give_up_if_hopeless(finding->report.name);
+      if (env_.now() >= next_progress_) {
+        next_progress_ = env_.now() + kProgressPause;
+        const Report& first = late.front()->report;
+        spdlog::info("waiting for {} processes, first {} ({}). {}", late.size(), first.name,
+                     first.state, fmt::join(first.problems, " "));
+      }
+      ready_step_ = env_.after(kReadyPause + own_.size() * 200us, [this] { await_ready(); });
+    });
+  }
+
+  void give_up_if_hopeless(const Address& address) const {
+    if (!fresh_ || supervisor_.quick_exits(address) < kHopelessExits) return;
+    const fs::path log = logs() / (flat_name(address) + ".log");
+    throw Error("{} cannot start. The last line of {} is:\n{}", address, log.string(),
+                last_line_of(log));
+  }
+
+  void note_founding(const Survey& found) const {
+    const auto has_leader = [](const Finding& finding) {
+      return finding.process.role == "etcd" && finding.answered && finding.report.problems.empty();
+    };
+    if (fs::exists(founded_marker(cluster_)) || std::ranges::none_of(found.processes, has_leader))
+      return;
+    shell::write_private_file(founded_marker(cluster_), "");
+  }
+
+  void keep_house() {
+    house_step_ = env_.after(kHousekeepingPause, [this] { keep_house(); });
+    std::error_code ignored;
+    for (const fs::directory_entry& log : fs::directory_iterator(logs(), ignored)) {
+      if (log.path().extension() != ".log" || log.file_size(ignored) < kMaxLogBytes) continue;
+      fs::copy_file(log, log.path().string() + ".old", fs::copy_options::overwrite_existing,
+                    ignored);
+      fs::resize_file(log, 0, ignored);
+    }
+    const std::vector<Process> members = cluster_.facility.processes("etcd");
+    if (fs::exists(founded_marker(cluster_)) ||
+        std::ranges::count(members, cluster_.host, &Process::host) == 0) {
+      return;
+    }
+    founding_ = start_survey(env_, cluster_, members, kSurveyLimit,
+                             [this](const Survey& found) { note_founding(found); });
+  }
+
+  UpOptions options_;
+  Cluster cluster_;
+  std::function<void(const Cluster&)> on_ready_;
+  shell::RealEnv env_{supervisor_address(cluster_.host), cluster_.network()};
+  Supervisor supervisor_{env_, logs(), std::bind_front(&Up::probe, this)};
+  std::vector<Process> own_;
+  /// Whether nothing was running before.
+  bool fresh_ = true;
+  Instant next_progress_ = env_.now() + kProgressPause;
+  std::shared_ptr<void> readiness_;
+  std::shared_ptr<void> probe_;
+  std::shared_ptr<void> founding_;
+  Pending ready_step_;
+  Pending house_step_;
+  Pending strays_;
+};
+
+}  // namespace
+
+void run_up(UpOptions options, const std::function<void(const Cluster&)>& on_ready) {
+  own_program();
+  // A wrong file is refused before anything is made.
+  load_facility(options.facility_file);
+  options.data = fs::weakly_canonical(fs::absolute(options.data));
+  const fs::path run = options.data / "run";
+  if (!fs::exists(options.data)) shell::make_private_directory(options.data);
+  shell::make_private_directory(run);
+  const shell::Descriptor claim = claim_presence(run, kUpPresence, 0);
+  if (!claim) {
+    throw Error("{} is in use by another `halvard up` (pid {})", options.data.string(),
+                find_presence(run, kUpPresence).value_or(Presence()).pid);
+  }
+  const bool fresh = std::ranges::none_of(claimed_addresses(run), [&](const Address& address) {
+    return address != kUpPresence && find_presence(run, address);
+  });
+  if (fresh) fs::remove_all(run / "programs");
+  Cluster cluster = prepare_data_directory(options.facility_file, options.data, options.host);
+  shell::make_private_directory(options.data / "logs");
+
+  // The workers of a node that dies then become this process's children, and leave no zombies.
+  ::prctl(PR_SET_CHILD_SUBREAPER, 1);
+  std::exception_ptr failure;
+  {
+    Up up(std::move(options), std::move(cluster), on_ready);
+    try {
+      up.run(fresh);
+    } catch (const std::exception&) {
+      // Processes that were running before are not this one's to end because of its own trouble.
+      if (!fresh) throw;
+      failure = std::current_exception();
+    }
+    end_everything(run);
+  }
+  if (failure) std::rethrow_exception(failure);
+}
+
+}  // namespace halvard::cluster
