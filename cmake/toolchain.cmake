@@ -1,6 +1,9 @@
 # Contraction is off so that an event's bin is the same on every CPU and in every build.
 add_compile_options(-Wall -Wextra -Werror -Wno-missing-field-initializers -ffp-contract=off)
 set(CMAKE_CXX_FLAGS_RELEASE "-O2 -g1")
+# The shared source library is made from the same objects as the program.
+set(CMAKE_POSITION_INDEPENDENT_CODE ON)
+add_compile_options(-fno-semantic-interposition)
 
 if(HALVARD_SANITIZE)
   set(CMAKE_CXX_FLAGS_RELEASE "-O1 -g1")

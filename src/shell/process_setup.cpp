@@ -89,4 +89,12 @@ std::map<std::string, double> usage_of(int pid) {
           {"private_bytes", (resident - shared) * page}};
 }
 
+std::optional<int> parent_of(int pid) {
+  std::ifstream status(fmt::format("/proc/{}/status", pid));
+  for (std::string word; status >> word;) {
+    if (int parent = 0; word == "PPid:" && status >> parent) return parent;
+  }
+  return std::nullopt;
+}
+
 }  // namespace halvard::shell

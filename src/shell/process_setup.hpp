@@ -2,6 +2,7 @@
 
 #include <cstddef>
 #include <map>
+#include <optional>
 #include <string>
 
 namespace halvard::shell {
@@ -21,5 +22,6 @@ void start_logging(const std::string& process);
 
 /// `pid`, `cpu_seconds_total`, `resident_bytes` and `private_bytes`. Empty if there is no process.
 std::map<std::string, double> usage_of(int pid);
+std::optional<int> parent_of(int pid);
 
 }  // namespace halvard::shell
