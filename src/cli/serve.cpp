@@ -9,7 +9,7 @@ namespace halvard::cli {
 namespace {
 
 /// Runs one process of the cluster. Only supervisors call it.
-const Subcommand kServe("serve", "", [](CLI::App& command) -> Action {
+Action define_serve(CLI::App& command) {
   auto address = std::make_shared<std::string>();
   command.add_option("address", *address)->required();
   return [address, load = cluster_option(command)] {
@@ -22,7 +22,9 @@ const Subcommand kServe("serve", "", [](CLI::App& command) -> Action {
     }
     return 0;
   };
-});
+}
+
+const Subcommand kServe("serve", "", define_serve);
 
 }  // namespace
 }  // namespace halvard::cli

@@ -129,15 +129,16 @@ int show_status(const cluster::Cluster& cluster, const Options& options) {
   return 0;
 }
 
-const Subcommand kStatus(
-    "status", "Say what is running, and what is wrong", [](CLI::App& command) -> Action {
-      auto options = std::make_shared<Options>();
-      command.add_option("instrument", options->instrument,
-                         "Only this instrument and the shared roles");
-      CLI::Option* json = command.add_flag("--json", options->json, "List every process, as JSON");
-      command.add_flag("--metrics", options->metrics, "Add each process's metrics")->needs(json);
-      return [options, load = cluster_option(command)] { return show_status(load(), *options); };
-    });
+Action define_status(CLI::App& command) {
+  auto options = std::make_shared<Options>();
+  command.add_option("instrument", options->instrument,
+                     "Only this instrument and the shared roles");
+  CLI::Option* json = command.add_flag("--json", options->json, "List every process, as JSON");
+  command.add_flag("--metrics", options->metrics, "Add each process's metrics")->needs(json);
+  return [options, load = cluster_option(command)] { return show_status(load(), *options); };
+}
+
+const Subcommand kStatus("status", "Say what is running, and what is wrong", define_status);
 
 }  // namespace
 }  // namespace halvard::cli

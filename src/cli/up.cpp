@@ -25,63 +25,65 @@ void announce(const cluster::Cluster& cluster) {
       stderr);
 }
 
-const Subcommand kUp(
-    "up", "Run this host's part of a cluster, until interrupted", [](CLI::App& command) -> Action {
-      auto options = std::make_shared<cluster::UpOptions>();
-      command.add_option("config", options->facility_file, "The facility file")
-          ->required()
-          ->type_name("FILE");
-      command
-          .add_option("--data", options->data, "Where to keep the data; the same directory resumes")
-          ->required()
-          ->type_name("DIR");
-      command.add_option("--host", options->host,
-                         "Which of the file's hosts to be (default: the one that is this machine)");
-      return [options] {
-        shell::start_logging("up");
-        std::signal(SIGPIPE, SIG_IGN);
-        cluster::run_up(*options, announce);
-        return 0;
-      };
-    });
+Action define_up(CLI::App& command) {
+  auto options = std::make_shared<cluster::UpOptions>();
+  command.add_option("config", options->facility_file, "The facility file")
+      ->required()
+      ->type_name("FILE");
+  command.add_option("--data", options->data, "Where to keep the data; the same directory resumes")
+      ->required()
+      ->type_name("DIR");
+  command.add_option("--host", options->host,
+                     "Which of the file's hosts to be (default: the one that is this machine)");
+  return [options] {
+    shell::start_logging("up");
+    std::signal(SIGPIPE, SIG_IGN);
+    cluster::run_up(*options, announce);
+    return 0;
+  };
+}
+
+const Subcommand kUp("up", "Run this host's part of a cluster, until interrupted", define_up);
+
+Action define_down(CLI::App& command) {
+  return [load = cluster_option(command)] {
+    const cluster::Cluster cluster = load();
+    if (cluster.data.empty())
+      throw Error("this needs the client.toml in the host's data directory");
+    if (const auto up = cluster.pid_of(cluster::kUpPresence)) cluster::ask_to_end(*up);
+    shell::RealEnv env("down", cluster.network());
+    for (int tries = 0; tries < 600 && cluster.pid_of(cluster::kUpPresence); ++tries) {
+      env.run_for(50ms);
+    }
+    cluster::end_everything(cluster.run_directory());
+    return 0;
+  };
+}
 
 const Subcommand kDown("down", "Stop this host's processes, whether or not `up` is running",
-                       [](CLI::App& command) -> Action {
-                         return [load = cluster_option(command)] {
-                           const cluster::Cluster cluster = load();
-                           if (cluster.data.empty())
-                             throw Error("this needs the client.toml in the host's data directory");
-                           if (const auto up = cluster.pid_of(cluster::kUpPresence))
-                             cluster::ask_to_end(*up);
-                           shell::RealEnv env("down", cluster.network());
-                           for (int tries = 0; tries < 600 && cluster.pid_of(cluster::kUpPresence);
-                                ++tries) {
-                             env.run_for(50ms);
-                           }
-                           cluster::end_everything(cluster.run_directory());
-                           return 0;
-                         };
-                       });
+                       define_down);
 
-const Subcommand kReload(
-    "reload", "Apply a changed facility file or program, one process at a time",
-    [](CLI::App& command) -> Action {
-      auto all = std::make_shared<bool>(false);
-      command.add_flag("--all", *all,
-                       "On every host in turn, each of which reads its own copy of the file");
-      return [all, load = cluster_option(command)] {
-        const cluster::Cluster cluster = load();
-        shell::RealEnv env("reload", cluster.network());
-        for (const std::string& host : *all || cluster.host.empty() ? cluster.facility.host_names()
-                                                                    : std::vector{cluster.host}) {
-          cluster::reload_host(env, host, [&host](size_t left) {
-            fmt::print("{}: {} processes left to replace\n", host, left);
-            std::fflush(stdout);
-          });
-        }
-        return 0;
-      };
-    });
+Action define_reload(CLI::App& command) {
+  auto all = std::make_shared<bool>(false);
+  command.add_flag("--all", *all,
+                   "On every host in turn, each of which reads its own copy of the file");
+  return [all, load = cluster_option(command)] {
+    const cluster::Cluster cluster = load();
+    shell::RealEnv env("reload", cluster.network());
+    for (const std::string& host :
+         *all || cluster.host.empty() ? cluster.facility.host_names() : std::vector{cluster.host}) {
+      cluster::reload_host(env, host, [&host](size_t left) {
+        fmt::print("{}: {} processes left to replace\n", host, left);
+        std::fflush(stdout);
+      });
+    }
+    return 0;
+  };
+}
+
+const Subcommand kReload("reload",
+                         "Apply a changed facility file or program, one process at a time",
+                         define_reload);
 
 }  // namespace
 }  // namespace halvard::cli

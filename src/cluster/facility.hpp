@@ -47,8 +47,9 @@ struct Facility {
   uint32_t logs = 3;
   uint32_t archivers = 1;
   uint32_t gateways = 2;
-  /// How much disk each log node and each archiver may use. With 0, what its disk has free.
-  uint64_t log_limit_bytes = 0;
+  /// How much disk each log node may use.
+  uint64_t log_limit_bytes = 16'000'000'000;
+  /// The same for each archiver. With 0, what its disk has free.
   uint64_t archive_limit_bytes = 0;
 
   /// The hosts over which a role's processes are dealt, by `role` or by `instrument/role`.

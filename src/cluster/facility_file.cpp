@@ -131,11 +131,11 @@ Facility load_facility(const toml::table& file) {
   facility.logs = cluster.count("logs", 3, most_of("log"), facility.logs);
   facility.archivers = cluster.count("archivers", 0, most_of("archiver"), facility.archivers);
   facility.gateways = cluster.count("gateways", 1, most_of("gateway"), facility.gateways);
-  const auto limit = [&](std::string_view key) {
-    return static_cast<uint64_t>(1e9 * cluster.number(key, kLeastLimitGb, 1e9, 0));
-  };
-  facility.log_limit_bytes = limit("log_limit_gb");
-  facility.archive_limit_bytes = limit("archive_limit_gb");
+  for (const auto& [key, bytes] : {std::pair{"log_limit_gb", &facility.log_limit_bytes},
+                                   {"archive_limit_gb", &facility.archive_limit_bytes}}) {
+    if (cluster.has(key))
+      *bytes = static_cast<uint64_t>(1e9 * cluster.number(key, kLeastLimitGb, 1e9));
+  }
   if (cluster.has("credentials")) facility.credentials = cluster.path("credentials");
   load_hosts(cluster.table("hosts"), kPlacedRoles, {}, facility);
 

@@ -65,6 +65,7 @@ std::vector<Address> claimed_addresses(const fs::path& run) {
     if (entry.path().extension() != kSuffix) continue;
     std::ranges::replace(addresses.emplace_back(entry.path().stem()), kFlatSlash, '/');
   }
+  std::ranges::sort(addresses);
   return addresses;
 }
 

@@ -29,7 +29,7 @@ std::string flat_name(Address address);
 shell::Descriptor claim_presence(const std::filesystem::path& run, const Address& address,
                                  uint32_t recipe);
 std::optional<Presence> find_presence(const std::filesystem::path& run, const Address& address);
-/// Every address that has ever been claimed here.
+/// Every address that has ever been claimed here, sorted, which puts nodes before workers.
 std::vector<Address> claimed_addresses(const std::filesystem::path& run);
 
 /// Whether a signal or a debugger has stopped the process.

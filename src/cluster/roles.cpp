@@ -44,9 +44,8 @@ class LogProcess final : public Role {
 
  private:
   static std::unique_ptr<store::Store> open_store(shell::RealEnv& env, const Cluster& cluster) {
-    store::DiskOptions options{.directory = cluster.data_of(env.address())};
-    if (cluster.facility.log_limit_bytes != 0)
-      options.limit_bytes = cluster.facility.log_limit_bytes;
+    store::DiskOptions options{.directory = cluster.data_of(env.address()),
+                               .limit_bytes = cluster.facility.log_limit_bytes};
     options.on_failure = [](const std::string& reason) {
       throw Error("the disk has failed, and only a new process can use it again: {}", reason);
     };

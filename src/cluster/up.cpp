@@ -74,10 +74,8 @@ class Up {
 
   /// Those that the file no longer places here. Nodes go first, since they restart their workers.
   void end_strays() {
-    std::vector<Address> addresses = claimed_addresses(cluster_.run_directory());
-    std::ranges::sort(addresses);
     bool any = false;
-    for (const Address& address : addresses) {
+    for (const Address& address : claimed_addresses(cluster_.run_directory())) {
       const std::optional<Process> process = cluster_.facility.find(address);
       if (address == kUpPresence || (process && process->host == cluster_.host)) continue;
       if (const std::optional<int> pid = cluster_.pid_of(address)) {

@@ -1,0 +1,66 @@
+#include <fmt/format.h>
+
+#include "cli/command.hpp"
+#include "cluster/advice.hpp"
+#include "instrument/load.hpp"
+
+namespace halvard::cli {
+namespace {
+
+constexpr double kSecondsPerDay = 24 * 3600;
+
+struct Options {
+  std::filesystem::path file;
+  double rate = 40e6;
+};
+
+void print_load(const cluster::Facility& facility, double rate) {
+  fmt::print("\nWith every instrument at {:g} M events/s, and without viewers, at most about:\n",
+             rate / 1e6);
+  fmt::print("{:20} {:>9} {:>10} {:>10} {:>10} {:>15}\n", "host", "processes", "in Gbit/s",
+             "out Gbit/s", "log MB/s", "archive GB/day");
+  double log_writes = 0;
+  for (const auto& [host, load] : cluster::estimate_load(facility, rate)) {
+    fmt::print("{:20} {:9} {:10.2f} {:10.2f} {:10.1f} {:15.0f}\n", host, load.processes,
+               load.network_in * 8e-9, load.network_out * 8e-9, load.log_writes / 1e6,
+               load.archive_writes * kSecondsPerDay / 1e9);
+    log_writes += load.log_writes;
+  }
+  fmt::print("If the archive stops, the log nodes fill in {:.0f} s.\n",
+             static_cast<double>(facility.log_limit_bytes) * facility.logs / log_writes);
+}
+
+int check(const Options& options) {
+  const cluster::Facility facility = cluster::load_facility(options.file);
+  for (const Instrument& instrument : facility.instruments) check_pixel_files(instrument);
+  fmt::print("{} is valid. Instruments: {}. Hosts: {}. Processes: {}.\n", options.file.string(),
+             facility.instruments.size(), facility.host_names().size(),
+             facility.processes().size());
+  if (facility.first_port != 0) {
+    fmt::print(
+        "The hosts must reach each other on TCP ports {} to {}.\n", facility.first_port,
+        facility.first_port + (facility.instruments.size() + 1) * cluster::kPortsPerBlock - 1);
+  }
+  for (const std::string& warning : cluster::placement_warnings(facility)) {
+    fmt::print("warning: {}\n", warning);
+  }
+  print_load(facility, options.rate);
+  return 0;
+}
+
+Action define(CLI::App& command) {
+  auto options = std::make_shared<Options>();
+  command.add_option("config", options->file, "The facility file")->required()->type_name("FILE");
+  command.add_option("--rate", options->rate, "Events a second at each instrument (default: 40M)")
+      ->transform(
+          CLI::AsNumberWithUnit(std::map<std::string, double>{{"k", 1e3}, {"m", 1e6}, {"g", 1e9}}))
+      ->check(CLI::Range(1.0, 1e12));
+  return [options] { return check(*options); };
+}
+
+const Subcommand kCheck("check",
+                        "Check a facility file, and estimate the disk and network that it needs",
+                        define);
+
+}  // namespace
+}  // namespace halvard::cli
