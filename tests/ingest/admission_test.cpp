@@ -1,0 +1,153 @@
+#include <gmock/gmock.h>
+
+#include <cmath>
+
+#include "ingest/rig.hpp"
+
+namespace halvard::sim {
+namespace {
+
+using testing::ElementsAre;
+using testing::HasSubstr;
+
+class Admission : public testing::Test {
+ protected:
+  Admission() {
+    rig.play(timing, 1000, 1006);
+    rig.send(left, {.closed = {1000}});
+  }
+
+  /// The batch is refused for `cause`, moves nothing, and does not stop the source.
+  void expect_refused(Life& life, const std::string& name, Batch batch, const std::string& cause) {
+    const size_t entries = rig.stream(name).size();
+    const Pulse closed = rig.stream(name).back().record.closed;
+    const Outcome outcome = rig.send(life, std::move(batch));
+    EXPECT_EQ(outcome.fate, Outcome::kRefused);
+    EXPECT_THAT(outcome.reason, HasSubstr(cause));
+    EXPECT_EQ(rig.send(life, {}).fate, Outcome::kSaved);
+    for (const Seen& seen : std::span(rig.stream(name)).subspan(entries)) {
+      EXPECT_EQ(seen.record.closed, closed);
+      EXPECT_TRUE(seen.body.empty() && seen.record.readings.empty());
+    }
+  }
+
+  IngestRig rig{1};
+  Life& left = rig.connect("left");
+  Life& sensors = rig.connect("sensors");
+  Life& timing = rig.connect("timing");
+};
+
+TEST_F(Admission, SavesEventsAsTheyWereSent) {
+  const Batch batch = tagged_batch(1000, 7, 700, 1001);
+  const Outcome outcome = rig.send(left, batch);
+  EXPECT_EQ(outcome.fate, Outcome::kSaved);
+  EXPECT_EQ(outcome.events, 700);
+  const Seen& seen = rig.stream("left").back();
+  EXPECT_EQ(seen.body, batch.blocks);
+  EXPECT_EQ(seen.record.events, 700);
+  EXPECT_EQ(seen.record.pulse, Pulse{1000});
+  EXPECT_EQ(seen.record.closed, Pulse{1001});
+}
+
+TEST_F(Admission, RefusesDamagedEvents) {
+  Batch batch = tagged_batch(1000, 7, 700, 1001);
+  batch.blocks = batch.blocks.slice(0, batch.blocks.size() - 1);
+  expect_refused(left, "left", batch, "checksum");
+  batch.checksum = checksum_of(batch);
+  expect_refused(left, "left", batch, "not whole blocks");
+}
+
+TEST_F(Admission, RefusesAClosedPulse) {
+  expect_refused(left, "left", tagged_batch(999, 1, 40, 1003), "pulse 999 is closed");
+  EXPECT_EQ(rig.metric("left", "source_refused_events_total"), 40);
+  EXPECT_THAT(rig.world.find<Role>(rig.serving("left"))->report().problems,
+              ElementsAre(HasSubstr("left: A batch was refused: pulse 999 is closed")));
+}
+
+TEST_F(Admission, RefusesWhatIsNotTheSourcesToSend) {
+  expect_refused(left, "left", {.pulses = {{{1006}}}}, "not the timing system");
+  expect_refused(left, "left", {.readings = {{{1006}, "temperature"}}}, "no sensors");
+  expect_refused(timing, "timing", tagged_batch(1006, 1), "cannot send events");
+  expect_refused(sensors, "sensors", {.readings = {{{1006}, "temprature"}}}, "'temperature'");
+}
+
+TEST_F(Admission, RefusesNumbersThatAreNone) {
+  expect_refused(sensors, "sensors", {.readings = {{{1006}, "temperature", NAN}}}, "finite");
+  expect_refused(timing, "timing", {.pulses = {{.pulse = {1006}, .charge_uah = -1}}}, "charge");
+}
+
+TEST_F(Admission, RefusesAPulseDeclaredTwice) {
+  rig.send(timing, {.pulses = {{{1007}}}});
+  expect_refused(timing, "timing", {.pulses = {{{1007}}}}, "declared twice");
+}
+
+TEST_F(Admission, RefusesWhatPassesALimit) {
+  expect_refused(left, "left", {.cursor = Bytes(std::vector<uint8_t>(kMaxCursorBytes + 1))},
+                 "cursor");
+  expect_refused(left, "left", {.blocks = Bytes(std::vector<uint8_t>(kMaxBatchBytes))}, "bytes");
+  expect_refused(timing, "timing", {.closed = Pulse::max(), .jump = true}, "pulse IDs are below");
+  Batch many;
+  for (uint64_t pulse = 0; pulse < kMaxOpenPulses; ++pulse) many.pulses.push_back({{1006 + pulse}});
+  EXPECT_EQ(rig.send(timing, many).fate, Outcome::kSaved);
+  expect_refused(timing, "timing", {.pulses = {{{1006 + kMaxOpenPulses}}}}, "would be open");
+}
+
+TEST_F(Admission, RejectsAnUnknownSource) {
+  EXPECT_THAT(rig.connect("lefft").failure.value_or(""), HasSubstr("did you mean 'left'"));
+}
+
+TEST_F(Admission, AWildPulseMovesNothing) {
+  expect_refused(left, "left", tagged_batch(5'000'000, 1), "wild");
+  expect_refused(left, "left", {.closed = {5'000'000}}, "wild");
+  expect_refused(sensors, "sensors", {.readings = {{{5'000'000}, "temperature"}}}, "wild");
+  expect_refused(timing, "timing", {.pulses = {{{5'000'000}}}}, "announced no jump");
+  expect_refused(timing, "timing", {.closed = {5'000'000}}, "announced no jump");
+}
+
+TEST_F(Admission, AWildPulseCostsLittleTimeWhileTimingRuns) {
+  left.core->send(tagged_batch(5'000'000, 1));
+  left.core->send(tagged_batch(1000, 2));
+  rig.play(timing, 1006, 1006 + 15);
+  ASSERT_EQ(left.outcomes.size(), 3);
+  EXPECT_EQ(left.outcomes[1].fate, Outcome::kRefused);
+  EXPECT_EQ(left.outcomes[2].fate, Outcome::kSaved);
+  EXPECT_EQ(left.core->switches(), 0);
+}
+
+TEST_F(Admission, ASourceFollowsAJumpThatLaggingTimingTellsOfLater) {
+  rig.send(left, tagged_batch(1099, 1, 1, 1100));
+  left.core->send(tagged_batch(5'000'000, 2));
+  rig.play(timing, 1006, 1100);
+  rig.play(timing, 5'000'000, 5'000'006);
+  EXPECT_EQ(left.outcomes.at(2).fate, Outcome::kSaved);
+}
+
+TEST_F(Admission, AnAnnouncedJumpWaitsLongerForTiming) {
+  left.core->send({.closed = {5'000'000}, .jump = true});
+  rig.world.run_for(20s);
+  EXPECT_THAT(left.core->trouble(), HasSubstr("waiting for the timing system"));
+  rig.play(timing, 5'000'000, 5'000'006);
+  EXPECT_EQ(left.outcomes.at(1).fate, Outcome::kSaved);
+}
+
+TEST_F(Admission, AWrongClockIsReportedAndChangesNothing) {
+  rig.send(timing, {.pulses = {{{1006}, INT64_MAX}}, .closed = {1007}});
+  rig.play(timing, 1007, 1014);
+  EXPECT_EQ(rig.windows().back().end, Pulse{1014});
+  EXPECT_THAT(rig.world.find<Role>(rig.serving("timing"))->report().problems,
+              ElementsAre(HasSubstr("a clock is wrong")));
+}
+
+TEST_F(Admission, ABarrierPointsAtTheFirstEntryBeyondItsCut) {
+  rig.send(left, tagged_batch(1019, 1));
+  const Offset early{rig.stream("left").size()};
+  rig.send(left, tagged_batch(1021, 2));
+  rig.send(left, tagged_batch(1020, 3));
+  rig.send(left, {.closed = {1022}});
+  const Barrier barrier = rig.stream("left").back().record.barrier.value();
+  EXPECT_EQ(barrier.cut, Pulse{1020});
+  EXPECT_EQ(barrier.resume_at, early);
+}
+
+}  // namespace
+}  // namespace halvard::sim

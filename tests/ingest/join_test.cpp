@@ -1,0 +1,147 @@
+#include <gmock/gmock.h>
+
+#include "ingest/rig.hpp"
+
+namespace halvard::sim {
+namespace {
+
+using testing::ElementsAre;
+using testing::HasSubstr;
+
+constexpr SourceIndex kLeft = 1;
+
+class Joins : public testing::Test {
+ protected:
+  Joins() { rig.play(timing, 6, 15); }
+
+  std::vector<uint64_t> joins_by_window() const {
+    std::vector<uint64_t> joins;
+    for (const Window& window : rig.windows()) joins.push_back(window.joins[kLeft]);
+    return joins;
+  }
+  const Record& last() const { return rig.stream("left").back().record; }
+  CommandReply close(const std::string& name) {
+    return rig.command({.kind = Command::Kind::kCloseSource, .by = "grace", .name = name});
+  }
+
+  IngestRig rig{3};
+  Life& timing = rig.connect("timing");
+};
+
+TEST_F(Joins, ASourceIsWaitedForFromTheFirstUncutWindow) {
+  Life& left = rig.connect("left");
+  EXPECT_EQ(left.standing->closed, Pulse{12});
+  EXPECT_EQ(rig.send(left, tagged_batch(11, 1)).fate, Outcome::kRefused);
+  EXPECT_EQ(rig.send(left, tagged_batch(12, 1)).fate, Outcome::kSaved);
+  rig.play(timing, 15, 18);
+  rig.send(left, {.sign_off = true});
+  EXPECT_EQ(last().signed_off, 1);
+  EXPECT_THAT(rig.send(left, tagged_batch(20, 1)).reason, HasSubstr("signed off"));
+  rig.play(timing, 18, 24);
+  EXPECT_EQ(rig.connect("left").standing->closed, Pulse{24});
+  rig.play(timing, 24, 30);
+  EXPECT_THAT(joins_by_window(), ElementsAre(0, 0, 1, 1, 2));
+}
+
+TEST_F(Joins, ARestartedSourceKeepsItsJoinAndLearnsWhatIsSaved) {
+  Life& first = rig.connect("left");
+  rig.send(first, tagged_batch(12, 1, 10, 13));
+  rig.send(first, tagged_batch(15, 2, 20));
+  Batch batch = tagged_batch(13, 3, 30);
+  batch.cursor = Bytes::copy_of("offset 42");
+  rig.send(first, batch);
+  rig.send(first, tagged_batch(13, 4, 5));
+  first.core.reset();
+  rig.play(timing, 15, 8000);
+
+  Life& second = rig.connect("left");
+  EXPECT_EQ(second.standing->closed, Pulse{13});
+  EXPECT_EQ(second.standing->cursor.text(), "offset 42");
+  EXPECT_THAT(second.standing->open, ElementsAre(OpenPulse{{13}, 35}, OpenPulse{{15}, 20}));
+  EXPECT_EQ(rig.send(second, tagged_batch(13, 5)).fate, Outcome::kSaved);
+  EXPECT_EQ(joins_by_window().back(), 1);
+}
+
+TEST_F(Joins, TheLaterOfTwoSourcesUnderOneNameWins) {
+  Life& first = rig.connect("left");
+  Life& second = rig.connect("left", {.ingests = {rig.ingests[1], rig.ingests[0]}});
+  EXPECT_NE(rig.send(first, tagged_batch(12, 1)).fate, Outcome::kSaved);
+  EXPECT_THAT(first.failure.value_or(""), HasSubstr("another source has connected as 'left'"));
+  EXPECT_EQ(rig.send(second, tagged_batch(12, 2)).fate, Outcome::kSaved);
+}
+
+TEST(Rivals, ThatStartTogetherSettleOnOne) {
+  for (uint64_t seed = 0; seed < 30; ++seed) {
+    IngestRig rig(seed);
+    std::vector<Address> order = rig.ingests;
+    Life one(rig.world.add_client("one"), rig.instrument, {"left", order});
+    if (seed % 2 == 0) std::ranges::reverse(order);
+    Life two(rig.world.add_client("two"), rig.instrument, {"left", order});
+    for (uint32_t step = 0; step < 200; ++step) {
+      one.core->send({});
+      two.core->send({});
+      rig.world.run_for(20ms);
+    }
+    ASSERT_NE(one.failure.has_value(), two.failure.has_value()) << seed;
+    EXPECT_EQ((one.failure ? two : one).outcomes.size(), 200) << seed;
+  }
+}
+
+TEST_F(Joins, AnOperatorClosesASilentSourceWhichIsToldOnItsReturn) {
+  Life& left = rig.connect("left");
+  rig.send(left, tagged_batch(12, 1));
+  rig.world.cut("left-1", "*");
+  left.core->send(tagged_batch(13, 2));
+  rig.play(timing, 15, 60);
+  EXPECT_EQ(close("left").error, "");
+  EXPECT_EQ(last().signed_off, joins_by_window().back());
+
+  rig.world.heal();
+  rig.world.run_for(5s);
+  EXPECT_THAT(left.failure.value_or(""), HasSubstr("grace ordered this source closed"));
+  EXPECT_EQ(left.outcomes.at(1).fate, Outcome::kRefused);
+  Life& again = rig.connect("left");
+  EXPECT_EQ(again.standing->closed_by, "grace");
+  EXPECT_EQ(again.standing->closed, Pulse{60});
+}
+
+TEST_F(Joins, ClosingTimingCutsItsLastWindow) {
+  rig.command({.kind = Command::Kind::kStartRun, .at = Pulse{15}});
+  rig.send(timing, {.pulses = {{{15}}}});
+  EXPECT_EQ(close("timing").at, Pulse{16});
+  EXPECT_EQ(rig.windows().back().end, Pulse{16});
+  EXPECT_TRUE(rig.stream("timing").back().record.idle);
+  rig.world.run_for(100ms);
+  EXPECT_THAT(timing.failure.value_or(""), HasSubstr("grace"));
+}
+
+TEST(JoinsWithoutTiming, NeedNoTimingSource) {
+  IngestRig rig(4);
+  EXPECT_EQ(rig.connect("left").standing->closed, Pulse{0});
+  EXPECT_EQ(rig.connect("right").standing->closed, Pulse{0});
+  rig.play(rig.connect("timing"), 6, 12);
+  EXPECT_THAT(rig.windows().back().joins, ElementsAre(0, 1, 1, 0, 0));
+}
+
+TEST_F(Joins, ASlowSensorHoldsNoWindowBackAndItsReadingsAreStamped) {
+  Life& sensors = rig.connect("sensors", {});
+  rig.play(timing, 15, 63);
+  sensors.core->send({.readings = {{.name = "temperature", .value = 4.2}}});
+  rig.play(timing, 63, 120);
+  ASSERT_EQ(sensors.outcomes.size(), 1);
+  EXPECT_EQ(sensors.outcomes[0].fate, Outcome::kSaved);
+
+  const std::vector<Seen>& stream = rig.stream("sensors");
+  const auto reading = std::ranges::find_if(stream, [](auto& s) { return !s.record.readings.empty(); });
+  EXPECT_NEAR(reading->record.readings.at(0).pulse.value, 63, 1);
+  for (const Seen& cut : rig.stream("timing")) {
+    if (cut.record.windows.empty() || cut.record.closed < Pulse{24}) continue;
+    const auto closing =
+        std::ranges::find_if(stream, [&](auto& s) { return s.record.closed >= cut.record.closed; });
+    ASSERT_NE(closing, stream.end());
+    EXPECT_LT(closing->at, cut.at + 2ms);
+  }
+}
+
+}  // namespace
+}  // namespace halvard::sim

@@ -1,0 +1,149 @@
+#include <gmock/gmock.h>
+
+#include "ingest/rig.hpp"
+
+namespace halvard::sim {
+namespace {
+
+using testing::HasSubstr;
+
+/// The timing system and a detector, each sending one batch a pulse.
+class Failover : public testing::TestWithParam<uint64_t> {
+ protected:
+  /// Returns the longest time for which either had a batch unacknowledged.
+  Duration play(Duration length) {
+    Duration longest{};
+    for (const Instant end = rig.world.now() + length; rig.world.now() < end; ++pulse) {
+      sent.push_back(rig.world.now());
+      timing.core->send({.pulses = {{{pulse}}}, .closed = {pulse + 1}});
+      left.core->send(tagged_batch(pulse, 1, 10, pulse + 1));
+      for (int step = 0; step < 8; ++step) {
+        rig.world.run_for(2083us);
+        const size_t settled = std::min(timing.outcomes.size(), left.outcomes.size());
+        if (settled < sent.size()) longest = std::max(longest, rig.world.now() - sent[settled]);
+      }
+    }
+    return longest;
+  }
+
+  void expect_all_saved_once() {
+    ASSERT_TRUE(rig.world.run_until([&] { return left.outcomes.size() == pulse; }, 5s));
+    rig.world.run_for(1s);
+    uint64_t events = 0;
+    for (const Seen& seen : rig.stream("left")) events += seen.record.events;
+    EXPECT_EQ(events, 10 * pulse);
+    for (const Outcome& outcome : left.outcomes) EXPECT_EQ(outcome.fate, Outcome::kSaved);
+  }
+
+  uint64_t switches() const { return left.core->switches() + timing.core->switches(); }
+
+  IngestRig rig{GetParam()};
+  Life& left = rig.connect("left");
+  Life& timing = rig.connect("timing");
+  uint64_t pulse = 0;
+  std::vector<Instant> sent;
+};
+
+TEST_P(Failover, AKilledIngestCostsLittle) {
+  play(1s);
+  rig.world.kill(rig.serving("timing"));
+  EXPECT_LT(play(1s), 50ms);
+  EXPECT_GT(switches(), 0);
+  expect_all_saved_once();
+}
+
+TEST_P(Failover, AnIngestPausedEveryFiveSecondsCostsLittleAndStealsNothing) {
+  play(1s);
+  for (int round = 0; round < 4; ++round) {
+    const Address victim = rig.serving(round % 2 == 0 ? "timing" : "left");
+    rig.world.set_paused(victim, true);
+    EXPECT_LT(play(2s), 100ms);
+    const double takeovers = rig.metric("timing", "source_takeovers_total");
+    rig.world.set_paused(victim, false);
+    EXPECT_LT(play(3s), 20ms);
+    EXPECT_EQ(rig.metric("timing", "source_takeovers_total"), takeovers);
+  }
+  EXPECT_GE(switches(), 4);
+  expect_all_saved_once();
+}
+
+TEST_P(Failover, AnIngestThatWakesToAnOldOpenIgnoresIt) {
+  play(500ms);
+  const Address first = rig.serving("left");
+  const Address second = rig.ingests[first == rig.ingests[0] ? 1 : 0];
+  rig.world.set_paused(first, true);
+  rig.world.set_paused(second, true);
+  play(500ms);
+  rig.world.set_paused(first, false);
+  play(3s);
+  rig.world.set_paused(second, false);
+  play(1s);
+  EXPECT_EQ(rig.world.find<Role>(second)->report().parts[1].metrics["source_takeovers_total"], 0);
+  expect_all_saved_once();
+}
+
+TEST_P(Failover, AnIngestCutOffFromTheLogIsLeft) {
+  play(1s);
+  for (const Address& log : rig.logs.roster().logs) rig.world.cut(rig.serving("left"), log);
+  EXPECT_LT(play(1s), 150ms);
+  expect_all_saved_once();
+}
+
+TEST_P(Failover, ASlowNetworkCausesNoLastingSwitching) {
+  rig.world.set_latency(40ms, 60ms);
+  play(15s);
+  const uint64_t before = switches();
+  EXPECT_LT(play(15s), 500ms);
+  EXPECT_EQ(switches(), before);
+  expect_all_saved_once();
+}
+
+TEST_P(Failover, ALostQuorumIsWaitedOutWithFewSwitches) {
+  play(1s);
+  rig.world.kill(rig.logs.address(0));
+  rig.world.kill(rig.logs.address(1));
+  rig.world.run_for(50ms);
+  const size_t acknowledged = left.outcomes.size();
+  play(30s);
+  EXPECT_EQ(left.outcomes.size(), acknowledged);
+  EXPECT_THAT(left.core->trouble(), HasSubstr("log"));
+  EXPECT_LT(left.core->switches(), 20);
+  rig.world.heal();
+  expect_all_saved_once();
+}
+
+TEST_P(Failover, FullDisksHoldEventsBackButNotTiming) {
+  play(1s);
+  for (size_t node = 0; node < 3; ++node) rig.logs.disk(node).space = store::Space::kReserve;
+  play(1s);
+  const size_t acknowledged = left.outcomes.size();
+  play(10s);
+  EXPECT_EQ(left.outcomes.size(), acknowledged);
+  EXPECT_EQ(timing.outcomes.size(), pulse);
+  EXPECT_THAT(left.core->trouble(), HasSubstr("full"));
+  EXPECT_EQ(switches(), 0);
+  for (size_t node = 0; node < 3; ++node) rig.logs.disk(node).space = store::Space::kPlenty;
+  expect_all_saved_once();
+}
+
+INSTANTIATE_TEST_SUITE_P(Seeds, Failover, testing::Range<uint64_t>(1, 5));
+
+TEST(Buffer, PushesBackAndReportsWhatIsGivenUp) {
+  IngestRig rig(1);
+  Life& left = rig.connect("left", {.buffer_bytes = 10'000});
+  rig.world.cut("left-0", "*");
+  left.core->send(tagged_batch(1, 1, 300));
+  rig.world.run_for(1s);
+  size_t sent = 1;
+  for (; left.core->has_room(); ++sent) left.core->send(tagged_batch(1, 1, 300));
+  EXPECT_LT(sent, 50);
+  left.core->abandon("no time left");
+  ASSERT_EQ(left.outcomes.size(), sent);
+  EXPECT_EQ(left.outcomes.front().fate, Outcome::kInDoubt);
+  EXPECT_EQ(left.outcomes.back().fate, Outcome::kRefused);
+  EXPECT_EQ(left.outcomes.back().events, 300);
+  EXPECT_EQ(left.outcomes.back().reason, "no time left");
+}
+
+}  // namespace
+}  // namespace halvard::sim
