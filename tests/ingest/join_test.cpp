@@ -132,7 +132,8 @@ TEST_F(Joins, ASlowSensorHoldsNoWindowBackAndItsReadingsAreStamped) {
   EXPECT_EQ(sensors.outcomes[0].fate, Outcome::kSaved);
 
   const std::vector<Seen>& stream = rig.stream("sensors");
-  const auto reading = std::ranges::find_if(stream, [](auto& s) { return !s.record.readings.empty(); });
+  const auto reading =
+      std::ranges::find_if(stream, [](auto& s) { return !s.record.readings.empty(); });
   EXPECT_NEAR(reading->record.readings.at(0).pulse.value, 63, 1);
   for (const Seen& cut : rig.stream("timing")) {
     if (cut.record.windows.empty() || cut.record.closed < Pulse{24}) continue;

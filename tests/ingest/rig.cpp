@@ -9,12 +9,13 @@ Instrument ingest_instrument(uint32_t ingests) {
   Instrument instrument = parse_instrument(R"(
     [[instrument]]
     name = "test"
+    pulse_hz = 60
     bank = [
       { name = "left", width = 16, height = 16, first_id = 0 },
       { name = "right", width = 16, height = 16, first_id = 1000 },
     ]
     monitor = [{ name = "monitor" }]
-    sensor = [{ name = "temperature", unit = "K" }]
+    sensor = [{ name = "temperature", unit = "K", source = "sensors" }]
     histogram = [{ name = "image" }]
   )");
   instrument.barrier_pulses = 60;
@@ -51,12 +52,12 @@ IngestRig::IngestRig(uint64_t seed, uint32_t ingest_count)
     });
   }
   for (SourceIndex source = 0; source < streams_.size(); ++source) {
-    readers_.push_back(log_->read(
-        {instrument.stream_of(source), Offset{}, {.whole = true}},
-        [this, source](const log::Delivery& entry) {
-          streams_[source].push_back(
-              {decode<Record>(entry.head).value(), Bytes::join(entry.parts), world.now()});
-        }));
+    readers_.push_back(log_->read({instrument.stream_of(source), Offset{}, {.whole = true}},
+                                  [this, source](const log::Delivery& entry) {
+                                    streams_[source].push_back({decode<Record>(entry.head).value(),
+                                                                Bytes::join(entry.parts),
+                                                                world.now()});
+                                  }));
   }
   world.run_for(200ms);
 }

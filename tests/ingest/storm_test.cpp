@@ -35,8 +35,8 @@ struct Hearsay {
   std::set<std::string> finished;
 };
 
-/// A source that must lose nothing: it resumes from its cursor. The detector sends each pulse in two
-/// parts, the second of them late, and now and then a batch that must be refused.
+/// A source that must lose nothing: it resumes from its cursor. The detector sends each pulse in
+/// two parts, the second of them late, and now and then a batch that must be refused.
 class Steady {
  public:
   Steady(Env& env, const Instrument& instrument, std::string name, Hearsay& hearsay)
@@ -321,7 +321,8 @@ class Storm {
       } else if (command.kind == Kind::kSetVetoMask || command.kind == Kind::kSetHistogram) {
         const auto window = std::ranges::find(windows, reply.at, &Window::begin);
         ASSERT_NE(window, windows.end());
-        EXPECT_GT(window->settings_version, window == windows.begin() ? 1 : window[-1].settings_version);
+        EXPECT_GT(window->settings_version,
+                  window == windows.begin() ? 1 : window[-1].settings_version);
       }
     }
   }
