@@ -5,7 +5,7 @@
 #include <string>
 
 #include "base/codec.hpp"
-#include "store/file_system.hpp"
+#include "store/record.hpp"
 
 namespace halvard::archive {
 
@@ -22,19 +22,24 @@ inline store::Path deletion_mark(const store::Path& archive, const std::string& 
   return archive / "runs" / instrument / fmt::format("{:010}.deleted", run);
 }
 
+/// Blocks until the mark is durable.
+inline void save_mark(store::FileSystem& files, const store::Path& mark, const Rope& value) {
+  files.make_directory(mark.parent_path());
+  store::save_record(files, mark, value);
+  files.sync_directory(mark.parent_path());
+}
+
 /// An operator's order to delete a finished run's raw events.
 struct Deletion {
   RunId run = kNoRun;
+  /// The run's first pulse, or an earlier one to take the events between runs too.
   Pulse begin;
-  Pulse end;
-  /// The entry of the frame stream with the run's totals.
-  Offset totals_at;
   std::string by;
   /// Set by the archiver, when it has carried the order out or has given up.
   bool done = false;
   uint64_t freed_bytes = 0;
   std::string error;
-  MSGPACK_DEFINE(run, begin, end, totals_at, by, done, freed_bytes, error)
+  MSGPACK_DEFINE(run, begin, by, done, freed_bytes, error)
 };
 
 /// The etcd key of an instrument's latest `Deletion`.

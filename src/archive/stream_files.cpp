@@ -142,12 +142,12 @@ uint64_t StreamFiles::bytes() const {
   return bytes_;
 }
 
-std::optional<Offset> StreamFiles::seek(Pulse pulse) const {
+std::optional<Chunk> StreamFiles::chunk_for(Pulse pulse) const {
   const std::lock_guard lock(mutex_);
   if (chunks_.empty()) return std::nullopt;
   auto chunk = std::prev(chunks_.end());
   while (chunk != chunks_.begin() && chunk->second.reach > pulse) --chunk;
-  return chunk->first;
+  return chunk->second;
 }
 
 StreamFiles::Table StreamFiles::scan(Offset begin) const {
@@ -195,7 +195,7 @@ std::vector<log::Entry> StreamFiles::read(Offset from, size_t max_bytes, Offset 
 }
 
 std::optional<Offset> StreamFiles::last_within(Pulse pulse) {
-  const std::optional<Chunk> chunk = chunk_at(seek(pulse).value_or(Offset{}));
+  const std::optional<Chunk> chunk = chunk_for(pulse);
   if (!chunk) return std::nullopt;
   const std::shared_ptr<const Table> table = table_of(*chunk);
   const auto beyond = std::ranges::upper_bound(*table, pulse, {}, &Place::reach);
@@ -296,7 +296,7 @@ void StreamFiles::remove(const Chunk& chunk) {
   forget_table(begin);
 }
 
-void StreamFiles::rewrite(const Chunk& chunk, const std::function<void(log::Entry&)>& edit) {
+void StreamFiles::rewrite(const Chunk& chunk, const std::function<bool(log::Entry&)>& edit) {
   const Offset begin = chunk.offsets.begin;
   const std::shared_ptr<const Table> old = table_of(chunk);
   std::vector<log::Entry> entries = read_places(begin, *old);
@@ -304,7 +304,9 @@ void StreamFiles::rewrite(const Chunk& chunk, const std::function<void(log::Entr
     throw std::system_error(std::make_error_code(std::errc::io_error),
                             data_path(begin).string() + " is damaged");
   }
-  for (log::Entry& entry : entries) edit(entry);
+  bool changed = false;
+  for (log::Entry& entry : entries) changed = edit(entry) || changed;
+  if (!changed) return;
 
   const Path draft = data_path(begin) += ".new";
   files_->remove(draft);

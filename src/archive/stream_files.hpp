@@ -51,8 +51,8 @@ class StreamFiles {
   /// Where the last chunk ends.
   Offset end() const;
   uint64_t bytes() const;
-  /// An entry at or before the first whose reach passes `pulse`. Nothing if it holds none at all.
-  std::optional<Offset> seek(Pulse pulse) const;
+  /// The last chunk whose first entry's reach does not pass `pulse`, or else the first chunk.
+  std::optional<Chunk> chunk_for(Pulse pulse) const;
   /// Consecutive entries: at least one, and up to about `max_bytes` or `end`. None if `from` is
   /// missing, unreadable or damaged.
   std::vector<log::Entry> read(Offset from, size_t max_bytes, Offset end = Offset::max());
@@ -65,8 +65,8 @@ class StreamFiles {
   void finish_chunk();
   /// Deletes a finished chunk.
   void remove(const Chunk& chunk);
-  /// Replaces a finished chunk with one whose entries have passed through `edit`.
-  void rewrite(const Chunk& chunk, const std::function<void(log::Entry&)>& edit);
+  /// Replaces a finished chunk, if `edit` says that it has changed any of its entries.
+  void rewrite(const Chunk& chunk, const std::function<bool(log::Entry&)>& edit);
 
  private:
   using Table = std::vector<store::Place>;

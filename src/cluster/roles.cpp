@@ -6,6 +6,7 @@
 
 #include <csignal>
 
+#include "archive/archiver.hpp"
 #include "base/error.hpp"
 #include "blobs/server.hpp"
 #include "cluster/etcd_member.hpp"
@@ -62,6 +63,23 @@ class Unwired final : public Role {
   Report report() const override { return {}; }
 };
 
+/// Instruments are dealt to the archivers in turn.
+std::unique_ptr<Role> make_archiver(Env& env, const Cluster& cluster, const Process& process) {
+  const Facility& facility = cluster.facility;
+  archive::Options options{.directory = cluster.data_of(env.address()),
+                           .roster = facility.roster(),
+                           .limit_bytes = facility.archive_limit_bytes};
+  for (size_t index = process.index; index < facility.instruments.size();
+       index += facility.archivers) {
+    options.instruments.push_back(facility.instruments[index]);
+  }
+  const uint64_t log_limit =
+      facility.log_limit_bytes != 0 ? facility.log_limit_bytes : store::DiskOptions().limit_bytes;
+  // A quarter of the log's space, in which each entry lies three times.
+  options.kept_in_log_bytes = log_limit / 4 * facility.logs / 3 / facility.archivers;
+  return archive::make_archiver(env, std::move(options));
+}
+
 /// Nobody can find or stop a process whose data directory has been deleted.
 void end_if_orphaned(shell::RealEnv& env, const shell::Descriptor& claim, Pending& timer) {
   struct stat facts {};
@@ -75,7 +93,7 @@ std::unique_ptr<Role> make_role(shell::RealEnv& env, const Cluster& cluster,
                                 const Process& process) {
   const std::string& role = process.role;
   if (role == "log") return std::make_unique<LogProcess>(env, cluster);
-  if (role == "archiver") return std::make_unique<Unwired>();
+  if (role == "archiver") return make_archiver(env, cluster, process);
   if (role == "gateway") return std::make_unique<Unwired>();
   if (role == "node") return make_node_process(env, cluster, process);
 

@@ -43,7 +43,7 @@ struct JournalFile {
   uint32_t number = 0;
   uint64_t salt = 0;
 
-  std::string name() const { return fmt::format("{:010}-{:016x}.log", number, salt); }
+  std::string name() const { return fmt::format("{:010}-{:016x}.journal", number, salt); }
   std::string table_name() const { return fmt::format("{:010}-{:016x}.table", number, salt); }
 };
 

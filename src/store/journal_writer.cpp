@@ -101,13 +101,22 @@ void JournalWriter::flush() {
 void JournalWriter::rotate() {
   flush();
   if (!failure_.empty()) return;
-  if (!next_file_.valid()) prepare();
-  std::unique_ptr<File> next = next_file_.get();
+  std::unique_ptr<File> next = take_next();
   if (file_) janitor_.save_table(name_, std::exchange(contents_, {}));
   file_ = std::move(next);
   name_ = next_name_;
   batch_.start(name_.salt, 0);
   prepare();
+}
+
+std::unique_ptr<File> JournalWriter::take_next() {
+  try {
+    if (next_file_.valid()) return next_file_.get();
+  } catch (const std::system_error& error) {
+    // The disk was full then, which may be long ago.
+    if (!means_full(error)) throw;
+  }
+  return janitor_.create(next_name_);
 }
 
 void JournalWriter::prepare() {

@@ -36,6 +36,7 @@ class JournalWriter {
   void place(Write write);
   void flush();
   void rotate();
+  std::unique_ptr<File> take_next();
   void prepare();
 
   Janitor& janitor_;

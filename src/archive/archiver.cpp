@@ -1,0 +1,139 @@
+#include "archive/archiver.hpp"
+
+#include <algorithm>
+
+#include "archive/keeper.hpp"
+#include "archive/shredder.hpp"
+#include "log/chain.hpp"
+#include "store/faults.hpp"
+
+namespace halvard::archive {
+namespace {
+
+constexpr Duration kTick = 1s;
+constexpr Duration kChainCheck = 5s;
+/// More than a log node's reserve, so that on a shared disk the archive stops first.
+constexpr uint64_t kLeftToOthersBytes = uint64_t{2} << 30;
+/// The alarm comes when less than this part of the archive is free, or this little time is left.
+constexpr double kLowFraction = 0.2;
+constexpr double kLowSeconds = 120;
+
+class Archiver : public Role {
+ public:
+  Archiver(Env& env, Options options)
+      : env_(env),
+        options_(std::move(options)),
+        vault_(open_vault(options_.file_system, options_.directory, options_.instruments,
+                          options_.chunk_limits)),
+        reading_room_(make_reading_room(env, vault_)),
+        port_(log::make_archive_port(env, *reading_room_, options_.roster)),
+        context_{env, *port_, vault_,
+                 options_.kept_in_log_bytes / std::max<size_t>(1, vault_->streams.size())} {
+    set_room(vault_->files->free_bytes(vault_->directory));
+    for (const Instrument& instrument : options_.instruments) {
+      for (const std::string& stream : streams_of(instrument)) {
+        keepers_.try_emplace(stream, context_, instrument, stream);
+      }
+      shredders_.try_emplace(deletion_key(instrument.name), env, vault_, instrument);
+    }
+    env.listen([this](std::unique_ptr<Link> link) { port_->accept(std::move(link)); });
+    check_chains();
+    tick_ = env_.after(kTick, [this] { tick(); });
+  }
+
+  Report report() const override {
+    Report report{.name = env_.address()};
+    const auto used = static_cast<double>(vault_->bytes());
+    const auto room = static_cast<double>(context_.room_bytes);
+    if (std::ranges::any_of(keepers_, [](const auto& keeper) { return keeper.second.starved(); })) {
+      report.problems.emplace_back(
+          "The archive is full. The log keeps new events until it is full too, and then sources "
+          "are held back. Free space, or use `halvard archive delete`.");
+    } else if (room < kLowFraction * (used + room) || room < kLowSeconds * bytes_per_second_) {
+      report.problems.push_back(fmt::format(
+          "The archive is nearly full: {:.1f} GB left, filling at {:.1f} MB/s. Free space, or use "
+          "`halvard archive delete`.",
+          room / 1e9, bytes_per_second_ / 1e6));
+    }
+    for (const auto& [stream, keeper] : keepers_) keeper.add_problems(report.problems);
+    reading_room_->add_to(report);
+    report.metrics = {{"archive_used_bytes", used},
+                      {"archive_free_bytes", room},
+                      {"archive_written_bytes_total", static_cast<double>(context_.written_bytes)}};
+    return report;
+  }
+
+ private:
+  void tick() {
+    tick_ = env_.after(kTick, [this] { tick(); });
+    const auto written = context_.written_bytes - std::exchange(counted_, context_.written_bytes);
+    bytes_per_second_ += (static_cast<double>(written) / to_seconds(kTick) - bytes_per_second_) / 8;
+    for (auto& [stream, keeper] : keepers_) keeper.tick();
+    if (!measuring_.waiting()) measure();
+    if (!asking_.waiting()) ask_for_orders();
+  }
+
+  /// It runs behind the writes that were queued before it, and those queued since are not counted
+  /// yet, so the limit can be passed by one write for each stream.
+  void measure() {
+    const auto free = std::make_shared<uint64_t>();
+    measuring_ = attempt(
+        env_, [vault = vault_, free] { *free = vault->files->free_bytes(vault->directory); },
+        [this, free](const std::string& /*failure*/) { set_room(*free); });
+  }
+
+  void set_room(uint64_t free_bytes) {
+    const uint64_t limit = options_.limit_bytes > 0 ? options_.limit_bytes : UINT64_MAX;
+    context_.room_bytes = std::min(free_bytes - std::min(free_bytes, kLeftToOthersBytes),
+                                   limit - std::min(limit, vault_->bytes()));
+  }
+
+  void ask_for_orders() {
+    asking_ =
+        env_.meta().list(deletion_key(""), [this](std::optional<std::vector<MetaValue>> orders) {
+          for (const MetaValue& order : orders.value_or(std::vector<MetaValue>())) {
+            const auto shredder = shredders_.find(order.key);
+            if (shredder != shredders_.end()) shredder->second.consider(order);
+          }
+        });
+  }
+
+  /// Finds out whether the archive has lost what it once held, as when its disk is replaced.
+  void check_chains() {
+    checking_ = env_.meta().list(
+        std::string(log::kChainPrefix), [this](std::optional<std::vector<MetaValue>> chains) {
+          for (const MetaValue& stored : chains.value_or(std::vector<MetaValue>())) {
+            const std::optional<log::View> view = log::load_view(stored.value);
+            const auto keeper = view ? keepers_.find(view->chain.stream) : keepers_.end();
+            if (keeper != keepers_.end()) keeper->second.on_trimmed(view->chain.kept_from());
+          }
+          checking_ = env_.after(kChainCheck, [this] { check_chains(); });
+        });
+  }
+
+  Env& env_;
+  Options options_;
+  std::shared_ptr<Vault> vault_;
+  std::unique_ptr<store::Store> reading_room_;
+  std::unique_ptr<log::ArchivePort> port_;
+  Keeper::Context context_;
+  /// By stream, and by etcd key.
+  std::map<std::string, Keeper> keepers_;
+  std::map<std::string, Shredder> shredders_;
+
+  uint64_t counted_ = 0;
+  double bytes_per_second_ = 0;
+  Pending tick_;
+  Pending measuring_;
+  Pending asking_;
+  Pending checking_;
+};
+
+}  // namespace
+
+std::unique_ptr<Role> make_archiver(Env& env, Options options) {
+  if (!options.file_system) options.file_system = store::file_system_for(options.directory);
+  return std::make_unique<Archiver>(env, std::move(options));
+}
+
+}  // namespace halvard::archive

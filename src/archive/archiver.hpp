@@ -1,0 +1,30 @@
+#pragma once
+
+#include <memory>
+#include <vector>
+
+#include "archive/stream_files.hpp"
+#include "log/client.hpp"
+#include "runtime/role.hpp"
+
+namespace halvard::archive {
+
+struct Options {
+  Path directory;
+  /// Those that this archiver keeps. No other may keep them too.
+  std::vector<Instrument> instruments;
+  log::Roster roster;
+  /// The most that the archive may take. With 0, what its disk has.
+  uint64_t limit_bytes = 0;
+  /// How much of what is archived the log nodes are left to keep, at most, over all its streams.
+  uint64_t kept_in_log_bytes = uint64_t{4} << 30;
+  StreamFiles::Limits chunk_limits;
+  /// If null, the local one, with the switch of `store/faults.hpp`.
+  std::shared_ptr<FileSystem> file_system;
+};
+
+/// The role that copies committed entries to the archive, lets the log trim them, and serves them
+/// to readers from then on. Throws `Error` if the directory cannot be used.
+std::unique_ptr<Role> make_archiver(Env& env, Options options);
+
+}  // namespace halvard::archive

@@ -1,0 +1,153 @@
+#include "archive/keeper.hpp"
+
+#include <spdlog/spdlog.h>
+
+#include "archive/marks.hpp"
+#include "frames/commit.hpp"
+
+namespace halvard::archive {
+namespace {
+
+/// Entries are written at each tick, or sooner once there are this many bytes.
+constexpr size_t kWriteBytes = size_t{2} << 20;
+/// With this much waiting for the disk, the reader pauses and the log keeps the rest.
+constexpr size_t kMaxWaitingBytes = size_t{16} << 20;
+constexpr Duration kStalledAfter = 5s;
+constexpr Duration kReleaseEvery = 2s;
+/// The log keeps this many barrier intervals, so that a restart from either of the last two
+/// snapshots needs no archiver.
+constexpr double kKeptBarriers = 2.5;
+
+size_t size_of(const log::Entry& entry) {
+  return sizeof(entry) + entry.head.size() + entry.state.size() + entry.body.size();
+}
+
+void mark_finished_runs(const Vault& vault, const std::string& instrument,
+                        std::span<const log::Entry> entries) {
+  for (const log::Entry& entry : entries) {
+    const std::optional<Commit> commit = decode<Commit>(entry.head);
+    if (!commit || !commit->finished) continue;
+    save_mark(*vault.files, finish_mark(vault.directory, instrument, commit->finished->plan.id),
+              encode_rope(entry.offset));
+  }
+}
+
+}  // namespace
+
+Keeper::Keeper(Context& context, const Instrument& instrument, std::string stream)
+    : context_(context),
+      instrument_(instrument),
+      stream_(std::move(stream)),
+      files_(*context.vault->streams.at(stream_)) {
+  // What is old by its pulses goes at once, so that an archiver that keeps restarting still trims.
+  if (const std::vector<Chunk> chunks = files_.chunks(); !chunks.empty()) {
+    const Pulse last = chunks.back().reach;
+    const auto kept = static_cast<uint64_t>(kKeptBarriers * instrument_.barrier_pulses);
+    marks_.push_back(
+        {Instant::min(), files_.chunk_for(last - std::min(last.value, kept))->offsets.begin});
+  }
+  follow();
+}
+
+void Keeper::follow() {
+  waiting_.clear();
+  waiting_bytes_ = 0;
+  next_ = std::max(files_.end(), trimmed_);
+  reader_ =
+      context_.port.follow(stream_, next_, [this](log::Entry entry) { take(std::move(entry)); });
+}
+
+void Keeper::take(log::Entry entry) {
+  next_ = entry.offset + 1;
+  waiting_bytes_ += size_of(entry);
+  waiting_.push_back(std::move(entry));
+  if (waiting_bytes_ >= kWriteBytes) write();
+  if (waiting_bytes_ >= kMaxWaitingBytes) reader_->set_paused(true);
+}
+
+void Keeper::write() {
+  if (writing_.waiting() || waiting_.empty() || starved()) return;
+  const size_t bytes = std::exchange(waiting_bytes_, 0);
+  context_.room_bytes -= bytes;
+  writing_since_ = context_.env.now();
+  writing_ = attempt(
+      context_.env,
+      [vault = context_.vault, &files = files_, entries = std::exchange(waiting_, {}),
+       instrument = instrument_.name, frames = stream_ == instrument_.frame_stream()] {
+        if (frames) mark_finished_runs(*vault, instrument, entries);
+        files.append(entries);
+      },
+      [this, bytes](const std::string& failure) {
+        written_bytes_ += bytes;
+        context_.written_bytes += bytes;
+        on_written(failure);
+      });
+  reader_->set_paused(false);
+}
+
+void Keeper::on_written(const std::string& failure) {
+  if (!failure.empty() && failure != failure_) spdlog::error("{}", failure);
+  failure_ = failure;
+  if (!failure.empty()) {
+    // The next tick fetches it all again.
+    reader_.reset();
+  } else if (waiting_bytes_ >= kWriteBytes) {
+    write();
+  }
+}
+
+void Keeper::tick() {
+  if (!reader_) follow();
+  write();
+  release();
+}
+
+void Keeper::release() {
+  const Instant now = context_.env.now();
+  const Offset durable = files_.end();
+  if (marks_.empty() || marks_.back().end < durable)
+    marks_.push_back({now, durable, written_bytes_});
+  if (now < released_at_ + kReleaseEvery) return;
+  const Duration kept(static_cast<int64_t>(1e9 * kKeptBarriers * instrument_.barrier_pulses /
+                                           instrument_.pulse_hz));
+  Offset end = released_;
+  while (!marks_.empty() && (marks_.front().time < now - kept ||
+                             written_bytes_ - released_bytes_ > context_.kept_bytes)) {
+    end = marks_.front().end;
+    released_bytes_ = marks_.front().bytes;
+    marks_.pop_front();
+  }
+  if (end <= released_) return;
+  released_ = end;
+  released_at_ = now;
+  context_.port.release(stream_, end);
+}
+
+void Keeper::on_trimmed(Offset offset) {
+  trimmed_ = std::max(trimmed_, offset);
+  if (trimmed_ <= next_ || writing_.waiting() || !waiting_.empty()) return;
+  // Waiting would not bring them back, and would fill the log.
+  lost_ = {files_.end(), trimmed_};
+  spdlog::error("entries {} to {} of {} are trimmed from the log, and are not in this archive",
+                lost_->begin, lost_->end - 1, stream_);
+  follow();
+}
+
+void Keeper::add_problems(std::vector<std::string>& problems) const {
+  if (!failure_.empty()) {
+    problems.push_back(
+        fmt::format("Archiving {} fails, and the log keeps it meanwhile: {}.", stream_, failure_));
+  }
+  if (writing_.waiting() && context_.env.now() - writing_since_ > kStalledAfter) {
+    problems.push_back(
+        fmt::format("The archive's disk has stalled. The log keeps {} meanwhile.", stream_));
+  }
+  if (lost_) {
+    problems.push_back(
+        fmt::format("Entries {} to {} of {} were archived once, but are not in this archive. "
+                    "Restore its directory.",
+                    lost_->begin, lost_->end - 1, stream_));
+  }
+}
+
+}  // namespace halvard::archive

@@ -1,0 +1,72 @@
+#pragma once
+
+#include <deque>
+
+#include "archive/vault.hpp"
+#include "log/archive_port.hpp"
+
+namespace halvard::archive {
+
+/// Copies one stream into the vault, and lets the log trim what is durable there.
+class Keeper {
+ public:
+  /// What the archiver shares with its keepers.
+  struct Context {
+    Env& env;
+    log::ArchivePort& port;
+    std::shared_ptr<Vault> vault;
+    /// The log nodes are left this much of each stream at most.
+    uint64_t kept_bytes = 0;
+    /// How much more the vault may take.
+    uint64_t room_bytes = 0;
+    uint64_t written_bytes = 0;
+  };
+
+  Keeper(Context& context, const Instrument& instrument, std::string stream);
+
+  /// Call it about once a second.
+  void tick();
+  /// The log has trimmed the entries before `offset`.
+  void on_trimmed(Offset offset);
+  void add_problems(std::vector<std::string>& problems) const;
+  bool starved() const { return waiting_bytes_ > context_.room_bytes; }
+
+ private:
+  /// The stream was durable up to `end` at that time, after that many bytes.
+  struct Mark {
+    Instant time;
+    Offset end;
+    uint64_t bytes = 0;
+  };
+
+  void follow();
+  void take(log::Entry entry);
+  void write();
+  void on_written(const std::string& failure);
+  void release();
+
+  Context& context_;
+  const Instrument& instrument_;
+  std::string stream_;
+  StreamFiles& files_;
+
+  std::unique_ptr<log::Reader> reader_;
+  /// The next entry to come, and the first that the log still has.
+  Offset next_;
+  Offset trimmed_;
+  std::vector<log::Entry> waiting_;
+  size_t waiting_bytes_ = 0;
+  Pending writing_;
+  Instant writing_since_;
+  uint64_t written_bytes_ = 0;
+  std::string failure_;
+  std::optional<OffsetRange> lost_;
+
+  /// One for each tick that the log still keeps.
+  std::deque<Mark> marks_;
+  Offset released_;
+  uint64_t released_bytes_ = 0;
+  Instant released_at_;
+};
+
+}  // namespace halvard::archive

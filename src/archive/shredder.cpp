@@ -1,0 +1,119 @@
+#include "archive/shredder.hpp"
+
+#include <spdlog/spdlog.h>
+
+#include <algorithm>
+
+#include "base/error.hpp"
+#include "recount/run.hpp"
+
+namespace halvard::archive {
+namespace {
+
+/// The archive trails the log, so it is given a while to hold the whole run.
+constexpr int kMaxTries = 20;
+constexpr Duration kRetryDelay = 1s;
+
+}  // namespace
+
+/// Chunks well inside the run are deleted. Those at its edges keep their entries without the run's
+/// events, so that a reader of the pulses before or after never meets a gap.
+struct Shredder::Job {
+  std::shared_ptr<Vault> vault;
+  Instrument instrument;
+  Deletion order;
+  int64_t revision = 0;
+
+  int tries = 0;
+  /// One past the run's last pulse, once the deletion has begun.
+  std::optional<Pulse> end;
+  SourceIndex source = 0;
+  /// The first offset of the source's next chunk, and the watermark at the start of the one before.
+  std::optional<Offset> cursor;
+  std::optional<Pulse> closed;
+
+  bool finished() const { return source == instrument.sources.size(); }
+
+  void advance() {
+    if (!end) return begin();
+    if (instrument.sources[source].has_events() &&
+        shred_next(*vault->streams.at(instrument.stream_of(source)))) {
+      return;
+    }
+    ++source;
+    cursor.reset();
+    closed.reset();
+  }
+
+  void begin() {
+    recount::History history(instrument, {{}, {vault->directory}, vault->files});
+    const Pulse run_end = recount::load_run(history, order.run, Duration::zero()).end();
+    save_mark(*vault->files, deletion_mark(vault->directory, instrument.name, order.run),
+              encode_rope(order));
+    end = run_end;
+  }
+
+  /// Returns whether there may be more.
+  bool shred_next(StreamFiles& files) {
+    if (!cursor) cursor = files.chunk_for(order.begin).value_or(Chunk()).offsets.begin;
+    const std::vector<Chunk> chunks = files.chunks();
+    const auto chunk = std::ranges::lower_bound(chunks, *cursor, {},
+                                                [](const Chunk& own) { return own.offsets.begin; });
+    if (chunk == chunks.end() || closed >= *end) return false;
+    cursor = chunk->offsets.begin + 1;
+
+    const bool last = chunk + 1 == chunks.end();
+    const bool inside = closed >= order.begin && !last && (chunk + 1)->reach <= *end;
+    const uint64_t before = files.bytes();
+    if (inside) {
+      files.remove(*chunk);
+    } else {
+      if (last) files.finish_chunk();
+      files.rewrite(*chunk, [&](log::Entry& entry) { return strip(entry, *chunk); });
+    }
+    order.freed_bytes += before - std::min(before, files.bytes());
+    return true;
+  }
+
+  bool strip(log::Entry& entry, const Chunk& chunk) {
+    const std::optional<Record> record = decode<Record>(entry.head);
+    if (!record)
+      throw Error("entry {} of {} is malformed", entry.offset, instrument.stream_of(source));
+    if (entry.offset == chunk.offsets.begin) closed = record->closed;
+    if (entry.body.empty() || record->pulse < order.begin || record->pulse >= *end) return false;
+    entry.body = {};
+    entry.block_ends.clear();
+    return true;
+  }
+};
+
+void Shredder::consider(const MetaValue& order) {
+  const std::optional<Deletion> deletion = decode<Deletion>(order.value);
+  if (!deletion || deletion->done || working_.waiting() || order.revision <= answered_revision_)
+    return;
+  spdlog::warn("deleting the raw events of run {} of {}, by order of {}", deletion->run,
+               instrument_.name, deletion->by);
+  step(std::make_shared<Job>(Job{vault_, instrument_, *deletion, order.revision}));
+}
+
+void Shredder::step(const std::shared_ptr<Job>& job) {
+  working_ = attempt(
+      env_, [job] { job->advance(); },
+      [this, job](const std::string& error) {
+        if (error.empty() && !job->finished()) return step(job);
+        if (error.empty() || job->end || ++job->tries == kMaxTries) return finish(*job, error);
+        working_ = env_.after(kRetryDelay, [this, job] { step(job); });
+      });
+}
+
+void Shredder::finish(Job& job, const std::string& error) {
+  job.order.done = true;
+  job.order.error = error;
+  working_ = env_.meta().swap(deletion_key(instrument_.name), job.revision, encode(job.order),
+                              [this, revision = job.revision](const SwapResult& result) {
+                                if (result.outcome != SwapResult::kUnknown)
+                                  answered_revision_ = revision;
+                              });
+}
+
+}  // namespace halvard::archive

@@ -1,0 +1,32 @@
+#pragma once
+
+#include <map>
+#include <memory>
+
+#include "archive/stream_files.hpp"
+#include "runtime/env.hpp"
+
+namespace halvard::archive {
+
+/// An archive's directory, as its one archiver has it open. Background work shares it.
+struct Vault {
+  std::shared_ptr<FileSystem> files;
+  Path directory;
+  std::shared_ptr<void> lock;
+  std::map<std::string, std::unique_ptr<StreamFiles>> streams;
+
+  uint64_t bytes() const;
+};
+
+/// Blocks, and throws `Error` if the directory cannot be used.
+std::shared_ptr<Vault> open_vault(std::shared_ptr<FileSystem> files, const Path& directory,
+                                  const std::vector<Instrument>& instruments,
+                                  StreamFiles::Limits limits);
+
+/// The vault as a store, for the log's protocol to serve readers from. It takes no appends.
+std::unique_ptr<store::Store> make_reading_room(Env& env, std::shared_ptr<Vault> vault);
+
+/// Runs `work` in the background, and then `done` with what it threw, or with an empty text.
+Pending attempt(Env& env, std::function<void()> work, std::function<void(const std::string&)> done);
+
+}  // namespace halvard::archive

@@ -1,0 +1,102 @@
+#include <pwd.h>
+#include <unistd.h>
+
+#include <thread>
+
+#include "archive/marks.hpp"
+#include "base/error.hpp"
+#include "cli/ask_etcd.hpp"
+#include "cli/cluster_option.hpp"
+#include "cli/command.hpp"
+#include "frames/commit.hpp"
+
+namespace halvard::cli {
+namespace {
+
+/// A run that has just been stopped is in the catalogue once its totals are audited.
+constexpr Duration kCataloguePatience = 5s;
+constexpr Duration kQuietWait = 5s;
+constexpr Duration kPollDelay = 200ms;
+
+struct Options {
+  std::string instrument;
+  RunId run = kNoRun;
+  bool lead_in = false;
+};
+
+MetaValue must_get(shell::RealEnv& env, const std::string& key) {
+  const std::optional<MetaValue> value = get_key(env, key);
+  if (!value) throw Error("etcd does not answer; deleting needs a running cluster");
+  return *value;
+}
+
+RunPlan finished_plan(shell::RealEnv& env, const std::string& instrument, RunId run) {
+  for (const Instant start = env.now(); env.now() - start < kCataloguePatience;) {
+    const auto summary = decode<RunSummary>(must_get(env, run_key(instrument, run)).value);
+    if (summary && summary->plan.end) return summary->plan;
+    std::this_thread::sleep_for(kPollDelay);
+  }
+  throw Error("{} has no finished run {}", instrument, run);
+}
+
+/// Waits until the instrument's latest order, if any, has been answered.
+MetaValue answered_order(shell::RealEnv& env, const std::string& key, int64_t after_revision) {
+  for (Instant tell_at = env.now() + kQuietWait;; std::this_thread::sleep_for(kPollDelay)) {
+    MetaValue value = must_get(env, key);
+    const auto order = decode<archive::Deletion>(value.value);
+    if (value.revision > after_revision && (!order || order->done)) return value;
+    if (order && env.now() >= tell_at) {
+      fmt::print(stderr, "waiting for the archiver to delete run {}; Ctrl-C does not cancel that\n",
+                 order->run);
+      tell_at = Instant::max();
+    }
+  }
+}
+
+std::string user_name() {
+  const passwd* const user = ::getpwuid(::getuid());
+  return user != nullptr ? user->pw_name : fmt::format("user {}", ::getuid());
+}
+
+int delete_events(const cluster::Cluster& cluster, const Options& options) {
+  const std::string& name = cluster.facility.instrument(options.instrument).name;
+  if (cluster.facility.archivers == 0) throw Error("this cluster has no archiver");
+  shell::RealEnv env("archive-delete", cluster.network());
+  archive::Deletion order{options.run, finished_plan(env, name, options.run).begin, user_name()};
+  if (options.lead_in) {
+    order.begin = options.run == 1 ? Pulse{} : *finished_plan(env, name, options.run - 1).end;
+  }
+  const std::string key = archive::deletion_key(name);
+  const MetaValue previous = answered_order(env, key, -1);
+  if (!swap_key(env, previous, encode(order))) {
+    throw Error("etcd did not confirm the order; give it again");
+  }
+  const auto answer = decode<archive::Deletion>(answered_order(env, key, previous.revision).value);
+  if (!answer || answer->run != options.run) {
+    throw Error("another order replaced the archiver's answer; give this one again");
+  }
+  if (!answer->error.empty()) throw Error("the archiver could not do it: {}", answer->error);
+  fmt::print("deleted the raw events of run {} of {}, which freed {:.1f} MB; its totals remain\n",
+             options.run, name, static_cast<double>(answer->freed_bytes) / 1e6);
+  return 0;
+}
+
+Action define(CLI::App& command) {
+  const auto options = std::make_shared<Options>();
+  command.require_subcommand(1);
+  CLI::App& remove =
+      *command.add_subcommand("delete", "Delete a finished run's raw events for good");
+  remove.add_option("NAME", options->instrument, "The instrument")->required();
+  remove.add_option("--run", options->run, "The finished run")
+      ->required()
+      ->check(CLI::PositiveNumber)
+      ->type_name("ID");
+  remove.add_flag("--with-lead-in", options->lead_in,
+                  "Also delete the events between the previous run and this one");
+  return [options, load = cluster_option(remove)] { return delete_events(load(), *options); };
+}
+
+const Subcommand kArchive("archive", "Look after the archive of raw events", define);
+
+}  // namespace
+}  // namespace halvard::cli

@@ -1,0 +1,93 @@
+#include "recount/recount.hpp"
+
+#include <nlohmann/json.hpp>
+
+#include "cli/ask_etcd.hpp"
+#include "cli/cluster_option.hpp"
+#include "cli/command.hpp"
+#include "cli/progress_bar.hpp"
+
+namespace halvard::cli {
+namespace {
+
+struct Options {
+  std::string instrument;
+  RunId run = kNoRun;
+  std::string archive;
+  bool json = false;
+};
+
+recount::Sums count(recount::History& history, const recount::Run& run) {
+  ProgressBar bar;
+  return recount::count_run(history, run, [&](uint64_t events) {
+    bar.show(events, run.totals.tallies.saved, fmt::format("{} events recounted", events));
+  });
+}
+
+/// The gateways show it. Without a running cluster there is nobody to tell.
+void record(const cluster::Cluster& cluster, const Options& options, nlohmann::json verdict) {
+  shell::RealEnv env("recount", cluster.network());
+  verdict["time_ns"] = env.wall_ns();
+  if (const auto old = get_key(env, recount::verdict_key(options.instrument, options.run))) {
+    swap_key(env, *old, Bytes::copy_of(verdict.dump()));
+  }
+}
+
+void print(const Options& options, const recount::Verdict& verdict, double seconds) {
+  for (const std::string& difference : verdict.differences) fmt::print("{}\n", difference);
+  fmt::print("run {} of {}: recounted {} events in {:.2f} s ({:.0f} M events/s)\n", options.run,
+             options.instrument, verdict.events, seconds,
+             static_cast<double>(verdict.events) / seconds / 1e6);
+  if (verdict.equal()) {
+    fmt::print("exact: all {} bins and every tally equal the run's totals\n", verdict.bins);
+  } else {
+    fmt::print("DIFFERENT from the run's totals, in {} of {} bins\n", verdict.different_bins,
+               verdict.bins);
+  }
+}
+
+int recount_run(const cluster::Cluster& cluster, const Options& options) {
+  const Instrument& instrument = cluster.facility.instrument(options.instrument);
+  recount::History history(instrument, options.archive.empty()
+                                           ? recount::directories_of(cluster)
+                                           : recount::Directories{{}, {options.archive}});
+  const recount::Run run = recount::load_run(history, options.run);
+  const Instant start = std::chrono::steady_clock::now();
+  const recount::Verdict verdict = recount::compare(instrument, run, count(history, run));
+  const double seconds = to_seconds(std::chrono::steady_clock::now() - start);
+
+  const nlohmann::json json = {{"run", options.run},
+                               {"equal", verdict.equal()},
+                               {"events", verdict.events},
+                               {"bins", verdict.bins},
+                               {"different_bins", verdict.different_bins},
+                               {"differences", verdict.differences},
+                               {"seconds", seconds}};
+  if (options.json) {
+    fmt::print("{}\n", json.dump());
+  } else {
+    print(options, verdict, seconds);
+  }
+  std::fflush(stdout);
+  record(cluster, options, json);
+  return verdict.equal() ? 0 : 1;
+}
+
+Action define(CLI::App& command) {
+  const auto options = std::make_shared<Options>();
+  command.add_option("NAME", options->instrument, "The instrument")->required();
+  command.add_option("--run", options->run, "The finished run")
+      ->required()
+      ->check(CLI::PositiveNumber)
+      ->type_name("ID");
+  command.add_option("--archive", options->archive, "Read only this archive, such as a backup")
+      ->check(CLI::ExistingDirectory);
+  command.add_flag("--json", options->json, "Print the verdict as JSON");
+  return [options, load = cluster_option(command)] { return recount_run(load(), *options); };
+}
+
+const Subcommand kRecount("recount", "Count a run's raw events again, and compare every bin",
+                          define);
+
+}  // namespace
+}  // namespace halvard::cli

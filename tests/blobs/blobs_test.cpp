@@ -1,0 +1,146 @@
+#include <gtest/gtest.h>
+
+#include "blobs/messages.hpp"
+#include "log/log_nodes.hpp"
+#include "store/faults.hpp"
+#include "store/memory_file_system.hpp"
+
+namespace halvard::blobs {
+namespace {
+
+Blob make_blob(uint64_t version, size_t padding = 0) {
+  return {version,
+          Bytes::copy_of(fmt::format("<version {}>{}", version, std::string(padding, '.')))};
+}
+
+/// The version of an intact blob, or 0 for none.
+uint64_t version_of(const std::optional<Blob>& blob) {
+  if (!blob) return 0;
+  EXPECT_TRUE(blob->data.text().starts_with(make_blob(blob->version).data.text()));
+  return blob->version;
+}
+
+class ShelfTest : public testing::Test {
+ protected:
+  std::shared_ptr<sim::MemoryFileSystem> disk = std::make_shared<sim::MemoryFileSystem>();
+  std::shared_ptr<Shelf> shelf = open_disk_shelf("blobs", disk);
+};
+
+TEST_F(ShelfTest, AgreesWithItsTwinAcrossRestartsAndStaysBounded) {
+  MemoryShelf twin;
+  std::mt19937_64 random(1);
+  for (uint64_t step = 0; step < 3000; ++step) {
+    const std::string name = fmt::format("../powder/{}", random() % 3);
+    const Blob blob = make_blob(1 + step / 8 + random() % 8, random() % 9000);
+    ASSERT_EQ(shelf->put(name, blob), twin.put(name, blob));
+    if (step % 100 == 0) shelf = open_disk_shelf("blobs", disk);
+    const uint64_t at_most = step / 8 + random() % 9;
+    ASSERT_EQ(version_of(shelf->get(name, at_most)), version_of(twin.get(name, at_most)));
+  }
+  EXPECT_EQ(disk->list("blobs").size(), 3 * kKeptVersions);
+  EXPECT_FALSE(shelf->get("unknown", UINT64_MAX));
+}
+
+TEST_F(ShelfTest, DamageMeansAnOlderVersion) {
+  for (const uint64_t version : {1, 2, 3}) ASSERT_TRUE(shelf->put("share", make_blob(version)));
+  const auto [file, position] = disk->locate("", "<version 3>");
+  disk->flip_bit(file, position);
+  EXPECT_EQ(version_of(shelf->get("share", 9)), 2);
+  disk->flip_bit(disk->locate("", "<version 2>").first, 35);
+  shelf = open_disk_shelf("blobs", disk);
+  EXPECT_EQ(version_of(shelf->get("share", 9)), 1);
+}
+
+TEST_F(ShelfTest, AFullDiskRefusesAndKeepsTheRest) {
+  bool full = false;
+  shelf = open_disk_shelf("blobs", store::with_faults(disk, [&] {
+                            return store::DiskFault{{}, full};
+                          }));
+  ASSERT_TRUE(shelf->put("share", make_blob(1)));
+  full = true;
+  EXPECT_FALSE(shelf->put("share", make_blob(2)));
+  EXPECT_EQ(version_of(shelf->get("share", 9)), 1);
+}
+
+class ClientTest : public testing::Test {
+ protected:
+  bool put(uint64_t version) {
+    bool held = false;
+    wait_for(client->put("share", make_blob(version), [&](bool result) { held = result; }));
+    return held;
+  }
+
+  uint64_t get(uint64_t at_most) {
+    uint64_t version = 0;
+    wait_for(client->get("share", at_most, [&](const auto& blob) { version = version_of(blob); }));
+    return version;
+  }
+
+  void wait_for(const Pending& pending) {
+    const Instant start = world.now();
+    EXPECT_TRUE(world.run_until([&] { return !pending.waiting(); }, 30s));
+    took = world.now() - start;
+  }
+
+  std::vector<Address> holders(uint64_t version) {
+    std::vector<Address> found;
+    for (size_t node = 0; node < logs.size(); ++node) {
+      if (logs.shelf(node).blobs["share"].contains(version)) found.push_back(logs.address(node));
+    }
+    return found;
+  }
+
+  sim::World world{1};
+  sim::LogNodes logs{world};
+  Env& env = world.add_client("worker");
+  std::unique_ptr<Client> client = make_client(env, logs.roster().logs);
+  Duration took{};
+};
+
+TEST_F(ClientTest, PutsTwoCopiesAndGetsTheHighestAllowed) {
+  EXPECT_EQ(get(99), 0);
+  ASSERT_TRUE(put(10) && put(20));
+  EXPECT_EQ(holders(20).size(), 2);
+  EXPECT_EQ(holders(10), holders(20));
+  EXPECT_EQ(get(99), 20);
+  EXPECT_EQ(get(19), 10);
+  EXPECT_EQ(get(9), 0);
+}
+
+TEST_F(ClientTest, GoesRoundAPausedNode) {
+  ASSERT_TRUE(put(10));
+  world.set_paused(holders(10).front(), true);
+  EXPECT_EQ(get(99), 10);
+  EXPECT_LT(took, 50ms);
+  EXPECT_TRUE(put(20));
+  EXPECT_EQ(holders(20).size(), 2);
+  EXPECT_EQ(get(99), 20);
+}
+
+TEST_F(ClientTest, SaysSoWhenOnlyOneNodeHoldsIt) {
+  world.kill("log-0");
+  world.set_paused("log-1", true);
+  EXPECT_FALSE(put(10));
+  EXPECT_LT(took, 5s);
+  EXPECT_EQ(get(99), 10);
+}
+
+TEST_F(ClientTest, AGetWaitsForALogThatIsStillStarting) {
+  ASSERT_TRUE(put(10));
+  for (const Address& log : logs.roster().logs) world.kill(log);
+  world.after(10s, [&] { world.heal(); });
+  EXPECT_EQ(get(99), 10);
+}
+
+TEST_F(ClientTest, ANodeRefusesADamagedPut) {
+  const std::unique_ptr<Link> link = env.dial("log-0");
+  std::optional<PutReply> reply;
+  link->on_message = [&](const Message& message) { reply = decode<PutReply>(message.body); };
+  link->send(Put{"share", 1, Bytes::copy_of("data"), 123});
+  ASSERT_TRUE(world.run_until([&] { return reply.has_value(); }, 1s));
+  EXPECT_FALSE(reply->held);
+  EXPECT_TRUE(holders(1).empty());
+}
+
+}  // namespace
+}  // namespace halvard::blobs

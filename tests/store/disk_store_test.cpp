@@ -1,0 +1,189 @@
+#include <unistd.h>
+
+#include <random>
+#include <set>
+
+#include "base/error.hpp"
+#include "store/fixture.hpp"
+
+namespace halvard::store {
+namespace {
+
+constexpr size_t kLarge = 30000;
+
+TEST_F(StoreTest, KeepsEntriesAcrossFilesAndRestarts) {
+  for (uint64_t offset = 0; offset < 100; offset += 10) {
+    append(kBank, offset, offset + 10, kLarge);
+    append(kTiming, offset, offset + 10);
+  }
+  for (int boot = 0; boot < 3; ++boot, open()) {
+    EXPECT_EQ(store->segments(), (std::vector{kBank, kTiming}));
+    EXPECT_EQ(store->held(kBank), Held{range(0, 100)});
+    expect_entries(kBank, 0, 100, kLarge);
+    expect_entries(kTiming, 0, 100);
+    EXPECT_TRUE(read(kBank, 100).empty());
+    EXPECT_EQ(metric("disk_corrupt_total") + metric("disk_torn_tails_total"), 0);
+  }
+}
+
+TEST_F(StoreTest, AnEntryMayBeLargerThanAFile) {
+  append(kBank, 0, 3, 1 << 20);
+  open();
+  expect_entries(kBank, 0, 3, 1 << 20);
+}
+
+TEST_F(StoreTest, RecentEntriesComeFromBoundedMemory) {
+  options.cache_bytes = 10 * kLarge;
+  open();
+  append(kBank, 0, 50, kLarge);
+  EXPECT_LE(metric("disk_cache_bytes"), options.cache_bytes);
+  EXPECT_EQ(read(kBank, 49).size(), 1);
+  EXPECT_EQ(metric("disk_reads_total"), 0);
+  EXPECT_EQ(read(kBank, 0, 1).size(), 1);
+  EXPECT_EQ(metric("disk_reads_total"), 1);
+}
+
+TEST_F(StoreTest, ARestartReadsOnlyTablesAndTheLastFiles) {
+  append(kBank, 0, 200, kLarge);
+  store.reset();
+  const uint64_t before = disk->bytes_read();
+  open();
+  EXPECT_EQ(store->held(kBank), Held{range(0, 200)});
+  EXPECT_LT(disk->bytes_read() - before, 3 * options.limit_bytes / 32);
+}
+
+TEST_F(StoreTest, AgreesWithASetUnderDisorderRepeatsAndTrims) {
+  std::mt19937_64 random(1);
+  std::set<uint64_t> model;
+  for (uint64_t step = 0; step < 600; ++step) {
+    const uint64_t offset = step / 4 + random() % 40;
+    if (random() % 20 == 0) {
+      store->trim(kBank, Offset{offset});
+      model.erase(model.begin(), model.lower_bound(offset));
+    } else {
+      ASSERT_EQ(append(kBank, offset, offset + 1), WriteStatus::kSynced);
+      model.insert(offset);
+    }
+    Held expected;
+    for (const uint64_t held : model) {
+      if (expected.empty() || expected.back().end.value != held)
+        expected.push_back(range(held, held));
+      ++expected.back().end;
+    }
+    ASSERT_EQ(store->held(kBank), expected);
+    const auto passing = model.upper_bound(offset - 1);
+    ASSERT_EQ(store->seek(kBank, Pulse{10 * offset - 10}),
+              passing == model.end() ? std::nullopt : std::optional(Offset{*passing}));
+    ASSERT_EQ(read(kBank, offset + 1).empty(), !model.contains(offset + 1));
+  }
+}
+
+TEST_F(StoreTest, FillsToTheReserveThenRefusesThenRecoversByTrimming) {
+  uint64_t end = 0;
+  for (; store->space() == Space::kPlenty; ++end) append_singly(kBank, end, end + 1, kLarge);
+  EXPECT_EQ(store->space(), Space::kReserve);
+  const uint64_t reserve_from = end;
+  while (append(kBank, end, end + 1, kLarge) == WriteStatus::kSynced) ++end;
+  EXPECT_GT(end, reserve_from + 30);
+  EXPECT_EQ(append(kBank, end, end + 1, kLarge), WriteStatus::kFull);
+  EXPECT_LE(disk->total_bytes(), options.limit_bytes + 32 * kBlockBytes);
+  expect_entries(kBank, 0, end, kLarge);
+
+  store->trim(kBank, Offset{end / 2});
+  EXPECT_EQ(store->space(), Space::kPlenty);
+  append_singly(kBank, end, end + 10, kLarge);
+}
+
+TEST_F(StoreTest, AFullDiskIsNotFinal) {
+  append(kBank, 0, 1);
+  full = true;
+  EXPECT_TRUE(mailbox.run_until([&] { return store->space() == Space::kFull; }));
+  EXPECT_EQ(append(kBank, 1, 2), WriteStatus::kFull);
+  full = false;
+  EXPECT_TRUE(mailbox.run_until([&] { return store->space() == Space::kPlenty; }));
+  append_singly(kBank, 1, 200);
+}
+
+TEST_F(StoreTest, AFullIndexCountsAsAFullDisk) {
+  options.max_entries = 100;
+  open();
+  append(kBank, 0, 80);
+  EXPECT_EQ(store->space(), Space::kReserve);
+  append(kBank, 80, 100);
+  EXPECT_EQ(append(kBank, 100, 101), WriteStatus::kFull);
+}
+
+TEST_F(StoreTest, IdleStreamsDoNotPinTrimmedFiles) {
+  // Each file gets the last entry of one idle stream, and in all they are four times the limit.
+  for (uint64_t round = 0; round < 128; ++round) {
+    ASSERT_TRUE(mailbox.run_until([&] { return store->space() == Space::kPlenty; })) << round;
+    append_singly({fmt::format("idle/{}", round), Epoch{1}}, round, round + 1);
+    ASSERT_EQ(append(kBank, 8 * round, 8 * round + 8, kLarge), WriteStatus::kSynced);
+    store->trim(kBank, Offset{8 * round});
+  }
+  EXPECT_LE(disk->total_bytes(), options.limit_bytes + 32 * kBlockBytes);
+  open();
+  for (uint64_t round = 0; round < 128; ++round) {
+    expect_entries({fmt::format("idle/{}", round), Epoch{1}}, round, round + 1);
+  }
+}
+
+TEST_F(StoreTest, NotesSurviveARestart) {
+  store->set_note("chain", Bytes::copy_of("first"));
+  store->set_note("chain", Bytes::copy_of("second"));
+  open();
+  store->set_note("other", Bytes::copy_of("third"));
+  open();
+  EXPECT_EQ(store->notes().at("chain").text(), "second");
+  EXPECT_EQ(store->notes().at("other").text(), "third");
+}
+
+TEST_F(StoreTest, MakesNoCallbackOnceDestroyed) {
+  bool called = false;
+  store->append(kBank, make_entry(0), [&](WriteStatus) { called = true; });
+  const Pending reading = store->read(kBank, Offset{}, 1, [&](const auto&) { called = true; });
+  store.reset();
+  EXPECT_FALSE(mailbox.run_until([&] { return called; }, 50ms));
+}
+
+class RealDiskTest : public StoreTest {
+ protected:
+  RealDiskTest() {
+    options.directory = Path(testing::TempDir()) / fmt::format("halvard-store-{}", ::getpid());
+    options.file_system = local_file_system();
+    open();
+  }
+  ~RealDiskTest() override {
+    store.reset();
+    remove_all(options.directory);
+  }
+};
+
+TEST_F(RealDiskTest, KeepsEntries) {
+  append(kBank, 0, 100, kLarge);
+  open();
+  expect_entries(kBank, 0, 100, kLarge);
+}
+
+TEST_F(RealDiskTest, RefusesASecondOwner) {
+  EXPECT_THROW(open_disk_store(options, mailbox.post()), Error);
+}
+
+TEST_F(RealDiskTest, ObeysInjectedFaultsOnlyIfSwitchedOn) {
+  ::unsetenv(kFaultSwitch);
+  options.file_system = file_system_for(options.directory);
+  EXPECT_THROW(inject_fault(options.directory, {.fail_sync = true}), Error);
+
+  ::setenv(kFaultSwitch, "1", 1);
+  options.file_system = file_system_for(options.directory);
+  ::unsetenv(kFaultSwitch);
+  open();
+  inject_fault(options.directory, {.delay = 30ms});
+  append_singly(kBank, 0, 1);
+  EXPECT_GE(metric("disk_sync_seconds_total"), 0.03);
+  inject_fault(options.directory, {.fail_sync = true});
+  EXPECT_EQ(append(kBank, 1, 2), WriteStatus::kFailed);
+}
+
+}  // namespace
+}  // namespace halvard::store
