@@ -10,7 +10,7 @@ class EtcdClient : public MetaStore {
   EtcdClient(World::State& world, Process& process) : world_(world), process_(process) {}
 
   Pending get(const std::string& key, std::function<void(std::optional<MetaValue>)> done) override {
-    return call<std::optional<MetaValue>>([key](World::State& world) { return value(world, key); },
+    return call<std::optional<MetaValue>>([key](World::State& world) { return read(world, key); },
                                           std::move(done));
   }
 
@@ -20,7 +20,8 @@ class EtcdClient : public MetaStore {
         [prefix](World::State& world) {
           std::vector<MetaValue> values;
           for (const auto& [key, value] : world.etcd) {
-            if (key.starts_with(prefix)) values.push_back(value);
+            if (!key.starts_with(prefix)) continue;
+            if (MetaValue seen = read(world, key); seen.revision != 0) values.push_back(seen);
           }
           return values;
         },
@@ -34,6 +35,7 @@ class EtcdClient : public MetaStore {
           if (value(world, key).revision != revision) {
             return {SwapResult::kConflict, value(world, key)};
           }
+          world.etcd_past[key].push_back(value(world, key));
           world.etcd[key] = {key, bytes, ++world.etcd_revision};
           return {SwapResult::kSwapped, value(world, key)};
         },
@@ -44,6 +46,11 @@ class EtcdClient : public MetaStore {
   static MetaValue value(const World::State& world, const std::string& key) {
     const auto found = world.etcd.find(key);
     return found == world.etcd.end() ? MetaValue{.key = key} : found->second;
+  }
+
+  static MetaValue read(World::State& world, const std::string& key) {
+    const std::vector<MetaValue>& past = world.etcd_past[key];
+    return world.etcd_stale && !past.empty() ? past[world.below(past.size())] : value(world, key);
   }
 
   /// A call that times out answers with a default `Result`. It may take effect even after that.

@@ -48,7 +48,10 @@ struct World::State {
   Duration most_latency = 500us;
   std::set<std::pair<Address, Address>> cuts;
   bool etcd_up = true;
+  bool etcd_stale = false;
   int64_t etcd_revision = 0;
+  /// What each key held before each change.
+  std::map<std::string, std::vector<MetaValue>> etcd_past;
   std::map<std::string, MetaValue> etcd;
   std::map<Address, Process> processes;
   std::list<std::weak_ptr<Connection>> connections;

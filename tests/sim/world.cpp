@@ -155,6 +155,7 @@ void World::reset_links(const Address& address) {
 void World::heal() {
   state_->cuts.clear();
   state_->etcd_up = true;
+  state_->etcd_stale = false;
   for (auto& [address, process] : state_->processes) {
     process.slowness = {};
     set_paused(address, false);
@@ -165,6 +166,10 @@ void World::heal() {
 
 void World::set_etcd_up(bool up) {
   state_->etcd_up = up;
+}
+
+void World::set_etcd_stale(bool stale) {
+  state_->etcd_stale = stale;
 }
 
 void World::set_latency(Duration least, Duration most) {

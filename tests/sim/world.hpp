@@ -47,6 +47,8 @@ class World {
 
   /// While etcd is down, calls time out, and some swaps take effect all the same.
   void set_etcd_up(bool up);
+  /// While stale, a read gives any value that the key ever had, as an old or empty member might.
+  void set_etcd_stale(bool stale);
   /// Each message takes between these two times.
   void set_latency(Duration least, Duration most);
 
