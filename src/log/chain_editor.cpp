@@ -36,6 +36,8 @@ void ChainEditor::attempt() {
   }
   Chain proposed = chain();
   if (!change_(proposed)) {
+    // Only a swap would have shown that the chain is out of date, so the next edit reads it again.
+    revision_.reset();
     finish(false);
     return;
   }

@@ -30,7 +30,7 @@ void Repair::tick() {
   tick_ = env().after(kTick, [this] { tick(); });
   if (++ticks_ % kTicksPerPoll == 0) poll_etcd();
   share_views();
-  scrub();
+  if (!scrub_.waiting()) scrub(kScrubBytesPerTick);
   replace_lost_nodes();
   if (!job_ && !step_.waiting() && copies_unsynced_ == 0) {
     cursor_ = {};
@@ -161,8 +161,7 @@ void Repair::store_all(const Fetched& fetched) {
 }
 
 // A read that meets damage makes the store forget the entry, which is then a hole like any other.
-void Repair::scrub() {
-  if (scrub_.waiting()) return;
+void Repair::scrub(size_t budget_bytes) {
   std::vector<store::SegmentId> segments = holder_.store().segments();
   std::ranges::sort(segments);
   for (const store::SegmentId& segment : segments) {
@@ -170,10 +169,13 @@ void Repair::scrub() {
       if (std::pair(segment, range.end) <= scrubbed_) continue;
       const Offset from =
           segment == scrubbed_.first ? std::max(range.begin, scrubbed_.second) : range.begin;
-      scrub_ = holder_.store().read(
-          segment, from, kScrubBytesPerTick, [this, segment, from](const std::vector<Entry>& read) {
-            scrubbed_ = {segment, from + std::max<size_t>(read.size(), 1)};
-          });
+      const auto go_on = [this, segment, from, budget_bytes](const std::vector<Entry>& read) {
+        scrubbed_ = {segment, from + std::max<size_t>(read.size(), 1)};
+        size_t bytes = 0;
+        for (const Entry& entry : read) bytes += weight(entry);
+        if (bytes < budget_bytes) scrub(budget_bytes - bytes);
+      };
+      scrub_ = holder_.store().read(segment, from, budget_bytes, go_on);
       return;
     }
   }

@@ -41,7 +41,7 @@ class Repair final : Peers::Listener {
   void start_job();
   void ask_next();
   void store_all(const Fetched& fetched);
-  void scrub();
+  void scrub(size_t budget_bytes);
   void replace_lost_nodes();
   bool replace_lost_nodes(Chain& chain);
   Ranges holes(const std::string& stream) const;

@@ -183,10 +183,14 @@ std::string Takeover::trouble() const {
   const bool held = std::ranges::any_of(
       answers_, [&](const auto& answer) { return contains(answer.second.held, end_); });
   if (held) return fmt::format("its entry {} is not yet on two log nodes", end_);
+  std::vector<std::string> doubts;
+  for (const Address& node : undecided_members(chain(), answers_, end_)) {
+    doubts.push_back(
+        node + (answers_.contains(node) ? " acknowledged it and has lost it" : " does not answer"));
+  }
   return fmt::format(
-      "only {} can tell whether its entry {} was saved. If that is lost for good, see "
-      "`halvard log give-up`",
-      fmt::join(undecided_members(chain(), answers_, end_), " or "), end_);
+      "its entry {} may have been saved, and {}. If that is for good, see `halvard log give-up`",
+      end_, fmt::join(doubts, " and "));
 }
 
 }  // namespace halvard::log

@@ -26,8 +26,9 @@ Word word_of(const Member& member, const Chain& chain, const Answers& answers, O
   const bool given_up = std::ranges::any_of(chain.orders, [&](const Order& order) {
     return order.epoch == chain.open_epoch() && order.node == member.address;
   });
-  if (given_up) return Word::kAbsent;
-  if (answer == nullptr || contains(answer->acknowledged, offset)) return Word::kUnknown;
+  if (answer == nullptr || contains(answer->acknowledged, offset)) {
+    return given_up ? Word::kAbsentFromDisk : Word::kUnknown;
+  }
   const bool trusted = answer->boot == member.boot || planted(Bug::kTrustedEmptyDisk);
   return trusted ? Word::kAbsent : Word::kAbsentFromDisk;
 }

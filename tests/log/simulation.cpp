@@ -1,0 +1,351 @@
+#include "log/simulation.hpp"
+
+#include <fmt/format.h>
+#include <spdlog/spdlog.h>
+
+#include <algorithm>
+
+#include "log/actors.hpp"
+#include "log/chain_editor.hpp"
+#include "log/log_nodes.hpp"
+#include "log/orders.hpp"
+
+namespace halvard::log {
+namespace {
+
+constexpr int kStorms = 2;
+constexpr int kFaultsPerStorm = 40;
+constexpr Duration kRecoveryLimit = 5s;
+constexpr Duration kRepairLimit = 20s;
+
+class Simulation {
+ public:
+  explicit Simulation(uint64_t seed)
+      : world_(seed),
+        logs_(world_, world_.below(3) == 0 ? 4 + world_.below(2) : 3,
+              std::vector<Address>(world_.below(2), "archiver-0")) {
+    const Roster& roster = logs_.roster();
+    everyone_ = roster.logs;
+    for (const Address& writer : writers_) {
+      add(writer, [this](Env& env) {
+        return std::make_shared<WritingActor>(env, logs_.roster(), subject_);
+      });
+    }
+    for (const Address& reader : readers_) {
+      add(reader, [this](Env& env) {
+        return std::make_shared<ReadingActor>(env, logs_.roster(), subject_);
+      });
+    }
+    for (const Address& archiver : roster.archivers) {
+      add(archiver, [this](Env& env) {
+        return std::make_shared<ArchivingActor>(env, logs_.roster(), subject_.stream, archive_);
+      });
+    }
+
+    if (world_.below(4) == 0) world_.set_latency(100us, world_.between(1ms, 8ms));
+  }
+
+  Outcome run() {
+    try {
+      for (int storm = 0; storm < kStorms; ++storm) {
+        rage();
+        recover();
+      }
+    } catch (const Violation& violation) {
+      outcome_.failure = violation.what();
+    }
+    outcome_.counts["entries"] = subject_.history.end().value;
+    outcome_.counts["takeovers"] = subject_.takeovers;
+    for (size_t node = 0; node < logs_.size(); ++node) {
+      outcome_.counts["failed sync"] += logs_.disk(node).failed_syncs;
+      outcome_.counts["full disk"] += logs_.disk(node).refused_writes;
+      outcome_.counts["damaged entry"] += logs_.disk(node).damaged_reads;
+    }
+    outcome_.fingerprint = world_.fingerprint();
+    return outcome_;
+  }
+
+ private:
+  using Fault = void (Simulation::*)();
+
+  void add(const Address& address, sim::World::Boot boot) {
+    everyone_.push_back(address);
+    world_.add(address, std::move(boot));
+  }
+
+  const Address& pick(const std::vector<Address>& from) { return from[world_.below(from.size())]; }
+  /// Mostly a log node or a writer.
+  const Address& victim() {
+    const uint64_t dice = world_.below(4);
+    return pick(dice < 2 ? logs_.roster().logs : dice == 2 ? writers_ : everyone_);
+  }
+  /// From microseconds to seconds, with the scale of a takeover well covered.
+  Duration span(int longest) { return world_.between({}, 1ms * (1 << world_.below(longest + 1))); }
+
+  void note(const std::string& kind, const std::string& detail = {}) {
+    spdlog::debug("{:.4f} {} {}", to_seconds(world_.now().time_since_epoch()), kind, detail);
+    ++outcome_.counts[kind];
+  }
+
+  /// Ends a fault later in this storm.
+  void undo(std::function<void()> action) {
+    world_.after(span(12), [this, storm = storm_, action = std::move(action)] {
+      if (storm == storm_) action();
+    });
+  }
+
+  void rage() {
+    weak_node_ = world_.below(logs_.size());
+    old_copy_ = logs_.disk(weak_node_).contents;
+    subject_.quiet = false;
+    std::vector<Fault> faults(4, &Simulation::take_over);
+    for (const Fault fault :
+         {&Simulation::kill, &Simulation::pause, &Simulation::slow, &Simulation::cut,
+          &Simulation::isolate, &Simulation::reset, &Simulation::lose_power,
+          &Simulation::upset_etcd, &Simulation::swap_disk, &Simulation::damage,
+          &Simulation::upset_disk, &Simulation::give_up}) {
+      faults.insert(faults.end(), world_.below(4), fault);
+    }
+    const int pace = 5 + static_cast<int>(world_.below(6));
+    take_over();
+    for (int fault = 0; fault < kFaultsPerStorm; ++fault) {
+      world_.run_for(span(pace));
+      (this->*faults[world_.below(faults.size())])();
+    }
+    world_.run_for(span(pace));
+    ++storm_;
+  }
+
+  void take_over() {
+    const Address& writer = pick(writers_);
+    note("takeover tried", writer);
+    world_.restart(writer);
+    world_.set_paused(writer, false);
+    world_.find<WritingActor>(writer)->take_over();
+  }
+
+  void kill() {
+    const Address& process = victim();
+    note("kill", process);
+    world_.kill(process, world_.below(3) == 0);
+    undo([this, process] { world_.restart(process); });
+  }
+
+  void pause() {
+    const Address& process = victim();
+    note("pause", process);
+    world_.set_paused(process, true);
+    undo([this, process] { world_.set_paused(process, false); });
+  }
+
+  void slow() {
+    const Address& process = victim();
+    note("slow process", process);
+    world_.set_slow(process, span(7));
+    undo([this, process] { world_.set_slow(process, {}); });
+  }
+
+  void cut_for_a_while(const Address& from, const Address& to) {
+    note("cut", fmt::format("from {} to {}", from, to));
+    world_.cut(from, to);
+    undo([this, from, to] { world_.mend(from, to); });
+  }
+
+  void cut() {
+    Address from = world_.below(3) == 0 ? victim() : pick(writers_);
+    Address to = world_.below(4) == 0 ? "etcd" : pick(logs_.roster().logs);
+    if (world_.below(3) == 0) std::swap(from, to);
+    cut_for_a_while(from, to);
+  }
+
+  void isolate() {
+    const Address& process = victim();
+    const uint64_t ways = world_.below(3);
+    if (ways != 0) cut_for_a_while(process, "*");
+    if (ways != 1) cut_for_a_while("*", process);
+  }
+
+  void reset() {
+    const Address& process = victim();
+    note("reset links", process);
+    world_.reset_links(process);
+  }
+
+  void lose_power() {
+    if (world_.below(2) == 0) return;
+    const bool everything = world_.below(2) == 0;
+    note("power loss", everything ? "of everything" : "of the log nodes");
+    for (const Address& process : everything ? everyone_ : logs_.roster().logs) {
+      world_.kill(process, true);
+      world_.after(span(7), [this, process] { world_.restart(process); });
+    }
+  }
+
+  void upset_etcd() {
+    if (world_.below(2) == 0) {
+      note("etcd down");
+      world_.set_etcd_up(false);
+      undo([this] { world_.set_etcd_up(true); });
+    } else {
+      note("etcd stale");
+      world_.set_etcd_stale(true);
+      undo([this] { world_.set_etcd_stale(false); });
+    }
+  }
+
+  void swap_disk() {
+    const Address& node = logs_.address(weak_node_);
+    const bool empty = world_.below(2) == 0;
+    note(empty ? "empty disk" : "old disk", node);
+    sim::Disk::Contents now = logs_.disk(weak_node_).contents;
+    logs_.replace_disk(weak_node_, empty ? sim::Disk::Contents{} : old_copy_);
+    if (world_.below(2) == 0) old_copy_ = std::move(now);
+    world_.after(span(7), [this, node] { world_.restart(node); });
+  }
+
+  void damage() {
+    if (logs_.disk(weak_node_).damage(world_.random()())) note("bit flipped");
+  }
+
+  void upset_disk() {
+    const size_t node = world_.below(logs_.size());
+    sim::Disk& disk = logs_.disk(node);
+    const uint64_t dice = world_.below(4);
+    note(dice == 0 ? "slow disk" : "disk upset", logs_.address(node));
+    if (dice == 0) disk.slowness = span(10);
+    if (dice == 1) disk.space = store::Space::kReserve;
+    if (dice == 2) disk.space = store::Space::kFull;
+    if (dice == 3) disk.fail_next_sync = true;
+    undo([this, node] { mend_disk(node); });
+  }
+
+  void mend_disk(size_t node) {
+    sim::Disk& disk = logs_.disk(node);
+    disk.slowness = {};
+    disk.space = store::Space::kPlenty;
+    disk.fail_next_sync = false;
+    if (std::exchange(failed_syncs_[node], disk.failed_syncs) == disk.failed_syncs) return;
+    world_.kill(logs_.address(node));
+    world_.restart(logs_.address(node));
+  }
+
+  /// Giving up the one disk that may have lost data anyway must be safe at any time.
+  void give_up() {
+    operator_.emplace(operator_env_, subject_.stream);
+    operator_->edit(
+        [this](Chain& chain) { return give_up_node(chain, {.node = logs_.address(weak_node_)}); },
+        [this](bool changed) {
+          if (changed) note("operator's order");
+        });
+  }
+
+  void await(
+      const std::string& what, Duration limit, const std::function<bool()>& done,
+      const std::function<void()>& nudge = [] {}) {
+    for (const Instant end = world_.now() + limit; !done(); world_.run_for(20ms)) {
+      nudge();
+      if (world_.now() < end) continue;
+      std::string troubles;
+      for (const Address& writer : writers_) {
+        troubles += fmt::format(" [{}: {}]", writer, world_.find<WritingActor>(writer)->trouble());
+      }
+      throw Violation(fmt::format("no progress: {}{}", what, troubles));
+    }
+  }
+
+  bool any_writer(bool (WritingActor::*is)() const) {
+    return std::ranges::any_of(writers_, [&](const Address& writer) {
+      return (world_.find<WritingActor>(writer)->*is)();
+    });
+  }
+
+  /// What a supervisor and an operator would do, and no more.
+  void look_after_writers() {
+    if (!any_writer(&WritingActor::writing)) take_over();
+    const std::string plea = fmt::format("{} acknowledged", logs_.address(weak_node_));
+    for (const Address& writer : writers_) {
+      const std::string trouble = world_.find<WritingActor>(writer)->trouble();
+      if (trouble.find(plea) == std::string::npos || (operator_ && operator_->busy())) continue;
+
+      give_up();
+    }
+  }
+
+  void recover() {
+    note("calm");
+    world_.heal();
+    for (size_t node = 0; node < logs_.size(); ++node) mend_disk(node);
+    const auto nudge = [this] { look_after_writers(); };
+    const Offset goal = subject_.history.end() + 3;
+    await(
+        "nothing commits", kRecoveryLimit, [&] { return subject_.history.end() >= goal; }, nudge);
+    subject_.quiet = true;
+    await(
+        "a writer is stuck", kRecoveryLimit, [&] { return any_writer(&WritingActor::settled); },
+        nudge);
+    world_.find<ReadingActor>(readers_.front())->start(true);
+    await(
+        "a reader is stuck", kRecoveryLimit,
+        [&] {
+          return std::ranges::all_of(readers_, [&](const Address& reader) {
+            return world_.find<ReadingActor>(reader)->caught_up();
+          });
+        },
+        nudge);
+    await(
+        "an entry lacks three copies", kRepairLimit, [&] { return repaired(); }, nudge);
+    if (logs_.roster().archivers.empty()) return;
+    await("archived entries are not trimmed", kRepairLimit, [&] { return trimmed(); }, nudge);
+  }
+
+  bool trimmed() {
+    for (size_t node = 0; node < logs_.size(); ++node) {
+      for (const auto& [segment, entries] : logs_.disk(node).contents.entries) {
+        if (entries.begin()->first + 1 < subject_.history.end()) return false;
+      }
+    }
+    return true;
+  }
+
+  bool repaired() {
+    const std::map<Offset, uint64_t>& committed = subject_.history.committed();
+    std::vector<size_t> copies(committed.size());
+    for (size_t node = 0; node < logs_.size(); ++node) {
+      const sim::Disk& disk = logs_.disk(node);
+      for (const auto& [segment, entries] : disk.contents.entries) {
+        for (const auto& [offset, entry] : entries) {
+          const auto known = committed.find(offset);
+          if (known == committed.end() || !disk.holds(segment, offset)) continue;
+          copies[offset.value] += History::number_of(entry.head) == known->second ? 1 : 0;
+        }
+      }
+    }
+    return std::ranges::all_of(committed, [&](const auto& known) {
+      return copies[known.first.value] >= kCopies ||
+             archive_.holds(archive_segment(subject_.stream), known.first);
+    });
+  }
+
+  Subject subject_{.stream = "powder/bank"};
+  sim::Disk archive_;
+  const std::vector<Address> writers_{"writer-0", "writer-1", "writer-2"};
+  const std::vector<Address> readers_{"reader-0", "reader-1"};
+  sim::World world_;
+  sim::LogNodes logs_;
+  std::vector<Address> everyone_;
+  Env& operator_env_ = world_.add_client("operator");
+  std::optional<ChainEditor> operator_;
+  int storm_ = 0;
+  size_t weak_node_ = 0;
+  sim::Disk::Contents old_copy_;
+  std::map<size_t, uint64_t> failed_syncs_;
+  Outcome outcome_;
+};
+
+}  // namespace
+
+Outcome simulate(uint64_t seed) {
+  return Simulation(seed).run();
+}
+
+}  // namespace halvard::log

@@ -1,0 +1,23 @@
+#pragma once
+
+#include <cstdint>
+#include <map>
+#include <string>
+
+namespace halvard::log {
+
+struct Outcome {
+  /// The promise that was broken, or the progress that was not made. Empty if all went well.
+  std::string failure;
+  /// How often each kind of fault took effect, and how many entries and takeovers there were.
+  std::map<std::string, uint64_t> counts;
+  uint64_t fingerprint = 0;
+};
+
+/// Runs rival writers, readers and perhaps an archiver on three to five log nodes, through two
+/// storms of faults. The seed picks everything, the kinds of fault and their rate too. In each
+/// storm one node's disk may lose data. After each, the log must take entries, serve them all, and
+/// bring each back to three copies.
+Outcome simulate(uint64_t seed);
+
+}  // namespace halvard::log

@@ -1,0 +1,66 @@
+#include "log/simulation.hpp"
+
+#include <gtest/gtest.h>
+#include <spdlog/spdlog.h>
+
+#include "base/planted.hpp"
+
+namespace halvard::log {
+namespace {
+
+constexpr uint64_t kSeeds = 300;
+
+class LogSimulation : public testing::Test {
+ protected:
+  void SetUp() override { spdlog::set_level(spdlog::level::err); }
+  void TearDown() override { planted_bug = Bug::kNone; }
+
+  /// A run that only gets stuck does not count: the checks must see a wrong answer.
+  static bool gives_a_wrong_answer(Bug bug) {
+    planted_bug = bug;
+    for (uint64_t seed = 1; seed <= 2 * kSeeds; ++seed) {
+      const std::string failure = simulate(seed).failure;
+      if (!failure.empty() && !failure.starts_with("no progress")) return true;
+    }
+    return false;
+  }
+};
+
+TEST_F(LogSimulation, KeepsItsPromisesThroughEveryKindOfFault) {
+  std::map<std::string, uint64_t> totals;
+  for (uint64_t seed = 1; seed <= kSeeds; ++seed) {
+    const Outcome outcome = simulate(seed);
+    ASSERT_EQ(outcome.failure, "") << "Repeat it with: log_seeds_main --count 1 --first " << seed;
+    for (const auto& [kind, times] : outcome.counts) totals[kind] += times;
+  }
+  for (const char* kind :
+       {"kill", "pause", "slow process", "cut", "reset links", "power loss", "etcd down",
+        "etcd stale", "empty disk", "old disk", "damaged entry", "failed sync", "full disk",
+        "slow disk", "operator's order", "takeovers"}) {
+    EXPECT_GE(totals[kind], 20) << kind;
+  }
+}
+
+TEST_F(LogSimulation, ASeedRepeatsItsRun) {
+  EXPECT_EQ(simulate(7).fingerprint, simulate(7).fingerprint);
+  EXPECT_NE(simulate(7).fingerprint, simulate(8).fingerprint);
+}
+
+TEST_F(LogSimulation, CatchesAMissingSync) {
+  EXPECT_TRUE(gives_a_wrong_answer(Bug::kMissingSync));
+}
+
+TEST_F(LogSimulation, CatchesAMissingFence) {
+  EXPECT_TRUE(gives_a_wrong_answer(Bug::kMissingFence));
+}
+
+TEST_F(LogSimulation, CatchesATrustedEmptyDisk) {
+  EXPECT_TRUE(gives_a_wrong_answer(Bug::kTrustedEmptyDisk));
+}
+
+TEST_F(LogSimulation, CatchesAnEntryServedBeforeItsCommit) {
+  EXPECT_TRUE(gives_a_wrong_answer(Bug::kPublishBeforeCommit));
+}
+
+}  // namespace
+}  // namespace halvard::log

@@ -1,0 +1,195 @@
+// Repair, lost nodes, operators' orders, the archive, and an etcd that has lost its memory.
+
+#include <gmock/gmock.h>
+
+#include <algorithm>
+
+#include "log/actors.hpp"
+#include "log/chain_editor.hpp"
+#include "log/fixture.hpp"
+#include "log/orders.hpp"
+#include "log/placement.hpp"
+
+namespace halvard::log {
+namespace {
+
+using testing::HasSubstr;
+
+class UpkeepTest : public LogTest {
+ protected:
+  using LogTest::LogTest;
+
+  MetaValue stored_chain() {
+    std::optional<MetaValue> found;
+    const Pending get =
+        client.meta().get(chain_key(kStream), [&](auto value) { found = std::move(value); });
+    time_until([&] { return found.has_value(); });
+    return found.value();
+  }
+
+  Chain chain() { return load_view(stored_chain().value).value().chain; }
+
+  bool give_up(const Address& node) {
+    std::optional<bool> recorded;
+    ChainEditor editor(client, kStream);
+    editor.edit([&](Chain& chain) { return give_up_node(chain, {.node = node, .reason = "fire"}); },
+                [&](bool changed) { recorded = changed; });
+    time_until([&] { return recorded.has_value(); });
+    return recorded.value();
+  }
+
+  Env& client = world.add_client("operator");
+};
+
+TEST_F(UpkeepTest, AnEmptyDiskIsFilledAgainEvenWithNoWriter) {
+  write(open_writer("a"), 20, 1'000'000);
+  write(open_writer("b"), 20);
+  world.run_for(10ms);
+  world.kill("b");
+  logs.replace_disk(1);
+  world.restart("log-1");
+  EXPECT_LT(time_until([&] { return entries_on(1) == 40; }), 2s);
+  EXPECT_EQ(logs.report(1).metrics.at("log_repaired_entries_total"), 40);
+  EXPECT_THAT(logs.report(1).problems, testing::IsEmpty());
+}
+
+TEST_F(UpkeepTest, DamageThatNoReaderMeetsIsFoundAndRepaired) {
+  write(open_writer("a"), 20);
+  world.run_for(10ms);
+  ASSERT_TRUE(logs.disk(0).damage(15));
+  ASSERT_EQ(entries_on(0), 19);
+  time_until([&] { return entries_on(0) == 20; });
+  EXPECT_EQ(logs.disk(0).damaged_reads, 1);
+}
+
+TEST_F(UpkeepTest, RecoveryDoesNotTrustAnEmptyDisk) {
+  TestWriter& old = open_writer("a");
+  world.cut("*", "log-2");
+  write(old, 1);
+  world.kill("a");
+  world.set_paused("log-0", true);
+  logs.replace_disk(1);
+  world.kill("log-2");
+  world.mend("*", "log-2");
+  world.restart("log-1");
+  world.restart("log-2");
+
+  TestWriter& heir = start_writer("b");
+  world.run_for(10s);
+  EXPECT_FALSE(heir.opened_at);
+  EXPECT_THAT(heir.writer->trouble(), HasSubstr("log-0 does not answer"));
+  world.set_paused("log-0", false);
+  time_until([&] { return heir.opened_at.has_value(); });
+  EXPECT_EQ(heir.opened_at, Offset{1});
+}
+
+TEST_F(UpkeepTest, AnOperatorCanGiveUpANodeThatARecoveryWaitsFor) {
+  write(open_writer("a"), 5);
+  world.run_for(10ms);
+  EXPECT_FALSE(give_up("log-0")) << "no recovery is under way";
+  for (const char* process : {"a", "log-0", "log-1", "log-2"}) world.kill(process, true);
+  world.restart("log-1");
+  world.restart("log-2");
+  TestWriter& heir = start_writer("b");
+  world.run_for(10s);
+  ASSERT_FALSE(heir.opened_at);
+  EXPECT_THAT(heir.writer->trouble(), HasSubstr("halvard log give-up"));
+
+  EXPECT_FALSE(give_up("log-7"));
+  EXPECT_TRUE(give_up("log-0"));
+  time_until([&] { return heir.opened_at.has_value(); }, 4s);
+  EXPECT_EQ(heir.opened_at, Offset{5});
+  EXPECT_EQ(chain().orders.at(0).reason, "fire");
+}
+
+TEST_F(UpkeepTest, AChainThatEtcdHasForgottenComesBackFromTheLogNodes) {
+  write(open_writer("a"), 5);
+  const Bytes old = stored_chain().value;
+  write(open_writer("b"), 5);
+  const Pending rollback = client.meta().swap(chain_key(kStream), stored_chain().revision, old,
+                                              [](const SwapResult& /*result*/) {});
+  world.run_for(5s);
+  ASSERT_EQ(chain().claimed, Epoch{1});
+
+  EXPECT_EQ(open_writer("c").opened_at, Offset{10});
+  EXPECT_EQ(chain().claimed, Epoch{3});
+}
+
+class ArchivedLogTest : public UpkeepTest {
+ protected:
+  ArchivedLogTest() : UpkeepTest(3, {"archiver-0"}) {
+    world.add("archiver-0", [this](Env& env) {
+      return std::make_shared<ArchivingActor>(env, logs.roster(), kStream, archive);
+    });
+    for (int writer = 0; writer < 5; ++writer) write(open_writer(fmt::format("w{}", writer)), 10);
+    world.run_for(3s);
+  }
+  void TearDown() override { world.kill("archiver-0"); }
+
+  sim::Disk archive;
+};
+
+TEST_F(ArchivedLogTest, NodesAndChainKeepOnlyTheLastEntry) {
+  for (size_t node = 0; node < 3; ++node) EXPECT_EQ(entries_on(node), 1);
+  EXPECT_EQ(chain().segments.size(), 1);
+}
+
+TEST_F(ArchivedLogTest, ReadersGoToTheArchiveAndComeBack) {
+  TestReader& by_offset = start_reader("r1");
+  TestReader& by_pulse = start_reader("r2", {.stream = kStream, .from = Pulse{205}});
+  world.run_for(20ms);
+  EXPECT_EQ(by_offset.heads(), names(0, 50));
+  world.set_paused("archiver-0", true);
+  write(*world.find<TestWriter>("w4"), 1);
+  world.run_for(5ms);
+  EXPECT_EQ(by_offset.heads(), names(0, 51));
+  EXPECT_EQ(by_pulse.heads(), names(20, 51));
+}
+
+TEST_F(ArchivedLogTest, ATakeoverNeedsNoArchiver) {
+  world.kill("archiver-0");
+  EXPECT_EQ(open_writer("b").last.value().state.text(), "49");
+}
+
+class SixNodeTest : public UpkeepTest {
+ protected:
+  SixNodeTest() : UpkeepTest(6) {}
+
+  size_t nodes_with(size_t entries, std::optional<size_t> except = {}) {
+    size_t count = 0;
+    for (size_t node = 0; node < logs.size(); ++node) {
+      count += node != except && entries_on(node) == entries ? 1 : 0;
+    }
+    return count;
+  }
+};
+
+TEST_F(SixNodeTest, ANodeThatIsLostForGoodIsReplacedInOldSegmentsToo) {
+  TestWriter& writer = open_writer("a");
+  TestReader& reader = start_reader("r");
+  write(writer, 10);
+  world.run_for(10ms);
+  EXPECT_EQ(nodes_with(10), 3);
+  size_t lost = 0;
+  while (entries_on(lost) == 0) ++lost;
+  world.kill(logs.address(lost), true);
+  EXPECT_LT(write(writer, 1500), 10ms);
+  time_until([&] { return nodes_with(1510, lost) == 3; }, 40s);
+  EXPECT_EQ(reader.heads(), names(0, 1510));
+}
+
+TEST(Placement, BusyStreamsAreDealtEvenly) {
+  Roster roster;
+  for (int node = 0; node < 12; ++node) roster.logs.push_back(fmt::format("log-{}", node));
+  for (int bank = 0; bank < 8; ++bank) roster.busy_streams.push_back(fmt::format("bank-{}", bank));
+  std::map<Address, int> load;
+  for (const std::string& stream : roster.busy_streams) {
+    const std::vector<Address> nodes = preferred_nodes(roster, stream);
+    EXPECT_TRUE(std::ranges::is_permutation(nodes, roster.logs));
+    for (size_t copy = 0; copy < kCopies; ++copy) ++load[nodes[copy]];
+  }
+  for (const Address& node : roster.logs) EXPECT_EQ(load[node], 2);
+}
+
+}  // namespace
+}  // namespace halvard::log
