@@ -8,6 +8,7 @@
 #include "instrument/load.hpp"
 #include "instrument/names.hpp"
 #include "instrument/strict_table.hpp"
+#include "shell/network.hpp"
 
 namespace halvard::cluster {
 namespace {
@@ -64,6 +65,11 @@ void check_placement(const StrictTable& cluster, const Facility& facility) {
         (i < kSharedRoles || !std::ranges::all_of(facility.instruments, placed))) {
       cluster.fail("hosts", fmt::format("[cluster.hosts] must say where '{}' runs", role));
     }
+  }
+  const std::vector<std::string> hosts = facility.host_names();
+  if (std::ranges::any_of(hosts, shell::is_loopback) &&
+      !std::ranges::all_of(hosts, shell::is_loopback)) {
+    cluster.fail("hosts", "a loopback address is among the hosts, and the others cannot reach it");
   }
   if (facility.credentials.empty()) {
     cluster.fail("hosts",

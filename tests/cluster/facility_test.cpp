@@ -1,0 +1,138 @@
+#include <gmock/gmock.h>
+
+#include <set>
+
+#include "base/error.hpp"
+#include "cluster/advice.hpp"
+#include "cluster/facility_file.hpp"
+
+namespace halvard::cluster {
+namespace {
+
+using testing::ElementsAre;
+using testing::HasSubstr;
+using testing::IsEmpty;
+
+std::string instrument(const std::string& name, const std::string& more = "") {
+  return fmt::format(R"([[instrument]]
+name = "{}"
+pulse_hz = 60
+bank = [{{ name = "b", width = 8, height = 8, first_id = 0 }}]
+histogram = [{{ name = "image" }}]
+{}
+)",
+                     name, more);
+}
+
+std::string on_hosts() {
+  return R"([cluster]
+credentials = "secrets"
+[cluster.hosts]
+etcd = "store[1-3]"
+log = "store[1-3]"
+archiver = "tape"
+gateway = ["web"]
+ingest = "front[1-4]"
+root = "front[1-4]"
+merger = "front[1-4]"
+node = "rack[08-47]"
+)";
+}
+
+Facility load(const std::string& text) {
+  return load_facility(toml::parse(text, std::string_view("f.toml")));
+}
+
+std::string error_in(const std::string& text) {
+  try {
+    load(text);
+  } catch (const Error& error) {
+    return error.what();
+  }
+  return "";
+}
+
+TEST(Facility, ExpandsRangesOfHosts) {
+  EXPECT_THAT(expand_hosts("rack[08-10].hall"),
+              ElementsAre("rack08.hall", "rack09.hall", "rack10.hall"));
+  EXPECT_THAT(expand_hosts("my-pc[9-10]"), ElementsAre("my-pc9", "my-pc10"));
+  for (const char* bad : {"", "a b", "../x", "a[", "a[1]", "a[2-1]", "a[1-", "a[1-99999]",
+                          "a[1-2][1-2]", "a,DNS:b"}) {
+    EXPECT_THROW(expand_hosts(bad), Error) << bad;
+  }
+}
+
+TEST(Facility, FindsEachProcessByItsAddressAndNoOther) {
+  const Facility facility = load(on_hosts() + instrument("a") + instrument("b"));
+  for (const Process& process : facility.processes())
+    EXPECT_EQ(facility.find(process.address()), process);
+  for (const char* bad : {"", "log", "log-3", "log-00", "log-x", "a/log-0", "c/root-0", "root-0",
+                          "/log-0", "a/node-0"}) {
+    EXPECT_EQ(facility.find(bad), std::nullopt) << bad;
+  }
+}
+
+TEST(Facility, PlacesWorkersWithTheirNodesAndInstrumentsApart) {
+  const Facility facility =
+      load(on_hosts() + instrument("a", "processes = { workers = 200, nodes = 40 }") +
+           instrument("b", "hosts = { node = \"own[1-2]\" }"));
+  const auto host_of = [&](const char* address) {
+    return facility.find(address).value_or(Process()).host;
+  };
+  EXPECT_EQ(host_of("a/node-39"), "rack47");
+  EXPECT_EQ(host_of("a/worker-199"), "rack47");
+  EXPECT_EQ(host_of("b/node-01"), "own2");
+  EXPECT_EQ(host_of("a/root-0"), "front1");
+  EXPECT_EQ(host_of("b/root-0"), "front3");
+  EXPECT_THAT(placement_warnings(facility), IsEmpty());
+}
+
+TEST(Facility, GrowingMovesNoPortAndPortsAreDistinct) {
+  const Facility before = load(on_hosts() + instrument("a") + instrument("b"));
+  const Facility after = load(
+      on_hosts() + instrument("a", "processes = { workers = 300, nodes = 300, mergers = 40 }") +
+      instrument("b") + instrument("c"));
+  std::set<uint16_t> ports{after.first_port};
+  for (const Process& process : after.processes()) {
+    if (process.role == "worker") continue;
+    EXPECT_TRUE(ports.insert(after.port_of(process)).second) << process.address();
+    if (process.role == "etcd" || process.role == "gateway") {
+      EXPECT_TRUE(ports.insert(after.second_port_of(process)).second) << process.address();
+    }
+    if (const auto earlier = before.find(process.address())) {
+      EXPECT_EQ(*earlier, process);
+      EXPECT_EQ(before.port_of(*earlier), after.port_of(process));
+    }
+  }
+}
+
+TEST(Facility, ErrorsNameTheLineAndTheCause) {
+  const auto edited = [](const std::string& from, const std::string& to) {
+    std::string text = on_hosts() + instrument("a");
+    return error_in(text.replace(text.find(from), from.size(), to));
+  };
+  EXPECT_THAT(edited("gateway =", "gatway ="),
+              HasSubstr("f.toml:7: unknown key 'gatway'; did you mean 'gateway'?"));
+  EXPECT_THAT(edited("archiver = \"tape\"", ""), HasSubstr("must say where 'archiver' runs"));
+  EXPECT_THAT(edited("[\"web\"]", "[]"), HasSubstr("f.toml:7: 'gateway' needs at least one host"));
+  EXPECT_THAT(edited("[08-47]", "[47-08]"),
+              HasSubstr("f.toml:11: 'rack[47-08]' needs a rising range"));
+  EXPECT_THAT(edited("credentials = \"secrets\"", ""), HasSubstr("only through TLS"));
+  EXPECT_THAT(edited("\"tape\"", "\"127.0.0.1\""), HasSubstr("loopback"));
+  EXPECT_THAT(edited("[cluster]", "[cluster]\nlogs = 2"),
+              HasSubstr("f.toml:2: 'logs' must be from 3"));
+  EXPECT_THAT(edited("[cluster]", "[cluster]\nfirst_port = 65000"), HasSubstr("would pass 65535"));
+  EXPECT_THAT(error_in(instrument("a") + instrument("a")),
+              HasSubstr("two instruments are named 'a'"));
+  EXPECT_THAT(error_in(""), HasSubstr("no [[instrument]]"));
+}
+
+TEST(Facility, StarterFilesLoad) {
+  EXPECT_THAT(load(starter_file({})).host_names(), ElementsAre(kLocalHost));
+  EXPECT_THAT(placement_warnings(load(starter_file(expand_hosts("h[1-5]")))), IsEmpty());
+  EXPECT_THAT(placement_warnings(load(starter_file(expand_hosts("h[1-2]")))),
+              testing::Contains(HasSubstr("h1 has 2 log processes")));
+}
+
+}  // namespace
+}  // namespace halvard::cluster

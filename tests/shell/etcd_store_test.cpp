@@ -1,0 +1,120 @@
+#include <gtest/gtest.h>
+
+#include <csignal>
+#include <list>
+
+#include "shell/rig.hpp"
+
+namespace halvard::shell {
+namespace {
+
+class EtcdStoreTest : public testing::Test {
+ protected:
+  /// Tries until there is an answer, as protocol code does.
+  MetaValue get(const std::string& key) {
+    std::optional<MetaValue> found;
+    for (const Instant give_up = env.now() + kTestPatience; !found && env.now() < give_up;) {
+      const Pending call = env.meta().get(key, [&](auto answer) { found = std::move(answer); });
+      env.run_until([&] { return !call.waiting(); });
+    }
+    return found.value_or(MetaValue{.revision = -1});
+  }
+
+  SwapResult swap_once(const std::string& key, int64_t revision, const Bytes& value) {
+    SwapResult result;
+    const Pending call =
+        env.meta().swap(key, revision, value, [&](auto answer) { result = std::move(answer); });
+    env.run_until([&] { return !call.waiting(); });
+    return result;
+  }
+
+  /// Returns the key as it is once that is known.
+  MetaValue swap(const std::string& key, int64_t revision, const Bytes& value) {
+    SwapResult result;
+    for (int tries = 0; tries < 60 && result.outcome == SwapResult::kUnknown; ++tries) {
+      result = swap_once(key, revision, value);
+    }
+    return result.current;
+  }
+
+  EtcdTrio etcd;
+  RealEnv env{"test", etcd.network()};
+};
+
+TEST_F(EtcdStoreTest, GetsListsAndSwaps) {
+  EXPECT_EQ(get("a/1").revision, 0);
+  const Bytes binary(std::vector<uint8_t>{0, 255, 10, 0, 1});
+  const MetaValue first = swap("a/1", 0, binary);
+  EXPECT_EQ(first.value, binary);
+  EXPECT_EQ(swap("a/1", 0, Bytes::copy_of("late")).revision, first.revision);
+  EXPECT_GT(swap("a/1", first.revision, {}).revision, first.revision);
+  const Bytes large(std::vector<uint8_t>(500'000, 7));
+  swap("a/2", 0, large);
+  swap("b", 0, binary);
+
+  std::optional<std::vector<MetaValue>> listed;
+  while (!listed) {
+    const Pending call = env.meta().list("a/", [&](auto answer) { listed = std::move(answer); });
+    env.run_until([&] { return !call.waiting(); });
+  }
+  ASSERT_EQ(listed->size(), 2U);
+  EXPECT_TRUE(listed->front().value.empty());
+  EXPECT_EQ(listed->back().key, "a/2");
+  EXPECT_TRUE(listed->back().value == large);
+}
+
+TEST_F(EtcdStoreTest, WithoutAMajoritySwapsAreUnknownAndReadsGoOn) {
+  const MetaValue stored = swap("key", 0, Bytes::copy_of("one"));
+  const size_t leader = etcd.leader();
+  etcd.signal((leader + 1) % 3, SIGSTOP);
+  etcd.signal((leader + 2) % 3, SIGKILL);
+  env.run_for(500ms);
+  EXPECT_EQ(swap_once("key", stored.revision, Bytes::copy_of("two")).outcome, SwapResult::kUnknown);
+  EXPECT_EQ(get("key").revision, stored.revision);
+}
+
+/// Rivals race to count a key up, and so write equal values. If a swap that lost were taken for a
+/// win, or one that won for a loss, the wins would not add up to the count.
+TEST_F(EtcdStoreTest, EveryIncrementHasOneWinnerWhileMembersPause) {
+  struct Rival {
+    MetaValue seen;
+    Pending call;
+  };
+  std::list<Rival> rivals(3);
+  int wins = 0;
+  int doubts = 0;
+  bool racing = true;
+  const auto count_in = [](const MetaValue& value) { return decode<int>(value.value).value_or(0); };
+  std::function<void(Rival&)> race = [&](Rival& rival) {
+    if (!racing) return;
+    rival.call = env.meta().swap("count", rival.seen.revision, encode(count_in(rival.seen) + 1),
+                                 [&](const SwapResult& result) {
+                                   wins += result.outcome == SwapResult::kSwapped ? 1 : 0;
+                                   doubts += result.outcome == SwapResult::kUnknown ? 1 : 0;
+                                   if (result.outcome != SwapResult::kUnknown)
+                                     rival.seen = result.current;
+                                   race(rival);
+                                 });
+  };
+  for (Rival& rival : rivals) race(rival);
+  for (size_t round = 0; round < 6; ++round) {
+    etcd.signal(round % 3, SIGSTOP);
+    const int goal = wins + 20;
+    ASSERT_TRUE(env.run_until([&] { return wins >= goal; }, kTestPatience))
+        << "member " << round % 3;
+    etcd.signal(round % 3, SIGCONT);
+    env.run_for(100ms);
+  }
+  racing = false;
+  env.run_until([&] {
+    return std::ranges::none_of(rivals, [](const Rival& one) { return one.call.waiting(); });
+  });
+
+  // A swap on a revision that never was reads the key without staleness.
+  const int count = count_in(swap("count", 1, {}));
+  EXPECT_GE(count, wins);
+  EXPECT_LE(count, wins + doubts);
+}
+
+}  // namespace
+}  // namespace halvard::shell
