@@ -48,11 +48,7 @@ void Holder::learn(const View& view) {
   const Chain& chain = replica.view.chain;
   replica.member = !chain.quorums.empty() &&
                    std::ranges::count(chain.quorums.back(), Member{env_.address(), boot_}) != 0;
-  if (chain.kept_from() > Offset{}) {
-    for (const store::SegmentId& segment : store_.segments()) {
-      if (segment.stream == chain.stream) store_.trim(segment, chain.kept_from());
-    }
-  }
+
   advance(stream, chain.open_epoch() != epoch);
 }
 
@@ -127,6 +123,14 @@ Holdings Holder::fence(const Fence& request) {
           .boot = boot_,
           .held = store_.held({request.view.chain.stream, epoch}),
           .acknowledged = stream.acknowledged_epoch == epoch ? stream.acknowledged : Ranges{}};
+}
+
+void Holder::trim() {
+  for (const store::SegmentId& segment : store_.segments()) {
+    const Offset kept_from = replica(segment.stream).view.chain.kept_from();
+    const Ranges held = store_.held(segment);
+    if (!held.empty() && held.front().begin < kept_from) store_.trim(segment, kept_from);
+  }
 }
 
 void Holder::advance(Stream& stream, bool wakes) {

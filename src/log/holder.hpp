@@ -40,6 +40,9 @@ class Holder final : public Library {
   void copy(Copy request, Answer answer);
   void commit(const Commit& commit);
   Holdings fence(const Fence& request);
+  /// Gives up what the chains say is archived. Call it again and again: a late write, or a restart
+  /// of the store, may bring such entries back.
+  void trim();
 
  private:
   Stream& open(const std::string& stream);

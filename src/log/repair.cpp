@@ -30,6 +30,7 @@ void Repair::tick() {
   tick_ = env().after(kTick, [this] { tick(); });
   if (++ticks_ % kTicksPerPoll == 0) poll_etcd();
   share_views();
+  holder_.trim();
   if (!scrub_.waiting()) scrub(kScrubBytesPerTick);
   replace_lost_nodes();
   if (!job_ && !step_.waiting() && copies_unsynced_ == 0) {

@@ -295,7 +295,8 @@ class Simulation {
     await(
         "an entry lacks three copies", kRepairLimit, [&] { return repaired(); }, nudge);
     if (logs_.roster().archivers.empty()) return;
-    await("archived entries are not trimmed", kRepairLimit, [&] { return trimmed(); }, nudge);
+    await(
+        "archived entries are not trimmed", kRepairLimit, [&] { return trimmed(); }, nudge);
   }
 
   bool trimmed() {
