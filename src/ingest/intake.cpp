@@ -44,7 +44,13 @@ void Intake::on_progress() {
 void Intake::confirm() {
   if (stream_.congested()) return;
   Scribe& scribe = *stream_.scribe();
-  if (scribe.state().session.id != open_.session && !open_.established) {
+  const uint64_t incumbent = scribe.state().session.id;
+  if (incumbent != open_.session && !open_.established) {
+    if (incumbent != 0 && incumbent != open_.replaces) {
+      link_.send(source::Challenge{context_.env.now().time_since_epoch().count(), incumbent});
+      leave();
+      return stream_.detach(*this);
+    }
     scribe.begin_session(open_.session);
   } else if (!fresh_writer_) {
     scribe.probe();

@@ -151,7 +151,7 @@ CommandReply Scribe::obey(const Order& order) {
     }
     reply.id = command.id;
     if (state_.answers.size() >= kMaxAnswers) state_.answers.erase(state_.answers.begin());
-    state_.answers.push_back({reply, outlet_.wall_ns()});
+    state_.answers.push_back({reply, next_});
   }
   write(std::move(record), {.wakes = true});
   return reply;
@@ -192,7 +192,7 @@ void Scribe::append(Record record, log::Entry entry) {
   record.signed_off = state_.signed_off;
   record.received_ns = outlet_.wall_ns();
   std::erase_if(state_.answers, [&](const Answer& answer) {
-    return Duration(record.received_ns - answer.given_ns) > kAnswerMemory;
+    return next_ - answer.given_at > kAnswerEntries;
   });
 
   entry.reach = state_.reach;

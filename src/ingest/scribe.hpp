@@ -12,9 +12,10 @@
 
 namespace halvard::ingest {
 
-/// A repeat of a command is recognised while it is among this many, and for this long.
+/// A repeat of a command is recognised while it is among this many, and for this many entries:
+/// about an hour of timing. Clocks play no part, since the next writer's may be far off.
 inline constexpr size_t kMaxAnswers = 128;
-inline constexpr Duration kAnswerMemory = 3600s;
+inline constexpr uint64_t kAnswerEntries = 200'000;
 
 /// Composes one stream's entries. Each change of state is written, with the state after it, as one
 /// entry; so whichever entries survive a takeover, the last of them is a sound place to go on from.

@@ -61,8 +61,8 @@ struct OpenEntry {
 
 struct Answer {
   CommandReply reply;
-  int64_t given_ns = 0;
-  MSGPACK_DEFINE(reply, given_ns)
+  Offset given_at;
+  MSGPACK_DEFINE(reply, given_at)
 };
 
 struct StreamState {

@@ -82,7 +82,7 @@ class Core final : public SourceCore {
 
   void send_open(std::optional<int64_t> stamp) {
     opened_at_ = env_.now();
-    line_->send(Open{options_.name, session_, established_, stamp, line_->silence_limit().count()});
+    line_->send(Open{options_.name, session_, established_, stamp, line_->silence_limit().count(), replaces_});
   }
 
   void receive(const Message& message) {
@@ -91,7 +91,11 @@ class Core final : public SourceCore {
         message, [&](const Ack& ack) { acknowledged(ack); },
         [&](const Tick& tick) { follow(tick); },
         [&](const Challenge& challenge) {
-          line_->observe(env_.now() - opened_at_);
+          if (challenge.incumbent == 0) {
+            line_->observe(env_.now() - opened_at_);
+          } else {
+            replaces_ = challenge.incumbent;
+          }
           send_open(challenge.stamp);
         },
         [&](const Welcome& welcome) { welcomed(welcome); },
@@ -223,6 +227,7 @@ class Core final : public SourceCore {
   SourceOptions options_;
   SourceEvents events_;
   uint64_t session_;
+  uint64_t replaces_ = 0;
   std::unique_ptr<Line> line_;
   bool established_ = false;
   bool attached_ = false;

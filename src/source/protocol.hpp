@@ -4,6 +4,7 @@
 //
 //   Open, Challenge, Open, Welcome, then any number of Parcels and Acks.
 //
+// A new life gets a second `Challenge`, which names the life before it.
 // After `Dropped` the source starts again with `Open`. After `Rejected` it gives up.
 
 #include <cstdint>
@@ -34,14 +35,19 @@ struct Open {
   /// ingest that wakes from a pause does not obey a source that has long since moved on.
   std::optional<int64_t> stamp;
   int64_t patience_ns = 0;
-  MSGPACK_DEFINE(source, session, established, stamp, patience_ns)
+  /// A new life replaces only the one that a `Challenge` has named to it. So the delayed `Open` of a
+  /// dead life cannot evict its successor, of which it never heard.
+  uint64_t replaces = 0;
+  MSGPACK_DEFINE(source, session, established, stamp, patience_ns, replaces)
 };
 
 struct Challenge {
   static constexpr MessageType kType = 0x0302;
 
   int64_t stamp = 0;
-  MSGPACK_DEFINE(stamp)
+  /// The session that has the stream, if the ingest has looked.
+  uint64_t incumbent = 0;
+  MSGPACK_DEFINE(stamp, incumbent)
 };
 
 struct Refusal {

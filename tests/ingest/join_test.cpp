@@ -70,6 +70,20 @@ TEST_F(Joins, TheLaterOfTwoSourcesUnderOneNameWins) {
   EXPECT_EQ(rig.send(second, tagged_batch(12, 2)).fate, Outcome::kSaved);
 }
 
+TEST_F(Joins, ADeadLifeThatWasStillOpeningDoesNotEvictItsSuccessor) {
+  rig.world.cut(rig.ingests[0], "etcd");
+  rig.world.add("doomed", [&](Env& env) {
+    return std::make_shared<Life>(env, rig.instrument, SourceOptions{"left", {rig.ingests[0]}});
+  });
+  rig.world.run_for(20ms);
+  rig.world.kill("doomed", true);
+  Life& left = rig.connect("left", {.ingests = {rig.ingests[1]}});
+  rig.world.mend(rig.ingests[0], "etcd");
+  rig.world.run_for(3s);
+  EXPECT_EQ(rig.send(left, tagged_batch(12, 1)).fate, Outcome::kSaved);
+  EXPECT_EQ(rig.metric("left", "source_takeovers_total"), 3);
+}
+
 TEST(Rivals, ThatStartTogetherSettleOnOne) {
   for (uint64_t seed = 0; seed < 30; ++seed) {
     IngestRig rig(seed);
