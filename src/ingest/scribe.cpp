@@ -191,9 +191,8 @@ void Scribe::append(Record record, log::Entry entry) {
   state_.open.erase(state_.open.begin(), first_from(state_.open, state_.closed));
   record.signed_off = state_.signed_off;
   record.received_ns = outlet_.wall_ns();
-  std::erase_if(state_.answers, [&](const Answer& answer) {
-    return next_ - answer.given_at > kAnswerEntries;
-  });
+  std::erase_if(state_.answers,
+                [&](const Answer& answer) { return next_ - answer.given_at > kAnswerEntries; });
 
   entry.reach = state_.reach;
   entry.head = encode(record);

@@ -82,7 +82,8 @@ class Core final : public SourceCore {
 
   void send_open(std::optional<int64_t> stamp) {
     opened_at_ = env_.now();
-    line_->send(Open{options_.name, session_, established_, stamp, line_->silence_limit().count(), replaces_});
+    line_->send(Open{options_.name, session_, established_, stamp, line_->silence_limit().count(),
+                     replaces_});
   }
 
   void receive(const Message& message) {

@@ -35,8 +35,8 @@ struct Open {
   /// ingest that wakes from a pause does not obey a source that has long since moved on.
   std::optional<int64_t> stamp;
   int64_t patience_ns = 0;
-  /// A new life replaces only the one that a `Challenge` has named to it. So the delayed `Open` of a
-  /// dead life cannot evict its successor, of which it never heard.
+  /// A new life replaces only the one that a `Challenge` has named to it. So the delayed `Open` of
+  /// a dead life cannot evict its successor, of which it never heard.
   uint64_t replaces = 0;
   MSGPACK_DEFINE(source, session, established, stamp, patience_ns, replaces)
 };
