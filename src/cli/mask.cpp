@@ -1,0 +1,68 @@
+#include "base/error.hpp"
+#include "cli/verbs.hpp"
+#include "gateway/fields.hpp"
+
+namespace halvard::cli {
+namespace {
+
+using nlohmann::json;
+
+struct MaskOptions {
+  std::vector<std::string> pixels;
+  uint32_t veto_mask = 0;
+};
+
+json parse_ranges(const std::vector<std::string>& texts) {
+  json ranges = json::array();
+  for (const std::string_view text : texts) {
+    const size_t dash = text.find('-');
+    const auto first = gateway::parse_number<uint32_t>(text.substr(0, dash));
+    const auto last = gateway::parse_number<uint32_t>(text.substr(dash + 1));
+    if (!first || !last)
+      throw Error("'{}' is neither a pixel id nor a range such as 100-199", text);
+    ranges.push_back({*first, *last});
+  }
+  return ranges;
+}
+
+void set_mask(Call& call, const json& ranges) {
+  const json reply = call.order({{"command", "set_mask"}, {"mask", ranges}});
+  call.print(reply, fmt::format("the new mask holds from pulse {}", reply["at"].dump()));
+}
+
+void show(Call& call) {
+  const json state = call.api->get("/state");
+  std::string pixels;
+  for (const json& range : state["mask"]) {
+    pixels += " " + range[0].dump() + (range[0] == range[1] ? "" : "-" + range[1].dump());
+  }
+  call.print({{"mask", state["mask"]}, {"veto_mask", state["veto_mask"]}},
+             fmt::format("masked pixels:{}\nveto mask: {:#x}", pixels.empty() ? " none" : pixels,
+                         state["veto_mask"].get<uint32_t>()));
+}
+
+Action define(CLI::App& command) {
+  const auto options = std::make_shared<MaskOptions>();
+  Verbs verbs(command);
+  verbs.add_query("show", "Print the masks in force", show);
+  const auto set = [options](Call& call) { set_mask(call, parse_ranges(options->pixels)); };
+  verbs.add_order("set", "Mask exactly these pixels", set)
+      .add_option("PIXELS", options->pixels, "Pixel ids, and ranges such as 100-199")
+      ->delimiter(',')
+      ->required();
+  verbs.add_order("clear", "Mask no pixel", set);
+  const auto veto = [options](Call& call) {
+    const json reply =
+        call.order({{"command", "set_veto_mask"}, {"veto_mask", options->veto_mask}});
+    call.print(reply, fmt::format("the new veto mask holds from pulse {}", reply["at"].dump()));
+  };
+  verbs.add_order("veto", "Veto the pulses that have any of these veto bits", veto)
+      .add_option("BITS", options->veto_mask, "Such as 0x3")
+      ->required();
+  return verbs.action();
+}
+
+const Subcommand kMask("mask", "Show and change the pixel and veto masks", define);
+
+}  // namespace
+}  // namespace halvard::cli

@@ -1,0 +1,154 @@
+#include <fmt/chrono.h>
+
+#include <set>
+#include <thread>
+
+#include "base/error.hpp"
+#include "cli/verbs.hpp"
+
+namespace halvard::cli {
+namespace {
+
+using nlohmann::json;
+using Clock = std::chrono::steady_clock;
+
+/// A run that is still not finished this long after its last pulse gets an explanation.
+constexpr Duration kExplainAfter = 2s;
+
+struct RunOptions {
+  std::string title;
+  double seconds = 0;
+  double charge_uah = 0;
+  uint64_t counts = 0;
+  std::string monitor;
+  bool wait = false;
+  bool no_wait = false;
+  double timeout_seconds = 0;
+};
+
+/// What holds back the windows of the newest frames, in words.
+std::string explain_delay(Call& call) {
+  const json frames = call.api->get("/frames?last=1")["frames"];
+  std::set<std::string> missing;
+  if (!frames.empty()) missing = frames.back()["missing"].get<std::set<std::string>>();
+  std::string words;
+  const json sources = call.api->get("")["sources"];
+  for (const json& source : sources) {
+    const auto name = source["name"].get<std::string>();
+    if (missing.erase(name) == 0) continue;
+    words += fmt::format(
+        "Source {1} has not closed the run's last pulse. If it will not come back, give up what it "
+        "has not sent:\n  halvard source close {0} {1}\n",
+        call.instrument, name);
+  }
+  if (!missing.empty()) words += fmt::format("Waiting for {}.\n", fmt::join(missing, ", "));
+  const json problems = call.api->get("/state")["problems"];
+  for (const json& problem : problems) words += problem.get<std::string>() + "\n";
+  return words;
+}
+
+void await_finish(Call& call, uint64_t id, double timeout_seconds) {
+  const auto started = Clock::now();
+  auto explained = started;
+  std::string told;
+  // The gateway may not have heard of a run that has only just been started.
+  const auto known = [&] {
+    const json runs = call.api->get("/runs")["runs"];
+    return !runs.empty() && runs.front()["id"] >= id;
+  };
+  for (bool listed = false;; std::this_thread::sleep_for(25ms)) {
+    listed = listed || known();
+    const json run = listed ? call.api->get(fmt::format("/runs/{}", id)) : json::object();
+    if (run.value("state", "") == "finished") {
+      return call.print(
+          run, fmt::format("run {} finished with {} events in {} pulses", id,
+                           run["exposure"]["events"].dump(), run["exposure"]["pulses"].dump()));
+    }
+    if (Clock::now() - explained > kExplainAfter) {
+      explained = Clock::now();
+      const std::string words = explain_delay(call);
+      if (std::exchange(told, words) != words) fmt::print(stderr, "{}", words);
+    }
+    if (timeout_seconds > 0 && to_seconds(Clock::now() - started) > timeout_seconds) {
+      throw Error("run {} has not finished after {} s; it will once every source has closed it", id,
+                  timeout_seconds);
+    }
+  }
+}
+
+void start(Call& call, const RunOptions& options) {
+  const json preset{{"seconds", options.seconds},
+                    {"charge_uah", options.charge_uah},
+                    {"counts", options.counts},
+                    {"monitor", options.monitor}};
+  const json reply =
+      call.order({{"command", "start_run"}, {"title", options.title}, {"preset", preset}});
+  if (!options.wait || !call.json) {
+    call.print(reply,
+               fmt::format("run {} starts at pulse {}", reply["run"].dump(), reply["at"].dump()));
+  }
+  if (!options.wait) return;
+  static_cast<void>(std::fflush(stdout));
+  await_finish(call, reply["run"], options.timeout_seconds);
+}
+
+void stop(Call& call, const RunOptions& options) {
+  const json reply = call.order({{"command", "stop_run"}});
+  if (!options.no_wait) return await_finish(call, reply["run"], options.timeout_seconds);
+  call.print(reply,
+             fmt::format("run {} stops before pulse {}", reply["run"].dump(), reply["at"].dump()));
+}
+
+void list(Call& call) {
+  constexpr const char* kRow = "{:>5}  {:<8}  {:<19}  {:>9}  {:>14}  {:<9}  {}";
+  const json answer = call.api->get("/runs");
+  std::string table =
+      fmt::format(kRow, "run", "state", "start (UTC)", "seconds", "events", "recount", "title");
+  for (const json& run : answer["runs"]) {
+    const auto start = static_cast<std::time_t>(run["start_ns"].get<int64_t>() / 1'000'000'000);
+    std::string recount = "-";
+    if (run["recount"].is_object()) {
+      recount = run["recount"].value("equal", false) ? "equal" : "DIFFERENT";
+    }
+    // As JSON, a title cannot send the terminal control codes.
+    table += "\n" + fmt::format(kRow, run["id"].dump(), run["state"].get<std::string>(),
+                                start != 0 ? fmt::format("{:%F %T}", fmt::gmtime(start)) : "-",
+                                fmt::format("{:.1f}", run["exposure"]["seconds"].get<double>()),
+                                run["exposure"]["events"].dump(), recount, run["title"].dump());
+  }
+  call.print(answer, table);
+}
+
+Action define(CLI::App& command) {
+  const auto options = std::make_shared<RunOptions>();
+  Verbs verbs(command);
+  CLI::App& starting =
+      verbs.add_order("start", "Start a run", [options](Call& call) { start(call, *options); });
+  starting.add_option("--title", options->title, "What the run measures");
+  starting.add_option("--seconds", options->seconds, "Stop after this time")
+      ->check(CLI::PositiveNumber);
+  starting.add_option("--charge", options->charge_uah, "Stop at this proton charge, in uAh")
+      ->check(CLI::PositiveNumber);
+  CLI::Option* counts =
+      starting.add_option("--counts", options->counts, "Stop at this many detector events")
+          ->check(whole_number())
+          ->check(CLI::PositiveNumber);
+  starting.add_option("--monitor", options->monitor, "Count this monitor's events instead")
+      ->needs(counts);
+  starting.add_flag("--wait", options->wait, "Wait until the run has finished");
+
+  CLI::App& stopping = verbs.add_order("stop", "Stop the run, and wait for its final totals",
+                                       [options](Call& call) { stop(call, *options); });
+  stopping.add_flag("--no-wait", options->no_wait, "Return once the order is saved");
+  for (CLI::App* verb : {&starting, &stopping}) {
+    verb->add_option("--timeout", options->timeout_seconds, "Wait at most this many seconds")
+        ->check(CLI::PositiveNumber);
+  }
+  verbs.add_query("list", "List the runs, newest first", list);
+  return verbs.action();
+}
+
+const Subcommand kRun("run", "Start, stop and list an instrument's runs", define);
+
+}  // namespace
+}  // namespace halvard::cli

@@ -1,0 +1,115 @@
+#include "client/api.hpp"
+
+#include <boost/beast/core/flat_buffer.hpp>
+#include <boost/beast/http.hpp>
+
+#include <random>
+#include <thread>
+
+#include "base/error.hpp"
+#include "client/stream.hpp"
+#include "instrument/spelling.hpp"
+
+namespace halvard::client {
+namespace {
+
+namespace asio = boost::asio;
+namespace http = boost::beast::http;
+using boost::system::error_code;
+
+constexpr Duration kFirstTry = 500ms;
+constexpr uint64_t kMaxAnswerBytes = uint64_t{1} << 30;
+
+struct Reply {
+  /// 0 if there was none, and then `body` says why.
+  unsigned status = 0;
+  std::string body;
+};
+
+/// Gives up when the gateway has been silent for `limit`.
+Reply exchange(const Url& url, const Access& access, http::request<http::string_body>& request,
+               Duration limit) {
+  asio::io_context io(1);
+  const auto trust = make_trust(url, access.authority);
+  Stream stream(Stream::Socket(io), trust.get());
+  boost::beast::flat_buffer buffer;
+  buffer.reserve(64 << 10);
+  http::response_parser<http::string_body> parser;
+  parser.body_limit(kMaxAnswerBytes);
+  request.set(http::field::host, url.authority);
+  error_code result = asio::error::timed_out;
+  const auto finish = [&](error_code error, size_t /*bytes*/ = 0) { result = error; };
+  stream.connect(url.host, url.port, [&](error_code connected) {
+    if (connected) return finish(connected);
+    http::async_write(stream, request, [&](error_code written, size_t /*bytes*/) {
+      if (written) return finish(written);
+      http::async_read(stream, buffer, parser, finish);
+    });
+  });
+  while (io.run_one_for(limit) != 0) {
+  }
+  if (result) return {.body = fmt::format("{}: {}", url.authority, result.message())};
+  return {parser.get().result_int(), std::move(parser.get().body())};
+}
+
+std::string cause_of(const Reply& reply) {
+  const auto json = nlohmann::json::parse(reply.body, nullptr, false);
+  return json.is_object() ? json.value("error", reply.body) : reply.body;
+}
+
+}  // namespace
+
+Api::Api(Access access, const std::string& instrument, Duration patience)
+    : access_(std::move(access)), prefix_("/api/instruments/" + instrument), patience_(patience) {
+  if (const auto cause = check_name(instrument)) throw Error("{}", *cause);
+  if (access_.urls.empty()) throw Error("the cluster has no gateway");
+}
+
+std::string Api::fetch(const std::string& path) {
+  return call(path, "");
+}
+
+nlohmann::json Api::get(const std::string& path) {
+  return nlohmann::json::parse(fetch(path));
+}
+
+nlohmann::json Api::command(nlohmann::json body) {
+  std::random_device entropy;
+  if (!body.contains("id")) body["id"] = std::uniform_int_distribution<uint64_t>(1)(entropy);
+  std::string text;
+  try {
+    text = body.dump();
+  } catch (const nlohmann::json::type_error&) {
+    throw Error("titles and names must be UTF-8 text");
+  }
+  return nlohmann::json::parse(call("/commands", text));
+}
+
+std::string Api::call(const std::string& path, const std::string& body) {
+  http::request<http::string_body> request(body.empty() ? http::verb::get : http::verb::post,
+                                           prefix_ + path, 11, body);
+  if (!access_.token.empty()) request.set(http::field::authorization, "Bearer " + access_.token);
+  request.set(http::field::content_type, "application/json");
+  request.keep_alive(false);
+  request.prepare_payload();
+
+  const auto deadline = std::chrono::steady_clock::now() + patience_;
+  std::string cause;
+  bool explained = false;
+  // Each round waits twice as long, so a paused gateway costs little and a slow answer still comes.
+  for (Duration limit = kFirstTry;; limit = std::min(2 * limit, patience_)) {
+    for (size_t tried = 0; tried < access_.urls.size(); ++tried) {
+      Reply reply = exchange(parse_url(access_.urls[current_]), access_, request, limit);
+      if (reply.status == 200) return std::move(reply.body);
+      if (reply.status != 0 && reply.status != 503) throw Error("{}", cause_of(reply));
+      explained = explained || reply.status != 0;
+      if (reply.status != 0) cause = cause_of(reply);
+      if (!explained) cause = fmt::format("no gateway answers ({})", reply.body);
+      current_ = (current_ + 1) % access_.urls.size();
+    }
+    if (std::chrono::steady_clock::now() >= deadline) throw Error("{}", cause);
+    std::this_thread::sleep_for(100ms);
+  }
+}
+
+}  // namespace halvard::client

@@ -1,0 +1,230 @@
+#include "client/viewer.hpp"
+
+#include <boost/asio/io_context.hpp>
+#include <boost/asio/steady_timer.hpp>
+#include <nlohmann/json.hpp>
+
+#include <charconv>
+#include <cstring>
+
+#include "base/error.hpp"
+#include "base/time.hpp"
+#include "client/socket.hpp"
+#include "instrument/spelling.hpp"
+
+namespace halvard::client {
+namespace {
+
+using Clock = std::chrono::steady_clock;
+using nlohmann::json;
+
+/// Pictures move to the other gateway when theirs is this much later with a frame.
+constexpr Duration kLag = 60ms;
+/// Heartbeats come twice a second.
+constexpr Duration kSilence = 3s;
+constexpr Duration kTick = 200ms;
+constexpr Duration kComplainAfter = 2s;
+
+/// The number after `prefix`, if `text` starts with that.
+std::optional<uint64_t> number_after(std::string_view prefix, std::string_view text) {
+  uint64_t number = 0;
+  if (!text.starts_with(prefix)) return std::nullopt;
+  const auto result = std::from_chars(text.data() + prefix.size(), text.end(), number);
+  return result.ec == std::errc() ? std::optional(number) : std::nullopt;
+}
+
+class TwoGatewayViewer final : public Viewer {
+ public:
+  TwoGatewayViewer(boost::asio::io_context& io, ViewerOptions options, ViewerEvents events)
+      : io_(io),
+        options_(std::move(options)),
+        events_(std::move(events)),
+        seen_(options_.after),
+        pictured_(options_.views.size()),
+        lines_(std::min<size_t>(2, options_.access.urls.size())),
+        ticker_(io),
+        lag_timer_(io) {
+    if (const auto cause = check_name(options_.instrument)) throw Error("{}", *cause);
+    if (lines_.empty()) throw Error("the cluster has no gateway");
+    for (size_t index = 0; index < lines_.size(); ++index) {
+      lines_[index].gateway = (options_.preferred + index) % options_.access.urls.size();
+    }
+    tick();
+  }
+
+  void set_reading(bool reading) override {
+    reading_ = reading;
+    for (Line& line : lines_) {
+      line.heard = Clock::now();
+      if (line.socket) line.socket->set_reading(reading);
+    }
+  }
+
+ private:
+  struct Line {
+    size_t gateway = 0;
+    std::shared_ptr<Socket> socket;
+    Clock::time_point heard;
+    /// The last frame that it brought.
+    uint64_t seq = 0;
+  };
+
+  void after(boost::asio::steady_timer& timer, Duration delay, std::function<void()> callback) {
+    timer.expires_after(delay);
+    timer.async_wait([alive = std::weak_ptr(alive_), callback = std::move(callback)](auto error) {
+      if (!error && !alive.expired()) callback();
+    });
+  }
+
+  void tick() {
+    after(ticker_, kTick, [this] { tick(); });
+    const auto now = Clock::now();
+    // Time during which this process did not run is no gateway's silence.
+    const bool slept = now - std::exchange(ticked_, now) > 3 * kTick;
+    if (slept || !reading_) last_heard_ = now;
+    for (Line& line : lines_) {
+      if (slept || !reading_) line.heard = now;
+      if (line.socket && now - line.heard > kSilence) drop(line, "it has gone silent");
+      if (!line.socket) connect(line);
+    }
+    if (now - last_heard_ > kComplainAfter && !std::exchange(complained_, true)) {
+      report(fmt::format("no gateway answers ({}); still trying", last_cause_), false);
+    }
+  }
+
+  void connect(Line& line) {
+    line.heard = Clock::now();
+    line.socket = open_socket(
+        io_, options_.access.urls[line.gateway], options_.access,
+        fmt::format("/api/instruments/{}/live", options_.instrument),
+        {[this, &line](std::string_view message, bool binary) { receive(line, message, binary); },
+         [this, &line](const std::string& cause, bool refused) {
+           refused ? give_up(cause) : drop(line, cause);
+         }});
+    line.socket->set_reading(reading_);
+    json subscribe{{"type", "subscribe"}, {"token", options_.access.token}};
+    if (seen_) subscribe["after"] = *seen_;
+    line.socket->send(subscribe.dump());
+    if (&line == &lines_[showing_]) send_views(line, true);
+  }
+
+  /// The line moves on to a gateway that the other line is not using.
+  void drop(Line& line, const std::string& cause) {
+    line.socket.reset();
+    last_cause_ = cause;
+    const Line& other = &line == lines_.data() ? lines_.back() : lines_.front();
+    const size_t count = options_.access.urls.size();
+    line.gateway = (line.gateway + 1) % count;
+    if (line.gateway == other.gateway) line.gateway = (line.gateway + 1) % count;
+    if (&line == &lines_[showing_] && other.socket) move_pictures();
+  }
+
+  void give_up(const std::string& cause) {
+    alive_.reset();
+    ticker_.cancel();
+    for (Line& line : lines_) line.socket.reset();
+    report(cause, true);
+  }
+
+  void report(const std::string& cause, bool fatal) const {
+    if (events_.on_error) events_.on_error(cause, fatal);
+  }
+
+  void send_views(const Line& line, bool wanted) const {
+    for (size_t id = 0; line.socket && id < options_.views.size(); ++id) {
+      line.socket->send(fmt::format(R"({{"type":"view","id":{},"view":{}}})", id,
+                                    wanted ? options_.views[id] : "null"));
+    }
+  }
+
+  void move_pictures() {
+    send_views(lines_[showing_], false);
+    showing_ = (showing_ + 1) % lines_.size();
+    send_views(lines_[showing_], true);
+  }
+
+  void receive(Line& line, std::string_view message, bool binary) {
+    last_heard_ = line.heard = Clock::now();
+    complained_ = false;
+    received_bytes_ += message.size();
+    if (binary) return receive_picture(line, message);
+    if (const auto seq = number_after(R"({"type":"frame","seq":)", message)) {
+      return receive_frame(line, *seq, message);
+    }
+    if (const auto seq = number_after(R"({"type":"hello","seq":)", message)) {
+      seen_ = seen_.value_or(*seq);
+      // It starts later than the other line did, so it would leave a gap.
+      if (*seq > *seen_) connect(line);
+    } else if (message.starts_with(R"({"type":"state")")) {
+      if (events_.on_state && &line == &lines_[showing_]) events_.on_state(message);
+    } else if (message.starts_with(R"({"type":"error")")) {
+      receive_error(line, json::parse(message, nullptr, false));
+    }
+  }
+
+  void receive_error(Line& line, const json& error) {
+    if (!error.is_object()) return drop(line, "it sent a malformed message");
+    const std::string cause = error.value("error", "");
+    if (!error.value("id", json()).is_null()) return report(cause, false);
+    const int status = error.value("status", 0);
+    status == 400 || status == 401 || status == 403 ? give_up(cause) : drop(line, cause);
+  }
+
+  void receive_frame(Line& line, uint64_t seq, std::string_view message) {
+    line.seq = seq;
+    if (!seen_ || seq <= *seen_) return;
+    seen_ = seq;
+    if (&line != &lines_[showing_] && !options_.views.empty() && !std::exchange(timing_, true)) {
+      after(lag_timer_, kLag, [this, seq] {
+        timing_ = false;
+        if (reading_ && lines_[showing_].seq < seq) move_pictures();
+      });
+    }
+    if (events_.on_frame) events_.on_frame(seq, message);
+  }
+
+  void receive_picture(Line& line, std::string_view message) {
+    constexpr size_t kHeaderStart = 8;
+    if (message.size() < kHeaderStart) return drop(line, "it sent a malformed picture");
+    uint32_t id = 0;
+    std::memcpy(&id, message.data(), sizeof id);
+    const auto seq = number_after(R"({"seq":)", message.substr(kHeaderStart));
+    if (!seq || id >= pictured_.size()) return drop(line, "it sent a malformed picture");
+    line.socket->send(fmt::format(R"({{"type":"ack","id":{}}})", id));
+    if (*seq < pictured_[id]) return;
+    pictured_[id] = *seq;
+    if (events_.on_picture) events_.on_picture(id, message);
+  }
+
+  uint64_t received_bytes() const override { return received_bytes_; }
+
+  boost::asio::io_context& io_;
+  ViewerOptions options_;
+  ViewerEvents events_;
+  /// Every frame up to this one has been yielded, or came before the viewer.
+  std::optional<uint64_t> seen_;
+  /// By view, the frame of its last picture.
+  std::vector<uint64_t> pictured_;
+  std::vector<Line> lines_;
+  /// The line that brings pictures.
+  size_t showing_ = 0;
+  bool reading_ = true;
+  bool timing_ = false;
+  bool complained_ = false;
+  uint64_t received_bytes_ = 0;
+  std::string last_cause_ = "no reply";
+  Clock::time_point ticked_;
+  Clock::time_point last_heard_;
+  boost::asio::steady_timer ticker_;
+  boost::asio::steady_timer lag_timer_;
+  std::shared_ptr<bool> alive_ = std::make_shared<bool>();
+};
+
+}  // namespace
+
+std::unique_ptr<Viewer> make_viewer(boost::asio::io_context& io, ViewerOptions options,
+                                    ViewerEvents events) {
+  return std::make_unique<TwoGatewayViewer>(io, std::move(options), std::move(events));
+}
+
+}  // namespace halvard::client

@@ -1,0 +1,223 @@
+#include "gateway/describe.hpp"
+
+#include <array>
+
+#include "instrument/histogram.hpp"
+
+namespace halvard::gateway {
+namespace {
+
+template <class T>
+Json or_null(const std::optional<T>& value) {
+  return value ? Json(*value) : Json();
+}
+
+Tallies sum_of(const std::vector<Tallies>& tallies) {
+  Tallies sum;
+  for (const Tallies& source : tallies) sum += source;
+  return sum;
+}
+
+Json monitor_counts(const Instrument& instrument, const std::vector<Tallies>& tallies) {
+  Json counts = Json::object();
+  for (size_t source = 0; source < instrument.sources.size(); ++source) {
+    if (instrument.sources[source].kind != SourceKind::kMonitor) continue;
+    const Tallies its = source < tallies.size() ? tallies[source] : Tallies{};
+    counts[instrument.sources[source].name] = its.saved - its.vetoed;
+  }
+  return counts;
+}
+
+Json describe_readings(const Frame& frame) {
+  Json readings = Json::array();
+  for (const Reading& reading : frame.readings) {
+    int64_t time_ns = reading.time_ns;
+    const auto pulse = std::ranges::find(frame.window.pulses, reading.pulse, &PulseInfo::pulse);
+    if (time_ns == 0 && pulse != frame.window.pulses.end()) time_ns = pulse->time_ns;
+    readings.push_back({{"pulse", reading.pulse.value},
+                        {"name", reading.name},
+                        {"value", reading.value},
+                        {"time_ns", time_ns}});
+  }
+  return readings;
+}
+
+const char* state_of(const RunSummary& run, Pulse published) {
+  if (run.totals_at) return "finished";
+  if (run.plan.end && *run.plan.end <= published) return "stopping";
+  return run.plan.begin < published ? "running" : "planned";
+}
+
+}  // namespace
+
+Json run_or_null(RunId run) {
+  return run == kNoRun ? Json() : Json(run);
+}
+
+Exposure exposure_of(const Frame& frame) {
+  Exposure exposure{.pulses = frame.window.pulses.size(), .tallies = frame.tallies};
+  for (const PulseInfo& pulse : frame.window.pulses) {
+    if (pulse.vetoed) continue;
+    ++exposure.good_pulses;
+    exposure.charge_uah += pulse.charge_uah;
+  }
+  return exposure;
+}
+
+std::optional<int64_t> close_ns(const Instrument& instrument, const Window& window) {
+  if (window.pulses.empty()) return std::nullopt;
+  // Unsigned, because a source may state any time at all.
+  return static_cast<int64_t>(static_cast<uint64_t>(window.pulses.back().time_ns) +
+                              static_cast<uint64_t>(1e9 / instrument.pulse_hz) +
+                              static_cast<uint64_t>(instrument.close_delay.count()));
+}
+
+Json describe(const Instrument& instrument) {
+  constexpr std::array kKinds{"timing", "detector", "monitor", "sensors"};
+  Json banks = Json::array();
+  for (const Bank& bank : instrument.banks) {
+    banks.push_back({{"name", bank.name},
+                     {"width", bank.width},
+                     {"height", bank.height},
+                     {"source", nullptr},
+                     {"ids", describe(bank.ids)}});
+  }
+  Json sources = Json::array();
+  Json monitors = Json::array();
+  Json sensors = Json::array();
+  for (const SourceSpec& source : instrument.sources) {
+    sources.push_back(
+        {{"name", source.name}, {"kind", kKinds.at(static_cast<size_t>(source.kind))}});
+    if (source.kind == SourceKind::kMonitor) monitors.push_back(source.name);
+    for (const uint32_t bank : source.banks) banks[bank]["source"] = source.name;
+    for (const Sensor& sensor : source.sensors) {
+      sensors.push_back({{"name", sensor.name}, {"unit", sensor.unit}, {"source", source.name}});
+    }
+  }
+  return {{"name", instrument.name},
+          {"pulse_hz", instrument.pulse_hz},
+          {"window_pulses", instrument.window_pulses},
+          {"close_delay_ns", instrument.close_delay.count()},
+          {"banks", std::move(banks)},
+          {"sources", std::move(sources)},
+          {"monitors", std::move(monitors)},
+          {"sensors", std::move(sensors)}};
+}
+
+Json describe(const Instrument& instrument, const Frame& frame, int64_t served_ns) {
+  const Window& window = frame.window;
+  const Exposure exposure = exposure_of(frame);
+  const Tallies all = sum_of(frame.tallies);
+  Json incomplete = Json::array();
+  for (const SourceIndex source : frame.incomplete_sources) {
+    if (source < instrument.sources.size()) incomplete.push_back(instrument.sources[source].name);
+  }
+  Json in_force = Json::object();
+  for (const Reading& reading : frame.in_force) in_force[reading.name] = reading.value;
+  // The viewer client finds a frame's number by the order of the first two keys.
+  return {{"type", "frame"},
+          {"seq", frame.seq},
+          {"run", run_or_null(window.run)},
+          {"first_pulse", window.begin.value},
+          {"last_pulse", window.end.value - 1},
+          {"complete", frame.complete},
+          {"correction", frame.correction},
+          {"missing", frame.missing},
+          {"incomplete_sources", std::move(incomplete)},
+          {"events", all.saved},
+          {"run_events", frame.run_events},
+          {"vetoed", all.vetoed},
+          {"masked", all.masked},
+          {"unknown", all.unknown},
+          {"time_ns", window.pulses.empty() ? Json() : Json(window.pulses.front().time_ns)},
+          {"close_ns", or_null(close_ns(instrument, window))},
+          {"pulses", exposure.pulses},
+          {"good_pulses", exposure.good_pulses},
+          {"charge_uah", exposure.charge_uah},
+          {"monitors", monitor_counts(instrument, frame.tallies)},
+          {"readings", describe_readings(frame)},
+          {"in_force", std::move(in_force)},
+          {"stamps",
+           {{"ingested_ns", frame.stamps.ingested_ns},
+            {"read_ns", frame.stamps.read_ns},
+            {"folded_ns", frame.stamps.folded_ns},
+            {"gathered_ns", frame.stamps.gathered_ns},
+            {"served_ns", served_ns}}}};
+}
+
+Json describe(const Instrument& instrument, const HistogramSpec& spec) {
+  Json axis;
+  if (spec.axis) {
+    axis = {{"quantity", quantity_name(spec.axis->quantity)},
+            {"unit", unit_of(spec.axis->quantity)},
+            {"low", spec.axis->low},
+            {"high", spec.axis->high},
+            {"bins", spec.axis->bins},
+            {"logarithmic", spec.axis->logarithmic}};
+  }
+  uint64_t region_pixels = 0;
+  for (const PixelRange& range : spec.region) region_pixels += 1ULL + range.last - range.first;
+  return {{"id", spec.id},
+          {"name", spec.name},
+          {"groups", shape_of(instrument, spec).groups},
+          {"groups_per_bank", spec.groups_per_bank},
+          {"monitor", spec.monitor.empty() ? Json() : Json(spec.monitor)},
+          {"region_pixels", region_pixels},
+          {"axis", std::move(axis)}};
+}
+
+Json describe(const Instrument& instrument, const Exposure& exposure) {
+  return {{"pulses", exposure.pulses},
+          {"good_pulses", exposure.good_pulses},
+          {"seconds", static_cast<double>(exposure.pulses) / instrument.pulse_hz},
+          {"charge_uah", exposure.charge_uah},
+          {"events", sum_of(exposure.tallies).saved},
+          {"monitors", monitor_counts(instrument, exposure.tallies)}};
+}
+
+Json describe(const Instrument& instrument, const RunSummary& run, Pulse published) {
+  const RunPlan& plan = run.plan;
+  Json histograms = Json::array();
+  for (const HistogramSpan& span : run.histograms) {
+    Json& histogram = histograms.emplace_back(describe(instrument, span.spec));
+    histogram["first_pulse"] = span.begin.value;
+    histogram["last_pulse"] = span.end.value - 1;
+  }
+  const char* audit = run.audit == Audit::kEqual ? "equal" : "different";
+  return {{"id", plan.id},
+          {"title", plan.title},
+          {"state", state_of(run, published)},
+          {"first_pulse", plan.begin.value},
+          {"last_pulse", plan.end ? Json(plan.end->value - 1) : Json()},
+          {"start_ns", run.start_ns},
+          {"end_ns", run.end_ns},
+          {"started_by", plan.started_by},
+          {"stopped_by", plan.stopped_by},
+          {"preset",
+           {{"seconds", plan.preset.seconds},
+            {"charge_uah", plan.preset.charge_uah},
+            {"counts", plan.preset.counts},
+            {"monitor", plan.preset.monitor}}},
+          {"exposure", describe(instrument, run.exposure)},
+          {"histograms", std::move(histograms)},
+          {"audit", run.audit == Audit::kPending ? "pending" : audit},
+          {"recount", nullptr}};
+}
+
+Json describe(const std::vector<PixelRange>& ranges) {
+  Json list = Json::array();
+  for (const PixelRange& range : ranges) list.push_back({range.first, range.last});
+  return list;
+}
+
+Json describe(const Report& report) {  // NOLINT(misc-no-recursion): decoding bounds the depth.
+  Json parts = Json::array();
+  for (const Report& part : report.parts) parts.push_back(describe(part));
+  return {{"name", report.name},
+          {"state", report.state},
+          {"problems", report.problems},
+          {"metrics", report.metrics},
+          {"parts", std::move(parts)}};
+}
+
+}  // namespace halvard::gateway

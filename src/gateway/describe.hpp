@@ -1,0 +1,29 @@
+#pragma once
+
+// The JSON forms that docs/api.md gives to the cluster's own structures.
+
+#include "frames/commit.hpp"
+#include "gateway/fields.hpp"
+#include "instrument/instrument.hpp"
+#include "runtime/role.hpp"
+
+namespace halvard::gateway {
+
+/// The pulses, charge and tallies of a frame's window.
+Exposure exposure_of(const Frame& frame);
+/// When the window was due to close, on the timing system's clock.
+std::optional<int64_t> close_ns(const Instrument& instrument, const Window& window);
+
+Json describe(const Instrument& instrument);
+Json describe(const Instrument& instrument, const Frame& frame, int64_t served_ns);
+Json describe(const Instrument& instrument, const HistogramSpec& spec);
+Json describe(const Instrument& instrument, const Exposure& exposure);
+/// `published` is the end of the newest window. The recount's verdict is left null.
+Json describe(const Instrument& instrument, const RunSummary& run, Pulse published);
+Json describe(const std::vector<PixelRange>& ranges);
+Json describe(const Report& report);
+
+/// A run's id, or null for `kNoRun`.
+Json run_or_null(RunId run);
+
+}  // namespace halvard::gateway

@@ -1,0 +1,42 @@
+#pragma once
+
+#include <map>
+#include <memory>
+
+#include "gateway/http.hpp"
+#include "gateway/limits.hpp"
+#include "gateway/stage.hpp"
+#include "ingest/commands.hpp"
+
+namespace halvard::gateway {
+
+/// Answers the HTTP requests about one instrument's frames, pictures and runs, and takes its
+/// commands. The caller has checked the right to watch. Every method may throw a `Refusal`.
+class Desk {
+ public:
+  Desk(Env& env, Stage& stage, std::vector<Address> ingests)
+      : env_(env), stage_(stage), commands_(make_command_client(env, std::move(ingests))) {}
+
+  Work frames(const Request& request, const Respond& respond);
+  Work picture(const std::string& histogram, const Request& request, Respond respond);
+  /// One run, or all.
+  Work runs(std::optional<RunId> run, Respond respond);
+  Work command(Command command, Respond respond);
+
+ private:
+  /// The downloads that are being made or sent.
+  struct Load {
+    size_t count = 0;
+    size_t bytes = 0;
+  };
+  std::shared_ptr<void> take_ticket(Load share);
+  Response download(const View& view, const Answer& answer);
+
+  Env& env_;
+  Stage& stage_;
+  std::unique_ptr<CommandClient> commands_;
+  std::map<std::string, Allowance> command_rates_;
+  Load load_;
+};
+
+}  // namespace halvard::gateway

@@ -1,0 +1,136 @@
+#include "gateway/feed.hpp"
+
+#include <algorithm>
+
+#include "gateway/describe.hpp"
+
+namespace halvard::gateway {
+namespace {
+
+/// Reading starts somewhere before the stream's end, and nothing marks the end. It is taken to be
+/// reached with the first frame that is younger than this, or else after this long.
+constexpr Duration kSettleTime = 300ms;
+/// Cursors beyond this many wait for their turn at the log.
+constexpr size_t kMaxOldReaders = 64;
+constexpr size_t kMaxOldBuffered = 1000;
+
+}  // namespace
+
+Feed::Feed(Env& env, log::Client& log, const Instrument& instrument, std::function<void()> on_frame)
+    : env_(env), log_(log), instrument_(instrument), on_frame_(std::move(on_frame)) {
+  reader_ = log_.read({.stream = instrument_.frame_stream(), .from = Pulse::max()},
+                      [this](const log::Delivery& entry) { on_entry(entry); });
+  settling_ = env_.after(kSettleTime, [this] { wake_all(); });
+}
+
+bool Feed::live() const {
+  const Duration patience = std::max<Duration>(1s, 3 * instrument_.window_period());
+  return last_live_ && env_.now() - *last_live_ < patience;
+}
+
+Feed::Summary Feed::summarise(const log::Delivery& entry,
+                              const std::optional<Commit>& commit) const {
+  Summary summary{.seq = entry.offset.value + 1, .arrived = env_.now()};
+  if (!commit || !commit->frame || commit->hidden) return summary;
+  const Frame& frame = *commit->frame;
+  const Exposure exposure = exposure_of(frame);
+  summary.json = Bytes::copy_of(to_text(describe(instrument_, frame, env_.wall_ns())));
+  summary.begin = frame.window.begin;
+  summary.complete = frame.complete;
+  summary.pulses = exposure.pulses;
+  summary.events = frame.events();
+  summary.charge_uah = exposure.charge_uah;
+  return summary;
+}
+
+void Feed::on_entry(const log::Delivery& entry) {
+  const std::optional<Commit> commit = decode<Commit>(entry.head);
+  Summary summary = summarise(entry, commit);
+  if (std::exchange(newest_, summary.seq) == 0) {
+    held_after_ = entry.offset.value;
+    settling_ = env_.after(kSettleTime, [this] {
+      locate(newest_);
+      wake_all();
+    });
+  }
+  if (!summary.json.empty()) {
+    const Frame& frame = *commit->frame;
+    const int64_t made_ns =
+        std::max(frame.stamps.gathered_ns, close_ns(instrument_, frame.window).value_or(0));
+    if (made_ns > env_.wall_ns() - kSettleTime.count()) locate(entry.offset.value);
+    if (located_) last_live_ = env_.now();
+    recent_.push_back(std::move(summary));
+  }
+  if (recent_.size() > kKept) {
+    held_after_ = recent_.front().seq;
+    recent_.pop_front();
+  }
+  wake_all();
+  on_frame_();
+}
+
+void Feed::locate(uint64_t now) {
+  if (std::exchange(located_, true)) return;
+  for (Cursor* cursor : cursors_) cursor->position_ = cursor->position_.value_or(now);
+}
+
+void Feed::wake_all() {
+  for (auto next = cursors_.begin(); next != cursors_.end();) {
+    Cursor* const cursor = *next;
+    const auto on_more = cursor->on_more_;
+    on_more();
+    next = cursors_.upper_bound(cursor);
+  }
+}
+
+Feed::Cursor::Cursor(Feed& feed, std::optional<uint64_t> after, std::function<void()> on_more)
+    : feed_(feed), position_(after), on_more_(std::move(on_more)) {
+  if (!position_ && feed_.located_) position_ = feed_.newest_;
+  feed_.cursors_.insert(this);
+}
+
+Feed::Cursor::~Cursor() {
+  feed_.cursors_.erase(this);
+  if (reader_) --feed_.old_readers_;
+}
+
+std::optional<Bytes> Feed::Cursor::take() {
+  if (!position_) return std::nullopt;
+  while (*position_ < feed_.held_after_) {
+    read_old();
+    if (old_.empty()) return std::nullopt;
+    Summary summary = std::move(old_.front());
+    old_.pop_front();
+    position_ = summary.seq;
+    if (!summary.json.empty()) return std::move(summary.json);
+  }
+  if (reader_) {
+    reader_.reset();
+    old_.clear();
+    --feed_.old_readers_;
+  }
+  if (*position_ >= feed_.newest_) return std::nullopt;
+  const auto next = std::ranges::upper_bound(feed_.recent_, *position_, {}, &Summary::seq);
+  if (next == feed_.recent_.end()) {
+    position_ = feed_.newest_;
+    return std::nullopt;
+  }
+  position_ = next->seq;
+  return next->json;
+}
+
+void Feed::Cursor::read_old() {
+  if (reader_ && old_.empty()) reader_->set_paused(false);
+  if (reader_ || feed_.old_readers_ >= kMaxOldReaders) return;
+  ++feed_.old_readers_;
+  reader_ =
+      feed_.log_.read({.stream = feed_.instrument_.frame_stream(), .from = Offset{*position_}},
+                      [this](const log::Delivery& entry) {
+                        old_.push_back(feed_.summarise(entry, decode<Commit>(entry.head)));
+                        if (old_.size() >= kMaxOldBuffered) reader_->set_paused(true);
+                        const auto on_more = on_more_;
+                        on_more();
+                      });
+}
+
+}  // namespace halvard::gateway

@@ -1,0 +1,92 @@
+#pragma once
+
+#include <deque>
+#include <functional>
+#include <memory>
+#include <optional>
+#include <set>
+#include <vector>
+
+#include "frames/commit.hpp"
+#include "instrument/instrument.hpp"
+#include "log/client.hpp"
+
+namespace halvard::gateway {
+
+/// An instrument's frames without their bins, each turned into JSON once. It reads only the heads
+/// of the frame stream, so a summary never waits for bins to cross the network.
+class Feed {
+ public:
+  /// How many summaries stay in memory. A cursor that is further back reads the log.
+  static constexpr size_t kKept = 3000;
+
+  struct Summary {
+    uint64_t seq = 0;
+    Bytes json;
+    Instant arrived;
+    Pulse begin;
+    bool complete = false;
+    uint64_t pulses = 0;
+    uint64_t events = 0;
+    double charge_uah = 0;
+  };
+
+  /// A reader's place. It holds no backlog, so a slow reader costs nothing and misses nothing.
+  class Cursor {
+   public:
+    /// Without `after`, it starts now. `on_more` may destroy any cursor.
+    Cursor(Feed& feed, std::optional<uint64_t> after, std::function<void()> on_more);
+    ~Cursor();
+    Cursor(const Cursor&) = delete;
+    Cursor& operator=(const Cursor&) = delete;
+
+    /// Every frame up to this one has been taken. Nothing until the feed knows where now is.
+    std::optional<uint64_t> position() const { return position_; }
+    std::optional<Bytes> take();
+
+   private:
+    friend class Feed;
+    void read_old();
+
+    Feed& feed_;
+    std::optional<uint64_t> position_;
+    std::function<void()> on_more_;
+    std::unique_ptr<log::Reader> reader_;
+    /// With empty JSON for a commit that is not shown.
+    std::deque<Summary> old_;
+  };
+
+  /// `on_frame` is called after the cursors have been told of a commit.
+  Feed(Env& env, log::Client& log, const Instrument& instrument, std::function<void()> on_frame);
+
+  /// Whether `newest` can be trusted to be about the stream's end.
+  bool settled() const { return located_ || (newest_ == 0 && !settling_.waiting()); }
+  /// The number of the newest commit.
+  uint64_t newest() const { return newest_; }
+  /// Whether frames are arriving.
+  bool live() const;
+  const std::deque<Summary>& recent() const { return recent_; }
+  void wake_all();
+
+ private:
+  Summary summarise(const log::Delivery& entry, const std::optional<Commit>& commit) const;
+  void on_entry(const log::Delivery& entry);
+  void locate(uint64_t now);
+
+  Env& env_;
+  log::Client& log_;
+  const Instrument& instrument_;
+  std::function<void()> on_frame_;
+  /// Every shown frame after `held_after_`.
+  std::deque<Summary> recent_;
+  uint64_t held_after_ = 0;
+  uint64_t newest_ = 0;
+  bool located_ = false;
+  std::optional<Instant> last_live_;
+  std::set<Cursor*> cursors_;
+  size_t old_readers_ = 0;
+  std::unique_ptr<log::Reader> reader_;
+  Pending settling_;
+};
+
+}  // namespace halvard::gateway

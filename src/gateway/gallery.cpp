@@ -1,0 +1,40 @@
+#include "gateway/gallery.hpp"
+
+#include "gateway/limits.hpp"
+
+namespace halvard::gateway {
+
+Gallery::Seat::Seat(Gallery& gallery, View view, uint64_t floor, std::function<void()> on_more)
+    : gallery_(gallery), floor_(floor), on_more_(std::move(on_more)) {
+  std::string key = view.key();
+  if (gallery_.views_.size() >= kMaxViews && !gallery_.views_.contains(key)) {
+    throw Refusal(Status::kUnavailable, "this gateway already shows {} different views", kMaxViews);
+  }
+  shared_ = gallery_.views_.try_emplace(std::move(key), Shared{.view = std::move(view)}).first;
+  shared_->second.seats.insert(this);
+}
+
+Gallery::Seat::~Seat() {
+  shared_->second.seats.erase(this);
+  if (shared_->second.seats.empty()) gallery_.views_.erase(shared_);
+}
+
+const Answer* Gallery::Seat::peek(uint64_t newest) {
+  Shared& shared = shared_->second;
+  const bool recent = shared.latest && shared.latest->seq >= floor_;
+  if (recent && shared.latest->version != shown_version_) return &*shared.latest;
+  if (shared.asking && (recent || shared.insisting)) return nullptr;
+
+  shared.insisting = !recent;
+  shared.asking = gallery_.ask_(
+      {.view = shared.view, .seq = newest, .known_version = recent ? shown_version_ : 0},
+      [&gallery = gallery_, &shared](Answer answer) {
+        ++gallery.painted_;
+        shared.latest = std::move(answer);
+        shared.asking.reset();
+        for (Seat* seat : shared.seats) seat->on_more_();
+      });
+  return nullptr;
+}
+
+}  // namespace halvard::gateway

@@ -1,0 +1,210 @@
+#include <boost/algorithm/string/predicate.hpp>
+#include <boost/asio/write.hpp>
+#include <boost/beast/core/flat_buffer.hpp>
+#include <boost/beast/http.hpp>
+#include <boost/beast/websocket/rfc6455.hpp>
+
+#include <sstream>
+
+#include "gateway/limits.hpp"
+#include "gateway/session.hpp"
+
+namespace halvard::gateway {
+namespace {
+
+namespace asio = boost::asio;
+namespace http = boost::beast::http;
+using boost::system::error_code;
+
+constexpr size_t kReadBytes = 16 << 10;
+
+// NOLINTBEGIN(misc-no-recursion): a handler that starts the next operation does not recurse.
+class HttpSession final : public Session {
+ public:
+  HttpSession(Hall& hall, client::Stream stream) : Session(hall), stream_(std::move(stream)) {}
+
+  void start() {
+    close_after(kRequestTime);
+    stream_->accept(then([this] { read(); }));
+  }
+
+ private:
+  void release() override {
+    if (stream_) stream_->close();
+    abandon_work();
+    response_.ticket.reset();
+  }
+
+  void abandon_work() {
+    work_.reset();
+    answering_.cancel();
+    overdue_.cancel();
+  }
+
+  void read() {
+    close_after(kRequestTime);
+    keep_alive_ = false;
+    origin_.clear();
+    parser_.emplace();
+    parser_->header_limit(kMaxHeadBytes);
+    parser_->body_limit(kMaxBodyBytes);
+    http::async_read(*stream_, buffer_, *parser_,
+                     [this, self = shared_from_this()](error_code error, size_t /*bytes*/) {
+                       if (!closed()) error ? refuse(error) : serve();
+                     });
+  }
+
+  void refuse(error_code error) {
+    if (error == http::error::body_limit) {
+      send(error_response(Status::kBodyTooLarge,
+                          fmt::format("a request's body may have {} bytes", kMaxBodyBytes)));
+    } else if (error == http::error::header_limit) {
+      send(error_response(Status::kHeadTooLarge,
+                          fmt::format("a request's head may have {} bytes", kMaxHeadBytes)));
+    } else if (error != http::error::end_of_stream &&
+               error.category() == make_error_code(http::error::bad_method).category()) {
+      send(error_response(Status::kBadRequest, "this is not HTTP: " + error.message()));
+    } else {
+      close();
+    }
+  }
+
+  void serve() {
+    ++hall().traffic.requests;
+    try {
+      dispatch(parser_->get());
+    } catch (const Refusal& refusal) {
+      send(error_response(refusal.status(), refusal.what()));
+    }
+  }
+
+  void dispatch(HttpRequest& message) {
+    const std::string origin(message[http::field::origin]);
+    hall().check.check(std::string(message[http::field::host]), origin);
+    origin_ = origin;
+    if (!requests_.take(hall().env.now())) {
+      throw Refusal(Status::kTooManyRequests, "over {} requests a second", kRequestsPerSecond);
+    }
+    keep_alive_ = message.keep_alive();
+    Request request{.method = std::string(message.method_string()),
+                    .body = std::move(message.body())};
+    parse_target(std::string(message.target()), request);
+    const std::string authorization(message[http::field::authorization]);
+    const bool bearer = boost::istarts_with(authorization, "Bearer ");
+    request.token = bearer ? authorization.substr(authorization.find(' ') + 1) : authorization;
+
+    if (message.method() == http::verb::options) {
+      return send({.status = Status::kNoContent,
+                   .headers = {{"Access-Control-Allow-Methods", "GET, POST"},
+                               {"Access-Control-Allow-Headers", "Authorization, Content-Type"},
+                               {"Access-Control-Max-Age", "600"}}});
+    }
+    if (!boost::beast::websocket::is_upgrade(message)) return await(request);
+    Stage& stage = hall().site.stage_for(request);
+    start_live_session(hall(), *std::exchange(stream_, std::nullopt), message, request.token,
+                       stage);
+    close();
+  }
+
+  void await(const Request& request) {
+    stay_open();
+    auto [handle, respond] =
+        Pending::guard(std::function([this](Response response) { send(std::move(response)); }));
+    answering_ = std::move(handle);
+    work_ = hall().site.handle(request, std::move(respond));
+    if (!answering_.waiting()) return;
+    overdue_ = hall().env.after(kAnswerTime, [this] {
+      send(error_response(Status::kUnavailable, "the frames for this did not come from the log"));
+    });
+    // A caller that hangs up frees what its request holds.
+    stream_->next_layer().async_wait(client::Stream::Socket::wait_read,
+                                     [this, self = shared_from_this()](error_code error) {
+                                       if (!error && !closed() && answering_.waiting() && hung_up())
+                                         close();
+                                     });
+  }
+
+  bool hung_up() {
+    char byte = 0;
+    const int socket = stream_->next_layer().native_handle();
+    const ssize_t got = recv(socket, &byte, 1, MSG_PEEK | MSG_DONTWAIT);
+    return got == 0 || (got < 0 && errno != EAGAIN);
+  }
+
+  std::string head_of(const Response& response, size_t length) const {
+    http::response<http::empty_body> head(static_cast<http::status>(response.status), 11);
+    head.keep_alive(keep_alive_);
+    if (response.status != Status::kNoContent) head.content_length(length);
+    head.set(http::field::content_type, response.content_type);
+    head.set(http::field::cache_control, "no-store");
+    head.set("X-Content-Type-Options", "nosniff");
+    if (!origin_.empty()) {
+      head.set(http::field::access_control_allow_origin, origin_);
+      head.set(http::field::access_control_expose_headers, "Content-Disposition");
+    }
+    for (const auto& [name, value] : response.headers) head.set(name, value);
+    std::ostringstream text;
+    text << head.base();
+    return text.str();
+  }
+
+  void send(Response response) {
+    answering_.cancel();
+    overdue_.cancel();
+    if (response.status >= Status::kBadRequest) ++hall().traffic.refused;
+    response_ = std::move(response);
+    size_t length = 0;
+    for (const Bytes& piece : response_.body) length += piece.size();
+    Bytes head = Bytes::copy_of(head_of(response_, length));
+    if (parser_->get().method() == http::verb::head) response_.body.clear();
+    response_.body.insert(response_.body.begin(), std::move(head));
+    std::vector<asio::const_buffer> buffers;
+    for (const Bytes& piece : response_.body) buffers.emplace_back(piece.data(), piece.size());
+    hall().traffic.sent_bytes += length;
+    close_after(kStuckTime);
+    const auto as_much_as_fits = [](error_code error, size_t /*done*/) -> size_t {
+      return error ? 0 : 1 << 20;
+    };
+    asio::async_write(*stream_, buffers, as_much_as_fits, then([this] { finish(); }));
+  }
+
+  void finish() {
+    abandon_work();
+    response_ = {};
+    if (keep_alive_) return read();
+    // Closing with bytes unread would reset the connection, and the caller might lose the answer.
+    error_code ignored;
+    stream_->next_layer().shutdown(client::Stream::Socket::shutdown_send, ignored);
+    close_after(1s);
+    discard();
+  }
+
+  void discard() {
+    buffer_.clear();
+    stream_->next_layer().async_read_some(buffer_.prepare(kReadBytes), then([this] { discard(); }));
+  }
+
+  /// Empty once it has become a WebSocket.
+  std::optional<client::Stream> stream_;
+  boost::beast::flat_buffer buffer_{kMaxBodyBytes};
+  std::optional<http::request_parser<http::string_body>> parser_;
+  Allowance requests_{kRequestsPerSecond, kRequestsPerSecond};
+  bool keep_alive_ = false;
+  /// The page that asked, if it is one of ours.
+  std::string origin_;
+  Work work_;
+  Pending answering_;
+  Pending overdue_;
+  Response response_;
+};
+// NOLINTEND(misc-no-recursion)
+
+}  // namespace
+
+void start_http_session(Hall& hall, client::Stream stream) {
+  const auto session = std::make_shared<HttpSession>(hall, std::move(stream));
+  hall.sessions.insert(session);
+  session->start();
+}
+
+}  // namespace halvard::gateway

@@ -1,0 +1,56 @@
+#pragma once
+
+// The limits that docs/api.md states.
+
+#include <algorithm>
+#include <cstddef>
+
+#include "base/time.hpp"
+
+namespace halvard::gateway {
+
+inline constexpr size_t kMaxConnections = 4096;
+inline constexpr size_t kMaxHeadBytes = 8 << 10;
+inline constexpr size_t kMaxBodyBytes = 1 << 20;
+inline constexpr size_t kMaxSocketMessageBytes = 64 << 10;
+inline constexpr Duration kRequestTime = 10s;
+inline constexpr Duration kSubscribeTime = 5s;
+inline constexpr Duration kAnswerTime = 60s;
+inline constexpr Duration kStuckTime = 60s;
+inline constexpr double kRequestsPerSecond = 1000;
+inline constexpr double kCommandsPerSecond = 20;
+inline constexpr double kCommandBurst = 100;
+inline constexpr size_t kMaxViewsPerViewer = 64;
+inline constexpr size_t kMaxViews = 4096;
+inline constexpr size_t kMaxCorners = 256;
+inline constexpr size_t kMaxShapes = 256;
+inline constexpr size_t kMaxCells = 1 << 22;
+inline constexpr size_t kMaxSumBytes = size_t{2} << 30;
+inline constexpr size_t kMaxDownloads = 256;
+inline constexpr size_t kMaxDownloadBytes = size_t{1} << 30;
+inline constexpr size_t kMaxReplays = 4;
+inline constexpr uint32_t kMaxSlidingSeconds = 60;
+inline constexpr double kPictureBytesPerSecond = 2e6;
+
+/// Allows something at a steady rate, with bursts. It may be overdrawn once, so that an item larger
+/// than the burst still passes.
+class Allowance {
+ public:
+  Allowance(double per_second, double burst) : per_second_(per_second), burst_(burst) {}
+
+  [[nodiscard]] bool take(Instant now, double amount = 1) {
+    used_ = std::max(0.0, used_ - to_seconds(now - last_) * per_second_);
+    last_ = now;
+    if (used_ >= burst_) return false;
+    used_ += amount;
+    return true;
+  }
+
+ private:
+  double per_second_;
+  double burst_;
+  double used_ = 0;
+  Instant last_;
+};
+
+}  // namespace halvard::gateway

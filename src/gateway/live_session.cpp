@@ -1,0 +1,140 @@
+#include <boost/beast/core/flat_buffer.hpp>
+#include <boost/beast/websocket/stream.hpp>
+
+#include <array>
+
+#include "gateway/session.hpp"
+#include "gateway/viewer.hpp"
+
+namespace halvard::gateway {
+namespace {
+
+namespace asio = boost::asio;
+namespace websocket = boost::beast::websocket;
+
+/// How often a viewer's token, and whether it is stuck, are looked at.
+constexpr Duration kCheckInterval = 1s;
+
+// NOLINTBEGIN(misc-no-recursion): a handler that starts the next operation does not recurse.
+class LiveSession final : public Session {
+ public:
+  LiveSession(Hall& hall, client::Stream stream, std::string token, Stage& stage)
+      : Session(hall), socket_(std::move(stream)), token_(std::move(token)), stage_(stage) {
+    socket_.read_message_max(kMaxSocketMessageBytes);
+    socket_.auto_fragment(false);
+    ++hall.traffic.viewers;
+  }
+
+  void start(const HttpRequest& request) {
+    close_after(kSubscribeTime);
+    socket_.async_accept(request, then([this] { read(); }));
+  }
+
+ private:
+  void release() override {
+    socket_.next_layer().close();
+    viewer_.reset();
+    --hall().traffic.viewers;
+  }
+
+  void read() {
+    inbox_.clear();
+    socket_.async_read(inbox_, then([this] {
+                         const auto data = inbox_.cdata();
+                         if (!ending_)
+                           receive({static_cast<const char*>(data.data()), data.size()});
+                         read();
+                       }));
+  }
+
+  void receive(std::string_view text) {
+    try {
+      if (!messages_.take(hall().env.now())) {
+        throw Refusal(Status::kTooManyRequests, "over {} messages a second", kRequestsPerSecond);
+      }
+      const Json message = parse_json(text);
+      viewer_ ? viewer_->receive(message) : subscribe(message);
+    } catch (const Refusal& refusal) {
+      end(refusal);
+    }
+    pump();
+  }
+
+  void subscribe(const Json& message) {
+    if (!message.is_object() || message.value("type", Json()) != "subscribe") {
+      throw Refusal(Status::kBadRequest, "the first message must have the type 'subscribe'");
+    }
+    const Fields fields(message, "subscribe", {"type", "token", "after", "bytes_per_s"});
+    token_ = fields.get("token", token_);
+    hall().site.require(Right::kWatch, token_, stage_.instrument());
+    const double bytes_per_s = fields.get("bytes_per_s", kPictureBytesPerSecond);
+    if (bytes_per_s <= 0) throw Refusal(Status::kBadRequest, "'bytes_per_s' must be above 0");
+    viewer_.emplace(hall().env, stage_, fields.maybe<uint64_t>("after"), bytes_per_s,
+                    [this] { pump(); });
+    stay_open();
+  }
+
+  /// The viewer is kept until the connection closes, because this may run inside its callback.
+  void end(const Refusal& refusal) {
+    ending_ = true;
+    last_words_ = Outgoing{error_message(std::nullopt, refusal.status(), refusal.what())};
+    ++hall().traffic.refused;
+    close_after(1s);
+  }
+
+  void check(Instant now) {
+    checked_ = now;
+    if (sending_ && now - sending_since_ > kStuckTime) return close_after(0s);
+    try {
+      hall().site.require(Right::kWatch, token_, stage_.instrument());
+    } catch (const Refusal& refusal) {
+      end(refusal);
+    }
+  }
+
+  void pump() {
+    const Instant now = hall().env.now();
+    if (!ending_ && now - checked_ > kCheckInterval) check(now);
+    if (sending_) return;
+    sending_ = ending_ ? std::exchange(last_words_, std::nullopt) : viewer_->next();
+    if (!sending_) return;
+    sending_since_ = now;
+    const std::optional<uint32_t>& view = sending_->picture_of;
+    const std::array buffers{asio::const_buffer(view ? &*view : nullptr, view ? sizeof *view : 0),
+                             asio::const_buffer(sending_->body.data(), sending_->body.size())};
+    hall().traffic.sent_bytes += asio::buffer_size(buffers);
+    socket_.binary(view.has_value());
+    socket_.async_write(buffers, then([this] { on_sent(); }));
+  }
+
+  void on_sent() {
+    sending_.reset();
+    if (!ending_ || last_words_) return pump();
+    socket_.async_close(websocket::close_code::policy_error, then([this] { close(); }));
+  }
+
+  websocket::stream<client::Stream, false> socket_;
+  std::string token_;
+  Stage& stage_;
+  boost::beast::flat_buffer inbox_;
+  Allowance messages_{kRequestsPerSecond, kRequestsPerSecond};
+  std::optional<Viewer> viewer_;
+  std::optional<Outgoing> sending_;
+  Instant sending_since_;
+  Instant checked_;
+  bool ending_ = false;
+  std::optional<Outgoing> last_words_;
+};
+// NOLINTEND(misc-no-recursion)
+
+}  // namespace
+
+void start_live_session(Hall& hall, client::Stream stream, const HttpRequest& request,
+                        std::string token, Stage& stage) {
+  const auto session =
+      std::make_shared<LiveSession>(hall, std::move(stream), std::move(token), stage);
+  hall.sessions.insert(session);
+  session->start(request);
+}
+
+}  // namespace halvard::gateway

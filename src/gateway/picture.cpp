@@ -1,0 +1,227 @@
+#include "gateway/picture.hpp"
+
+#include <algorithm>
+#include <bit>
+#include <cmath>
+#include <cstring>
+#include <numeric>
+
+#include "gateway/describe.hpp"
+#include "gateway/limits.hpp"
+#include "instrument/histogram.hpp"
+
+namespace halvard::gateway {
+namespace {
+
+static_assert(std::endian::native == std::endian::little);
+
+/// A coarse view of up to this many cells is exact all the same.
+constexpr size_t kAlwaysExactCells = 4096;
+
+uint32_t divide_up(uint32_t number, uint32_t by) {
+  return static_cast<uint32_t>((uint64_t{number} + by - 1) / by);
+}
+
+/// Adds the part of a `tile.stride` by `height` matrix that the view wants, if there is any.
+void add_tile(Tile tile, uint32_t height, const View& view, std::vector<Tile>& tiles) {
+  if (view.x >= tile.stride || view.y >= height) return;
+  tile.x = view.x;
+  tile.y = view.y;
+  tile.width = std::min(view.width, tile.stride - view.x);
+  tile.height = std::min(view.height, height - view.y);
+  tile.step_x = divide_up(tile.width, view.columns);
+  tile.step_y = divide_up(tile.height, view.rows);
+  tile.columns = divide_up(tile.width, tile.step_x);
+  tile.rows = divide_up(tile.height, tile.step_y);
+  if (!tiles.empty()) {
+    tile.offset = tiles.back().offset + size_t{tiles.back().columns} * tiles.back().rows;
+  }
+  tiles.push_back(tile);
+}
+
+std::vector<Tile> plan_tiles(const Instrument& instrument, const View& view,
+                             const HistogramSpec& spec) {
+  std::vector<Tile> tiles;
+  if (!spec.axis) {
+    uint32_t origin = 0;
+    for (uint32_t index = 0; index < instrument.banks.size(); ++index) {
+      const Bank& bank = instrument.banks[index];
+      if (view.bank.value_or(index) == index) {
+        add_tile({.bank = index, .origin = origin, .stride = bank.width}, bank.height, view, tiles);
+      }
+      origin += bank.width * bank.height;
+    }
+    return tiles;
+  }
+  const HistogramShape shape = shape_of(instrument, spec);
+  if (!view.bank) {
+    add_tile({.stride = shape.bins}, shape.groups, view, tiles);
+    return tiles;
+  }
+  const uint32_t groups = spec.groups_per_bank;
+  if (shape.groups != groups * instrument.banks.size()) {
+    throw Refusal(Status::kBadRequest, "histogram '{}' is not grouped by bank", spec.name);
+  }
+  add_tile({.bank = view.bank, .origin = *view.bank * groups * shape.bins, .stride = shape.bins},
+           groups, view, tiles);
+  return tiles;
+}
+
+/// A step that is known when compiling makes the inner loop vanish.
+template <uint32_t kStep>
+void add_row(const uint64_t* bins, uint32_t width, uint32_t any_step, uint64_t* cells) {
+  const uint32_t step = kStep != 0 ? kStep : any_step;
+  const uint32_t whole = width / step;
+  for (uint32_t column = 0; column < whole; ++column, bins += step) {
+    cells[column] += std::reduce(bins, bins + step);
+  }
+  if (width % step != 0) cells[whole] += std::reduce(bins, bins + width % step);
+}
+
+void reduce_tile(const Tile& tile, const uint64_t* bins, uint64_t* cells) {
+  auto* add = add_row<0>;
+  if (tile.step_x == 1) add = add_row<1>;
+  if (tile.step_x == 2) add = add_row<2>;
+  if (tile.step_x == 3) add = add_row<3>;
+  if (tile.step_x == 4) add = add_row<4>;
+  for (uint32_t row = 0; row < tile.height; ++row) {
+    add(bins + tile.origin + size_t{tile.y + row} * tile.stride + tile.x, tile.width, tile.step_x,
+        cells + size_t{row / tile.step_y} * tile.columns);
+  }
+}
+
+struct Figures {
+  uint64_t total = 0;
+  uint64_t low = 0;
+  uint64_t high = 0;
+};
+
+Figures figures_of(std::span<const uint64_t> values) {
+  uint64_t total = 0;
+  uint64_t high = 0;
+  // Less one, so that 0 wraps round and is never the least.
+  uint64_t below_low = std::numeric_limits<uint64_t>::max();
+  for (const uint64_t value : values) {
+    total += value;
+    high = std::max(high, value);
+    below_low = std::min(below_low, value - 1);
+  }
+  return {total, below_low + 1, high};
+}
+
+template <class Number>
+void narrow(std::span<const uint64_t> values, uint8_t* out) {
+  for (const uint64_t value : values) {
+    const auto number = static_cast<Number>(value);
+    std::memcpy(out, &number, sizeof number);
+    out += sizeof number;
+  }
+}
+
+/// A table by the leading bits of a float, which are nearly its logarithm, saves one for each cell.
+void write_log8(std::span<const uint64_t> values, const Figures& figures, uint8_t* out) {
+  const auto key_of = [](uint64_t value) {
+    const auto capped = static_cast<int64_t>(std::min(value, uint64_t{1} << 62));
+    return std::bit_cast<uint32_t>(static_cast<float>(capped)) >> 16;
+  };
+  const double low = std::log(static_cast<double>(figures.low));
+  const double range = std::log(static_cast<double>(figures.high)) - low;
+  std::vector<uint8_t> levels(key_of(figures.high) + 1);
+  for (uint32_t key = key_of(figures.low); key < levels.size(); ++key) {
+    const double value = std::log(static_cast<double>(std::bit_cast<float>(key << 16)));
+    const double share = range > 0 ? std::clamp((value - low) / range, 0.0, 1.0) : 0;
+    levels[key] = static_cast<uint8_t>(1 + std::lround(254 * share));
+  }
+  levels.back() = 255;
+  const uint8_t* table = levels.data();
+  for (const uint64_t value : values) *out++ = table[key_of(value)];
+}
+
+Json describe_tiles(const Instrument& instrument, const std::vector<Tile>& tiles) {
+  Json list = Json::array();
+  for (const Tile& tile : tiles) {
+    list.push_back({{"bank", tile.bank ? Json(instrument.banks[*tile.bank].name) : Json()},
+                    {"x", tile.x},
+                    {"y", tile.y},
+                    {"width", tile.width},
+                    {"height", tile.height},
+                    {"step_x", tile.step_x},
+                    {"step_y", tile.step_y},
+                    {"columns", tile.columns},
+                    {"rows", tile.rows},
+                    {"offset", tile.offset}});
+  }
+  return list;
+}
+
+/// The header's length and the header, followed by room for the cells.
+std::vector<uint8_t> begin_picture(const Json& header, size_t cell_bytes) {
+  std::string text = to_text(header);
+  text.resize((text.size() + 7) / 8 * 8, ' ');
+  const auto length = static_cast<uint32_t>(text.size());
+  std::vector<uint8_t> bytes(sizeof length + length + cell_bytes);
+  std::memcpy(bytes.data(), &length, sizeof length);
+  std::ranges::copy(text, bytes.begin() + sizeof length);
+  return bytes;
+}
+
+}  // namespace
+
+void reduce(const Instrument& instrument, const View& view, const Summed& summed, Cells& cells) {
+  cells.tiles = plan_tiles(instrument, view, summed.spec);
+  if (cells.tiles.empty()) {
+    throw Refusal(Status::kBadRequest, "the rectangle lies outside '{}'", summed.spec.name);
+  }
+  const Tile& last = cells.tiles.back();
+  const size_t count = last.offset + size_t{last.columns} * last.rows;
+  if (count > kMaxCells && (!view.download || view.csv)) {
+    throw Refusal(Status::kBadRequest, "{} cells are more than {}; ask for fewer columns or rows",
+                  count, kMaxCells);
+  }
+  cells.values.assign(count, 0);
+  for (const Tile& tile : cells.tiles) {
+    reduce_tile(tile, summed.bins.data(), cells.values.data() + tile.offset);
+  }
+}
+
+Bytes encode_picture(const Instrument& instrument, const Summed& summed, const Cells& cells,
+                     bool coarse, uint64_t seq) {
+  const Figures figures = figures_of(cells.values);
+  const size_t bits = std::bit_ceil(std::max<size_t>(8, std::bit_width(figures.high)));
+  const bool log8 = coarse && bits > 8 && cells.values.size() > kAlwaysExactCells;
+  const Extent& extent = summed.extent;
+  const bool empty = extent.begin >= extent.end;
+  const Json header{{"seq", seq},
+                    {"histogram", describe(instrument, summed.spec)},
+                    {"run", run_or_null(extent.run)},
+                    {"first_pulse", empty ? Json() : Json(extent.begin.value)},
+                    {"last_pulse", empty ? Json() : Json(extent.end.value - 1)},
+                    {"complete", extent.complete},
+                    {"exposure", describe(instrument, extent.exposure)},
+                    {"dtype", log8 ? "log8" : fmt::format("u{}", bits)},
+                    {"total", figures.total},
+                    {"low", figures.low},
+                    {"high", figures.high},
+                    {"tiles", describe_tiles(instrument, cells.tiles)}};
+  const size_t cell_bytes = cells.values.size() * (log8 ? 1 : bits / 8);
+  std::vector<uint8_t> bytes = begin_picture(header, cell_bytes);
+  uint8_t* out = bytes.data() + bytes.size() - cell_bytes;
+  if (log8) {
+    write_log8(cells.values, figures, out);
+  } else if (bits == 8) {
+    narrow<uint8_t>(cells.values, out);
+  } else if (bits == 16) {
+    narrow<uint16_t>(cells.values, out);
+  } else if (bits == 32) {
+    narrow<uint32_t>(cells.values, out);
+  } else {
+    narrow<uint64_t>(cells.values, out);
+  }
+  return Bytes(std::move(bytes));
+}
+
+Bytes encode_picture(const Json& header) {
+  return Bytes(begin_picture(header, 0));
+}
+
+}  // namespace halvard::gateway

@@ -1,0 +1,52 @@
+#pragma once
+
+// What passes between the thread that serves viewers and an instrument's studio.
+
+#include <functional>
+#include <memory>
+#include <optional>
+#include <string>
+
+#include "frames/commit.hpp"
+#include "gateway/view.hpp"
+#include "runtime/pending.hpp"
+
+namespace halvard::gateway {
+
+using QuestionId = uint64_t;
+
+struct Question {
+  /// Without it, the question is about `run`, or about all runs.
+  std::optional<View> view;
+  std::optional<RunId> run;
+  /// The answer waits until this frame is included,
+  uint64_t seq = 0;
+  /// and until its version is not this one.
+  uint64_t known_version = 0;
+};
+
+struct Answer {
+  Status status = Status::kOk;
+  /// A picture without its view's id, CSV or JSON; or the cause of a refusal.
+  Bytes body;
+  /// The last frame that it includes.
+  uint64_t seq = 0;
+  /// Never 0. Answers for one view that have the same version have the same counts.
+  uint64_t version = 1;
+};
+
+/// Calls back once with the answer, unless the handle is dropped first.
+using Ask = std::function<std::shared_ptr<void>(Question, std::function<void(Answer)>)>;
+
+/// What a studio knows of its instrument just now.
+struct Standing {
+  uint64_t seq = 0;
+  Pulse published;
+  std::optional<RunSummary> run;
+  RunId last_run = kNoRun;
+  std::shared_ptr<const Settings> settings;
+  size_t window_bytes = 0;
+  size_t sum_bytes = 0;
+};
+
+}  // namespace halvard::gateway

@@ -1,0 +1,42 @@
+#include "gateway/region.hpp"
+
+#include <algorithm>
+
+namespace halvard::gateway {
+
+void RegionCounts::update(std::span<const std::shared_ptr<const Delta>> window,
+                          Unpacker& unpacker) {
+  const Delta& newest = *window.back();
+  const auto has_image = [this](const auto& delta) {
+    return std::ranges::find(delta->histograms, image_) != delta->histograms.end();
+  };
+  if (std::ranges::none_of(window, has_image)) return;
+
+  Point point{.begin = newest.begin, .complete = newest.complete};
+  const auto before = std::ranges::find(points_, newest.begin, &Point::begin);
+  if (before != points_.end()) {
+    point.counts = before->counts;
+    points_.erase(before);
+    window = window.last(1);
+  }
+  for (const auto& delta : window) {
+    point.counts += unpacker.spread(*delta, image_, size_).count_in(runs_);
+  }
+  points_.push_back(point);
+  if (points_.size() > kWindows) points_.pop_front();
+  changed_ = std::max(changed_, newest.seq);
+}
+
+Json RegionCounts::describe(uint64_t seq) const {
+  uint64_t pixels = 0;
+  for (const BinRun& run : runs_) pixels += run.end - run.begin;
+  Json windows = Json::array();
+  for (const Point& point : points_) {
+    windows.push_back({{"first_pulse", point.begin.value},
+                       {"counts", point.counts},
+                       {"complete", point.complete}});
+  }
+  return {{"seq", seq}, {"pixels", pixels}, {"windows", std::move(windows)}};
+}
+
+}  // namespace halvard::gateway

@@ -1,0 +1,40 @@
+#pragma once
+
+#include <deque>
+#include <vector>
+
+#include "gateway/delta.hpp"
+#include "gateway/fields.hpp"
+
+namespace halvard::gateway {
+
+/// The counts of some pixels of an image in each of the windows that changed last.
+class RegionCounts {
+ public:
+  static constexpr size_t kWindows = 50;
+
+  RegionCounts(HistogramId image, uint32_t size, std::vector<BinRun> runs)
+      : image_(image), size_(size), runs_(std::move(runs)) {}
+
+  /// `window` is all the deltas of one window so far, of which the last is new.
+  void update(std::span<const std::shared_ptr<const Delta>> window, Unpacker& unpacker);
+  /// The last frame that changed it.
+  uint64_t changed() const { return changed_; }
+  size_t bytes() const { return runs_.size() * sizeof(BinRun); }
+  Json describe(uint64_t seq) const;
+
+ private:
+  struct Point {
+    Pulse begin;
+    uint64_t counts = 0;
+    bool complete = false;
+  };
+
+  HistogramId image_;
+  uint32_t size_;
+  std::vector<BinRun> runs_;
+  std::deque<Point> points_;
+  uint64_t changed_ = 0;
+};
+
+}  // namespace halvard::gateway

@@ -1,0 +1,51 @@
+#pragma once
+
+#include <functional>
+#include <map>
+
+#include "frames/book.hpp"
+#include "gateway/fields.hpp"
+#include "instrument/instrument.hpp"
+#include "runtime/env.hpp"
+
+namespace halvard::gateway {
+
+/// An instrument's runs: those in its book, and the older ones in etcd's catalogue.
+class Runs {
+ public:
+  /// `on_refreshed` is called whenever a `refresh` has ended, well or not.
+  Runs(Env& env, const Instrument& instrument, const Book& book,
+       std::function<void()> on_refreshed);
+
+  /// Remembers a run that leaves the book.
+  void note(const Commit& commit);
+  /// Reads the catalogue and the verdicts again, unless that is under way.
+  void refresh();
+  /// Whether the catalogue has been read at all. Every later run passes through `note`.
+  bool loaded() const { return loaded_; }
+
+  const RunSummary* find(RunId run) const;
+  /// The run that is going on or else planned, if any.
+  const RunSummary* current() const;
+  /// The newest run that has begun, or `kNoRun`.
+  RunId newest() const;
+
+  /// Throws a `Refusal` if there is no such run.
+  const RunSummary& require(RunId run) const;
+  Json describe(const RunSummary& run) const;
+  Json describe_all() const;
+
+ private:
+  void read_verdicts();
+
+  Env& env_;
+  const Instrument& instrument_;
+  const Book& book_;
+  std::function<void()> on_refreshed_;
+  std::map<RunId, RunSummary> catalogue_;
+  std::map<RunId, Json> verdicts_;
+  bool loaded_ = false;
+  Pending refreshing_;
+};
+
+}  // namespace halvard::gateway

@@ -1,0 +1,92 @@
+#include "gateway/server.hpp"
+
+#include <boost/asio/io_context.hpp>
+
+#include "base/check.hpp"
+#include "gateway/limits.hpp"
+#include "gateway/session.hpp"
+
+namespace halvard::gateway {
+namespace {
+
+namespace asio = boost::asio;
+using asio::ip::tcp;
+using boost::system::error_code;
+
+class Listener final : public Server {
+ public:
+  Listener(shell::RealEnv& env, const shell::Route& route, bool secure, SiteCheck check, Site& site)
+      : hall_{.env = env, .site = site, .check = std::move(check)},
+        tls_(secure ? &env.https_server_context() : nullptr),
+        acceptor_(env.io()) {
+    try {
+      const tcp::endpoint endpoint =
+          *tcp::resolver(env.io()).resolve(route.host, std::to_string(route.port)).begin();
+      HALVARD_CHECK(secure || endpoint.address().is_loopback());
+      acceptor_ = tcp::acceptor(env.io(), endpoint);
+    } catch (const boost::system::system_error& error) {
+      throw Error("cannot serve HTTP on {}:{}: {}", route.host, route.port, error.what());
+    }
+    accept();
+  }
+
+  ~Listener() override {
+    while (!hall_.sessions.empty()) (*hall_.sessions.begin())->close();
+  }
+  Listener(const Listener&) = delete;
+  Listener& operator=(const Listener&) = delete;
+
+  Traffic traffic() const override {
+    Traffic traffic = hall_.traffic;
+    traffic.connections = hall_.sessions.size();
+    return traffic;
+  }
+
+ private:
+  void accept() {
+    auto [handle, ready] =
+        Pending::guard(std::function([this](error_code error, tcp::socket* socket) {
+          if (error) {
+            // Out of descriptors, most likely.
+            accepting_ = hall_.env.after(100ms, [this] { accept(); });
+            return;
+          }
+          admit(std::move(*socket));
+          accept();
+        }));
+    accepting_ = std::move(handle);
+    acceptor_.async_accept([ready = std::move(ready)](error_code error, tcp::socket socket) {
+      ready(error, &socket);
+    });
+  }
+
+  void admit(tcp::socket socket) {
+    if (hall_.sessions.size() < kMaxConnections) {
+      return start_http_session(hall_, client::Stream(std::move(socket), tls_));
+    }
+    ++hall_.traffic.refused;
+    if (tls_ != nullptr) return;
+    const std::string answer = fmt::format(
+        "HTTP/1.1 503 Service Unavailable\r\nConnection: close\r\n\r\n"
+        R"({{"error":"this gateway already has {} connections"}})",
+        kMaxConnections);
+    error_code ignored;
+    socket.non_blocking(true, ignored);
+    socket.write_some(asio::buffer(answer), ignored);
+    socket.shutdown(tcp::socket::shutdown_send, ignored);
+  }
+
+  Hall hall_;
+  asio::ssl::context* tls_;
+  tcp::acceptor acceptor_;
+  Pending accepting_;
+};
+
+}  // namespace
+
+std::unique_ptr<Server> make_server(shell::RealEnv& env, const shell::Route& route, bool secure,
+                                    SiteCheck check, Site& site) {
+  return std::make_unique<Listener>(env, route, secure, std::move(check), site);
+}
+
+}  // namespace halvard::gateway

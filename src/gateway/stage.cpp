@@ -1,0 +1,139 @@
+#include "gateway/stage.hpp"
+
+#include <ranges>
+
+#include "gateway/describe.hpp"
+
+namespace halvard::gateway {
+namespace {
+
+constexpr Duration kHeartbeat = 500ms;
+/// While frames flow, a heartbeat goes out straight after one, so that it never delays the next.
+constexpr Duration kEarlyHeartbeat = 350ms;
+constexpr Duration kInterest = 5s;
+constexpr Duration kStartTime = 1s;
+
+}  // namespace
+
+Stage::Stage(Env& env, log::Client& log, const Instrument& instrument, Ask ask, Diagnose diagnose)
+    : env_(env),
+      instrument_(instrument),
+      ask_(ask),
+      diagnose_(std::move(diagnose)),
+      feed_(env, log, instrument, [this] { beat_if_due(); }),
+      gallery_(std::move(ask)),
+      standing_{.settings = std::make_shared<const Settings>(instrument.settings)},
+      started_(env.now()) {
+  beating_ = env_.after(kHeartbeat, [this] { beat(); });
+}
+
+std::shared_ptr<void> Stage::ask(Question question, std::function<void(Answer)> done) {
+  question.seq = std::max(question.seq, feed_.newest());
+  return ask_(std::move(question), std::move(done));
+}
+
+void Stage::set_standing(Standing standing) {
+  informed_ = informed_ || (feed_.settled() && standing.seq + 1 >= feed_.newest());
+  if (!informed_) return;
+  standing_ = std::move(standing);
+  if (signature() != signature_) beat();
+}
+
+std::string Stage::signature() const {
+  const RunPlan plan = standing_.run ? standing_.run->plan : RunPlan();
+  return fmt::format("{} {} {} {} {} {} {}", informed_, feed_.live(), standing_.settings->version,
+                     standing_.last_run, plan.id, plan.end.value_or(Pulse()),
+                     fmt::join(problems_, " "));
+}
+
+void Stage::beat_if_due() {
+  if (env_.now() - last_beat_ >= kEarlyHeartbeat || !problems_.empty()) beat();
+}
+
+void Stage::beat() {
+  last_beat_ = env_.now();
+  beating_ = env_.after(kHeartbeat, [this] { beat(); });
+  if (feed_.live()) {
+    problems_.clear();
+    diagnosing_.cancel();
+  } else if (last_beat_ - last_wanted_ < kInterest && !diagnosing_.waiting()) {
+    diagnosing_ =
+        diagnose_([this](std::vector<std::string> found) { problems_ = std::move(found); });
+  }
+  if (!informed_ && last_beat_ - started_ < kStartTime) return;
+  std::string now = signature();
+  if (std::exchange(signature_, now) != now) ++bulletin_.edition;
+  ++bulletin_.beat;
+  bulletin_.json = {};
+  feed_.wake_all();
+}
+
+const Stage::Bulletin& Stage::bulletin() {
+  if (bulletin_.beat != 0 && bulletin_.json.empty()) {
+    bulletin_.json = Bytes::copy_of(to_text(state()));
+  }
+  return bulletin_;
+}
+
+Json Stage::describe_run() const {
+  return standing_.run ? describe(instrument_, *standing_.run, standing_.published) : Json();
+}
+
+Json Stage::state() {
+  last_wanted_ = env_.now();
+  const Settings& settings = *standing_.settings;
+  Json histograms = Json::array();
+  for (const HistogramSpec& spec : settings.histograms) {
+    histograms.push_back(describe(instrument_, spec));
+  }
+  Json problems = problems_;
+  if (!informed_) problems.push_back("This gateway is still catching up with the frames.");
+  return {{"type", "state"},
+          {"live", feed_.live()},
+          {"problems", std::move(problems)},
+          {"run", describe_run()},
+          {"last_run", run_or_null(standing_.last_run)},
+          {"histograms", std::move(histograms)},
+          {"mask", describe(settings.mask)},
+          {"veto_mask", settings.veto_mask}};
+}
+
+Json Stage::overview() {
+  const Instant now = last_wanted_ = env_.now();
+  std::map<Pulse, const Feed::Summary*, std::greater<>> windows;
+  for (const Feed::Summary& summary : feed_.recent() | std::views::reverse) {
+    if (now - summary.arrived > 10s) break;
+    windows.emplace(summary.begin, &summary);
+  }
+  double complete = 0;
+  double seconds = 0;
+  double events = 0;
+  double charge_uah = 0;
+  for (const Feed::Summary* window : windows | std::views::values) {
+    complete += window->complete ? 1 : 0;
+    if (seconds > 0.999 || !feed_.live()) continue;
+    seconds += static_cast<double>(window->pulses) / instrument_.pulse_hz;
+    events += static_cast<double>(window->events);
+    charge_uah += window->charge_uah;
+  }
+  return {{"name", instrument_.name},
+          {"run", describe_run()},
+          {"live", feed_.live()},
+          {"events_per_s", seconds > 0 ? events / seconds : 0},
+          {"beam_ua", seconds > 0 ? charge_uah * 3600 / seconds : 0},
+          {"complete_share", windows.empty() ? 1 : complete / static_cast<double>(windows.size())},
+          {"problems", problems_}};
+}
+
+void Stage::add_metrics(std::map<std::string, double>& metrics) const {
+  const uint64_t newest = feed_.newest();
+  metrics["gateway_seq"] = static_cast<double>(newest);
+  metrics["gateway_bins_behind_frames"] =
+      static_cast<double>(newest - std::min(newest, standing_.seq));
+  metrics["gateway_views"] = static_cast<double>(gallery_.views());
+  metrics["gateway_pictures_painted_total"] = static_cast<double>(gallery_.painted());
+  metrics["gateway_window_bytes"] = static_cast<double>(standing_.window_bytes);
+  metrics["gateway_sum_bytes"] = static_cast<double>(standing_.sum_bytes);
+}
+
+}  // namespace halvard::gateway

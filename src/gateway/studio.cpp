@@ -1,0 +1,232 @@
+#include "gateway/studio.hpp"
+
+#include <algorithm>
+#include <array>
+#include <ranges>
+
+#include "gateway/csv.hpp"
+#include "instrument/spelling.hpp"
+
+namespace halvard::gateway {
+namespace {
+
+constexpr Duration kTick = 250ms;
+/// How long it paints before it lets the next frame in.
+constexpr Duration kTurn = 1ms;
+constexpr size_t kMaxBinnings = 1024;
+
+uint64_t version_of(HistogramId id, RunId run, uint64_t changed) {
+  const std::array<uint64_t, 3> parts{id, run, changed};
+  return checksum({reinterpret_cast<const uint8_t*>(parts.data()), sizeof parts}) | 1;
+}
+
+}  // namespace
+
+Studio::Studio(Env& env, log::Client& log, blobs::Client& blobs, const Instrument& instrument,
+               size_t window_bytes, Events events)
+    : env_(env),
+      instrument_(instrument),
+      events_(std::move(events)),
+      follower_(env, log, blobs, instrument,
+                {.on_commit = [](const Commit&, const CommitBody&) {},
+                 .on_applied = [this](const Commit& commit,
+                                      const CommitBody& body) { on_applied(commit, body); }}),
+      runs_(env, instrument, follower_.book(),
+            [this] {
+              ++refreshes_;
+              make_all_due();
+            }),
+      sums_(env, log, instrument, follower_, window_bytes, [this] { make_all_due(); }) {
+  ticking_ = env_.after(0ms, [this] { tick(); });
+}
+
+const Settings& Studio::settings() const {
+  const Settings& newest = follower_.book().settings;
+  return newest.version != 0 ? newest : instrument_.settings;
+}
+
+void Studio::on_applied(const Commit& commit, const CommitBody& body) {
+  if (commit.settings && commit.frame) {
+    for (const HistogramSpec& spec : commit.settings->histograms) {
+      binnings_.try_emplace(spec.id, Binning{spec, commit.frame->window.begin});
+    }
+  }
+  runs_.note(commit);
+  tell_standing();
+  sums_.add(commit, body);
+  make_all_due();
+}
+
+void Studio::tick() {
+  ticking_ = env_.after(kTick, [this] { tick(); });
+  if (!runs_.loaded()) runs_.refresh();
+  sums_.sweep();
+  tell_standing();
+  // Looking at a question again also keeps its sum alive while the instrument is idle.
+  make_all_due();
+  if (open_.empty() && sums_.sum_bytes() == 0) cells_ = {};
+}
+
+void Studio::tell_standing() {
+  const Book& book = follower_.book();
+  if (!told_settings_ || told_settings_->version != settings().version) {
+    told_settings_ = std::make_shared<const Settings>(settings());
+    for (const RunSummary& run : book.runs | std::views::values) {
+      for (const HistogramSpan& span : run.histograms) {
+        binnings_.try_emplace(span.spec.id, Binning{span.spec, span.begin});
+      }
+    }
+    for (const HistogramSpec& spec : settings().histograms) {
+      binnings_.try_emplace(spec.id, Binning{spec});
+    }
+    while (binnings_.size() > kMaxBinnings) binnings_.erase(binnings_.begin());
+  }
+  const RunSummary* run = runs_.current();
+  events_.on_standing({.seq = book.next.value,
+                       .published = book.published,
+                       .run = run != nullptr ? std::optional(*run) : std::nullopt,
+                       .last_run = runs_.newest(),
+                       .settings = told_settings_,
+                       .window_bytes = sums_.window_bytes(),
+                       .sum_bytes = sums_.sum_bytes()});
+}
+
+void Studio::ask(QuestionId id, Question question) {
+  make_due(id, open_[id] = {.question = std::move(question), .refreshes = refreshes_});
+}
+
+void Studio::withdraw(QuestionId id) {
+  open_.erase(id);
+}
+
+void Studio::make_due(QuestionId id, Open& open) {
+  if (open.formatting.waiting() || std::exchange(open.due, true)) return;
+  due_.push_back(id);
+  if (!working_.waiting()) working_ = env_.after(0ms, [this] { work(); });
+}
+
+void Studio::make_all_due() {
+  for (auto& [id, open] : open_) make_due(id, open);
+}
+
+void Studio::work() {
+  const Instant end = env_.now() + kTurn;
+  while (!due_.empty() && env_.now() < end) {
+    const QuestionId id = due_.front();
+    due_.pop_front();
+    const auto found = open_.find(id);
+    if (found == open_.end()) continue;
+    Open& open = found->second;
+    open.due = false;
+    std::optional<Answer> reply;
+    try {
+      reply = answer(id, open);
+    } catch (const Refusal& refusal) {
+      const Bytes cause = Bytes::copy_of(std::string_view(refusal.what()));
+      reply = {.status = refusal.status(), .body = cause, .version = checksum(cause.span()) | 1};
+    }
+    if (!reply || reply->version == open.question.known_version) continue;
+    reply->seq = follower_.book().next.value;
+    open_.erase(found);
+    events_.on_answer(id, std::move(*reply));
+  }
+  if (!due_.empty()) working_ = env_.after(0ms, [this] { work(); });
+}
+
+std::optional<Answer> Studio::answer(QuestionId id, Open& open) {
+  const uint64_t seq = follower_.book().next.value;
+  if (seq < open.question.seq) return std::nullopt;
+  if (refreshes_ == open.refreshes && needs_catalogue(open.question)) {
+    runs_.refresh();
+    return std::nullopt;
+  }
+  if (!open.question.view) {
+    const std::optional<RunId>& run = open.question.run;
+    const Json json =
+        run ? runs_.describe(runs_.require(*run)) : Json{{"runs", runs_.describe_all()}};
+    return Answer{.body = Bytes::copy_of(to_text(json))};
+  }
+  const View& view = *open.question.view;
+  if (view.region) {
+    const HistogramSpec& image = binning_for(view);
+    const RegionCounts& counts = sums_.of_region(image, view);
+    const uint64_t version = version_of(image.id, kNoRun, counts.changed());
+    if (version == open.question.known_version) return std::nullopt;
+    return Answer{.body = encode_picture(counts.describe(seq)), .version = version};
+  }
+  const bool of_run = view.span.kind == Span::Kind::kRun;
+  const Summed* summed = of_run ? sum_of_run(view) : sums_.of_windows(binning_for(view), view.span);
+  return summed != nullptr ? paint(id, open, *summed) : std::nullopt;
+}
+
+bool Studio::needs_catalogue(const Question& question) const {
+  if (!question.view) {
+    // A run that is not finished has no verdict, so watching it does not depend on etcd.
+    const RunSummary* run = runs_.find(question.run.value_or(kNoRun));
+    return run == nullptr || run->totals_at;
+  }
+  const Span& span = question.view->span;
+  if (span.kind != Span::Kind::kRun) return false;
+  if (span.number != kNoRun) return runs_.find(span.number) == nullptr;
+  return runs_.newest() == kNoRun && !runs_.loaded();
+}
+
+std::optional<Answer> Studio::paint(QuestionId id, Open& open, const Summed& summed) {
+  const View& view = *open.question.view;
+  const uint64_t seq = follower_.book().next.value;
+  const uint64_t version = version_of(summed.spec.id, summed.extent.run, summed.changed);
+  if (version == open.question.known_version) return std::nullopt;
+  const auto divisor = divisor_of(view.csv.value_or(Normalisation()), summed.extent.exposure);
+  reduce(instrument_, view, summed, cells_);
+  if (!view.csv) {
+    return Answer{.body = encode_picture(instrument_, summed, cells_, view.coarse, seq),
+                  .version = version};
+  }
+  const auto text = std::make_shared<std::string>();
+  open.formatting = env_.offload(
+      [text, instrument = instrument_, spec = summed.spec, cells = std::move(cells_), divisor] {
+        *text = encode_csv(instrument, spec, cells, divisor);
+      },
+      [this, id, text, seq] {
+        const Bytes body(text, {reinterpret_cast<const uint8_t*>(text->data()), text->size()});
+        open_.erase(id);
+        events_.on_answer(id, {.body = body, .seq = seq});
+      });
+  return std::nullopt;
+}
+
+const Summed* Studio::sum_of_run(const View& view) {
+  const RunSummary& run =
+      runs_.require(view.span.number == kNoRun ? runs_.newest() : view.span.number);
+  for (const HistogramSpan& span : run.histograms | std::views::reverse) {
+    if (span.spec.name == view.histogram && view.binning.value_or(span.spec.id) == span.spec.id) {
+      return sums_.of_run(span, run);
+    }
+  }
+  throw Refusal(Status::kNotFound, "run {} has no such binning of a histogram '{}'", run.plan.id,
+                view.histogram);
+}
+
+const HistogramSpec& Studio::binning_for(const View& view) const {
+  std::vector<std::string_view> names;
+  if (view.binning || view.span.bounded()) {
+    const HistogramSpec* best = nullptr;
+    for (const auto& [id, binning] : binnings_) {
+      if (binning.spec.name != view.histogram || view.binning.value_or(id) != id) continue;
+      if (best == nullptr || binning.since < view.span.to) best = &binning.spec;
+    }
+    if (best != nullptr) return *best;
+  }
+  for (const HistogramSpec& spec : settings().histograms) {
+    if (spec.name == view.histogram && view.binning.value_or(spec.id) == spec.id) return spec;
+    names.emplace_back(spec.name);
+  }
+  if (view.binning) {
+    throw Refusal(Status::kNotFound, "no binning {} of '{}' is known here; ask for it in its run",
+                  *view.binning, view.histogram);
+  }
+  throw Refusal(Status::kNotFound, "there is no histogram '{}'; {}", view.histogram,
+                suggest(view.histogram, names));
+}
+
+}  // namespace halvard::gateway

@@ -1,0 +1,76 @@
+#pragma once
+
+#include <deque>
+#include <functional>
+#include <map>
+#include <memory>
+
+#include "gateway/picture.hpp"
+#include "gateway/question.hpp"
+#include "gateway/runs.hpp"
+#include "gateway/sums.hpp"
+
+namespace halvard::gateway {
+
+/// Follows an instrument's bins and runs, and answers questions about them. It paints only in
+/// answer to a question, and in short turns, so that it keeps up with the frames under any load.
+class Studio {
+ public:
+  struct Events {
+    std::function<void(QuestionId, Answer)> on_answer;
+    /// After every commit, and a few times a second.
+    std::function<void(Standing)> on_standing;
+  };
+
+  /// `window_bytes` bounds the memory for recent windows.
+  Studio(Env& env, log::Client& log, blobs::Client& blobs, const Instrument& instrument,
+         size_t window_bytes, Events events);
+
+  void ask(QuestionId id, Question question);
+  void withdraw(QuestionId id);
+
+ private:
+  struct Open {
+    Question question;
+    bool due = false;
+    /// How many refreshes of the runs had ended when it came.
+    uint64_t refreshes = 0;
+    Pending formatting;
+  };
+  struct Binning {
+    HistogramSpec spec;
+    /// Where it is first known to have been in force.
+    Pulse since;
+  };
+
+  void on_applied(const Commit& commit, const CommitBody& body);
+  void tick();
+  void tell_standing();
+  void make_due(QuestionId id, Open& open);
+  void make_all_due();
+  void work();
+  bool needs_catalogue(const Question& question) const;
+  /// Nothing if the question has to wait. These throw a `Refusal`.
+  std::optional<Answer> answer(QuestionId id, Open& open);
+  std::optional<Answer> paint(QuestionId id, Open& open, const Summed& summed);
+  const Summed* sum_of_run(const View& view);
+  const HistogramSpec& binning_for(const View& view) const;
+  const Settings& settings() const;
+
+  Env& env_;
+  const Instrument& instrument_;
+  Events events_;
+  Follower follower_;
+  Runs runs_;
+  Sums sums_;
+  std::map<HistogramId, Binning> binnings_;
+  std::shared_ptr<const Settings> told_settings_;
+  uint64_t refreshes_ = 0;
+  std::map<QuestionId, Open> open_;
+  std::deque<QuestionId> due_;
+  Cells cells_;
+  Pending working_;
+  Pending ticking_;
+};
+
+}  // namespace halvard::gateway

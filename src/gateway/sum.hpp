@@ -1,0 +1,68 @@
+#pragma once
+
+#include <map>
+#include <memory>
+#include <vector>
+
+#include "gateway/delta.hpp"
+#include "gateway/view.hpp"
+
+namespace halvard::gateway {
+
+/// Which pulses some counts are of.
+struct Extent {
+  /// Empty if `begin` is not before `end`.
+  Pulse begin = Pulse::max();
+  Pulse end;
+  /// That of the newest window.
+  RunId run = kNoRun;
+  bool complete = true;
+  Exposure exposure;
+};
+
+/// One binning summed over some pulses: all that a picture is made from.
+struct Summed {
+  HistogramSpec spec;
+  std::vector<uint64_t> bins;
+  Extent extent;
+  /// The last frame that changed it. Equal specs, spans and `changed` mean equal content.
+  uint64_t changed = 0;
+};
+
+/// Keeps the sum of the windows in a sliding span or a range up to date.
+class Sum {
+ public:
+  Sum(HistogramSpec spec, uint32_t size, Span span);
+
+  /// Takes each delta of a window once, in order. It ignores those outside its span.
+  void add(const std::shared_ptr<const Delta>& delta, Unpacker& unpacker);
+  /// A sliding sum gives up the windows that begin before `pulse`.
+  void drop_before(Pulse pulse, Unpacker& unpacker);
+  /// Whether no later frame can change it.
+  bool settled() const { return reached_ >= span_.to && windows_.empty(); }
+  const Summed& summed();
+
+ private:
+  struct Window {
+    /// The newest comes last. A range keeps only that one.
+    std::vector<std::shared_ptr<const Delta>> deltas;
+  };
+
+  bool has_binning(const Delta& delta) const;
+  void include(Extent& extent, const Delta& delta) const;
+  void slide(Unpacker& unpacker);
+
+  Span span_;
+  Summed summed_;
+  /// A sliding sum's windows, or those of a range that are not complete.
+  std::map<Pulse, Window> windows_;
+  /// A range's complete windows.
+  Extent finished_;
+  Pulse reached_;
+  /// A binning lives through consecutive versions of the settings. These are known to have it.
+  uint64_t first_version_ = std::numeric_limits<uint64_t>::max();
+  uint64_t last_version_ = 0;
+  bool extent_current_ = false;
+};
+
+}  // namespace halvard::gateway

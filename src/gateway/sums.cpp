@@ -1,0 +1,222 @@
+#include "gateway/sums.hpp"
+
+#include <algorithm>
+#include <ranges>
+
+#include "gateway/limits.hpp"
+#include "instrument/histogram.hpp"
+
+namespace halvard::gateway {
+namespace {
+
+/// A region starts with up to this many earlier windows.
+constexpr size_t kRegionHistory = 20;
+constexpr Duration kLinger = 3s;
+/// For a personal clear, which may take a long replay to make again.
+constexpr Duration kLongLinger = 30s;
+
+}  // namespace
+
+Sums::Sums(Env& env, log::Client& log, const Instrument& instrument, const Follower& follower,
+           size_t window_bytes, std::function<void()> on_ready)
+    : env_(env),
+      log_(log),
+      instrument_(instrument),
+      follower_(follower),
+      book_(follower.book()),
+      max_window_bytes_(window_bytes),
+      on_ready_(std::move(on_ready)) {}
+
+/// The follower jumps when it restores a checkpoint, and then nothing held here is whole.
+void Sums::notice_restore(Offset next) {
+  if (std::exchange(next_, book_.next) == next) return;
+  windows_.clear();
+  window_bytes_ = 0;
+  held_from_ = book_.published;
+  held_.clear();
+  regions_.clear();
+}
+
+void Sums::add(const Commit& commit, const CommitBody& body) {
+  notice_restore(book_.next - 1);
+  const auto delta = delta_of(commit, body, book_.settings);
+  if (!delta) return;
+  for (auto& [key, held] : held_) {
+    if (!held.sum || held.loading || held.seq >= delta->seq) continue;
+    held.sum->add(delta, unpacker_);
+    held.seq = delta->seq;
+  }
+  if (delta->begin >= held_from_) keep(delta);
+}
+
+void Sums::keep(const std::shared_ptr<const Delta>& delta) {
+  Deltas& window = windows_[delta->begin];
+  window.push_back(delta);
+  window_bytes_ += delta->bytes();
+  for (auto& [key, region] : regions_) region.counts.update(window, unpacker_);
+
+  // A few spare, for the short windows where runs start and stop.
+  const auto most = static_cast<size_t>(kMaxSlidingSeconds * 1s / instrument_.window_period()) + 8;
+  while (windows_.size() > most || (windows_.size() > 1 && window_bytes_ > max_window_bytes_)) {
+    for (const auto& old : windows_.begin()->second) window_bytes_ -= old->bytes();
+    windows_.erase(windows_.begin());
+    held_from_ = windows_.begin()->first;
+  }
+  for (auto& [key, held] : held_) {
+    if (held.sum) held.sum->drop_before(held_from_, unpacker_);
+  }
+}
+
+void Sums::sweep() {
+  const Instant now = env_.now();
+  std::erase_if(held_, [now](const auto& item) {
+    const Span& span = item.first.second;
+    const bool costly = span.kind == Span::Kind::kRange && !span.bounded() && !item.second.loading;
+    return now - item.second.used > (costly ? kLongLinger : kLinger);
+  });
+  std::erase_if(regions_, [now](const auto& item) { return now - item.second.used > kLinger; });
+  if (held_.empty() && regions_.empty()) unpacker_.release();
+}
+
+size_t Sums::sum_bytes() const {
+  size_t bytes = 0;
+  for (const auto& [key, held] : held_) bytes += held.bytes;
+  for (const auto& [key, region] : regions_) bytes += region.counts.bytes();
+  return bytes;
+}
+
+void Sums::make_room(size_t bytes) {
+  // A fixed range is wanted once, so it need not linger.
+  std::erase_if(held_,
+                [](const auto& item) { return item.first.second.bounded() && item.second.served; });
+  if (sum_bytes() + bytes <= kMaxSumBytes && held_.size() + regions_.size() < kMaxViews) return;
+  throw Refusal(Status::kUnavailable, "this gateway holds as many sums for {} as it may",
+                instrument_.name);
+}
+
+Sums::Held& Sums::hold(const HistogramSpec& spec, const Span& span) {
+  notice_restore(book_.next);
+  auto found = held_.find({spec.id, span});
+  if (found == held_.end()) {
+    const size_t bytes = size_t{shape_of(instrument_, spec).size()} * sizeof(uint64_t);
+    make_room(bytes);
+    found = held_.emplace(std::pair(spec.id, span), Held{.bytes = bytes}).first;
+  }
+  Held& held = found->second;
+  held.used = env_.now();
+  if (!held.failure.empty()) throw Refusal(Status::kUnavailable, "{}", held.failure);
+  return held;
+}
+
+/// Gives `take` the commits from `from` on until it returns false, unless enough reads are going
+/// on.
+void Sums::read(Held& held, std::variant<Offset, Pulse> from,
+                std::function<bool(const Commit&, const CommitBody&)> take) {
+  held.loading = true;
+  const auto reading = [](const auto& item) { return item.second.reader != nullptr; };
+  if (held.reader || std::cmp_greater_equal(std::ranges::count_if(held_, reading), kMaxReplays)) {
+    return;
+  }
+  held.reader =
+      log_.read({.stream = instrument_.frame_stream(), .from = from, .slice = {.whole = true}},
+                [this, &held, take = std::move(take)](const log::Delivery& entry) {
+                  const auto commit = decode<Commit>(entry.head);
+                  const bool bare = entry.parts.empty() || entry.parts[0].empty();
+                  const auto body = bare ? CommitBody() : decode<CommitBody>(entry.parts[0]);
+                  held.seq = entry.offset.value + 1;
+                  if (!commit || !body) {
+                    held.failure = fmt::format("frame {} cannot be decoded", held.seq);
+                  } else if (take(*commit, *body)) {
+                    return;
+                  }
+                  held.loading = false;
+                  on_ready_();
+                  held.reader.reset();
+                });
+}
+
+const Summed* Sums::of_windows(const HistogramSpec& spec, const Span& span) {
+  Held& held = hold(spec, span);
+  if (!held.sum) {
+    held.sum.emplace(spec, shape_of(instrument_, spec).size(), span);
+    held.loading = span.kind == Span::Kind::kRange && span.from < held_from_;
+    if (!held.loading) fill_from_memory(*held.sum, span);
+  }
+  if (held.loading) {
+    read(held, span.from, [this, &held](const Commit& commit, const CommitBody& body) {
+      if (const auto delta = delta_of(commit, body, book_.settings)) {
+        held.sum->add(delta, unpacker_);
+      }
+      return held.seq < book_.next.value && !held.sum->settled();
+    });
+    return nullptr;
+  }
+  held.served = true;
+  return &held.sum->summed();
+}
+
+void Sums::fill_from_memory(Sum& sum, const Span& span) {
+  auto window = windows_.lower_bound(span.from);
+  if (span.kind == Span::Kind::kSliding) {
+    window = windows_.end();
+    for (uint64_t pulses = 0; pulses < span.number && window != windows_.begin();) {
+      pulses += (--window)->second.back()->exposure.pulses;
+    }
+    sum.drop_before(window == windows_.end() ? held_from_ : window->first, unpacker_);
+  }
+  for (; window != windows_.end() && window->first < span.to; ++window) {
+    for (const auto& delta : window->second) sum.add(delta, unpacker_);
+  }
+}
+
+const Summed* Sums::of_run(const HistogramSpan& histogram, const RunSummary& run) {
+  const RunId id = run.plan.id;
+  Held& held = hold(histogram.spec, {.kind = Span::Kind::kRun, .number = id});
+  Summed& summed = held.totals;
+  const uint64_t changed = run.totals_at ? run.totals_at->value + 1 : book_.next.value;
+  if (!summed.bins.empty() && summed.changed == changed && !held.loading) return &summed;
+
+  const auto of_this_run = [id](const auto& open) { return open.second.window.run == id; };
+  summed.spec = histogram.spec;
+  summed.changed = changed;
+  summed.extent = {histogram.begin, histogram.end, id,
+                   std::ranges::none_of(book_.open, of_this_run), histogram.exposure};
+  summed.bins.resize(shape_of(instrument_, summed.spec).size());
+  if (const Totals* totals = follower_.totals(id)) {
+    totals->read(summed.spec.id, 0, summed.bins);
+  } else if (run.totals_at) {
+    read(held, *run.totals_at, [&held](const Commit& /*commit*/, const CommitBody& body) {
+      Totals totals;
+      const auto add = [&totals](const Counts& counts) { return totals.add(counts); };
+      if (std::ranges::all_of(body.counts, add)) {
+        totals.read(held.totals.spec.id, 0, held.totals.bins);
+      } else {
+        held.failure = "the run's totals cannot be decoded";
+      }
+      return false;
+    });
+    return nullptr;
+  }
+  return &summed;
+}
+
+const RegionCounts& Sums::of_region(const HistogramSpec& image, const View& view) {
+  notice_restore(book_.next);
+  auto key = std::pair(image.id, view.key());
+  auto found = regions_.find(key);
+  if (found == regions_.end()) {
+    if (image.axis) throw Refusal(Status::kBadRequest, "'{}' is not an image", image.name);
+    RegionCounts counts(image.id, shape_of(instrument_, image).size(),
+                        bins_in(instrument_, *view.region));
+    make_room(counts.bytes());
+    const auto history = static_cast<ptrdiff_t>(std::min(kRegionHistory, windows_.size()));
+    for (auto window = std::prev(windows_.end(), history); window != windows_.end(); ++window) {
+      counts.update(window->second, unpacker_);
+    }
+    found = regions_.emplace(std::move(key), Region{.counts = std::move(counts)}).first;
+  }
+  found->second.used = env_.now();
+  return found->second.counts;
+}
+
+}  // namespace halvard::gateway

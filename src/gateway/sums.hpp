@@ -1,0 +1,81 @@
+#pragma once
+
+#include <functional>
+#include <map>
+#include <memory>
+
+#include "frames/follower.hpp"
+#include "gateway/region.hpp"
+#include "gateway/sum.hpp"
+
+namespace halvard::gateway {
+
+/// An instrument's recent windows, and the sums and regions that someone is looking at. Each is
+/// made when first wanted, from memory or else from the frame stream, and dropped when unused.
+class Sums {
+ public:
+  /// `on_ready` is called when a sum that was being read from the log can be had.
+  Sums(Env& env, log::Client& log, const Instrument& instrument, const Follower& follower,
+       size_t window_bytes, std::function<void()> on_ready);
+
+  /// Call it with each commit, once the follower has applied it.
+  void add(const Commit& commit, const CommitBody& body);
+  /// Drops what nobody has asked for lately.
+  void sweep();
+
+  // Null means not yet. A result lasts until the next call. They may throw a `Refusal`.
+  const Summed* of_windows(const HistogramSpec& spec, const Span& span);
+  const Summed* of_run(const HistogramSpan& histogram, const RunSummary& run);
+  const RegionCounts& of_region(const HistogramSpec& image, const View& view);
+
+  size_t sum_bytes() const;
+  size_t window_bytes() const { return window_bytes_; }
+
+ private:
+  using Deltas = std::vector<std::shared_ptr<const Delta>>;
+  struct Held {
+    size_t bytes = 0;
+    Instant used;
+    /// Until it has been read from the log as far as the follower has come.
+    bool loading = false;
+    std::unique_ptr<log::Reader> reader;
+    /// The last frame that it has been given.
+    uint64_t seq = 0;
+    std::optional<Sum> sum;
+    /// A run's totals, in place of a sum.
+    Summed totals;
+    bool served = false;
+    std::string failure;
+  };
+  struct Region {
+    Instant used;
+    RegionCounts counts;
+  };
+
+  void notice_restore(Offset next);
+  void keep(const std::shared_ptr<const Delta>& delta);
+  Held& hold(const HistogramSpec& spec, const Span& span);
+  void fill_from_memory(Sum& sum, const Span& span);
+  void make_room(size_t bytes);
+  void read(Held& held, std::variant<Offset, Pulse> from,
+            std::function<bool(const Commit&, const CommitBody&)> take);
+
+  Env& env_;
+  log::Client& log_;
+  const Instrument& instrument_;
+  const Follower& follower_;
+  const Book& book_;
+  size_t max_window_bytes_;
+  std::function<void()> on_ready_;
+
+  Offset next_;
+  /// Every delta of every window from `held_from_` on.
+  std::map<Pulse, Deltas> windows_;
+  Pulse held_from_;
+  size_t window_bytes_ = 0;
+  std::map<std::pair<HistogramId, Span>, Held> held_;
+  std::map<std::pair<HistogramId, std::string>, Region> regions_;
+  Unpacker unpacker_;
+};
+
+}  // namespace halvard::gateway

@@ -1,0 +1,127 @@
+#include "gateway/viewer.hpp"
+
+namespace halvard::gateway {
+namespace {
+
+constexpr uint32_t kPicturesAhead = 2;
+constexpr size_t kMaxRepeatedStateBytes = 8 << 10;
+constexpr size_t kMaxUnsentErrors = 1024;
+
+Outgoing text_message(const Json& json) {
+  return {.body = Bytes::copy_of(to_text(json))};
+}
+
+}  // namespace
+
+Bytes error_message(std::optional<uint32_t> view, Status status, std::string_view cause) {
+  return text_message({{"type", "error"},
+                       {"id", view ? Json(*view) : Json()},
+                       {"status", static_cast<int>(status)},
+                       {"error", cause}})
+      .body;
+}
+
+Viewer::Viewer(Env& env, Stage& stage, std::optional<uint64_t> after, double picture_bytes_per_s,
+               std::function<void()> on_more)
+    : env_(env),
+      stage_(stage),
+      on_more_(std::move(on_more)),
+      cursor_(stage.feed(), after, [this] { on_more_(); }),
+      picture_bytes_(picture_bytes_per_s, picture_bytes_per_s / 2) {}
+
+void Viewer::receive(const Json& message) {
+  const Fields fields(message, "a message", {"type", "id", "view"});
+  const auto type = fields.get<std::string>("type");
+  if (type != "view" && type != "ack") {
+    throw Refusal(Status::kBadRequest, "after 'subscribe', a message's type is 'view' or 'ack'");
+  }
+  const auto id = fields.get<uint32_t>("id");
+  if (type == "ack") {
+    const auto found = views_.find(id);
+    if (found != views_.end() && found->second.unacknowledged > 0) --found->second.unacknowledged;
+    return;
+  }
+  try {
+    set_view(id, fields.find("view"));
+  } catch (const Refusal& refusal) {
+    if (errors_.size() >= kMaxUnsentErrors) throw;
+    errors_.push_back(error_message(id, refusal.status(), refusal.what()));
+  }
+}
+
+void Viewer::set_view(uint32_t id, const Json* json) {
+  views_.erase(id);
+  if (json == nullptr) return;
+  if (views_.size() >= kMaxViewsPerViewer) {
+    throw Refusal(Status::kTooManyRequests, "a viewer may have {} views", kMaxViewsPerViewer);
+  }
+  views_.emplace(id, Watched{.view = parse_view(stage_.instrument(), *json)});
+}
+
+std::optional<Outgoing> Viewer::next() {
+  if (cursor_.position() && !std::exchange(greeted_, true)) {
+    return text_message({{"type", "hello"}, {"seq", *cursor_.position()}});
+  }
+  // A first state goes before any backlog of frames, and later ones after it.
+  if (beat_ == 0) {
+    if (auto bulletin = next_bulletin()) return bulletin;
+  }
+  if (auto frame = cursor_.take()) return Outgoing{.body = std::move(*frame)};
+  if (auto bulletin = next_bulletin()) return bulletin;
+  if (errors_.empty()) return next_picture();
+  Outgoing error{.body = std::move(errors_.front())};
+  errors_.pop_front();
+  return error;
+}
+
+std::optional<Outgoing> Viewer::next_bulletin() {
+  const Stage::Bulletin& bulletin = stage_.bulletin();
+  if (std::exchange(beat_, bulletin.beat) == bulletin.beat) return std::nullopt;
+  const bool changed = std::exchange(edition_, bulletin.edition) != bulletin.edition;
+  if (changed || bulletin.json.size() <= kMaxRepeatedStateBytes) return Outgoing{bulletin.json};
+  return text_message({{"type", "beat"}});
+}
+
+std::optional<Outgoing> Viewer::next_picture() {
+  // A gateway that is behind what the viewer has seen elsewhere shows it nothing.
+  const Feed& feed = stage_.feed();
+  if (!feed.settled() || cursor_.position().value_or(0) > feed.newest()) return std::nullopt;
+  auto view = views_.upper_bound(last_view_);
+  for (size_t tried = 0; tried < views_.size(); ++tried, ++view) {
+    if (view == views_.end()) view = views_.begin();
+    const uint32_t id = view->first;
+    try {
+      if (auto picture = picture_of(id, view->second)) {
+        last_view_ = id;
+        return picture;
+      }
+    } catch (const Refusal& refusal) {
+      views_.erase(view);
+      return Outgoing{error_message(id, refusal.status(), refusal.what())};
+    }
+  }
+  return std::nullopt;
+}
+
+std::optional<Outgoing> Viewer::picture_of(uint32_t id, Watched& watched) {
+  if (watched.unacknowledged >= kPicturesAhead) return std::nullopt;
+  const uint64_t newest = stage_.feed().newest();
+  if (auto view = std::exchange(watched.view, std::nullopt)) {
+    watched.seat =
+        std::make_unique<Gallery::Seat>(stage_.gallery(), std::move(*view), newest, on_more_);
+  }
+  const Answer* answer = watched.seat->peek(newest);
+  if (answer == nullptr || answer->seq > cursor_.position().value_or(0)) return std::nullopt;
+  if (answer->status != Status::kOk) {
+    watched.seat->pop();
+    return Outgoing{error_message(id, answer->status, answer->body.text())};
+  }
+  if (!picture_bytes_.take(env_.now(), static_cast<double>(answer->body.size()))) {
+    return std::nullopt;
+  }
+  watched.seat->pop();
+  ++watched.unacknowledged;
+  return Outgoing{answer->body, id};
+}
+
+}  // namespace halvard::gateway
