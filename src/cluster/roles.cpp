@@ -14,6 +14,7 @@
 #include "cluster/presence.hpp"
 #include "cluster/recipes.hpp"
 #include "cluster/spawn.hpp"
+#include "gateway/gateway.hpp"
 #include "ingest/ingest.hpp"
 #include "log/node.hpp"
 #include "root/root.hpp"
@@ -58,11 +59,6 @@ class LogProcess final : public Role {
   std::unique_ptr<Role> node_;
 };
 
-class Unwired final : public Role {
- public:
-  Report report() const override { return {}; }
-};
-
 /// Instruments are dealt to the archivers in turn.
 std::unique_ptr<Role> make_archiver(Env& env, const Cluster& cluster, const Process& process) {
   const Facility& facility = cluster.facility;
@@ -94,7 +90,7 @@ std::unique_ptr<Role> make_role(shell::RealEnv& env, const Cluster& cluster,
   const std::string& role = process.role;
   if (role == "log") return std::make_unique<LogProcess>(env, cluster);
   if (role == "archiver") return make_archiver(env, cluster, process);
-  if (role == "gateway") return std::make_unique<Unwired>();
+  if (role == "gateway") return gateway::make_gateway(env, cluster, process.index);
   if (role == "node") return make_node_process(env, cluster, process);
 
   const Instrument& instrument = cluster.facility.instrument(process.instrument);

@@ -1,6 +1,7 @@
 #include "gateway/delta.hpp"
 
 #include <algorithm>
+#include <numeric>
 
 #include "fold/bins.hpp"
 #include "gateway/describe.hpp"
@@ -8,8 +9,34 @@
 namespace halvard::gateway {
 namespace {
 
-/// Enough for a few histograms of the newest window and the one before.
-constexpr size_t kUnpackedKept = 8;
+/// Each of a histogram's pages in turn, over all the parts.
+std::vector<bins::Page> pages_of(const Delta& delta, HistogramId id) {
+  std::vector<bins::Page> pages;
+  for (const Counts& part : delta.counts) {
+    for (const HistogramCounts& histogram : part.histograms) {
+      const size_t before = pages.size();
+      if (histogram.id == id && !bins::list_pages(histogram, pages)) pages.resize(before);
+    }
+  }
+  return pages;
+}
+
+/// Calls `change(bin, count)` for the bins that a page has counts for, and perhaps with some zeros.
+template <class Change>
+void apply(const bins::Page& page, std::span<uint64_t> all, Change change) {
+  const size_t first = size_t{page.header.number} * bins::kPageBins;
+  if (first >= all.size()) return;
+  const std::span<uint64_t> here =
+      all.subspan(first, std::min<size_t>(bins::kPageBins, all.size() - first));
+  if (page.header.bits == 0) {
+    return page.for_each_entry([&](uint32_t place, uint64_t count) {
+      if (place < here.size()) change(here[place], count);
+    });
+  }
+  bins::WideCounts counts{};
+  bins::add_page(page, counts);
+  for (size_t place = 0; place < here.size(); ++place) change(here[place], counts[place]);
+}
 
 }  // namespace
 
@@ -44,67 +71,42 @@ std::shared_ptr<const Delta> delta_of(const Commit& commit, const CommitBody& bo
   return std::make_shared<const Delta>(std::move(delta));
 }
 
-void Spread::load(const Delta& delta, HistogramId id, uint32_t size) {
-  bins_.clear();
-  counts_.clear();
-  ends_.clear();
-  const auto append = [this](uint32_t bin, uint64_t count) {
-    bins_.push_back(bin);
-    counts_.push_back(count);
-  };
-  for (const Counts& part : delta.counts) {
-    for (const HistogramCounts& histogram : part.histograms) {
-      if (histogram.id != id || histogram.size != size) continue;
-      const size_t before = bins_.size();
-      if (bins::read(histogram, append)) {
-        ends_.push_back(bins_.size());
-      } else {
-        bins_.resize(before);
-        counts_.resize(before);
-      }
+bool Delta::has(HistogramId id) const {
+  return std::ranges::find(histograms, id) != histograms.end();
+}
+
+void Delta::add_to(HistogramId id, std::span<uint64_t> bins) const {
+  for (const bins::Page& page : pages_of(*this, id)) {
+    const size_t first = size_t{page.header.number} * bins::kPageBins;
+    if (first + bins::kPageBins <= bins.size()) {
+      bins::add_page(page, bins.subspan(first).first<bins::kPageBins>());
+    } else {
+      apply(page, bins, [](uint64_t& bin, uint64_t count) { bin += count; });
     }
   }
 }
 
-void Spread::add_to(std::span<uint64_t> bins) const {
-  const uint64_t* count = counts_.data();
-  for (const uint32_t bin : bins_) bins[bin] += *count++;
+void Delta::subtract_from(HistogramId id, std::span<uint64_t> bins) const {
+  for (const bins::Page& page : pages_of(*this, id)) {
+    apply(page, bins, [](uint64_t& bin, uint64_t count) { bin -= count; });
+  }
 }
 
-void Spread::subtract_from(std::span<uint64_t> bins) const {
-  const uint64_t* count = counts_.data();
-  for (const uint32_t bin : bins_) bins[bin] -= *count++;
-}
-
-uint64_t Spread::count_in(std::span<const BinRun> runs) const {
+uint64_t Delta::count_in(HistogramId id, std::span<const BinRun> runs) const {
   uint64_t sum = 0;
-  const uint32_t* const first = bins_.data();
-  const uint32_t* bin = first;
-  for (const size_t stretch_end : ends_) {
-    const uint32_t* const end = first + stretch_end;
-    for (auto run = runs.begin(); run != runs.end() && bin != end; ++run) {
-      if (*bin < run->begin) bin = std::lower_bound(bin, end, run->begin);
-      for (; bin != end && *bin < run->end; ++bin) sum += counts_[bin - first];
+  for (const bins::Page& page : pages_of(*this, id)) {
+    const uint32_t first = page.header.number * bins::kPageBins;
+    const uint32_t end = first + bins::kPageBins;
+    auto run = std::ranges::upper_bound(runs, first, {}, &BinRun::end);
+    if (run == runs.end() || run->begin >= end) continue;
+    bins::WideCounts counts{};
+    bins::add_page(page, counts);
+    for (; run != runs.end() && run->begin < end; ++run) {
+      sum += std::reduce(counts.begin() + (std::max(run->begin, first) - first),
+                         counts.begin() + (std::min(run->end, end) - first));
     }
-    bin = end;
   }
   return sum;
-}
-
-const Spread& Unpacker::spread(const Delta& delta, HistogramId id, uint32_t size) {
-  const auto found = std::ranges::find_if(
-      recent_, [&](const Unpacked& item) { return item.seq == delta.seq && item.id == id; });
-  const bool known = found != recent_.end();
-  Unpacked item;
-  if (known || recent_.size() == kUnpackedKept) {
-    const auto taken = known ? found : recent_.begin();
-    item = std::move(*taken);
-    recent_.erase(taken);
-  }
-  if (!known) item.spread.load(delta, id, size);
-  item.seq = delta.seq;
-  item.id = id;
-  return recent_.emplace_back(std::move(item)).spread;
 }
 
 }  // namespace halvard::gateway

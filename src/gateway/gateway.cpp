@@ -3,12 +3,10 @@
 #include <array>
 
 #include "gateway/describe.hpp"
-#include "gateway/desk.hpp"
-#include "gateway/metrics.hpp"
 #include "gateway/orders.hpp"
 #include "gateway/page.hpp"
 #include "gateway/server.hpp"
-#include "gateway/studio_thread.hpp"
+#include "gateway/station.hpp"
 #include "instrument/spelling.hpp"
 
 namespace halvard::gateway {
@@ -17,49 +15,14 @@ namespace {
 /// In the order of `Right`.
 constexpr std::array kRightNames{"watch", "steer", "send", "administer"};
 
-/// The processes that answer reports, of the given roles: the shared ones and this instrument's.
-std::vector<cluster::Process> processes_of(const cluster::Facility& facility,
-                                           const std::string& instrument,
-                                           std::initializer_list<std::string_view> roles) {
-  std::vector<cluster::Process> all;
-  for (const std::string_view role : roles) {
-    const bool shared = role == "log" || role == "gateway" || role == "archiver";
-    std::ranges::copy(facility.processes(role, shared ? "" : instrument), std::back_inserter(all));
-  }
-  return all;
-}
-
-/// All that the gateway keeps for one instrument.
-struct Station {
-  Station(shell::RealEnv& env, const cluster::Cluster& cluster, log::Client& log, Health& health,
-          const Instrument& instrument)
-      : studio(env, cluster, instrument,
-               [this](Standing standing) { stage.set_standing(std::move(standing)); }),
-        stage(env, log, instrument, std::bind_front(&StudioThread::ask, &studio),
-              [&health, suspects = processes_of(cluster.facility, instrument.name,
-                                                {"root", "ingest", "log"})](auto done) {
-                return health.gather(suspects,
-                                     [done](const auto& found) { done(explain_stall(found)); });
-              }),
-        desk(env, stage, cluster.facility.addresses("ingest", instrument.name)),
-        own(processes_of(cluster.facility, instrument.name, {"ingest", "node", "merger", "root"})) {
-  }
-
-  StudioThread studio;
-  Stage stage;
-  Desk desk;
-  std::vector<cluster::Process> own;
-};
-
 class Gateway final : public Role, Site {
  public:
   Gateway(shell::RealEnv& env, const cluster::Cluster& cluster, uint32_t index)
       : access_(env.access()),
         urls_(cluster.gateway_urls()),
         exposed_(cluster.exposed()),
-        shared_(processes_of(cluster.facility, "", {"log", "gateway", "archiver"})),
         log_(log::make_client(env, cluster.facility.roster())),
-        health_(env, cluster.facility),
+        health_(env, cluster),
         page_(page_directories(), urls_) {
     for (const Instrument& instrument : cluster.facility.instruments) {
       stations_.push_back(std::make_unique<Station>(env, cluster, *log_, health_, instrument));
@@ -78,8 +41,8 @@ class Gateway final : public Role, Site {
                               {"gateway_refused_total", traffic.refused},
                               {"sent_to_viewer_bytes_total", traffic.sent_bytes}}};
     for (const auto& station : stations_) {
-      Report& part = report.parts.emplace_back(Report{.name = station->stage.instrument().name});
-      station->stage.add_metrics(part.metrics);
+      Report& part = report.parts.emplace_back(Report{.name = station->stage().instrument().name});
+      station->stage().add_metrics(part.metrics);
     }
     return report;
   }
@@ -109,7 +72,7 @@ class Gateway final : public Role, Site {
     if (path.size() < 3 || path[0] != "api" || path[1] != "instruments") throw not_found(request);
     std::vector<std::string_view> names;
     for (const auto& station : stations_) {
-      names.emplace_back(station->stage.instrument().name);
+      names.emplace_back(station->stage().instrument().name);
       if (names.back() == path[2]) return *station;
     }
     const std::string name = path[2].substr(0, kMaxNameLength);
@@ -124,7 +87,7 @@ class Gateway final : public Role, Site {
 
   Stage& stage_for(const Request& request) override {
     if (request.path.size() != 4 || request.path[3] != "live") throw not_found(request);
-    return station_for(request).stage;
+    return station_for(request).stage();
   }
 
   Work handle(const Request& request, Respond respond) override {
@@ -145,22 +108,25 @@ class Gateway final : public Role, Site {
   }
 
   Work read(Station& station, const Request& request, Respond respond) {
-    const Instrument& instrument = station.stage.instrument();
+    const Instrument& instrument = station.stage().instrument();
     require(Right::kWatch, request.token, instrument);
     const std::vector<std::string>& path = request.path;
     const std::string what = path.size() > 3 ? path[3] : "";
     if (path.size() == 5 && what == "histograms") {
-      return station.desk.picture(path[4], request, std::move(respond));
+      return station.desk().picture(path[4], request, std::move(respond));
     }
     if (path.size() == 5 && what == "runs" && parse_number<RunId>(path[4])) {
-      return station.desk.runs(parse_number<RunId>(path[4]), std::move(respond));
+      return station.desk().runs(parse_number<RunId>(path[4]), std::move(respond));
     }
     if (path.size() > 4) throw not_found(request);
-    if (what == "runs") return station.desk.runs(std::nullopt, std::move(respond));
-    if (what == "frames") return station.desk.frames(request, respond);
-    if (what == "health") return health(station, std::move(respond));
+    if (what == "runs") return station.desk().runs(std::nullopt, std::move(respond));
+    if (what == "frames") return station.desk().frames(request, respond);
+    if (what == "health") {
+      return health_.describe(instrument.name,
+                              [respond](const Bytes& json) { respond({.body = {json}}); });
+    }
     if (what == "state") {
-      respond(json_response(station.stage.state()));
+      respond(json_response(station.stage().state()));
     } else if (what.empty()) {
       respond(json_response(description(instrument, identify(request.token))));
     } else {
@@ -183,8 +149,8 @@ class Gateway final : public Role, Site {
   Json overview(const shell::Principal& principal) {
     Json instruments = Json::array();
     for (const auto& station : stations_) {
-      if (principal.may(Right::kWatch, station->stage.instrument().name)) {
-        instruments.push_back(station->stage.overview());
+      if (principal.may(Right::kWatch, station->stage().instrument().name)) {
+        instruments.push_back(station->stage().overview());
       }
     }
     return {{"gateways", urls_},
@@ -195,48 +161,32 @@ class Gateway final : public Role, Site {
   Work command(const Request& request, Respond respond) {
     Station& station = station_for(request);
     if (request.method != "POST") throw Refusal(Status::kWrongMethod, "a command needs POST");
-    const Instrument& instrument = station.stage.instrument();
+    const Instrument& instrument = station.stage().instrument();
     require(Right::kSteer, request.token, instrument);
     Command command = parse_command(instrument, parse_json(request.body));
     require(right_for(command), request.token, instrument);
     command.by = identify(request.token).name;
-    return station.desk.command(std::move(command), std::move(respond));
-  }
-
-  Work health(const Station& station, Respond respond) {
-    std::vector<cluster::Process> processes = station.own;
-    processes.insert(processes.end(), shared_.begin(), shared_.end());
-    const auto done = [respond = std::move(respond)](const std::vector<ProcessReport>& reports) {
-      Json list = Json::array();
-      for (const auto& [process, report] : reports) {
-        list.emplace_back(describe(report))["role"] = process.role;
-      }
-      respond(json_response({{"processes", std::move(list)}}));
-    };
-    return std::make_shared<Pending>(health_.gather(std::move(processes), done));
+    return station.desk().command(std::move(command), std::move(respond));
   }
 
   Work metrics(const Request& request, Respond respond) {
     const shell::Principal principal = identify(request.token);
-    std::vector<cluster::Process> processes;
+    std::vector<std::string> instruments;
     for (const auto& station : stations_) {
-      if (!principal.may(Right::kWatch, station->stage.instrument().name)) continue;
-      processes.insert(processes.end(), station->own.begin(), station->own.end());
+      const std::string& name = station->stage().instrument().name;
+      if (principal.may(Right::kWatch, name)) instruments.push_back(name);
     }
-    if (processes.empty()) throw Refusal(Status::kForbidden, "metrics need the right to watch");
-    processes.insert(processes.end(), shared_.begin(), shared_.end());
-    const auto done = [respond = std::move(respond)](const std::vector<ProcessReport>& reports) {
-      respond({.content_type = "text/plain; version=0.0.4; charset=utf-8",
-               .body = {Bytes::copy_of(format_metrics(reports))}});
-    };
-    return std::make_shared<Pending>(health_.gather(std::move(processes), done));
+    if (instruments.empty()) throw Refusal(Status::kForbidden, "metrics need the right to watch");
+    return health_.metrics(
+        std::move(instruments), [respond = std::move(respond)](const Bytes& text) {
+          respond({.content_type = "text/plain; version=0.0.4; charset=utf-8", .body = {text}});
+        });
   }
 
   shell::Access& access_;
   std::string name_;
   std::vector<std::string> urls_;
   bool exposed_;
-  std::vector<cluster::Process> shared_;
   std::unique_ptr<log::Client> log_;
   Health health_;
   Page page_;

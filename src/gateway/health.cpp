@@ -2,96 +2,130 @@
 
 #include <algorithm>
 
-#include "instrument/names.hpp"
+#include "gateway/describe.hpp"
+#include "gateway/metrics.hpp"
 
 namespace halvard::gateway {
 namespace {
 
-constexpr Duration kFresh = 900ms;
+using cluster::Finding;
+using cluster::Process;
+using cluster::Survey;
+
+constexpr Duration kFresh = 800ms;
 constexpr Duration kPatience = 700ms;
-constexpr Duration kKeepLink = 90s;
 constexpr size_t kMaxCauses = 12;
 
-}  // namespace
-
-Pending Health::gather(std::vector<cluster::Process> processes, Done done) {
-  for (const cluster::Process& process : processes) ask(process.address());
-  auto [handle, guarded] = Pending::guard(std::move(done));
-  callers_.push_back({std::move(processes), std::move(guarded)});
-  if (!answering_.waiting()) answering_ = env_.after(0ms, [this] { answer_callers(); });
-  return std::move(handle);
-}
-
-void Health::ask(const Address& address) {
-  Peer& peer = peers_[address];
-  if (peer.asked && env_.now() - *peer.asked < kFresh) return;
-  peer.asked = env_.now();
-  peer.idle = env_.after(kKeepLink, [&peer] { peer.link.reset(); });
-  peer.overdue = env_.after(kPatience, [this, &peer] { settle(peer, std::nullopt); });
-  if (!peer.link) {
-    peer.link = env_.dial(address);
-    peer.link->on_close = [this, &peer](const std::string& /*reason*/) {
-      settle(peer, std::nullopt);
-    };
-    peer.link->on_message = [this, &peer](const Message& message) {
-      if (message.type == Report::kType) settle(peer, decode<Report>(message.body));
-    };
-  }
-  peer.link->send(ReportRequest());
-}
-
-void Health::settle(Peer& peer, std::optional<Report> report) {
-  peer.overdue.cancel();
-  peer.report = std::move(report);
-  if (!answering_.waiting()) answering_ = env_.after(0ms, [this] { answer_callers(); });
-  if (!peer.report) peer.link.reset();
-}
-
-void Health::answer_callers() {
-  for (auto caller = callers_.begin(); caller != callers_.end();) {
-    const std::vector<cluster::Process>& processes = caller->processes;
-    size_t& next = caller->next;
-    while (next < processes.size() && !peers_[processes[next].address()].overdue.waiting()) ++next;
-    if (next < processes.size()) {
-      ++caller;
-      continue;
-    }
-    std::vector<ProcessReport> reports;
-    reports.reserve(processes.size());
-    for (const cluster::Process& process : processes) {
-      reports.push_back({process, report_of(process)});
-    }
-    caller->done(std::move(reports));
-    caller = callers_.erase(caller);
-  }
-}
-
-Report Health::report_of(const cluster::Process& process) {
-  Report report = peers_[process.address()].report.value_or(
-      Report{.state = kUnreachable, .problems = {process.name() + " does not answer."}});
-  report.name = process.name();
-  if (report.state != kUnreachable || process.role != "node") return report;
-  const ProcessCounts& counts = facility_.instrument(process.instrument).processes;
-  for (uint32_t worker = 0; worker < counts.workers; ++worker) {
-    if (node_of_worker(worker, counts.workers, counts.nodes) != process.index) continue;
-    report.parts.push_back({.name = worker_name(worker), .state = kUnreachable});
-  }
+Report report_of(const Finding& finding) {
+  Report report = finding.report;
+  report.name = finding.process.name();
   return report;
 }
 
-std::vector<std::string> explain_stall(const std::vector<ProcessReport>& reports) {
+/// Workers are shown as the parts of their nodes, also of those that do not answer.
+Json describe_health(const cluster::Facility& facility, const Survey& survey) {
+  std::map<Address, std::vector<Report>> workers;
+  for (const Finding& finding : survey.processes) {
+    if (finding.process.role != "worker") continue;
+    workers[node_of(facility, finding.process).address()].push_back(report_of(finding));
+  }
+  Json list = Json::array();
+  for (const Finding& finding : survey.processes) {
+    const Process& process = finding.process;
+    if (process.role == "worker") continue;
+    Report report = report_of(finding);
+    if (process.role == "node") report.parts = workers[process.address()];
+    list.emplace_back(describe(report))["role"] = process.role;
+  }
+  return {{"processes", std::move(list)}};
+}
+
+std::vector<std::string> causes_in(const Survey& survey) {
   std::vector<std::string> causes;
-  const auto add = [&causes](const Report& report) {
+  const auto add = [&causes](const std::string& name, const Report& report) {
     for (const std::string& problem : report.problems) {
-      const bool known = std::ranges::find(causes, problem) != causes.end();
-      if (!known && causes.size() < kMaxCauses) causes.push_back(problem);
+      std::string cause = fmt::format("{}: {}", name, problem);
+      const bool known = std::ranges::find(causes, cause) != causes.end();
+      if (!known && causes.size() < kMaxCauses) causes.push_back(std::move(cause));
     }
   };
-  for (const ProcessReport& item : reports) add(item.report);
-  for (const ProcessReport& item : reports) {
-    if (item.process.role == "ingest") std::ranges::for_each(item.report.parts, add);
+  for (const Finding& finding : survey.processes) add(finding.process.name(), finding.report);
+  for (const Finding& finding : survey.processes) {
+    if (finding.process.role != "ingest") continue;
+    for (const Report& source : finding.report.parts) add(source.name, source);
   }
   return causes;
+}
+
+}  // namespace
+
+Health::Health(shell::RealEnv& home, const cluster::Cluster& cluster)
+    : cluster_(cluster), thread_(home, cluster, [this](shell::RealEnv& env) {
+        auto subjects = std::make_shared<Subjects>();
+        env_ = &env;
+        subjects_ = subjects.get();
+        return subjects;
+      }) {}
+
+Health::Handle Health::survey(const std::string& subject,
+                              const std::function<bool(const Process&)>& chosen, Surveyed done) {
+  Subject& known = (*subjects_)[subject];
+  if (known.finished && env_->now() - *known.finished < kFresh) {
+    done(known.survey);
+    return nullptr;
+  }
+  if (known.waiting.empty()) {
+    std::vector<Process> processes = cluster_.facility.processes();
+    std::erase_if(processes, std::not_fn(chosen));
+    known.surveying =
+        start_survey(*env_, cluster_, processes, kPatience, [this, &known](Survey now) {
+          known.survey = std::move(now);
+          known.finished = env_->now();
+          for (const auto& caller : std::exchange(known.waiting, {})) {
+            if (const auto waiting = caller.lock()) (*waiting)(known.survey);
+          }
+        });
+  }
+  auto waiting = std::make_shared<Surveyed>(std::move(done));
+  known.waiting.push_back(waiting);
+  return waiting;
+}
+
+Health::Handle Health::describe(const std::string& instrument, std::function<void(Bytes)> done) {
+  const auto chosen = [instrument](const Process& process) {
+    return process.instrument.empty() || process.instrument == instrument;
+  };
+  const auto start = [this, instrument, chosen](const std::function<void(Bytes)>& finish) {
+    return survey("health " + instrument, chosen, [this, finish](const Survey& found) {
+      finish(Bytes::copy_of(to_text(describe_health(cluster_.facility, found))));
+    });
+  };
+  return thread_.call<Bytes>(start, std::move(done));
+}
+
+Health::Handle Health::metrics(std::vector<std::string> instruments,
+                               std::function<void(Bytes)> done) {
+  const auto start = [this, instruments = std::move(instruments)](const auto& finish) {
+    const auto all = [](const Process& /*process*/) { return true; };
+    return survey("metrics", all, [instruments, finish](const Survey& found) {
+      finish(Bytes::copy_of(format_metrics(found, instruments)));
+    });
+  };
+  return thread_.call<Bytes>(start, std::move(done));
+}
+
+Health::Handle Health::explain_stall(const std::string& instrument,
+                                     std::function<void(std::vector<std::string>)> done) {
+  const auto chosen = [instrument](const Process& process) {
+    const std::string& role = process.role;
+    if (process.instrument == instrument) return role == "root" || role == "ingest";
+    return role == "log";
+  };
+  const auto start = [this, instrument, chosen](const auto& finish) {
+    return survey("stall " + instrument, chosen,
+                  [finish](const Survey& found) { finish(causes_in(found)); });
+  };
+  return thread_.call<std::vector<std::string>>(start, std::move(done));
 }
 
 }  // namespace halvard::gateway

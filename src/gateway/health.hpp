@@ -1,63 +1,51 @@
 #pragma once
 
 #include <functional>
-#include <list>
 #include <map>
 #include <memory>
+#include <string>
 #include <vector>
 
-#include "cluster/facility.hpp"
-#include "runtime/env.hpp"
-#include "runtime/role.hpp"
+#include "cluster/survey.hpp"
+#include "gateway/side_thread.hpp"
 
 namespace halvard::gateway {
 
-inline constexpr const char* kUnreachable = "unreachable";
-
-struct ProcessReport {
-  cluster::Process process;
-  Report report;
-};
-
-/// Gathers processes' reports. However many callers there are, a process is asked at most about
-/// once a second, and not at all while nobody wants to know.
+/// Surveys the cluster's processes on a thread of its own. However many callers there are, each
+/// survey is made at most about once a second, and not at all while nobody wants it.
 class Health {
  public:
-  using Done = std::function<void(std::vector<ProcessReport>)>;
+  using Handle = SideThread::Handle;
 
-  Health(Env& env, const cluster::Facility& facility) : env_(env), facility_(facility) {}
+  Health(shell::RealEnv& home, const cluster::Cluster& cluster);
 
-  /// A process that does not answer promptly is reported as `kUnreachable`.
-  Pending gather(std::vector<cluster::Process> processes, Done done);
+  /// The JSON of an instrument's health view.
+  Handle describe(const std::string& instrument, std::function<void(Bytes)> done);
+  /// Prometheus's text, for these instruments and the shared processes.
+  Handle metrics(std::vector<std::string> instruments, std::function<void(Bytes)> done);
+  /// Why an instrument may be making no frames, going by its roots and ingests and the log nodes.
+  Handle explain_stall(const std::string& instrument,
+                       std::function<void(std::vector<std::string>)> done);
 
  private:
-  struct Peer {
-    std::unique_ptr<Link> link;
-    std::optional<Report> report;
-    std::optional<Instant> asked;
-    Pending overdue;
-    Pending idle;
+  using Surveyed = std::function<void(const cluster::Survey&)>;
+  struct Subject {
+    cluster::Survey survey;
+    std::optional<Instant> finished;
+    Handle surveying;
+    std::vector<std::weak_ptr<Surveyed>> waiting;
   };
-  struct Caller {
-    std::vector<cluster::Process> processes;
-    Done done;
-    /// The first process that may still be awaited.
-    size_t next = 0;
-  };
+  using Subjects = std::map<std::string, Subject>;
 
-  void ask(const Address& address);
-  void settle(Peer& peer, std::optional<Report> report);
-  void answer_callers();
-  Report report_of(const cluster::Process& process);
+  /// On the side thread. A `subject` always stands for the same choice of processes.
+  Handle survey(const std::string& subject,
+                const std::function<bool(const cluster::Process&)>& chosen, Surveyed done);
 
-  Env& env_;
-  const cluster::Facility& facility_;
-  std::map<Address, Peer> peers_;
-  std::list<Caller> callers_;
-  Pending answering_;
+  const cluster::Cluster& cluster_;
+  /// These two belong to the side thread.
+  shell::RealEnv* env_ = nullptr;
+  Subjects* subjects_ = nullptr;
+  SideThread thread_;
 };
-
-/// Why an instrument may be making no frames, going by its roots, its ingests and the log nodes.
-std::vector<std::string> explain_stall(const std::vector<ProcessReport>& reports);
 
 }  // namespace halvard::gateway

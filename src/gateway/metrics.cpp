@@ -32,20 +32,30 @@ void add_report(Families& families, const Report& report, const std::string& lab
   for (const auto& [name, value] : report.metrics) add_sample(families, name, labels, value);
 }
 
+void add_finding(Families& families, const cluster::Finding& finding) {
+  const cluster::Process& process = finding.process;
+  const std::string labels =
+      fmt::format("{},{},{}", label("instrument", process.instrument), label("role", process.role),
+                  label("process", process.role == "up" ? process.host : process.name()));
+  add_sample(families, "up", labels, finding.answered ? 1 : 0);
+  add_report(families, finding.report, labels);
+  // A node's parts are its workers, which are processes too.
+  if (process.role == "node") return;
+  for (const Report& part : finding.report.parts) {
+    add_report(families, part, labels + "," + label("part", part.name));
+  }
+}
+
 }  // namespace
 
-std::string format_metrics(const std::vector<ProcessReport>& reports) {
+std::string format_metrics(const cluster::Survey& survey,
+                           const std::vector<std::string>& instruments) {
   Families families;
-  for (const auto& [process, report] : reports) {
-    const std::string labels =
-        fmt::format("{},{},{}", label("instrument", process.instrument),
-                    label("role", process.role), label("process", process.name()));
-    add_sample(families, "up", labels, report.state == kUnreachable ? 0 : 1);
-    add_report(families, report, labels);
-    for (const Report& part : report.parts) {
-      add_report(families, part, labels + "," + label("part", part.name));
-    }
+  for (const cluster::Finding& finding : survey.processes) {
+    const std::string& of = finding.process.instrument;
+    if (of.empty() || std::ranges::count(instruments, of) != 0) add_finding(families, finding);
   }
+  for (const cluster::Finding& finding : survey.supervisors) add_finding(families, finding);
   std::string text;
   for (const auto& [name, samples] : families) {
     text += fmt::format("# TYPE halvard_{} {}\n{}", name,

@@ -3,12 +3,13 @@
 #include <string>
 #include <vector>
 
-#include "gateway/health.hpp"
+#include "cluster/survey.hpp"
 
 namespace halvard::gateway {
 
-/// The reports in Prometheus's text format. Each sample has the labels `instrument`, `role` and
-/// `process`, and that of a report's part also `part`.
-std::string format_metrics(const std::vector<ProcessReport>& reports);
+/// The reports of the shared processes and of those of `instruments`, in Prometheus's text format.
+/// Each sample has the labels `instrument`, `role` and `process`, and that of a part also `part`.
+std::string format_metrics(const cluster::Survey& survey,
+                           const std::vector<std::string>& instruments);
 
 }  // namespace halvard::gateway

@@ -9,11 +9,8 @@
 
 #include "frames/commit.hpp"
 #include "gateway/view.hpp"
-#include "runtime/pending.hpp"
 
 namespace halvard::gateway {
-
-using QuestionId = uint64_t;
 
 struct Question {
   /// Without it, the question is about `run`, or about all runs.

@@ -4,12 +4,9 @@
 
 namespace halvard::gateway {
 
-void RegionCounts::update(std::span<const std::shared_ptr<const Delta>> window,
-                          Unpacker& unpacker) {
+void RegionCounts::update(std::span<const std::shared_ptr<const Delta>> window) {
   const Delta& newest = *window.back();
-  const auto has_image = [this](const auto& delta) {
-    return std::ranges::find(delta->histograms, image_) != delta->histograms.end();
-  };
+  const auto has_image = [this](const auto& delta) { return delta->has(image_); };
   if (std::ranges::none_of(window, has_image)) return;
 
   Point point{.begin = newest.begin, .complete = newest.complete};
@@ -20,7 +17,7 @@ void RegionCounts::update(std::span<const std::shared_ptr<const Delta>> window,
     window = window.last(1);
   }
   for (const auto& delta : window) {
-    point.counts += unpacker.spread(*delta, image_, size_).count_in(runs_);
+    point.counts += delta->count_in(image_, runs_);
   }
   points_.push_back(point);
   if (points_.size() > kWindows) points_.pop_front();

@@ -13,11 +13,11 @@ class RegionCounts {
  public:
   static constexpr size_t kWindows = 50;
 
-  RegionCounts(HistogramId image, uint32_t size, std::vector<BinRun> runs)
-      : image_(image), size_(size), runs_(std::move(runs)) {}
+  RegionCounts(HistogramId image, std::vector<BinRun> runs)
+      : image_(image), runs_(std::move(runs)) {}
 
   /// `window` is all the deltas of one window so far, of which the last is new.
-  void update(std::span<const std::shared_ptr<const Delta>> window, Unpacker& unpacker);
+  void update(std::span<const std::shared_ptr<const Delta>> window);
   /// The last frame that changed it.
   uint64_t changed() const { return changed_; }
   size_t bytes() const { return runs_.size() * sizeof(BinRun); }
@@ -31,7 +31,6 @@ class RegionCounts {
   };
 
   HistogramId image_;
-  uint32_t size_;
   std::vector<BinRun> runs_;
   std::deque<Point> points_;
   uint64_t changed_ = 0;

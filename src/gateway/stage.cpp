@@ -55,10 +55,12 @@ void Stage::beat() {
   beating_ = env_.after(kHeartbeat, [this] { beat(); });
   if (feed_.live()) {
     problems_.clear();
-    diagnosing_.cancel();
-  } else if (last_beat_ - last_wanted_ < kInterest && !diagnosing_.waiting()) {
-    diagnosing_ =
-        diagnose_([this](std::vector<std::string> found) { problems_ = std::move(found); });
+    diagnosing_.reset();
+  } else if (last_beat_ - last_wanted_ < kInterest && !diagnosing_) {
+    diagnosing_ = diagnose_([this](std::vector<std::string> found) {
+      problems_ = std::move(found);
+      diagnosing_.reset();
+    });
   }
   if (!informed_ && last_beat_ - started_ < kStartTime) return;
   std::string now = signature();

@@ -13,7 +13,8 @@ namespace halvard::gateway {
 class Stage {
  public:
   /// Finds out why no frames come.
-  using Diagnose = std::function<Pending(std::function<void(std::vector<std::string>)>)>;
+  using Diagnose =
+      std::function<std::shared_ptr<void>(std::function<void(std::vector<std::string>)>)>;
 
   /// The state as sent to viewers. `beat` rises with every heartbeat, and `edition` whenever more
   /// has changed than the running totals.
@@ -65,7 +66,7 @@ class Stage {
   Instant last_beat_;
   Instant last_wanted_;
   Pending beating_;
-  Pending diagnosing_;
+  std::shared_ptr<void> diagnosing_;
 };
 
 }  // namespace halvard::gateway

@@ -23,13 +23,12 @@ uint64_t version_of(HistogramId id, RunId run, uint64_t changed) {
 }  // namespace
 
 Studio::Studio(Env& env, log::Client& log, blobs::Client& blobs, const Instrument& instrument,
-               size_t window_bytes, Events events)
+               size_t window_bytes, std::function<void(Standing)> on_standing)
     : env_(env),
       instrument_(instrument),
-      events_(std::move(events)),
+      on_standing_(std::move(on_standing)),
       follower_(env, log, blobs, instrument,
-                {.on_commit = [](const Commit&, const CommitBody&) {},
-                 .on_applied = [this](const Commit& commit,
+                {.on_applied = [this](const Commit& commit,
                                       const CommitBody& body) { on_applied(commit, body); }}),
       runs_(env, instrument, follower_.book(),
             [this] {
@@ -82,21 +81,21 @@ void Studio::tell_standing() {
     while (binnings_.size() > kMaxBinnings) binnings_.erase(binnings_.begin());
   }
   const RunSummary* run = runs_.current();
-  events_.on_standing({.seq = book.next.value,
-                       .published = book.published,
-                       .run = run != nullptr ? std::optional(*run) : std::nullopt,
-                       .last_run = runs_.newest(),
-                       .settings = told_settings_,
-                       .window_bytes = sums_.window_bytes(),
-                       .sum_bytes = sums_.sum_bytes()});
+  on_standing_({.seq = book.next.value,
+                .published = book.published,
+                .run = run != nullptr ? std::optional(*run) : std::nullopt,
+                .last_run = runs_.newest(),
+                .settings = told_settings_,
+                .window_bytes = sums_.window_bytes(),
+                .sum_bytes = sums_.sum_bytes()});
 }
 
-void Studio::ask(QuestionId id, Question question) {
-  make_due(id, open_[id] = {.question = std::move(question), .refreshes = refreshes_});
-}
-
-void Studio::withdraw(QuestionId id) {
-  open_.erase(id);
+std::shared_ptr<void> Studio::ask(Question question, std::function<void(Answer)> done) {
+  const QuestionId id = ++last_id_;
+  make_due(id,
+           open_[id] = {
+               .question = std::move(question), .done = std::move(done), .refreshes = refreshes_});
+  return {this, [this, id](void* /*self*/) { open_.erase(id); }};
 }
 
 void Studio::make_due(QuestionId id, Open& open) {
@@ -127,8 +126,7 @@ void Studio::work() {
     }
     if (!reply || reply->version == open.question.known_version) continue;
     reply->seq = follower_.book().next.value;
-    open_.erase(found);
-    events_.on_answer(id, std::move(*reply));
+    open_.extract(found).mapped().done(std::move(*reply));
   }
   if (!due_.empty()) working_ = env_.after(0ms, [this] { work(); });
 }
@@ -189,8 +187,7 @@ std::optional<Answer> Studio::paint(QuestionId id, Open& open, const Summed& sum
       },
       [this, id, text, seq] {
         const Bytes body(text, {reinterpret_cast<const uint8_t*>(text->data()), text->size()});
-        open_.erase(id);
-        events_.on_answer(id, {.body = body, .seq = seq});
+        open_.extract(id).mapped().done({.body = body, .seq = seq});
       });
   return std::nullopt;
 }

@@ -16,22 +16,19 @@ namespace halvard::gateway {
 /// answer to a question, and in short turns, so that it keeps up with the frames under any load.
 class Studio {
  public:
-  struct Events {
-    std::function<void(QuestionId, Answer)> on_answer;
-    /// After every commit, and a few times a second.
-    std::function<void(Standing)> on_standing;
-  };
-
-  /// `window_bytes` bounds the memory for recent windows.
+  /// `window_bytes` bounds the memory for recent windows. `on_standing` is called after every
+  /// commit, and a few times a second.
   Studio(Env& env, log::Client& log, blobs::Client& blobs, const Instrument& instrument,
-         size_t window_bytes, Events events);
+         size_t window_bytes, std::function<void(Standing)> on_standing);
 
-  void ask(QuestionId id, Question question);
-  void withdraw(QuestionId id);
+  /// As `Ask`. The handle must go before the studio does.
+  std::shared_ptr<void> ask(Question question, std::function<void(Answer)> done);
 
  private:
+  using QuestionId = uint64_t;
   struct Open {
     Question question;
+    std::function<void(Answer)> done;
     bool due = false;
     /// How many refreshes of the runs had ended when it came.
     uint64_t refreshes = 0;
@@ -59,13 +56,14 @@ class Studio {
 
   Env& env_;
   const Instrument& instrument_;
-  Events events_;
+  std::function<void(Standing)> on_standing_;
   Follower follower_;
   Runs runs_;
   Sums sums_;
   std::map<HistogramId, Binning> binnings_;
   std::shared_ptr<const Settings> told_settings_;
   uint64_t refreshes_ = 0;
+  QuestionId last_id_ = 0;
   std::map<QuestionId, Open> open_;
   std::deque<QuestionId> due_;
   Cells cells_;

@@ -7,21 +7,21 @@ namespace halvard::gateway {
 Sum::Sum(HistogramSpec spec, uint32_t size, Span span)
     : span_(span), summed_{.spec = std::move(spec), .bins = std::vector<uint64_t>(size)} {}
 
-void Sum::add(const std::shared_ptr<const Delta>& delta, Unpacker& unpacker) {
+void Sum::add(const std::shared_ptr<const Delta>& delta) {
   reached_ = std::max(reached_, delta->end);
   if (delta->begin < span_.from || delta->begin >= span_.to) return;
   const HistogramId id = summed_.spec.id;
-  if (std::ranges::find(delta->histograms, id) != delta->histograms.end()) {
+  if (delta->has(id)) {
     first_version_ = std::min(first_version_, delta->settings_version);
     last_version_ = std::max(last_version_, delta->settings_version);
   }
-  unpacker.spread(*delta, id, summed_.bins.size()).add_to(summed_.bins);
+  delta->add_to(id, summed_.bins);
   summed_.changed = std::max(summed_.changed, delta->seq);
   extent_current_ = false;
 
   if (span_.kind == Span::Kind::kSliding) {
     windows_[delta->begin].deltas.push_back(delta);
-    slide(unpacker);
+    slide();
   } else if (delta->complete) {
     windows_.erase(delta->begin);
     include(finished_, *delta);
@@ -33,20 +33,20 @@ void Sum::add(const std::shared_ptr<const Delta>& delta, Unpacker& unpacker) {
   }
 }
 
-void Sum::slide(Unpacker& unpacker) {
+void Sum::slide() {
   uint64_t pulses = 0;
   for (auto window = windows_.rbegin(); window != windows_.rend(); ++window) {
     pulses += window->second.deltas.back()->exposure.pulses;
-    if (pulses >= span_.number) return drop_before(window->first, unpacker);
+    if (pulses >= span_.number) return drop_before(window->first);
   }
 }
 
-void Sum::drop_before(Pulse pulse, Unpacker& unpacker) {
+void Sum::drop_before(Pulse pulse) {
   if (span_.kind != Span::Kind::kSliding) return;
   span_.from = std::max(span_.from, pulse);
   while (!windows_.empty() && windows_.begin()->first < pulse) {
     for (const auto& delta : windows_.begin()->second.deltas) {
-      unpacker.spread(*delta, summed_.spec.id, summed_.bins.size()).subtract_from(summed_.bins);
+      delta->subtract_from(summed_.spec.id, summed_.bins);
     }
     windows_.erase(windows_.begin());
     extent_current_ = false;

@@ -35,9 +35,9 @@ class Sum {
   Sum(HistogramSpec spec, uint32_t size, Span span);
 
   /// Takes each delta of a window once, in order. It ignores those outside its span.
-  void add(const std::shared_ptr<const Delta>& delta, Unpacker& unpacker);
+  void add(const std::shared_ptr<const Delta>& delta);
   /// A sliding sum gives up the windows that begin before `pulse`.
-  void drop_before(Pulse pulse, Unpacker& unpacker);
+  void drop_before(Pulse pulse);
   /// Whether no later frame can change it.
   bool settled() const { return reached_ >= span_.to && windows_.empty(); }
   const Summed& summed();
@@ -50,7 +50,7 @@ class Sum {
 
   bool has_binning(const Delta& delta) const;
   void include(Extent& extent, const Delta& delta) const;
-  void slide(Unpacker& unpacker);
+  void slide();
 
   Span span_;
   Summed summed_;

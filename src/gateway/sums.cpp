@@ -43,7 +43,7 @@ void Sums::add(const Commit& commit, const CommitBody& body) {
   if (!delta) return;
   for (auto& [key, held] : held_) {
     if (!held.sum || held.loading || held.seq >= delta->seq) continue;
-    held.sum->add(delta, unpacker_);
+    held.sum->add(delta);
     held.seq = delta->seq;
   }
   if (delta->begin >= held_from_) keep(delta);
@@ -53,7 +53,7 @@ void Sums::keep(const std::shared_ptr<const Delta>& delta) {
   Deltas& window = windows_[delta->begin];
   window.push_back(delta);
   window_bytes_ += delta->bytes();
-  for (auto& [key, region] : regions_) region.counts.update(window, unpacker_);
+  for (auto& [key, region] : regions_) region.counts.update(window);
 
   // A few spare, for the short windows where runs start and stop.
   const auto most = static_cast<size_t>(kMaxSlidingSeconds * 1s / instrument_.window_period()) + 8;
@@ -63,7 +63,7 @@ void Sums::keep(const std::shared_ptr<const Delta>& delta) {
     held_from_ = windows_.begin()->first;
   }
   for (auto& [key, held] : held_) {
-    if (held.sum) held.sum->drop_before(held_from_, unpacker_);
+    if (held.sum) held.sum->drop_before(held_from_);
   }
 }
 
@@ -75,7 +75,6 @@ void Sums::sweep() {
     return now - item.second.used > (costly ? kLongLinger : kLinger);
   });
   std::erase_if(regions_, [now](const auto& item) { return now - item.second.used > kLinger; });
-  if (held_.empty() && regions_.empty()) unpacker_.release();
 }
 
 size_t Sums::sum_bytes() const {
@@ -145,7 +144,7 @@ const Summed* Sums::of_windows(const HistogramSpec& spec, const Span& span) {
   if (held.loading) {
     read(held, span.from, [this, &held](const Commit& commit, const CommitBody& body) {
       if (const auto delta = delta_of(commit, body, book_.settings)) {
-        held.sum->add(delta, unpacker_);
+        held.sum->add(delta);
       }
       return held.seq < book_.next.value && !held.sum->settled();
     });
@@ -162,10 +161,10 @@ void Sums::fill_from_memory(Sum& sum, const Span& span) {
     for (uint64_t pulses = 0; pulses < span.number && window != windows_.begin();) {
       pulses += (--window)->second.back()->exposure.pulses;
     }
-    sum.drop_before(window == windows_.end() ? held_from_ : window->first, unpacker_);
+    sum.drop_before(window == windows_.end() ? held_from_ : window->first);
   }
   for (; window != windows_.end() && window->first < span.to; ++window) {
-    for (const auto& delta : window->second) sum.add(delta, unpacker_);
+    for (const auto& delta : window->second) sum.add(delta);
   }
 }
 
@@ -206,12 +205,11 @@ const RegionCounts& Sums::of_region(const HistogramSpec& image, const View& view
   auto found = regions_.find(key);
   if (found == regions_.end()) {
     if (image.axis) throw Refusal(Status::kBadRequest, "'{}' is not an image", image.name);
-    RegionCounts counts(image.id, shape_of(instrument_, image).size(),
-                        bins_in(instrument_, *view.region));
+    RegionCounts counts(image.id, bins_in(instrument_, *view.region));
     make_room(counts.bytes());
     const auto history = static_cast<ptrdiff_t>(std::min(kRegionHistory, windows_.size()));
     for (auto window = std::prev(windows_.end(), history); window != windows_.end(); ++window) {
-      counts.update(window->second, unpacker_);
+      counts.update(window->second);
     }
     found = regions_.emplace(std::move(key), Region{.counts = std::move(counts)}).first;
   }

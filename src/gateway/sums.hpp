@@ -75,7 +75,6 @@ class Sums {
   size_t window_bytes_ = 0;
   std::map<std::pair<HistogramId, Span>, Held> held_;
   std::map<std::pair<HistogramId, std::string>, Region> regions_;
-  Unpacker unpacker_;
 };
 
 }  // namespace halvard::gateway

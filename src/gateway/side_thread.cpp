@@ -1,0 +1,46 @@
+#include "gateway/side_thread.hpp"
+
+#include <sys/resource.h>
+#include <unistd.h>
+
+namespace halvard::gateway {
+namespace {
+
+/// On a busy machine, pictures give way to the path that makes the frames.
+constexpr int kNiceness = 5;
+
+}  // namespace
+
+SideThread::SideThread(shell::RealEnv& home, const cluster::Cluster& cluster,
+                       std::function<Handle(shell::RealEnv&)> set_up)
+    : home_(home), env_(home.address(), cluster.network()) {
+  thread_ = std::thread([this, set_up = std::move(set_up)] {
+    const auto self = static_cast<id_t>(gettid());
+    setpriority(PRIO_PROCESS, self, getpriority(PRIO_PROCESS, self) + kNiceness);
+    const Handle resident = set_up(env_);
+    env_.run();
+    running_.clear();
+  });
+}
+
+SideThread::~SideThread() {
+  env_.post([this] { env_.stop(); });
+  thread_.join();
+}
+
+void SideThread::tell(std::function<void()> callback) {
+  home_.post([alive = std::weak_ptr(alive_), callback = std::move(callback)] {
+    if (!alive.expired()) callback();
+  });
+}
+
+SideThread::Handle SideThread::begin(Pending waiting, std::function<Handle()> start) {
+  const uint64_t id = ++calls_;
+  env_.post([this, id, start = std::move(start)] { running_[id] = start(); });
+  return {new Pending(std::move(waiting)), [this, id](Pending* owned) {
+            std::default_delete<Pending>()(owned);
+            env_.post([this, id] { running_.erase(id); });
+          }};
+}
+
+}  // namespace halvard::gateway
