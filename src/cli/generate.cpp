@@ -6,6 +6,7 @@
 
 #include "cli/cluster_option.hpp"
 #include "cli/command.hpp"
+#include "cli/progress_bar.hpp"
 #include "generator/generator.hpp"
 #include "shell/process_setup.hpp"
 #include "source/batch.hpp"
@@ -21,22 +22,37 @@ constexpr size_t kRetainedBytes = size_t{256} << 20;
 
 std::atomic<bool> interrupted = false;
 
-/// Tells the user how the play is going: the run on standard output, and the rest on standard
-/// error.
+/// Tells the user how the play is going: the run on standard output, the rest on standard error.
 class Narrator {
  public:
-  Narrator(double pulse_hz, bool bar) : pulse_hz_(pulse_hz), bar_(bar) {}
+  Narrator(double pulse_hz, bool bar) : pulse_hz_(pulse_hz), wants_bar_(bar) {}
 
   void tell(const Progress& progress) {
     if (progress.run != kNoRun && !std::exchange(run_told_, true)) {
       fmt::print("run {}\n", progress.run);
       std::fflush(stdout);
     }
-    if (progress.planned_pulses + progress.saved.pulses > 0 && bar_) draw(progress);
     const Instant now = std::chrono::steady_clock::now();
-    if (now < quiet_until_ || (progress.behind < kWorthSaying && progress.trouble.empty())) return;
-    quiet_until_ = now + kWarningInterval;
-    end_line();
+    if (now >= quiet_until_ && (progress.behind >= kWorthSaying || !progress.trouble.empty())) {
+      quiet_until_ = now + kWarningInterval;
+      clear_bar();
+      warn(progress);
+    }
+    if (!wants_bar_ || progress.saved.pulses == 0) return;
+    if (!bar_) bar_.emplace();
+    // A play with no set end fills the bar once a minute.
+    const auto minute = static_cast<uint64_t>(std::ceil(60 * pulse_hz_));
+    const uint64_t total = progress.planned_pulses > 0 ? progress.planned_pulses : minute;
+    bar_->show((progress.saved.pulses - 1) % total + 1, total,
+               fmt::format("{:.1f} s, {:.1f} M events saved",
+                           static_cast<double>(progress.saved.pulses) / pulse_hz_,
+                           static_cast<double>(progress.saved.events) / 1e6));
+  }
+
+  void clear_bar() { bar_.reset(); }
+
+ private:
+  static void warn(const Progress& progress) {
     if (progress.behind >= kWorthSaying) {
       fmt::print(stderr, "halvard: the generator is {:.1f} s behind real time\n",
                  to_seconds(progress.behind));
@@ -44,33 +60,10 @@ class Narrator {
     if (!progress.trouble.empty()) fmt::print(stderr, "halvard: waiting: {}\n", progress.trouble);
   }
 
-  void end_line() {
-    if (std::exchange(line_open_, false)) fmt::print(stderr, "\n");
-  }
-
- private:
-  void draw(const Progress& progress) {
-    constexpr uint64_t kWidth = 30;
-    const double seconds = static_cast<double>(progress.saved.pulses) / pulse_hz_;
-    // Into a file or a pipe, the bar is a line every few seconds.
-    if (!terminal_ && seconds < next_line_seconds_) return;
-    next_line_seconds_ += 5;
-    std::string bar;
-    if (progress.planned_pulses > 0) {
-      const std::string done(kWidth * progress.saved.pulses / progress.planned_pulses, '#');
-      bar = fmt::format("[{:-<{}}] ", done, kWidth);
-    }
-    fmt::print(stderr, "{}{}{:.1f} s, {:.1f} M events saved{}", terminal_ ? "\r" : "", bar, seconds,
-               static_cast<double>(progress.saved.events) / 1e6, terminal_ ? "" : "\n");
-    line_open_ = terminal_;
-  }
-
   double pulse_hz_;
-  bool bar_;
-  bool terminal_ = isatty(STDERR_FILENO) != 0;
+  bool wants_bar_;
+  std::optional<ProgressBar> bar_;
   bool run_told_ = false;
-  bool line_open_ = false;
-  double next_line_seconds_ = 0;
   Instant quiet_until_;
 };
 
@@ -89,7 +82,7 @@ int play(const cluster::Cluster& cluster, const generator::Options& options, boo
     narrator.tell(progress);
     return !interrupted;
   });
-  narrator.end_line();
+  narrator.clear_bar();
   const double seconds = static_cast<double>(end.saved.pulses) / pulse_hz;
   fmt::print(stderr, "Saved {} events in {} pulses from pulse {}: {:.4g} M events/s.\n",
              end.saved.events, end.saved.pulses, end.first_pulse,

@@ -1,0 +1,346 @@
+"""Act as a source of events, timing or readings.
+
+A `Source` feeds `halvard send`, so the C++ source library does the packing, the resending and the
+switching between ingests, and the guarantees are the same.
+"""
+
+from __future__ import annotations
+
+import contextlib
+import json
+import math
+import operator
+import os
+import shutil
+import subprocess
+import threading
+import time
+from collections import deque
+from collections.abc import Callable
+from dataclasses import dataclass
+from types import TracebackType
+from typing import IO, Any, Literal, cast
+
+import numpy as np
+from numpy.typing import ArrayLike, NDArray
+
+__all__ = ["OpenPulse", "Outcome", "Source", "SourceError", "Standing"]
+
+MAX_BATCH_EVENTS = 4 << 20
+MAX_CURSOR_BYTES = 64 << 10
+
+
+class SourceError(Exception):
+    """The source could not join or go on, or something that it sent was not saved."""
+
+
+@dataclass(frozen=True)
+class OpenPulse:
+    """What is saved of a pulse that is not closed. `items` counts its readings."""
+
+    pulse: int
+    events: int
+    items: int
+
+
+@dataclass(frozen=True)
+class Standing:
+    """Where the source's stream stood when it joined. Pulses before `closed` are refused."""
+
+    closed: int
+    open: tuple[OpenPulse, ...]
+    cursor: str
+    closed_by: str
+
+
+@dataclass(frozen=True)
+class Outcome:
+    """What became of the batch with this number. One that is in doubt may be in the log."""
+
+    batch: int
+    fate: Literal["saved", "refused", "in_doubt"]
+    events: int
+    reason: str = ""
+
+
+def _whole(name: str, value: int, bits: int = 63) -> int:
+    number = operator.index(value)
+    if not 0 <= number < 1 << bits:
+        raise ValueError(f"{name} must be from 0 to {(1 << bits) - 1}, not {number}")
+    return number
+
+
+def _finite(name: str, value: float) -> float:
+    if not math.isfinite(value):
+        raise ValueError(f"{name} must be finite, not {value}")
+    return float(value)
+
+
+def _column(name: str, values: ArrayLike, dtype: str) -> NDArray[Any]:
+    """`values` as `dtype`, unless that would change one of them."""
+    array = np.asarray(values)
+    if array.ndim != 1:
+        raise ValueError(f"{name} must have one dimension, not {array.ndim}")
+    if array.size and array.dtype != dtype:
+        if array.dtype.kind not in "iu":
+            raise TypeError(f"{name} must be integers, not {array.dtype}")
+        limits = np.iinfo(np.dtype(dtype))
+        if int(array.min()) < limits.min or int(array.max()) > limits.max:
+            raise ValueError(f"{name} must be from {limits.min} to {limits.max}")
+    return np.ascontiguousarray(array, dtype=dtype)
+
+
+class Source:
+    """One life of the source `name` of `instrument`. Any thread may call any method.
+
+    Each method that sends returns the number of its last batch, and waits while the buffer is
+    full. A batch that is not saved makes the next call raise `SourceError`, unless `on_outcome`
+    is given; that is then called for every batch, in order, on a thread of the source's own.
+
+    Leaving a `with` block signs off. Leaving it by an exception only closes, so that windows wait
+    for the source's next life.
+
+    `cluster` is a `client.toml` (default: `$HALVARD_CLUSTER`), and `program` is `halvard` itself
+    (default: `$HALVARD`, or else the one on the PATH). For sensors, `follow_timing` has the library
+    stamp readings and send the watermarks. `timeout` is in seconds, for joining and for closing.
+    """
+
+    def __init__(
+        self,
+        instrument: str,
+        name: str,
+        *,
+        cluster: str | os.PathLike[str] | None = None,
+        follow_timing: bool = True,
+        on_outcome: Callable[[Outcome], None] | None = None,
+        timeout: float = 30,
+        program: str | os.PathLike[str] | None = None,
+    ) -> None:
+        found = shutil.which(program or os.environ.get("HALVARD", "halvard"))
+        if found is None:
+            raise SourceError("cannot find the halvard program: put it on the PATH or set HALVARD")
+        words = [os.fspath(found), "send", f"--wait={math.ceil(timeout)}"]
+        words += [] if follow_timing else ["--own-watermarks"]
+        words += [] if cluster is None else [f"--cluster={os.fspath(cluster)}"]
+        # In a session of its own, so that Ctrl-C does not end it before it has saved its buffer.
+        self._process = subprocess.Popen(
+            [*words, "--", instrument, name],
+            stdin=subprocess.PIPE,
+            stdout=subprocess.PIPE,
+            stderr=subprocess.DEVNULL,
+            start_new_session=True,
+        )
+        self._input = cast(IO[bytes], self._process.stdin)
+        self._output = cast(IO[bytes], self._process.stdout)
+        self._timeout = timeout
+        self._on_outcome = on_outcome
+        self._sending = threading.RLock()
+        self._changed = threading.Condition()
+        self._unsettled: deque[int] = deque()
+        self._settled = 0
+        self._untold: BaseException | None = None
+        self._ended: str | None = None
+        self._closing = False
+        self.saved_events = 0
+        self.lost_events = 0
+        self.standing = self._join()
+        self._listener = threading.Thread(target=self._listen, daemon=True)
+        self._listener.start()
+
+    def send_events(
+        self,
+        pulse: int,
+        pixels: ArrayLike | None,
+        tofs_ns: ArrayLike,
+        *,
+        last: bool = False,
+        cursor: str | None = None,
+    ) -> int:
+        """Sends events of one pulse. A monitor has no `pixels`. `last` also closes the pulse.
+
+        `cursor` is saved in one step with the events (with the last 4 M of them, if there are
+        more), and comes back in the next life's `standing`.
+        """
+        pulse = _whole("pulse", pulse)
+        columns = [_column("tofs_ns", tofs_ns, "<i4")]
+        count = len(columns[0])
+        if pixels is not None:
+            columns.insert(0, _column("pixels", pixels, "<u4"))
+            if len(columns[0]) != count:
+                raise ValueError(f"there are {len(columns[0])} pixels but {count} times of flight")
+        ending = self._ending(pulse if last else None, cursor)
+        with self._sending:
+            for first in range(0, max(count, 1), MAX_BATCH_EVENTS):
+                parts = [column[first : first + MAX_BATCH_EVENTS] for column in columns]
+                header = {"pulse": pulse, "events": len(parts[0]), "pixels": pixels is not None}
+                final = first + MAX_BATCH_EVENTS >= count
+                number = self._send(header | ending if final else header, *parts)
+        return number
+
+    def send_pulse(
+        self,
+        pulse: int,
+        *,
+        time_ns: int | None = None,
+        charge_uah: float = 0,
+        veto_bits: int = 0,
+        jump: bool = False,
+        cursor: str | None = None,
+    ) -> int:
+        """Declares and closes a pulse, by default at this moment. A leap in IDs needs `jump`."""
+        info = {
+            "pulse": _whole("pulse", pulse),
+            "time_ns": time.time_ns() if time_ns is None else _whole("time_ns", time_ns),
+            "charge_uah": _finite("charge_uah", charge_uah),
+            "veto_bits": _whole("veto_bits", veto_bits, 32),
+        }
+        return self._send({"pulses": [info], "jump": bool(jump)} | self._ending(pulse, cursor))
+
+    def send_reading(
+        self,
+        name: str,
+        value: float,
+        *,
+        pulse: int | None = None,
+        time_ns: int | None = None,
+        cursor: str | None = None,
+    ) -> int:
+        """Sends a sensor's reading, by default for the pulse under way."""
+        reading = {
+            "name": str(name),
+            "value": _finite("value", value),
+            "pulse": _whole("pulse", pulse or 0),
+            "time_ns": _whole("time_ns", time_ns or 0),
+        }
+        return self._send({"readings": [reading]} | self._ending(None, cursor))
+
+    def close_through(self, pulse: int, *, jump: bool = False, cursor: str | None = None) -> int:
+        """Says that nothing more comes for `pulse` or any before it."""
+        return self._send({"jump": bool(jump)} | self._ending(pulse, cursor))
+
+    def flush(self, timeout: float | None = None) -> None:
+        """Waits for the outcome of every batch so far, or raises `TimeoutError`."""
+        with self._changed:
+            last = self._settled + len(self._unsettled)
+            done = self._changed.wait_for(lambda: self._settled >= last, timeout)
+            self._raise_untold()
+        if not done:
+            raise TimeoutError(f"the cluster has not acknowledged everything in {timeout} s")
+
+    def sign_off(self) -> None:
+        """Leaves, so that no window waits for this source any more, and closes."""
+        try:
+            self._send({"sign_off": True}, tell=False)
+        finally:
+            self.close()
+
+    def close(self) -> None:
+        """Waits for what is buffered, for at most `timeout`, and ends this life."""
+        self._closing = True
+        deadline = threading.Timer(self._timeout + 2, self._process.kill)
+        deadline.start()
+        try:
+            with self._sending, contextlib.suppress(BrokenPipeError):
+                self._input.close()
+            self._listener.join()
+        finally:
+            deadline.cancel()
+        with self._changed:
+            self._raise_untold()
+
+    def __enter__(self) -> Source:
+        return self
+
+    def __exit__(
+        self,
+        kind: type[BaseException] | None,
+        error: BaseException | None,
+        trace: TracebackType | None,
+    ) -> None:
+        if kind is None and not self._closing:
+            self.sign_off()
+        else:
+            self.close()
+
+    def _join(self) -> Standing:
+        line = json.loads(self._output.readline() or "{}")
+        if line.get("type") != "ready":
+            self._process.communicate()
+            raise SourceError(line.get("reason", self._exit_reason()))
+        pulses = tuple(OpenPulse(one["pulse"], one["events"], one["items"]) for one in line["open"])
+        return Standing(line["closed"], pulses, line["cursor"], line["closed_by"])
+
+    def _exit_reason(self) -> str:
+        status = self._process.wait()
+        return f"halvard send ended with status {status}" if status else "the source is closed"
+
+    @staticmethod
+    def _ending(through: int | None, cursor: str | None) -> dict[str, Any]:
+        ending: dict[str, Any] = {} if through is None else {"closed": _whole("pulse", through) + 1}
+        if cursor is not None:
+            if len(cursor.encode()) > MAX_CURSOR_BYTES:
+                raise ValueError(f"a cursor holds at most {MAX_CURSOR_BYTES} bytes")
+            ending["cursor"] = cursor
+        return ending
+
+    def _send(self, header: dict[str, Any], *columns: NDArray[Any], tell: bool = True) -> int:
+        line = json.dumps(header).encode() + b"\n"
+        with self._sending:
+            with self._changed:
+                if tell:
+                    self._raise_untold()
+                if self._ended is not None or self._input.closed:
+                    raise SourceError(self._ended or "the source is closed")
+                self._unsettled.append(header.get("events", 0))
+                number = self._settled + len(self._unsettled)
+            try:
+                self._input.writelines([line, *(column.data for column in columns)])
+                self._input.flush()
+            except BaseException as error:
+                # Part of a batch has gone out, so nothing can follow it.
+                with contextlib.suppress(OSError):
+                    self._input.close()
+                if not isinstance(error, BrokenPipeError):
+                    raise
+                self._listener.join()
+                raise SourceError(self._ended) from None
+        return number
+
+    def _raise_untold(self) -> None:
+        error, self._untold = self._untold, None
+        if error is not None:
+            raise error
+
+    def _listen(self) -> None:
+        reason = None
+        with self._output:
+            for line in (json.loads(text) for text in self._output if text.endswith(b"\n")):
+                if line["type"] == "failed":
+                    reason = line["reason"]
+                else:
+                    self._settle(line["type"], line.get("reason", ""))
+        exit_reason = self._exit_reason()
+        with self._changed:
+            self._ended = reason or exit_reason
+        while self._unsettled:
+            self._settle("in_doubt", self._ended)
+
+    def _settle(self, fate: Literal["saved", "refused", "in_doubt"], reason: str) -> None:
+        outcome = Outcome(self._settled + 1, fate, self._unsettled[0], reason)
+        error: BaseException | None = None
+        if self._on_outcome is not None:
+            try:
+                self._on_outcome(outcome)
+            except Exception as raised:  # noqa: BLE001 - the next call raises it
+                error = raised
+        elif fate != "saved":
+            error = SourceError(f"batch {outcome.batch} was not saved: {reason}")
+        with self._changed:
+            self._unsettled.popleft()
+            self._settled += 1
+            if fate == "saved":
+                self.saved_events += outcome.events
+            else:
+                self.lost_events += outcome.events
+            self._untold = self._untold or error
+            self._changed.notify_all()
