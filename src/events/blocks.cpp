@@ -7,6 +7,7 @@
 #include <algorithm>
 #include <bit>
 #include <limits>
+#include <utility>
 
 #include "base/check.hpp"
 #include "events/buffer.hpp"
@@ -141,44 +142,61 @@ uint8_t* pack_block(const uint32_t* pixels, const int32_t* tofs_ns, size_t event
   return out + header.bytes();
 }
 
-template <bool kSteps>
-void unpack_column(const uint8_t* from, size_t rows, Extent extent, uint32_t start, uint32_t* out) {
+/// Where `bits` is a constant and the caller's loop is unrolled, this is two to five instructions.
+HWY_INLINE void unpack_row(const uint8_t* from, size_t row, size_t bits, uint32_t base,
+                           uint32_t* out) {
   const Words tag;
-  static constexpr std::array<uint8_t, kRowBytes> kNoWords{};
-  if (extent.bits == 0) from = kNoWords.data();
-  const auto mask = hn::Set(tag, static_cast<uint32_t>((uint64_t{1} << extent.bits) - 1));
-  const size_t last_bit = std::max<size_t>(extent.bits, 1) - 1;
+  const auto* words = reinterpret_cast<const uint32_t*>(from + row * bits / 32 * kRowBytes);
+  const int shift = static_cast<int>(row * bits % 32);
+  const auto mask = hn::Set(tag, static_cast<uint32_t>((uint64_t{1} << bits) - 1));
   for (size_t lane = 0; lane < kLanes; lane += hn::Lanes(tag)) {
-    const uint8_t* words = from + lane * sizeof(uint32_t);
-    auto before = hn::Set(tag, start);
-    for (size_t row = 0, bit = 0; row < rows; ++row, bit += extent.bits) {
-      // For a value within one word these are the same word, and the mask drops the second copy.
-      const auto low =
-          hn::LoadU(tag, reinterpret_cast<const uint32_t*>(words + bit / 32 * kRowBytes));
-      const auto high = hn::LoadU(
-          tag, reinterpret_cast<const uint32_t*>(words + (bit + last_bit) / 32 * kRowBytes));
-      const int shift = static_cast<int>(bit % 32);
-      const auto joined =
-          hn::Or(hn::ShiftRightSame(low, shift), hn::ShiftLeftSame(high, -shift & 31));
-      auto value = hn::Add(hn::And(joined, mask), hn::Set(tag, extent.base));
-      if constexpr (kSteps) value = before = hn::Add(before, value);
-      hn::StoreU(value, tag, out + row * kLanes + lane);
+    auto value =
+        bits == 0 ? hn::Zero(tag) : hn::ShiftRightSame(hn::LoadU(tag, words + lane), shift);
+    if (shift + bits > 32) {
+      value = hn::Or(value, hn::ShiftLeftSame(hn::LoadU(tag, words + kLanes + lane), 32 - shift));
+    }
+    hn::StoreU(hn::Add(hn::And(value, mask), hn::Set(tag, base)), tag, out + row * kLanes + lane);
+  }
+}
+
+template <size_t kBits>
+void unpack_full_column(const uint8_t* HWY_RESTRICT from, uint32_t base,
+                        uint32_t* HWY_RESTRICT out) {
+#if HWY_TARGET == HWY_AVX2 || HWY_TARGET == HWY_AVX3 || HWY_TARGET == HWY_NEON
+#pragma GCC unroll 32
+#endif
+  for (size_t row = 0; row < kBlockEvents / kLanes; ++row) unpack_row(from, row, kBits, base, out);
+}
+
+template <size_t... kBits>
+constexpr auto full_column_unpackers(std::index_sequence<kBits...> /*widths*/) {
+  return std::array{&unpack_full_column<kBits>...};
+}
+
+void unpack_column(const uint8_t* from, size_t rows, Extent extent, uint32_t* out) {
+  static constexpr auto kUnpackers = full_column_unpackers(std::make_index_sequence<33>());
+  if (rows == kBlockEvents / kLanes) return kUnpackers[extent.bits](from, extent.base, out);
+  for (size_t row = 0; row < rows; ++row) unpack_row(from, row, extent.bits, extent.base, out);
+}
+
+void add_up_steps(uint32_t start, size_t rows, uint32_t* values) {
+  const Words tag;
+  for (size_t lane = 0; lane < kLanes; lane += hn::Lanes(tag)) {
+    auto sum = hn::Set(tag, start);
+    for (size_t at = lane; at < rows * kLanes; at += kLanes) {
+      sum = hn::Add(sum, hn::LoadU(tag, values + at));
+      hn::StoreU(sum, tag, values + at);
     }
   }
 }
 
 void unpack_block(const Header& header, const uint8_t* columns, Block& block) {
   const size_t rows = header.rows();
-  unpack_column<false>(columns, rows, {header.pixel_base, header.pixel_bits}, 0,
-                       block.pixels.data());
-  const uint8_t* times = columns + header.column_bytes(header.pixel_bits);
-  const Extent tof{header.tof_base, header.tof_bits};
-  auto* out = reinterpret_cast<uint32_t*>(block.tofs_ns.data());
-  if (header.layout == Layout::kSteps) {
-    unpack_column<true>(times, rows, tof, header.tof_start, out);
-  } else {
-    unpack_column<false>(times, rows, tof, 0, out);
-  }
+  auto* times = reinterpret_cast<uint32_t*>(block.tofs_ns.data());
+  unpack_column(columns, rows, {header.pixel_base, header.pixel_bits}, block.pixels.data());
+  unpack_column(columns + header.column_bytes(header.pixel_bits), rows,
+                {header.tof_base, header.tof_bits}, times);
+  if (header.layout == Layout::kSteps) add_up_steps(header.tof_start, rows, times);
   block.events = header.events();
 }
 
@@ -193,7 +211,7 @@ namespace {
 HWY_EXPORT(pack_block);
 HWY_EXPORT(unpack_block);
 
-std::optional<Header> header_of(std::span<const uint8_t> blocks) {
+HWY_INLINE std::optional<Header> header_of(std::span<const uint8_t> blocks) {
   if (blocks.size() < sizeof(Header)) return std::nullopt;
   const auto header = load_bytes<Header>(blocks.data());
   const bool sound = (header.layout == Layout::kTimes || header.layout == Layout::kSteps) &&
@@ -254,6 +272,9 @@ bool unpack_next(std::span<const uint8_t>& blocks, Block& block) {
   if (!header) return false;
   HWY_DYNAMIC_DISPATCH(unpack_block)(*header, blocks.data() + sizeof(Header), block);
   blocks = blocks.subspan(header->bytes());
+  // The next block arrives in the cache while the caller works on this one.
+  for (size_t at = 0; at < std::min(header->bytes(), blocks.size()); at += 64)
+    __builtin_prefetch(&blocks[at]);
   return true;
 }
 

@@ -10,7 +10,9 @@ namespace {
 using bins::kPageBins;
 
 /// From this many events a page, on average, the scratch array is quicker than sorting.
-constexpr size_t kDenseEvents = 256;
+constexpr size_t kDenseEvents = 512;
+/// Counting this many at once keeps the scratch array in the first-level cache while it is used.
+constexpr size_t kBatchEvents = 16'384;
 
 }  // namespace
 
@@ -21,7 +23,9 @@ void Collector::begin(size_t expected_events) {
   events_ = 0;
   dense_ = false;
   list_.clear();
+  batch_.clear();
   if (expected_events >= pages_ * kDenseEvents) use_scratch();
+  batching_ = dense_ && expected_events >= 4 * kBatchEvents;
 }
 
 void Collector::use_scratch() {
@@ -39,8 +43,18 @@ void Collector::count(std::span<const uint32_t> offsets) {
   }
 }
 
+void Collector::count_batch() {
+  count(batch_);
+  batch_.clear();
+}
+
 void Collector::add(std::span<const uint32_t> offsets) {
   events_ += offsets.size();
+  if (batching_) {
+    batch_.insert(batch_.end(), offsets.begin(), offsets.end());
+    if (batch_.size() >= kBatchEvents) count_batch();
+    return;
+  }
   if (dense_) return count(offsets);
   list_.insert(list_.end(), offsets.begin(), offsets.end());
   if (list_.size() < pages_ * kDenseEvents * 2) return;
@@ -77,6 +91,7 @@ void Collector::write_sparse_page(uint32_t page, std::span<const uint16_t> entri
 
 Bytes Collector::finish() {
   if (events_ == 0) return {};
+  count_batch();
   sort_list();
   bins::PageWriter writer(last_bytes_ + last_bytes_ / 8);
   bins::Carries& carries = bins::Carries::spare();

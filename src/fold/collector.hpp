@@ -28,6 +28,7 @@ class Collector {
  private:
   void use_scratch();
   void count(std::span<const uint32_t> offsets);
+  void count_batch();
   void sort_list();
   void write_sparse_page(uint32_t page, std::span<const uint16_t> entries,
                          bins::PageWriter& writer) const;
@@ -37,7 +38,9 @@ class Collector {
   uint64_t events_ = 0;
   size_t last_bytes_ = 0;
   bool dense_ = false;
+  bool batching_ = false;
   std::vector<uint8_t> scratch_;
+  std::vector<uint32_t> batch_;
   /// The events, or if dense, the bins whose scratch byte carried.
   std::vector<uint32_t> list_;
   /// The list as small entries in order of page, and where each page's end.

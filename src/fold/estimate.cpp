@@ -22,16 +22,6 @@ using Unsigned = hn::RebindToUnsigned<Floats>;
 /// The relative error of one rounding to single precision.
 constexpr float kRounding = 0x1p-24F;
 
-/// Scalar loads beat the gather instructions of AMD's cores, and of Intel's with current microcode.
-template <class T>
-HWY_INLINE void look_up(const std::vector<T>& table, const Hits& hits, EventArray<T>& out) {
-  const T* entries = table.data();
-  const size_t events = hits.events;
-#pragma GCC unroll 8
-  for (size_t at = 0; at < events; ++at) out[at] = entries[hits.slots[at]];
-  hn::StoreU(hn::Zero(hn::Rebind<T, Floats>()), hn::Rebind<T, Floats>(), &out[events]);
-}
-
 struct Place {
   hn::Vec<Floats> bins;
   hn::Vec<Floats> error;
@@ -57,6 +47,10 @@ HWY_INLINE Place logarithmic_place(hn::Vec<Floats> u, float bins_per_e) {
                            hn::Set(tag, (bins_per_e * 5 + 4) * kRounding))};
 }
 
+HWY_INLINE hn::Vec<Unsigned> truncated(hn::Vec<Floats> values) {
+  return hn::BitCast(Unsigned(), hn::ConvertTo(Signed(), values));
+}
+
 HWY_INLINE size_t append(hn::Vec<Unsigned> values, hn::Mask<Floats> wanted, uint32_t* out) {
   hn::StoreU(hn::Compress(values, hn::RebindMask(Unsigned(), wanted)), Unsigned(), out);
   return hn::CountTrue(Floats(), wanted);
@@ -65,11 +59,8 @@ HWY_INLINE size_t append(hn::Vec<Unsigned> values, hn::Mask<Floats> wanted, uint
 template <bool kLogarithmic>
 void estimate_on(const AxisModel& model, const Hits& hits, Estimates& estimates) {
   const Floats tag;
-  alignas(64) EventArray<float> scales;     // NOLINT(*-member-init)
-  alignas(64) EventArray<uint32_t> groups;  // NOLINT(*-member-init)
-  const bool groups_listed = !model.groups.empty();
-  look_up(model.scales, hits, scales);
-  if (groups_listed) look_up(model.groups, hits, groups);
+  const float* scales = model.scales.data();
+  const uint32_t* groups = model.groups.empty() ? nullptr : model.groups.data();
   const auto end = hn::Set(tag, static_cast<float>(model.bins));
   const auto bins = hn::Set(Unsigned(), model.bins);
   const auto origin = hn::Set(Unsigned(), model.origin);
@@ -78,10 +69,13 @@ void estimate_on(const AxisModel& model, const Hits& hits, Estimates& estimates)
   const float constant = kLogarithmic ? model.bins_per_e : model.shift;
   const bool divides = model.divides;
   const size_t events = hits.events;
+  const auto present = hn::Set(Unsigned(), events);
+  auto position = hn::Iota(Unsigned(), 0);
   size_t binned = 0;
   size_t doubtful = 0;
   for (size_t at = 0; at < events; at += hn::Lanes(tag)) {
-    const auto scale = hn::Load(tag, &scales[at]);
+    const auto slot = hn::BitCast(Signed(), hn::Load(Unsigned(), &hits.slots[at]));
+    const auto scale = hn::GatherIndex(tag, scales, slot);
     const auto time = hn::ConvertTo(tag, hn::Load(Signed(), &hits.tofs_ns[at]));
     const auto u = divides ? hn::Div(scale, time) : hn::Mul(scale, time);
     const Place place = kLogarithmic ? logarithmic_place(u, constant) : linear_place(u, constant);
@@ -89,24 +83,21 @@ void estimate_on(const AxisModel& model, const Hits& hits, Estimates& estimates)
     const auto least = hn::Sub(place.bins, place.error);
     const auto most = hn::Add(place.bins, place.error);
     const auto off_axis = hn::Or(hn::Lt(most, hn::Zero(tag)), hn::Gt(least, end));
-    const auto covered = hn::And(hn::Eq(scale, scale), hn::FirstN(tag, events - at));
+    const auto covered =
+        hn::And(hn::Eq(scale, scale), hn::RebindMask(tag, hn::Lt(position, present)));
     const auto candidate = hn::AndNot(off_axis, covered);
     const auto bin = hn::Floor(most);
     const auto sure = hn::And(candidate, hn::Gt(least, bin));
 
-    const auto slot =
-        hn::ConvertTo(tag, hn::BitCast(Signed(), hn::Load(Unsigned(), &hits.slots[at])));
     const auto group =
-        groups_listed
-            ? hn::Load(Unsigned(), &groups[at])
-            : hn::BitCast(Unsigned(), hn::ConvertTo(Signed(), hn::Add(hn::Mul(slot, group_slope),
-                                                                      group_start)));
-    const auto within =
-        hn::BitCast(Unsigned(), hn::ConvertTo(Signed(), hn::IfThenElseZero(sure, bin)));
-    binned += append(hn::Add(hn::Add(hn::Mul(group, bins), origin), within), sure,
-                     &estimates.results[binned]);
-    doubtful +=
-        append(hn::Iota(Unsigned(), at), hn::AndNot(sure, candidate), &estimates.doubts[doubtful]);
+        groups != nullptr
+            ? hn::GatherIndex(Unsigned(), groups, slot)
+            : truncated(hn::Add(hn::Mul(hn::ConvertTo(tag, slot), group_slope), group_start));
+    const auto result =
+        hn::Add(hn::Add(hn::Mul(group, bins), origin), truncated(hn::IfThenElseZero(sure, bin)));
+    binned += append(result, sure, &estimates.results[binned]);
+    doubtful += append(position, hn::AndNot(sure, candidate), &estimates.doubts[doubtful]);
+    position = hn::Add(position, hn::Set(Unsigned(), hn::Lanes(tag)));
   }
   estimates.binned = binned;
   estimates.doubtful = doubtful;

@@ -34,6 +34,21 @@ void compare_ids(std::span<const Locator::Segment> segments, events::Block& bloc
   }
 }
 
+/// The usual case: a whole block in which every id lies in `segment`. Otherwise returns false.
+bool keep_all(Locator::Segment segment, const events::Block& block, Hits& hits) {
+  const Tag tag;
+  auto furthest = hn::Zero(tag);
+  for (size_t at = 0; at < events::kBlockEvents; at += hn::Lanes(tag)) {
+    const auto steps = hn::Sub(hn::Load(tag, &block.pixels[at]), hn::Set(tag, segment.ids.first));
+    furthest = hn::Max(furthest, steps);
+    hn::Store(hn::Add(steps, hn::Set(tag, segment.first_slot)), tag, &hits.slots[at]);
+    const hn::RebindToSigned<Tag> times;
+    hn::Store(hn::Load(times, &block.tofs_ns[at]), times, &hits.tofs_ns[at]);
+  }
+  hits.events = events::kBlockEvents;
+  return hn::AllFalse(tag, hn::Gt(furthest, hn::Set(tag, segment.ids.last - segment.ids.first)));
+}
+
 /// Copies the events that have a slot, and returns how many of the others are masked.
 size_t keep_hits(const events::Block& block, Hits& hits) {
   const Tag tag;
@@ -59,6 +74,7 @@ size_t keep_hits(const events::Block& block, Hits& hits) {
     hn::StoreU(times, tag, kept_tofs + kept);
     kept += count;
   }
+  hn::StoreU(hn::Zero(tag), tag, &hits.slots[kept]);
   hits.events = kept;
   return masked;
 }
@@ -72,6 +88,7 @@ namespace halvard {
 namespace {
 
 HWY_EXPORT(compare_ids);
+HWY_EXPORT(keep_all);
 HWY_EXPORT(keep_hits);
 
 /// Up to this many segments, trying them all is quicker than a table.
@@ -135,6 +152,11 @@ uint32_t Locator::search(uint32_t id) const {
 }
 
 void Locator::locate(events::Block& block, Hits& hits, Tallies& tallies) const {
+  if (segments_.size() == 1 && segments_[0].first_slot != kMasked &&
+      block.events == events::kBlockEvents &&
+      HWY_DYNAMIC_DISPATCH(keep_all)(segments_[0], block, hits)) {
+    return;
+  }
   const std::span<uint32_t> ids = std::span(block.pixels).first(block.events);
   if (is_monitor_) {
     std::ranges::fill(ids, 0);

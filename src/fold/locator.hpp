@@ -18,6 +18,7 @@ using EventArray = std::array<T, events::kBlockEvents + kEventLanes>;
 /// A block's events that are neither unknown nor masked.
 struct Hits {
   /// A slot is a pixel's image bin less its source's origin. A monitor has only slot 0.
+  /// A last, partial vector is filled with zeros.
   alignas(64) EventArray<uint32_t> slots{};
   alignas(64) EventArray<int32_t> tofs_ns{};
   size_t events = 0;

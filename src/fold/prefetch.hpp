@@ -2,6 +2,7 @@
 
 #include <cstddef>
 #include <span>
+#include <tuple>
 
 namespace halvard {
 
@@ -9,7 +10,8 @@ namespace halvard {
 /// Asking for them in order is several times quicker than missing them at random.
 inline void prefetch(std::span<const std::byte> memory) {
   constexpr size_t kLineBytes = 64;
-  for (size_t at = 0; at < memory.size(); at += kLineBytes) __builtin_prefetch(&memory[at], 0, 2);
+  for (size_t at = 0; at < memory.size(); at += kLineBytes)
+    std::ignore = std::byte(static_cast<const volatile std::byte&>(memory[at]));
 }
 
 }  // namespace halvard

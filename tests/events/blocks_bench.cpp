@@ -1,0 +1,53 @@
+// One bank's pulses of the reference job, as they come (0) and in time order (1).
+// Run from the repository's root.
+
+#include <benchmark/benchmark.h>
+
+#include <algorithm>
+
+#include "events/blocks.hpp"
+#include "fold/traffic.hpp"
+#include "instrument/load.hpp"
+
+namespace halvard::events {
+namespace {
+
+constexpr int64_t kEvents = 83'333;
+
+fold_testing::PulseEvents pulse_for(const benchmark::State& state) {
+  const Instrument powder = load_instruments("examples/powder.toml").front();
+  fold_testing::PulseEvents pulse = fold_testing::Traffic(powder, 7).pulse(kEvents);
+  if (state.range(0) == 1) std::ranges::sort(pulse.tofs_ns);
+  return pulse;
+}
+
+void packing(benchmark::State& state) {
+  const fold_testing::PulseEvents pulse = pulse_for(state);
+  Bytes blocks;
+  for ([[maybe_unused]] auto _ : state) blocks = pack(pulse.pixels, pulse.tofs_ns);
+  state.SetItemsProcessed(state.iterations() * kEvents);
+  state.counters["bytes_per_event"] = static_cast<double>(blocks.size()) / kEvents;
+}
+BENCHMARK(packing)->Arg(0)->Arg(1);
+
+void unpacking(benchmark::State& state) {
+  const Bytes blocks = fold_testing::packed({pulse_for(state)}).front().blocks;
+  Block block;
+  for ([[maybe_unused]] auto _ : state) {
+    for (auto rest = blocks.span(); unpack_next(rest, block);) benchmark::DoNotOptimize(block);
+  }
+  state.SetItemsProcessed(state.iterations() * kEvents);
+}
+BENCHMARK(unpacking)->Arg(0)->Arg(1);
+
+void indexing(benchmark::State& state) {
+  const Bytes blocks = fold_testing::packed({pulse_for(state)}).front().blocks;
+  for ([[maybe_unused]] auto _ : state) benchmark::DoNotOptimize(index_blocks(blocks.span()));
+  state.SetItemsProcessed(state.iterations() * kEvents);
+}
+BENCHMARK(indexing)->Arg(0);
+
+}  // namespace
+}  // namespace halvard::events
+
+BENCHMARK_MAIN();

@@ -1,0 +1,92 @@
+#include <gmock/gmock.h>
+#include <unistd.h>
+
+#include <fstream>
+
+#include "base/error.hpp"
+#include "instrument/geometry.hpp"
+#include "instrument/load.hpp"
+#include "instrument/strict_table.hpp"
+
+namespace halvard {
+namespace {
+
+using ::testing::ElementsAre;
+using ::testing::HasSubstr;
+using ::testing::ThrowsMessage;
+
+class PixelFile : public ::testing::Test {
+ protected:
+  void SetUp() override { std::filesystem::create_directories(folder_); }
+  void TearDown() override { std::filesystem::remove_all(folder_); }
+
+  std::filesystem::path write(std::string_view key, std::string_view table) {
+    std::ofstream(folder_ / "pixels.csv") << table;
+    std::ofstream(folder_ / "a.toml")
+        << "[[instrument]]\nname = 'a'\npulse_hz = 10\nmoderator_distance = 16\n"
+        << "[[instrument.bank]]\nname = 'b'\nwidth = 2\nheight = 1\nfirst_id = 7\n"
+        << key << " = 'pixels.csv'\n";
+    return folder_ / "a.toml";
+  }
+
+  static std::vector<double> difc_of(const Instrument& instrument) {
+    const BankGeometry geometry(instrument, 0);
+    return {geometry.at(0).difc, geometry.at(1).difc};
+  }
+
+  std::vector<double> difc_from(std::string_view key, std::string_view table) {
+    return difc_of(load_instruments(write(key, table)).front());
+  }
+
+  std::filesystem::path folder_ =
+      std::filesystem::temp_directory_path() / fmt::format("halvard-pixels-{}", getpid());
+};
+
+TEST_F(PixelFile, ReadsAlikeHoweverItWasSaved) {
+  for (const char* table : {
+           "id,difc\n7,1500.5\n8,2000\n",
+           "\xEF\xBB\xBF\"ID\",\"DIFC\"\r\n\"8\",\"2000\"\r\n\r\n,\r\n\"7\",\"1500.5\"",
+           "Calibration of May\n\nDetector ID;DIFC (µs/Å);note\n7;1500,5;\"a;b\"\n8;2000;\n",
+           "# detid difc difa tzero\n-1 0 0 0\n7.0e+00   1.5005e+03 0 0\n8 2000 0 0\n9 1 0 0\n",
+           "difc\tpixel\t\n 1500.5 \t7\t\n# checked\n+2000\t8\t\n",
+       }) {
+    EXPECT_THAT(difc_from("difc_file", table), ElementsAre(1500.5, 2000)) << table;
+  }
+}
+
+TEST_F(PixelFile, AnglesAndPlacesGiveTheSameDifc) {
+  const auto near = ::testing::DoubleNear(7149.653214, 1e-5);
+  EXPECT_THAT(difc_from("position_file", "id,l2,two_theta\n7,4,90\n8,4,-90"),
+              ElementsAre(near, near));
+  EXPECT_THAT(difc_from("position_file", "id,x [m],y,z\n7,4,0,0\n8,0,4,0"),
+              ElementsAre(near, near));
+}
+
+TEST_F(PixelFile, WhatIsWrongOrAmbiguousIsNamed) {
+  const std::vector<std::pair<std::string, std::string>> cases{
+      {"7,1\n8,2\n", "found no row of headings with 'id'"},
+      {"id,difc\n7,1\n", "no row for pixel 8 of bank 'b'"},
+      {"id,difc\n7,1\n7,2\n", ":3: pixel 7 has a second row"},
+      {"id,difc\n7,1\n8,\n", ":3: 'difc' has no value"},
+      {"id,difc\n7,n/a\n", ":2: 'difc' must be a plain number"},
+      {"id,difc\n7,1500,5\n", ":2: this row has 3 values for 2 headings"},
+      {"id;difc\n7;1,500\n8;2,000\n", ":2: the comma in '1,500' may mark decimals or thousands"},
+      {"id;difc\n7;999.5\n8;2,000\n", ":3: '2,000' has ','"},
+      {"id,difc,tzero\n7,1,0.4\n", ":2: DIFA and TZERO must be 0"},
+      {"id,difc (ns/A)\n7,1\n", ":1: 'difc (ns/A)' must be in us/angstrom"},
+  };
+  for (const auto& item : cases) {
+    EXPECT_THAT([&] { difc_from("difc_file", item.first); },
+                ThrowsMessage<Error>(HasSubstr(item.second)));
+  }
+}
+
+TEST_F(PixelFile, AKeptCopyIgnoresLaterEdits) {
+  toml::table facility = parse_toml_file(write("difc_file", "id,difc\n7,1\n8,2\n"));
+  keep_pixel_files(facility, folder_ / "kept");
+  write("difc_file", "id,difc\n7,3\n8,4\n");
+  EXPECT_THAT(difc_of(load_instrument(*facility["instrument"][0].as_table())), ElementsAre(1, 2));
+}
+
+}  // namespace
+}  // namespace halvard
