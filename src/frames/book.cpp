@@ -23,7 +23,8 @@ void add(Exposure& exposure, const Exposure& more) {
 /// A window's pulses count with its first frame, and its events as they are covered.
 Exposure added_by(const Commit& commit, const Window& window, bool first) {
   Exposure added;
-  for (const Coverage& cover : commit.covers) grown_to(added.tallies, cover.source) += cover.tallies;
+  for (const Coverage& cover : commit.covers)
+    grown_to(added.tallies, cover.source) += cover.tallies;
   if (!first) return added;
   for (const PulseInfo& pulse : window.pulses) {
     ++added.pulses;
@@ -35,8 +36,8 @@ Exposure added_by(const Commit& commit, const Window& window, bool first) {
 }
 
 HistogramSpan* span_of(RunSummary& run, HistogramId id) {
-  const auto found = std::ranges::find(run.histograms, id,
-                                       [](const HistogramSpan& span) { return span.spec.id; });
+  const auto found =
+      std::ranges::find(run.histograms, id, [](const HistogramSpan& span) { return span.spec.id; });
   return found == run.histograms.end() ? nullptr : &*found;
 }
 
@@ -86,7 +87,8 @@ void apply_frame(Book& book, const Commit& commit, const Frame& frame) {
   const Exposure added = added_by(commit, window, first);
   add(run.exposure, added);
   for (HistogramSpan& span : run.histograms) {
-    if (window.begin < span.end) add(window.begin < span.begin ? span.earlier : span.exposure, added);
+    if (window.begin < span.end)
+      add(window.begin < span.begin ? span.earlier : span.exposure, added);
   }
 }
 

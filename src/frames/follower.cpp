@@ -6,6 +6,9 @@ namespace halvard {
 namespace {
 
 constexpr uint32_t kCheckpointFormat = 1;
+/// The log nodes may not have answered in time at the start. A replay from the very first commit
+/// could take hours, so it looks for a checkpoint again after this many.
+constexpr uint64_t kLookAgainAfter = 512;
 
 struct Checkpoint {
   uint32_t format = kCheckpointFormat;
@@ -34,21 +37,24 @@ const Totals* Follower::totals(RunId run) const {
 void Follower::restore(uint64_t at_most) {
   restoring_ = blobs_.get(blob_name(instrument_), at_most, [this](std::optional<blobs::Blob> blob) {
     if (!blob || blob->version == 0) return follow();
+    found_checkpoint_ = true;
+    if (reader_ && blob->version < book_.next.value + kLookAgainAfter) return;
     std::optional<Checkpoint> saved = decode<Checkpoint>(blob->data);
+    std::map<RunId, Totals> totals;
     const bool usable = saved && saved->format <= kCheckpointFormat &&
-                        std::ranges::all_of(saved->totals, [this](const auto& run) {
-                          return totals_[run.first].add(run.second);
+                        std::ranges::all_of(saved->totals, [&](const auto& run) {
+                          return totals[run.first].add(run.second);
                         });
-    if (!usable) {
-      totals_.clear();
-      return restore(blob->version - 1);
-    }
+    if (!usable) return restore(blob->version - 1);
+    reader_.reset();
+    totals_ = std::move(totals);
     book_ = std::move(saved->book);
     follow();
   });
 }
 
 void Follower::follow() {
+  if (reader_) return;
   reader_ = log_.read({instrument_.frame_stream(), book_.next, {.whole = true}},
                       [this](const log::Delivery& entry) { apply(entry); });
 }
@@ -72,6 +78,7 @@ void Follower::apply(const log::Delivery& entry) {
   }
   if (commit->retired) totals_.erase(commit->retired->plan.id);
   book_.apply(*commit);
+  if (!found_checkpoint_ && book_.next.value % kLookAgainAfter == 0) restore(Offset::max().value);
   if (events_.on_applied) events_.on_applied(*commit, *body);
 }
 

@@ -44,6 +44,7 @@ class Follower {
   Book book_;
   std::map<RunId, Totals> totals_;
   std::unique_ptr<log::Reader> reader_;
+  bool found_checkpoint_ = false;
   Pending restoring_;
   Pending saving_;
 };

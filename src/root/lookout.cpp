@@ -30,15 +30,15 @@ Lookout::Lookout(Context& context, uint32_t index, Duration reluctance,
     if (other == index) continue;
     connect(peers_.emplace_back(Peer{address_in(instrument.name, process_name("root", other))}));
   }
-  timing_ = read_records(
-      *context.log, {instrument.stream_of(kTimingSource), Pulse::max(), {}, true},
-      [this](Offset /*offset*/, const Record& record, const auto& /*parts*/) {
-        if (record.windows.empty() || record.windows.back().end <= published_) return;
-        if (owed_.size() >= kMaxOwed) owed_.pop_back();
-        owed_.emplace_back(record.windows.back().end,
-                           context_.env.now() + context_.instrument.close_delay);
-        arm();
-      });
+  timing_ =
+      read_records(*context.log, {instrument.stream_of(kTimingSource), Pulse::max(), {}, true},
+                   [this](Offset /*offset*/, const Record& record, const auto& /*parts*/) {
+                     if (record.windows.empty() || record.windows.back().end <= published_) return;
+                     if (owed_.size() >= kMaxOwed) owed_.pop_back();
+                     owed_.emplace_back(record.windows.back().end,
+                                        context_.env.now() + context_.instrument.close_delay);
+                     arm();
+                   });
   arm();
 }
 

@@ -3,8 +3,8 @@
 #include <deque>
 
 #include "runtime/patience.hpp"
-#include "windows/record_reader.hpp"
 #include "windows/context.hpp"
+#include "windows/record_reader.hpp"
 
 namespace halvard::root {
 

@@ -71,7 +71,8 @@ void RunSteward::enforce_presets() {
     if (!goes_on || !has_reached_preset(context_.instrument, run)) continue;
     stopping_ = commands_->send({.kind = Command::Kind::kStopRun, .by = "preset", .run = id},
                                 [this](const CommandReply& /*reply*/) {
-                                  stopping_ = context_.env.after(kRetryDelay, [this] { advance(); });
+                                  stopping_ =
+                                      context_.env.after(kRetryDelay, [this] { advance(); });
                                 });
     return;
   }

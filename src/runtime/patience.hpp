@@ -7,8 +7,8 @@
 namespace halvard {
 
 /// How long to wait for a peer before acting without it. It follows the delays that turned out to
-/// be harmless, quickly upward and slowly downward, so that one setting suits a fast machine, a slow
-/// network and an overload.
+/// be harmless, quickly upward and slowly downward, so that one setting suits a fast machine, a
+/// slow network and an overload.
 class Patience {
  public:
   Patience(Duration least, Duration most) : least_(least), most_(most) {}

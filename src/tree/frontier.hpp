@@ -45,7 +45,8 @@ class Frontier {
 
   Pulse of(Share share) const { return next_.at(share); }
   Pulse lowest() const {
-    return std::ranges::min_element(next_, {}, [](const auto& item) { return item.second; })->second;
+    return std::ranges::min_element(next_, {}, [](const auto& item) { return item.second; })
+        ->second;
   }
   size_t count_at(Pulse pulse) const {
     return std::ranges::count(next_, pulse, [](const auto& item) { return item.second; });

@@ -16,7 +16,8 @@ uint32_t home_at(const Instrument& instrument, Level level, const ShareSet& set,
 
 /// First a child that has the same source, and so its tables at hand. Then children far away, which
 /// are less likely to share the failed one's machine, and then everyone else.
-std::vector<uint32_t> order_of_trying(uint32_t home, uint32_t first, uint32_t last, uint32_t total) {
+std::vector<uint32_t> order_of_trying(uint32_t home, uint32_t first, uint32_t last,
+                                      uint32_t total) {
   std::vector<uint32_t> order{home};
   const auto add = [&](uint32_t child) {
     if (std::ranges::find(order, child % total) == order.end()) order.push_back(child % total);

@@ -86,8 +86,8 @@ void Assembler::move_pulse(Pulse pulse, PulseData& data, WindowInput& input) {
 }
 
 void Assembler::throttle() {
-  const bool full = buffered_bytes_ > kMaxBufferedBytes ||
-                    pulses_.size() + barriers_.size() > kMaxBufferedPulses;
+  const bool full =
+      buffered_bytes_ > kMaxBufferedBytes || pulses_.size() + barriers_.size() > kMaxBufferedPulses;
   const bool needed = timing_.front() != nullptr && !has_closed(timing_.front()->window);
   if (paused_ == (full && !needed)) return;
   paused_ = !paused_;

@@ -62,8 +62,8 @@ void Keeper::snapshot(const ResumePoint& barrier) {
   auto encode_it = [data, barrier, run = run_, totals = std::make_shared<Totals>(live_.totals)] {
     *data = encode(Snapshot{.run = run, .resume = barrier, .totals = totals->to_counts()});
   };
-  saving_ = env.after(stagger_,
-                      [this, &env, encode_it, put] { saving_ = env.offload(encode_it, put); });
+  saving_ =
+      env.after(stagger_, [this, &env, encode_it, put] { saving_ = env.offload(encode_it, put); });
 }
 
 std::optional<Counts> Keeper::find(const tree::SumRequest& request) const {

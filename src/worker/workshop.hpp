@@ -26,7 +26,10 @@ class Workshop {
  private:
   struct Tables {
     Tables(const Instrument& instrument, SourceIndex from, Settings used, HistogramId single)
-        : source(from), settings(std::move(used)), only(single), folder(instrument, from, settings) {}
+        : source(from),
+          settings(std::move(used)),
+          only(single),
+          folder(instrument, from, settings) {}
 
     SourceIndex source;
     Settings settings;

@@ -1,8 +1,10 @@
 #include "system/cluster.hpp"
 
+#include "archive/archiver.hpp"
 #include "ingest/ingest.hpp"
 #include "instrument/names.hpp"
 #include "root/root.hpp"
+#include "store/memory_file_system.hpp"
 #include "tree/merger.hpp"
 #include "tree/node.hpp"
 #include "worker/worker.hpp"
@@ -30,7 +32,7 @@ Cluster::Cluster(uint64_t seed, size_t pulse_count)
       script_(make_script(instrument_, random_, pulse_count)),
       receipts_(instrument_.sources.size()),
       world_(seed),
-      logs_(world_, 3 + random_() % 2),
+      logs_(world_, 3 + random_() % 2, {"archiver-0"}),
       operator_(world_.add_client("operator")),
       commands_(make_command_client(operator_, ingest_addresses(instrument_))) {
   processes_["log"] = logs_.roster().logs;
@@ -39,6 +41,7 @@ Cluster::Cluster(uint64_t seed, size_t pulse_count)
       return std::shared_ptr<Role>(make_ingest(env, instrument_, logs_.roster()));
     });
   }
+  add_archiver();
   add_tree();
   add_sources();
   add_viewer("gateway-0");
@@ -51,6 +54,22 @@ void Cluster::add_role(const std::string& role, const std::string& name, uint32_
              [this, index](Env& env) {
                return std::make_shared<RoleType>(env, instrument_, logs_.roster(), index);
              });
+}
+
+// Each life of the archiver finds its disk as a power cut would have left it. The log keeps so
+// little of what is archived that recoveries often have to read the archive.
+void Cluster::add_archiver() {
+  world_.add(
+      processes_["archiver"].emplace_back("archiver-0"),
+      [this, kept = uint64_t{1} << (12 + random_() % 10),
+       disk = std::make_shared<sim::MemoryFileSystem>()](Env& env) mutable {
+        disk = disk->after_power_cut(env.random());
+        return std::shared_ptr<Role>(archive::make_archiver(env, {.directory = "archive",
+                                                                  .instruments = {instrument_},
+                                                                  .roster = logs_.roster(),
+                                                                  .kept_in_log_bytes = kept,
+                                                                  .file_system = disk}));
+      });
 }
 
 void Cluster::add_tree() {

@@ -42,6 +42,7 @@ class Cluster {
 
   template <class RoleType>
   void add_role(const std::string& role, const std::string& name, uint32_t index);
+  void add_archiver();
   void add_tree();
   void add_sources();
   void add_viewer(const Address& address);

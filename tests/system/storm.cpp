@@ -159,9 +159,7 @@ class Storm {
   std::shared_ptr<bool> healed_ = std::make_shared<bool>(false);
 };
 
-}  // namespace
-
-StormOutcome run_storm(uint64_t seed, bool trace) {
+StormOutcome weather(uint64_t seed, bool trace) {
   StormOutcome outcome;
   Cluster cluster(seed, kPulses);
   if (!cluster.start()) return {.violations = {"the cluster did not start"}};
@@ -183,6 +181,16 @@ StormOutcome run_storm(uint64_t seed, bool trace) {
   if (trace) cluster.print_reports();
   outcome.fingerprint = cluster.world().fingerprint();
   return outcome;
+}
+
+}  // namespace
+
+StormOutcome run_storm(uint64_t seed, bool trace) {
+  try {
+    return weather(seed, trace);
+  } catch (const std::exception& error) {
+    return {.violations = {fmt::format("a role failed: {}", error.what())}};
+  }
 }
 
 }  // namespace halvard::system

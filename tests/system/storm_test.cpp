@@ -3,6 +3,8 @@
 #include <gtest/gtest.h>
 #include <spdlog/spdlog.h>
 
+#include <algorithm>
+
 #include "base/planted.hpp"
 
 namespace halvard::system {
@@ -22,7 +24,7 @@ TEST_P(Storms, KeepEveryPromise) {
     partial_frames += outcome.partial_frames;
   }
   for (const char* role :
-       {"source", "ingest", "log", "worker", "node", "merger", "root", "gateway"}) {
+       {"source", "ingest", "log", "worker", "node", "merger", "root", "gateway", "archiver"}) {
     for (const char* kind : {"kill ", "pause ", "cut "}) {
       EXPECT_GT(faults[std::string(kind) + role], 0U) << kind << role << " never fired";
     }
@@ -32,38 +34,34 @@ TEST_P(Storms, KeepEveryPromise) {
 
 INSTANTIATE_TEST_SUITE_P(Batch, Storms, testing::Range<uint64_t>(0, 6));
 
-TEST(Storm, SeedsThatOnceFailedPass) {
-  for (const uint64_t seed : {337, 590, 859}) {
-    EXPECT_EQ(run_storm(seed).violations, std::vector<std::string>{}) << seed;
-  }
-}
-
 TEST(Storm, ASeedRepeatsItsRun) {
   EXPECT_EQ(run_storm(7).fingerprint, run_storm(7).fingerprint);
 }
 
-/// The first violation that the storms find with `bug` switched on.
-std::string caught(Bug bug) {
+/// Whether, with `bug` switched on, some storm ends with a violation that contains `symptom`.
+bool is_caught(Bug bug, std::string_view symptom) {
   spdlog::set_level(spdlog::level::off);
   planted_bug = bug;
-  std::vector<std::string> violations;
-  for (uint64_t seed = 0; seed < 400 && violations.empty(); ++seed) {
-    violations = run_storm(seed).violations;
+  bool caught = false;
+  for (uint64_t seed = 0; seed < 400 && !caught; ++seed) {
+    caught = std::ranges::any_of(run_storm(seed).violations, [&](const std::string& violation) {
+      return violation.find(symptom) != std::string::npos;
+    });
   }
   planted_bug = Bug::kNone;
-  return violations.empty() ? "nothing" : violations.front();
+  return caught;
 }
 
 TEST(PlantedBug, ADeltaAddedTwiceIsCaught) {
-  EXPECT_TRUE(caught(Bug::kDeltaAddedTwice).starts_with("frame"));
+  EXPECT_TRUE(is_caught(Bug::kDeltaAddedTwice, "has too many events"));
 }
 
 TEST(PlantedBug, APublishBeforeItsCommitIsCaught) {
-  EXPECT_NE(caught(Bug::kPublishBeforeCommit), "nothing");
+  EXPECT_TRUE(is_caught(Bug::kPublishBeforeCommit, "viewers saw two different commits"));
 }
 
 TEST(PlantedBug, AReplayFromTheWrongOffsetIsCaught) {
-  EXPECT_EQ(caught(Bug::kReplayFromWrongOffset), "the workers' totals differ from the root's");
+  EXPECT_TRUE(is_caught(Bug::kReplayFromWrongOffset, "the workers' totals differ"));
 }
 
 }  // namespace

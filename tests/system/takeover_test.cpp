@@ -101,5 +101,16 @@ TEST(WithoutStandIns, APausedWorkerAloneIsNamedWhileFramesGoOn) {
   EXPECT_LE(to_seconds(cost.longest_gap), 0.2);
 }
 
+TEST(WithoutStandIns, ARunIsAuditedThoughANodeIsGone) {
+  Cluster cluster(seeds_with(false, 1).front(), kPulses);
+  ASSERT_TRUE(cluster.start());
+  sim::World& world = cluster.world();
+  cluster.command({.kind = Command::Kind::kStartRun});
+  world.run_for(6s);
+  world.kill("sim/node-01");
+  EXPECT_TRUE(cluster.finish(30s));
+  EXPECT_EQ(cluster.verdict(), std::vector<std::string>{});
+}
+
 }  // namespace
 }  // namespace halvard::system
