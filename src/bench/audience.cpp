@@ -1,0 +1,201 @@
+#include "bench/audience.hpp"
+
+#include <fmt/os.h>
+#include <spdlog/spdlog.h>
+#include <nlohmann/json.hpp>
+
+#include <atomic>
+#include <csignal>
+#include <deque>
+#include <mutex>
+#include <thread>
+
+#include "base/error.hpp"
+#include "bench/records.hpp"
+#include "client/api.hpp"
+#include "client/viewer.hpp"
+#include "shell/real_env.hpp"
+
+namespace halvard::bench {
+namespace {
+
+using nlohmann::json;
+
+constexpr size_t kViewersPerThread = 20;
+constexpr Duration kRunPoll = 25ms;
+
+enum class Habit : uint8_t { kPrompt, kSlow, kStuck };
+
+Habit habit_of(size_t viewer) {
+  if (viewer % 25 == 24) return Habit::kStuck;
+  return viewer % 10 == 7 ? Habit::kSlow : Habit::kPrompt;
+}
+
+/// An image and a spectrum, as on the page. The lengths of the cycles have no common factor.
+std::vector<std::string> views_of(const Instrument& instrument, size_t viewer) {
+  static const std::array<std::string, 3> sums = {"last:1", "run", "window"};
+  std::vector<std::string> views;
+  for (const bool image : {true, false}) {
+    const auto& all = instrument.settings.histograms;
+    const auto spec = std::ranges::find(all, !image, [](const auto& one) { return !!one.axis; });
+    if (spec == all.end()) continue;
+    json view = {{"histogram", spec->name}, {"sum", sums[viewer % sums.size()]}};
+    if (!image) {
+      view.update({{"rows", 1}, {"columns", 1000 + (viewer % 4 * 300)}});
+    } else if (viewer % 5 == 4) {
+      const Bank& bank = instrument.banks[viewer / 5 % instrument.banks.size()];
+      view.update({{"bank", bank.name}, {"columns", 256}, {"rows", 256}, {"coarse", true}});
+    } else {
+      const size_t cells = viewer % 2 == 0 ? 128 : 64;
+      view.update({{"columns", cells}, {"rows", cells}, {"coarse", true}});
+    }
+    views.push_back(view.dump());
+  }
+  return views;
+}
+
+/// What the viewers' threads tell the main one.
+struct Shared {
+  std::atomic<size_t> connected = 0;
+  std::atomic<RunId> run = kNoRun;
+  std::mutex mutex;
+  std::map<uint64_t, std::string> frames;
+  std::string refusal;
+};
+
+class Spectator {
+ public:
+  Spectator(shell::RealEnv& env, client::ViewerOptions options, Habit habit, Shared& shared)
+      : env_(env), habit_(habit), shared_(shared), log_{.prompt = habit == Habit::kPrompt} {
+    viewer_ = client::make_viewer(
+        env.io(), std::move(options),
+        {.on_frame = [this](uint64_t seq, std::string_view frame) { take(seq, frame); },
+         .on_picture = [this](uint32_t, std::string_view) { ++log_.pictures; },
+         .on_state =
+             [this](std::string_view) {
+               if (!std::exchange(connected_, true)) ++shared_.connected;
+             },
+         .on_error =
+             [this](const std::string& cause, bool fatal) {
+               const std::scoped_lock lock(shared_.mutex);
+               if (fatal) shared_.refusal = cause;
+             }});
+  }
+
+  const ViewerLog& log() const { return log_; }
+
+ private:
+  void take(uint64_t seq, std::string_view frame) {
+    log_.arrivals.emplace_back(seq, env_.wall_ns());
+    if (log_.arrivals.size() == 10 && habit_ != Habit::kPrompt) {
+      timer_ = env_.after(0s, [this] { set_reading(false); });
+    }
+    const std::scoped_lock lock(shared_.mutex);
+    if (shared_.frames.try_emplace(seq, frame).second && shared_.run == kNoRun) {
+      const json run = json::parse(frame).at("run");
+      if (!run.is_null()) shared_.run = run.get<RunId>();
+    }
+  }
+
+  void set_reading(bool reading) {
+    viewer_->set_reading(reading);
+    if (habit_ == Habit::kStuck) return;
+    timer_ = env_.after(reading ? 100ms : 900ms, [this, reading] { set_reading(!reading); });
+  }
+
+  shell::RealEnv& env_;
+  Habit habit_;
+  Shared& shared_;
+  ViewerLog log_;
+  bool connected_ = false;
+  std::unique_ptr<client::Viewer> viewer_;
+  Pending timer_;
+};
+
+/// The viewers, spread over threads so that none waits for another's pictures.
+class Audience {
+ public:
+  Audience(const cluster::Cluster& cluster, const Instrument& instrument, size_t viewers,
+           Shared& shared) {
+    const client::Access access = client::access_to(cluster);
+    for (size_t index = 0; index < viewers; ++index) {
+      if (index % kViewersPerThread == 0) envs_.emplace_back("viewer", cluster.network());
+      spectators_.emplace_back(envs_.back(),
+                               client::ViewerOptions{.access = access,
+                                                     .instrument = instrument.name,
+                                                     .views = views_of(instrument, index),
+                                                     .preferred = index / 2},
+                               habit_of(index), shared);
+    }
+    for (shell::RealEnv& env : envs_) threads_.emplace_back([&env] { env.run(); });
+  }
+  ~Audience() { stop(); }
+
+  /// Only then may their logs be read.
+  const std::deque<Spectator>& stop() {
+    for (shell::RealEnv& env : envs_) env.post([&env] { env.stop(); });
+    threads_.clear();
+    return spectators_;
+  }
+
+ private:
+  std::deque<shell::RealEnv> envs_;
+  std::deque<Spectator> spectators_;
+  std::vector<std::jthread> threads_;
+};
+
+/// Brings `record` up to date once the run has finished, and says whether it has been audited.
+bool poll_run(client::Api& api, const Env& env, RunId id, json& record) {
+  try {
+    const json run = api.get(fmt::format("/runs/{}", id));
+    if (run.at("state") != "finished") return false;
+    if (record.is_null()) record = {{"type", "run"}, {"finished_ns", env.wall_ns()}};
+    record["run"] = run;
+    return run.at("audit") != "pending";
+  } catch (const Error& error) {
+    spdlog::warn("cannot ask about run {}: {}", id, error.what());
+    return false;
+  }
+}
+
+}  // namespace
+
+void record_audience(const cluster::Cluster& cluster, const Instrument& instrument, size_t viewers,
+                     const std::filesystem::path& file, const std::function<void()>& on_ready) {
+  auto output = fmt::output_file(file.string());
+  shell::RealEnv env("viewers", cluster.network());
+  bool interrupted = false;
+  for (const int signal : {SIGINT, SIGTERM}) env.on_signal(signal, [&] { interrupted = true; });
+
+  Shared shared;
+  Audience audience(cluster, instrument, viewers, shared);
+  const auto goes_on = [&](Duration pause) {
+    if (env.run_until([&] { return interrupted; }, pause)) return false;
+    const std::scoped_lock lock(shared.mutex);
+    if (!shared.refusal.empty()) throw Error("{}", shared.refusal);
+    return true;
+  };
+  while (shared.connected < viewers && goes_on(kRunPoll)) {
+  }
+  on_ready();
+
+  client::Api api(client::access_to(cluster), instrument.name);
+  json run;
+  while (goes_on(kRunPoll) && (shared.run == kNoRun || !poll_run(api, env, shared.run, run))) {
+  }
+  // The last frames may still be on their way to some viewers.
+  goes_on(1s);
+
+  for (const Spectator& spectator : audience.stop()) {
+    const ViewerLog& log = spectator.log();
+    const json line = {{"type", "viewer"},
+                       {"prompt", log.prompt},
+                       {"arrivals", log.arrivals},
+                       {"pictures", log.pictures}};
+    output.print("{}\n", line.dump());
+  }
+  for (const auto& [seq, frame] : shared.frames) output.print("{}\n", frame);
+  if (!run.is_null()) output.print("{}\n", run.dump());
+}
+
+}  // namespace halvard::bench

@@ -1,0 +1,100 @@
+#include "bench/meter.hpp"
+
+#include <nlohmann/json.hpp>
+
+#include <regex>
+
+#include "base/error.hpp"
+#include "chaos/plan.hpp"
+#include "cluster/presence.hpp"
+#include "shell/process_setup.hpp"
+
+namespace halvard::bench {
+namespace {
+
+/// A killed process's last CPU time is missed, by half of this on average.
+constexpr Duration kSampleInterval = 250ms;
+constexpr Duration kAskInterval = 1s;
+
+bool is_role(const std::string& peer) {
+  return std::ranges::count(chaos::role_names(), peer) > 0;
+}
+
+}  // namespace
+
+Meter::Meter(shell::RealEnv& env, const cluster::Cluster& cluster,
+             const std::filesystem::path& file)
+    : env_(env), cluster_(cluster), output_(file) {
+  if (!output_) throw Error("cannot write {}", file.string());
+  for (const cluster::Process& process : cluster.facility.processes()) {
+    if (process.host == cluster.host) subjects_.push_back({process.role, process.address()});
+  }
+  subjects_.push_back({"up", cluster::kUpPresence});
+  sample();
+  ask_for_bytes();
+}
+
+void Meter::include(const std::string& role, int pid) {
+  subjects_.push_back({role, {}, pid});
+}
+
+void Meter::accumulate(const std::string& figure, int pid, double value) {
+  totals_[figure] += value - std::exchange(last_values_[{figure, pid}], value);
+}
+
+void Meter::sample() {
+  std::map<std::string, double> figures;
+  for (Subject& subject : subjects_) {
+    if (!subject.pid && !subject.address.empty()) subject.pid = cluster_.pid_of(subject.address);
+    if (!subject.pid) continue;
+    const std::map<std::string, double> usage = shell::usage_of(*subject.pid);
+    if (usage.empty()) {
+      subject.pid.reset();
+      continue;
+    }
+    accumulate("cpu_seconds/" + subject.role, *subject.pid, usage.at("cpu_seconds_total"));
+    const double bytes = usage.at("private_bytes");
+    figures["processes/" + subject.role] += 1;
+    figures["private_bytes/" + subject.role] += bytes;
+    double& largest = figures["largest_private_bytes/" + subject.role];
+    largest = std::max(largest, bytes);
+  }
+  figures.insert(totals_.begin(), totals_.end());
+  output_ << nlohmann::json{{"time_ns", env_.wall_ns()}, {"figures", figures}} << '\n'
+          << std::flush;
+  sampling_ = env_.after(kSampleInterval, [this] { sample(); });
+}
+
+void Meter::ask_for_bytes() {
+  std::vector<cluster::Process> processes = cluster_.facility.processes();
+  std::erase_if(processes, [&](const cluster::Process& process) {
+    return process.host != cluster_.host || process.role == "worker" || process.role == "etcd";
+  });
+  surveying_ = cluster::start_survey(
+      env_, cluster_, std::move(processes), kSampleInterval, [this](const cluster::Survey& survey) {
+        for (const cluster::Finding& finding : survey.processes) count_bytes(finding);
+        asking_ = env_.after(kAskInterval, [this] { ask_for_bytes(); });
+      });
+}
+
+// A hop is counted at its sender, unless that is a worker or an outsider, which cannot be asked.
+void Meter::count_bytes(const cluster::Finding& finding) {
+  static const std::regex sent("sent_to_(.+)_bytes_total");
+  static const std::regex received("received_from_(.+)_bytes_total");
+  if (!finding.answered || !finding.pid) return;
+  for (const auto& [name, value] : finding.report.metrics) {
+    std::smatch peer;
+    std::string hop;
+    if (std::regex_match(name, peer, sent)) {
+      hop = finding.process.role + " to " + peer.str(1);
+    } else if (std::regex_match(name, peer, received) &&
+               (peer[1] == "worker" || !is_role(peer.str(1)))) {
+      hop = peer.str(1) + " to " + finding.process.role;
+    } else {
+      continue;
+    }
+    accumulate("bytes/" + hop, *finding.pid, value);
+  }
+}
+
+}  // namespace halvard::bench

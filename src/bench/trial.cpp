@@ -1,0 +1,174 @@
+#include "bench/trial.hpp"
+
+#include <fmt/format.h>
+
+#include <csignal>
+#include <cstring>
+
+#include "base/error.hpp"
+#include "bench/meter.hpp"
+#include "bench/step.hpp"
+#include "shell/real_env.hpp"
+
+namespace halvard::bench {
+namespace {
+
+namespace fs = std::filesystem;
+
+/// A trial gives up rather than leave less than this on the disk.
+constexpr uintmax_t kDiskReserveBytes = uintmax_t{3} << 30;
+constexpr Duration kPoll = 50ms;
+/// For a cluster to start, and for a run to finish after its last pulse.
+constexpr Duration kPatience = 120s;
+
+class Scratch {
+ public:
+  explicit Scratch(const fs::path& parent) {
+    std::string name = fs::absolute(parent) / "halvard-XXXXXX";
+    if (mkdtemp(name.data()) == nullptr) {
+      throw Error("cannot make a directory in {}: {}", parent.string(), std::strerror(errno));
+    }
+    path_ = name;
+  }
+  ~Scratch() {
+    std::error_code ignored;
+    fs::remove_all(path_, ignored);
+  }
+  Scratch(const Scratch&) = delete;
+  Scratch& operator=(const Scratch&) = delete;
+
+  const fs::path& path() const { return path_; }
+
+ private:
+  fs::path path_;
+};
+
+/// Waits, while watching for signals and for a disk that fills up.
+class Waiter {
+ public:
+  explicit Waiter(shell::RealEnv& env, fs::path disk = {}) : env_(env), disk_(std::move(disk)) {
+    for (const int signal : {SIGINT, SIGTERM, SIGHUP}) {
+      env.on_signal(signal, [] { throw Error("interrupted"); });
+    }
+  }
+
+  /// Returns false if the limit comes first.
+  bool until(const std::function<bool()>& done, Duration limit = Duration::max()) {
+    for (const Instant start = env_.now(); !done(); env_.run_until([] { return false; }, kPoll)) {
+      if (env_.now() - start > limit) return false;
+      if (!disk_.empty() && fs::space(disk_).available < kDiskReserveBytes) {
+        throw Error("the disk of {} is nearly full: measure for fewer seconds, or give --scratch",
+                    disk_.parent_path().string());
+      }
+    }
+    return true;
+  }
+
+  void until_ready(Step& step, std::string_view what) {
+    until([&] { return step.printed("ready") || step.succeeded(); }, kPatience);
+    if (!step.printed("ready")) throw Error("{} did not start:\n{}", what, step.last_words());
+  }
+
+ private:
+  shell::RealEnv& env_;
+  fs::path disk_;
+};
+
+std::vector<std::string> generator_command(const Trial& trial, const cluster::Cluster& cluster,
+                                           const fs::path& ledger) {
+  std::vector<std::string> words = {
+      "generate",
+      cluster.facility.instruments.front().name,
+      "--run",
+      "--cluster=" + cluster.file.string(),
+      "--ledger=" + ledger.string(),
+      "--rate=" + trial.rate,
+      fmt::format("--seconds={}", trial.warm_up_seconds + trial.seconds),
+      fmt::format("--seed={}", trial.seed)};
+  words.insert(words.end(), trial.traffic.begin(), trial.traffic.end());
+  return words;
+}
+
+std::vector<std::string> chaos_command(const Trial& trial, const cluster::Cluster& cluster) {
+  std::vector<std::string> words = {"chaos",
+                                    cluster.facility.instruments.front().name,
+                                    "--cluster=" + cluster.file.string(),
+                                    fmt::format("--kinds={}", fmt::join(trial.faults, ",")),
+                                    fmt::format("--seconds={}", trial.seconds),
+                                    fmt::format("--seed={}", trial.seed)};
+  for (const auto& [name, value] : trial.chaos_options) words.push_back(name + "=" + value);
+  return words;
+}
+
+void play(const Trial& trial, const cluster::Cluster& cluster, const fs::path& records) {
+  const std::string& name = cluster.facility.instruments.front().name;
+  shell::RealEnv env("bench", cluster.network());
+  Waiter waiter(env, cluster.data.parent_path());
+
+  Step viewers({"bench", "view", name, "--cluster", cluster.file, "--viewers",
+                std::to_string(trial.viewers), "--records", records},
+               records / "viewers.log");
+  waiter.until_ready(viewers, "the viewers");
+
+  Meter meter(env, cluster, records / "usage.jsonl");
+  const fs::path ledger = records / "ledger.jsonl";
+  Step generator(generator_command(trial, cluster, ledger), records / "generator.log");
+  meter.include(kViewersLabel, viewers.pid());
+  meter.include(kGeneratorLabel, generator.pid());
+
+  std::optional<Step> chaos;
+  if (!trial.faults.empty()) {
+    waiter.until([&] { return generator.succeeded() || (exists(ledger) && !is_empty(ledger)); });
+    waiter.until([&] { return generator.succeeded(); }, trial.warm_up_seconds * 1s);
+    chaos.emplace(chaos_command(trial, cluster), records / "faults.jsonl");
+  }
+  waiter.until([&] {
+    if (chaos) chaos->succeeded();
+    return generator.succeeded();
+  });
+  if (chaos) waiter.until([&] { return chaos->succeeded(); });
+  waiter.until([&] { return viewers.succeeded(); }, kPatience);
+  viewers.interrupt();
+  waiter.until([&] { return viewers.succeeded(); });
+}
+
+}  // namespace
+
+Verdict judge_and_recount(const cluster::Cluster& cluster, const Instrument& instrument,
+                          const fs::path& records, Duration warm_up) {
+  const Records loaded = load_records(records);
+  Verdict verdict = judge(loaded, instrument, warm_up);
+  if (!loaded.run) return verdict;
+
+  shell::RealEnv env("bench", cluster.network());
+  Waiter waiter(env);
+  Step recount({"recount", instrument.name, "--cluster", cluster.file, "--run",
+                std::to_string(loaded.run->id)},
+               records / "recount.log");
+  waiter.until([&] { return recount.exit_code().has_value(); });
+  if (recount.exit_code() != 0) {
+    verdict.problems.insert(verdict.problems.begin(), "the recount: " + recount.last_words());
+  }
+  return verdict;
+}
+
+Verdict run_trial(const Trial& trial, const fs::path& scratch, fs::path records) {
+  const fs::path config = find_config(trial.config);
+  const Scratch directory(scratch);
+  if (records.empty()) records = directory.path() / "records";
+  fs::create_directories(records);
+  if (!fs::is_empty(records)) throw Error("{} is not empty", records.string());
+
+  const fs::path data = directory.path() / "data";
+  Step up({"up", config, "--data", data}, records / "up.log");
+  {
+    shell::RealEnv env("bench", {});
+    Waiter(env, directory.path()).until_ready(up, "the cluster");
+  }
+  const cluster::Cluster cluster = cluster::load_cluster(data / "client.toml");
+  play(trial, cluster, records);
+  return judge_and_recount(cluster, cluster.facility.instruments.front(), records,
+                           trial.warm_up_seconds * 1s);
+}
+
+}  // namespace halvard::bench

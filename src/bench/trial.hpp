@@ -1,0 +1,21 @@
+#pragma once
+
+#include <filesystem>
+
+#include "bench/presets.hpp"
+#include "bench/verdict.hpp"
+#include "cluster/cluster.hpp"
+
+namespace halvard::bench {
+
+/// Starts a cluster under `scratch`, measures it, stops it and deletes its data. The records and
+/// logs are kept only if `records` names a directory for them. Throws `Error` if a step fails, if
+/// the disk runs low, or on SIGINT.
+Verdict run_trial(const Trial& trial, const std::filesystem::path& scratch,
+                  std::filesystem::path records);
+
+/// Judges the records in a directory, and has the cluster's run recounted.
+Verdict judge_and_recount(const cluster::Cluster& cluster, const Instrument& instrument,
+                          const std::filesystem::path& records, Duration warm_up);
+
+}  // namespace halvard::bench

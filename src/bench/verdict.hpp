@@ -1,0 +1,29 @@
+#pragma once
+
+#include <filesystem>
+#include <string>
+#include <vector>
+
+#include "bench/costs.hpp"
+#include "bench/waits.hpp"
+
+namespace halvard::bench {
+
+struct Verdict {
+  Waits waits;
+  Costs costs;
+  size_t viewers = 0;
+  /// The mean over the timed viewers.
+  double pictures_per_viewer = 0;
+  /// Empty if every count was right.
+  std::vector<std::string> problems;
+
+  std::string text() const;
+  /// One line. A wait that never ended is the string `infinite`.
+  std::string json() const;
+};
+
+/// Everything but the recount, which needs the cluster.
+Verdict judge(const Records& records, const Instrument& instrument, Duration warm_up);
+
+}  // namespace halvard::bench
