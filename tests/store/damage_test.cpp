@@ -156,8 +156,8 @@ TEST_F(StoreTest, PowerCutsLoseNothingAcknowledged) {
 }
 
 TEST(RecordTest, ALaterFormatIsRefusedAndNotTakenForDamage) {
-  sim::MemoryFileSystem disk;
-  const auto file = disk.open("file", FileSystem::Mode::kWrite);
+  const auto disk = std::make_shared<sim::MemoryFileSystem>();
+  const auto file = disk->open("file", FileSystem::Mode::kWrite);
   Batch batch;
   batch.add({Bytes::copy_of("payload")});
   batch.write_to(*file);

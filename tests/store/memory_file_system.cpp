@@ -20,45 +20,45 @@ using store::kBlockBytes;
 
 class MemoryFileSystem::OpenFile : public store::File {
  public:
-  OpenFile(MemoryFileSystem& disk, std::shared_ptr<Content> content)
-      : disk_(disk), content_(std::move(content)) {}
+  OpenFile(std::shared_ptr<MemoryFileSystem> disk, std::shared_ptr<Content> content)
+      : disk_(std::move(disk)), content_(std::move(content)) {}
 
   void write(uint64_t position, std::span<const uint8_t> blocks) override {
     const auto address = reinterpret_cast<uintptr_t>(blocks.data());
     HALVARD_CHECK((position | blocks.size() | address) % kBlockBytes == 0);
     reserve(position + blocks.size());
-    const std::lock_guard lock(disk_.mutex_);
+    const std::lock_guard lock(disk_->mutex_);
     content_->now.replace(position, blocks.size(), reinterpret_cast<const char*>(blocks.data()),
                           blocks.size());
   }
 
   Bytes read(uint64_t position, size_t size) override {
-    const std::lock_guard lock(disk_.mutex_);
+    const std::lock_guard lock(disk_->mutex_);
     const std::string_view all = content_->now;
     Bytes bytes = Bytes::copy_of(all.substr(std::min(position, all.size()), size));
-    disk_.bytes_read_ += bytes.size();
+    disk_->bytes_read_ += bytes.size();
     return bytes;
   }
 
   void sync() override {
-    const std::lock_guard lock(disk_.mutex_);
+    const std::lock_guard lock(disk_->mutex_);
     content_->synced = content_->now;
   }
 
   uint64_t size() override {
-    const std::lock_guard lock(disk_.mutex_);
+    const std::lock_guard lock(disk_->mutex_);
     return content_->now.size();
   }
 
   void reserve(uint64_t bytes) override { truncate(std::max(bytes, size())); }
 
   void truncate(uint64_t bytes) override {
-    const std::lock_guard lock(disk_.mutex_);
+    const std::lock_guard lock(disk_->mutex_);
     content_->now.resize(bytes);
   }
 
  private:
-  MemoryFileSystem& disk_;
+  std::shared_ptr<MemoryFileSystem> disk_;
   std::shared_ptr<Content> content_;
 };
 
@@ -68,7 +68,7 @@ std::unique_ptr<store::File> MemoryFileSystem::open(const Path& path, Mode mode)
     if (mode == Mode::kRead) missing(path);
     names_[path] = std::make_shared<Content>();
   }
-  return std::make_unique<OpenFile>(*this, names_[path]);
+  return std::make_unique<OpenFile>(shared_from_this(), names_[path]);
 }
 
 std::vector<std::string> MemoryFileSystem::list(const Path& directory) {

@@ -7,8 +7,10 @@
 
 namespace halvard::sim {
 
-/// A disk in memory that knows what has been synced. Any thread may use it.
-class MemoryFileSystem : public store::FileSystem {
+/// A disk in memory that knows what has been synced. Any thread may use it. Make it with
+/// `make_shared`.
+class MemoryFileSystem : public store::FileSystem,
+                         public std::enable_shared_from_this<MemoryFileSystem> {
  public:
   using Path = store::Path;
 

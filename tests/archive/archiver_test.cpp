@@ -1,0 +1,297 @@
+#include "archive/archiver.hpp"
+
+#include <gmock/gmock.h>
+#include <spdlog/spdlog.h>
+
+#include "archive/marks.hpp"
+#include "base/error.hpp"
+#include "log/log_nodes.hpp"
+#include "recount/recount.hpp"
+#include "recount/story.hpp"
+#include "store/faults.hpp"
+#include "store/memory_file_system.hpp"
+
+namespace halvard::archive {
+namespace {
+
+using testing::Contains;
+using testing::HasSubstr;
+using testing::IsEmpty;
+
+const Address kArchiver = "archiver-0";
+const std::string kBank = "story/left";
+
+/// Three log nodes, an archiver, and a client that writes a story's streams.
+class Site {
+ public:
+  explicit Site(uint64_t seed) : world(seed) {
+    spdlog::set_level(spdlog::level::off);
+    world.add(kArchiver, [this](Env& env) -> std::shared_ptr<Role> {
+      return make_archiver(env,
+                           {.directory = "archive",
+                            .instruments = {instrument},
+                            .roster = logs.roster(),
+                            .chunk_limits = {.entries = 25},
+                            .file_system = store::with_faults(disk, [this] { return fault; })});
+    });
+    for (const std::string& stream : streams_of(instrument)) {
+      Feed& feed = feeds_[stream];
+      feed.writer = client_->write(stream, {[&feed](Offset, const auto&) { feed.open = true; },
+                                            [&feed](Offset end) { feed.committed = end; }, [] {}});
+    }
+  }
+
+  /// Writes what the story has gained, and waits until it is committed.
+  void commit() {
+    for (auto& [stream, feed] : feeds_) {
+      ASSERT_TRUE(world.run_until([&own = feed] { return own.open; }, 10s));
+      const std::vector<log::Entry>& entries = story.streams[stream];
+      while (feed.sent < entries.size()) feed.writer->append(entries[feed.sent++]);
+    }
+    for (auto& [stream, feed] : feeds_) {
+      ASSERT_TRUE(world.run_until([&own = feed] { return own.committed.value == own.sent; }, 10s));
+    }
+  }
+
+  size_t bank_entries_in_log() {
+    size_t count = 0;
+    for (const auto& [segment, entries] : logs.disk(0).contents.entries) {
+      if (segment.stream == kBank) count += entries.size();
+    }
+    return count;
+  }
+
+  /// Waits until the log has only the bank's last entry.
+  bool trimmed() {
+    return world.run_until([&] { return bank_entries_in_log() == 1; }, 30s);
+  }
+
+  std::vector<std::string> problems() { return world.find<Role>(kArchiver)->report().problems; }
+
+  /// Reads the bank to its end as a worker would, checks it, and returns the first offset, or
+  /// nothing if it never gets there.
+  std::optional<Offset> replay(std::variant<Offset, Pulse> from) {
+    const std::vector<log::Entry>& written = story.streams[kBank];
+    std::vector<Offset> seen;
+    const auto reader =
+        client_->read({kBank, from, {.whole = true}}, [&](const log::Delivery& entry) {
+          EXPECT_TRUE(entry.head == written.at(entry.offset.value).head);
+          EXPECT_TRUE(seen.empty() || entry.offset == seen.back() + 1);
+          if (std::holds_alternative<Offset>(from)) {
+            EXPECT_TRUE(Bytes::join(entry.parts) == written.at(entry.offset.value).body);
+          }
+          seen.push_back(entry.offset);
+        });
+    const auto at_end = [&] { return !seen.empty() && seen.back().value + 1 == written.size(); };
+    return world.run_until(at_end, 30s) ? std::optional(seen.front()) : std::nullopt;
+  }
+
+  /// From the archive alone, as a power cut would leave it.
+  bool recounts(RunId id) {
+    recount::History history(instrument, {{}, {"archive"}, disk->after_power_cut(0)});
+    const recount::Run run = load_run(history, id, Duration::zero());
+    const recount::Verdict verdict =
+        compare(instrument, run, count_run(history, run, [](uint64_t) {}));
+    return verdict.equal() && verdict.events == story.events.at(id);
+  }
+
+  void give(const Deletion& order) {
+    const Pending asking = env_.meta().swap(deletion_key("story"), latest_order().revision,
+                                            encode(order), [](const SwapResult&) {});
+    EXPECT_TRUE(world.run_until([&] { return !asking.waiting(); }, 5s));
+  }
+
+  Deletion answer() {
+    for (int second = 0; second < 60; ++second, world.run_for(1s)) {
+      const Deletion order = decode<Deletion>(latest_order().value).value();
+      if (order.done) return order;
+    }
+    return {.error = "no answer"};
+  }
+
+  Pulse first_pulse_of(RunId id) {
+    recount::History history(instrument, {{}, {"archive"}, disk});
+    return load_run(history, id, Duration::zero()).begin();
+  }
+
+  void restart_with(std::shared_ptr<sim::MemoryFileSystem> other) {
+    world.kill(kArchiver);
+    disk = std::move(other);
+    world.restart(kArchiver);
+  }
+
+  Instrument instrument = recount::story_instrument();
+  recount::Story story{instrument, 200};
+  std::shared_ptr<sim::MemoryFileSystem> disk = std::make_shared<sim::MemoryFileSystem>();
+  store::DiskFault fault;
+  sim::World world;
+  sim::LogNodes logs{world, 3, {kArchiver}};
+
+ private:
+  struct Feed {
+    std::unique_ptr<log::Writer> writer;
+    bool open = false;
+    size_t sent = 0;
+    Offset committed;
+  };
+
+  MetaValue latest_order() {
+    MetaValue value;
+    const Pending asking =
+        env_.meta().get(deletion_key("story"), [&](const auto& got) { value = got.value(); });
+    EXPECT_TRUE(world.run_until([&] { return !asking.waiting(); }, 5s));
+    return value;
+  }
+
+  Env& env_ = world.add_client("client");
+  std::unique_ptr<log::Client> client_ = log::make_client(env_, logs.roster());
+  std::map<std::string, Feed> feeds_;
+};
+
+class ArchiverTest : public testing::Test, public Site {
+ protected:
+  ArchiverTest() : Site(1) {}
+
+  /// While the fault lasts there is an alarm and nothing is trimmed. Afterwards nothing is missing.
+  void ride_out(store::DiskFault trouble, const std::string& alarm) {
+    story.run(5);
+    commit();
+    ASSERT_TRUE(trimmed());
+    fault = trouble;
+    world.run_for(2s);
+    story.run(10);
+    commit();
+    world.run_for(20s);
+    EXPECT_THAT(problems(), Contains(HasSubstr(alarm)));
+    EXPECT_EQ(bank_entries_in_log(), 1 + 10 * 7);
+    fault = {};
+    ASSERT_TRUE(trimmed());
+    EXPECT_THAT(problems(), IsEmpty());
+    EXPECT_TRUE(recounts(1) && recounts(2));
+    EXPECT_EQ(replay(Offset{}), Offset{});
+  }
+};
+
+TEST_F(ArchiverTest, LetsTheLogTrimAndServesWhatItTrimmed) {
+  story.run(30);
+  commit();
+  world.run_for(2s);
+  EXPECT_EQ(bank_entries_in_log(), 30 * 7) << "recent entries stay in the log";
+  ASSERT_TRUE(trimmed());
+  EXPECT_TRUE(recounts(1));
+  EXPECT_EQ(replay(Offset{}), Offset{});
+  const Offset start = replay(first_pulse_of(1) + 20 * 6).value();
+  EXPECT_LE(start.value, 20 * 7);
+  EXPECT_GT(start.value, 20 * 7 - 25);
+  EXPECT_THAT(problems(), IsEmpty());
+}
+
+TEST_F(ArchiverTest, AFullDiskHoldsTheLogBack) {
+  ride_out({.full = true}, "The archive is full");
+}
+
+TEST_F(ArchiverTest, AFailingSyncHoldsTheLogBack) {
+  ride_out({.fail_sync = true}, "Archiving story/left fails");
+}
+
+TEST_F(ArchiverTest, ADamagedEntryIsReportedAndNeverServed) {
+  story.run(10);
+  commit();
+  ASSERT_TRUE(trimmed());
+  const auto [file, position] = disk->locate(".entries", story.streams[kBank][30].body.text());
+  disk->flip_bit(file, position);
+  EXPECT_FALSE(replay(Offset{}));
+  EXPECT_THAT(problems(), Contains(HasSubstr("Entry 30 of story/left is damaged")));
+}
+
+TEST_F(ArchiverTest, AnEmptyDiskIsReportedAndDoesNotStopTheLog) {
+  story.run(5);
+  story.idle(1);
+  commit();
+  ASSERT_TRUE(trimmed());
+  restart_with(std::make_shared<sim::MemoryFileSystem>());
+  story.run(5);
+  commit();
+  ASSERT_TRUE(trimmed());
+  EXPECT_THAT(problems(), Contains(HasSubstr("Entries 0 to 40 of story/left were archived once")));
+  EXPECT_EQ(replay(Offset{41}), Offset{41});
+}
+
+TEST_F(ArchiverTest, DeletesOneRunsEventsAndNothingElse) {
+  for (const size_t windows : {9, 40, 1, 9}) story.run(windows);
+  commit();
+  ASSERT_TRUE(trimmed());
+  const std::vector<log::Entry>& bank = story.streams[kBank];
+  for (const RunId run : {2, 3}) {
+    give({run, first_pulse_of(run), "ada"});
+    const Deletion done = answer();
+    EXPECT_EQ(done.error, "");
+    EXPECT_TRUE(run == 3 || done.freed_bytes > 40 * 6 * 200 * 3 * 2);
+    EXPECT_THAT([&] { recounts(run); }, testing::ThrowsMessage<Error>(HasSubstr("deleted by ada")));
+    EXPECT_TRUE(recounts(1) && recounts(4));
+    EXPECT_LE(replay(first_pulse_of(run + 1)).value().value, 50 * 7);
+  }
+  for (const log::Entry& entry : std::span(bank).subspan(9 * 7, 41 * 7)) {
+    if (entry.body.empty()) continue;
+    EXPECT_THROW(disk->locate("", entry.body.text()), std::logic_error) << entry.offset.value;
+  }
+}
+
+TEST_F(ArchiverTest, RefusesToDeleteARunThatHasNotFinished) {
+  story.idle(10);
+  commit();
+  give({1, Pulse{}, "ada"});
+  EXPECT_THAT(answer().error, HasSubstr("no finished run 1"));
+  ASSERT_TRUE(trimmed());
+  EXPECT_EQ(replay(Offset{}), Offset{});
+}
+
+void strike(Site& site) {
+  sim::World& world = site.world;
+  switch (world.below(7)) {
+    case 0:
+      return site.restart_with(site.disk->after_power_cut(world.random()()));
+    case 1:
+      return site.restart_with(site.disk);
+    case 2:
+      return world.set_paused(kArchiver, true);
+    case 3:
+      return world.cut(world.below(2) == 0 ? "etcd" : "log-0", kArchiver);
+    case 4:
+      return world.kill(site.logs.address(world.below(3)));
+    case 5:
+      site.fault.fail_sync = true;
+      return;
+    default:
+      site.fault.full = true;
+  }
+}
+
+TEST(ArchiverStorm, LosesNothingWhateverStrikes) {
+  for (uint64_t seed = 1; seed <= 20; ++seed) {
+    SCOPED_TRACE(seed);
+    Site site(seed);
+    site.story.run(30);
+    site.commit();
+    ASSERT_TRUE(site.trimmed());
+    const Pulse first = site.first_pulse_of(1);
+    for (int round = 0; round < 12; ++round) {
+      site.story.run(1 + site.world.below(6));
+      site.commit();
+      if (round == 2) site.give({1, first, "ada"});
+      site.world.run_for(site.world.between(0s, 2s));
+      strike(site);
+      site.world.run_for(site.world.between(0s, 4s));
+      site.fault = {};
+      site.world.heal();
+    }
+    ASSERT_TRUE(site.trimmed());
+    EXPECT_TRUE(site.answer().done);
+    EXPECT_THAT(site.problems(), IsEmpty());
+    for (RunId run = 2; run <= 13; ++run) ASSERT_TRUE(site.recounts(run)) << run;
+    EXPECT_EQ(site.replay(Offset{30 * 7}), Offset{30 * 7});
+  }
+}
+
+}  // namespace
+}  // namespace halvard::archive
