@@ -49,6 +49,9 @@ void Chain::set_archived(Offset end) {
 }
 
 bool View::merge(const View& other) {
+  const auto out_of_order = [](const Segment& a, const Segment& b) { return a.begin >= b.begin; };
+  if (std::ranges::adjacent_find(other.chain.segments, out_of_order) != other.chain.segments.end())
+    return false;
   const bool newer = other.chain.newer_than(chain);
   if (newer) chain = other.chain;
   committed = std::max({committed, other.committed, chain.settled});

@@ -87,7 +87,8 @@ struct View {
   Offset committed;
   MSGPACK_DEFINE(chain, committed)
 
-  /// Takes what is newer in `other`, and returns whether the chain changed.
+  /// Takes what is newer in `other`, and returns whether the chain changed. A chain whose
+  /// segments are out of order is ignored.
   bool merge(const View& other);
 };
 

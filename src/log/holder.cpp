@@ -49,7 +49,7 @@ void Holder::learn(const View& view) {
   replica.member = !chain.quorums.empty() &&
                    std::ranges::count(chain.quorums.back(), Member{env_.address(), boot_}) != 0;
 
-  advance(stream, chain.open_epoch() != epoch);
+  publish(stream, chain.open_epoch() != epoch);
 }
 
 void Holder::append(Append request, Answer answer) {
@@ -111,7 +111,7 @@ void Holder::commit(const Commit& commit) {
   View& view = stream.replica.view;
   if (commit.segment.epoch > view.chain.open_epoch()) return;
   view.committed = std::max(view.committed, commit.end);
-  advance(stream, commit.wakes);
+  publish(stream, commit.wakes);
 }
 
 Holdings Holder::fence(const Fence& request) {
@@ -133,13 +133,13 @@ void Holder::trim() {
   }
 }
 
-void Holder::advance(Stream& stream, bool wakes) {
+void Holder::publish(Stream& stream, bool wakes) {
   Replica& replica = stream.replica;
   if (wakes) {
     replica.released = replica.view.committed;
     stream.release.cancel();
   } else if (replica.released < replica.view.committed && !stream.release.waiting()) {
-    stream.release = env_.after(kMaxLazyDelay, [this, &stream] { advance(stream, true); });
+    stream.release = env_.after(kMaxLazyDelay, [this, &stream] { publish(stream, true); });
   }
   std::erase_if(stream.acknowledged, [&](const store::OffsetRange& range) {
     return range.end <= replica.view.committed;

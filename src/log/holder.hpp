@@ -46,7 +46,7 @@ class Holder final : public Library {
 
  private:
   Stream& open(const std::string& stream);
-  void advance(Stream& stream, bool wakes);
+  void publish(Stream& stream, bool wakes);
   void save();
 
   Env& env_;

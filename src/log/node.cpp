@@ -34,8 +34,7 @@ class Node final : public Role {
       report.parts.push_back(report_on(stream.replica));
       missing += repair_.missing_entries(name);
     }
-    size_t readers = 0;
-    for (const auto& [number, session] : sessions_) readers += session.readers();
+
     const auto add = [&](const char* name, uint64_t value) {
       report.metrics[name] = static_cast<double>(value);
     };
@@ -44,7 +43,7 @@ class Node final : public Role {
     add("log_unsynced_bytes", store_.unsynced_bytes());
     add("log_received_bytes_total", holder_.bytes_stored());
     add("log_sent_bytes_total", holder_.bytes_served);
-    add("log_readers", readers);
+    add("log_readers", holder_.followers());
     add("log_missing_entries", missing);
     add("log_repaired_entries_total", repair_.repaired_entries());
 
@@ -162,7 +161,7 @@ class Node final : public Role {
       }
       watchers_.erase(watcher);
     }
-    for (auto& [number, session] : sessions_) session.on_advance(view.chain.stream);
+    holder_.advance(view.chain.stream);
   }
 
   Env& env_;

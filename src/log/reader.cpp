@@ -19,6 +19,8 @@ constexpr Duration kShunFor = 3s;
 constexpr Duration kLeastPatience = 25ms;
 constexpr Duration kMostPatience = 1s;
 constexpr int kMostStrikes = 5;
+/// What a huge batch is allowed on top: the pace of a busy gigabit network.
+constexpr Duration kTimePerMegabyte = 20ms;
 
 /// Takes entries from one node, and notices of the commit point from all the others. When the
 /// notices run ahead of the entries for too long, it turns to another node. It needs no chain: a
@@ -108,6 +110,11 @@ class SwitchingReader final : public Reader, Peers::Listener {
     const bool at_rest = serving_ != nullptr && !behind() && buffer_.empty();
     if (at_rest && source.end >= next() && order(source) < order(*serving_)) serve_from(source);
     committed_ = std::max(committed_, notice.end);
+    if (notice.coming_bytes != 0 && &source == serving_) {
+      const auto megabytes =
+          static_cast<int64_t>(std::min(notice.coming_bytes, kMaxMessageBytes) >> 20);
+      start_deadline(patience_.value() + megabytes * kTimePerMegabyte);
+    }
   }
 
   // A node that was given up on may still be first with the next entry, and is then welcome.
@@ -170,9 +177,12 @@ class SwitchingReader final : public Reader, Peers::Listener {
     }
     if (serving_ == nullptr) choose();
     if (deadline_.waiting() || (!behind() && serving_ != nullptr)) return;
+    start_deadline(std::min(patience_.value() * (1 << strikes_), kMostPatience));
+  }
+
+  void start_deadline(Duration limit) {
     awaited_ = committed_;
     waiting_since_ = env().now();
-    const Duration limit = std::min(patience_.value() * (1 << strikes_), kMostPatience);
     deadline_ = env().after(limit, [this] { on_deadline(); });
   }
 

@@ -17,6 +17,7 @@ constexpr size_t kSlicedReadBytes = size_t{4} << 20;
 /// A reader is asked for credit after so many bytes, and may owe so many credits.
 constexpr size_t kCreditBytes = size_t{1} << 20;
 constexpr uint32_t kMaxCreditsAwaited = 3;
+constexpr size_t kHugeBatchBytes = size_t{5} << 20;
 
 Offset end_for(const Subscribe& request, const Replica& replica) {
   return request.lazy ? replica.released : replica.view.committed;
@@ -27,6 +28,15 @@ void keep_before(Offset end, std::vector<Entry>& entries) {
 }
 
 }  // namespace
+
+std::shared_ptr<void> Library::follow(const std::string& stream, std::function<void()> callback) {
+  const auto place = followers_.emplace(stream, std::move(callback));
+  return {nullptr, [this, place](void* /*nothing*/) { followers_.erase(place); }};
+}
+
+void Library::advance(const std::string& stream) const {
+  for (auto [place, end] = followers_.equal_range(stream); place != end; ++place) place->second();
+}
 
 bool Session::handle(const Message& message) {
   bool accepted = true;
@@ -52,15 +62,11 @@ bool Session::subscribe(Subscribe request) {
   Subscription& subscription = subscriptions_[request.id];
   subscription = {
       .request = std::move(request), .replica = &replica, .due = replica.view.committed};
+  subscription.following =
+      library_.follow(subscription.request.stream, [this, &subscription] { pump(subscription); });
   notify(subscription);
   pump(subscription);
   return true;
-}
-
-void Session::on_advance(const std::string& stream) {
-  for (auto& [id, subscription] : subscriptions_) {
-    if (subscription.request.stream == stream) pump(subscription);
-  }
 }
 
 void Session::pump(Subscription& subscription) {
@@ -138,6 +144,9 @@ void Session::send_batch(Subscription& subscription, std::vector<Entry> entries)
     subscription.bytes_since_credit = 0;
     ++subscription.credits_awaited;
     batch.wants_credit = true;
+  }
+  if (bytes >= kHugeBatchBytes) {
+    link_->send(Notice{request.id, batch.end, subscription.replica->member, bytes});
   }
   link_->send(batch);
 }

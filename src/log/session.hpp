@@ -22,22 +22,28 @@ class Library {
   /// An archive keeps each stream under one epoch, and sends on a reader that reaches its end.
   virtual bool is_archive() const = 0;
 
+  /// Has `advance` call `callback` for as long as the result lives.
+  std::shared_ptr<void> follow(const std::string& stream, std::function<void()> callback);
+  /// The stream's commit point, release point or chain has changed.
+  void advance(const std::string& stream) const;
+  size_t followers() const { return followers_.size(); }
+
   uint64_t bytes_served = 0;
+
+ private:
+  std::multimap<std::string, std::function<void()>> followers_;
 };
 
-/// Serves the readers at the other end of one link.
+/// Serves the readers at the other end of one link. Its library outlives it.
 class Session {
  public:
   Session(Library& library, std::unique_ptr<Link> link)
       : library_(library), link_(std::move(link)) {}
 
   Link& link() { return *link_; }
-  size_t readers() const { return subscriptions_.size(); }
 
   /// Returns false if the message is not one of a reader's, or is malformed or past a limit.
   [[nodiscard]] bool handle(const Message& message);
-  /// The stream's commit point, release point or chain has changed.
-  void on_advance(const std::string& stream);
 
  private:
   struct Subscription {
@@ -50,6 +56,7 @@ class Session {
     size_t bytes_since_credit = 0;
     uint32_t credits_awaited = 0;
     Pending read;
+    std::shared_ptr<void> following;
   };
 
   bool subscribe(Subscribe request);

@@ -1,8 +1,10 @@
 #include <gmock/gmock.h>
 
 #include <algorithm>
+#include <list>
 
 #include "log/fixture.hpp"
+#include "log/messages.hpp"
 
 namespace halvard::log {
 namespace {
@@ -151,6 +153,37 @@ TEST_F(ReaderTest, OnASlowNetworkEachEntryIsSentAboutOnce) {
   write(writer, 200, 10'000);
   time_until([&] { return reader.deliveries.size() == 200; });
   EXPECT_LT(sent_by(0) + sent_by(1) + sent_by(2), 1.3 * 200 * 10'000);
+}
+
+TEST_F(ReaderTest, WaitsLongerForABatchThatIsAnnouncedAsHuge) {
+  // Each node sends its batch a tenth of a second after announcing it.
+  const Roster roster{.logs = {"slow-0", "slow-1", "slow-2"}};
+  std::list<std::unique_ptr<Link>> links;
+  int batches = 0;
+  const auto serve = [&](Link& link, const Subscribe& request) {
+    link.send(Notice{request.id, Offset{1}, true, request.turn == 0 ? 0U : 30U << 20});
+    if (request.turn == 0) return;
+    ++batches;
+    world.after(100ms, [&link, request] {
+      link.send(Batch{request.id, request.turn, {Delivery{}}, {}, Offset{1}});
+    });
+  };
+  for (const Address& node : roster.logs) {
+    world.add_client(node).listen([&](std::unique_ptr<Link> accepted) {
+      Link& link = *links.emplace_back(std::move(accepted));
+      link.on_message = [&serve, &link](const Message& message) {
+        std::ignore = dispatch(
+            message, [&](Ping /*ping*/) { link.send(Pong{.boot = 1}); },
+            [&](const Subscribe& request) { serve(link, request); });
+      };
+    });
+  }
+  const std::unique_ptr<Client> client = make_client(world.add_client("r"), roster);
+  world.run_for(10ms);
+  bool delivered = false;
+  const auto reader = client->read({.stream = kStream}, [&](const Delivery&) { delivered = true; });
+  time_until([&] { return delivered; });
+  EXPECT_EQ(batches, 1);
 }
 
 TEST_F(ReaderTest, NeedsNoEtcd) {
