@@ -104,7 +104,7 @@ Json describe(const Instrument& instrument) {
           {"sensors", std::move(sensors)}};
 }
 
-Json describe(const Instrument& instrument, const Frame& frame, int64_t served_ns) {
+Json describe(const Instrument& instrument, const Frame& frame, bool provisional, int64_t served_ns) {
   const Window& window = frame.window;
   const Exposure exposure = exposure_of(frame);
   const Tallies all = sum_of(frame.tallies);
@@ -122,6 +122,7 @@ Json describe(const Instrument& instrument, const Frame& frame, int64_t served_n
           {"last_pulse", window.end.value - 1},
           {"complete", frame.complete},
           {"correction", frame.correction},
+          {"provisional", provisional},
           {"missing", frame.missing},
           {"incomplete_sources", std::move(incomplete)},
           {"events", all.saved},

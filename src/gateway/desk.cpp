@@ -84,6 +84,7 @@ Work Desk::frames(const Request& request, const Respond& respond) {
   const Fields fields(query, "the query", {"last", "after", "wait"});
   Feed& feed = stage_.feed();
   if (const auto last = fields.maybe<size_t>("last")) {
+    if (!feed.settled()) throw Refusal(Status::kUnavailable, "this gateway is still starting");
     const auto& recent = feed.recent();
     std::vector<Bytes> frames;
     for (size_t at = recent.size() - std::min(*last, recent.size()); at < recent.size(); ++at) {

@@ -1,0 +1,24 @@
+"""Live frames, run control and event sources for a Halvard cluster."""
+
+from ._errors import HalvardError, RefusedError, UnavailableError
+from ._histogram import Axis, Histogram
+from ._instrument import Instrument, connect
+from ._records import Exposure, Frame, Reading, Region, Run
+from .source import Source, SourceError
+
+__all__ = [
+    "Axis",
+    "Exposure",
+    "Frame",
+    "HalvardError",
+    "Histogram",
+    "Instrument",
+    "Reading",
+    "RefusedError",
+    "Region",
+    "Run",
+    "Source",
+    "SourceError",
+    "UnavailableError",
+    "connect",
+]

@@ -1,0 +1,129 @@
+"""HTTP requests to whichever of a cluster's gateways answers."""
+
+from __future__ import annotations
+
+import http.client
+import json
+import os
+import ssl
+import threading
+import time
+import tomllib
+import urllib.parse
+from collections.abc import Mapping, Sequence
+from pathlib import Path
+from typing import Any
+
+from ._errors import HalvardError, RefusedError, UnavailableError
+
+# Seconds. Each round of the gateways waits twice as long, so that a paused gateway costs little
+# and a slow answer still comes.
+_FIRST_TRY = 0.5
+
+
+class Gateways:
+    """Several threads may use one of these at once."""
+
+    def __init__(self, urls: Sequence[str], token: str, authority: str, patience: float) -> None:
+        self._urls = [urllib.parse.urlsplit(url) for url in urls]
+        self._headers = {"Content-Type": "application/json"}
+        if token:
+            self._headers["Authorization"] = f"Bearer {token}"
+        secure = any(url.scheme == "https" for url in self._urls)
+        self._trust = ssl.create_default_context(cadata=authority or None) if secure else None
+        self._patience = patience
+        self._current = 0
+        self._lock = threading.Lock()
+        self._idle: list[list[http.client.HTTPConnection]] = [[] for _ in self._urls]
+
+    @classmethod
+    def from_file(cls, file: str | os.PathLike[str] | None, patience: float) -> Gateways:
+        path = file or os.environ.get("HALVARD_CLUSTER")
+        if not path:
+            raise HalvardError("give the cluster's client.toml, or name it in HALVARD_CLUSTER")
+        try:
+            table = tomllib.loads(Path(path).read_text(encoding="utf-8-sig")).get("client")
+        except (OSError, ValueError) as error:
+            raise HalvardError(f"cannot read {path}: {error}") from error
+        if not isinstance(table, dict) or not table.get("gateways"):
+            raise HalvardError(f"{path} lists no gateways; use the client.toml of `halvard up`")
+        return cls(table["gateways"], table.get("token", ""), table.get("authority", ""), patience)
+
+    def close(self) -> None:
+        with self._lock:
+            for connections in self._idle:
+                while connections:
+                    connections.pop().close()
+
+    def __del__(self) -> None:
+        if hasattr(self, "_idle"):
+            self.close()
+
+    def request(
+        self, path: str, query: Mapping[str, Any] | None = None, body: Any = None
+    ) -> bytes:
+        """A POST if there is a `body`. It is sent again after a failure, so it must be idempotent."""
+        given = {key: value for key, value in (query or {}).items() if value is not None}
+        target = f"{path}?{urllib.parse.urlencode(given)}" if given else path
+        content = None if body is None else json.dumps(body, default=_plain).encode()
+        deadline = time.monotonic() + self._patience
+        limit = _FIRST_TRY
+        explanation = failure = ""
+        while True:
+            for _ in self._urls:
+                index = self._current
+                try:
+                    wait = float(given.get("wait", 0))
+                    status, answer = self._exchange(index, target, content, wait + limit)
+                except (OSError, http.client.HTTPException) as error:
+                    failure = f"no gateway answers ({self._urls[index].netloc}: {error})"
+                else:
+                    if status == http.HTTPStatus.OK:
+                        return answer
+                    explanation = _cause_in(answer)
+                    if status != http.HTTPStatus.SERVICE_UNAVAILABLE:
+                        raise RefusedError(explanation, status)
+                self._current = (index + 1) % len(self._urls)
+            if time.monotonic() >= deadline:
+                raise UnavailableError(explanation or failure)
+            limit = min(2 * limit, self._patience)
+            time.sleep(0.1)
+
+    def _exchange(
+        self, index: int, target: str, content: bytes | None, timeout: float
+    ) -> tuple[int, bytes]:
+        with self._lock:
+            connection = self._idle[index].pop() if self._idle[index] else self._open(index)
+        try:
+            connection.timeout = timeout
+            if connection.sock is not None:
+                connection.sock.settimeout(timeout)
+            connection.request("POST" if content else "GET", target, content, self._headers)
+            response = connection.getresponse()
+            answer = response.read()
+        except BaseException:
+            connection.close()
+            raise
+        with self._lock:
+            self._idle[index].append(connection)
+        return response.status, answer
+
+    def _open(self, index: int) -> http.client.HTTPConnection:
+        url = self._urls[index]
+        if url.scheme == "https":
+            return http.client.HTTPSConnection(url.netloc, context=self._trust)
+        return http.client.HTTPConnection(url.netloc)
+
+
+def _plain(value: Any) -> Any:
+    """Lets numpy's numbers and arrays into JSON."""
+    if hasattr(value, "tolist"):
+        return value.tolist()
+    raise TypeError(f"{value!r} cannot be sent as JSON")
+
+
+def _cause_in(answer: bytes) -> str:
+    try:
+        return str(json.loads(answer)["error"])
+    except (ValueError, KeyError, TypeError):
+        return answer[:200].decode(errors="replace")

@@ -1,0 +1,151 @@
+"""Counts as numpy arrays, and as scipp's."""
+
+from __future__ import annotations
+
+import importlib
+import json
+import struct
+from collections.abc import Mapping
+from dataclasses import dataclass, field
+from typing import Any, Literal
+
+import numpy as np
+from numpy.typing import NDArray
+
+from ._errors import HalvardError
+from ._records import Exposure, Json, known_fields
+
+Quantity = Literal["tof", "wavelength", "d_spacing", "q"]
+
+_UNITS = {"tof": "us", "wavelength": "angstrom", "d_spacing": "angstrom", "q": "1/angstrom"}
+# The names that scippneutron and its relatives give these coordinates.
+_SCIPP_NAMES = {"tof": "tof", "wavelength": "wavelength", "d_spacing": "dspacing", "q": "Q"}
+
+
+@dataclass(frozen=True)
+class Axis:
+    quantity: Quantity
+    low: float
+    high: float
+    bins: int
+    logarithmic: bool = False
+
+    @property
+    def unit(self) -> str:
+        return _UNITS[self.quantity]
+
+    @property
+    def edges(self) -> NDArray[np.float64]:
+        """Bin k holds the values from edge k up to, but not including, edge k + 1."""
+        spaced = np.geomspace if self.logarithmic else np.linspace
+        return np.asarray(spaced(self.low, self.high, self.bins + 1), dtype=np.float64)
+
+
+@dataclass(frozen=True, eq=False)
+class Histogram:
+    """One binning's raw counts over some pulses."""
+
+    name: str
+    binning: int
+    """It changes when the histogram is rebinned."""
+    axis: Axis | None
+    """None for a detector image."""
+    counts: NDArray[np.int64] = field(repr=False)
+    """By group and bin; or for an image by pixel, bank after bank and row after row."""
+    exposure: Exposure
+    first_pulse: int | None
+    last_pulse: int | None
+    run: int | None
+    complete: bool
+    """While false, some events of these pulses are still to come."""
+    seq: int
+    _banks: Mapping[str, Json] = field(repr=False)
+
+    @classmethod
+    def from_picture(cls, picture: bytes, banks: Mapping[str, Json]) -> Histogram:
+        (length,) = struct.unpack_from("<I", picture, 4)
+        header = json.loads(picture[8 : 8 + length])
+        cells = np.frombuffer(picture, f"<u{int(header['dtype'][1:]) // 8}", offset=8 + length)
+        spec = header["histogram"]
+        exposure = Exposure(**known_fields(Exposure, header["exposure"]))
+        axis = Axis(**known_fields(Axis, spec["axis"])) if spec["axis"] else None
+        return cls(
+            **known_fields(cls, header | {"exposure": exposure}),
+            name=spec["name"],
+            binning=spec["id"],
+            axis=axis,
+            counts=cells.astype(np.int64).reshape((-1, axis.bins) if axis else (-1,)),
+            _banks=banks,
+        )
+
+    @property
+    def edges(self) -> NDArray[np.float64]:
+        if self.axis is None:
+            raise HalvardError(f"'{self.name}' is a detector image, which has no bin edges")
+        return self.axis.edges
+
+    @property
+    def centres(self) -> NDArray[np.float64]:
+        edges = self.edges
+        return (edges[:-1] + edges[1:]) / 2
+
+    def bank(self, name: str) -> NDArray[np.int64]:
+        """One bank of an image, by row and column. Row 0 is at the bottom."""
+        if self.axis is not None:
+            raise HalvardError(f"'{self.name}' is not a detector image")
+        first = 0
+        for bank in self._banks.values():
+            pixels = bank["width"] * bank["height"]
+            if bank["name"] == name:
+                return self.counts[first : first + pixels].reshape(bank["height"], bank["width"])
+            first += pixels
+        raise HalvardError(f"there is no bank '{name}'; there are {', '.join(self._banks)}")
+
+    def normalised(self, monitor: str | None = None) -> NDArray[np.float64]:
+        """The counts for each uAh of proton charge, or for each count of `monitor`."""
+        monitors = self.exposure.monitors
+        if monitor is not None and monitor not in monitors:
+            raise HalvardError(f"there is no monitor '{monitor}'; there are {list(monitors)}")
+        divisor = self.exposure.charge_uah if monitor is None else monitors[monitor]
+        if divisor <= 0:
+            what = "proton charge" if monitor is None else "monitor counts"
+            raise HalvardError(f"these pulses have no {what} to normalise by")
+        return np.asarray(self.counts / divisor, dtype=np.float64)
+
+    def to_scipp(self, bank: str | None = None) -> Any:
+        """A `scipp.DataArray` of counts with Poisson variances, which needs scipp installed.
+
+        An image has the dimension `detector_number`, or with `bank` the dimensions `y` and `x`.
+        Any other histogram has `group`, and its axis with bin edges. The exposure becomes the
+        coordinates `proton_charge`, `duration` and `<monitor>_counts`.
+        """
+        try:
+            sc: Any = importlib.import_module("scipp")
+        except ImportError as error:
+            raise HalvardError("to_scipp needs the package scipp") from error
+        counts = self.counts if bank is None else self.bank(bank)
+        coords = {
+            "proton_charge": sc.scalar(float(self.exposure.charge_uah), unit="uAh"),
+            "duration": sc.scalar(float(self.exposure.seconds), unit="s"),
+        }
+        for monitor, count in self.exposure.monitors.items():
+            coords[f"{monitor}_counts"] = sc.scalar(float(count), unit="counts")
+        if self.axis is not None:
+            dims = ["group", _SCIPP_NAMES[self.axis.quantity]]
+            coords["group"] = sc.arange("group", len(counts), unit=None)
+            coords[dims[1]] = sc.array(dims=dims[1:], values=self.edges, unit=self.axis.unit)
+        else:
+            dims = ["detector_number"] if bank is None else ["y", "x"]
+            ids = self._pixel_ids(bank).reshape(counts.shape)
+            coords["detector_number"] = sc.array(dims=dims, values=ids, unit=None)
+            if bank is not None:
+                for dim, size in zip(dims, counts.shape, strict=True):
+                    coords[dim] = sc.arange(dim, size, unit=None)
+        values = counts.astype(np.float64)
+        data = sc.array(dims=dims, values=values, variances=values, unit="counts")
+        return sc.DataArray(data, coords=coords, name=self.name)
+
+    def _pixel_ids(self, bank: str | None) -> NDArray[np.int64]:
+        banks = self._banks.values() if bank is None else [self._banks[bank]]
+        ranges = [np.arange(first, last + 1) for one in banks for first, last in one["ids"]]
+        return np.concatenate(ranges).astype(np.int64)

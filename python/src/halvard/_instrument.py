@@ -1,0 +1,156 @@
+"""Steering an instrument."""
+
+from __future__ import annotations
+
+import json
+import os
+import secrets
+from collections.abc import Iterable
+from dataclasses import asdict
+from typing import Any
+
+from ._gateways import Gateways
+from ._histogram import Axis
+from ._records import Json, Region, Run
+from ._viewer import Viewer
+
+
+def connect(
+    name: str, cluster: str | os.PathLike[str] | None = None, *, patience: float = 60
+) -> Instrument:
+    """The instrument `name`. `cluster` is a `client.toml`, by default `$HALVARD_CLUSTER`.
+
+    A call moves on from a gateway that fails, and raises `UnavailableError` only if none has
+    answered for `patience` seconds.
+    """
+    return Instrument(name, Gateways.from_file(cluster, patience))
+
+
+class Instrument(Viewer):
+    """One instrument of a cluster.
+
+    A command takes effect once, at the pulse `at` or else the next possible one, and returns when
+    it is saved. Those that change a setting return that pulse.
+    """
+
+    def _command(self, command: str, **fields: Any) -> Json:
+        body = {"command": command, "id": 1 + secrets.randbits(63), **fields}
+        reply: Json = json.loads(self._gateways.request(self._path + "/commands", body=body))
+        self._newest_run_started = max(self._newest_run_started, reply["run"] or 0)
+        return reply
+
+    def start_run(
+        self,
+        title: str = "",
+        *,
+        seconds: float | None = None,
+        charge_uah: float | None = None,
+        counts: int | None = None,
+        monitor: str | None = None,
+        at: int | None = None,
+    ) -> int:
+        """Returns the run's id. It stops by itself at the first of the presets that it reaches.
+
+        `counts` are of all detectors, or of `monitor`.
+        """
+        preset = _preset(seconds=seconds, charge_uah=charge_uah, counts=counts)
+        reply = self._command("start_run", title=title, preset=preset | {"monitor": monitor}, at=at)
+        return int(reply["run"])
+
+    def stop_run(
+        self, run: int | None = None, *, at: int | None = None, timeout: float | None = None
+    ) -> Run:
+        """Stops the current run, or only `run`, and waits for its final totals."""
+        return self.wait_for_run(self._command("stop_run", run=run, at=at)["run"], timeout)
+
+    def count(
+        self,
+        title: str = "",
+        *,
+        seconds: float | None = None,
+        charge_uah: float | None = None,
+        counts: int | None = None,
+        monitor: str | None = None,
+        timeout: float | None = None,
+    ) -> Run:
+        """Makes one run to a preset, and returns it finished."""
+        if seconds is None and charge_uah is None and counts is None:
+            raise ValueError("count needs a preset: seconds, charge_uah or counts")
+        run = self.start_run(
+            title, seconds=seconds, charge_uah=charge_uah, counts=counts, monitor=monitor
+        )
+        return self.wait_for_run(run, timeout)
+
+    def set_histogram(
+        self,
+        name: str,
+        axis: Axis | None,
+        *,
+        groups_per_bank: int = 0,
+        monitor: str | None = None,
+        region: Region | None = None,
+        backfill: bool = False,
+        at: int | None = None,
+    ) -> int:
+        """Adds a histogram, or rebins the one with this name. Without an axis it is an image.
+
+        `backfill` also fills it from the start of the run.
+        """
+        reply = self._command(
+            "set_histogram",
+            name=name,
+            axis=axis and asdict(axis),
+            groups_per_bank=groups_per_bank,
+            monitor=monitor,
+            region=region and asdict(region),
+            backfill=backfill,
+            at=at,
+        )
+        return int(reply["at"])
+
+    def remove_histogram(self, name: str, *, at: int | None = None) -> int:
+        return int(self._command("remove_histogram", name=name, at=at)["at"])
+
+    def set_mask(
+        self, pixels: Iterable[int | range | Region] = (), *, at: int | None = None
+    ) -> int:
+        """Masks exactly these pixel ids, ranges of ids and regions."""
+        mask: list[tuple[int, int]] = []
+        shapes = []
+        for item in [pixels] if isinstance(pixels, range) else pixels:
+            if isinstance(item, Region):
+                shapes.append(asdict(item))
+            elif not isinstance(item, range):
+                mask.append((item, item))
+            elif item.step != 1:
+                mask += [(pixel, pixel) for pixel in item]
+            elif item:
+                mask.append((item[0], item[-1]))
+        return int(self._command("set_mask", mask=_joined(mask), shapes=shapes, at=at)["at"])
+
+    def set_veto_mask(self, bits: int, *, at: int | None = None) -> int:
+        """Vetoes the pulses that have any of these veto bits."""
+        return int(self._command("set_veto_mask", veto_mask=bits, at=at)["at"])
+
+    def close_source(self, source: str) -> None:
+        """Signs a silent source off, giving up what it has not sent. It needs `administer`."""
+        self._command("close_source", name=source)
+
+
+def _preset(**limits: float | None) -> dict[str, Any]:
+    for name, limit in limits.items():
+        # To the cluster 0 means no limit, so the run would never stop.
+        if limit is not None and not limit > 0:
+            raise ValueError(f"{name} must be above 0, not {limit}")
+    return dict(limits)
+
+
+def _joined(ranges: list[tuple[int, int]]) -> list[tuple[int, int]]:
+    """The same pixels in as few ranges as can be, so that a large mask fits a request."""
+    joined: list[tuple[int, int]] = []
+    for first, last in sorted(ranges):
+        if joined and first <= joined[-1][1] + 1:
+            joined[-1] = (joined[-1][0], max(last, joined[-1][1]))
+        else:
+            joined.append((first, last))
+    return joined

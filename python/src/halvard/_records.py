@@ -1,0 +1,122 @@
+"""What a cluster tells of frames and runs."""
+
+from __future__ import annotations
+
+import math
+from collections.abc import Mapping, Sequence
+from dataclasses import dataclass, field, fields
+from typing import TYPE_CHECKING, Any, Literal
+
+if TYPE_CHECKING:
+    from ._histogram import Histogram
+
+Json = Mapping[str, Any]
+
+
+def known_fields(record: Any, json: Json) -> dict[str, Any]:
+    """The items that the dataclass `record` has fields for. A newer gateway may send more."""
+    return {item.name: json[item.name] for item in fields(record) if item.name in json}
+
+
+def _number(value: float | None) -> float:
+    return math.nan if value is None else value
+
+
+@dataclass(frozen=True)
+class Exposure:
+    """What some counts are normalised by: of exactly their pulses, less the vetoed ones."""
+
+    pulses: int
+    good_pulses: int
+    seconds: float
+    charge_uah: float
+    events: int
+    """All saved events, of detectors and monitors, binned or not."""
+    monitors: Mapping[str, int]
+
+
+@dataclass(frozen=True)
+class Reading:
+    pulse: int
+    name: str
+    value: float
+    time_ns: int
+
+
+@dataclass(frozen=True)
+class Frame:
+    """One publication of one window. A later one with the same `first_pulse` replaces it."""
+
+    seq: int
+    run: int | None
+    first_pulse: int
+    last_pulse: int
+    complete: bool
+    correction: bool
+    provisional: bool
+    """It only says that the timing system is late."""
+    missing: Sequence[str]
+    events: int
+    run_events: int
+    vetoed: int
+    masked: int
+    unknown: int
+    time_ns: int | None
+    pulses: int
+    good_pulses: int
+    charge_uah: float
+    monitors: Mapping[str, int]
+    readings: Sequence[Reading]
+    in_force: Mapping[str, float]
+    """Each sensor's last reading before the window."""
+    histograms: Mapping[str, Histogram] = field(default_factory=dict, repr=False, compare=False)
+    """Those that were asked for."""
+
+    def __getitem__(self, histogram: str) -> Histogram:
+        return self.histograms[histogram]
+
+    @classmethod
+    def from_json(cls, json: Json) -> Frame:
+        items = known_fields(cls, json)
+        items["readings"] = [
+            Reading(one["pulse"], one["name"], _number(one["value"]), one["time_ns"])
+            for one in json["readings"]
+        ]
+        items["in_force"] = {name: _number(value) for name, value in json["in_force"].items()}
+        return cls(**items)
+
+
+@dataclass(frozen=True)
+class Run:
+    id: int
+    title: str
+    state: Literal["planned", "running", "stopping", "finished"]
+    first_pulse: int
+    last_pulse: int | None
+    start_ns: int
+    end_ns: int
+    started_by: str
+    stopped_by: str
+    exposure: Exposure
+    audit: Literal["pending", "equal", "different"]
+    recount: Json | None
+    """The verdict of `halvard recount`, if there has been one."""
+    histograms: Sequence[Json] = field(repr=False)
+    """Each binning that it has had, with its `name`, `id`, `first_pulse` and `last_pulse`."""
+
+    @classmethod
+    def from_json(cls, json: Json) -> Run:
+        exposure = Exposure(**known_fields(Exposure, json["exposure"]))
+        return cls(**(known_fields(cls, json) | {"exposure": exposure}))
+
+
+@dataclass(frozen=True)
+class Region:
+    """The pixels of a bank whose centres lie in a polygon. Pixel (x, y) reaches to (x+1, y+1)."""
+
+    bank: str
+    polygon: Sequence[tuple[float, float]]
+
+    @classmethod
+    def rectangle(cls, bank: str, x: float, y: float, width: float, height: float) -> Region:
+        return cls(bank, [(x, y), (x + width, y), (x + width, y + height), (x, y + height)])

@@ -1,0 +1,231 @@
+"""Reading an instrument's frames, histograms and runs."""
+
+from __future__ import annotations
+
+import dataclasses
+import json
+import math
+import time
+import urllib.parse
+from collections.abc import Iterator, Sequence
+from typing import Any
+
+from ._errors import HalvardError, RefusedError
+from ._gateways import Gateways
+from ._histogram import Histogram
+from ._records import Frame, Json, Run
+
+# Seconds for which a gateway holds a request for frames. A paused one is noticed soon after.
+_POLL = 0.5
+
+
+def deadline_after(timeout: float | None) -> float:
+    return math.inf if timeout is None else time.monotonic() + timeout
+
+
+class Viewer:
+    """The part of `Instrument` that needs only the right to watch.
+
+    An iterator of frames starts when its method is called, or after the frame whose `seq` is
+    `after`. It raises `TimeoutError` if no frame comes for `timeout` seconds.
+    """
+
+    def __init__(self, name: str, gateways: Gateways) -> None:
+        self.name = name
+        self._gateways = gateways
+        self._path = "/api/instruments/" + urllib.parse.quote(name, safe="")
+        # No answer is older than this frame, whichever gateway gives it.
+        self._seen = 0
+        self._newest_run_started = 0
+        self.description: Json = self._get("")
+        """Its banks, sources, monitors and sensors, as in docs/api.md."""
+        self._banks = {bank["name"]: bank for bank in self.description["banks"]}
+
+    def _get(self, path: str, **query: Any) -> Any:
+        return json.loads(self._gateways.request(self._path + path, query))
+
+    def state(self) -> Json:
+        """Whether frames are coming and if not why, and the run, histograms and mask in force."""
+        state: Json = self._get("/state")
+        return state
+
+    # Frames
+
+    def summaries(self, after: int | None = None, timeout: float | None = None) -> Iterator[Frame]:
+        """Every frame once and in order, partial ones and corrections too, without bins."""
+        batches = self._batches(self._start(after), timeout)
+        return (frame for batch in batches for frame in batch)
+
+    def frames(self, *histograms: str, timeout: float | None = None) -> Iterator[Frame]:
+        """The newest window each time, which may be partial. A slow loop skips windows."""
+        return self._newest(self._start(None), histograms, timeout)
+
+    def windows(
+        self, *histograms: str, after: int | None = None, timeout: float | None = None
+    ) -> Iterator[Frame]:
+        """Every window once it is complete, in order of pulse. A slow loop only falls behind."""
+        complete = complete_in_order(self.summaries(after, timeout))
+        return (self._with_bins(frame, histograms) for frame in complete)
+
+    def _start(self, after: int | None) -> int:
+        if after is not None:
+            return after
+        return max(self._seen, int(self._get("/frames", last=0)["seq"] or 0))
+
+    def _batches(
+        self, after: int, timeout: float | None, deadline: float = math.inf
+    ) -> Iterator[list[Frame]]:
+        quiet_until = deadline_after(timeout)
+        while True:
+            left = min(quiet_until, deadline) - time.monotonic()
+            answer = self._get("/frames", after=after, wait=round(max(0, min(_POLL, left)), 3))
+            after = answer["seq"]
+            if answer["frames"]:
+                self._seen = max(self._seen, after)
+                yield [Frame.from_json(frame) for frame in answer["frames"]]
+                quiet_until = deadline_after(timeout)
+            if time.monotonic() >= min(quiet_until, deadline):
+                raise TimeoutError(" ".join(["the time ran out.", *self.state()["problems"]]))
+
+    def _newest(
+        self, after: int, histograms: Sequence[str], timeout: float | None
+    ) -> Iterator[Frame]:
+        shown = -1
+        while True:
+            # After a long pause in the loop, only the last few frames matter.
+            after = max(after, self._start(None) - 50)
+            batch = next(self._batches(after, timeout))
+            after = batch[-1].seq
+            real = [one for one in batch if not one.provisional and one.first_pulse >= shown]
+            if real:
+                frame = max(real, key=lambda one: (one.first_pulse, one.seq))
+                shown = frame.first_pulse
+                yield self._with_bins(frame, histograms)
+
+    def _with_bins(self, frame: Frame, names: Sequence[str]) -> Frame:
+        pulses = (frame.first_pulse, frame.last_pulse)
+        bins = {name: self.histogram(name, pulses=pulses) for name in names}
+        return dataclasses.replace(frame, histograms=bins)
+
+    # Histograms and runs
+
+    def histogram(
+        self,
+        name: str,
+        *,
+        run: int | None = None,
+        last: int | None = None,
+        since: int | None = None,
+        pulses: tuple[int, int] | None = None,
+        binning: int | None = None,
+    ) -> Histogram:
+        """The totals of the newest run, or of what one of these names.
+
+        `run` is a run's id, and `last` a number of seconds up to 60. `since` takes the windows
+        that begin at or after that pulse, and `pulses` those that begin from the first to the
+        last. `binning` picks an earlier binning of a rebinned histogram.
+        """
+        given = {"run": run, "last": last, "since": since}
+        spans = [f"{word}:{number}" for word, number in given.items() if number is not None]
+        if pulses is not None:
+            spans.append(f"pulses:{pulses[0]}-{pulses[1]}")
+        if len(spans) > 1:
+            raise HalvardError("give only one of run, last, since and pulses")
+        picture = self._gateways.request(
+            f"{self._path}/histograms/{urllib.parse.quote(name, safe='')}",
+            {"sum": spans[0] if spans else "run", "binning": binning, "after": self._seen},
+        )
+        histogram = Histogram.from_picture(picture, self._banks)
+        self._seen = max(self._seen, histogram.seq)
+        return histogram
+
+    def runs(self) -> list[Run]:
+        """Newest first."""
+        return [Run.from_json(run) for run in self._get("/runs")["runs"]]
+
+    def run(self, run: int) -> Run:
+        return Run.from_json(self._get(f"/runs/{run}"))
+
+    # Waiting. Each raises `TimeoutError` after `timeout` seconds.
+
+    def wait_for_run(self, run: int, timeout: float | None = None) -> Run:
+        """Waits until the run has finished, so that its totals are final and durable."""
+        deadline = deadline_after(timeout)
+        while True:
+            try:
+                found = self.run(run)
+                if found.state == "finished":
+                    self._seen = self._start(None)
+                    return found
+            except RefusedError as refusal:
+                # The gateway may not have heard of a run that has only just been started.
+                if refusal.status != 404 or run > self._newest_run_started:
+                    raise
+            if time.monotonic() >= deadline:
+                newest = self._get("/frames", last=1)["frames"]
+                missing = ", ".join(newest[0]["missing"]) if newest else ""
+                why = f"; waiting for {missing}" if missing else ""
+                raise TimeoutError(f"run {run} has not finished after {timeout} s{why}")
+            time.sleep(0.05)
+
+    def wait_for_counts(self, events: int, timeout: float | None = None) -> Frame:
+        """Waits until the current run has this many saved events, and returns that frame."""
+        run = None
+        for batch in self._batches(self._start(None), None, deadline_after(timeout)):
+            for frame in batch:
+                if frame.run is not None and frame.run_events >= events:
+                    return frame
+                run = run or frame.run
+            if run is not None and batch[-1].run != run and self.run(run).state == "finished":
+                total = self.run(run).exposure.events
+                if total < events:
+                    raise HalvardError(f"run {run} finished with only {total} events")
+        raise AssertionError("frames never end")
+
+    def wait_for_reading(
+        self,
+        sensor: str,
+        value: float,
+        *,
+        tolerance: float,
+        hold: float = 0,
+        timeout: float | None = None,
+    ) -> Frame:
+        """Waits until a sensor has stayed within `tolerance` of `value` for `hold` seconds.
+
+        It goes by complete windows, and returns the last of them.
+        """
+        sensors = [one["name"] for one in self.description["sensors"]]
+        if sensor not in sensors:
+            raise HalvardError(f"{self.name} has no sensor '{sensor}'; it has {sensors}")
+        batches = self._batches(self._start(None), None, deadline_after(timeout))
+        steady_pulses = 0
+        for frame in complete_in_order(frame for batch in batches for frame in batch):
+            values = [frame.in_force.get(sensor, math.nan)]
+            values += [one.value for one in frame.readings if one.name == sensor]
+            near = [abs(one - value) <= tolerance for one in values]
+            steady_pulses = steady_pulses + frame.pulses if all(near) else 0
+            if near[-1] and steady_pulses >= hold * self.description["pulse_hz"]:
+                return frame
+        raise AssertionError("frames never end")
+
+
+def complete_in_order(frames: Iterator[Frame]) -> Iterator[Frame]:
+    """The last frame of each window that is first published among `frames`, in order of pulse."""
+    waiting: dict[int, Frame] = {}
+    guessed = None
+    next_pulse = None
+    for frame in frames:
+        if frame.provisional:
+            guessed = frame.first_pulse
+            continue
+        if next_pulse is None and (not frame.correction or frame.first_pulse == guessed):
+            next_pulse = frame.first_pulse
+        if next_pulse is None or frame.first_pulse < next_pulse:
+            continue
+        # Windows are first published in order, which the dictionary keeps.
+        waiting[frame.first_pulse] = frame
+        while waiting and (oldest := next(iter(waiting.values()))).complete:
+            del waiting[oldest.first_pulse]
+            next_pulse = oldest.last_pulse + 1
+            yield oldest
