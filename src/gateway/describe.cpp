@@ -104,7 +104,8 @@ Json describe(const Instrument& instrument) {
           {"sensors", std::move(sensors)}};
 }
 
-Json describe(const Instrument& instrument, const Frame& frame, bool provisional, int64_t served_ns) {
+Json describe(const Instrument& instrument, const Frame& frame, bool provisional,
+              int64_t served_ns) {
   const Window& window = frame.window;
   const Exposure exposure = exposure_of(frame);
   const Tallies all = sum_of(frame.tallies);

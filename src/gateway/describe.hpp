@@ -15,7 +15,8 @@ Exposure exposure_of(const Frame& frame);
 std::optional<int64_t> close_ns(const Instrument& instrument, const Window& window);
 
 Json describe(const Instrument& instrument);
-Json describe(const Instrument& instrument, const Frame& frame, bool provisional, int64_t served_ns);
+Json describe(const Instrument& instrument, const Frame& frame, bool provisional,
+              int64_t served_ns);
 Json describe(const Instrument& instrument, const HistogramSpec& spec);
 Json describe(const Instrument& instrument, const Exposure& exposure);
 /// `published` is the end of the newest window. The recount's verdict is left null.

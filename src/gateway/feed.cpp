@@ -34,7 +34,8 @@ Feed::Summary Feed::summarise(const log::Delivery& entry,
   if (!commit || !commit->frame || commit->hidden) return summary;
   const Frame& frame = *commit->frame;
   const Exposure exposure = exposure_of(frame);
-  summary.json = Bytes::copy_of(to_text(describe(instrument_, frame, commit->provisional, env_.wall_ns())));
+  summary.json =
+      Bytes::copy_of(to_text(describe(instrument_, frame, commit->provisional, env_.wall_ns())));
   summary.begin = frame.window.begin;
   summary.complete = frame.complete;
   summary.pulses = exposure.pulses;

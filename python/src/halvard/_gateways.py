@@ -59,10 +59,8 @@ class Gateways:
         if hasattr(self, "_idle"):
             self.close()
 
-    def request(
-        self, path: str, query: Mapping[str, Any] | None = None, body: Any = None
-    ) -> bytes:
-        """A POST if there is a `body`. It is sent again after a failure, so it must be idempotent."""
+    def request(self, path: str, query: Mapping[str, Any] | None = None, body: Any = None) -> bytes:
+        """A POST if there is a `body`. It may be sent twice, so it must be idempotent."""
         given = {key: value for key, value in (query or {}).items() if value is not None}
         target = f"{path}?{urllib.parse.urlencode(given)}" if given else path
         content = None if body is None else json.dumps(body, default=_plain).encode()

@@ -37,8 +37,9 @@ class Axis:
     @property
     def edges(self) -> NDArray[np.float64]:
         """Bin k holds the values from edge k up to, but not including, edge k + 1."""
-        spaced = np.geomspace if self.logarithmic else np.linspace
-        return np.asarray(spaced(self.low, self.high, self.bins + 1), dtype=np.float64)
+        if self.logarithmic:
+            return np.geomspace(self.low, self.high, self.bins + 1, dtype=np.float64)
+        return self.low + (self.high - self.low) * np.arange(self.bins + 1, dtype=float) / self.bins
 
 
 @dataclass(frozen=True, eq=False)

@@ -106,8 +106,9 @@ class Run:
 
     @classmethod
     def from_json(cls, json: Json) -> Run:
-        exposure = Exposure(**known_fields(Exposure, json["exposure"]))
-        return cls(**(known_fields(cls, json) | {"exposure": exposure}))
+        items = known_fields(cls, json)
+        items["exposure"] = Exposure(**known_fields(Exposure, json["exposure"]))
+        return cls(**items)
 
 
 @dataclass(frozen=True)
