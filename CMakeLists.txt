@@ -27,6 +27,7 @@ include(cmake/page.cmake)
 
 # Generated headers hang on this target, so that a linter can have them without a build.
 add_custom_target(generated)
+include(cmake/kafka.cmake)
 
 file(GLOB_RECURSE core_sources CONFIGURE_DEPENDS src/*.cpp)
 file(GLOB_RECURSE cli_sources CONFIGURE_DEPENDS src/cli/*.cpp)

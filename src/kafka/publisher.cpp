@@ -1,0 +1,85 @@
+#include <spdlog/spdlog.h>
+
+#include <algorithm>
+#include <thread>
+
+#include "base/error.hpp"
+#include "client/api.hpp"
+#include "instrument/spelling.hpp"
+#include "kafka/bridge.hpp"
+#include "kafka/client.hpp"
+#include "kafka/data_array.hpp"
+
+namespace halvard::kafka {
+namespace {
+
+using nlohmann::json;
+
+constexpr Duration kRetryWait = 1s;
+constexpr Duration kLastFlush = 5s;
+
+void check_histograms(const json& state, const Config& config) {
+  std::vector<std::string_view> known;
+  for (const json& histogram : state.at("histograms")) {
+    known.emplace_back(histogram.at("name").get_ref<const std::string&>());
+  }
+  for (const std::string& name : config.publish_histograms) {
+    if (std::ranges::find(known, name) == known.end()) {
+      throw Error("there is no histogram '{}' to publish; {}", name, suggest(name, known));
+    }
+  }
+}
+
+/// The next frames, or nothing while no gateway answers.
+std::optional<json> frames_after(client::Api& api, uint64_t seq) {
+  try {
+    return api.get(fmt::format("/frames?after={}&wait=1", seq));
+  } catch (const Error& error) {
+    spdlog::warn("Waiting for frames to publish: {}", error.what());
+    std::this_thread::sleep_for(kRetryWait);
+    return std::nullopt;
+  }
+}
+
+std::vector<Bytes> messages_for(client::Api& api, const Instrument& instrument, const json& frame,
+                                const std::string& histogram) {
+  const uint64_t first = frame.at("first_pulse");
+  try {
+    const std::string picture = api.fetch(
+        fmt::format("/histograms/{}?sum=pulses:{}-{}&after={}", histogram, first,
+                    frame.at("last_pulse").get<uint64_t>(), frame.at("seq").get<uint64_t>()));
+    return to_data_arrays(instrument, picture, frame.at("time_ns"));
+  } catch (const Error& error) {
+    spdlog::warn("{} is not published for the window at pulse {}: {}", histogram, first,
+                 error.what());
+    return {};
+  }
+}
+
+}  // namespace
+
+void run_publisher(const cluster::Cluster& cluster, const Instrument& instrument,
+                   const Config& config, const std::atomic<bool>& stop) {
+  client::Api api(client::access_to(cluster), instrument.name);
+  check_histograms(api.get("/state"), config);
+  Producer producer(config.properties);
+  uint64_t seq = api.get("/frames?last=1").at("seq");
+  spdlog::info("Publishing the frames after {} to '{}'.", seq, config.publish_topic);
+  while (!stop) {
+    const auto answer = frames_after(api, seq);
+    if (!answer) continue;
+    for (const json& frame : answer->at("frames")) {
+      if (stop || !frame.at("complete") || frame.at("time_ns").is_null()) continue;
+      for (const std::string& histogram : config.publish_histograms) {
+        for (const Bytes& message : messages_for(api, instrument, frame, histogram)) {
+          while (!producer.send(config.publish_topic, message.span()) && !stop) {
+          }
+        }
+      }
+    }
+    seq = answer->at("seq");
+  }
+  if (!producer.flush(kLastFlush)) spdlog::warn("Kafka did not take the last frames in time.");
+}
+
+}  // namespace halvard::kafka

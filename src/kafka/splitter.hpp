@@ -1,0 +1,43 @@
+#pragma once
+
+#include <span>
+#include <vector>
+
+#include "base/bytes.hpp"
+#include "base/ids.hpp"
+#include "instrument/pixels.hpp"
+
+namespace halvard::kafka {
+
+/// Packed events of one source, few enough for one batch.
+struct Piece {
+  SourceIndex source = 0;
+  Bytes blocks;
+  size_t events = 0;
+};
+
+/// Appends the events as pieces of `source`.
+void pack_pieces(SourceIndex source, std::span<const uint32_t> pixels,
+                 std::span<const int32_t> tofs_ns, std::vector<Piece>& pieces);
+
+/// Hands each detector event to the source that has its pixel, whichever producer sent it.
+/// An id that no bank has goes to the first detector, which counts it as unknown.
+class Splitter {
+ public:
+  explicit Splitter(const Instrument& instrument);
+
+  void split(std::span<const uint32_t> pixels, std::span<const int32_t> tofs_ns,
+             std::vector<Piece>& pieces);
+
+ private:
+  size_t stretch_of(uint32_t pixel) const;
+
+  /// All ids, cut where the source changes: each stretch's first id, and its source.
+  std::vector<uint32_t> starts_;
+  std::vector<SourceIndex> sources_;
+  /// By source.
+  std::vector<std::vector<uint32_t>> pixels_;
+  std::vector<std::vector<int32_t>> tofs_ns_;
+};
+
+}  // namespace halvard::kafka
