@@ -1,0 +1,66 @@
+#include "kafka/messages.hpp"
+
+#include "kafka/messages_generated.h"
+
+namespace halvard::kafka {
+namespace {
+
+template <class Table>
+Bytes finish(flatbuffers::FlatBufferBuilder& builder, flatbuffers::Offset<Table> root,
+             const char* identifier) {
+  builder.Finish(root, identifier);
+  return Bytes::copy_of(std::span(builder.GetBufferPointer(), builder.GetSize()));
+}
+
+}  // namespace
+
+Bytes ev44(const std::string& source, const std::vector<Burst>& pulses) {
+  std::vector<int64_t> times;
+  std::vector<int32_t> firsts;
+  std::vector<int32_t> tofs;
+  std::vector<int32_t> pixels;
+  for (const Burst& pulse : pulses) {
+    times.push_back(pulse.time_ns);
+    firsts.push_back(static_cast<int32_t>(tofs.size()));
+    tofs.insert(tofs.end(), pulse.tofs_ns.begin(), pulse.tofs_ns.end());
+    pixels.insert(pixels.end(), pulse.pixels.begin(), pulse.pixels.end());
+  }
+  flatbuffers::FlatBufferBuilder builder(1024 + (8 * tofs.size()));
+  return finish(
+      builder,
+      wire::CreateEventsDirect(builder, source.c_str(), 1, &times, &firsts, &tofs, &pixels),
+      "ev44");
+}
+
+Bytes f144(const std::string& source, int64_t time_ns, double value) {
+  flatbuffers::FlatBufferBuilder builder;
+  const auto number = wire::CreateFloat64(builder, value).Union();
+  return finish(
+      builder,
+      wire::CreateLogValueDirect(builder, source.c_str(), time_ns, wire::Number::Float64, number),
+      "f144");
+}
+
+Bytes pu00(int64_t time_ns, float charge_uah, uint32_t veto_bits) {
+  flatbuffers::FlatBufferBuilder builder;
+  return finish(
+      builder,
+      wire::CreatePulseHeaderDirect(builder, "timing", 1, time_ns, veto_bits, 0, charge_uah),
+      "pu00");
+}
+
+Bytes pl72(const std::string& name, uint64_t start_ms, uint64_t stop_ms) {
+  flatbuffers::FlatBufferBuilder builder;
+  return finish(
+      builder,
+      wire::CreateRunStartDirect(builder, start_ms, stop_ms, name.c_str(), "", "{}", name.c_str()),
+      "pl72");
+}
+
+Bytes run_stop(const std::string& name, uint64_t stop_ms) {
+  flatbuffers::FlatBufferBuilder builder;
+  return finish(builder, wire::CreateRunStopDirect(builder, stop_ms, name.c_str(), name.c_str()),
+                "6s4t");
+}
+
+}  // namespace halvard::kafka

@@ -1,0 +1,25 @@
+#pragma once
+
+// Messages as a facility's producers write them.
+
+#include <cstdint>
+#include <string>
+#include <vector>
+
+#include "base/bytes.hpp"
+
+namespace halvard::kafka {
+
+struct Burst {
+  int64_t time_ns = 0;
+  std::vector<int32_t> pixels;
+  std::vector<int32_t> tofs_ns;
+};
+
+Bytes ev44(const std::string& source, const std::vector<Burst>& pulses);
+Bytes f144(const std::string& source, int64_t time_ns, double value);
+Bytes pu00(int64_t time_ns, float charge_uah, uint32_t veto_bits = 0);
+Bytes pl72(const std::string& name, uint64_t start_ms, uint64_t stop_ms = 0);
+Bytes run_stop(const std::string& name, uint64_t stop_ms);
+
+}  // namespace halvard::kafka
