@@ -113,6 +113,7 @@ class Simulation {
       (this->*faults[world_.below(faults.size())])();
     }
     world_.run_for(span(pace));
+    if (world_.below(20) == 0) pause_for_long();
     ++storm_;
   }
 
@@ -136,6 +137,14 @@ class Simulation {
     note("pause", process);
     world_.set_paused(process, true);
     undo([this, process] { world_.set_paused(process, false); });
+  }
+
+  /// Long enough for a log node to count as lost for good.
+  void pause_for_long() {
+    const Address& process = victim();
+    note("long pause", process);
+    world_.set_paused(process, true);
+    world_.run_for(world_.between(20s, 60s));
   }
 
   void slow() {

@@ -34,9 +34,9 @@ TEST_F(LogSimulation, KeepsItsPromisesThroughEveryKindOfFault) {
     for (const auto& [kind, times] : outcome.counts) totals[kind] += times;
   }
   for (const char* kind :
-       {"kill", "pause", "slow process", "cut", "reset links", "power loss", "etcd down",
-        "etcd stale", "empty disk", "old disk", "damaged entry", "failed sync", "full disk",
-        "slow disk", "operator's order", "takeovers"}) {
+       {"kill", "pause", "long pause", "slow process", "cut", "reset links", "power loss",
+        "etcd down", "etcd stale", "empty disk", "old disk", "damaged entry", "failed sync",
+        "full disk", "slow disk", "operator's order", "takeovers"}) {
     EXPECT_GE(totals[kind], 20) << kind;
   }
 }
