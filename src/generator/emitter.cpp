@@ -17,6 +17,7 @@ constexpr size_t kQuantiles = size_t{1} << kQuantileBits;
 constexpr size_t kSpectrumSteps = 32768;
 /// The far end of the powder pattern.
 constexpr double kPatternReach = 3.94;
+constexpr size_t kScoutLead = 32;
 constexpr float kPromptNs = 50'000;
 
 /// The longest flight time that is drawn, before the lattice stretches.
@@ -147,9 +148,15 @@ void Emitter::fill(const Target& target, float stretch, Dice dice, std::span<uin
   const Slot* const slots = target.slots.data();
   const uint64_t slot_count = target.slots.size();
   const float* const quantiles = target.quantiles.data();
+  const auto slot_at = [&](uint64_t where) { return slots + (((where >> 32) * slot_count) >> 32); };
+  // A large bank's slots do not fit the cache, so a copy of the dice runs ahead and fetches them.
+  Dice where_dice({dice.next()});
+  Dice scout = where_dice;
+  for (size_t step = 0; step < kScoutLead; ++step) scout.next();
   for (size_t event = 0; event < pixels.size(); ++event) {
-    const uint64_t where = dice.next();
-    const Slot& slot = slots[((where >> 32) * slot_count) >> 32];
+    __builtin_prefetch(slot_at(scout.next()));
+    const uint64_t where = where_dice.next();
+    const Slot& slot = *slot_at(where);
     const Pixel pixel = slot.pixels[static_cast<uint32_t>(where) >= slot.split ? 1 : 0];
     const uint64_t when = dice.next();
     const float* const quantile = quantiles + (when >> (64 - kQuantileBits));

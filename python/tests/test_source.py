@@ -1,0 +1,109 @@
+"""The Python source against a real cluster."""
+
+import signal
+
+import numpy as np
+import pytest
+from halvard.source import MAX_BATCH_EVENTS, OpenPulse, Source, SourceError
+from harness import wait_for
+
+
+@pytest.fixture
+def connect(cluster):
+    def make(name, **options):
+        return Source(
+            "small", name, cluster=cluster.client_file, program=cluster.program, **options
+        )
+
+    return make
+
+
+def test_events_timing_and_readings_arrive_through_a_killed_ingest(cluster, connect):
+    random = np.random.default_rng(1)
+    image = np.zeros(2 * 8192, np.int64)
+    watcher = cluster.watch()
+    cluster.run("run", "start", "small", "--at", 600)
+    with (
+        connect("bank1") as bank,
+        connect("monitor") as monitor,
+        connect("sample", follow_timing=False) as sample,
+        connect("timing") as timing,
+    ):
+        for pulse in range(600, 660):
+            if pulse in (620, 640):
+                bank.flush()
+                cluster.signal(cluster.process(name=f"ingest-{pulse // 20 % 2}"), signal.SIGKILL)
+            timing.send_pulse(pulse, charge_uah=0.5)
+            pixels = random.integers(1, 8193, MAX_BATCH_EVENTS + 9 if pulse == 630 else 1000)
+            image += np.bincount(pixels - 1, minlength=image.size)
+            bank.send_events(pulse, pixels, np.full(pixels.size, 5_000_000), last=True)
+            monitor.send_events(pulse, None, [1, 2, 3], last=True)
+        sample.send_reading("temperature", 4.2, pulse=655)
+    cluster.run("run", "stop", "small")
+
+    assert (bank.saved_events, bank.lost_events) == (image.sum(), 0)
+    assert cluster.audited_run(1)["events"] == image.sum() + 180
+    assert np.array_equal(cluster.bins("image", "run:1")[0], image)
+    reading = {"pulse": 655, "name": "temperature", "value": 4.2}
+    wait_for(
+        lambda: any(reading.items() <= r.items() for f in watcher.records() for r in f["readings"]),
+        "the reading",
+    )
+
+
+def test_a_silent_sensor_holds_no_run_back(cluster, connect):
+    with connect("sample") as sample:
+        generator = cluster.start_generator(1, "--sources", "timing,bank1")
+        sample.send_reading("field", 2.5)
+        generator.wait()
+        assert cluster.audited_run(1)["events"] > 0
+        sample.flush()
+
+
+def test_the_next_life_learns_what_is_saved(connect):
+    with pytest.raises(ZeroDivisionError), connect("bank1") as first:
+        first.send_events(10, [1, 2], [5, 6], last=True)
+        first.send_events(11, [1, 2, 3], [5, 6, 7], cursor="line 2: größe")
+        raise ZeroDivisionError
+    with connect("bank1") as second:
+        assert second.standing.closed == 11
+        assert second.standing.open == (OpenPulse(11, 3, 0),)
+        assert second.standing.cursor == "line 2: größe"
+
+
+def test_mistakes_are_named_and_the_source_goes_on(cluster, connect):
+    with pytest.raises(SourceError, match="no source 'bank7'"):
+        connect("bank7")
+    with connect("bank1") as bank:
+        with pytest.raises(TypeError, match="integers"):
+            bank.send_events(5, [1], [0.5])
+        with pytest.raises(ValueError, match="pixels must be from 0"):
+            bank.send_events(5, [-1], [1])
+        with pytest.raises(ValueError, match="2 pixels but 1"):
+            bank.send_events(5, [1, 2], [1])
+        bank.close_through(5)
+        bank.send_events(5, [1], [1])
+        with pytest.raises(SourceError, match="pulse 5 is closed"):
+            bank.flush()
+        bank.send_events(6, np.arange(10, dtype=">u2")[::2], range(5))
+    assert (bank.saved_events, bank.lost_events) == (5, 1)
+
+    outcomes = []
+    silent = connect("bank2", on_outcome=outcomes.append)
+    cluster.run("source", "close", "small", "bank2")
+    with pytest.raises(SourceError, match="ordered this source closed"):
+        wait_for(lambda: silent.send_events(7, [1], [1]) and silent.flush(), "the failure")
+    silent.close()
+    assert outcomes
+    assert all(outcome.fate != "saved" for outcome in outcomes)
+
+
+def test_what_cannot_be_acknowledged_is_reported_on_closing(cluster, connect):
+    bank = connect("bank1", timeout=8)
+    with cluster.paused(*cluster.status("log")[:2]):
+        bank.send_events(5, [1, 2], [1, 2])
+        with pytest.raises(TimeoutError):
+            bank.flush(0.3)
+        with pytest.raises(SourceError, match="batch 1 was not saved"):
+            bank.close()
+    assert (bank.saved_events, bank.lost_events) == (0, 2)

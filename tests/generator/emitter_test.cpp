@@ -1,0 +1,119 @@
+#include "generator/emitter.hpp"
+
+#include <gtest/gtest.h>
+
+#include <map>
+#include <numeric>
+
+#include "instrument/geometry.hpp"
+#include "instrument/load.hpp"
+#include "instrument/pixels.hpp"
+
+namespace halvard::generator {
+namespace {
+
+Instrument example(const std::string& name) {
+  return load_instruments("examples/" + name + ".toml").front();
+}
+
+/// The events of some pulses, from every source of one kind.
+Events play(const Scene& scene, uint64_t first, uint64_t pulses,
+            SourceKind kind = SourceKind::kDetector) {
+  Events all;
+  Events events;
+  for (SourceIndex source = 0; source < scene.instrument().sources.size(); ++source) {
+    if (scene.instrument().sources[source].kind != kind) continue;
+    const Emitter emitter(scene, source);
+    for (uint64_t index = first; index < first + pulses; ++index) {
+      emitter.draw(index, events);
+      all.pixels.insert(all.pixels.end(), events.pixels.begin(), events.pixels.end());
+      all.tofs_ns.insert(all.tofs_ns.end(), events.tofs_ns.begin(), events.tofs_ns.end());
+    }
+  }
+  return all;
+}
+
+double share(size_t part, const Events& events) {
+  return static_cast<double>(part) / static_cast<double>(events.tofs_ns.size());
+}
+
+TEST(Generator, DeliversItsMeanRateThroughTripsAndBursts) {
+  const Instrument instrument = example("small");
+  const Scene scene(instrument, {.rate = 18'000, .burst = 5}, 1800);
+  const size_t events = play(scene, 0, 1800).tofs_ns.size() +
+                        play(scene, 0, 1800, SourceKind::kMonitor).tofs_ns.size();
+  EXPECT_NEAR(events, 18'000 * 30, 2500);
+
+  size_t empty = 0;
+  size_t vetoed = 0;
+  for (uint64_t index = 0; index < 1800; ++index) {
+    empty += scene.pulse(index).charge_uah == 0 ? 1 : 0;
+    vetoed += scene.pulse(index).veto_bits != 0 ? 1 : 0;
+    EXPECT_EQ(scene.pulse(index).charge_uah == 0, scene.detector_events(index) == 0);
+  }
+  EXPECT_GT(empty, 30);
+  EXPECT_GT(vetoed, 5);
+}
+
+TEST(Generator, ASeedAndAPulseFixTheEvents) {
+  const Instrument instrument = example("small");
+  const Scene scene(instrument, {.seed = 7}, 60);
+  EXPECT_EQ(play(scene, 5, 2).tofs_ns, play(Scene(instrument, {.seed = 7}, 60), 5, 2).tofs_ns);
+  EXPECT_NE(play(scene, 5, 2).tofs_ns, play(Scene(instrument, {.seed = 8}, 60), 5, 2).tofs_ns);
+}
+
+TEST(Generator, ShapesItsTrafficAsAsked) {
+  const Instrument instrument = example("powder");
+  const Scene scene(instrument, {.hot_bank = 0.8, .hot_pixel = 0.1, .prompt = 0.5}, 12);
+  const Events events = play(scene, 0, 12);
+  std::map<uint32_t, size_t> by_pixel;
+  std::vector<size_t> by_bank(8);
+  for (const uint32_t pixel : events.pixels) {
+    ++by_pixel[pixel];
+    ++by_bank.at(pixel / 65536);
+  }
+  const auto hottest = *std::ranges::max_element(by_pixel, {}, [](auto& each) { return each.second; });
+  EXPECT_NEAR(share(std::ranges::max(by_bank), events), 0.8, 0.01);
+  EXPECT_NEAR(share(hottest.second, events), 0.1, 0.01);
+  const auto prompt = std::ranges::count_if(events.tofs_ns, [](int t) { return t < 50'000; });
+  EXPECT_NEAR(share(prompt, events), 0.5, 0.01);
+}
+
+TEST(Generator, HitsOnlyRealPixelsWithinTheLongestFlightTime) {
+  for (const auto& [name, longest_ns] :
+       {std::pair{"small", 16'666'667}, {"awkward/long_flight", 83'000'000}}) {
+    const Instrument instrument = example(name);
+    // A minute in, when the lattice is at its widest.
+    const Events events = play(Scene(instrument, {}, 4000), 3600, 6);
+    const PixelMap map(instrument);
+    EXPECT_TRUE(std::ranges::all_of(events.pixels, [&](uint32_t id) { return map.find(id).has_value(); }));
+    EXPECT_GE(std::ranges::min(events.tofs_ns), 0);
+    EXPECT_LT(std::ranges::max(events.tofs_ns), longest_ns);
+    EXPECT_GT(std::ranges::max(events.tofs_ns), 0.9 * longest_ns);
+  }
+}
+
+TEST(Generator, BraggPeaksMoveWithTheTemperature) {
+  const Instrument instrument = example("powder");
+  const Scene scene(instrument, {.rate = 4e6}, 4000);
+  const auto peak_near = [&](double expected, uint64_t index) {
+    const Events events = play(scene, index, 3);
+    std::map<int64_t, size_t> by_milliangstrom;
+    for (size_t event = 0; event < events.pixels.size(); ++event) {
+      const uint32_t id = events.pixels[event];
+      const double difc = BankGeometry(instrument, id / 65536).at(id % 65536).difc;
+      const double d = events.tofs_ns[event] / 1000.0 / difc;
+      if (std::abs(d - expected) < 0.1) ++by_milliangstrom[std::lround(d * 1000)];
+    }
+    return std::ranges::max_element(by_milliangstrom, {}, [](auto& each) { return each.second; })->first;
+  };
+  // Silicon's 220 line, at 280 K and at 400 K.
+  EXPECT_NEAR(peak_near(1.92, 0), 1920, 4);
+  EXPECT_NEAR(peak_near(1.92, 3600), 1943, 4);
+  const SourceIndex sample = *instrument.find_source("sample");
+  EXPECT_NEAR(scene.readings(sample, 0).at(0).value, 280, 0.1);
+  EXPECT_NEAR(scene.readings(sample, 3599).at(0).value, 400, 0.1);
+}
+
+}  // namespace
+}  // namespace halvard::generator

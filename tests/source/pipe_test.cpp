@@ -1,0 +1,70 @@
+#include "source/pipe.hpp"
+
+#include <gmock/gmock.h>
+
+#include <sstream>
+
+#include "base/error.hpp"
+#include "events/blocks.hpp"
+
+namespace halvard::source {
+namespace {
+
+using testing::ElementsAre;
+using testing::HasSubstr;
+using namespace std::string_literals;
+
+std::vector<Batch> read_all(const std::string& text) {
+  std::istringstream input(text);
+  BatchReader reader(input);
+  std::vector<Batch> batches;
+  while (auto batch = reader.next()) batches.push_back(std::move(*batch));
+  return batches;
+}
+
+std::string error_of(const std::string& text) {
+  try {
+    read_all(text);
+  } catch (const Error& error) {
+    return error.what();
+  }
+  return "";
+}
+
+TEST(Pipe, ReadsEventsAfterTheirLine) {
+  const auto batches = read_all(R"({"pulse": 7, "events": 2, "closed": 8, "cursor": "é"})"
+                                "\n\n\0\0\0 \0\0\0\xff\xff\xff\xff\x05\0\0\0"s
+                                R"({"sign_off": true})");
+  ASSERT_EQ(batches.size(), 2);
+  std::vector<uint32_t> pixels;
+  std::vector<int32_t> tofs;
+  ASSERT_TRUE(events::unpack(batches[0].blocks.span(), pixels, tofs));
+  EXPECT_THAT(pixels, ElementsAre(10, 32));
+  EXPECT_THAT(tofs, ElementsAre(-1, 5));
+  EXPECT_EQ(batches[0].closed, Pulse{8});
+  EXPECT_EQ(batches[0].cursor->text(), "é");
+  EXPECT_TRUE(batches[1].sign_off);
+}
+
+TEST(Pipe, ReadsAFileAsAWindowsEditorSavesIt) {
+  const std::string line = R"({"readings": [{"name": "field", "value": 2}]})";
+  const auto batches = read_all("\xef\xbb\xbf" + line + "\r\n\r\n" + line + "\r\n\r\n");
+  ASSERT_EQ(batches.size(), 2);
+  EXPECT_EQ(batches[0].readings.at(0).value, 2);
+}
+
+TEST(Pipe, NamesWhatIsWrong) {
+  EXPECT_THAT(error_of("{}\n{\"closd\": 1}"), HasSubstr("batch 2: 'closd' is not a known key"));
+  EXPECT_THAT(error_of(R"({"closed": -1})"), HasSubstr("whole number"));
+  EXPECT_THAT(error_of(R"({"closed": 1.5})"), HasSubstr("whole number"));
+  EXPECT_THAT(error_of(R"({"events": 1})"), HasSubstr("'pulse' is missing"));
+  EXPECT_THAT(error_of(R"({"pulse": 1, "events": 99999999999})"), HasSubstr("at most"));
+  EXPECT_THAT(error_of("{\"pulse\": 1, \"events\": 1}\nabcde"), HasSubstr("in the middle"));
+  EXPECT_THAT(error_of(R"({"pulses": [{"pulse": 1, "time_ns": 1, "veto_bits": 4294967296}]})"),
+              HasSubstr("'veto_bits'"));
+  EXPECT_THAT(error_of("pulse 7"), HasSubstr("not JSON"));
+  EXPECT_THAT(error_of(std::string(kMaxLineBytes + 1, 'x')), HasSubstr("longer than"));
+}
+
+}  // namespace
+}  // namespace halvard::source
