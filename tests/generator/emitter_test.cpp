@@ -72,7 +72,8 @@ TEST(Generator, ShapesItsTrafficAsAsked) {
     ++by_pixel[pixel];
     ++by_bank.at(pixel / 65536);
   }
-  const auto hottest = *std::ranges::max_element(by_pixel, {}, [](auto& each) { return each.second; });
+  const auto hottest =
+      *std::ranges::max_element(by_pixel, {}, [](auto& each) { return each.second; });
   EXPECT_NEAR(share(std::ranges::max(by_bank), events), 0.8, 0.01);
   EXPECT_NEAR(share(hottest.second, events), 0.1, 0.01);
   const auto prompt = std::ranges::count_if(events.tofs_ns, [](int t) { return t < 50'000; });
@@ -86,7 +87,8 @@ TEST(Generator, HitsOnlyRealPixelsWithinTheLongestFlightTime) {
     // A minute in, when the lattice is at its widest.
     const Events events = play(Scene(instrument, {}, 4000), 3600, 6);
     const PixelMap map(instrument);
-    EXPECT_TRUE(std::ranges::all_of(events.pixels, [&](uint32_t id) { return map.find(id).has_value(); }));
+    EXPECT_TRUE(
+        std::ranges::all_of(events.pixels, [&](uint32_t id) { return map.find(id).has_value(); }));
     EXPECT_GE(std::ranges::min(events.tofs_ns), 0);
     EXPECT_LT(std::ranges::max(events.tofs_ns), longest_ns);
     EXPECT_GT(std::ranges::max(events.tofs_ns), 0.9 * longest_ns);
@@ -105,7 +107,8 @@ TEST(Generator, BraggPeaksMoveWithTheTemperature) {
       const double d = events.tofs_ns[event] / 1000.0 / difc;
       if (std::abs(d - expected) < 0.1) ++by_milliangstrom[std::lround(d * 1000)];
     }
-    return std::ranges::max_element(by_milliangstrom, {}, [](auto& each) { return each.second; })->first;
+    return std::ranges::max_element(by_milliangstrom, {}, [](auto& each) { return each.second; })
+        ->first;
   };
   // Silicon's 220 line, at 280 K and at 400 K.
   EXPECT_NEAR(peak_near(1.92, 0), 1920, 4);
