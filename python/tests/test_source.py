@@ -42,7 +42,7 @@ def test_events_timing_and_readings_arrive_through_a_killed_ingest(cluster, conn
     cluster.run("run", "stop", "small")
 
     assert (bank.saved_events, bank.lost_events) == (image.sum(), 0)
-    assert cluster.audited_run(1)["events"] == image.sum() + 180
+    assert cluster.audited_run(1)["exposure"]["events"] == image.sum() + 180
     assert np.array_equal(cluster.bins("image", "run:1")[0], image)
     reading = {"pulse": 655, "name": "temperature", "value": 4.2}
     wait_for(
@@ -56,7 +56,7 @@ def test_a_silent_sensor_holds_no_run_back(cluster, connect):
         generator = cluster.start_generator(1, "--sources", "timing,bank1")
         sample.send_reading("field", 2.5)
         generator.wait()
-        assert cluster.audited_run(1)["events"] > 0
+        assert cluster.audited_run(1)["exposure"]["events"] > 0
         sample.flush()
 
 

@@ -75,7 +75,8 @@ void Player::play(Schedule& schedule) {
                       [this] { return abandoned_; });
     lock.unlock();
     for (Batch& batch : batches) {
-      send(std::move(batch), &batch == &batches.back() ? std::optional(part) : std::nullopt);
+      const bool last = batch.closed != Pulse{};
+      send(std::move(batch), last ? std::optional(part) : std::nullopt);
     }
   }
   due_ns_ = INT64_MAX;

@@ -1,6 +1,5 @@
 """`halvard generate` against a real cluster."""
 
-import json
 import signal
 import time
 
@@ -20,18 +19,17 @@ def events_of(ledger):
 def assert_run_is(cluster, number, ledger):
     run = cluster.audited_run(number)
     assert (run["first_pulse"], run["last_pulse"]) == (ledger[0]["pulse"], ledger[-1]["pulse"])
-    assert run["events"] == events_of(ledger)
-    assert [line["pulse"] for line in ledger] == list(range(run["first_pulse"], run["last_pulse"] + 1))
+    assert run["exposure"]["events"] == events_of(ledger)
+    assert [line["pulse"] for line in ledger] == list(
+        range(run["first_pulse"], run["last_pulse"] + 1)
+    )
 
 
-def serving(cluster, source):
-    """The ingest to which a source is connected."""
-    processes = json.loads(cluster.run("status", "--json", "--metrics", check=False).stdout)
-    for process in processes["processes"]:
-        parts = process.get("parts", []) if process["role"] == "ingest" else []
-        if any(part["name"] == source and part["state"] == "connected" for part in parts):
-            return process
-    return None
+def connected(cluster):
+    ingests = [one for one in cluster.api("health")["processes"] if one["role"] == "ingest"]
+    return [
+        part["name"] for one in ingests for part in one["parts"] if part["state"] == "connected"
+    ]
 
 
 @pytest.mark.sanitized
@@ -71,10 +69,10 @@ def test_nothing_is_lost_when_ingests_are_paused_and_killed(cluster):
         wait_for(lambda: len(generator.ledger()) > before + 30, "acknowledgements")
 
     carries_on()
-    with cluster.paused(wait_for(lambda: serving(cluster, "timing"), "timing's ingest")):
+    with cluster.paused(cluster.process(name="ingest-0")):
         carries_on()
     carries_on()
-    cluster.signal(wait_for(lambda: serving(cluster, "timing"), "timing's ingest"), signal.SIGKILL)
+    cluster.signal(cluster.process(name="ingest-1"), signal.SIGKILL)
     carries_on()
     assert generator.stop() == 0
     assert "Sources changed ingest" in generator.errors()
@@ -97,7 +95,7 @@ def test_generators_share_an_instrument_and_a_killed_one_returns_with_its_backlo
     # The timing system starts last, so that no window is cut before the bank has joined.
     shared = ("--first-pulse", 600, "--start-at", f"{time.time() + 1:.3f}")
     bank = cluster.start_generator(4, "--sources", "bank2", *shared, run=False)
-    wait_for(lambda: serving(cluster, "bank2"), "the bank to join")
+    wait_for(lambda: "bank2" in connected(cluster), "the bank to join")
     rest = cluster.start_generator(4, "--sources", "timing,bank1,monitor,sample", *shared)
     wait_for(lambda: len(bank.ledger()) > 30, "some pulses")
     bank.stop(signal.SIGKILL)
@@ -107,7 +105,7 @@ def test_generators_share_an_instrument_and_a_killed_one_returns_with_its_backlo
 
     whole = cluster.generate(4, "--start-at", f"{time.time() - 4:.3f}")
     assert len(again.ledger()) + len(bank.ledger()) <= len(whole)
-    assert cluster.audited_run(1)["events"] == events_of(whole)
+    assert cluster.audited_run(1)["exposure"]["events"] == events_of(whole)
 
 
 def test_a_refused_run_leaves_no_source_to_wait_for(cluster):
@@ -117,7 +115,7 @@ def test_a_refused_run_leaves_no_source_to_wait_for(cluster):
     assert "run 1 has not been stopped" in refused.stderr
     ledger = cluster.generate(0.5, "--sources", "timing,bank1", run=False)
     cluster.run("run", "stop", "small")
-    assert cluster.audited_run(1)["events"] == events_of(ledger)
+    assert cluster.audited_run(1)["exposure"]["events"] == events_of(ledger)
 
     for options, cause in [
         (("--rate", "fast"), "--rate"),

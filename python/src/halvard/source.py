@@ -116,10 +116,10 @@ class Source:
         timeout: float = 30,
         program: str | os.PathLike[str] | None = None,
     ) -> None:
-        found = shutil.which(program or os.environ.get("HALVARD", "halvard"))
+        found = shutil.which(os.fspath(program or os.environ.get("HALVARD") or "halvard"))
         if found is None:
             raise SourceError("cannot find the halvard program: put it on the PATH or set HALVARD")
-        words = [os.fspath(found), "send", f"--wait={math.ceil(timeout)}"]
+        words = [found, "send", f"--wait={math.ceil(timeout)}"]
         words += [] if follow_timing else ["--own-watermarks"]
         words += [] if cluster is None else [f"--cluster={os.fspath(cluster)}"]
         # In a session of its own, so that Ctrl-C does not end it before it has saved its buffer.
@@ -331,7 +331,7 @@ class Source:
         if self._on_outcome is not None:
             try:
                 self._on_outcome(outcome)
-            except Exception as raised:  # noqa: BLE001 - the next call raises it
+            except Exception as raised:
                 error = raised
         elif fate != "saved":
             error = SourceError(f"batch {outcome.batch} was not saved: {reason}")
