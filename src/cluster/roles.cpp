@@ -120,6 +120,8 @@ void serve(const Cluster& cluster, const Address& address) {
     // etcd inherits the claim, and makes its sockets in its working directory.
     ::fcntl(claim.get(), F_SETFD, 0);
     std::filesystem::current_path(cluster.run_directory());
+    // It does not replace the sockets that a killed member left.
+    for (const char* port : {":1", ":2"}) std::filesystem::remove(address + port);
     become(command);
   }
 
