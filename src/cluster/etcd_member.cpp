@@ -28,6 +28,9 @@ class Member {
       : env_(env), cluster_(cluster), own_(own), all_(cluster.facility.processes("etcd")) {}
 
   std::vector<std::string> prepare() {
+    // etcd does not replace the sockets that a killed member leaves behind.
+    for (const char* port : {":1", ":2"})
+      fs::remove(cluster_.run_directory() / (own_.name() + port));
     const Instant started = env_.now();
     for (uint32_t round = 1;; ++round) {
       bool all_listening = true;
