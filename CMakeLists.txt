@@ -42,6 +42,10 @@ add_executable(halvard ${cli_sources})
 target_link_libraries(halvard PRIVATE halvard_core)
 target_compile_definitions(halvard PRIVATE HALVARD_VERSION="${PROJECT_VERSION}")
 
+if(NOT HALVARD_SANITIZE)
+  include(cmake/install.cmake)
+endif()
+
 if(HALVARD_TESTS)
   enable_testing()
   add_subdirectory(tests)

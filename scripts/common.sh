@@ -50,11 +50,19 @@ install_missing() {
 
   say "Installing ${missing[*]}"
   apt_get update
-  # Debian's etcd package would start a system-wide member. Halvard runs its own.
-  if [[ " ${missing[*]} " == *" etcd-server "* ]] && [ -d /run/systemd/system ]; then
-    as_root systemctl mask etcd.service
+  # These packages would start a system-wide server. Halvard and its tests run their own.
+  local servers=()
+  if [ -d /run/systemd/system ]; then
+    for package in "${missing[@]}"; do
+      case $package in etcd-server | prometheus) servers+=("${package%-server}.service") ;; esac
+    done
   fi
+  [ ${#servers[@]} = 0 ] || as_root systemctl mask --quiet --runtime "${servers[@]}"
   apt_get install -y --no-install-recommends "${missing[@]}" >/dev/null
+  if [ ${#servers[@]} != 0 ]; then
+    as_root systemctl unmask --quiet --runtime "${servers[@]}"
+    as_root systemctl disable --quiet --now "${servers[@]}"
+  fi
 }
 
 # conda_prefix PACKAGE...: prints the folder of a cached conda-forge environment with these.

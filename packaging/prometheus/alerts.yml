@@ -1,0 +1,122 @@
+# Every gateway reports the same figures, so each rule takes them once, whatever the `instance`.
+groups:
+  - name: halvard
+    rules:
+      - alert: HalvardUnreachable
+        expr: absent(up{job="halvard"} == 1)
+        for: 30s
+        labels: { severity: page }
+        annotations:
+          summary: No gateway answers, so nobody can watch and no other alert can fire.
+
+      - alert: HalvardProcessDown
+        expr: max by (instrument, role, process) (halvard_up) == 0
+        for: 30s
+        labels: { severity: ticket }
+        annotations:
+          summary: "{{ $labels.instrument }} {{ $labels.process }} does not answer."
+
+      - alert: HalvardLogQuorumLost
+        expr: sum(max by (process) (halvard_up{role="log"})) < 2
+        for: 10s
+        labels: { severity: page }
+        annotations:
+          summary: Fewer than two log nodes answer, so no event is being saved.
+
+      - alert: HalvardNoLeadingRoot
+        expr: >-
+          max by (instrument) (halvard_up{role="root"})
+          unless on (instrument) halvard_state{role="root", state="leader"}
+        for: 10s
+        labels: { severity: page }
+        annotations:
+          summary: "No root publishes the frames of {{ $labels.instrument }}."
+
+      - alert: HalvardWindowsIncomplete
+        expr: max by (instrument) (halvard_incomplete_windows) > 20
+        for: 10s
+        labels: { severity: page }
+        annotations:
+          summary: "{{ $value }} windows of {{ $labels.instrument }} wait for a source or a worker."
+
+      - alert: HalvardManyPartialFrames
+        expr: >-
+          max by (instrument)
+          (rate(halvard_partial_frames_total[2m]) / rate(halvard_frames_total[2m]) > 0.05)
+        for: 2m
+        labels: { severity: ticket }
+        annotations:
+          summary: "Over 5% of the frames of {{ $labels.instrument }} come out partial."
+
+      - alert: HalvardSourceLags
+        expr: max by (instrument, part) (halvard_source_watermark_lag_seconds) > 5
+        for: 10s
+        labels: { severity: page }
+        annotations:
+          summary: "{{ $labels.part }} of {{ $labels.instrument }} is {{ $value }} s behind."
+
+      - alert: HalvardEventsRefused
+        expr: max by (instrument, part) (increase(halvard_source_refused_batches_total[5m])) > 0
+        labels: { severity: page }
+        annotations:
+          summary: "Batches from {{ $labels.part }} of {{ $labels.instrument }} were refused."
+
+      - alert: HalvardSlowAcknowledgements
+        expr: >-
+          max by (instrument) (rate(halvard_source_acknowledgement_seconds_total[1m])
+          / rate(halvard_source_acknowledgements_total[1m]) > 0.1)
+        for: 1m
+        labels: { severity: ticket }
+        annotations:
+          summary: "Saving a batch of {{ $labels.instrument }} takes over 100 ms on average."
+
+      - alert: HalvardSnapshotsOld
+        expr: max by (instrument) (halvard_snapshot_age_seconds) > 120
+        for: 1m
+        labels: { severity: ticket }
+        annotations:
+          summary: "A worker of {{ $labels.instrument }} has saved no snapshot for two minutes."
+
+      - alert: HalvardAuditFailed
+        expr: max by (instrument) (halvard_audits_failed_total) > 0
+        labels: { severity: page }
+        annotations:
+          summary: "The workers' totals of a run of {{ $labels.instrument }} differ from the root's."
+
+      - alert: HalvardCopiesMissing
+        expr: >-
+          max by (process) (halvard_log_missing_entries > 0 or 0 < halvard_log_members < 3)
+        for: 5m
+        labels: { severity: ticket }
+        annotations:
+          summary: "{{ $labels.process }} knows of entries with fewer than three copies."
+
+      - alert: HalvardDiskCorrupt
+        expr: max by (process) (halvard_disk_corrupt_total) > 0
+        labels: { severity: ticket }
+        annotations:
+          summary: "{{ $labels.process }} has found damaged data on its disk."
+
+      # A log node trims itself, so it runs short only if the archive has stopped taking its entries.
+      - alert: HalvardLogDiskLow
+        expr: >-
+          max by (process) (halvard_log_disk_free_bytes
+          / (halvard_log_disk_free_bytes + halvard_log_disk_used_bytes) < 0.15)
+        for: 30s
+        labels: { severity: page }
+        annotations:
+          summary: "{{ $labels.process }} has under 15% of its space left."
+
+      - alert: HalvardArchiveFilling
+        expr: max by (process) (predict_linear(halvard_archive_free_bytes[10m], 4 * 3600) <= 0)
+        for: 5m
+        labels: { severity: page }
+        annotations:
+          summary: "At this rate {{ $labels.process }} is full within four hours."
+
+      - alert: HalvardProcessComplains
+        expr: max by (instrument, process) (halvard_problems) > 0
+        for: 5m
+        labels: { severity: ticket }
+        annotations:
+          summary: "{{ $labels.instrument }} {{ $labels.process }} has a problem: see halvard status."
