@@ -90,10 +90,10 @@ class Cluster:
         for child in self._children:
             child.stop(signal.SIGKILL)
         reports = [file.read_text(errors="replace") for file in self.directory.glob("sanitizer*")]
-        for log in sorted(self.directory.rglob("*.log")):
+        for log in sorted([*self.directory.glob("*.log"), *self.data.glob("logs/*.log")]):
             text = log.read_text(errors="replace")
             reports += re.findall(r".*(?:broken invariant|terminate called).*", text, re.I)
-            if text:
+            if text.count("\n") > text.count('"started"'):
                 # pytest shows this only if the test failed.
                 print(f"--- {log.relative_to(self.directory)}\n{text[-3000:]}")
         if not os.environ.get("HALVARD_KEEP_DATA"):
@@ -157,6 +157,16 @@ class Cluster:
         victim = psutil.Process(process["pid"])
         assert victim.environ().get(MARK) == str(self.directory), f"{process} is not ours"
         victim.send_signal(how)
+
+    def wait_for_death(self, process):
+        wait_for(lambda: process["pid"] not in {p.pid for p in self.members()}, f"{process} to die")
+
+    def wait_for_health(self):
+        """Waits until every process answers and has nothing to complain of."""
+        wait_for(
+            lambda: not any(one["problems"] or one["state"] == "starting" for one in self.status()),
+            "every process to be well",
+        )
 
     @contextlib.contextmanager
     def paused(self, *processes):
@@ -223,3 +233,14 @@ class Cluster:
             return next((r for r in runs if r["id"] == run and r["audit"] != "pending"), None)
 
         return wait_for(audited, f"run {run} to be finished and audited")
+
+    def check_run(self, run, ledger, name=None):
+        """Requires a run to equal the generator's ledger, the workers' totals and the recount."""
+        found = self.audited_run(run, name)
+        assert found["audit"] == "equal"
+        assert (found["first_pulse"], found["last_pulse"]) == (
+            ledger[0]["pulse"],
+            ledger[-1]["pulse"],
+        )
+        assert found["exposure"]["events"] == sum(line["events"] for line in ledger) > 0
+        self.run("recount", name or self.name, "--run", run)

@@ -3,6 +3,7 @@ import contextlib
 import pytest
 
 from .cluster import Cluster
+from .experiment import Experiment
 from .program import PROGRAM, ROOT
 
 
@@ -45,3 +46,22 @@ def start_shared_cluster():
 def cluster(start_cluster):
     """A fresh `examples/small.toml`."""
     return start_cluster()
+
+
+@pytest.fixture
+def start_experiment(start_cluster):
+    """A function that starts a cluster, as `start_cluster` does, and a run on it."""
+    with contextlib.ExitStack() as experiments:
+
+        def start(**options):
+            experiment = Experiment(start_cluster(**options))
+            experiments.callback(experiment.close)
+            return experiment.start()
+
+        yield start
+
+
+@pytest.fixture
+def experiment(start_experiment):
+    """`examples/small.toml` in mid-run, with a barrier every second. End with `finish()`."""
+    return start_experiment(edit={"pulse_hz = 60": "pulse_hz = 60\nbarrier_pulses = 60"})

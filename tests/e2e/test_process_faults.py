@@ -1,0 +1,141 @@
+"""Processes die, pause and crawl under load, and the history checker judges what came out."""
+
+import signal
+import time
+
+import psutil
+import pytest
+from harness import wait_for
+
+ROLES = ["ingest", "log", "worker", "node", "merger", "root", "gateway", "archiver", "etcd"]
+
+
+@pytest.mark.parametrize("role", ROLES)
+def test_a_role_is_killed_and_then_paused(experiment, role):
+    experiment.strike(role, "kill")
+    experiment.play(seconds=1)
+    experiment.strike(role, "pause")
+    experiment.finish()
+
+
+def test_processes_crawl(experiment):
+    for role in ("log", "node", "root", "ingest"):
+        experiment.strike(role, "slow")
+    experiment.finish()
+
+
+@pytest.mark.parametrize("role", ["worker", "node"])
+def test_frames_keep_coming_during_a_pause(experiment, role):
+    fault = experiment.strike(role, "pause", seconds=2)
+    start = fault["time_ns"]
+    during = [f for f in experiment.frames() if start < f["received_ns"] < start + 2e9]
+    assert len({frame["first_pulse"] for frame in during}) >= 17
+    experiment.finish()
+
+
+def test_a_partial_frame_names_its_missing_worker(start_experiment):
+    experiment = start_experiment(edit={"pulse_hz = 60": "pulse_hz = 60\nstand_in = false"})
+    fault = experiment.strike("worker", "pause", seconds=2)
+    assert any(frame["missing"] == [fault["name"]] for frame in experiment.frames())
+    experiment.finish()
+
+
+@pytest.mark.parametrize(
+    "pair",
+    [
+        ("root", "log"),
+        ("ingest", "etcd"),
+        ("node", "merger"),
+        ("ingest", "log"),
+        ("root", "ingest"),
+    ],
+    ids="+".join,
+)
+def test_one_role_is_killed_while_another_is_paused(experiment, pair):
+    for paused, killed in (pair, pair[::-1]):
+        with experiment.striking(paused, "pause", seconds=2):
+            experiment.strike(killed, "kill")
+    experiment.finish()
+
+
+@pytest.mark.parametrize("role", ["root", "ingest", "worker", "gateway", "log"])
+def test_every_process_of_a_role_is_killed_at_once(experiment, role):
+    victims = experiment.cluster.status(role)
+    with experiment.fault():
+        for victim in victims:
+            experiment.cluster.signal(victim, signal.SIGKILL)
+        experiment.wait_for_replacements(victims)
+    experiment.finish()
+
+
+def test_faults_come_during_recovery_from_others(experiment):
+    with experiment.fault():
+        chaos = experiment.cluster.spawn("chaos", "--every=0.3", "--for=0.7", "--count=18")
+        chaos.wait()
+    assert len(chaos.records()) == 18
+    experiment.finish()
+
+
+def test_up_is_killed_and_started_again(experiment):
+    cluster = experiment.cluster
+    with experiment.fault():
+        assert cluster.up.stop(signal.SIGKILL) == -signal.SIGKILL
+        time.sleep(1)
+        cluster.start()
+    # It still looks after them.
+    experiment.strike("root", "kill")
+    experiment.finish()
+
+
+def test_everything_is_killed_at_once(experiment):
+    cluster = experiment.cluster
+    processes = len(cluster.status())
+    with experiment.fault():
+        assert cluster.kill_everything() > processes
+        cluster.start()
+    experiment.finish()
+
+
+def test_a_redeploy_replaces_every_worker_mid_run(experiment):
+    cluster = experiment.cluster
+    before = cluster.status("worker")
+    with experiment.fault():
+        cluster.run("redeploy", cluster.name)
+    after = cluster.status("worker")
+    assert len(after) == len(before)
+    assert not {worker["pid"] for worker in before} & {worker["pid"] for worker in after}
+    experiment.finish()
+
+
+def test_without_two_log_nodes_nothing_is_acknowledged(experiment):
+    cluster = experiment.cluster
+    with experiment.fault(), cluster.paused(*cluster.status("log")[:2]):
+        lost_ns = time.time_ns()
+        problems = wait_for(lambda: cluster.api("state")["problems"], "viewers to be told why")
+        time.sleep(1)
+        since = [batch for batch in experiment.batches if batch.sent_ns > lost_ns]
+        assert since
+        assert all(batch.saved_ns is None for batch in since)
+    assert "log" in " ".join(problems)
+    experiment.finish()
+
+
+def test_frames_go_on_without_etcd(experiment):
+    cluster = experiment.cluster
+    with experiment.fault(), cluster.paused(*cluster.status("etcd")):
+        experiment.play(seconds=3)
+        # Nor does a worker's restart need it.
+        worker = cluster.process("worker")
+        cluster.signal(worker, signal.SIGKILL)
+        experiment.play(seconds=1)
+    experiment.finish()
+
+
+def test_chaos_wakes_its_victim_even_if_it_is_killed(cluster):
+    chaos = cluster.spawn("chaos", "--roles=root", "--kinds=pause", "--for=600", "--count=1")
+    (fault,) = wait_for(chaos.records, "the fault")
+    assert fault["state"] == "leader"
+    victim = psutil.Process(fault["pids"][0])
+    wait_for(lambda: victim.status() == psutil.STATUS_STOPPED, "the victim to stop")
+    chaos.stop(signal.SIGKILL)
+    wait_for(lambda: victim.status() != psutil.STATUS_STOPPED, "the victim to wake")
