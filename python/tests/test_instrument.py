@@ -1,0 +1,122 @@
+"""The package against a cluster that the generator is playing."""
+
+import itertools
+import signal
+import subprocess
+import sys
+import threading
+
+import halvard
+import numpy as np
+import pytest
+from harness.program import PATIENCE, PROGRAM, ROOT
+
+
+@pytest.fixture(scope="module")
+def playing(start_shared_cluster):
+    cluster = start_shared_cluster()
+    sources = "timing,bank1,bank2,monitor"
+    cluster.generator = cluster.start_generator(3600, "--sources", sources, run=False)
+    next(connect(cluster).windows(timeout=PATIENCE))
+    return cluster
+
+
+def connect(cluster):
+    return halvard.connect("small", cluster.client_file, patience=PATIENCE)
+
+
+def test_no_window_is_lost_or_repeated_when_gateways_fail(playing):
+    windows = connect(playing).windows("image", timeout=PATIENCE)
+    frames = list(itertools.islice(windows, 3))
+    playing.signal(playing.process("gateway", name="gateway-0"), signal.SIGKILL)
+    frames += itertools.islice(windows, 10)
+    with playing.paused(playing.process("gateway", name="gateway-1")):
+        frames += itertools.islice(windows, 40)
+    ledger = {line["pulse"]: line["events"] for line in playing.generator.ledger()}
+    for before, frame in itertools.pairwise(frames):
+        assert frame.first_pulse == before.last_pulse + 1
+        assert before.events == sum(ledger[p] for p in range(before.first_pulse, frame.first_pulse))
+        unbinned = frame.vetoed + frame.masked + frame.unknown + frame.monitors["monitor"]
+        assert frame["image"].counts.sum() == frame.events - unbinned
+
+
+def test_a_slow_loop_over_frames_skips_to_the_newest(playing):
+    instrument = connect(playing)
+    frames = instrument.frames("d_spacing", timeout=PATIENCE)
+    first = next(frames)
+    passed = list(itertools.islice(instrument.windows(timeout=PATIENCE), 5))
+    second = next(frames)
+    assert first.first_pulse < passed[-1].first_pulse <= second.first_pulse
+    assert second["d_spacing"].counts.shape == (8, 2048)
+    assert second["d_spacing"].first_pulse == second.first_pulse
+
+
+def test_counting_to_each_kind_of_preset(playing):
+    instrument = connect(playing)
+    assert instrument.count(seconds=0.5, timeout=PATIENCE).exposure.pulses == 30
+    by_monitor = instrument.count(counts=np.int64(200), monitor="monitor", timeout=PATIENCE)
+    assert by_monitor.exposure.monitors["monitor"] >= 200
+    charge = by_monitor.exposure.charge_uah
+    assert instrument.count(charge_uah=charge, timeout=PATIENCE).exposure.charge_uah >= charge
+    assert instrument.runs()[1].id == by_monitor.id
+
+
+def test_waiting_for_counts_and_stopping(playing):
+    instrument = connect(playing)
+    run = instrument.start_run("by hand")
+    frame = instrument.wait_for_counts(30_000, timeout=PATIENCE)
+    finished = instrument.stop_run(timeout=PATIENCE)
+    assert (frame.run, finished.id, finished.state) == (run, run, "finished")
+    assert 30_000 <= frame.run_events <= finished.exposure.events
+    assert instrument.histogram("image").exposure == finished.exposure
+
+    instrument.start_run(seconds=1)
+    with pytest.raises(halvard.HalvardError, match="finished with only"):
+        instrument.wait_for_counts(10**12, timeout=PATIENCE)
+
+
+def test_the_example_counts_at_each_temperature(playing):
+    example = ROOT / "python" / "examples" / "temperature_steps.py"
+    command = [sys.executable, example, "small", "--kelvin", "100", "200", "--counts", "20000"]
+    env = playing.env | {"PYTHONPATH": str(ROOT / "python" / "src")}
+    name = next(one["source"] for one in connect(playing).description["sensors"])
+    said = []
+    with (
+        halvard.Source("small", name, cluster=playing.client_file, program=PROGRAM) as controller,
+        subprocess.Popen(command, env=env, stdout=subprocess.PIPE, text=True) as script,
+    ):
+        watchdog = threading.Timer(PATIENCE, script.kill)
+        watchdog.start()
+        for line in script.stdout:
+            said.append(line)
+            if line.startswith("set"):
+                controller.send_reading("temperature", float(line.split()[-2]))
+        watchdog.cancel()
+    assert script.returncode == 0
+    assert [line.split()[0] for line in said] == ["set", "run", "set", "run"]
+    assert [run.title for run in connect(playing).runs()[:2]] == ["200.0 K", "100.0 K"]
+
+
+def test_mistakes_are_named(playing, tmp_path):
+    instrument = connect(playing)
+    with pytest.raises(halvard.RefusedError, match="did you mean 'small'"):
+        halvard.connect("smal", playing.client_file)
+    with pytest.raises(halvard.RefusedError, match="did you mean 'image'"):
+        instrument.histogram("imag", last=1)
+    with pytest.raises(halvard.RefusedError, match="no run 999"):
+        instrument.wait_for_run(999)
+    with pytest.raises(halvard.RefusedError, match="bins"):
+        instrument.set_histogram("huge", halvard.Axis("tof", 0, 1, 2**31))
+    with pytest.raises(ValueError, match="counts must be above 0"):
+        instrument.count(counts=0)
+    with pytest.raises(TimeoutError):
+        instrument.wait_for_reading("field", 1e6, tolerance=1, timeout=0.2)
+    with pytest.raises(halvard.HalvardError, match=r"cannot read .*absent\.toml"):
+        halvard.connect("small", tmp_path / "absent.toml")
+
+
+def test_a_stopped_cluster_is_reported(cluster):
+    instrument = halvard.connect("small", cluster.client_file, patience=3)
+    cluster.stop()
+    with pytest.raises(halvard.UnavailableError, match="no gateway answers"):
+        instrument.runs()
