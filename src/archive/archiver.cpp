@@ -12,6 +12,7 @@ namespace {
 
 constexpr Duration kTick = 1s;
 constexpr Duration kChainCheck = 5s;
+constexpr size_t kMaxTicksKept = 600;
 /// More than a log node's reserve, so that on a shared disk the archive stops first.
 constexpr uint64_t kLeftToOthersBytes = uint64_t{2} << 30;
 /// The alarm comes when less than this part of the archive is free, or this little time is left.
@@ -27,8 +28,7 @@ class Archiver : public Role {
                           options_.chunk_limits)),
         reading_room_(make_reading_room(env, vault_)),
         port_(log::make_archive_port(env, *reading_room_, options_.roster)),
-        context_{env, *port_, vault_,
-                 options_.kept_in_log_bytes / std::max<size_t>(1, vault_->streams.size())} {
+        context_{env, *port_, vault_} {
     set_room(vault_->files->free_bytes(vault_->directory));
     for (const Instrument& instrument : options_.instruments) {
       for (const std::string& stream : streams_of(instrument)) {
@@ -68,9 +68,22 @@ class Archiver : public Role {
     tick_ = env_.after(kTick, [this] { tick(); });
     const auto written = context_.written_bytes - std::exchange(counted_, context_.written_bytes);
     bytes_per_second_ += (static_cast<double>(written) / to_seconds(kTick) - bytes_per_second_) / 8;
+    move_horizon();
     for (auto& [stream, keeper] : keepers_) keeper.tick();
     if (!measuring_.waiting()) measure();
     if (!asking_.waiting()) ask_for_orders();
+  }
+
+  /// A nearly full disk may be the log's as well, so the log is then left less.
+  void move_horizon() {
+    const uint64_t kept = std::min(options_.kept_in_log_bytes, context_.room_bytes / 4);
+    while (!ticks_.empty() && (context_.written_bytes - ticks_.front().second > kept ||
+                               ticks_.size() > kMaxTicksKept)) {
+      ticks_.pop_front();
+      // The keepers' marks of a tick bear a slightly later time than the tick itself.
+      context_.horizon = (ticks_.empty() ? env_.now() : ticks_.front().first) + kTick / 2;
+    }
+    ticks_.emplace_back(env_.now(), context_.written_bytes);
   }
 
   /// It runs behind the writes that were queued before it, and those queued since are not counted
@@ -121,6 +134,8 @@ class Archiver : public Role {
   std::map<std::string, Keeper> keepers_;
   std::map<std::string, Shredder> shredders_;
 
+  /// The times of the ticks since the horizon, and the bytes written by then.
+  std::deque<std::pair<Instant, uint64_t>> ticks_;
   uint64_t counted_ = 0;
   double bytes_per_second_ = 0;
   Pending tick_;

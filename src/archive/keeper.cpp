@@ -78,7 +78,6 @@ void Keeper::write() {
         files.append(entries);
       },
       [this, bytes](const std::string& failure) {
-        written_bytes_ += bytes;
         context_.written_bytes += bytes;
         on_written(failure);
       });
@@ -105,16 +104,14 @@ void Keeper::tick() {
 void Keeper::release() {
   const Instant now = context_.env.now();
   const Offset durable = files_.end();
-  if (marks_.empty() || marks_.back().end < durable)
-    marks_.push_back({now, durable, written_bytes_});
-  if (now < released_at_ + kReleaseEvery) return;
+  if ((marks_.empty() ? released_ : marks_.back().end) < durable) marks_.push_back({now, durable});
+  const bool pressed = !marks_.empty() && marks_.front().time <= context_.horizon;
+  if (!pressed && now < released_at_ + kReleaseEvery) return;
   const Duration kept(static_cast<int64_t>(1e9 * kKeptBarriers * instrument_.barrier_pulses /
                                            instrument_.pulse_hz));
   Offset end = released_;
-  while (!marks_.empty() && (marks_.front().time < now - kept ||
-                             written_bytes_ - released_bytes_ > context_.kept_bytes)) {
+  while (!marks_.empty() && marks_.front().time <= std::max(now - kept, context_.horizon)) {
     end = marks_.front().end;
-    released_bytes_ = marks_.front().bytes;
     marks_.pop_front();
   }
   if (end <= released_) return;

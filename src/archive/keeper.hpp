@@ -15,11 +15,12 @@ class Keeper {
     Env& env;
     log::ArchivePort& port;
     std::shared_ptr<Vault> vault;
-    /// The log nodes are left this much of each stream at most.
-    uint64_t kept_bytes = 0;
     /// How much more the vault may take.
     uint64_t room_bytes = 0;
     uint64_t written_bytes = 0;
+    /// The log has no space for what was archived before this. It is one moment for all streams,
+    /// because they share the log's files.
+    Instant horizon = Instant::min();
   };
 
   Keeper(Context& context, const Instrument& instrument, std::string stream);
@@ -32,11 +33,10 @@ class Keeper {
   bool starved() const { return waiting_bytes_ > context_.room_bytes; }
 
  private:
-  /// The stream was durable up to `end` at that time, after that many bytes.
+  /// The stream was durable up to `end` at that time.
   struct Mark {
     Instant time;
     Offset end;
-    uint64_t bytes = 0;
   };
 
   void follow();
@@ -58,14 +58,12 @@ class Keeper {
   size_t waiting_bytes_ = 0;
   Pending writing_;
   Instant writing_since_;
-  uint64_t written_bytes_ = 0;
   std::string failure_;
   std::optional<OffsetRange> lost_;
 
   /// One for each tick that the log still keeps.
   std::deque<Mark> marks_;
   Offset released_;
-  uint64_t released_bytes_ = 0;
   Instant released_at_;
 };
 

@@ -53,14 +53,15 @@ std::vector<double> edges_of(const Axis& axis) {
   return edges;
 }
 
-/// The last edge that is not above `value`, which lies on the axis. Unlike `std::upper_bound`, this
-/// binary search compiles without branches.
-size_t axis_bin(const std::vector<double>& edges, double value) {
-  size_t first = 0;
-  for (size_t count = edges.size(); count > 1; count -= count / 2) {
-    first += edges[first + count / 2] <= value ? count / 2 : 0;
-  }
-  return first;
+/// The k with edges[k] <= value < edges[k + 1], for a value on the axis. The formula only says
+/// where to start looking: the edges decide.
+size_t axis_bin(const Axis& axis, const std::vector<double>& edges, double value) {
+  const double part = axis.logarithmic ? std::log(value / axis.low) / std::log(axis.high / axis.low)
+                                       : (value - axis.low) / (axis.high - axis.low);
+  size_t bin = part < 1 ? static_cast<uint32_t>(part * axis.bins) : axis.bins - 1;
+  while (value < edges[bin]) --bin;
+  while (value >= edges[bin + 1]) ++bin;
+  return bin;
 }
 
 void add_tallies(std::vector<Tallies>& sums, const std::vector<Tallies>& more) {
@@ -225,7 +226,7 @@ void Counter::fill(const Binning& binning, SourceIndex source, std::span<const E
     const uint64_t group = monitor ? 0 : binning.groups[event.pixel];
     const double value = axis_value(axis.quantity, event.tof_ns, pixel.flight_path_m, pixel.difc);
     if (group != kNoGroup && value >= axis.low && value < axis.high) {
-      ++histogram.bins[group * axis.bins + axis_bin(binning.edges, value)];
+      ++histogram.bins[group * axis.bins + axis_bin(axis, binning.edges, value)];
     } else {
       ++histogram.outside;
     }

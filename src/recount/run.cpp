@@ -12,8 +12,8 @@ namespace {
 
 constexpr uint64_t kPieceEntries = 64;
 constexpr Duration kRetryDelay = 200ms;
-/// The files trail the cluster by up to a second or two, so they may not show a stop yet.
-constexpr Duration kPatienceWithoutStop = 3s;
+/// The files trail the cluster by a second or two, and by more on a busy machine.
+constexpr Duration kFilesTrailBy = 5s;
 /// How far back from the timing stream's end a stop is looked for.
 constexpr uint64_t kRecentEntries = 4096;
 
@@ -21,6 +21,17 @@ constexpr uint64_t kRecentEntries = 4096;
 struct NotYet : Error {
   using Error::Error;
 };
+
+/// It has no totals yet, either.
+struct Unfinished : NotYet {
+  using NotYet::NotYet;
+};
+
+NotYet cut_short(const History& history, const std::string& stream) {
+  return NotYet(
+      "{} is missing or damaged from entry {} on, in the archive and on this host's log nodes",
+      stream, history.end(stream));
+}
 
 template <class Head>
 Head head_of(const log::Entry& entry, const std::string& stream) {
@@ -77,7 +88,7 @@ void load_totals(History& history, RunId id, Run& run) {
         run.totals = body->counts.front();
         return true;
       });
-  if (!found) throw NotYet("{} has no finished run {}", instrument, id);
+  if (!found) throw Unfinished("{} has no finished run {}", instrument, id);
 }
 
 void load_windows(History& history, Run& run) {
@@ -98,7 +109,7 @@ void load_windows(History& history, Run& run) {
   };
   if (next != run.end() &&
       !find_entry<Record>(history, stream, from_pulse(history, stream, next), take)) {
-    throw NotYet("the files hold {} only up to pulse {}", stream, next);
+    throw cut_short(history, stream);
   }
   for (const Window& window : run.windows) {
     if (run.settings.contains(window.settings_version)) continue;
@@ -125,7 +136,7 @@ store::OffsetRange find_entries(History& history, const Run& run, SourceIndex so
                                            range.end = entry.offset + 1;
                                            return record.closed >= run.end();
                                          });
-  if (!closed && !signed_off) throw NotYet("the files hold {} only in part", stream);
+  if (!closed && !signed_off) throw cut_short(history, stream);
   return range;
 }
 
@@ -167,19 +178,23 @@ bool Run::vetoed(Pulse pulse) const {
 
 Run load_run(History& history, RunId id, Duration patience) {
   const auto start = std::chrono::steady_clock::now();
+  const auto waited = [start] { return std::chrono::steady_clock::now() - start; };
+  std::optional<Duration> finished_after;
   for (bool stopped = false;; history.refresh()) {
     try {
       return try_load(history, id);
-    } catch (const NotYet& reason) {
-      const Duration waited = std::chrono::steady_clock::now() - start;
-      if (waited >= std::min(patience, kPatienceWithoutStop)) {
+    } catch (const Unfinished& reason) {
+      if (waited() >= std::min(patience, kFilesTrailBy)) {
         stopped = stopped || stopped_lately(history, id);
-        if (!stopped) throw Error("{}", reason.what());
-        if (waited >= patience) {
-          throw Error("{}. The run has been stopped, but a source or the root is not done with it",
+        if (!stopped) throw;
+        if (waited() >= patience) {
+          throw Error("{}. It has been stopped; `halvard status` says what it waits for",
                       reason.what());
         }
       }
+    } catch (const NotYet&) {
+      if (!finished_after) finished_after = waited();
+      if (waited() >= std::min(patience, *finished_after + kFilesTrailBy)) throw;
     }
     std::this_thread::sleep_for(kRetryDelay);
   }

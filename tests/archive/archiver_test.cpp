@@ -287,7 +287,8 @@ TEST(ArchiverStorm, LosesNothingWhateverStrikes) {
     }
     ASSERT_TRUE(site.trimmed());
     EXPECT_TRUE(site.answer().done);
-    EXPECT_THAT(site.problems(), IsEmpty());
+    // The disk is measured once a second, so an alarm may outlast its cause by that long.
+    EXPECT_TRUE(site.world.run_until([&] { return site.problems().empty(); }, 1100ms));
     for (RunId run = 2; run <= 13; ++run) ASSERT_TRUE(site.recounts(run)) << run;
     EXPECT_EQ(site.replay(Offset{30 * 7}), Offset{30 * 7});
   }

@@ -151,7 +151,9 @@ TEST_F(RecountTest, GivesNoVerdictOnAStreamThatIsOnlyPartlyThere) {
   story.run(10);
   story.streams["story/right"].resize(50);
   archive(1);
-  EXPECT_THAT([&] { recount(1); }, ThrowsMessage<Error>(HasSubstr("story/right only in part")));
+  EXPECT_THAT(
+      [&] { recount(1); },
+      ThrowsMessage<Error>(HasSubstr("story/right is missing or damaged from entry 50 on")));
 }
 
 TEST_F(RecountTest, GivesOnlyTheRunsReadings) {

@@ -1,0 +1,98 @@
+"""The archiver, the recount and the log's disk, with real processes."""
+
+import json
+import shutil
+import signal
+
+import pytest
+from harness import wait_for
+
+LOG_LIMIT_GB = 0.064
+
+
+def limited(start_cluster, **limits):
+    keys = "".join(f"{key} = {value}\n" for key, value in limits.items())
+    return start_cluster("small", edit={"[[instrument]]": f"[cluster]\n{keys}[[instrument]]"})
+
+
+def size_of(directory):
+    total = 0
+    for file in directory.rglob("*"):
+        try:
+            total += file.stat().st_size
+        except FileNotFoundError:
+            continue
+    return total
+
+
+def problems(cluster, role):
+    return " ".join(text for one in cluster.status(role) for text in one.get("problems", []))
+
+
+def assert_exact(cluster, run, ledger, *options):
+    verdict = json.loads(cluster.run("recount", "small", "--run", run, "--json", *options).stdout)
+    assert verdict["equal"]
+    assert verdict["events"] == sum(pulse["events"] for pulse in ledger) > 0
+
+
+def refusal(cluster, *arguments):
+    result = cluster.run(*arguments, check=False)
+    assert result.returncode != 0
+    return result.stderr
+
+
+def test_a_run_several_times_the_log_stays_exact_while_the_archiver_is_killed(start_cluster):
+    cluster = limited(start_cluster, log_limit_gb=LOG_LIMIT_GB)
+    generator = cluster.start_generator(16, rate="2.5M")
+    for pulses, role in ((120, "archiver"), (360, "archiver"), (600, "worker")):
+        wait_for(lambda pulses=pulses: len(generator.ledger()) > pulses, f"{pulses} pulses")
+        cluster.signal(cluster.process(role), signal.SIGKILL)
+    generator.wait()
+
+    assert cluster.audited_run(1)["audit"] == "equal"
+    assert_exact(cluster, 1, generator.ledger())
+    assert size_of(cluster.data / "archiver-0") > 2 * LOG_LIMIT_GB * 1e9
+    assert size_of(cluster.data / "log-0") < 1.1 * LOG_LIMIT_GB * 1e9
+
+
+@pytest.mark.sanitized
+def test_recount_needs_only_the_archive_and_no_cluster(cluster):
+    ledger = cluster.generate(2)
+    assert_exact(cluster, 1, ledger, "--archive", cluster.data / "archiver-0")
+    assert cluster.audited_run(1)["recount"]["equal"]
+    assert "no finished run 2" in refusal(cluster, "recount", "small", "--run", 2)
+    cluster.stop()
+    for node in range(3):
+        shutil.rmtree(cluster.data / f"log-{node}")
+    assert_exact(cluster, 1, ledger)
+
+    chunk = next((cluster.data / "archiver-0/streams/small/bank1").glob("*.entries"))
+    content = bytearray(chunk.read_bytes())
+    for position in range(len(content) // 2, len(content) // 2 + 8192):
+        content[position] ^= 1
+    chunk.write_bytes(content)
+    assert "small/bank1 is missing or damaged" in refusal(cluster, "recount", "small", "--run", 1)
+
+
+def test_recount_needs_only_the_log_when_the_archiver_lags(cluster):
+    with cluster.paused(cluster.process("archiver")):
+        assert_exact(cluster, 1, cluster.generate(2))
+
+
+def test_a_full_archive_ends_in_backpressure_and_deleting_a_run_relieves_it(start_cluster):
+    cluster = limited(start_cluster, log_limit_gb=LOG_LIMIT_GB, archive_limit_gb=0.18)
+    first = cluster.generate(10, rate="3M")
+    assert_exact(cluster, 1, first)
+    totals, _ = cluster.bins("image", "run:1")
+    generator = cluster.start_generator(8, rate="3M")
+    wait_for(lambda: "The archive is full" in problems(cluster, "archiver"), "the alarm")
+    wait_for(lambda: "waiting" in generator.errors(), "the generator to be held back")
+    assert len(generator.ledger()) < 8 * 60
+
+    assert "no finished run 2" in refusal(cluster, "archive", "delete", "small", "--run", 2)
+    cluster.run("archive", "delete", "small", "--run", 1)
+    generator.wait()
+    assert len(generator.ledger()) == 8 * 60
+    assert_exact(cluster, 2, generator.ledger())
+    assert "were deleted by" in refusal(cluster, "recount", "small", "--run", 1)
+    assert (cluster.bins("image", "run:1")[0] == totals).all()
