@@ -68,22 +68,23 @@ class Archiver : public Role {
     tick_ = env_.after(kTick, [this] { tick(); });
     const auto written = context_.written_bytes - std::exchange(counted_, context_.written_bytes);
     bytes_per_second_ += (static_cast<double>(written) / to_seconds(kTick) - bytes_per_second_) / 8;
-    move_horizon();
-    for (auto& [stream, keeper] : keepers_) keeper.tick();
+    const Instant now = env_.now();
+    move_horizon(now);
+    for (auto& [stream, keeper] : keepers_) keeper.tick(now);
     if (!measuring_.waiting()) measure();
     if (!asking_.waiting()) ask_for_orders();
   }
 
-  /// A nearly full disk may be the log's as well, so the log is then left less.
-  void move_horizon() {
-    const uint64_t kept = std::min(options_.kept_in_log_bytes, context_.room_bytes / 4);
+  /// The log is left its share of recent entries, or none at all once it is full.
+  void move_horizon(Instant now) {
+    const uint64_t kept = options_.kept_in_log_bytes;
     while (!ticks_.empty() && (context_.written_bytes - ticks_.front().second > kept ||
                                ticks_.size() > kMaxTicksKept)) {
       ticks_.pop_front();
-      // The keepers' marks of a tick bear a slightly later time than the tick itself.
-      context_.horizon = (ticks_.empty() ? env_.now() : ticks_.front().first) + kTick / 2;
+      context_.horizon = ticks_.empty() ? now : ticks_.front().first;
     }
-    ticks_.emplace_back(env_.now(), context_.written_bytes);
+    ticks_.emplace_back(now, context_.written_bytes);
+    if (port_->log_is_full()) context_.horizon = now;
   }
 
   /// It runs behind the writes that were queued before it, and those queued since are not counted

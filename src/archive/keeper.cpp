@@ -95,14 +95,13 @@ void Keeper::on_written(const std::string& failure) {
   }
 }
 
-void Keeper::tick() {
+void Keeper::tick(Instant now) {
   if (!reader_) follow();
   write();
-  release();
+  release(now);
 }
 
-void Keeper::release() {
-  const Instant now = context_.env.now();
+void Keeper::release(Instant now) {
   const Offset durable = files_.end();
   if ((marks_.empty() ? released_ : marks_.back().end) < durable) marks_.push_back({now, durable});
   const bool pressed = !marks_.empty() && marks_.front().time <= context_.horizon;

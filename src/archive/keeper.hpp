@@ -18,7 +18,7 @@ class Keeper {
     /// How much more the vault may take.
     uint64_t room_bytes = 0;
     uint64_t written_bytes = 0;
-    /// The log has no space for what was archived before this. It is one moment for all streams,
+    /// The log has no space for what was archived by this time. It is one moment for all streams,
     /// because they share the log's files.
     Instant horizon = Instant::min();
   };
@@ -26,7 +26,7 @@ class Keeper {
   Keeper(Context& context, const Instrument& instrument, std::string stream);
 
   /// Call it about once a second.
-  void tick();
+  void tick(Instant now);
   /// The log has trimmed the entries before `offset`.
   void on_trimmed(Offset offset);
   void add_problems(std::vector<std::string>& problems) const;
@@ -43,7 +43,7 @@ class Keeper {
   void take(log::Entry entry);
   void write();
   void on_written(const std::string& failure);
-  void release();
+  void release(Instant now);
 
   Context& context_;
   const Instrument& instrument_;

@@ -1,5 +1,6 @@
 #include "log/archive_port.hpp"
 
+#include <algorithm>
 #include <list>
 
 #include "log/chain_editor.hpp"
@@ -31,6 +32,12 @@ class StorePort final : public ArchivePort, Library {
         [this, &editor](bool changed) {
           if (changed) peers_.broadcast(Learn{editor.view()});
         });
+  }
+
+  bool log_is_full() override {
+    return std::ranges::any_of(peers_.all(), [](const Peer& peer) {
+      return !peer.archiver() && peer.connected() && peer.alive() && !peer.status().room;
+    });
   }
 
   void accept(std::unique_ptr<Link> link) override {

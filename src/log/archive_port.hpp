@@ -25,6 +25,8 @@ class ArchivePort {
   /// Lets the log nodes trim the entries before `end`, which the archive holds durably. Each call
   /// costs a swap in etcd, which is retried until it succeeds, so call it every few seconds.
   virtual void release(const std::string& stream, Offset end) = 0;
+  /// Whether some live log node has only its reserve left.
+  virtual bool log_is_full() = 0;
   /// Serves the store's `archive_segment`s to the readers on a link that the archiver accepted.
   virtual void accept(std::unique_ptr<Link> link) = 0;
 };

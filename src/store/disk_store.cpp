@@ -25,6 +25,8 @@ constexpr size_t kReaderThreads = 3;
 constexpr size_t kSurveyThreads = 8;
 /// A thin file is usually about to be trimmed away. Its entries are moved if it lasts this long.
 constexpr Duration kThinPatience = 2s;
+/// Longer than an archiver leaves entries in the log at the usual barrier interval.
+constexpr Duration kUntrimmedAlarm = 30s;
 
 size_t size_of(const log::Entry& entry) {
   return entry.head.size() + entry.state.size() + entry.body.size();
@@ -41,7 +43,11 @@ class DiskStore : public Store {
         file_bytes_(round_up(std::min(options_.limit_bytes / 32, kMaxFileBytes), kBlockBytes)),
         notes_(load_value<Notes>(files_, options_.directory / kNotesFile).value_or(Notes())),
         cache_(options_.cache_bytes),
-        catalog_(file_bytes_, [this](const JournalFile& file) { janitor_.retire(file); }),
+        catalog_(file_bytes_,
+                 [this](const JournalFile& file) {
+                   janitor_.retire(file);
+                   freed_at_ = std::chrono::steady_clock::now();
+                 }),
         janitor_(options_.file_system, options_.directory, file_bytes_) {
     const uint32_t last = recover();
     writer_.emplace(janitor_, last + 1, file_bytes_,
@@ -115,6 +121,10 @@ class DiskStore : public Store {
 
   void add_to(Report& report) const override {
     if (!failure_.empty()) report.problems.push_back("The disk failed: " + failure_ + ".");
+    if (used_bytes() > free_bytes() && space() == Space::kPlenty &&
+        std::chrono::steady_clock::now() - freed_at_ > kUntrimmedAlarm) {
+      report.problems.emplace_back("It is over half full, and no archiver lets it trim.");
+    }
     for (const auto& [name, value] : counters_) report.metrics[name] = value;
     report.metrics["disk_cache_bytes"] = static_cast<double>(cache_.bytes());
     report.metrics["disk_entries"] = static_cast<double>(catalog_.entries());
@@ -306,6 +316,7 @@ class DiskStore : public Store {
   size_t moving_ = 0;
   uint32_t seen_thin_ = 0;
   Instant next_compaction_;
+  Instant freed_at_ = std::chrono::steady_clock::now();
   std::string failure_;
   std::map<std::string, double> counters_{{"disk_corrupt_total", 0}, {"disk_torn_tails_total", 0}};
 

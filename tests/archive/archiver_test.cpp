@@ -186,6 +186,20 @@ TEST_F(ArchiverTest, LetsTheLogTrimAndServesWhatItTrimmed) {
   EXPECT_THAT(problems(), IsEmpty());
 }
 
+TEST_F(ArchiverTest, AFullLogIsRelievedAtOnceEvenByARestartedArchiver) {
+  instrument.barrier_pulses = 6000;
+  restart_with(disk);
+  story.run(10);
+  commit();
+  world.run_for(10s);
+  restart_with(disk);
+  world.run_for(10s);
+  EXPECT_EQ(bank_entries_in_log(), 10 * 7);
+  logs.disk(1).space = store::Space::kReserve;
+  world.run_for(3s);
+  EXPECT_EQ(bank_entries_in_log(), 1);
+}
+
 TEST_F(ArchiverTest, AFullDiskHoldsTheLogBack) {
   ride_out({.full = true}, "The archive is full");
 }
