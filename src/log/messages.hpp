@@ -171,7 +171,7 @@ struct Notice {
   Offset end;
   /// Whether the writer sends to this node.
   bool member = false;
-  /// Announces a huge batch, so that the time it takes is not mistaken for a fault.
+  /// Announces a batch that will take a while, so that this is not mistaken for a fault.
   uint64_t coming_bytes = 0;
   MSGPACK_DEFINE(id, end, member, coming_bytes)
 };

@@ -19,7 +19,7 @@ constexpr Duration kShunFor = 3s;
 constexpr Duration kLeastPatience = 25ms;
 constexpr Duration kMostPatience = 1s;
 constexpr int kMostStrikes = 5;
-/// What a huge batch is allowed on top: the pace of a busy gigabit network.
+/// What an announced batch is allowed on top: the pace of a busy gigabit network.
 constexpr Duration kTimePerMegabyte = 20ms;
 
 /// Takes entries from one node, and notices of the commit point from all the others. When the

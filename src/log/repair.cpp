@@ -15,6 +15,8 @@ constexpr uint64_t kTicksPerPoll = 4;
 constexpr Duration kLeastPatience = 250ms;
 constexpr Duration kMostPatience = 30s;
 constexpr size_t kScrubBytesPerTick = size_t{1} << 20;
+/// Repair waits while the disk is this far behind its writers.
+constexpr size_t kBusyDiskBytes = size_t{32} << 20;
 /// A log node that is silent for this long loses its place in old segments, if there is a spare.
 constexpr Duration kLostAfter = 30s;
 
@@ -28,7 +30,7 @@ Repair::Repair(Peers& peers, Holder& holder)
 
 void Repair::tick() {
   tick_ = env().after(kTick, [this] { tick(); });
-  if (++ticks_ % kTicksPerPoll == 0) poll_etcd();
+  if (++ticks_ % kTicksPerPoll == 0 || failed_polls_ > 0) poll_etcd();
   share_views();
   holder_.trim();
   if (!scrub_.waiting()) scrub(kScrubBytesPerTick);
@@ -43,7 +45,7 @@ void Repair::poll_etcd() {
   if (poll_.waiting()) return;
   poll_ = env().meta().list(std::string(kChainPrefix),
                             [this](const std::optional<std::vector<MetaValue>>& values) {
-                              etcd_answers_ = values.has_value();
+                              failed_polls_ = values ? 0 : failed_polls_ + 1;
                               if (!values) return;
                               for (const MetaValue& value : *values) {
                                 if (const auto view = load_view(value.value)) holder_.learn(*view);
@@ -86,6 +88,7 @@ uint64_t Repair::missing_entries(const std::string& stream) const {
 
 void Repair::start_job() {
   if (!holder_.status().room || holder_.status().failed) return;
+  if (holder_.store().unsynced_bytes() > kBusyDiskBytes) return;
   for (auto ripe = ripe_.lower_bound(cursor_.first); ripe != ripe_.end(); ++ripe) {
     const std::string& name = ripe->first;
     const Replica& replica = holder_.replica(name);

@@ -21,7 +21,8 @@ class Repair final : Peers::Listener {
   /// How many entries that belong here are not here.
   uint64_t missing_entries(const std::string& stream) const;
   uint64_t repaired_entries() const { return repaired_entries_; }
-  bool etcd_answers() const { return etcd_answers_; }
+  /// An election, or a start before etcd's, does not count as an outage.
+  bool etcd_answers() const { return failed_polls_ < 3; }
 
  private:
   struct Job {
@@ -60,7 +61,7 @@ class Repair final : Peers::Listener {
   std::optional<ChainEditor> editor_;
   uint64_t ticks_ = 0;
   uint64_t repaired_entries_ = 0;
-  bool etcd_answers_ = true;
+  uint64_t failed_polls_ = 0;
   Pending tick_;
   Pending poll_;
   Pending step_;

@@ -17,7 +17,10 @@ constexpr size_t kSlicedReadBytes = size_t{4} << 20;
 /// A reader is asked for credit after so many bytes, and may owe so many credits.
 constexpr size_t kCreditBytes = size_t{1} << 20;
 constexpr uint32_t kMaxCreditsAwaited = 3;
+/// These are announced: a huge batch, and a read so far back that it may wait for the disk. Readers
+/// that went from node to node instead would add to the load that made them wait.
 constexpr size_t kHugeBatchBytes = size_t{5} << 20;
+constexpr uint64_t kRecentEntries = 120;
 
 Offset end_for(const Subscribe& request, const Replica& replica) {
   return request.lazy ? replica.released : replica.view.committed;
@@ -111,6 +114,8 @@ bool Session::serve_next(Subscription& subscription) {
     return true;
   }
   const bool whole = request.verbatim || request.slice.whole;
+  if (replica.view.committed - range.begin > kRecentEntries)
+    announce(subscription, kSlicedReadBytes);
   subscription.read = library_.store().read(
       {chain.stream, epoch}, range.begin, whole ? kWholeReadBytes : kSlicedReadBytes,
       [this, &subscription, range, epoch](std::vector<Entry> entries) {
@@ -145,10 +150,14 @@ void Session::send_batch(Subscription& subscription, std::vector<Entry> entries)
     ++subscription.credits_awaited;
     batch.wants_credit = true;
   }
-  if (bytes >= kHugeBatchBytes) {
-    link_->send(Notice{request.id, batch.end, subscription.replica->member, bytes});
-  }
+  if (bytes >= kHugeBatchBytes) announce(subscription, bytes);
   link_->send(batch);
+}
+
+void Session::announce(const Subscription& subscription, size_t bytes) {
+  const Replica& replica = *subscription.replica;
+  const Offset end = std::max(subscription.due, end_for(subscription.request, replica));
+  link_->send(Notice{subscription.request.id, end, replica.member, bytes});
 }
 
 void Session::notify(Subscription& subscription) {

@@ -63,6 +63,7 @@ class Session {
   void pump(Subscription& subscription);
   bool serve_next(Subscription& subscription);
   void send_batch(Subscription& subscription, std::vector<Entry> entries);
+  void announce(const Subscription& subscription, size_t bytes);
   void notify(Subscription& subscription);
   bool fetch(const Fetch& request);
 
