@@ -78,8 +78,8 @@ size_t EtcdTrio::leader() const {
     for (size_t member = 0; member < pids_.size(); ++member) {
       env.etcd().call(member, "maintenance/status", nlohmann::json::object(), 1s,
                       [&, member](const nlohmann::json* reply, const std::string&, bool) {
-                        if (reply != nullptr &&
-                            reply->value("leader", "") == reply->at("header").at("member_id")) {
+                        if (reply != nullptr && reply->value("leader", nlohmann::json()) ==
+                                                    reply->at("header").at("member_id")) {
                           leader = member;
                         }
                       });
