@@ -5,10 +5,10 @@
 
 #include "archive/marks.hpp"
 #include "base/error.hpp"
-#include "cli/ask_etcd.hpp"
 #include "cli/cluster_option.hpp"
 #include "cli/command.hpp"
 #include "frames/commit.hpp"
+#include "shell/ask_etcd.hpp"
 
 namespace halvard::cli {
 namespace {
@@ -25,7 +25,7 @@ struct Options {
 };
 
 MetaValue must_get(shell::RealEnv& env, const std::string& key) {
-  const std::optional<MetaValue> value = get_key(env, key);
+  const std::optional<MetaValue> value = shell::get_key(env, key);
   if (!value) throw Error("etcd does not answer; deleting needs a running cluster");
   return *value;
 }
@@ -68,7 +68,7 @@ int delete_events(const cluster::Cluster& cluster, const Options& options) {
   }
   const std::string key = archive::deletion_key(name);
   const MetaValue previous = answered_order(env, key, -1);
-  if (!swap_key(env, previous, encode(order))) {
+  if (!shell::swap_key(env, previous, encode(order))) {
     throw Error("etcd did not confirm the order; give it again");
   }
   const auto answer = decode<archive::Deletion>(answered_order(env, key, previous.revision).value);

@@ -2,10 +2,10 @@
 
 #include <nlohmann/json.hpp>
 
-#include "cli/ask_etcd.hpp"
 #include "cli/cluster_option.hpp"
 #include "cli/command.hpp"
 #include "cli/progress_bar.hpp"
+#include "shell/ask_etcd.hpp"
 
 namespace halvard::cli {
 namespace {
@@ -28,8 +28,8 @@ recount::Sums count(recount::History& history, const recount::Run& run) {
 void record(const cluster::Cluster& cluster, const Options& options, nlohmann::json verdict) {
   shell::RealEnv env("recount", cluster.network());
   verdict["time_ns"] = env.wall_ns();
-  if (const auto old = get_key(env, recount::verdict_key(options.instrument, options.run))) {
-    swap_key(env, *old, Bytes::copy_of(verdict.dump()));
+  if (const auto old = shell::get_key(env, recount::verdict_key(options.instrument, options.run))) {
+    shell::swap_key(env, *old, Bytes::copy_of(verdict.dump()));
   }
 }
 

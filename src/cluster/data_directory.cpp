@@ -83,6 +83,15 @@ void check_same_cluster(const Cluster& earlier, const Cluster& cluster) {
   if (earlier.facility.first_port != cluster.facility.first_port) {
     refuse("'first_port', and whether hosts are named at all, cannot change");
   }
+  const std::vector<Instrument>& before = earlier.facility.instruments;
+  const std::vector<Instrument>& now = cluster.facility.instruments;
+  const auto moved = std::ranges::mismatch(before, now, {}, &Instrument::name, &Instrument::name);
+  if (moved.in1 != before.end() && moved.in2 != now.end()) {
+    refuse(
+        fmt::format("'{}' stands where '{}' stood. An instrument's place in the file decides its "
+                    "ports and its archiver, so add and remove instruments only at the end",
+                    moved.in2->name, moved.in1->name));
+  }
   if (earlier.host != cluster.host) refuse("it belongs to the host " + earlier.host);
   if (cluster.facility.logs < earlier.facility.logs ||
       cluster.facility.archivers < earlier.facility.archivers) {

@@ -69,10 +69,9 @@ std::unique_ptr<Role> make_archiver(Env& env, const Cluster& cluster, const Proc
        index += facility.archivers) {
     options.instruments.push_back(facility.instruments[index]);
   }
-  const uint64_t log_limit =
-      facility.log_limit_bytes != 0 ? facility.log_limit_bytes : store::DiskOptions().limit_bytes;
+
   // A quarter of the log's space, in which each entry lies three times.
-  options.kept_in_log_bytes = log_limit / 4 * facility.logs / 3 / facility.archivers;
+  options.kept_in_log_bytes = facility.log_limit_bytes / 4 * facility.logs / 3 / facility.archivers;
   return archive::make_archiver(env, std::move(options));
 }
 

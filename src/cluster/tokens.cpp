@@ -5,6 +5,7 @@
 #include "base/error.hpp"
 #include "cluster/credentials.hpp"
 #include "instrument/spelling.hpp"
+#include "shell/ask_etcd.hpp"
 
 namespace halvard::cluster {
 namespace {
@@ -13,32 +14,28 @@ using shell::TokenTable;
 
 constexpr Duration kEtcdLimit = 15s;
 
-/// Returns the table and its revision, trying until `give_up`.
-std::pair<TokenTable, int64_t> read_table(shell::RealEnv& env, Instant give_up) {
-  std::optional<MetaValue> stored;
-  while (!stored) {
-    if (env.now() > give_up) throw Error("etcd does not answer; `halvard status` says why");
-    const Pending reading = env.meta().get(
-        shell::kTokensKey, [&](std::optional<MetaValue> found) { stored = std::move(found); });
-    env.run_until([&] { return !reading.waiting(); });
+MetaValue read_key(shell::RealEnv& env, Instant give_up) {
+  while (env.now() < give_up) {
+    if (std::optional<MetaValue> stored = shell::get_key(env, shell::kTokensKey)) return *stored;
   }
-  const auto table = stored->revision == 0 ? TokenTable() : decode<TokenTable>(stored->value);
+  throw Error("etcd does not answer; `halvard status` says why");
+}
+
+TokenTable table_in(const MetaValue& stored) {
+  const auto table = stored.revision == 0 ? TokenTable() : decode<TokenTable>(stored.value);
   if (!table || table->format != TokenTable().format) {
     throw Error("this program cannot read the cluster's list of tokens");
   }
-  return {*table, stored->revision};
+  return *table;
 }
 
 /// `edit` may be called again on a table that already has its change.
 void edit_table(shell::RealEnv& env, const std::function<void(TokenTable&)>& edit) {
-  const Instant give_up = env.now() + kEtcdLimit;
-  for (bool swapped = false; !swapped;) {
-    auto [table, revision] = read_table(env, give_up);
+  for (const Instant give_up = env.now() + kEtcdLimit;;) {
+    const MetaValue stored = read_key(env, give_up);
+    TokenTable table = table_in(stored);
     edit(table);
-    const Pending swapping = env.meta().swap(
-        shell::kTokensKey, revision, encode(table),
-        [&](const SwapResult& result) { swapped = result.outcome == SwapResult::kSwapped; });
-    env.run_until([&] { return !swapping.waiting(); });
+    if (shell::swap_key(env, stored, encode(table))) break;
   }
   // By then every ingest and gateway that reaches etcd has read it, and has looked at its links.
   env.run_for(shell::kTokenRefresh * 3 / 2);
@@ -47,8 +44,9 @@ void edit_table(shell::RealEnv& env, const std::function<void(TokenTable&)>& edi
 }  // namespace
 
 std::vector<shell::Principal> list_tokens(shell::RealEnv& env) {
+  const TokenTable table = table_in(read_key(env, env.now() + kEtcdLimit));
   std::vector<shell::Principal> holders;
-  for (const auto& [digest, holder] : read_table(env, env.now() + kEtcdLimit).first.by_digest) {
+  for (const auto& [digest, holder] : table.by_digest) {
     holders.push_back(holder);
   }
   std::ranges::sort(holders, {}, &shell::Principal::name);

@@ -119,7 +119,7 @@ class Ingest final : public Role {
     ++commands_;
     Link& link = *peer.link;
     // The cluster's own processes pass on the name of whoever they act for.
-    if (command.by.empty() || !link.peer_may(Right::kAdminister, instrument_.name)) {
+    if (command.by.empty() || !link.peer_is_member()) {
       command.by = link.peer_name();
     }
     auto cause = command.kind == Command::Kind::kCloseSource
@@ -148,7 +148,7 @@ class Ingest final : public Role {
 
   void take_forward(Peer& peer, Forward forward) {
     const uint64_t ticket = forward.ticket;
-    if (!peer.link->peer_may(Right::kAdminister, instrument_.name) || !sound(forward.order) ||
+    if (!peer.link->peer_is_member() || !sound(forward.order) ||
         !streams_[forward.order.stream]->held() || streams_[forward.order.stream]->congested()) {
       return peer.link->send(Forwarded{ticket});
     }

@@ -37,6 +37,8 @@ class Link {
   /// Who the peer proved to be, and what it may do.
   virtual std::string peer_name() const = 0;
   virtual bool peer_may(Right right, std::string_view instrument) const = 0;
+  /// Whether it is one of the cluster's own, and not the holder of a token.
+  virtual bool peer_is_member() const { return true; }
 
   std::function<void(const Message&)> on_message;
   /// Called once, if the peer closes, dies or cannot be reached.

@@ -41,6 +41,7 @@ class Connection::Handle final : public Link {
     if (reading) connection_->schedule_read();
   }
   std::string peer_name() const override { return connection_->peer_.name; }
+  bool peer_is_member() const override { return connection_->member_; }
   bool peer_may(Right right, std::string_view instrument) const override {
     return connection_->peer_.may(right, instrument);
   }
@@ -72,6 +73,7 @@ void Connection::attach(std::shared_ptr<Channel> channel) {
 
 void Connection::admit_member(const std::string& name) {
   peer_ = {name, {{Right::kAdminister, "*"}}};
+  member_ = true;
   traffic_ = &loop_.traffic[role_of(name)];
   inbox.max_message_bytes = kMaxMessageBytes;
 }

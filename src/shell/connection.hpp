@@ -34,6 +34,7 @@ class Connection : public std::enable_shared_from_this<Connection> {
   void fail(const std::string& reason);
   /// The same, after telling the peer why.
   void refuse(const std::string& reason);
+  bool member() const { return member_; }
   bool open() const { return phase_ == Phase::kOpen; }
 
   /// Sees each message before the link does, and returns whether it has dealt with it.
@@ -62,6 +63,7 @@ class Connection : public std::enable_shared_from_this<Connection> {
   Outbox outbox_;
   Traffic* traffic_ = nullptr;
   Principal peer_;
+  bool member_ = false;
   bool reading_ = true;
   bool read_scheduled_ = false;
   bool write_scheduled_ = false;

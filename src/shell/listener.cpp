@@ -94,10 +94,9 @@ void Listener::dismiss(uint64_t id) {
 void Listener::greet(uint64_t id, const Message& message) {
   const std::shared_ptr<Connection> connection = strangers_.at(id).connection;
   std::string refusal = "the first message is not a greeting";
-  bool member = false;
+
   (void)dispatch(message, [&](const Hello& hello) {
     refusal = admit(hello, strangers_.at(id));
-    member = hello.token.empty();
   });
   if (!refusal.empty()) {
     // It stays a stranger, so that those who are refused count against the limit.
@@ -105,8 +104,8 @@ void Listener::greet(uint64_t id, const Message& message) {
     return connection->refuse(refusal);
   }
   strangers_.erase(id);
-  connection->intercept = [this, &peer = *connection, member](const Message& later) {
-    return screen(peer, member, later);
+  connection->intercept = [this, &peer = *connection](const Message& later) {
+    return screen(peer, later);
   };
   if (accept) return accept(connection->make_link());
   unclaimed_[id] = connection->make_link();
@@ -139,8 +138,8 @@ std::string Listener::admit(const Hello& hello, Stranger& stranger) {
 }
 
 /// Returns whether the message ends here.
-bool Listener::screen(Connection& connection, bool member, const Message& message) const {
-  if (!member && !open_to_outsiders(message.type)) {
+bool Listener::screen(Connection& connection, const Message& message) const {
+  if (!connection.member() && !open_to_outsiders(message.type)) {
     connection.refuse(fmt::format("only the cluster's own processes may send message type {:#06x}",
                                   message.type));
     return true;

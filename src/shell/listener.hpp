@@ -49,7 +49,7 @@ class Listener {
   void dismiss(uint64_t id);
   void greet(uint64_t id, const Message& message);
   std::string admit(const Hello& hello, Stranger& stranger);
-  bool screen(Connection& connection, bool member, const Message& message) const;
+  bool screen(Connection& connection, const Message& message) const;
   void recheck_tokens();
 
   Loop& loop_;
