@@ -14,6 +14,9 @@ enum class Right { kWatch, kSteer, kSend, kAdminister };
 /// A link whose unsent backlog would pass this closes. Senders hold back long before.
 inline constexpr size_t kMaxBacklogBytes = size_t{512} << 20;
 
+/// The reason for a close starts with this when the peer turned this process or its message away.
+inline constexpr std::string_view kRefusedPrefix = "refused: ";
+
 /// An ordered, reliable connection to another process, until it closes. A paused or cut-off peer
 /// looks like silence. Callbacks are never called from inside a method of the link, and never after
 /// it is destroyed; a callback may destroy it. Destroying it closes it, after a try at sending

@@ -95,9 +95,7 @@ void Listener::greet(uint64_t id, const Message& message) {
   const std::shared_ptr<Connection> connection = strangers_.at(id).connection;
   std::string refusal = "the first message is not a greeting";
 
-  (void)dispatch(message, [&](const Hello& hello) {
-    refusal = admit(hello, strangers_.at(id));
-  });
+  (void)dispatch(message, [&](const Hello& hello) { refusal = admit(hello, strangers_.at(id)); });
   if (!refusal.empty()) {
     // It stays a stranger, so that those who are refused count against the limit.
     spdlog::warn("refused a connection: {}", refusal);

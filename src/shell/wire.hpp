@@ -40,9 +40,6 @@ struct Refusal {
   MSGPACK_DEFINE(reason)
 };
 
-/// A link's `on_close` reason starts with this when the peer sent a `Refusal`.
-inline constexpr std::string_view kRefusedPrefix = "refused: ";
-
 inline constexpr size_t kMaxHelloBytes = 1024;
 /// The largest message from a peer that is not a member.
 inline constexpr size_t kMaxOutsiderMessageBytes = size_t{64} << 20;

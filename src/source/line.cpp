@@ -34,6 +34,12 @@ void Line::connect() {
   active_ = standby_ ? std::move(standby_) : env_.dial(ingest(0));
   active_->on_message = [this](const Message& message) { receive(message); };
   active_->on_close = [this](const std::string& reason) {
+    refusals_ = reason.starts_with(kRefusedPrefix) ? refusals_ + 1 : 0;
+    // One ingest alone may not have heard of a new token yet.
+    if (refusals_ >= ingests_.size()) {
+      const Rejected rejected{fmt::format("{} {}", ingest(0), reason)};
+      return events_.on_message({Rejected::kType, encode(rejected)});
+    }
     leave(fmt::format("{} cannot be reached: {}", ingest(0), reason));
   };
   opening_ = true;
@@ -86,6 +92,7 @@ void Line::satisfied() {
   opening_ = false;
   held_ = false;
   failures_ = 0;
+  refusals_ = 0;
   trouble_.clear();
 }
 

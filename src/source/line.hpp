@@ -74,6 +74,8 @@ class Line {
   bool held_ = false;
   /// Tries in a row that came to nothing.
   size_t failures_ = 0;
+  /// Ingests in a row that turned the source's credentials away.
+  size_t refusals_ = 0;
 
   std::string trouble_;
   uint64_t switches_ = 0;

@@ -184,7 +184,9 @@ def hosts(start_cluster):
     cluster.ups = {number: cluster.start_host(number) for number in (1, 2, 3, 5)}
     cluster.start("--host", cluster.address(4))
     cluster.process("root", state="leader")
-    return cluster
+    yield cluster
+    for up in cluster.ups.values():
+        up.stop()
 
 
 def test_on_several_hosts_every_role_takes_only_members(hosts):
@@ -226,12 +228,13 @@ def test_a_run_on_several_hosts_is_exact_while_a_host_is_replaced(hosts):
     text = hosts.config.read_text()
     hosts.config.write_text(text.replace(f'"{hosts.address(2)}"', f'"{hosts.address(6)}"'))
     halvard("init", hosts.config)
-    hosts.start_host(6)
+    hosts.ups[6] = hosts.start_host(6)
     wait_for(lambda: (hosts.directory / "host6" / "run" / "up").exists(), "the new host")
     hosts.run("reload", "--all", "--cluster", hosts.config)
     wait_for(lambda: "Nothing is wrong" in hosts.run("status").stdout, "a healthy cluster")
     assert {one["role"] for one in hosts.status(host=hosts.address(6))} == {"etcd", "log"}
 
     assert generator.stop() == 0
-    assert hosts.audited_run(1)["events"] == sum(pulse["events"] for pulse in generator.ledger())
+    sent = sum(pulse["events"] for pulse in generator.ledger())
+    assert hosts.audited_run(1)["exposure"]["events"] == sent
     hosts.run("recount", hosts.name, "--run", 1)

@@ -33,7 +33,7 @@ def assert_exact(cluster, generator, run=1):
     assert generator.stop() == 0
     sent = sum(pulse["events"] for pulse in generator.ledger())
     summary = cluster.audited_run(run)
-    assert (summary["events"], summary["audit"]) == (sent, "equal")
+    assert (summary["exposure"]["events"], summary["audit"]) == (sent, "equal")
     cluster.run("recount", cluster.name, "--run", run)
 
 
