@@ -26,6 +26,10 @@ class Catalog {
 
   const std::map<SegmentId, SegmentIndex>& segments() const { return segments_; }
   const Slot* find(const SegmentId& segment, Offset offset) const;
+  bool lies_at(const SegmentId& segment, Offset offset, const Slot& slot) const {
+    const Slot* const current = find(segment, offset);
+    return current != nullptr && *current == slot;
+  }
   const JournalFile& file_of(const Slot& slot) const { return files_.at(slot.file).name; }
   /// The places of consecutive entries from `from` that share a file: at least one if `from` is
   /// held, and then up to `max_bytes`.

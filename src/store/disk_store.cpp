@@ -1,14 +1,15 @@
 #include "store/disk_store.hpp"
 
 #include <spdlog/spdlog.h>
+#include <unistd.h>
 
 #include <algorithm>
 #include <system_error>
 
 #include "base/error.hpp"
 #include "store/catalog.hpp"
-#include "store/entry_cache.hpp"
 #include "store/faults.hpp"
+#include "store/journal_reader.hpp"
 #include "store/journal_writer.hpp"
 #include "store/lane.hpp"
 
@@ -21,7 +22,9 @@ constexpr uint64_t kMaxFileBytes = 64 * kMiB;
 constexpr uint64_t kMaxReserveBytes = 1024 * kMiB;
 /// This much of the disk is always left to others, such as etcd.
 constexpr uint64_t kLeftToOthersBytes = 256 * kMiB;
-constexpr size_t kReaderThreads = 3;
+constexpr uint64_t kMaxCacheBytes = 2560 * kMiB;
+/// A read waits this long at most for the writes to pause, so a busy disk serves them first.
+constexpr Duration kReadsGiveWayFor = 25ms;
 constexpr size_t kSurveyThreads = 8;
 /// A thin file is usually about to be trimmed away. Its entries are moved if it lasts this long.
 constexpr Duration kThinPatience = 2s;
@@ -32,7 +35,7 @@ size_t size_of(const log::Entry& entry) {
   return entry.head.size() + entry.state.size() + entry.body.size();
 }
 
-/// Everything here runs on the process's thread, but for what is handed to `readers_`.
+/// Everything here runs on the process's thread, but for `later` and the surveys of `recover`.
 class DiskStore : public Store {
  public:
   DiskStore(DiskOptions options, Post post)
@@ -42,13 +45,14 @@ class DiskStore : public Store {
         lock_(files_.lock(options_.directory)),
         file_bytes_(round_up(std::min(options_.limit_bytes / 32, kMaxFileBytes), kBlockBytes)),
         notes_(load_value<Notes>(files_, options_.directory / kNotesFile).value_or(Notes())),
-        cache_(options_.cache_bytes),
         catalog_(file_bytes_,
                  [this](const JournalFile& file) {
                    janitor_.retire(file);
                    freed_at_ = std::chrono::steady_clock::now();
                  }),
-        janitor_(options_.file_system, options_.directory, file_bytes_) {
+        janitor_(options_.file_system, options_.directory, file_bytes_),
+        reader_(options_, catalog_, std::bind_front(&DiskStore::later, this),
+                [this] { writer_->wait_until_idle(kReadsGiveWayFor); }) {
     const uint32_t last = recover();
     writer_.emplace(janitor_, last + 1, file_bytes_,
                     [this](std::vector<Write> writes, Duration took, const std::string& failure) {
@@ -69,7 +73,7 @@ class DiskStore : public Store {
   Pending read(const SegmentId& segment, Offset from, size_t max_bytes,
                std::function<void(std::vector<log::Entry>)> done) override {
     auto [handle, guarded] = Pending::guard(std::move(done));
-    fetch(segment, from, max_bytes, std::move(guarded));
+    reader_.fetch(segment, from, max_bytes, std::move(guarded));
     return std::move(handle);
   }
 
@@ -126,13 +130,11 @@ class DiskStore : public Store {
       report.problems.emplace_back("It is over half full, and no archiver lets it trim.");
     }
     for (const auto& [name, value] : counters_) report.metrics[name] = value;
-    report.metrics["disk_cache_bytes"] = static_cast<double>(cache_.bytes());
+    reader_.add_to(report);
     report.metrics["disk_entries"] = static_cast<double>(catalog_.entries());
   }
 
  private:
-  using Answer = std::function<void(std::vector<log::Entry>)>;
-
   /// What to do when a write is over: tell its caller, or finish moving the entry from a slot.
   struct Turn {
     std::function<void(WriteStatus)> done;
@@ -209,7 +211,7 @@ class DiskStore : public Store {
       unsynced_bytes_ -= size_of(entry);
       const bool synced = write.status == WriteStatus::kSynced;
       if (turn.moved_from) {
-        if (synced && lies_at(segment, offset, *turn.moved_from)) {
+        if (synced && catalog_.lies_at(segment, offset, *turn.moved_from)) {
           catalog_.hold(segment, write.file, write.place);
         }
         --moving_;
@@ -217,7 +219,7 @@ class DiskStore : public Store {
       }
       if (synced) {
         catalog_.hold(segment, write.file, write.place);
-        cache_.add(*catalog_.find(segment, offset), std::move(entry), now);
+        reader_.remember(*catalog_.find(segment, offset), std::move(entry), now);
       }
       turn.done(write.status);
       if (alive.expired()) return;
@@ -227,53 +229,6 @@ class DiskStore : public Store {
     if (!std::exchange(failure_, failure).empty()) return;
     spdlog::error("{}; this process writes nothing more", failure);
     if (options_.on_failure) options_.on_failure(failure);
-  }
-
-  bool lies_at(const SegmentId& segment, Offset offset, const Slot& slot) const {
-    const Slot* const current = catalog_.find(segment, offset);
-    return current != nullptr && *current == slot;
-  }
-
-  /// Answers from memory, or else from the one file that holds the first entry.
-  void fetch(const SegmentId& segment, Offset from, size_t max_bytes, Answer answer) {
-    std::vector<log::Entry> entries;
-    size_t bytes = 0;
-    while (const Slot* slot = catalog_.find(segment, from + entries.size())) {
-      const log::Entry* const entry = cache_.find(*slot);
-      if (entry == nullptr && entries.empty()) {
-        return load(segment, catalog_.places(segment, from, max_bytes),
-                    [=, this](std::vector<log::Entry> loaded) {
-                      if (loaded.empty()) return fetch(segment, from, max_bytes, answer);
-                      answer(std::move(loaded));
-                    });
-      }
-      bytes += slot->length;
-      if (entry == nullptr || (!entries.empty() && bytes > max_bytes)) break;
-      entries.push_back(*entry);
-    }
-    later([answer = std::move(answer), entries = std::move(entries)]() mutable {
-      answer(std::move(entries));
-    });
-  }
-
-  /// Reads held entries of one file up to the first bad one, which is then no longer held, unless
-  /// it was trimmed or written again in the meantime.
-  void load(const SegmentId& segment, const std::vector<Place>& places, const Answer& answer) {
-    ++counters_["disk_reads_total"];
-    const JournalFile file = catalog_.file_of(*catalog_.find(segment, places.front().offset));
-    readers_.run([=, this] {
-      later([=, this,
-             loaded = read_entries(files_, options_.directory, file, segment, places)]() mutable {
-        const Place* const bad = loaded.size() < places.size() ? &places[loaded.size()] : nullptr;
-        if (bad != nullptr && lies_at(segment, bad->offset, slot_of(file, *bad))) {
-          spdlog::error("entry {} of {} is damaged in {}", bad->offset, segment.stream,
-                        file.name());
-          ++counters_["disk_corrupt_total"];
-          catalog_.erase(segment, bad->offset);
-        }
-        answer(std::move(loaded));
-      });
-    });
   }
 
   /// Writes the last entries of a thin file again, so that an idle stream cannot pin it.
@@ -292,7 +247,7 @@ class DiskStore : public Store {
 
   void move(const SegmentId& segment, const JournalFile& file, const std::vector<Place>& places) {
     ++moving_;
-    load(segment, places, [=, this](std::vector<log::Entry> entries) {
+    reader_.load(segment, places, [=, this](std::vector<log::Entry> entries) {
       moving_ += entries.size() - 1;
       for (size_t entry = 0; entry < entries.size(); ++entry) {
         submit({{segment, std::move(entries[entry])}}, {{}, slot_of(file, places[entry])});
@@ -310,7 +265,6 @@ class DiskStore : public Store {
   Notes notes_;
   size_t unsynced_bytes_ = 0;
   std::deque<Turn> turns_;
-  EntryCache cache_;
   Catalog catalog_;
   /// The reads and writes of the compaction under way.
   size_t moving_ = 0;
@@ -323,15 +277,21 @@ class DiskStore : public Store {
   // These own threads that use what is above, so they go first.
   Janitor janitor_;
   std::optional<JournalWriter> writer_;
-  Lane readers_{kReaderThreads};
+  JournalReader reader_;
 };
 
 }  // namespace
+
+size_t default_cache_bytes() {
+  const auto memory = static_cast<uint64_t>(::sysconf(_SC_PHYS_PAGES) * ::sysconf(_SC_PAGESIZE));
+  return std::min(memory / 8, kMaxCacheBytes);
+}
 
 std::unique_ptr<Store> open_disk_store(DiskOptions options, Post post) {
   if (options.limit_bytes < kMinLimitBytes) {
     throw Error("a log node's size limit must be at least {} MiB", kMinLimitBytes / kMiB);
   }
+  options.cache_bytes = std::min(options.cache_bytes, options.limit_bytes);
   try {
     if (!options.file_system) options.file_system = file_system_for(options.directory);
     options.file_system->make_directory(options.directory);

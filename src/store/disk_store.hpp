@@ -11,13 +11,16 @@ namespace halvard::store {
 /// Runs a function on the process's thread, later and in order of calling. Any thread may call it.
 using Post = std::function<void(std::function<void()>)>;
 
+/// An eighth of the machine's memory, up to 2.5 GiB.
+size_t default_cache_bytes();
+
 struct DiskOptions {
   /// It is created if need be. Only one process can have it open.
   Path directory;
   /// The most that the entries' files may take, including the reserve.
   uint64_t limit_bytes = uint64_t{16} << 30;
-  /// The most memory for recent entries. Those older than a few seconds leave before it is reached.
-  size_t cache_bytes = size_t{512} << 20;
+  /// The most memory for entries, which leave after 10 s if it is not reached sooner.
+  size_t cache_bytes = default_cache_bytes();
   /// The index takes 24 bytes of memory for each entry. A full index counts as a full disk.
   size_t max_entries = size_t{8} << 20;
   /// Called once, after a write or sync has failed. Only a new process can write again.

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <deque>
+#include <unordered_map>
 
 #include "base/time.hpp"
 #include "log/entry.hpp"
@@ -8,28 +9,29 @@
 
 namespace halvard::store {
 
-/// The entries written last, by where they lie. It shares their bytes with the message that
-/// brought them, so keeping one copies nothing.
+/// The entries added in the last few seconds, by where they lie. It shares their bytes with the
+/// message or the read that brought them, so keeping one copies nothing.
 class EntryCache {
  public:
   explicit EntryCache(size_t limit_bytes) : limit_bytes_(limit_bytes) {}
 
-  /// Slots come in the order written. The oldest entries leave to make room.
+  /// The oldest entries leave to make room.
   void add(const Slot& slot, log::Entry entry, Instant now);
+  void expire(Instant now);
   const log::Entry* find(const Slot& slot) const;
   size_t bytes() const { return bytes_; }
 
  private:
-  struct Item {
-    std::pair<uint32_t, uint32_t> file_and_position;
+  struct Arrival {
+    uint64_t key = 0;
     size_t bytes = 0;
-    Instant added;
-    log::Entry entry;
+    Instant time;
   };
 
   size_t limit_bytes_;
   size_t bytes_ = 0;
-  std::deque<Item> items_;
+  std::unordered_map<uint64_t, log::Entry> entries_;
+  std::deque<Arrival> arrivals_;
 };
 
 }  // namespace halvard::store

@@ -44,13 +44,21 @@ void JournalWriter::submit(Write write) {
   changed_.notify_one();
 }
 
+void JournalWriter::wait_until_idle(Duration limit) {
+  std::unique_lock lock(mutex_);
+  rested_.wait_for(lock, limit, [this] { return !busy_; });
+}
+
 void JournalWriter::work() {
   std::vector<Write> writes;
   for (;;) {
     {
       std::unique_lock lock(mutex_);
+      busy_ = !queue_.empty();
+      if (!busy_) rested_.notify_all();
       changed_.wait(lock, [this] { return stopping_ || !queue_.empty(); });
       if (stopping_) return;
+      busy_ = true;
       writes.swap(queue_);
     }
     for (Write& write : writes) place(std::move(write));

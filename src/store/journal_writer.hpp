@@ -30,6 +30,8 @@ class JournalWriter {
 
   /// The caller bounds the queue.
   void submit(Write write);
+  /// Any thread may call it.
+  void wait_until_idle(Duration limit);
 
  private:
   void work();
@@ -57,6 +59,8 @@ class JournalWriter {
   std::mutex mutex_;
   std::condition_variable changed_;
   std::vector<Write> queue_;
+  std::condition_variable rested_;
+  bool busy_ = false;
   bool stopping_ = false;
   std::jthread thread_;
 };

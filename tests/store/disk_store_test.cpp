@@ -43,6 +43,29 @@ TEST_F(StoreTest, RecentEntriesComeFromBoundedMemory) {
   EXPECT_EQ(metric("disk_reads_total"), 1);
 }
 
+TEST_F(StoreTest, ReadersThatFallBehindTogetherLoadEachEntryOnce) {
+  append(kBank, 0, 40, kLarge);
+  options.cache_bytes = options.limit_bytes;
+  open();
+  std::vector<Pending> readers(7);
+  uint64_t delivered = 0;
+  std::function<void(size_t, uint64_t)> read_on = [&](size_t reader, uint64_t from) {
+    readers[reader] = store->read(kBank, Offset{from}, (1 + reader) * kLarge,
+                                  [&, reader, from](const auto& entries) {
+                                    EXPECT_LE(entries.size(), 1 + reader);
+                                    uint64_t next = from;
+                                    for (const log::Entry& entry : entries)
+                                      EXPECT_EQ(entry.head.text(), tag_of(next++));
+                                    delivered += entries.size();
+                                    if (next < 40) read_on(reader, next);
+                                  });
+  };
+  for (size_t reader = 0; reader < readers.size(); ++reader) read_on(reader, reader);
+  ASSERT_TRUE(mailbox.run_until([&] { return delivered == 7 * 40 - 21; }));
+  expect_entries(kBank, 0, 40, kLarge);
+  EXPECT_LT(metric("disk_read_bytes_total"), 41 * kLarge);
+}
+
 TEST_F(StoreTest, ARestartReadsOnlyTablesAndTheLastFiles) {
   append(kBank, 0, 200, kLarge);
   store.reset();
@@ -153,7 +176,7 @@ class RealDiskTest : public StoreTest {
     options.file_system = local_file_system();
     open();
   }
-  ~RealDiskTest() override {
+  void TearDown() override {
     store.reset();
     remove_all(options.directory);
   }

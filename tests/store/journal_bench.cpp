@@ -7,6 +7,7 @@
 
 #include <algorithm>
 #include <future>
+#include <list>
 #include <random>
 #include <thread>
 
@@ -31,6 +32,8 @@ struct Options {
   bool page_cache = false;
   bool delete_files = false;
   int blobs_per_second = 0;
+  /// For each stream, readers that go over what is kept again and again, with nothing cached.
+  int replays = 0;
 };
 
 /// Deletes a trimmed file, and leaves an empty one as the spare.
@@ -72,6 +75,31 @@ void put_blobs(const std::stop_token& stop, const Path& directory, int per_secon
   }
 }
 
+class Replay {
+ public:
+  Replay(Store& store, SegmentId segment) : store_(store), segment_(std::move(segment)) {}
+
+  void go_on() {
+    const std::vector<OffsetRange> held = store_.held(segment_);
+    if (reading_.waiting() || held.empty()) return;
+    if (next_ < held.front().begin || next_ >= held.front().end) next_ = held.front().begin;
+    reading_ =
+        store_.read(segment_, next_, 4 << 20, [this](const std::vector<log::Entry>& entries) {
+          next_ = next_ + entries.size();
+          for (const log::Entry& entry : entries) replayed_bytes += entry.body.size();
+          go_on();
+        });
+  }
+
+  static inline std::atomic<uint64_t> replayed_bytes = 0;
+
+ private:
+  Store& store_;
+  SegmentId segment_;
+  Offset next_;
+  Pending reading_;
+};
+
 /// The wait of each append after the first trims, in milliseconds.
 std::vector<double> play(const Options& options, const DiskOptions& disk, Instant start) {
   Mailbox mailbox;
@@ -80,8 +108,13 @@ std::vector<double> play(const Options& options, const DiskOptions& disk, Instan
   const Bytes body =
       noise(static_cast<size_t>(options.megabytes_per_second * 1e6 / kPulseHz / kStreams));
   std::vector<double> waits;
+  std::list<Replay> replays;
+  for (int reader = 0; reader < options.replays * kStreams; ++reader) {
+    replays.emplace_back(*store, SegmentId{std::to_string(reader % kStreams)});
+  }
   for (int pulse = 0; pulse < options.seconds * kPulseHz; ++pulse) {
     mailbox.run_until([] { return false; }, start + pulse * Duration(1s) / kPulseHz - now());
+    for (Replay& replay : replays) replay.go_on();
     const int old = pulse - options.kept_seconds * kPulseHz;
     for (int stream = 0; stream < kStreams; ++stream) {
       const SegmentId segment{std::to_string(stream)};
@@ -102,6 +135,7 @@ std::vector<double> play(const Options& options, const DiskOptions& disk, Instan
 void measure(const Options& options, const Path& directory) {
   DiskOptions disk{.file_system = local_file_system(!options.page_cache)};
   if (options.delete_files) disk.file_system = std::make_shared<Deleting>(disk.file_system);
+  if (options.replays > 0) disk.cache_bytes = 0;
   const double cpu_before = cpu_seconds();
   const Instant start = now() + 200ms;
   std::vector<std::future<std::vector<double>>> nodes;
@@ -113,6 +147,10 @@ void measure(const Options& options, const Path& directory) {
   for (auto& node : nodes) std::ranges::copy(node.get(), std::back_inserter(waits));
   const double cores = (cpu_seconds() - cpu_before) / options.seconds;
 
+  if (options.replays > 0) {
+    fmt::print("replayed {:.0f} MB/s, ",
+               static_cast<double>(Replay::replayed_bytes) / 1e6 / options.seconds);
+  }
   Mailbox mailbox;
   const Instant opening = now();
   const std::unique_ptr<Store> store = open_disk_store(disk, mailbox.post());
@@ -135,6 +173,7 @@ int main(int count, char** arguments) {
   app.add_option("--seconds", options.seconds);
   app.add_option("--kept-seconds", options.kept_seconds, "0: never trim");
   app.add_option("--blobs-per-second", options.blobs_per_second, "Of 300 KB, for each node");
+  app.add_option("--replays", options.replays, "Readers of each stream that need the disk");
   app.add_flag("--page-cache", options.page_cache, "Instead of direct I/O");
   app.add_flag("--delete-files", options.delete_files, "Instead of reusing them");
   CLI11_PARSE(app, count, arguments);
