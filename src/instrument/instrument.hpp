@@ -100,7 +100,7 @@ struct Instrument {
   double pulse_hz = 60;
   uint32_t window_pulses = 6;
   /// A multiple of `window_pulses`.
-  uint32_t barrier_pulses = 600;
+  uint32_t barrier_pulses = 300;
   /// How long after its last pulse period a window closes, for flight times beyond one period.
   Duration close_delay{};
   /// As stated in the description, or 0 if flight times lie within one pulse period.

@@ -26,7 +26,7 @@ void load_timing(const StrictTable& table, Instrument& instrument) {
   const auto tenth_of_a_second = static_cast<uint32_t>(std::lround(instrument.pulse_hz / 10));
   instrument.window_pulses = table.count("window_pulses", 1, 1000, std::max(tenth_of_a_second, 1U));
   instrument.barrier_pulses =
-      table.count("barrier_pulses", 1, 1'000'000, instrument.window_pulses * 100);
+      table.count("barrier_pulses", 1, 1'000'000, instrument.window_pulses * 50);
   if (instrument.barrier_pulses % instrument.window_pulses != 0) {
     table.fail("barrier_pulses",
                fmt::format("'barrier_pulses' must be a multiple of the window's {} pulses",

@@ -25,6 +25,7 @@ Publisher::Publisher(Context& context, Appender& appender)
     : context_(context),
       appender_(appender),
       progress_(context.instrument.sources.size()),
+      peers_(tree::top_level(context.instrument)),
       sources_(progress_.size()),
       patience_(kLeastDeadline, kLongestDeadline),
       timing_(
@@ -53,7 +54,7 @@ void Publisher::subscribe(SourceIndex source) {
   sources_[source].events = std::make_unique<tree::Gatherer>(
       context_,
       tree::Subscribe{ShareSet::all(source, static_cast<uint32_t>(frontier.size())), frontier},
-      tree::top_level(context_.instrument), [this, source](tree::Delta delta) {
+      peers_, [this, source](tree::Delta delta) {
         gather(source, std::move(delta));
         advance();
       });
@@ -132,7 +133,8 @@ void Publisher::advance() {
   publish_provisional();
 
   const bool corrections_wait = !gathered_.empty() && gathered_.begin()->first < book.published;
-  if (corrections_wait && gathered_.size() > kMaxGatheredWindows) {
+  if (corrections_wait && has_room() &&
+      (gathered_.size() > kMaxGatheredCorrections || gathered_bytes_ > kMaxWaitingBytes / 4)) {
     publish_corrections(book.published);
   } else if (corrections_wait && !correcting_.waiting()) {
     correcting_ = context_.env.after(context_.instrument.window_period(), [this] {
@@ -157,8 +159,9 @@ bool Publisher::publish_next() {
   const Instant now = context_.env.now();
   const Duration waited = now - next->known_at - context_.instrument.close_delay;
   const bool complete = is_complete(next->window.end);
-  const bool crowded =
-      gathered_.size() > kMaxGatheredWindows || gathered_bytes_ > kMaxWaitingBytes / 2;
+  const bool crowded = std::distance(gathered_.lower_bound(next->window.begin), gathered_.end()) >
+                           kMaxGatheredWindows ||
+                       gathered_bytes_ > kMaxWaitingBytes / 2;
   if (!complete && now < deadline(*next) && !crowded) return false;
   // A window that waits for a source says nothing about how long the tree takes, but one that waits
   // for the tree alone is a sign that the deadline is too short for this cluster.

@@ -5,6 +5,7 @@
 #include "root/appender.hpp"
 #include "root/composer.hpp"
 #include "tree/gatherer.hpp"
+#include "windows/assembler.hpp"
 
 namespace halvard::root {
 
@@ -16,7 +17,9 @@ class Publisher {
   /// Gathering pauses while this much waits to be appended or committed.
   static constexpr size_t kMaxWaitingBytes = size_t{96} << 20;
   /// With more windows than this gathered in part, the oldest goes out as it is.
-  static constexpr size_t kMaxGatheredWindows = 16;
+  static constexpr ptrdiff_t kMaxGatheredWindows = 16;
+  /// Corrections that leave their windows partial are batched, up to this many windows.
+  static constexpr size_t kMaxGatheredCorrections = 256;
   /// With this many windows incomplete, no new one is published until the oldest completes.
   static constexpr size_t kMaxOpenWindows = 200'000;
 
@@ -50,6 +53,7 @@ class Publisher {
   Context& context_;
   Appender& appender_;
   std::vector<Progress> progress_;
+  tree::PeerGroup peers_;
   std::vector<Source> sources_;
   std::map<Pulse, Gathered> gathered_;
   size_t gathered_bytes_ = 0;

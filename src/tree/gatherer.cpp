@@ -1,23 +1,15 @@
 #include "tree/gatherer.hpp"
 
-#include "tree/deadlines.hpp"
-
 namespace halvard::tree {
 
-Gatherer::Gatherer(Context& context, const Subscribe& subscription, Level level,
+Gatherer::Gatherer(Context& context, const Subscribe& subscription, PeerGroup& peers,
                    const std::function<void(Delta)>& on_delta)
-    : context_(context),
-      patience_(level == Level::kNodes ? kNodeDeadline : kMergerDeadline, kLongestDeadline),
-      available_(Frontier(subscription).lowest()),
-      watermarks_(context, subscription.set.with({}), available_, [this] {
-        const Pulse before = available_;
-        while (const auto input = watermarks_.take()) available_ = input->window.end;
-        if (available_ == before) return;
+    : context_(context), watermarks_(context, subscription.set.source, [this] {
         available_at_ = context_.env.now();
-        for (Lane& lane : lanes_) lane.set_available(available_);
+        for (Lane& lane : lanes_) lane.set_available(available());
       }) {
-  for (Route& route : routes(context.instrument, subscription.set, level)) {
-    lanes_.emplace_back(context.env, std::move(route), subscription, patience_,
+  for (Route& route : routes(context.instrument, subscription.set, peers.level)) {
+    lanes_.emplace_back(context.env, std::move(route), subscription, peers,
                         context.instrument.stand_in, on_delta);
   }
 }

@@ -4,7 +4,7 @@
 
 #include "runtime/role.hpp"
 #include "tree/lane.hpp"
-#include "windows/assembler.hpp"
+#include "windows/watermarks.hpp"
 
 namespace halvard::tree {
 
@@ -12,15 +12,15 @@ namespace halvard::tree {
 /// so it can tell a late child from a late source without any heartbeat.
 class Gatherer {
  public:
-  Gatherer(Context& context, const Subscribe& subscription, Level level,
+  Gatherer(Context& context, const Subscribe& subscription, PeerGroup& peers,
            const std::function<void(Delta)>& on_delta);
 
   void set_paused(bool paused);
   /// The source has closed every window before this pulse.
-  Pulse available() const { return available_; }
+  Pulse available() const { return watermarks_.available(); }
   /// When the window that ends at `end` became available, if it is the newest; otherwise now.
   Instant available_at(Pulse end) const {
-    return end == available_ ? available_at_ : context_.env.now();
+    return end == available() ? available_at_ : context_.env.now();
   }
   /// Whether every one of its lanes has owed a window for at least this long.
   bool stuck_for(Duration duration) const;
@@ -28,12 +28,10 @@ class Gatherer {
 
  private:
   Context& context_;
-  Patience patience_;
-  Pulse available_;
   Instant available_at_;
   bool paused_ = false;
   std::list<Lane> lanes_;
-  Assembler watermarks_;
+  Watermarks watermarks_;
 };
 
 }  // namespace halvard::tree

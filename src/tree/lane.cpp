@@ -11,6 +11,8 @@ constexpr uint32_t kStreakToReturn = 5;
 constexpr Duration kReviewInterval = 1s;
 /// This many children are tried without slowing down. After that, the trouble is not theirs.
 constexpr uint32_t kPromptAttempts = 3;
+/// How much longer a lane waits while most of its peers are waiting too.
+constexpr int kSharedCauseFactor = 3;
 
 Duration backed_off(Duration delay, uint32_t attempts) {
   const uint32_t doublings = std::min(attempts - std::min(attempts, kPromptAttempts), 10U);
@@ -19,14 +21,15 @@ Duration backed_off(Duration delay, uint32_t attempts) {
 
 }  // namespace
 
-Lane::Lane(Env& env, Route route, const Subscribe& from, Patience& patience, bool stand_in,
+Lane::Lane(Env& env, Route route, const Subscribe& from, PeerGroup& peers, bool stand_in,
            std::function<void(Delta)> on_delta)
     : env_(env),
       route_(std::move(route)),
-      patience_(patience),
+      peers_(peers),
       may_stand_in_(stand_in && route_.children.size() > 1),
       on_delta_(std::move(on_delta)),
       frontier_(Frontier(from).subscription(route_.set)) {
+  ++peers_.lanes;
   open(0);
 }
 
@@ -86,8 +89,11 @@ void Lane::receive(size_t child, Delta delta) {
   if (progressed) {
     // A stand-in's first delivery says how late the home was, not how long the work takes.
     if (child == 0 || feeds_.at(child).streak > 0) {
-      patience_.observe(owed_since_ ? env_.now() - *owed_since_ : Duration{});
+      peers_.patience.observe(owed_since_ ? env_.now() - *owed_since_ : Duration{});
     }
+    // A home that is first all the same was not the trouble, and is halfway to having its shares
+    // back.
+    if (child == 0) feeds_.at(0).streak += kStreakToReturn / 2;
     attempts_ = 0;
     progress_at_ = env_.now();
   }
@@ -122,19 +128,24 @@ void Lane::lose(size_t child) {
 
 void Lane::watch(bool progressed) {
   if (paused_ || frontier_.lowest() >= available_) {
-    owed_since_.reset();
+    if (std::exchange(owed_since_, {})) --peers_.owing;
     deadline_.cancel();
   } else if (progressed || !owed_since_) {
-    owed_since_ = env_.now();
-    deadline_ = env_.after(patience_.value(), [this] { overdue(); });
+    if (!std::exchange(owed_since_, env_.now())) ++peers_.owing;
+    deadline_ = env_.after(peers_.patience.value(), [this] { overdue(); });
   }
 }
 
 void Lane::overdue() {
+  if (peers_.mostly_owing() &&
+      env_.now() - owed_since_.value_or(Instant{}) < kSharedCauseFactor * peers_.patience.value()) {
+    deadline_ = env_.after(peers_.patience.value() / 2, [this] { overdue(); });
+    return;
+  }
   ++attempts_;
   if (const auto home = feeds_.find(0); home != feeds_.end()) home->second.streak = 0;
   if (may_stand_in_) open_stand_in();
-  deadline_ = env_.after(backed_off(patience_.value(), attempts_), [this] { overdue(); });
+  deadline_ = env_.after(backed_off(peers_.patience.value(), attempts_), [this] { overdue(); });
   if (!review_.waiting()) review_ = env_.after(kReviewInterval, [this] { review(); });
 }
 

@@ -2,9 +2,8 @@
 
 #include <map>
 
-#include "runtime/patience.hpp"
 #include "tree/frontier.hpp"
-#include "tree/plan.hpp"
+#include "tree/peer_group.hpp"
 
 namespace halvard::tree {
 
@@ -16,8 +15,8 @@ class Lane {
   /// The home and this many stand-ins are subscribed at most.
   static constexpr size_t kMaxStandIns = 2;
 
-  /// `patience` is shared with the lane's peers, so lateness is judged against theirs too.
-  Lane(Env& env, Route route, const Subscribe& from, Patience& patience, bool stand_in,
+  /// The lane belongs to `peers` for as long as either is used.
+  Lane(Env& env, Route route, const Subscribe& from, PeerGroup& peers, bool stand_in,
        std::function<void(Delta)> on_delta);
 
   /// The log holds every window before `end`.
@@ -51,7 +50,7 @@ class Lane {
 
   Env& env_;
   Route route_;
-  Patience& patience_;
+  PeerGroup& peers_;
   bool may_stand_in_;
   std::function<void(Delta)> on_delta_;
   Frontier frontier_;

@@ -15,7 +15,7 @@ class MergeSession : public Session {
                std::function<void()> end)
       : outbox_(context.env, parent, subscription, kMergerHold, std::move(end),
                 [this] { gatherer_.set_paused(outbox_.congested()); }),
-        gatherer_(context, subscription, Level::kNodes, [this](Delta delta) {
+        gatherer_(context, subscription, peers_, [this](Delta delta) {
           const Instant available_at = gatherer_.available_at(delta.end);
           outbox_.add(std::move(delta), available_at);
         }) {}
@@ -23,6 +23,7 @@ class MergeSession : public Session {
   void add_to(Report& report) const override { gatherer_.add_to(report); }
 
  private:
+  PeerGroup peers_{Level::kNodes};
   Outbox outbox_;
   Gatherer gatherer_;
 };

@@ -2,6 +2,7 @@
 
 #include "base/planted.hpp"
 #include "windows/record_reader.hpp"
+#include "windows/watermarks.hpp"
 
 namespace halvard {
 
@@ -15,10 +16,8 @@ Assembler::Assembler(Context& context, const ShareSet& shares, Pulse from,
         throttle();
         on_change_();
       }) {
-  // Heads of event streams are only used to tell who is late, so once a window is often enough.
-  const bool lazy = shares.shares.empty() && context.instrument.sources[source_].shares > 0;
   log::ReadOptions options{
-      context.instrument.stream_of(source_), from, {shares.count, shares.shares}, lazy};
+      context.instrument.stream_of(source_), from, {shares.count, shares.shares}};
   if (resume) options.from = resume->stream;
   reader_ = read_records(*context.log, std::move(options),
                          [this](Offset offset, Record record, std::vector<Bytes> parts) {
@@ -46,8 +45,7 @@ void Assembler::absorb(Offset offset, Record record, std::vector<Bytes> parts) {
 }
 
 bool Assembler::has_closed(const Window& window) const {
-  const uint64_t joins = source_ < window.joins.size() ? window.joins[source_] : 0;
-  return closed_ >= window.end || signed_off_ >= joins;
+  return halvard::has_closed(window, source_, closed_, signed_off_);
 }
 
 std::optional<WindowInput> Assembler::take() {

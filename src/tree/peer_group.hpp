@@ -1,0 +1,24 @@
+#pragma once
+
+#include "runtime/patience.hpp"
+#include "tree/deadlines.hpp"
+#include "tree/plan.hpp"
+
+namespace halvard::tree {
+
+/// The lanes of one parent, against which each of them is judged late.
+struct PeerGroup {
+  explicit PeerGroup(Level of)
+      : level(of),
+        patience(of == Level::kNodes ? kNodeDeadline : kMergerDeadline, kLongestDeadline) {}
+
+  /// When most are waiting, the cause is likely shared, and stand-ins would only add to the load.
+  bool mostly_owing() const { return lanes > 2 && 2 * owing > lanes; }
+
+  Level level;
+  Patience patience;
+  size_t lanes = 0;
+  size_t owing = 0;
+};
+
+}  // namespace halvard::tree
