@@ -1,0 +1,42 @@
+// Whatever a caller sends as a target, a command or a view is refused, or can be carried out.
+
+#include "gateway/csv.hpp"
+#include "gateway/http.hpp"
+#include "gateway/orders.hpp"
+#include "gateway/toy.hpp"
+#include "instrument/histogram.hpp"
+
+namespace halvard::gateway {
+namespace {
+
+void paint(const Json& json) {
+  const View view = parse_view(toy(), json);
+  if (view.region) pixels_in(toy(), *view.region);
+  for (const HistogramSpec& spec : toy().settings.histograms) {
+    const Summed summed{spec, std::vector<uint64_t>(shape_of(toy(), spec).size(), 300)};
+    Cells cells;
+    reduce(toy(), view, summed, cells);
+    encode_picture(toy(), summed, cells, view.coarse, 1);
+    if (spec.axis) encode_csv(toy(), spec, cells, 2);
+  }
+}
+
+void serve(uint8_t kind, const std::string& text) {
+  Request request;
+  if (kind % 4 == 0) parse_target(text, request);
+  if (kind % 4 == 1) SiteCheck({"http://127.0.0.1:1"}).check(text, text);
+  if (kind % 4 == 2) parse_command(toy(), parse_json(R"({"command":")" + text));
+  if (kind % 4 == 3) paint(parse_json(R"({"histogram":"image",")" + text));
+}
+
+}  // namespace
+}  // namespace halvard::gateway
+
+extern "C" int LLVMFuzzerTestOneInput(const uint8_t* data, size_t size) {
+  try {
+    if (size > 0) halvard::gateway::serve(data[0], std::string(data + 1, data + size));
+  } catch (const halvard::gateway::Refusal&) {
+    return 0;
+  }
+  return 0;
+}

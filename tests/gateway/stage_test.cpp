@@ -1,0 +1,197 @@
+// A stage, its viewers and its studio, on a simulated log that the test writes frames to.
+
+#include <gmock/gmock.h>
+
+#include <numeric>
+
+#include "gateway/studio.hpp"
+#include "gateway/toy.hpp"
+#include "gateway/viewer.hpp"
+#include "log/log_nodes.hpp"
+
+namespace halvard::gateway {
+namespace {
+
+struct SimulatedGateway {
+  SimulatedGateway(Env& process, const log::Roster& roster, size_t window_bytes)
+      : env(process),
+        log(log::make_client(env, roster)),
+        blobs(blobs::make_client(env, roster.logs)),
+        studio(env, *log, *blobs, toy(), window_bytes,
+               [this](Standing standing) { stage.set_standing(std::move(standing)); }),
+        stage(env, *log, toy(), std::bind_front(&Studio::ask, &studio),
+              [](const auto& /*done*/) { return nullptr; }) {}
+
+  Env& env;
+  std::unique_ptr<log::Client> log;
+  std::unique_ptr<blobs::Client> blobs;
+  Studio studio;
+  Stage stage;
+};
+
+/// Takes what a viewer is sent, unless it is stuck.
+class Screen {
+ public:
+  Screen(SimulatedGateway& gateway, std::optional<uint64_t> after, const char* view = nullptr,
+         double bytes_per_s = 1e9)
+      : viewer_(gateway.env, gateway.stage, after, bytes_per_s, [this] { drain(); }) {
+    if (view != nullptr) send(fmt::format(R"({{"type":"view","id":1,"view":{}}})", view));
+    drain();
+  }
+
+  void drain() {
+    while (!stuck) {
+      const std::optional<Outgoing> message = viewer_.next();
+      if (!message) return;
+      if (message->picture_of) {
+        pictures.push_back(split_picture(message->body).first);
+        EXPECT_TRUE(frames.empty() || pictures.back()["seq"] <= frames.back());
+        send(R"({"type":"ack","id":1})");
+      } else if (const Json json = Json::parse(message->body.text()); json["type"] == "frame") {
+        frames.push_back(json["seq"]);
+      }
+    }
+  }
+
+  bool stuck = false;
+  std::vector<uint64_t> frames;
+  std::vector<Json> pictures;
+
+ private:
+  void send(std::string_view message) { viewer_.receive(parse_json(message)); }
+
+  Viewer viewer_;
+};
+
+std::vector<uint64_t> from_to(uint64_t first, uint64_t last) {
+  std::vector<uint64_t> numbers(last + 1 - first);
+  std::iota(numbers.begin(), numbers.end(), first);
+  return numbers;
+}
+
+class StageTest : public testing::Test {
+ protected:
+  StageTest() {
+    bool open = false;
+    writer_ = log_->write(toy().frame_stream(), {[&open](Offset, const auto&) { open = true; },
+                                                 [](Offset) {}, [] { FAIL(); }});
+    EXPECT_TRUE(world_.run_until([&open] { return open; }, 5s));
+  }
+
+  SimulatedGateway& start_gateway(size_t window_bytes = 1 << 30) {
+    return gateway_.emplace(world_.add_client("gateway-0"), logs_.roster(), window_bytes);
+  }
+
+  /// Complete frames, each with one event.
+  void publish(size_t count, Duration gap = 100ms) {
+    for (; count > 0; --count, ++seq_) {
+      Commit commit = frame_commit(seq_ + 1, seq_, true);
+      if (seq_ == 0) commit.settings = toy().settings;
+      writer_->append({.reach = {6 * seq_ + 6},
+                       .wakes = true,
+                       .head = encode(commit),
+                       .body = encode(CommitBody{{counts_of(1, kToyPixels, {{seq_ % 9000, 1}})}})});
+      world_.run_for(gap);
+    }
+    world_.run_for(1s);
+  }
+
+  sim::World world_{1};
+  sim::LogNodes logs_{world_};
+  std::unique_ptr<log::Client> log_ = log::make_client(world_.add_client("root"), logs_.roster());
+  std::unique_ptr<log::Writer> writer_;
+  uint64_t seq_ = 0;
+  std::optional<SimulatedGateway> gateway_;
+};
+
+constexpr const char* kSinceEver = R"({"histogram": "image", "sum": "since:0"})";
+
+TEST_F(StageTest, AViewerStuckForLongerThanMemoryReachesMissesNoFrame) {
+  SimulatedGateway& gateway = start_gateway();
+  Screen slow(gateway, 0, kSinceEver);
+  const Screen prompt(gateway, 0);
+  publish(5);
+  slow.stuck = true;
+  const uint64_t painted = gateway.stage.gallery().painted();
+  publish(Feed::kKept + 1500, 1ms);
+  EXPECT_EQ(prompt.frames, from_to(1, seq_));
+  EXPECT_LE(gateway.stage.gallery().painted(), painted + 1);
+  ASSERT_GT(gateway.stage.feed().recent().front().seq, 1000);
+
+  slow.stuck = false;
+  slow.drain();
+  publish(1);
+  EXPECT_EQ(slow.frames, from_to(1, seq_));
+  EXPECT_LT(slow.pictures.size(), 12);
+  EXPECT_EQ(slow.pictures.back()["total"], seq_);
+}
+
+TEST_F(StageTest, ANewGatewayShowsNoOldFrameAsLiveAndNoPictureFromItsReplay) {
+  publish(200, 1ms);
+  SimulatedGateway& gateway = start_gateway();
+  const Screen screen(gateway, std::nullopt, kSinceEver);
+  world_.run_for(900ms);
+  EXPECT_FALSE(gateway.stage.feed().live());
+  publish(3);
+  EXPECT_EQ(screen.frames, from_to(201, 203));
+  ASSERT_FALSE(screen.pictures.empty());
+  EXPECT_EQ(screen.pictures.front()["total"], 200);
+}
+
+TEST_F(StageTest, AGatewayThatIsBehindTheViewerShowsItNothing) {
+  SimulatedGateway& gateway = start_gateway();
+  publish(5);
+  const Screen ahead(gateway, 8, kSinceEver);
+  const Screen other(gateway, std::nullopt, kSinceEver);
+  publish(2);
+  EXPECT_THAT(ahead.pictures, testing::IsEmpty());
+  EXPECT_EQ(other.pictures.size(), 3);
+  publish(2);
+  EXPECT_EQ(ahead.frames, from_to(9, 9));
+  EXPECT_EQ(ahead.pictures.at(0)["total"], 8);
+}
+
+TEST_F(StageTest, ASharedViewIsPaintedOnceAndANewViewerGetsItAtOnce) {
+  SimulatedGateway& gateway = start_gateway();
+  publish(1);
+  std::deque<Screen> screens;
+  while (screens.size() < 20) screens.emplace_back(gateway, std::nullopt, kSinceEver);
+  publish(10);
+  EXPECT_LE(gateway.stage.gallery().painted(), 11);
+  for (const Screen& screen : screens) EXPECT_EQ(screen.pictures.back()["total"], 11);
+  EXPECT_EQ(Screen(gateway, std::nullopt, kSinceEver).pictures.at(0)["total"], 11);
+  screens.clear();
+  EXPECT_EQ(gateway.stage.gallery().views(), 0);
+}
+
+TEST_F(StageTest, SumsFromBeforeMemoryComeFromTheLogEvenPastTheLimitOnReplays) {
+  SimulatedGateway& gateway = start_gateway(1);
+  publish(50);
+  std::deque<Screen> screens;
+  for (uint64_t window = 0; window < 3 * kMaxReplays; ++window) {
+    const std::string sum = window % 2 == 0 ? fmt::format("since:{}", 6 * window)
+                                            : fmt::format("pulses:{}-119", 6 * window);
+    screens.emplace_back(gateway, std::nullopt,
+                         to_text({{"histogram", "image"}, {"sum", sum}}).c_str());
+  }
+  const Screen sliding(gateway, std::nullopt, R"({"histogram": "image", "sum": "last:5"})");
+  publish(10, 2ms);
+  for (uint64_t window = 0; window < screens.size(); ++window) {
+    const uint64_t expected = (window % 2 == 0 ? 60 : 20) - window;
+    ASSERT_FALSE(screens[window].pictures.empty());
+    EXPECT_EQ(screens[window].pictures.back()["total"], expected);
+    EXPECT_EQ(screens[window].pictures.back()["exposure"]["pulses"], 6 * expected);
+  }
+  EXPECT_EQ(sliding.pictures.back()["total"], 1);
+  EXPECT_EQ(sliding.pictures.back()["exposure"]["pulses"], 6);
+}
+
+TEST_F(StageTest, PicturesAreSkippedToStayWithinTheViewersRate) {
+  const Screen screen(start_gateway(), 0, kSinceEver, 2.0 * kToyPixels);
+  publish(100);
+  EXPECT_EQ(screen.frames, from_to(1, 100));
+  EXPECT_THAT(screen.pictures.size(), testing::AllOf(testing::Ge(18), testing::Le(24)));
+}
+
+}  // namespace
+}  // namespace halvard::gateway

@@ -1,0 +1,121 @@
+#include "gateway/sum.hpp"
+
+#include <gtest/gtest.h>
+
+#include <random>
+#include <set>
+
+#include "gateway/region.hpp"
+#include "gateway/toy.hpp"
+
+namespace halvard::gateway {
+namespace {
+
+/// Frames in which some windows come partial, and are corrected up to many windows later.
+class Story {
+ public:
+  std::shared_ptr<const Delta> next() {
+    uint64_t window = truth_.size();
+    if (!open_.empty() && random_() % 4 == 0) {
+      window = *std::next(open_.begin(), static_cast<ptrdiff_t>(random_() % open_.size()));
+    }
+    const bool complete = random_() % 5 != 0;
+    open_.insert(window);
+    if (complete) open_.erase(window);
+    std::map<uint32_t, uint64_t> bins;
+    // Sparse and dense pages, and counts of every width.
+    for (size_t left = random_() % 2 == 0 ? 20 : 5000; left > 0; --left) {
+      bins[random_() % kToyPixels] += left % 100 == 0 ? random_() : 1;
+    }
+    for (const auto& [bin, count] : bins) truth_[window][bin] += count;
+    return delta_of(frame_commit(++seq_, window, complete), {{counts_of(1, kToyPixels, bins)}},
+                    toy().settings);
+  }
+
+  uint64_t windows() const { return truth_.size(); }
+
+  std::vector<uint64_t> bins(uint64_t begin, uint64_t end) const {
+    std::vector<uint64_t> sum(kToyPixels);
+    for (uint64_t window = begin; window < end; ++window) {
+      for (const auto& [bin, count] : truth_.at(window)) sum[bin] += count;
+    }
+    return sum;
+  }
+
+  void expect(Sum& sum, uint64_t begin, uint64_t end) const {
+    const Summed& summed = sum.summed();
+    ASSERT_EQ(summed.bins, bins(begin, end));
+    EXPECT_EQ(summed.extent.begin, Pulse{6 * begin});
+    EXPECT_EQ(summed.extent.end, Pulse{6 * end});
+    EXPECT_EQ(summed.extent.exposure.pulses, 6 * (end - begin));
+    EXPECT_EQ(summed.extent.exposure.charge_uah, 3 * (end - begin));
+    EXPECT_EQ(summed.extent.complete, open_.lower_bound(begin) == open_.lower_bound(end));
+  }
+
+ private:
+  std::mt19937 random_{3};
+  uint64_t seq_ = 0;
+  std::map<uint64_t, std::map<uint32_t, uint64_t>> truth_;
+  std::set<uint64_t> open_;
+};
+
+Sum image_sum(const Span& span) {
+  return {toy().settings.histograms[0], kToyPixels, span};
+}
+
+TEST(Sum, EveryKindHoldsExactlyItsWindowsThroughCorrections) {
+  Story story;
+  Sum newest = image_sum({});
+  Sum sliding = image_sum({.number = 30});
+  Sum range = image_sum({.kind = Span::Kind::kRange, .from = {13}, .to = {120}});
+  for (int frame = 0; frame < 120 && !HasFailure(); ++frame) {
+    const auto delta = story.next();
+    for (Sum* sum : {&newest, &sliding, &range}) sum->add(delta);
+    const uint64_t end = story.windows();
+    story.expect(newest, end - 1, end);
+    story.expect(sliding, end - std::min<uint64_t>(end, 5), end);
+    if (end > 3) story.expect(range, 3, std::min<uint64_t>(end, 20));
+  }
+  EXPECT_TRUE(range.settled());
+}
+
+TEST(Sum, LeavesOutTheWindowsAndChargeOfAnotherBinning) {
+  Settings rebinned = toy().settings;
+  rebinned.version = 2;
+  rebinned.histograms[1].id = 3;
+  Sum sum(rebinned.histograms[1], 200, {.kind = Span::Kind::kRange});
+  Commit later = frame_commit(2, 1, true);
+  later.frame.value().window.settings_version = 2;
+  sum.add(delta_of(frame_commit(1, 0, false), {{counts_of(2, 200, {{5, 100}})}}, toy().settings));
+  sum.add(delta_of(later, {{counts_of(3, 200, {{5, 7}})}}, rebinned));
+  sum.add(delta_of(frame_commit(3, 0, true), {{counts_of(2, 200, {{5, 100}})}}, rebinned));
+  EXPECT_EQ(sum.summed().bins[5], 7);
+  EXPECT_EQ(sum.summed().extent.begin, Pulse{6});
+  EXPECT_EQ(sum.summed().extent.exposure.charge_uah, 3);
+}
+
+TEST(Region, CountsEachWindowThroughCorrections) {
+  const std::vector<BinRun> runs{{10, 20}, {4000, 8300}, {9200, kToyPixels}};
+  Story story;
+  RegionCounts region(1, runs);
+  std::map<Pulse, std::vector<std::shared_ptr<const Delta>>> windows;
+  for (int frame = 0; frame < 150; ++frame) {
+    const auto delta = story.next();
+    windows[delta->begin].push_back(delta);
+    region.update(windows[delta->begin]);
+  }
+  const Json points = region.describe(0)["windows"];
+  ASSERT_EQ(points.size(), RegionCounts::kWindows);
+  for (const Json& point : points) {
+    const uint64_t window = point["first_pulse"].get<uint64_t>() / 6;
+    const std::vector<uint64_t> bins = story.bins(window, window + 1);
+    uint64_t expected = 0;
+    for (const BinRun& run : runs) {
+      for (uint32_t bin = run.begin; bin < run.end; ++bin) expected += bins[bin];
+    }
+    EXPECT_EQ(point["counts"], expected);
+  }
+}
+
+}  // namespace
+}  // namespace halvard::gateway
