@@ -75,9 +75,7 @@ class Ingest final : public Role {
         [&](source::Parcel parcel) {
           if (peer.intake) peer.intake->take(std::move(parcel));
         },
-        [&](const source::Ping&) {
-          peer.link->send(peer.intake ? peer.intake->pong() : source::Pong{});
-        },
+        [&](const source::Ping&) { peer.link->send(pong(peer)); },
         [&](const source::Open& open) { open_source(peer, open); },
         [&](Command command) { take_command(peer, std::move(command)); },
         [&](Forward forward) { take_forward(peer, std::move(forward)); });
@@ -87,6 +85,14 @@ class Ingest final : public Role {
     }
     return understood && peer.commands.size() + peer.forwards.size() <= kMaxLinkCommands &&
            peer.link->backlog_bytes() <= kMaxUnreadBytes;
+  }
+
+  source::Pong pong(const Peer& peer) const {
+    source::Pong pong = peer.intake ? peer.intake->pong() : source::Pong{};
+    Instant latest;
+    for (const auto& stream : streams_) latest = std::max(latest, stream->counts().committed_at);
+    pong.stalled_ns = (env_.now() - latest).count();
+    return pong;
   }
 
   std::optional<std::string> check_right(const Link& link, Right right, const char* deed) const {

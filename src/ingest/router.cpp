@@ -25,7 +25,7 @@ Router::Errand::~Errand() {
 }
 
 Duration Router::Errand::patience() const {
-  const Duration first = router_.patience_.limit(router_.env_.now());
+  const Duration first = router_.patience_.value();
   return std::min(first * (1 << std::min(attempts_, kMostDoublings)), kMostPatience);
 }
 
@@ -66,7 +66,7 @@ void Router::Errand::again() {
 }
 
 void Router::Errand::accepted() {
-  router_.patience_.observe(router_.env_.now(), router_.env_.now() - asked_at_);
+  router_.patience_.observe(router_.env_.now() - asked_at_);
   pending_ = router_.env_.after(patience() * kAcceptedFactor, [this] { again(); });
 }
 

@@ -7,7 +7,7 @@
 #include <vector>
 
 #include "ingest/stream.hpp"
-#include "source/patience.hpp"
+#include "runtime/patience.hpp"
 
 namespace halvard::ingest {
 
@@ -60,7 +60,7 @@ class Router {
   std::map<Address, std::unique_ptr<Link>> links_;
   std::map<uint64_t, Errand*> asking_;
   uint64_t last_ticket_ = 0;
-  source::Patience patience_{60ms};
+  Patience patience_{60ms, 500ms};
 };
 
 }  // namespace halvard::ingest

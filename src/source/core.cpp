@@ -14,6 +14,12 @@ namespace {
 
 using namespace source;
 
+// How much may be in flight starts small on each new ingest, and grows with each acknowledgement,
+// so that resending a backlog does not bury the other sources' takeovers. It shrinks again while
+// parcels only stand in a queue.
+constexpr size_t kLeastFlightBytes = size_t{4} << 20;
+constexpr Duration kQueueing = 400ms;
+
 class Core final : public SourceCore {
  public:
   Core(Env& env, SourceOptions options, SourceEvents events)
@@ -49,6 +55,7 @@ class Core final : public SourceCore {
     size_t weight = 0;
     /// The batch is too large to send, so an empty one keeps its place.
     std::optional<Outcome> refused;
+    Instant sent_at;
   };
 
   static Outcome outcome_of(uint64_t number, const Batch& batch, Outcome::Fate fate,
@@ -112,6 +119,7 @@ class Core final : public SourceCore {
     line_->satisfied();
     in_flight_ = 0;
     in_flight_bytes_ = 0;
+    flight_limit_ = kLeastFlightBytes;
     if (!settle(welcome.settled)) return;
     highest_sent_ = settled_;
     if (!welcome.ended.empty()) return fail(welcome.ended, 0);
@@ -155,6 +163,11 @@ class Core final : public SourceCore {
     ++settled_;
     buffered_bytes_ -= done.weight;
     if (in_flight_ > 0) {
+      if (env_.now() - done.sent_at > kQueueing) {
+        flight_limit_ -= std::min(done.weight / 2, flight_limit_ - kLeastFlightBytes);
+      } else if (2 * in_flight_bytes_ >= flight_limit_) {
+        flight_limit_ = std::min(flight_limit_ + done.weight, kMaxFlightBytes);
+      }
       --in_flight_;
       in_flight_bytes_ -= done.weight;
     }
@@ -166,8 +179,9 @@ class Core final : public SourceCore {
   void transmit() {
     if (!attached_) return;
     while (in_flight_ < std::min(waiting_.size(), kMaxFlightParcels) &&
-           in_flight_bytes_ < kMaxFlightBytes) {
-      const Waiting& next = waiting_[in_flight_++];
+           in_flight_bytes_ < flight_limit_) {
+      Waiting& next = waiting_[in_flight_++];
+      next.sent_at = env_.now();
       in_flight_bytes_ += next.weight;
       highest_sent_ = settled_ + in_flight_;
       line_->send(Parcel{highest_sent_, settled_, next.batch});
@@ -245,6 +259,7 @@ class Core final : public SourceCore {
   size_t buffered_bytes_ = 0;
   size_t in_flight_ = 0;
   size_t in_flight_bytes_ = 0;
+  size_t flight_limit_ = kLeastFlightBytes;
 
   Tick tick_;
   Instant ticked_at_;

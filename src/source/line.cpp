@@ -1,6 +1,7 @@
 #include "source/line.hpp"
 
 #include <algorithm>
+#include <cmath>
 #include <utility>
 
 #include "base/check.hpp"
@@ -10,7 +11,16 @@ namespace {
 
 constexpr Duration kLeastSilence = 50ms;
 constexpr Duration kLeastProgress = 90ms;
-constexpr Duration kMostPatience = 1500ms;
+constexpr Duration kMostPatience = 2s;
+/// An ingest that is saving other streams is busy, not stuck, and gets this many times as long.
+constexpr int kBusyFactor = 10;
+/// A takeover needs several round trips and etcd, and is not worth breaking off lightly.
+constexpr int kOpeningFactor = 4;
+/// Each switch on a timeout multiplies the limits by this, until `kCooling` passes without another.
+/// In an overload every switch adds work, so without this they feed on each other.
+constexpr int kHeatFactor = 4;
+constexpr int kMostHeat = 3;
+constexpr Duration kCooling = 3s;
 /// A message gets extra time for its size, as if the network were this slow.
 constexpr Duration kSlowestByte{500};
 constexpr Duration kFirstPause = 10ms;
@@ -64,6 +74,7 @@ void Line::receive(const Message& message) {
     if (pinged_at_) observe(heard_at_ - *std::exchange(pinged_at_, std::nullopt));
     if (!waiting_since_) return;
     if (!answer.trouble.empty()) trouble_ = answer.trouble;
+    log_moved_at_ = heard_at_ - std::max(Duration(answer.stalled_ns), Duration{});
     if (answer.holding) {
       held_ = true;
       waiting_since_ = heard_at_;
@@ -76,9 +87,14 @@ void Line::expect(size_t bytes) {
   if (waiting_since_ || !active_) return;
   const Instant now = env_.now();
   const Duration most = kMostPatience + kSlowestByte * bytes;
-  silence_limit_ = std::min(silence_.limit(now), most);
-  // A takeover needs several round trips and etcd, and is not worth breaking off lightly.
-  progress_limit_ = std::min(progress_.limit(now), most) * (opening_ ? 3 : 1);
+  for (; heat_ > 0 && now - heated_at_ >= kCooling; heated_at_ += kCooling) --heat_;
+  const double factor = std::pow(kHeatFactor, heat_);
+  const auto limit = [&](const PeakPatience& patience) {
+    return std::min(std::chrono::duration_cast<Duration>(patience.limit(now) * factor), most);
+  };
+  silence_limit_ = limit(silence_);
+  progress_limit_ = std::max(limit(progress_), silence_limit_ * 3 / 2);
+  if (opening_) progress_limit_ *= kOpeningFactor;
   waiting_since_ = now;
   heard_at_ = now;
   if (!watching_.waiting() || watch_due_ > now + silence_limit_ / 2) arm(silence_limit_ / 2);
@@ -110,12 +126,12 @@ void Line::watch() {
 
   const Duration silent = now - heard_at_;
   if (pinged_at_ && now - *pinged_at_ >= step && silent >= silence_limit_) {
-    silence_.observe(now, silence_limit_);
-    return leave(fmt::format("{} does not answer", ingest(0)));
+    return lose_patience(fmt::format("{} does not answer", ingest(0)));
   }
-  if (now - *waiting_since_ >= std::max(progress_limit_, silence_limit_ + step)) {
-    progress_.observe(now, progress_.limit(*waiting_since_));
-    return leave(trouble_.empty() ? fmt::format("{} is saving nothing", ingest(0)) : trouble_);
+  if (heard_at_ - std::max(*waiting_since_, log_moved_at_) >= progress_limit_ ||
+      now - *waiting_since_ >= progress_limit_ * kBusyFactor) {
+    return lose_patience(trouble_.empty() ? fmt::format("{} is saving nothing", ingest(0))
+                                          : trouble_);
   }
   if (silent < step) return arm(step - silent);
   if (!pinged_at_) {
@@ -125,6 +141,12 @@ void Line::watch() {
   arm(step);
 }
 
+void Line::lose_patience(std::string why) {
+  heat_ = std::min(heat_ + 1, kMostHeat);
+  heated_at_ = env_.now();
+  leave(std::move(why));
+}
+
 void Line::leave(std::string why) {
   trouble_ = std::move(why);
   active_.reset();
@@ -132,28 +154,30 @@ void Line::leave(std::string why) {
   warming_.cancel();
   ++turn_;
   ++switches_;
-  pause_then(ingests_.size(), [this] { connect(); });
+  ++failures_;
+  pause_then(failures_ - std::min(failures_, ingests_.size()), [this] { connect(); });
 }
 
 void Line::retry() {
   trouble_ = fmt::format("{} lost the stream to another writer", ingest(0));
-  pause_then(1, [this] {
+  // Winning the stream back is no reason to start afresh: a rival needs a gap in which to finish.
+  drops_ = dropped_at_ && env_.now() - *dropped_at_ < kCooling ? drops_ + 1 : 0;
+  dropped_at_ = env_.now();
+  pause_then(drops_, [this] {
     opening_ = true;
     events_.on_turn();
   });
 }
 
-void Line::pause_then(size_t free_tries, std::function<void()> action) {
+void Line::pause_then(size_t repeats, std::function<void()> action) {
   waiting_since_.reset();
   held_ = false;
   Duration pause{};
-  if (failures_ >= free_tries) {
+  if (repeats > 0) {
     // At random, so that two sources which keep taking one stream from each other fall out of step.
-    const Duration most =
-        kFirstPause * (1 << std::min(failures_ - free_tries, kMostPauseDoublings));
+    const Duration most = kFirstPause * (1 << std::min(repeats - 1, kMostPauseDoublings));
     pause = Duration(env_.random() % static_cast<uint64_t>(most.count()));
   }
-  ++failures_;
   pausing_ = env_.after(pause, std::move(action));
 }
 

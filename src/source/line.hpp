@@ -7,7 +7,7 @@
 #include <vector>
 
 #include "runtime/env.hpp"
-#include "source/patience.hpp"
+#include "source/peak_patience.hpp"
 #include "source/protocol.hpp"
 
 namespace halvard::source {
@@ -50,8 +50,9 @@ class Line {
   void receive(const Message& message);
   void watch();
   void arm(Duration delay);
+  void lose_patience(std::string why);
   void leave(std::string why);
-  void pause_then(size_t free_tries, std::function<void()> action);
+  void pause_then(size_t repeats, std::function<void()> action);
 
   Env& env_;
   std::vector<Address> ingests_;
@@ -61,19 +62,25 @@ class Line {
   std::unique_ptr<Link> standby_;
 
   /// For an ingest that says nothing, and for one that answers but achieves nothing.
-  Patience silence_;
-  Patience progress_;
+  PeakPatience silence_;
+  PeakPatience progress_;
   /// Both as they were when the present wait began.
   Duration silence_limit_{};
   Duration progress_limit_{};
   std::optional<Instant> waiting_since_;
   std::optional<Instant> pinged_at_;
   Instant heard_at_;
+  Instant log_moved_at_;
   Instant watch_due_;
+  int heat_ = 0;
+  Instant heated_at_;
   bool opening_ = true;
   bool held_ = false;
   /// Tries in a row that came to nothing.
   size_t failures_ = 0;
+  /// How often the stream has been lost lately, besides the last time.
+  size_t drops_ = 0;
+  std::optional<Instant> dropped_at_;
   /// Ingests in a row that turned the source's credentials away.
   size_t refusals_ = 0;
 

@@ -99,7 +99,9 @@ struct Pong {
   /// The ingest is holding a parcel back on purpose, and any other ingest would do the same.
   bool holding = false;
   std::string trouble;
-  MSGPACK_DEFINE(holding, trouble)
+  /// For how long the log has committed nothing for any of the ingest's streams.
+  int64_t stalled_ns = 0;
+  MSGPACK_DEFINE(holding, trouble, stalled_ns)
 };
 
 /// The ingest no longer has the stream.

@@ -85,7 +85,7 @@ TEST_F(Joins, ADeadLifeThatWasStillOpeningDoesNotEvictItsSuccessor) {
 }
 
 TEST(Rivals, ThatStartTogetherSettleOnOne) {
-  for (uint64_t seed = 0; seed < 30; ++seed) {
+  for (uint64_t seed = 0; seed < 100; ++seed) {
     IngestRig rig(seed);
     std::vector<Address> order = rig.ingests;
     Life one(rig.world.add_client("one"), rig.instrument, {"left", order});

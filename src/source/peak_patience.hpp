@@ -8,13 +8,13 @@
 namespace halvard::source {
 
 /// How long to wait for something before acting on its absence: twice the longest recent wait, and
-/// at least `least`. Giving up counts as a wait, so it doubles with each try that fails, and it
-/// falls back by half every `kHalfLife`.
-class Patience {
+/// at least `least`. A switch of ingests costs far more than a duplicate, so unlike `Patience` this
+/// follows the worst wait rather than the usual one, and forgets by time rather than by samples.
+class PeakPatience {
  public:
-  static constexpr Duration kHalfLife = 1500ms;
+  static constexpr Duration kHalfLife = 3s;
 
-  explicit Patience(Duration least) : least_(least) {}
+  explicit PeakPatience(Duration least) : least_(least) {}
 
   void observe(Instant now, Duration wait) {
     peak_ = std::max(peak(now), wait);
