@@ -26,14 +26,19 @@ constexpr Duration kSlowestByte{500};
 constexpr Duration kFirstPause = 10ms;
 constexpr size_t kMostPauseDoublings = 5;
 constexpr Duration kStandbyRedial = 500ms;
+/// It doubles with each return that fails, as one does while etcd is away.
+constexpr Duration kFirstHomeDelay = 30s;
+constexpr Duration kMostHomeDelay = 3600s;
 
 }  // namespace
 
-Line::Line(Env& env, std::vector<Address> ingests, size_t first, Events events)
+Line::Line(Env& env, std::vector<Address> ingests, size_t home, Events events)
     : env_(env),
       ingests_(std::move(ingests)),
-      turn_(first),
+      home_(home),
+      turn_(home),
       events_(std::move(events)),
+      home_delay_(kFirstHomeDelay),
       silence_(kLeastSilence),
       progress_(kLeastProgress) {
   HALVARD_CHECK(!ingests_.empty());
@@ -55,6 +60,21 @@ void Line::connect() {
   opening_ = true;
   events_.on_turn();
   warm_standby();
+  homing_ = at_home() ? Pending() : env_.after(home_delay_, [this] { look_home(); });
+}
+
+void Line::look_home() {
+  homing_ = env_.after(home_delay_, [this] { look_home(); });
+  scout_ = env_.dial(ingests_[home_ % ingests_.size()]);
+  // For a moment after it has answered, the scout is the standby.
+  scout_->on_close = [this](const std::string&) { (scout_ ? scout_ : standby_).reset(); };
+  scout_->on_message = [this, asked_at = env_.now()](const Message&) {
+    if (!scout_ || opening_ || !trouble_.empty() || env_.now() - asked_at > kCooling) return;
+    home_delay_ = std::min(2 * home_delay_, kMostHomeDelay);
+    standby_ = std::move(scout_);
+    turn_to(home_);
+  };
+  scout_->send(Ping{});
 }
 
 void Line::warm_standby() {
@@ -105,6 +125,7 @@ void Line::satisfied() {
     progress_.observe(env_.now(), env_.now() - *waiting_since_);
   }
   waiting_since_.reset();
+  if (at_home()) home_delay_ = kFirstHomeDelay;
   opening_ = false;
   held_ = false;
   failures_ = 0;
@@ -149,12 +170,18 @@ void Line::lose_patience(std::string why) {
 
 void Line::leave(std::string why) {
   trouble_ = std::move(why);
+  ++failures_;
+  turn_to(turn_ + 1);
+}
+
+void Line::turn_to(size_t turn) {
   active_.reset();
+  scout_.reset();
   pinged_at_.reset();
   warming_.cancel();
-  ++turn_;
+  homing_.cancel();
+  turn_ = turn;
   ++switches_;
-  ++failures_;
   pause_then(failures_ - std::min(failures_, ingests_.size()), [this] { connect(); });
 }
 

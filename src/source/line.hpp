@@ -22,8 +22,9 @@ class Line {
     std::function<void(const Message&)> on_message;
   };
 
-  /// Starts with `ingests[first % size]`.
-  Line(Env& env, std::vector<Address> ingests, size_t first, Events events);
+  /// Its home is `ingests[home % size]`. It starts there, and returns once that ingest is well
+  /// again, so that faults do not herd all sources onto one.
+  Line(Env& env, std::vector<Address> ingests, size_t home, Events events);
 
   template <class T>
   void send(const T& message) {
@@ -45,21 +46,27 @@ class Line {
 
  private:
   const Address& ingest(size_t ahead) const { return ingests_[(turn_ + ahead) % ingests_.size()]; }
+  bool at_home() const { return (turn_ - home_) % ingests_.size() == 0; }
   void connect();
   void warm_standby();
   void receive(const Message& message);
   void watch();
   void arm(Duration delay);
+  void look_home();
   void lose_patience(std::string why);
   void leave(std::string why);
+  void turn_to(size_t turn);
   void pause_then(size_t repeats, std::function<void()> action);
 
   Env& env_;
   std::vector<Address> ingests_;
+  size_t home_;
   size_t turn_;
   Events events_;
   std::unique_ptr<Link> active_;
   std::unique_ptr<Link> standby_;
+  std::unique_ptr<Link> scout_;
+  Duration home_delay_;
 
   /// For an ingest that says nothing, and for one that answers but achieves nothing.
   PeakPatience silence_;
@@ -89,6 +96,7 @@ class Line {
   Pending watching_;
   Pending pausing_;
   Pending warming_;
+  Pending homing_;
 };
 
 }  // namespace halvard::source

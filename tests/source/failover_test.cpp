@@ -89,6 +89,20 @@ TEST_P(Failover, AnIngestCutOffFromTheLogIsLeft) {
   expect_all_saved_once();
 }
 
+TEST_P(Failover, ASourceReturnsToItsOwnIngestButNotAtTheCostOfStalling) {
+  const Address home = rig.serving("left");
+  rig.world.kill(home);
+  play(1s);
+  rig.world.restart(home);
+  rig.world.set_etcd_up(false);
+  EXPECT_LT(play(35s), 600ms);
+  EXPECT_NE(rig.serving("left"), home);
+  rig.world.set_etcd_up(true);
+  EXPECT_LT(play(60s), 50ms);
+  EXPECT_EQ(rig.serving("left"), home);
+  expect_all_saved_once();
+}
+
 TEST_P(Failover, ASlowNetworkCausesNoLastingSwitching) {
   rig.world.set_latency(40ms, 60ms);
   play(15s);

@@ -24,13 +24,15 @@ from typing import IO, Any, Literal, cast
 import numpy as np
 from numpy.typing import ArrayLike, NDArray
 
+from ._errors import HalvardError
+
 __all__ = ["OpenPulse", "Outcome", "Source", "SourceError", "Standing"]
 
 MAX_BATCH_EVENTS = 4 << 20
 MAX_CURSOR_BYTES = 64 << 10
 
 
-class SourceError(Exception):
+class SourceError(HalvardError):
     """The source could not join or go on, or something that it sent was not saved."""
 
 
