@@ -75,7 +75,12 @@ void print_problems(const cluster::Survey& survey) {
     for (const Finding& one : *findings) {
       add(one.report.name, one.report);
       if (one.process.role == "node") continue;
-      for (const Report& part : one.report.parts) add(one.report.name + " " + part.name, part);
+      for (Report part : one.report.parts) {
+        std::erase_if(part.problems, [&](const std::string& problem) {
+          return std::ranges::count(one.report.problems, part.name + ": " + problem) > 0;
+        });
+        add(one.report.name + " " + part.name, part);
+      }
     }
   }
   fmt::print("\n{}", problems.empty() ? "Nothing is wrong.\n" : "");

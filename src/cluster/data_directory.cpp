@@ -129,7 +129,13 @@ void check_same_instrument(const toml::table& stored, const toml::table& table,
   }
   if (!std::ranges::equal(before.sources, load_instrument(table).sources, {}, &SourceSpec::shares,
                           &SourceSpec::shares)) {
-    refuse("shares", "their number follows the number of workers unless 'shares' is set");
+    std::vector<std::string> shares;
+    for (const SourceSpec& source : before.sources) {
+      if (source.shares > 0)
+        shares.push_back(fmt::format("\"{}\" = {}", source.name, source.shares));
+    }
+    refuse("shares", fmt::format("to change its workers or nodes, keep shares = {{ {} }}",
+                                 fmt::join(shares, ", ")));
   }
 }
 

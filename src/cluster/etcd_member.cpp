@@ -119,9 +119,8 @@ class Member {
         "--listen-peer-urls=" + url(own_, true, true),
         "--initial-advertise-peer-urls=" + url(own_, true),
         fmt::format("--initial-cluster={}", fmt::join(peers, ",")),
-        "--initial-cluster-state=" + state,
-        uses_tls() ? "--heartbeat-interval=50" : "--heartbeat-interval=30",
-        uses_tls() ? "--election-timeout=250" : "--election-timeout=150", "--pre-vote=true",
+        "--initial-cluster-state=" + state, "--heartbeat-interval=50", "--election-timeout=250",
+        "--pre-vote=true",
         // The check would refuse to add a member for five seconds after each election or restart.
         "--strict-reconfig-check=false", "--auto-compaction-mode=periodic",
         "--auto-compaction-retention=5m", "--snapshot-count=2000", "--max-wals=2", "--logger=zap",

@@ -121,6 +121,8 @@ void serve(const Cluster& cluster, const Address& address) {
     std::filesystem::current_path(cluster.run_directory());
     // It does not replace the sockets that a killed member left.
     for (const char* port : {":1", ":2"}) std::filesystem::remove(address + port);
+    // Members must reach each other directly, whatever proxy the user's shell names.
+    ::setenv("NO_PROXY", "*", 1);  // NOLINT(concurrency-mt-unsafe)
     become(command);
   }
 

@@ -24,6 +24,7 @@ namespace fs = std::filesystem;
 
 constexpr Duration kSurveyLimit = 1s;
 constexpr Duration kReadyPause = 50ms;
+constexpr Duration kLogGrace = 5s;
 constexpr Duration kProgressPause = 10s;
 /// A fresh start fails when a process has ended this many times in a row.
 constexpr uint32_t kHopelessExits = 6;
@@ -115,7 +116,10 @@ class Up {
     if (cluster_.facility.host_names().size() > 1)
       return process.role == "etcd" ? finding.pid.has_value() : finding.answered;
     if (!finding.answered || !fresh_) return finding.answered;
-    if (process.role == "etcd") return finding.report.problems.empty();
+    // A log node's first complaint, that etcd is not there yet, passes by itself. Others may not.
+    if (process.role == "etcd" || (process.role == "log" && env_.now() < started_ + kLogGrace)) {
+      return finding.report.problems.empty();
+    }
     return process.role != "root" ||
            std::ranges::any_of(found.processes, [&](const Finding& other) {
              return other.process.instrument == process.instrument &&
@@ -184,7 +188,8 @@ class Up {
   std::vector<Process> own_;
   /// Whether nothing was running before.
   bool fresh_ = true;
-  Instant next_progress_ = env_.now() + kProgressPause;
+  Instant started_ = env_.now();
+  Instant next_progress_ = started_ + kProgressPause;
   std::shared_ptr<void> readiness_;
   std::shared_ptr<void> probe_;
   std::shared_ptr<void> founding_;

@@ -1,5 +1,6 @@
 #include "shell/channel.hpp"
 
+#include <fcntl.h>
 #include <sys/socket.h>
 
 #include <boost/asio/io_context.hpp>
@@ -7,14 +8,15 @@
 namespace halvard::shell {
 
 Channel::Channel(boost::asio::io_context& io, Descriptor socket, std::unique_ptr<TlsSession> tls)
-    : socket_(io, socket.release()), tls_(std::move(tls)) {}
+    : socket_(io, socket.release()), write_watch_(io), tls_(std::move(tls)) {}
 
 void Channel::handshake(std::function<void()> done) {
   const bool finished = !tls_ || tls_->handshake(failure_);
   const bool flushed = flush();
   if (!failure_.empty() || (finished && flushed)) return done();
-  when(flushed ? Wait::wait_read : Wait::wait_write,
-       [this, done = std::move(done)] { handshake(done); });
+  const auto go_on = [this, done = std::move(done)] { handshake(done); };
+  if (flushed) return when_readable(go_on);
+  when_writable(go_on);
 }
 
 size_t Channel::read(std::span<const iovec> into) {
@@ -58,19 +60,24 @@ size_t Channel::send(std::span<const iovec> from) {
   return 0;
 }
 
-void Channel::when(Wait what, std::function<void()> callback) {
-  socket_.async_wait(what, [self = shared_from_this(), callback = std::move(callback)](
-                               const boost::system::error_code& /*error*/) {
+void Channel::when_readable(std::function<void()> callback) {
+  socket_.async_wait(Socket::wait_read, [self = shared_from_this(), callback = std::move(callback)](
+                                            const boost::system::error_code& /*error*/) {
     if (self->socket_.is_open()) callback();
   });
 }
 
-void Channel::when_readable(std::function<void()> callback) {
-  when(Wait::wait_read, std::move(callback));
-}
-
 void Channel::when_writable(std::function<void()> callback) {
-  when(Wait::wait_write, std::move(callback));
+  // Asio never takes back an interest in writing, and a Unix socket then wakes this process each
+  // time that its peer reads. So the wait is on a copy of the descriptor, which is closed after it.
+  boost::system::error_code no_copy;
+  write_watch_.assign(::fcntl(socket_.native_handle(), F_DUPFD_CLOEXEC, 0), no_copy);
+  (no_copy ? socket_ : write_watch_)
+      .async_wait(Socket::wait_write, [self = shared_from_this(), callback = std::move(callback)](
+                                          boost::system::error_code ignored) {
+        self->write_watch_.close(ignored);
+        if (self->socket_.is_open()) callback();
+      });
 }
 
 bool Channel::peer_is_member() {
@@ -89,6 +96,7 @@ void Channel::close(std::string reason) {
   if (failure_.empty()) failure_ = std::move(reason);
   write_failed_ = true;
   boost::system::error_code ignored;
+  write_watch_.close(ignored);
   socket_.close(ignored);
 }
 

@@ -43,11 +43,12 @@ class Channel : public std::enable_shared_from_this<Channel> {
   void close(std::string reason);
 
  private:
-  using Wait = boost::asio::posix::stream_descriptor::wait_type;
-  void when(Wait what, std::function<void()> callback);
+  using Socket = boost::asio::posix::stream_descriptor;
+
   size_t send(std::span<const iovec> from);
 
-  boost::asio::posix::stream_descriptor socket_;
+  Socket socket_;
+  Socket write_watch_;
   std::unique_ptr<TlsSession> tls_;
   std::string failure_;
   bool write_failed_ = false;

@@ -90,7 +90,9 @@ void Connection::send(Packet packet) {
   if (size > kMaxMessageBytes) {
     return fail(fmt::format("a message of {} bytes is too large to send", size));
   }
-  if (outbox_.bytes() > kMaxBacklogBytes) return fail("the peer has fallen too far behind");
+  if (outbox_.bytes() > (member_ ? kMaxBacklogBytes : kMaxOutsiderBacklogBytes)) {
+    return fail("the peer has fallen too far behind");
+  }
   if (channel_ && !write_scheduled_) write();
 }
 

@@ -12,6 +12,7 @@ void Inbox::fill_gap(size_t count) {
   if (!body_ || filled_ < header_.body_bytes) return;
   const std::span<const uint8_t> view(body_.get(), filled_);
   messages.push_back({header_.type, Bytes(std::move(body_), view)});
+  reservation_.reset();
   filled_ = 0;
 }
 
@@ -39,7 +40,14 @@ void Inbox::start_body() {
   } else if (header_.body_bytes > max_message_bytes) {
     error_ = fmt::format("a message of {} bytes is over the limit of {}", header_.body_bytes,
                          max_message_bytes);
+  } else if (room && header_.body_bytes > *room) {
+    error_ = "too many large messages are on their way with this token";
   } else {
+    if (room) {
+      *room -= header_.body_bytes;
+      reservation_.reset(room.get(),
+                         [room = room, size = header_.body_bytes](void*) { *room += size; });
+    }
     // NOLINTNEXTLINE(*-avoid-c-arrays)
     body_ = std::make_shared_for_overwrite<uint8_t[]>(std::max<size_t>(header_.body_bytes, 1));
   }

@@ -30,6 +30,8 @@ class Inbox {
 
   std::deque<Message> messages;
   size_t max_message_bytes = kMaxMessageBytes;
+  /// If set, the bytes left for unfinished messages, over all the inboxes that share it.
+  std::shared_ptr<size_t> room;
 
  private:
   void start_body();
@@ -39,6 +41,8 @@ class Inbox {
   std::shared_ptr<uint8_t[]> body_;  // NOLINT(*-avoid-c-arrays)
   /// Of the body if there is one, and otherwise of the header.
   size_t filled_ = 0;
+  /// Gives the body's bytes back to `room`.
+  std::shared_ptr<void> reservation_;
   std::string error_;
 };
 

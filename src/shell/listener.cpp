@@ -130,7 +130,11 @@ std::string Listener::admit(const Hello& hello, Stranger& stranger) {
     return fmt::format("the token already has {} connections here", kMaxLinksPerToken);
   }
   stranger.connection->admit_outsider(std::move(*principal));
-  outsiders_.push_back({hello.token, stranger.connection});
+  const auto sibling = std::ranges::find(outsiders_, hello.token, &Outsider::token);
+  stranger.connection->inbox.room = sibling != outsiders_.end()
+                                        ? sibling->room
+                                        : std::make_shared<size_t>(kMaxArrivingBytesPerToken);
+  outsiders_.push_back({hello.token, stranger.connection, stranger.connection->inbox.room});
   if (!rechecking_.waiting()) recheck_tokens();
   return {};
 }

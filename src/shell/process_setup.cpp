@@ -3,6 +3,7 @@
 #include <fmt/chrono.h>
 #include <fmt/format.h>
 #include <malloc.h>
+#include <poll.h>
 #include <spdlog/sinks/base_sink.h>
 #include <spdlog/spdlog.h>
 #include <sys/resource.h>
@@ -40,8 +41,11 @@ class LimitedSink final : public spdlog::sinks::base_sink<std::mutex> {
                     line.time.time_since_epoch() / 1ms % 1000,
                     spdlog::level::to_string_view(line.level), line.logger_name, line.payload,
                     left_out_ == 0 ? "" : fmt::format(" lines_left_out={}", left_out_));
-    // A full disk must not stop the process, so a line that cannot be written is only counted.
-    left_out_ = ::write(STDERR_FILENO, text.data(), text.size()) < 0 ? left_out_ + 1 : 0;
+    // Neither a full disk nor a pipe that nobody reads may stop the process.
+    pollfd output{.fd = STDERR_FILENO, .events = POLLOUT};
+    const bool written =
+        ::poll(&output, 1, 0) == 1 && ::write(STDERR_FILENO, text.data(), text.size()) >= 0;
+    left_out_ = written ? 0 : left_out_ + 1;
   }
   void flush_() override {}
 

@@ -43,6 +43,10 @@ struct Refusal {
 inline constexpr size_t kMaxHelloBytes = 1024;
 /// The largest message from a peer that is not a member.
 inline constexpr size_t kMaxOutsiderMessageBytes = size_t{64} << 20;
+/// Over all the links of one token to one process: the messages that have begun to arrive.
+inline constexpr size_t kMaxArrivingBytesPerToken = size_t{512} << 20;
+/// Replies to outsiders are small, so one that lets this much pile up is not reading them.
+inline constexpr size_t kMaxOutsiderBacklogBytes = size_t{1} << 20;
 /// To one process: of peers that have not proved themselves yet, and of each token.
 inline constexpr size_t kMaxStrangerLinks = 1024;
 inline constexpr size_t kMaxLinksPerToken = 512;

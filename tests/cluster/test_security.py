@@ -1,8 +1,10 @@
 """Credentials, on one machine and on several hosts that are all this machine's loopback."""
 
+import contextlib
 import json
 import os
 import random
+import resource
 import signal
 import socket
 import ssl
@@ -51,7 +53,9 @@ def command_status(cluster, token, command):
     url = f"{cluster.client['gateways'][0]}/api/instruments/{cluster.name}/commands"
     opener = urllib.request.build_opener(urllib.request.ProxyHandler({}))
     try:
-        with opener.open(urllib.request.Request(url, json.dumps(command).encode(), headers)) as done:
+        with opener.open(
+            urllib.request.Request(url, json.dumps(command).encode(), headers)
+        ) as done:
             return done.status
     except urllib.error.HTTPError as error:
         return error.code
@@ -122,7 +126,12 @@ def test_even_an_administrator_cannot_act_as_a_member(shared):
 
 def test_secrets_are_private_and_stay_out_of_logs(shared):
     file = make_token(shared, "private", "--watch", "*")
-    for path in (file, shared.client_file, shared.data / "run", *shared.data.glob("credentials/**/*")):
+    for path in (
+        file,
+        shared.client_file,
+        shared.data / "run",
+        *shared.data.glob("credentials/**/*"),
+    ):
         assert stat.S_IMODE(path.stat().st_mode) & 0o077 == 0, path
     said = shared.ready + "".join(log.read_text() for log in shared.directory.rglob("*.log"))
     said += "".join(" ".join(process.cmdline()) for process in shared.members())
@@ -238,3 +247,17 @@ def test_a_run_on_several_hosts_is_exact_while_a_host_is_replaced(hosts):
     sent = sum(pulse["events"] for pulse in generator.ledger())
     assert hosts.audited_run(1)["exposure"]["events"] == sent
     hosts.run("recount", hosts.name, "--run", 1)
+
+
+def test_idle_strangers_do_not_keep_a_source_out(shared):
+    sender = make_token(shared, "latecomer", "--send", "*")
+    resource.setrlimit(resource.RLIMIT_NOFILE, (resource.getrlimit(resource.RLIMIT_NOFILE)[1],) * 2)
+    with contextlib.ExitStack() as sockets:
+        for address in shared.client["ingests"][shared.name]:
+            host, port = address.split(":")
+            idle = [
+                sockets.enter_context(socket.create_connection((host, port), 60))
+                for _ in range(1100)
+            ]
+            assert idle[0].recv(1) == b""
+        assert generate(shared, sender).returncode == 0

@@ -154,7 +154,9 @@ def test_nodes_are_drained_and_added_and_an_instrument_is_added(cluster):
     cluster.run("drain", cluster.name, "node-00", "--undo")
 
     storage = pids(cluster, "log") | pids(cluster, "etcd")
-    text = cluster.config.read_text().replace(PROCESSES, PROCESSES.replace("nodes = 2", "nodes = 4"))
+    text = cluster.config.read_text().replace(
+        PROCESSES, PROCESSES.replace("nodes = 2", "nodes = 4")
+    )
     cluster.config.write_text(text)
     cluster.run("reload")
     wait_for(lambda: len(cluster.status("worker", state="running")) == 4, "the workers to rejoin")

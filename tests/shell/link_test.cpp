@@ -209,6 +209,20 @@ TEST_P(LinkTest, OutsidersAreHeldToTheirTokensAndProtocols) {
   EXPECT_EQ(far.link->peer_name(), "operator");
 }
 
+TEST_P(LinkTest, AnOutsiderThatReadsNoRepliesIsClosed) {
+  server.access();
+  Network network = rig.network;
+  network.credentials = with_token(rig.network.credentials.token);
+  RealEnv outsider("outsider", network);
+  const auto link = outsider.dial("server");
+  ASSERT_TRUE(run_all({&outsider, &server}, [&] { return far.link != nullptr; }));
+  EXPECT_FALSE(far.link->peer_is_member());
+  const Bytes reply = noise(kMaxOutsiderBacklogBytes / 8, 1);
+  for (int i = 0; i < 512; ++i) far.link->send_packet({kSourceMessage, {reply}});
+  ASSERT_TRUE(server.run_until([&] { return !far.closed.empty(); }, kTestPatience));
+  EXPECT_THAT(far.closed, HasSubstr("too far behind"));
+}
+
 INSTANTIATE_TEST_SUITE_P(Transports, LinkTest, testing::Bool(),
                          [](const auto& info) { return info.param ? "Tls" : "Unix"; });
 

@@ -57,7 +57,7 @@ EtcdTrio::EtcdTrio() {
          "--listen-client-urls=" + client, "--advertise-client-urls=" + client,
          "--listen-peer-urls=" + peer, "--initial-advertise-peer-urls=" + peer,
          "--initial-cluster=etcd-0=unix://etcd-0:2,etcd-1=unix://etcd-1:2,etcd-2=unix://etcd-2:2",
-         "--heartbeat-interval=30", "--election-timeout=150", "--pre-vote=true"},
+         "--heartbeat-interval=50", "--election-timeout=250", "--pre-vote=true"},
         rig_.directory / "etcd.log"));
   }
   leader();
