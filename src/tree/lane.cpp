@@ -9,6 +9,7 @@ namespace {
 constexpr uint32_t kStreakToReturn = 5;
 /// How often a lane in trouble drops useless stand-ins and dials its home afresh.
 constexpr Duration kReviewInterval = 1s;
+constexpr Duration kWorkingStandInTime = 10s;
 /// This many children are tried without slowing down. After that, the trouble is not theirs.
 constexpr uint32_t kPromptAttempts = 3;
 /// How much longer a lane waits while most of its peers are waiting too.
@@ -55,18 +56,32 @@ std::optional<Address> Lane::stand_in() const {
 void Lane::open(size_t child) {
   Feed& feed = feeds_[child] = {env_.dial(route_.children[child]), env_.now()};
   feed.link->on_message = [this, child](const Message& message) {
-    if (!dispatch(message, [&](Delta delta) { receive(child, std::move(delta)); })) lose(child);
+    feeds_.at(child).heard_at = env_.now();
+    const bool understood = dispatch(
+        message, [&](Delta delta) { receive(child, std::move(delta)); },
+        [](Working /*working*/) {});
+    if (!understood) lose(child);
   };
   feed.link->on_close = [this, child](const std::string& /*reason*/) { lose(child); };
   feed.link->send(frontier_.subscription(route_.set));
   if (paused_) feed.link->set_reading(false);
 }
 
+bool Lane::is_silent(const Feed& feed) const {
+  return !paused_ && env_.now() - std::max(feed.heard_at.value_or(Instant{}), feed.current_at) >
+                         Working::kPatience;
+}
+
+// A stand-in that is at work keeps its place for a long time: a new one would start from nothing,
+// and under overload none would ever finish.
 void Lane::open_stand_in() {
   if (feeds_.size() - feeds_.count(0) >= kMaxStandIns) {
-    feeds_.erase(std::min_element(feeds_.upper_bound(0), feeds_.end(), [](auto& a, auto& b) {
-      return a.second.current_at < b.second.current_at;
-    }));
+    const auto given_up = std::find_if(feeds_.upper_bound(0), feeds_.end(), [&](const auto& item) {
+      const Duration allowed = item.second.heard_at ? kWorkingStandInTime : peers_.patience.value();
+      return env_.now() - item.second.current_at > allowed;
+    });
+    if (given_up == feeds_.end()) return;
+    feeds_.erase(given_up);
   }
   const size_t others = route_.children.size() - 1;
   for (size_t tried = 0; tried < others; ++tried) {
@@ -150,13 +165,10 @@ void Lane::overdue() {
 }
 
 void Lane::review() {
-  // A feed that others have left behind would only catch up through windows that nobody needs.
-  // One that nobody has passed may be the only one that can finish a heavy window, so it stays,
-  // unless it has been silent for so long that its link may be dead.
+  // A feed that others have left behind would only catch up through windows that nobody needs,
+  // and a silent one's link may be dead.
   const auto useless = [&](const auto& item) {
-    const Instant current_at = item.second.current_at;
-    return progress_at_ - current_at > kReviewInterval / 2 ||
-           (owed_since_ && env_.now() - std::max(current_at, *owed_since_) > 3 * kReviewInterval);
+    return progress_at_ - item.second.current_at > kReviewInterval / 2 || is_silent(item.second);
   };
   std::erase_if(feeds_, useless);
   const bool healthy = feeds_.size() == 1 && feeds_.contains(0) && attempts_ == 0;

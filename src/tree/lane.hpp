@@ -35,11 +35,14 @@ class Lane {
     std::unique_ptr<Link> link;
     /// When it was opened, or last kept up.
     Instant current_at;
+    /// When it last said anything.
+    std::optional<Instant> heard_at;
     /// For how many windows in a row it has kept up.
     uint32_t streak = 0;
   };
 
   void open(size_t child);
+  bool is_silent(const Feed& feed) const;
   void open_stand_in();
   void receive(size_t child, Delta delta);
   void credit(size_t child, const Delta& delta);

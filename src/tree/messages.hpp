@@ -47,11 +47,11 @@ struct SumReply {
   MSGPACK_DEFINE(counts)
 };
 
-/// A sum may need a long replay. Whoever works on one says so this often.
+/// A sum or a backlog may need a long replay. A child that has nothing else to send says this.
 struct Working {
   static constexpr MessageType kType = 0x0505;
   static constexpr Duration kInterval = 500ms;
-  /// After this much silence, the sum is given to someone else.
+  /// After this much silence, the work is given to someone else.
   static constexpr Duration kPatience = 2s;
   MSGPACK_DEFINE()
 };

@@ -32,6 +32,7 @@ class Outbox {
     Instant due;
   };
 
+  void say_working();
   void flush();
   void send(std::span<Delta> pieces);
 
@@ -44,6 +45,8 @@ class Outbox {
   std::map<Pulse, Held> held_;
   Pending timer_;
   Instant timer_due_;
+  Instant sent_at_;
+  Pending working_;
   Pending breaking_;
 };
 
