@@ -1,12 +1,11 @@
 // Raw bytes rarely pass a checksum, so the input is also written as records and then damaged.
 
-#include <fuzzer/FuzzedDataProvider.h>
-
 #include <map>
 
 #include "base/check.hpp"
 #include "base/error.hpp"
 #include "store/catalog.hpp"
+#include "store/fuzz_input.hpp"
 #include "store/memory_file_system.hpp"
 
 extern "C" int LLVMFuzzerTestOneInput(const uint8_t* data, size_t size) {
@@ -14,7 +13,7 @@ extern "C" int LLVMFuzzerTestOneInput(const uint8_t* data, size_t size) {
   using namespace halvard::store;
   scan_records(Bytes::copy_of({data, size}), 0, [](uint64_t, const Bytes&) {});
 
-  FuzzedDataProvider input(data, size);
+  sim::FuzzInput input(data, size);
   const auto disk = std::make_shared<sim::MemoryFileSystem>();
   const JournalFile name{1, 77};
   const Path path = Path("log") / name.name();
@@ -22,18 +21,18 @@ extern "C" int LLVMFuzzerTestOneInput(const uint8_t* data, size_t size) {
   Batch batch;
   batch.start(name.salt, 0);
   std::map<uint64_t, Bytes> written;
-  for (int left = input.ConsumeIntegralInRange(1, 8); left > 0; --left) {
-    Bytes payload = Bytes::copy_of(input.ConsumeRandomLengthString());
-    if (input.ConsumeBool()) {
-      payload = encode(StoredEntry{
-          {"stream"}, {.offset = {input.ConsumeIntegral<uint64_t>()}, .body = payload}});
+  for (uint64_t left = input.number(1, 8); left > 0; --left) {
+    Bytes payload = input.bytes(255);
+    if (input.flag()) {
+      payload = encode(
+          StoredEntry{{"stream"}, {.offset = {input.number(0, UINT64_MAX)}, .body = payload}});
     }
     written[batch.add({payload})] = payload;
-    if (left == 1 || input.ConsumeBool()) batch.write_to(*file);
+    if (left == 1 || input.flag()) batch.write_to(*file);
   }
-  const int flips = input.ConsumeIntegralInRange(0, 3);
-  for (int flip = 0; flip < flips; ++flip) {
-    disk->flip_bit(path, input.ConsumeIntegralInRange<uint64_t>(0, file->size() - 1));
+  const uint64_t flips = input.number(0, 3);
+  for (uint64_t flip = 0; flip < flips; ++flip) {
+    disk->flip_bit(path, input.number(0, file->size() - 1));
   }
 
   // A scan finds nothing that was not written, and a flipped bit costs one record at most.
@@ -45,10 +44,9 @@ extern "C" int LLVMFuzzerTestOneInput(const uint8_t* data, size_t size) {
                });
   HALVARD_CHECK(found + flips >= written.size());
 
-  // Half the time, the rest of the input poses as the file's table.
-  if (input.ConsumeBool()) {
-    save_record(*disk, Path("log") / name.table_name(),
-                {Bytes::copy_of(input.ConsumeRemainingBytesAsString())});
+  // Half the time, some of the input poses as the file's table.
+  if (input.flag()) {
+    save_record(*disk, Path("log") / name.table_name(), {input.bytes(255)});
   }
   Catalog catalog(0, [](const JournalFile&) {});
   const Contents contents = survey_file(*disk, "log", name).contents;
