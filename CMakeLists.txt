@@ -23,6 +23,7 @@ cmake_dependent_option(HALVARD_PAGE "Build the web page" ON "NOT HALVARD_SANITIZ
 
 include(cmake/toolchain.cmake)
 include(cmake/dependencies.cmake)
+include(cmake/hdf5.cmake)
 include(cmake/page.cmake)
 
 # Generated headers hang on this target, so that a linter can have them without a build.

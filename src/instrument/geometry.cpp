@@ -68,11 +68,8 @@ Position BankGeometry::position_of(uint32_t position) const {
   if (placement.arc) {
     place = columns_[column];
     place[1] = (row - (bank_->height - 1) / 2.0) * placement.arc->pixel_height_m;
-  } else if (const auto& panel = placement.panel) {
-    for (size_t axis = 0; axis < place.size(); ++axis) {
-      place[axis] = panel->first_pixel[axis] + column * panel->column_step[axis] +
-                    row * panel->row_step[axis];
-    }
+  } else if (placement.panel) {
+    place = placement.panel->at(column, row);
   }
   return place;
 }

@@ -28,6 +28,15 @@ struct Panel {
   Position first_pixel{};
   Position column_step{};
   Position row_step{};
+
+  Position at(size_t column, size_t row) const {
+    Position place = first_pixel;
+    for (size_t axis = 0; axis < place.size(); ++axis) {
+      place[axis] += static_cast<double>(column) * column_step[axis];
+      place[axis] += static_cast<double>(row) * row_step[axis];
+    }
+    return place;
+  }
 };
 
 /// DIFC, in microseconds per angstrom, rising evenly from a bank's first pixel to its last.

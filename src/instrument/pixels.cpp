@@ -57,6 +57,16 @@ std::optional<PixelPlace> PixelMap::find(uint32_t id) const {
   return stretch->place_of(id);
 }
 
+std::pair<std::optional<uint32_t>, size_t> PixelMap::leading_bank(
+    std::span<const uint32_t> ids) const {
+  const auto stretch = first_reaching(ids.front());
+  if (stretch == by_id_.end() || ids.front() < stretch->ids.first) return {std::nullopt, 1};
+  const auto other = std::ranges::find_if(ids, [range = stretch->ids](uint32_t id) {
+    return id - range.first > range.last - range.first;
+  });
+  return {stretch->first.bank, other - ids.begin()};
+}
+
 uint32_t PixelMap::id_of(uint32_t image_bin) const {
   const auto after = std::partition_point(by_bin_.begin(), by_bin_.end(), [&](const Stretch& one) {
     return one.first.image_bin <= image_bin;

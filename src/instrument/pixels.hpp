@@ -41,6 +41,9 @@ class PixelMap {
   explicit PixelMap(const Instrument& instrument);
 
   std::optional<PixelPlace> find(uint32_t id) const;
+  /// The bank of the first of `ids`, if it has one, and a count of leading ids that share it. The
+  /// count is at least 1, and may fall short.
+  std::pair<std::optional<uint32_t>, size_t> leading_bank(std::span<const uint32_t> ids) const;
   /// `image_bin` is less than the pixel count.
   uint32_t id_of(uint32_t image_bin) const;
   uint32_t first_bin_of(uint32_t bank) const { return first_bins_[bank]; }

@@ -1,0 +1,41 @@
+#pragma once
+
+#include <functional>
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "nexus/hdf5.hpp"
+
+namespace halvard::nexus {
+
+/// Tells the user of something that was inferred or left out.
+using Note = std::function<void(const std::string&)>;
+
+/// What is in one NXentry, wherever its writer put it. Each object is listed once.
+struct Contents {
+  Node entry;
+  std::vector<Node> event_groups;
+  std::vector<Node> logs;
+  std::vector<Node> detectors;
+  /// The NXmoderator, or else the NXsource.
+  std::optional<Node> source;
+  std::optional<Node> sample;
+  std::optional<Node> instrument;
+};
+
+/// Without a name, the file must have exactly one entry with events.
+Contents list_contents(const std::filesystem::path& file, const std::string& entry,
+                       const Note& note);
+
+/// The first of these that the group has.
+std::optional<Node> find_any(const Node& group, std::initializer_list<const char*> names);
+std::optional<Node> time_offsets_of(const Node& group);
+/// The NXmonitor that a group of events is, is in, or is named after as in `monitor_1_events`.
+std::optional<Node> monitor_of(const Node& group);
+
+/// A name that passes `check_name`, from a group's own or from any text.
+std::string name_of(const Node& group);
+std::string plain_name(std::string text);
+
+}  // namespace halvard::nexus

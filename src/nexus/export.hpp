@@ -1,0 +1,43 @@
+#pragma once
+
+#include <filesystem>
+#include <functional>
+
+#include "nexus/hdf5.hpp"
+#include "recount/run.hpp"
+
+namespace halvard::nexus {
+
+/// Told how many events are written so far. It may throw, to give up.
+using ExportProgress = std::function<void(uint64_t events)>;
+
+/// Writes a run as one NeXus file. `file` is replaced only once the new one is whole and synced.
+void export_run(recount::History& history, const recount::Run& run,
+                const std::filesystem::path& file, bool with_events,
+                const ExportProgress& progress);
+
+// Its parts.
+
+/// Writes the instrument and the sample, and returns the NXdetector of each bank.
+std::vector<Node> write_geometry(const Node& entry, const Instrument& instrument,
+                                 const std::vector<PixelRange>& mask);
+/// Returns the NXmonitor.
+Node write_monitor(const Node& entry, const Instrument& instrument, const SourceSpec& monitor);
+/// `homes` has the NXdetector of each bank, and `monitors` the NXmonitor of each source that is
+/// one.
+void write_events(const Node& entry, const std::vector<Node>& homes,
+                  const std::map<SourceIndex, Node>& monitors, recount::History& history,
+                  const recount::Run& run, const ExportProgress& progress);
+
+/// A value for each of the run's pulses, in order.
+template <class T, class Get>
+std::vector<T> for_pulses(const recount::Run& run, Get get) {
+  std::vector<T> values;
+  for (const Window& window : run.windows) {
+    for (const PulseInfo& pulse : window.pulses)
+      values.push_back(static_cast<T>(std::invoke(get, pulse)));
+  }
+  return values;
+}
+
+}  // namespace halvard::nexus

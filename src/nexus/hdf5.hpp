@@ -1,0 +1,123 @@
+#pragma once
+
+#include <cstdint>
+#include <filesystem>
+#include <memory>
+#include <optional>
+#include <span>
+#include <string>
+#include <type_traits>
+#include <vector>
+
+namespace halvard::nexus {
+
+enum class Number : uint8_t { kInt32, kUint32, kInt64, kUint64, kDouble };
+
+template <class T>
+constexpr Number number_of() {
+  static_assert(std::is_same_v<T, double> || (std::is_integral_v<T> && sizeof(T) >= 4));
+  if (std::is_same_v<T, double>) return Number::kDouble;
+  if (sizeof(T) == 4) return std::is_signed_v<T> ? Number::kInt32 : Number::kUint32;
+  return std::is_signed_v<T> ? Number::kInt64 : Number::kUint64;
+}
+
+using Shape = std::vector<uint64_t>;
+
+/// A group or a dataset of an HDF5 file, which stays open while any of its nodes exists.
+/// Every failure is an `Error` that names the node. Use a file's nodes on one thread.
+class Node {
+ public:
+  /// The most numbers that are read from one dataset at once.
+  static constexpr uint64_t kMaxRead = uint64_t{1} << 27;
+
+  static Node open(const std::filesystem::path& file);
+  static Node create(const std::filesystem::path& file);
+
+  const std::string& path() const { return path_; }
+  std::string name() const { return path_.substr(path_.rfind('/') + 1); }
+  /// The same for two links to one object.
+  std::pair<uint64_t, uint64_t> identity() const;
+  [[noreturn]] void fail(std::string_view cause) const;
+
+  bool is_group() const;
+  /// By a relative or an absolute path. Nothing if it is absent, or a link to nowhere.
+  std::optional<Node> find(const std::string& name) const;
+  Node parent() const;
+  std::vector<std::string> names() const;
+
+  /// Empty if there is no such attribute, or it is not text.
+  std::string attribute(const char* name) const;
+  /// Empty if there is no such attribute.
+  std::vector<double> attribute_numbers(const char* name) const;
+
+  Shape shape() const;
+  uint64_t size() const;
+  bool holds_integers() const;
+  bool holds_numbers() const;
+  /// The first string of a dataset, or empty if it holds none.
+  std::string text() const;
+  /// Numbers are converted, and those out of range are clamped.
+  template <class T>
+  std::vector<T> read() const {
+    std::vector<T> values(checked_size());
+    transfer(number_of<T>(), values.data(), nullptr, std::nullopt, values.size());
+    return values;
+  }
+  /// From a dataset of one dimension.
+  template <class T>
+  void read(uint64_t first, std::span<T> values) const {
+    transfer(number_of<T>(), values.data(), nullptr, first, values.size());
+  }
+
+  Node add_group(const std::string& name, const std::string& nexus_class) const;
+  void add_link(const std::string& name, const Node& target) const;
+  Node add_text(const std::string& name, const std::string& text) const;
+  /// An empty shape makes a scalar.
+  template <class T>
+  Node add(const std::string& name, const std::vector<T>& values, const Shape& shape) const {
+    Node dataset = add_dataset(name, number_of<T>(), shape, 0);
+    dataset.transfer(number_of<T>(), nullptr, values.data(), std::nullopt, values.size());
+    return dataset;
+  }
+  template <class T>
+  Node add(const std::string& name, const std::vector<T>& values) const {
+    return add(name, values, {values.size()});
+  }
+  template <class T>
+  Node add_scalar(const std::string& name, T value) const {
+    return add(name, std::vector{value}, {});
+  }
+  /// With a chunk size, its one dimension can grow.
+  Node add_dataset(const std::string& name, Number type, const Shape& shape, uint64_t chunk) const;
+  template <class T>
+  void append(const std::vector<T>& values) const {
+    transfer(number_of<T>(), nullptr, values.data(), grow(values.size()), values.size());
+  }
+
+  const Node& set(const char* attribute, const std::string& text) const;
+  const Node& set_texts(const char* attribute, const std::vector<std::string>& texts) const;
+  const Node& set_numbers(const char* attribute, const std::vector<double>& numbers) const;
+  /// Writes out the whole file. A failure to do so while closing could not be reported.
+  void flush() const;
+
+ private:
+  class Id;
+
+  Node(int64_t id, std::string path);
+  int64_t id() const;
+  template <class T>
+  T checked(T result, std::string_view action) const;
+  std::string path_of(const std::string& name) const;
+  uint64_t checked_size() const;
+  /// Returns the size before.
+  uint64_t grow(uint64_t count) const;
+  void transfer(Number type, void* to, const void* from, std::optional<uint64_t> first,
+                uint64_t count) const;
+  void set_strings(const char* attribute, const std::vector<std::string>& texts,
+                   const Shape& shape) const;
+
+  std::shared_ptr<Id> id_;
+  std::string path_;
+};
+
+}  // namespace halvard::nexus

@@ -1,0 +1,32 @@
+#pragma once
+
+// The names that an export writes and a replay looks for, beyond those of the NeXus standard.
+
+#include <string>
+
+#include "nexus/hdf5.hpp"
+
+namespace halvard::nexus {
+
+/// Holds a group for each source that had events in vetoed pulses, or with unknown pixels.
+inline constexpr const char* kRejectedEvents = "rejected_events";
+/// 0 in vetoed pulses, so that its sum normalises the banks' events.
+inline constexpr const char* kChargeLog = "proton_charge";
+inline constexpr const char* kRawChargeLog = "raw_proton_charge";
+inline constexpr const char* kVetoBitsLog = "veto_bits";
+inline constexpr const char* kVetoedLog = "vetoed";
+inline constexpr const char* kPulseIdLog = "pulse_id";
+/// An attribute with the name of a group's bank, source or sensor, where that name was taken.
+inline constexpr const char* kOwnName = "halvard_name";
+
+/// Adds a group for something that a user named, lengthening the name until it is free.
+inline Node add_named_group(const Node& parent, const std::string& name,
+                            const std::string& nexus_class) {
+  std::string free = name;
+  while (parent.find(free)) free += '_';
+  Node group = parent.add_group(free, nexus_class);
+  if (free != name) group.set(kOwnName, name);
+  return group;
+}
+
+}  // namespace halvard::nexus

@@ -1,0 +1,248 @@
+#include "nexus/replay.hpp"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+#include <cmath>
+#include <thread>
+
+#include "base/error.hpp"
+#include "nexus/routing.hpp"
+#include "source/send_command.hpp"
+#include "source/source.hpp"
+
+namespace halvard::nexus {
+namespace {
+
+constexpr Duration kWatchInterval = 200ms;
+/// A fast replay waits for every source this often, so that none runs far ahead of the others.
+constexpr uint64_t kLeadPulses = 60;
+/// How long one that is ending early waits for its last acknowledgements.
+constexpr Duration kWindDown = 5s;
+
+/// By source, in order of pulse.
+std::vector<std::vector<Reading>> readings_for(const Instrument& instrument,
+                                               const Recording& recording, const Note& note) {
+  std::vector<std::vector<Reading>> readings(instrument.sources.size());
+  std::vector<std::string> absent;
+  for (const SensorLog& log : recording.sensors) {
+    const auto source = std::ranges::find_if(instrument.sources, [&](const SourceSpec& spec) {
+      return std::ranges::count(spec.sensors, log.name, &Sensor::name) > 0;
+    });
+    if (source == instrument.sources.end()) {
+      absent.push_back(log.name);
+    } else {
+      std::ranges::copy(log.readings,
+                        std::back_inserter(readings[source - instrument.sources.begin()]));
+    }
+  }
+  if (!absent.empty())
+    note(fmt::format("{} has no sensors for these logs: {}", instrument.name,
+                     fmt::join(absent, ", ")));
+  for (std::vector<Reading>& list : readings) std::ranges::stable_sort(list, {}, &Reading::pulse);
+  return readings;
+}
+
+class Replay {
+ public:
+  Replay(const cluster::Cluster& cluster, const ReplayOptions& options, const Note& note,
+         const std::function<bool(const ReplayProgress&)>& watch)
+      : cluster_(cluster),
+        options_(options),
+        note_(note),
+        watch_(watch),
+        instrument_(cluster.facility.instrument(options.instrument)),
+        recording_(open_recording(options.read, note)),
+        router_(instrument_, recording_, options.read, options.allow_unknown, note),
+        readings_(readings_for(instrument_, recording_, note)),
+        next_reading_(readings_.size()),
+        next_slice_(recording_.streams.size()),
+        dealt_(instrument_.sources.size()) {
+    progress_.planned_pulses = recording_.pulses.size();
+  }
+
+  ReplayProgress run() {
+    try {
+      join();
+      play();
+      for (const auto& source : sources_) send(*source, {.sign_off = true});
+      flush();
+    } catch (const Error&) {
+      leave();
+      throw;
+    }
+    if (read_.clamped > 0) {
+      note_(fmt::format(
+          "{} times of flight were beyond 2.147 s or not numbers, and were sent as 2.147 s",
+          read_.clamped));
+    }
+    return progress_;
+  }
+
+ private:
+  void join() {
+    Pulse& first = progress_.first_pulse;
+    for (const SourceSpec& spec : instrument_.sources) {
+      sources_.push_back(std::make_unique<Source>(cluster_, instrument_.name, spec.name,
+                                                  Source::Options{.follow_timing = false}));
+      const Standing& standing = sources_.back()->standing();
+      first =
+          std::max(first, standing.open.empty() ? standing.closed : standing.open.back().pulse + 1);
+    }
+    first = Pulse{(first.value / instrument_.window_pulses + 1) * instrument_.window_pulses};
+    jump();
+    if (!options_.run) return;
+    const CommandReply started =
+        command({.kind = Command::Kind::kStartRun, .name = options_.read.file.filename()});
+    if (!started.error.empty()) throw Error("cannot start a run: {}", started.error);
+    progress_.run = started.run;
+    if (std::exchange(first, started.at) != started.at) jump();
+    stop_run(progress_.planned_pulses);
+  }
+
+  void jump() {
+    for (const auto& source : sources_)
+      send(*source, {.closed = progress_.first_pulse, .jump = true});
+    flush();
+  }
+
+  CommandReply command(Command order) const {
+    return send_command(cluster_, instrument_, "replay", std::move(order));
+  }
+
+  void stop_run(uint64_t pulses) {
+    if (progress_.run == kNoRun) return;
+    const CommandReply stopped = command({.kind = Command::Kind::kStopRun,
+                                          .at = progress_.first_pulse + pulses,
+                                          .run = progress_.run});
+    if (stopped.in_doubt) throw Error("cannot stop run {}: {}", progress_.run, stopped.error);
+  }
+
+  /// So that no run or window waits for pulses that will not come.
+  void leave() {
+    try {
+      if (!give_up_at_ || std::chrono::steady_clock::now() < *give_up_at_)
+        stop_run(progress_.pulses);
+      for (const auto& source : sources_) std::ignore = source->sign_off(1s);
+    } catch (const Error& error) {
+      note_(fmt::format("could not sign off: {}", error.what()));
+    }
+  }
+
+  void play() {
+    const Instant start = std::chrono::steady_clock::now();
+    const Duration start_wall = std::chrono::system_clock::now().time_since_epoch();
+    const auto since_start = [&](uint64_t pulses) {
+      return Duration(std::llround(static_cast<double>(pulses) * 1e9 / instrument_.pulse_hz));
+    };
+    for (uint64_t& index = progress_.pulses; index < progress_.planned_pulses; ++index) {
+      if (!report({})) return stop_run(index);
+      if (!options_.fast) std::this_thread::sleep_until(start + since_start(index + 1));
+      if (options_.fast && index % kLeadPulses == 0) flush();
+      PulseInfo info = recording_.pulses[index];
+      info.pulse = progress_.first_pulse + index;
+      if (info.time_ns == kBadTime) info.time_ns = (start_wall + since_start(index)).count();
+      play_events(index);
+      play_readings(index);
+      send(*sources_[kTimingSource], {.pulses = {info}, .closed = info.pulse + 1});
+    }
+  }
+
+  void play_events(uint64_t index) {
+    for (size_t number = 0; number < recording_.streams.size(); ++number) {
+      const EventStream& stream = recording_.streams[number];
+      for (size_t& next = next_slice_[number];
+           router_.plays(number) && next < stream.slices.size() &&
+           stream.slices[next].pulse == index;
+           ++next) {
+        const Slice& slice = stream.slices[next];
+        for (uint64_t done = 0; done < slice.count; done += EventStream::kMaxRead) {
+          stream.read(slice.first + done, std::min(slice.count - done, EventStream::kMaxRead),
+                      read_);
+          router_.deal(number, read_, dealt_);
+          send_dealt(index, false);
+        }
+      }
+    }
+    send_dealt(index, true);
+  }
+
+  /// Until the pulse's `last` events, a source sends only once it has many.
+  void send_dealt(uint64_t index, bool last) {
+    const Pulse pulse = progress_.first_pulse + index;
+    for (SourceIndex source = 0; source < dealt_.size(); ++source) {
+      Events& events = dealt_[source];
+      if (!instrument_.sources[source].has_events() ||
+          (!last && events.tofs_ns.size() < EventStream::kMaxRead))
+        continue;
+      Batch batch = event_batch(pulse, events.ids, events.tofs_ns);
+      if (last) batch.closed = pulse + 1;
+      send(*sources_[source], std::move(batch));
+      progress_.events += events.tofs_ns.size();
+      events.ids.clear();
+      events.tofs_ns.clear();
+    }
+  }
+
+  void play_readings(uint64_t index) {
+    const Pulse pulse = progress_.first_pulse + index;
+    for (SourceIndex source = 0; source < readings_.size(); ++source) {
+      if (instrument_.sources[source].kind != SourceKind::kSensors) continue;
+      const std::vector<Reading>& readings = readings_[source];
+      Batch batch;
+      for (size_t& next = next_reading_[source];
+           next < readings.size() && readings[next].pulse.value == index; ++next) {
+        if (batch.readings.size() == kMaxBatchItems)
+          send(*sources_[source], std::exchange(batch, {}));
+        batch.readings.emplace_back(readings[next]).pulse = pulse;
+      }
+      batch.closed = pulse + 1;
+      send(*sources_[source], std::move(batch));
+    }
+  }
+
+  void send(Source& source, Batch batch) {
+    while (source.try_send(batch, kWatchInterval) == 0) report(source.trouble());
+  }
+
+  void flush() {
+    for (const auto& source : sources_) {
+      while (!source->flush(kWatchInterval)) report(source->trouble());
+    }
+  }
+
+  /// Returns false once the replay is to end early.
+  bool report(std::string trouble) {
+    progress_.trouble = std::move(trouble);
+    const Instant now = std::chrono::steady_clock::now();
+    if (!watch_(progress_) && !give_up_at_) give_up_at_ = now + kWindDown;
+    if (give_up_at_ && now > *give_up_at_)
+      throw Error("interrupted before everything sent was acknowledged");
+    return !give_up_at_;
+  }
+
+  const cluster::Cluster& cluster_;
+  const ReplayOptions& options_;
+  const Note& note_;
+  const std::function<bool(const ReplayProgress&)>& watch_;
+  const Instrument& instrument_;
+  const Recording recording_;
+  const Router router_;
+  const std::vector<std::vector<Reading>> readings_;
+  std::vector<size_t> next_reading_;
+  std::vector<size_t> next_slice_;
+  std::vector<std::unique_ptr<Source>> sources_;
+  Events read_;
+  std::vector<Events> dealt_;
+  ReplayProgress progress_;
+  std::optional<Instant> give_up_at_;
+};
+
+}  // namespace
+
+ReplayProgress replay(const cluster::Cluster& cluster, const ReplayOptions& options,
+                      const Note& note, const std::function<bool(const ReplayProgress&)>& watch) {
+  return Replay(cluster, options, note, watch).run();
+}
+
+}  // namespace halvard::nexus

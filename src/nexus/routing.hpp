@@ -1,0 +1,42 @@
+#pragma once
+
+#include <optional>
+#include <vector>
+
+#include "instrument/pixels.hpp"
+#include "nexus/recording.hpp"
+
+namespace halvard::nexus {
+
+/// Decides which of an instrument's sources sends each of a file's events.
+class Router {
+ public:
+  /// Throws `Error` if most of the first events have ids that the instrument lacks, unless
+  /// `allow_unknown`. `instrument` and `recording` outlive the router.
+  Router(const Instrument& instrument, const Recording& recording, const ReadOptions& options,
+         bool allow_unknown, const Note& note);
+
+  /// Whether the instrument has a source for this one of the recording's streams.
+  bool plays(size_t stream) const { return routes_[stream].source.has_value(); }
+  /// Appends `events`, which it spoils, to the entries of `by_source`.
+  void deal(size_t stream, Events& events, std::vector<Events>& by_source) const;
+
+ private:
+  struct Route {
+    /// With `by_id`, only the events whose ids the instrument lacks go there.
+    std::optional<SourceIndex> source;
+    bool by_id = false;
+  };
+
+  void map_spectra(std::vector<uint32_t>& ids) const;
+  /// Adds the route of a detector's stream, and returns how many of `sample`'s ids are known.
+  uint64_t route_detector(const EventStream& stream, Events& sample);
+
+  PixelMap pixels_;
+  std::vector<SourceIndex> source_of_bank_;
+  /// In order of spectrum. Empty if events carry the instrument's own ids.
+  std::vector<MappedPixel> spectra_;
+  std::vector<Route> routes_;
+};
+
+}  // namespace halvard::nexus

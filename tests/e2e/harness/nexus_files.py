@@ -1,0 +1,65 @@
+"""Small NeXus event files, written the ways that facilities write them."""
+
+import h5py
+import numpy as np
+
+START = "2024-03-01T12:00:00Z"
+START_NS = 1_709_294_400 * 10**9
+PERIOD_NS = 50_000_000
+PULSES = 30
+
+
+def group(parent, name, nexus_class):
+    made = parent.create_group(name)
+    made.attrs["NX_class"] = nexus_class
+    return made
+
+
+def field(parent, name, values, options=None, **attributes):
+    made = parent.create_dataset(name, data=values, **(options or {}))
+    made.attrs.update(attributes)
+    return made
+
+
+def draw_events(first_id, ids, seed=1, most=400):
+    """Each event's pulse, id and time of flight in whole microseconds. Pulse 7 is empty."""
+    random = np.random.default_rng(seed)
+    counts = random.integers(1, most, PULSES)
+    counts[7] = 0
+    pulse = np.repeat(np.arange(PULSES), counts)
+    pixel = random.integers(first_id, first_id + ids, pulse.size)
+    return pulse, pixel, random.integers(0, 50_000, pulse.size)
+
+
+def add_events(parent, name, events, pulses=range(PULSES)):
+    """As ESS writes them: nanoseconds since 1970."""
+    pulse, pixel, tof_us = events
+    data = group(parent, name, "NXevent_data")
+    field(data, "event_id", pixel.astype("u4"))
+    field(data, "event_time_offset", (tof_us * 1000).astype("i4"), units="ns")
+    times = START_NS + np.array(pulses, "i8") * PERIOD_NS
+    field(data, "event_time_zero", times, units="ns", start="1970-01-01T00:00:00Z")
+    field(data, "event_index", np.searchsorted(pulse, pulses))
+    return data
+
+
+def add_log(parent, name, seconds, values, **attributes):
+    log = group(parent, name, "NXlog")
+    field(log, "time", np.array(seconds, "f8"), units="second", start=START)
+    field(log, "value", values, **attributes)
+
+
+def replace(parent, name, values, options=None, **attributes):
+    del parent[name]
+    field(parent, name, values, options, **attributes)
+
+
+def write(path, events, change=None):
+    """A file with one group of events, after `change(group)`."""
+    with h5py.File(path, "w") as file:
+        entry = group(file, "entry", "NXentry")
+        entry["start_time"] = START
+        data = add_events(entry, "events", events)
+        if change:
+            change(data)
+    return path

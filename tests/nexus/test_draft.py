@@ -1,0 +1,109 @@
+"""`halvard draft`, and the checks of a file that it shares with `halvard replay`."""
+
+import tomllib
+
+import numpy as np
+import pytest
+from harness import ROOT, halvard
+from harness.nexus_files import PULSES, add_events, draw_events, field, group, replace, write
+
+EVENTS = draw_events(1, 12)
+MINIMAL = ROOT.parent / "shared/data/minimal_example_with_geometry.nxs"
+
+
+def draft(file, folder, *options):
+    halvard("draft", file, "--output", folder / "draft.toml", *options)
+    return tomllib.loads((folder / "draft.toml").read_text())["instrument"][0]
+
+
+@pytest.mark.skipif(not MINIMAL.exists(), reason="../shared/data is absent")
+def test_a_public_file_gives_its_panel(tmp_path):
+    instrument = draft(MINIMAL, tmp_path)
+    (bank,) = instrument["bank"]
+    assert (instrument["name"], bank["ids"]) == ("minimal", [[2, 3], [0, 1]])
+    assert bank["first_pixel"] == pytest.approx([-0.55, 0.55, 5])
+    assert bank["row_step"] == pytest.approx([0, -1.1, 0])
+
+
+def test_chains_units_and_column_order_give_the_right_places(tmp_path):
+    def add_geometry(data):
+        instrument = group(data.parent, "instrument", "NXinstrument")
+        field(group(instrument, "moderator", "NXmoderator"), "distance", -1500, units="cm")
+        bank = group(instrument, "bank one", "NXdetector")
+        bank["detector_number"] = np.arange(1, 7).reshape(3, 2).T
+        field(bank, "x_pixel_offset", [0, 10, 20], units="mm")
+        field(bank, "y_pixel_offset", [0, 5], units="mm")
+        bank["depends_on"] = "moves/out"
+        moves = group(bank, "moves", "NXtransformations")
+        out = {"transformation_type": "translation", "vector": [0, 0, 1], "depends_on": "turn"}
+        field(moves, "out", 2, units="m", **out)
+        turn = {"transformation_type": "rotation", "vector": [0, 1, 0], "depends_on": "."}
+        field(moves, "turn", 90, units="deg", **turn)
+        tubes = group(instrument, "tubes", "NXdetector")
+        tubes["spectrum_index"] = np.arange(7, 13)
+        field(tubes, "distance", np.full(6, 3.0), units="metre")
+        field(tubes, "polar_angle", [10, 20, 30, 60, 90, 150], units="degree")
+
+    instrument = draft(write(tmp_path / "a.nxs", EVENTS, add_geometry), tmp_path, "--name", "x")
+    panel, tubes = instrument["bank"]
+    assert (instrument["pulse_hz"], instrument["moderator_distance"]) == (20, 15)
+    assert (panel["name"], panel["width"], panel["first_id"]) == ("bank_one", 2, 1)
+    assert panel["first_pixel"] == pytest.approx([2, 0, 0])
+    assert panel["column_step"] == pytest.approx([0, 0.005, 0])
+    assert panel["row_step"] == pytest.approx([0, 0, -0.01])
+    rows = np.loadtxt(tmp_path / tubes["position_file"], delimiter=",", skiprows=1)
+    assert rows[2] == pytest.approx([9, 1.5, 0, 3 * np.cos(np.pi / 6)])
+
+
+def second_entry(data):
+    add_events(group(data.file, "later", "NXentry"), "events", EVENTS)
+
+
+def short_flights(data):
+    replace(data, "event_time_offset", EVENTS[2] / 50)
+
+
+def milliseconds(data):
+    replace(data, "event_time_zero", np.arange(PULSES) * 50.0)
+
+
+@pytest.mark.parametrize(
+    ("change", "option", "value"),
+    [
+        (second_entry, "--entry", "later"),
+        (short_flights, "--time-unit", "us"),
+        (milliseconds, "--pulse-time-unit", "ms"),
+    ],
+)
+def test_an_ambiguous_file_names_the_option_that_settles_it(tmp_path, change, option, value):
+    file = write(tmp_path / "a.nxs", EVENTS, change)
+    refused = halvard("draft", file, "--output", tmp_path / "draft.toml", check=False)
+    assert refused.returncode == 1
+    assert option in refused.stderr
+    assert draft(file, tmp_path, option, value)["pulse_hz"] == 20
+
+
+@pytest.mark.parametrize(
+    ("name", "values", "cause"),
+    [
+        ("event_index", np.arange(PULSES) * 10**6, "may be cut short"),
+        ("event_index", np.arange(PULSES) + 1, "some events are in no pulse"),
+        ("event_index", [0, 1], "2 entries for 30 pulse times"),
+        ("event_id", [1, 2, 3], "3 ids for"),
+        ("event_time_zero", "noon", "no event_time_zero"),
+    ],
+)
+def test_a_wrong_file_is_refused_with_the_cause(tmp_path, name, values, cause):
+    file = write(tmp_path / "a.nxs", EVENTS, lambda data: replace(data, name, values))
+    refused = halvard("draft", file, "--output", tmp_path / "draft.toml", check=False)
+    assert refused.returncode == 1
+    assert cause in refused.stderr
+    assert not (tmp_path / "draft.toml").exists()
+
+
+def test_a_cut_file_is_refused_and_no_file_is_overwritten(tmp_path):
+    file = write(tmp_path / "a.nxs", EVENTS)
+    assert "exists already" in halvard("draft", file, "--output", file, check=False).stderr
+    file.write_bytes(file.read_bytes()[:5000])
+    refused = halvard("draft", file, "--output", tmp_path / "draft.toml", check=False)
+    assert "truncated file" in refused.stderr
