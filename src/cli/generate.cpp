@@ -2,10 +2,10 @@
 
 #include <atomic>
 #include <cmath>
-#include <csignal>
 
 #include "cli/cluster_option.hpp"
 #include "cli/command.hpp"
+#include "cli/interrupt.hpp"
 #include "cli/progress_bar.hpp"
 #include "generator/generator.hpp"
 #include "shell/process_setup.hpp"
@@ -19,8 +19,6 @@ using generator::Progress;
 constexpr Duration kWorthSaying = 250ms;
 constexpr Duration kWarningInterval = 5s;
 constexpr size_t kRetainedBytes = size_t{256} << 20;
-
-std::atomic<bool> interrupted = false;
 
 /// Tells the user how the play is going: the run on standard output, the rest on standard error.
 class Narrator {
@@ -70,12 +68,7 @@ class Narrator {
 int play(const cluster::Cluster& cluster, const generator::Options& options, bool bar) {
   shell::retain_freed_memory(kRetainedBytes);
   shell::allow_many_files();
-  for (const int number : {SIGINT, SIGTERM}) {
-    std::signal(number, [](int caught) {
-      interrupted = true;
-      std::signal(caught, SIG_DFL);
-    });
-  }
+  const std::atomic<bool>& interrupted = catch_interrupts();
   const double pulse_hz = cluster.facility.instrument(options.instrument).pulse_hz;
   Narrator narrator(pulse_hz, bar || isatty(STDERR_FILENO) != 0);
   const Progress end = generator::generate(cluster, options, [&](const Progress& progress) {

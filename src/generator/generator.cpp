@@ -7,10 +7,8 @@
 
 #include "base/error.hpp"
 #include "generator/player.hpp"
-#include "ingest/commands.hpp"
-#include "ingest/ingest.hpp"
 #include "ingest/planning.hpp"
-#include "shell/real_env.hpp"
+#include "source/send_command.hpp"
 
 namespace halvard::generator {
 namespace {
@@ -146,13 +144,7 @@ class Play {
   }
 
   CommandReply command(Command command) const {
-    shell::RealEnv env("generator", cluster_.network());
-    const auto client = make_command_client(env, ingest_addresses(instrument_));
-    std::optional<CommandReply> answer;
-    const Pending pending =
-        client->send(std::move(command), [&](CommandReply reply) { answer = std::move(reply); });
-    env.run_until([&] { return answer.has_value(); });
-    return *answer;
+    return send_command(cluster_, instrument_, "generator", std::move(command));
   }
 
   /// Returns the first failure.
