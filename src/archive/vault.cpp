@@ -18,16 +18,10 @@ class ReadingRoom : public store::Store {
 
   Pending read(const SegmentId& segment, Offset from, size_t max_bytes,
                std::function<void(std::vector<log::Entry>)> done) override {
-    const auto entries = std::make_shared<std::vector<log::Entry>>();
-    return env_.offload(
-        [vault = vault_, files = find(segment), from, max_bytes, entries] {
-          if (files != nullptr) *entries = files->read(from, max_bytes);
-        },
-        [this, segment, from, entries, done = std::move(done)] {
-          if (entries->empty() && log::contains(held(segment), from))
-            damaged_[segment.stream] = from;
-          done(std::move(*entries));
-        });
+    auto [handle, guarded] = Pending::guard(std::move(done));
+    queue_.push_back({segment, from, max_bytes, std::move(guarded), handle.watch()});
+    if (!reading_.waiting()) read_next();
+    return std::move(handle);
   }
 
   std::vector<SegmentId> segments() const override {
@@ -69,6 +63,35 @@ class ReadingRoom : public store::Store {
   }
 
  private:
+  struct Request {
+    SegmentId segment;
+    Offset from;
+    size_t max_bytes = 0;
+    std::function<void(std::vector<log::Entry>)> done;
+    std::weak_ptr<const void> wanted;
+  };
+
+  /// One at a time, so that however many readers there are, archiving waits for only one.
+  void read_next() {
+    std::erase_if(queue_, [](const Request& request) { return request.wanted.expired(); });
+    if (queue_.empty()) return;
+    const Request request = std::move(queue_.front());
+    queue_.pop_front();
+    const auto entries = std::make_shared<std::vector<log::Entry>>();
+    reading_ = env_.offload(
+        [vault = vault_, files = find(request.segment), from = request.from,
+         max_bytes = request.max_bytes, entries] {
+          if (files != nullptr) *entries = files->read(from, max_bytes);
+        },
+        [this, request, entries] {
+          if (entries->empty() && log::contains(held(request.segment), request.from)) {
+            damaged_[request.segment.stream] = request.from;
+          }
+          read_next();
+          request.done(std::move(*entries));
+        });
+  }
+
   static void refuse() { fail_invariant("readers do not change the archive", __FILE__, __LINE__); }
 
   StreamFiles* find(const SegmentId& segment) const {
@@ -79,6 +102,9 @@ class ReadingRoom : public store::Store {
   Env& env_;
   std::shared_ptr<Vault> vault_;
   store::Notes notes_;
+  /// At most one for each read that the log's sessions have under way.
+  std::deque<Request> queue_;
+  Pending reading_;
   /// By stream, the latest entry that a reader wanted and could not have.
   std::map<std::string, Offset> damaged_;
 };

@@ -72,9 +72,7 @@ class DiskStore : public Store {
 
   Pending read(const SegmentId& segment, Offset from, size_t max_bytes,
                std::function<void(std::vector<log::Entry>)> done) override {
-    auto [handle, guarded] = Pending::guard(std::move(done));
-    reader_.fetch(segment, from, max_bytes, std::move(guarded));
-    return std::move(handle);
+    return reader_.read(segment, from, max_bytes, std::move(done));
   }
 
   std::vector<SegmentId> segments() const override {

@@ -31,24 +31,34 @@ const log::Entry* JournalReader::cached(const Slot& slot) const {
   return entry != nullptr ? entry : loaded_.find(slot);
 }
 
-void JournalReader::fetch(const SegmentId& segment, Offset from, size_t max_bytes, Answer answer) {
+Pending JournalReader::read(const SegmentId& segment, Offset from, size_t max_bytes,
+                            Answer answer) {
+  auto [handle, guarded] = Pending::guard(std::move(answer));
+  std::erase_if(queue_, [](const Waiter& queued) { return queued.wanted.expired(); });
+  fetch({segment, from, max_bytes, std::move(guarded), handle.watch()});
+  return std::move(handle);
+}
+
+void JournalReader::fetch(Waiter waiter) {
+  if (waiter.wanted.expired()) return;
   std::vector<log::Entry> entries;
   size_t bytes = 0;
-  while (const Slot* slot = catalog_.find(segment, from + entries.size())) {
+  while (const Slot* slot = catalog_.find(waiter.segment, waiter.from + entries.size())) {
     const log::Entry* const entry = cached(*slot);
     if (entry == nullptr && entries.empty()) {
-      return wait_for_disk(segment, {from, max_bytes, std::move(answer)});
+      return wait_for_disk(std::move(waiter));
     }
     bytes += slot->length;
-    if (entry == nullptr || (!entries.empty() && bytes > max_bytes)) break;
+    if (entry == nullptr || (!entries.empty() && bytes > waiter.max_bytes)) break;
     entries.push_back(*entry);
   }
-  post_([answer = std::move(answer), entries = std::move(entries)]() mutable {
+  post_([answer = std::move(waiter.answer), entries = std::move(entries)]() mutable {
     answer(std::move(entries));
   });
 }
 
-void JournalReader::wait_for_disk(const SegmentId& segment, Waiter waiter) {
+void JournalReader::wait_for_disk(Waiter waiter) {
+  const SegmentId segment = waiter.segment;
   const auto under_way = [&](Offset offset) {
     return std::ranges::find_if(loads_, [&](const SharedLoad& load) {
       return load.places.front().offset <= offset && offset <= load.places.back().offset &&
@@ -57,6 +67,10 @@ void JournalReader::wait_for_disk(const SegmentId& segment, Waiter waiter) {
   };
   if (const auto load = under_way(waiter.from); load != loads_.end()) {
     load->waiters.push_back(std::move(waiter));
+    return;
+  }
+  if (loads_.size() >= kThreads) {
+    queue_.push_back(std::move(waiter));
     return;
   }
   const JournalFile file = catalog_.file_of(*catalog_.find(segment, waiter.from));
@@ -73,6 +87,7 @@ void JournalReader::wait_for_disk(const SegmentId& segment, Waiter waiter) {
     const SharedLoad finished = std::move(*shared);
     loads_.erase(shared);
     share(finished, file, entries);
+    for (Waiter& queued : std::exchange(queue_, {})) fetch(std::move(queued));
   });
 }
 
@@ -91,7 +106,7 @@ void JournalReader::share(const SharedLoad& load, const JournalFile& file,
       wanted.push_back(entries[index]);
     }
     if (wanted.empty()) {
-      fetch(load.segment, waiter.from, waiter.max_bytes, waiter.answer);
+      fetch(waiter);
     } else {
       post_([answer = waiter.answer, wanted = std::move(wanted)]() mutable {
         answer(std::move(wanted));

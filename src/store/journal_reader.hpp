@@ -23,8 +23,8 @@ class JournalReader {
 
   /// Keeps an entry that has just been synced.
   void remember(const Slot& slot, log::Entry entry, Instant now);
-  /// As `Store::read`.
-  void fetch(const SegmentId& segment, Offset from, size_t max_bytes, Answer answer);
+  /// As `Store::read`. A read that is cancelled before its turn costs nothing.
+  Pending read(const SegmentId& segment, Offset from, size_t max_bytes, Answer answer);
   /// Reads held entries of one file from the disk, up to the first bad one. That one is then no
   /// longer held, unless it was trimmed or written again in the meantime.
   void load(const SegmentId& segment, const std::vector<Place>& places, const Answer& answer);
@@ -33,9 +33,12 @@ class JournalReader {
 
  private:
   struct Waiter {
+    SegmentId segment;
     Offset from;
     size_t max_bytes = 0;
     Answer answer;
+    /// It lives for as long as the caller's handle.
+    std::weak_ptr<const void> wanted;
   };
   struct SharedLoad {
     SegmentId segment;
@@ -44,7 +47,8 @@ class JournalReader {
   };
 
   const log::Entry* cached(const Slot& slot) const;
-  void wait_for_disk(const SegmentId& segment, Waiter waiter);
+  void fetch(Waiter waiter);
+  void wait_for_disk(Waiter waiter);
   void share(const SharedLoad& load, const JournalFile& file, std::span<const log::Entry> entries);
 
   const DiskOptions& options_;
@@ -54,8 +58,10 @@ class JournalReader {
   /// Apart, so that a long replay cannot push out what the live readers need.
   EntryCache written_;
   EntryCache loaded_;
-  /// At most one for each read that the store's caller has under way.
+  /// One for each thread at most. The other reads wait, and look in the caches again at their turn.
   std::list<SharedLoad> loads_;
+  /// At most one for each read that the store's caller has under way.
+  std::list<Waiter> queue_;
   uint64_t reads_ = 0;
   uint64_t read_bytes_ = 0;
   uint64_t damaged_ = 0;

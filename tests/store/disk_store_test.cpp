@@ -66,6 +66,15 @@ TEST_F(StoreTest, ReadersThatFallBehindTogetherLoadEachEntryOnce) {
   EXPECT_LT(metric("disk_read_bytes_total"), 41 * kLarge);
 }
 
+TEST_F(StoreTest, CancelledReadsDoNotReachTheDisk) {
+  append(kBank, 0, 40, kLarge);
+  for (uint64_t offset = 0; offset < 39; ++offset) {
+    store->read(kBank, Offset{offset}, 1, [](const auto&) { ADD_FAILURE(); }).cancel();
+  }
+  EXPECT_EQ(read(kBank, 39).size(), 1);
+  EXPECT_LE(metric("disk_reads_total"), 3);
+}
+
 TEST_F(StoreTest, ARestartReadsOnlyTablesAndTheLastFiles) {
   append(kBank, 0, 200, kLarge);
   store.reset();
