@@ -29,10 +29,14 @@ def problems(cluster, role):
     return " ".join(text for one in cluster.status(role) for text in one.get("problems", []))
 
 
-def assert_exact(cluster, run, ledger, *options):
+def recounted(cluster, run, *options):
     verdict = json.loads(cluster.run("recount", "small", "--run", run, "--json", *options).stdout)
     assert verdict["equal"]
-    assert verdict["events"] == sum(pulse["events"] for pulse in ledger) > 0
+    return verdict["events"]
+
+
+def assert_exact(cluster, run, ledger, *options):
+    assert recounted(cluster, run, *options) == sum(pulse["events"] for pulse in ledger) > 0
 
 
 def refusal(cluster, *arguments):
@@ -96,3 +100,25 @@ def test_a_full_archive_ends_in_backpressure_and_deleting_a_run_relieves_it(star
     assert_exact(cluster, 2, generator.ledger())
     assert "were deleted by" in refusal(cluster, "recount", "small", "--run", 1)
     assert (cluster.bins("image", "run:1")[0] == totals).all()
+
+
+def test_two_hundred_short_runs_back_to_back_are_each_exact(cluster):
+    pulse = cluster.generate(1, run=False)[-1]["pulse"] + 1
+    runs = {}
+    events = {}
+    for batch in range(8):
+        # They are planned before their pulses are played, so that no command can come late.
+        for length in [1, 2, 3, 5, 13] * 5:
+            run = cluster.api("commands", {"command": "start_run", "at": pulse})["run"]
+            cluster.api("commands", {"command": "stop_run", "run": run, "at": pulse + length})
+            runs[run] = range(pulse, pulse + length)
+            pulse += length
+        played = cluster.generate(2, seed=batch, run=False)
+        assert played[-1]["pulse"] + 1 == pulse
+        events |= {line["pulse"]: line["events"] for line in played}
+
+    assert len(runs) == 200
+    for run, pulses in runs.items():
+        assert cluster.audited_run(run)["audit"] == "equal"
+        expected = sum(events[pulse] for pulse in pulses)
+        assert recounted(cluster, run, "--archive", cluster.data / "archiver-0") == expected
