@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "archive/keeper.hpp"
+#include "archive/reading_room.hpp"
 #include "archive/shredder.hpp"
 #include "log/chain.hpp"
 #include "store/faults.hpp"

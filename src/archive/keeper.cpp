@@ -4,6 +4,7 @@
 
 #include "archive/marks.hpp"
 #include "frames/commit.hpp"
+#include "log/slicing.hpp"
 
 namespace halvard::archive {
 namespace {
@@ -17,10 +18,6 @@ constexpr Duration kReleaseEvery = 2s;
 /// The log keeps this many barrier intervals, so that a restart from either of the last two
 /// snapshots needs no archiver.
 constexpr double kKeptBarriers = 2.5;
-
-size_t size_of(const log::Entry& entry) {
-  return sizeof(entry) + entry.head.size() + entry.state.size() + entry.body.size();
-}
 
 void mark_finished_runs(const Vault& vault, const std::string& instrument,
                         std::span<const log::Entry> entries) {
@@ -59,7 +56,7 @@ void Keeper::follow() {
 
 void Keeper::take(log::Entry entry) {
   next_ = entry.offset + 1;
-  waiting_bytes_ += size_of(entry);
+  waiting_bytes_ += log::weight(entry);
   waiting_.push_back(std::move(entry));
   if (waiting_bytes_ >= kWriteBytes) write();
   if (waiting_bytes_ >= kMaxWaitingBytes) reader_->set_paused(true);

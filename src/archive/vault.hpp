@@ -23,9 +23,6 @@ std::shared_ptr<Vault> open_vault(std::shared_ptr<FileSystem> files, const Path&
                                   const std::vector<Instrument>& instruments,
                                   StreamFiles::Limits limits);
 
-/// The vault as a store, for the log's protocol to serve readers from. It takes no appends.
-std::unique_ptr<store::Store> make_reading_room(Env& env, std::shared_ptr<Vault> vault);
-
 /// Runs `work` in the background, and then `done` with what it threw, or with an empty text.
 Pending attempt(Env& env, std::function<void()> work, std::function<void(const std::string&)> done);
 

@@ -7,6 +7,7 @@
 #include <system_error>
 
 #include "base/error.hpp"
+#include "log/slicing.hpp"
 #include "store/catalog.hpp"
 #include "store/faults.hpp"
 #include "store/journal_reader.hpp"
@@ -30,10 +31,6 @@ constexpr size_t kSurveyThreads = 8;
 constexpr Duration kThinPatience = 2s;
 /// Longer than an archiver leaves entries in the log at the usual barrier interval.
 constexpr Duration kUntrimmedAlarm = 30s;
-
-size_t size_of(const log::Entry& entry) {
-  return entry.head.size() + entry.state.size() + entry.body.size();
-}
 
 /// Everything here runs on the process's thread, but for `later` and the surveys of `recover`.
 class DiskStore : public Store {
@@ -64,7 +61,7 @@ class DiskStore : public Store {
 
   void append(const SegmentId& segment, log::Entry entry,
               std::function<void(WriteStatus)> done) override {
-    const bool fits = free_bytes() > unsynced_bytes_ + size_of(entry) &&
+    const bool fits = free_bytes() > unsynced_bytes_ + log::weight(entry) &&
                       catalog_.entries() < options_.max_entries;
     submit({{segment, std::move(entry)}, fits ? WriteStatus::kSynced : WriteStatus::kFull},
            {std::move(done)});
@@ -140,7 +137,7 @@ class DiskStore : public Store {
   };
 
   void submit(Write write, Turn turn) {
-    unsynced_bytes_ += size_of(write.stored.entry);
+    unsynced_bytes_ += log::weight(write.stored.entry);
     turns_.push_back(std::move(turn));
     writer_->submit(std::move(write));
   }
@@ -206,7 +203,7 @@ class DiskStore : public Store {
       const Offset offset = entry.offset;
       const Turn turn = std::move(turns_.front());
       turns_.pop_front();
-      unsynced_bytes_ -= size_of(entry);
+      unsynced_bytes_ -= log::weight(entry);
       const bool synced = write.status == WriteStatus::kSynced;
       if (turn.moved_from) {
         if (synced && catalog_.lies_at(segment, offset, *turn.moved_from)) {

@@ -86,6 +86,17 @@ class Site {
     return world.run_until(at_end, 30s) ? std::optional(seen.front()) : std::nullopt;
   }
 
+  /// Reads the bank's heads with many readers at once, and returns whether all reach its end.
+  bool crowd(size_t size) {
+    size_t delivered = 0;
+    std::vector<std::unique_ptr<log::Reader>> readers;
+    while (readers.size() < size) {
+      readers.push_back(
+          client_->read({kBank, Offset{}}, [&](const log::Delivery&) { ++delivered; }));
+    }
+    return world.run_until([&] { return delivered == size * story.streams[kBank].size(); }, 5s);
+  }
+
   /// From the archive alone, as a power cut would leave it.
   bool recounts(RunId id) {
     recount::History history(instrument, {{}, {"archive"}, disk->after_power_cut(0)});
@@ -184,6 +195,15 @@ TEST_F(ArchiverTest, LetsTheLogTrimAndServesWhatItTrimmed) {
   EXPECT_LE(start.value, 20 * 7);
   EXPECT_GT(start.value, 20 * 7 - 25);
   EXPECT_THAT(problems(), IsEmpty());
+}
+
+TEST_F(ArchiverTest, ACrowdOfReadersCostsTheDiskNoMoreThanOne) {
+  story.run(30);
+  commit();
+  ASSERT_TRUE(trimmed());
+  const uint64_t before = disk->bytes_read();
+  EXPECT_TRUE(crowd(300));
+  EXPECT_LT(disk->bytes_read() - before, disk->total_bytes() / 2);
 }
 
 TEST_F(ArchiverTest, AFullLogIsRelievedAtOnceEvenByARestartedArchiver) {
