@@ -94,12 +94,13 @@ interface ImageProps {
 
 function useImage({ session, panes, size, picture, draft }: ImageProps) {
   const canvas = useRef<HTMLCanvasElement>(null);
-  const { per, colours, regions = [] } = route.value;
+  const { per, colours, extremes, regions = [] } = route.value;
   const painter = useMemo(() => new Painter(), []);
   const painting = useMemo(() => {
     const scale = picture ? divisor(per, picture.exposure) : 0;
-    return picture && scale > 0 ? painter.paint(picture, scale, colours !== "linear") : null;
-  }, [picture, per, colours]);
+    const colouring = { log: colours !== "linear", trim: !extremes };
+    return picture && scale > 0 ? painter.paint(picture, scale, colouring) : null;
+  }, [picture, per, colours, extremes]);
   const mask = session.state.value?.mask ?? [];
   const masked = useMemo(
     () => new Map(session.description.banks.map((bank) => [bank.name, maskedPieces(bank, mask)])),
@@ -123,7 +124,7 @@ function useImage({ session, panes, size, picture, draft }: ImageProps) {
 }
 
 function DetectorControls(props: { banks: Bank[]; tool: Tool; onTool: (tool: Tool) => void }) {
-  const { bank, zoom, colours = "log" } = route.value;
+  const { bank, zoom, extremes, colours = "log" } = route.value;
   return (
     <>
       {props.banks.length > 1 && (
@@ -136,6 +137,14 @@ function DetectorControls(props: { banks: Bank[]; tool: Tool; onTool: (tool: Too
       )}
       <Switch label="Tool" options={TOOLS} value={props.tool} onChange={props.onTool} />
       <ScaleSwitch value={colours} onChange={(chosen) => adjust({ colours: chosen })} />
+      <label class="muted" title="Hot and faint pixels do not set the ends of the colour bar">
+        <input
+          type="checkbox"
+          checked={!extremes}
+          onChange={() => adjust({ extremes: extremes ? undefined : true })}
+        />
+        Trim
+      </label>
       {(zoom ?? (props.banks.length > 1 && bank)) && (
         <button onClick={() => adjust({ zoom: undefined, bank: zoom && bank })}>Zoom out</button>
       )}

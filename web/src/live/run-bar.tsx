@@ -131,6 +131,7 @@ export function RunBar({ session }: { session: Session }) {
   const run = session.state.value?.run ?? null;
   const recent = session.lastSecond();
   const beam = overall(recent, (slot) => ({ amount: slot.charge_uah, over: slot.seconds }));
+  const known = session.connection.value === "connected";
   const frame = session.runFrame.value;
   const events = frame && frame.run === run?.id ? frame.run_events : run?.exposure.events;
   return (
@@ -146,10 +147,10 @@ export function RunBar({ session }: { session: Session }) {
         </>
       )}
       <Figure label="Count rate" unit="events/s">
-        {steady(overall(recent, eventRate))}
+        {known ? steady(overall(recent, eventRate)) : "–"}
       </Figure>
       <Figure label="Beam" unit="µA">
-        {(beam * SECONDS_PER_HOUR).toFixed(1)}
+        {known ? (beam * SECONDS_PER_HOUR).toFixed(1) : "–"}
       </Figure>
       <RunControl session={session} run={run} />
     </section>

@@ -28,6 +28,8 @@ const fields = {
   bank: z.string(),
   zoom: rectangle,
   colours: z.enum(["log", "linear"]),
+  /** Whether the colour bar spans every pixel, hot ones included. */
+  extremes: z.literal(true),
   spectrum: z.string(),
   range: z.tuple([z.number(), z.number()]),
   counts: z.enum(["log", "linear"]),

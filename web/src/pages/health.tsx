@@ -10,7 +10,8 @@ import { Dialog } from "../parts/controls";
 import { Panel } from "../parts/panel";
 
 const POLL_MS = 1000;
-const DOWN = ["unreachable", "down", "stopped", "failed", "exited"];
+const DOWN = ["unreachable", "dead", "paused", "failed"];
+const STRUGGLING = ["late", "rebuilding", "recovering", "opening"];
 const LATE = "Its counts are missing from a window.";
 
 /** In the order in which events pass them, apart from the tree. */
@@ -23,7 +24,8 @@ const SERVICES = [
 
 function toneOf({ state, problems }: Report): Tone {
   if (DOWN.includes(state)) return "bad";
-  return problems.length > 0 ? "warn" : "good";
+  if (problems.length > 0 || STRUGGLING.includes(state)) return "warn";
+  return state === "absent" ? "quiet" : "good";
 }
 
 /** Adds what the frames say, since a paused process cannot say that it is late. */
@@ -37,8 +39,8 @@ function sourcesOf(session: Session, processes: Report[], missing: string[]): Re
   const reported = processes.filter(({ role }) => role === "ingest").flatMap(({ parts }) => parts);
   return session.description.sources.map(({ name }) => {
     const candidates = reported.filter((part) => part.name === name);
-    const found = candidates.find(({ state }) => state !== "standby") ?? candidates[0];
-    const unknown = { name, state: "not connected", problems: [], metrics: {}, parts: [] };
+    const found = candidates.find(({ state }) => state !== "absent") ?? candidates[0];
+    const unknown = { name, state: "absent", problems: [], metrics: {}, parts: [] };
     return found ?? withLateness(unknown, missing);
   });
 }
@@ -110,7 +112,8 @@ function Details({ report }: { report: Report | undefined }) {
 function Problems({ reports }: { reports: Report[] }) {
   const affected = new Map<string, string[]>();
   for (const { name, state, problems } of reports) {
-    for (const problem of DOWN.includes(state) ? [state, ...problems] : problems) {
+    const amiss = problems.length === 0 && [...DOWN, ...STRUGGLING].includes(state);
+    for (const problem of amiss ? [state] : problems) {
       affected.set(problem, [...(affected.get(problem) ?? []), name]);
     }
   }

@@ -2,7 +2,8 @@ import type { ComponentChildren } from "preact";
 import { useLayoutEffect, useRef, useState } from "preact/hooks";
 import { dismiss, notices, type Tone } from "../model/notices";
 
-export const NEEDS_STEER = "This needs a token with the right to steer.";
+export const NEEDS_STEER =
+  "Sign in with a token that may steer. 'halvard viewer' prints an address with yours.";
 
 export type Option<Value> = [value: Value, label: string];
 

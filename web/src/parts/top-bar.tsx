@@ -35,7 +35,7 @@ function SignIn({ user }: { user: string | null }) {
             />
           </Field>
           <p class="muted">
-            Ask the operator for one, or open the address that <code>halvard up</code> printed.
+            Ask the operator for one, or open the address that <code>halvard viewer</code> prints.
           </p>
         </Dialog>
       )}

@@ -4,6 +4,9 @@ import type { Tile } from "../api/types";
 import { THEME } from "./theme";
 
 export const LEVELS = 256;
+/** The part of the cells at each end of the scale that trimming passes over. */
+const OUTLIERS = 0.003;
+const MAX_SAMPLES = 10_000;
 
 /** "#rrggbb" as the word that an `ImageData` holds. */
 function toWord(colour: string): number {
@@ -43,18 +46,37 @@ function meansOf(picture: Picture, tile: Tile, divisor: number): Float32Array {
   return means;
 }
 
-function scaleOf(tiles: Float32Array[], log: boolean): ColourScale {
-  let low = Infinity;
-  let high = 0;
+/** The least and the greatest mean that is not 0, among all or among all but the extremes. */
+function extremesOf(tiles: Float32Array[], trim: boolean): [number, number] {
+  const cells = tiles.reduce((sum, means) => sum + means.length, 0);
+  const stride = trim ? Math.ceil(cells / MAX_SAMPLES) | 1 : 1;
+  const sample: number[] = [];
+  let [low, high] = [Infinity, 0];
   for (const means of tiles) {
     for (let i = 0; i < means.length; i++) {
       const mean = means[i] ?? 0;
+      if (mean === 0) continue;
       if (mean > high) high = mean;
-      if (mean > 0 && mean < low) low = mean;
+      if (mean < low) low = mean;
+      if (trim && i % stride === 0) sample.push(mean);
     }
   }
+  const skipped = Math.floor(sample.length * OUTLIERS);
+  if (skipped === 0) return [low, high];
+  const sorted = Float32Array.from(sample).sort();
+  return [sorted[skipped] ?? low, sorted.at(-1 - skipped) ?? high];
+}
+
+function scaleOf(tiles: Float32Array[], { log, trim }: Colouring): ColourScale {
+  const [low, high] = extremesOf(tiles, trim);
   if (high === 0) return log ? { low: 1, high: 10, log } : { low: 0, high: 1, log };
   return log ? { low: Math.min(low, high / 2), high, log } : { low: 0, high, log };
+}
+
+export interface Colouring {
+  log: boolean;
+  /** Whether the few brightest and faintest cells are left beyond the ends of the colour bar. */
+  trim: boolean;
 }
 
 export interface Painting {
@@ -66,10 +88,11 @@ export interface Painting {
 export class Painter {
   private readonly sheets: { canvas: HTMLCanvasElement; image: ImageData }[] = [];
 
-  paint(picture: Picture, divisor: number, log: boolean): Painting {
+  paint(picture: Picture, divisor: number, colouring: Colouring): Painting {
+    const { log } = colouring;
     const tiles = picture.tiles.filter((tile) => tile.columns > 0 && tile.rows > 0);
     const allMeans = tiles.map((tile) => meansOf(picture, tile, divisor));
-    const scale = scaleOf(allMeans, log);
+    const scale = scaleOf(allMeans, colouring);
     const start = log ? Math.log(scale.low) : 0;
     const gain = (LEVELS - 1) / ((log ? Math.log(scale.high) : scale.high) - start);
     const painted = tiles.map((tile, index) => {
@@ -79,7 +102,8 @@ export class Painter {
       for (let i = 0; i < means.length; i++) {
         const mean = means[i] ?? 0;
         const level = (((log ? Math.log(mean) : mean) - start) * gain + 0.5) | 0;
-        words[i] = mean === 0 ? EMPTY : (PALETTE[level] ?? EMPTY);
+        words[i] =
+          mean === 0 ? EMPTY : (PALETTE[Math.min(Math.max(level, 0), LEVELS - 1)] ?? EMPTY);
       }
       canvas.getContext("2d")?.putImageData(image, 0, 0);
       return { tile, canvas };

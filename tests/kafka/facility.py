@@ -1,0 +1,156 @@
+"""A facility's side of the bridge: librdkafka's mock cluster, and messages built slot by slot."""
+
+import ctypes
+import struct
+import subprocess
+
+import flatbuffers
+import numpy as np
+from flatbuffers import number_types
+
+POINTER = ctypes.c_void_p
+BROKERS = 3
+
+
+class Kafka:
+    """Three mock brokers on loopback, and a producer. Each partition keeps its last 5 MB."""
+
+    def __init__(self, topics):
+        self._library = ctypes.CDLL("librdkafka.so.1")
+        self._host = self._client({})
+        self._mock = self._make("mock_cluster_new", self._host, BROKERS)
+        self.brokers = ctypes.string_at(self._make("mock_cluster_bootstraps", self._mock)).decode()
+        for topic, partitions in topics.items():
+            assert self._call("mock_topic_create", self._mock, topic.encode(), partitions, 1) == 0
+        self._producer = self._client(
+            {"bootstrap.servers": self.brokers, "enable.idempotence": "true"}
+        )
+        self._topics = {
+            topic: self._make("topic_new", self._producer, topic.encode(), None) for topic in topics
+        }
+
+    def _call(self, name, *arguments, returns=ctypes.c_int):
+        function = self._library[f"rd_kafka_{name}"]
+        function.restype = returns
+        return function(*arguments)
+
+    def _make(self, name, *arguments):
+        made = self._call(name, *arguments, returns=POINTER)
+        assert made, name
+        return POINTER(made)
+
+    def _client(self, properties):
+        conf = self._make("conf_new")
+        cause = (ctypes.create_string_buffer(256), ctypes.c_size_t(256))
+        for name, value in (properties | {"log_level": "0"}).items():
+            assert self._call("conf_set", conf, name.encode(), value.encode(), *cause) == 0
+        return self._make("new", 0, conf, *cause)
+
+    def send(self, topic, value, partition=0):
+        copy, no_key = 2, (None, ctypes.c_size_t(0))
+        payload = (value, ctypes.c_size_t(len(value)))
+        handle = self._topics[topic]
+        assert self._call("produce", handle, partition, copy, *payload, *no_key, None) == 0
+
+    def flush(self):
+        assert self._call("flush", self._producer, 90_000) == 0
+
+    def set_brokers(self, state):
+        """`state` is "up" or "down"."""
+        for broker in range(1, BROKERS + 1):
+            assert self._call(f"mock_broker_set_{state}", self._mock, broker) == 0
+
+    def kcat(self, *arguments):
+        command = ["kcat", "-q", "-b", self.brokers, *map(str, arguments)]
+        return subprocess.run(command, capture_output=True, check=True, timeout=90).stdout
+
+    def read(self, topic):
+        """Every message of partition 0, by way of kcat."""
+        rest, values = self.kcat("-C", "-t", topic, "-p", 0, "-e", "-f", "%R%s"), []
+        while rest:
+            (size,) = struct.unpack_from(">i", rest)
+            values.append(rest[4 : 4 + size])
+            rest = rest[4 + size :]
+        return values
+
+    def close(self):
+        for topic in self._topics.values():
+            self._call("topic_destroy", topic)
+        self._call("destroy", self._producer)
+        self._call("mock_cluster_destroy", self._mock)
+        self._call("destroy", self._host)
+
+
+def _table(builder, slots):
+    """A slot is text, an array, a list of slots, a pair of a type's name and a number, or None."""
+    offsets = {}
+    for slot, value in enumerate(slots):
+        if isinstance(value, str):
+            offsets[slot] = builder.CreateString(value)
+        elif isinstance(value, np.ndarray):
+            offsets[slot] = builder.CreateNumpyVector(value)
+        elif isinstance(value, list):
+            offsets[slot] = _table(builder, value)
+    builder.StartObject(len(slots))
+    for slot, value in enumerate(slots):
+        if slot in offsets:
+            builder.PrependUOffsetTRelativeSlot(slot, offsets[slot], 0)
+        elif value is not None:
+            getattr(builder, f"Prepend{value[0]}Slot")(slot, value[1], None)
+    return builder.EndObject()
+
+
+def _message(identifier, *slots):
+    builder = flatbuffers.Builder()
+    builder.Finish(_table(builder, list(slots)), identifier.encode())
+    return bytes(builder.Output())
+
+
+def ev44(source, times_ns, firsts, tofs_ns, pixels):
+    columns = (np.array(column, np.int32) for column in (firsts, tofs_ns, pixels))
+    return _message("ev44", source, ("Int64", 1), np.array(times_ns, np.int64), *columns)
+
+
+def f144(source, time_ns, value):
+    tag, kind = (5, "Int32") if isinstance(value, int) else (10, "Float64")
+    return _message("f144", source, ("Int64", time_ns), ("Uint8", tag), [(kind, value)])
+
+
+def pu00(time_ns, charge_uah, veto_bits=0):
+    scalars = ("Int64", time_ns), ("Uint32", veto_bits), ("Uint32", 3), ("Float32", charge_uah)
+    return _message("pu00", "timing", ("Int64", 1), *scalars)
+
+
+def pl72(name, start_ns):
+    start = ("Uint64", start_ns // 1_000_000)
+    return _message("pl72", start, None, name, "small", "{}", f"job of {name}", "broker")
+
+
+def run_stop(name, stop_ns):
+    return _message("6s4t", ("Uint64", stop_ns // 1_000_000), "", f"job of {name}", "service")
+
+
+def read_da00(value):
+    """Returns the source's name, the time, and each variable's values, axes and unit."""
+    assert value[4:8] == b"da00"
+
+    def field(table, slot):
+        return table.Offset(4 + 2 * slot)
+
+    def items(table, slot):
+        start = table.Vector(field(table, slot))
+        return range(start, start + 4 * table.VectorLen(field(table, slot)), 4)
+
+    def text(table, slot):
+        return table.String(table.Pos + field(table, slot)).decode() if field(table, slot) else None
+
+    root = flatbuffers.Table(value, struct.unpack_from("<I", value)[0])
+    variables = {}
+    for place in items(root, 2):
+        one = flatbuffers.Table(value, root.Indirect(place))
+        dtype = {7: "<i8", 10: "<f8"}[one.Get(number_types.Int8Flags, one.Pos + field(one, 4))]
+        shape = one.GetVectorAsNumpy(number_types.Int64Flags, field(one, 6))
+        data = one.GetVectorAsNumpy(number_types.Uint8Flags, field(one, 7))
+        axes = [one.String(axis).decode() for axis in items(one, 5)]
+        variables[text(one, 0)] = (data.view(dtype).reshape(shape), axes, text(one, 1))
+    return text(root, 0), root.Get(number_types.Int64Flags, root.Pos + field(root, 1)), variables

@@ -1,0 +1,239 @@
+"""The bridge between librdkafka's mock cluster and a real Halvard cluster."""
+
+import signal
+import time
+
+import numpy as np
+import pytest
+from harness import ROOT, wait_for
+
+from .facility import Kafka, ev44, f144, pl72, pu00, read_da00, run_stop
+
+DATA = ROOT.parent / "shared" / "data"
+START_NS = 1_700_000_000 * 10**9
+PARTITIONS = 3
+# The pixel ids of small.toml, in the order of its image.
+IDS = np.concatenate([np.arange(1, 8193), np.arange(10001, 18193)])
+
+BRIDGE = """
+brokers = "{brokers}"
+{settings}
+[topics]
+detectors = ["events"]
+monitors = ["monitors"]
+timing = {timing}
+readings = ["motion"]
+runs = ["runs"]
+[names]
+"SIM:TEMP.RBV" = "temperature"
+t_julabo = "field"
+cbm1 = "monitor"
+"""
+
+
+@pytest.fixture
+def kafka():
+    kafka = Kafka({"events": PARTITIONS, "monitors": 1, "motion": 1, "runs": 1, "results": 1})
+    yield kafka
+    kafka.close()
+
+
+def time_of(pulse):
+    """Not quite 60 Hz."""
+    return START_NS + pulse * 16_666_250
+
+
+def bridge_file(cluster, kafka, settings="", timing=False, more=""):
+    file = cluster.directory / "bridge.toml"
+    topics = ["events"] if timing else []
+    file.write_text(BRIDGE.format(brokers=kafka.brokers, settings=settings, timing=topics) + more)
+    return file
+
+
+def said(bridge, kind):
+    return [line for line in bridge.records() if line["kind"] == kind]
+
+
+def start(cluster, file, *options):
+    bridge = cluster.spawn("bridge", "small", file, *options)
+    wait_for(lambda: said(bridge, "ready") or not bridge.running(), "the bridge to be ready")
+    assert bridge.running(), bridge.errors()
+    return bridge
+
+
+class Beam:
+    """Sends pulses in pieces, over all partitions, and keeps its own account of them."""
+
+    def __init__(self, kafka, timing=False):
+        self.kafka, self.timing = kafka, timing
+        self.random = np.random.default_rng(5)
+        self.pulses = []
+
+    def play(self, count):
+        for _ in range(count):
+            pulse = len(self.pulses)
+            pixels = self.random.choice(IDS, 0 if pulse % 7 == 3 else 300)
+            self.pulses.append(pixels)
+            if self.timing:
+                self.kafka.send("events", pu00(time_of(pulse), 0.25), pulse % PARTITIONS)
+            if len(pixels) == 0:
+                continue
+            for part, ids in enumerate(np.split(pixels, PARTITIONS)):
+                # Each producer has its own idea of the time, and one message names an older pulse.
+                times = [time_of(max(pulse - 2, 0)), time_of(pulse) + 40 * part]
+                self.kafka.send("events", ev44("efu", times, [0, 0], ids * 0 + 5_000_000, ids), part)
+            self.kafka.send("monitors", ev44("cbm1", [time_of(pulse)], [0], [2_000_000] * 4, []))
+        self.kafka.flush()
+
+    def check(self, cluster, run, first, end):
+        summary = cluster.audited_run(run)
+        assert summary["audit"] == "equal"
+        assert summary["exposure"]["pulses"] == end - first
+        pulses = self.pulses[first:end]
+        expected = np.bincount(np.concatenate(pulses), minlength=IDS[-1] + 1)[IDS]
+        assert np.array_equal(cluster.bins("image", f"run:{run}")[0], expected)
+        monitor = cluster.bins("monitor", f"run:{run}")[0]
+        assert monitor[119] == monitor.sum() == 4 * sum(len(pixels) > 0 for pixels in pulses)
+        return summary
+
+
+@pytest.mark.sanitized
+def test_kills_of_the_bridge_neither_lose_nor_repeat(cluster, kafka):
+    # No partition counts as idle before the end, however long the machine keeps the test waiting.
+    file = bridge_file(cluster, kafka, "disorder_ms = 100\nidle_ms = 600000", timing=True)
+    beam, random = Beam(kafka, timing=True), np.random.default_rng(1)
+    bridges = [start(cluster, file)]
+    kafka.send("runs", pl72("first", time_of(10)))
+    kafka.send("runs", run_stop("first", time_of(200)))
+    kafka.send("runs", pl72("second", time_of(200)))
+    kafka.send("runs", run_stop("second", time_of(470)))
+    for _ in range(10):
+        beam.play(50)
+        time.sleep(random.uniform(0, 0.06))
+        assert bridges[-1].stop(signal.SIGKILL) == -signal.SIGKILL
+        bridges.append(start(cluster, file))
+
+    assert beam.check(cluster, 1, 10, 200)["exposure"]["charge_uah"] == 190 * 0.25
+    assert beam.check(cluster, 2, 200, 470)["title"] == "second"
+    assert len(cluster.api("runs")["runs"]) == 2
+    assert not [line for bridge in bridges for line in said(bridge, "late")]
+    cluster.run("recount", "small", "--run", 2)
+    assert bridges[-1].stop() == 0
+
+
+def test_a_run_stops_while_producers_are_idle_and_a_late_event_is_reported(cluster, kafka):
+    file = bridge_file(cluster, kafka, "from_beginning = true\nidle_ms = 200")
+    beam, watch = Beam(kafka), cluster.watch("--after", 0)
+    for reading in [(-10**6, 280.5), (20, 290), (12, 285.0), (20, 290), (20, 1.0)]:
+        kafka.send("motion", f144("SIM:TEMP.RBV", time_of(reading[0]) + 1000, reading[1]))
+    kafka.send("events", ev44("efu", [2**62], [0], [1], [1]), 1)
+    kafka.send("events", b"not a FlatBuffer", 1)
+    kafka.send("runs", pl72("run", time_of(0)))
+    kafka.send("runs", run_stop("run", time_of(60)))
+    beam.play(40)
+    bridge = start(cluster, file)
+
+    first = beam.check(cluster, 1, 0, 60)["first_pulse"]
+    frames = wait_for(
+        lambda: (seen := watch.records()) and seen[-1]["last_pulse"] == first + 59 and seen,
+        "the last frame",
+    )
+    readings = {(r["pulse"] - first, r["value"]) for frame in frames for r in frame["readings"]}
+    assert readings == {(0, 280.5), (12, 285), (20, 290)}
+    assert [(i["partition"], i["offset"]) for i in said(bridge, "bad_time")] == [(1, 0)]
+    assert [i["offset"] for i in said(bridge, "conflict")] == [4]
+
+    # A clean stop and a new start keep what is closed.
+    assert bridge.stop() == 0
+    kafka.send("events", ev44("efu", [time_of(39)], [0], [1, 2], [1, 2]), 0)
+    kafka.send("runs", pl72("next", time_of(60)))
+    kafka.send("runs", run_stop("next", time_of(90)))
+    beam.pulses += [np.array([], int)] * 20
+    beam.play(30)
+    bridge = start(cluster, file)
+    beam.check(cluster, 2, 60, 90)
+    (late,) = said(bridge, "late")
+    assert (late["topic"], late["partition"], late["offset"], late["events"]) == ("events", 0, 34, 2)
+
+
+def test_a_broker_outage_costs_time_and_no_events(cluster, kafka):
+    beam = Beam(kafka)
+    kafka.send("runs", pl72("run", time_of(0)))
+    kafka.send("runs", run_stop("run", time_of(100)))
+    beam.play(50)
+    # The outage is longer than the wait for idle producers, and must not be taken for that.
+    file = bridge_file(cluster, kafka, "from_beginning = true\ndisorder_ms = 100\nidle_ms = 5000")
+    bridge = start(cluster, file)
+    kafka.set_brokers("down")
+    wait_for(lambda: "Waiting for Kafka" in bridge.errors(), "the bridge to notice")
+    time.sleep(5)
+    kafka.set_brokers("up")
+    wait_for(lambda: "answers again" in bridge.errors(), "the bridge to reconnect")
+    kafka.send("events", ev44("efu", [time_of(49)], [0], [1], [7]), 2)
+    beam.pulses[49] = np.append(beam.pulses[49], 7)
+    beam.play(70)
+    beam.check(cluster, 1, 0, 100)
+    assert not said(bridge, "late")
+
+
+def test_it_stops_rather_than_skip_what_kafka_has_deleted(cluster, kafka):
+    file = bridge_file(cluster, kafka)
+    assert start(cluster, file).stop() == 0
+    for _ in range(12):
+        kafka.send("events", bytes(600_000))
+        kafka.flush()
+    refused = cluster.run("bridge", "small", file, check=False)
+    assert refused.returncode == 1
+    assert "partition 0 of 'events' now runs from offset" in refused.stderr
+    assert "lost messages" in start(cluster, file, "--skip-lost").errors()
+
+
+@pytest.mark.skipif(not DATA.exists(), reason="../shared/data is absent")
+def test_recorded_messages_pass_through_kcat(cluster, kafka):
+    for name in ("al00.bin", "ev42.bin", "example_ev44_fb.dat"):
+        kafka.kcat("-P", "-t", "events", "-p", 0, DATA / name)
+    kafka.kcat("-P", "-t", "motion", "-p", 0, DATA / "al00.bin", DATA / "f144.bin")
+    watch = cluster.watch("--after", 0)
+    bridge = start(cluster, bridge_file(cluster, kafka, "from_beginning = true\nidle_ms = 200"))
+    wait_for(lambda: said(bridge, "malformed"), "the report of the ev42 message")
+    kafka.send("events", ev44("efu", [START_NS + 10**17], [0], [], []))
+    kafka.flush()
+    time.sleep(1)
+    assert bridge.stop() == 0
+    print(bridge.records(), watch.records())
+    assert said(bridge, "summary")[0]["saved_events"] == 1577
+
+
+def test_complete_frames_are_published_as_da00(cluster, kafka):
+    more = '[publish]\ntopic = "results"\nhistograms = ["image", "monitor", "d_spacing"]'
+    file = bridge_file(cluster, kafka, "disorder_ms = 100\nidle_ms = 600000", True, more)
+    bridge = start(cluster, file)
+    wait_for(lambda: "Publishing" in bridge.errors(), "the publisher to start")
+    beam = Beam(kafka, timing=True)
+    beam.play(30)
+    values = wait_for(lambda: len(found := kafka.read("results")) >= 8 and found, "two windows")
+
+    # The first window has the pulses 1 to 5, and the second 6 to 11.
+    messages = {source: (time_ns, rest) for source, time_ns, rest in map(read_da00, values[4:8])}
+    time_ns, bank = messages["small/image/bank2"]
+    assert time_ns == bank["start_time"][0] == time_of(5)
+    assert (bank["first_pulse"][0], bank["last_pulse"][0], bank["proton_charge"][0]) == (6, 11, 1.5)
+    expected = np.bincount(np.concatenate(beam.pulses[5:11]), minlength=IDS[-1] + 1)[10001:]
+    assert np.array_equal(bank["signal"][0], expected.reshape(64, 128))
+    assert (bank["signal"][0].dtype, *bank["signal"][1:]) == (np.int64, ["y", "x"], "counts")
+    monitor = messages["small/monitor"][1]
+    assert monitor["signal"][0][119] == 20
+    assert np.allclose(monitor["tof"][0], np.linspace(0, 16667, 1001))
+    assert monitor["tof"][1:] == (["tof"], "us")
+    assert messages["small/d_spacing"][1]["signal"][0].shape == (8, 2048)
+
+
+def test_a_wrong_file_is_refused_with_its_line(cluster, kafka):
+    for change, cause in [
+        ({"more": 'x = "temperatur"'}, "bridge.toml:14: small has no monitor or sensor"),
+        ({"settings": "disorder = 5"}, "did you mean 'disorder_ms'"),
+        ({"more": "[librdkafka]\nno.such = 1"}, "no.such"),
+        ({"more": '[publish]\ntopic = "results"\nhistograms = ["imag"]'}, "did you mean 'image'"),
+    ]:
+        refused = cluster.run("bridge", "small", bridge_file(cluster, kafka, **change), check=False)
+        assert (refused.returncode, cause in refused.stderr) == (1, True), refused.stderr

@@ -1,0 +1,146 @@
+// A real cluster in a directory of its own, and the commands that drive it.
+
+import assert from "node:assert/strict";
+import { execFile, spawn, type ChildProcessByStdio } from "node:child_process";
+import { once } from "node:events";
+import { mkdtemp, readFile, rm, writeFile } from "node:fs/promises";
+import { tmpdir } from "node:os";
+import { join } from "node:path";
+import { createInterface } from "node:readline";
+import type { Readable, Writable } from "node:stream";
+import { setTimeout as sleep } from "node:timers/promises";
+import { fileURLToPath } from "node:url";
+import { promisify } from "node:util";
+
+const ROOT = fileURLToPath(new URL("../..", import.meta.url));
+const PROGRAM = process.env.HALVARD ?? join(ROOT, "build/halvard");
+/** Only a hang takes this long, even on two busy cores. */
+export const PATIENCE_MS = 15_000;
+
+/** Tries until `check` stops throwing. */
+export async function eventually<Value>(check: () => Promise<Value> | Value): Promise<Value> {
+  const deadline = Date.now() + PATIENCE_MS;
+  for (;;) {
+    try {
+      return await check();
+    } catch (error) {
+      if (Date.now() > deadline) throw error;
+      await sleep(50);
+    }
+  }
+}
+
+export function example(name: string): Promise<string> {
+  return readFile(join(ROOT, "examples", `${name}.toml`), "utf8");
+}
+
+export interface Process {
+  role: string;
+  name: string;
+  pid: number;
+}
+
+export class Child {
+  readonly lines: string[] = [];
+  errors = "";
+  readonly ended: Promise<number | null>;
+
+  constructor(readonly process: ChildProcessByStdio<Writable, Readable, Readable>) {
+    createInterface(process.stdout).on("line", (line) => this.lines.push(line));
+    process.stderr.on("data", (text: Buffer) => (this.errors += text.toString()));
+    this.ended = once(process, "exit").then(([code]) => code as number | null);
+  }
+
+  async speaks(): Promise<void> {
+    await eventually(() => assert(this.lines.length > 0, this.errors));
+  }
+
+  async stop(): Promise<void> {
+    this.process.kill("SIGINT");
+    await this.ended;
+  }
+}
+
+export class Cluster {
+  /** The page's address without a token, and with the operator's. */
+  url = "";
+  signedIn = "";
+  private readonly children: Child[] = [];
+  private up: Child | undefined;
+
+  private constructor(private readonly directory: string) {}
+
+  static async start(facility: string): Promise<Cluster> {
+    const cluster = new Cluster(await mkdtemp(join(tmpdir(), "halvard-")));
+    await writeFile(join(cluster.directory, "facility.toml"), facility);
+    await cluster.resume();
+    return cluster;
+  }
+
+  async resume(): Promise<void> {
+    this.up = this.spawn("up", "facility.toml", "--data", "data");
+    await this.up.speaks();
+    this.signedIn = (await this.run("viewer")).trim();
+    this.url = new URL("/", this.signedIn).href;
+  }
+
+  async halt(): Promise<void> {
+    await this.up?.stop();
+  }
+
+  async close(): Promise<void> {
+    for (const child of this.children.filter((one) => one !== this.up))
+      child.process.kill("SIGKILL");
+    await this.halt();
+    await rm(this.directory, { recursive: true });
+  }
+
+  private get options() {
+    const env = { ...process.env, HALVARD_CLUSTER: join(this.directory, "data/client.toml") };
+    return { env, cwd: this.directory };
+  }
+
+  async run(...words: string[]): Promise<string> {
+    return (await promisify(execFile)(PROGRAM, words, this.options)).stdout;
+  }
+
+  /** Starts a command that is told to stop if the test runner dies. */
+  spawn(...words: string[]): Child {
+    const child = new Child(
+      spawn("setpriv", ["--pdeathsig", "TERM", PROGRAM, ...words], this.options),
+    );
+    this.children.push(child);
+    return child;
+  }
+
+  async processes(role: string): Promise<Process[]> {
+    const status = this.spawn("status", "--json");
+    await once(status.process, "close");
+    const { processes } = JSON.parse(status.lines.join("")) as { processes: Process[] };
+    return processes.filter((one) => one.role === role);
+  }
+
+  async process(role: string, name: string): Promise<Process> {
+    return eventually(async () => {
+      const found = (await this.processes(role)).find((one) => one.name === name);
+      assert(found?.pid, `${name} is not running`);
+      return found;
+    });
+  }
+
+  /** A path under /api, as a viewer with no token. */
+  async api<Answer>(path: string): Promise<Answer> {
+    const response = await fetch(`${this.url}api/${path}`);
+    assert(response.ok, `${path}: ${response.status}`);
+    return (await response.json()) as Answer;
+  }
+}
+
+export async function whilePaused(processes: Process[], action: () => Promise<void>) {
+  for (const { pid } of processes) process.kill(pid, "SIGSTOP");
+  try {
+    await action();
+  } finally {
+    for (const { pid } of processes) process.kill(pid, "SIGCONT");
+  }
+}
