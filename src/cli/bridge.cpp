@@ -5,6 +5,7 @@
 
 #include "cli/cluster_option.hpp"
 #include "cli/command.hpp"
+#include "shell/process_setup.hpp"
 
 namespace halvard::cli {
 namespace {
@@ -28,6 +29,8 @@ std::future<void> start(const std::function<void()>& work) {
 int bridge(const cluster::Cluster& cluster, const Options& options) {
   const Instrument& instrument = cluster.facility.instrument(options.instrument);
   const kafka::Config config = kafka::load_config(options.file, instrument);
+  shell::start_logging("bridge");
+  shell::retain_freed_memory(shell::kUsualFreedMemory);
   for (const int signal : {SIGINT, SIGTERM}) {
     std::ignore = std::signal(signal, [](int) { stop = true; });
   }

@@ -30,10 +30,12 @@ void check_histograms(const json& state, const Config& config) {
   }
 }
 
-/// The next frames, or nothing while no gateway answers.
-std::optional<json> frames_after(client::Api& api, uint64_t seq) {
+/// The next frames, or nothing while no gateway answers. `seq` is null until the first frame.
+std::optional<json> frames_after(client::Api& api, const json& seq) {
   try {
-    return api.get(fmt::format("/frames?after={}&wait=1", seq));
+    if (!seq.is_null()) return api.get(fmt::format("/frames?after={}&wait=1", seq.dump()));
+    std::this_thread::sleep_for(kRetryWait);
+    return api.get("/frames?last=1000");
   } catch (const Error& error) {
     spdlog::warn("Waiting for frames to publish: {}", error.what());
     std::this_thread::sleep_for(kRetryWait);
@@ -63,8 +65,8 @@ void run_publisher(const cluster::Cluster& cluster, const Instrument& instrument
   client::Api api(client::access_to(cluster), instrument.name);
   check_histograms(api.get("/state"), config);
   Producer producer(config.properties);
-  uint64_t seq = api.get("/frames?last=1").at("seq");
-  spdlog::info("Publishing the frames after {} to '{}'.", seq, config.publish_topic);
+  json seq = api.get("/frames?last=1").at("seq");
+  spdlog::info("Publishing frames to '{}'.", config.publish_topic);
   while (!stop) {
     const auto answer = frames_after(api, seq);
     if (!answer) continue;

@@ -81,7 +81,9 @@ class Beam:
             for part, ids in enumerate(np.split(pixels, PARTITIONS)):
                 # Each producer has its own idea of the time, and one message names an older pulse.
                 times = [time_of(max(pulse - 2, 0)), time_of(pulse) + 40 * part]
-                self.kafka.send("events", ev44("efu", times, [0, 0], ids * 0 + 5_000_000, ids), part)
+                self.kafka.send(
+                    "events", ev44("efu", times, [0, 0], ids * 0 + 5_000_000, ids), part
+                )
             self.kafka.send("monitors", ev44("cbm1", [time_of(pulse)], [0], [2_000_000] * 4, []))
         self.kafka.flush()
 
@@ -124,7 +126,7 @@ def test_kills_of_the_bridge_neither_lose_nor_repeat(cluster, kafka):
 def test_a_run_stops_while_producers_are_idle_and_a_late_event_is_reported(cluster, kafka):
     file = bridge_file(cluster, kafka, "from_beginning = true\nidle_ms = 200")
     beam, watch = Beam(kafka), cluster.watch("--after", 0)
-    for reading in [(-10**6, 280.5), (20, 290), (12, 285.0), (20, 290), (20, 1.0)]:
+    for reading in [(-(10**6), 280.5), (20, 290), (12, 285.0), (20, 290), (20, 1.0)]:
         kafka.send("motion", f144("SIM:TEMP.RBV", time_of(reading[0]) + 1000, reading[1]))
     kafka.send("events", ev44("efu", [2**62], [0], [1], [1]), 1)
     kafka.send("events", b"not a FlatBuffer", 1)
@@ -153,7 +155,12 @@ def test_a_run_stops_while_producers_are_idle_and_a_late_event_is_reported(clust
     bridge = start(cluster, file)
     beam.check(cluster, 2, 60, 90)
     (late,) = said(bridge, "late")
-    assert (late["topic"], late["partition"], late["offset"], late["events"]) == ("events", 0, 34, 2)
+    assert (late["topic"], late["partition"], late["offset"], late["events"]) == (
+        "events",
+        0,
+        34,
+        2,
+    )
 
 
 def test_a_broker_outage_costs_time_and_no_events(cluster, kafka):
@@ -193,15 +200,16 @@ def test_recorded_messages_pass_through_kcat(cluster, kafka):
     for name in ("al00.bin", "ev42.bin", "example_ev44_fb.dat"):
         kafka.kcat("-P", "-t", "events", "-p", 0, DATA / name)
     kafka.kcat("-P", "-t", "motion", "-p", 0, DATA / "al00.bin", DATA / "f144.bin")
-    watch = cluster.watch("--after", 0)
-    bridge = start(cluster, bridge_file(cluster, kafka, "from_beginning = true\nidle_ms = 200"))
-    wait_for(lambda: said(bridge, "malformed"), "the report of the ev42 message")
-    kafka.send("events", ev44("efu", [START_NS + 10**17], [0], [], []))
+    kafka.send("runs", pl72("recorded", 10**18))
+    kafka.send("runs", run_stop("recorded", time.time_ns()))
     kafka.flush()
-    time.sleep(1)
-    assert bridge.stop() == 0
-    print(bridge.records(), watch.records())
-    assert said(bridge, "summary")[0]["saved_events"] == 1577
+    bridge = start(cluster, bridge_file(cluster, kafka, "from_beginning = true\nidle_ms = 200"))
+    assert cluster.audited_run(1)["exposure"]["events"] == 1577
+    (reading,) = cluster.api("frames", last=1)["frames"][0]["readings"]
+    assert (reading["name"], reading["value"]) == ("field", 19.0)
+    assert [(line["topic"], line["offset"]) for line in said(bridge, "malformed")] == [
+        ("events", 1)
+    ]
 
 
 def test_complete_frames_are_published_as_da00(cluster, kafka):

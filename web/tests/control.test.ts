@@ -12,12 +12,12 @@ let cluster: Cluster;
 let browser: Browser;
 before(async () => {
   cluster = await Cluster.start(await example("small"));
-browser = await launch();
+  browser = await launch();
   cluster.spawn("generate", "small", "--rate", "100k");
 });
 after(async () => {
-await cluster.close();
-await browser.close();
+  await cluster.close();
+  await browser.close();
 });
 
 const state = () => cluster.api<State>("instruments/small/state");

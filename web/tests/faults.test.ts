@@ -12,12 +12,12 @@ before(async () => {
   // A stand-in would hide a paused worker.
   const text = (await example("small")).replace('name = "small"', "$&\nstand_in = false");
   cluster = await Cluster.start(text);
-browser = await launch();
+  browser = await launch();
   cluster.spawn("generate", "small", "--rate", "100k", "--run");
 });
 after(async () => {
-await cluster.close();
-await browser.close();
+  await cluster.close();
+  await browser.close();
 });
 
 const connection = (page: Page) => page.locator(".top-bar").getByRole("status");
@@ -35,7 +35,10 @@ async function keepsCounting(page: Page): Promise<void> {
     const last = await read();
     await eventually(async () => {
       const status = (await connection(page).getAttribute("title")) ?? "";
-      assert((await read()) > last + 10_000, `${status}: ${await page.locator("body").innerText()}`);
+      assert(
+        (await read()) > last + 10_000,
+        `${status}: ${await page.locator("body").innerText()}`,
+      );
     });
   }
 }
@@ -148,6 +151,18 @@ test("no count goes backward when the gateway is killed or paused", async (t) =>
     .forEach(([, first], index) =>
       assert.equal(first, (rows[index]?.[2] ?? 0) + 1, "no window is missed"),
     );
+});
+
+test("a personal clear outlives its gateway", async (t) => {
+  const page = await openLive(t, browser, cluster.url);
+  await press(page, "Clear my view");
+  const since = /since:(\d+)/.exec(page.url())?.[1] ?? assert.fail();
+  await shows(coverageOf(page), `pulses ${since}–`);
+  const neverFell = await recordCounts(page);
+  process.kill((await activeGateway(page)).pid, "SIGKILL");
+  await keepsCounting(page);
+  await shows(coverageOf(page), `pulses ${since}–`);
+  await neverFell();
 });
 
 test("the page says when no gateway answers, and comes back by itself", async (t) => {

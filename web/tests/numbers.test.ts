@@ -25,12 +25,12 @@ const NONE = "#090c11";
 let cluster: Cluster;
 let browser: Browser;
 before(async () => {
-cluster = await startKnownRun();
-browser = await launch();
+  cluster = await startKnownRun();
+  browser = await launch();
 });
 after(async () => {
-await cluster.close();
-await browser.close();
+  await cluster.close();
+  await browser.close();
 });
 
 const view = (t: TestContext, rest = "") =>
@@ -127,7 +127,7 @@ test("a window, the last seconds, the run and a clear each add up their own puls
   await press(page, "Last 10 s");
   await page.getByLabel("Seconds").fill("1");
   await page.getByLabel("Seconds").blur();
-  await shows(coverageOf(page), /counts · 0\.[68] s|counts · 1(\.\d)? s/);
+  await shows(coverageOf(page), "counts · 1 s");
   const [counts, first] = await shows(coverageOf(page), /([\d,]+) counts .* pulses (\d+)–125/);
   assert.equal(counts, 105 * (126 - (first ?? 0)));
   await press(page, "Run totals");

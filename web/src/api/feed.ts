@@ -13,6 +13,8 @@ const REDIAL_MS = 500;
 /** After a longer outage the feed starts afresh instead of replaying every frame. */
 const RESUME_MS = 60_000;
 const LINKS = 2;
+/** Added to a view's id at the spare gateway, so that its pictures are never shown. */
+const SPARE_VIEW = 2 ** 31;
 
 export type Connection = "connecting" | "connected" | "stale" | "disconnected";
 
@@ -83,9 +85,11 @@ export class Feed {
     const id = this.nextView++;
     this.watches.set(id, { ...watcher, view, seq: 0, waiting: null, owed: [] });
     send(this.active, { type: "view", id, view });
+    for (const link of this.links) warm(link, id, view);
     return () => {
       this.watches.delete(id);
       send(this.active, { type: "view", id, view: null });
+      for (const link of this.links) warm(link, id, view, false);
     };
   }
 
@@ -170,6 +174,7 @@ export class Feed {
       case "hello":
         link.greeted = this.everConnected = true;
         link.seq = message.seq;
+        for (const [id, { view }] of this.watches) warm(link, id, view);
         if (this.seq === null) {
           this.seq = message.seq;
           for (const watch of this.watches.values()) watch.seq = 0;
@@ -202,6 +207,7 @@ export class Feed {
   }
 
   private onPacket(link: Link, packet: Packet): void {
+    if (packet.view >= SPARE_VIEW) send(link, { type: "ack", id: packet.view });
     const watch = this.watches.get(packet.view);
     if (!watch || link !== this.active) return;
     watch.owed.push(link);
@@ -221,6 +227,16 @@ export class Feed {
       for (const link of watch.owed.splice(0)) send(link, { type: "ack", id });
     }
   }
+}
+
+/**
+ * A gateway keeps the sum since a clear only while someone watches it. So every gateway is asked
+ * for one cell of it, and none has to read the log when it takes over.
+ */
+function warm(link: Link, id: number, { histogram, sum }: View, wanted = true): void {
+  if (!link.greeted || !sum?.startsWith("since:")) return;
+  const view = wanted ? { histogram, sum, width: 1, height: 1 } : null;
+  send(link, { type: "view", id: id + SPARE_VIEW, view });
 }
 
 function send(link: Link | null, message: object): void {

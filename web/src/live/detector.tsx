@@ -1,6 +1,6 @@
 import { useLayoutEffect, useMemo, useRef, useState } from "preact/hooks";
 import type { Picture } from "../api/decode";
-import type { Bank, Point, Shape, View } from "../api/types";
+import type { Bank, Histogram, Point, Shape, State, View } from "../api/types";
 import { saveHistogram } from "../model/downloads";
 import { exact, measured } from "../model/format";
 import { namesIn } from "../model/history";
@@ -53,6 +53,11 @@ function partOf([first, ...others]: Pane[]): Partial<View> {
   if (!first || others.length > 0) return {};
   const [x, y, width, height] = first.part;
   return { bank: first.bank.name, x, y, width, height };
+}
+
+function whyBlank(state: State, image: Histogram | undefined): string | null {
+  if (!image) return "This instrument has no detector image.";
+  return state.live ? null : "Waiting for the first pulses.";
 }
 
 function addRegion(shape: Shape): void {
@@ -171,7 +176,7 @@ export function Detector({ session }: { session: Session }) {
     setTool("zoom");
   });
   const { canvas, blank } = useImage({ session, panes, size, picture, draft });
-  const absent = session.histograms.value && !image && "This instrument has no detector image.";
+  const absent = !picture && session.state.value && whyBlank(session.state.value, image);
   const problem = error ?? (blank ? NO_EXPOSURE : absent);
   const downloads = picture &&
     view && {

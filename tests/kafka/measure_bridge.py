@@ -1,0 +1,88 @@
+"""Plays a beam through the mock brokers and the bridge into examples/powder.toml, in real time.
+
+PYTHONPATH=tests/e2e /usr/bin/python3 tests/kafka/measure_bridge.py --rate 40 --style efu
+"""
+
+import argparse
+import struct
+import time
+
+import numpy as np
+import psutil
+from facility import Kafka, ev44, pl72, run_stop
+from harness import ROOT, Cluster, wait_for
+
+PERIOD_NS = 16_666_250
+BANKS, BANK_PIXELS = 8, 65536
+# A mock partition keeps only 5 MB, so the bridge's slack is spread over many.
+PARTITIONS = 64
+STAMP = struct.pack("<q", 0x1122334455667788)
+
+
+def one_pulse(events, style):
+    """Each of a pulse's messages, as the bytes before and after its time."""
+    random = np.random.default_rng(1)
+    size = 12_400 if style == "efu" else 100_000
+    for index, first in enumerate(range(0, events, size)):
+        count = min(size, events - first)
+        pixels = random.integers(0, BANK_PIXELS * (1 if style == "efu" else BANKS), count)
+        tofs = random.integers(0, PERIOD_NS, count)
+        if style == "efu":
+            pixels += index % BANKS * BANK_PIXELS
+        else:
+            tofs.sort()
+        yield ev44("detector", struct.unpack("<q", STAMP), [0], tofs, pixels).split(STAMP)
+
+
+def play(kafka, messages, pulses):
+    start_ns = time.time_ns()
+    kafka.send("runs", pl72("measured", start_ns))
+    kafka.send("runs", run_stop("measured", start_ns + pulses * PERIOD_NS - PERIOD_NS // 2))
+    for pulse in range(pulses):
+        time_ns = start_ns + pulse * PERIOD_NS
+        time.sleep(max(time_ns + PERIOD_NS - time.time_ns(), 0) / 1e9)
+        for index, parts in enumerate(messages):
+            partition = (pulse * len(messages) + index) % PARTITIONS
+            kafka.send("events", struct.pack("<q", time_ns).join(parts), partition)
+        if pulse % 6 == 0:
+            kafka.flush()
+    kafka.flush()
+    return (time.time_ns() - start_ns) / 1e9
+
+
+def measure(cluster, kafka, options):
+    events, pulses = int(options.rate * 1e6 / 60), options.seconds * 60
+    messages = list(one_pulse(events, options.style))
+    file = cluster.directory / "bridge.toml"
+    topics = '[topics]\ndetectors = ["events"]\nruns = ["runs"]'
+    file.write_text(f'brokers = "{kafka.brokers}"\n{topics}')
+    bridge, watch = cluster.spawn("bridge", "powder", file), cluster.watch()
+    wait_for(bridge.records, "the bridge")
+    process = psutil.Process(bridge.pid)
+    seconds = play(kafka, messages, pulses)
+    assert bridge.running(), bridge.errors()
+    cores, memory = sum(process.cpu_times()[:2]) / seconds, process.memory_info().rss
+    frames = [frame for frame in watch.records() if frame["complete"] and frame["close_ns"]]
+    delays = [(frame["received_ns"] - frame["close_ns"]) / 1e6 for frame in frames]
+    saved = cluster.audited_run(1)["exposure"]["events"]
+    print(f"sent {events * pulses:,} events at {events * pulses / seconds / 1e6:.1f} M/s")
+    print(f"saved {saved:,}; {len(bridge.records()) - 1} incidents")
+    print(f"bridge: {cores:.2f} cores, {memory >> 20} MiB")
+    print(f"window to frame: median {np.median(delays):.0f} ms, most {max(delays):.0f} ms")
+
+
+def main():
+    parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument("--rate", type=float, default=40, help="millions of events a second")
+    parser.add_argument("--seconds", type=int, default=20)
+    parser.add_argument("--style", choices=["efu", "isis"], default="efu")
+    options = parser.parse_args()
+    cluster = Cluster((ROOT / "examples" / "powder.toml").read_text())
+    try:
+        measure(cluster.start(), Kafka({"events": PARTITIONS, "runs": 1}), options)
+    finally:
+        cluster.close()
+
+
+if __name__ == "__main__":
+    main()
