@@ -32,7 +32,8 @@ include(cmake/kafka.cmake)
 
 file(GLOB_RECURSE core_sources CONFIGURE_DEPENDS src/*.cpp)
 file(GLOB_RECURSE cli_sources CONFIGURE_DEPENDS src/cli/*.cpp)
-list(REMOVE_ITEM core_sources ${cli_sources})
+set(bridge_source ${PROJECT_SOURCE_DIR}/src/kafka/bridge_main.cpp)
+list(REMOVE_ITEM core_sources ${cli_sources} ${bridge_source})
 
 add_library(halvard_core STATIC ${core_sources})
 target_include_directories(halvard_core PUBLIC src)
@@ -42,6 +43,10 @@ add_dependencies(halvard_core generated)
 add_executable(halvard ${cli_sources})
 target_link_libraries(halvard PRIVATE halvard_core)
 target_compile_definitions(halvard PRIVATE HALVARD_VERSION="${PROJECT_VERSION}")
+
+add_executable(halvard-bridge ${bridge_source})
+target_link_libraries(halvard-bridge PRIVATE halvard_core)
+add_dependencies(halvard halvard-bridge)
 
 if(NOT HALVARD_SANITIZE)
   include(cmake/install.cmake)

@@ -29,7 +29,7 @@ install(FILES packaging/halvard-config.cmake ${PROJECT_BINARY_DIR}/halvard-confi
         DESTINATION ${package_folder})
 
 # The program finds the page and the examples from its own place, so these paths are fixed.
-install(TARGETS halvard DESTINATION bin)
+install(TARGETS halvard halvard-bridge DESTINATION bin)
 if(HALVARD_PAGE)
   install(DIRECTORY ${PROJECT_BINARY_DIR}/web DESTINATION share/halvard)
 endif()

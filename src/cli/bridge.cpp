@@ -1,11 +1,10 @@
-#include "kafka/bridge.hpp"
+#include <unistd.h>
 
-#include <csignal>
-#include <future>
+#include <system_error>
 
+#include "base/error.hpp"
 #include "cli/cluster_option.hpp"
 #include "cli/command.hpp"
-#include "shell/process_setup.hpp"
 
 namespace halvard::cli {
 namespace {
@@ -16,34 +15,13 @@ struct Options {
   bool skip_lost = false;
 };
 
-std::atomic<bool> stop{false};  // NOLINT(*-avoid-non-const-global-variables)
-
-/// Runs `work` on a thread of its own. Its end, for whatever reason, ends the other's too.
-std::future<void> start(const std::function<void()>& work) {
-  return std::async(std::launch::async, [work] {
-    const std::shared_ptr<void> stopper(nullptr, [](void*) { stop = true; });
-    work();
-  });
-}
-
-int bridge(const cluster::Cluster& cluster, const Options& options) {
-  const Instrument& instrument = cluster.facility.instrument(options.instrument);
-  const kafka::Config config = kafka::load_config(options.file, instrument);
-  shell::start_logging("bridge");
-  shell::retain_freed_memory(shell::kUsualFreedMemory);
-  for (const int signal : {SIGINT, SIGTERM}) {
-    std::ignore = std::signal(signal, [](int) { stop = true; });
-  }
-  std::vector<std::future<void>> jobs;
-  if (!config.topics.empty()) {
-    jobs.push_back(
-        start([&] { kafka::run_bridge(cluster, instrument, config, options.skip_lost, stop); }));
-  }
-  if (!config.publish_topic.empty()) {
-    jobs.push_back(start([&] { kafka::run_publisher(cluster, instrument, config, stop); }));
-  }
-  for (std::future<void>& job : jobs) job.get();
-  return 0;
+/// Becomes the program of kafka/bridge_main.cpp, which lies beside this one.
+[[noreturn]] void bridge(const cluster::Cluster& cluster, const Options& options) {
+  const std::string program =
+      std::filesystem::read_symlink("/proc/self/exe").replace_filename("halvard-bridge");
+  execl(program.c_str(), program.c_str(), cluster.file.c_str(), options.instrument.c_str(),
+        options.file.c_str(), options.skip_lost ? "--skip-lost" : nullptr, nullptr);
+  throw Error("{} cannot be started: {}", program, std::generic_category().message(errno));
 }
 
 Action define(CLI::App& command) {
@@ -52,7 +30,7 @@ Action define(CLI::App& command) {
   command.add_option("FILE", options->file, "The brokers and topics, as TOML")->required();
   command.add_flag("--skip-lost", options->skip_lost,
                    "Go on although Kafka has deleted messages that were not saved");
-  return [options, load = cluster_option(command)] { return bridge(load(), *options); };
+  return [options, load = cluster_option(command)]() -> int { bridge(load(), *options); };
 }
 
 const Subcommand kBridge("bridge", "Take an instrument's data from Kafka, and publish frames to it",

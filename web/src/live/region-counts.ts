@@ -1,4 +1,4 @@
-import { useLayoutEffect, useMemo, useState } from "preact/hooks";
+import { useLayoutEffect, useMemo } from "preact/hooks";
 import type { Pulse, RegionHeader } from "../api/types";
 import { HISTORY_WINDOWS } from "../model/history";
 import type { Region } from "../model/route";
@@ -28,8 +28,7 @@ export type CountedRegion = Region & { counts: RegionCounts };
 /** Counts each region for as long as its shape is among `regions`. */
 export function useRegionCounts(session: Session, regions: Region[]): CountedRegion[] {
   const kept = useMemo(() => new Map<string, RegionCounts>(), [session]);
-  const [, setNews] = useState({});
-  const image = session.state.value?.histograms.find((histogram) => !histogram.axis)?.name;
+  const image = session.image.value;
   const keyOf = (region: Region) => JSON.stringify([region.index, region.shape]);
   const keys = regions.map(keyOf);
   for (const key of kept.keys()) if (!keys.includes(key)) kept.delete(key);
@@ -47,11 +46,11 @@ export function useRegionCounts(session: Session, regions: Region[]): CountedReg
         {
           onPacket: ({ header }) => {
             if ("windows" in header) counts.add(header);
-            setNews({});
+            session.redraw();
           },
           onError: (error) => {
             counts.error = error;
-            setNews({});
+            session.redraw();
           },
         },
       ),

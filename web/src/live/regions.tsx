@@ -80,7 +80,7 @@ function RegionChart(
 }
 
 function AgainstTime({ session, regions }: Props) {
-  const grouping = Grouping.byTime(session.slots, spanSeconds());
+  const grouping = Grouping.byTime(session.span(spanSeconds()), spanSeconds());
   const x = { range: grouping.range, time: true };
   return (
     <Panel title="Regions against time" downloads={downloadsOf({ session, regions })}>
@@ -93,7 +93,7 @@ function AgainstSensor({ session, regions }: Props) {
   const { sensors } = session.description;
   const sensor = sensors.find(({ name }) => name === route.value.against) ?? sensors[0];
   if (!sensor) return null;
-  const slots = session.slots.filter((slot) =>
+  const slots = session.slotsAtLeisure.filter((slot) =>
     regions.some(({ counts }) => counts.byWindow.has(slot.first)),
   );
   const grouping = Grouping.bySensor(slots, sensors.indexOf(sensor));

@@ -56,7 +56,7 @@ function SensorChips({ session, shown }: { session: Session; shown: string[] }) 
 export function Trends({ session }: { session: Session }) {
   const { name, sensors } = session.description;
   const shown = route.value.sensors ?? sensors.slice(0, 1).map((sensor) => sensor.name);
-  const grouping = Grouping.byTime(session.slots, spanSeconds());
+  const grouping = Grouping.byTime(session.span(spanSeconds()), spanSeconds());
   const strips = [
     { label: "Count rate (events/s)", colour: THEME.accent, measure: eventRate },
     ...sensors

@@ -9,6 +9,35 @@ import { route } from "./route";
 /** How many earlier frames a new page asks for. */
 const BACKLOG_FRAMES = 600;
 const DEFAULT_SUM = "last:10";
+const QUICK_REDRAW_MS = 50;
+const SLOW_REDRAW_MS = 1000;
+const QUICK_SPAN_SECONDS = 60;
+
+/** Draws its followers again when asked, but no more than once in a period. */
+class Beat {
+  private readonly count = signal(0);
+  private asked = false;
+  private lastAt = -Infinity;
+
+  constructor(private readonly periodMs: number) {}
+
+  follow(): number {
+    return this.count.value;
+  }
+
+  ask(): void {
+    if (this.asked) return;
+    this.asked = true;
+    const beat = () => {
+      this.asked = false;
+      this.lastAt = performance.now();
+      this.count.value++;
+    };
+    const wait = this.lastAt + this.periodMs - performance.now();
+    if (wait > 0) setTimeout(() => requestAnimationFrame(beat), wait);
+    else requestAnimationFrame(beat);
+  }
+}
 
 /** One instrument as this page sees it. */
 export class Session {
@@ -20,8 +49,8 @@ export class Session {
   readonly runFrame = signal<Frame | null>(null);
   readonly feed: Feed;
   private readonly history: History;
-  private readonly drawn = signal<{ slots: Slot[] }>({ slots: [] });
-  private redraw: number | null = null;
+  private readonly quick = new Beat(QUICK_REDRAW_MS);
+  private readonly slow = new Beat(SLOW_REDRAW_MS);
 
   /** What pictures add up. Unless the viewer chose, a run if that is what there is to see. */
   readonly sum = computed(() => {
@@ -29,6 +58,9 @@ export class Session {
     const ran = state !== null && (state.run !== null || (!state.live && state.last_run !== null));
     return route.value.sum ?? (ran ? "run" : DEFAULT_SUM);
   });
+
+  /** The name of the detector image that is being counted now. */
+  readonly image = computed(() => this.state.value?.histograms.find(({ axis }) => !axis)?.name);
 
   private readonly pastRun = signal<Run | null>(null);
   /** The histograms that the sum has: a past run keeps its own. Null until they are known. */
@@ -63,7 +95,25 @@ export class Session {
 
   /** The recent windows. A component that reads them is drawn again when they change. */
   get slots(): Slot[] {
-    return this.drawn.value.slots;
+    this.quick.follow();
+    return this.history.slots;
+  }
+
+  /** The same, for plots that go through many of them and are drawn less often. */
+  get slotsAtLeisure(): Slot[] {
+    this.slow.follow();
+    return this.history.slots;
+  }
+
+  /** What a plot of the last `seconds` needs, as often as it would visibly move. */
+  span(seconds: number): Slot[] {
+    // Windows that a command cut short take places too.
+    return seconds > QUICK_SPAN_SECONDS ? this.slotsAtLeisure : this.recent(2 * seconds);
+  }
+
+  redraw(): void {
+    this.quick.ask();
+    this.slow.ask();
   }
 
   /** The windows of about the last `seconds`. */
@@ -106,10 +156,7 @@ export class Session {
     if (frame.run !== null && frame.seq > (this.runFrame.peek()?.seq ?? 0)) {
       this.runFrame.value = frame;
     }
-    this.redraw ??= requestAnimationFrame(() => {
-      this.redraw = null;
-      this.drawn.value = { slots: this.history.slots };
-    });
+    this.redraw();
   }
 
   private async fetchRun(sum: string): Promise<void> {
