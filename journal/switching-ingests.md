@@ -1,0 +1,52 @@
+# When a source leaves its ingest
+
+## The problem
+
+A paused ingest looks like silence, and must be left within about 60 ms. A slow disk or a starved
+machine looks much the same, and there a switch only adds work: two etcd swaps, a fence, and a resend
+of all that was in flight.
+
+## What stayed from the first version
+
+- **Pings only while waiting.** A source pings after 25 ms without an acknowledgement. A healthy or
+  idle source sends none.
+- **Credit, not a full socket.** Ingest always reads, and the source limits what is in flight. Had
+  ingest pushed back by not reading, a full disk would look like a pause.
+- **A challenge before each takeover.** An ingest that wakes finds old requests in its sockets. It
+  answers each with its own clock, and acts only on a prompt echo. That costs one round trip.
+
+## The storm
+
+The first version (`bbc0ef0`) doubled a limit at each timeout, halved it every 1.5 s, and sent up to
+32 MB at once to each new ingest. It passed every simulated test, because the simulated network has no
+bandwidth. On a real machine with a load average of 87 on 32 cores, the reference instrument at
+40 M events/s with an ingest fault every 3 s switched 137 times in 16 s, and acknowledgements ran 7 s
+late. A trace showed the loop: eight sources each resent 32 MB, which stood in front of the others'
+pings and takeovers on the same links, so those timed out and switched in turn.
+
+Three changes went in together:
+
+1. Each switch on a timeout multiplies all limits by 4, until 3 s pass without one.
+2. An ingest's answer says when it last committed anything for anyone. If it is only busy, it gets ten
+   times as long.
+3. What may be in flight starts at 4 MB on each new ingest, and grows with acknowledgements.
+
+Eight banks at 60 M events/s for 6 s, with 8 workers, the cluster and the generator all pinned to two
+cores of a busy machine (load average 104 to 131), and no faults. Runs alternated.
+
+| | switches | seconds until all was acknowledged | largest ingest, MB |
+| --- | --- | --- | --- |
+| first version | 100, 84, 102 | 14.7, 12.1, 13.7 | 117, 122, 121 |
+| damped | 23, 25, 29 | 10.9, 13.2, 12.9 | 76, 92, 65 |
+
+Switches fell by three quarters. The gain in time is within the noise. Every run was exact. About two
+switches a source remain, since the first timeout of an overload cannot be told from a pause.
+
+The price: a second ingest fault within 3 s of the first is noticed in 200 ms, not 50.
+
+## Going home
+
+After a fault an ingest's sources all move to the next one, so a series of faults herds them together.
+On one machine that is harmless. Where ingests exist for their network cards it is not, so a source
+returns after 30 s if its own ingest answers. Without etcd that try stalls it for about 0.4 s, so the
+interval doubles each time one fails.
