@@ -21,6 +21,12 @@ bool Chain::newer_than(const Chain& other) const {
   return std::tie(claimed, version) > std::tie(other.claimed, other.version);
 }
 
+bool Chain::lists(const Address& node) const {
+  return std::ranges::any_of(quorums, [&](const Quorum& quorum) {
+    return std::ranges::count(quorum, node, &Member::address) != 0;
+  });
+}
+
 const Segment* Chain::segment_at(Offset offset) const {
   const auto after = std::ranges::upper_bound(segments, offset, {}, &Segment::begin);
   return after == segments.begin() ? nullptr : &*std::prev(after);

@@ -68,6 +68,8 @@ struct Chain {
   bool newer_than(const Chain& other) const;
   Epoch open_epoch() const { return segments.empty() ? Epoch{} : segments.back().epoch; }
   bool recovering() const { return claimed > open_epoch(); }
+  /// Whether some boot of that node is in a quorum.
+  bool lists(const Address& node) const;
   /// Null if that part of the chain has been dropped.
   const Segment* segment_at(Offset offset) const;
   /// `Offset::max()` for the open segment.

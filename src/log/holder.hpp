@@ -26,6 +26,10 @@ class Holder final : public Library {
   /// `on_advance` is told of each stream whose chain, commit point or release point has changed.
   Holder(Env& env, store::Store& store, std::function<void(const View&)> on_advance);
 
+  ~Holder() override { save(); }
+  Holder(const Holder&) = delete;
+  Holder& operator=(const Holder&) = delete;
+
   store::Store& store() override { return store_; }
   const Replica& replica(const std::string& stream) override { return open(stream).replica; }
   Pong status() const override;

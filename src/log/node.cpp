@@ -6,6 +6,7 @@
 #include <map>
 
 #include "base/planted.hpp"
+#include "log/orphans.hpp"
 #include "log/repair.hpp"
 #include "log/slicing.hpp"
 #include "runtime/lobby.hpp"
@@ -22,6 +23,7 @@ class Node final : public Role {
         holder_(env, store, [this](const View& view) { on_advance(view); }),
         peers_(env, std::move(roster)),
         repair_(peers_, holder_),
+        orphans_(peers_, holder_),
         lobby_(env, [this](std::unique_ptr<Link> link, const Message& first) {
           admit(std::move(link), first);
         }) {}
@@ -87,6 +89,9 @@ class Node final : public Role {
         {"log_segments", static_cast<double>(chain.segments.size())},
         {"log_members", static_cast<double>(members)},
         {"log_missing_entries", static_cast<double>(repair_.missing_entries(chain.stream))}};
+    if (std::string trouble = orphans_.trouble(chain.stream); !trouble.empty()) {
+      report.problems.push_back(std::move(trouble));
+    }
     if (replica.member && members < kCopies) {
       report.problems.emplace_back("It is written to two log nodes, until a third answers.");
     }
@@ -148,6 +153,7 @@ class Node final : public Role {
     const View& view = holder_.replica(news.view.chain.stream).view;
     if (view.chain.owner == news.id) {
       watchers_[view.chain.stream] = {number, news.id};
+      orphans_.heard_from_owner(view.chain.stream);
     } else if (!planted(Bug::kMissingFence)) {
       reply(number, Described{news.id, view});
     }
@@ -170,6 +176,7 @@ class Node final : public Role {
   Holder holder_;
   Peers peers_;
   Repair repair_;
+  Orphans orphans_;
   Lobby lobby_;
   uint64_t links_admitted_ = 0;
   std::map<uint64_t, Session> sessions_;

@@ -10,10 +10,7 @@ constexpr size_t kMaxOrders = 32;
 }  // namespace
 
 bool give_up_node(Chain& chain, Order order) {
-  const bool member = std::ranges::any_of(chain.quorums, [&](const Quorum& quorum) {
-    return std::ranges::count(quorum, order.node, &Member::address) != 0;
-  });
-  if (!member || !chain.recovering()) return false;
+  if (!chain.lists(order.node) || !chain.recovering()) return false;
   order.epoch = chain.open_epoch();
   std::erase_if(chain.orders, [&](const Order& other) {
     return other.epoch == order.epoch && other.node == order.node;

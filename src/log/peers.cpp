@@ -36,7 +36,7 @@ Peers::Peers(Env& env, Roster roster) : env_(env), roster_(std::move(roster)) {
   for (const Address& log : roster_.logs) peers_.emplace_back(log, peers_.size(), false);
   for (const Address& other : roster_.archivers) peers_.emplace_back(other, peers_.size(), true);
   for (Peer& peer : peers_) {
-    if (!peer.archiver() && peer.address() != env_.address()) dial(peer);
+    if (!peer.archiver()) dial(peer);
   }
   tick_ = env_.after(kTick, [this] { tick(); });
 }

@@ -100,7 +100,9 @@ void Repair::start_job() {
       if (replica.unsynced.contains({segment.epoch, hole.begin})) continue;
 
       job_ = Job{.segment = {name, segment.epoch}, .range = hole};
-      for (Peer& peer : peers().all()) job_->sources.push_back(&peer);
+      for (Peer& peer : peers().all()) {
+        if (peer.address() != env().address()) job_->sources.push_back(&peer);
+      }
       const uint64_t seed = env().random();
       std::ranges::sort(job_->sources, {}, [&](const Peer* peer) {
         return std::tuple(!peer->archiver(), peer->alive(),
@@ -216,8 +218,7 @@ bool Repair::replace_lost_nodes(Chain& chain) {
     // A node that is itself cut off from the others must not judge them.
     if (std::ranges::count_if(segment.nodes, lost) > 1 && peers().find(*gone) != nullptr) continue;
     for (const Address& spare : preferred_nodes(peers().roster(), chain.stream)) {
-      const bool fit = spare == env().address() || peers().find(spare)->alive();
-      if (!fit || std::ranges::count(segment.nodes, spare) != 0) continue;
+      if (!peers().find(spare)->alive() || std::ranges::count(segment.nodes, spare) != 0) continue;
       *gone = spare;
       std::ranges::sort(segment.nodes);
       changed = true;

@@ -13,6 +13,7 @@ namespace halvard::log {
 namespace {
 
 constexpr Duration kTick = 100ms;
+constexpr uint64_t kTicksPerSignOfLife = 5;
 
 /// A writer's life: a takeover, the swap that seals the old segment and opens its own, and then
 /// appends, until it is fenced.
@@ -99,6 +100,11 @@ class ChainWriter final : public Writer, Peers::Listener {
     tick_ = env().after(kTick, [this] { tick(); });
     ++ticks_;
     if (replicator_) replicator_->tick();
+    // The log nodes take over a stream that is unfinished and whose owner is silent.
+    const bool unfinished = !replicator_ || replicator_->uncommitted_bytes() > 0;
+    if (unfinished && ticks_ % kTicksPerSignOfLife == 0 && chain().owner == id()) {
+      peers().broadcast(Learn{editor_.view(), id()});
+    }
     if (!takeover_) review();
   }
 

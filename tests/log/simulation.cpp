@@ -268,23 +268,44 @@ class Simulation {
     });
   }
 
-  /// What a supervisor and an operator would do, and no more.
-  void look_after_writers() {
-    if (!any_writer(&WritingActor::writing)) take_over();
-    const std::string plea = fmt::format("{} acknowledged", logs_.address(weak_node_));
-    for (const Address& writer : writers_) {
-      const std::string trouble = world_.find<WritingActor>(writer)->trouble();
-      if (trouble.find(plea) == std::string::npos || (operator_ && operator_->busy())) continue;
-
-      give_up();
+  /// The operator gives up the weak node only when told that it has lost what it acknowledged.
+  void obey_pleas() {
+    std::string troubles;
+    for (const Address& writer : writers_) troubles += world_.find<WritingActor>(writer)->trouble();
+    for (size_t node = 0; node < logs_.size(); ++node) {
+      for (const Report& stream : logs_.report(node).parts) {
+        troubles += fmt::to_string(fmt::join(stream.problems, ""));
+      }
     }
+    const bool asked =
+        troubles.find(logs_.address(weak_node_) + " acknowledged") != std::string::npos;
+    if (asked && !(operator_ && operator_->busy())) give_up();
+  }
+
+  bool all_read() {
+    return std::ranges::all_of(readers_, [&](const Address& reader) {
+      return world_.find<ReadingActor>(reader)->caught_up();
+    });
   }
 
   void recover() {
     note("calm");
     world_.heal();
     for (size_t node = 0; node < logs_.size(); ++node) mend_disk(node);
-    const auto nudge = [this] { look_after_writers(); };
+    if (world_.below(2) == 0) {
+      note("abandoned");
+      for (const Address& writer : writers_) {
+        world_.kill(writer);
+        world_.restart(writer);
+      }
+      await(
+          "an abandoned stream hides entries", 2 * kRecoveryLimit, [&] { return all_read(); },
+          [this] { obey_pleas(); });
+    }
+    const auto nudge = [this] {
+      if (!any_writer(&WritingActor::writing)) take_over();
+      obey_pleas();
+    };
     const Offset goal = subject_.history.end() + 3;
     await(
         "nothing commits", kRecoveryLimit, [&] { return subject_.history.end() >= goal; }, nudge);
@@ -294,13 +315,7 @@ class Simulation {
         nudge);
     world_.find<ReadingActor>(readers_.front())->start(true);
     await(
-        "a reader is stuck", kRecoveryLimit,
-        [&] {
-          return std::ranges::all_of(readers_, [&](const Address& reader) {
-            return world_.find<ReadingActor>(reader)->caught_up();
-          });
-        },
-        nudge);
+        "a reader is stuck", kRecoveryLimit, [&] { return all_read(); }, nudge);
     await(
         "an entry lacks three copies", kRepairLimit, [&] { return repaired(); }, nudge);
     if (logs_.roster().archivers.empty()) return;

@@ -36,7 +36,7 @@ TEST_F(LogSimulation, KeepsItsPromisesThroughEveryKindOfFault) {
   for (const char* kind :
        {"kill", "pause", "long pause", "slow process", "cut", "reset links", "power loss",
         "etcd down", "etcd stale", "empty disk", "old disk", "damaged entry", "failed sync",
-        "full disk", "slow disk", "operator's order", "takeovers"}) {
+        "full disk", "slow disk", "abandoned", "operator's order", "takeovers"}) {
     EXPECT_GE(totals[kind], 20) << kind;
   }
 }

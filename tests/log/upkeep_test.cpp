@@ -115,6 +115,46 @@ TEST_F(UpkeepTest, AChainThatEtcdHasForgottenComesBackFromTheLogNodes) {
   EXPECT_EQ(chain().claimed, Epoch{3});
 }
 
+TEST_F(UpkeepTest, CommittedEntriesAppearThoughNoWriterEverReturns) {
+  write(open_writer("a"), 5);
+  for (const char* process : {"a", "log-0", "log-1", "log-2"}) world.kill(process, true);
+  for (const Address& node : logs.roster().logs) world.restart(node);
+  TestReader& reader = start_reader("r");
+  world.run_for(1s);
+  ASSERT_LT(reader.deliveries.size(), 5) << "the commit point should have been lost";
+  time_until([&] { return reader.deliveries.size() == 5; }, 2s);
+  world.run_for(20s);
+  EXPECT_EQ(chain().claimed, Epoch{2});
+}
+
+TEST_F(UpkeepTest, HalfATakeoverIsFinished) {
+  open_writer("a");
+  ChainEditor editor(client, kStream);
+  editor.edit(
+      [](Chain& chain) {
+        ++chain.claimed;
+        ++chain.owner;
+        return true;
+      },
+      [](bool /*changed*/) {});
+  time_until([&] { return !editor.busy(); });
+  ASSERT_TRUE(chain().recovering());
+  world.run_for(5s);
+  EXPECT_FALSE(chain().recovering());
+}
+
+TEST_F(UpkeepTest, AWriterThatIsIdleOrWaitsForASecondNodeIsLeftAlone) {
+  TestWriter& writer = open_writer("a");
+  write(writer, 1);
+  world.run_for(10s);
+  logs.disk(0).space = logs.disk(1).space = store::Space::kFull;
+  writer.append("1");
+  world.run_for(10s);
+  logs.disk(0).space = store::Space::kPlenty;
+  time_until([&] { return writer.committed == Offset{2}; });
+  EXPECT_FALSE(writer.fenced);
+}
+
 class ArchivedLogTest : public UpkeepTest {
  protected:
   ArchivedLogTest() : UpkeepTest(3, {"archiver-0"}) {
@@ -176,6 +216,20 @@ TEST_F(SixNodeTest, ANodeThatIsLostForGoodIsReplacedInOldSegmentsToo) {
   EXPECT_LT(write(writer, 1500), 10ms);
   time_until([&] { return nodes_with(1510, lost) == 3; }, 40s);
   EXPECT_EQ(reader.heads(), names(0, 1510));
+}
+
+TEST_F(SixNodeTest, ANodeThatWasCutOffDisplacesNoLiveWriter) {
+  TestWriter& writer = open_writer("a");
+  for (size_t turn = 0; turn < 12; ++turn) {
+    const Address& node = logs.address(turn % logs.size());
+    writer.append(std::to_string(writer.next.value));
+    world.run_for(600us);
+    world.cut(turn < 6 ? "*" : "a", node);
+    write(writer, 1000 + 200 * turn);
+    world.heal();
+    world.run_for(4s);
+    ASSERT_FALSE(writer.fenced);
+  }
 }
 
 TEST(Placement, BusyStreamsAreDealtEvenly) {
