@@ -18,7 +18,10 @@ constexpr Duration kShunFor = 3s;
 /// doubles with each node that is asked in vain.
 constexpr Duration kLeastPatience = 25ms;
 constexpr Duration kMostPatience = 1s;
-constexpr int kMostStrikes = 5;
+/// Turning away cancels a read, so an overloaded log must be given long enough to finish one.
+constexpr Duration kLongestWait = 8s;
+constexpr int kMostStrikes = 9;
+constexpr int kMostStrikesWithNoNode = 5;
 /// What an announced batch is allowed on top: the pace of a busy gigabit network.
 constexpr Duration kTimePerMegabyte = 20ms;
 
@@ -113,7 +116,7 @@ class SwitchingReader final : public Reader, Peers::Listener {
     if (notice.coming_bytes != 0 && &source == serving_) {
       const auto megabytes =
           static_cast<int64_t>(std::min(notice.coming_bytes, kMaxMessageBytes) >> 20);
-      start_deadline(patience_.value() + megabytes * kTimePerMegabyte);
+      start_deadline(megabytes * kTimePerMegabyte);
     }
   }
 
@@ -177,17 +180,19 @@ class SwitchingReader final : public Reader, Peers::Listener {
     }
     if (serving_ == nullptr) choose();
     if (deadline_.waiting() || (!behind() && serving_ != nullptr)) return;
-    start_deadline(std::min(patience_.value() * (1 << strikes_), kMostPatience));
+    start_deadline({});
   }
 
-  void start_deadline(Duration limit) {
+  void start_deadline(Duration extra) {
+    const Duration limit = std::min((patience_.value() + extra) * (1 << strikes_),
+                                    serving_ != nullptr ? kLongestWait + extra : kMostPatience);
     awaited_ = committed_;
     waiting_since_ = env().now();
     deadline_ = env().after(limit, [this] { on_deadline(); });
   }
 
   void on_deadline() {
-    strikes_ = std::min(strikes_ + 1, kMostStrikes);
+    if (strikes_ < (serving_ != nullptr ? kMostStrikes : kMostStrikesWithNoNode)) ++strikes_;
     if (serving_ == nullptr) {
       for (Source& source : sources_) source.tried = false;
     } else if (behind()) {

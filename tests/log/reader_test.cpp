@@ -186,6 +186,14 @@ TEST_F(ReaderTest, WaitsLongerForABatchThatIsAnnouncedAsHuge) {
   EXPECT_EQ(batches, 1);
 }
 
+TEST_F(ReaderTest, CatchesUpWhenEveryDiskTakesSecondsToRead) {
+  write(open_writer("a"), 200, 100'000);
+  world.run_for(10ms);
+  for (size_t node = 0; node < 3; ++node) logs.disk(node).slowness = 5s;
+  TestReader& reader = start_reader("r");
+  time_until([&] { return reader.deliveries.size() == 200; }, 40s);
+}
+
 TEST_F(ReaderTest, NeedsNoEtcd) {
   write(open_writer("a"), 5);
   world.set_etcd_up(false);
