@@ -1,6 +1,7 @@
 #include "gateway/desk.hpp"
 
 #include "gateway/describe.hpp"
+#include "gateway/orders.hpp"
 
 namespace halvard::gateway {
 namespace {
@@ -76,6 +77,37 @@ class Poll {
   std::vector<Bytes> frames_;
   Pending deadline_;
 };
+
+/// A command on its way from a request's body.
+struct Order {
+  std::string body;
+  shell::Principal giver;
+  Command command;
+  std::optional<Response> refused;
+
+  void read(const Instrument& instrument) {
+    try {
+      command = parse_command(instrument, parse_json(body));
+      command.by = giver.name;
+      if (command.kind == Command::Kind::kCloseSource &&
+          !giver.may(Right::kAdminister, instrument.name)) {
+        throw Refusal(Status::kForbidden, "closing a source needs the right to administer {}",
+                      instrument.name);
+      }
+    } catch (const Refusal& refusal) {
+      refused = error_response(refusal.status(), refusal.what());
+    }
+  }
+};
+
+Response response_to(const CommandReply& reply) {
+  if (!reply.error.empty()) {
+    return error_response(reply.in_doubt ? Status::kUnavailable : Status::kConflict, reply.error);
+  }
+  return json_response({{"at", reply.at.value},
+                        {"run", run_or_null(reply.run)},
+                        {"histogram", reply.histogram != 0 ? Json(reply.histogram) : Json()}});
+}
 
 }  // namespace
 
@@ -162,22 +194,24 @@ Work Desk::runs(std::optional<RunId> run, Respond respond) {
   });
 }
 
-Work Desk::command(Command command, Respond respond) {
+Work Desk::command(const std::string& body, const shell::Principal& giver, Respond respond) {
   Allowance& rate =
-      command_rates_.try_emplace(command.by, kCommandsPerSecond, kCommandBurst).first->second;
+      command_rates_.try_emplace(giver.name, kCommandsPerSecond, kCommandBurst).first->second;
   if (!rate.take(env_.now())) {
     throw Refusal(Status::kTooManyRequests, "over {} commands a second", kCommandsPerSecond);
   }
-  const auto done = [respond = std::move(respond)](const CommandReply& reply) {
-    if (!reply.error.empty()) {
-      return respond(
-          error_response(reply.in_doubt ? Status::kUnavailable : Status::kConflict, reply.error));
-    }
-    respond(json_response({{"at", reply.at.value},
-                           {"run", run_or_null(reply.run)},
-                           {"histogram", reply.histogram != 0 ? Json(reply.histogram) : Json()}}));
+  // A large mask takes tens of milliseconds to read, which no frame should wait for.
+  const auto order = std::make_shared<Order>(Order{.body = body, .giver = giver});
+  const auto step = std::make_shared<Pending>();
+  auto read = [order, wanted = std::weak_ptr(step), instrument = instrument_] {
+    if (!wanted.expired()) order->read(*instrument);
   };
-  return std::make_shared<Pending>(commands_->send(std::move(command), done));
+  *step = env_.offload(std::move(read), [this, order, &next = *step, respond = std::move(respond)] {
+    if (order->refused) return respond(*order->refused);
+    next = commands_->send(order->command,
+                           [respond](const CommandReply& reply) { respond(response_to(reply)); });
+  });
+  return step;
 }
 
 }  // namespace halvard::gateway

@@ -7,6 +7,7 @@
 #include "gateway/limits.hpp"
 #include "gateway/stage.hpp"
 #include "ingest/commands.hpp"
+#include "shell/access.hpp"
 
 namespace halvard::gateway {
 
@@ -15,13 +16,17 @@ namespace halvard::gateway {
 class Desk {
  public:
   Desk(Env& env, Stage& stage, std::vector<Address> ingests)
-      : env_(env), stage_(stage), commands_(make_command_client(env, std::move(ingests))) {}
+      : env_(env),
+        stage_(stage),
+        instrument_(std::make_shared<const Instrument>(stage.instrument())),
+        commands_(make_command_client(env, std::move(ingests))) {}
 
   Work frames(const Request& request, const Respond& respond);
   Work picture(const std::string& histogram, const Request& request, Respond respond);
   /// One run, or all.
   Work runs(std::optional<RunId> run, Respond respond);
-  Work command(Command command, Respond respond);
+  /// The caller has checked that `giver` may steer.
+  Work command(const std::string& body, const shell::Principal& giver, Respond respond);
 
  private:
   /// The downloads that are being made or sent.
@@ -34,6 +39,8 @@ class Desk {
 
   Env& env_;
   Stage& stage_;
+  /// For work in the background, which may outlive the desk.
+  std::shared_ptr<const Instrument> instrument_;
   std::unique_ptr<CommandClient> commands_;
   std::map<std::string, Allowance> command_rates_;
   Load load_;

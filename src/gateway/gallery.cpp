@@ -4,6 +4,21 @@
 
 namespace halvard::gateway {
 
+Answer Gallery::admit(Answer answer) {
+  ++painted_;
+  if (*picture_bytes_ + answer.body.size() > kMaxPictureBytes) {
+    answer.status = Status::kUnavailable;
+    answer.body = Bytes::copy_of(std::string_view("this gateway holds as many pictures as it may"));
+    return answer;
+  }
+  *picture_bytes_ += answer.body.size();
+  const auto release = [held = picture_bytes_, body = answer.body](const void* /*data*/) {
+    *held -= body.size();
+  };
+  answer.body = Bytes(std::shared_ptr<const void>(answer.body.data(), release), answer.body.span());
+  return answer;
+}
+
 Gallery::Seat::Seat(Gallery& gallery, View view, uint64_t floor, std::function<void()> on_more)
     : gallery_(gallery), floor_(floor), on_more_(std::move(on_more)) {
   std::string key = view.key();
@@ -29,8 +44,8 @@ const Answer* Gallery::Seat::peek(uint64_t newest) {
   shared.asking = gallery_.ask_(
       {.view = shared.view, .seq = newest, .known_version = recent ? shown_version_ : 0},
       [&gallery = gallery_, &shared](Answer answer) {
-        ++gallery.painted_;
-        shared.latest = std::move(answer);
+        shared.latest.reset();
+        shared.latest = gallery.admit(std::move(answer));
         shared.asking.reset();
         for (Seat* seat : shared.seats) seat->on_more_();
       });

@@ -31,7 +31,11 @@ class Gallery {
     std::set<Seat*> seats;
   };
 
+  /// Counts the picture's memory for as long as any viewer holds it, or refuses it.
+  Answer admit(Answer answer);
+
   Ask ask_;
+  std::shared_ptr<size_t> picture_bytes_ = std::make_shared<size_t>();
   std::map<std::string, Shared> views_;
   uint64_t painted_ = 0;
 };

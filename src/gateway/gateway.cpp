@@ -3,7 +3,6 @@
 #include <array>
 
 #include "gateway/describe.hpp"
-#include "gateway/orders.hpp"
 #include "gateway/page.hpp"
 #include "gateway/server.hpp"
 #include "gateway/station.hpp"
@@ -55,6 +54,8 @@ class Gateway final : public Role, Site {
     throw Refusal(Status::kUnauthorised, "{}",
                   token.empty() ? "a token is needed" : "the token is wrong or has been revoked");
   }
+
+  bool is_valid(const std::string& token) override { return access_.check(token).has_value(); }
 
   void require(Right right, const std::string& token, const Instrument& instrument) override {
     const shell::Principal principal = identify(token);
@@ -163,10 +164,7 @@ class Gateway final : public Role, Site {
     if (request.method != "POST") throw Refusal(Status::kWrongMethod, "a command needs POST");
     const Instrument& instrument = station.stage().instrument();
     require(Right::kSteer, request.token, instrument);
-    Command command = parse_command(instrument, parse_json(request.body));
-    require(right_for(command), request.token, instrument);
-    command.by = identify(request.token).name;
-    return station.desk().command(std::move(command), std::move(respond));
+    return station.desk().command(request.body, identify(request.token), std::move(respond));
   }
 
   Work metrics(const Request& request, Respond respond) {

@@ -18,6 +18,12 @@ using boost::system::error_code;
 
 constexpr size_t kReadBytes = 16 << 10;
 
+std::string token_of(const HttpRequest& message) {
+  const std::string authorization(message[http::field::authorization]);
+  const bool bearer = boost::istarts_with(authorization, "Bearer ");
+  return bearer ? authorization.substr(authorization.find(' ') + 1) : authorization;
+}
+
 // NOLINTBEGIN(misc-no-recursion): a handler that starts the next operation does not recurse.
 class HttpSession final : public Session {
  public:
@@ -48,10 +54,23 @@ class HttpSession final : public Session {
     parser_.emplace();
     parser_->header_limit(kMaxHeadBytes);
     parser_->body_limit(kMaxBodyBytes);
-    http::async_read(*stream_, buffer_, *parser_,
-                     [this, self = shared_from_this()](error_code error, size_t /*bytes*/) {
-                       if (!closed()) error ? refuse(error) : serve();
-                     });
+    http::async_read_header(*stream_, buffer_, *parser_, parsed([this] { read_body(); }));
+  }
+
+  std::function<void(error_code, size_t)> parsed(std::function<void()> next) {
+    return [this, self = shared_from_this(), next = std::move(next)](error_code error,
+                                                                     size_t /*bytes*/) {
+      if (!closed()) error ? refuse(error) : next();
+    };
+  }
+
+  void read_body() {
+    if (parser_->is_done()) return serve();
+    const bool large = parser_->content_length().value_or(kMaxBodyBytes) > kMaxAnonymousBodyBytes;
+    if (large && !hall().site.is_valid(token_of(parser_->get()))) {
+      return send(error_response(Status::kUnauthorised, "a body this large needs a valid token"));
+    }
+    http::async_read(*stream_, buffer_, *parser_, parsed([this] { serve(); }));
   }
 
   void refuse(error_code error) {
@@ -71,11 +90,13 @@ class HttpSession final : public Session {
 
   void serve() {
     ++hall().traffic.requests;
-    try {
-      dispatch(parser_->get());
-    } catch (const Refusal& refusal) {
-      send(error_response(refusal.status(), refusal.what()));
-    }
+    metered([this] {
+      try {
+        dispatch(parser_->get());
+      } catch (const Refusal& refusal) {
+        send(error_response(refusal.status(), refusal.what()));
+      }
+    });
   }
 
   void dispatch(HttpRequest& message) {
@@ -89,9 +110,7 @@ class HttpSession final : public Session {
     Request request{.method = std::string(message.method_string()),
                     .body = std::move(message.body())};
     parse_target(std::string(message.target()), request);
-    const std::string authorization(message[http::field::authorization]);
-    const bool bearer = boost::istarts_with(authorization, "Bearer ");
-    request.token = bearer ? authorization.substr(authorization.find(' ') + 1) : authorization;
+    request.token = token_of(message);
 
     if (message.method() == http::verb::options) {
       return send({.status = Status::kNoContent,
@@ -171,7 +190,7 @@ class HttpSession final : public Session {
   void finish() {
     abandon_work();
     response_ = {};
-    if (keep_alive_) return read();
+    if (keep_alive_) return after_rest([this] { read(); });
     // Closing with bytes unread would reset the connection, and the caller might lose the answer.
     error_code ignored;
     stream_->next_layer().shutdown(client::Stream::Socket::shutdown_send, ignored);

@@ -12,6 +12,7 @@ namespace halvard::gateway {
 inline constexpr size_t kMaxConnections = 4096;
 inline constexpr size_t kMaxHeadBytes = 8 << 10;
 inline constexpr size_t kMaxBodyBytes = 1 << 20;
+inline constexpr size_t kMaxAnonymousBodyBytes = 8 << 10;
 inline constexpr size_t kMaxSocketMessageBytes = 64 << 10;
 inline constexpr Duration kRequestTime = 10s;
 inline constexpr Duration kSubscribeTime = 5s;
@@ -26,6 +27,7 @@ inline constexpr size_t kMaxCorners = 256;
 inline constexpr size_t kMaxShapes = 256;
 inline constexpr size_t kMaxCells = 1 << 22;
 inline constexpr size_t kMaxSumBytes = size_t{2} << 30;
+inline constexpr size_t kMaxPictureBytes = size_t{1} << 30;
 inline constexpr size_t kMaxDownloads = 256;
 inline constexpr size_t kMaxDownloadBytes = size_t{1} << 30;
 inline constexpr size_t kMaxReplays = 4;
@@ -51,6 +53,26 @@ class Allowance {
   double burst_;
   double used_ = 0;
   Instant last_;
+};
+
+/// Keeps costly requests to a third of the serving thread's time, however many connections they
+/// come on. Cheap ones never wait, so the others hardly notice.
+class Pacer {
+ public:
+  /// How long a connection whose last request took from `began` to `now` must wait before its next.
+  Duration charge(Instant began, Instant now) {
+    if (now - began < kCheap) return {};
+    // A request that seems dearer was interrupted.
+    next_turn_ = std::max(next_turn_, now - kBurst) + 3 * std::min(now - began, kDearest);
+    return std::max(Duration(), next_turn_ - now);
+  }
+
+ private:
+  static constexpr Duration kCheap = 250us;
+  static constexpr Duration kDearest = 10ms;
+  static constexpr Duration kBurst = 30ms;
+
+  Instant next_turn_;
 };
 
 }  // namespace halvard::gateway

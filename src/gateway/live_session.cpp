@@ -39,17 +39,20 @@ class LiveSession final : public Session {
 
   void read() {
     inbox_.clear();
-    socket_.async_read(inbox_, then([this] {
-                         const auto data = inbox_.cdata();
-                         if (!ending_)
-                           receive({static_cast<const char*>(data.data()), data.size()});
-                         read();
-                       }));
+    socket_.async_read(inbox_, then([this] { on_read(); }));
+  }
+
+  void on_read() {
+    const auto data = inbox_.cdata();
+    if (!ending_) metered([&] { receive({static_cast<const char*>(data.data()), data.size()}); });
+    after_rest([this] { read(); });
   }
 
   void receive(std::string_view text) {
     try {
-      if (!messages_.take(hall().env.now())) {
+      if (free_messages_ > 0) {
+        --free_messages_;
+      } else if (!messages_.take(hall().env.now())) {
         throw Refusal(Status::kTooManyRequests, "over {} messages a second", kRequestsPerSecond);
       }
       const Json message = parse_json(text);
@@ -103,6 +106,7 @@ class LiveSession final : public Session {
     const std::array buffers{asio::const_buffer(view ? &*view : nullptr, view ? sizeof *view : 0),
                              asio::const_buffer(sending_->body.data(), sending_->body.size())};
     hall().traffic.sent_bytes += asio::buffer_size(buffers);
+    if (view) ++free_messages_;
     socket_.binary(view.has_value());
     socket_.async_write(buffers, then([this] { on_sent(); }));
   }
@@ -118,6 +122,8 @@ class LiveSession final : public Session {
   Stage& stage_;
   boost::beast::flat_buffer inbox_;
   Allowance messages_{kRequestsPerSecond, kRequestsPerSecond};
+  /// One for each picture's acknowledgement.
+  size_t free_messages_ = 0;
   std::optional<Viewer> viewer_;
   std::optional<Outgoing> sending_;
   Instant sending_since_;

@@ -145,8 +145,4 @@ Command parse_command(const Instrument& instrument, const Json& json) {
   return command;
 }
 
-Right right_for(const Command& command) {
-  return command.kind == Kind::kCloseSource ? Right::kAdminister : Right::kSteer;
-}
-
 }  // namespace halvard::gateway

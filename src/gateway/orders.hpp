@@ -9,6 +9,4 @@ namespace halvard::gateway {
 /// The command that a request's body asks for, without who gave it. Throws a `Refusal`.
 Command parse_command(const Instrument& instrument, const Json& json);
 
-Right right_for(const Command& command);
-
 }  // namespace halvard::gateway

@@ -18,6 +18,7 @@ class Site {
   virtual Work handle(const Request& request, Respond respond) = 0;
   /// What a WebSocket that is opened with this request shows.
   virtual Stage& stage_for(const Request& request) = 0;
+  virtual bool is_valid(const std::string& token) = 0;
   virtual void require(Right right, const std::string& token, const Instrument& instrument) = 0;
 };
 

@@ -7,6 +7,7 @@
 #include <set>
 
 #include "client/stream.hpp"
+#include "gateway/limits.hpp"
 #include "gateway/server.hpp"
 
 namespace halvard::gateway {
@@ -19,6 +20,7 @@ struct Hall {
   Site& site;
   SiteCheck check;
   Traffic traffic;
+  Pacer pacer;
   std::set<std::shared_ptr<Session>> sessions;
 };
 
@@ -33,6 +35,7 @@ class Session : public std::enable_shared_from_this<Session> {
     if (std::exchange(closed_, true)) return;
     const auto self = shared_from_this();
     deadline_.cancel();
+    resting_.cancel();
     release();
     hall_.sessions.erase(self);
   }
@@ -48,6 +51,20 @@ class Session : public std::enable_shared_from_this<Session> {
   }
   void stay_open() { deadline_.cancel(); }
 
+  /// Runs `work`, which a caller asked for, and notes what it cost.
+  void metered(const std::function<void()>& work) {
+    const Instant began = hall_.env.now();
+    work();
+    const Instant now = hall_.env.now();
+    rested_ = now + hall_.pacer.charge(began, now);
+  }
+  /// Calls `next` when it is this connection's turn again.
+  void after_rest(const std::function<void()>& next) {
+    const Duration rest = rested_ - hall_.env.now();
+    if (rest <= Duration()) return next();
+    resting_ = hall_.env.after(rest, next);
+  }
+
   /// A completion handler that closes on an error, and otherwise calls `next` if still open.
   auto then(std::function<void()> next) {
     return [self = shared_from_this(), next = std::move(next)](boost::system::error_code error,
@@ -61,6 +78,8 @@ class Session : public std::enable_shared_from_this<Session> {
   Hall& hall_;
   bool closed_ = false;
   Pending deadline_;
+  Instant rested_;
+  Pending resting_;
 };
 
 using HttpRequest = boost::beast::http::request<boost::beast::http::string_body>;

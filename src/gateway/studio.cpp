@@ -13,6 +13,7 @@ namespace {
 constexpr Duration kTick = 250ms;
 /// How long it paints before it lets the next frame in.
 constexpr Duration kTurn = 1ms;
+constexpr int kMaxCsvAtOnce = 2;
 constexpr size_t kMaxBinnings = 1024;
 
 uint64_t version_of(HistogramId id, RunId run, uint64_t changed) {
@@ -174,6 +175,7 @@ std::optional<Answer> Studio::paint(QuestionId id, Open& open, const Summed& sum
   const uint64_t seq = follower_.book().next.value;
   const uint64_t version = version_of(summed.spec.id, summed.extent.run, summed.changed);
   if (version == open.question.known_version) return std::nullopt;
+  if (view.csv && writing_csv_.use_count() > kMaxCsvAtOnce) return std::nullopt;
   const auto divisor = divisor_of(view.csv.value_or(Normalisation()), summed.extent.exposure);
   reduce(instrument_, view, summed, cells_);
   if (!view.csv) {
@@ -182,9 +184,9 @@ std::optional<Answer> Studio::paint(QuestionId id, Open& open, const Summed& sum
   }
   const auto text = std::make_shared<std::string>();
   open.formatting = env_.offload(
-      [text, instrument = instrument_, spec = summed.spec, cells = std::move(cells_), divisor] {
-        *text = encode_csv(instrument, spec, cells, divisor);
-      },
+      [text, counted = writing_csv_, instrument = instrument_, spec = summed.spec,
+       cells = std::move(cells_),
+       divisor] { *text = encode_csv(instrument, spec, cells, divisor); },
       [this, id, text, seq] {
         const Bytes body(text, {reinterpret_cast<const uint8_t*>(text->data()), text->size()});
         open_.extract(id).mapped().done({.body = body, .seq = seq});

@@ -67,6 +67,8 @@ class Studio {
   std::map<QuestionId, Open> open_;
   std::deque<QuestionId> due_;
   Cells cells_;
+  /// Each CSV file that is being written in the background holds a copy.
+  std::shared_ptr<bool> writing_csv_ = std::make_shared<bool>();
   Pending working_;
   Pending ticking_;
 };

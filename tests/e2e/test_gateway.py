@@ -8,6 +8,7 @@ import json
 import signal
 import struct
 import tomllib
+from concurrent.futures import ThreadPoolExecutor
 
 import numpy as np
 import pytest
@@ -193,6 +194,7 @@ def test_steering_needs_a_token_with_the_right(playing):
     assert ask(playing, SMALL + "/state", token="wrong")[0] == 401
     statuses = [ask(playing, commands, STOP_NO_RUN, t)[0] for t in (None, "x", watcher, steerer)]
     assert statuses == [401, 401, 403, 409]
+    assert "valid token" in ask(playing, commands, " " * 9000 + STOP_NO_RUN)[1]
     close = json.dumps({"command": "close_source", "name": "bank1"})
     assert ask(playing, commands, close, steerer)[0] == 403
 
@@ -272,6 +274,18 @@ def test_a_viewer_past_its_limits_is_told(playing):
 
     error = asyncio.run(watch())
     assert (error["id"], error["error"]) == (64, "a viewer may have 64 views")
+
+
+def test_commands_past_the_rate_limit_are_refused(playing):
+    token = create_token(playing, "hasty", "--steer", "small")
+    with ThreadPoolExecutor(8) as pool:
+
+        def burst():
+            answers = pool.map(lambda _: ask(playing, SMALL + "/commands", "{}", token), range(200))
+            return 429 in [status for status, _, _ in answers]
+
+        wait_for(burst, "a refusal")
+    assert ask(playing, SMALL + "/commands", "{}", playing.client["token"])[0] == 400
 
 
 def test_health_and_metrics_name_a_paused_worker(playing):

@@ -1,0 +1,185 @@
+// Real servers and the real client on loopback, with TLS. The test hands each server its frames.
+
+#include "gateway/server.hpp"
+
+#include <gmock/gmock.h>
+#include <boost/asio/io_context.hpp>
+#include <boost/asio/ip/tcp.hpp>
+
+#include <future>
+
+#include "client/api.hpp"
+#include "client/viewer.hpp"
+#include "cluster/credentials.hpp"
+#include "gateway/limits.hpp"
+#include "gateway/toy.hpp"
+#include "shell/rig.hpp"
+
+namespace halvard::gateway {
+namespace {
+
+using boost::asio::ip::tcp;
+using testing::HasSubstr;
+using testing::ThrowsMessage;
+
+class HandFedGateway final : log::Client, Site {
+ public:
+  explicit HandFedGateway(shell::RealEnv& env)
+      : env_(env),
+        port_(tcp::acceptor(env.io(), {boost::asio::ip::address_v4::loopback(), 0})
+                  .local_endpoint()
+                  .port()),
+        stage_(env, *this, toy(), std::bind_front(&HandFedGateway::paint, this),
+               [](const auto& /*done*/) { return nullptr; }),
+        server_(make_server(env, {.host = "127.0.0.1", .port = port_}, true, SiteCheck({url()}),
+                            *this)) {}
+
+  std::string url() const { return fmt::format("https://127.0.0.1:{}", port_); }
+  size_t subscriptions() const { return subscriptions_; }
+
+  void feed(uint64_t first, uint64_t last, bool fresh = true) {
+    for (uint64_t seq = first; seq <= last; ++seq) {
+      Commit commit = frame_commit(seq, seq, true);
+      if (fresh) commit.frame.value().stamps.gathered_ns = env_.wall_ns() + 1'000'000'000;
+      on_entry_({.offset = {seq - 1}, .head = encode(commit)});
+    }
+  }
+
+ private:
+  std::shared_ptr<void> paint(const Question& question, std::function<void(Answer)> done) {
+    if (question.known_version == 1 + question.seq) return std::make_shared<bool>();
+    const std::string text = fmt::format(R"(....{{"seq":{},"by":"{}"}})", question.seq, url());
+    const Answer answer{
+        .body = Bytes::copy_of(text), .seq = question.seq, .version = 1 + question.seq};
+    return std::make_shared<Pending>(
+        env_.after(0s, [answer, done = std::move(done)] { done(answer); }));
+  }
+
+  std::unique_ptr<log::Writer> write(const std::string& /*stream*/,
+                                     log::WriterEvents /*events*/) override {
+    return nullptr;
+  }
+  std::unique_ptr<log::Reader> read(log::ReadOptions /*options*/,
+                                    std::function<void(log::Delivery)> on_entry) override {
+    on_entry_ = std::move(on_entry);
+    return nullptr;
+  }
+
+  Work handle(const Request& request, Respond respond) override {
+    require(Right::kWatch, request.token, toy());
+    respond(json_response(request.path));
+    return nullptr;
+  }
+  Stage& stage_for(const Request& /*request*/) override {
+    ++subscriptions_;
+    return stage_;
+  }
+  bool is_valid(const std::string& token) override { return token == "secret"; }
+  void require(Right /*right*/, const std::string& token,
+               const Instrument& /*instrument*/) override {
+    if (!is_valid(token)) throw Refusal(Status::kUnauthorised, "wrong token");
+  }
+
+  shell::RealEnv& env_;
+  uint16_t port_;
+  size_t subscriptions_ = 0;
+  std::function<void(log::Delivery)> on_entry_;
+  Stage stage_;
+  std::unique_ptr<Server> server_;
+};
+
+/// With a certificate for the host 127.0.0.1.
+shell::Network as_host(const shell::Rig& rig) {
+  cluster::issue_credentials(rig.directory, {"127.0.0.1"});
+  shell::Network network = rig.network;
+  network.credentials = cluster::load_credentials(rig.directory, "127.0.0.1");
+  return network;
+}
+
+class ServerTest : public testing::Test {
+ protected:
+  void await(const std::function<bool()>& done) { ASSERT_TRUE(shell::run_all({&env_}, done)); }
+
+  std::string fetch(const client::Access& access) {
+    auto answer = std::async([&access] { return client::Api(access, "toy", 1s).fetch("/a%20b"); });
+    await([&answer] { return answer.wait_for(0s) == std::future_status::ready; });
+    return answer.get();
+  }
+
+  std::unique_ptr<client::Viewer> watch(std::vector<std::string> views = {}) {
+    return client::make_viewer(
+        env_.io(), {.access = access_, .instrument = "toy", .views = std::move(views)},
+        {.on_frame = [this](uint64_t seq, std::string_view /*json*/) { frames_.push_back(seq); },
+         .on_picture = [this](uint32_t /*view*/, std::string_view picture) { picture_ = picture; },
+         .on_error = [this](const std::string& cause,
+                            bool fatal) { fatal_ += fatal ? cause : ""; }});
+  }
+
+  shell::Rig rig_{true};
+  shell::RealEnv env_{"server", as_host(rig_)};
+  HandFedGateway first_{env_};
+  HandFedGateway second_{env_};
+  client::Access access_{
+      {first_.url(), second_.url()}, "secret", rig_.network.credentials.authority};
+  std::vector<uint64_t> frames_;
+  std::string picture_;
+  std::string fatal_;
+};
+
+TEST_F(ServerTest, SpeaksOnlyHttpsAndIsTrustedOnlyThroughItsAuthority) {
+  EXPECT_EQ(fetch(access_), R"(["api","instruments","toy","a b"])");
+  client::Access stranger = access_;
+  stranger.authority = shell::Rig(true).network.credentials.authority;
+  EXPECT_THAT([&] { fetch(stranger); }, ThrowsMessage<Error>(HasSubstr("certificate verify")));
+  const client::Access plain{{"http" + first_.url().substr(5)}, "secret"};
+  EXPECT_THAT([&] { fetch(plain); }, ThrowsMessage<Error>(HasSubstr("no gateway answers")));
+}
+
+TEST_F(ServerTest, AViewerWithAWrongTokenGivesUp) {
+  access_.token = "guess";
+  first_.feed(1, 3);
+  const auto viewer = watch();
+  await([this] { return !fatal_.empty(); });
+  EXPECT_EQ(fatal_, "wrong token");
+  EXPECT_THAT(frames_, testing::IsEmpty());
+}
+
+TEST_F(ServerTest, AViewerLeavesNoGapWhenItsGatewaysStartAtDifferentFrames) {
+  first_.feed(1, 2);
+  const auto viewer = watch({R"({"histogram": "image"})"});
+  await([this] { return !picture_.empty() && second_.subscriptions() > 0; });
+  // The second gateway's first live frame is 6, and the first gateway never gets past 2.
+  second_.feed(1, 5, false);
+  second_.feed(6, 8);
+  await([this] { return frames_.size() >= 6; });
+  first_.feed(3, 9);
+  await([this] { return frames_.size() >= 7; });
+  EXPECT_THAT(frames_, testing::ElementsAre(3, 4, 5, 6, 7, 8, 9));
+}
+
+TEST_F(ServerTest, PicturesMoveToTheGatewayThatKeepsUp) {
+  first_.feed(1, 1);
+  second_.feed(1, 1);
+  const auto viewer = watch({R"({"histogram": "image"})"});
+  await([this] { return !picture_.empty(); });
+  EXPECT_THAT(picture_, HasSubstr(first_.url()));
+  second_.feed(2, 2);
+  await([this] { return picture_.find(R"("seq":2)") != std::string::npos; });
+  EXPECT_THAT(picture_, HasSubstr(second_.url()));
+}
+
+TEST(Pacer, HoldsCostlyRequestsToAThirdOfTheTimeAndCheapOnesNotAtAll) {
+  Pacer pacer;
+  const Instant start(100s);
+  Instant now = start;
+  for (int request = 0; request < 1000; ++request) {
+    now += 2ms;
+    const Duration rest = pacer.charge(now - 2ms, now);
+    EXPECT_EQ(pacer.charge(now - 20us, now), 0s);
+    now += rest;
+  }
+  EXPECT_NEAR(to_seconds(now - start), 6, 0.05);
+}
+
+}  // namespace
+}  // namespace halvard::gateway
