@@ -12,6 +12,8 @@ constexpr Duration kWildWait = 200ms;
 constexpr Duration kWildWaitWithoutTiming = 3s;
 constexpr Duration kAnnouncedJumpWait = 60s;
 constexpr Duration kHoldPoll = 20ms;
+/// A source that has left this much unread gets no more ticks.
+constexpr size_t kMaxTickBacklog = size_t{64} << 10;
 /// A pulse's time may be old, as in a backlog. One this far in the future means a wrong clock.
 constexpr Duration kClockTolerance = 60s;
 
@@ -188,7 +190,9 @@ void Intake::on_timing() {
 
 void Intake::send_tick() {
   const Instrument& instrument = context_.instrument;
-  if (instrument.sources[source_].kind != SourceKind::kSensors || link_.backlog_bytes() > 0) return;
+  if (instrument.sources[source_].kind != SourceKind::kSensors ||
+      link_.backlog_bytes() > kMaxTickBacklog)
+    return;
   const Pulse closed = context_.timing.closed;
   const uint64_t left = instrument.window_pulses - closed.value % instrument.window_pulses;
   link_.send(source::Tick{closed, closed + (context_.timing.idle ? 0 : left),

@@ -20,6 +20,12 @@ using namespace source;
 constexpr size_t kLeastFlightBytes = size_t{4} << 20;
 constexpr Duration kQueueing = 400ms;
 
+// A source that follows timing has nothing to send until a `Tick` comes, and so would never notice
+// that its ingest has stopped. When one is overdue it sends an empty batch, and then keeps doing
+// so.
+constexpr Duration kTickOverdue = 25ms;
+constexpr Duration kNudgeInterval = 1s;
+
 class Core final : public SourceCore {
  public:
   Core(Env& env, SourceOptions options, SourceEvents events)
@@ -217,8 +223,19 @@ class Core final : public SourceCore {
     ticked_at_ = env_.now();
     close_before(tick.closed);
     const Duration period(tick.period_ns);
-    timer_ = env_.after(period * (tick.next - tick.closed) - period / 2,
-                        [this] { close_before(tick_.next); });
+    if (tick.next <= tick.closed) return nudge_after(kNudgeInterval);
+    timer_ = env_.after(period * (tick.next - tick.closed) - period / 2, [this, period] {
+      close_before(tick_.next);
+      nudge_after(period / 2 + kTickOverdue);
+    });
+  }
+
+  void nudge_after(Duration delay) {
+    timer_ = env_.after(delay, [this] {
+      closed_ = std::max(closed_, tick_.closed);
+      if (waiting_.empty()) enqueue(0, Batch{.closed = closed_});
+      nudge_after(kNudgeInterval);
+    });
   }
 
   void close_before(Pulse pulse) {

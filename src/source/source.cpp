@@ -31,7 +31,10 @@ struct Source::State {
              [this](const std::string& reason) { fail(reason); }})),
         thread([this] { run(); }) {}
 
-  ~State() {
+  ~State() { stop(); }
+
+  void stop() {
+    if (!thread.joinable()) return;
     env.post([this] {
       stopping = true;
       env.stop();
@@ -132,7 +135,10 @@ Source::Source(const cluster::Cluster& cluster, const std::string& instrument,
   throw Error("{} could not join in {} s: {}", state_->label, to_seconds(limit), trouble());
 }
 
-Source::~Source() = default;
+Source::~Source() {
+  // Here, and not as the state is destroyed, because the last outcomes may call back into this.
+  state_->stop();
+}
 
 const Standing& Source::standing() const {
   return *state_->standing;

@@ -142,6 +142,19 @@ TEST_P(Failover, FullDisksHoldEventsBackButNotTiming) {
 
 INSTANTIATE_TEST_SUITE_P(Seeds, Failover, testing::Range<uint64_t>(1, 5));
 
+TEST(SilentSensor, LeavesAnIngestThatPausesAtAnyMomentOfAWindow) {
+  for (Duration phase{}; phase < 100ms; phase += 2ms) {
+    IngestRig rig(1);
+    Life& timing = rig.connect("timing", {.ingests = {rig.ingests[0]}});
+    rig.connect("sensors", {.ingests = rig.ingests});
+    ASSERT_EQ(rig.serving("sensors"), rig.ingests[1]);
+    rig.play(timing, 6, 24);
+    rig.world.after(phase, [&] { rig.world.set_paused(rig.ingests[1], true); });
+    rig.play(timing, 24, 48);
+    EXPECT_GE(rig.stream("sensors").back().record.closed, Pulse{48}) << phase.count();
+  }
+}
+
 TEST(Buffer, PushesBackAndReportsWhatIsGivenUp) {
   IngestRig rig(1);
   Life& left = rig.connect("left", {.buffer_bytes = 10'000});
