@@ -44,8 +44,6 @@ def play(kafka, messages, pulses):
         for index, parts in enumerate(messages):
             partition = (pulse * len(messages) + index) % PARTITIONS
             kafka.send("events", struct.pack("<q", time_ns).join(parts), partition)
-        if pulse % 6 == 0:
-            kafka.flush()
     kafka.flush()
     return (time.time_ns() - start_ns) / 1e9
 

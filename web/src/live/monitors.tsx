@@ -46,7 +46,11 @@ export function Monitors({ session }: { session: Session }) {
   return (
     <Panel title="Monitors" controls={controls} downloads={downloads}>
       {session.histograms.value && !chosen ? (
-        <Empty>No histogram counts a monitor. Add one under Setup.</Empty>
+        <Empty>
+          {session.description.monitors.length > 0
+            ? "No histogram counts a monitor. Add one under Setup."
+            : "This instrument has no monitor."}
+        </Empty>
       ) : (
         <SpectrumPlot loading={loading} colour={THEME.good} />
       )}

@@ -6,6 +6,7 @@ import type { Size } from "../model/hooks";
 export const COLOUR_BAR_WIDTH = 92;
 export const LABEL_HEIGHT = 19;
 const GAP = 8;
+const SEARCH_STEPS = 24;
 /** Room for the pixel axes of a single bank. */
 const AXIS_WIDTH = 40;
 const AXIS_HEIGHT = 22;
@@ -73,27 +74,43 @@ function proportions([, , width, height]: Rectangle): Point {
   return [Math.max(width, height * LEAST_ASPECT), Math.max(height, width * LEAST_ASPECT)];
 }
 
-/** Puts the parts in the grid that shows them largest, all at one scale, in the middle of `area`. */
-function arrange(parts: [Bank, Rectangle][], area: Rectangle): Pane[] {
-  const [left, top, width, height] = area;
-  const widest = Math.max(...parts.map(([, part]) => proportions(part)[0]));
-  const tallest = Math.max(...parts.map(([, part]) => proportions(part)[1]));
-  let best = { scale: 0, columns: 1, rows: parts.length };
-  for (let columns = 1; columns <= parts.length; columns++) {
-    const rows = Math.ceil(parts.length / columns);
-    const across = (width / columns - GAP) / widest;
-    const scale = Math.min(across, (height / rows - GAP - LABEL_HEIGHT) / tallest);
-    if (scale > best.scale) best = { scale, columns, rows };
+/** Sets the parts like words on lines, at one scale. Returns their boxes and the room they take. */
+function flow(parts: Rectangle[], scale: number, width: number) {
+  const extent = { width: 0, height: 0 };
+  let [x, y] = [0, LABEL_HEIGHT];
+  const boxes = parts.map((part): Rectangle => {
+    const [across = 1, up = 1] = proportions(part).map((side) => Math.floor(side * scale) || 1);
+    if (x > 0 && x + across > width) [x, y] = [0, extent.height + GAP + LABEL_HEIGHT];
+    extent.width = Math.max(extent.width, x + across);
+    extent.height = Math.max(extent.height, y + up);
+    x += across + GAP;
+    return [x - across - GAP, y, across, up];
+  });
+  return { boxes, extent };
+}
+
+/** Shows the parts as large as they fit, in the middle of `area`. */
+function arrange(parts: [Bank, Rectangle][], [left, top, width, height]: Rectangle): Pane[] {
+  const rectangles = parts.map(([, part]) => part);
+  let [scale, tooLarge] = [0, Math.max(height, 1)];
+  for (let step = 0; step < SEARCH_STEPS; step++) {
+    const tried = (scale + tooLarge) / 2;
+    const { extent } = flow(rectangles, tried, width);
+    if (extent.width <= width && extent.height <= height) scale = tried;
+    else tooLarge = tried;
   }
-  const pitchX = Math.floor(widest * best.scale) + GAP;
-  const pitchY = Math.floor(tallest * best.scale) + GAP + LABEL_HEIGHT;
-  const x0 = Math.round(left + (width - best.columns * pitchX + GAP) / 2);
-  const y0 = Math.round(top + (height - best.rows * pitchY + GAP) / 2) + LABEL_HEIGHT;
+  // The narrowest lines that still fit are the most even ones.
+  let set = flow(rectangles, scale, width);
+  for (;;) {
+    const narrower = flow(rectangles, scale, set.extent.width - 1);
+    if (narrower.extent.height > height || narrower.extent.width >= set.extent.width) break;
+    set = narrower;
+  }
+  const x0 = Math.round(left + (width - set.extent.width) / 2);
+  const y0 = Math.round(top + (height - set.extent.height) / 2);
   return parts.map(([bank, part], index) => {
-    const [across, up] = proportions(part).map((side) => Math.floor(side * best.scale) || 1);
-    const x = x0 + (index % best.columns) * pitchX;
-    const y = y0 + Math.floor(index / best.columns) * pitchY;
-    return new Pane(bank, part, [x, y, across ?? 1, up ?? 1]);
+    const [x, y, across, up] = set.boxes[index] ?? part;
+    return new Pane(bank, part, [x0 + x, y0 + y, across, up]);
   });
 }
 
