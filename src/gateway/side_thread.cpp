@@ -34,11 +34,11 @@ void SideThread::tell(std::function<void()> callback) {
   });
 }
 
-SideThread::Handle SideThread::begin(Pending waiting, std::function<Handle()> start) {
+SideThread::Handle SideThread::begin(Handle owned, std::function<Handle()> start) {
   const uint64_t id = ++calls_;
   env_.post([this, id, start = std::move(start)] { running_[id] = start(); });
-  return {new Pending(std::move(waiting)), [this, id](Pending* owned) {
-            std::default_delete<Pending>()(owned);
+  return {this, [this, id, owned = std::move(owned)](void* /*self*/) mutable {
+            owned.reset();
             env_.post([this, id] { running_.erase(id); });
           }};
 }

@@ -29,11 +29,14 @@ class SideThread {
   template <class Result>
   Handle call(std::function<Handle(std::function<void(Result)>)> start,
               std::function<void(Result)> done) {
-    auto [waiting, deliver] = Pending::guard(std::move(done));
-    return begin(std::move(waiting), [this, start = std::move(start),
-                                      deliver = std::move(deliver)] {
-      return start([this, deliver](Result result) {
-        home_.post([deliver, result = std::move(result)]() mutable { deliver(std::move(result)); });
+    // Only the handle owns `done`, so that what it captures is never destroyed on the side thread.
+    const auto owned = std::make_shared<std::function<void(Result)>>(std::move(done));
+    return begin(owned, [this, start = std::move(start), weak = std::weak_ptr(owned)] {
+      return start([this, weak](Result result) {
+        home_.post([weak, result = std::move(result)]() mutable {
+          const auto waiting = weak.lock();
+          if (waiting && *waiting) std::exchange(*waiting, nullptr)(std::move(result));
+        });
       });
     });
   }
@@ -42,7 +45,7 @@ class SideThread {
   void tell(std::function<void()> callback);
 
  private:
-  Handle begin(Pending waiting, std::function<Handle()> start);
+  Handle begin(Handle owned, std::function<Handle()> start);
 
   shell::RealEnv& home_;
   std::shared_ptr<bool> alive_ = std::make_shared<bool>();
