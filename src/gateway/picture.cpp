@@ -22,6 +22,10 @@ uint32_t divide_up(uint32_t number, uint32_t by) {
   return static_cast<uint32_t>((uint64_t{number} + by - 1) / by);
 }
 
+size_t cells_in(const std::vector<Tile>& tiles) {
+  return tiles.empty() ? 0 : tiles.back().offset + size_t{tiles.back().columns} * tiles.back().rows;
+}
+
 /// Adds the part of a `tile.stride` by `height` matrix that the view wants, if there is any.
 void add_tile(Tile tile, uint32_t height, const View& view, std::vector<Tile>& tiles) {
   if (view.x >= tile.stride || view.y >= height) return;
@@ -33,14 +37,12 @@ void add_tile(Tile tile, uint32_t height, const View& view, std::vector<Tile>& t
   tile.step_y = divide_up(tile.height, view.rows);
   tile.columns = divide_up(tile.width, tile.step_x);
   tile.rows = divide_up(tile.height, tile.step_y);
-  if (!tiles.empty()) {
-    tile.offset = tiles.back().offset + size_t{tiles.back().columns} * tiles.back().rows;
-  }
+  tile.offset = cells_in(tiles);
   tiles.push_back(tile);
 }
 
-std::vector<Tile> plan_tiles(const Instrument& instrument, const View& view,
-                             const HistogramSpec& spec) {
+std::vector<Tile> tiles_of(const Instrument& instrument, const View& view,
+                           const HistogramSpec& spec) {
   std::vector<Tile> tiles;
   if (!spec.axis) {
     uint32_t origin = 0;
@@ -167,18 +169,20 @@ std::vector<uint8_t> begin_picture(const Json& header, size_t cell_bytes) {
 
 }  // namespace
 
-void reduce(const Instrument& instrument, const View& view, const Summed& summed, Cells& cells) {
-  cells.tiles = plan_tiles(instrument, view, summed.spec);
-  if (cells.tiles.empty()) {
-    throw Refusal(Status::kBadRequest, "the rectangle lies outside '{}'", summed.spec.name);
-  }
-  const Tile& last = cells.tiles.back();
-  const size_t count = last.offset + size_t{last.columns} * last.rows;
-  if (count > kMaxCells && (!view.download || view.csv)) {
+std::vector<Tile> plan_tiles(const Instrument& instrument, const View& view,
+                             const HistogramSpec& spec) {
+  std::vector<Tile> tiles = tiles_of(instrument, view, spec);
+  if (tiles.empty())
+    throw Refusal(Status::kBadRequest, "the rectangle lies outside '{}'", spec.name);
+  if (cells_in(tiles) > kMaxCells && (!view.download || view.csv)) {
     throw Refusal(Status::kBadRequest, "{} cells are more than {}; ask for fewer columns or rows",
-                  count, kMaxCells);
+                  cells_in(tiles), kMaxCells);
   }
-  cells.values.assign(count, 0);
+  return tiles;
+}
+
+void reduce(const Summed& summed, Cells& cells) {
+  cells.values.assign(cells_in(cells.tiles), 0);
   for (const Tile& tile : cells.tiles) {
     reduce_tile(tile, summed.bins.data(), cells.values.data() + tile.offset);
   }

@@ -25,6 +25,8 @@ struct Tile {
   uint32_t rows = 0;
   /// Its first cell.
   size_t offset = 0;
+
+  auto operator<=>(const Tile&) const = default;
 };
 
 /// A view of a sum, as numbers.
@@ -33,8 +35,11 @@ struct Cells {
   std::vector<uint64_t> values;
 };
 
-/// Fills `cells`, reusing its memory. Throws a `Refusal` if the view is empty or too large.
-void reduce(const Instrument& instrument, const View& view, const Summed& summed, Cells& cells);
+/// Throws a `Refusal` if the view is empty or too large.
+std::vector<Tile> plan_tiles(const Instrument& instrument, const View& view,
+                             const HistogramSpec& spec);
+/// Fills in the values of `cells`' tiles, reusing its memory.
+void reduce(const Summed& summed, Cells& cells);
 
 /// A picture as docs/api.md defines it, without the view's id.
 Bytes encode_picture(const Instrument& instrument, const Summed& summed, const Cells& cells,

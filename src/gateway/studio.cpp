@@ -14,6 +14,7 @@ constexpr Duration kTick = 250ms;
 /// How long it paints before it lets the next frame in.
 constexpr Duration kTurn = 1ms;
 constexpr int kMaxCsvAtOnce = 2;
+constexpr size_t kMaxSharedBytes = 64 << 20;
 constexpr size_t kMaxBinnings = 1024;
 
 uint64_t version_of(HistogramId id, RunId run, uint64_t changed) {
@@ -64,7 +65,9 @@ void Studio::tick() {
   tell_standing();
   // Looking at a question again also keeps its sum alive while the instrument is idle.
   make_all_due();
-  if (open_.empty() && sums_.sum_bytes() == 0) cells_ = {};
+  if (sums_.sum_bytes() != 0) return;
+  cells_ = {};
+  pictures_.clear();
 }
 
 void Studio::tell_standing() {
@@ -175,13 +178,12 @@ std::optional<Answer> Studio::paint(QuestionId id, Open& open, const Summed& sum
   const uint64_t seq = follower_.book().next.value;
   const uint64_t version = version_of(summed.spec.id, summed.extent.run, summed.changed);
   if (version == open.question.known_version) return std::nullopt;
-  if (view.csv && writing_csv_.use_count() > kMaxCsvAtOnce) return std::nullopt;
-  const auto divisor = divisor_of(view.csv.value_or(Normalisation()), summed.extent.exposure);
-  reduce(instrument_, view, summed, cells_);
-  if (!view.csv) {
-    return Answer{.body = encode_picture(instrument_, summed, cells_, view.coarse, seq),
-                  .version = version};
-  }
+  cells_.tiles = plan_tiles(instrument_, view, summed.spec);
+  if (!view.csv) return Answer{.body = picture_of(view, summed), .version = version};
+
+  if (writing_csv_.use_count() > kMaxCsvAtOnce) return std::nullopt;
+  const auto divisor = divisor_of(*view.csv, summed.extent.exposure);
+  reduce(summed, cells_);
   const auto text = std::make_shared<std::string>();
   open.formatting = env_.offload(
       [text, counted = writing_csv_, instrument = instrument_, spec = summed.spec,
@@ -192,6 +194,24 @@ std::optional<Answer> Studio::paint(QuestionId id, Open& open, const Summed& sum
         open_.extract(id).mapped().done({.body = body, .seq = seq});
       });
   return std::nullopt;
+}
+
+Bytes Studio::picture_of(const View& view, const Summed& summed) {
+  const uint64_t seq = follower_.book().next.value;
+  if (std::exchange(pictures_seq_, seq) != seq || picture_bytes_ > kMaxSharedBytes) {
+    pictures_.clear();
+    picture_bytes_ = 0;
+  }
+  // The newest run is not known by its span alone: it may change when the catalogue is read.
+  Span span = view.span;
+  if (span.kind == Span::Kind::kRun) span.number = summed.extent.run;
+  Bytes& picture = pictures_[{summed.spec.id, span, view.coarse, cells_.tiles}];
+  if (picture.empty()) {
+    reduce(summed, cells_);
+    picture = encode_picture(instrument_, summed, cells_, view.coarse, seq);
+    picture_bytes_ += picture.size() + cells_.tiles.size() * sizeof(Tile);
+  }
+  return picture;
 }
 
 const Summed* Studio::sum_of_run(const View& view) {

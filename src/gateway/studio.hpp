@@ -50,6 +50,7 @@ class Studio {
   /// Nothing if the question has to wait. These throw a `Refusal`.
   std::optional<Answer> answer(QuestionId id, Open& open);
   std::optional<Answer> paint(QuestionId id, Open& open, const Summed& summed);
+  Bytes picture_of(const View& view, const Summed& summed);
   const Summed* sum_of_run(const View& view);
   const HistogramSpec& binning_for(const View& view) const;
   const Settings& settings() const;
@@ -67,6 +68,10 @@ class Studio {
   std::map<QuestionId, Open> open_;
   std::deque<QuestionId> due_;
   Cells cells_;
+  /// The pictures since the last commit. Views of different sizes often come to the same tiles.
+  std::map<std::tuple<HistogramId, Span, bool, std::vector<Tile>>, Bytes> pictures_;
+  uint64_t pictures_seq_ = 0;
+  size_t picture_bytes_ = 0;
   /// Each CSV file that is being written in the background holds a copy.
   std::shared_ptr<bool> writing_csv_ = std::make_shared<bool>();
   Pending working_;

@@ -1,6 +1,7 @@
-// Usage: crowd_main INSTRUMENT VIEWERS SECONDS, while the cluster of $HALVARD_CLUSTER has a run
-// going. The worst case for a gateway: no two viewers share a view. A tenth are stuck. It prints
-// the waits of the others, and what the gateways cost. With 0 viewers, one takes only summaries.
+// Usage: crowd_main INSTRUMENT VIEWERS SECONDS, while the cluster of $HALVARD_CLUSTER is in a run.
+// Each viewer asks for its own sizes, zoom and region, over one of 31 sums, and a tenth are stuck.
+// It prints the others' waits, and what the gateways cost. With 0 viewers, one takes only
+// summaries.
 
 #include <boost/asio/io_context.hpp>
 #include <nlohmann/json.hpp>

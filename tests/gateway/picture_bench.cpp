@@ -53,8 +53,8 @@ void subtract(benchmark::State& state) {
 void reduce_to(benchmark::State& state) {
   const Summed summed = image_of(1);
   const auto side = static_cast<uint32_t>(state.range(0));
-  Cells cells;
-  while (state.KeepRunning()) reduce(reference(), {.columns = side, .rows = side}, summed, cells);
+  Cells cells{plan_tiles(reference(), {.columns = side, .rows = side}, summed.spec)};
+  while (state.KeepRunning()) reduce(summed, cells);
 }
 
 enum Encoding : uint8_t { kExact, kCoarse, kExactZstd };
@@ -62,8 +62,8 @@ enum Encoding : uint8_t { kExact, kCoarse, kExactZstd };
 /// Eight banks of 128 by 128 cells, summed over `range(0)` windows.
 void encode_as(benchmark::State& state, Encoding encoding) {
   const Summed summed = image_of(state.range(0));
-  Cells cells;
-  reduce(reference(), {.columns = 128, .rows = 128}, summed, cells);
+  Cells cells{plan_tiles(reference(), {.columns = 128, .rows = 128}, summed.spec)};
+  reduce(summed, cells);
   std::vector<char> packed(ZSTD_compressBound(sizeof(uint64_t) * kPixels));
   size_t bytes = 0;
   while (state.KeepRunning()) {

@@ -18,8 +18,8 @@ Summed image_of(std::vector<uint64_t> bins) {
 }
 
 Bytes paint(const Summed& summed, bool coarse) {
-  Cells cells;
-  reduce(toy(), {}, summed, cells);
+  Cells cells{plan_tiles(toy(), {}, summed.spec)};
+  reduce(summed, cells);
   return encode_picture(toy(), summed, cells, coarse, 1);
 }
 
@@ -35,8 +35,8 @@ TEST(Picture, ReducesAsAPlainLoopDoes) {
                     .height = 1 + below(120),
                     .columns = 1 + below(70),
                     .rows = 1 + below(70)};
-    Cells cells;
-    reduce(toy(), view, summed, cells);
+    Cells cells{plan_tiles(toy(), view, summed.spec)};
+    reduce(summed, cells);
     ASSERT_EQ(cells.tiles.size(), view.x < 3 ? 2 : 1);
     std::vector<uint64_t> expected(cells.values.size());
     for (const Tile& tile : cells.tiles) {

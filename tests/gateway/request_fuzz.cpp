@@ -14,8 +14,8 @@ void paint(const Json& json) {
   if (view.region) pixels_in(toy(), *view.region);
   for (const HistogramSpec& spec : toy().settings.histograms) {
     const Summed summed{spec, std::vector<uint64_t>(shape_of(toy(), spec).size(), 300)};
-    Cells cells;
-    reduce(toy(), view, summed, cells);
+    Cells cells{plan_tiles(toy(), view, summed.spec)};
+    reduce(summed, cells);
     encode_picture(toy(), summed, cells, view.coarse, 1);
     if (spec.axis) encode_csv(toy(), spec, cells, 2);
   }
