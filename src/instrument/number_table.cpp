@@ -11,6 +11,7 @@ namespace halvard {
 namespace {
 
 constexpr size_t kMaxTitleLines = 200;
+constexpr size_t kMaxLineBytes = 65'536;
 constexpr size_t kShownCharacters = 40;
 
 std::string_view trim(std::string_view text) {
@@ -64,7 +65,16 @@ void NumberTable::fail(std::string_view cause) const {
 
 bool NumberTable::next_line() {
   ++line_number_;
-  return static_cast<bool>(std::getline(file_, line_));
+  line_.clear();
+  std::streambuf& text = *file_.rdbuf();
+  int letter = text.sbumpc();
+  if (letter == EOF) return false;
+  for (; letter != EOF && letter != '\n' && letter != '\r'; letter = text.sbumpc()) {
+    if (line_.size() == kMaxLineBytes) fail("this line is too long for a table");
+    line_ += static_cast<char>(letter);
+  }
+  if (letter == '\r' && text.sgetc() == '\n') text.sbumpc();
+  return true;
 }
 
 void NumberTable::split() {
@@ -141,6 +151,8 @@ double NumberTable::number(size_t column) {
   }
   const std::string_view cell = cells_[column];
   std::string digits(cell.substr(cell.starts_with('+') ? 1 : 0));
+  constexpr std::string_view kMinusSign = "\u2212";
+  if (digits.starts_with(kMinusSign)) digits.replace(0, kMinusSign.size(), "-");
   std::ranges::replace(digits, ',', '.');
   double value = 0;
   const char* end = digits.data() + digits.size();

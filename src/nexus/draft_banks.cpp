@@ -96,8 +96,8 @@ DraftBank bank_of_rows(const std::string& name, std::span<const MappedPixel> row
   return bank;
 }
 
-/// By ISIS's custom, the leading digit of the longest detector ids tells the banks apart. The map does
-/// not name them, so each is named by its first detector id.
+/// By ISIS's custom, the leading digit of the longest detector ids tells the banks apart. The map
+/// does not name them, so each is named by its first detector id.
 std::vector<DraftBank> banks_of_map(const std::filesystem::path& file) {
   std::vector<MappedPixel> rows = read_spectrum_map(file);
   std::ranges::stable_sort(rows, {}, &MappedPixel::detector);

@@ -15,7 +15,7 @@ uint32_t word_at(std::span<const uint8_t> bytes, size_t at) {
   return bytes[at] | bytes[at + 1] << 8 | bytes[at + 2] << 16 | uint32_t{bytes[at + 3]} << 24;
 }
 
-/// Reads the format bit by bit, as docs/formats.md describes it.
+/// Reads the format bit by bit, as docs/folding.md describes it.
 PulseEvents naive_unpack(std::span<const uint8_t> blocks) {
   PulseEvents events;
   while (!blocks.empty()) {

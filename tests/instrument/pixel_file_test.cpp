@@ -45,6 +45,7 @@ class PixelFile : public ::testing::Test {
 TEST_F(PixelFile, ReadsAlikeHoweverItWasSaved) {
   for (const char* table : {
            "id,difc\n7,1500.5\n8,2000\n",
+           "id,difc\r\u22121,0\r7,1500.5\r8,2000\r",
            "\xEF\xBB\xBF\"ID\",\"DIFC\"\r\n\"8\",\"2000\"\r\n\r\n,\r\n\"7\",\"1500.5\"",
            "Calibration of May\n\nDetector ID;DIFC (µs/Å);note\n7;1500,5;\"a;b\"\n8;2000;\n",
            "# detid difc difa tzero\n-1 0 0 0\n7.0e+00   1.5005e+03 0 0\n8 2000 0 0\n9 1 0 0\n",

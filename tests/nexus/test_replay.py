@@ -57,7 +57,7 @@ def test_the_sans2d_run_gives_its_known_answers_while_workers_are_killed(start_c
     image = cluster.bins("image", "run:1")[0]
     ids = np.flatnonzero(image) + 1
     assert (image.sum(), ids.size, ids.min(), ids.max()) == (237_078, 82_847, 57, 122_888)
-    # The known answers call the bank with the ids from 2100000 detector_1, and the other detector_2.
+    # The known answers call the bank with the ids from 2100000 detector_1.
     by_bank = dict(zip([bank["name"] for bank in banks[1:]], image[8:].reshape(2, -1), strict=True))
     assert (by_bank["bank_2100000"].sum(), by_bank["bank_1100000"].sum()) == (60_364, 176_714)
     tenths = cluster.bins("tof", "run:1")[0].reshape(10, -1).sum(axis=1)
