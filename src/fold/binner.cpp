@@ -5,6 +5,7 @@
 #include <limits>
 #include <numeric>
 
+#include "fold/prefetch.hpp"
 #include "instrument/histogram.hpp"
 
 namespace halvard {
@@ -68,6 +69,18 @@ void Binner::model_groups() {
   if (formula_holds) return;
   model_.groups.resize(layout_->slots);
   for_each_pixel([&](uint32_t slot, uint32_t group) { model_.groups[slot] = group; });
+}
+
+void Binner::expect(size_t events) {
+  const auto table = std::as_bytes(std::span(model_.scales));
+  fetched_ = events * kLineBytes >= table.size();
+  if (fetched_) prefetch(table);
+}
+
+void Binner::ask_for(const Hits& hits) const {
+  if (fetched_) return;
+  for (const uint32_t slot : std::span(hits.slots).first(hits.events))
+    __builtin_prefetch(&model_.scales[slot]);
 }
 
 std::optional<uint32_t> Binner::exact_bin(uint32_t slot, int32_t tof_ns) const {

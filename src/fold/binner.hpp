@@ -37,7 +37,11 @@ class Binner {
   uint32_t end() const { return end_group_ * axis_.bins; }
   /// Makes every result a distance from the bin `origin`.
   void count_from(uint32_t origin) { model_.origin = first() - origin; }
-  std::span<const std::byte> table() const { return std::as_bytes(std::span(model_.scales)); }
+
+  // These affect only speed. A table of scales is fetched whole if most of it will be wanted, and
+  // otherwise a block's worth at a time.
+  void expect(size_t events);
+  void ask_for(const Hits& hits) const;
 
   /// The bins of those hits that have one, in any order. The result lies in `estimates`.
   std::span<const uint32_t> bin(const Hits& hits, Estimates& estimates) const;
@@ -55,6 +59,7 @@ class Binner {
   /// Only of a logarithmic axis. Linear edges are quicker to compute than to fetch.
   std::vector<double> edges_;
   AxisModel model_;
+  bool fetched_ = false;
 };
 
 }  // namespace halvard

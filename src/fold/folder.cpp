@@ -4,15 +4,12 @@
 
 #include "fold/binner.hpp"
 #include "fold/collector.hpp"
-#include "fold/prefetch.hpp"
 #include "instrument/histogram.hpp"
 
 namespace halvard {
 namespace {
 
 constexpr size_t kUsualEventBytes = 4;
-/// With an event for this many bytes of a table, most of its cache lines will be wanted.
-constexpr size_t kTableBytesPerEvent = 64;
 
 /// One histogram. It has no collector if none of the source's events can reach it, and no binner
 /// if it is an image.
@@ -75,14 +72,15 @@ struct Folder::State {
     }
     for (Target& target : targets) {
       if (target.collector) target.collector->begin(events);
-      if (target.binner && events * kTableBytesPerEvent >= target.binner->table().size()) {
-        prefetch(target.binner->table());
-      }
+      if (target.binner) target.binner->expect(events);
     }
   }
 
   void fold_block(Tallies& tallies) {
     locator.locate(block, hits, tallies);
+    for (const Target& target : targets) {
+      if (target.binner) target.binner->ask_for(hits);
+    }
     for (Target& target : targets) {
       if (!target.collector) continue;
       target.collector->add(target.binner ? target.binner->bin(hits, estimates)

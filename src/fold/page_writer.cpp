@@ -120,7 +120,7 @@ void PageWriter::write(uint32_t number, std::span<const uint8_t, kPageBins> low,
 }
 
 void PageWriter::write(uint32_t number, std::span<const uint64_t, kPageBins> counts) {
-  std::array<uint8_t, kPageBins> low;  // NOLINT(*-member-init)
+  std::array<uint8_t, kPageBins> low;
   store_low_words<uint8_t>(counts, low.data());
   if (std::ranges::all_of(counts, [](uint64_t count) { return count < kCarry; })) {
     return write(number, low, Carries::spare());

@@ -11,6 +11,9 @@ namespace {
 
 using bins::kPageBins;
 
+/// An encoded page this long touches most cache lines of its sum.
+constexpr size_t kPrefetchBytes = 96;
+
 /// Zeros until it is first written. Copies share it until one of them writes.
 template <class T>
 class CopyOnWrite {
@@ -65,7 +68,7 @@ struct Histogram {
   void add(std::span<const bins::Page> more) {
     pages.resize(bins::pages_for(head.size));
     for (size_t index = 0; index < more.size(); ++index) {
-      if (index + 1 < more.size() && more[index + 1].header.bits > 0) {
+      if (index + 1 < more.size() && more[index + 1].header.bytes() >= kPrefetchBytes) {
         const LowPage* next = pages[more[index + 1].header.number].low.get();
         if (next != nullptr) prefetch(std::as_bytes(std::span(next->bytes)));
       }
