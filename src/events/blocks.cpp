@@ -121,7 +121,7 @@ uint8_t* pack_block(const uint32_t* pixels, const int32_t* tofs_ns, size_t event
   Header header{.last_event = static_cast<uint8_t>(events - 1)};
   const size_t rows = header.rows();
   const auto* times = reinterpret_cast<const uint32_t*>(tofs_ns);
-  HWY_ALIGN std::array<uint32_t, kBlockEvents> steps;  // NOLINT(*-member-init)
+  HWY_ALIGN std::array<uint32_t, kBlockEvents> steps;
   steps_of(times, rows, steps.data());
   const Extent pixel = extent_of(pixels, rows);
   const Extent step = extent_of(reinterpret_cast<const int32_t*>(steps.data()), rows);

@@ -11,14 +11,14 @@ namespace halvard {
 class OutputBuffer {
  public:
   explicit OutputBuffer(size_t capacity)
-      : data_(std::make_shared_for_overwrite<uint8_t[]>(capacity)) {}  // NOLINT(*-avoid-c-arrays)
+      : data_(std::make_shared_for_overwrite<uint8_t[]>(capacity)) {}
 
   uint8_t* begin() const { return data_.get(); }
   /// The bytes written before `end`.
   Bytes finish(const uint8_t* end) const { return {data_, {begin(), end}}; }
 
  private:
-  std::shared_ptr<uint8_t[]> data_;  // NOLINT(*-avoid-c-arrays)
+  std::shared_ptr<uint8_t[]> data_;
 };
 
 /// Reads a little-endian value at any alignment.

@@ -17,7 +17,7 @@ class Node::Id {
   ~Id() {
     if (value_ >= 0) H5Idec_ref(value_);
   }
-  operator hid_t() const { return value_; }  // NOLINT(google-explicit-constructor)
+  operator hid_t() const { return value_; }
 
  private:
   hid_t value_;

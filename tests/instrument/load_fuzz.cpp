@@ -7,7 +7,7 @@
 #include "instrument/pixels.hpp"
 
 extern "C" int LLVMFuzzerTestOneInput(const uint8_t* data, size_t size) {
-  using namespace halvard;  // NOLINT(google-build-using-namespace)
+  using namespace halvard;
   const std::string start =
       "[[instrument]]\nname = 'a'\npulse_hz = 60\n"
       "[[instrument.bank]]\nname = 'b'\nwidth = 4\nheight = 4\nfirst_id = 1\n";

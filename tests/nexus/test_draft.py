@@ -25,6 +25,7 @@ def test_a_public_file_gives_its_panel(tmp_path):
     assert bank["row_step"] == pytest.approx([0, -1.1, 0])
 
 
+@pytest.mark.sanitized
 def test_chains_units_and_column_order_give_the_right_places(tmp_path):
     def add_geometry(data):
         instrument = group(data.parent, "instrument", "NXinstrument")

@@ -136,6 +136,7 @@ def with_banks_that_list_other_pulses(data):
         with_banks_that_list_other_pulses,
     ],
 )
+@pytest.mark.sanitized
 def test_every_manner_of_file_gives_the_same_bins(cluster, tmp_path, change):
     assert_plays_the_events(cluster, write(tmp_path / "a.nxs", EVENTS, change))
 
@@ -150,6 +151,7 @@ def test_spectrum_numbers_need_their_map(cluster, tmp_path):
     assert_plays_the_events(cluster, file, "--spectrum-map", tmp_path / "map.csv")
 
 
+@pytest.mark.sanitized
 def test_readings_are_played_from_the_one_in_force_to_the_last_pulse(cluster, tmp_path):
     def add_heater(data):
         seconds = [-60, -5, 0.52, 0.26, 0.7, 900, 9.2e18]
