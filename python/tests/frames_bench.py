@@ -4,9 +4,8 @@ import itertools
 import sys
 import time
 
-import numpy as np
-
 import halvard
+import numpy as np
 
 
 def main(name="powder", count="60"):
