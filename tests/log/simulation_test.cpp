@@ -8,7 +8,12 @@
 namespace halvard::log {
 namespace {
 
+#ifdef __SANITIZE_ADDRESS__
+constexpr uint64_t kSeeds = 60;
+#else
 constexpr uint64_t kSeeds = 300;
+#endif
+constexpr uint64_t kSeedsToCatchABug = 600;
 
 class LogSimulation : public testing::Test {
  protected:
@@ -18,7 +23,7 @@ class LogSimulation : public testing::Test {
   /// A run that only gets stuck does not count: the checks must see a wrong answer.
   static bool gives_a_wrong_answer(Bug bug) {
     planted_bug = bug;
-    for (uint64_t seed = 1; seed <= 2 * kSeeds; ++seed) {
+    for (uint64_t seed = 1; seed <= kSeedsToCatchABug; ++seed) {
       const std::string failure = simulate(seed).failure;
       if (!failure.empty() && !failure.starts_with("no progress")) return true;
     }
@@ -37,7 +42,7 @@ TEST_F(LogSimulation, KeepsItsPromisesThroughEveryKindOfFault) {
        {"kill", "pause", "long pause", "slow process", "cut", "reset links", "power loss",
         "etcd down", "etcd stale", "empty disk", "old disk", "damaged entry", "failed sync",
         "full disk", "slow disk", "abandoned", "operator's order", "takeovers"}) {
-    EXPECT_GE(totals[kind], 20) << kind;
+    EXPECT_GE(totals[kind], kSeeds / 15) << kind;
   }
 }
 
