@@ -42,7 +42,21 @@ cores of a busy machine (load average 104 to 131), and no faults. Runs alternate
 Switches fell by three quarters. The gain in time is within the noise. Every run was exact. About two
 switches a source remain, since the first timeout of an overload cannot be told from a pause.
 
-The price: a second ingest fault within 3 s of the first is noticed in 200 ms, not 50.
+## Too much damping
+
+That version (`8ea906e`) made a source slow to see a real pause after a false alarm. With an ingest
+paused or killed every 3.1 s at 40 M events/s and a load average of 95, two of four pauses cost 829 and
+845 ms, which is 50 ms multiplied by 4 twice. Now the limit for silence only doubles, the one for
+progress still grows fourfold, and both start afresh once an ingest has served for 2 s.
+
+| | switches on two cores, as above (load 32 to 42) | longest wait for an acknowledgement after each of four pauses |
+| --- | --- | --- |
+| fourfold for both | 26, 30 | 258, 829, 221, 845 ms (load 95) |
+| **twofold for silence** | 31, 38 | 82, 116, 93, 98 ms (load 35) |
+
+The two pause runs had different loads, so they do not measure the change; the reason for it is the
+arithmetic. In the second, kills cost 43 and 29 ms. Acknowledgements also took 154 and 156 ms around
+the times at which two of the paused ingests woke, and the cause of that is not known.
 
 ## Going home
 

@@ -16,11 +16,13 @@ constexpr Duration kMostPatience = 2s;
 constexpr int kBusyFactor = 10;
 /// A takeover needs several round trips and etcd, and is not worth breaking off lightly.
 constexpr int kOpeningFactor = 4;
-/// Each switch on a timeout multiplies the limits by this, until `kCooling` passes without another.
-/// In an overload every switch adds work, so without this they feed on each other.
-constexpr int kHeatFactor = 4;
-constexpr int kMostHeat = 3;
-constexpr Duration kCooling = 3s;
+/// In an overload every switch adds work, so they would feed on each other. Each switch on a
+/// timeout therefore multiplies the limits, until an ingest has served for `kCooling`. The one for
+/// silence grows more slowly, since a real pause may come at any time.
+constexpr int kSilenceHeatFactor = 2;
+constexpr int kProgressHeatFactor = 4;
+constexpr int kMostHeat = 6;
+constexpr Duration kCooling = 2s;
 /// A message gets extra time for its size, as if the network were this slow.
 constexpr Duration kSlowestByte{500};
 constexpr Duration kFirstPause = 10ms;
@@ -103,17 +105,22 @@ void Line::receive(const Message& message) {
   if (!pong) events_.on_message(message);
 }
 
+void Line::observe(Duration round_trip) {
+  // It can pass the limit only if this process was held up, which says nothing about the ingest.
+  silence_.observe(env_.now(), std::min(round_trip, silence_limit_));
+}
+
 void Line::expect(size_t bytes) {
   if (waiting_since_ || !active_) return;
   const Instant now = env_.now();
   const Duration most = kMostPatience + kSlowestByte * bytes;
-  for (; heat_ > 0 && now - heated_at_ >= kCooling; heated_at_ += kCooling) --heat_;
-  const double factor = std::pow(kHeatFactor, heat_);
-  const auto limit = [&](const PeakPatience& patience) {
-    return std::min(std::chrono::duration_cast<Duration>(patience.limit(now) * factor), most);
+  if (!opening_ && now - served_since_ >= kCooling) heat_ = 0;
+  const auto limit = [&](const PeakPatience& patience, int factor) {
+    const auto heated = patience.limit(now) * std::pow(factor, heat_);
+    return std::min(std::chrono::duration_cast<Duration>(heated), most);
   };
-  silence_limit_ = limit(silence_);
-  progress_limit_ = std::max(limit(progress_), silence_limit_ * 3 / 2);
+  silence_limit_ = limit(silence_, kSilenceHeatFactor);
+  progress_limit_ = std::max(limit(progress_, kProgressHeatFactor), silence_limit_ * 3 / 2);
   if (opening_) progress_limit_ *= kOpeningFactor;
   waiting_since_ = now;
   heard_at_ = now;
@@ -122,9 +129,10 @@ void Line::expect(size_t bytes) {
 
 void Line::satisfied() {
   if (waiting_since_ && !opening_ && !held_) {
-    progress_.observe(env_.now(), env_.now() - *waiting_since_);
+    progress_.observe(env_.now(), std::min(env_.now() - *waiting_since_, progress_limit_));
   }
   waiting_since_.reset();
+  if (opening_) served_since_ = env_.now();
   if (at_home()) home_delay_ = kFirstHomeDelay;
   opening_ = false;
   held_ = false;
@@ -164,7 +172,6 @@ void Line::watch() {
 
 void Line::lose_patience(std::string why) {
   heat_ = std::min(heat_ + 1, kMostHeat);
-  heated_at_ = env_.now();
   leave(std::move(why));
 }
 

@@ -36,7 +36,7 @@ class Line {
   /// The ingest did what was expected.
   void satisfied();
   /// The ingest answered in `round_trip` without touching the log.
-  void observe(Duration round_trip) { silence_.observe(env_.now(), round_trip); }
+  void observe(Duration round_trip);
   /// The ingest lost the stream. Starts again on the same link, after a pause if this recurs.
   void retry();
 
@@ -80,7 +80,7 @@ class Line {
   Instant log_moved_at_;
   Instant watch_due_;
   int heat_ = 0;
-  Instant heated_at_;
+  Instant served_since_;
   bool opening_ = true;
   bool held_ = false;
   /// Tries in a row that came to nothing.
