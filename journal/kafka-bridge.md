@@ -58,4 +58,17 @@ program, `halvard-bridge`.
 
 ## Speed
 
-SPEED
+`tests/kafka/measure_bridge.py`: 15 s in real time, through 64 partitions of the mock brokers into the
+powder example, with the default disorder of 1 s. The machine's load was 25 to 30, and the run had
+priority. Every event was saved, with no incident.
+
+| messages | rate | bridge's cores | memory | window to frame: median, most |
+| --- | --- | --- | --- | --- |
+| 12,400 events of one bank, as at ESS | 40 M/s | 0.71 | 399 MiB | 1,106, 1,187 ms |
+| the same | 80 M/s | 1.06 | 852 MiB | 1,134, 1,311 ms |
+| 100,000 events of all banks, as at ISIS | 40 M/s | 0.93 | 481 MiB | 1,379, 1,442 ms |
+
+The limit was not reached. Events are packed as they are read, so closing a pulse only joins blocks. The
+ISIS messages probably wait longer because each partition gets one only every nine pulses, and progress
+takes two. A mock partition keeps 5 MB, so neither a long backlog nor the whole rate on one partition
+could be tried.

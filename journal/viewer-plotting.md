@@ -42,7 +42,17 @@ since the page has to work without a GPU. The price was writing the image's layo
 
 ## Figures of the finished page
 
-FIGURES
+`npm run measure -- speed`: the powder example at 40 M events/s, headless Chromium with no GPU, at
+1440 x 900. A first picture counts from navigation, with an empty cache, until the image and all four
+plots are drawn. Pictures were counted for 15 s with two regions open. Both runs shared the 32 cores
+with other work, and the first had priority over it.
+
+| machine's load | first picture, 10 visits | pictures a second | longest gap | browser's cores |
+| --- | --- | --- | --- | --- |
+| about 40 | 376 to 482 ms | 10.05 | 130 ms | 0.92 |
+| 77 to 99, no priority | 807 to 1,284 ms | 7.73 | 808 ms | 0.83 |
+
+The first picture has little margin. In a trace of one slow visit, script and layout took most of it.
 
 Memory (`npm run measure -- memory`, two regions, 30-minute span, heap after a collection):
 
