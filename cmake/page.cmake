@@ -11,7 +11,7 @@ file(GLOB_RECURSE page_code CONFIGURE_DEPENDS ${web}/src/* ${web}/public/*)
 
 add_custom_command(
   OUTPUT ${web}/node_modules/.package-lock.json
-  COMMAND ${NPM} ci --silent --no-audit --no-fund
+  COMMAND ${NPM} ci --loglevel=error --no-audit --no-fund
   DEPENDS ${web}/package-lock.json
   WORKING_DIRECTORY ${web}
   COMMENT "Installing the page's packages")

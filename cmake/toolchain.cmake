@@ -22,6 +22,8 @@ if(CMAKE_CXX_COMPILER_ID STREQUAL "Clang")
 elseif(CMAKE_CXX_COMPILER_ID STREQUAL "GNU")
   # GCC 12 reports these wrongly inside std::string and std::optional.
   add_compile_options(-Wno-restrict -Wno-maybe-uninitialized)
+  # In a unity build it takes every source file for a header.
+  add_compile_options($<$<BOOL:${HALVARD_UNITY}>:-Wno-subobject-linkage>)
   if(HALVARD_SANITIZE)
     # Instrumentation misleads the first three, and Asio has the fences that the last is about.
     add_compile_options(-Wno-array-bounds -Wno-stringop-overflow -Wno-stringop-overread -Wno-tsan)

@@ -87,6 +87,13 @@ configure() {
   cmake -B "$1" -G Ninja --log-level=WARNING "${@:2}" >/dev/null
 }
 
+# configure_release [CMAKE OPTION...]: with few cores, the first build matters more than the next.
+configure_release() {
+  local unity=()
+  if [ ! -e build/CMakeCache.txt ] && [ "$cores" -lt 16 ]; then unity=(-DHALVARD_UNITY=ON); fi
+  configure build -DCMAKE_BUILD_TYPE=Release "${unity[@]}" "$@"
+}
+
 # compile FOLDER [TARGET...]: a compiler can take 2 GiB, so memory limits the jobs too.
 compile() {
   local jobs

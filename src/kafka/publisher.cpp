@@ -15,7 +15,7 @@ namespace {
 
 using nlohmann::json;
 
-constexpr Duration kRetryWait = 1s;
+constexpr Duration kPublishRetryWait = 1s;
 constexpr Duration kLastFlush = 5s;
 
 void check_histograms(const json& state, const Config& config) {
@@ -34,11 +34,11 @@ void check_histograms(const json& state, const Config& config) {
 std::optional<json> frames_after(client::Api& api, const json& seq) {
   try {
     if (!seq.is_null()) return api.get(fmt::format("/frames?after={}&wait=1", seq.dump()));
-    std::this_thread::sleep_for(kRetryWait);
+    std::this_thread::sleep_for(kPublishRetryWait);
     return api.get("/frames?last=1000");
   } catch (const Error& error) {
     spdlog::warn("Waiting for frames to publish: {}", error.what());
-    std::this_thread::sleep_for(kRetryWait);
+    std::this_thread::sleep_for(kPublishRetryWait);
     return std::nullopt;
   }
 }

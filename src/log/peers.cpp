@@ -8,7 +8,7 @@ namespace halvard::log {
 namespace {
 
 /// Pings go out on every second tick. They find dead links; lateness is found without them.
-constexpr Duration kTick = 500ms;
+constexpr Duration kPeerTick = 500ms;
 constexpr Duration kAliveSilence = 1500ms;
 /// A link that is silent for this long is dialled afresh. One huge message on a slow network looks
 /// the same, so the limit doubles each time that a working link meets it, and then creeps back.
@@ -38,7 +38,7 @@ Peers::Peers(Env& env, Roster roster) : env_(env), roster_(std::move(roster)) {
   for (Peer& peer : peers_) {
     if (!peer.archiver()) dial(peer);
   }
-  tick_ = env_.after(kTick, [this] { tick(); });
+  tick_ = env_.after(kPeerTick, [this] { tick(); });
 }
 
 Peer* Peers::find(const Address& address) {
@@ -105,15 +105,15 @@ void Peers::announce(Peer& peer) {
 
 // Silence is counted in ticks, so that a pause of this process does not condemn its peers.
 void Peers::tick() {
-  tick_ = env_.after(kTick, [this] { tick(); });
+  tick_ = env_.after(kPeerTick, [this] { tick(); });
   const bool ping = ++ticks_ % 2 == 0;
   for (Peer& peer : peers_) {
     if (!peer.dialled_) continue;
     if (std::exchange(peer.heard_, false)) {
       peer.silence_limit_ -= peer.silence_limit_ / 16;
     } else {
-      peer.silence_ += kTick;
-      peer.link_silence_ += kTick;
+      peer.silence_ += kPeerTick;
+      peer.link_silence_ += kPeerTick;
     }
     peer.silence_limit_ = std::clamp(peer.silence_limit_, kLeastSilenceLimit, kMostSilenceLimit);
     if (!peer.link_) continue;

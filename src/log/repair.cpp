@@ -10,10 +10,10 @@
 namespace halvard::log {
 namespace {
 
-constexpr Duration kTick = 500ms;
+constexpr Duration kRepairTick = 500ms;
 constexpr uint64_t kTicksPerPoll = 4;
-constexpr Duration kLeastPatience = 250ms;
-constexpr Duration kMostPatience = 30s;
+constexpr Duration kLeastJobPatience = 250ms;
+constexpr Duration kMostJobPatience = 30s;
 constexpr size_t kScrubBytesPerTick = size_t{1} << 20;
 /// Repair waits while the disk is this far behind its writers.
 constexpr size_t kBusyDiskBytes = size_t{32} << 20;
@@ -23,13 +23,13 @@ constexpr Duration kLostAfter = 30s;
 }  // namespace
 
 Repair::Repair(Peers& peers, Holder& holder)
-    : Listener(peers, peers.env().random()), holder_(holder), job_patience_(kLeastPatience) {
+    : Listener(peers, peers.env().random()), holder_(holder), job_patience_(kLeastJobPatience) {
   poll_etcd();
-  tick_ = env().after(kTick, [this] { tick(); });
+  tick_ = env().after(kRepairTick, [this] { tick(); });
 }
 
 void Repair::tick() {
-  tick_ = env().after(kTick, [this] { tick(); });
+  tick_ = env().after(kRepairTick, [this] { tick(); });
   if (++ticks_ % kTicksPerPoll == 0 || failed_polls_ > 0) poll_etcd();
   share_views();
   holder_.trim();
@@ -129,7 +129,7 @@ void Repair::ask_next() {
   job_->sources.pop_back();
   job_->asked->send(Fetch{id(), job_->segment, job_->range, true});
   step_ = env().after(job_patience_, [this] {
-    if (job_->asked->alive()) job_patience_ = std::min(2 * job_patience_, kMostPatience);
+    if (job_->asked->alive()) job_patience_ = std::min(2 * job_patience_, kMostJobPatience);
     ask_next();
   });
 }
@@ -154,14 +154,14 @@ void Repair::on_reply(Peer& peer, Reply reply) {
 void Repair::store_all(const Fetched& fetched) {
   job_.reset();
   step_.cancel();
-  job_patience_ = std::clamp(4 * (env().now() - job_began_), kLeastPatience, kMostPatience);
+  job_patience_ = std::clamp(4 * (env().now() - job_began_), kLeastJobPatience, kMostJobPatience);
   cursor_ = {fetched.segment.stream, fetched.entries.back().offset + 1};
   copies_unsynced_ = fetched.entries.size();
   for (const Entry& entry : fetched.entries) {
     holder_.copy({id(), fetched.segment, entry}, [this](const Stored& stored) {
       repaired_entries_ += stored.synced ? 1 : 0;
       if (--copies_unsynced_ > 0) return;
-      step_ = env().after(std::min(env().now() - job_began_, kTick), [this] { start_job(); });
+      step_ = env().after(std::min(env().now() - job_began_, kRepairTick), [this] { start_job(); });
     });
   }
 }
@@ -209,7 +209,8 @@ void Repair::replace_lost_nodes() {
 bool Repair::replace_lost_nodes(Chain& chain) {
   const auto lost = [&](const Address& node) {
     const Peer* peer = peers().find(node);
-    return (peer != nullptr ? peer->silence() : kTick * static_cast<int64_t>(ticks_)) >= kLostAfter;
+    return (peer != nullptr ? peer->silence() : kRepairTick * static_cast<int64_t>(ticks_)) >=
+           kLostAfter;
   };
   bool changed = false;
   for (Segment& segment : chain.segments) {

@@ -9,8 +9,8 @@
 namespace halvard::log {
 namespace {
 
-constexpr Duration kLeastPatience = 40ms;
-constexpr Duration kMostPatience = 1s;
+constexpr Duration kLeastStepPatience = 40ms;
+constexpr Duration kMostStepPatience = 1s;
 
 }  // namespace
 
@@ -21,7 +21,7 @@ Takeover::Takeover(Peers& peers, ChainEditor& editor, uint64_t owner, Done done)
 
 void Takeover::enter(Phase phase) {
   phase_ = phase;
-  patience_ = kLeastPatience;
+  patience_ = kLeastStepPatience;
   retry_ = peers_.env().after(patience_, [this] { ask_again(); });
   for (Peer& peer : peers_.all()) ask(peer);
 }
@@ -47,7 +47,7 @@ void Takeover::ask(Peer& peer) {
 
 // The answers bring the nodes' newest chain, and with it any order from an operator.
 void Takeover::ask_again() {
-  patience_ = std::min(2 * patience_, kMostPatience);
+  patience_ = std::min(2 * patience_, kMostStepPatience);
   retry_ = peers_.env().after(patience_, [this] { ask_again(); });
   copying_until_ = {};
   if (phase_ == Phase::kFetchingLast) {
@@ -118,7 +118,7 @@ void Takeover::find_end() {
     std::ranges::sort(runs, std::greater{});
     if (runs.size() >= kSyncsToCommit) {
       end_ = runs[kSyncsToCommit - 1].first;
-      patience_ = kLeastPatience;
+      patience_ = kLeastStepPatience;
       continue;
     }
     if (!runs.empty() && copying_until_ <= end_) {
@@ -158,7 +158,7 @@ void Takeover::copy(const std::vector<Entry>& entries) {
     if (entry.offset < end_) continue;
     const Packet packet = Packet::of(Copy{owner_, {chain().stream, chain().open_epoch()}, entry});
     for (const auto& [address, answer] : answers_) {
-      const bool wanted = patience_ > kLeastPatience || std::ranges::count(own, address) != 0;
+      const bool wanted = patience_ > kLeastStepPatience || std::ranges::count(own, address) != 0;
       if (wanted && !contains(answer.held, entry.offset)) peers_.find(address)->send_packet(packet);
     }
     copying_until_ = std::max(copying_until_, entry.offset + 1);

@@ -7,9 +7,9 @@
 namespace halvard::tree {
 namespace {
 
-class SumSession : public Session {
+class CrewSumSession : public Session {
  public:
-  SumSession(Context& context, Crew& crew, Link& parent, const SumRequest& request)
+  CrewSumSession(Context& context, Crew& crew, Link& parent, const SumRequest& request)
       : answer_(context.env, parent),
         collector_(context.env, request.set.shares.size(),
                    [this](std::optional<Counts> sum) { answer_.finish(std::move(sum)); }) {
@@ -42,7 +42,7 @@ Node::Node(Env& env, const Instrument& instrument, const log::Roster& roster, ui
                                                  std::move(end));
           },
           [this](Link& parent, const SumRequest& request) {
-            return std::make_unique<SumSession>(context_, crew_, parent, request);
+            return std::make_unique<CrewSumSession>(context_, crew_, parent, request);
           }),
       lobby_(env, [this](std::unique_ptr<Link> link, const Message& first) {
         admit(std::move(link), first);
