@@ -18,7 +18,7 @@ endif()
 
 if(CMAKE_CXX_COMPILER_ID STREQUAL "Clang")
   # GCC is the reference compiler, and each Clang brings new warnings.
-  add_compile_options(-Wno-error)
+  add_compile_options(-Wno-error -Wno-deprecated-declarations)
 elseif(CMAKE_CXX_COMPILER_ID STREQUAL "GNU")
   # GCC 12 reports these wrongly inside std::string and std::optional.
   add_compile_options(-Wno-restrict -Wno-maybe-uninitialized)
