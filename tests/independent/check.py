@@ -1,0 +1,186 @@
+#!/usr/bin/python3
+"""Records what clients send and get back while a cluster fails, and judges the record."""
+
+import argparse
+import json
+import multiprocessing
+import pickle
+import shutil
+import signal
+import sys
+import tempfile
+import time
+from pathlib import Path
+
+HERE = Path(__file__).resolve().parent
+sys.path.append(str(HERE.parents[1] / "python/src"))
+
+# ruff: noqa: E402
+import h5py
+import halvard
+import judge
+import numpy as np
+import tamper
+import viewers
+from binning import Layout
+from faults import Faults
+from sources import Beam
+from truth import Truth, fingerprint
+
+from cluster import Cluster, wait_until
+
+
+def exported_fingerprint(cluster, layout, run):
+    path = cluster.folder / "export.nxs"
+    done = cluster.run("export", layout.name, "--run", run, "--output", path)
+    if done.returncode:
+        return done.stderr
+    with h5py.File(path) as file:
+        entry, total = file["entry"], 0
+        groups = [entry[f"{bank['name']}_events"] for bank in layout.banks]
+        groups += [entry[name] for name in layout.monitors]
+        for group in groups + list(entry.get("rejected_events", {}).values()):
+            tofs, index = group["event_time_offset"][()], group["event_index"][()].astype(int)
+            pulses = np.repeat(entry["DASlogs/pulse_id/value"], np.diff([*index, len(tofs)]))
+            ids = group["event_id"][()] if "event_id" in group else 0 * tofs
+            total += fingerprint(pulses, ids, tofs)
+    path.unlink()
+    return total % 2**64
+
+
+def collect_runs(cluster, layout, record):
+    def settled():
+        runs = [run for run in cluster.runs(layout.name) if run["exposure"]["pulses"]]
+        return all(run["state"] == "finished" and run["audit"] != "pending" for run in runs)
+
+    wait_until(settled, 60)
+    record["runs"] = cluster.runs(layout.name)
+    instrument = halvard.connect(layout.name, cluster.client_file)
+    for run in record["runs"]:
+        done = cluster.run("recount", layout.name, "--run", run["id"])
+        run["recounted"] = done.returncode and done.stdout + done.stderr
+        if "batches" not in record:
+            continue
+        run["exported"] = exported_fingerprint(cluster, layout, run["id"])
+        for part in run["histograms"]:
+            try:
+                total = instrument.histogram(part["name"], run=run["id"], binning=part["id"])
+                record["pictures"].append(viewers.picture_of(total, "total", of=judge.span(part)))
+            except halvard.HalvardError as error:
+                record["errors"].append(f"run {run['id']}, {part['name']}: {error!r}")
+
+
+def strike_until(deadline, faults, cards, record):
+    """After each fault, waits for the frames to catch up, so that a slow recovery has one cause."""
+
+    def caught_up(since):
+        complete = {frame["first_pulse"]: frame["complete"] for frame in judge.real_frames(record)}
+        newest = record["frames"][-1]
+        fresh = newest["stamps"]["ingested_ns"] / 1e9 > since and newest["complete"]
+        return fresh and all(complete.values())
+
+    deck = []
+    while time.time() < deadline:
+        deck = deck or [tuple(card.split(":")) for card in reversed(cards)] or faults.deck()
+        fault = faults.strike(deck.pop())
+        record["faults"].append(fault)
+        recovered = wait_until(lambda since=fault["end"]: caught_up(since), 30)
+        lasted, after = fault["end"] - fault["start"], time.time() - fault["end"]
+        clock, victims = time.strftime("%X", time.gmtime(fault["start"])), fault["victims"][:4]
+        print(f"{clock} {fault['name']} {victims}: {lasted:.1f} s, then {after:.1f} s", flush=True)
+        if not recovered:
+            record["errors"].append(f"no recovery: {faults.cluster.run('status').stdout}")
+            return
+        time.sleep(faults.draw.uniform(0, 0.6))
+
+
+def make_record(options, cluster, layout):
+    record = {"frames": [], "faults": [], "errors": []}
+    pipe, far_end = multiprocessing.Pipe()
+    arguments = cluster, layout, not options.generate, far_end
+    multiprocessing.Process(target=viewers.view, args=arguments, daemon=True).start()
+    cluster.watch(layout.name, record["frames"])
+    time.sleep(2)
+    beam, ledger = None, cluster.folder / "ledger.jsonl"
+    if options.generate:
+        flags = "--rate", options.rate, "--seed", options.seed, "--run", "--ledger", ledger
+        generator = cluster.spawn("generate", layout.name, *flags)
+    else:
+        beam = Beam(cluster, layout, options.seed, options.rate)
+    wait_until(lambda: record["frames"], 30)
+    operator = beam and viewers.Operator(cluster, layout, options.seed)
+    time.sleep(4)
+    faults = Faults(cluster, layout.name, beam, options.seed, options.longest_pause)
+    strike_until(time.time() + options.seconds, faults, options.faults, record)
+    if beam:
+        record.update(operator.finish())
+        time.sleep(2)
+        record.update(beam.finish())
+        last = beam.pulses[-1]
+    else:
+        generator.send_signal(signal.SIGINT)
+        if generator.wait(120):
+            record["errors"].append(f"the generator exited with {generator.returncode}")
+        record["ledger"] = [json.loads(line) for line in ledger.read_text().splitlines()]
+        last = record["ledger"][-1]["pulse"]
+    wait_until(lambda: any(window[1] >= last for window in judge.first_complete(record)), 30)
+    pipe.send(last)
+    record.update(pipe.recv())
+    collect_runs(cluster, layout, record)
+    return record
+
+
+def is_sound(record, truth):
+    waits = [frame["arrived"] - due for frame, due in judge.waits(record, truth)]
+    events = sum(tally["events"] for tally in truth.tallies.values())
+    partial = sum(not frame["complete"] for frame in record["frames"])
+    print(f"{events} events, {len(record['faults'])} faults, {len(record['runs'])} runs,", end=" ")
+    print(f"{len(record['frames'])} frames ({partial} partial),", end=" ")
+    print(f"{len(record['pictures'])} pictures, median wait {np.median(waits) * 1000:.0f} ms")
+    sound = True
+    for check in judge.CHECKS:
+        if breaches := list(check(record, truth)):
+            print(f"BROKEN {check.__name__}, {len(breaches)} times:", *breaches[:5], sep="\n  ")
+            sound = False
+    return sound
+
+
+def main():
+    parser = argparse.ArgumentParser(description=__doc__)
+    add = parser.add_argument
+    add("--seed", type=int, default=1)
+    add("--seconds", type=float, default=120, help="how long to start new faults")
+    add("--config", type=Path, default=HERE / "odd.toml")
+    add("--rate", type=int, default=100_000, help="events a second")
+    add("--generate", action="store_true", help="play `halvard generate`, and judge by its ledger")
+    add("--faults", nargs="+", default=[], help="only these in turn, such as pause:root:60")
+    add("--longest-pause", type=float, default=7)
+    add("--program", type=Path, default=HERE.parents[1] / "build/halvard")
+    add("--record", type=Path, help="judge this record of an earlier failure again")
+    add("--tamper", action="store_true", help="also show that a spoilt record is caught")
+    options = parser.parse_args()
+    layout, folder = Layout(options.config.read_text()), None
+    if options.record:
+        record = pickle.loads(options.record.read_bytes())
+    else:
+        folder = Path(tempfile.mkdtemp(prefix=f"{layout.name}-{options.seed}-"))
+        print(f"working in {folder}, which is kept if the check fails", flush=True)
+        cluster = Cluster(options.program, options.config, folder)
+        try:
+            cluster.start()
+            record = make_record(options, cluster, layout)
+        finally:
+            cluster.stop()
+        (folder / "record.pickle").write_bytes(pickle.dumps(record))
+    truth = Truth(layout, record)
+    passed = is_sound(record, truth)
+    if options.tamper:
+        passed &= tamper.all_are_caught(record, truth)
+    if passed and folder:
+        shutil.rmtree(folder)
+    print("passed" if passed else "FAILED")
+    return 0 if passed else 1
+
+
+if __name__ == "__main__":
+    sys.exit(main())

@@ -1,0 +1,231 @@
+"""Judges a record against each promise. Every check yields a sentence for each breach."""
+
+import math
+from collections import Counter
+from itertools import pairwise
+
+import numpy as np
+
+TALLIES = "events", "vetoed", "masked", "unknown", "pulses", "good_pulses"
+CORRECTION_SECONDS = 5
+QUIET_SECONDS = 0.25
+
+
+def span(of):
+    return of["first_pulse"], of["last_pulse"]
+
+
+def real_frames(record):
+    return [frame for frame in record["frames"] if not frame["provisional"]]
+
+
+def first_complete(record):
+    return {span(frame): frame for frame in reversed(real_frames(record)) if frame["complete"]}
+
+
+def tally_differences(stated, tally, with_bins):
+    for field in TALLIES if with_bins else ("events", "pulses"):
+        if field in stated and stated[field] != tally[field]:
+            yield f"{field} is {stated[field]}, not {tally[field]}"
+    if with_bins:
+        if not math.isclose(stated["charge_uah"], tally["charge_uah"], abs_tol=1e-9):
+            yield f"charge is {stated['charge_uah']}, not {tally['charge_uah']}"
+        for name, count in stated["monitors"].items():
+            if count != tally["monitor", name]:
+                yield f"monitor {name} is {count}, not {tally['monitor', name]}"
+
+
+def faults_fired(record, _):
+    if not record["faults"]:
+        yield "there was no fault"
+    for fault in record["faults"]:
+        if not fault["fired"] or fault.get("failed") or fault.get("unrepaired"):
+            yield f"did not fire, failed or was not repaired: {fault}"
+
+
+def acknowledgements(record, _):
+    for life in record.get("lives", []):
+        if life["cursor"] < life["last_saved"] or "failed" in life:
+            yield f"a source failed, or its standing lacks an acknowledged batch: {life}"
+    outages = [fault["held"] for fault in record["faults"] if fault["name"] == "no_quorum"]
+    for batch in record.get("batches", []):
+        if batch.get("outcome") != ("refused" if batch["bad"] else "saved"):
+            yield f"wrong outcome: {batch}"
+        elif not batch["bad"]:
+            sent, answered = batch["sent"], batch.get("answered", math.inf)
+            if any(start < sent and answered < end for start, end in outages):
+                yield f"acknowledged by one log node: {batch}"
+
+
+def clients_succeed(record, _):
+    yield from record["viewer_errors"] + record["errors"]
+    yield from (c["error"] for c in record.get("commands", []) if c["kind"] == "error")
+
+
+def frames_are_exact(record, truth):
+    in_force, before = {}, {}
+    for pulse in truth.pulses:
+        before[pulse] = dict(in_force)
+        in_force.update(truth.readings[pulse])
+    for frame in real_frames(record):
+        tally, pulses = truth.tally(*span(frame)), truth.between(*span(frame))
+        where = f"frame {frame['seq']} {span(frame)}"
+        runs = [run for run in record["runs"] if set(pulses) & set(truth.between(*span(run)))]
+        if pulses and [run["id"] for run in runs] != [frame["run"]] * (frame["run"] is not None):
+            yield f"{where} says run {frame['run']}"
+        if not frame["complete"]:
+            if frame["events"] > tally["events"]:
+                yield f"{where} is partial and has more events than were saved"
+            continue
+        for difference in tally_differences(frame, tally, "batches" in record):
+            yield f"{where}: {difference}"
+        sent = sorted((pulse, *reading) for pulse in pulses for reading in truth.readings[pulse])
+        if sorted((r["pulse"], r["name"], r["value"]) for r in frame["readings"]) != sent:
+            yield f"{where} has the wrong readings"
+        if pulses and frame["in_force"] != before[pulses[0]]:
+            yield f"{where} has {frame['in_force']} in force, not {before[pulses[0]]}"
+
+
+def every_pulse_once(record, truth):
+    views = {"watch": list(first_complete(record))}
+    if "batches" in record:
+        images = [p for p in record["pictures"] if p["kind"] == "window" and p["name"] == "image"]
+        views["windows()"] = [picture["of"] for picture in images]
+    for viewer, windows in views.items():
+        seen = Counter(pulse for window in windows for pulse in truth.between(*window))
+        if wrong := [pulse for pulse in truth.pulses if seen[pulse] != 1]:
+            yield f"{viewer}: {len(wrong)} pulses are not in one complete window, from {wrong[0]}"
+
+
+def nothing_goes_backward(record, _):
+    for viewer in "frames", "summaries":
+        for earlier, later in pairwise(record[viewer]):
+            if later["seq"] <= earlier["seq"]:
+                yield f"{viewer}: seq {later['seq']} follows {earlier['seq']}"
+    windows, totals = {}, Counter()
+    for frame in record["frames"]:
+        if frame["run"] is not None and frame["run_events"] < totals[frame["run"]]:
+            yield f"frame {frame['seq']}: the run's total fell"
+        totals[frame["run"]] = frame["run_events"]
+        old = windows.get(frame["first_pulse"], frame)
+        if frame["events"] < old["events"] or frame["complete"] < old["complete"]:
+            yield f"frame {frame['seq']} takes back some of frame {old['seq']}"
+        windows[frame["first_pulse"]] = frame
+    sums = [p for p in record["pictures"] if p["kind"] == "run so far"]
+    for earlier, later in pairwise(sums):
+        fell = earlier["run"] == later["run"] and (dense(later) < dense(earlier)).any()
+        if fell or later["seq"] < earlier["seq"]:
+            yield f"a run's bins fell between frames {earlier['seq']} and {later['seq']}"
+
+
+def viewers_agree(record, _):
+    watched = {frame["seq"]: frame for frame in record["frames"]}
+    others = {frame["seq"]: frame for frame in record["summaries"]}
+    low, high = max(min(watched), min(others)), min(max(watched), max(others))
+    for seq in sorted(seq for seq in watched.keys() | others.keys() if low <= seq <= high):
+        if seq not in watched or seq not in others:
+            yield f"one viewer missed frame {seq}"
+        elif any(watched[seq][field] != value for field, value in others[seq].items()):
+            yield f"viewers differ on frame {seq}"
+
+
+def dense(picture):
+    counts = np.zeros(picture["size"], np.int64)
+    counts[picture["bins"]] = picture["counts"]
+    return counts
+
+
+def bins_are_exact(record, truth):
+    for picture in record["pictures"]:
+        first, last = picture.get("of") or span(picture)
+        where = f"{picture['kind']} {picture['name']} {first}-{last} at frame {picture['seq']}"
+        if first is None or not truth.between(first, last):
+            if picture["counts"].any():
+                yield f"{where} has counts and no pulses"
+            continue
+        histogram = truth.histogram_at(picture["name"], last)
+        if not histogram or truth.layout.size_of(histogram) != picture["size"]:
+            yield f"{where} does not have the binning in force"
+            continue
+        excess = dense(picture) - truth.counts(histogram, first, last)
+        whole = picture["complete"] or picture["kind"] in ("window", "total")
+        if wrong := np.count_nonzero(excess if whole else excess > 0):
+            yield f"{where}: {wrong} wrong bins, off by {excess.sum()} in all"
+        if whole:
+            for difference in tally_differences(
+                picture["exposure"], truth.tally(first, last), True
+            ):
+                yield f"{where}: {difference}"
+
+
+def runs_are_exact(record, truth):
+    runs = {run["id"]: run for run in record["runs"]}
+    starts = [c for c in record.get("commands", []) if c["kind"] == "start"]
+    if not runs or ("commands" in record and [c["run"] for c in starts] != sorted(runs)):
+        yield f"the runs are {sorted(runs)}, and those started are {starts}"
+    for order in record.get("commands", []):
+        if order["kind"] in ("start", "stop") and order["run"] in runs:
+            first, last = span(runs[order["run"]])
+            if order["at"] != (first if order["kind"] == "start" else last + 1):
+                yield f"{order} was answered, and the run is {first}-{last}"
+    for number, run in runs.items():
+        tally = truth.tally(*span(run))
+        for difference in tally_differences(run["exposure"], tally, "batches" in record):
+            yield f"run {number}: {difference}"
+        if not tally["pulses"]:
+            continue
+        if (run["state"], run["audit"], run["recounted"]) != ("finished", "equal", 0):
+            yield f"run {number}: {run['state']}, audit {run['audit']}, recount {run['recounted']}"
+        totals = [frame["run_events"] for frame in record["frames"] if frame["run"] == number]
+        if totals[-1:] != [tally["events"]]:
+            yield f"run {number}: frames end at {totals[-1:]}, not {tally['events']}"
+        if "batches" in record and run["exported"] != tally["fingerprint"] % 2**64:
+            yield f"run {number}: the export does not hold the events sent: {run['exported']}"
+        for name in (histogram["name"] for histogram in truth.layout.table["histogram"]):
+            parts = sorted(span(h) for h in run["histograms"] if h["name"] == name)
+            if [p for part in parts for p in truth.between(*part)] != truth.between(*span(run)):
+                yield f"run {number}: the binnings of {name} do not cover it: {parts}"
+
+
+def waits(record, truth):
+    """Each window's first complete frame, with when its last watermark was due."""
+    for window, frame in first_complete(record).items():
+        if pulses := truth.between(*window):
+            yield frame, truth.due[pulses[-1]]
+
+
+def frames_are_timely(record, truth):
+    for frame in record["frames"]:
+        if frame["complete"] == bool(frame["missing"] or frame["incomplete_sources"]):
+            yield f"frame {frame['seq']} does not say rightly what it misses"
+    faults, late = record["faults"], {}
+    ends = [fault["end"] for fault in faults]
+    calms = list(zip([0, *ends], [*(fault["start"] for fault in faults), math.inf], strict=True))
+    for frame, due in waits(record, truth):
+        for number, (start, end) in enumerate(calms):
+            waited = min(end, frame["arrived"]) - max(start, due)
+            quiet = number == 0 and due > truth.due[truth.pulses[0]] + 1
+            if waited > (QUIET_SECONDS if quiet else CORRECTION_SECONDS):
+                late[number] = max(waited, late.get(number, 0))
+    for number, waited in late.items():
+        yield f"a window waited {waited:.2f} s after {faults[number - 1] if number else 'no fault'}"
+    for fault in faults:
+        if fault["name"].startswith(("no_etcd", "pause worker", "pause node", "pause whole-node")):
+            start, end = fault["held"]
+            times = [f["arrived"] for f in record["frames"] if start < f["arrived"] < end]
+            if (gap := max(np.diff([start, *times, end]))) > 0.15 + QUIET_SECONDS:
+                yield f"no frame for {gap:.2f} s during {fault}"
+
+
+CHECKS = (
+    faults_fired,
+    acknowledgements,
+    clients_succeed,
+    frames_are_exact,
+    every_pulse_once,
+    nothing_goes_backward,
+    viewers_agree,
+    bins_are_exact,
+    runs_are_exact,
+    frames_are_timely,
+)

@@ -1,0 +1,159 @@
+"""Plays every source through `halvard send`, and records each batch and what became of it."""
+
+import contextlib
+import json
+import math
+import random
+import subprocess
+import time
+
+import numpy as np
+
+from cluster import in_background, wait_until
+
+
+def events_of(layout, batch):
+    """A batch's ids (None for a monitor) and flight times, which follow from its seed."""
+    draw, count = np.random.default_rng(batch["seed"]), batch["count"]
+    tofs = draw.integers(0, layout.flight_ns, count, dtype=np.int32)
+    tofs[::5] -= tofs[::5] % 100_000  # on the edges of round bins
+    tofs[7::101] = draw.choice([-1, 0, 2**31 - 1, -(2**31)], len(tofs[7::101]))
+    if batch["source"] in layout.monitors:
+        return None, tofs
+    known = layout.detectors[batch["source"]][0]
+    ids = draw.choice(known, count)
+    ids[::3] = known[len(known) // 2]
+    ids[5::53] += 1  # into the gaps
+    ids[11::211] = draw.choice(layout.ids, len(ids[11::211]))  # other sources' pixels
+    return ids.astype(np.uint32), tofs
+
+
+class Sender:
+    """One source. After a crash it resumes from the cursor in its standing."""
+
+    def __init__(self, cluster, layout, name):
+        self.cluster, self.layout, self.name = cluster, layout, name
+        self.batches, self.lives = [], []
+        self.silent = self.ended = self.abandoned = False
+        self.thread = in_background(self.keep_sending)
+
+    def keep_sending(self):
+        while not (self.abandoned or self.signed_off()):
+            arguments = "send", self.layout.name, self.name, "--own-watermarks", "--wait", 120
+            self.child = self.cluster.spawn(*arguments, stdin=subprocess.PIPE, bufsize=0)
+            self.live(self.child)
+            time.sleep(0.05)
+
+    def signed_off(self):
+        return self.ended and "outcome" in self.batches[-1]
+
+    def live(self, child):
+        lines = (json.loads(line) for line in open(child.stdout.fileno(), closefd=False))  # noqa: SIM115
+        standing = next(lines, {})
+        if standing.get("type") != "ready":
+            return
+        saved = [n for n, batch in enumerate(self.batches) if batch.get("outcome") == "saved"]
+        cursor = int(standing["cursor"] or -1)
+        life = {"source": self.name, "cursor": cursor, "last_saved": max(saved, default=-1)}
+        self.lives.append(life)
+        for batch in self.batches[: cursor + 1]:
+            batch.setdefault("outcome", "refused" if batch["bad"] else "saved")
+        writer = in_background(self.write, child, cursor + 1)
+        for line in lines:
+            if line["type"] in ("saved", "refused"):
+                batch = self.batches[cursor + line["batch"]]
+                batch.update(outcome=line["type"], answered=time.time(), reason=line.get("reason"))
+            elif line["type"] == "failed" and not self.signed_off():
+                # After signing off it only sums up the refusals, which are judged one by one.
+                life["failed"] = line["reason"]
+        child.wait()
+        writer.join()
+
+    def write(self, child, number):
+        with contextlib.suppress(BrokenPipeError), child.stdin as pipe:
+            while child.poll() is None and not (self.ended and number == len(self.batches)):
+                if self.silent or number == len(self.batches):
+                    time.sleep(0.003)
+                    continue
+                batch = self.batches[number]
+                head, body = {**batch["head"], "cursor": str(number)}, b""
+                if "count" in batch:
+                    ids, tofs = events_of(self.layout, batch)
+                    head.update(pulse=batch["pulse"], events=len(tofs), pixels=ids is not None)
+                    body = (b"" if ids is None else ids.tobytes()) + tofs.tobytes()
+                batch.setdefault("sent", time.time())
+                rest = memoryview(json.dumps(head).encode() + b"\n" + body)
+                while rest:
+                    rest = rest[pipe.write(rest) :]
+                number += 1
+
+    def add(self, head, bad=False, **events):
+        batch = {"source": self.name, "head": head, "bad": bad, "due": time.time(), **events}
+        self.batches.append(batch)
+
+
+class Beam:
+    """Makes each pulse's batches in real time. A pulse's events come over its whole flight."""
+
+    def __init__(self, cluster, layout, seed, rate):
+        self.layout, self.rate, self.draw = layout, rate, random.Random(seed)
+        names = [*layout.detectors, *layout.monitors, *layout.sensors, "timing"]
+        self.senders = {name: Sender(cluster, layout, name) for name in names}
+        self.pulses, self.next_pulse = [], self.draw.randrange(10**3, 2**52)
+        self.open_pulses = max(1, math.ceil(layout.flight_ns * layout.hz / 1e9))
+        self.clock_error_ns, self.strength, self.jump_by, self.ending = 0, 1, 0, False
+        self.jumped_at = 0
+        if not wait_until(lambda: all(sender.lives for sender in self.senders.values()), 60):
+            raise RuntimeError("the sources could not connect")
+        self.thread = in_background(self.play)
+
+    def play(self):
+        start = time.time()
+        while not self.ending:
+            time.sleep(max(0, start + len(self.pulses) / self.layout.hz - time.time()))
+            if self.jump_by:
+                self.next_pulse += self.jump_by
+                self.jump_by, self.jumped_at = 0, len(self.pulses)
+            self.pulses.append(self.next_pulse)
+            self.tick(self.next_pulse, len(self.pulses) - self.jumped_at <= self.open_pulses + 1)
+            self.next_pulse += 1
+        for sender in self.senders.values():
+            sender.add({"closed": self.next_pulse})
+            sender.add({"sign_off": True})
+            sender.ended = True
+
+    def tick(self, pulse, jump):
+        draw, now = self.draw, time.time_ns() + self.clock_error_ns
+        veto_bits = draw.choice([0] * 25 + [1, 2, 4])
+        declared = dict(pulse=pulse, time_ns=now, charge_uah=draw.random(), veto_bits=veto_bits)  # noqa: C408
+        self.senders["timing"].add({"pulses": [declared], "closed": pulse + 1, "jump": jump})
+        for source, sensors in self.layout.sensors.items():
+            readings = [
+                {"name": name, "value": draw.uniform(-9, 999), "pulse": pulse, "time_ns": now}
+                for name in sensors
+                if draw.random() < 0.2
+            ]
+            self.senders[source].add({"readings": readings, "closed": pulse + 1, "jump": jump})
+        mean = self.rate * self.strength / self.layout.hz / self.open_pulses
+        for source in [*self.layout.detectors, *self.layout.monitors]:
+            share = 0.01 if source in self.layout.monitors else 1 / len(self.layout.detectors)
+            for age in range(min(self.open_pulses, len(self.pulses))):
+                of, head = self.pulses[-1 - age], {"jump": jump}
+                if age == self.open_pulses - 1:
+                    head["closed"] = of + 1
+                count = draw.choice([0, 1, 256, 257, *[draw.randint(0, int(3 * mean * share))] * 8])
+                self.senders[source].add(head, pulse=of, count=count, seed=draw.getrandbits(60))
+
+    def send_bad_batches(self, source):
+        """Events for a pulse that is closed, and for a wild one. Both must be refused."""
+        for pulse in self.pulses[-self.open_pulses - 3], self.pulses[-1] + 10**12:
+            self.senders[source].add({}, bad=True, pulse=pulse, count=99, seed=1)
+
+    def finish(self):
+        self.ending = True
+        wait_until(lambda: all(sender.signed_off() for sender in self.senders.values()), 90)
+        for sender in self.senders.values():
+            sender.abandoned = True
+        batches = [batch for sender in self.senders.values() for batch in sender.batches]
+        lives = [life for sender in self.senders.values() for life in sender.lives]
+        return {"batches": batches, "lives": lives}

@@ -1,0 +1,80 @@
+"""Spoils a sound record in one small way at a time, to show that the judge notices."""
+
+import copy
+
+import judge
+from truth import Truth
+
+
+def middle(items, **wanted):
+    items = [item for item in items if all(item.get(k) == v for k, v in wanted.items())]
+    return items[len(items) // 2]
+
+
+def an_acknowledged_event_is_lost(record):
+    middle([b for b in record["batches"] if b.get("count") and not b["bad"]])["count"] += 1
+
+
+def an_event_is_counted_twice(record):
+    middle(record["frames"], complete=True)["events"] += 1
+
+
+def a_count_is_in_the_next_bin(record):
+    pictures = [picture for picture in record["pictures"] if len(picture["counts"]) > 1]
+    counts = middle(pictures, kind="total")["counts"]
+    counts[0], counts[1] = counts[0] - 1, counts[1] + 1
+
+
+def a_reading_has_the_next_pulse(record):
+    frames = [frame for frame in record["frames"] if frame["readings"]]
+    middle(frames, complete=True)["readings"][0]["pulse"] += 1
+
+
+def a_window_never_completes(record):
+    lost = middle(record["frames"], complete=True)["first_pulse"]
+    record["frames"] = [frame for frame in record["frames"] if frame["first_pulse"] != lost]
+
+
+def a_frame_comes_twice(record):
+    record["frames"].insert(9, record["frames"][9])
+
+
+def a_viewer_misses_a_frame(record):
+    record["summaries"].remove(middle(record["summaries"]))
+
+
+def the_export_differs(record):
+    max(record["runs"], key=lambda run: run["exposure"]["events"])["exported"] += 1
+
+
+def a_correction_is_late(record):
+    middle(record["frames"][-3:], complete=True)["arrived"] += 9
+
+
+def a_fault_never_fired(record):
+    record["faults"][0]["fired"] = False
+
+
+TAMPERINGS = {
+    an_acknowledged_event_is_lost: judge.frames_are_exact,
+    an_event_is_counted_twice: judge.frames_are_exact,
+    a_count_is_in_the_next_bin: judge.bins_are_exact,
+    a_reading_has_the_next_pulse: judge.frames_are_exact,
+    a_window_never_completes: judge.every_pulse_once,
+    a_frame_comes_twice: judge.nothing_goes_backward,
+    a_viewer_misses_a_frame: judge.viewers_agree,
+    the_export_differs: judge.runs_are_exact,
+    a_correction_is_late: judge.frames_are_timely,
+    a_fault_never_fired: judge.faults_fired,
+}
+
+
+def all_are_caught(record, truth):
+    results = []
+    for spoil, check in TAMPERINGS.items():
+        spoil(spoilt := copy.deepcopy(record))
+        sent = Truth(truth.layout, spoilt) if spoil is an_acknowledged_event_is_lost else truth
+        new = set(check(spoilt, sent)) - set(check(record, truth))
+        print(f"{spoil.__name__}: {min(new)[:120] if new else 'NOT CAUGHT'}")
+        results.append(bool(new))
+    return all(results)

@@ -1,0 +1,103 @@
+"""What viewers should have seen, worked out from the sources' and the operator's records alone."""
+
+import bisect
+from collections import Counter, defaultdict
+
+import numpy as np
+from binning import expand
+from sources import events_of
+
+
+def fingerprint(pulses, ids, tofs):
+    """A sum over events that does not depend on their order."""
+    mixed = ids.astype(np.uint64) << np.uint64(32) | tofs.astype(np.uint32)
+    mixed = mixed + np.asarray(pulses, np.uint64) * np.uint64(0x9E3779B97F4A7C15)
+    for _ in range(2):
+        mixed = (mixed ^ mixed >> np.uint64(31)) * np.uint64(0xBF58476D1CE4E5B9)
+    return int(mixed.sum())
+
+
+class Truth:
+    def __init__(self, layout, record):
+        self.layout, self.commands = layout, record.get("commands", [])
+        self.tallies, self.readings = defaultdict(Counter), defaultdict(list)
+        self.kept, self.due, self.sums = defaultdict(list), defaultdict(float), {}
+        for line in record.get("ledger", []):
+            self.tallies[line["pulse"]].update(events=line["events"], pulses=1)
+            self.readings[line["pulse"]] = [(r["name"], r["value"]) for r in line["readings"]]
+            self.due[line["pulse"]] = line["time_ns"] / 1e9 + 1 / layout.hz
+        saved = [batch for batch in record.get("batches", []) if batch.get("outcome") == "saved"]
+        for batch in saved:
+            self.add_head(batch["head"], batch["due"])
+        for batch in saved:
+            if "count" in batch:
+                self.add_events(batch)
+        self.pulses = sorted(pulse for pulse, tally in self.tallies.items() if tally["pulses"])
+
+    def setting(self, kind, pulse, first_value, name=None):
+        orders = [c for c in self.commands if c["kind"] == kind and c["at"] <= pulse]
+        orders = [c for c in orders if name is None or c["value"]["name"] == name]
+        return orders[-1]["value"] if orders else first_value
+
+    def histogram_at(self, name, pulse):
+        first = next((h for h in self.layout.table["histogram"] if h["name"] == name), None)
+        return self.setting("histogram", pulse, first, name)
+
+    def add_head(self, head, due):
+        if "closed" in head:
+            self.due[head["closed"] - 1] = max(due, self.due[head["closed"] - 1])
+        for reading in head.get("readings", []):
+            self.readings[reading["pulse"]].append((reading["name"], reading["value"]))
+        for declared in head.get("pulses", []):
+            pulse, first_bits = declared["pulse"], self.layout.table.get("veto_mask", 2**32 - 1)
+            good = not declared["veto_bits"] & self.setting("veto_mask", pulse, first_bits)
+            charge = good * declared["charge_uah"]
+            self.tallies[pulse].update(pulses=1, good_pulses=int(good), charge_uah=charge)
+
+    def add_events(self, batch):
+        source, pulse, tally = batch["source"], batch["pulse"], self.tallies[batch["pulse"]]
+        ids, tofs = events_of(self.layout, batch)
+        tally["events"] += len(tofs)
+        tally["fingerprint"] += fingerprint([pulse], 0 * tofs if ids is None else ids, tofs)
+        if not tally["good_pulses"]:
+            tally["vetoed"] += len(tofs)
+        elif ids is None:
+            tally["monitor", source] += len(tofs)
+            self.kept[pulse, source].append((None, tofs))
+        else:
+            rows = self.layout.rows_of(source, ids)
+            mask = expand(self.setting("mask", pulse, self.layout.table.get("mask", [])))
+            masked = (rows >= 0) & np.isin(ids, mask)
+            tally.update(unknown=int((rows < 0).sum()), masked=int(masked.sum()))
+            keep = (rows >= 0) & ~masked
+            self.kept[pulse, None].append((rows[keep].astype(np.int32), tofs[keep]))
+
+    def between(self, first, last):
+        start = bisect.bisect_left(self.pulses, first)
+        return self.pulses[start : bisect.bisect_right(self.pulses, last)]
+
+    def tally(self, first, last):
+        total = Counter()
+        for pulse in self.between(first, last):
+            total.update(self.tallies[pulse])
+        return total
+
+    def counts(self, histogram, first, last):
+        """Every bin of a histogram over these pulses. A sum that only grew is carried on."""
+        key = repr(histogram), first
+        reached, total = self.sums.get(key, (None, None))
+        if reached is None or reached > last:
+            reached, total = first - 1, np.zeros(self.layout.size_of(histogram), np.int64)
+        pulses, monitor = self.between(reached + 1, last), histogram.get("monitor")
+        for start in range(0, len(pulses), 50):
+            parts = [part for p in pulses[start : start + 50] for part in self.kept[p, monitor]]
+            if parts:
+                rows = None if monitor else np.concatenate([part[0] for part in parts])
+                tofs = np.concatenate([part[1] for part in parts])
+                bins = self.layout.bins_of(histogram, rows, tofs)
+                total = total + np.bincount(bins, minlength=total.size)
+        self.sums.pop(key, None)
+        self.sums[key] = last, total
+        if len(self.sums) > 64:
+            del self.sums[next(iter(self.sums))]
+        return total

@@ -1,0 +1,132 @@
+"""Viewers and an operator that use the Python package, in a process of their own."""
+
+import dataclasses
+import json
+import random
+import time
+
+import halvard
+import numpy as np
+
+from cluster import in_background, wait_until
+
+PATIENCE = 300
+
+
+def picture_of(histogram, kind, **more):
+    counts = histogram.counts.ravel()
+    filled = np.flatnonzero(counts)
+    fields = "name", "binning", "first_pulse", "last_pulse", "complete", "run", "seq"
+    return {
+        **{field: getattr(histogram, field) for field in fields},
+        "kind": kind,
+        "axis": histogram.axis and dataclasses.asdict(histogram.axis),
+        "exposure": dataclasses.asdict(histogram.exposure),
+        "size": counts.size,
+        "bins": filled.astype(np.uint32),
+        "counts": counts[filled].astype(np.uint32),
+        **more,
+    }
+
+
+def view(cluster, layout, with_bins, pipe):
+    """Records until it is told the last pulse, and then sends back what it saw."""
+    seen = {"summaries": [], "pictures": [], "viewer_errors": []}
+    names, reached = [histogram["name"] for histogram in layout.table["histogram"]], [0]
+
+    def summaries(instrument):
+        for frame in instrument.summaries():
+            fields = "seq", "first_pulse", "last_pulse", "complete", "events", "run_events"
+            seen["summaries"].append({field: getattr(frame, field) for field in fields})
+
+    def windows(instrument):
+        for frame in instrument.windows(*names):
+            of = frame.first_pulse, frame.last_pulse
+            seen["pictures"] += [picture_of(frame[name], "window", of=of) for name in names]
+            reached[0] = frame.last_pulse
+
+    def newest(instrument):
+        for frame in instrument.frames("image"):
+            seen["pictures"].append(picture_of(frame["image"], "newest"))
+            time.sleep(0.3)
+
+    def sums(instrument):
+        while True:
+            time.sleep(0.7)
+            if instrument.state()["last_run"]:
+                seen["pictures"].append(picture_of(instrument.histogram("image"), "run so far"))
+                seen["pictures"].append(picture_of(instrument.histogram("image", last=2), "last"))
+
+    def guarded(viewer):
+        instrument = halvard.connect(layout.name, cluster.client_file, patience=PATIENCE)
+        while True:
+            try:
+                viewer(instrument)
+            except halvard.HalvardError as error:
+                seen["viewer_errors"].append(f"{viewer.__name__}: {error!r}")
+                time.sleep(1)
+
+    for viewer in [summaries, windows, newest, sums] if with_bins else [summaries]:
+        in_background(guarded, viewer)
+    last_pulse = pipe.recv()
+    wait_until(lambda: not with_bins or reached[0] >= last_pulse, 90)
+    pipe.send({key: list(values) for key, values in seen.items()})
+
+
+class Operator:
+    """Starts and stops runs back to back, and changes masks and binnings, whatever else happens."""
+
+    def __init__(self, cluster, layout, seed):
+        self.cluster, self.layout, self.draw = cluster, layout, random.Random(seed + 1)
+        self.instrument = halvard.connect(layout.name, cluster.client_file, patience=PATIENCE)
+        self.commands, self.ending = [], False
+        self.thread = in_background(self.work)
+
+    def work(self):
+        self.order_run("start")
+        while not wait_until(lambda: self.ending, self.draw.uniform(0.2, 4)):
+            orders = self.next_run, self.next_run, self.mask, self.veto, self.rebin, self.backfill
+            try:
+                self.draw.choice(orders)()
+            except halvard.HalvardError as error:
+                self.commands.append({"kind": "error", "error": repr(error)})
+        self.order_run("stop", "--no-wait")
+
+    def order_run(self, verb, *options):
+        for _ in range(20):
+            done = self.cluster.run("run", verb, self.layout.name, "--json", *options)
+            if done.returncode == 0:
+                self.commands.append({"kind": verb, **json.loads(done.stdout)})
+                return
+            self.commands.append({"kind": "retry", "error": f"run {verb}: {done.stderr}"})
+
+    def next_run(self):
+        self.order_run("stop", "--no-wait")
+        self.order_run("start")
+
+    def mask(self):
+        ids = sorted({int(self.draw.choice(self.layout.ids)) for _ in range(40)})
+        self.commands.append({"kind": "mask", "value": ids, "at": self.instrument.set_mask(ids)})
+
+    def veto(self):
+        bits = self.draw.randrange(8)
+        at = self.instrument.set_veto_mask(bits)
+        self.commands.append({"kind": "veto_mask", "value": bits, "at": at})
+
+    def rebin(self, name="d_spacing", backfill=False):
+        quantity = self.draw.choice(["d_spacing", "wavelength", "q"])
+        low, high = self.draw.uniform(0.1, 1), self.draw.uniform(2, 12)
+        bins, groups = self.draw.randint(1, 900), self.draw.randrange(4)
+        axis = halvard.Axis(quantity, low, high, bins, self.draw.random() < 0.5)
+        at = self.instrument.set_histogram(name, axis, groups_per_bank=groups, backfill=backfill)
+        value = {"axis": quantity, "range": [low, high], "bins": bins, "groups_per_bank": groups}
+        value.update(name=name, logarithmic=axis.logarithmic, backfill=backfill)
+        self.commands.append({"kind": "histogram", "value": value, "at": at})
+
+    def backfill(self):
+        self.rebin("extra", backfill=True)
+
+    def finish(self):
+        self.ending = True
+        self.thread.join(PATIENCE)
+        return {"commands": self.commands}
