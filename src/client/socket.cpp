@@ -17,7 +17,6 @@ using boost::system::error_code;
 
 constexpr size_t kMaxMessageBytes = size_t{64} << 20;
 
-// NOLINTBEGIN(misc-no-recursion): a handler that starts the next operation does not recurse.
 class WebSocket final : public Socket, public std::enable_shared_from_this<WebSocket> {
  public:
   WebSocket(asio::io_context& io, Url url, const Access& access, Events events)
@@ -108,7 +107,6 @@ class WebSocket final : public Socket, public std::enable_shared_from_this<WebSo
   bool wanted_ = true;
   bool reading_ = false;
 };
-// NOLINTEND(misc-no-recursion)
 
 }  // namespace
 

@@ -19,7 +19,7 @@ class Stream {
   using Socket = boost::asio::ip::tcp::socket;
   using Tls = boost::beast::ssl_stream<Socket&>;
   using Done = std::function<void(boost::system::error_code)>;
-  using executor_type = Socket::executor_type;  // NOLINT(readability-identifier-naming)
+  using executor_type = Socket::executor_type;
 
   /// `tls` is null for a plain connection.
   Stream(Socket socket, boost::asio::ssl::context* tls);

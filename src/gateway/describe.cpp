@@ -212,7 +212,7 @@ Json describe(const std::vector<PixelRange>& ranges) {
   return list;
 }
 
-Json describe(const Report& report) {  // NOLINT(misc-no-recursion): decoding bounds the depth.
+Json describe(const Report& report) {
   Json parts = Json::array();
   for (const Report& part : report.parts) parts.push_back(describe(part));
   return {{"name", report.name},

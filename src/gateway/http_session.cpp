@@ -24,7 +24,6 @@ std::string token_of(const HttpRequest& message) {
   return bearer ? authorization.substr(authorization.find(' ') + 1) : authorization;
 }
 
-// NOLINTBEGIN(misc-no-recursion): a handler that starts the next operation does not recurse.
 class HttpSession final : public Session {
  public:
   HttpSession(Hall& hall, client::Stream stream) : Session(hall), stream_(std::move(stream)) {}
@@ -216,7 +215,6 @@ class HttpSession final : public Session {
   Pending overdue_;
   Response response_;
 };
-// NOLINTEND(misc-no-recursion)
 
 }  // namespace
 

@@ -15,7 +15,6 @@ namespace websocket = boost::beast::websocket;
 /// How often a viewer's token, and whether it is stuck, are looked at.
 constexpr Duration kCheckInterval = 1s;
 
-// NOLINTBEGIN(misc-no-recursion): a handler that starts the next operation does not recurse.
 class LiveSession final : public Session {
  public:
   LiveSession(Hall& hall, client::Stream stream, std::string token, Stage& stage)
@@ -131,7 +130,6 @@ class LiveSession final : public Session {
   bool ending_ = false;
   std::optional<Outgoing> last_words_;
 };
-// NOLINTEND(misc-no-recursion)
 
 }  // namespace
 

@@ -13,7 +13,9 @@ constexpr int kNiceness = 5;
 
 SideThread::SideThread(shell::RealEnv& home, const cluster::Cluster& cluster,
                        std::function<Handle(shell::RealEnv&)> set_up)
-    : home_(home), env_(home.address(), cluster.network()) {
+    : env_(home.address(), cluster.network()),
+      outward_(std::make_shared<Courier>(home, env_)),
+      homeward_(std::make_shared<Courier>(env_, home)) {
   thread_ = std::thread([this, set_up = std::move(set_up)] {
     const auto self = static_cast<id_t>(gettid());
     setpriority(PRIO_PROCESS, self, getpriority(PRIO_PROCESS, self) + kNiceness);
@@ -28,18 +30,12 @@ SideThread::~SideThread() {
   thread_.join();
 }
 
-void SideThread::tell(std::function<void()> callback) {
-  home_.post([alive = std::weak_ptr(alive_), callback = std::move(callback)] {
-    if (!alive.expired()) callback();
-  });
-}
-
 SideThread::Handle SideThread::begin(Handle owned, std::function<Handle()> start) {
   const uint64_t id = ++calls_;
-  env_.post([this, id, start = std::move(start)] { running_[id] = start(); });
+  outward_->send([this, id, start = std::move(start)] { running_[id] = start(); });
   return {this, [this, id, owned = std::move(owned)](void* /*self*/) mutable {
             owned.reset();
-            env_.post([this, id] { running_.erase(id); });
+            outward_->send([this, id] { running_.erase(id); });
           }};
 }
 

@@ -6,6 +6,7 @@
 #include <thread>
 
 #include "cluster/cluster.hpp"
+#include "gateway/courier.hpp"
 #include "shell/real_env.hpp"
 
 namespace halvard::gateway {
@@ -33,7 +34,7 @@ class SideThread {
     const auto owned = std::make_shared<std::function<void(Result)>>(std::move(done));
     return begin(owned, [this, start = std::move(start), weak = std::weak_ptr(owned)] {
       return start([this, weak](Result result) {
-        home_.post([weak, result = std::move(result)]() mutable {
+        tell([weak, result = std::move(result)]() mutable {
           const auto waiting = weak.lock();
           if (waiting && *waiting) std::exchange(*waiting, nullptr)(std::move(result));
         });
@@ -42,15 +43,15 @@ class SideThread {
   }
 
   /// For the side thread: runs `callback` at home, unless this object has gone by then.
-  void tell(std::function<void()> callback);
+  void tell(std::function<void()> callback) { homeward_->send(std::move(callback)); }
 
  private:
   Handle begin(Handle owned, std::function<Handle()> start);
 
-  shell::RealEnv& home_;
-  std::shared_ptr<bool> alive_ = std::make_shared<bool>();
   uint64_t calls_ = 0;
   shell::RealEnv env_;
+  std::shared_ptr<Courier> outward_;
+  std::shared_ptr<Courier> homeward_;
   /// Only for the side thread.
   std::map<uint64_t, Handle> running_;
   std::thread thread_;
