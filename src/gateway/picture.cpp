@@ -184,7 +184,9 @@ std::vector<Tile> plan_tiles(const Instrument& instrument, const View& view,
 void reduce(const Summed& summed, Cells& cells) {
   cells.values.assign(cells_in(cells.tiles), 0);
   for (const Tile& tile : cells.tiles) {
-    reduce_tile(tile, summed.bins.data(), cells.values.data() + tile.offset);
+    uint64_t* const values = cells.values.data() + tile.offset;
+    reduce_tile(tile, summed.bins.data(), values);
+    if (summed.running) reduce_tile(tile, summed.running->data(), values);
   }
 }
 

@@ -41,12 +41,27 @@ void Sums::add(const Commit& commit, const CommitBody& body) {
   notice_restore(book_.next - 1);
   const auto delta = delta_of(commit, body, book_.settings);
   if (!delta) return;
+  share_additions(*delta);
   for (auto& [key, held] : held_) {
     if (!held.sum || held.loading || held.seq >= delta->seq) continue;
     held.sum->add(delta);
     held.seq = delta->seq;
   }
   if (delta->begin >= held_from_) keep(delta);
+}
+
+void Sums::share_additions(const Delta& delta) {
+  for (auto& [key, held] : held_) {
+    const auto& [id, span] = key;
+    // One that is ahead of the follower, or starts in the future, would have to undo each delta.
+    const bool in_step = !held.loading && held.seq < delta.seq && span.from <= delta.begin;
+    if (span.kind != Span::Kind::kRange || span.bounded() || !in_step || held.sum->leans())
+      continue;
+    auto& running = running_[id];
+    if (!running) running = std::make_shared<std::vector<uint64_t>>(held.bytes / sizeof(uint64_t));
+    held.sum->lean_on(running);
+  }
+  for (const auto& [id, running] : running_) delta.add_to(id, *running);
 }
 
 void Sums::keep(const std::shared_ptr<const Delta>& delta) {
@@ -74,12 +89,14 @@ void Sums::sweep() {
     const bool costly = span.kind == Span::Kind::kRange && !span.bounded() && !item.second.loading;
     return now - item.second.used > (costly ? kLongLinger : kLinger);
   });
+  std::erase_if(running_, [](const auto& item) { return item.second.use_count() == 1; });
   std::erase_if(regions_, [now](const auto& item) { return now - item.second.used > kLinger; });
 }
 
 size_t Sums::sum_bytes() const {
   size_t bytes = 0;
   for (const auto& [key, held] : held_) bytes += held.bytes;
+  for (const auto& [id, running] : running_) bytes += running->size() * sizeof(uint64_t);
   for (const auto& [key, region] : regions_) bytes += region.counts.bytes();
   return bytes;
 }

@@ -53,6 +53,7 @@ class Sums {
   };
 
   void notice_restore(Offset next);
+  void share_additions(const Delta& delta);
   void keep(const std::shared_ptr<const Delta>& delta);
   Held& hold(const HistogramSpec& spec, const Span& span);
   void fill_from_memory(Sum& sum, const Span& span);
@@ -74,6 +75,8 @@ class Sums {
   Pulse held_from_;
   size_t window_bytes_ = 0;
   std::map<std::pair<HistogramId, Span>, Held> held_;
+  /// By histogram, what its open ranges lean on.
+  std::map<HistogramId, std::shared_ptr<std::vector<uint64_t>>> running_;
   std::map<std::pair<HistogramId, std::string>, Region> regions_;
 };
 

@@ -5,6 +5,7 @@
 #include <random>
 #include <set>
 
+#include "gateway/picture.hpp"
 #include "gateway/region.hpp"
 #include "gateway/toy.hpp"
 
@@ -44,7 +45,9 @@ class Story {
 
   void expect(Sum& sum, uint64_t begin, uint64_t end) const {
     const Summed& summed = sum.summed();
-    ASSERT_EQ(summed.bins, bins(begin, end));
+    Cells cells{plan_tiles(toy(), {}, summed.spec)};
+    reduce(summed, cells);
+    ASSERT_EQ(cells.values, bins(begin, end));
     EXPECT_EQ(summed.extent.begin, Pulse{6 * begin});
     EXPECT_EQ(summed.extent.end, Pulse{6 * end});
     EXPECT_EQ(summed.extent.exposure.pulses, 6 * (end - begin));
@@ -68,12 +71,17 @@ TEST(Sum, EveryKindHoldsExactlyItsWindowsThroughCorrections) {
   Sum newest = image_sum({});
   Sum sliding = image_sum({.number = 30});
   Sum range = image_sum({.kind = Span::Kind::kRange, .from = {13}, .to = {120}});
+  Sum clear = image_sum({.kind = Span::Kind::kRange, .from = {36}});
+  const auto running = std::make_shared<std::vector<uint64_t>>(kToyPixels, 1000);
   for (int frame = 0; frame < 120 && !HasFailure(); ++frame) {
     const auto delta = story.next();
-    for (Sum* sum : {&newest, &sliding, &range}) sum->add(delta);
+    if (frame == 4) clear.lean_on(running);
+    delta->add_to(1, *running);
+    for (Sum* sum : {&newest, &sliding, &range, &clear}) sum->add(delta);
     const uint64_t end = story.windows();
     story.expect(newest, end - 1, end);
     story.expect(sliding, end - std::min<uint64_t>(end, 5), end);
+    if (end > 6) story.expect(clear, 6, end);
     if (end > 3) story.expect(range, 3, std::min<uint64_t>(end, 20));
   }
   EXPECT_TRUE(range.settled());
