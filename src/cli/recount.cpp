@@ -2,6 +2,8 @@
 
 #include <nlohmann/json.hpp>
 
+#include <algorithm>
+
 #include "cli/cluster_option.hpp"
 #include "cli/command.hpp"
 #include "cli/progress_bar.hpp"
@@ -26,6 +28,10 @@ recount::Sums count(recount::History& history, const recount::Run& run) {
 
 /// The gateways show it. Without a running cluster there is nobody to tell.
 void record(const cluster::Cluster& cluster, const Options& options, nlohmann::json verdict) {
+  const auto stopped = [&](const cluster::Process& member) {
+    return member.host == cluster.host && !cluster.pid_of(member.address());
+  };
+  if (std::ranges::all_of(cluster.facility.processes("etcd"), stopped)) return;
   shell::RealEnv env("recount", cluster.network());
   verdict["time_ns"] = env.wall_ns();
   if (const auto old = shell::get_key(env, recount::verdict_key(options.instrument, options.run))) {
