@@ -115,6 +115,16 @@ def test_mistakes_are_named(playing, tmp_path):
         halvard.connect("small", tmp_path / "absent.toml")
 
 
+def test_a_run_without_pulses_has_empty_histograms(cluster):
+    cluster.run("generate", "small", "--rate", "10k", "--seconds", 0.5, "--run")
+    instrument = connect(cluster)
+    run = instrument.start_run()
+    assert instrument.stop_run(timeout=PATIENCE).exposure.pulses == 0
+    for image in instrument.histogram("image"), instrument.histogram("image", run=run):
+        assert (image.run, image.first_pulse, image.complete) == (run, None, True)
+        assert (image.counts.size, image.counts.sum()) == (16384, 0)
+
+
 def test_a_stopped_cluster_is_reported(cluster):
     instrument = halvard.connect("small", cluster.client_file, patience=3)
     cluster.stop()

@@ -222,6 +222,11 @@ const Summed* Studio::sum_of_run(const View& view) {
       return sums_.of_run(span, run);
     }
   }
+  if (run.histograms.empty()) {
+    // It has had no pulses, so its sum is empty in whichever binning is in force.
+    const Pulse begin = run.plan.begin;
+    return sums_.of_run({.spec = binning_for(view), .begin = begin, .end = begin}, run);
+  }
   throw Refusal(Status::kNotFound, "run {} has no such binning of a histogram '{}'", run.plan.id,
                 view.histogram);
 }
