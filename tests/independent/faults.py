@@ -29,13 +29,14 @@ class Faults:
         """Every fault once, shuffled, as a method's name and its arguments."""
         cards = [(kind, role) for kind in ("kill", "pause", "slow") for role in ROLES]
         cards += [("disk", r, how) for r in ("log", "etcd") for how in ("empty", "old", "damaged")]
-        cards += [("everything_and_a_disk", role) for role in ("log", "etcd")]
+        cards += [("everything_and_a_disk", "log", how) for how in ("empty", "old", "damaged")]
+        cards += [("everything_and_a_disk", "etcd", how) for how in ("empty", "damaged")]
         plain = ["two_at_once", "second_during_recovery"] * 4 + ["everything"] * 2
         plain += ["up_killed", "up_paused", "no_quorum", "no_etcd", "redeploy", "drain"]
         plain += ["damaged_snapshots", "whole_role", "whole_role", "storm", "storm"]
         if self.beam:
             plain += ["silent_source", "killed_source", "killed_source", "bad_batches"]
-            plain += ["wrong_clock", "pulse_jump", "overload"]
+            plain += ["wrong_clock", "pulse_jump", "overload", "closed_source"]
         cards += [(name,) for name in plain]
         self.draw.shuffle(cards)
         return cards
@@ -122,21 +123,20 @@ class Faults:
         time.sleep(2)  # the longest that a process in a crash loop is left dead
         return fired
 
-    def everything(self, while_down=lambda: None):
+    def everything(self, while_down=lambda: True):
         senders = [sender.child.pid for sender in self.beam.senders.values()] if self.beam else []
         senders = senders if self.draw.random() < 0.5 else []
         pids = [self.cluster.up.pid, *(process["pid"] for process in self.known), *senders]
         send_signal(pids, signal.SIGSTOP)
         fired = self.end(pids)
-        while_down()
+        fired = while_down() and fired
         time.sleep(0.5)
         self.cluster.start()
         return fired
 
-    def everything_and_a_disk(self, role):
-        self.choose(role)
-        folder = self.cluster.data / self.notes["victims"][0]
-        return self.everything(lambda: shutil.rmtree(folder)) and self.await_repair()
+    def everything_and_a_disk(self, role, how):
+        spoil = self.prepare_disk(self.choose(role), how)
+        return self.everything(spoil) and self.await_repair()
 
     def up_killed(self):
         fired = self.end([self.cluster.up.pid]) and self.kill(self.draw.choice(ROLES))
@@ -154,21 +154,27 @@ class Faults:
     def no_etcd(self):
         return self.hold(self.choose("etcd", 3), 4)
 
-    def disk(self, role, how):
-        pids = self.choose(role)
+    def prepare_disk(self, pids, how):
+        """Returns the function that spoils the victim's directory."""
         folder = self.cluster.data / self.notes["victims"][0]
-        spare, fired = folder.with_suffix(".spare"), True
+        spare = folder.with_suffix(".spare")
+        if how == "damaged":
+            return lambda: self.flip_bits(folder)
         if how == "old":
             self.hold(pids, 0, lambda: subprocess.run(["cp", "-a", folder, spare], check=True))
             time.sleep(3)
-        send_signal(pids, signal.SIGSTOP)
-        all_are(pids, "T")
-        if how == "damaged":
-            fired = self.flip_bits(folder)
-        else:
+
+        def replace():
             shutil.rmtree(folder)
-        if how == "old":
-            spare.rename(folder)
+            return how == "empty" or spare.rename(folder)
+
+        return replace
+
+    def disk(self, role, how):
+        pids = self.choose(role)
+        spoil = self.prepare_disk(pids, how)
+        send_signal(pids, signal.SIGSTOP)
+        fired = all_are(pids, "T") and spoil()
         return self.end(pids) and self.await_repair() and fired
 
     def await_repair(self):
@@ -232,6 +238,17 @@ class Faults:
         time.sleep(float(seconds or self.draw.choice([1, 3, self.longest_pause])))
         fired, sender.silent = "sent" not in sender.batches[-1], False
         return fired
+
+    def closed_source(self):
+        """An operator signs a silent source off. It returns, and its backlog is refused."""
+        sender = self.any_sender(self.draw.choice(list(self.beam.layout.detectors)))
+        sender.silent = True
+        time.sleep(1)
+        fired = self.command("source", "close", self.name, sender.name)
+        time.sleep(1)
+        sender.silent, count = False, len(sender.batches)
+        back = wait_until(lambda: "saved" in [b.get("outcome") for b in sender.batches[count:]], 30)
+        return fired and back
 
     def killed_source(self):
         """With a backlog in flight, and at times with its ingest gone as well."""

@@ -44,11 +44,19 @@ def faults_fired(record, _):
 
 
 def acknowledgements(record, _):
+    closings = [fault for fault in record["faults"] if fault["name"] == "closed_source"]
+    closed = {fault["victims"][0] for fault in closings}
     for life in record.get("lives", []):
-        if life["cursor"] < life["last_saved"] or "failed" in life:
+        failed = "failed" in life and life["source"] not in closed
+        if life["cursor"] < life["last_saved"] or failed:
             yield f"a source failed, or its standing lacks an acknowledged batch: {life}"
     outages = [fault["held"] for fault in record["faults"] if fault["name"] == "no_quorum"]
     for batch in record.get("batches", []):
+        if batch.get("outcome") == "refused" and any(
+            batch["source"] in fault["victims"] and fault["start"] - 1 < batch["due"] < fault["end"]
+            for fault in closings
+        ):
+            continue
         if batch.get("outcome") != ("refused" if batch["bad"] else "saved"):
             yield f"wrong outcome: {batch}"
         elif not batch["bad"]:
@@ -151,6 +159,8 @@ def bins_are_exact(record, truth):
         whole = picture["complete"] or picture["kind"] in ("window", "total")
         if wrong := np.count_nonzero(excess if whole else excess > 0):
             yield f"{where}: {wrong} wrong bins, off by {excess.sum()} in all"
+        if picture["kind"] == "total" and not picture["complete"]:
+            yield f"{where} is of a finished run, and says that it is not complete"
         if whole:
             for difference in tally_differences(
                 picture["exposure"], truth.tally(first, last), True
@@ -181,6 +191,12 @@ def runs_are_exact(record, truth):
             yield f"run {number}: frames end at {totals[-1:]}, not {tally['events']}"
         if "batches" in record and run["exported"] != tally["fingerprint"] % 2**64:
             yield f"run {number}: the export does not hold the events sent: {run['exported']}"
+        for order in record.get("commands", []):
+            if order["kind"] == "histogram" and order["value"]["backfill"]:
+                high = order["value"]["range"][1]
+                for part in run["histograms"]:
+                    if (part["axis"] or {}).get("high") == high and span(part)[0] > span(run)[0]:
+                        yield f"run {number}: {part} was not backfilled"
         for name in (histogram["name"] for histogram in truth.layout.table["histogram"]):
             parts = sorted(span(h) for h in run["histograms"] if h["name"] == name)
             if [p for part in parts for p in truth.between(*part)] != truth.between(*span(run)):

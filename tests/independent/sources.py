@@ -69,23 +69,30 @@ class Sender:
         child.wait()
         writer.join()
 
+    def encode(self, number):
+        batch = self.batches[number]
+        head, body = {**batch["head"], "cursor": str(number)}, b""
+        if "count" in batch:
+            ids, tofs = events_of(self.layout, batch)
+            head.update(pulse=batch["pulse"], events=len(tofs), pixels=ids is not None)
+            body = (b"" if ids is None else ids.tobytes()) + tofs.tobytes()
+        return json.dumps(head).encode() + b"\n" + body
+
     def write(self, child, number):
+        """Encodes while it is silent too, so that a backlog goes as fast as it is taken."""
+        backlog = []
         with contextlib.suppress(BrokenPipeError), child.stdin as pipe:
             while child.poll() is None and not (self.ended and number == len(self.batches)):
-                if self.silent or number == len(self.batches):
+                backlog += map(self.encode, range(number + len(backlog), len(self.batches)))
+                if self.silent or not backlog:
                     time.sleep(0.003)
                     continue
-                batch = self.batches[number]
-                head, body = {**batch["head"], "cursor": str(number)}, b""
-                if "count" in batch:
-                    ids, tofs = events_of(self.layout, batch)
-                    head.update(pulse=batch["pulse"], events=len(tofs), pixels=ids is not None)
-                    body = (b"" if ids is None else ids.tobytes()) + tofs.tobytes()
-                batch.setdefault("sent", time.time())
-                rest = memoryview(json.dumps(head).encode() + b"\n" + body)
+                for batch in self.batches[number : number + len(backlog)]:
+                    batch.setdefault("sent", time.time())
+                rest = memoryview(b"".join(backlog))
                 while rest:
                     rest = rest[pipe.write(rest) :]
-                number += 1
+                number, backlog = number + len(backlog), []
 
     def add(self, head, bad=False, **events):
         batch = {"source": self.name, "head": head, "bad": bad, "due": time.time(), **events}

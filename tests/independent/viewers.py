@@ -57,6 +57,16 @@ def view(cluster, layout, with_bins, pipe):
                 seen["pictures"].append(picture_of(instrument.histogram("image"), "run so far"))
                 seen["pictures"].append(picture_of(instrument.histogram("image", last=2), "last"))
 
+    def old_sums(instrument):
+        while True:
+            time.sleep(1.5)
+            if starts := [frame["first_pulse"] for frame in seen["summaries"]]:
+                first, last = sorted(random.choices(starts, k=2))
+                for span in {"pulses": (first, last)}, {"since": last}:
+                    seen["pictures"].append(
+                        picture_of(instrument.histogram("image", **span), "old")
+                    )
+
     def guarded(viewer):
         instrument = halvard.connect(layout.name, cluster.client_file, patience=PATIENCE)
         while True:
@@ -66,7 +76,7 @@ def view(cluster, layout, with_bins, pipe):
                 seen["viewer_errors"].append(f"{viewer.__name__}: {error!r}")
                 time.sleep(1)
 
-    for viewer in [summaries, windows, newest, sums] if with_bins else [summaries]:
+    for viewer in [summaries, windows, newest, sums, old_sums] if with_bins else [summaries]:
         in_background(guarded, viewer)
     last_pulse = pipe.recv()
     wait_until(lambda: not with_bins or reached[0] >= last_pulse, 90)
