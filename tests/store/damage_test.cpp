@@ -122,7 +122,9 @@ TEST_F(DamageTest, WhatAKilledProcessLeftUnsyncedIsSyncedBeforeItIsHeld) {
 TEST_F(StoreTest, AReusedFileDoesNotShowItsOldEntries) {
   // Sixteen files are filled and trimmed. The next 200 batches reuse some of them.
   append(kTiming, 0, 192, 21000);
-  append_singly(kBank, 0, 1, 21000);
+  // Too large to share a file with them, however they were batched. A file that is still in use may
+  // show its trimmed entries again.
+  append_singly(kBank, 0, 1, 250'000);
   store->trim(kTiming, Offset{192});
   store->trim(kBank, Offset{1});
   ASSERT_TRUE(mailbox.run_until([&] { return disk->find(".spare").size() >= 15; }));
