@@ -39,6 +39,17 @@ RunPlan finished_plan(shell::RealEnv& env, const std::string& instrument, RunId 
   throw Error("{} has no finished run {}", instrument, run);
 }
 
+/// Where the last run with any pulses before `plan` ended. A cancelled run has none, and may lie
+/// anywhere, even inside another.
+Pulse lead_in_begin(shell::RealEnv& env, const std::string& instrument, const RunPlan& plan) {
+  if (plan.end == plan.begin) return plan.begin;
+  for (RunId run = plan.id - 1; run != kNoRun; --run) {
+    const RunPlan earlier = finished_plan(env, instrument, run);
+    if (earlier.end > earlier.begin) return earlier.end.value_or(plan.begin);
+  }
+  return {};
+}
+
 /// Waits until the instrument's latest order, if any, has been answered.
 MetaValue answered_order(shell::RealEnv& env, const std::string& key, int64_t after_revision) {
   for (Instant tell_at = env.now() + kQuietWait;; std::this_thread::sleep_for(kPollDelay)) {
@@ -62,10 +73,9 @@ int delete_events(const cluster::Cluster& cluster, const Options& options) {
   const std::string& name = cluster.facility.instrument(options.instrument).name;
   if (cluster.facility.archivers == 0) throw Error("this cluster has no archiver");
   shell::RealEnv env("archive-delete", cluster.network());
-  archive::Deletion order{options.run, finished_plan(env, name, options.run).begin, user_name()};
-  if (options.lead_in) {
-    order.begin = options.run == 1 ? Pulse{} : *finished_plan(env, name, options.run - 1).end;
-  }
+  const RunPlan plan = finished_plan(env, name, options.run);
+  const archive::Deletion order{
+      options.run, options.lead_in ? lead_in_begin(env, name, plan) : plan.begin, user_name()};
   const std::string key = archive::deletion_key(name);
   const MetaValue previous = answered_order(env, key, -1);
   if (!shell::swap_key(env, previous, encode(order))) {

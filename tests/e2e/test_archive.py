@@ -102,6 +102,24 @@ def test_a_full_archive_ends_in_backpressure_and_deleting_a_run_relieves_it(star
     assert (cluster.bins("image", "run:1")[0] == totals).all()
 
 
+def test_a_lead_in_leaves_alone_the_run_during_which_another_was_cancelled(cluster):
+    first = cluster.generate(0.5, run=False)[-1]["pulse"] + 1
+
+    def order(command, **fields):
+        return cluster.api("commands", {"command": command, **fields})
+
+    order("start_run", at=first)
+    order("stop_run", at=first + 60)
+    order("start_run")
+    order("stop_run", run=2)
+    ledger = cluster.generate(1, run=False)
+    cluster.generate(0.5)
+    assert cluster.audited_run(3)["audit"] == "equal"
+
+    cluster.run("archive", "delete", "small", "--run", 3, "--with-lead-in")
+    assert_exact(cluster, 1, ledger, "--archive", cluster.data / "archiver-0")
+
+
 def test_two_hundred_short_runs_back_to_back_are_each_exact(cluster):
     pulse = cluster.generate(1, run=False)[-1]["pulse"] + 1
     runs = {}
