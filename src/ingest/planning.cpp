@@ -62,7 +62,8 @@ CommandReply stop_run(Pulse closed, const Command& command, TimingState& state, 
     return refuse("run {} does not begin until pulse {}", run->id, run->begin);
   }
   CommandReply reply{.at = at, .run = run->id};
-  const bool cancelled = at < run->begin;
+  // The root finishes an empty run at once, so its plan must not change again.
+  const bool cancelled = at <= run->begin;
   run->begin = std::min(run->begin, at);
   run->end = at;
   run->stopped_by = command.by;
