@@ -2,6 +2,7 @@
 
 #include <map>
 
+#include "instrument/validate.hpp"
 #include "runtime/role.hpp"
 #include "tree/messages.hpp"
 #include "tree/plan.hpp"
@@ -18,8 +19,10 @@ class Session {
 /// The sessions of a node or a merger. Each ends when its link closes.
 class Sessions {
  public:
-  /// Further requests are refused, and their parents turn to another child.
-  static constexpr size_t kMaxSessions = 256;
+  /// Further requests are refused, and their parents turn to another child. Each source may need a
+  /// subscription and two sums, and a root that is paused keeps its own open beside its
+  /// successor's.
+  static constexpr size_t kMaxSessions = size_t{16} * kMaxSources;
 
   /// `end` ends the session. It must be called from a timer or a link's callback.
   using Subscriber =
