@@ -50,6 +50,7 @@ void Follower::restore(uint64_t at_most) {
     totals_ = std::move(totals);
     book_ = std::move(saved->book);
     follow();
+    if (events_.on_restored) events_.on_restored();
   });
 }
 

@@ -20,6 +20,8 @@ class Follower {
     std::function<void(const Commit&, const CommitBody&)> on_commit;
     /// Now they do.
     std::function<void(const Commit&, const CommitBody&)> on_applied;
+    /// The book and the totals have jumped ahead to a checkpoint.
+    std::function<void()> on_restored;
   };
 
   Follower(Env& env, log::Client& log, blobs::Client& blobs, const Instrument& instrument,

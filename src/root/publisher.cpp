@@ -159,8 +159,9 @@ bool Publisher::publish_next() {
   const Instant now = context_.env.now();
   const Duration waited = now - next->known_at - context_.instrument.close_delay;
   const bool complete = is_complete(next->window.end);
+  const ptrdiff_t in_flight = context_.instrument.close_delay / context_.instrument.window_period();
   const bool crowded = std::distance(gathered_.lower_bound(next->window.begin), gathered_.end()) >
-                           kMaxGatheredWindows ||
+                           kMaxGatheredWindows + in_flight ||
                        gathered_bytes_ > kMaxWaitingBytes / 2;
   if (!complete && now < deadline(*next) && !crowded) return false;
   // A window that waits for a source says nothing about how long the tree takes, but one that waits

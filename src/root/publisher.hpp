@@ -16,7 +16,8 @@ class Publisher {
  public:
   /// Gathering pauses while this much waits to be appended or committed.
   static constexpr size_t kMaxWaitingBytes = size_t{96} << 20;
-  /// With more windows than this gathered in part, the oldest goes out as it is.
+  /// With more windows than this gathered in part, beyond those that are still in flight, the
+  /// oldest goes out as it is.
   static constexpr ptrdiff_t kMaxGatheredWindows = 16;
   /// Corrections that leave their windows partial are batched, up to this many windows.
   static constexpr size_t kMaxGatheredCorrections = 256;

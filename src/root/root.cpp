@@ -22,8 +22,11 @@ Root::Root(Env& env, const Instrument& instrument, const log::Roster& roster, ui
       index_(index),
       blobs_(blobs::make_client(env, roster.logs)),
       follower_(env, *context_.log, *blobs_, instrument,
-                {.on_applied = [this](const Commit& commit,
-                                      const CommitBody& /*body*/) { applied(commit); }}),
+                {.on_applied =
+                     [this](const Commit& commit, const CommitBody& /*body*/) {
+                       applied(commit.retired.has_value());
+                     },
+                 .on_restored = [this] { applied(false); }}),
       lobby_(env, [this](std::unique_ptr<Link> link, const Message& first) {
         admit(std::move(link), first);
       }) {
@@ -68,7 +71,7 @@ void Root::lead_if_ready() {
   term_ = std::make_unique<Term>(context_, *writer_, follower_);
 }
 
-void Root::applied(const Commit& commit) {
+void Root::applied(bool run_retired) {
   const Book& book = follower_.book();
   if (lookout_) lookout_->saw_commit(book.published);
   if (!term_) {
@@ -77,7 +80,7 @@ void Root::applied(const Commit& commit) {
   }
   if (book.next > term_->appender.book().next) return stand_by();
   term_->steward.advance();
-  if (commit.retired || book.next >= checkpoint_at_ + kCheckpointInterval + book.open.size() / 8) {
+  if (run_retired || book.next >= checkpoint_at_ + kCheckpointInterval + book.open.size() / 8) {
     checkpoint_at_ = book.next;
     follower_.checkpoint();
   }

@@ -12,7 +12,7 @@ namespace halvard::root {
 /// from that stream, so taking over is only fencing it and subscribing at its frontier.
 class Root : public Role {
  public:
-  /// A standby gets heartbeats only while there are fewer than this many others.
+  /// Past this many links from standbys, the oldest is closed.
   static constexpr size_t kMaxWatchers = 16;
 
   Root(Env& env, const Instrument& instrument, const log::Roster& roster, uint32_t index);
@@ -33,7 +33,7 @@ class Root : public Role {
   void stand_by();
   void take_over();
   void lead_if_ready();
-  void applied(const Commit& commit);
+  void applied(bool run_retired);
   void admit(std::unique_ptr<Link> link, const Message& first);
   void beat();
 

@@ -2,20 +2,12 @@
 
 #include <spdlog/spdlog.h>
 
-#include "instrument/names.hpp"
+#include "ingest/ingest.hpp"
 
 namespace halvard::root {
 namespace {
 
 constexpr Duration kRetryDelay = 500ms;
-
-std::vector<Address> ingests_of(const Instrument& instrument) {
-  std::vector<Address> ingests;
-  for (uint32_t index = 0; index < instrument.processes.ingests; ++index) {
-    ingests.push_back(address_in(instrument.name, process_name("ingest", index)));
-  }
-  return ingests;
-}
 
 bool has_reached_preset(const Instrument& instrument, const RunSummary& run) {
   const Preset& preset = run.plan.preset;
@@ -52,7 +44,7 @@ RunSteward::RunSteward(Context& context, Appender& appender, const Follower& fol
     : context_(context),
       appender_(appender),
       follower_(follower),
-      commands_(make_command_client(context.env, ingests_of(context.instrument))) {
+      commands_(make_command_client(context.env, ingest_addresses(context.instrument))) {
   advance();
 }
 
@@ -60,7 +52,7 @@ void RunSteward::advance() {
   if (!stopping_.waiting()) enforce_presets();
   if (!backfilling_) backfill();
   if (!finishing_.waiting()) finish();
-  if (!auditing_ && !retiring_.waiting()) audit();
+  if (!auditing_ && !retiring_.waiting()) retire_next();
 }
 
 void RunSteward::enforce_presets() {
@@ -138,24 +130,38 @@ void RunSteward::finish() {
   }
 }
 
-void RunSteward::audit() {
+// An earlier root may have catalogued the run and then died. Its events may have been deleted
+// since, and a second audit would wait for them for ever.
+void RunSteward::retire_next() {
   for (const auto& [id, run] : follower_.book().runs) {
     if (!run.totals_at || !run.plan.end || !appender_.book().runs.contains(id)) continue;
-    auditing_ = sum(
-        {{}, id, run.plan.begin, *run.plan.end}, [this, summary = run](std::optional<Counts> sum) {
-          auto verdict = std::make_shared<RunSummary>(summary);
-          retiring_ = context_.env.offload(
-              [verdict, sum = std::move(sum), ours = totals_of(follower_, summary.plan.id)] {
-                Totals theirs;
-                const bool equal = sum && theirs.add(*sum) &&
-                                   comparable(theirs, *verdict) == comparable(ours, *verdict);
-                verdict->audit = equal ? Audit::kEqual : Audit::kDifferent;
-              },
-              [this, verdict] { catalogue(*verdict); });
-          auditing_.reset();
-        });
+    const std::string key = run_key(context_.instrument.name, id);
+    retiring_ = context_.env.meta().get(key, [this, run = run](std::optional<MetaValue> entry) {
+      if (!entry) {
+        retiring_ = context_.env.after(kRetryDelay, [this] { advance(); });
+        return;
+      }
+      const std::optional<RunSummary> audited = decode<RunSummary>(entry->value);
+      audited && audited->totals_at == run.totals_at ? retire(*audited) : audit(run);
+    });
     return;
   }
+}
+
+void RunSteward::audit(const RunSummary& run) {
+  const tree::SumRequest request{{}, run.plan.id, run.plan.begin, run.plan.end.value_or(Pulse{})};
+  auditing_ = sum(request, [this, run](std::optional<Counts> sum) {
+    auto verdict = std::make_shared<RunSummary>(run);
+    retiring_ = context_.env.offload(
+        [verdict, sum = std::move(sum), ours = totals_of(follower_, run.plan.id)] {
+          Totals theirs;
+          const bool equal =
+              sum && theirs.add(*sum) && comparable(theirs, *verdict) == comparable(ours, *verdict);
+          verdict->audit = equal ? Audit::kEqual : Audit::kDifferent;
+        },
+        [this, verdict] { catalogue(*verdict); });
+    auditing_.reset();
+  });
 }
 
 void RunSteward::catalogue(const RunSummary& run) {
@@ -166,13 +172,17 @@ void RunSteward::catalogue(const RunSummary& run) {
       retiring_ = context_.env.after(kRetryDelay, [this, run] { catalogue(run); });
       return;
     }
-    if (run.audit == Audit::kDifferent) {
-      ++audits_failed_;
-      spdlog::error("run {}: the workers' totals differ from the root's", run.plan.id);
-    }
-    appender_.append({.retired = run});
-    advance();
+    retire(run);
   });
+}
+
+void RunSteward::retire(const RunSummary& run) {
+  if (run.audit == Audit::kDifferent) {
+    ++audits_failed_;
+    spdlog::error("run {}: the workers' totals differ from the root's", run.plan.id);
+  }
+  appender_.append({.retired = run});
+  advance();
 }
 
 void RunSteward::add_to(Report& report) const {

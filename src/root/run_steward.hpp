@@ -24,8 +24,10 @@ class RunSteward {
   void enforce_presets();
   void backfill();
   void finish();
-  void audit();
+  void retire_next();
+  void audit(const RunSummary& run);
   void catalogue(const RunSummary& run);
+  void retire(const RunSummary& run);
   std::unique_ptr<tree::SumQuery> sum(tree::SumRequest request,
                                       std::function<void(std::optional<Counts>)> done);
 
@@ -37,7 +39,7 @@ class RunSteward {
   std::unique_ptr<tree::SumQuery> backfilling_;
   Pending finishing_;
   std::unique_ptr<tree::SumQuery> auditing_;
-  /// From the end of a run's audit until it is retired.
+  /// The steps before and after a run's audit.
   Pending retiring_;
   uint64_t audits_failed_ = 0;
 };
