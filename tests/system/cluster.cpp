@@ -10,6 +10,14 @@
 #include "worker/worker.hpp"
 
 namespace halvard::system {
+namespace {
+
+Instrument adjusted(Instrument instrument, const Cluster::Adjust& adjust) {
+  if (adjust) adjust(instrument);
+  return instrument;
+}
+
+}  // namespace
 
 /// What a gateway does, as far as the promises go.
 struct Cluster::Viewer {
@@ -26,9 +34,9 @@ struct Cluster::Viewer {
   Follower follower;
 };
 
-Cluster::Cluster(uint64_t seed, size_t pulse_count)
+Cluster::Cluster(uint64_t seed, size_t pulse_count, const Adjust& adjust)
     : random_(seed),
-      instrument_(make_instrument(random_)),
+      instrument_(adjusted(make_instrument(random_), adjust)),
       script_(make_script(instrument_, random_, pulse_count)),
       receipts_(instrument_.sources.size()),
       world_(seed),
@@ -123,6 +131,9 @@ bool Cluster::start() {
 
 void Cluster::command(Command command) {
   command.by = "operator";
+  if (command.kind == Command::Kind::kCloseSource) {
+    receipts_[instrument_.find_source(command.name).value()].has_left = true;
+  }
   commanding_.push_back(commands_->send(command, [this, command](const CommandReply& reply) {
     if (reply.error.empty()) orders_.push_back({command, reply});
   }));
@@ -181,6 +192,11 @@ std::optional<Duration> Cluster::finish(Duration limit) {
   return taken;
 }
 
+bool Cluster::await_book(const std::function<bool(const Book&)>& holds, Duration limit) {
+  return world_.run_until([&] { return holds(world_.find<Viewer>("gateway-0")->follower.book()); },
+                          limit);
+}
+
 std::vector<std::string> Cluster::verdict() {
   std::vector<Seen> stream;
   const auto client = log::make_client(operator_, logs_.roster());
@@ -195,11 +211,23 @@ std::vector<std::string> Cluster::verdict() {
     violations_.emplace_back("commits that viewers saw cannot be read again");
   }
   std::vector<std::string> all = violations_;
-  for (const Receipts& source : receipts_) {
-    std::ranges::copy(source.violations, std::back_inserter(all));
+  Script sent = script_;
+  for (SourceIndex source = 0; source < receipts_.size(); ++source) {
+    std::ranges::copy(receipts_[source].violations, std::back_inserter(all));
+    for (const size_t batch : receipts_[source].missed) leave_out(sent, source, batch);
   }
-  std::ranges::copy(judge(script_, orders_, stream), std::back_inserter(all));
+  std::ranges::copy(judge(sent, orders_, stream), std::back_inserter(all));
   return all;
+}
+
+std::vector<uint64_t> seeds_with(bool stand_in, size_t count) {
+  std::vector<uint64_t> seeds;
+  for (uint64_t seed = 0; seeds.size() < count; ++seed) {
+    std::mt19937_64 random(seed);
+    const Instrument instrument = make_instrument(random);
+    if (instrument.stand_in == stand_in && instrument.processes.mergers > 0) seeds.push_back(seed);
+  }
+  return seeds;
 }
 
 }  // namespace halvard::system

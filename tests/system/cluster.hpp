@@ -1,5 +1,6 @@
 #pragma once
 
+#include "frames/book.hpp"
 #include "log/log_nodes.hpp"
 #include "sim/world.hpp"
 #include "system/judge.hpp"
@@ -11,7 +12,10 @@ namespace halvard::system {
 /// world. All of it is the real protocol code.
 class Cluster {
  public:
-  Cluster(uint64_t seed, size_t pulse_count);
+  using Adjust = std::function<void(Instrument&)>;
+
+  /// `adjust` may change the instrument that the seed draws.
+  Cluster(uint64_t seed, size_t pulse_count, const Adjust& adjust = {});
 
   /// Lets the sources join, and starts the script. Returns false if they could not.
   [[nodiscard]] bool start();
@@ -20,6 +24,8 @@ class Cluster {
   /// Stops a run that is still open, and waits until everything is saved, complete and audited.
   /// Returns how long it took for every window to be complete, or nothing if that never happened.
   std::optional<Duration> finish(Duration limit);
+  /// Waits until the first viewer's book satisfies `holds`.
+  [[nodiscard]] bool await_book(const std::function<bool(const Book&)>& holds, Duration limit);
   /// Reads the frame stream afresh, and returns every broken promise.
   std::vector<std::string> verdict();
 
@@ -65,5 +71,8 @@ class Cluster {
   std::unique_ptr<CommandClient> commands_;
   std::vector<Pending> commanding_;
 };
+
+/// The first few seeds whose instrument has mergers, and stand-ins or none.
+std::vector<uint64_t> seeds_with(bool stand_in, size_t count);
 
 }  // namespace halvard::system

@@ -85,6 +85,10 @@ class Judge {
       next = shown.frame.window.end;
     }
     expect(next > script_.pulses.rbegin()->first, fmt::format("no frames from {} on", next));
+    for (const Order& order : orders) {
+      if (order.command.kind == Command::Kind::kStopRun)
+        stops_[order.reply.run].insert(order.reply.at);
+    }
     for (const Order& order : orders) check_order(order);
   }
 
@@ -151,6 +155,7 @@ class Judge {
   void see_totals(const RunSummary& run, const CommitBody& body) {
     const std::string name = fmt::format("run {}", run.plan.id);
     expect(finished_.emplace(run.plan.id, run).second, name + " finished twice");
+    check_preset(run);
     Expected expected;
     uint64_t good_pulses = 0;
     each_pulse(run.plan.begin, run.plan.end.value(), [&](Pulse pulse, const PulseTruth& truth) {
@@ -185,13 +190,40 @@ class Judge {
     }
   }
 
+  /// The storms give a run one preset at most. One of counts may be overshot, and the others not.
+  void check_preset(const RunSummary& run) {
+    const Preset& preset = run.plan.preset;
+    const double seconds = static_cast<double>(run.exposure.pulses) / 60;
+    uint64_t counts = 0;
+    each_pulse(run.plan.begin, run.plan.end.value(), [&](Pulse /*pulse*/, const PulseTruth& truth) {
+      for (const auto& [source, events] : truth.events) {
+        counts += truth.vetoed ? 0 : events.size() - std::ranges::count(events, 0U, &Event::pixel);
+      }
+    });
+    const bool reached = (preset.seconds > 0 && seconds == preset.seconds) ||
+                         (preset.charge_uah > 0 && run.exposure.charge_uah == preset.charge_uah) ||
+                         (preset.counts > 0 && counts >= preset.counts);
+    const bool passed = (preset.seconds > 0 && seconds > preset.seconds) ||
+                        (preset.charge_uah > 0 && run.exposure.charge_uah > preset.charge_uah);
+    expect(!passed && (reached || run.plan.stopped_by != "preset"),
+           fmt::format("run {} missed its preset", run.plan.id));
+  }
+
   void check_order(const Order& order) {
     const auto& [command, reply] = order;
+    if (command.kind == Command::Kind::kCloseSource) return;
     if (command.kind == Command::Kind::kStartRun) {
-      expect(retired_.contains(reply.run) && finished_[reply.run].plan.begin == reply.at,
+      const RunPlan& plan = finished_[reply.run].plan;
+      const bool cancelled =
+          plan.begin < reply.at && plan.end == plan.begin && stops_[reply.run].contains(plan.begin);
+      expect(retired_.contains(reply.run) && (plan.begin == reply.at || cancelled),
              fmt::format("run {} did not start at {} and finish", reply.run, reply.at));
     } else if (command.kind == Command::Kind::kStopRun) {
-      expect(finished_[reply.run].plan.end == reply.at,
+      const RunPlan& plan = finished_[reply.run].plan;
+      const bool brought_forward =
+          command.at && plan.end && *plan.end < reply.at &&
+          (plan.stopped_by == "preset" || stops_[reply.run].contains(*plan.end));
+      expect(plan.end == reply.at || brought_forward,
              fmt::format("run {} did not stop at {}", reply.run, reply.at));
     } else if (const Window* window = window_of(reply.at)) {
       expect(window->begin == reply.at,
@@ -211,6 +243,7 @@ class Judge {
   std::map<RunId, uint64_t> run_events_;
   std::map<RunId, RunSummary> finished_;
   std::set<RunId> retired_;
+  std::map<RunId, std::set<Pulse>> stops_;
 };
 
 }  // namespace

@@ -1,24 +1,36 @@
 #include "system/player.hpp"
 
 namespace halvard::system {
+namespace {
+
+bool has_data_before(const Batch& batch, Pulse pulse) {
+  return (!batch.blocks.empty() && batch.pulse < pulse) ||
+         (!batch.readings.empty() && batch.readings.front().pulse < pulse);
+}
+
+}  // namespace
 
 Player::Player(Env& env, SourceOptions options, const std::vector<TimedBatch>& batches,
                const std::optional<Instant>& start, Receipts& receipts)
-    : env_(env), batches_(batches), start_(start), receipts_(receipts) {
-  if (receipts.saved == batches.size()) return;
-  core_ = make_source_core(
-      env, std::move(options),
-      {.on_ready = [this](const Standing& standing) { resume(standing); },
-       .on_outcome =
-           [this](const Outcome& outcome) {
-             if (outcome.fate != Outcome::kSaved) receipts_.violations.push_back(outcome.reason);
-             receipts_.saved = std::min(first_ + outcome.number, batches_.size());
-           },
-       .on_failed = [this](const std::string& reason) { receipts_.violations.push_back(reason); }});
+    : env_(env),
+      options_(std::move(options)),
+      batches_(batches),
+      start_(start),
+      receipts_(receipts) {
+  open();
+}
+
+void Player::open() {
+  if (receipts_.saved == batches_.size()) return;
+  core_ = make_source_core(env_, options_,
+                           {.on_ready = [this](const Standing& standing) { resume(standing); },
+                            .on_outcome = [this](const Outcome& outcome) { settle(outcome); },
+                            .on_failed = [this](const std::string& reason) { fail(reason); }});
 }
 
 void Player::resume(const Standing& standing) {
   first_ = next_ = decode<size_t>(standing.cursor).value_or(0);
+  closed_ = standing.closed;
   if (first_ < receipts_.saved) {
     receipts_.violations.push_back(
         fmt::format("{} batches were acknowledged, but the log has {}", receipts_.saved, first_));
@@ -30,12 +42,41 @@ void Player::resume(const Standing& standing) {
 }
 
 void Player::play() {
-  while (start_ && next_ < batches_.size() && *start_ + batches_[next_].due <= env_.now()) {
-    core_->send(batches_[next_++].batch);
+  for (; start_ && next_ < batches_.size() && *start_ + batches_[next_].due <= env_.now();
+       ++next_) {
+    Batch batch = batches_[next_].batch;
+    if (receipts_.has_left && has_data_before(batch, closed_)) {
+      receipts_.missed.insert(next_);
+      batch = {.closed = batch.closed, .cursor = batch.cursor};
+    }
+    core_->send(std::move(batch));
   }
   if (next_ == batches_.size()) return;
-  timer_ =
+  playing_ =
       env_.after(start_ ? *start_ + batches_[next_].due - env_.now() : 10ms, [this] { play(); });
+}
+
+void Player::take_a_break() {
+  if (!playing_.waiting()) return;
+  playing_.cancel();
+  receipts_.has_left = true;
+  core_->send({.sign_off = true});
+}
+
+void Player::settle(const Outcome& outcome) {
+  if (outcome.fate != Outcome::kSaved) return fail(outcome.reason);
+  if (first_ + outcome.number > next_) return return_later();
+  receipts_.saved = first_ + outcome.number;
+}
+
+void Player::fail(const std::string& reason) {
+  if (receipts_.has_left && reason == "operator ordered this source closed") return return_later();
+  receipts_.violations.push_back(reason);
+}
+
+void Player::return_later() {
+  playing_.cancel();
+  returning_ = env_.after(1ms * (env_.random() % 800), [this] { open(); });
 }
 
 }  // namespace halvard::system

@@ -1,5 +1,6 @@
 #include "system/script.hpp"
 
+#include "events/blocks.hpp"
 #include "instrument/load.hpp"
 
 namespace halvard::system {
@@ -80,6 +81,8 @@ Instrument make_instrument(std::mt19937_64& random) {
 Script make_script(const Instrument& instrument, std::mt19937_64& random, size_t pulse_count) {
   Script script;
   script.batches.resize(instrument.sources.size());
+  const auto flight_pulses =
+      static_cast<uint64_t>(to_seconds(instrument.close_delay) * instrument.pulse_hz);
   const size_t jump_at = random() % (2 * pulse_count);
   Pulse pulse{9'100'000'000 + random() % 1000};
   for (size_t i = 0; i < pulse_count; ++i, ++pulse) {
@@ -89,8 +92,11 @@ Script make_script(const Instrument& instrument, std::mt19937_64& random, size_t
     for (SourceIndex source = 0; source < instrument.sources.size(); ++source) {
       std::vector<TimedBatch>& batches = script.batches[source];
       if (jumps) batches.push_back({due, {.closed = pulse, .jump = true}});
-      for (Batch& batch :
-           draw_batches(instrument.sources[source], source, pulse, !jumps, random, script)) {
+      const SourceSpec& spec = instrument.sources[source];
+      for (Batch& batch : draw_batches(spec, source, pulse, !jumps, random, script)) {
+        if (spec.kind == SourceKind::kDetector && batch.closed != Pulse{}) {
+          batch.closed = batch.closed - flight_pulses;
+        }
         batches.push_back({due, std::move(batch)});
       }
       if (i + 1 == pulse_count) batches.push_back({due, {.closed = pulse + 1, .sign_off = true}});
@@ -100,6 +106,15 @@ Script make_script(const Instrument& instrument, std::mt19937_64& random, size_t
     for (size_t i = 0; i < batches.size(); ++i) batches[i].batch.cursor = encode(i + 1);
   }
   return script;
+}
+
+// Whenever a pulse's first batch is left out, so are its stragglers, which come last in its events.
+void leave_out(Script& script, SourceIndex source, size_t batch) {
+  const Batch& unsent = script.batches[source][batch].batch;
+  for (const Reading& reading : unsent.readings) script.pulses.at(reading.pulse).readings.clear();
+  if (unsent.blocks.empty()) return;
+  std::vector<Event>& events = script.pulses.at(unsent.pulse).events.at(source);
+  events.resize(events.size() - events::index_blocks(unsent.blocks.span()).value().events);
 }
 
 }  // namespace halvard::system

@@ -37,6 +37,9 @@ struct Script {
 
 /// Two banks of 64 pixels with ids from 1 and from 101, a monitor and a sensor.
 Instrument make_instrument(std::mt19937_64& random);
+/// The detectors close their pulses later by the instrument's `close_delay`.
 Script make_script(const Instrument& instrument, std::mt19937_64& random, size_t pulse_count);
+/// Takes the events and readings of a batch that was never sent out of the script's pulses.
+void leave_out(Script& script, SourceIndex source, size_t batch);
 
 }  // namespace halvard::system

@@ -2,6 +2,7 @@
 
 #include "instrument/names.hpp"
 #include "system/cluster.hpp"
+#include "system/meddling.hpp"
 
 namespace halvard::system {
 namespace {
@@ -159,10 +160,11 @@ class Storm {
   std::shared_ptr<bool> healed_ = std::make_shared<bool>(false);
 };
 
-StormOutcome weather(uint64_t seed, bool trace) {
+StormOutcome weather(uint64_t seed, Crowd crowd, bool trace) {
   StormOutcome outcome;
-  Cluster cluster(seed, kPulses);
+  Cluster cluster(seed, kPulses, crowd == Crowd::kMeddling ? vary(seed) : Cluster::Adjust());
   if (!cluster.start()) return {.violations = {"the cluster did not start"}};
+  if (crowd == Crowd::kMeddling) meddle(cluster, kStormLength, outcome.faults);
   Storm storm(cluster, outcome, trace);
   storm.run();
   const std::optional<Duration> taken = cluster.finish(60s);
@@ -185,9 +187,9 @@ StormOutcome weather(uint64_t seed, bool trace) {
 
 }  // namespace
 
-StormOutcome run_storm(uint64_t seed, bool trace) {
+StormOutcome run_storm(uint64_t seed, Crowd crowd, bool trace) {
   try {
-    return weather(seed, trace);
+    return weather(seed, crowd, trace);
   } catch (const std::exception& error) {
     return {.violations = {fmt::format("a role failed: {}", error.what())}};
   }

@@ -15,8 +15,15 @@ struct StormOutcome {
   uint64_t fingerprint = 0;
 };
 
+enum class Crowd {
+  /// Commands take effect at once, and every source stays.
+  kPlain,
+  /// Also the operators of `meddle`, on instruments with other windows, flight times and roots.
+  kMeddling,
+};
+
 /// Runs a cluster for a few simulated seconds of overlapping faults and live commands, all drawn
 /// from the seed, heals it, and judges what its clients saw. `trace` prints each step.
-StormOutcome run_storm(uint64_t seed, bool trace = false);
+StormOutcome run_storm(uint64_t seed, Crowd crowd = Crowd::kPlain, bool trace = false);
 
 }  // namespace halvard::system

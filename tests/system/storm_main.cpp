@@ -5,8 +5,14 @@
 #include "system/storm.hpp"
 
 int main(int argc, char** argv) {
+  using halvard::system::Crowd;
+  Crowd crowd = Crowd::kPlain;
+  if (argc > 1 && std::string_view(argv[argc - 1]) == "--meddling") {
+    crowd = Crowd::kMeddling;
+    --argc;
+  }
   if (argc < 2) {
-    fmt::print(stderr, "usage: storm_main FIRST [LAST]\n");
+    fmt::print(stderr, "usage: storm_main FIRST [LAST] [--meddling]\n");
     return 2;
   }
   const bool trace = argc == 2;
@@ -16,7 +22,7 @@ int main(int argc, char** argv) {
   uint64_t failed = 0;
   uint64_t faults = 0;
   for (uint64_t seed = first; seed <= last; ++seed) {
-    const halvard::system::StormOutcome outcome = halvard::system::run_storm(seed, trace);
+    const halvard::system::StormOutcome outcome = halvard::system::run_storm(seed, crowd, trace);
     for (const auto& [kind, count] : outcome.faults) faults += count;
     if (outcome.violations.empty()) continue;
     ++failed;

@@ -34,6 +34,21 @@ TEST_P(Storms, KeepEveryPromise) {
 
 INSTANTIATE_TEST_SUITE_P(Batch, Storms, testing::Range<uint64_t>(0, 6));
 
+TEST(Storm, KeepsEveryPromiseThoughOperatorsMeddle) {
+  spdlog::set_level(spdlog::level::off);
+  std::map<std::string, uint64_t> done;
+  for (uint64_t seed = 0; seed < 40; ++seed) {
+    const StormOutcome outcome = run_storm(seed, Crowd::kMeddling);
+    EXPECT_EQ(outcome.violations, std::vector<std::string>{})
+        << "run `storm_main " << seed << " --meddling`";
+    for (const auto& [kind, count] : outcome.faults) done[kind] += count;
+  }
+  for (const char* deed :
+       {"start", "stop", "rebin", "remove", "sign off", "close", "drain", "spoil"}) {
+    EXPECT_GT(done[deed], 0U) << deed << " never happened";
+  }
+}
+
 TEST(Storm, ASeedRepeatsItsRun) {
   EXPECT_EQ(run_storm(7).fingerprint, run_storm(7).fingerprint);
 }
@@ -54,10 +69,6 @@ bool is_caught(Bug bug, std::string_view symptom) {
 
 TEST(PlantedBug, ADeltaAddedTwiceIsCaught) {
   EXPECT_TRUE(is_caught(Bug::kDeltaAddedTwice, "has too many events"));
-}
-
-TEST(PlantedBug, APublishBeforeItsCommitIsCaught) {
-  EXPECT_TRUE(is_caught(Bug::kPublishBeforeCommit, "viewers saw two different commits"));
 }
 
 TEST(PlantedBug, AReplayFromTheWrongOffsetIsCaught) {

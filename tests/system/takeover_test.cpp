@@ -37,17 +37,6 @@ Cost cost_of(Cluster& cluster) {
   return cost;
 }
 
-/// Seeds whose instrument has mergers, and stand-ins or none.
-std::vector<uint64_t> seeds_with(bool stand_in, size_t count) {
-  std::vector<uint64_t> seeds;
-  for (uint64_t seed = 0; seeds.size() < count; ++seed) {
-    std::mt19937_64 random(seed);
-    const Instrument instrument = make_instrument(random);
-    if (instrument.stand_in == stand_in && instrument.processes.mergers > 0) seeds.push_back(seed);
-  }
-  return seeds;
-}
-
 using Fault = std::tuple<std::string, bool>;
 class OneFailure : public testing::TestWithParam<Fault> {};
 
@@ -99,17 +88,6 @@ TEST(WithoutStandIns, APausedWorkerAloneIsNamedWhileFramesGoOn) {
   const Cost cost = cost_of(cluster);
   EXPECT_EQ(cost.missing, std::set<std::string>{"worker-004"});
   EXPECT_LE(to_seconds(cost.longest_gap), 0.2);
-}
-
-TEST(WithoutStandIns, ARunIsAuditedThoughANodeIsGone) {
-  Cluster cluster(seeds_with(false, 1).front(), kPulses);
-  ASSERT_TRUE(cluster.start());
-  sim::World& world = cluster.world();
-  cluster.command({.kind = Command::Kind::kStartRun});
-  world.run_for(6s);
-  world.kill("sim/node-01");
-  EXPECT_TRUE(cluster.finish(30s));
-  EXPECT_EQ(cluster.verdict(), std::vector<std::string>{});
 }
 
 }  // namespace

@@ -1,0 +1,169 @@
+// Cases that a storm would seldom or never draw.
+
+#include <gmock/gmock.h>
+#include <spdlog/spdlog.h>
+
+#include "base/planted.hpp"
+#include "log/placement.hpp"
+#include "system/cluster.hpp"
+
+namespace halvard::system {
+namespace {
+
+using Kind = Command::Kind;
+using testing::Contains;
+using testing::HasSubstr;
+using testing::IsEmpty;
+
+constexpr size_t kPulses = 300;
+
+uint64_t usual_seed() {
+  return seeds_with(true, 1).front();
+}
+
+std::vector<Address> frame_holders(Cluster& cluster) {
+  return log::preferred_nodes(cluster.logs().roster(), cluster.instrument().frame_stream());
+}
+
+size_t partial_frames(const Cluster& cluster) {
+  return std::ranges::count_if(cluster.arrivals(),
+                               [](const auto& arrival) { return !arrival.second.complete; });
+}
+
+TEST(WithoutStandIns, ARunIsAuditedThoughANodeIsGone) {
+  Cluster cluster(seeds_with(false, 1).front(), kPulses);
+  ASSERT_TRUE(cluster.start());
+  sim::World& world = cluster.world();
+  cluster.command({.kind = Command::Kind::kStartRun});
+  world.run_for(6s);
+  world.kill("sim/node-01");
+  EXPECT_TRUE(cluster.finish(30s));
+  EXPECT_EQ(cluster.verdict(), std::vector<std::string>{});
+}
+
+TEST(ALongFlightTime, GivesNoPartialFrame) {
+  Cluster cluster(usual_seed(), kPulses, [](Instrument& slow) { slow.close_delay = 2s; });
+  ASSERT_TRUE(cluster.start());
+  EXPECT_TRUE(cluster.finish(30s));
+  EXPECT_EQ(partial_frames(cluster), 0);
+  EXPECT_THAT(cluster.verdict(), IsEmpty());
+}
+
+TEST(ARunPlannedEmpty, FinishesOnce) {
+  Cluster cluster(usual_seed(), kPulses);
+  ASSERT_TRUE(cluster.start());
+  const Pulse last = cluster.script().pulses.rbegin()->first;
+  for (const Command& command :
+       {Command{.kind = Kind::kStartRun, .at = last}, Command{.kind = Kind::kStopRun, .at = last},
+        Command{.kind = Kind::kStopRun}}) {
+    cluster.command(command);
+    cluster.world().run_for(1s);
+  }
+  EXPECT_TRUE(cluster.finish(30s));
+  EXPECT_THAT(cluster.verdict(), IsEmpty());
+}
+
+// With two of four log nodes away, the checkpoint comes only after the stream has been taken over.
+TEST(ALoneRoot, LeadsFromALateCheckpointThatHoldsTheLastCommit) {
+  uint64_t seed = 0;
+  while (Cluster(seed, 1).logs().size() < 4) ++seed;
+  Cluster cluster(seed, 60, [](Instrument& lone) { lone.processes.roots = 1; });
+  ASSERT_TRUE(cluster.start());
+  sim::World& world = cluster.world();
+  cluster.command({.kind = Kind::kStartRun});
+  ASSERT_TRUE(cluster.finish(30s));
+  world.run_for(1s);
+  auto checkpoints = cluster.logs().shelf(0).blobs["sim/book"];
+  for (size_t node = 1; node < 4; ++node) {
+    checkpoints.merge(cluster.logs().shelf(node).blobs["sim/book"]);
+  }
+  ASSERT_TRUE(cluster.await_book(
+      [&](const Book& book) { return book.next.value == checkpoints.rbegin()->first; }, 1s));
+  for (size_t node = 0; node < 4; ++node)
+    cluster.logs().shelf(node).blobs["sim/book"] = checkpoints;
+
+  world.kill("sim/root-0");
+  for (const size_t place : {2, 3}) world.kill(frame_holders(cluster).at(place));
+  world.restart("sim/root-0");
+  EXPECT_TRUE(world.run_until([&] { return cluster.leader().has_value(); }, 20s));
+}
+
+// Once a run is in the catalogue its events may be deleted, and then nobody could audit it again.
+TEST(ACataloguedRun, IsRetiredByTheNextRootWithoutTheWorkers) {
+  Cluster cluster(usual_seed(), 60);
+  ASSERT_TRUE(cluster.start());
+  sim::World& world = cluster.world();
+  cluster.command({.kind = Kind::kStartRun});
+  world.run_for(2s);
+  const auto& processes = cluster.processes();
+  for (const Address& node : processes.at("node")) world.set_paused(node, true);
+  cluster.command({.kind = Kind::kStopRun});
+  const auto finished = [](const Book& book) {
+    return book.runs.contains(1) && book.runs.at(1).totals_at;
+  };
+  ASSERT_TRUE(cluster.await_book(finished, 1s));
+
+  world.kill("sim/root-1");
+  for (const Address& log : processes.at("log")) world.cut("sim/root-0", log);
+  for (const Address& node : processes.at("node")) world.set_paused(node, false);
+  world.run_for(500ms);
+  world.kill("sim/root-0", true);
+  for (const Address& node : processes.at("node")) world.kill(node);
+  world.run_for(500ms);
+  ASSERT_TRUE(cluster.await_book(finished, {}));
+
+  world.restart("sim/root-1");
+  EXPECT_TRUE(cluster.await_book([](const Book& book) { return book.runs.empty(); }, 10s));
+  EXPECT_THAT(cluster.verdict(), IsEmpty());
+}
+
+// A paused root keeps its subscriptions open, and the next one needs as many again.
+TEST(WithManySources, APausedRootIsReplaced) {
+  Cluster cluster(usual_seed(), 30, [](Instrument& crowded) {
+    crowded.processes.mergers = 1;
+    SourceSpec monitor = crowded.sources[crowded.find_source("monitor").value()];
+    while (crowded.sources.size() < 140) {
+      monitor.name = fmt::format("monitor{}", crowded.sources.size());
+      crowded.sources.push_back(monitor);
+    }
+  });
+  ASSERT_TRUE(cluster.start());
+  cluster.world().set_paused(cluster.leader().value(), true);
+  EXPECT_TRUE(cluster.finish(3s));
+  EXPECT_THAT(cluster.verdict(), IsEmpty());
+}
+
+/// The leader's frames reach one log node only. A viewer reads from it, and the standby takes over
+/// without it.
+std::vector<std::string> verdict_after_a_lost_tail(Bug bug) {
+  spdlog::set_level(spdlog::level::off);
+  Cluster cluster(usual_seed(), 180);
+  EXPECT_TRUE(cluster.start());
+  sim::World& world = cluster.world();
+  const std::vector<Address> holders = frame_holders(cluster);
+  for (size_t i = 1; i < holders.size(); ++i) world.cut(holders[i], "gateway-0");
+  world.run_for(1s);
+  EXPECT_EQ(cluster.leader(), "sim/root-0");
+  for (size_t i = 1; i < holders.size(); ++i) world.cut("sim/root-0", holders[i]);
+  for (const auto& [role, addresses] : cluster.processes()) {
+    for (const Address& other : addresses) {
+      if (other != "gateway-0" && other != "sim/root-0") world.cut(holders.front(), other);
+    }
+  }
+  planted_bug = bug;
+  world.run_for(1s);
+  planted_bug = Bug::kNone;
+  EXPECT_EQ(cluster.leader(), "sim/root-1");
+  world.heal();
+  cluster.finish(10s);
+  return cluster.verdict();
+}
+
+TEST(PlantedBug, APublishBeforeItsCommitIsCaught) {
+  EXPECT_THAT(verdict_after_a_lost_tail(Bug::kNone), IsEmpty());
+  EXPECT_THAT(verdict_after_a_lost_tail(Bug::kPublishBeforeCommit),
+              Contains(HasSubstr("viewers saw two different commits")));
+}
+
+}  // namespace
+}  // namespace halvard::system
