@@ -25,11 +25,15 @@ def assert_run_is(cluster, number, ledger):
     )
 
 
-def connected(cluster):
-    ingests = [one for one in cluster.api("health")["processes"] if one["role"] == "ingest"]
-    return [
-        part["name"] for one in ingests for part in one["parts"] if part["state"] == "connected"
+def serving(cluster, source):
+    """The ingest to which a source is connected, if there is just one."""
+    names = [
+        one["name"]
+        for one in cluster.api("health")["processes"]
+        if one["role"] == "ingest"
+        and any(part["name"] == source and part["state"] == "connected" for part in one["parts"])
     ]
+    return cluster.process(name=names[0].split("/")[-1]) if len(names) == 1 else None
 
 
 @pytest.mark.sanitized
@@ -69,10 +73,10 @@ def test_nothing_is_lost_when_ingests_are_paused_and_killed(cluster):
         wait_for(lambda: len(generator.ledger()) > before + 30, "acknowledgements")
 
     carries_on()
-    with cluster.paused(cluster.process(name="ingest-0")):
+    with cluster.paused(wait_for(lambda: serving(cluster, "timing"), "timing's ingest")):
         carries_on()
     carries_on()
-    cluster.signal(cluster.process(name="ingest-1"), signal.SIGKILL)
+    cluster.signal(wait_for(lambda: serving(cluster, "timing"), "timing's ingest"), signal.SIGKILL)
     carries_on()
     assert generator.stop() == 0
     assert "Sources changed ingest" in generator.errors()
@@ -95,7 +99,7 @@ def test_generators_share_an_instrument_and_a_killed_one_returns_with_its_backlo
     # The timing system starts last, so that no window is cut before the bank has joined.
     shared = ("--first-pulse", 600, "--start-at", f"{time.time() + 1:.3f}")
     bank = cluster.start_generator(4, "--sources", "bank2", *shared, run=False)
-    wait_for(lambda: "bank2" in connected(cluster), "the bank to join")
+    wait_for(lambda: serving(cluster, "bank2"), "the bank to join")
     rest = cluster.start_generator(4, "--sources", "timing,bank1,monitor,sample", *shared)
     wait_for(lambda: len(bank.ledger()) > 30, "some pulses")
     bank.stop(signal.SIGKILL)
@@ -104,6 +108,7 @@ def test_generators_share_an_instrument_and_a_killed_one_returns_with_its_backlo
     rest.wait()
 
     whole = cluster.generate(4, "--start-at", f"{time.time() - 4:.3f}")
+    assert again.ledger(), "the bank was killed too late to leave a backlog"
     assert len(again.ledger()) + len(bank.ledger()) <= len(whole)
     assert cluster.audited_run(1)["exposure"]["events"] == events_of(whole)
 

@@ -127,8 +127,14 @@ TEST_F(UpkeepTest, CommittedEntriesAppearThoughNoWriterEverReturns) {
   EXPECT_EQ(chain().claimed, Epoch{2});
 }
 
-TEST_F(UpkeepTest, HalfATakeoverIsFinished) {
-  open_writer("a");
+class HalfATakeover : public UpkeepTest, public testing::WithParamInterface<bool> {};
+
+INSTANTIATE_TEST_SUITE_P(OldWriterAliveOrDead, HalfATakeover, testing::Bool());
+
+TEST_P(HalfATakeover, IsFinished) {
+  write(open_writer("a"), 3);
+  world.run_for(1s);
+  if (GetParam()) world.kill("a");
   ChainEditor editor(client, kStream);
   editor.edit(
       [](Chain& chain) {
@@ -141,6 +147,8 @@ TEST_F(UpkeepTest, HalfATakeoverIsFinished) {
   ASSERT_TRUE(chain().recovering());
   world.run_for(5s);
   EXPECT_FALSE(chain().recovering());
+  TestReader& reader = start_reader("r");
+  time_until([&] { return reader.deliveries.size() == 3; }, 1s);
 }
 
 TEST_F(UpkeepTest, AWriterThatIsIdleOrWaitsForASecondNodeIsLeftAlone) {
