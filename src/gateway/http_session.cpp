@@ -180,10 +180,7 @@ class HttpSession final : public Session {
     for (const Bytes& piece : response_.body) buffers.emplace_back(piece.data(), piece.size());
     hall().traffic.sent_bytes += length;
     close_after(kStuckTime);
-    const auto as_much_as_fits = [](error_code error, size_t /*done*/) -> size_t {
-      return error ? 0 : 1 << 20;
-    };
-    asio::async_write(*stream_, buffers, as_much_as_fits, then([this] { finish(); }));
+    asio::async_write(*stream_, buffers, then([this] { finish(); }));
   }
 
   void finish() {
