@@ -106,7 +106,9 @@ struct EtcdStore::Swap {
 
 void EtcdStore::start(const std::shared_ptr<Hedge>& hedge) {
   hedge->first_member = preferred_;
-  hedge->deadline = loop_.after(kCallLimit, [hedge] {
+  hedge->deadline = loop_.after(kCallLimit, [this, hedge] {
+    // Copies, each with its own handshake, can keep an etcd that is only busy from ever answering.
+    usual_delay_ = std::min(2 * usual_delay_ + kRoundPause, kCallLimit / 4);
     hedge->finish();
     hedge->on_silence();
   });
@@ -121,7 +123,8 @@ void EtcdStore::try_next(const std::shared_ptr<Hedge>& hedge) {
   if (hedge->path == "kv/range" && sent_at - hedge->started > kStaleReadAfter) {
     hedge->request["serializable"] = true;
   }
-  const Duration pause = std::max(2 * usual_delay_, first_round ? kLeastHedgeDelay : kRoundPause);
+  const Duration pause = std::max({2 * usual_delay_, first_round ? kLeastHedgeDelay : kRoundPause,
+                                   (sent_at - hedge->started) / 4});
   hedge->next = loop_.after(pause, [this, hedge] { try_next(hedge); });
 
   const auto on_done = [=, this](const json* reply, const std::string& failure, bool sent) {
@@ -139,7 +142,8 @@ void EtcdStore::try_next(const std::shared_ptr<Hedge>& hedge) {
       return;
     }
     preferred_ = member;
-    usual_delay_ += (std::min(Loop::now() - sent_at, 4 * usual_delay_) - usual_delay_) / 8;
+    const Duration delay = std::min(Loop::now() - sent_at, 4 * usual_delay_);
+    usual_delay_ += (delay - usual_delay_) / (4 * delay < usual_delay_ ? 2 : 8);
     hedge->finish();
     act();
   };

@@ -171,6 +171,12 @@ void Lane::review() {
     return progress_at_ - item.second.current_at > kReviewInterval / 2 || is_silent(item.second);
   };
   std::erase_if(feeds_, useless);
+  // With no windows coming, the home cannot show that it keeps up. That it answers is enough.
+  const bool idle = !owed_since_ && env_.now() - progress_at_ > kReviewInterval;
+  if (const auto home = feeds_.find(0); idle && home != feeds_.end() && home->second.heard_at) {
+    feeds_.erase(std::next(home), feeds_.end());
+    attempts_ = 0;
+  }
   const bool healthy = feeds_.size() == 1 && feeds_.contains(0) && attempts_ == 0;
   if (!feeds_.contains(0)) open(0);
   if (!healthy) review_ = env_.after(kReviewInterval, [this] { review(); });

@@ -7,15 +7,15 @@ namespace halvard::worker {
 Holdings::Holdings(Workshop& workshop, uint32_t index) : workshop_(workshop), index_(index) {}
 
 Duration Holdings::stagger() const {
-  const Instrument& instrument = workshop_.context.instrument;
+  const Instrument& instrument = workshop_.instrument;
   const Duration interval =
       instrument.window_period() * (instrument.barrier_pulses / instrument.window_pulses);
   return interval * 3 / 4 * index_ / instrument.processes.workers;
 }
 
 void Holdings::add(Task task, Counts delta) {
-  Env& env = workshop_.context.env;
-  const Instrument& instrument = workshop_.context.instrument;
+  Env& env = workshop_.env;
+  const Instrument& instrument = workshop_.instrument;
   Held& held = held_[task.share];
   if (env.now() - held.seen_at > kAbandonAfter) held.windows = 0;
   held.seen_at = env.now();
@@ -36,7 +36,7 @@ void Holdings::add(Task task, Counts delta) {
 }
 
 void Holdings::settle() {
-  const Instant now = workshop_.context.env.now();
+  const Instant now = workshop_.env.now();
   for (auto& [share, held] : held_) {
     for (const auto& [task, delta] : held.unadded) held.keeper->add(task, delta);
     held.unadded.clear();
@@ -61,7 +61,7 @@ void Holdings::add_to(Report& report) const {
     if (!held.keeper) continue;
     ++shares;
     snapshots += static_cast<double>(held.keeper->snapshots());
-    if (workshop_.context.instrument.snapshots) {
+    if (workshop_.instrument.snapshots) {
       age = std::max(age, to_seconds(held.seen_at - held.keeper->saved_at()));
     }
     if (held.keeper->rebuilding()) report.state = "rebuilding";

@@ -9,20 +9,20 @@ Keeper::Keeper(Workshop& workshop, ShareSet share, Duration stagger)
     : workshop_(workshop),
       share_(std::move(share)),
       stagger_(stagger),
-      saved_at_(workshop.context.env.now()) {}
+      saved_at_(workshop.env.now()) {}
 
 void Keeper::add(const Task& task, const Counts& delta) {
   if (task.begin < live_.end) return;
   if (task.run != run_) begin_run(task);
   if (run_ == kNoRun) {
     live_.end = task.end;
-    saved_at_ = workshop_.context.env.now();
+    saved_at_ = workshop_.env.now();
     return;
   }
   if (task.begin > live_.end) skip_to(task.begin);
   HALVARD_CHECK(live_.totals.add(delta));
   live_.end = task.end;
-  if (task.barrier && whole() && workshop_.context.instrument.snapshots) snapshot(*task.barrier);
+  if (task.barrier && whole() && workshop_.instrument.snapshots) snapshot(*task.barrier);
 }
 
 void Keeper::begin_run(const Task& task) {
@@ -49,11 +49,11 @@ void Keeper::skip_to(Pulse begin) {
 
 void Keeper::snapshot(const ResumePoint& barrier) {
   if (saving_.waiting()) return;
-  Env& env = workshop_.context.env;
+  Env& env = workshop_.env;
   auto data = std::make_shared<Bytes>();
   auto put = [this, data, &env, version = barrier.cut.value] {
-    saving_ = workshop_.blobs->put(snapshot_name(workshop_.context.instrument, share_),
-                                   {version, *data}, [this, &env](bool saved) {
+    saving_ = workshop_.blobs->put(snapshot_name(workshop_.instrument, share_), {version, *data},
+                                   [this, &env](bool saved) {
                                      if (!saved) return;
                                      saved_at_ = env.now();
                                      ++snapshots_;

@@ -10,7 +10,7 @@ Rebuild::Rebuild(Workshop& workshop, tree::SumRequest request, Stretch known,
       request_(std::move(request)),
       known_(std::move(known)),
       done_(std::move(done)) {
-  const uint64_t interval = workshop.context.instrument.barrier_pulses;
+  const uint64_t interval = workshop.instrument.barrier_pulses;
   const bool crosses_barrier = request_.end.value / interval > known_.end.value / interval;
   if (crosses_barrier && !request_.histogram) {
     restore(request_.end.value);
@@ -20,7 +20,7 @@ Rebuild::Rebuild(Workshop& workshop, tree::SumRequest request, Stretch known,
 }
 
 void Rebuild::restore(uint64_t at_most) {
-  const std::string name = snapshot_name(workshop_.context.instrument, request_.set);
+  const std::string name = snapshot_name(workshop_.instrument, request_.set);
   next_ = workshop_.blobs->get(name, at_most, [this](std::optional<blobs::Blob> blob) {
     if (!blob || blob->version <= known_.end.value) return replay(std::nullopt);
     const std::optional<Snapshot> snapshot = decode<Snapshot>(blob->data);
@@ -36,13 +36,14 @@ void Rebuild::restore(uint64_t at_most) {
 }
 
 void Rebuild::replay(const std::optional<ResumePoint>& resume) {
+  context_ = workshop_.open_log();
   assembler_.emplace(
-      workshop_.context, request_.set, known_.end, [this] { schedule(); }, resume);
+      *context_, request_.set, known_.end, [this] { schedule(); }, resume);
   schedule();
 }
 
 void Rebuild::schedule() {
-  if (!next_.waiting()) next_ = workshop_.context.env.after({}, [this] { step(); });
+  if (!next_.waiting()) next_ = workshop_.env.after({}, [this] { step(); });
 }
 
 void Rebuild::step() {

@@ -35,6 +35,7 @@ class Rebuild {
   tree::SumRequest request_;
   Stretch known_;
   std::function<void(Totals)> done_;
+  std::shared_ptr<Context> context_;
   std::optional<Assembler> assembler_;
   Pending next_;
 };

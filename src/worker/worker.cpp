@@ -20,9 +20,9 @@ Worker::Worker(Env& env, const Instrument& instrument, const log::Roster& roster
 }
 
 void Worker::connect() {
-  const Instrument& instrument = workshop_.context.instrument;
+  const Instrument& instrument = workshop_.instrument;
   const ProcessCounts& counts = instrument.processes;
-  node_ = workshop_.context.env.dial(
+  node_ = workshop_.env.dial(
       address_in(instrument.name, node_name(node_of_worker(index_, counts.workers, counts.nodes))));
   node_->on_message = [this](const Message& message) { receive(message); };
   node_->on_close = [this](const std::string& /*reason*/) { reconnect(); };
@@ -35,7 +35,7 @@ void Worker::reconnect() {
   working_.cancel();
   node_.reset();
   retry_delay_ = std::clamp<Duration>(2 * retry_delay_, 10ms, 500ms);
-  retry_ = workshop_.context.env.after(retry_delay_, [this] { connect(); });
+  retry_ = workshop_.env.after(retry_delay_, [this] { connect(); });
 }
 
 void Worker::receive(const Message& message) {
@@ -50,7 +50,7 @@ void Worker::receive(const Message& message) {
 }
 
 bool Worker::fold(Task task) {
-  if (!is_one_share(workshop_.context.instrument, task.share)) return false;
+  if (!is_one_share(workshop_.instrument, task.share)) return false;
   std::optional<Counts> delta = workshop_.fold(task.share.source, settings_, task.blocks);
   if (!delta) return false;
   node_->send(Result{task.id, *delta});
@@ -58,7 +58,7 @@ bool Worker::fold(Task task) {
   events_ += delta->tallies.saved;
   for (const HistogramCounts& histogram : delta->histograms) delta_bytes_ += histogram.bins.size();
   holdings_.add(std::move(task), std::move(*delta));
-  if (const Instant now = workshop_.context.env.now(); now - reported_at_ >= kReportInterval) {
+  if (const Instant now = workshop_.env.now(); now - reported_at_ >= kReportInterval) {
     reported_at_ = now;
     node_->send(report());
   }
@@ -67,7 +67,7 @@ bool Worker::fold(Task task) {
 
 bool Worker::sum(const SumTask& task) {
   const tree::SumRequest& request = task.request;
-  if (!is_one_share(workshop_.context.instrument, request.set)) return false;
+  if (!is_one_share(workshop_.instrument, request.set)) return false;
   if (std::optional<Counts> totals = holdings_.find(request)) {
     node_->send(Result{task.id, std::move(*totals)});
     return true;
@@ -85,7 +85,7 @@ bool Worker::sum(const SumTask& task) {
 void Worker::say_working() {
   if (sums_.empty()) return;
   node_->send(tree::Working{});
-  working_ = workshop_.context.env.after(tree::Working::kInterval, [this] { say_working(); });
+  working_ = workshop_.env.after(tree::Working::kInterval, [this] { say_working(); });
 }
 
 Report Worker::report() const {

@@ -10,6 +10,12 @@ constexpr ptrdiff_t kMaxTablesPerSource = 2;
 
 }  // namespace
 
+std::shared_ptr<Context> Workshop::open_log() {
+  std::shared_ptr<Context> context = context_.lock();
+  if (!context) context_ = context = std::make_shared<Context>(env, instrument, roster_);
+  return context;
+}
+
 std::optional<Counts> Workshop::fold(SourceIndex source, const Settings& settings,
                                      std::span<const PulseBlocks> blocks,
                                      const std::optional<HistogramSpec>& only) {
@@ -27,10 +33,10 @@ std::optional<Counts> Workshop::fold(SourceIndex source, const Settings& setting
     });
     Settings used = settings;
     if (only) used.histograms = {*only};
-    tables_.emplace_front(context.instrument, source, std::move(used), only_id);
+    tables_.emplace_front(instrument, source, std::move(used), only_id);
   }
   std::optional<Counts> counts = tables_.front().folder.fold(blocks);
-  if (!counts) spdlog::error("malformed events in {}", context.instrument.stream_of(source));
+  if (!counts) spdlog::error("malformed events in {}", instrument.stream_of(source));
   return counts;
 }
 

@@ -11,8 +11,15 @@ namespace halvard::worker {
 /// What all the work of one worker shares.
 class Workshop {
  public:
-  Workshop(Env& env, const Instrument& instrument, const log::Roster& roster)
-      : context(env, instrument, roster), blobs(blobs::make_client(env, roster.logs)) {}
+  Workshop(Env& process, const Instrument& described, const log::Roster& roster)
+      : env(process),
+        instrument(described),
+        blobs(blobs::make_client(process, roster.logs)),
+        roster_(roster) {}
+
+  /// A way into the log, for as long as it is held. Only replays need one, and a link from every
+  /// worker to every log node would be tens of thousands in a facility.
+  std::shared_ptr<Context> open_log();
 
   /// Folds under `settings`, or into the histogram `only` with their mask. Tables are kept for the
   /// last few combinations. Returns nothing, and logs an error, if a block is malformed.
@@ -20,7 +27,8 @@ class Workshop {
                                            std::span<const PulseBlocks> blocks,
                                            const std::optional<HistogramSpec>& only = {});
 
-  Context context;
+  Env& env;
+  const Instrument& instrument;
   std::unique_ptr<blobs::Client> blobs;
 
  private:
@@ -37,6 +45,8 @@ class Workshop {
     Folder folder;
   };
 
+  log::Roster roster_;
+  std::weak_ptr<Context> context_;
   /// Most recently used first.
   std::list<Tables> tables_;
 };
