@@ -60,22 +60,38 @@ void Janitor::save_note(const std::string& key, Bytes value) {
 }
 
 void Janitor::retire(const JournalFile& file) {
-  queue([this, file] {
-    const Path spare = (directory_ / file.name()).replace_extension(".spare");
-    files_->remove(directory_ / file.table_name());
-    files_->rename(directory_ / file.name(), spare);
+  {
     const std::lock_guard lock(mutex_);
-    spares_.push_back({spare, now()});
+    ++retiring_;
+  }
+  queue([this, file] {
+    attempt([&] {
+      const Path spare = (directory_ / file.name()).replace_extension(".spare");
+      files_->remove(directory_ / file.table_name());
+      files_->rename(directory_ / file.name(), spare);
+      const std::lock_guard lock(mutex_);
+      spares_.push_back({spare, now()});
+    });
+    const std::lock_guard lock(mutex_);
+    --retiring_;
+    retired_.notify_all();
   });
+}
+
+std::optional<Path> Janitor::take_spare() {
+  std::unique_lock lock(mutex_);
+  // A file counts as free from when it is retired, so making another meanwhile could pass the
+  // limit.
+  retired_.wait(lock, [this] { return !spares_.empty() || retiring_ == 0; });
+  if (spares_.empty()) return std::nullopt;
+  const Path path = spares_.back().path;
+  spares_.pop_back();
+  return path;
 }
 
 std::unique_ptr<File> Janitor::create(const JournalFile& file) {
   const Path path = directory_ / file.name();
-  std::optional<Path> spare;
-  if (const std::lock_guard lock(mutex_); !spares_.empty()) {
-    spare = spares_.back().path;
-    spares_.pop_back();
-  }
+  const std::optional<Path> spare = take_spare();
   try {
     if (spare) files_->rename(*spare, path);
     std::unique_ptr<File> opened = files_->open(path, FileSystem::Mode::kWrite);

@@ -37,6 +37,7 @@ class Janitor {
     Instant since;
   };
 
+  std::optional<Path> take_spare();
   void queue(std::function<void()> chore);
   void work();
   void write_notes();
@@ -53,6 +54,9 @@ class Janitor {
   /// At most two for each journal file.
   std::deque<std::function<void()>> chores_;
   std::deque<Spare> spares_;
+  /// Files that are about to become spares.
+  size_t retiring_ = 0;
+  std::condition_variable retired_;
   Notes notes_;
   bool notes_changed_ = false;
   bool stopping_ = false;
