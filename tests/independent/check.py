@@ -159,6 +159,7 @@ def main():
     add("--record", type=Path, help="judge this record of an earlier failure again")
     add("--tamper", action="store_true", help="also show that a spoilt record is caught")
     options = parser.parse_args()
+    signal.signal(signal.SIGTERM, lambda *_: sys.exit(1))  # so that the cluster is stopped
     layout, folder = Layout(options.config.read_text()), None
     if options.record:
         record = pickle.loads(options.record.read_bytes())

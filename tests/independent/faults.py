@@ -7,6 +7,7 @@ import signal
 import subprocess
 import time
 
+import halvard
 import numpy as np
 
 from cluster import in_background, kernel_state, send_signal, wait_until
@@ -54,8 +55,10 @@ class Faults:
             among = [p for p in among if p["state"] == "leader"] or among
         chosen = self.draw.sample(among, min(count, len(among)))
         self.notes["victims"] += [process["name"] for process in chosen]
+        crew = [p for p in self.known if chosen and p.get("node") == chosen[0]["name"]]
+        self.notes["workers"] = [process["name"] for process in crew or chosen]
         if role == "whole-node":
-            chosen += [p for p in self.known if p.get("node") == chosen[0]["name"]]
+            chosen += crew
         return [process["pid"] for process in chosen]
 
     def end(self, pids):
@@ -149,7 +152,14 @@ class Faults:
 
     def no_quorum(self):
         logs = sum(process["role"] == "log" for process in self.known)
-        return self.hold(self.choose("log", logs - 1), 4)
+
+        def ask_why():
+            time.sleep(3)
+            problems = halvard.connect(self.name, self.cluster.client_file).state()["problems"]
+            if not any("log" in problem for problem in problems):
+                self.notes["failed"] = f"viewers are not told why: {problems}"
+
+        return self.hold(self.choose("log", logs - 1), 1, ask_why)
 
     def no_etcd(self):
         return self.hold(self.choose("etcd", 3), 4)

@@ -9,6 +9,7 @@ import numpy as np
 TALLIES = "events", "vetoed", "masked", "unknown", "pulses", "good_pulses"
 CORRECTION_SECONDS = 5
 QUIET_SECONDS = 0.25
+WORKER_PAUSES = "pause worker", "pause node", "pause whole-node"
 
 
 def span(of):
@@ -210,10 +211,23 @@ def waits(record, truth):
             yield frame, truth.due[pulses[-1]]
 
 
-def frames_are_timely(record, truth):
+def partial_frames_say_why(record, _):
     for frame in record["frames"]:
         if frame["complete"] == bool(frame["missing"] or frame["incomplete_sources"]):
             yield f"frame {frame['seq']} does not say rightly what it misses"
+    completed = first_complete(record)
+    for fault in record["faults"]:
+        if not fault["name"].startswith(WORKER_PAUSES):
+            continue
+        start, end = fault["held"]
+        for frame in real_frames(record):
+            held_up = completed.get(span(frame), frame)["arrived"] > end > frame["arrived"] + 1
+            named = set(frame["missing"]) & set(fault["workers"])
+            if held_up and frame["arrived"] > start and not named:
+                yield f"frame {frame['seq']} names {frame['missing']} during {fault}"
+
+
+def frames_are_timely(record, truth):
     faults, late = record["faults"], {}
     ends = [fault["end"] for fault in faults]
     calms = list(zip([0, *ends], [*(fault["start"] for fault in faults), math.inf], strict=True))
@@ -226,7 +240,7 @@ def frames_are_timely(record, truth):
     for number, waited in late.items():
         yield f"a window waited {waited:.2f} s after {faults[number - 1] if number else 'no fault'}"
     for fault in faults:
-        if fault["name"].startswith(("no_etcd", "pause worker", "pause node", "pause whole-node")):
+        if fault["name"].startswith(("no_etcd", *WORKER_PAUSES)):
             start, end = fault["held"]
             times = [f["arrived"] for f in record["frames"] if start < f["arrived"] < end]
             if (gap := max(np.diff([start, *times, end]))) > 0.15 + QUIET_SECONDS:
@@ -243,5 +257,6 @@ CHECKS = (
     viewers_agree,
     bins_are_exact,
     runs_are_exact,
+    partial_frames_say_why,
     frames_are_timely,
 )
