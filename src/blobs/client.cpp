@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <list>
+#include <map>
 
 #include "blobs/messages.hpp"
 
@@ -24,10 +25,36 @@ struct Operation {
   std::function<void()> retire;
 };
 
+/// Keeps one answered link to each log node. A TLS handshake costs far more than a put.
+class WarmLinks {
+ public:
+  explicit WarmLinks(Env& env) : env_(env) {}
+
+  std::unique_ptr<Link> take(const Address& log) {
+    auto kept = idle_.extract(log);
+    return kept ? std::move(kept.mapped()) : env_.dial(log);
+  }
+
+  void keep(const Address& log, std::unique_ptr<Link> link) {
+    link->on_message = [this, log](const Message&) { idle_.erase(log); };
+    link->on_close = [this, log](const std::string&) { idle_.erase(log); };
+    idle_[log] = std::move(link);
+  }
+
+ private:
+  Env& env_;
+  std::map<Address, std::unique_ptr<Link>> idle_;
+};
+
 class Putting : public Operation {
  public:
-  Putting(Env& env, std::vector<Address> logs, const Put& put, std::function<void(bool)> done)
-      : env_(env), logs_(std::move(logs)), packet_(Packet::of(put)), done_(std::move(done)) {
+  Putting(Env& env, WarmLinks& warm, std::vector<Address> logs, const Put& put,
+          std::function<void(bool)> done)
+      : env_(env),
+        warm_(warm),
+        logs_(std::move(logs)),
+        packet_(Packet::of(put)),
+        done_(std::move(done)) {
     // A name always prefers the same nodes, so that its old versions are overwritten.
     const uint64_t seed = checksum(Bytes::copy_of(put.name).span());
     std::ranges::sort(logs_, {}, [seed](const Address& log) {
@@ -41,11 +68,12 @@ class Putting : public Operation {
   void send_to_next() {
     const size_t node = links_.size();
     if (node == logs_.size()) return;
-    Link& link = *links_.emplace_back(env_.dial(logs_[node]));
+    Link& link = *links_.emplace_back(warm_.take(logs_[node]));
     link.on_close = [this, node](const std::string&) { settle(node, false); };
     link.on_message = [this, node](const Message& message) {
       bool held = false;
       const bool valid = dispatch(message, [&](const PutReply& reply) { held = reply.held; });
+      if (valid) warm_.keep(logs_[node], std::move(links_[node]));
       settle(node, valid && held);
     };
     link.send_packet(packet_);
@@ -70,6 +98,7 @@ class Putting : public Operation {
   }
 
   Env& env_;
+  WarmLinks& warm_;
   std::vector<Address> logs_;
   Packet packet_;
   std::function<void(bool)> done_;
@@ -151,7 +180,7 @@ class LinkClient : public Client {
   Pending put(const std::string& name, Blob blob, std::function<void(bool)> done) override {
     auto [handle, guarded] = Pending::guard(std::move(done));
     const Put put{name, blob.version, blob.data, checksum(blob.data.span())};
-    adopt(std::make_unique<Putting>(env_, logs_, put, std::move(guarded)));
+    adopt(std::make_unique<Putting>(env_, warm_, logs_, put, std::move(guarded)));
     return std::move(handle);
   }
 
@@ -170,6 +199,7 @@ class LinkClient : public Client {
 
   Env& env_;
   std::vector<Address> logs_;
+  WarmLinks warm_{env_};
   std::list<std::unique_ptr<Operation>> operations_;
 };
 

@@ -1,6 +1,6 @@
 #pragma once
 
-// A client dials a log node, sends one request, and closes the link once it has the answer.
+// A link to a log node carries one request at a time. After the answer it may carry another.
 
 #include <cstdint>
 #include <string>

@@ -36,11 +36,15 @@ Server::Server(Env& env, std::shared_ptr<Shelf> shelf)
 void Server::adopt(std::unique_ptr<Link> link, const Message& first) {
   const auto session = sessions_.insert(sessions_.end(), Session{std::move(link)});
   session->link->on_close = [this, session](const std::string&) { sessions_.erase(session); };
-  session->link->on_message = [this, session](const Message&) { sessions_.erase(session); };
-  const bool valid = dispatch(
-      first, [&](const Put& request) { put(*session, request); },
-      [&](const Get& request) { get(*session, request); });
-  if (!valid) sessions_.erase(session);
+  const auto serve = [this, session](const Message& message) {
+    const bool valid = !session->request.waiting() &&
+                       dispatch(
+                           message, [&](const Put& request) { put(*session, request); },
+                           [&](const Get& request) { get(*session, request); });
+    if (!valid) sessions_.erase(session);
+  };
+  session->link->on_message = serve;
+  serve(first);
 }
 
 void Server::put(Session& session, const Put& request) {

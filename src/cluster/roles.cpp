@@ -130,6 +130,8 @@ void serve(const Cluster& cluster, const Address& address) {
   if (worker || process->role == "node") shell::retain_freed_memory(kLittleFreedMemory);
   shell::RealEnv env(address, cluster.network());
   for (const int signal : {SIGINT, SIGTERM}) env.on_signal(signal, [&env] { env.stop(); });
+  // Setting OpenSSL up takes long enough to make a window late, were it left to a first snapshot.
+  if (cluster.facility.first_port != 0) env.tls_client_context();
   const std::unique_ptr<Role> role = make_role(env, cluster, *process);
   if (!worker) env.answer_reports([&role] { return role->report(); });
   Pending orphan_check;

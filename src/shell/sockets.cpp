@@ -177,7 +177,7 @@ void tune_tcp_socket(const Descriptor& socket) {
   set_option(socket, IPPROTO_TCP, kRetransmitCapOption, 1000);
   // These only clear away the links of a machine that is gone. The protocols notice it far sooner.
   set_option(socket, SOL_SOCKET, SO_KEEPALIVE, 1);
-  set_option(socket, IPPROTO_TCP, TCP_KEEPIDLE, 2);
+  set_option(socket, IPPROTO_TCP, TCP_KEEPIDLE, 5);
   set_option(socket, IPPROTO_TCP, TCP_KEEPINTVL, 1);
   set_option(socket, IPPROTO_TCP, TCP_USER_TIMEOUT, 15'000);
 }

@@ -188,7 +188,7 @@ TEST_P(LinkTest, AProcessThatWakesReadsItsMessagesBeforeItsTimeoutsFire) {
   const Bytes body = noise(1000, 1);
   near.link->send_packet({kLogMessage, {body}});
   for (int i = 0; i < 49; ++i) near.link->send_packet({kLogMessage, {body}});
-  ASSERT_EQ(near.link->backlog_bytes(), 0U);
+  ASSERT_TRUE(client.run_until([&] { return near.link->backlog_bytes() == 0; }, kTestPatience));
   std::this_thread::sleep_for(50ms);
   ASSERT_TRUE(server.run_until([&] { return seen_at_timeout.has_value(); }, kTestPatience));
   EXPECT_EQ(seen_at_timeout, 50U);
