@@ -1,0 +1,55 @@
+# Summaries do not share a thread, or a reader, with bins
+
+## The problem
+
+The headline wait ends at the viewer, so whatever a gateway does between a commit and its summary
+counts in full. The same process must also keep totals and paint for up to 12 instruments, whose windows
+all close at the same moment. One picture of 16 M pixels takes about 30 ms of CPU, and cannot be split
+without keeping its sum still.
+
+All figures here were taken on a 32-core VM that other work kept at a load average of 30 to 150.
+They are single runs of 4 to 12 s, so their tails are noisy. The medians repeat.
+
+## The two designs
+
+**One thread** (`alternatives/gateway-one-thread.patch`). Each instrument has one `Follower`. Its
+summary goes out first, and painting follows in turns of 1 ms.
+
+**Two readers** (kept). The serving thread reads only the heads of the frame stream. Each instrument
+has a side thread, of lower priority, with its own links and its own `Follower`. The two meet only in
+questions and answers. A picture is held back until its viewer has had the frame with its number.
+
+From the root's gathering to the viewer, in ms; it includes the commit to the log:
+
+| case | one thread | two readers |
+| --- | --- | --- |
+| Reference instrument, one viewer: p50 | 10.8 | 10.5 |
+| Reference instrument, 150 viewers: p50, p99 | 10.5, 22 | 10.1, 62 |
+| A small instrument, while someone watches four sums of a 16 M pixel one: p50, p90 (two runs) | 27, 67 and 38, 79 | 3.3, 27 and 3.1, 8 |
+
+With one instrument the simple design is as good, which was not expected: pictures are painted after
+the summary and are done before the next. (The p99 of 62 fell in a burst of outside load; the same code
+gave 13 and 12 in other runs.) It loses as soon as one picture is long, and then a large instrument
+costs all the others 25 to 35 ms. The price of two readers is a second small message for each commit.
+With one viewer of summaries at 40 M events/s, a gateway takes 0.026 cores in either design.
+
+## What else delayed summaries
+
+- **Finished pictures.** With 1,000 viewers, some 1,500 answers a frame were posted to the serving
+  thread one by one, and a commit could queue behind all of them: p99 149 and 296 ms. Answers now cross
+  in batches and are delivered in turns of 0.5 ms (`Courier`): p99 75, 49 and 39 ms.
+- **Downloads.** 120 connections fetching 32 MB pictures, CSV files, histories and metrics of one
+  instrument moved another's median from 3.5 to 16.8 ms, while responses were written 1 MiB at a time.
+  With 64 KiB it went from 4.1 to 6.8 ms. A repeat of the 1 MiB case gave 2.9 to 4.5 ms, so the gain is
+  not established; the small pieces were kept because they are also less code.
+- **Health and commands.** A survey reads `/proc` for every process, and a mask may be a megabyte of
+  JSON. Both were moved off the serving thread from reasoning, without a measurement.
+
+## Failover without a timeout
+
+The plan was a warm second connection, and a switch after 60 ms of silence. That needs fast heartbeats,
+and loses 60 ms. A summary is under 1 KB, so the client subscribes at two gateways and takes each frame
+from whichever has it first. Only pictures switch, when their gateway is 60 ms later than the other.
+
+A viewer is a cursor into the frame stream, not a queue. A stuck one holds one message, and if it falls
+out of the 3,000 summaries in memory it gets a reader of its own on the log.
