@@ -186,6 +186,7 @@ class Play {
     progress_.trouble.clear();
     for (const auto& player : players_) {
       progress_.behind = std::max(progress_.behind, player->lateness());
+      progress_.most_behind = std::max(progress_.most_behind, player->most_lateness());
       progress_.switches += player->source().totals().switches;
       if (progress_.trouble.empty() && player->waiting() > 1s) {
         progress_.trouble = player->source().trouble();

@@ -78,6 +78,7 @@ void Player::play(Schedule& schedule) {
       const bool last = batch.closed != Pulse{};
       send(std::move(batch), last ? std::optional(part) : std::nullopt);
     }
+    most_lateness_ = std::max(most_lateness_.load(), lateness());
   }
   due_ns_ = INT64_MAX;
   send({.sign_off = true}, std::nullopt);

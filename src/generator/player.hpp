@@ -59,6 +59,8 @@ class Player {
 
   /// How late it is just now with the pulse that it is on.
   Duration lateness() const;
+  /// The latest that it has sent a pulse.
+  Duration most_lateness() const { return most_lateness_; }
   /// How long ago the oldest unacknowledged pulse began.
   Duration waiting();
 
@@ -73,6 +75,7 @@ class Player {
   const Emitter emitter_;
   Events events_;
   std::atomic<int64_t> due_ns_ = INT64_MAX;
+  std::atomic<Duration> most_lateness_{};
 
   std::mutex mutex_;
   std::condition_variable woken_;
