@@ -14,6 +14,9 @@ constexpr Duration kAliveSilence = 1500ms;
 /// the same, so the limit doubles each time that a working link meets it, and then creeps back.
 constexpr Duration kLeastSilenceLimit = 3s;
 constexpr Duration kMostSilenceLimit = 48s;
+/// The same for a link that has not answered yet. Hundreds of processes that keep dialling a busy
+/// log node afresh would keep it busy with handshakes.
+constexpr Duration kMostOpeningLimit = 12s;
 constexpr Duration kLeastRedialDelay = 10ms;
 constexpr Duration kMostRedialDelay = 200ms;
 
@@ -117,8 +120,10 @@ void Peers::tick() {
     }
     peer.silence_limit_ = std::clamp(peer.silence_limit_, kLeastSilenceLimit, kMostSilenceLimit);
     if (!peer.link_) continue;
-    if (peer.link_silence_ >= (peer.connected_ ? peer.silence_limit_ : kLeastSilenceLimit)) {
-      if (peer.connected_) peer.silence_limit_ *= 2;
+    const Duration longest = peer.connected_ ? kMostSilenceLimit : kMostOpeningLimit;
+    if (peer.link_silence_ >= std::min(peer.silence_limit_, longest)) {
+      peer.silence_limit_ =
+          std::max(peer.silence_limit_, std::min(2 * peer.silence_limit_, longest));
       drop(peer);
     } else if (ping) {
       peer.send(Ping{});
