@@ -28,7 +28,7 @@ From the root's gathering to the viewer, in ms; it includes the commit to the lo
 | A small instrument, while someone watches four sums of a 16 M pixel one: p50, p90 (two runs) | 27, 67 and 38, 79 | 3.3, 27 and 3.1, 8 |
 
 With one instrument the simple design is as good, which was not expected: pictures are painted after
-the summary and are done before the next. (The p99 of 62 fell in a burst of outside load; the same code
+the summary and are done before the next. (The p99 of 62 fell in a burst of outside load; nearly the same code
 gave 13 and 12 in other runs.) It loses as soon as one picture is long, and then a large instrument
 costs all the others 25 to 35 ms. The price of two readers is a second small message for each commit.
 With one viewer of summaries at 40 M events/s, a gateway takes 0.026 cores in either design.
