@@ -38,7 +38,7 @@ An empty disk can be noticed, but an old copy of a disk looks exactly like the r
 that has forgotten its votes and entries can help elect a leader that lacks a committed write. The log
 solves this by trusting a boot and not a disk, and the same works here: whenever the other two have a
 majority, a restarting member removes itself, wipes its disk, and joins as a new member. From its
-restart to joining took 20 to 350 ms in three trials, the longer ones with an election in them. The
+restart to joining took 40 to 350 ms in three trials, the longer ones with an election in them. The
 repair path is then the ordinary path, run at every restart.
 
 It starts from its disk only when the others have no majority, as after a power loss. An old disk at

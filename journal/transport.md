@@ -21,7 +21,7 @@ machine as well as on many.
 | TLS, 128 KiB of records a system call (taken) | 31 µs | 55 µs | 412 µs |
 | TLS, a system call a record (`alternatives/tls-record-by-record.patch`) | 27 µs | 100 µs | 581 µs |
 
-Plain TCP is no faster than a Unix socket, needs a port for each of 650 listening processes, and lets
+Plain TCP is no faster than a Unix socket, needs a port for each of 630 listening processes, and lets
 any local user connect. A socket in a private directory needs neither a port nor a secret. So plain
 TCP has no use, and the program has no such mode: there is no insecure setting to leave on by mistake,
 and the TLS code runs in ordinary tests, on loopback addresses.
