@@ -15,7 +15,7 @@ import { promisify } from "node:util";
 const ROOT = fileURLToPath(new URL("../..", import.meta.url));
 const PROGRAM = process.env.HALVARD ?? join(ROOT, "build/halvard");
 /** Only a hang takes this long, even on two busy cores. */
-export const PATIENCE_MS = 60_000;
+export const PATIENCE_MS = 15_000;
 
 /** Tries until `check` stops throwing. */
 export async function eventually<Value>(check: () => Promise<Value> | Value): Promise<Value> {
