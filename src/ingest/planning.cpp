@@ -78,6 +78,12 @@ CommandReply plan_settings(const Instrument& instrument, Settings settings, Puls
   command.at = at;
   CommandReply reply{.at = at};
   if (command.kind == Kind::kSetHistogram) {
+    // A run's final totals are one entry of the log, with every binning that it has had.
+    if (state.run_ended_bins >= kMaxTotalBins &&
+        at < state.runs.front().end.value_or(Pulse::max())) {
+      return refuse("run {} keeps as many earlier binnings as it can; stop it first",
+                    state.runs.front().id);
+    }
     reply.histogram = command.histogram.id = state.last_histogram + 1;
   }
   std::vector<Command> planned = state.planned;

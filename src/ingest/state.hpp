@@ -38,8 +38,11 @@ struct TimingState {
   /// Towards the first one's preset.
   uint64_t run_pulses = 0;
   double run_charge_uah = 0;
+  /// The bins of the binnings that have been replaced or removed during it, whose totals it keeps.
+  uint64_t run_ended_bins = 0;
   MSGPACK_DEFINE(forming, declared, joins, idle, settings_version, settings_at, veto_mask, restate,
-                 last_histogram, planned, runs, last_run, run_pulses, run_charge_uah)
+                 last_histogram, planned, runs, last_run, run_pulses, run_charge_uah,
+                 run_ended_bins)
 };
 
 /// The source's latest life.

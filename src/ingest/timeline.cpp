@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "base/check.hpp"
+#include "instrument/histogram.hpp"
 #include "instrument/spelling.hpp"
 
 namespace halvard::ingest {
@@ -10,6 +11,8 @@ namespace {
 
 /// So that ten pulses of 0.1 reach a preset of 1, whichever way their sum is rounded.
 constexpr double kPresetSlack = 1 - 1e-12;
+/// A small binning counts as this many bins, so that a run's list of them is bounded too.
+constexpr uint32_t kLeastEndedBins = 1U << 16;
 
 bool reached(double amount, double preset) {
   return preset > 0 && amount >= preset * kPresetSlack;
@@ -128,21 +131,28 @@ void Timeline::cut(Record& record) {
     state_.runs.erase(state_.runs.begin());
     state_.run_pulses = 0;
     state_.run_charge_uah = 0;
+    state_.run_ended_bins = 0;
   }
 }
 
 void Timeline::apply_settings(Offset offset, Record& record) {
   const Pulse at = state_.forming.end;
+  const RunPlan* run = run_at(at);
+  const bool in_mid_run = run != nullptr && run->begin < at;
+  const std::vector<HistogramSpec> before = settings_->histograms;
   while (settings_due()) {
     const Command& command = state_.planned.front();
     // The whole plan was tried out when the command was accepted.
     HALVARD_CHECK(!change_settings(*settings_, command));
-    const RunPlan* run = run_at(at);
-    if (command.kind == Command::Kind::kSetHistogram && command.backfill && run != nullptr &&
-        run->begin < at) {
+    if (command.kind == Command::Kind::kSetHistogram && command.backfill && in_mid_run) {
       record.backfills.push_back({run->id, command.histogram, at});
     }
     state_.planned.erase(state_.planned.begin());
+  }
+  for (const HistogramSpec& old : before) {
+    if (in_mid_run && std::ranges::count(settings_->histograms, old.id, &HistogramSpec::id) == 0) {
+      state_.run_ended_bins += std::max(shape_of(instrument_, old).size(), kLeastEndedBins);
+    }
   }
   settings_->version = ++state_.settings_version;
   state_.veto_mask = settings_->veto_mask;

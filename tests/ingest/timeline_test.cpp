@@ -100,6 +100,18 @@ TEST_F(Timeline, StoppingARunThatHasNotBegunCancelsIt) {
   EXPECT_EQ(rig.command({.kind = Kind::kStartRun}).at, Pulse{12});
 }
 
+TEST_F(Timeline, ARunKeepsOnlySoManyEarlierBinnings) {
+  rig.command({.kind = Kind::kStartRun, .at = Pulse{6}});
+  const Command rebin{.kind = Kind::kSetHistogram, .histogram = spectrum(1U << 20)};
+  for (uint64_t pulse = 6; pulse < 6 + 65; ++pulse) {
+    rig.play(timing, pulse, pulse + 1);
+    ASSERT_THAT(rig.command(rebin).error, IsEmpty());
+  }
+  EXPECT_THAT(rig.command(rebin).error, HasSubstr("run 1 keeps as many earlier binnings"));
+  rig.command({.kind = Kind::kStopRun});
+  EXPECT_THAT(rig.command(rebin).error, IsEmpty());
+}
+
 TEST_F(Timeline, ATimePresetCountsDeclaredPulses) {
   rig.command({.kind = Kind::kStartRun, .at = Pulse{7}, .preset = {.seconds = 0.1}});
   rig.play(timing, 6, 10);
