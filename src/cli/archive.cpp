@@ -1,12 +1,10 @@
-#include <pwd.h>
-#include <unistd.h>
-
 #include <thread>
 
 #include "archive/marks.hpp"
 #include "base/error.hpp"
 #include "cli/cluster_option.hpp"
 #include "cli/command.hpp"
+#include "cli/user_name.hpp"
 #include "frames/commit.hpp"
 #include "shell/ask_etcd.hpp"
 
@@ -62,11 +60,6 @@ MetaValue answered_order(shell::RealEnv& env, const std::string& key, int64_t af
       tell_at = Instant::max();
     }
   }
-}
-
-std::string user_name() {
-  const passwd* const user = ::getpwuid(::getuid());
-  return user != nullptr ? user->pw_name : fmt::format("user {}", ::getuid());
 }
 
 int delete_events(const cluster::Cluster& cluster, const Options& options) {

@@ -1,12 +1,10 @@
 #include <fmt/format.h>
-#include <pwd.h>
-#include <unistd.h>
-
 #include <algorithm>
 
 #include "base/error.hpp"
 #include "cli/cluster_option.hpp"
 #include "cli/command.hpp"
+#include "cli/user_name.hpp"
 #include "log/chain_editor.hpp"
 #include "log/orders.hpp"
 #include "shell/real_env.hpp"
@@ -42,11 +40,6 @@ void print(const log::Chain& chain) {
     fmt::print("  {} gave up {} for writer {}: {}\n", order.given_by, order.node, order.epoch,
                order.reason);
   }
-}
-
-std::string user_name() {
-  const passwd* user = getpwuid(getuid());
-  return user != nullptr ? user->pw_name : fmt::format("user {}", getuid());
 }
 
 void give_up(shell::RealEnv& env, const log::Order& order, const std::string& only_stream) {

@@ -11,6 +11,7 @@
 #include "cluster/presence.hpp"
 #include "cluster/recipes.hpp"
 #include "cluster/spawn.hpp"
+#include "runtime/back_off.hpp"
 
 namespace halvard::cluster {
 namespace {
@@ -86,10 +87,9 @@ void Supervisor::on_exit(Child& child) {
   const bool asked = std::exchange(child.asked_to_end, false);
   const bool quick = !asked && env_.now() - child.started < kSteadyAfter;
   child.quick_exits = quick ? child.quick_exits + 1 : 0;
-  const Duration pause =
-      child.quick_exits <= 1
-          ? Duration()
-          : std::min(kFirstBackOff * (1 << std::min(child.quick_exits - 2, 16U)), kMostBackOff);
+  const Duration pause = child.quick_exits <= 1
+                             ? Duration()
+                             : doubled(kFirstBackOff, child.quick_exits - 2, kMostBackOff);
   spdlog::log(asked ? spdlog::level::info : spdlog::level::warn,
               "{} (pid {}) has ended; starting it again in {} ms", address, child.pid, pause / 1ms);
   ++restarts_;

@@ -6,6 +6,7 @@
 #include <numeric>
 
 #include "base/error.hpp"
+#include "base/wall_clock.hpp"
 #include "generator/player.hpp"
 #include "ingest/planning.hpp"
 #include "source/send_command.hpp"

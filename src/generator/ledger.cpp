@@ -3,6 +3,7 @@
 #include <nlohmann/json.hpp>
 
 #include "base/error.hpp"
+#include "base/wall_clock.hpp"
 #include "shell/files.hpp"
 
 namespace halvard::generator {
@@ -33,14 +34,13 @@ std::string line_of(const Part& sum) {
   for (const Reading& reading : sum.readings) {
     readings.push_back({{"name", reading.name}, {"value", reading.value}});
   }
-  const Duration now = std::chrono::system_clock::now().time_since_epoch();
   return nlohmann::ordered_json{{"pulse", sum.pulse.pulse.value},
                                 {"time_ns", sum.pulse.time_ns},
                                 {"events", sum.events},
                                 {"readings", readings},
                                 {"charge_uah", sum.pulse.charge_uah},
                                 {"veto_bits", sum.pulse.veto_bits},
-                                {"acked_ns", now.count()}}
+                                {"acked_ns", system_ns()}}
              .dump() +
          "\n";
 }

@@ -4,6 +4,7 @@
 #include <cmath>
 
 #include "base/error.hpp"
+#include "base/wall_clock.hpp"
 
 namespace halvard::generator {
 namespace {
@@ -12,10 +13,6 @@ namespace {
 constexpr size_t kBufferBytes = size_t{192} << 20;
 
 }  // namespace
-
-int64_t system_ns() {
-  return Duration(std::chrono::system_clock::now().time_since_epoch()).count();
-}
 
 int64_t Schedule::time_ns(uint64_t index) const {
   return start_ns_ + std::llround(static_cast<double>(index) * 1e9 / pulse_hz_);

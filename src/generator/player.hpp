@@ -85,6 +85,4 @@ class Player {
   Source source_;
 };
 
-int64_t system_ns();
-
 }  // namespace halvard::generator

@@ -1,4 +1,5 @@
 #include "ingest/router.hpp"
+#include "runtime/back_off.hpp"
 
 #include <algorithm>
 #include <utility>
@@ -25,8 +26,7 @@ Router::Errand::~Errand() {
 }
 
 Duration Router::Errand::patience() const {
-  const Duration first = router_.patience_.value();
-  return std::min(first * (1 << std::min(attempts_, kMostDoublings)), kMostPatience);
+  return doubled(router_.patience_.value(), std::min(attempts_, kMostDoublings), kMostPatience);
 }
 
 void Router::Errand::attempt() {

@@ -8,6 +8,7 @@
 #include <thread>
 
 #include "base/error.hpp"
+#include "base/wall_clock.hpp"
 #include "kafka/client.hpp"
 #include "kafka/outlet.hpp"
 #include "kafka/pacer.hpp"
@@ -136,7 +137,7 @@ class Bridge {
   /// Returns whether more messages are waiting.
   bool step() {
     const Instant began = now();
-    Step step{.now_ns = Duration(std::chrono::system_clock::now().time_since_epoch()).count()};
+    Step step{.now_ns = system_ns()};
     const auto ends = consumer_.ends(partitions_);
     if (!ends) {
       if (!std::exchange(cut_off_, true))

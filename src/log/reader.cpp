@@ -7,6 +7,7 @@
 #include "base/check.hpp"
 #include "log/placement.hpp"
 #include "log/slicing.hpp"
+#include "runtime/back_off.hpp"
 #include "runtime/patience.hpp"
 
 namespace halvard::log {
@@ -184,8 +185,8 @@ class SwitchingReader final : public Reader, Peers::Listener {
   }
 
   void start_deadline(Duration extra) {
-    const Duration limit = std::min((patience_.value() + extra) * (1 << strikes_),
-                                    serving_ != nullptr ? kLongestWait + extra : kMostPatience);
+    const Duration limit = doubled(patience_.value() + extra, strikes_,
+                                   serving_ != nullptr ? kLongestWait + extra : kMostPatience);
     awaited_ = committed_;
     waiting_since_ = env().now();
     deadline_ = env().after(limit, [this] { on_deadline(); });

@@ -1,6 +1,5 @@
 #include "nexus/export.hpp"
 
-#include <fcntl.h>
 #include <unistd.h>
 
 #include <algorithm>
@@ -189,12 +188,6 @@ void write_file(recount::History& history, const recount::Run& run, const fs::pa
   root.flush();
 }
 
-void sync(const fs::path& path) {
-  const shell::Descriptor opened(::open(path.c_str(), O_RDONLY | O_CLOEXEC));
-  if (!opened || ::fsync(opened.get()) != 0)
-    throw Error("cannot sync {}: {}", path.string(), shell::last_error());
-}
-
 }  // namespace
 
 void export_run(recount::History& history, const recount::Run& run, const fs::path& file,
@@ -209,14 +202,14 @@ void export_run(recount::History& history, const recount::Run& run, const fs::pa
   const fs::path partial = fmt::format("{}.{}.partial", file.string(), ::getpid());
   try {
     write_file(history, run, partial, with_events, progress);
-    sync(partial);
+    shell::sync_path(partial);
     fs::rename(partial, file);
   } catch (...) {
     std::error_code ignored;
     fs::remove(partial, ignored);
     throw;
   }
-  sync(fs::absolute(file).parent_path());
+  shell::sync_path(fs::absolute(file).parent_path());
 }
 
 }  // namespace halvard::nexus

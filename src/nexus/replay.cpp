@@ -7,6 +7,7 @@
 #include <thread>
 
 #include "base/error.hpp"
+#include "base/wall_clock.hpp"
 #include "nexus/routing.hpp"
 #include "source/send_command.hpp"
 #include "source/source.hpp"
@@ -131,7 +132,7 @@ class Replay {
 
   void play() {
     const Instant start = std::chrono::steady_clock::now();
-    const Duration start_wall = std::chrono::system_clock::now().time_since_epoch();
+    const Duration start_wall(system_ns());
     const auto since_start = [&](uint64_t pulses) {
       return Duration(std::llround(static_cast<double>(pulses) * 1e9 / instrument_.pulse_hz));
     };

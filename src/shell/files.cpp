@@ -30,6 +30,13 @@ std::string read_file(const fs::path& file) {
   return std::move(content).str();
 }
 
+void sync_path(const fs::path& path) {
+  const Descriptor opened(::open(path.c_str(), O_RDONLY | O_CLOEXEC));
+  if (!opened || ::fsync(opened.get()) != 0) {
+    throw Error("cannot sync {}: {}", path.string(), last_error());
+  }
+}
+
 void write_private_file(const fs::path& file, std::string_view content) {
   std::string draft = file.string() + ".XXXXXX";
   const Descriptor out(::mkostemp(draft.data(), O_CLOEXEC));
@@ -39,10 +46,7 @@ void write_private_file(const fs::path& file, std::string_view content) {
     if (out) ::unlink(draft.c_str());
     throw Error("cannot write {}: {}", file.string(), cause);
   }
-  const Descriptor parent(::open(fs::absolute(file).parent_path().c_str(), O_RDONLY | O_CLOEXEC));
-  if (!parent || ::fsync(parent.get()) != 0) {
-    throw Error("cannot sync the directory of {}: {}", file.string(), last_error());
-  }
+  sync_path(fs::absolute(file).parent_path());
 }
 
 void make_private_directory(const fs::path& directory) {

@@ -33,6 +33,8 @@ std::string last_error();
 
 /// These throw an `Error` that names the file.
 std::string read_file(const std::filesystem::path& file);
+/// Makes a file or a directory durable.
+void sync_path(const std::filesystem::path& path);
 /// Replaces the file in one synced step. Only its owner can read it.
 void write_private_file(const std::filesystem::path& file, std::string_view content);
 void make_private_directory(const std::filesystem::path& directory);

@@ -13,6 +13,7 @@
 #include <random>
 
 #include "base/error.hpp"
+#include "base/wall_clock.hpp"
 #include "shell/etcd_store.hpp"
 #include "shell/listener.hpp"
 #include "shell/process_setup.hpp"
@@ -153,7 +154,7 @@ Instant RealEnv::now() const {
 }
 
 int64_t RealEnv::wall_ns() const {
-  return Duration(std::chrono::system_clock::now().time_since_epoch()).count();
+  return system_ns();
 }
 
 uint64_t RealEnv::random() {

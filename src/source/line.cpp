@@ -5,6 +5,7 @@
 #include <utility>
 
 #include "base/check.hpp"
+#include "runtime/back_off.hpp"
 
 namespace halvard::source {
 namespace {
@@ -26,7 +27,7 @@ constexpr Duration kCooling = 2s;
 /// A message gets extra time for its size, as if the network were this slow.
 constexpr Duration kSlowestByte{500};
 constexpr Duration kFirstPause = 10ms;
-constexpr size_t kMostPauseDoublings = 5;
+constexpr Duration kLongestPause = 320ms;
 constexpr Duration kStandbyRedial = 500ms;
 /// It doubles with each return that fails, as one does while etcd is away.
 constexpr Duration kFirstHomeDelay = 30s;
@@ -209,7 +210,7 @@ void Line::pause_then(size_t repeats, std::function<void()> action) {
   Duration pause{};
   if (repeats > 0) {
     // At random, so that two sources which keep taking one stream from each other fall out of step.
-    const Duration most = kFirstPause * (1 << std::min(repeats - 1, kMostPauseDoublings));
+    const Duration most = doubled(kFirstPause, repeats - 1, kLongestPause);
     pause = Duration(env_.random() % static_cast<uint64_t>(most.count()));
   }
   pausing_ = env_.after(pause, std::move(action));

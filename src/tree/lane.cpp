@@ -1,6 +1,7 @@
 #include "tree/lane.hpp"
 
 #include "base/planted.hpp"
+#include "runtime/back_off.hpp"
 
 namespace halvard::tree {
 namespace {
@@ -16,8 +17,8 @@ constexpr uint32_t kPromptAttempts = 3;
 constexpr int kSharedCauseFactor = 3;
 
 Duration backed_off(Duration delay, uint32_t attempts) {
-  const uint32_t doublings = std::min(attempts - std::min(attempts, kPromptAttempts), 10U);
-  return std::max(delay, std::min<Duration>(delay * (1 << doublings), kReviewInterval));
+  const uint32_t doublings = attempts - std::min(attempts, kPromptAttempts);
+  return doubled(delay, doublings, kReviewInterval);
 }
 
 }  // namespace
