@@ -3,6 +3,7 @@
 // What the root writes to an instrument's frame stream. An entry's head is a `Commit`, and its body
 // is the `CommitBody` with the bins that it adds. Its reach is the end of the newest window so far.
 
+#include <algorithm>
 #include <cstdint>
 #include <optional>
 #include <string>
@@ -21,6 +22,14 @@ struct Stamps {
   int64_t read_ns = 0;
   int64_t folded_ns = 0;
   int64_t gathered_ns = 0;
+
+  /// Takes the later of each moment.
+  void raise(const Stamps& other) {
+    ingested_ns = std::max(ingested_ns, other.ingested_ns);
+    read_ns = std::max(read_ns, other.read_ns);
+    folded_ns = std::max(folded_ns, other.folded_ns);
+    gathered_ns = std::max(gathered_ns, other.gathered_ns);
+  }
   MSGPACK_DEFINE(ingested_ns, read_ns, folded_ns, gathered_ns)
 };
 

@@ -7,9 +7,6 @@
 
 namespace halvard::log {
 
-/// No entry's head, state and body together are larger.
-inline constexpr size_t kMaxEntryBytes = size_t{200} << 20;
-
 /// The unit of replication. The log gives no meaning to `head`, `state` or `body`.
 struct Entry {
   /// Set by the writer.

@@ -34,7 +34,6 @@ class Takeover {
   void ask(Peer& peer);
   void ask_again();
   void claim();
-  void on_holdings(const Peer& peer, Holdings holdings);
   void on_fetched(const Peer& peer, Fetched fetched);
   void find_end();
   void copy(const std::vector<Entry>& entries);

@@ -3,7 +3,6 @@
 #include <set>
 
 #include "instrument/names.hpp"
-#include "tree/outbox.hpp"
 #include "tree/plan.hpp"
 
 namespace halvard::root {
@@ -51,7 +50,7 @@ Commit compose(const Instrument& instrument, const Book& book, const Window& win
   frame.correction = last != book.open.end() || book.guessed == window.begin;
   frame.tallies.resize(instrument.sources.size());
   frame.run_events = run_events(book, window.run);
-  tree::raise(frame.stamps, gathered.stamps);
+  frame.stamps.raise(gathered.stamps);
   for (const Coverage& cover : gathered.covers) {
     frame.tallies[cover.source] += cover.tallies;
     if (window.run != kNoRun) frame.run_events += cover.tallies.saved;

@@ -1,7 +1,5 @@
 #include "root/publisher.hpp"
 
-#include "tree/outbox.hpp"
-
 namespace halvard::root {
 namespace {
 
@@ -74,7 +72,7 @@ void Publisher::gather(SourceIndex source, tree::Delta delta, std::vector<Readin
   gathered_bytes_ += size_of(delta.counts);
   gathered.body.counts.push_back(std::move(delta.counts));
   delta.stamps.gathered_ns = context_.env.wall_ns();
-  tree::raise(gathered.stamps, delta.stamps);
+  gathered.stamps.raise(delta.stamps);
 }
 
 void Publisher::take_readings() {

@@ -4,13 +4,6 @@
 
 namespace halvard::tree {
 
-void raise(Stamps& stamps, const Stamps& other) {
-  stamps.ingested_ns = std::max(stamps.ingested_ns, other.ingested_ns);
-  stamps.read_ns = std::max(stamps.read_ns, other.read_ns);
-  stamps.folded_ns = std::max(stamps.folded_ns, other.folded_ns);
-  stamps.gathered_ns = std::max(stamps.gathered_ns, other.gathered_ns);
-}
-
 Outbox::Outbox(Env& env, Link& parent, const Subscribe& subscription, Duration hold,
                std::function<void()> on_broken, std::function<void()> on_flow)
     : env_(env),
@@ -67,7 +60,7 @@ void Outbox::send(std::span<Delta> pieces) {
   std::vector<Counts> parts;
   for (Delta& piece : pieces) {
     sum.shares.insert(sum.shares.end(), piece.shares.begin(), piece.shares.end());
-    raise(sum.stamps, piece.stamps);
+    sum.stamps.raise(piece.stamps);
     parts.push_back(std::move(piece.counts));
   }
   std::optional<Counts> counts = merge(parts);

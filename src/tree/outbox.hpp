@@ -50,7 +50,4 @@ class Outbox {
   Pending breaking_;
 };
 
-/// Takes the later of each moment.
-void raise(Stamps& stamps, const Stamps& other);
-
 }  // namespace halvard::tree
