@@ -141,6 +141,10 @@ asio::ssl::context& RealEnv::https_server_context() {
   return state_->tls.https_server();
 }
 
+asio::ssl::context& RealEnv::tls_client_context() {
+  return state_->tls.client();
+}
+
 const Address& RealEnv::address() const {
   return state_->address;
 }

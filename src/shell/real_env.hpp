@@ -58,6 +58,8 @@ class RealEnv final : public Env {
   EtcdClient& etcd();
   /// For an HTTPS server: shows this host's certificate and asks for none.
   boost::asio::ssl::context& https_server_context();
+  /// For a client: accepts only certificates from the cluster's authority.
+  boost::asio::ssl::context& tls_client_context();
 
   const Address& address() const override;
   Instant now() const override;
