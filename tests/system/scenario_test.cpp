@@ -41,6 +41,53 @@ TEST(WithoutStandIns, ARunIsAuditedThoughANodeIsGone) {
   EXPECT_EQ(cluster.verdict(), std::vector<std::string>{});
 }
 
+/// How many shares' totals the workers keep, leaving out any that is still rebuilding.
+double shares_kept(Cluster& cluster) {
+  double kept = 0;
+  for (const Address& address : cluster.processes().at("worker")) {
+    Report report;
+    if (const auto* worker = cluster.world().find<Role>(address)) report = worker->report();
+    if (report.state != "rebuilding") kept += report.metrics["shares_kept"];
+  }
+  return kept;
+}
+
+TEST(ANodeThatIsGoneForGood, HasItsSharesAdopted) {
+  Cluster cluster(usual_seed(), 600);
+  ASSERT_TRUE(cluster.start());
+  sim::World& world = cluster.world();
+  cluster.command({.kind = Kind::kStartRun});
+  world.run_for(2s);
+  const double all = shares_kept(cluster);
+  for (const char* gone : {"sim/node-01", "sim/worker-002", "sim/worker-003"})
+    world.kill(gone, true);
+  ASSERT_LT(shares_kept(cluster), all);
+  world.run_for(7s);
+  EXPECT_GE(shares_kept(cluster), all);
+  EXPECT_TRUE(cluster.finish(30s));
+  EXPECT_THAT(cluster.verdict(), IsEmpty());
+}
+
+// More windows wait than any buffer of the tree holds, and the log has long since trimmed them.
+TEST(ALongSilentSource, IsCorrectedThroughSeveralRunsAndANewRoot) {
+  constexpr int kSeconds = 120;
+  Cluster cluster(usual_seed(), size_t{60} * (kSeconds + 2));
+  ASSERT_TRUE(cluster.start());
+  sim::World& world = cluster.world();
+  world.run_for(1s);
+  world.kill("source-left");
+  for (int second = 0; second < kSeconds; ++second) {
+    if (second % 15 == 0)
+      cluster.command({.kind = second % 2 == 0 ? Kind::kStartRun : Kind::kStopRun});
+    if (second == kSeconds / 2) world.kill(cluster.leader().value());
+    world.run_for(1s);
+  }
+  ASSERT_TRUE(cluster.await_book([](const Book& book) { return book.open.size() > 1100; }, {}));
+  world.heal();
+  EXPECT_TRUE(cluster.finish(5s));
+  EXPECT_THAT(cluster.verdict(), IsEmpty());
+}
+
 TEST(ALongFlightTime, GivesNoPartialFrame) {
   Cluster cluster(usual_seed(), kPulses, [](Instrument& slow) { slow.close_delay = 2s; });
   ASSERT_TRUE(cluster.start());
