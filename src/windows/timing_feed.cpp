@@ -36,6 +36,7 @@ TimedWindow TimingFeed::pop() {
 }
 
 void TimingFeed::take(Offset offset, const Record& record) {
+  const bool lacked_settings = !queue_.empty() && front() == nullptr;
   if (record.settings) remember(*record.settings);
   for (const Window& window : record.windows) {
     if (window.begin >= from_) {
@@ -45,7 +46,7 @@ void TimingFeed::take(Offset offset, const Record& record) {
   if (queue_.size() >= kMaxQueued) reader_->set_paused(true);
   resolve_settings();
   if (on_record_) on_record_(offset, record);
-  if (!record.windows.empty()) on_change_();
+  if (!record.windows.empty() || lacked_settings) on_change_();
 }
 
 void TimingFeed::remember(const Settings& settings) {
