@@ -1,0 +1,43 @@
+# What the storms missed
+
+Thousands of storms had passed, and so had real clusters under faults. But a storm draws only what its
+author thought of: commands took effect at once, every source stayed, and the instrument was always
+the same. So the data's path was read once more, looking for wrong answers and stalls outside that.
+Each suspicion got a test before it got a fix.
+
+| what went wrong | when | found by |
+| --- | --- | --- |
+| `archive delete --with-lead-in` destroyed events of an earlier run. | The run between had been cancelled, so its end lay inside that one. | reading |
+| A root never led. | Its checkpoint came after its takeover, with no commit behind it, and it had no standby. | reading |
+| A run was audited again, and would wait for ever if its events were deleted. No later run is audited meanwhile. | Its root died between cataloguing and retiring it. | reading |
+| With no fault, 45 frames of a 5 s script were partial. | A flight time of 2 s put the monitor more than 16 windows ahead, which the root took for a backlog. | reading |
+| No window completed while the old root was paused. | 140 sources on one merger: the two roots needed more than its 256 subscriptions. | reading |
+| A run finished twice. | It was planned empty, and stopped again. | reading, and 15 of 400 meddling storms |
+| A run's binnings had no bound, though its final totals must fit one message. | Repeated rebinning. The overflow itself was not staged. | reading |
+| A backfill never ended, so its run never finished. | Another reader fetched the settings first, and the stream's last record had no window to wake this one. | 2 of 3,000 meddling storms |
+
+One suspicion did not hold in its test: that a restarted standby would displace an idle leader.
+
+None of these miscounted an event. The rules that make counts exact held wherever they were tried; the
+bugs were in waking up, in limits, and in one operator's command.
+
+## The meddling storms
+
+They add future pulses, presets, rebinning, sources that leave and return, draining and spoilt
+snapshots. They are a second kind beside the plain ones, so that the plain seeds keep their meaning.
+
+A source that returns finds some of its pulses closed, and which ones depends on the faults. The judge
+could have asked the log what was saved, but would then agree with a log that had lost something.
+Instead the source notes what it left unsent, and the judge takes exactly that out of the script.
+
+## Seeds and scenarios
+
+Any change to a protocol's messages gives every seed another run: the two seeds above passed a few
+commits later with their bug still in place. So the fix was checked at the commit where they failed,
+and the bug is kept as a scenario. For the same reason, the planted publish before a commit is now
+staged, which takes under a second. Searching seeds for it took a minute.
+
+## Left as it is
+
+A reader of a range that has been deleted from the archive waits for ever. Only a finished and
+catalogued run can be deleted, and nothing on the data's path needs such a run's events any more.
