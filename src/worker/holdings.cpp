@@ -8,9 +8,7 @@ Holdings::Holdings(Workshop& workshop, uint32_t index) : workshop_(workshop), in
 
 Duration Holdings::stagger() const {
   const Instrument& instrument = workshop_.instrument;
-  const Duration interval =
-      instrument.window_period() * (instrument.barrier_pulses / instrument.window_pulses);
-  return interval * 3 / 4 * index_ / instrument.processes.workers;
+  return barrier_period(instrument) * 3 / 4 * index_ / instrument.processes.workers;
 }
 
 void Holdings::add(Task task, Counts delta) {

@@ -30,21 +30,32 @@ void Keeper::begin_run(const Task& task) {
     if (ended_.size() >= kMaxEndedRuns) ended_.pop_front();
     ended_.push_back({run_, live_.end, live_.totals.to_counts()});
   }
+  calming_.cancel();
+  before_gap_ = {};
   rebuild_.reset();
   run_ = task.run;
   run_begin_ = task.run_begin;
   live_ = {run_begin_, run_begin_};
 }
 
+// Gaps come from trouble, and many rebuilds at once would feed it with handshakes and old reads.
+// So a rebuild waits for a calm spell. The worker whose snapshots are oldest waits least.
 void Keeper::skip_to(Pulse begin) {
   Stretch before = std::exchange(live_, {begin, begin});
   if (rebuild_) return rebuild_->extend(begin);
-  rebuild_ = std::make_unique<Rebuild>(workshop_, tree::SumRequest{share_, run_, run_begin_, begin},
-                                       std::move(before), [this](const Totals& earlier) {
-                                         HALVARD_CHECK(live_.totals.add(earlier.to_counts()));
-                                         live_.begin = run_begin_;
-                                         rebuild_.reset();
-                                       });
+  if (!calming_.waiting()) before_gap_ = std::move(before);
+  const Duration calm = barrier_period(workshop_.instrument) - stagger_;
+  calming_ = workshop_.env.after(calm, [this] { rebuild(); });
+}
+
+void Keeper::rebuild() {
+  rebuild_ =
+      std::make_unique<Rebuild>(workshop_, tree::SumRequest{share_, run_, run_begin_, live_.begin},
+                                std::exchange(before_gap_, {}), [this](const Totals& earlier) {
+                                  HALVARD_CHECK(live_.totals.add(earlier.to_counts()));
+                                  live_.begin = run_begin_;
+                                  rebuild_.reset();
+                                });
 }
 
 void Keeper::snapshot(const ResumePoint& barrier) {

@@ -7,6 +7,10 @@
 
 namespace halvard::worker {
 
+inline Duration barrier_period(const Instrument& instrument) {
+  return instrument.window_period() * (instrument.barrier_pulses / instrument.window_pulses);
+}
+
 /// Keeps one share's run totals from the deltas that its worker computes, and snapshots them at
 /// barriers. Whatever it missed of the run, it rebuilds behind the live windows.
 class Keeper {
@@ -22,7 +26,7 @@ class Keeper {
   /// The answer to `request`, if it is at hand.
   std::optional<Counts> find(const tree::SumRequest& request) const;
 
-  bool rebuilding() const { return rebuild_ != nullptr; }
+  bool rebuilding() const { return run_ != kNoRun && !whole(); }
   /// When its totals were last saved or had nothing to save.
   Instant saved_at() const { return saved_at_; }
   uint64_t snapshots() const { return snapshots_; }
@@ -37,6 +41,7 @@ class Keeper {
   bool whole() const { return live_.begin == run_begin_; }
   void begin_run(const Task& task);
   void skip_to(Pulse begin);
+  void rebuild();
   void snapshot(const ResumePoint& barrier);
 
   Workshop& workshop_;
@@ -46,6 +51,9 @@ class Keeper {
   Pulse run_begin_;
   /// The unbroken stretch up to the newest window.
   Stretch live_;
+  /// The totals from before a gap, until the rebuild starts.
+  Stretch before_gap_;
+  Pending calming_;
   /// Computes the run before `live_`.
   std::unique_ptr<Rebuild> rebuild_;
   std::deque<Ended> ended_;
