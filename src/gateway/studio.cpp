@@ -12,7 +12,7 @@ namespace {
 
 constexpr Duration kTick = 250ms;
 /// How long it paints before it lets the next frame in.
-constexpr Duration kTurn = 1ms;
+constexpr Duration kPaintingTurn = 1ms;
 constexpr int kMaxCsvAtOnce = 2;
 constexpr size_t kMaxSharedBytes = 64 << 20;
 constexpr size_t kMaxBinnings = 1024;
@@ -113,7 +113,7 @@ void Studio::make_all_due() {
 }
 
 void Studio::work() {
-  const Instant end = env_.now() + kTurn;
+  const Instant end = env_.now() + kPaintingTurn;
   while (!due_.empty() && env_.now() < end) {
     const QuestionId id = due_.front();
     due_.pop_front();

@@ -84,7 +84,7 @@ std::optional<Path> Janitor::take_spare() {
   // limit.
   retired_.wait(lock, [this] { return !spares_.empty() || retiring_ == 0; });
   if (spares_.empty()) return std::nullopt;
-  const Path path = spares_.back().path;
+  Path path = std::move(spares_.back().path);
   spares_.pop_back();
   return path;
 }
