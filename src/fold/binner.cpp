@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <cmath>
+#include <functional>
 #include <limits>
 #include <numeric>
 
@@ -9,6 +10,14 @@
 #include "instrument/histogram.hpp"
 
 namespace halvard {
+namespace {
+
+/// How many scales are worked out at first, and with each fold after that. A table for a million
+/// pixels would otherwise hold up its first window for tens of milliseconds.
+constexpr size_t kFirstScales = 65'536;
+constexpr size_t kScalesPerFold = 16'384;
+
+}  // namespace
 
 Binner::Binner(const SourceLayout& layout, HistogramSpec spec, std::span<const PixelRange> region)
     : layout_(&layout), spec_(std::move(spec)), axis_(spec_.axis.value_or(Axis())) {
@@ -29,11 +38,25 @@ Binner::Binner(const SourceLayout& layout, HistogramSpec spec, std::span<const P
     for (const PixelRange& slots : spec_.region.empty() ? std::span(&whole, 1) : region) {
       const uint32_t last = std::min(slots.last, whole.last);
       for (uint32_t slot = std::max(slots.first, whole.first); slot <= last; ++slot) {
-        model_.scales[slot] = scale_of(bank.geometry.at(slot - bank.first_slot));
+        model_.scales[slot] = AxisModel::kNotYet;
       }
     }
   }
+  add_scales(kFirstScales);
   if (spec_.groups_per_bank > 0) model_groups();
+}
+
+void Binner::add_scales(size_t count) {
+  const auto end = static_cast<uint32_t>(std::min<size_t>(scaled_ + count, layout_->slots));
+  for (const SlottedBank& bank : layout_->banks) {
+    const uint32_t last =
+        std::min(end, bank.first_slot + layout_->instrument.banks[bank.number].pixels());
+    for (uint32_t slot = std::max(scaled_, bank.first_slot); slot < last; ++slot) {
+      if (model_.scales[slot] != AxisModel::kNotYet) continue;
+      model_.scales[slot] = scale_of(bank.geometry.at(slot - bank.first_slot));
+    }
+  }
+  scaled_ = end;
 }
 
 float Binner::scale_of(const PixelGeometry& pixel) const {
@@ -54,24 +77,35 @@ void Binner::model_groups() {
   model_.group_slope = static_cast<float>(slope);
   model_.group_start = static_cast<float>(margin - slope * first_bank.first_slot);
 
-  const auto for_each_pixel = [&](auto visit) {
-    for (const SlottedBank& bank : layout_->banks) {
-      for (uint32_t position = 0; position < instrument.banks[bank.number].pixels(); ++position) {
-        visit(bank.first_slot + position,
-              group_of(instrument, spec_, bank.number, position) - first_group_);
-      }
-    }
-  };
-  bool formula_holds = true;
-  for_each_pixel([&](uint32_t slot, uint32_t group) {
-    formula_holds = formula_holds && model_.group_by_formula(slot) == group;
-  });
-  if (formula_holds) return;
+  if (std::ranges::all_of(layout_->banks, std::bind_front(&Binner::formula_holds, this))) return;
   model_.groups.resize(layout_->slots);
-  for_each_pixel([&](uint32_t slot, uint32_t group) { model_.groups[slot] = group; });
+  for (const SlottedBank& bank : layout_->banks) {
+    for (uint32_t position = 0; position < instrument.banks[bank.number].pixels(); ++position) {
+      model_.groups[bank.first_slot + position] =
+          group_of(instrument, spec_, bank.number, position) - first_group_;
+    }
+  }
+}
+
+// Neither the formula nor the rule ever falls, so they agree if they do at each group's two ends.
+bool Binner::formula_holds(const SlottedBank& bank) const {
+  const uint64_t pixels = layout_->instrument.banks[bank.number].pixels();
+  const uint64_t groups = spec_.groups_per_bank;
+  const auto agrees = [&](uint64_t at) {
+    const auto position = static_cast<uint32_t>(at);
+    return model_.group_by_formula(bank.first_slot + position) ==
+           group_of(layout_->instrument, spec_, bank.number, position) - first_group_;
+  };
+  for (uint64_t group = 1, begin = 0; group <= groups; ++group) {
+    const uint64_t end = (group * pixels + groups - 1) / groups;
+    if (begin < end && !(agrees(begin) && agrees(end - 1))) return false;
+    begin = end;
+  }
+  return true;
 }
 
 void Binner::expect(size_t events) {
+  if (scaled_ < layout_->slots) add_scales(kScalesPerFold + events);
   const auto table = std::as_bytes(std::span(model_.scales));
   fetched_ = events * kLineBytes >= table.size();
   if (fetched_) prefetch(table);

@@ -38,8 +38,8 @@ class Binner {
   /// Makes every result a distance from the bin `origin`.
   void count_from(uint32_t origin) { model_.origin = first() - origin; }
 
-  // These affect only speed. A table of scales is fetched whole if most of it will be wanted, and
-  // otherwise a block's worth at a time.
+  // These affect only speed. A large table of scales is completed over several folds. It is fetched
+  // whole if most of it will be wanted, and otherwise a block's worth at a time.
   void expect(size_t events);
   void ask_for(const Hits& hits) const;
 
@@ -48,7 +48,9 @@ class Binner {
 
  private:
   float scale_of(const PixelGeometry& pixel) const;
+  void add_scales(size_t count);
   void model_groups();
+  bool formula_holds(const SlottedBank& bank) const;
   std::optional<uint32_t> exact_bin(uint32_t slot, int32_t tof_ns) const;
 
   const SourceLayout* layout_;
@@ -59,6 +61,8 @@ class Binner {
   /// Only of a logarithmic axis. Linear edges are quicker to compute than to fetch.
   std::vector<double> edges_;
   AxisModel model_;
+  /// The slots before this have their scales.
+  uint32_t scaled_ = 0;
   bool fetched_ = false;
 };
 

@@ -85,9 +85,10 @@ void estimate_on(const AxisModel& model, const Hits& hits, Estimates& estimates)
     const auto off_axis = hn::Or(hn::Lt(most, hn::Zero(tag)), hn::Gt(least, end));
     const auto covered =
         hn::And(hn::Eq(scale, scale), hn::RebindMask(tag, hn::Lt(position, present)));
-    const auto candidate = hn::AndNot(off_axis, covered);
+    const auto scaled = hn::Lt(scale, hn::Set(tag, AxisModel::kNotYet));
+    const auto candidate = hn::AndNot(hn::And(off_axis, scaled), covered);
     const auto bin = hn::Floor(most);
-    const auto sure = hn::And(candidate, hn::Gt(least, bin));
+    const auto sure = hn::And(hn::And(candidate, scaled), hn::Gt(least, bin));
 
     const auto group =
         groups != nullptr

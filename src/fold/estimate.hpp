@@ -4,6 +4,7 @@
 // with a bound on the error, and sets aside the few events that are too near an edge to be sure of.
 
 #include <cstdint>
+#include <limits>
 #include <vector>
 
 #include "fold/locator.hpp"
@@ -13,6 +14,9 @@ namespace halvard {
 /// An event's place, in bins from the low edge, is `u - shift`, or `ln(u) * bins_per_e` on a
 /// logarithmic axis. `u` is its pixel's scale times its time of flight, or divided by it for Q.
 struct AxisModel {
+  /// A scale that has not been worked out. Its pixel's events are all doubtful.
+  static constexpr float kNotYet = std::numeric_limits<float>::infinity();
+
   bool divides = false;
   bool logarithmic = false;
   uint32_t bins = 0;
