@@ -54,7 +54,8 @@ struct ReadOptions {
   /// no such entry yet, it starts at or before the stream's last entry.
   std::variant<Offset, Pulse> from;
   Slice slice;
-  /// A lazy reader's entries are held back, for at most 100 ms, until one of them `wakes`.
+  /// A lazy reader's entries are held back, for at most 100 ms, until one of them `wakes`. If it
+  /// takes shares, they also come as soon as a good many bytes have piled up.
   bool lazy = false;
 };
 

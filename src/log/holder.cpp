@@ -11,6 +11,10 @@ namespace {
 /// Entries are refused while this much waits for the disk. Writers offer them again.
 constexpr size_t kMaxUnsyncedBytes = size_t{1} << 30;
 constexpr Duration kMaxLazyDelay = 100ms;
+/// Sending this much ahead of the window's close is worth waking its readers for.
+constexpr size_t kMaxPiledBytes = size_t{192} << 10;
+/// By then the window's frame is usually committed, and the disk has the most time until the next.
+constexpr Duration kSettleDelay = 20ms;
 constexpr Duration kSaveDelay = 250ms;
 
 bool writer_is_current(const Chain& chain, const Append& request) {
@@ -25,7 +29,7 @@ Holder::Holder(Env& env, store::Store& store, std::function<void(const View&)> o
   for (const auto& [name, view] : saved_views(store_.notes())) {
     Replica& replica = open(name).replica;
     replica.view = view;
-    replica.released = view.committed;
+    replica.released = replica.settled = view.committed;
   }
 }
 
@@ -91,7 +95,9 @@ void Holder::copy(Copy request, Answer answer) {
     answer(stored);
     return;
   }
-  Replica& replica = open(request.segment.stream).replica;
+  Stream& stream = open(request.segment.stream);
+  stream.piled_bytes += request.entry.body.size();
+  Replica& replica = stream.replica;
   replica.unsynced[{stored.epoch, stored.offset}] = request.entry;
   bytes_stored_ += weight(request.entry);
   store_.append(request.segment, std::move(request.entry),
@@ -135,9 +141,16 @@ void Holder::trim() {
 
 void Holder::publish(Stream& stream, bool wakes) {
   Replica& replica = stream.replica;
+  if (wakes || stream.piled_bytes >= kMaxPiledBytes) {
+    replica.piled = replica.view.committed;
+    stream.piled_bytes = 0;
+  }
   if (wakes) {
     replica.released = replica.view.committed;
     stream.release.cancel();
+    if (!stream.settle.waiting()) {
+      stream.settle = env_.after(kSettleDelay, [this, &replica] { settle(replica); });
+    }
   } else if (replica.released < replica.view.committed && !stream.release.waiting()) {
     stream.release = env_.after(kMaxLazyDelay, [this, &stream] { publish(stream, true); });
   }
@@ -147,6 +160,11 @@ void Holder::publish(Stream& stream, bool wakes) {
   stream.unsaved = true;
   if (!save_.waiting()) save_ = env_.after(kSaveDelay, [this] { save(); });
   on_advance_(replica.view);
+}
+
+void Holder::settle(Replica& replica) {
+  replica.settled = replica.view.committed;
+  advance(replica.view.chain.stream);
 }
 
 void Holder::save() {

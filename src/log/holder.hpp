@@ -20,7 +20,10 @@ class Holder final : public Library {
     Ranges acknowledged;
     Epoch acknowledged_epoch;
     bool unsaved = false;
+    /// Received since `replica.piled` last moved.
+    size_t piled_bytes = 0;
     Pending release;
+    Pending settle;
   };
 
   /// `on_advance` is told of each stream whose chain, commit point or release point has changed.
@@ -51,6 +54,7 @@ class Holder final : public Library {
  private:
   Stream& open(const std::string& stream);
   void publish(Stream& stream, bool wakes);
+  void settle(Replica& replica);
   void save();
 
   Env& env_;

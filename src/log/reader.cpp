@@ -251,7 +251,10 @@ class SwitchingReader final : public Reader, Peers::Listener {
     if (source.peer->archiver()) {
       source.peer->send(Unsubscribe{id()});
     } else {
-      source.peer->send(Subscribe{.id = id(), .stream = options_.stream, .lazy = options_.lazy});
+      source.peer->send(Subscribe{.id = id(),
+                                  .stream = options_.stream,
+                                  .lazy = options_.lazy,
+                                  .verbatim = std::is_same_v<Item, Entry>});
     }
   }
 

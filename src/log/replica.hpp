@@ -15,6 +15,10 @@ struct Replica {
   View view;
   /// Lazy readers get the entries before this.
   Offset released;
+  /// Those that take blocks also get the entries before this, which have grown too many to hold.
+  Offset piled;
+  /// The archiver gets those before this. It trails, so as not to compete with a window's frame.
+  Offset settled;
   /// Whether the writer sends to this node.
   bool member = false;
   /// Entries on their way to disk. They may commit on the other two nodes first.

@@ -23,7 +23,10 @@ constexpr size_t kHugeBatchBytes = size_t{5} << 20;
 constexpr uint64_t kRecentEntries = 120;
 
 Offset end_for(const Subscribe& request, const Replica& replica) {
-  return request.lazy ? replica.released : replica.view.committed;
+  if (!request.lazy) return replica.view.committed;
+  if (request.verbatim) return replica.settled;
+  if (request.slice.shares.empty()) return replica.released;
+  return std::max(replica.released, replica.piled);
 }
 
 void keep_before(Offset end, std::vector<Entry>& entries) {

@@ -16,8 +16,10 @@ Assembler::Assembler(Context& context, const ShareSet& shares, Pulse from,
         throttle();
         on_change_();
       }) {
-  log::ReadOptions options{
-      context.instrument.stream_of(source_), from, {shares.count, shares.shares}};
+  log::ReadOptions options{.stream = context.instrument.stream_of(source_),
+                           .from = from,
+                           .slice = {shares.count, shares.shares},
+                           .lazy = true};
   if (resume) options.from = resume->stream;
   reader_ = read_records(*context.log, std::move(options),
                          [this](Offset offset, Record record, std::vector<Bytes> parts) {
