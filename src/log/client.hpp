@@ -66,6 +66,8 @@ class Reader {
   virtual ~Reader() = default;
   /// While paused, nothing is delivered and a bounded amount is buffered.
   virtual void set_paused(bool paused) = 0;
+  /// Changes `ReadOptions::lazy`. Each change costs a request to a log node.
+  virtual void set_lazy(bool lazy) = 0;
 };
 
 /// A process's way into the log. Its writers and readers share its links, and it outlives them.

@@ -66,6 +66,12 @@ class SwitchingReader final : public Reader, Peers::Listener {
     }
   }
 
+  void set_lazy(bool lazy) override {
+    if (std::exchange(options_.lazy, lazy) == lazy) return;
+    for (Source& source : sources_) &source == serving_ ? serve_from(source) : watch(source);
+    supervise();
+  }
+
  private:
   struct Source {
     Peer* peer = nullptr;

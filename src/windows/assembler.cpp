@@ -10,6 +10,7 @@ Assembler::Assembler(Context& context, const ShareSet& shares, Pulse from,
                      std::function<void()> on_change, const std::optional<ResumePoint>& resume)
     : source_(shares.source),
       share_total_(shares.shares.size()),
+      window_pulses_(context.instrument.window_pulses),
       from_(from),
       on_change_(std::move(on_change)),
       timing_(context, from, resume ? std::optional(resume->timing) : std::nullopt, [this] {
@@ -89,6 +90,8 @@ void Assembler::throttle() {
   const bool full =
       buffered_bytes_ > kMaxBufferedBytes || pulses_.size() + barriers_.size() > kMaxBufferedPulses;
   const bool needed = timing_.front() != nullptr && !has_closed(timing_.front()->window);
+  // A source's stream wakes its readers only at the usual ends of windows.
+  reader_->set_lazy(!needed || timing_.front()->window.end.value % window_pulses_ == 0);
   if (paused_ == (full && !needed)) return;
   paused_ = !paused_;
   reader_->set_paused(paused_);

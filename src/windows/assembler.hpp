@@ -58,6 +58,7 @@ class Assembler {
 
   SourceIndex source_;
   size_t share_total_;
+  uint32_t window_pulses_;
   Pulse from_;
   std::function<void()> on_change_;
   std::map<Pulse, PulseData> pulses_;
