@@ -59,11 +59,12 @@ then sends what it has.
   the moment that the log has the window, like every other deadline.
 - With stand-ins off, an audit that had been moved to another node waited for ever for a worker that
   this node does not have (seeds 337, 590 and 859). Sums may now always go to a sibling.
-- An audit or a backfill waited for ever, with every window complete (seeds 8199, 60988, 78229 and
-  91973 at 0312bce). We suspected the sum through the tree and the log's reader. A trace showed the
-  worker's `Rebuild` asleep at the start of its stretch, with no reader at fault. Its `TimingFeed`
-  was fetching a window's settings, and a second rebuild in the same worker put them in the shared
-  cache first. The feed's next record took them from there and cancelled the fetch, but woke nobody,
-  because it had no window. A live stream hides this, since the next window wakes the rebuild; here
-  the timing system had signed off. Such a record now wakes it too, and that change alone makes all
-  four seeds pass on that commit. [Meddling storms](what-storms-missed.md) found the same bug.
+- An audit or a backfill waited for ever, with every window complete, in 5 of 100,000 storms (seeds
+  8199, 60988, 78229, 91973 and 99713 at 0312bce). We suspected the sum through the tree and the
+  log's reader. A trace showed the worker's `Rebuild` asleep at the start of its stretch, with no
+  reader at fault. Its `TimingFeed` was fetching a window's settings, and a second rebuild in the
+  same worker put them in the shared cache first. The feed's next record took them from there and
+  cancelled the fetch, but woke nobody, because it had no window. A live stream hides this, since
+  the next window wakes the rebuild; here the timing system had signed off. Such a record now wakes
+  it too, and that change alone makes all five seeds pass on that commit. [Meddling
+  storms](what-storms-missed.md) found the same bug.
