@@ -100,6 +100,17 @@ TEST_F(Timeline, StoppingARunThatHasNotBegunCancelsIt) {
   EXPECT_EQ(rig.command({.kind = Kind::kStartRun}).at, Pulse{12});
 }
 
+TEST_F(Timeline, AStopCanBeBroughtForwardButNotPutOff) {
+  rig.play(timing, 6, 12);
+  rig.command({.kind = Kind::kStartRun});
+  rig.command({.kind = Kind::kStopRun, .at = Pulse{60}});
+  EXPECT_THAT(rig.command({.kind = Kind::kStopRun, .at = Pulse{90}, .run = 1}).error,
+              HasSubstr("run 1 stops at pulse 60"));
+  EXPECT_EQ(last_plan().end, Pulse{60});
+  EXPECT_THAT(rig.command({.kind = Kind::kStopRun, .at = Pulse{30}}).error, IsEmpty());
+  EXPECT_EQ(last_plan().end, Pulse{30});
+}
+
 TEST_F(Timeline, ARunKeepsOnlySoManyEarlierBinnings) {
   rig.command({.kind = Kind::kStartRun, .at = Pulse{6}});
   const Command rebin{.kind = Kind::kSetHistogram, .histogram = spectrum(1U << 20)};
