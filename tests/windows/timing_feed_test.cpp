@@ -11,6 +11,7 @@ namespace {
 struct ScriptedLog : log::Client {
   struct Reader : log::Reader {
     void set_paused(bool /*paused*/) override {}
+    void set_lazy(bool /*lazy*/) override {}
   };
 
   std::unique_ptr<log::Writer> write(const std::string& /*stream*/,
