@@ -50,6 +50,13 @@ and nothing going backward. One more run was ended unjudged because the disk was
 `interface.py` passed its 49 steps at the first and the last commit. The check grew as it went, and
 only seeds 33, 40 and 41 had every check.
 
+**Repeated on the final source.** At c1a0263, the unchanged check passed with new seeds, at 0.1 M
+events a second and a load of about 10 to 40. Seed 101 (odd, 89 shuffled faults), seed 102 (middling,
+81) and the 49 steps of `interface.py` ran side by side, once each. Seed 105 (middling, 91 faults)
+killed and paused seven roles in turn, and silenced sources; a first start of it ended unjudged on a
+wrong source name. Its 48 faults of a worker, node, log node or gateway gave one partial frame: a
+window waited 299 ms during a log node's pause, which was not traced.
+
 ## Findings
 
 **One bug.** A run that is started and stopped while the timing system is idle or silent has no
