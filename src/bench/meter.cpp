@@ -15,6 +15,12 @@ namespace {
 /// A killed process's last CPU time is missed, by half of this on average.
 constexpr Duration kSampleInterval = 250ms;
 constexpr Duration kAskInterval = 1s;
+/// With more processes than this, the meter would itself be a load, so it looks less often.
+constexpr size_t kManyProcesses = 1000;
+
+Duration paced(Duration interval, size_t processes) {
+  return processes > kManyProcesses ? 5 * interval : interval;
+}
 
 bool is_role(const std::string& peer) {
   return std::ranges::count(chaos::role_names(), peer) > 0;
@@ -62,7 +68,7 @@ void Meter::sample() {
   figures.insert(totals_.begin(), totals_.end());
   output_ << nlohmann::json{{"time_ns", env_.wall_ns()}, {"figures", figures}} << '\n'
           << std::flush;
-  sampling_ = env_.after(kSampleInterval, [this] { sample(); });
+  sampling_ = env_.after(paced(kSampleInterval, subjects_.size()), [this] { sample(); });
 }
 
 void Meter::ask_for_bytes() {
@@ -73,7 +79,7 @@ void Meter::ask_for_bytes() {
   surveying_ = cluster::start_survey(
       env_, cluster_, std::move(processes), kSampleInterval, [this](const cluster::Survey& survey) {
         for (const cluster::Finding& finding : survey.processes) count_bytes(finding);
-        asking_ = env_.after(kAskInterval, [this] { ask_for_bytes(); });
+        asking_ = env_.after(paced(kAskInterval, subjects_.size()), [this] { ask_for_bytes(); });
       });
 }
 

@@ -10,7 +10,7 @@ namespace halvard::bench {
 
 /// One whole measurement on this machine.
 struct Trial {
-  /// A facility file, or the name of an example. Its first instrument is played.
+  /// A facility file, or the name of an example.
   std::string config = "powder";
   std::string rate = "40M";
   /// Measured, after the warm-up.
@@ -29,6 +29,8 @@ struct Preset {
   std::string name;
   std::string summary;
   Trial trial;
+  /// Whether it plays every instrument of the file, and not only the first.
+  bool whole_facility = false;
 };
 
 const std::vector<Preset>& presets();

@@ -4,6 +4,7 @@
 
 #include <csignal>
 #include <cstring>
+#include <deque>
 
 #include "base/error.hpp"
 #include "bench/meter.hpp"
@@ -17,6 +18,7 @@ namespace fs = std::filesystem;
 
 /// A trial gives up rather than leave less than this on the disk.
 constexpr uintmax_t kDiskReserveBytes = uintmax_t{3} << 30;
+constexpr const char* kLedger = "ledger.jsonl";
 constexpr Duration kPoll = 50ms;
 /// For a cluster to start, and for a run to finish after its last pulse.
 constexpr Duration kPatience = 120s;
@@ -75,10 +77,10 @@ class Waiter {
 };
 
 std::vector<std::string> generator_command(const Trial& trial, const cluster::Cluster& cluster,
-                                           const fs::path& ledger) {
+                                           const std::string& name, const fs::path& ledger) {
   std::vector<std::string> words = {
       "generate",
-      cluster.facility.instruments.front().name,
+      name,
       "--run",
       "--cluster=" + cluster.file.string(),
       "--ledger=" + ledger.string(),
@@ -100,36 +102,79 @@ std::vector<std::string> chaos_command(const Trial& trial, const cluster::Cluste
   return words;
 }
 
-void play(const Trial& trial, const cluster::Cluster& cluster, const fs::path& records) {
-  const std::string& name = cluster.facility.instruments.front().name;
+/// The directory of each instrument that is played, in the facility's order.
+using Folders = std::vector<fs::path>;
+
+bool all_succeeded(std::deque<Step>& steps) {
+  return std::ranges::count_if(steps, &Step::succeeded) == std::ssize(steps);
+}
+
+/// The first instrument gets the faults, and its records get the whole cluster's costs.
+void play(const Trial& trial, const cluster::Cluster& cluster, const Folders& folders) {
+  const std::vector<Instrument>& instruments = cluster.facility.instruments;
   shell::RealEnv env("bench", cluster.network());
   Waiter waiter(env, cluster.data.parent_path());
 
-  Step viewers({"bench", "view", name, "--cluster", cluster.file, "--viewers",
-                std::to_string(trial.viewers), "--records", records},
-               records / "viewers.log");
-  waiter.until_ready(viewers, "the viewers");
+  std::deque<Step> audiences;
+  for (size_t index = 0; index < folders.size(); ++index) {
+    const size_t viewers = std::max<size_t>((trial.viewers + index) / folders.size(), 1);
+    audiences.emplace_back(
+        std::vector<std::string>{"bench", "view", instruments[index].name, "--cluster",
+                                 cluster.file, "--viewers", std::to_string(viewers), "--records",
+                                 folders[index]},
+        folders[index] / "viewers.log");
+  }
+  for (Step& audience : audiences) waiter.until_ready(audience, "the viewers");
 
-  Meter meter(env, cluster, records / "usage.jsonl");
-  const fs::path ledger = records / "ledger.jsonl";
-  Step generator(generator_command(trial, cluster, ledger), records / "generator.log");
-  meter.include(kViewersLabel, viewers.pid());
-  meter.include(kGeneratorLabel, generator.pid());
+  Meter meter(env, cluster, folders.front() / "usage.jsonl");
+  std::deque<Step> generators;
+  for (size_t index = 0; index < folders.size(); ++index) {
+    generators.emplace_back(
+        generator_command(trial, cluster, instruments[index].name, folders[index] / kLedger),
+        folders[index] / "generator.log");
+    meter.include(kViewersLabel, audiences[index].pid());
+    meter.include(kGeneratorLabel, generators[index].pid());
+  }
 
   std::optional<Step> chaos;
   if (!trial.faults.empty()) {
-    waiter.until([&] { return generator.succeeded() || (exists(ledger) && !is_empty(ledger)); });
-    waiter.until([&] { return generator.succeeded(); }, trial.warm_up_seconds * 1s);
-    chaos.emplace(chaos_command(trial, cluster), records / "faults.jsonl");
+    const fs::path ledger = folders.front() / kLedger;
+    waiter.until(
+        [&] { return all_succeeded(generators) || (exists(ledger) && !is_empty(ledger)); });
+    waiter.until([&] { return all_succeeded(generators); }, trial.warm_up_seconds * 1s);
+    chaos.emplace(chaos_command(trial, cluster), folders.front() / "faults.jsonl");
   }
-  waiter.until([&] {
+  const auto played = [&] {
     if (chaos) chaos->succeeded();
-    return generator.succeeded();
-  });
+    return all_succeeded(generators);
+  };
+  if (!waiter.until(played, (trial.warm_up_seconds + trial.seconds) * 1s + kPatience)) {
+    throw Error("the cluster did not take the load:\n{}",
+                std::ranges::find_if_not(generators, &Step::succeeded)->last_words());
+  }
   if (chaos) waiter.until([&] { return chaos->succeeded(); });
-  waiter.until([&] { return viewers.succeeded(); }, kPatience);
-  viewers.interrupt();
-  waiter.until([&] { return viewers.succeeded(); });
+  waiter.until([&] { return all_succeeded(audiences); }, kPatience);
+  for (Step& audience : audiences) audience.interrupt();
+  waiter.until([&] { return all_succeeded(audiences); });
+}
+
+/// Starts a cluster, and gives it to `measure` with an empty directory for the records.
+template <class Measure>
+auto with_cluster(const Trial& trial, const fs::path& scratch, fs::path records,
+                  const Measure& measure) {
+  const fs::path config = find_config(trial.config);
+  const Scratch directory(scratch);
+  if (records.empty()) records = directory.path() / "records";
+  fs::create_directories(records);
+  if (!fs::is_empty(records)) throw Error("{} is not empty", records.string());
+
+  const fs::path data = directory.path() / "data";
+  Step up({"up", config, "--data", data}, records / "up.log");
+  {
+    shell::RealEnv env("bench", {});
+    Waiter(env, directory.path()).until_ready(up, "the cluster");
+  }
+  return measure(cluster::load_cluster(data / "client.toml"), records);
 }
 
 }  // namespace
@@ -152,23 +197,39 @@ Verdict judge_and_recount(const cluster::Cluster& cluster, const Instrument& ins
   return verdict;
 }
 
-Verdict run_trial(const Trial& trial, const fs::path& scratch, fs::path records) {
-  const fs::path config = find_config(trial.config);
-  const Scratch directory(scratch);
-  if (records.empty()) records = directory.path() / "records";
-  fs::create_directories(records);
-  if (!fs::is_empty(records)) throw Error("{} is not empty", records.string());
+Verdict run_trial(const Trial& trial, const fs::path& scratch, const fs::path& records) {
+  return with_cluster(trial, scratch, records,
+                      [&](const cluster::Cluster& cluster, const fs::path& folder) {
+                        play(trial, cluster, {folder});
+                        return judge_and_recount(cluster, cluster.facility.instruments.front(),
+                                                 folder, trial.warm_up_seconds * 1s);
+                      });
+}
 
-  const fs::path data = directory.path() / "data";
-  Step up({"up", config, "--data", data}, records / "up.log");
-  {
-    shell::RealEnv env("bench", {});
-    Waiter(env, directory.path()).until_ready(up, "the cluster");
-  }
-  const cluster::Cluster cluster = cluster::load_cluster(data / "client.toml");
-  play(trial, cluster, records);
-  return judge_and_recount(cluster, cluster.facility.instruments.front(), records,
-                           trial.warm_up_seconds * 1s);
+FacilityVerdict run_facility_trial(const Trial& trial, const fs::path& scratch,
+                                   const fs::path& records) {
+  Trial calm = trial;
+  calm.faults.clear();
+  const auto measure = [&](const cluster::Cluster& cluster, const fs::path& folder) {
+    Folders quiet;
+    Folders storm;
+    for (const Instrument& instrument : cluster.facility.instruments) {
+      fs::create_directories(quiet.emplace_back(folder / "quiet" / instrument.name));
+      fs::create_directories(storm.emplace_back(folder / "storm" / instrument.name));
+    }
+    play(calm, cluster, quiet);
+    play(trial, cluster, storm);
+    FacilityVerdict verdict;
+    for (const Instrument& instrument : cluster.facility.instruments) {
+      const auto judge_in = [&](const Folders& folders) {
+        return judge_and_recount(cluster, instrument, folders[verdict.instruments.size()],
+                                 trial.warm_up_seconds * 1s);
+      };
+      verdict.instruments.push_back({instrument.name, judge_in(quiet), judge_in(storm)});
+    }
+    return verdict;
+  };
+  return with_cluster(trial, scratch, records, measure);
 }
 
 }  // namespace halvard::bench

@@ -12,7 +12,12 @@ namespace halvard::bench {
 /// logs are kept only if `records` names a directory for them. Throws `Error` if a step fails, if
 /// the disk runs low, or on SIGINT.
 Verdict run_trial(const Trial& trial, const std::filesystem::path& scratch,
-                  std::filesystem::path records);
+                  const std::filesystem::path& records);
+
+/// The same with every instrument at once: first without faults, and then with the trial's faults
+/// on the first instrument. The viewers are divided among them.
+FacilityVerdict run_facility_trial(const Trial& trial, const std::filesystem::path& scratch,
+                                   const std::filesystem::path& records);
 
 /// Judges the records in a directory, and has the cluster's run recounted.
 Verdict judge_and_recount(const cluster::Cluster& cluster, const Instrument& instrument,

@@ -92,6 +92,29 @@ std::string costs_text(const Costs& costs) {
   return text;
 }
 
+std::string problems_text(const std::vector<std::string>& problems) {
+  if (problems.empty()) {
+    return "\nEvery count is right: each frame, the recount and the workers' audit.\n";
+  }
+  std::string text = fmt::format("\nNOT EXACT: {} problems\n", problems.size());
+  for (size_t index = 0; index < std::min(problems.size(), kMaxProblemsShown); ++index) {
+    text += "  " + problems[index] + "\n";
+  }
+  return text;
+}
+
+std::string brief(const Waits& waits) {
+  return fmt::format("{:>6.0f}{:>6.0f}{:>6.0f}{:>8}", waits.complete.p50, waits.complete.p99,
+                     waits.acknowledged.p99, waits.partial_frames);
+}
+
+std::string brief(const Costs& costs) {
+  std::string text =
+      fmt::format("{:.1f} cores, {:.1f} GB;", costs.cluster.cores, costs.cluster.private_mb / 1e3);
+  for (const auto& [name, cost] : costs.roles) text += fmt::format(" {} {:.1f}", name, cost.cores);
+  return text;
+}
+
 }  // namespace
 
 std::string Verdict::text() const {
@@ -99,14 +122,7 @@ std::string Verdict::text() const {
       "{:.2f} M events/s; {} windows; {} faults; {} viewers, of which {} timed\n",
       waits.events_per_s / 1e6, waits.windows, waits.faults.size(), viewers, waits.timed_viewers);
   text += waits_text(waits) + costs_text(costs);
-  if (problems.empty()) {
-    return text + "\nEvery count is right: each frame, the recount and the workers' audit.\n";
-  }
-  text += fmt::format("\nNOT EXACT: {} problems\n", problems.size());
-  for (size_t index = 0; index < std::min(problems.size(), kMaxProblemsShown); ++index) {
-    text += "  " + problems[index] + "\n";
-  }
-  return text;
+  return text + problems_text(problems);
 }
 
 std::string Verdict::json() const {
@@ -133,6 +149,39 @@ std::string Verdict::json() const {
   for (const auto& [role, cost] : by_role(waits.faults)) all["faulted_roles"][role] = json_of(cost);
   for (const auto& [role, cost] : costs.roles) all["roles"][role] = json_of(cost);
   for (const auto& [hop, rate] : costs.mb_per_s) all["mb_per_s"][hop] = number(rate);
+  return all.dump();
+}
+
+bool FacilityVerdict::exact() const {
+  return std::ranges::all_of(instruments,
+                             [](const Row& row) { return row.quiet.exact() && row.storm.exact(); });
+}
+
+std::string FacilityVerdict::text() const {
+  const Row& first = instruments.front();
+  std::string text = fmt::format(
+      "{0} instruments at {1:.2f} M events/s each: quiet | with {2} faults on {3}\n"
+      "ms          {4} |{4}\n",
+      instruments.size(), first.quiet.waits.events_per_s / 1e6, first.storm.waits.faults.size(),
+      first.name, "   p50   p99   ack partial");
+  std::vector<std::string> problems;
+  for (const Row& row : instruments) {
+    text += fmt::format("{:<12}{} |{}\n", row.name, brief(row.quiet.waits), brief(row.storm.waits));
+    for (const Verdict* run : {&row.quiet, &row.storm}) {
+      for (const std::string& problem : run->problems)
+        problems.push_back(row.name + ": " + problem);
+    }
+  }
+  text += fmt::format("quiet: {}\nstorm: {}\n", brief(first.quiet.costs), brief(first.storm.costs));
+  return text + problems_text(problems);
+}
+
+std::string FacilityVerdict::json() const {
+  Json all = {{"exact", exact()}};
+  for (const Row& row : instruments) {
+    all["instruments"][row.name] = {{"quiet", Json::parse(row.quiet.json())},
+                                    {"storm", Json::parse(row.storm.json())}};
+  }
   return all.dump();
 }
 

@@ -18,8 +18,23 @@ struct Verdict {
   /// Empty if every count was right.
   std::vector<std::string> problems;
 
+  bool exact() const { return problems.empty(); }
   std::string text() const;
   /// One line. A wait that never ended is the string `infinite`.
+  std::string json() const;
+};
+
+/// Of every instrument at once, without faults and with faults on the first.
+struct FacilityVerdict {
+  struct Row {
+    std::string name;
+    Verdict quiet;
+    Verdict storm;
+  };
+  std::vector<Row> instruments;
+
+  bool exact() const;
+  std::string text() const;
   std::string json() const;
 };
 

@@ -20,9 +20,9 @@ namespace fs = std::filesystem;
 
 constexpr size_t kMaxViewers = 2000;
 
-int show(const bench::Verdict& verdict, bool json) {
+int show(const auto& verdict, bool json) {
   fmt::print("{}", json ? verdict.json() + "\n" : verdict.text());
-  return verdict.problems.empty() ? 0 : 1;
+  return verdict.exact() ? 0 : 1;
 }
 
 /// A name that no other machine's records have.
@@ -33,7 +33,7 @@ fs::path own_file(const fs::path& records, std::string_view kind) {
   return records / fmt::format("{}-{}-{}.jsonl", kind, host.data(), getpid());
 }
 
-Action define_trial(CLI::App& command, const bench::Trial& preset) {
+Action define_trial(CLI::App& command, const bench::Preset& preset) {
   struct Options {
     bench::Trial trial;
     // Not /tmp, which may be memory, where a sync costs nothing.
@@ -41,7 +41,7 @@ Action define_trial(CLI::App& command, const bench::Trial& preset) {
     std::string records;
     bool json = false;
   };
-  auto options = std::make_shared<Options>(Options{preset});
+  auto options = std::make_shared<Options>(Options{preset.trial});
   bench::Trial& trial = options->trial;
   command.option_defaults()->always_capture_default();
   command.add_option("--config", trial.config, "A facility file, or the name of an example");
@@ -69,9 +69,10 @@ Action define_trial(CLI::App& command, const bench::Trial& preset) {
   command.add_option("--records", options->records, "Keep the records and logs in this directory");
   command.add_flag("--json", options->json, "Print the figures as JSON");
   command.add_option("traffic", trial.traffic, "After --, more options for `halvard generate`");
-  return [options] {
-    return show(bench::run_trial(options->trial, options->scratch, options->records),
-                options->json);
+  return [options, whole = preset.whole_facility] {
+    const auto& [chosen, scratch, records, json] = *options;
+    return whole ? show(bench::run_facility_trial(chosen, scratch, records), json)
+                 : show(bench::run_trial(chosen, scratch, records), json);
   };
 }
 
@@ -164,7 +165,7 @@ Action define(CLI::App& bench) {
   };
   for (const bench::Preset& preset : bench::presets()) {
     add("Whole measurements", preset.name, preset.summary,
-        [&](CLI::App& command) { return define_trial(command, preset.trial); });
+        [&](CLI::App& command) { return define_trial(command, preset); });
   }
   add("Whole measurements", "fold", "Events binned a second by one core", define_fold);
   const char* steps = "Steps, for a cluster that is already running";
