@@ -2,10 +2,12 @@
 
 #include <algorithm>
 
+#include "archive/file_service.hpp"
 #include "archive/keeper.hpp"
 #include "archive/reading_room.hpp"
 #include "archive/shredder.hpp"
 #include "log/chain.hpp"
+#include "runtime/lobby.hpp"
 #include "store/faults.hpp"
 
 namespace halvard::archive {
@@ -25,19 +27,21 @@ class Archiver : public Role {
   Archiver(Env& env, Options options)
       : env_(env),
         options_(std::move(options)),
-        vault_(open_vault(options_.file_system, options_.directory, options_.instruments,
+        vault_(open_vault(options_.file_system, options_.directory, options_.streams,
                           options_.chunk_limits)),
         reading_room_(make_reading_room(env, vault_)),
         port_(log::make_archive_port(env, *reading_room_, options_.roster)),
+        file_service_(env, vault_),
+        lobby_(env, std::bind_front(&Archiver::admit, this)),
         context_{env, *port_, vault_} {
     set_room(vault_->files->free_bytes(vault_->directory));
     for (const Instrument& instrument : options_.instruments) {
       for (const std::string& stream : streams_of(instrument)) {
-        keepers_.try_emplace(stream, context_, instrument, stream);
+        if (vault_->streams.contains(stream))
+          keepers_.try_emplace(stream, context_, instrument, stream);
       }
       shredders_.try_emplace(deletion_key(instrument.name), env, vault_, instrument);
     }
-    env.listen([this](std::unique_ptr<Link> link) { port_->accept(std::move(link)); });
     check_chains();
     tick_ = env_.after(kTick, [this] { tick(); });
   }
@@ -65,6 +69,14 @@ class Archiver : public Role {
   }
 
  private:
+  void admit(std::unique_ptr<Link> link, const Message& first) {
+    if (first.type == FileRequest::kType) return file_service_.adopt(std::move(link), first);
+    const Link& accepted = *link;
+    port_->accept(std::move(link));
+    // A copy, since it may destroy the link.
+    std::function(accepted.on_message)(first);
+  }
+
   void tick() {
     tick_ = env_.after(kTick, [this] { tick(); });
     const auto written = context_.written_bytes - std::exchange(counted_, context_.written_bytes);
@@ -131,6 +143,8 @@ class Archiver : public Role {
   std::shared_ptr<Vault> vault_;
   std::unique_ptr<store::Store> reading_room_;
   std::unique_ptr<log::ArchivePort> port_;
+  FileService file_service_;
+  Lobby lobby_;
   Keeper::Context context_;
   /// By stream, and by etcd key.
   std::map<std::string, Keeper> keepers_;

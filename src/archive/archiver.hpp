@@ -11,8 +11,9 @@ namespace halvard::archive {
 
 struct Options {
   Path directory;
-  /// Those that this archiver keeps. No other may keep them too.
   std::vector<Instrument> instruments;
+  /// Those of their streams that this archiver keeps. No other may keep them too.
+  std::vector<std::string> streams;
   log::Roster roster;
   /// The most that the archive may take. With 0, what its disk has.
   uint64_t limit_bytes = 0;

@@ -29,17 +29,19 @@ inline void save_mark(store::FileSystem& files, const store::Path& mark, const R
   files.sync_directory(mark.parent_path());
 }
 
-/// An operator's order to delete a finished run's raw events.
+/// An operator's order to delete a finished run's raw events, which the archives hold whole.
 struct Deletion {
   RunId run = kNoRun;
   /// The run's first pulse, or an earlier one to take the events between runs too.
   Pulse begin;
+  /// One past its last.
+  Pulse end;
   std::string by;
-  /// Set by the archiver, when it has carried the order out or has given up.
-  bool done = false;
+  /// The archivers that have yet to do their part, one after another. A failure empties it.
+  std::vector<std::string> waiting;
   uint64_t freed_bytes = 0;
   std::string error;
-  MSGPACK_DEFINE(run, begin, by, done, freed_bytes, error)
+  MSGPACK_DEFINE(run, begin, end, by, waiting, freed_bytes, error)
 };
 
 /// The etcd key of an instrument's latest `Deletion`.

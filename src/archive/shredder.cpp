@@ -5,16 +5,9 @@
 #include <algorithm>
 
 #include "base/error.hpp"
-#include "recount/run.hpp"
+#include "ingest/records.hpp"
 
 namespace halvard::archive {
-namespace {
-
-/// The archive trails the log, so it is given a while to hold the whole run.
-constexpr int kMaxTries = 20;
-constexpr Duration kRetryDelay = 1s;
-
-}  // namespace
 
 /// Chunks well inside the run are deleted. Those at its edges keep their entries without the run's
 /// events, so that a reader of the pulses before or after never meets a gap.
@@ -24,9 +17,7 @@ struct Shredder::Job {
   Deletion order;
   int64_t revision = 0;
 
-  int tries = 0;
-  /// One past the run's last pulse, once the deletion has begun.
-  std::optional<Pulse> end;
+  bool marked = false;
   SourceIndex source = 0;
   /// The first offset of the source's next chunk, and the watermark at the start of the one before.
   std::optional<Offset> cursor;
@@ -35,22 +26,18 @@ struct Shredder::Job {
   bool finished() const { return source == instrument.sources.size(); }
 
   void advance() {
-    if (!end) return begin();
-    if (instrument.sources[source].has_events() &&
-        shred_next(*vault->streams.at(instrument.stream_of(source)))) {
+    if (!std::exchange(marked, true)) {
+      save_mark(*vault->files, deletion_mark(vault->directory, instrument.name, order.run),
+                encode_rope(order));
+    }
+    const auto stream = vault->streams.find(instrument.stream_of(source));
+    if (instrument.sources[source].has_events() && stream != vault->streams.end() &&
+        shred_next(*stream->second)) {
       return;
     }
     ++source;
     cursor.reset();
     closed.reset();
-  }
-
-  void begin() {
-    recount::History history(instrument, {{}, {vault->directory}, vault->files});
-    const Pulse run_end = recount::load_run(history, order.run, Duration::zero()).end();
-    save_mark(*vault->files, deletion_mark(vault->directory, instrument.name, order.run),
-              encode_rope(order));
-    end = run_end;
   }
 
   /// Returns whether there may be more.
@@ -59,11 +46,11 @@ struct Shredder::Job {
     const std::vector<Chunk> chunks = files.chunks();
     const auto chunk = std::ranges::lower_bound(chunks, *cursor, {},
                                                 [](const Chunk& own) { return own.offsets.begin; });
-    if (chunk == chunks.end() || closed >= *end) return false;
+    if (chunk == chunks.end() || closed >= order.end) return false;
     cursor = chunk->offsets.begin + 1;
 
     const bool last = chunk + 1 == chunks.end();
-    const bool inside = closed >= order.begin && !last && (chunk + 1)->reach <= *end;
+    const bool inside = closed >= order.begin && !last && (chunk + 1)->reach <= order.end;
     const uint64_t before = files.bytes();
     if (inside) {
       files.remove(*chunk);
@@ -80,7 +67,8 @@ struct Shredder::Job {
     if (!record)
       throw Error("entry {} of {} is malformed", entry.offset, instrument.stream_of(source));
     if (entry.offset == chunk.offsets.begin) closed = record->closed;
-    if (entry.body.empty() || record->pulse < order.begin || record->pulse >= *end) return false;
+    if (entry.body.empty() || record->pulse < order.begin || record->pulse >= order.end)
+      return false;
     entry.body = {};
     entry.block_ends.clear();
     return true;
@@ -89,8 +77,10 @@ struct Shredder::Job {
 
 void Shredder::consider(const MetaValue& order) {
   const std::optional<Deletion> deletion = decode<Deletion>(order.value);
-  if (!deletion || deletion->done || working_.waiting() || order.revision <= answered_revision_)
+  if (!deletion || deletion->waiting.empty() || deletion->waiting.front() != env_.address() ||
+      working_.waiting() || order.revision <= answered_revision_) {
     return;
+  }
   spdlog::warn("deleting the raw events of run {} of {}, by order of {}", deletion->run,
                instrument_.name, deletion->by);
   step(std::make_shared<Job>(Job{vault_, instrument_, *deletion, order.revision}));
@@ -101,13 +91,13 @@ void Shredder::step(const std::shared_ptr<Job>& job) {
       env_, [job] { job->advance(); },
       [this, job](const std::string& error) {
         if (error.empty() && !job->finished()) return step(job);
-        if (error.empty() || job->end || ++job->tries == kMaxTries) return finish(*job, error);
-        working_ = env_.after(kRetryDelay, [this, job] { step(job); });
+        finish(*job, error);
       });
 }
 
 void Shredder::finish(Job& job, const std::string& error) {
-  job.order.done = true;
+  std::vector<Address>& waiting = job.order.waiting;
+  waiting.erase(waiting.begin(), error.empty() ? waiting.begin() + 1 : waiting.end());
   job.order.error = error;
   working_ = env_.meta().swap(deletion_key(instrument_.name), job.revision, encode(job.order),
                               [this, revision = job.revision](const SwapResult& result) {

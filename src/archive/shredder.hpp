@@ -5,8 +5,8 @@
 
 namespace halvard::archive {
 
-/// Carries out one instrument's `Deletion`s, a chunk at a time so that archiving goes on.
-/// A restarted archiver finds the order still open, and does the rest.
+/// Does this archiver's part of one instrument's `Deletion`s, a chunk at a time so that archiving
+/// goes on. A restarted archiver finds the order still open, and does the rest.
 class Shredder {
  public:
   Shredder(Env& env, std::shared_ptr<Vault> vault, const Instrument& instrument)

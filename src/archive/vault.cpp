@@ -13,16 +13,14 @@ uint64_t Vault::bytes() const {
 }
 
 std::shared_ptr<Vault> open_vault(std::shared_ptr<FileSystem> files, const Path& directory,
-                                  const std::vector<Instrument>& instruments,
+                                  const std::vector<std::string>& streams,
                                   StreamFiles::Limits limits) {
   try {
     files->make_directory(directory);
     auto vault = std::make_shared<Vault>(Vault{files, directory, files->lock(directory)});
-    for (const Instrument& instrument : instruments) {
-      for (const std::string& stream : streams_of(instrument)) {
-        vault->streams[stream] = std::make_unique<StreamFiles>(
-            files, stream_directory(directory, stream), FileSystem::Mode::kWrite, limits);
-      }
+    for (const std::string& stream : streams) {
+      vault->streams[stream] = std::make_unique<StreamFiles>(
+          files, stream_directory(directory, stream), FileSystem::Mode::kWrite, limits);
     }
     return vault;
   } catch (const std::system_error& error) {

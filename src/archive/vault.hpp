@@ -20,7 +20,7 @@ struct Vault {
 
 /// Blocks, and throws `Error` if the directory cannot be used.
 std::shared_ptr<Vault> open_vault(std::shared_ptr<FileSystem> files, const Path& directory,
-                                  const std::vector<Instrument>& instruments,
+                                  const std::vector<std::string>& streams,
                                   StreamFiles::Limits limits);
 
 /// Runs `work` in the background, and then `done` with what it threw, or with an empty text.

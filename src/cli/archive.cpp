@@ -6,6 +6,7 @@
 #include "cli/command.hpp"
 #include "cli/user_name.hpp"
 #include "frames/commit.hpp"
+#include "recount/run.hpp"
 #include "shell/ask_etcd.hpp"
 
 namespace halvard::cli {
@@ -53,22 +54,28 @@ MetaValue answered_order(shell::RealEnv& env, const std::string& key, int64_t af
   for (Instant tell_at = env.now() + kQuietWait;; std::this_thread::sleep_for(kPollDelay)) {
     MetaValue value = must_get(env, key);
     const auto order = decode<archive::Deletion>(value.value);
-    if (value.revision > after_revision && (!order || order->done)) return value;
+    if (value.revision > after_revision && (!order || order->waiting.empty())) return value;
     if (order && env.now() >= tell_at) {
-      fmt::print(stderr, "waiting for the archiver to delete run {}; Ctrl-C does not cancel that\n",
-                 order->run);
+      fmt::print(stderr, "waiting for {} to delete run {}; Ctrl-C does not cancel that\n",
+                 fmt::join(order->waiting, ", "), order->run);
       tell_at = Instant::max();
     }
   }
 }
 
 int delete_events(const cluster::Cluster& cluster, const Options& options) {
-  const std::string& name = cluster.facility.instrument(options.instrument).name;
+  const Instrument& instrument = cluster.facility.instrument(options.instrument);
+  const std::string& name = instrument.name;
   if (cluster.facility.archivers == 0) throw Error("this cluster has no archiver");
   shell::RealEnv env("archive-delete", cluster.network());
   const RunPlan plan = finished_plan(env, name, options.run);
-  const archive::Deletion order{
-      options.run, options.lead_in ? lead_in_begin(env, name, plan) : plan.begin, user_name()};
+  // Events that reached an archive after the deletion would stay there.
+  recount::History archives(instrument,
+                            {.archives = recount::directories_of(cluster, instrument).archives});
+  const Pulse end = recount::load_run(archives, options.run).end();
+  const archive::Deletion order{options.run,
+                                options.lead_in ? lead_in_begin(env, name, plan) : plan.begin, end,
+                                user_name(), cluster.facility.archivers_of(name)};
   const std::string key = archive::deletion_key(name);
   const MetaValue previous = answered_order(env, key, -1);
   if (!shell::swap_key(env, previous, encode(order))) {

@@ -36,14 +36,14 @@ struct ExportOptions {
   std::string instrument;
   RunId run = kNoRun;
   std::string output;
-  std::string archive;
+  std::vector<store::Path> archives;
   bool no_events = false;
 };
 
 int export_run(const cluster::Cluster& cluster, const ExportOptions& options) {
-  recount::History history(cluster.facility.instrument(options.instrument),
-                           options.archive.empty() ? recount::directories_of(cluster)
-                                                   : recount::Directories{{}, {options.archive}});
+  const Instrument& instrument = cluster.facility.instrument(options.instrument);
+  recount::History history(instrument,
+                           recount::directories_of(cluster, instrument, options.archives));
   const recount::Run run = recount::load_run(history, options.run);
   const std::atomic<bool>& interrupted = catch_interrupts();
   const uint64_t total = options.no_events ? 0 : run.totals.tallies.saved;
@@ -71,7 +71,10 @@ Action define_export(CLI::App& command) {
       ->required()
       ->type_name("FILE");
   command.add_flag("--no-events", options->no_events, "Write only geometry, logs and histograms");
-  command.add_option("--archive", options->archive, "Read only this archive, such as a backup")
+  command
+      .add_option("--archive", options->archives,
+                  "Read only this archive, such as a backup; repeat it for several")
+      ->allow_extra_args(false)
       ->check(CLI::ExistingDirectory);
   return [options, load = cluster_option(command)] { return export_run(load(), *options); };
 }

@@ -15,7 +15,7 @@ namespace {
 struct Options {
   std::string instrument;
   RunId run = kNoRun;
-  std::string archive;
+  std::vector<store::Path> archives;
   bool json = false;
 };
 
@@ -54,9 +54,8 @@ void print(const Options& options, const recount::Verdict& verdict, double secon
 
 int recount_run(const cluster::Cluster& cluster, const Options& options) {
   const Instrument& instrument = cluster.facility.instrument(options.instrument);
-  recount::History history(instrument, options.archive.empty()
-                                           ? recount::directories_of(cluster)
-                                           : recount::Directories{{}, {options.archive}});
+  recount::History history(instrument,
+                           recount::directories_of(cluster, instrument, options.archives));
   const recount::Run run = recount::load_run(history, options.run);
   const Instant start = std::chrono::steady_clock::now();
   const recount::Verdict verdict = recount::compare(instrument, run, count(history, run));
@@ -86,7 +85,10 @@ Action define(CLI::App& command) {
       ->required()
       ->check(CLI::PositiveNumber)
       ->type_name("ID");
-  command.add_option("--archive", options->archive, "Read only this archive, such as a backup")
+  command
+      .add_option("--archive", options->archives,
+                  "Read only this archive, such as a backup; repeat it for several")
+      ->allow_extra_args(false)
       ->check(CLI::ExistingDirectory);
   command.add_flag("--json", options->json, "Print the verdict as JSON");
   return [options, load = cluster_option(command)] { return recount_run(load(), *options); };

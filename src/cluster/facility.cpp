@@ -132,6 +132,30 @@ log::Roster Facility::roster() const {
   return roster;
 }
 
+std::map<std::string, Address> Facility::archive_plan() const {
+  const std::vector<Address> keepers = addresses("archiver");
+  std::map<std::string, Address> plan;
+  size_t detectors = 0;
+  for (size_t index = 0; index < instruments.size() && !keepers.empty(); ++index) {
+    const Instrument& instrument = instruments[index];
+    plan[instrument.frame_stream()] = keepers[index % keepers.size()];
+    for (SourceIndex source = 0; source < instrument.sources.size(); ++source) {
+      const bool detector = instrument.sources[source].kind == SourceKind::kDetector;
+      plan[instrument.stream_of(source)] =
+          keepers[(detector ? detectors++ : index) % keepers.size()];
+    }
+  }
+  return plan;
+}
+
+std::vector<Address> Facility::archivers_of(std::string_view instrument) const {
+  std::set<Address> found;
+  for (const auto& [stream, archiver] : archive_plan()) {
+    if (stream.starts_with(std::string(instrument) + "/")) found.insert(archiver);
+  }
+  return {found.begin(), found.end()};
+}
+
 std::vector<std::string> Facility::host_names() const {
   std::set<std::string> names;
   for (const auto& [role, list] : hosts) names.insert(list.begin(), list.end());

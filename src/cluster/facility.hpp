@@ -68,6 +68,11 @@ struct Facility {
   std::vector<Process> processes(std::string_view role, std::string_view instrument = {}) const;
   std::vector<Address> addresses(std::string_view role, std::string_view instrument = {}) const;
   log::Roster roster() const;
+  /// Which archiver keeps each stream. Detectors' streams are dealt out in turn, in the order of
+  /// the file, and so are the instruments for their other streams, which are small.
+  std::map<std::string, Address> archive_plan() const;
+  /// Those that keep any of an instrument's streams.
+  std::vector<Address> archivers_of(std::string_view instrument) const;
   /// Each host once.
   std::vector<std::string> host_names() const;
 

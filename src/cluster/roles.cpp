@@ -59,15 +59,14 @@ class LogProcess final : public Role {
   std::unique_ptr<Role> node_;
 };
 
-/// Instruments are dealt to the archivers in turn.
 std::unique_ptr<Role> make_archiver(Env& env, const Cluster& cluster, const Process& process) {
   const Facility& facility = cluster.facility;
   archive::Options options{.directory = cluster.data_of(env.address()),
+                           .instruments = facility.instruments,
                            .roster = facility.roster(),
                            .limit_bytes = facility.archive_limit_bytes};
-  for (size_t index = process.index; index < facility.instruments.size();
-       index += facility.archivers) {
-    options.instruments.push_back(facility.instruments[index]);
+  for (const auto& [stream, archiver] : facility.archive_plan()) {
+    if (archiver == process.address()) options.streams.push_back(stream);
   }
 
   // A quarter of the log's space, in which each entry lies three times.

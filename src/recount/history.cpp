@@ -13,18 +13,19 @@ namespace halvard::recount {
 namespace {
 
 using store::FileSystem;
-using store::Path;
 
 constexpr size_t kReadBytes = size_t{4} << 20;
 
 struct LogNode {
-  Path directory;
+  Directory directory;
   std::map<std::string, log::View> views;
   store::Catalog catalog{0, [](const store::JournalFile&) {}};
 };
 
-LogNode list_log_node(FileSystem& files, const Path& directory) {
-  LogNode node{directory};
+LogNode list_log_node(const Directory& place) {
+  LogNode node{place};
+  FileSystem& files = *place.files;
+  const store::Path& directory = place.path;
   // The notes come first, so that the files that follow hold all that they call committed.
   node.views =
       log::saved_views(store::load_value<store::Notes>(files, directory / store::kNotesFile)
@@ -49,9 +50,8 @@ struct History::Listing {
 
   Listing(const Instrument& instrument, const Directories& directories) {
     std::vector<std::future<LogNode>> nodes;
-    for (const Path& directory : directories.logs) {
-      nodes.push_back(std::async(std::launch::async, list_log_node,
-                                 std::ref(*directories.file_system), directory));
+    for (const Directory& directory : directories.logs) {
+      nodes.push_back(std::async(std::launch::async, list_log_node, directory));
     }
     for (auto& node : nodes) {
       for (const auto& [stream, view] : logs.emplace_back(node.get()).views) {
@@ -60,11 +60,11 @@ struct History::Listing {
     }
     // The archives come last, so that they hold whatever the log nodes had trimmed.
     std::multimap<std::string, std::future<std::unique_ptr<archive::StreamFiles>>> opening;
-    for (const Path& directory : directories.archives) {
+    for (const Directory& directory : directories.archives) {
       for (const std::string& stream : archive::streams_of(instrument)) {
         opening.emplace(stream, std::async(std::launch::async, [&, directory, stream] {
                           return std::make_unique<archive::StreamFiles>(
-                              directories.file_system, archive::stream_directory(directory, stream),
+                              directory.files, archive::stream_directory(directory.path, stream),
                               FileSystem::Mode::kRead, archive::StreamFiles::Limits());
                         }));
       }
@@ -82,8 +82,7 @@ struct History::Listing {
 
   /// A log node's entry counts only under the epoch that the chain gives its offset, and only
   /// below the commit point: the rest may be a fenced writer's.
-  std::vector<log::Entry> read_logs(FileSystem& files, const std::string& stream, Offset from,
-                                    Offset end) const {
+  std::vector<log::Entry> read_logs(const std::string& stream, Offset from, Offset end) const {
     const auto view = views.find(stream);
     if (view == views.end()) return {};
     const auto& [chain, committed] = view->second;
@@ -97,19 +96,18 @@ struct History::Listing {
       if (places.empty()) continue;
       const store::JournalFile& file = node.catalog.file_of(*node.catalog.find(id, from));
       std::vector<log::Entry> entries =
-          store::read_entries(files, node.directory, file, id, places);
+          store::read_entries(*node.directory.files, node.directory.path, file, id, places);
       if (!entries.empty()) return entries;
     }
     return {};
   }
 
-  std::vector<log::Entry> read(FileSystem& files, const std::string& stream, Offset from,
-                               Offset end) const {
+  std::vector<log::Entry> read(const std::string& stream, Offset from, Offset end) const {
     for (archive::StreamFiles* archive : archives_of(stream)) {
       std::vector<log::Entry> entries = archive->read(from, kReadBytes, end);
       if (!entries.empty()) return entries;
     }
-    return read_logs(files, stream, from, end);
+    return read_logs(stream, from, end);
   }
 
   /// The latest committed entry on a log node that is known not to pass `pulse`.
@@ -179,14 +177,13 @@ Offset History::seek(const std::string& stream, Pulse pulse) const {
 }
 
 std::vector<log::Entry> History::read(const std::string& stream, Offset from, Offset end) {
-  FileSystem& files = *directories_.file_system;
   const std::shared_ptr<Listing> seen = listing();
-  std::vector<log::Entry> entries = seen->read(files, stream, from, end);
+  std::vector<log::Entry> entries = seen->read(stream, from, end);
   if (!entries.empty()) return entries;
 
   // On a running cluster it may have moved to the archive since the directories were listed.
   if (const std::lock_guard lock(refreshing_); listing() == seen) refresh();
-  entries = listing()->read(files, stream, from, end);
+  entries = listing()->read(stream, from, end);
   if (entries.empty()) {
     throw Error("entry {} of {} is missing or damaged in the archive and on this host's log nodes",
                 from, stream);

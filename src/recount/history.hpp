@@ -15,15 +15,22 @@ struct Cluster;
 
 namespace halvard::recount {
 
-/// Where to look. Any of them may be missing or damaged, as long as one has each entry.
-struct Directories {
-  std::vector<store::Path> logs;
-  std::vector<store::Path> archives;
-  std::shared_ptr<store::FileSystem> file_system = store::local_file_system();
+struct Directory {
+  store::Path path;
+  std::shared_ptr<store::FileSystem> files = store::local_file_system();
 };
 
-/// Those of a cluster's directories that are on this host. Throws `Error` if there are none.
-Directories directories_of(const cluster::Cluster& cluster);
+/// Where to look. Any of them may be missing or damaged, as long as one has each entry.
+struct Directories {
+  std::vector<Directory> logs;
+  std::vector<Directory> archives;
+};
+
+/// The `given` archives alone, if there are any. Otherwise the cluster's directories on this host,
+/// and over the network those of the instrument's other archivers. Throws `Error` if there are
+/// none.
+Directories directories_of(const cluster::Cluster& cluster, const Instrument& instrument,
+                           const std::vector<store::Path>& given = {});
 
 /// An instrument's committed entries, read straight from the files of log nodes and archivers,
 /// which may be running or not. It changes nothing. Any number of threads may use it at once.

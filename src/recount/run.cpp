@@ -63,15 +63,14 @@ store::OffsetRange from_pulse(const History& history, const std::string& stream,
 void load_totals(History& history, RunId id, Run& run) {
   const std::string& instrument = history.instrument().name;
   const std::string stream = history.instrument().frame_stream();
-  store::FileSystem& files = *history.directories().file_system;
   Offset from = history.archived(stream);
-  for (const store::Path& directory : history.directories().archives) {
+  for (const auto& [directory, files] : history.directories().archives) {
     const store::Path mark = archive::finish_mark(directory, instrument, id);
-    if (std::ranges::count(files.list(mark.parent_path()), mark.filename().string()) > 0) {
-      from = store::load_value<Offset>(files, mark).value_or(Offset{});
+    if (std::ranges::count(files->list(mark.parent_path()), mark.filename().string()) > 0) {
+      from = store::load_value<Offset>(*files, mark).value_or(Offset{});
     }
     if (const auto deletion = store::load_value<archive::Deletion>(
-            files, archive::deletion_mark(directory, instrument, id))) {
+            *files, archive::deletion_mark(directory, instrument, id))) {
       run.deleted_by = deletion->by;
     }
   }

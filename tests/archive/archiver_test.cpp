@@ -3,6 +3,7 @@
 #include <gmock/gmock.h>
 #include <spdlog/spdlog.h>
 
+#include "archive/file_service.hpp"
 #include "archive/marks.hpp"
 #include "base/error.hpp"
 #include "log/log_nodes.hpp"
@@ -30,6 +31,7 @@ class Site {
       return make_archiver(env,
                            {.directory = "archive",
                             .instruments = {instrument},
+                            .streams = streams_of(instrument),
                             .roster = logs.roster(),
                             .chunk_limits = {.entries = 25},
                             .file_system = store::with_faults(disk, [this] { return fault; })});
@@ -99,7 +101,7 @@ class Site {
 
   /// From the archive alone, as a power cut would leave it.
   bool recounts(RunId id) {
-    recount::History history(instrument, {{}, {"archive"}, disk->after_power_cut(0)});
+    recount::History history(instrument, {.archives = {{"archive", disk->after_power_cut(0)}}});
     const recount::Run run = load_run(history, id, Duration::zero());
     const recount::Verdict verdict =
         compare(instrument, run, count_run(history, run, [](uint64_t) {}));
@@ -115,15 +117,18 @@ class Site {
   Deletion answer() {
     for (int second = 0; second < 60; ++second, world.run_for(1s)) {
       const Deletion order = decode<Deletion>(latest_order().value).value();
-      if (order.done) return order;
+      if (order.waiting.empty()) return order;
     }
     return {.error = "no answer"};
   }
 
-  Pulse first_pulse_of(RunId id) {
-    recount::History history(instrument, {{}, {"archive"}, disk});
-    return load_run(history, id, Duration::zero()).begin();
+  Deletion order_to_delete(RunId id) {
+    recount::History history(instrument, {.archives = {{"archive", disk}}});
+    const recount::Run run = load_run(history, id, Duration::zero());
+    return {id, run.begin(), run.end(), "ada", {kArchiver}};
   }
+
+  Pulse first_pulse_of(RunId id) { return order_to_delete(id).begin; }
 
   void restart_with(std::shared_ptr<sim::MemoryFileSystem> other) {
     world.kill(kArchiver);
@@ -257,7 +262,7 @@ TEST_F(ArchiverTest, DeletesOneRunsEventsAndNothingElse) {
   ASSERT_TRUE(trimmed());
   const std::vector<log::Entry>& bank = story.streams[kBank];
   for (const RunId run : {2, 3}) {
-    give({run, first_pulse_of(run), "ada"});
+    give(order_to_delete(run));
     const Deletion done = answer();
     EXPECT_EQ(done.error, "");
     EXPECT_TRUE(run == 3 || done.freed_bytes > 40 * 6 * 200 * 3 * 2);
@@ -271,13 +276,28 @@ TEST_F(ArchiverTest, DeletesOneRunsEventsAndNothingElse) {
   }
 }
 
-TEST_F(ArchiverTest, RefusesToDeleteARunThatHasNotFinished) {
-  story.idle(10);
+TEST_F(ArchiverTest, ShowsItsOwnFilesAndNoOthers) {
+  story.run(5);
   commit();
-  give({1, Pulse{}, "ada"});
-  EXPECT_THAT(answer().error, HasSubstr("no finished run 1"));
   ASSERT_TRUE(trimmed());
-  EXPECT_EQ(replay(Offset{}), Offset{});
+  save_mark(*disk, "elsewhere/secret", encode_rope(7));
+  const std::unique_ptr<Link> link = world.add_client("reader").dial(kArchiver);
+  std::optional<FileReply> reply;
+  link->on_message = [&](const Message& message) { reply = decode<FileReply>(message.body); };
+  const auto ask = [&](const FileRequest& request) {
+    reply.reset();
+    link->send(request);
+    EXPECT_TRUE(world.run_until([&] { return reply.has_value(); }, 5s));
+    return reply.value_or(FileReply());
+  };
+  const std::string chunk = ask({.path = "streams/" + kBank, .list = true}).names.back();
+  const FileReply read = ask({.path = "streams/" + kBank + "/" + chunk, .bytes = 4});
+  EXPECT_EQ(read.data.text(), "HVRD");
+  EXPECT_GE(read.size, 4096);
+  EXPECT_THAT(ask({.path = "streams/absent", .bytes = 4}).failure, HasSubstr("absent"));
+  for (const char* path : {"../elsewhere/secret", "streams/../../elsewhere/secret", "/elsewhere"}) {
+    EXPECT_THAT(ask({.path = path, .bytes = 4}).failure, HasSubstr("outside the archive"));
+  }
 }
 
 void strike(Site& site) {
@@ -308,11 +328,11 @@ TEST(ArchiverStorm, LosesNothingWhateverStrikes) {
     site.story.run(30);
     site.commit();
     ASSERT_TRUE(site.trimmed());
-    const Pulse first = site.first_pulse_of(1);
+    const Deletion order = site.order_to_delete(1);
     for (int round = 0; round < 12; ++round) {
       site.story.run(1 + site.world.below(6));
       site.commit();
-      if (round == 2) site.give({1, first, "ada"});
+      if (round == 2) site.give(order);
       site.world.run_for(site.world.between(0s, 2s));
       strike(site);
       site.world.run_for(site.world.between(0s, 4s));
@@ -320,7 +340,7 @@ TEST(ArchiverStorm, LosesNothingWhateverStrikes) {
       site.world.heal();
     }
     ASSERT_TRUE(site.trimmed());
-    EXPECT_TRUE(site.answer().done);
+    EXPECT_TRUE(site.answer().error.empty());
     // The disk is measured once a second, so an alarm may outlast its cause by that long.
     EXPECT_TRUE(site.world.run_until([&] { return site.problems().empty(); }, 1100ms));
     for (RunId run = 2; run <= 13; ++run) ASSERT_TRUE(site.recounts(run)) << run;

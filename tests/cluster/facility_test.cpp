@@ -52,6 +52,20 @@ std::string error_in(const std::string& text) {
   return "";
 }
 
+TEST(Facility, DealsDetectorsEvenlyToArchiversAndANewInstrumentMovesNone) {
+  Facility facility = load("[cluster]\narchivers = 3\n" + instrument("a") + instrument("ab"));
+  for (Instrument& one : facility.instruments) {
+    one.sources.push_back({.name = "second", .kind = SourceKind::kDetector});
+  }
+  const std::map<std::string, Address> plan = facility.archive_plan();
+  EXPECT_THAT(facility.archivers_of("a"), ElementsAre("archiver-0", "archiver-1"));
+  EXPECT_EQ(plan.at("ab/b"), "archiver-2");
+  EXPECT_EQ(plan.at("ab/second"), "archiver-0");
+  EXPECT_EQ(plan.at("ab/frames"), "archiver-1");
+  facility.instruments.pop_back();
+  EXPECT_THAT(plan, testing::IsSupersetOf(facility.archive_plan()));
+}
+
 TEST(Facility, ExpandsRangesOfHosts) {
   EXPECT_THAT(expand_hosts("rack[08-10].hall"),
               ElementsAre("rack08.hall", "rack09.hall", "rack10.hall"));

@@ -61,7 +61,9 @@ class RecountTest : public testing::Test {
     return static_cast<size_t>(part * static_cast<double>(entries.size()));
   }
 
-  History history() const { return {instrument, {{"log-0", "log-1"}, {"archive"}, disk}}; }
+  History history() const {
+    return {instrument, {{{"log-0", disk}, {"log-1", disk}}, {{"archive", disk}}}};
+  }
 
   Verdict recount(RunId id) {
     History files = history();

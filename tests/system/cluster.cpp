@@ -67,17 +67,18 @@ void Cluster::add_role(const std::string& role, const std::string& name, uint32_
 // Each life of the archiver finds its disk as a power cut would have left it. The log keeps so
 // little of what is archived that recoveries often have to read the archive.
 void Cluster::add_archiver() {
-  world_.add(
-      processes_["archiver"].emplace_back("archiver-0"),
-      [this, kept = uint64_t{1} << (12 + random_() % 10),
-       disk = std::make_shared<sim::MemoryFileSystem>()](Env& env) mutable {
-        disk = disk->after_power_cut(env.random());
-        return std::shared_ptr<Role>(archive::make_archiver(env, {.directory = "archive",
-                                                                  .instruments = {instrument_},
-                                                                  .roster = logs_.roster(),
-                                                                  .kept_in_log_bytes = kept,
-                                                                  .file_system = disk}));
-      });
+  world_.add(processes_["archiver"].emplace_back("archiver-0"),
+             [this, kept = uint64_t{1} << (12 + random_() % 10),
+              disk = std::make_shared<sim::MemoryFileSystem>()](Env& env) mutable {
+               disk = disk->after_power_cut(env.random());
+               return std::shared_ptr<Role>(
+                   archive::make_archiver(env, {.directory = "archive",
+                                                .instruments = {instrument_},
+                                                .streams = archive::streams_of(instrument_),
+                                                .roster = logs_.roster(),
+                                                .kept_in_log_bytes = kept,
+                                                .file_system = disk}));
+             });
 }
 
 void Cluster::add_tree() {
