@@ -7,6 +7,7 @@
 #include "base/error.hpp"
 #include "instrument/names.hpp"
 #include "instrument/spelling.hpp"
+#include "log/placement.hpp"
 
 namespace halvard::cluster {
 namespace {
@@ -123,12 +124,14 @@ std::vector<Address> Facility::addresses(std::string_view role, std::string_view
 
 log::Roster Facility::roster() const {
   log::Roster roster{addresses("log"), addresses("archiver")};
+  std::vector<log::BusyStream> busy;
   for (const Instrument& instrument : instruments) {
     for (SourceIndex source = 0; source < instrument.sources.size(); ++source) {
       if (instrument.sources[source].kind != SourceKind::kDetector) continue;
-      roster.busy_streams.push_back(instrument.stream_of(source));
+      busy.push_back({instrument.stream_of(source), instrument.sources[source].shares});
     }
   }
+  log::deal_seats(roster, std::move(busy));
   return roster;
 }
 

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <functional>
+#include <map>
 #include <memory>
 #include <optional>
 #include <string>
@@ -17,9 +18,9 @@ struct Roster {
   std::vector<Address> logs;
   /// They serve what the log nodes have trimmed.
   std::vector<Address> archivers;
-  /// The streams with most bytes, which are dealt out evenly over the log nodes in this order.
-  /// Any other stream is placed by a hash of its name.
-  std::vector<std::string> busy_streams;
+  /// For the streams with most bytes, the first of their neighbouring places in `logs`, from
+  /// `deal_seats`. Any other stream is placed by a hash of its name.
+  std::map<std::string, size_t, std::less<>> seats;
 };
 
 struct WriterEvents {

@@ -6,13 +6,33 @@
 
 namespace halvard::log {
 
+void deal_seats(Roster& roster, std::vector<BusyStream> streams) {
+  std::vector<uint64_t> loads(roster.logs.size());
+  const auto load_from = [&](size_t seat) {
+    uint64_t sum = 0;
+    for (size_t copy = 0; copy < kCopies; ++copy) sum += loads[(seat + copy) % loads.size()];
+    return sum;
+  };
+  std::ranges::stable_sort(streams, std::greater(), &BusyStream::weight);
+  size_t next = 0;
+  for (const BusyStream& stream : streams) {
+    size_t best = next;
+    for (size_t seat = next + 1; seat < next + loads.size(); ++seat) {
+      if (load_from(seat) < load_from(best)) best = seat;
+    }
+    for (size_t copy = 0; copy < kCopies; ++copy) {
+      loads[(best + copy) % loads.size()] += stream.weight;
+    }
+    roster.seats[stream.name] = best % loads.size();
+    next = best + kCopies;
+  }
+}
+
 std::vector<Address> preferred_nodes(const Roster& roster, std::string_view stream) {
   std::vector<Address> nodes = roster.logs;
   if (nodes.size() <= kCopies) return nodes;
-  const auto busy = std::ranges::find(roster.busy_streams, stream);
-  const uint64_t seat = busy == roster.busy_streams.end()
-                            ? spread(stream)
-                            : kCopies * static_cast<uint64_t>(busy - roster.busy_streams.begin());
+  const auto dealt = roster.seats.find(stream);
+  const uint64_t seat = dealt == roster.seats.end() ? spread(stream) : dealt->second;
   std::ranges::rotate(nodes, nodes.begin() + static_cast<ptrdiff_t>(seat % nodes.size()));
   // The spares come in an order of the stream's own, so a lost node's load falls on all others.
   std::ranges::sort(nodes.begin() + kCopies, nodes.end(), {},

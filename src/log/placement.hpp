@@ -7,6 +7,15 @@
 
 namespace halvard::log {
 
+struct BusyStream {
+  std::string name;
+  /// In proportion to its expected bytes.
+  uint32_t weight = 1;
+};
+
+/// Sets `roster.seats`, so that each log node carries about the same weight.
+void deal_seats(Roster& roster, std::vector<BusyStream> streams);
+
 /// All log nodes, in the order in which `stream` would like to use them.
 std::vector<Address> preferred_nodes(const Roster& roster, std::string_view stream);
 

@@ -240,17 +240,33 @@ TEST_F(SixNodeTest, ANodeThatWasCutOffDisplacesNoLiveWriter) {
   }
 }
 
-TEST(Placement, BusyStreamsAreDealtEvenly) {
+/// The weight that each of `count` log nodes is dealt.
+std::vector<uint32_t> loads_of(size_t count, const std::vector<uint32_t>& weights) {
   Roster roster;
-  for (int node = 0; node < 12; ++node) roster.logs.push_back(fmt::format("log-{}", node));
-  for (int bank = 0; bank < 8; ++bank) roster.busy_streams.push_back(fmt::format("bank-{}", bank));
-  std::map<Address, int> load;
-  for (const std::string& stream : roster.busy_streams) {
-    const std::vector<Address> nodes = preferred_nodes(roster, stream);
+  while (roster.logs.size() < count)
+    roster.logs.push_back(fmt::format("log-{}", roster.logs.size()));
+  std::vector<BusyStream> streams;
+  for (const uint32_t weight : weights)
+    streams.push_back({fmt::format("bank-{}", streams.size()), weight});
+  deal_seats(roster, streams);
+  std::map<Address, uint32_t> load;
+  for (const BusyStream& stream : streams) {
+    const std::vector<Address> nodes = preferred_nodes(roster, stream.name);
     EXPECT_TRUE(std::ranges::is_permutation(nodes, roster.logs));
-    for (size_t copy = 0; copy < kCopies; ++copy) ++load[nodes[copy]];
+    for (size_t copy = 0; copy < kCopies; ++copy) load[nodes[copy]] += stream.weight;
   }
-  for (const Address& node : roster.logs) EXPECT_EQ(load[node], 2);
+  std::vector<uint32_t> loads;
+  for (const Address& node : roster.logs) loads.push_back(load[node]);
+  return loads;
+}
+
+TEST(Placement, BusyStreamsAreDealtEvenly) {
+  EXPECT_EQ(loads_of(12, std::vector(8, 1U)), std::vector(12, 2U));
+  EXPECT_EQ(loads_of(8, std::vector(8, 1U)), std::vector(8, 3U));
+}
+
+TEST(Placement, AHeavyStreamGetsItsNodesToItself) {
+  EXPECT_EQ(loads_of(6, {25, 25, 100, 25, 25}), std::vector(6, 100U));
 }
 
 }  // namespace
