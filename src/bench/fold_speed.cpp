@@ -7,6 +7,8 @@
 #include "events/blocks.hpp"
 #include "fold/folder.hpp"
 #include "generator/emitter.hpp"
+#include "log/slicing.hpp"
+#include "source/batch.hpp"
 
 namespace halvard::bench {
 namespace {
@@ -21,19 +23,17 @@ struct Task {
   uint64_t events = 0;
 };
 
-/// Deals one pulse's blocks out to the tasks, as the log does to shares.
+/// Packs a pulse as a source does, and has the log cut it into the tasks' shares.
 void deal(const generator::Events& drawn, uint64_t pulse, std::span<Task> tasks) {
-  const Bytes packed = events::pack(drawn.pixels, drawn.tofs_ns);
-  const std::vector<uint32_t> ends = events::index_blocks(packed.span()).value().ends;
-  std::vector<std::vector<Bytes>> blocks(tasks.size());
-  for (size_t block = 0; block < ends.size(); ++block) {
-    const uint32_t start = block == 0 ? 0 : ends[block - 1];
-    blocks[(block + pulse) % tasks.size()].push_back(packed.slice(start, ends[block] - start));
-  }
-  for (size_t share = 0; share < tasks.size(); ++share) {
-    const Bytes joined = Bytes::join(blocks[share]);
-    tasks[share].pulses.push_back({joined});
-    tasks[share].events += events::index_blocks(joined.span()).value().events;
+  log::Entry entry{.body = event_batch({pulse}, drawn.pixels, drawn.tofs_ns).blocks,
+                   .phase = pulse,
+                   .in_stretches = true};
+  entry.block_ends = events::index_blocks(entry.body.span()).value().ends;
+  const auto shares = static_cast<uint32_t>(tasks.size());
+  for (uint32_t share = 0; share < shares; ++share) {
+    const Bytes part = log::cut(entry, {shares, {Share{share}}}).parts.front();
+    tasks[share].pulses.push_back({part});
+    tasks[share].events += events::index_blocks(part.span()).value().events;
   }
 }
 

@@ -91,7 +91,8 @@ void Scribe::take(source::Parcel parcel, Verdict verdict) {
   write(std::move(record), {.wakes = batch.sign_off,
                             .body = std::move(batch.blocks),
                             .block_ends = std::move(verdict.index.ends),
-                            .phase = phase});
+                            .phase = phase,
+                            .in_stretches = true});
 }
 
 void Scribe::note(Pulse pulse, uint64_t events, uint64_t items) {

@@ -3,7 +3,7 @@
 #include <algorithm>
 #include <limits>
 
-#include "events/blocks.hpp"
+#include "events/sorting.hpp"
 #include "source/batch.hpp"
 
 namespace halvard::kafka {
@@ -13,7 +13,7 @@ void pack_pieces(SourceIndex source, std::span<const uint32_t> pixels,
   for (size_t first = 0; first < tofs_ns.size(); first += kMaxBatchEvents) {
     const size_t count = std::min(kMaxBatchEvents, tofs_ns.size() - first);
     const auto ids = pixels.empty() ? pixels : pixels.subspan(first, count);
-    pieces.push_back({source, events::pack(ids, tofs_ns.subspan(first, count)), count});
+    pieces.push_back({source, events::sort_and_pack(ids, tofs_ns.subspan(first, count)), count});
   }
 }
 

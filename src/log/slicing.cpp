@@ -10,10 +10,16 @@ constexpr size_t kOverheadBytes = 256;
 
 Bytes blocks_of(const Entry& entry, Share share, uint64_t share_count) {
   const std::vector<uint32_t>& ends = entry.block_ends;
-  if (share_count == 1) return entry.body.slice(0, ends.empty() ? 0 : ends.back());
-  const size_t first = (share.value + share_count - entry.phase % share_count) % share_count;
   const auto begin_of = [&](size_t block) { return block == 0 ? 0 : ends[block - 1]; };
+  if (entry.in_stretches || share_count == 1) {
+    const auto start = [&](uint64_t of) {
+      return begin_of((ends.size() * of + entry.phase % share_count) / share_count);
+    };
+    const uint32_t size = start(uint64_t{share.value} + 1) - start(share.value);
+    return size == 0 ? Bytes() : entry.body.slice(start(share.value), size);
+  }
 
+  const size_t first = (share.value + share_count - entry.phase % share_count) % share_count;
   size_t size = 0;
   for (size_t block = first; block < ends.size(); block += share_count) {
     size += ends[block] - begin_of(block);

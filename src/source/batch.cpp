@@ -1,7 +1,7 @@
 #include "source/batch.hpp"
 
 #include "base/error.hpp"
-#include "events/blocks.hpp"
+#include "events/sorting.hpp"
 
 namespace halvard {
 
@@ -15,7 +15,7 @@ Batch event_batch(Pulse pulse, std::span<const uint32_t> pixels, std::span<const
   }
   Batch batch;
   batch.pulse = pulse;
-  batch.blocks = events::pack(pixels, tofs_ns);
+  batch.blocks = events::sort_and_pack(pixels, tofs_ns);
   batch.checksum = checksum_of(batch);
   return batch;
 }

@@ -43,8 +43,9 @@ struct Batch {
   MSGPACK_DEFINE(pulse, blocks, checksum, readings, pulses, closed, jump, cursor, sign_off)
 };
 
-/// Packs events. `pixels` is as long as `tofs_ns`, or empty for a monitor. Any thread may call it.
-/// Throws `Error` if the lengths differ or pass `kMaxBatchEvents`.
+/// Sorts and packs events, so their order is not kept. `pixels` is as long as `tofs_ns`, or empty
+/// for a monitor. Any thread may call it. Throws `Error` if the lengths differ or pass
+/// `kMaxBatchEvents`.
 Batch event_batch(Pulse pulse, std::span<const uint32_t> pixels, std::span<const int32_t> tofs_ns);
 
 /// The same for any number of events, in as few batches as hold them, and at least one.

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <random>
 
+#include "events/sorting.hpp"
 #include "fold/naive.hpp"
 
 namespace halvard::events {
@@ -33,9 +34,19 @@ PulseEvents naive_unpack(std::span<const uint8_t> blocks) {
       at += ((count + 7) / 8 * bits + 31) / 32 * 32;
       return values;
     };
-    for (const uint32_t pixel : column(blocks[2], word_at(blocks, 4)))
-      events.pixels.push_back(pixel);
+    std::vector<uint32_t> pixels = column(blocks[2], word_at(blocks, 4));
     std::vector<uint32_t> times = column(blocks[3], word_at(blocks, 8));
+    if (blocks[0] == 0x12) {
+      uint32_t height = word_at(blocks, 12) >> 16;
+      for (size_t event = 0, bit = 0; event < count; ++event, ++bit) {
+        for (; bit < blocks[12] * 32U && (blocks[at + bit / 8] >> bit % 8 & 1) == 0; ++bit)
+          ++height;
+        pixels[event] += height >> blocks[13] << blocks[2];
+        times[event] += height % (1U << blocks[13]) << blocks[3];
+      }
+      at += blocks[12] * size_t{4};
+    }
+    events.pixels.insert(events.pixels.end(), pixels.begin(), pixels.end());
     for (size_t event = 0; event < count; ++event) {
       if (blocks[0] == 0x11) times[event] += event < 8 ? word_at(blocks, 12) : times[event - 8];
       events.tofs_ns.push_back(static_cast<int32_t>(times[event]));
@@ -82,10 +93,68 @@ TEST(Blocks, EveryWidthAndLengthComesBackUnchanged) {
   });
 }
 
-TEST(Blocks, EveryCpuWritesTheSameBytes) {
-  const PulseEvents events = random_events(1001, 17, 24, true);
-  const Bytes expected = pack(events.pixels, events.tofs_ns);
-  on_every_target([&] { EXPECT_TRUE(pack(events.pixels, events.tofs_ns) == expected); });
+std::vector<std::pair<uint32_t, int32_t>> in_any_order(const PulseEvents& events) {
+  std::vector<std::pair<uint32_t, int32_t>> pairs;
+  for (size_t at = 0; at < events.tofs_ns.size(); ++at)
+    pairs.emplace_back(events.pixels.empty() ? 0 : events.pixels[at], events.tofs_ns[at]);
+  std::ranges::sort(pairs);
+  return pairs;
+}
+
+/// Returns the bytes for each event.
+double expect_sorting_keeps(const PulseEvents& events) {
+  const Bytes blocks = sort_and_pack(events.pixels, events.tofs_ns);
+  const PulseEvents naive = naive_unpack(blocks.span());
+  EXPECT_TRUE(in_any_order(naive) == in_any_order(events));
+  on_every_target([&] {
+    EXPECT_TRUE(sort_and_pack(events.pixels, events.tofs_ns) == blocks);
+    PulseEvents fast;
+    EXPECT_TRUE(unpack(blocks.span(), fast.pixels, fast.tofs_ns));
+    EXPECT_TRUE(fast.pixels == naive.pixels && fast.tofs_ns == naive.tofs_ns);
+  });
+  return static_cast<double>(blocks.size()) / static_cast<double>(events.tofs_ns.size());
+}
+
+TEST(Sorting, KeepsEveryEventOfEveryWidthAndGivesTheSameBytesOnEveryCpu) {
+  for (const size_t pixel_bits : {0, 1, 3, 8, 11, 16, 31, 32}) {
+    for (const size_t tof_bits : {0, 1, 9, 24, 31, 32}) {
+      for (const size_t count : {1, 255, 256, 257, 1500}) {
+        SCOPED_TRACE(fmt::format("{} events of {} and {} bits", count, pixel_bits, tof_bits));
+        expect_sorting_keeps(random_events(count, pixel_bits, tof_bits, count % 2 == 0));
+      }
+    }
+  }
+}
+
+TEST(Sorting, TakesLittleMoreThanTheLeastBytesWhateverTheShape) {
+  PulseEvents events = random_events(40'000, 15, 24, false);
+  for (uint32_t& pixel : events.pixels) pixel %= 1U << 15;
+  for (int32_t& tof : events.tofs_ns) tof = (tof & 0xffffff) - 1000;
+  EXPECT_LT(expect_sorting_keeps(events), 3.35);
+  events.pixels[7] = ~0U;
+  events.tofs_ns[9] = INT32_MIN;
+  EXPECT_LT(expect_sorting_keeps(events), 3.4) << "a wild id and a wild time";
+  std::fill_n(events.pixels.begin() + 100, 20'000, 77);
+  EXPECT_LT(expect_sorting_keeps(events), 2.6) << "a hot pixel";
+  events.pixels.clear();
+  events.tofs_ns[9] = 0;
+  EXPECT_LT(expect_sorting_keeps(events), 1.5) << "a monitor";
+  EXPECT_LT(expect_sorting_keeps(random_events(210'000, 16, 24, false)), 3.3) << "a large batch";
+}
+
+TEST(Blocks, AnyBitsAreAStair) {
+  const PulseEvents events = random_events(256, 4, 20, false);
+  const Bytes blocks = sort_and_pack(events.pixels, events.tofs_ns);
+  std::vector<uint8_t> bytes(blocks.span().begin(), blocks.span().end());
+  ASSERT_EQ(bytes[0], 0x12);
+  for (const uint8_t fill : {0x00, 0x01, 0xff}) {
+    std::fill(bytes.end() - ptrdiff_t{4} * bytes[12], bytes.end(), fill);
+    PulseEvents fast;
+    ASSERT_TRUE(unpack(bytes, fast.pixels, fast.tofs_ns));
+    EXPECT_EQ(in_any_order(fast), in_any_order(naive_unpack(bytes)));
+  }
+  bytes[13] = 17;
+  EXPECT_FALSE(index_blocks(bytes));
 }
 
 TEST(Blocks, AMonitorsEventsHavePixelZero) {

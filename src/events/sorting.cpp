@@ -1,0 +1,196 @@
+// A stair needs order only in the bits that it holds, and is shortest with about one rise for each
+// event. So one counting sort, into about as many buckets as there are events, is all that it
+// takes.
+
+#include "events/sorting.hpp"
+
+#include <algorithm>
+#include <bit>
+#include <memory>
+#include <utility>
+
+#include "base/check.hpp"
+#include "events/packer.hpp"
+
+#undef HWY_TARGET_INCLUDE
+#define HWY_TARGET_INCLUDE "events/sorting.cpp"
+#include <hwy/foreach_target.h>
+#include <hwy/highway.h>
+
+HWY_BEFORE_NAMESPACE();
+namespace halvard::events::sorting::HWY_NAMESPACE {
+namespace {
+
+namespace hn = hwy::HWY_NAMESPACE;
+
+using Words = hn::CappedTag<uint32_t, 16>;
+using Times = hn::RebindToSigned<Words>;
+
+/// Sorting fewer events than this saves next to nothing.
+constexpr size_t kFewEvents = kBlockEvents;
+/// A bucket with this many events is sorted in its turn. That deals with hot pixels, gaps between
+/// ids and wild ids alike.
+constexpr uint32_t kCrowdedEvents = 2 * kBlockEvents;
+/// More events than this would not be dealt within the cache, so they are first cut into parts.
+constexpr size_t kCachedEvents = 200'000;
+constexpr size_t kPartEvents = 16'384;
+
+struct Events {
+  const uint32_t* pixels = nullptr;
+  const int32_t* tofs_ns = nullptr;
+  size_t size = 0;
+};
+
+/// One store moves both.
+struct Pair {
+  uint32_t pixel;
+  int32_t tof_ns;
+};
+
+template <class T>
+std::unique_ptr<T[]> uncleared(size_t size) {
+  return std::make_unique_for_overwrite<T[]>(size);
+}
+
+template <class T>
+std::pair<int64_t, int64_t> limits_of(const T* values, size_t size) {
+  const hn::Rebind<T, Words> tag;
+  auto least = hn::LoadU(tag, values + size - hn::Lanes(tag));
+  auto most = least;
+  for (size_t at = 0; at + hn::Lanes(tag) < size; at += hn::Lanes(tag)) {
+    least = hn::Min(least, hn::LoadU(tag, values + at));
+    most = hn::Max(most, hn::LoadU(tag, values + at));
+  }
+  return {hn::GetLane(hn::MinOfLanes(tag, least)), hn::GetLane(hn::MaxOfLanes(tag, most))};
+}
+
+/// Values in equal slabs whose width is a power of two, as narrow as `most_slabs` allows.
+struct Slabs {
+  template <class T>
+  Slabs(const T* values, size_t size, size_t most_slabs) {
+    if (most_slabs < 2) return;
+    const auto [least, most] = limits_of(values, size);
+    while ((most >> shift) - (least >> shift) >= static_cast<int64_t>(most_slabs)) ++shift;
+    first = static_cast<uint32_t>(least >> shift);
+    count = static_cast<uint32_t>((most >> shift) - (least >> shift) + 1);
+  }
+
+  int shift = 0;
+  uint32_t first = 0;
+  uint32_t count = 1;
+};
+
+/// Calls `visit(event's position, its bucket)` for each event.
+template <class Visit>
+HWY_INLINE void for_each_bucket(Events events, Slabs pixels, Slabs times, Visit visit) {
+  const Words tag;
+  const auto bucket_at = [&](size_t at) HWY_ATTR {
+    const auto pixel = hn::Sub(hn::ShiftRightSame(hn::LoadU(tag, events.pixels + at), pixels.shift),
+                               hn::Set(tag, pixels.first));
+    if (times.count == 1) return pixel;
+    const auto time = hn::ShiftRightSame(hn::LoadU(Times(), events.tofs_ns + at), times.shift);
+    return hn::Add(hn::Mul(pixel, hn::Set(tag, times.count)),
+                   hn::Sub(hn::BitCast(tag, time), hn::Set(tag, times.first)));
+  };
+  HWY_ALIGN std::array<uint32_t, kFewEvents> buckets;
+  for (size_t done = 0; done < events.size; done += kFewEvents) {
+    // The last stretch overlaps the one before.
+    const size_t first = std::min(done, events.size - kFewEvents);
+    for (size_t at = 0; at < kFewEvents; at += hn::Lanes(tag))
+      hn::Store(bucket_at(first + at), tag, &buckets[at]);
+#pragma GCC unroll 8
+    for (size_t at = done - first; at < kFewEvents; ++at) visit(first + at, buckets[at]);
+  }
+}
+
+void split(const Pair* pairs, size_t size, uint32_t* pixels, int32_t* tofs_ns) {
+  const Words tag;
+  size_t at = 0;
+  for (; at + hn::Lanes(tag) <= size; at += hn::Lanes(tag)) {
+    hn::Vec<Words> pixel;
+    hn::Vec<Words> time;
+    hn::LoadInterleaved2(tag, reinterpret_cast<const uint32_t*>(pairs + at), pixel, time);
+    hn::StoreU(pixel, tag, pixels + at);
+    hn::StoreU(hn::BitCast(Times(), time), Times(), tofs_ns + at);
+  }
+  for (; at < size; ++at) {
+    pixels[at] = pairs[at].pixel;
+    tofs_ns[at] = pairs[at].tof_ns;
+  }
+}
+
+/// Sorts at least `kFewEvents` into `out`. Returns the crowded buckets.
+std::vector<std::span<Pair>> deal(Events events, Pair* out) {
+  const size_t most = events.size > kCachedEvents ? events.size / kPartEvents : events.size * 2;
+  const Slabs pixels(events.pixels, events.size, most);
+  const Slabs times(events.tofs_ns, events.size, pixels.shift == 0 ? most / pixels.count : 1);
+  std::vector<uint32_t> buckets(size_t{pixels.count} * times.count);
+  uint32_t* const next = buckets.data();
+  for_each_bucket(events, pixels, times, [next](size_t, uint32_t bucket) { ++next[bucket]; });
+  std::vector<std::span<Pair>> crowded;
+  uint32_t start = 0;
+#pragma GCC unroll 8
+  for (uint32_t& bucket : buckets) {
+    const uint32_t count = std::exchange(bucket, start);
+    if (count >= kCrowdedEvents && count < events.size) [[unlikely]] {
+      crowded.push_back({out + start, count});
+    }
+    start += count;
+  }
+  for_each_bucket(events, pixels, times, [=](size_t at, uint32_t bucket) {
+    out[next[bucket]++] = {events.pixels[at], events.tofs_ns[at]};
+  });
+  return crowded;
+}
+
+Bytes sort_then_pack(const uint32_t* pixels, const int32_t* tofs_ns, size_t size) {
+  const auto pairs = uncleared<Pair>(size);
+  for (auto crowded = deal({pixels, tofs_ns, size}, pairs.get()); !crowded.empty();) {
+    const std::span<Pair> bucket = crowded.back();
+    crowded.pop_back();
+    const auto own_pixels = uncleared<uint32_t>(bucket.size());
+    const auto own_times = uncleared<int32_t>(bucket.size());
+    split(bucket.data(), bucket.size(), own_pixels.get(), own_times.get());
+    std::ranges::copy(deal({own_pixels.get(), own_times.get(), bucket.size()}, bucket.data()),
+                      std::back_inserter(crowded));
+  }
+  Packer packer(size);
+  Block block;
+  for (size_t first = 0; first < size; first += kBlockEvents) {
+    block.events = std::min(kBlockEvents, size - first);
+    split(&pairs[first], block.events, block.pixels.data(), block.tofs_ns.data());
+    packer.add(block);
+  }
+  return packer.finish();
+}
+
+}  // namespace
+}  // namespace halvard::events::sorting::HWY_NAMESPACE
+HWY_AFTER_NAMESPACE();
+
+#if HWY_ONCE
+namespace halvard::events {
+namespace sorting {
+namespace {
+
+HWY_EXPORT(sort_then_pack);
+
+Bytes run(std::span<const uint32_t> pixels, std::span<const int32_t> tofs_ns) {
+  return HWY_DYNAMIC_DISPATCH(sort_then_pack)(pixels.data(), tofs_ns.data(), tofs_ns.size());
+}
+
+}  // namespace
+}  // namespace sorting
+
+Bytes sort_and_pack(std::span<const uint32_t> pixels, std::span<const int32_t> tofs_ns) {
+  HALVARD_CHECK(pixels.empty() || pixels.size() == tofs_ns.size());
+  const bool in_order = pixels.empty()
+                            ? std::ranges::is_sorted(tofs_ns)
+                            : std::ranges::is_sorted(pixels) && pixels.front() < pixels.back();
+  if (tofs_ns.size() < kBlockEvents || in_order) return pack(pixels, tofs_ns);
+  if (!pixels.empty()) return sorting::run(pixels, tofs_ns);
+  return sorting::run(std::vector<uint32_t>(tofs_ns.size()), tofs_ns);
+}
+
+}  // namespace halvard::events
+#endif

@@ -1,0 +1,14 @@
+#pragma once
+
+#include <cstdint>
+#include <span>
+
+#include "base/bytes.hpp"
+
+namespace halvard::events {
+
+/// As `pack`, but first puts the events in the order that packs and folds best: roughly by pixel,
+/// and by time within a busy pixel. The same events in the same order give the same bytes.
+Bytes sort_and_pack(std::span<const uint32_t> pixels, std::span<const int32_t> tofs_ns);
+
+}  // namespace halvard::events
