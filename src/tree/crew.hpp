@@ -1,5 +1,6 @@
 #pragma once
 
+#include <algorithm>
 #include <map>
 #include <set>
 #include <variant>
@@ -33,6 +34,9 @@ class Crew {
   /// `job.done` is called once, never from inside this call. The crew outlives the ticket.
   [[nodiscard]] Ticket submit(Job job);
   bool empty() const { return members_.empty(); }
+  bool all_late() const {
+    return std::ranges::all_of(members_, [](const auto& item) { return item.second.late; });
+  }
   void add_to(Report& report) const;
 
  private:

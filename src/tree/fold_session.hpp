@@ -19,6 +19,8 @@ class FoldSession : public Session {
   FoldSession(Context& context, Crew& crew, Link& parent, const Subscribe& subscription,
               std::function<void()> end);
 
+  Alive answer_probe() const override { return {.stuck = crew_.all_late()}; }
+
  private:
   struct Unfinished {
     std::map<Share, Crew::Ticket> tickets;

@@ -15,6 +15,9 @@ constexpr Duration kWorkingStandInTime = 10s;
 constexpr uint32_t kPromptAttempts = 3;
 /// How much longer a lane waits while most of its peers are waiting too.
 constexpr int kSharedCauseFactor = 3;
+/// How long a child that answers may trail its peers, and may make no progress along with them.
+constexpr Duration kBusyTime = 300ms;
+constexpr Duration kSharedBusyTime = 2s;
 
 Duration backed_off(Duration delay, uint32_t attempts) {
   const uint32_t doublings = attempts - std::min(attempts, kPromptAttempts);
@@ -55,12 +58,14 @@ std::optional<Address> Lane::stand_in() const {
 }
 
 void Lane::open(size_t child) {
-  Feed& feed = feeds_[child] = {env_.dial(route_.children[child]), env_.now()};
+  Feed& feed = feeds_[child] = {env_.dial(route_.children[child]), env_.now(), env_.now()};
   feed.link->on_message = [this, child](const Message& message) {
-    feeds_.at(child).heard_at = env_.now();
+    Feed& from = feeds_.at(child);
+    from.asked_at.reset();
+    from.heard = true;
     const bool understood = dispatch(
         message, [&](Delta delta) { receive(child, std::move(delta)); },
-        [](Working /*working*/) {});
+        [&](Alive alive) { from.stuck = alive.stuck; });
     if (!understood) lose(child);
   };
   feed.link->on_close = [this, child](const std::string& /*reason*/) { lose(child); };
@@ -69,8 +74,8 @@ void Lane::open(size_t child) {
 }
 
 bool Lane::is_silent(const Feed& feed) const {
-  return !paused_ && env_.now() - std::max(feed.heard_at.value_or(Instant{}), feed.current_at) >
-                         Working::kPatience;
+  return !paused_ && feed.asked_at &&
+         env_.now() - std::max(*feed.asked_at, feed.current_at) > Working::kPatience;
 }
 
 // A stand-in that is at work keeps its place for a long time: a new one would start from nothing,
@@ -78,7 +83,7 @@ bool Lane::is_silent(const Feed& feed) const {
 void Lane::open_stand_in() {
   if (feeds_.size() - feeds_.count(0) >= kMaxStandIns) {
     const auto given_up = std::find_if(feeds_.upper_bound(0), feeds_.end(), [&](const auto& item) {
-      const Duration allowed = item.second.heard_at ? kWorkingStandInTime : peers_.patience.value();
+      const Duration allowed = item.second.heard ? kWorkingStandInTime : peers_.patience.value();
       return env_.now() - item.second.current_at > allowed;
     });
     if (given_up == feeds_.end()) return;
@@ -147,21 +152,48 @@ void Lane::watch(bool progressed) {
     if (std::exchange(owed_since_, {})) --peers_.owing;
     deadline_.cancel();
   } else if (progressed || !owed_since_) {
-    if (!std::exchange(owed_since_, env_.now())) ++peers_.owing;
-    deadline_ = env_.after(peers_.patience.value(), [this] { overdue(); });
+    if (!std::exchange(owed_since_, env_.now())) {
+      ++peers_.owing;
+      behind_since_ = env_.now();
+    }
+    probe_after(peers_.patience.value() / 2);
   }
 }
 
-void Lane::overdue() {
-  if (peers_.mostly_owing() &&
-      env_.now() - owed_since_.value_or(Instant{}) < kSharedCauseFactor * peers_.patience.value()) {
-    deadline_ = env_.after(peers_.patience.value() / 2, [this] { overdue(); });
-    return;
+void Lane::probe() {
+  for (auto& [child, feed] : feeds_) {
+    if (feed.asked_at) continue;
+    feed.asked_at = env_.now();
+    feed.link->send(Probe{});
   }
+}
+
+void Lane::probe_after(Duration delay) {
+  deadline_ = env_.after(delay, [this] {
+    probe();
+    deadline_ = env_.after(peers_.patience.value() / 2, [this] { overdue(); });
+  });
+}
+
+bool Lane::deserves_time() const {
+  const Instant now = env_.now();
+  const Duration stalled = now - owed_since_.value_or(now);
+  const bool shared = peers_.mostly_owing();
+  if (shared && stalled < kSharedCauseFactor * peers_.patience.value()) return true;
+  return std::ranges::any_of(feeds_, [&](const auto& item) {
+    const Feed& feed = item.second;
+    if (feed.asked_at) return false;
+    return shared ? stalled < kSharedBusyTime : !feed.stuck && now - behind_since_ < kBusyTime;
+  });
+}
+
+void Lane::overdue() {
+  const Duration half = peers_.patience.value() / 2;
+  if (deserves_time()) return probe_after(half);
   ++attempts_;
   if (const auto home = feeds_.find(0); home != feeds_.end()) home->second.streak = 0;
   if (may_stand_in_) open_stand_in();
-  deadline_ = env_.after(backed_off(peers_.patience.value(), attempts_), [this] { overdue(); });
+  probe_after(backed_off(2 * half, attempts_) - half);
   if (!review_.waiting()) review_ = env_.after(kReviewInterval, [this] { review(); });
 }
 
@@ -174,13 +206,15 @@ void Lane::review() {
   std::erase_if(feeds_, useless);
   // With no windows coming, the home cannot show that it keeps up. That it answers is enough.
   const bool idle = !owed_since_ && env_.now() - progress_at_ > kReviewInterval;
-  if (const auto home = feeds_.find(0); idle && home != feeds_.end() && home->second.heard_at) {
+  if (const auto home = feeds_.find(0); idle && home != feeds_.end() && home->second.heard) {
     feeds_.erase(std::next(home), feeds_.end());
     attempts_ = 0;
   }
   const bool healthy = feeds_.size() == 1 && feeds_.contains(0) && attempts_ == 0;
   if (!feeds_.contains(0)) open(0);
-  if (!healthy) review_ = env_.after(kReviewInterval, [this] { review(); });
+  if (healthy) return;
+  probe();
+  review_ = env_.after(kReviewInterval, [this] { review(); });
 }
 
 }  // namespace halvard::tree

@@ -10,6 +10,8 @@ namespace halvard::tree {
 /// A parent's side of one route. It passes on each window of each share exactly once and in order,
 /// from whichever child delivers it first. When the log has a window that the home child has not
 /// delivered in time, a stand-in computes the same shares, until the home keeps up again.
+/// A child that answers a probe is only busy. It gets much longer, since a stand-in would repeat
+/// its work in a cluster that may have no time to spare.
 class Lane {
  public:
   /// The home and this many stand-ins are subscribed at most.
@@ -35,8 +37,12 @@ class Lane {
     std::unique_ptr<Link> link;
     /// When it was opened, or last kept up.
     Instant current_at;
-    /// When it last said anything.
-    std::optional<Instant> heard_at;
+    /// When it was asked something, if it has said nothing since.
+    std::optional<Instant> asked_at;
+    /// Whether it has ever said anything.
+    bool heard = false;
+    /// From its last answer to a probe.
+    bool stuck = false;
     /// For how many windows in a row it has kept up.
     uint32_t streak = 0;
   };
@@ -48,6 +54,10 @@ class Lane {
   void credit(size_t child, const Delta& delta);
   void lose(size_t child);
   void watch(bool progressed);
+  void probe();
+  /// Probes after `delay`, and judges the answers half a patience later.
+  void probe_after(Duration delay);
+  bool deserves_time() const;
   void overdue();
   void review();
 
@@ -65,6 +75,8 @@ class Lane {
   /// Children tried since the last progress.
   uint32_t attempts_ = 0;
   std::optional<Instant> owed_since_;
+  /// Since when it has owed some window without a break.
+  Instant behind_since_;
   Instant progress_at_;
   Pending deadline_;
   Pending retry_;

@@ -47,7 +47,21 @@ struct SumReply {
   MSGPACK_DEFINE(counts)
 };
 
-/// A sum or a backlog may need a long replay. A child that has nothing else to send says this.
+/// A parent asks this of a child whose window is late, to tell a busy child from a lost one.
+struct Probe {
+  static constexpr MessageType kType = 0x0506;
+  MSGPACK_DEFINE()
+};
+
+/// The answer to a `Probe`, and the first answer to a `Subscribe`.
+struct Alive {
+  static constexpr MessageType kType = 0x0507;
+  /// All of this node's workers are late.
+  bool stuck = false;
+  MSGPACK_DEFINE(stuck)
+};
+
+/// A sum may need a long replay. A child that has no answer yet says this.
 struct Working {
   static constexpr MessageType kType = 0x0505;
   static constexpr Duration kInterval = 500ms;

@@ -13,14 +13,6 @@ Outbox::Outbox(Env& env, Link& parent, const Subscribe& subscription, Duration h
       on_flow_(std::move(on_flow)),
       sent_(subscription) {
   parent.on_drained = on_flow_;
-  say_working();
-}
-
-void Outbox::say_working() {
-  if (env_.now() - sent_at_ >= Working::kInterval / 2 && parent_.backlog_bytes() == 0) {
-    parent_.send(Working{});
-  }
-  working_ = env_.after(Working::kInterval, [this] { say_working(); });
 }
 
 void Outbox::add(Delta piece, Instant available_at) {
@@ -72,7 +64,6 @@ void Outbox::send(std::span<Delta> pieces) {
   sum.counts = std::move(*counts);
   std::ranges::sort(sum.shares);
   sent_.advance(sum);
-  sent_at_ = env_.now();
   parent_.send(sum);
 }
 

@@ -32,7 +32,6 @@ class Outbox {
     Instant due;
   };
 
-  void say_working();
   void flush();
   void send(std::span<Delta> pieces);
 
@@ -45,8 +44,6 @@ class Outbox {
   std::map<Pulse, Held> held_;
   Pending timer_;
   Instant timer_due_;
-  Instant sent_at_;
-  Pending working_;
   Pending breaking_;
 };
 

@@ -13,13 +13,16 @@ void Sessions::admit(std::unique_ptr<Link> link, const Message& request) {
         if (is_valid(instrument_, subscription.set) &&
             subscription.frontier.size() == subscription.set.shares.size()) {
           session = subscriber_(*link, subscription, end);
+          link->send(session->answer_probe());
         }
       },
       [&](const SumRequest& sum) {
         if (is_valid(instrument_, sum.set)) session = summer_(*link, sum);
       });
   if (!understood || !session) return;
-  link->on_message = [end](const Message& /*unexpected*/) { end(); };
+  link->on_message = [end, &parent = *link, &work = *session](const Message& message) {
+    if (!dispatch(message, [&](Probe /*probe*/) { parent.send(work.answer_probe()); })) end();
+  };
   link->on_close = [end](const std::string& /*reason*/) { end(); };
   open_[id] = {std::move(link), std::move(session)};
 }

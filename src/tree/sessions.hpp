@@ -13,6 +13,7 @@ namespace halvard::tree {
 class Session {
  public:
   virtual ~Session() = default;
+  virtual Alive answer_probe() const { return {}; }
   virtual void add_to(Report& /*report*/) const {}
 };
 

@@ -8,6 +8,8 @@
 
 namespace halvard {
 
+class NewestWindow;
+
 /// What every part of a process that reads one instrument's log shares.
 struct Context {
   Context(Env& process, const Instrument& described, const log::Roster& roster)
@@ -18,6 +20,8 @@ struct Context {
   std::unique_ptr<log::Client> log;
   /// A few versions of the settings, so that a new reader seldom has to fetch them.
   std::map<uint64_t, std::shared_ptr<const Settings>> settings;
+  /// It lives while any `Watermarks` does.
+  std::weak_ptr<NewestWindow> newest_window;
 };
 
 }  // namespace halvard

@@ -16,24 +16,29 @@ inline bool has_closed(const Window& window, SourceIndex source, Pulse closed,
 /// its readers are. It only tells who is late: no count depends on it.
 class Watermarks {
  public:
-  /// `on_advance` is called when `available` has grown.
+  /// `on_advance` is called when `available` has grown. It must not make or destroy a `Watermarks`.
   Watermarks(Context& context, SourceIndex source, std::function<void()> on_advance);
+  ~Watermarks();
+  Watermarks(const Watermarks&) = delete;
+  Watermarks& operator=(const Watermarks&) = delete;
 
   /// The log holds every window of the source before this pulse.
   Pulse available() const { return available_; }
 
  private:
+  friend NewestWindow;
+
   void update();
 
   SourceIndex source_;
   uint64_t window_pulses_;
   std::function<void()> on_advance_;
-  Window newest_;
+  std::shared_ptr<NewestWindow> newest_;
   Pulse closed_;
   uint64_t signed_off_ = 0;
   Pulse available_;
-  std::unique_ptr<log::Reader> timing_;
   std::unique_ptr<log::Reader> stream_;
+  Pending starting_;
 };
 
 }  // namespace halvard
