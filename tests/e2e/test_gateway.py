@@ -6,7 +6,6 @@ import http.client
 import itertools
 import json
 import signal
-import struct
 import tomllib
 from concurrent.futures import ThreadPoolExecutor
 
@@ -15,6 +14,7 @@ import pytest
 import websockets
 from harness import wait_for
 from harness.program import PATIENCE
+from harness.viewer import take, viewer
 
 pytestmark = pytest.mark.sanitized
 
@@ -47,36 +47,6 @@ def create_token(cluster, name, *rights):
     token = tomllib.loads(file.read_text())["client"]["token"]
     wait_for(lambda: ask(cluster, "/api/cluster", token=token)[0] == 200, "the token to be known")
     return token
-
-
-@contextlib.asynccontextmanager
-async def viewer(cluster, views=(), gateway=1, **subscription):
-    url = cluster.client["gateways"][gateway].replace("http", "ws") + SMALL + "/live"
-    async with websockets.connect(url, max_size=None, max_queue=None, ping_interval=None) as socket:
-        await socket.send(json.dumps({"type": "subscribe", **subscription}))
-        for number, view in enumerate(views):
-            await socket.send(json.dumps({"type": "view", "id": number, "view": view}))
-        yield socket
-
-
-async def take(socket, kind, count=1, ack=True, others=None):
-    """The next messages of one type. A picture is its header, with `id` and `cells` added."""
-    found = []
-    async with asyncio.timeout(PATIENCE):
-        while len(found) < count:
-            data = await socket.recv()
-            if isinstance(data, str):
-                message = json.loads(data)
-            else:
-                view, length = struct.unpack_from("<II", data)
-                message = json.loads(data[8 : 8 + length])
-                message |= {"type": "picture", "id": view, "cells": data[8 + length :]}
-                if ack:
-                    await socket.send(json.dumps({"type": "ack", "id": view}))
-            (found if message["type"] == kind else others if others is not None else []).append(
-                message
-            )
-    return found
 
 
 def test_a_viewer_that_acknowledges_nothing_gets_two_pictures_and_every_frame(playing):

@@ -60,6 +60,11 @@ class Kafka:
         for broker in range(1, BROKERS + 1):
             assert self._call(f"mock_broker_set_{state}", self._mock, broker) == 0
 
+    def set_leader(self, topic, partition, broker):
+        """With -1, the partition has none."""
+        arguments = (self._mock, topic.encode(), partition, broker)
+        assert self._call("mock_partition_set_leader", *arguments) == 0
+
     def kcat(self, *arguments):
         command = ["kcat", "-q", "-b", self.brokers, *map(str, arguments)]
         return subprocess.run(command, capture_output=True, check=True, timeout=90).stdout

@@ -183,6 +183,59 @@ def test_a_broker_outage_costs_time_and_no_events(cluster, kafka):
     assert not said(bridge, "late")
 
 
+def test_a_partition_that_is_still_in_the_old_run_loses_nothing_of_either(cluster, kafka):
+    bridge = start(cluster, bridge_file(cluster, kafka, "disorder_ms = 100\nidle_ms = 600000"))
+    beam, held, send = Beam(kafka), [], kafka.send
+    for name, first, end in (("old", 0, 60), ("new", 60, 120)):
+        kafka.send("runs", pl72(name, time_of(first)))
+        kafka.send("runs", run_stop(name, time_of(end)))
+    beam.play(40)
+    kafka.send = lambda *message: held.append(message) if message[2:] == (2,) else send(*message)
+    beam.play(100)
+    wait_for(lambda: cluster.api("frames", last=1)["frames"], "the old run's first frames")
+    time.sleep(1)
+    assert held and all(run["state"] != "finished" for run in cluster.api("runs")["runs"])
+
+    for message in held:
+        send(*message)
+    kafka.flush()
+    beam.check(cluster, 1, 0, 60)
+    beam.check(cluster, 2, 60, 120)
+    assert not said(bridge, "late")
+
+
+def test_a_partition_without_a_leader_is_waited_for_and_not_skipped(cluster, kafka):
+    beam = Beam(kafka)
+    kafka.send("runs", pl72("run", time_of(0)))
+    kafka.send("runs", run_stop("run", time_of(50)))
+    beam.play(60)
+    kafka.set_leader("events", 1, -1)
+    file = bridge_file(cluster, kafka, "from_beginning = true\nidle_ms = 200")
+    bridge = cluster.spawn("bridge", "small", file)
+    wait_for(lambda: "Waiting for Kafka" in bridge.errors(), "the bridge to notice")
+    time.sleep(1)
+    assert not cluster.api("runs")["runs"]
+    kafka.set_leader("events", 1, 1)
+    beam.check(cluster, 1, 0, 50)
+
+
+def test_an_outage_of_the_log_costs_time_and_no_events(cluster, kafka):
+    bridge = start(cluster, bridge_file(cluster, kafka, "disorder_ms = 100\nidle_ms = 600000"))
+    beam = Beam(kafka)
+    kafka.send("runs", pl72("run", time_of(0)))
+    kafka.send("runs", run_stop("run", time_of(100)))
+    beam.play(40)
+    wait_for(lambda: cluster.api("frames", last=1)["frames"], "the first frames")
+    logs = cluster.status("log")
+    with cluster.paused(*logs):
+        beam.play(80)
+        time.sleep(3)
+        for log in logs[:2]:
+            cluster.signal(log, signal.SIGKILL)
+    beam.check(cluster, 1, 0, 100)
+    assert bridge.running() and not said(bridge, "late")
+
+
 def test_it_stops_rather_than_skip_what_kafka_has_deleted(cluster, kafka):
     file = bridge_file(cluster, kafka)
     assert start(cluster, file).stop() == 0
