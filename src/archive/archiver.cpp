@@ -14,6 +14,8 @@ namespace halvard::archive {
 namespace {
 
 constexpr Duration kTick = 1s;
+/// The streams are secured once a tick, in this many groups, so that the disk meets no burst.
+constexpr size_t kTurns = 10;
 constexpr Duration kChainCheck = 5s;
 constexpr size_t kMaxTicksKept = 600;
 /// More than a log node's reserve, so that on a shared disk the archive stops first.
@@ -43,7 +45,7 @@ class Archiver : public Role {
       shredders_.try_emplace(deletion_key(instrument.name), env, vault_, instrument);
     }
     check_chains();
-    tick_ = env_.after(kTick, [this] { tick(); });
+    take_turn(0);
   }
 
   Report report() const override {
@@ -77,13 +79,21 @@ class Archiver : public Role {
     std::function(accepted.on_message)(first);
   }
 
+  void take_turn(size_t turn) {
+    tick_ = env_.after(kTick / kTurns, [this, turn] { take_turn((turn + 1) % kTurns); });
+    size_t place = 0;
+    for (auto& [stream, keeper] : keepers_) {
+      if (place++ % kTurns == turn) keeper.secure();
+    }
+    if (turn + 1 == kTurns) tick();
+  }
+
   void tick() {
-    tick_ = env_.after(kTick, [this] { tick(); });
     const auto written = context_.written_bytes - std::exchange(counted_, context_.written_bytes);
     bytes_per_second_ += (static_cast<double>(written) / to_seconds(kTick) - bytes_per_second_) / 8;
     const Instant now = env_.now();
     move_horizon(now);
-    for (auto& [stream, keeper] : keepers_) keeper.tick(now);
+    for (auto& [stream, keeper] : keepers_) keeper.release(now);
     if (!measuring_.waiting()) measure();
     if (!asking_.waiting()) ask_for_orders();
   }
@@ -101,7 +111,7 @@ class Archiver : public Role {
   }
 
   /// It runs behind the writes that were queued before it, and those queued since are not counted
-  /// yet, so the limit can be passed by one write for each stream.
+  /// yet, so the limit can be passed by a second's writes.
   void measure() {
     const auto free = std::make_shared<uint64_t>();
     measuring_ = attempt(

@@ -3,13 +3,14 @@
 #include <spdlog/spdlog.h>
 
 #include "archive/marks.hpp"
+#include "base/error.hpp"
 #include "frames/commit.hpp"
 #include "log/slicing.hpp"
 
 namespace halvard::archive {
 namespace {
 
-/// Entries are written at each tick, or sooner once there are this many bytes.
+/// Entries are written when they are secured, or sooner once there are this many bytes.
 constexpr size_t kWriteBytes = size_t{2} << 20;
 /// With this much waiting for the disk, the reader pauses and the log keeps the rest.
 constexpr size_t kMaxWaitingBytes = size_t{16} << 20;
@@ -35,7 +36,8 @@ Keeper::Keeper(Context& context, const Instrument& instrument, std::string strea
     : context_(context),
       instrument_(instrument),
       stream_(std::move(stream)),
-      files_(*context.vault->streams.at(stream_)) {
+      files_(*context.vault->streams.at(stream_)),
+      written_(files_.end()) {
   // What is old by its pulses goes at once, so that an archiver that keeps restarting still trims.
   if (const std::vector<Chunk> chunks = files_.chunks(); !chunks.empty()) {
     const Pulse last = chunks.back().reach;
@@ -43,13 +45,11 @@ Keeper::Keeper(Context& context, const Instrument& instrument, std::string strea
     marks_.push_back(
         {Instant::min(), files_.chunk_for(last - std::min(last.value, kept))->offsets.begin});
   }
-  follow();
+  follow(written_);
 }
 
-void Keeper::follow() {
-  waiting_.clear();
-  waiting_bytes_ = 0;
-  next_ = std::max(files_.end(), trimmed_);
+void Keeper::follow(Offset from) {
+  next_ = from;
   reader_ =
       context_.port.follow(stream_, next_, [this](log::Entry entry) { take(std::move(entry)); });
 }
@@ -63,39 +63,60 @@ void Keeper::take(log::Entry entry) {
 }
 
 void Keeper::write() {
-  if (writing_.waiting() || waiting_.empty() || starved()) return;
-  const size_t bytes = std::exchange(waiting_bytes_, 0);
+  if (writing_.waiting()) return;
+  std::vector<log::Entry> entries;
+  size_t bytes = 0;
+  if (!starved()) {
+    entries.swap(waiting_);
+    bytes = std::exchange(waiting_bytes_, 0);
+    reader_->set_paused(false);
+  }
+  const bool secure = std::exchange(securing_, false);
+  if (entries.empty() && (!secure || files_.end() == written_)) return;
+  const Offset before = written_;
+  if (!entries.empty()) written_ = entries.back().offset + 1;
   context_.room_bytes -= bytes;
   writing_since_ = context_.env.now();
   writing_ = attempt(
       context_.env,
-      [vault = context_.vault, &files = files_, entries = std::exchange(waiting_, {}),
+      [vault = context_.vault, &files = files_, entries = std::move(entries), before, secure,
        instrument = instrument_.name, frames = stream_ == instrument_.frame_stream()] {
-        if (frames) mark_finished_runs(*vault, instrument, entries);
-        files.append(entries);
+        try {
+          // A deletion also secures, and may have met the failure.
+          if (files.written() != before) throw Error("its last writes were not kept");
+          if (frames) mark_finished_runs(*vault, instrument, entries);
+          files.write(entries);
+          if (secure) files.secure();
+        } catch (const std::runtime_error&) {
+          files.forget_unsecured();
+          throw;
+        }
       },
       [this, bytes](const std::string& failure) {
         context_.written_bytes += bytes;
         on_written(failure);
       });
-  reader_->set_paused(false);
 }
 
 void Keeper::on_written(const std::string& failure) {
-  if (!failure.empty() && failure != failure_) spdlog::error("{}", failure);
-  failure_ = failure;
-  if (!failure.empty()) {
-    // The next tick fetches it all again.
-    reader_.reset();
-  } else if (waiting_bytes_ >= kWriteBytes) {
-    write();
+  if (failure.empty()) {
+    // Only a sync shows that the disk works again.
+    if (files_.end() == written_) failure_.clear();
+    if (securing_ || waiting_bytes_ >= kWriteBytes) write();
+    return;
   }
+  if (failure != std::exchange(failure_, failure)) spdlog::error("{}", failure);
+  // At its next turn it fetches again all that was not secured.
+  reader_.reset();
+  waiting_.clear();
+  waiting_bytes_ = 0;
+  next_ = written_ = files_.end();
 }
 
-void Keeper::tick(Instant now) {
-  if (!reader_) follow();
+void Keeper::secure() {
+  if (!reader_) follow(std::max(written_, trimmed_));
+  securing_ = true;
   write();
-  release(now);
 }
 
 void Keeper::release(Instant now) {
@@ -120,10 +141,10 @@ void Keeper::on_trimmed(Offset offset) {
   trimmed_ = std::max(trimmed_, offset);
   if (trimmed_ <= next_ || writing_.waiting() || !waiting_.empty()) return;
   // Waiting would not bring them back, and would fill the log.
-  lost_ = {files_.end(), trimmed_};
+  lost_ = {written_, trimmed_};
   spdlog::error("entries {} to {} of {} are trimmed from the log, and are not in this archive",
                 lost_->begin, lost_->end - 1, stream_);
-  follow();
+  follow(trimmed_);
 }
 
 void Keeper::add_problems(std::vector<std::string>& problems) const {

@@ -25,8 +25,10 @@ class Keeper {
 
   Keeper(Context& context, const Instrument& instrument, std::string stream);
 
-  /// Call it about once a second.
-  void tick(Instant now);
+  /// Call each about once a second. `secure` has all that has come synced and read back, and
+  /// `release` lets the log trim what is old enough of that.
+  void secure();
+  void release(Instant now);
   /// The log has trimmed the entries before `offset`.
   void on_trimmed(Offset offset);
   void add_problems(std::vector<std::string>& problems) const;
@@ -39,11 +41,10 @@ class Keeper {
     Offset end;
   };
 
-  void follow();
+  void follow(Offset from);
   void take(log::Entry entry);
   void write();
   void on_written(const std::string& failure);
-  void release(Instant now);
 
   Context& context_;
   const Instrument& instrument_;
@@ -54,6 +55,9 @@ class Keeper {
   /// The next entry to come, and the first that the log still has.
   Offset next_;
   Offset trimmed_;
+  /// Where the writes that were ordered so far end, and whether the next is to secure them.
+  Offset written_;
+  bool securing_ = false;
   std::vector<log::Entry> waiting_;
   size_t waiting_bytes_ = 0;
   Pending writing_;

@@ -9,6 +9,14 @@
 
 namespace halvard::archive {
 
+namespace {
+
+/// A disk that fails is given this long to recover.
+constexpr int kMaxTries = 20;
+constexpr Duration kRetryDelay = 1s;
+
+}  // namespace
+
 /// Chunks well inside the run are deleted. Those at its edges keep their entries without the run's
 /// events, so that a reader of the pulses before or after never meets a gap.
 struct Shredder::Job {
@@ -17,6 +25,7 @@ struct Shredder::Job {
   Deletion order;
   int64_t revision = 0;
 
+  int tries = 0;
   bool marked = false;
   SourceIndex source = 0;
   /// The first offset of the source's next chunk, and the watermark at the start of the one before.
@@ -42,6 +51,7 @@ struct Shredder::Job {
 
   /// Returns whether there may be more.
   bool shred_next(StreamFiles& files) {
+    files.secure();
     if (!cursor) cursor = files.chunk_for(order.begin).value_or(Chunk()).offsets.begin;
     const std::vector<Chunk> chunks = files.chunks();
     const auto chunk = std::ranges::lower_bound(chunks, *cursor, {},
@@ -91,7 +101,9 @@ void Shredder::step(const std::shared_ptr<Job>& job) {
       env_, [job] { job->advance(); },
       [this, job](const std::string& error) {
         if (error.empty() && !job->finished()) return step(job);
-        finish(*job, error);
+        if (error.empty() || job->tries + 1 == kMaxTries) return finish(*job, error);
+        *job = {vault_, instrument_, job->order, job->revision, job->tries + 1};
+        working_ = env_.after(kRetryDelay, [this, job] { step(job); });
       });
 }
 

@@ -14,7 +14,8 @@ using Mode = FileSystem::Mode;
 using store::Place;
 
 constexpr size_t kKeptTables = 8;
-/// One write is about this large at most, so that a log node on the same disk never waits long.
+/// One write or read-back is about this large at most, so that a log node on the same disk never
+/// waits long.
 constexpr size_t kBatchBytes = size_t{2} << 20;
 
 std::string data_name(Offset begin) {
@@ -215,71 +216,80 @@ std::vector<log::Entry> StreamFiles::read_places(Offset begin,
   return entries;
 }
 
-/// Writes one batch of the first entries, adds its size to the chunk's, and returns their places.
-StreamFiles::Table StreamFiles::write_verified(store::File& file, Chunk& chunk,
-                                               std::span<const log::Entry> entries) const {
-  const Offset begin = chunk.offsets.begin;
-  const uint64_t position = chunk.bytes;
+/// Writes the first few of `entries`, and takes them off.
+void StreamFiles::write_batch(Draft& draft, std::span<const log::Entry>& entries) const {
   thread_local store::Batch batch;
-  batch.start(salt_of(begin), position);
-  Table places;
-  for (const log::Entry& entry : entries) {
-    const Rope payload = encode_rope(entry);
-    places.push_back(store::place_of(entry, batch.add(payload), payload));
-    if (batch.end() - position >= kBatchBytes || places.size() == limits_.entries) break;
-  }
-  batch.write_to(file);
-  file.sync();
-  size_t intact = 0;
-  store::read_records(file, salt_of(begin), places,
-                      [&](const Place&, const Bytes&) { return ++intact > 0; });
-  if (intact != places.size()) {
-    throw std::system_error(std::make_error_code(std::errc::io_error),
-                            data_path(begin).string() + " does not read back as it was written");
-  }
-  chunk.bytes = batch.end();
-  return places;
+  batch.start(salt_of(draft.chunk.offsets.begin), draft.chunk.bytes);
+  do {
+    const Rope payload = encode_rope(entries.front());
+    draft.table.push_back(store::place_of(entries.front(), batch.add(payload), payload));
+    entries = entries.subspan(1);
+  } while (!entries.empty() && batch.end() - draft.chunk.bytes < kBatchBytes &&
+           draft.table.size() < limits_.entries);
+  batch.write_to(*draft.file);
+  draft.chunk.bytes = batch.end();
 }
 
-void StreamFiles::append(std::span<const log::Entry> entries) {
+void StreamFiles::verify(Draft& draft) const {
+  const Offset begin = draft.chunk.offsets.begin;
+  draft.file->sync();
+  while (draft.secured < draft.table.size()) {
+    const std::span<const Place> places =
+        select(draft.table, draft.table[draft.secured].offset, kBatchBytes);
+    const size_t goal = draft.secured + places.size();
+    store::read_records(*draft.file, salt_of(begin), places,
+                        [&](const Place&, const Bytes&) { return ++draft.secured > 0; });
+    if (draft.secured != goal) {
+      throw std::system_error(std::make_error_code(std::errc::io_error),
+                              data_path(begin).string() + " does not read back as it was written");
+    }
+  }
+}
+
+StreamFiles::Draft StreamFiles::start_chunk(const log::Entry& first) {
+  finish_chunk();
+  const auto same = chunks_.find(first.offset);
+  if (same != chunks_.end()) remove(same->second);
+  files_->remove(data_path(first.offset));
+  Draft draft{files_->open(data_path(first.offset), Mode::kWrite),
+              {{first.offset, first.offset}, first.reach}};
+  files_->sync_directory(directory_);
+  return draft;
+}
+
+void StreamFiles::write(std::span<const log::Entry> entries) {
   while (!entries.empty()) {
-    HALVARD_CHECK(entries.front().offset >= end());
-    if (!open_file_ || entries.front().offset != end()) finish_chunk();
-    append_batch(entries);
-    entries = entries.subspan(end() - entries.front().offset);
+    HALVARD_CHECK(entries.front().offset >= written());
+    const bool goes_on = draft_.file && entries.front().offset == written();
+    Draft draft = goes_on ? std::exchange(draft_, {}) : start_chunk(entries.front());
+    write_batch(draft, entries);
+    draft.chunk.offsets.end = draft.table.back().offset + 1;
+    const bool full = draft.chunk.bytes >= limits_.bytes || draft.table.size() >= limits_.entries;
+    draft_ = std::move(draft);
+    if (full) finish_chunk();
   }
 }
 
-void StreamFiles::append_batch(std::span<const log::Entry> entries) {
-  // A failure leaves `open_file_` null: nothing more is written behind a batch in doubt.
-  std::unique_ptr<store::File> file = std::move(open_file_);
-  const Offset first = entries.front().offset;
-  Chunk chunk = file ? chunks_.rbegin()->second : Chunk{{first, first}, entries.front().reach};
-  const Offset begin = chunk.offsets.begin;
-  if (!file) {
-    const auto same = chunks_.find(begin);
-    if (same != chunks_.end()) remove(same->second);
-    files_->remove(data_path(begin));
-    file = files_->open(data_path(begin), Mode::kWrite);
-    files_->sync_directory(directory_);
-  }
-  const uint64_t before = chunk.bytes;
-  Table table = open_table_ ? *open_table_ : Table();
-  const Table added = write_verified(*file, chunk, entries);
-  table.insert(table.end(), added.begin(), added.end());
-  chunk.offsets.end = begin + table.size();
-  const bool full = chunk.bytes >= limits_.bytes || table.size() >= limits_.entries;
-  {
-    const std::lock_guard lock(mutex_);
-    chunks_[begin] = chunk;
-    bytes_ += chunk.bytes - before;
-    open_table_ = std::make_shared<const Table>(std::move(table));
-  }
-  if (!full) open_file_ = std::move(file);
+void StreamFiles::secure() {
+  if (draft_.secured == draft_.table.size()) return;
+  Draft draft = std::exchange(draft_, {});
+  verify(draft);
+  auto table = std::make_shared<const Table>(draft.table);
+  const std::lock_guard lock(mutex_);
+  Chunk& held = chunks_[draft.chunk.offsets.begin];
+  bytes_ += draft.chunk.bytes - held.bytes;
+  held = draft.chunk;
+  open_table_ = std::move(table);
+  draft_ = std::move(draft);
+}
+
+Offset StreamFiles::written() const {
+  return draft_.file ? draft_.chunk.offsets.end : end();
 }
 
 void StreamFiles::finish_chunk() {
-  open_file_.reset();
+  secure();
+  draft_ = {};
   if (!open_table_) return;
   store::save_record(*files_, table_path(chunks_.rbegin()->second), encode_rope(*open_table_));
   const std::lock_guard lock(mutex_);
@@ -308,19 +318,16 @@ void StreamFiles::rewrite(const Chunk& chunk, const std::function<bool(log::Entr
   for (log::Entry& entry : entries) changed = edit(entry) || changed;
   if (!changed) return;
 
-  const Path draft = data_path(begin) += ".new";
-  files_->remove(draft);
-  const std::unique_ptr<store::File> file = files_->open(draft, Mode::kWrite);
-  Chunk edited{chunk.offsets, chunk.reach};
-  Table table;
-  while (table.size() < entries.size()) {
-    const Table added = write_verified(*file, edited, std::span(entries).subspan(table.size()));
-    table.insert(table.end(), added.begin(), added.end());
-  }
+  const Path fresh = data_path(begin) += ".new";
+  files_->remove(fresh);
+  Draft draft{files_->open(fresh, Mode::kWrite), {chunk.offsets, chunk.reach}};
+  for (std::span<const log::Entry> rest = entries; !rest.empty();) write_batch(draft, rest);
+  verify(draft);
+  const Chunk& edited = draft.chunk;
   // Whichever file a crash leaves, it has no table, or its own.
   files_->remove(table_path(chunk));
   files_->sync_directory(directory_);
-  files_->rename(draft, data_path(begin));
+  files_->rename(fresh, data_path(begin));
   {
     const std::lock_guard lock(mutex_);
     bytes_ += edited.bytes - chunk.bytes;
@@ -328,7 +335,7 @@ void StreamFiles::rewrite(const Chunk& chunk, const std::function<bool(log::Entr
     forget_table(begin);
   }
   files_->sync_directory(directory_);
-  store::save_record(*files_, table_path(edited), encode_rope(table));
+  store::save_record(*files_, table_path(edited), encode_rope(draft.table));
 }
 
 void StreamFiles::forget_table(Offset begin) {

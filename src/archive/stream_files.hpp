@@ -59,9 +59,15 @@ class StreamFiles {
   /// The last entry whose reach does not pass `pulse`. It may read a table.
   std::optional<Offset> last_within(Pulse pulse);
 
-  /// Writes consecutive entries from `end` or later, syncs them, and reads them back from the disk.
-  /// If it throws, some may be held all the same, and the next call starts a new chunk.
-  void append(std::span<const log::Entry> entries);
+  /// Writes consecutive entries from `written` or later. They are not held until they are secured.
+  void write(std::span<const log::Entry> entries);
+  /// Syncs what has been written, reads it back from the disk, and then holds it. If this or
+  /// `write` throws, what was not secured may be forgotten, and then the next write starts a new
+  /// chunk.
+  void secure();
+  /// Where the last write ends. Only the thread that writes may ask.
+  Offset written() const;
+  void forget_unsecured() { draft_ = {}; }
   void finish_chunk();
   /// Deletes a finished chunk.
   void remove(const Chunk& chunk);
@@ -71,6 +77,15 @@ class StreamFiles {
  private:
   using Table = std::vector<store::Place>;
 
+  /// A chunk that is being written, as it will be once all of it is secured.
+  struct Draft {
+    std::unique_ptr<store::File> file;
+    Chunk chunk;
+    Table table;
+    /// How many of the table's entries are secured.
+    size_t secured = 0;
+  };
+
   Path data_path(Offset begin) const;
   Path table_path(const Chunk& chunk) const;
   uint64_t salt_of(Offset begin) const;
@@ -78,15 +93,17 @@ class StreamFiles {
   Table scan(Offset begin) const;
   std::shared_ptr<const Table> table_of(const Chunk& chunk);
   std::vector<log::Entry> read_places(Offset begin, std::span<const store::Place> places) const;
-  Table write_verified(store::File& file, Chunk& chunk, std::span<const log::Entry> entries) const;
+  void write_batch(Draft& draft, std::span<const log::Entry>& entries) const;
+  void verify(Draft& draft) const;
   std::optional<Chunk> chunk_at(Offset offset) const;
-  void append_batch(std::span<const log::Entry> entries);
+  Draft start_chunk(const log::Entry& first);
   void forget_table(Offset begin);
 
   std::shared_ptr<FileSystem> files_;
   Path directory_;
   Limits limits_;
-  std::unique_ptr<store::File> open_file_;
+  /// It is taken out while the disk works on it, so that nothing is written behind a failure.
+  Draft draft_;
 
   mutable std::mutex mutex_;
   std::map<Offset, Chunk> chunks_;

@@ -11,6 +11,7 @@
 #include "recount/story.hpp"
 #include "store/faults.hpp"
 #include "store/memory_file_system.hpp"
+#include "store/wrapped_file_system.hpp"
 
 namespace halvard::archive {
 namespace {
@@ -22,19 +23,49 @@ using testing::IsEmpty;
 const Address kArchiver = "archiver-0";
 const std::string kBank = "story/left";
 
+/// While `spoils` is set, it keeps one wrong bit of each write, and says nothing.
+class SpoilingDisk : public store::WrappedFileSystem {
+ public:
+  SpoilingDisk(std::shared_ptr<FileSystem> inner, const bool& spoils)
+      : WrappedFileSystem(std::move(inner)), spoils_(spoils) {}
+
+  std::unique_ptr<store::File> open(const Path& path, Mode mode) override {
+    return std::make_unique<SpoilingFile>(WrappedFileSystem::open(path, mode), spoils_);
+  }
+
+ private:
+  struct SpoilingFile : store::WrappedFile {
+    SpoilingFile(std::unique_ptr<File> inner, const bool& now)
+        : WrappedFile(std::move(inner)), spoils(now) {}
+
+    void write(uint64_t position, std::span<const uint8_t> blocks) override {
+      const std::shared_ptr<uint8_t> memory = store::allocate_blocks(blocks.size());
+      const std::span kept(memory.get(), blocks.size());
+      std::ranges::copy(blocks, kept.begin());
+      kept[store::kHeaderBytes] ^= spoils ? 1 : 0;
+      WrappedFile::write(position, kept);
+    }
+
+    const bool& spoils;
+  };
+
+  const bool& spoils_;
+};
+
 /// Three log nodes, an archiver, and a client that writes a story's streams.
 class Site {
  public:
   explicit Site(uint64_t seed) : world(seed) {
     spdlog::set_level(spdlog::level::off);
     world.add(kArchiver, [this](Env& env) -> std::shared_ptr<Role> {
-      return make_archiver(env,
-                           {.directory = "archive",
-                            .instruments = {instrument},
-                            .streams = streams_of(instrument),
-                            .roster = logs.roster(),
-                            .chunk_limits = {.entries = 25},
-                            .file_system = store::with_faults(disk, [this] { return fault; })});
+      return make_archiver(
+          env, {.directory = "archive",
+                .instruments = {instrument},
+                .streams = streams_of(instrument),
+                .roster = logs.roster(),
+                .chunk_limits = {.entries = 25},
+                .file_system = store::with_faults(
+                    std::make_shared<SpoilingDisk>(disk, spoil_writes), [this] { return fault; })});
     });
     for (const std::string& stream : streams_of(instrument)) {
       Feed& feed = feeds_[stream];
@@ -140,6 +171,7 @@ class Site {
   recount::Story story{instrument, 200};
   std::shared_ptr<sim::MemoryFileSystem> disk = std::make_shared<sim::MemoryFileSystem>();
   store::DiskFault fault;
+  bool spoil_writes = false;
   sim::World world;
   sim::LogNodes logs{world, 3, {kArchiver}};
 
@@ -231,6 +263,18 @@ TEST_F(ArchiverTest, AFullDiskHoldsTheLogBack) {
 
 TEST_F(ArchiverTest, AFailingSyncHoldsTheLogBack) {
   ride_out({.fail_sync = true}, "Archiving story/left fails");
+}
+
+TEST_F(ArchiverTest, AWriteThatTheDiskSpoilsIsFetchedAgainBeforeTheLogTrims) {
+  spoil_writes = true;
+  story.run(10);
+  commit();
+  world.run_for(20s);
+  EXPECT_THAT(problems(), Contains(HasSubstr("does not read back as it was written")));
+  EXPECT_EQ(bank_entries_in_log(), 10 * 7);
+  spoil_writes = false;
+  ASSERT_TRUE(trimmed());
+  EXPECT_TRUE(recounts(1));
 }
 
 TEST_F(ArchiverTest, ADamagedEntryIsReportedAndNeverServed) {
@@ -340,7 +384,7 @@ TEST(ArchiverStorm, LosesNothingWhateverStrikes) {
       site.world.heal();
     }
     ASSERT_TRUE(site.trimmed());
-    EXPECT_TRUE(site.answer().error.empty());
+    EXPECT_EQ(site.answer().error, "");
     // The disk is measured once a second, so an alarm may outlast its cause by that long.
     EXPECT_TRUE(site.world.run_until([&] { return site.problems().empty(); }, 1100ms));
     for (RunId run = 2; run <= 13; ++run) ASSERT_TRUE(site.recounts(run)) << run;

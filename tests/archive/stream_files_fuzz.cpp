@@ -15,7 +15,8 @@ log::Entry entry_at(Offset offset) {
 void append(StreamFiles& files, size_t count) {
   std::vector<log::Entry> entries;
   while (entries.size() < count) entries.push_back(entry_at(files.end() + entries.size()));
-  files.append(entries);
+  files.write(entries);
+  files.secure();
 }
 
 void damage(sim::MemoryFileSystem& disk, sim::FuzzInput& input) {

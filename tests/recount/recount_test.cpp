@@ -33,7 +33,8 @@ class RecountTest : public testing::Test {
                              archive::finish_mark("archive", "story", commit->finished->plan.id),
                              encode_rope(entry.offset));
         }
-        files.append({&entry, 1});
+        files.write({&entry, 1});
+        files.secure();
       }
     }
   }
