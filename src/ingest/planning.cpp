@@ -4,6 +4,7 @@
 #include <cmath>
 
 #include "ingest/timeline.hpp"
+#include "instrument/histogram.hpp"
 #include "instrument/spelling.hpp"
 #include "instrument/validate.hpp"
 
@@ -77,15 +78,8 @@ CommandReply plan_settings(const Instrument& instrument, Settings settings, Puls
   const Pulse at = command.at.value_or(closed);
   command.at = at;
   CommandReply reply{.at = at};
-  if (command.kind == Kind::kSetHistogram) {
-    // A run's final totals are one entry of the log, with every binning that it has had.
-    if (state.run_ended_bins >= kMaxTotalBins &&
-        at < state.runs.front().end.value_or(Pulse::max())) {
-      return refuse("run {} keeps as many earlier binnings as it can; stop it first",
-                    state.runs.front().id);
-    }
-    reply.histogram = command.histogram.id = state.last_histogram + 1;
-  }
+  const bool sets_histogram = command.kind == Kind::kSetHistogram;
+  if (sets_histogram) reply.histogram = command.histogram.id = state.last_histogram + 1;
   std::vector<Command> planned = state.planned;
   const uint64_t id = command.id;
   planned.insert(std::ranges::upper_bound(planned, command.at, {}, &Command::at),
@@ -93,15 +87,33 @@ CommandReply plan_settings(const Instrument& instrument, Settings settings, Puls
 
   size_t ahead = 0;
   size_t ranges = 0;
+  // A run keeps the totals of every binning that it has had. Any run may come to span the changes
+  // that are still ahead, so each of them adds its bins, whatever it replaces.
+  const bool in_mid_run = !state.runs.empty() && state.runs.front().begin < closed &&
+                          closed < state.runs.front().end.value_or(Pulse::max());
+  uint64_t kept_bins = (in_mid_run ? state.run_ended_bins : 0) + bins_in(instrument, settings);
   for (const Command& step : planned) {
     auto cause = change_settings(settings, step);
     if (!cause) cause = check_settings(instrument, settings);
     if (cause && step.id == id) return refuse("{}", *cause);
     if (cause) return refuse("the change planned for pulse {} would fail: {}", *step.at, *cause);
+    if (!in_mid_run && *step.at <= closed) {
+      kept_bins = bins_in(instrument, settings);
+    } else if (step.kind == Kind::kSetHistogram) {
+      kept_bins += shape_of(instrument, step.histogram).size();
+    }
     if (*step.at > closed) {
       ++ahead;
       ranges += step.mask.size() + step.histogram.region.size();
     }
+  }
+  if (sets_histogram && kept_bins > kMaxTotalBins) {
+    if (in_mid_run) {
+      return refuse("run {} keeps as many earlier binnings as it can; stop it first",
+                    state.runs.front().id);
+    }
+    return refuse("the present and planned histograms would have {} bins, and the limit is {}",
+                  kept_bins, kMaxTotalBins);
   }
   if (ahead > kMaxPlanned || ranges > kMaxPlannedRanges) {
     return refuse("at most {} changes, with {} pixel ranges in all, can be planned ahead",

@@ -41,6 +41,12 @@ HistogramShape shape_of(const Instrument& instrument, const HistogramSpec& spec)
   return {spec.groups_per_bank * static_cast<uint32_t>(instrument.banks.size()), spec.axis->bins};
 }
 
+uint64_t bins_in(const Instrument& instrument, const Settings& settings) {
+  uint64_t bins = 0;
+  for (const HistogramSpec& spec : settings.histograms) bins += shape_of(instrument, spec).size();
+  return bins;
+}
+
 uint32_t group_of(const Instrument& instrument, const HistogramSpec& spec, uint32_t bank,
                   uint32_t position) {
   const uint64_t within =

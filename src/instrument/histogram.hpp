@@ -18,6 +18,8 @@ struct HistogramShape {
 };
 
 HistogramShape shape_of(const Instrument& instrument, const HistogramSpec& spec);
+/// Over all the histograms.
+uint64_t bins_in(const Instrument& instrument, const Settings& settings);
 
 /// The group of the pixel at `position` in bank number `bank`, for a histogram with no region.
 uint32_t group_of(const Instrument& instrument, const HistogramSpec& spec, uint32_t bank,

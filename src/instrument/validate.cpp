@@ -133,16 +133,14 @@ Cause check_settings(const Instrument& instrument, const Settings& settings) {
   }
   std::set<std::string_view> names;
   std::set<HistogramId> ids;
-  uint64_t bins = 0;
   for (const HistogramSpec& spec : settings.histograms) {
     if (Cause cause = check_histogram(instrument, spec)) return cause;
     if (!names.insert(spec.name).second) {
       return fmt::format("two histograms are named '{}'", spec.name);
     }
     if (!ids.insert(spec.id).second) return fmt::format("two histograms have the id {}", spec.id);
-    bins += shape_of(instrument, spec).size();
   }
-  if (bins > kMaxTotalBins) {
+  if (const uint64_t bins = bins_in(instrument, settings); bins > kMaxTotalBins) {
     return fmt::format("the histograms would have {} bins in all, and the limit is {}", bins,
                        kMaxTotalBins);
   }

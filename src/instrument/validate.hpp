@@ -15,8 +15,9 @@ inline constexpr uint32_t kMaxSources = 256;
 inline constexpr uint32_t kMaxHistograms = 32;
 inline constexpr uint32_t kMaxAxisBins = 1U << 20;
 inline constexpr uint32_t kMaxHistogramBins = 1U << 24;
-/// Over all of an instrument's histograms.
-inline constexpr uint32_t kMaxTotalBins = 1U << 26;
+/// Over all of an instrument's histograms, and over all the binnings that one run has had. A run's
+/// totals travel as one message, and at 4 bytes a bin these fill three quarters of the largest.
+inline constexpr uint32_t kMaxTotalBins = 3U << 24;
 /// In a mask or a region.
 inline constexpr uint32_t kMaxRanges = 1U << 16;
 

@@ -114,13 +114,23 @@ TEST_F(Timeline, AStopCanBeBroughtForwardButNotPutOff) {
 TEST_F(Timeline, ARunKeepsOnlySoManyEarlierBinnings) {
   rig.command({.kind = Kind::kStartRun, .at = Pulse{6}});
   const Command rebin{.kind = Kind::kSetHistogram, .histogram = spectrum(1U << 20)};
-  for (uint64_t pulse = 6; pulse < 6 + 65; ++pulse) {
+  for (uint64_t pulse = 6; pulse < 6 + 47; ++pulse) {
     rig.play(timing, pulse, pulse + 1);
     ASSERT_THAT(rig.command(rebin).error, IsEmpty());
   }
   EXPECT_THAT(rig.command(rebin).error, HasSubstr("run 1 keeps as many earlier binnings"));
   rig.command({.kind = Kind::kStopRun});
   EXPECT_THAT(rig.command(rebin).error, IsEmpty());
+}
+
+TEST_F(Timeline, BinningsPlannedAheadCountTowardsAnyRunThatMaySpanThem) {
+  Command rebin{.kind = Kind::kSetHistogram, .histogram = spectrum(1U << 20)};
+  rebin.histogram.groups_per_bank = 2;
+  for (uint64_t step = 0; step < 11; ++step) {
+    rebin.at = Pulse{100 + step};
+    ASSERT_THAT(rig.command(rebin).error, IsEmpty());
+  }
+  EXPECT_THAT(rig.command(rebin).error, HasSubstr("present and planned histograms would have"));
 }
 
 TEST_F(Timeline, ATimePresetCountsDeclaredPulses) {
