@@ -67,6 +67,7 @@ void Lookout::hear(Peer& peer, const Heartbeat& heartbeat) {
   peer.heard_at = heard_at_ = now;
   peer.retry = context_.env.after(kRedialSilence, [this, &peer] { connect(peer); });
   lost_at_.reset();
+  if (heartbeat.at_limit) commit_at_ = now;
   if (!heartbeat.struggling) {
     struggling_since_.reset();
   } else if (!struggling_since_) {

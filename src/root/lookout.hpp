@@ -20,7 +20,9 @@ struct Heartbeat {
   static constexpr Duration kInterval = 20ms;
   /// It is alive, but cut off from the log or from the tree.
   bool struggling = false;
-  MSGPACK_DEFINE(struggling)
+  /// It holds frames back because too many windows are incomplete, as any root would.
+  bool at_limit = false;
+  MSGPACK_DEFINE(struggling, at_limit)
 };
 
 /// A standby's watch on the leader. It only decides when to try for the lead; the log's fencing

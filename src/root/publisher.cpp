@@ -1,5 +1,7 @@
 #include "root/publisher.hpp"
 
+#include <spdlog/spdlog.h>
+
 namespace halvard::root {
 namespace {
 
@@ -19,9 +21,11 @@ size_t size_of(const Counts& counts) {
 
 }  // namespace
 
-Publisher::Publisher(Context& context, Appender& appender)
+Publisher::Publisher(Context& context, Appender& appender, size_t max_open_windows)
     : context_(context),
       appender_(appender),
+      max_open_windows_(max_open_windows),
+      inspector_(context.instrument, appender.book()),
       progress_(context.instrument.sources.size()),
       peers_(tree::top_level(context.instrument)),
       sources_(progress_.size()),
@@ -29,6 +33,7 @@ Publisher::Publisher(Context& context, Appender& appender)
       timing_(
           context, appender.book().published, appender.book().window_at, [this] { advance(); },
           [this](Offset offset, const Record& record) { take_commands(offset, record); }) {
+  peers_.accepts = [this](const tree::Delta& delta) { return accepts(delta); };
   for (SourceIndex source = kTimingSource + 1; source < sources_.size(); ++source) {
     subscribe(source);
   }
@@ -56,6 +61,16 @@ void Publisher::subscribe(SourceIndex source) {
         gather(source, std::move(delta));
         advance();
       });
+}
+
+bool Publisher::accepts(const tree::Delta& delta) {
+  const Book& book = appender_.book();
+  const bool ignored = delta.begin < book.published && !book.open.contains(delta.begin);
+  if (ignored || inspector_.accepts(delta.begin, delta.counts)) return true;
+  ++refused_;
+  spdlog::warn("a delta for pulse {} does not fit its histograms; it is asked for again",
+               delta.begin);
+  return false;
 }
 
 void Publisher::gather(SourceIndex source, tree::Delta delta, std::vector<Reading> readings) {
@@ -90,6 +105,7 @@ void Publisher::take_readings() {
 }
 
 void Publisher::take_commands(Offset offset, const Record& record) {
+  if (record.settings) inspector_.expect(*record.settings);
   if (offset >= appender_.book().timing_next &&
       (!record.runs.empty() || !record.backfills.empty())) {
     appender_.append(
@@ -153,7 +169,8 @@ void Publisher::advance() {
 
 bool Publisher::publish_next() {
   const TimedWindow* next = timing_.front();
-  if (next == nullptr || appender_.book().open.size() >= kMaxOpenWindows) return false;
+  if (next != nullptr) inspector_.expect(*next->settings);
+  if (next == nullptr || at_limit()) return false;
   const Instant now = context_.env.now();
   const Duration waited = now - next->known_at - context_.instrument.close_delay;
   const bool complete = is_complete(next->window.end);
@@ -213,7 +230,7 @@ void Publisher::publish_provisional() {
 void Publisher::arm_timer() {
   std::optional<Instant> due;
   if (const TimedWindow* next = timing_.front()) {
-    if (has_room() && appender_.book().open.size() < kMaxOpenWindows) due = deadline(*next);
+    if (has_room() && !at_limit()) due = deadline(*next);
   } else if (followed_ && followed_->end == appender_.book().published) {
     due = timing_due_;
   }
@@ -237,6 +254,7 @@ void Publisher::add_to(Report& report) const {
   report.metrics["frames_total"] = static_cast<double>(frames_);
   report.metrics["partial_frames_total"] = static_cast<double>(partial_frames_);
   report.metrics["incomplete_windows"] = static_cast<double>(book.open.size());
+  report.metrics["refused_deltas_total"] = static_cast<double>(refused_);
   if (provisional_frames_ > 0 && followed_) {
     report.problems.emplace_back("the timing source is silent; windows wait until it returns");
   }
@@ -244,6 +262,11 @@ void Publisher::add_to(Report& report) const {
     report.problems.push_back(
         fmt::format("{} windows are incomplete for want of {}; they are corrected when it arrives",
                     book.open.size(), fmt::join(book.open.rbegin()->second.missing, ", ")));
+  }
+  if (at_limit()) {
+    report.problems.emplace_back(
+        "no more windows may be incomplete, so new frames wait; bring back what is missing, or "
+        "close it with `halvard source close`");
   }
   for (const Source& source : sources_) {
     if (source.events) source.events->add_to(report);

@@ -4,6 +4,7 @@
 
 #include "root/appender.hpp"
 #include "root/composer.hpp"
+#include "root/inspector.hpp"
 #include "tree/gatherer.hpp"
 #include "windows/assembler.hpp"
 
@@ -21,15 +22,16 @@ class Publisher {
   static constexpr ptrdiff_t kMaxGatheredWindows = 16;
   /// Corrections that leave their windows partial are batched, up to this many windows.
   static constexpr size_t kMaxGatheredCorrections = 256;
-  /// With this many windows incomplete, no new one is published until the oldest completes.
-  static constexpr size_t kMaxOpenWindows = 200'000;
 
-  Publisher(Context& context, Appender& appender);
+  /// With `max_open_windows` incomplete, no new one is published until the oldest completes.
+  Publisher(Context& context, Appender& appender, size_t max_open_windows);
 
   /// Publishes whatever is due. Call it when the log has committed something.
   void advance();
   /// Whether the log has had events for a while, and none of them has come up the tree.
   bool cut_off() const;
+  /// Whether new windows wait because too many are incomplete.
+  bool at_limit() const { return appender_.book().open.size() >= max_open_windows_; }
   void add_to(Report& report) const;
 
  private:
@@ -39,6 +41,7 @@ class Publisher {
   };
 
   void subscribe(SourceIndex source);
+  bool accepts(const tree::Delta& delta);
   void gather(SourceIndex source, tree::Delta delta, std::vector<Reading> readings = {});
   void take_readings();
   void take_commands(Offset offset, const Record& record);
@@ -53,6 +56,9 @@ class Publisher {
 
   Context& context_;
   Appender& appender_;
+  size_t max_open_windows_;
+  Inspector inspector_;
+  uint64_t refused_ = 0;
   std::vector<Progress> progress_;
   tree::PeerGroup peers_;
   std::vector<Source> sources_;

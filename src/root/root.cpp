@@ -17,9 +17,11 @@ constexpr Duration kMostReluctance = 2s;
 
 }  // namespace
 
-Root::Root(Env& env, const Instrument& instrument, const log::Roster& roster, uint32_t index)
+Root::Root(Env& env, const Instrument& instrument, const log::Roster& roster, uint32_t index,
+           size_t max_open_windows)
     : context_(env, instrument, roster),
       index_(index),
+      max_open_windows_(max_open_windows),
       blobs_(blobs::make_client(env, roster.logs)),
       follower_(env, *context_.log, *blobs_, instrument,
                 {.on_applied =
@@ -68,7 +70,7 @@ void Root::lead_if_ready() {
   if (follower_.book().next > *opened_at_) return stand_by();
   spdlog::info("leading from frame {}", opened_at_->value + 1);
   ++takeovers_;
-  term_ = std::make_unique<Term>(context_, *writer_, follower_);
+  term_ = std::make_unique<Term>(context_, *writer_, follower_, max_open_windows_);
 }
 
 void Root::applied(bool run_retired) {
@@ -98,8 +100,9 @@ void Root::admit(std::unique_ptr<Link> link, const Message& first) {
 void Root::beat() {
   const Instant now = context_.env.now();
   if (term_ && writer_->uncommitted_bytes() == 0) flowing_at_ = now;
-  const Heartbeat heartbeat{now - flowing_at_ > kStruggleAfter ||
-                            (term_ && term_->publisher.cut_off())};
+  const Heartbeat heartbeat{
+      .struggling = now - flowing_at_ > kStruggleAfter || (term_ && term_->publisher.cut_off()),
+      .at_limit = term_ && term_->publisher.at_limit()};
   for (const auto& [id, link] : watchers_) {
     if (link->backlog_bytes() == 0) link->send(heartbeat);
   }

@@ -14,15 +14,18 @@ class Root : public Role {
  public:
   /// Past this many links from standbys, the oldest is closed.
   static constexpr size_t kMaxWatchers = 16;
+  /// With this many windows incomplete, no new one is published until the oldest completes.
+  static constexpr size_t kMaxOpenWindows = 200'000;
 
-  Root(Env& env, const Instrument& instrument, const log::Roster& roster, uint32_t index);
+  Root(Env& env, const Instrument& instrument, const log::Roster& roster, uint32_t index,
+       size_t max_open_windows = kMaxOpenWindows);
   Report report() const override;
 
  private:
   struct Term {
-    Term(Context& context, log::Writer& writer, const Follower& follower)
+    Term(Context& context, log::Writer& writer, const Follower& follower, size_t max_open_windows)
         : appender(writer, follower.book()),
-          publisher(context, appender),
+          publisher(context, appender, max_open_windows),
           steward(context, appender, follower) {}
 
     Appender appender;
@@ -39,6 +42,7 @@ class Root : public Role {
 
   Context context_;
   uint32_t index_;
+  size_t max_open_windows_;
   std::unique_ptr<blobs::Client> blobs_;
   Follower follower_;
   Offset checkpoint_at_;

@@ -3,6 +3,7 @@
 #include <spdlog/spdlog.h>
 
 #include "ingest/ingest.hpp"
+#include "root/inspector.hpp"
 
 namespace halvard::root {
 namespace {
@@ -99,7 +100,10 @@ void RunSteward::backfill() {
   }
   backfilling_ = sum({{}, order.run, run->second.plan.begin, order.end, order.histogram},
                      [this, order](std::optional<Counts> counts) {
-                       if (counts) {
+                       const auto is_ordered = [&](const HistogramCounts& histogram) {
+                         return fits(histogram, context_.instrument, order.histogram);
+                       };
+                       if (counts && std::ranges::all_of(counts->histograms, is_ordered)) {
                          // The run's tallies have these events already.
                          counts->tallies = {};
                          appender_.append({.backfilled = order}, {{std::move(*counts)}});

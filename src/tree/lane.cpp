@@ -104,6 +104,7 @@ void Lane::receive(size_t child, Delta delta) {
     if (planted(Bug::kDeltaAddedTwice)) on_delta_(std::move(delta));
     return;
   }
+  if (peers_.accepts && !peers_.accepts(delta)) return lose(child);
   const Pulse before = frontier_.lowest();
   frontier_.advance(delta);
   const bool progressed = frontier_.lowest() > before;

@@ -1,7 +1,10 @@
 #pragma once
 
+#include <functional>
+
 #include "runtime/patience.hpp"
 #include "tree/deadlines.hpp"
+#include "tree/messages.hpp"
 #include "tree/plan.hpp"
 
 namespace halvard::tree {
@@ -17,6 +20,8 @@ struct PeerGroup {
 
   Level level;
   Patience patience;
+  /// If set, a child whose next delta fails this is replaced, as if its link had closed.
+  std::function<bool(const Delta&)> accepts;
   size_t lanes = 0;
   size_t owing = 0;
 };

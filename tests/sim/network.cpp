@@ -131,8 +131,9 @@ class SimLink : public Link {
         connection_->ends.at(side_).inbound.back().due > world_.now + 1s) {
       connection_->reset(side_);
     }
-    connection_->push(1 - side_, Connection::Item::kMessage,
-                      {packet.type, Bytes::join(packet.body)});
+    Message message{packet.type, Bytes::join(packet.body)};
+    if (const auto& tamper = connection_->ends.at(side_).process->tamper) tamper(message);
+    connection_->push(1 - side_, Connection::Item::kMessage, std::move(message));
   }
   size_t backlog_bytes() const override { return connection_->backlog_from(side_); }
   void set_reading(bool reading) override {

@@ -15,6 +15,7 @@ struct Process {
   bool paused = false;
   bool died_silently = false;
   Duration slowness{};
+  std::function<void(Message&)> tamper;
   std::unique_ptr<Env> env;
   std::shared_ptr<void> object;
   std::function<void(std::unique_ptr<Link>)> accept;

@@ -139,6 +139,10 @@ void World::set_slow(const Address& address, Duration delay) {
   state_->processes.at(address).slowness = delay;
 }
 
+void World::tamper(const Address& address, std::function<void(Message&)> change) {
+  state_->processes.at(address).tamper = std::move(change);
+}
+
 void World::cut(const Address& from, const Address& to) {
   state_->cuts.emplace(from, to);
 }

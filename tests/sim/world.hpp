@@ -37,6 +37,8 @@ class World {
   void set_paused(const Address& address, bool paused);
   /// Everything that the process does happens up to this much later.
   void set_slow(const Address& address, Duration delay);
+  /// From now on `change` sees, and may alter, every message that the process sends.
+  void tamper(const Address& address, std::function<void(Message&)> change);
   /// Holds what `from` sends to `to`. Either may be `*`, and etcd's address is `etcd`.
   void cut(const Address& from, const Address& to);
   void mend(const Address& from, const Address& to);

@@ -3,7 +3,6 @@
 #include "archive/archiver.hpp"
 #include "ingest/ingest.hpp"
 #include "instrument/names.hpp"
-#include "root/root.hpp"
 #include "store/memory_file_system.hpp"
 #include "tree/merger.hpp"
 #include "tree/node.hpp"
@@ -34,7 +33,7 @@ struct Cluster::Viewer {
   Follower follower;
 };
 
-Cluster::Cluster(uint64_t seed, size_t pulse_count, const Adjust& adjust)
+Cluster::Cluster(uint64_t seed, size_t pulse_count, const Adjust& adjust, size_t max_open_windows)
     : random_(seed),
       instrument_(adjusted(make_instrument(random_), adjust)),
       script_(make_script(instrument_, random_, pulse_count)),
@@ -50,17 +49,19 @@ Cluster::Cluster(uint64_t seed, size_t pulse_count, const Adjust& adjust)
     });
   }
   add_archiver();
-  add_tree();
+  add_tree(max_open_windows);
   add_sources();
   add_viewer("gateway-0");
   add_viewer("gateway-1");
 }
 
-template <class RoleType>
-void Cluster::add_role(const std::string& role, const std::string& name, uint32_t index) {
+template <class RoleType, class... Options>
+void Cluster::add_role(const std::string& role, const std::string& name, uint32_t index,
+                       Options... options) {
   world_.add(processes_[role].emplace_back(address_in(instrument_.name, name)),
-             [this, index](Env& env) {
-               return std::make_shared<RoleType>(env, instrument_, logs_.roster(), index);
+             [this, index, options...](Env& env) {
+               return std::make_shared<RoleType>(env, instrument_, logs_.roster(), index,
+                                                 options...);
              });
 }
 
@@ -81,7 +82,7 @@ void Cluster::add_archiver() {
              });
 }
 
-void Cluster::add_tree() {
+void Cluster::add_tree(size_t max_open_windows) {
   const ProcessCounts& counts = instrument_.processes;
   for (uint32_t i = 0; i < counts.nodes; ++i) add_role<tree::Node>("node", node_name(i), i);
   for (uint32_t i = 0; i < counts.workers; ++i) {
@@ -91,7 +92,7 @@ void Cluster::add_tree() {
     add_role<tree::Merger>("merger", process_name("merger", i), i);
   }
   for (uint32_t i = 0; i < counts.roots; ++i) {
-    add_role<root::Root>("root", process_name("root", i), i);
+    add_role<root::Root>("root", process_name("root", i), i, max_open_windows);
   }
 }
 

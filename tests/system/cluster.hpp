@@ -2,6 +2,7 @@
 
 #include "frames/book.hpp"
 #include "log/log_nodes.hpp"
+#include "root/root.hpp"
 #include "sim/world.hpp"
 #include "system/judge.hpp"
 #include "system/player.hpp"
@@ -15,7 +16,8 @@ class Cluster {
   using Adjust = std::function<void(Instrument&)>;
 
   /// `adjust` may change the instrument that the seed draws.
-  Cluster(uint64_t seed, size_t pulse_count, const Adjust& adjust = {});
+  Cluster(uint64_t seed, size_t pulse_count, const Adjust& adjust = {},
+          size_t max_open_windows = root::Root::kMaxOpenWindows);
 
   /// Lets the sources join, and starts the script. Returns false if they could not.
   [[nodiscard]] bool start();
@@ -46,10 +48,11 @@ class Cluster {
  private:
   struct Viewer;
 
-  template <class RoleType>
-  void add_role(const std::string& role, const std::string& name, uint32_t index);
+  template <class RoleType, class... Options>
+  void add_role(const std::string& role, const std::string& name, uint32_t index,
+                Options... options);
   void add_archiver();
-  void add_tree();
+  void add_tree(size_t max_open_windows);
   void add_sources();
   void add_viewer(const Address& address);
   void show(Offset offset, const Commit& commit);

@@ -1,0 +1,60 @@
+#include "root/inspector.hpp"
+
+#include "fold/bins.hpp"
+#include "instrument/histogram.hpp"
+
+namespace halvard::root {
+namespace {
+
+bool is_well_formed(const HistogramCounts& histogram) {
+  std::vector<bins::Page> pages;
+  return bins::list_pages(histogram, pages);
+}
+
+const HistogramSpec* spec_of(const std::vector<HistogramSpec>& specs, HistogramId id) {
+  const auto found = std::ranges::find(specs, id, &HistogramSpec::id);
+  return found == specs.end() ? nullptr : &*found;
+}
+
+}  // namespace
+
+bool fits(const HistogramCounts& histogram, const Instrument& instrument,
+          const HistogramSpec& spec) {
+  return histogram.id == spec.id && histogram.size == shape_of(instrument, spec).size() &&
+         is_well_formed(histogram);
+}
+
+void Inspector::expect(const Settings& settings) {
+  coming_.try_emplace(settings.version, settings.histograms);
+  coming_.erase(coming_.begin(), coming_.upper_bound(book_.settings.version));
+}
+
+const HistogramSpec* Inspector::find(HistogramId id, const Frame* published) const {
+  if (const HistogramSpec* spec = spec_of(book_.settings.histograms, id)) return spec;
+  for (const auto& [version, specs] : coming_) {
+    if (const HistogramSpec* spec = spec_of(specs, id)) return spec;
+  }
+  const auto run = published == nullptr ? book_.runs.end() : book_.runs.find(published->window.run);
+  if (run == book_.runs.end()) return nullptr;
+  for (const HistogramSpan& span : run->second.histograms) {
+    if (span.spec.id == id) return &span.spec;
+  }
+  return nullptr;
+}
+
+bool Inspector::accepts(Pulse begin, const Counts& counts) const {
+  const auto open = book_.open.find(begin);
+  const Frame* published = open == book_.open.end() ? nullptr : &open->second;
+  // Between runs no earlier binning is remembered, and nothing is added to any totals.
+  const bool between_runs = published != nullptr && published->window.run == kNoRun;
+  const Tallies& tallies = counts.tallies;
+  const uint64_t dropped = tallies.vetoed + tallies.unknown + tallies.masked;
+  return std::ranges::all_of(counts.histograms, [&](const HistogramCounts& histogram) {
+    if (histogram.binned + histogram.outside + dropped != tallies.saved) return false;
+    const HistogramSpec* spec = find(histogram.id, published);
+    return spec != nullptr ? fits(histogram, instrument_, *spec)
+                           : between_runs && is_well_formed(histogram);
+  });
+}
+
+}  // namespace halvard::root

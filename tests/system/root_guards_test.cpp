@@ -1,0 +1,109 @@
+// What the root does about a child that sends nonsense, and about too many incomplete windows.
+
+#include <gmock/gmock.h>
+#include <spdlog/spdlog.h>
+
+#include "system/cluster.hpp"
+#include "tree/messages.hpp"
+
+namespace halvard::system {
+namespace {
+
+using testing::Contains;
+using testing::HasSubstr;
+using testing::IsEmpty;
+
+double sum_over_roots(Cluster& cluster, const std::string& metric) {
+  double sum = 0;
+  for (const Address& address : cluster.processes().at("root")) {
+    sum += cluster.world().find<Role>(address)->report().metrics[metric];
+  }
+  return sum;
+}
+
+struct Damage {
+  std::string name;
+  std::function<void(HistogramCounts&)> apply;
+};
+
+class ABadChild : public testing::TestWithParam<Damage> {};
+
+TEST_P(ABadChild, IsStoodInForAndPoisonsNothing) {
+  spdlog::set_level(spdlog::level::off);
+  Cluster cluster(seeds_with(true, 1).front(), 180);
+  ASSERT_TRUE(cluster.start());
+  sim::World& world = cluster.world();
+  cluster.command({.kind = Command::Kind::kStartRun});
+  world.run_for(1s);
+  world.tamper("sim/merger-0", [](Message& message) {
+    std::ignore = dispatch(Message(message), [&](tree::Delta delta) {
+      if (!delta.counts.histograms.empty()) GetParam().apply(delta.counts.histograms.back());
+      message.body = encode(delta);
+    });
+  });
+  EXPECT_TRUE(cluster.finish(5s));
+  EXPECT_GT(sum_over_roots(cluster, "refused_deltas_total"), 0);
+  EXPECT_THAT(cluster.verdict(), IsEmpty());
+}
+
+INSTANTIATE_TEST_SUITE_P(
+    Each, ABadChild,
+    testing::Values(Damage{"torn_bins", [](auto& bad) { bad.bins = Bytes::copy_of("torn"); }},
+                    Damage{"another_size", [](auto& bad) { ++bad.size; }},
+                    Damage{"unknown_histogram", [](auto& bad) { bad.id += 1000; }},
+                    Damage{"events_without_a_place", [](auto& bad) { ++bad.outside; }}),
+    [](const auto& damage) { return damage.param.name; });
+
+class AtTheLimitOfIncompleteWindows : public testing::Test {
+ protected:
+  static constexpr size_t kLimit = 20;
+
+  void SetUp() override {
+    ASSERT_TRUE(cluster.start());
+    cluster.command({.kind = Command::Kind::kStartRun});
+    world.run_for(1s);
+    world.kill("source-left");
+    world.run_for(3s);
+    expect_frames_to_wait(10s);
+  }
+
+  void expect_frames_to_wait(Duration duration) {
+    const size_t frames = cluster.arrivals().size();
+    const double takeovers = sum_over_roots(cluster, "takeovers_total");
+    world.run_for(duration);
+    EXPECT_EQ(cluster.arrivals().size(), frames);
+    EXPECT_EQ(sum_over_roots(cluster, "takeovers_total"), takeovers);
+    EXPECT_EQ(sum_over_roots(cluster, "incomplete_windows"), kLimit);
+    EXPECT_THAT(world.find<Role>(cluster.leader().value())->report().problems,
+                Contains(HasSubstr("new frames wait")));
+  }
+
+  Cluster cluster{seeds_with(true, 1).front(), size_t{60} * 15, {}, kLimit};
+  sim::World& world = cluster.world();
+};
+
+TEST_F(AtTheLimitOfIncompleteWindows, FramesWaitThroughATakeoverUntilTheSourceReturns) {
+  const Address old_leader = cluster.leader().value();
+  world.set_paused(old_leader, true);
+  world.run_for(1s);
+  world.set_paused(old_leader, false);
+  world.run_for(1s);
+  EXPECT_NE(cluster.leader(), old_leader);
+  expect_frames_to_wait(2s);
+  world.heal();
+  EXPECT_TRUE(cluster.finish(5s));
+  EXPECT_THAT(cluster.verdict(), IsEmpty());
+}
+
+TEST_F(AtTheLimitOfIncompleteWindows, FramesGoOnOnceTheSourceIsClosed) {
+  const Pulse held = cluster.arrivals().back().second.window.end;
+  cluster.command({.kind = Command::Kind::kCloseSource, .name = "left"});
+  EXPECT_TRUE(cluster.await_book(
+      [&](const Book& book) { return book.open.empty() && book.published > held + 600; }, 5s));
+  world.heal();
+  EXPECT_TRUE(cluster.finish(5s));
+  EXPECT_THAT(cluster.verdict(), IsEmpty());
+}
+
+}  // namespace
+}  // namespace halvard::system
