@@ -19,7 +19,9 @@ constexpr Duration kRedialSilence = 2s;
 Lookout::Lookout(Context& context, uint32_t index, Duration reluctance,
                  std::function<void()> take_over)
     : context_(context),
-      reluctance_(reluctance + index * 5ms),
+      index_(index),
+      reluctance_(reluctance),
+      flowing_since_(context.env.now()),
       take_over_(std::move(take_over)),
       patience_(45ms, 1s),
       // When all start together, the first root goes first.
@@ -67,7 +69,7 @@ void Lookout::hear(Peer& peer, const Heartbeat& heartbeat) {
   peer.heard_at = heard_at_ = now;
   peer.retry = context_.env.after(kRedialSilence, [this, &peer] { connect(peer); });
   lost_at_.reset();
-  if (heartbeat.at_limit) commit_at_ = now;
+  if (heartbeat.excused) excused_at_ = now;
   if (!heartbeat.struggling) {
     struggling_since_.reset();
   } else if (!struggling_since_) {
@@ -77,7 +79,10 @@ void Lookout::hear(Peer& peer, const Heartbeat& heartbeat) {
 }
 
 void Lookout::saw_commit(Pulse published) {
-  commit_at_ = context_.env.now();
+  const Instant now = context_.env.now();
+  if (now - commit_at_ > kTalkingGrace + context_.instrument.window_period()) flowing_since_ = now;
+  if (now - flowing_since_ > kSettledTerm) reluctance_ = {};
+  commit_at_ = now;
   published_ = published;
   while (!owed_.empty() && owed_.front().first <= published) owed_.pop_front();
   arm();
@@ -88,9 +93,10 @@ Instant Lookout::deadline() const {
   if (!owed_.empty()) {
     const Instant stalled_at = std::max(owed_.front().second, commit_at_);
     due = std::min({due, std::max(heard_at_ + patience_.value(), stalled_at + kSilentGrace),
-                    stalled_at + kTalkingGrace + patience_.value()});
+                    std::max(stalled_at, excused_at_) + kTalkingGrace + patience_.value()});
   }
-  return std::min({due, lost_at_.value_or(due), struggling_since_.value_or(due)}) + reluctance_;
+  return std::min({due, lost_at_.value_or(due), struggling_since_.value_or(due)}) + reluctance_ +
+         index_ * 5ms;
 }
 
 void Lookout::arm() {

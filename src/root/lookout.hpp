@@ -8,6 +8,9 @@
 
 namespace halvard::root {
 
+/// A root that has led for this long is not one of those that keep failing.
+inline constexpr Duration kSettledTerm = 2s;
+
 /// A standby opens a link to each other root with this, to get its heartbeats.
 struct Watch {
   static constexpr MessageType kType = 0x0521;
@@ -20,9 +23,9 @@ struct Heartbeat {
   static constexpr Duration kInterval = 20ms;
   /// It is alive, but cut off from the log or from the tree.
   bool struggling = false;
-  /// It holds frames back because too many windows are incomplete, as any root would.
-  bool at_limit = false;
-  MSGPACK_DEFINE(struggling, at_limit)
+  /// Frames wait for what would hold any root back: the log, or the limit of incomplete windows.
+  bool excused = false;
+  MSGPACK_DEFINE(struggling, excused)
 };
 
 /// A standby's watch on the leader. It only decides when to try for the lead; the log's fencing
@@ -32,7 +35,8 @@ class Lookout {
   /// Windows beyond this many are not tracked; the oldest is what matters.
   static constexpr size_t kMaxOwed = 256;
 
-  /// `reluctance` is added to every wait, so that roots that keep failing take turns slowly.
+  /// `reluctance` is added to each wait until the leader has settled, so that roots that keep
+  /// failing take turns slowly.
   Lookout(Context& context, uint32_t index, Duration reluctance, std::function<void()> take_over);
 
   /// A commit has been seen, and the frames have reached `published`.
@@ -53,12 +57,16 @@ class Lookout {
   void arm();
 
   Context& context_;
+  uint32_t index_;
   Duration reluctance_;
+  /// Since when commits have kept coming.
+  Instant flowing_since_;
   std::function<void()> take_over_;
   Patience patience_;
   std::deque<Peer> peers_;
   Instant heard_at_;
   Instant commit_at_;
+  Instant excused_at_;
   std::optional<Instant> struggling_since_;
   std::optional<Instant> lost_at_;
   Pulse published_;

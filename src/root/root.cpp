@@ -9,10 +9,10 @@ namespace {
 
 /// Commits between checkpoints. It is more while many open windows make a checkpoint large.
 constexpr uint64_t kCheckpointInterval = 50;
-/// A root that cannot commit for this long lets the standby try.
+/// A root that cannot commit for this long, beyond twice the log's recent delay, lets the standby
+/// try. A log that is slow for one root is mostly slow for all, and a takeover only adds to it.
 constexpr Duration kStruggleAfter = 300ms;
-/// A term shorter than this makes a root slower to try again.
-constexpr Duration kSettledTerm = 2s;
+constexpr Duration kMostLogDelay = 1s;
 constexpr Duration kMostReluctance = 2s;
 
 }  // namespace
@@ -38,6 +38,8 @@ Root::Root(Env& env, const Instrument& instrument, const log::Roster& roster, ui
 void Root::stand_by() {
   const bool brief = writer_ && context_.env.now() - tried_at_ < kSettledTerm + reluctance_;
   reluctance_ = brief ? std::clamp<Duration>(2 * reluctance_, 50ms, kMostReluctance) : Duration{};
+  // One that was replaced while it waited for the log gives its successor as long.
+  if (struggling_) reluctance_ = std::max(reluctance_, kMostReluctance / 2);
   term_.reset();
   writer_.reset();
   opened_at_.reset();
@@ -53,11 +55,12 @@ void Root::take_over() {
                                 {.on_open =
                                      [this](Offset next, const auto& /*last*/) {
                                        opened_at_ = next;
+                                       note_flow();
                                        lead_if_ready();
                                      },
                                  .on_committed =
                                      [this](Offset /*end*/) {
-                                       flowing_at_ = context_.env.now();
+                                       note_flow();
                                        if (term_) term_->publisher.advance();
                                      },
                                  .on_fenced = [this] { stand_by(); }});
@@ -97,12 +100,19 @@ void Root::admit(std::unique_ptr<Link> link, const Message& first) {
   watchers_[id] = std::move(link);
 }
 
+void Root::note_flow() {
+  const Instant now = context_.env.now();
+  log_delay_ = std::clamp(now - flowing_at_, log_delay_ * 7 / 8, kMostLogDelay);
+  flowing_at_ = now;
+}
+
 void Root::beat() {
   const Instant now = context_.env.now();
   if (term_ && writer_->uncommitted_bytes() == 0) flowing_at_ = now;
-  const Heartbeat heartbeat{
-      .struggling = now - flowing_at_ > kStruggleAfter || (term_ && term_->publisher.cut_off()),
-      .at_limit = term_ && term_->publisher.at_limit()};
+  struggling_ = now - flowing_at_ > kStruggleAfter + 2 * log_delay_;
+  const Heartbeat heartbeat{.struggling = struggling_ || (term_ && term_->publisher.cut_off()),
+                            .excused = !opened_at_ || writer_->uncommitted_bytes() > 0 ||
+                                       (term_ && term_->publisher.at_limit())};
   for (const auto& [id, link] : watchers_) {
     if (link->backlog_bytes() == 0) link->send(heartbeat);
   }

@@ -38,6 +38,7 @@ class Root : public Role {
   void lead_if_ready();
   void applied(bool run_retired);
   void admit(std::unique_ptr<Link> link, const Message& first);
+  void note_flow();
   void beat();
 
   Context context_;
@@ -55,6 +56,9 @@ class Root : public Role {
   std::optional<Offset> opened_at_;
   /// When the log last had nothing of ours to commit, or committed something.
   Instant flowing_at_;
+  /// How long the log has lately kept this root waiting.
+  Duration log_delay_{};
+  bool struggling_ = false;
   std::unique_ptr<Term> term_;
   std::map<uint64_t, std::unique_ptr<Link>> watchers_;
   uint64_t next_watcher_ = 0;

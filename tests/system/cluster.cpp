@@ -149,6 +149,14 @@ std::optional<Address> Cluster::leader() {
   return std::nullopt;
 }
 
+double Cluster::roots_metric(const std::string& name) {
+  double sum = 0;
+  for (const Address& address : processes_.at("root")) {
+    sum += world_.find<Role>(address)->report().metrics[name];
+  }
+  return sum;
+}
+
 void Cluster::print_reports() {
   for (const char* role : {"ingest", "node", "merger", "root"}) {
     for (const Address& address : processes_[role]) {

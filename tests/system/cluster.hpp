@@ -40,6 +40,8 @@ class Cluster {
   const std::map<std::string, std::vector<Address>>& processes() const { return processes_; }
   /// The root that publishes, if one does.
   std::optional<Address> leader();
+  /// The sum of a metric over the roots, which must be alive.
+  double roots_metric(const std::string& name);
   /// Prints what the roles of the tree say is wrong.
   void print_reports();
   sim::World& world() { return world_; }

@@ -13,14 +13,6 @@ using testing::Contains;
 using testing::HasSubstr;
 using testing::IsEmpty;
 
-double sum_over_roots(Cluster& cluster, const std::string& metric) {
-  double sum = 0;
-  for (const Address& address : cluster.processes().at("root")) {
-    sum += cluster.world().find<Role>(address)->report().metrics[metric];
-  }
-  return sum;
-}
-
 struct Damage {
   std::string name;
   std::function<void(HistogramCounts&)> apply;
@@ -42,7 +34,7 @@ TEST_P(ABadChild, IsStoodInForAndPoisonsNothing) {
     });
   });
   EXPECT_TRUE(cluster.finish(5s));
-  EXPECT_GT(sum_over_roots(cluster, "refused_deltas_total"), 0);
+  EXPECT_GT(cluster.roots_metric("refused_deltas_total"), 0);
   EXPECT_THAT(cluster.verdict(), IsEmpty());
 }
 
@@ -69,11 +61,11 @@ class AtTheLimitOfIncompleteWindows : public testing::Test {
 
   void expect_frames_to_wait(Duration duration) {
     const size_t frames = cluster.arrivals().size();
-    const double takeovers = sum_over_roots(cluster, "takeovers_total");
+    const double takeovers = cluster.roots_metric("takeovers_total");
     world.run_for(duration);
     EXPECT_EQ(cluster.arrivals().size(), frames);
-    EXPECT_EQ(sum_over_roots(cluster, "takeovers_total"), takeovers);
-    EXPECT_EQ(sum_over_roots(cluster, "incomplete_windows"), kLimit);
+    EXPECT_EQ(cluster.roots_metric("takeovers_total"), takeovers);
+    EXPECT_EQ(cluster.roots_metric("incomplete_windows"), kLimit);
     EXPECT_THAT(world.find<Role>(cluster.leader().value())->report().problems,
                 Contains(HasSubstr("new frames wait")));
   }

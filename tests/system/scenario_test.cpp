@@ -88,6 +88,26 @@ TEST(ALongSilentSource, IsCorrectedThroughSeveralRunsAndANewRoot) {
   EXPECT_THAT(cluster.verdict(), IsEmpty());
 }
 
+TEST(OneOfEachRole, WakesAsAZombieAfterAMinute) {
+  Cluster cluster(usual_seed(), size_t{60} * 64);
+  ASSERT_TRUE(cluster.start());
+  sim::World& world = cluster.world();
+  cluster.command({.kind = Kind::kStartRun});
+  world.run_for(1s);
+  world.set_paused(cluster.leader().value(), true);
+  for (const char* role : {"log", "ingest", "worker", "node", "merger", "archiver"}) {
+    world.set_paused(cluster.processes().at(role).front(), true);
+  }
+  world.set_paused("gateway-1", true);
+  world.run_for(60s);
+  const auto live = [](const Book& book) { return book.open.empty(); };
+  EXPECT_TRUE(cluster.await_book(live, 250ms));
+  EXPECT_GT(cluster.arrivals().size(), 600);
+  world.heal();
+  EXPECT_TRUE(cluster.finish(5s));
+  EXPECT_THAT(cluster.verdict(), IsEmpty());
+}
+
 TEST(ALongFlightTime, GivesNoPartialFrame) {
   Cluster cluster(usual_seed(), kPulses, [](Instrument& slow) { slow.close_delay = 2s; });
   ASSERT_TRUE(cluster.start());

@@ -16,7 +16,8 @@ struct Cost {
   std::set<std::string> missing;
 };
 
-Cost cost_of(Cluster& cluster) {
+/// Of the windows that close after `since`.
+Cost cost_of(Cluster& cluster, Instant since = {}) {
   EXPECT_TRUE(cluster.finish(30s));
   const auto arrivals = cluster.arrivals();
   EXPECT_EQ(cluster.verdict(), std::vector<std::string>{});
@@ -29,6 +30,7 @@ Cost cost_of(Cluster& cluster) {
     const auto played = std::distance(pulses.begin(), pulses.lower_bound(frame.window.end)) + 1;
     const Instant closed =
         cluster.started_at() + instrument.window_period() * played / instrument.window_pulses;
+    if (closed < since) continue;
     if (frame.complete) cost.longest_wait = std::max(cost.longest_wait, at - closed);
     cost.longest_gap = std::max(cost.longest_gap, at - previous.value_or(at));
     cost.missing.insert(frame.missing.begin(), frame.missing.end());
@@ -68,6 +70,48 @@ INSTANTIATE_TEST_SUITE_P(EachRole, OneFailure,
                            return std::get<0>(fault.param) +
                                   (std::get<1>(fault.param) ? "_paused" : "_killed");
                          });
+
+void slow_every_disk(Cluster& cluster, Duration slowness) {
+  for (size_t node = 0; node < cluster.logs().size(); ++node) {
+    cluster.logs().disk(node).slowness = slowness;
+  }
+}
+
+TEST(WhileEveryDiskIsSlow, TheRootsDoNotKeepReplacingEachOther) {
+  spdlog::set_level(spdlog::level::off);
+  for (const uint64_t seed : seeds_with(true, 4)) {
+    Cluster cluster(seed, 2 * kPulses);
+    ASSERT_TRUE(cluster.start());
+    const double before = cluster.roots_metric("takeovers_total");
+    slow_every_disk(cluster, 700ms);
+    cluster.world().run_for(10s);
+    EXPECT_LE(cluster.roots_metric("takeovers_total") - before, 3) << "seed " << seed;
+    slow_every_disk(cluster, {});
+    EXPECT_GT(cost_of(cluster).longest_wait, 700ms);
+  }
+}
+
+TEST(AfterASpellOfSlowDisks, ARootIsReplacedAsQuicklyAsEver) {
+  spdlog::set_level(spdlog::level::off);
+  for (const uint64_t seed : seeds_with(true, 4)) {
+    Cluster cluster(seed, 4 * kPulses);
+    ASSERT_TRUE(cluster.start());
+    sim::World& world = cluster.world();
+    slow_every_disk(cluster, 700ms);
+    world.run_for(8s);
+    slow_every_disk(cluster, {});
+    world.run_for(2s);
+    const Instant since = world.now();
+    world.run_for(4s);
+    for (int turn = 0; turn < 2; ++turn) {
+      world.set_paused(cluster.leader().value(), true);
+      world.run_for(2s);
+      world.heal();
+      world.run_for(500ms);
+    }
+    EXPECT_LE(to_seconds(cost_of(cluster, since).longest_wait), 0.25) << "seed " << seed;
+  }
+}
 
 TEST(NoFailure, GivesNoPartialFrame) {
   Cluster cluster(seeds_with(true, 1).front(), kPulses);
