@@ -7,6 +7,7 @@ import os
 import re
 import shutil
 import signal
+import ssl
 import struct
 import tempfile
 import tomllib
@@ -196,7 +197,11 @@ class Cluster:
         if body is not None:
             headers["Content-Type"] = "application/json"
             body = json.dumps(body).encode()
-        opener = urllib.request.build_opener(urllib.request.ProxyHandler({}))
+        handlers = [urllib.request.ProxyHandler({})]
+        if self.client["gateways"][0].startswith("https:"):
+            trust = ssl.create_default_context(cadata=self.client["authority"])
+            handlers.append(urllib.request.HTTPSHandler(context=trust))
+        opener = urllib.request.build_opener(*handlers)
         turns = itertools.cycle(self.client["gateways"])
 
         def attempt():

@@ -1,0 +1,130 @@
+"""Measures how long after a fault's end the last window is corrected, with real processes.
+
+    /usr/bin/python3 tests/e2e/recovery_bench.py powder --rate 40M everything:6 pause-root:60
+
+The data goes to `$TMPDIR`. Each fault is KIND:SECONDS, and they follow each other in one run:
+
+    everything   every process is killed, and `halvard up` is started again
+    quorum       two log nodes are paused
+    source       the last bank's generator is killed, and returns with its backlog
+    pause-ROLE   one process is paused: the leader if there is one, and a node with its workers
+"""
+
+import argparse
+import signal
+import time
+from collections.abc import Callable
+from typing import Any
+
+from harness import wait_for
+from harness.cluster import Cluster
+from harness.program import ROOT, Child
+
+FIRST_PULSE = 9_200_000_000
+# A window that waits less than this counts as live.
+LIVE_S = 0.25
+
+
+class Trial:
+    def __init__(self, cluster: Cluster, rate: str, bank_apart: bool) -> None:
+        self.cluster, self.rate = cluster, rate
+        instrument = cluster.api("")
+        self.pulse_hz = instrument["pulse_hz"]
+        names = [source["name"] for source in instrument["sources"]]
+        self.apart = [name for name in names if name.startswith("bank")][-1:] if bank_apart else []
+        self.start_s = time.time() + 3
+        self.viewer = cluster.watch("--after=0")
+        self.main = self.play([name for name in names if name not in self.apart], run=True)
+        self.bank = self.play(self.apart, run=False) if bank_apart else None
+
+    def play(self, sources: list[str], run: bool) -> Child:
+        shared = ("--first-pulse", FIRST_PULSE, "--start-at", self.start_s)
+        return self.cluster.start_generator(
+            3600, *shared, "--sources", ",".join(sources), rate=self.rate, run=run
+        )
+
+    def end_s(self, pulse: int) -> float:
+        return self.start_s + (pulse + 1 - FIRST_PULSE) / self.pulse_hz
+
+    def completions(self) -> list[tuple[float, float]]:
+        """When each complete window closed, and when the viewer had it."""
+        frames = [frame for frame in self.viewer.records() if frame["complete"]]
+        return [(self.end_s(frame["last_pulse"]), frame["received_ns"] / 1e9) for frame in frames]
+
+    def wait_until_live(self) -> None:
+        since = time.time()
+
+        def live() -> bool:
+            time.sleep(0.3)
+            last = self.completions()[-5:]
+            return len(last) == 5 and all(since < end > at - LIVE_S for end, at in last)
+
+        wait_for(live, "frames to be live", timeout=300)
+
+    def suffer(self, kind: str, seconds: float) -> float:
+        """Returns when the fault was undone. A restart's own time counts against the cluster."""
+        cluster = self.cluster
+        undo: Callable[[], Any]
+        if kind == "everything":
+            cluster.kill_everything()
+            undo = cluster.start
+        elif kind == "source":
+            assert self.bank
+            self.bank.stop(signal.SIGKILL)
+            undo = lambda: setattr(self, "bank", self.play(self.apart, run=False))  # noqa: E731
+        else:
+            with cluster.paused(*self.victims(kind)):
+                time.sleep(seconds)
+            return time.time()
+        time.sleep(seconds)
+        undone_s = time.time()
+        undo()
+        return undone_s
+
+    def victims(self, kind: str) -> list[dict[str, Any]]:
+        if kind == "quorum":
+            return self.cluster.status("log")[:2]
+        role = kind.removeprefix("pause-")
+        victim = max(self.cluster.status(role), key=lambda one: one["state"] == "leader")
+        return [victim, *self.cluster.status("worker", node=victim["name"])]
+
+    def measure(self, fault: str) -> None:
+        kind, seconds = fault.split(":")
+        began_s = time.time()
+        undone_s = self.suffer(kind, float(seconds))
+        self.wait_until_live()
+        ledgers = [line for child in (self.main, self.bank) if child for line in child.ledger()]
+        acks = [(self.end_s(line["pulse"]), line["acked_ns"] / 1e9) for line in ledgers]
+        print(fault)
+        for name, times in (("saved", acks), ("complete", self.completions())):
+            late = [(end, at) for end, at in times if at > began_s and at - end > LIVE_S]
+            after = [at - undone_s for _, at in late if at > undone_s] or [0]
+            longest = max([0, *(at - max(end, undone_s) for end, at in late)])
+            print(
+                f"  {name:8}  first {min(after):5.2f} s  longest wait {longest:5.2f} s"
+                f"  live again {max(after):5.2f} s",
+                flush=True,
+            )
+
+
+def main() -> None:
+    parser = argparse.ArgumentParser(
+        description=__doc__, formatter_class=argparse.RawDescriptionHelpFormatter
+    )
+    parser.add_argument("example")
+    parser.add_argument("faults", nargs="+")
+    parser.add_argument("--rate", default="1M")
+    options = parser.parse_args()
+    cluster = Cluster((ROOT / "examples" / f"{options.example}.toml").read_text())
+    try:
+        apart = any(fault.startswith("source") for fault in options.faults)
+        trial = Trial(cluster.start(), options.rate, apart)
+        trial.wait_until_live()
+        for fault in options.faults:
+            trial.measure(fault)
+    finally:
+        cluster.close()
+
+
+if __name__ == "__main__":
+    main()

@@ -1,0 +1,117 @@
+"""Links between real processes are cut, one way and both, and frames go on meanwhile."""
+
+import contextlib
+import signal
+import time
+
+import pytest
+from harness import ROOT, halvard
+from harness.experiment import Experiment
+from harness.network import Network
+
+CLIENTS = "10.0.0.100"
+STORES, INGESTS, ROOTS, RACKS, WEBS = ROLE_HOSTS = [
+    [f"10.0.{role}.{number + 1}" for number in range(count)]
+    for role, count in enumerate([3, 2, 2, 2, 2], 1)
+]
+HOSTS = [host for hosts in ROLE_HOSTS for host in hosts]
+PLACEMENT = f"""
+[cluster]
+credentials = "credentials"
+
+[cluster.hosts]
+etcd = {STORES}
+log = {STORES}
+ingest = {INGESTS}
+root = {ROOTS}
+merger = {RACKS}
+node = {RACKS}
+gateway = {WEBS}
+archiver = "{WEBS[0]}"
+"""
+
+
+@pytest.fixture
+def network():
+    with contextlib.closing(Network()) as network:
+        try:
+            network.create([CLIENTS, *HOSTS])
+        except OSError as error:
+            pytest.skip(f"it needs `ip`, and the right to make network namespaces: {error}")
+        yield network
+
+
+@pytest.fixture
+def experiment(network, start_cluster):
+    """`examples/small.toml` in mid-run on 11 hosts, with its sources and viewers on another."""
+    text = PLACEMENT + (ROOT / "examples" / "small.toml").read_text()
+    cluster = start_cluster(text=text, up=False)
+    halvard("init", cluster.config)
+    with contextlib.ExitStack() as stack:
+        for host in set(HOSTS) - {WEBS[0]}:
+            with network.inside(host):
+                data = cluster.directory / host
+                up = cluster.spawn("up", cluster.config, "--data", data, "--host", host)
+            stack.callback(up.stop, signal.SIGKILL)
+        with network.inside(WEBS[0]):
+            cluster.start("--host", WEBS[0])
+        stack.enter_context(network.inside(CLIENTS))
+        cluster.process("root", state="leader")
+        experiment = Experiment(cluster)
+        stack.callback(experiment.close)
+        yield experiment.start()
+
+
+def leading_root(cluster):
+    return cluster.process("root", state="leader")["host"]
+
+
+def busiest_ingest(cluster):
+    def sources(ingest):
+        return sum(part["state"] == "connected" for part in ingest["parts"])
+
+    # The gateway's answers are up to a second old, and sources move at each cut.
+    time.sleep(1.2)
+    ingests = [one for one in cluster.api("health")["processes"] if one["role"] == "ingest"]
+    return cluster.process(name=max(ingests, key=sources)["name"])["host"]
+
+
+def play_through(experiment, network, ways):
+    """Windows that begin during the cut must be complete before it is mended."""
+    print("cutting", ways)
+    with experiment.fault(), network.cut(ways):
+        experiment.play(seconds=0.5)
+    experiment.play(seconds=0.2)
+
+
+@pytest.mark.parametrize("way", ["out", "in", "both"])
+def test_a_host_of_each_role_is_cut_off(experiment, network, way):
+    cluster = experiment.cluster
+    for choose in (
+        lambda: STORES[1],
+        lambda: busiest_ingest(cluster),
+        lambda: leading_root(cluster),
+        lambda: RACKS[0],
+        lambda: WEBS[0],
+    ):
+        host = choose()
+        ways = {"out": [(host, "all")], "in": [("all", host)]}
+        play_through(experiment, network, ways.get(way, ways["out"] + ways["in"]))
+    experiment.finish()
+
+
+def test_a_leader_loses_only_some_of_its_peers(experiment, network):
+    cluster = experiment.cluster
+    for peers in (ROOTS, RACKS, STORES[:2]):
+        root = leading_root(cluster)
+        play_through(experiment, network, [(root, peer) for peer in peers if peer != root])
+    for peers in (STORES[1:], [CLIENTS]):
+        ingest = busiest_ingest(cluster)
+        play_through(experiment, network, [(peer, ingest) for peer in peers])
+    experiment.finish()
+
+
+def test_the_sources_and_viewers_are_cut_off_from_everything(experiment, network):
+    with experiment.fault(), network.cut([(CLIENTS, "all"), ("all", CLIENTS)]):
+        time.sleep(4)
+    experiment.finish()
