@@ -1,5 +1,6 @@
 """Processes die, pause and crawl under load, and the history checker judges what came out."""
 
+import contextlib
 import signal
 import time
 
@@ -73,6 +74,36 @@ def test_faults_come_during_recovery_from_others(experiment):
         chaos = experiment.cluster.spawn("chaos", "--every=0.3", "--for=0.7", "--count=18")
         chaos.wait()
     assert len(chaos.records()) == 18
+    experiment.finish()
+
+
+def test_a_worker_in_a_crash_loop_backs_off_and_its_shares_move(experiment):
+    cluster = experiment.cluster
+    worker = cluster.process("worker")
+    node = psutil.Process(cluster.process(name=worker["node"])["pid"])
+    deaths = {}
+
+    def crash():
+        for child in node.children():
+            with contextlib.suppress(psutil.Error):
+                if f"{cluster.name}/{worker['name']}" in child.cmdline():
+                    child.kill()
+                    deaths.setdefault(child.pid, time.monotonic())
+
+    def shares_kept_by_others():
+        everyone = cluster.status("worker", metrics=True)
+        others = [one for one in everyone if one["name"] != worker["name"]]
+        return sum(one["metrics"].get("shares_kept", 0) for one in others)
+
+    before = shares_kept_by_others()
+    with experiment.fault():
+        # The pauses double from 25 ms, and the eleventh life starts after the longest, of 2 s.
+        wait_for(lambda: crash() or len(deaths) >= 11, "eleven deaths")
+        assert "times in a row" in cluster.run("status").stdout
+        wait_for(lambda: crash() or shares_kept_by_others() > before, "its shares to be adopted")
+        experiment.play()
+        experiment.wait_for_replacements([worker])
+    assert sorted(deaths.values())[10] - sorted(deaths.values())[0] > 5
     experiment.finish()
 
 

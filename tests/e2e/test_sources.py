@@ -71,6 +71,15 @@ def test_a_source_is_killed_and_starts_again(experiment, name):
     experiment.finish()
 
 
+def test_the_timing_systems_clock_jumps_a_day_either_way(experiment):
+    day_ns = 86_400 * 10**9
+    for error_ns in (day_ns, -day_ns):
+        experiment.players["timing"].clock_error_ns = error_ns
+        experiment.play()
+    wait_for(lambda: "a clock is wrong" in experiment.cluster.run("status").stdout, "the warning")
+    experiment.finish()
+
+
 def test_a_silent_source_holds_a_run_open_until_it_is_closed_by_order(experiment):
     cluster, player = experiment.cluster, experiment.players["bank2"]
     with experiment.fault():

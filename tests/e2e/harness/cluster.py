@@ -140,10 +140,11 @@ class Cluster:
         """Returns a `Child` whose `records()` are the frames."""
         return self.spawn("watch", name or self.name, "--json", *options)
 
-    def status(self, role=None, **fields):
+    def status(self, role=None, metrics=False, **fields):
         """The processes of `halvard status --json` that have these fields."""
         wanted = fields | ({"role": role} if role else {})
-        everyone = json.loads(self.run("status", "--json", check=False).stdout)["processes"]
+        shown = self.run("status", "--json", *(["--metrics"] if metrics else []), check=False)
+        everyone = json.loads(shown.stdout)["processes"]
         return [one for one in everyone if all(one.get(k) == v for k, v in wanted.items())]
 
     def process(self, role=None, **fields):

@@ -38,6 +38,7 @@ class Player:
         self.batches = []
         self.refusals = []
         self.error = None
+        self.clock_error_ns = 0
         self._random = np.random.default_rng(list(self.name.encode()))
         self._thread = None
         self._playing = False
@@ -120,7 +121,7 @@ class Player:
             batch = self.record(Batch(self.name, pulse, vetoed=pulse % 23 == 0))
             self.source.send_pulse(
                 pulse,
-                time_ns=self._schedule.time_ns(pulse),
+                time_ns=self._schedule.time_ns(pulse) + self.clock_error_ns,
                 charge_uah=0.01,
                 veto_bits=int(batch.vetoed),
                 jump=pulse == self._schedule.first,
