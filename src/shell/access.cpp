@@ -64,6 +64,7 @@ std::optional<Principal> Access::check(std::string_view token) const {
   // Digests are compared, so the time taken says nothing about a token.
   const std::string digest = token_digest(token);
   if (digest == operator_digest_) return Principal{"operator", {{Right::kAdminister, "*"}}};
+  const std::scoped_lock lock(table_mutex_);
   const auto found = table_.by_digest.find(digest);
   if (found == table_.by_digest.end()) return std::nullopt;
   return found->second;
@@ -95,6 +96,7 @@ void Access::adopt(const MetaValue& stored) {
     spdlog::error("the list of tokens is unreadable, so only the operator's token works");
     table.emplace();
   }
+  const std::scoped_lock lock(table_mutex_);
   table_ = std::move(*table);
   revision_ = stored.revision;
 }

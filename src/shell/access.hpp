@@ -2,6 +2,7 @@
 
 #include <filesystem>
 #include <map>
+#include <mutex>
 #include <optional>
 #include <string>
 #include <string_view>
@@ -49,7 +50,7 @@ class Access {
   Access(Env& env, std::string_view operator_token, std::filesystem::path cache);
 
   /// Nothing if the token is empty, wrong or revoked. It costs a microsecond: a long-lived
-  /// connection should ask again about once a second.
+  /// connection should ask again about once a second. Any thread may call it.
   std::optional<Principal> check(std::string_view token) const;
 
  private:
@@ -59,6 +60,7 @@ class Access {
   Env& env_;
   std::string operator_digest_;
   std::filesystem::path cache_;
+  mutable std::mutex table_mutex_;
   TokenTable table_;
   int64_t revision_ = 0;
   Pending refreshing_;

@@ -113,6 +113,10 @@ void TlsSession::explain(int result, std::string& failure) const {
   ERR_clear_error();
 }
 
+void TlsSession::expect_host(const std::string& host) {
+  HALVARD_CHECK(!host.empty() && SSL_set1_host(ssl_, host.c_str()) == 1);
+}
+
 bool TlsSession::handshake(std::string& failure) {
   ERR_clear_error();
   const int result = SSL_do_handshake(ssl_);

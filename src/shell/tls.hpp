@@ -54,6 +54,8 @@ class TlsSession {
   TlsSession(const TlsSession&) = delete;
   TlsSession& operator=(const TlsSession&) = delete;
 
+  /// Before the handshake: the peer's certificate must be for this name or IP address.
+  void expect_host(const std::string& host);
   /// Returns whether it is finished. If not, it has set `failure` or needs more input.
   bool handshake(std::string& failure);
   size_t read(std::span<const iovec> into, std::string& failure);
