@@ -2,6 +2,7 @@
 
 #include <nlohmann/json.hpp>
 
+#include <memory>
 #include <string>
 
 #include "base/time.hpp"
@@ -14,6 +15,8 @@ namespace halvard::client {
 class Api {
  public:
   Api(Access access, const std::string& instrument, Duration patience = 15s);
+  Api(Api&&) noexcept;
+  ~Api();
 
   /// `path` follows `/api/instruments/NAME`, as in `/runs`.
   std::string fetch(const std::string& path);
@@ -22,12 +25,15 @@ class Api {
   nlohmann::json command(nlohmann::json body);
 
  private:
+  class Connection;
+
   std::string call(const std::string& path, const std::string& body);
 
   Access access_;
   std::string prefix_;
   Duration patience_;
   size_t current_ = 0;
+  std::unique_ptr<Connection> connection_;
 };
 
 }  // namespace halvard::client

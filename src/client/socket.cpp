@@ -60,8 +60,8 @@ class WebSocket final : public Socket, public std::enable_shared_from_this<WebSo
     close();
     const auto answer = nlohmann::json::parse(response_.body(), nullptr, false);
     const bool refused = response_.result_int() / 100 == 4 && answer.is_object();
-    events_.on_close(refused ? answer.value("error", "") : url_.authority + ": " + error.message(),
-                     refused);
+    const std::string cause = url_.authority + ": " + socket_.next_layer().explain(error);
+    events_.on_close(refused ? answer.value("error", "") : cause, refused);
   }
 
   void on_open(error_code error) {

@@ -1,7 +1,8 @@
 #include "client/stream.hpp"
 
 #include <boost/asio/connect.hpp>
-#include <boost/asio/ssl/host_name_verification.hpp>
+#include <boost/asio/io_context.hpp>
+#include <boost/asio/ssl/context.hpp>
 
 #include "base/error.hpp"
 
@@ -9,28 +10,34 @@ namespace halvard::client {
 
 namespace asio = boost::asio;
 using boost::system::error_code;
+using Side = shell::TlsSession::Side;
 
 Stream::Stream(Socket socket, asio::ssl::context* tls)
-    : socket_(std::make_unique<Socket>(std::move(socket))),
-      tls_(tls != nullptr ? std::make_unique<Tls>(*socket_, *tls) : nullptr) {}
+    : socket_(std::move(socket)), context_(tls) {}
 
-void Stream::handshake(Tls::handshake_type side, const Done& done) {
+Stream::Stream(asio::io_context& io, Loose loose) : socket_(io), tls_(std::move(loose.tls)) {
+  error_code error;
+  socket_.assign(loose.protocol, loose.descriptor.get(), error);
+  closed_ = error.failed();
+  if (!closed_) loose.descriptor.release();
+  socket_.non_blocking(true, error);
+}
+
+Stream::Loose Stream::loosen() && {
   error_code ignored;
-  socket_->set_option(asio::ip::tcp::no_delay(true), ignored);
-  if (!tls_) return done({});
-  tls_->async_handshake(side, done);
+  const asio::ip::tcp protocol = socket_.local_endpoint(ignored).protocol();
+  return {shell::Descriptor(socket_.release(ignored)), protocol, std::move(tls_)};
 }
 
 void Stream::accept(const Done& done) {
-  handshake(Tls::server, done);
+  start(Side::kServer, "", done);
 }
 
 void Stream::connect(const std::string& host, const std::string& port, const Done& done) {
-  if (tls_) tls_->set_verify_callback(asio::ssl::host_name_verification(host));
-  const auto connect_to = [this, done](const asio::ip::tcp::resolver::results_type& endpoints) {
-    asio::async_connect(*socket_, endpoints, [this, done](error_code error, const auto& /*peer*/) {
+  const auto connect_to = [=, this](const asio::ip::tcp::resolver::results_type& endpoints) {
+    asio::async_connect(socket_, endpoints, [=, this](error_code error, const auto& /*peer*/) {
       if (error) return done(error);
-      handshake(Tls::client, done);
+      start(Side::kClient, host, done);
     });
   };
   const auto resolver = std::make_shared<asio::ip::tcp::resolver>(get_executor());
@@ -49,7 +56,80 @@ void Stream::connect(const std::string& host, const std::string& port, const Don
 void Stream::close() {
   closed_ = true;
   error_code ignored;
-  socket_->close(ignored);
+  socket_.close(ignored);
+}
+
+std::string Stream::explain(error_code error) const {
+  return failure_.empty() ? error.message() : failure_;
+}
+
+void Stream::start(Side side, const std::string& host, const Done& done) {
+  error_code ignored;
+  socket_.set_option(asio::ip::tcp::no_delay(true), ignored);
+  socket_.non_blocking(true, ignored);
+  if (context_ == nullptr) return done({});
+  tls_ = std::make_unique<shell::TlsSession>(*context_, socket_.native_handle(), side);
+  if (side == Side::kClient) tls_->expect_host(host);
+  handshake(done);
+}
+
+void Stream::handshake(const Done& done) {
+  // The session reads by the descriptor's number, which may be another's once it is closed.
+  if (closed_) return done(asio::error::operation_aborted);
+  const bool finished = tls_->handshake(failure_);
+  flush(0, [this, done, finished](error_code error, size_t /*bytes*/) {
+    if (error || finished || tls_error()) return done(error ? error : tls_error());
+    socket_.async_wait(Socket::wait_read, [this, done](error_code waited) {
+      waited ? done(waited) : handshake(done);
+    });
+  });
+}
+
+error_code Stream::tls_error() const {
+  if (closed_) return asio::error::operation_aborted;
+  if (failure_.empty()) return {};
+  return failure_ == shell::kPeerClosed ? error_code(asio::error::eof)
+                                        : error_code(asio::error::connection_aborted);
+}
+
+void Stream::read(std::vector<iovec> into, Transferred done) {
+  if (into.empty() || tls_error()) return complete(std::move(done), tls_error());
+  if (!drained_) {
+    size_t room = 0;
+    for (const iovec& piece : into) room += piece.iov_len;
+    const size_t bytes = tls_->read(into, failure_);
+    drained_ = bytes < room;
+    if (bytes != 0) return complete(std::move(done), {}, bytes);
+    if (tls_error()) return complete(std::move(done), tls_error());
+  }
+  socket_.async_wait(Socket::wait_read, [this, into = std::move(into),
+                                         done = std::move(done)](error_code error) mutable {
+    drained_ = false;
+    error ? done(error, 0) : read(std::move(into), std::move(done));
+  });
+}
+
+void Stream::write(const std::vector<iovec>& from, Transferred done) {
+  const size_t bytes = tls_->encrypt(from);
+  if (bytes == 0 && !from.empty()) return complete(std::move(done), asio::error::broken_pipe);
+  flush(bytes, std::move(done));
+}
+
+void Stream::flush(size_t bytes, Transferred done) {
+  error_code error;
+  while (!error && !tls_->unsent().empty()) {
+    const std::span<char> unsent = tls_->unsent();
+    tls_->mark_sent(socket_.write_some(asio::buffer(unsent.data(), unsent.size()), error));
+  }
+  if (error != asio::error::would_block) return complete(std::move(done), error, bytes);
+  socket_.async_wait(Socket::wait_write,
+                     [this, bytes, done = std::move(done)](error_code waited) mutable {
+                       waited ? done(waited, 0) : flush(bytes, std::move(done));
+                     });
+}
+
+void Stream::complete(Transferred done, error_code error, size_t bytes) {
+  asio::post(get_executor(), [done = std::move(done), error, bytes] { done(error, bytes); });
 }
 
 std::shared_ptr<asio::ssl::context> make_trust(const Url& url, const std::string& authority) {

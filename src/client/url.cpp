@@ -16,6 +16,7 @@ Url parse_url(std::string_view text) {
     text = text.substr(0, colon);
   }
   url.host = text.starts_with('[') && text.ends_with(']') ? text.substr(1, text.size() - 2) : text;
+  if (url.host.empty()) throw Error("the URL of a gateway names no host");
   return url;
 }
 

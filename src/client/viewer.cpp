@@ -67,6 +67,8 @@ class TwoGatewayViewer final : public Viewer {
     Clock::time_point heard;
     /// The last frame that it brought.
     uint64_t seq = 0;
+    /// Whether its gateway has the bins of its frames. Nothing until it has said.
+    std::optional<bool> can_paint;
   };
 
   void after(boost::asio::steady_timer& timer, Duration delay, std::function<void()> callback) {
@@ -94,6 +96,7 @@ class TwoGatewayViewer final : public Viewer {
 
   void connect(Line& line) {
     line.heard = Clock::now();
+    line.can_paint.reset();
     line.socket = open_socket(
         io_, options_.access.urls[line.gateway], options_.access,
         fmt::format("/api/instruments/{}/live", options_.instrument),
@@ -156,10 +159,19 @@ class TwoGatewayViewer final : public Viewer {
       // It starts later than the other line did, so it would leave a gap.
       if (*seq > *seen_) connect(line);
     } else if (message.starts_with(R"({"type":"state")")) {
-      if (events_.on_state && &line == &lines_[showing_]) events_.on_state(message);
+      receive_state(line, message);
     } else if (message.starts_with(R"({"type":"error")")) {
       receive_error(line, json::parse(message, nullptr, false));
     }
+  }
+
+  void receive_state(Line& line, std::string_view message) {
+    line.can_paint = message.starts_with(R"({"type":"state","behind":false)");
+    const Line& spare = lines_[(showing_ + 1) % lines_.size()];
+    if (lines_[showing_].can_paint == false && spare.socket && spare.can_paint == true) {
+      move_pictures();
+    }
+    if (events_.on_state && &line == &lines_[showing_]) events_.on_state(message);
   }
 
   void receive_error(Line& line, const json& error) {
@@ -177,7 +189,9 @@ class TwoGatewayViewer final : public Viewer {
     if (&line != &lines_[showing_] && !options_.views.empty() && !std::exchange(timing_, true)) {
       after(lag_timer_, kLag, [this, seq] {
         timing_ = false;
-        if (reading_ && lines_[showing_].seq < seq) move_pictures();
+        const Line& spare = lines_[(showing_ + 1) % lines_.size()];
+        const bool worse = spare.can_paint == false && lines_[showing_].can_paint == true;
+        if (reading_ && lines_[showing_].seq < seq && !worse) move_pictures();
       });
     }
     if (events_.on_frame) events_.on_frame(seq, message);

@@ -5,23 +5,22 @@
 
 #include "gateway/http.hpp"
 #include "gateway/limits.hpp"
-#include "gateway/stage.hpp"
+#include "gateway/question.hpp"
 #include "ingest/commands.hpp"
 #include "shell/access.hpp"
 
 namespace halvard::gateway {
 
-/// Answers the HTTP requests about one instrument's frames, pictures and runs, and takes its
+/// Answers the HTTP requests about one instrument's pictures and runs, and takes its
 /// commands. The caller has checked the right to watch. Every method may throw a `Refusal`.
 class Desk {
  public:
-  Desk(Env& env, Stage& stage, std::vector<Address> ingests)
+  Desk(Env& env, const Instrument& instrument, Ask ask, std::vector<Address> ingests)
       : env_(env),
-        stage_(stage),
-        instrument_(std::make_shared<const Instrument>(stage.instrument())),
+        ask_(std::move(ask)),
+        instrument_(std::make_shared<const Instrument>(instrument)),
         commands_(make_command_client(env, std::move(ingests))) {}
 
-  Work frames(const Request& request, const Respond& respond);
   Work picture(const std::string& histogram, const Request& request, Respond respond);
   /// One run, or all.
   Work runs(std::optional<RunId> run, Respond respond);
@@ -38,7 +37,7 @@ class Desk {
   Response download(const View& view, const Answer& answer);
 
   Env& env_;
-  Stage& stage_;
+  Ask ask_;
   /// For work in the background, which may outlive the desk.
   std::shared_ptr<const Instrument> instrument_;
   std::unique_ptr<CommandClient> commands_;

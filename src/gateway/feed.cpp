@@ -76,11 +76,15 @@ void Feed::locate(uint64_t now) {
 }
 
 void Feed::wake_all() {
-  for (auto next = cursors_.begin(); next != cursors_.end();) {
-    Cursor* const cursor = *next;
-    const auto on_more = cursor->on_more_;
-    on_more();
-    next = cursors_.upper_bound(cursor);
+  for (const bool leading : {true, false}) {
+    for (auto next = cursors_.begin(); next != cursors_.end();) {
+      Cursor* const cursor = *next;
+      if (cursor->leading_ == leading) {
+        const auto on_more = cursor->on_more_;
+        on_more();
+      }
+      next = cursors_.upper_bound(cursor);
+    }
   }
 }
 

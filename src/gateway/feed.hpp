@@ -43,6 +43,8 @@ class Feed {
     /// Every frame up to this one has been taken. Nothing until the feed knows where now is.
     std::optional<uint64_t> position() const { return position_; }
     std::optional<Bytes> take();
+    /// Leading cursors hear of a frame before the others do.
+    void set_leading(bool leading) { leading_ = leading; }
 
    private:
     friend class Feed;
@@ -51,6 +53,7 @@ class Feed {
     Feed& feed_;
     std::optional<uint64_t> position_;
     std::function<void()> on_more_;
+    bool leading_ = false;
     std::unique_ptr<log::Reader> reader_;
     /// With empty JSON for a commit that is not shown.
     std::deque<Summary> old_;

@@ -3,7 +3,9 @@
 #include <array>
 
 #include "gateway/describe.hpp"
+#include "gateway/health.hpp"
 #include "gateway/page.hpp"
+#include "gateway/poll.hpp"
 #include "gateway/server.hpp"
 #include "gateway/station.hpp"
 #include "instrument/spelling.hpp"
@@ -20,11 +22,11 @@ class Gateway final : public Role, Site {
       : access_(env.access()),
         urls_(cluster.gateway_urls()),
         exposed_(cluster.exposed()),
-        log_(log::make_client(env, cluster.facility.roster())),
         health_(env, cluster),
         page_(page_directories(), urls_) {
     for (const Instrument& instrument : cluster.facility.instruments) {
-      stations_.push_back(std::make_unique<Station>(env, cluster, *log_, health_, instrument));
+      stations_.push_back(
+          std::make_unique<Station>(env, cluster, static_cast<Site&>(*this), instrument));
     }
     const cluster::Process self = cluster.facility.processes("gateway").at(index);
     name_ = self.name();
@@ -32,17 +34,13 @@ class Gateway final : public Role, Site {
   }
 
   Report report() const override {
-    const Traffic traffic = server_->traffic();
     Report report{.name = name_,
-                  .metrics = {{"gateway_connections", traffic.connections},
-                              {"gateway_viewers", traffic.viewers},
-                              {"gateway_requests_total", traffic.requests},
-                              {"gateway_refused_total", traffic.refused},
-                              {"sent_to_viewer_bytes_total", traffic.sent_bytes}}};
-    for (const auto& station : stations_) {
-      Report& part = report.parts.emplace_back(Report{.name = station->stage().instrument().name});
-      station->stage().add_metrics(part.metrics);
-    }
+                  .metrics = {{"gateway_connections", traffic.connections.load()},
+                              {"gateway_viewers", traffic.viewers.load()},
+                              {"gateway_requests_total", traffic.requests.load()},
+                              {"gateway_refused_total", traffic.refused.load()},
+                              {"sent_to_viewer_bytes_total", traffic.sent_bytes.load()}}};
+    for (const auto& station : stations_) report.parts.push_back(station->report());
     return report;
   }
 
@@ -73,7 +71,7 @@ class Gateway final : public Role, Site {
     if (path.size() < 3 || path[0] != "api" || path[1] != "instruments") throw not_found(request);
     std::vector<std::string_view> names;
     for (const auto& station : stations_) {
-      names.emplace_back(station->stage().instrument().name);
+      names.emplace_back(station->instrument().name);
       if (names.back() == path[2]) return *station;
     }
     const std::string name = path[2].substr(0, kMaxNameLength);
@@ -86,9 +84,9 @@ class Gateway final : public Role, Site {
             fmt::to_string(fmt::join(request.path, "/"))};
   }
 
-  Stage& stage_for(const Request& request) override {
+  std::function<void(std::shared_ptr<Upgrade>)> door_for(const Request& request) override {
     if (request.path.size() != 4 || request.path[3] != "live") throw not_found(request);
-    return station_for(request).stage();
+    return std::bind_front(&Station::admit, &station_for(request));
   }
 
   Work handle(const Request& request, Respond respond) override {
@@ -100,16 +98,16 @@ class Gateway final : public Role, Site {
     if (path.size() == 1 && path[0] == "metrics") return metrics(request, std::move(respond));
     if (path.empty() || path[0] != "api") {
       respond(page_.serve(path));
-    } else if (path.size() == 2 && path[1] == "cluster") {
-      respond(json_response(overview(identify(request.token))));
-    } else {
-      return read(station_for(request), request, std::move(respond));
+      return nullptr;
     }
-    return nullptr;
+    if (path.size() == 2 && path[1] == "cluster") {
+      return overview(identify(request.token), respond);
+    }
+    return read(station_for(request), request, std::move(respond));
   }
 
   Work read(Station& station, const Request& request, Respond respond) {
-    const Instrument& instrument = station.stage().instrument();
+    const Instrument& instrument = station.instrument();
     require(Right::kWatch, request.token, instrument);
     const std::vector<std::string>& path = request.path;
     const std::string what = path.size() > 3 ? path[3] : "";
@@ -121,18 +119,22 @@ class Gateway final : public Role, Site {
     }
     if (path.size() > 4) throw not_found(request);
     if (what == "runs") return station.desk().runs(std::nullopt, std::move(respond));
-    if (what == "frames") return station.desk().frames(request, respond);
+    if (what == "frames") {
+      const auto poll = [request](Env& env, Stage& stage, const Respond& finish) {
+        return poll_frames(env, stage.feed(), request, finish);
+      };
+      return station.serve(poll, std::move(respond));
+    }
     if (what == "health") {
       return health_.describe(instrument.name,
                               [respond](const Bytes& json) { respond({.body = {json}}); });
     }
     if (what == "state") {
-      respond(json_response(station.stage().state()));
-    } else if (what.empty()) {
-      respond(json_response(description(instrument, identify(request.token))));
-    } else {
-      throw not_found(request);
+      return station.describe(&Stage::state,
+                              [respond](const Json& state) { respond(json_response(state)); });
     }
+    if (!what.empty()) throw not_found(request);
+    respond(json_response(description(instrument, identify(request.token))));
     return nullptr;
   }
 
@@ -147,22 +149,32 @@ class Gateway final : public Role, Site {
     return json;
   }
 
-  Json overview(const shell::Principal& principal) {
-    Json instruments = Json::array();
+  Work overview(const shell::Principal& principal, const Respond& respond) {
+    const auto answer = std::make_shared<Json>(
+        Json{{"gateways", urls_},
+             {"user", principal.name.empty() ? Json() : Json(principal.name)},
+             {"instruments", Json::array()}});
+    const auto asking = std::make_shared<std::vector<Work>>();
     for (const auto& station : stations_) {
-      if (principal.may(Right::kWatch, station->stage().instrument().name)) {
-        instruments.push_back(station->stage().overview());
-      }
+      if (!principal.may(Right::kWatch, station->instrument().name)) continue;
+      answer->at("instruments").push_back(nullptr);
+      const auto fill_in = [answer, respond, index = asking->size()](Json overview) {
+        Json& all = answer->at("instruments");
+        all[index] = std::move(overview);
+        if (std::none_of(all.begin(), all.end(), std::mem_fn(&Json::is_null))) {
+          respond(json_response(*answer));
+        }
+      };
+      asking->push_back(station->describe(&Stage::overview, fill_in));
     }
-    return {{"gateways", urls_},
-            {"user", principal.name.empty() ? Json() : Json(principal.name)},
-            {"instruments", std::move(instruments)}};
+    if (asking->empty()) respond(json_response(*answer));
+    return asking;
   }
 
   Work command(const Request& request, Respond respond) {
     Station& station = station_for(request);
     if (request.method != "POST") throw Refusal(Status::kWrongMethod, "a command needs POST");
-    const Instrument& instrument = station.stage().instrument();
+    const Instrument& instrument = station.instrument();
     require(Right::kSteer, request.token, instrument);
     return station.desk().command(request.body, identify(request.token), std::move(respond));
   }
@@ -171,7 +183,7 @@ class Gateway final : public Role, Site {
     const shell::Principal principal = identify(request.token);
     std::vector<std::string> instruments;
     for (const auto& station : stations_) {
-      const std::string& name = station->stage().instrument().name;
+      const std::string& name = station->instrument().name;
       if (principal.may(Right::kWatch, name)) instruments.push_back(name);
     }
     if (instruments.empty()) throw Refusal(Status::kForbidden, "metrics need the right to watch");
@@ -185,7 +197,6 @@ class Gateway final : public Role, Site {
   std::string name_;
   std::vector<std::string> urls_;
   bool exposed_;
-  std::unique_ptr<log::Client> log_;
   Health health_;
   Page page_;
   std::vector<std::unique_ptr<Station>> stations_;

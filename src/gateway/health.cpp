@@ -60,7 +60,8 @@ std::vector<std::string> causes_in(const Survey& survey) {
 }  // namespace
 
 Health::Health(shell::RealEnv& home, const cluster::Cluster& cluster)
-    : cluster_(cluster), thread_(home, cluster, [this](shell::RealEnv& env) {
+    : cluster_(cluster),
+      thread_(home, cluster, SideThread::Priority::kBackground, [this](shell::RealEnv& env) {
         auto subjects = std::make_shared<Subjects>();
         env_ = &env;
         subjects_ = subjects.get();
@@ -114,18 +115,16 @@ Health::Handle Health::metrics(std::vector<std::string> instruments,
   return thread_.call<Bytes>(start, std::move(done));
 }
 
-Health::Handle Health::explain_stall(const std::string& instrument,
-                                     std::function<void(std::vector<std::string>)> done) {
-  const auto chosen = [instrument](const Process& process) {
+Health::Handle explain_stall(shell::RealEnv& env, const cluster::Cluster& cluster,
+                             const std::string& instrument,
+                             std::function<void(std::vector<std::string>)> done) {
+  std::vector<Process> processes = cluster.facility.processes();
+  std::erase_if(processes, [&instrument](const Process& process) {
     const std::string& role = process.role;
-    if (process.instrument == instrument) return role == "root" || role == "ingest";
-    return role == "log";
-  };
-  const auto start = [this, instrument, chosen](const auto& finish) {
-    return survey("stall " + instrument, chosen,
-                  [finish](const Survey& found) { finish(causes_in(found)); });
-  };
-  return thread_.call<std::vector<std::string>>(start, std::move(done));
+    return process.instrument == instrument ? role != "root" && role != "ingest" : role != "log";
+  });
+  return start_survey(env, cluster, std::move(processes), kPatience,
+                      [done = std::move(done)](const Survey& found) { done(causes_in(found)); });
 }
 
 }  // namespace halvard::gateway

@@ -23,9 +23,6 @@ class Health {
   Handle describe(const std::string& instrument, std::function<void(Bytes)> done);
   /// Prometheus's text, for these instruments and the shared processes.
   Handle metrics(std::vector<std::string> instruments, std::function<void(Bytes)> done);
-  /// Why an instrument may be making no frames, going by its roots and ingests and the log nodes.
-  Handle explain_stall(const std::string& instrument,
-                       std::function<void(std::vector<std::string>)> done);
 
  private:
   using Surveyed = std::function<void(const cluster::Survey&)>;
@@ -47,5 +44,11 @@ class Health {
   Subjects* subjects_ = nullptr;
   SideThread thread_;
 };
+
+/// Why an instrument may be making no frames, going by its roots and ingests and the log nodes.
+/// It works on the thread of `env`.
+Health::Handle explain_stall(shell::RealEnv& env, const cluster::Cluster& cluster,
+                             const std::string& instrument,
+                             std::function<void(std::vector<std::string>)> done);
 
 }  // namespace halvard::gateway

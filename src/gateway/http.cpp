@@ -66,6 +66,22 @@ void parse_target(std::string_view target, Request& request) {
   }
 }
 
+Json query_as_json(const Request& request, const std::vector<std::string_view>& texts) {
+  Json json = Json::object();
+  for (const auto& [key, text] : request.query) {
+    Json& value = json[key] = text;
+    if (std::ranges::find(texts, key) != texts.end()) continue;
+    if (const auto whole = parse_number<uint64_t>(text)) {
+      value = *whole;
+    } else if (const auto number = parse_number<double>(text); number && std::isfinite(*number)) {
+      value = *number;
+    } else if (text == "true" || text == "false") {
+      value = text == "true";
+    }
+  }
+  return json;
+}
+
 SiteCheck::SiteCheck(const std::vector<std::string>& gateway_urls)
     : hosts_(kLoopbackNames.begin(), kLoopbackNames.end()) {
   for (const std::string& text : gateway_urls) {

@@ -40,6 +40,9 @@ Response error_response(Status status, std::string_view cause);
 /// Fills in the path and query from a request line's target. Throws a `Refusal`.
 void parse_target(std::string_view target, Request& request);
 
+/// A query as the JSON object that it stands for. Only `texts` stay text.
+Json query_as_json(const Request& request, const std::vector<std::string_view>& texts);
+
 /// Keeps foreign pages out: they cannot set `Origin`, and after rebinding a name of their own to
 /// this machine they cannot set `Host`.
 class SiteCheck {

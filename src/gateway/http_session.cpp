@@ -26,16 +26,17 @@ std::string token_of(const HttpRequest& message) {
 
 class HttpSession final : public Session {
  public:
-  HttpSession(Hall& hall, client::Stream stream) : Session(hall), stream_(std::move(stream)) {}
+  HttpSession(Hall& hall, const SiteCheck& check, client::Stream stream)
+      : Session(hall), check_(check), stream_(std::move(stream)) {}
 
   void start() {
     close_after(kRequestTime);
-    stream_->accept(then([this] { read(); }));
+    stream_.accept(then([this] { read(); }));
   }
 
  private:
   void release() override {
-    if (stream_) stream_->close();
+    stream_.close();
     abandon_work();
     response_.ticket.reset();
   }
@@ -53,7 +54,7 @@ class HttpSession final : public Session {
     parser_.emplace();
     parser_->header_limit(kMaxHeadBytes);
     parser_->body_limit(kMaxBodyBytes);
-    http::async_read_header(*stream_, buffer_, *parser_, parsed([this] { read_body(); }));
+    http::async_read_header(stream_, buffer_, *parser_, parsed([this] { read_body(); }));
   }
 
   std::function<void(error_code, size_t)> parsed(std::function<void()> next) {
@@ -69,7 +70,7 @@ class HttpSession final : public Session {
     if (large && !hall().site.is_valid(token_of(parser_->get()))) {
       return send(error_response(Status::kUnauthorised, "a body this large needs a valid token"));
     }
-    http::async_read(*stream_, buffer_, *parser_, parsed([this] { serve(); }));
+    http::async_read(stream_, buffer_, *parser_, parsed([this] { serve(); }));
   }
 
   void refuse(error_code error) {
@@ -88,7 +89,7 @@ class HttpSession final : public Session {
   }
 
   void serve() {
-    ++hall().traffic.requests;
+    ++traffic().requests;
     metered([this] {
       try {
         dispatch(parser_->get());
@@ -100,7 +101,7 @@ class HttpSession final : public Session {
 
   void dispatch(HttpRequest& message) {
     const std::string origin(message[http::field::origin]);
-    hall().check.check(std::string(message[http::field::host]), origin);
+    check_.check(std::string(message[http::field::host]), origin);
     origin_ = origin;
     if (!requests_.take(hall().env.now())) {
       throw Refusal(Status::kTooManyRequests, "over {} requests a second", kRequestsPerSecond);
@@ -118,9 +119,9 @@ class HttpSession final : public Session {
                                {"Access-Control-Max-Age", "600"}}});
     }
     if (!boost::beast::websocket::is_upgrade(message)) return await(request);
-    Stage& stage = hall().site.stage_for(request);
-    start_live_session(hall(), *std::exchange(stream_, std::nullopt), message, request.token,
-                       stage);
+    const auto door = hall().site.door_for(request);
+    door(std::make_shared<Upgrade>(Upgrade{std::move(stream_).loosen(), std::move(message),
+                                           request.token, count_connection(traffic())}));
     close();
   }
 
@@ -135,16 +136,16 @@ class HttpSession final : public Session {
       send(error_response(Status::kUnavailable, "the frames for this did not come from the log"));
     });
     // A caller that hangs up frees what its request holds.
-    stream_->next_layer().async_wait(client::Stream::Socket::wait_read,
-                                     [this, self = shared_from_this()](error_code error) {
-                                       if (!error && !closed() && answering_.waiting() && hung_up())
-                                         close();
-                                     });
+    stream_.next_layer().async_wait(client::Stream::Socket::wait_read,
+                                    [this, self = shared_from_this()](error_code error) {
+                                      if (!error && !closed() && answering_.waiting() && hung_up())
+                                        close();
+                                    });
   }
 
   bool hung_up() {
     char byte = 0;
-    const int socket = stream_->next_layer().native_handle();
+    const int socket = stream_.next_layer().native_handle();
     const ssize_t got = recv(socket, &byte, 1, MSG_PEEK | MSG_DONTWAIT);
     return got == 0 || (got < 0 && errno != EAGAIN);
   }
@@ -169,7 +170,7 @@ class HttpSession final : public Session {
   void send(Response response) {
     answering_.cancel();
     overdue_.cancel();
-    if (response.status >= Status::kBadRequest) ++hall().traffic.refused;
+    if (response.status >= Status::kBadRequest) ++traffic().refused;
     response_ = std::move(response);
     size_t length = 0;
     for (const Bytes& piece : response_.body) length += piece.size();
@@ -178,9 +179,9 @@ class HttpSession final : public Session {
     response_.body.insert(response_.body.begin(), std::move(head));
     std::vector<asio::const_buffer> buffers;
     for (const Bytes& piece : response_.body) buffers.emplace_back(piece.data(), piece.size());
-    hall().traffic.sent_bytes += length;
+    traffic().sent_bytes += length;
     close_after(kStuckTime);
-    asio::async_write(*stream_, buffers, then([this] { finish(); }));
+    asio::async_write(stream_, buffers, then([this] { finish(); }));
   }
 
   void finish() {
@@ -189,18 +190,18 @@ class HttpSession final : public Session {
     if (keep_alive_) return after_rest([this] { read(); });
     // Closing with bytes unread would reset the connection, and the caller might lose the answer.
     error_code ignored;
-    stream_->next_layer().shutdown(client::Stream::Socket::shutdown_send, ignored);
+    stream_.next_layer().shutdown(client::Stream::Socket::shutdown_send, ignored);
     close_after(1s);
     discard();
   }
 
   void discard() {
     buffer_.clear();
-    stream_->next_layer().async_read_some(buffer_.prepare(kReadBytes), then([this] { discard(); }));
+    stream_.next_layer().async_read_some(buffer_.prepare(kReadBytes), then([this] { discard(); }));
   }
 
-  /// Empty once it has become a WebSocket.
-  std::optional<client::Stream> stream_;
+  const SiteCheck& check_;
+  client::Stream stream_;
   boost::beast::flat_buffer buffer_{kMaxBodyBytes};
   std::optional<http::request_parser<http::string_body>> parser_;
   Allowance requests_{kRequestsPerSecond, kRequestsPerSecond};
@@ -215,8 +216,8 @@ class HttpSession final : public Session {
 
 }  // namespace
 
-void start_http_session(Hall& hall, client::Stream stream) {
-  const auto session = std::make_shared<HttpSession>(hall, std::move(stream));
+void start_http_session(Hall& hall, const SiteCheck& check, client::Stream stream) {
+  const auto session = std::make_shared<HttpSession>(hall, check, std::move(stream));
   hall.sessions.insert(session);
   session->start();
 }

@@ -21,7 +21,7 @@ class LiveSession final : public Session {
       : Session(hall), socket_(std::move(stream)), token_(std::move(token)), stage_(stage) {
     socket_.read_message_max(kMaxSocketMessageBytes);
     socket_.auto_fragment(false);
-    ++hall.traffic.viewers;
+    ++traffic().viewers;
   }
 
   void start(const HttpRequest& request) {
@@ -33,7 +33,7 @@ class LiveSession final : public Session {
   void release() override {
     socket_.next_layer().close();
     viewer_.reset();
-    --hall().traffic.viewers;
+    --traffic().viewers;
   }
 
   void read() {
@@ -80,7 +80,7 @@ class LiveSession final : public Session {
   void end(const Refusal& refusal) {
     ending_ = true;
     last_words_ = Outgoing{error_message(std::nullopt, refusal.status(), refusal.what())};
-    ++hall().traffic.refused;
+    ++traffic().refused;
     close_after(1s);
   }
 
@@ -104,7 +104,7 @@ class LiveSession final : public Session {
     const std::optional<uint32_t>& view = sending_->picture_of;
     const std::array buffers{asio::const_buffer(view ? &*view : nullptr, view ? sizeof *view : 0),
                              asio::const_buffer(sending_->body.data(), sending_->body.size())};
-    hall().traffic.sent_bytes += asio::buffer_size(buffers);
+    traffic().sent_bytes += asio::buffer_size(buffers);
     if (view) ++free_messages_;
     socket_.binary(view.has_value());
     socket_.async_write(buffers, then([this] { on_sent(); }));
@@ -131,14 +131,29 @@ class LiveSession final : public Session {
   std::optional<Outgoing> last_words_;
 };
 
+class LiveAudience final : public Audience {
+ public:
+  LiveAudience(shell::RealEnv& env, Site& site, Stage& stage)
+      : io_(env.io()), stage_(stage), hall_{.env = env, .site = site} {}
+
+  void admit(Upgrade& upgrade) override {
+    const auto session = std::make_shared<LiveSession>(
+        hall_, client::Stream(io_, std::move(upgrade.stream)), upgrade.token, stage_);
+    upgrade.counted.reset();
+    hall_.sessions.insert(session);
+    session->start(upgrade.request);
+  }
+
+ private:
+  asio::io_context& io_;
+  Stage& stage_;
+  Hall hall_;
+};
+
 }  // namespace
 
-void start_live_session(Hall& hall, client::Stream stream, const HttpRequest& request,
-                        std::string token, Stage& stage) {
-  const auto session =
-      std::make_shared<LiveSession>(hall, std::move(stream), std::move(token), stage);
-  hall.sessions.insert(session);
-  session->start(request);
+std::unique_ptr<Audience> make_audience(shell::RealEnv& env, Site& site, Stage& stage) {
+  return std::make_unique<LiveAudience>(env, site, stage);
 }
 
 }  // namespace halvard::gateway

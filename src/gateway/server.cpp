@@ -16,7 +16,8 @@ using boost::system::error_code;
 class Listener final : public Server {
  public:
   Listener(shell::RealEnv& env, const shell::Route& route, bool secure, SiteCheck check, Site& site)
-      : hall_{.env = env, .site = site, .check = std::move(check)},
+      : check_(std::move(check)),
+        hall_{.env = env, .site = site},
         tls_(secure ? &env.https_server_context() : nullptr),
         acceptor_(env.io()) {
     try {
@@ -28,18 +29,6 @@ class Listener final : public Server {
       throw Error("cannot serve HTTP on {}:{}: {}", route.host, route.port, error.what());
     }
     accept();
-  }
-
-  ~Listener() override {
-    while (!hall_.sessions.empty()) (*hall_.sessions.begin())->close();
-  }
-  Listener(const Listener&) = delete;
-  Listener& operator=(const Listener&) = delete;
-
-  Traffic traffic() const override {
-    Traffic traffic = hall_.traffic;
-    traffic.connections = hall_.sessions.size();
-    return traffic;
   }
 
  private:
@@ -61,10 +50,10 @@ class Listener final : public Server {
   }
 
   void admit(tcp::socket socket) {
-    if (hall_.sessions.size() < kMaxConnections) {
-      return start_http_session(hall_, client::Stream(std::move(socket), tls_));
+    if (hall_.site.traffic.connections < kMaxConnections) {
+      return start_http_session(hall_, check_, client::Stream(std::move(socket), tls_));
     }
-    ++hall_.traffic.refused;
+    ++hall_.site.traffic.refused;
     if (tls_ != nullptr) return;
     const std::string answer = fmt::format(
         "HTTP/1.1 503 Service Unavailable\r\nConnection: close\r\n\r\n"
@@ -76,6 +65,7 @@ class Listener final : public Server {
     socket.shutdown(tcp::socket::shutdown_send, ignored);
   }
 
+  SiteCheck check_;
   Hall hall_;
   asio::ssl::context* tls_;
   tcp::acceptor acceptor_;

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <atomic>
 #include <functional>
 #include <memory>
 #include <string>
@@ -10,35 +11,50 @@
 
 namespace halvard::gateway {
 
+/// What all of a gateway's threads have served.
+struct Traffic {
+  std::atomic<size_t> connections = 0;
+  std::atomic<size_t> viewers = 0;
+  std::atomic<uint64_t> requests = 0;
+  std::atomic<uint64_t> refused = 0;
+  std::atomic<uint64_t> sent_bytes = 0;
+};
+
+/// A connection that has asked to become a WebSocket. It may go to another thread.
+struct Upgrade;
+
 /// What the server hands requests to. Every method may throw a `Refusal`.
 class Site {
  public:
   virtual ~Site() = default;
 
   virtual Work handle(const Request& request, Respond respond) = 0;
-  /// What a WebSocket that is opened with this request shows.
-  virtual Stage& stage_for(const Request& request) = 0;
+  /// The way to the audience that a WebSocket opened with this request belongs to.
+  virtual std::function<void(std::shared_ptr<Upgrade>)> door_for(const Request& request) = 0;
   virtual bool is_valid(const std::string& token) = 0;
+  /// Called on the audiences' threads too.
   virtual void require(Right right, const std::string& token, const Instrument& instrument) = 0;
+
+  Traffic traffic;
 };
 
-struct Traffic {
-  size_t connections = 0;
-  size_t viewers = 0;
-  uint64_t requests = 0;
-  uint64_t refused = 0;
-  uint64_t sent_bytes = 0;
-};
-
-/// Speaks HTTP and WebSocket, within the limits of docs/api.md. Destroying it ends its connections.
+/// Speaks HTTP, within the limits of docs/api.md. Destroying it ends its connections.
 class Server {
  public:
   virtual ~Server() = default;
-  virtual Traffic traffic() const = 0;
 };
 
 /// With `secure` it speaks only HTTPS. Throws an `Error` if it cannot listen.
 std::unique_ptr<Server> make_server(shell::RealEnv& env, const shell::Route& route, bool secure,
                                     SiteCheck check, Site& site);
+
+/// The WebSockets of one stage's viewers, on that stage's thread. Destroying it ends them.
+class Audience {
+ public:
+  virtual ~Audience() = default;
+  virtual void admit(Upgrade& upgrade) = 0;
+};
+
+std::unique_ptr<Audience> make_audience(shell::RealEnv& env, Site& site, Stage& stage);
 
 }  // namespace halvard::gateway

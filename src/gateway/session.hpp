@@ -14,21 +14,27 @@ namespace halvard::gateway {
 
 class Session;
 
-/// What all of a server's connections share.
+/// What the connections of one server or audience share. Destroying it closes them.
 struct Hall {
+  ~Hall();
+
   Env& env;
   Site& site;
-  SiteCheck check;
-  Traffic traffic;
   Pacer pacer;
   std::set<std::shared_ptr<Session>> sessions;
 };
+
+/// Counts as one of the gateway's connections until it is dropped.
+inline std::shared_ptr<void> count_connection(Traffic& traffic) {
+  ++traffic.connections;
+  return {&traffic, [](Traffic* counted) { --counted->connections; }};
+}
 
 /// One connection. Unfinished operations may keep it alive after `close`, and even after its server
 /// has gone, so every handler first looks at `closed`.
 class Session : public std::enable_shared_from_this<Session> {
  public:
-  explicit Session(Hall& hall) : hall_(hall) {}
+  explicit Session(Hall& hall) : hall_(hall), counted_(count_connection(hall.site.traffic)) {}
   virtual ~Session() = default;
 
   void close() {
@@ -37,6 +43,7 @@ class Session : public std::enable_shared_from_this<Session> {
     deadline_.cancel();
     resting_.cancel();
     release();
+    counted_.reset();
     hall_.sessions.erase(self);
   }
 
@@ -45,6 +52,7 @@ class Session : public std::enable_shared_from_this<Session> {
   virtual void release() = 0;
 
   Hall& hall() { return hall_; }
+  Traffic& traffic() { return hall_.site.traffic; }
   bool closed() const { return closed_; }
   void close_after(Duration delay) {
     deadline_ = hall_.env.after(delay, [this] { close(); });
@@ -76,17 +84,27 @@ class Session : public std::enable_shared_from_this<Session> {
 
  private:
   Hall& hall_;
+  std::shared_ptr<void> counted_;
   bool closed_ = false;
   Pending deadline_;
   Instant rested_;
   Pending resting_;
 };
 
+inline Hall::~Hall() {
+  while (!sessions.empty()) (*sessions.begin())->close();
+}
+
 using HttpRequest = boost::beast::http::request<boost::beast::http::string_body>;
 
-void start_http_session(Hall& hall, client::Stream stream);
-/// `request` asks for the upgrade to a WebSocket. `token` is the one in its headers.
-void start_live_session(Hall& hall, client::Stream stream, const HttpRequest& request,
-                        std::string token, Stage& stage);
+struct Upgrade {
+  client::Stream::Loose stream;
+  HttpRequest request;
+  /// The one in the request's headers.
+  std::string token;
+  std::shared_ptr<void> counted;
+};
+
+void start_http_session(Hall& hall, const SiteCheck& check, client::Stream stream);
 
 }  // namespace halvard::gateway

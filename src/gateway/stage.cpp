@@ -11,6 +11,9 @@ constexpr Duration kHeartbeat = 500ms;
 /// While frames flow, a heartbeat goes out straight after one, so that it never delays the next.
 constexpr Duration kEarlyHeartbeat = 350ms;
 constexpr Duration kInterest = 5s;
+constexpr Duration kDiagnosisInterval = 900ms;
+/// A frame that the studio has not taken in after this long shows that it is held up.
+constexpr Duration kBinsPatience = 500ms;
 constexpr Duration kStartTime = 1s;
 
 }  // namespace
@@ -39,11 +42,17 @@ void Stage::set_standing(Standing standing) {
   if (signature() != signature_) beat();
 }
 
+bool Stage::bins_behind() const {
+  const auto& recent = feed_.recent();
+  const auto next = std::ranges::upper_bound(recent, standing_.seq, {}, &Feed::Summary::seq);
+  return !informed_ || (next != recent.end() && env_.now() - next->arrived > kBinsPatience);
+}
+
 std::string Stage::signature() const {
   const RunPlan plan = standing_.run ? standing_.run->plan : RunPlan();
-  return fmt::format("{} {} {} {} {} {} {}", informed_, feed_.live(), standing_.settings->version,
-                     standing_.last_run, plan.id, plan.end.value_or(Pulse()),
-                     fmt::join(problems_, " "));
+  return fmt::format("{} {} {} {} {} {} {} {}", informed_, bins_behind(), feed_.live(),
+                     standing_.settings->version, standing_.last_run, plan.id,
+                     plan.end.value_or(Pulse()), fmt::join(problems_, " "));
 }
 
 void Stage::beat_if_due() {
@@ -56,7 +65,9 @@ void Stage::beat() {
   if (feed_.live()) {
     problems_.clear();
     diagnosing_.reset();
-  } else if (last_beat_ - last_wanted_ < kInterest && !diagnosing_) {
+  } else if (last_beat_ - last_wanted_ < kInterest && !diagnosing_ &&
+             last_beat_ - last_diagnosis_ > kDiagnosisInterval) {
+    last_diagnosis_ = last_beat_;
     diagnosing_ = diagnose_([this](std::vector<std::string> found) {
       problems_ = std::move(found);
       diagnosing_.reset();
@@ -90,7 +101,9 @@ Json Stage::state() {
   }
   Json problems = problems_;
   if (!informed_) problems.push_back("This gateway is still catching up with the frames.");
+  // The viewer client reads the first two keys by their order.
   return {{"type", "state"},
+          {"behind", bins_behind()},
           {"live", feed_.live()},
           {"problems", std::move(problems)},
           {"run", describe_run()},

@@ -9,7 +9,7 @@
 
 namespace halvard::gateway {
 
-/// All that viewers see of one instrument, on the thread that serves them.
+/// All that viewers see of one instrument, on the thread that serves its WebSockets.
 class Stage {
  public:
   /// Finds out why no frames come.
@@ -48,6 +48,7 @@ class Stage {
   Json describe_run() const;
   void beat();
   void beat_if_due();
+  bool bins_behind() const;
   std::string signature() const;
 
   Env& env_;
@@ -65,6 +66,7 @@ class Stage {
   Instant started_;
   Instant last_beat_;
   Instant last_wanted_;
+  Instant last_diagnosis_;
   Pending beating_;
   std::shared_ptr<void> diagnosing_;
 };

@@ -47,6 +47,9 @@ void Viewer::receive(const Json& message) {
     if (errors_.size() >= kMaxUnsentErrors) throw;
     errors_.push_back(error_message(id, refusal.status(), refusal.what()));
   }
+  // A viewer takes frames from two gateways and pictures from one. So each gateway starts with a
+  // different half of the viewers, and all have the frame in half the time.
+  cursor_.set_leading(!views_.empty());
 }
 
 void Viewer::set_view(uint32_t id, const Json* json) {

@@ -24,18 +24,24 @@ using testing::ThrowsMessage;
 
 class HandFedGateway final : log::Client, Site {
  public:
-  explicit HandFedGateway(shell::RealEnv& env)
+  explicit HandFedGateway(shell::RealEnv& env, const std::string& host = "127.0.0.1")
       : env_(env),
-        port_(tcp::acceptor(env.io(), {boost::asio::ip::address_v4::loopback(), 0})
+        host_(host),
+        port_(tcp::acceptor(env.io(), {boost::asio::ip::make_address(host), 0})
                   .local_endpoint()
                   .port()),
         stage_(env, *this, toy(), std::bind_front(&HandFedGateway::paint, this),
                [](const auto& /*done*/) { return nullptr; }),
-        server_(make_server(env, {.host = "127.0.0.1", .port = port_}, true, SiteCheck({url()}),
-                            *this)) {}
+        audience_(make_audience(env, *this, stage_)),
+        server_(make_server(env, {.host = host, .port = port_}, true, SiteCheck({url()}), *this)) {}
 
-  std::string url() const { return fmt::format("https://127.0.0.1:{}", port_); }
+  std::string url() const { return fmt::format("https://{}:{}", host_, port_); }
   size_t subscriptions() const { return subscriptions_; }
+
+  /// Until this is called, the gateway says that its bins are behind.
+  void catch_up(uint64_t seq) {
+    stage_.set_standing({.seq = seq, .settings = std::make_shared<Settings>(toy().settings)});
+  }
 
   void feed(uint64_t first, uint64_t last, bool fresh = true) {
     for (uint64_t seq = first; seq <= last; ++seq) {
@@ -70,9 +76,9 @@ class HandFedGateway final : log::Client, Site {
     respond(json_response(request.path));
     return nullptr;
   }
-  Stage& stage_for(const Request& /*request*/) override {
+  std::function<void(std::shared_ptr<Upgrade>)> door_for(const Request& /*request*/) override {
     ++subscriptions_;
-    return stage_;
+    return [this](const std::shared_ptr<Upgrade>& upgrade) { audience_->admit(*upgrade); };
   }
   bool is_valid(const std::string& token) override { return token == "secret"; }
   void require(Right /*right*/, const std::string& token,
@@ -81,10 +87,12 @@ class HandFedGateway final : log::Client, Site {
   }
 
   shell::RealEnv& env_;
+  std::string host_;
   uint16_t port_;
   size_t subscriptions_ = 0;
   std::function<void(log::Delivery)> on_entry_;
   Stage stage_;
+  std::unique_ptr<Audience> audience_;
   std::unique_ptr<Server> server_;
 };
 
@@ -130,7 +138,11 @@ TEST_F(ServerTest, SpeaksOnlyHttpsAndIsTrustedOnlyThroughItsAuthority) {
   EXPECT_EQ(fetch(access_), R"(["api","instruments","toy","a b"])");
   client::Access stranger = access_;
   stranger.authority = shell::Rig(true).network.credentials.authority;
-  EXPECT_THAT([&] { fetch(stranger); }, ThrowsMessage<Error>(HasSubstr("certificate verify")));
+  EXPECT_THAT([&] { fetch(stranger); }, ThrowsMessage<Error>(HasSubstr("certificate is not")));
+  // A server at an address that is not in its certificate.
+  const HandFedGateway misnamed(env_, "127.0.0.2");
+  const client::Access elsewhere{{misnamed.url()}, "secret", access_.authority};
+  EXPECT_THAT([&] { fetch(elsewhere); }, ThrowsMessage<Error>(HasSubstr("address mismatch")));
   const client::Access plain{{"http" + first_.url().substr(5)}, "secret"};
   EXPECT_THAT([&] { fetch(plain); }, ThrowsMessage<Error>(HasSubstr("no gateway answers")));
 }
@@ -166,6 +178,16 @@ TEST_F(ServerTest, PicturesMoveToTheGatewayThatKeepsUp) {
   second_.feed(2, 2);
   await([this] { return picture_.find(R"("seq":2)") != std::string::npos; });
   EXPECT_THAT(picture_, HasSubstr(second_.url()));
+}
+
+TEST_F(ServerTest, PicturesLeaveAGatewayThatHasTheFramesButNotTheirBins) {
+  first_.feed(1, 1);
+  second_.feed(1, 1);
+  const auto viewer = watch({R"({"histogram": "image"})"});
+  await([this] { return !picture_.empty(); });
+  EXPECT_THAT(picture_, HasSubstr(first_.url()));
+  second_.catch_up(1);
+  await([this] { return picture_.find(second_.url()) != std::string::npos; });
 }
 
 TEST(Pacer, HoldsCostlyRequestsToAThirdOfTheTimeAndCheapOnesNotAtAll) {

@@ -40,6 +40,8 @@ interface Link {
   heardAt: number;
   seq: number;
   behindSince: number | null;
+  /** Whether its gateway has said that it has the bins of its frames. */
+  paints: boolean;
 }
 
 interface Watch extends Watcher {
@@ -123,7 +125,15 @@ export class Feed {
 
     const url = `${origin.replace(/^http/, "ws")}${instrumentPath(this.instrument)}/live`;
     const socket = new WebSocket(url);
-    const link: Link = { origin, socket, greeted: false, heardAt: now, seq: 0, behindSince: null };
+    const link: Link = {
+      origin,
+      socket,
+      greeted: false,
+      heardAt: now,
+      seq: 0,
+      behindSince: null,
+      paints: false,
+    };
     socket.binaryType = "arraybuffer";
     socket.onopen = () =>
       send(link, {
@@ -154,9 +164,14 @@ export class Feed {
   private review(): void {
     const now = performance.now();
     const greeted = this.links.filter((link) => link.greeted).sort((a, b) => b.seq - a.seq);
-    const [best] = greeted;
-    const behind = now - (this.active?.behindSince ?? now) > BEHIND_MS;
-    if (best && best !== this.active && (this.active === null || behind)) {
+    const keepsUp = (link: Link) => now - (link.behindSince ?? now) <= BEHIND_MS;
+    // The active link comes first, so that the views move only for a reason.
+    const candidates = this.active ? [this.active, ...greeted] : greeted;
+    const best =
+      candidates.find((link) => keepsUp(link) && link.paints) ??
+      candidates.find(keepsUp) ??
+      greeted[0];
+    if (best && best !== this.active) {
       for (const [id, { view }] of this.watches) {
         send(this.active, { type: "view", id, view: null });
         send(best, { type: "view", id, view });
@@ -186,6 +201,8 @@ export class Feed {
         this.onFrame(link, message);
         break;
       case "state":
+        link.paints = !message.behind;
+        this.review();
         // A gateway that is catching up describes the past.
         if (link === (this.active ?? link)) this.events.onState(message);
         break;

@@ -81,6 +81,7 @@ export interface Run {
 
 export interface State {
   type: "state";
+  behind: boolean;
   live: boolean;
   problems: string[];
   run: Run | null;

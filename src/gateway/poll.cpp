@@ -1,0 +1,81 @@
+#include "gateway/poll.hpp"
+
+namespace halvard::gateway {
+namespace {
+
+constexpr size_t kMaxFramesAtOnce = 1000;
+constexpr double kMaxWaitSeconds = 10;
+/// Frames that exist are waited for this long, whatever the caller's `wait`.
+constexpr Duration kLogPatience = 2s;
+
+Response frames_response(const std::vector<Bytes>& frames, std::optional<uint64_t> seq) {
+  std::string text = R"({"frames":[)";
+  for (const Bytes& frame : frames) {
+    if (&frame != frames.data()) text += ',';
+    text += frame.text();
+  }
+  text += fmt::format(R"(],"seq":{}}})", seq ? std::to_string(*seq) : "null");
+  return {.body = {Bytes::copy_of(text)}};
+}
+
+/// A request for frames that waits until there are some.
+class Poll {
+ public:
+  Poll(Env& env, Feed& feed, std::optional<uint64_t> after, Duration wait, Respond respond)
+      : env_(env),
+        feed_(feed),
+        respond_(std::move(respond)),
+        cursor_(feed, after, [this] { collect(); }) {
+    const bool behind = !feed.settled() || after.value_or(feed.newest()) < feed.newest();
+    deadline_ = env.after(behind ? std::max(wait, kLogPatience) : wait, [this] { finish(); });
+    collect();
+  }
+
+ private:
+  void collect() {
+    if (!deadline_.waiting()) return;
+    const bool had_none = frames_.empty();
+    while (frames_.size() < kMaxFramesAtOnce) {
+      std::optional<Bytes> frame = cursor_.take();
+      if (!frame) break;
+      frames_.push_back(std::move(*frame));
+    }
+    if (frames_.empty()) return;
+    if (frames_.size() == kMaxFramesAtOnce || cursor_.position() >= feed_.newest()) return finish();
+    if (had_none) deadline_ = env_.after(100ms, [this] { finish(); });
+  }
+
+  void finish() {
+    deadline_.cancel();
+    respond_(frames_response(frames_, cursor_.position()));
+  }
+
+  Env& env_;
+  Feed& feed_;
+  Respond respond_;
+  Feed::Cursor cursor_;
+  std::vector<Bytes> frames_;
+  Pending deadline_;
+};
+
+}  // namespace
+
+Work poll_frames(Env& env, Feed& feed, const Request& request, const Respond& respond) {
+  const Json query = query_as_json(request, {});
+  const Fields fields(query, "the query", {"last", "after", "wait"});
+  if (const auto last = fields.maybe<size_t>("last")) {
+    if (!feed.settled()) throw Refusal(Status::kUnavailable, "this gateway is still starting");
+    const auto& recent = feed.recent();
+    std::vector<Bytes> frames;
+    for (size_t at = recent.size() - std::min(*last, recent.size()); at < recent.size(); ++at) {
+      frames.push_back(recent[at].json);
+    }
+    respond(frames_response(frames, Feed::Cursor(feed, std::nullopt, [] {}).position()));
+    return nullptr;
+  }
+  const double wait = std::clamp(fields.get("wait", 0.0), 0.0, kMaxWaitSeconds);
+  return std::make_shared<Poll>(env, feed, fields.maybe<uint64_t>("after"),
+                                std::chrono::duration_cast<Duration>(wait * 1s), respond);
+}
+
+}  // namespace halvard::gateway
