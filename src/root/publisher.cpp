@@ -145,6 +145,12 @@ void Publisher::advance() {
     }
   } while (has_room() && publish_next());
   publish_provisional();
+  // A source that turns out to be only a little late may always be, as over a slow network.
+  if (awaited_ && is_complete(awaited_->first)) {
+    const Duration waited = context_.env.now() - awaited_->second;
+    if (waited < kLongestDeadline) patience_.observe(waited);
+    awaited_.reset();
+  }
 
   const bool corrections_wait = !gathered_.empty() && gathered_.begin()->first < book.published;
   if (corrections_wait && has_room() &&
@@ -184,7 +190,11 @@ bool Publisher::publish_next() {
   const bool sources_closed = std::ranges::all_of(sources_, [&](const Source& source) {
     return !source.events || source.events->available() >= next->window.end;
   });
-  if (complete || sources_closed) patience_.observe(std::max(waited, Duration{}));
+  if (complete || sources_closed) {
+    patience_.observe(std::max(waited, Duration{}));
+  } else if (!awaited_) {
+    awaited_ = {next->window.end, now - waited};
+  }
   const TimedWindow timed = timing_.pop();
   publish_corrections(timed.window.begin);
   publish(timed.window, &timed);

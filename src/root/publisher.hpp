@@ -65,6 +65,8 @@ class Publisher {
   std::map<Pulse, Gathered> gathered_;
   size_t gathered_bytes_ = 0;
   Patience patience_;
+  /// The end of a window that went out without a late source, and when it was due.
+  std::optional<std::pair<Pulse, Instant>> awaited_;
   Instant published_at_;
   /// The newest window, while the timing system owes the one after it.
   std::optional<Window> followed_;

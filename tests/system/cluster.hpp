@@ -19,6 +19,8 @@ class Cluster {
   Cluster(uint64_t seed, size_t pulse_count, const Adjust& adjust = {},
           size_t max_open_windows = root::Root::kMaxOpenWindows);
 
+  /// Changes what the roles expect, but not what the sources do.
+  void expect_close_delay(Duration delay) { instrument_.close_delay = delay; }
   /// Lets the sources join, and starts the script. Returns false if they could not.
   [[nodiscard]] bool start();
   /// Sends a command, and notes the answer for the judge.

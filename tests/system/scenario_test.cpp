@@ -116,6 +116,19 @@ TEST(ALongFlightTime, GivesNoPartialFrame) {
   EXPECT_THAT(cluster.verdict(), IsEmpty());
 }
 
+// As when each pulse's events take long to cross the network, while the timing records do not.
+TEST(ASourceThatIsAlwaysLate, StopsCausingPartialFrames) {
+  Cluster cluster(usual_seed(), kPulses, [](Instrument& slow) { slow.close_delay = 280ms; });
+  cluster.expect_close_delay(180ms);
+  ASSERT_TRUE(cluster.start());
+  cluster.world().run_for(1s);
+  const size_t at_first = partial_frames(cluster);
+  EXPECT_TRUE(cluster.finish(30s));
+  EXPECT_GT(at_first, 0);
+  EXPECT_EQ(partial_frames(cluster), at_first);
+  EXPECT_THAT(cluster.verdict(), IsEmpty());
+}
+
 TEST(ARunPlannedEmpty, FinishesOnce) {
   Cluster cluster(usual_seed(), kPulses);
   ASSERT_TRUE(cluster.start());
