@@ -1,7 +1,11 @@
 #include "bench/fold_speed.hpp"
 
+#include <hwy/targets.h>
+
 #include <ctime>
 #include <deque>
+#include <fstream>
+#include <map>
 
 #include "base/error.hpp"
 #include "events/blocks.hpp"
@@ -49,6 +53,27 @@ void run(const Task& task) {
 }
 
 }  // namespace
+
+std::string cpu_name() {
+  std::map<std::string, std::string> facts;
+  std::ifstream file("/proc/cpuinfo");
+  for (std::string line; std::getline(file, line) && !line.empty();) {
+    if (const size_t colon = line.find(": "); colon != std::string::npos)
+      facts[line.substr(0, line.find('\t'))] = line.substr(colon + 2);
+  }
+  if (!facts.contains("model name")) return "unknown CPU";
+  return fmt::format("{} (family {}, model {})", facts["model name"], facts["cpu family"],
+                     facts["model"]);
+}
+
+void use_vectors(const std::string& name) {
+  std::string names;
+  for (const int64_t target : hwy::SupportedAndGeneratedTargets()) {
+    if (name == hwy::TargetName(target)) return hwy::SetSupportedTargetsForTest(target);
+    names += fmt::format(" {}", hwy::TargetName(target));
+  }
+  throw Error("this CPU has no vectors called '{}'. It has:{}", name, names);
+}
 
 double fold_speed(const Instrument& instrument, bool by_share) {
   const generator::Scene scene(instrument, {.rate = kRate}, kWindows * instrument.window_pulses);

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <string>
+
 #include "instrument/instrument.hpp"
 
 namespace halvard::bench {
@@ -8,5 +10,11 @@ namespace halvard::bench {
 /// are the generator's at 40 M events/s, far more than the caches hold. Each window gives a delta
 /// for each source, or with `by_share` for each share. Throws `Error` if an event goes uncounted.
 double fold_speed(const Instrument& instrument, bool by_share);
+
+/// This machine's CPU, such as "AMD EPYC (family 25, model 1)".
+std::string cpu_name();
+
+/// Makes this process use one instruction set. Throws `Error` if it cannot.
+void use_vectors(const std::string& name);
 
 }  // namespace halvard::bench

@@ -11,6 +11,7 @@
 #include "chaos/plan.hpp"
 #include "cli/cluster_option.hpp"
 #include "cli/command.hpp"
+#include "fold/estimate.hpp"
 #include "shell/real_env.hpp"
 
 namespace halvard::cli {
@@ -79,12 +80,15 @@ Action define_trial(CLI::App& command, const bench::Preset& preset) {
 Action define_fold(CLI::App& command) {
   struct Options {
     std::string config = "powder";
+    std::string vectors;
     bool json = false;
   };
   auto options = std::make_shared<Options>();
   command.add_option("--config", options->config, "A facility file, or the name of an example");
+  command.add_option("--vectors", options->vectors, "Such as AVX2; by default the CPU's best");
   command.add_flag("--json", options->json, "Print the figures as JSON");
   return [options] {
+    if (!options->vectors.empty()) bench::use_vectors(options->vectors);
     const auto facility = cluster::load_facility(bench::find_config(options->config));
     const double whole = bench::fold_speed(facility.instruments.front(), false);
     const double shared = bench::fold_speed(facility.instruments.front(), true);
@@ -92,6 +96,7 @@ Action define_fold(CLI::App& command) {
       fmt::print("{{\"whole_events_per_s\":{:.0f},\"shared_events_per_s\":{:.0f}}}\n", whole,
                  shared);
     } else {
+      fmt::print("{}, with {} vectors\n", bench::cpu_name(), vector_target());
       fmt::print("{:.0f} M events/s on one core, with a delta for each source\n", whole / 1e6);
       fmt::print("{:.0f} M events/s on one core, with a delta for each share\n", shared / 1e6);
     }

@@ -2,25 +2,33 @@
 
 #include <algorithm>
 #include <cmath>
+#include <cstring>
 #include <functional>
 #include <limits>
 #include <numeric>
 
-#include "fold/prefetch.hpp"
 #include "instrument/histogram.hpp"
 
 namespace halvard {
 namespace {
 
-/// How many scales are worked out at first, and with each fold after that. A table for a million
-/// pixels would otherwise hold up its first window for tens of milliseconds.
-constexpr size_t kFirstScales = 65'536;
+/// Scales are worked out this many at a time, as their pixels are first hit.
+constexpr uint32_t kChunkSlots = 1024;
+/// A fold works out this many, and a few for each event. A table for a million pixels would
+/// otherwise hold up its first window for tens of milliseconds.
 constexpr size_t kScalesPerFold = 16'384;
+constexpr size_t kScalesPerEvent = 4;
+/// A fold of fewer events than this is quicker by the plain rule than by making a table.
+constexpr size_t kFewEvents = 128;
 
 }  // namespace
 
 Binner::Binner(const SourceLayout& layout, HistogramSpec spec, std::span<const PixelRange> region)
-    : layout_(&layout), spec_(std::move(spec)), axis_(spec_.axis.value_or(Axis())) {
+    : layout_(&layout),
+      spec_(std::move(spec)),
+      axis_(spec_.axis.value_or(Axis())),
+      region_(normalise({region.begin(), region.end()})),
+      scaled_(layout.slots / kChunkSlots + 1) {
   model_.divides = axis_.quantity == Quantity::kQ;
   model_.logarithmic = axis_.logarithmic;
   model_.bins = axis_.bins;
@@ -30,33 +38,37 @@ Binner::Binner(const SourceLayout& layout, HistogramSpec spec, std::span<const P
   } else {
     model_.shift = static_cast<float>(axis_.low * axis_.bins / (axis_.high - axis_.low));
   }
-  model_.scales.assign(layout.slots, std::numeric_limits<float>::quiet_NaN());
-  if (layout.banks.empty()) model_.scales[0] = scale_of({{}, layout.source.flight_path_m});
-  for (const SlottedBank& bank : layout.banks) {
-    const PixelRange whole{bank.first_slot,
-                           bank.first_slot + layout.instrument.banks[bank.number].pixels() - 1};
-    for (const PixelRange& slots : spec_.region.empty() ? std::span(&whole, 1) : region) {
-      const uint32_t last = std::min(slots.last, whole.last);
-      for (uint32_t slot = std::max(slots.first, whole.first); slot <= last; ++slot) {
-        model_.scales[slot] = AxisModel::kNotYet;
-      }
-    }
-  }
-  add_scales(kFirstScales);
+  model_.scales = std::make_unique_for_overwrite<float[]>(layout.slots);
   if (spec_.groups_per_bank > 0) model_groups();
 }
 
-void Binner::add_scales(size_t count) {
-  const auto end = static_cast<uint32_t>(std::min<size_t>(scaled_ + count, layout_->slots));
+bool Binner::covers(uint32_t slot) const {
+  if (spec_.region.empty()) return true;
+  const auto range = std::ranges::lower_bound(region_, slot, {}, &PixelRange::last);
+  return range != region_.end() && range->first <= slot;
+}
+
+void Binner::add_scales(uint32_t first, uint32_t end) {
+  if (layout_->banks.empty()) model_.scales[0] = scale_of({{}, layout_->source.flight_path_m});
   for (const SlottedBank& bank : layout_->banks) {
     const uint32_t last =
         std::min(end, bank.first_slot + layout_->instrument.banks[bank.number].pixels());
-    for (uint32_t slot = std::max(scaled_, bank.first_slot); slot < last; ++slot) {
-      if (model_.scales[slot] != AxisModel::kNotYet) continue;
-      model_.scales[slot] = scale_of(bank.geometry.at(slot - bank.first_slot));
+    for (uint32_t slot = std::max(first, bank.first_slot); slot < last; ++slot) {
+      model_.scales[slot] = covers(slot) ? scale_of(bank.geometry.at(slot - bank.first_slot))
+                                         : std::numeric_limits<float>::quiet_NaN();
     }
   }
-  scaled_ = end;
+}
+
+bool Binner::has_scales(PixelRange slots) {
+  const uint8_t* const end = &scaled_[slots.last / kChunkSlots] + 1;
+  for (uint8_t* chunk = &scaled_[slots.first / kChunkSlots];; allowance_ -= kChunkSlots) {
+    chunk = static_cast<uint8_t*>(std::memchr(chunk, 0, end - chunk));
+    if (chunk == nullptr || allowance_ < kChunkSlots) return chunk == nullptr;
+    const auto first = static_cast<uint32_t>(chunk - scaled_.data()) * kChunkSlots;
+    add_scales(first, first + kChunkSlots);
+    *chunk = 1;
+  }
 }
 
 float Binner::scale_of(const PixelGeometry& pixel) const {
@@ -105,16 +117,7 @@ bool Binner::formula_holds(const SlottedBank& bank) const {
 }
 
 void Binner::expect(size_t events) {
-  if (scaled_ < layout_->slots) add_scales(kScalesPerFold + events);
-  const auto table = std::as_bytes(std::span(model_.scales));
-  fetched_ = events * kLineBytes >= table.size();
-  if (fetched_) prefetch(table);
-}
-
-void Binner::ask_for(const Hits& hits) const {
-  if (fetched_) return;
-  for (const uint32_t slot : std::span(hits.slots).first(hits.events))
-    __builtin_prefetch(&model_.scales[slot]);
+  allowance_ = events < kFewEvents ? 0 : kScalesPerFold + kScalesPerEvent * events;
 }
 
 std::optional<uint32_t> Binner::exact_bin(uint32_t slot, int32_t tof_ns) const {
@@ -135,16 +138,27 @@ std::optional<uint32_t> Binner::exact_bin(uint32_t slot, int32_t tof_ns) const {
   uint32_t bin = std::min(static_cast<uint32_t>(guess), axis_.bins - 1);
   while (value < edge(bin)) --bin;
   while (bin + 1 < axis_.bins && value >= edge(bin + 1)) ++bin;
-  const uint32_t group =
-      model_.groups.empty() ? model_.group_by_formula(slot) : model_.groups[slot];
-  return model_.origin + group * axis_.bins + bin;
+  return model_.origin + model_.group_at(slot) * axis_.bins + bin;
 }
 
-std::span<const uint32_t> Binner::bin(const Hits& hits, Estimates& estimates) const {
-  estimate(model_, hits, estimates);
-  for (const uint32_t at : std::span(estimates.doubts).first(estimates.doubtful)) {
+PixelRange Binner::reach_of(const Hits& hits) const {
+  return {model_.origin + model_.group_at(hits.reach.first) * axis_.bins,
+          model_.origin + (model_.group_at(hits.reach.last) + 1) * axis_.bins - 1};
+}
+
+std::span<const uint32_t> Binner::bin(const Hits& hits, Estimates& estimates) {
+  const auto settle = [&](size_t at) {
     if (const auto bin = exact_bin(hits.slots[at], hits.tofs_ns[at])) {
       estimates.results[estimates.binned++] = *bin;
+    }
+  };
+  if (has_scales(hits.reach)) {
+    estimate(model_, hits, estimates);
+    std::ranges::for_each(std::span(estimates.doubts).first(estimates.doubtful), settle);
+  } else {
+    estimates.binned = 0;
+    for (size_t at = 0; at < hits.slots.size(); ++at) {
+      if (covers(hits.slots[at])) settle(at);
     }
   }
   return std::span(estimates.results).first(estimates.binned);

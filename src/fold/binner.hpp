@@ -38,17 +38,20 @@ class Binner {
   /// Makes every result a distance from the bin `origin`.
   void count_from(uint32_t origin) { model_.origin = first() - origin; }
 
-  // These affect only speed. A large table of scales is completed over several folds. It is fetched
-  // whole if most of it will be wanted, and otherwise a block's worth at a time.
+  /// Begins a fold. The estimate affects only speed.
   void expect(size_t events);
-  void ask_for(const Hits& hits) const;
 
   /// The bins of those hits that have one, in any order. The result lies in `estimates`.
-  std::span<const uint32_t> bin(const Hits& hits, Estimates& estimates) const;
+  std::span<const uint32_t> bin(const Hits& hits, Estimates& estimates);
+  /// They all lie within this.
+  PixelRange reach_of(const Hits& hits) const;
 
  private:
+  bool covers(uint32_t slot) const;
   float scale_of(const PixelGeometry& pixel) const;
-  void add_scales(size_t count);
+  void add_scales(uint32_t first, uint32_t end);
+  /// Works out those that are missing, as far as this fold's allowance goes.
+  bool has_scales(PixelRange slots);
   void model_groups();
   bool formula_holds(const SlottedBank& bank) const;
   std::optional<uint32_t> exact_bin(uint32_t slot, int32_t tof_ns) const;
@@ -56,14 +59,15 @@ class Binner {
   const SourceLayout* layout_;
   HistogramSpec spec_;
   Axis axis_;
+  std::vector<PixelRange> region_;
   uint32_t first_group_ = 0;
   uint32_t end_group_ = 1;
   /// Only of a logarithmic axis. Linear edges are quicker to compute than to fetch.
   std::vector<double> edges_;
   AxisModel model_;
-  /// The slots before this have their scales.
-  uint32_t scaled_ = 0;
-  bool fetched_ = false;
+  /// Whether each chunk of slots has its scales.
+  std::vector<uint8_t> scaled_;
+  size_t allowance_ = 0;
 };
 
 }  // namespace halvard

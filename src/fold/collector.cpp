@@ -11,8 +11,6 @@ using bins::kPageBins;
 
 /// From this many events a page, on average, the scratch array is quicker than sorting.
 constexpr size_t kDenseEvents = 512;
-/// Counting this many at once keeps the scratch array in the first-level cache while it is used.
-constexpr size_t kBatchEvents = 16'384;
 
 }  // namespace
 
@@ -20,21 +18,30 @@ Collector::Collector(uint32_t first, uint32_t end)
     : first_page_(first / kPageBins), pages_(bins::pages_for(end) - first_page_) {}
 
 void Collector::begin(size_t expected_events) {
+  // A share's events fall where they did the last time.
+  dense_ = begin_ < end_ && expected_events >= (end_ - begin_) * kDenseEvents;
   events_ = 0;
-  dense_ = false;
+  begin_ = end_ = 0;
   list_.clear();
-  batch_.clear();
-  if (expected_events >= pages_ * kDenseEvents) use_scratch();
-  batching_ = dense_ && expected_events >= 4 * kBatchEvents;
 }
 
-void Collector::use_scratch() {
-  dense_ = true;
-  scratch_.assign(size_t{pages_} * kPageBins, 0);
+void Collector::clear_scratch(uint32_t begin, uint32_t end) {
+  if (!scratch_) scratch_ = std::make_unique_for_overwrite<uint8_t[]>(size_t{pages_} * kPageBins);
+  std::fill_n(scratch_.get() + size_t{begin} * kPageBins, size_t{end - begin} * kPageBins, 0);
+}
+
+void Collector::widen(PixelRange reach) {
+  if (begin_ == end_) begin_ = end_ = reach.first / kPageBins;
+  const uint32_t begin = std::min(begin_, reach.first / kPageBins);
+  const uint32_t end = std::max(end_, reach.last / kPageBins + 1);
+  if (dense_ && begin < begin_) clear_scratch(begin, begin_);
+  if (dense_ && end > end_) clear_scratch(end_, end);
+  begin_ = begin;
+  end_ = end;
 }
 
 void Collector::count(std::span<const uint32_t> offsets) {
-  uint8_t* const scratch = scratch_.data();
+  uint8_t* const scratch = scratch_.get();
 #pragma GCC unroll 8
   for (const uint32_t offset : offsets) {
     if (++scratch[offset] == 0) [[unlikely]] {
@@ -43,32 +50,35 @@ void Collector::count(std::span<const uint32_t> offsets) {
   }
 }
 
-void Collector::count_batch() {
-  count(batch_);
-  batch_.clear();
+void Collector::count_same(uint32_t offset, size_t events) {
+  const size_t sum = scratch_[offset] + events;
+  scratch_[offset] = static_cast<uint8_t>(sum);
+  list_.insert(list_.end(), sum / bins::kCarry, offset);
 }
 
-void Collector::add(std::span<const uint32_t> offsets) {
+void Collector::add(std::span<const uint32_t> offsets, PixelRange reach) {
+  if (offsets.empty()) return;
   events_ += offsets.size();
-  if (batching_) {
-    batch_.insert(batch_.end(), offsets.begin(), offsets.end());
-    if (batch_.size() >= kBatchEvents) count_batch();
-    return;
+  widen(reach);
+  if (dense_) {
+    return reach.first == reach.last ? count_same(reach.first, offsets.size()) : count(offsets);
   }
-  if (dense_) return count(offsets);
   list_.insert(list_.end(), offsets.begin(), offsets.end());
-  if (list_.size() < pages_ * kDenseEvents * 2) return;
-  use_scratch();
+  if (list_.size() < (end_ - begin_) * kDenseEvents * 2) return;
+  dense_ = true;
+  clear_scratch(begin_, end_);
   count(std::exchange(list_, {}));
 }
 
 void Collector::sort_list() {
-  ends_.assign(pages_, 0);
-  for (const uint32_t offset : list_) ++ends_[offset / kPageBins];
+  const uint32_t begin = begin_;
+  ends_.assign(end_ - begin, 0);
+  for (const uint32_t offset : list_) ++ends_[offset / kPageBins - begin];
   std::exclusive_scan(ends_.begin(), ends_.end(), ends_.begin(), 0U);
   entries_.resize(list_.size());
   for (const uint32_t offset : list_) {
-    entries_[ends_[offset / kPageBins]++] = static_cast<uint16_t>(kPageBins | offset % kPageBins);
+    entries_[ends_[offset / kPageBins - begin]++] =
+        static_cast<uint16_t>(kPageBins | offset % kPageBins);
   }
 }
 
@@ -91,15 +101,14 @@ void Collector::write_sparse_page(uint32_t page, std::span<const uint16_t> entri
 
 Bytes Collector::finish() {
   if (events_ == 0) return {};
-  count_batch();
   sort_list();
   bins::PageWriter writer(last_bytes_ + last_bytes_ / 8);
   bins::Carries& carries = bins::Carries::spare();
-  for (uint32_t page = 0, start = 0; page < pages_; start = ends_[page++]) {
-    const auto entries = std::span(entries_).subspan(start, ends_[page] - start);
+  for (uint32_t page = begin_, start = 0; page < end_; start = ends_[page++ - begin_]) {
+    const auto entries = std::span(entries_).subspan(start, ends_[page - begin_] - start);
     if (dense_) {
       for (const uint16_t entry : entries) carries.add(entry % kPageBins, bins::kCarry);
-      const auto low = std::span(scratch_).subspan(size_t{page} * kPageBins).first<kPageBins>();
+      const auto low = bins::LowBytes(&scratch_[size_t{page} * kPageBins], kPageBins);
       writer.write(first_page_ + page, low, carries);
     } else if (!entries.empty()) {
       write_sparse_page(page, entries, writer);

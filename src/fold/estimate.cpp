@@ -1,6 +1,7 @@
 #include "fold/estimate.hpp"
 
 #include <cmath>
+#include <limits>
 
 #undef HWY_TARGET_INCLUDE
 #define HWY_TARGET_INCLUDE "fold/estimate.cpp"
@@ -8,6 +9,8 @@
 #include <hwy/highway.h>
 // This must follow highway.h.
 #include <hwy/contrib/math/math-inl.h>
+
+#include "fold/append-inl.hpp"
 
 HWY_BEFORE_NAMESPACE();
 namespace halvard::HWY_NAMESPACE {
@@ -47,66 +50,91 @@ HWY_INLINE Place logarithmic_place(hn::Vec<Floats> u, float bins_per_e) {
                            hn::Set(tag, (bins_per_e * 5 + 4) * kRounding))};
 }
 
-HWY_INLINE hn::Vec<Unsigned> truncated(hn::Vec<Floats> values) {
-  return hn::BitCast(Unsigned(), hn::ConvertTo(Signed(), values));
+/// For whole numbers from 0 to 2^23. No bin beyond that is ever sure.
+HWY_INLINE hn::Vec<Unsigned> as_integers(hn::Vec<Floats> values) {
+  const auto magic = hn::Set(Floats(), 0x1p23F);
+  return hn::BitCast(Unsigned(), hn::Xor(hn::Add(values, magic), magic));
 }
 
-HWY_INLINE size_t append(hn::Vec<Unsigned> values, hn::Mask<Floats> wanted, uint32_t* out) {
-  hn::StoreU(hn::Compress(values, hn::RebindMask(Unsigned(), wanted)), Unsigned(), out);
-  return hn::CountTrue(Floats(), wanted);
+/// Plain loads, since the gather instruction is slower on most CPUs.
+template <class T>
+HWY_INLINE void look_up(const T* table, std::span<const uint32_t> slots, T* HWY_RESTRICT out) {
+#pragma GCC unroll 16
+  for (const uint32_t slot : slots) *out++ = table[slot];
 }
 
-template <bool kLogarithmic>
+/// Writes the result that each hit would have in bin 0.
+void find_starts(const AxisModel& model, const Hits& hits, uint32_t* starts) {
+  const Floats tag;
+  if (!model.groups.empty()) look_up(model.groups.data(), hits.slots, starts);
+  for (size_t at = 0; at < hits.slots.size(); at += hn::Lanes(tag)) {
+    const auto slot = hn::BitCast(Signed(), hn::Load(Unsigned(), hits.slots.data() + at));
+    const auto place = hn::Add(hn::Mul(hn::ConvertTo(tag, slot), hn::Set(tag, model.group_slope)),
+                               hn::Set(tag, model.group_start));
+    const auto group = model.groups.empty()
+                           ? hn::BitCast(Unsigned(), hn::ConvertTo(Signed(), place))
+                           : hn::Load(Unsigned(), starts + at);
+    hn::Store(
+        hn::Add(hn::Mul(group, hn::Set(Unsigned(), model.bins)), hn::Set(Unsigned(), model.origin)),
+        Unsigned(), starts + at);
+  }
+}
+
+template <bool kLogarithmic, bool kDivides>
 void estimate_on(const AxisModel& model, const Hits& hits, Estimates& estimates) {
   const Floats tag;
-  const float* scales = model.scales.data();
-  const uint32_t* groups = model.groups.empty() ? nullptr : model.groups.data();
+  const size_t events = hits.slots.size();
+  HWY_ALIGN std::array<float, events::kBlockEvents + kEventLanes> scales;
+  look_up(model.scales.get(), hits.slots, scales.data());
+  hn::StoreU(hn::Set(tag, std::numeric_limits<float>::quiet_NaN()), tag, &scales[events]);
+
+  // Groups never fall, so a sorted block is mostly of one, and a single vector serves for all.
+  HWY_ALIGN std::array<uint32_t, events::kBlockEvents> starts;
+  const uint32_t group = model.group_at(hits.reach.first);
+  const bool one_group = group == model.group_at(hits.reach.last);
+  hn::Store(hn::Set(Unsigned(), model.origin + group * model.bins), Unsigned(), starts.data());
+  if (!one_group) find_starts(model, hits, starts.data());
+  const size_t start_mask = one_group ? 0 : ~size_t{0};
+
   const auto end = hn::Set(tag, static_cast<float>(model.bins));
-  const auto bins = hn::Set(Unsigned(), model.bins);
-  const auto origin = hn::Set(Unsigned(), model.origin);
-  const auto group_slope = hn::Set(tag, model.group_slope);
-  const auto group_start = hn::Set(tag, model.group_start);
   const float constant = kLogarithmic ? model.bins_per_e : model.shift;
-  const bool divides = model.divides;
-  const size_t events = hits.events;
-  const auto present = hn::Set(Unsigned(), events);
-  auto position = hn::Iota(Unsigned(), 0);
-  size_t binned = 0;
-  size_t doubtful = 0;
+  const int32_t* const tofs_ns = hits.tofs_ns;
+  uint32_t* results = estimates.results.data();
+  uint32_t* doubts = estimates.doubts.data();
   for (size_t at = 0; at < events; at += hn::Lanes(tag)) {
-    const auto slot = hn::BitCast(Signed(), hn::Load(Unsigned(), &hits.slots[at]));
-    const auto scale = hn::GatherIndex(tag, scales, slot);
-    const auto time = hn::ConvertTo(tag, hn::Load(Signed(), &hits.tofs_ns[at]));
-    const auto u = divides ? hn::Div(scale, time) : hn::Mul(scale, time);
+    const auto scale = hn::Load(tag, &scales[at]);
+    const auto time = hn::ConvertTo(tag, hn::Load(Signed(), tofs_ns + at));
+    const auto u = kDivides ? hn::Div(scale, time) : hn::Mul(scale, time);
     const Place place = kLogarithmic ? logarithmic_place(u, constant) : linear_place(u, constant);
     // Rounding these cannot carry them across a whole number that they did not reach.
     const auto least = hn::Sub(place.bins, place.error);
     const auto most = hn::Add(place.bins, place.error);
+    const auto bin = hn::Max(hn::Floor(most), hn::Zero(tag));
+    const auto sure = hn::And(hn::Gt(least, bin), hn::Lt(bin, end));
+    const auto result = hn::Add(as_integers(bin), hn::Load(Unsigned(), &starts[at & start_mask]));
+    if (HWY_LIKELY(hn::AllTrue(tag, sure))) {
+      hn::StoreU(result, Unsigned(), results);
+      results += hn::Lanes(tag);
+      continue;
+    }
+    results += append(Unsigned(), result, hn::RebindMask(Unsigned(), sure), results);
     const auto off_axis = hn::Or(hn::Lt(most, hn::Zero(tag)), hn::Gt(least, end));
-    const auto covered =
-        hn::And(hn::Eq(scale, scale), hn::RebindMask(tag, hn::Lt(position, present)));
-    const auto scaled = hn::Lt(scale, hn::Set(tag, AxisModel::kNotYet));
-    const auto candidate = hn::AndNot(hn::And(off_axis, scaled), covered);
-    const auto bin = hn::Floor(most);
-    const auto sure = hn::And(hn::And(candidate, scaled), hn::Gt(least, bin));
-
-    const auto group =
-        groups != nullptr
-            ? hn::GatherIndex(Unsigned(), groups, slot)
-            : truncated(hn::Add(hn::Mul(hn::ConvertTo(tag, slot), group_slope), group_start));
-    const auto result =
-        hn::Add(hn::Add(hn::Mul(group, bins), origin), truncated(hn::IfThenElseZero(sure, bin)));
-    binned += append(result, sure, &estimates.results[binned]);
-    doubtful += append(position, hn::AndNot(sure, candidate), &estimates.doubts[doubtful]);
-    position = hn::Add(position, hn::Set(Unsigned(), hn::Lanes(tag)));
+    const auto doubtful = hn::AndNot(hn::Or(sure, off_axis), hn::Eq(scale, scale));
+    doubts +=
+        append(Unsigned(), hn::Iota(Unsigned(), at), hn::RebindMask(Unsigned(), doubtful), doubts);
   }
-  estimates.binned = binned;
-  estimates.doubtful = doubtful;
+  estimates.binned = results - estimates.results.data();
+  estimates.doubtful = doubts - estimates.doubts.data();
 }
 
 void estimate_any(const AxisModel& model, const Hits& hits, Estimates& estimates) {
-  if (model.logarithmic) return estimate_on<true>(model, hits, estimates);
-  estimate_on<false>(model, hits, estimates);
+  const auto linear = model.divides ? estimate_on<false, true> : estimate_on<false, false>;
+  const auto logarithmic = model.divides ? estimate_on<true, true> : estimate_on<true, false>;
+  (model.logarithmic ? logarithmic : linear)(model, hits, estimates);
+}
+
+const char* target_name() {
+  return hwy::TargetName(HWY_TARGET);
 }
 
 }  // namespace
@@ -118,8 +146,13 @@ namespace halvard {
 namespace {
 
 HWY_EXPORT(estimate_any);
+HWY_EXPORT(target_name);
 
 }  // namespace
+
+const char* vector_target() {
+  return HWY_DYNAMIC_DISPATCH(target_name)();
+}
 
 void estimate(const AxisModel& model, const Hits& hits, Estimates& estimates) {
   HWY_DYNAMIC_DISPATCH(estimate_any)(model, hits, estimates);

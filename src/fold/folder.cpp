@@ -9,7 +9,7 @@
 namespace halvard {
 namespace {
 
-constexpr size_t kUsualEventBytes = 4;
+constexpr size_t kUsualEventBytes = 3;
 
 /// One histogram. It has no collector if none of the source's events can reach it, and no binner
 /// if it is an image.
@@ -77,19 +77,18 @@ struct Folder::State {
   }
 
   void fold_block(Tallies& tallies) {
-    locator.locate(block, hits, tallies);
-    for (const Target& target : targets) {
-      if (target.binner) target.binner->ask_for(hits);
-    }
+    const Hits hits = locator.locate(block, tallies);
+    if (hits.slots.empty()) return;
     for (Target& target : targets) {
-      if (!target.collector) continue;
-      target.collector->add(target.binner ? target.binner->bin(hits, estimates)
-                                          : std::span(hits.slots).first(hits.events));
+      if (target.binner) {
+        target.collector->add(target.binner->bin(hits, estimates), target.binner->reach_of(hits));
+      } else if (target.collector) {
+        target.collector->add(hits.slots, hits.reach);
+      }
     }
   }
 
   events::Block block;
-  Hits hits;
   Estimates estimates;
   Locator locator;
   SourceLayout layout;

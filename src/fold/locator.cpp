@@ -9,6 +9,8 @@
 #include <hwy/foreach_target.h>
 #include <hwy/highway.h>
 
+#include "fold/append-inl.hpp"
+
 HWY_BEFORE_NAMESPACE();
 namespace halvard::HWY_NAMESPACE {
 namespace {
@@ -34,48 +36,47 @@ void compare_ids(std::span<const Locator::Segment> segments, events::Block& bloc
   }
 }
 
-/// The usual case: a whole block in which every id lies in `segment`. Otherwise returns false.
-bool keep_all(Locator::Segment segment, const events::Block& block, Hits& hits) {
+/// The least and the greatest of a block's pixels, of which it has at least one.
+PixelRange reach_of(const events::Block& block) {
   const Tag tag;
-  auto furthest = hn::Zero(tag);
-  for (size_t at = 0; at < events::kBlockEvents; at += hn::Lanes(tag)) {
-    const auto steps = hn::Sub(hn::Load(tag, &block.pixels[at]), hn::Set(tag, segment.ids.first));
-    furthest = hn::Max(furthest, steps);
-    hn::Store(hn::Add(steps, hn::Set(tag, segment.first_slot)), tag, &hits.slots[at]);
-    const hn::RebindToSigned<Tag> times;
-    hn::Store(hn::Load(times, &block.tofs_ns[at]), times, &hits.tofs_ns[at]);
+  auto least = hn::Set(tag, block.pixels[0]);
+  auto most = least;
+  size_t at = 0;
+#pragma GCC unroll 4
+  for (; at + hn::Lanes(tag) <= block.events; at += hn::Lanes(tag)) {
+    least = hn::Min(least, hn::Load(tag, &block.pixels[at]));
+    most = hn::Max(most, hn::Load(tag, &block.pixels[at]));
   }
-  hits.events = events::kBlockEvents;
-  return hn::AllFalse(tag, hn::Gt(furthest, hn::Set(tag, segment.ids.last - segment.ids.first)));
+  PixelRange reach{hn::GetLane(hn::MinOfLanes(tag, least)), hn::GetLane(hn::MaxOfLanes(tag, most))};
+  for (; at < block.events; ++at)
+    reach = {std::min(reach.first, block.pixels[at]), std::max(reach.last, block.pixels[at])};
+  return reach;
 }
 
-/// Copies the events that have a slot, and returns how many of the others are masked.
-size_t keep_hits(const events::Block& block, Hits& hits) {
+void add_to_ids(uint32_t step, events::Block& block) {
   const Tag tag;
-  const auto* tofs = reinterpret_cast<const uint32_t*>(block.tofs_ns.data());
-  auto* kept_tofs = reinterpret_cast<uint32_t*>(hits.tofs_ns.data());
+#pragma GCC unroll 8
+  for (size_t at = 0; at < events::kBlockEvents; at += hn::Lanes(tag))
+    hn::Store(hn::Add(hn::Load(tag, &block.pixels[at]), hn::Set(tag, step)), tag,
+              &block.pixels[at]);
+}
+
+/// Keeps the events that have a slot, and returns how many of the others are masked.
+size_t keep_hits(events::Block& block) {
+  const Tag tag;
+  auto* tofs = reinterpret_cast<uint32_t*>(block.tofs_ns.data());
   const size_t events = block.events;
   size_t kept = 0;
   size_t masked = 0;
   for (size_t at = 0; at < events; at += hn::Lanes(tag)) {
-    auto slots = hn::Load(tag, &block.pixels[at]);
-    auto times = hn::Load(tag, tofs + at);
-    auto keep = hn::Lt(slots, hn::Set(tag, Locator::kMasked));
-    size_t count = hn::Lanes(tag);
-    if (HWY_UNLIKELY(!hn::AllTrue(tag, keep) || at + count > events)) {
-      const auto present = hn::FirstN(tag, events - at);
-      keep = hn::And(keep, present);
-      masked += hn::CountTrue(tag, hn::And(present, hn::Eq(slots, hn::Set(tag, Locator::kMasked))));
-      slots = hn::Compress(slots, keep);
-      times = hn::Compress(times, keep);
-      count = hn::CountTrue(tag, keep);
-    }
-    hn::StoreU(slots, tag, &hits.slots[kept]);
-    hn::StoreU(times, tag, kept_tofs + kept);
-    kept += count;
+    const auto slots = hn::Load(tag, &block.pixels[at]);
+    const auto present = hn::FirstN(tag, std::min(events - at, hn::Lanes(tag)));
+    const auto keep = hn::And(present, hn::Lt(slots, hn::Set(tag, Locator::kMasked)));
+    masked += hn::CountTrue(tag, hn::And(present, hn::Eq(slots, hn::Set(tag, Locator::kMasked))));
+    append(tag, hn::Load(tag, tofs + at), keep, tofs + kept);
+    kept += append(tag, slots, keep, &block.pixels[kept]);
   }
-  hn::StoreU(hn::Zero(tag), tag, &hits.slots[kept]);
-  hits.events = kept;
+  block.events = kept;
   return masked;
 }
 
@@ -88,7 +89,8 @@ namespace halvard {
 namespace {
 
 HWY_EXPORT(compare_ids);
-HWY_EXPORT(keep_all);
+HWY_EXPORT(reach_of);
+HWY_EXPORT(add_to_ids);
 HWY_EXPORT(keep_hits);
 
 /// Up to this many segments, trying them all is quicker than a table.
@@ -141,38 +143,62 @@ void Locator::make_table() {
   }
 }
 
-uint32_t Locator::search(uint32_t id) const {
+/// The last segment that starts by `id`, or else the first.
+const Locator::Segment& Locator::segment_near(uint32_t id) const {
   // Without branches, which random ids would mispredict at every level.
   const Segment* segment = segments_.data();
   for (size_t size = segments_.size(); size > 1; size -= size / 2) {
     segment += segment[size / 2].ids.first <= id ? size / 2 : 0;
   }
-  if (id < segment->ids.first || id > segment->ids.last) return kUnknown;
-  return segment->first_slot == kMasked ? kMasked : segment->first_slot + (id - segment->ids.first);
+  return *segment;
 }
 
-void Locator::locate(events::Block& block, Hits& hits, Tallies& tallies) const {
-  if (segments_.size() == 1 && segments_[0].first_slot != kMasked &&
-      block.events == events::kBlockEvents &&
-      HWY_DYNAMIC_DISPATCH(keep_all)(segments_[0], block, hits)) {
-    return;
-  }
+/// Replaces each id by its slot, `kMasked` or `kUnknown`.
+void Locator::find_slots(events::Block& block, PixelRange reach) const {
+  const std::span near(&segment_near(reach.first), &segment_near(reach.last) + 1);
   const std::span<uint32_t> ids = std::span(block.pixels).first(block.events);
-  if (is_monitor_) {
-    std::ranges::fill(ids, 0);
-  } else if (segments_.size() <= kFewSegments) {
-    HWY_DYNAMIC_DISPATCH(compare_ids)(segments_, block);
+  if (near.size() <= (table_.empty() ? kFewSegments : kFewSegments / 4)) {
+    HWY_DYNAMIC_DISPATCH(compare_ids)(near, block);
   } else if (!table_.empty()) {
     const uint32_t first_id = segments_.front().ids.first;
     const auto last_entry = static_cast<uint32_t>(table_.size() - 1);
 #pragma GCC unroll 8
     for (uint32_t& id : ids) id = table_[std::min(id - first_id, last_entry)];
   } else {
-    for (uint32_t& id : ids) id = search(id);
+    for (uint32_t& id : ids) {
+      const auto& [known, first_slot] = segment_near(id);
+      const uint32_t slot = first_slot == kMasked ? kMasked : first_slot + (id - known.first);
+      id = id < known.first || id > known.last ? kUnknown : slot;
+    }
   }
-  const size_t masked = HWY_DYNAMIC_DISPATCH(keep_hits)(block, hits);
+}
+
+Hits Locator::locate(events::Block& block, Tallies& tallies) const {
+  const auto hits = [&](PixelRange reach) {
+    return Hits{std::span(block.pixels).first(block.events), block.tofs_ns.data(), reach};
+  };
+  if (is_monitor_) {
+    block.pixels.fill(0);
+    return hits({});
+  }
+  if (segments_.empty()) {
+    tallies.unknown += block.events;
+    return {};
+  }
+  const PixelRange ids = HWY_DYNAMIC_DISPATCH(reach_of)(block);
+  const Segment& segment = segment_near(ids.first);
+  if (segment.ids.first <= ids.first && ids.last <= segment.ids.last &&
+      segment.first_slot != kMasked) {
+    const uint32_t step = segment.first_slot - segment.ids.first;
+    HWY_DYNAMIC_DISPATCH(add_to_ids)(step, block);
+    return hits({ids.first + step, ids.last + step});
+  }
+  const size_t events = block.events;
+  find_slots(block, ids);
+  const size_t masked = HWY_DYNAMIC_DISPATCH(keep_hits)(block);
   tallies.masked += masked;
-  tallies.unknown += block.events - hits.events - masked;
+  tallies.unknown += events - block.events - masked;
+  return block.events == 0 ? Hits() : hits(HWY_DYNAMIC_DISPATCH(reach_of)(block));
 }
 
 }  // namespace halvard

@@ -1,7 +1,7 @@
 #pragma once
 
-#include <array>
 #include <cstdint>
+#include <span>
 #include <vector>
 
 #include "events/blocks.hpp"
@@ -10,18 +10,17 @@
 
 namespace halvard {
 
-/// The most lanes that the event loops use. Their arrays have this much room to spare.
+/// The most lanes that the event loops use.
 inline constexpr size_t kEventLanes = 16;
-template <class T>
-using EventArray = std::array<T, events::kBlockEvents + kEventLanes>;
 
 /// A block's events that are neither unknown nor masked.
 struct Hits {
   /// A slot is a pixel's image bin less its source's origin. A monitor has only slot 0.
-  /// A last, partial vector is filled with zeros.
-  alignas(64) EventArray<uint32_t> slots{};
-  alignas(64) EventArray<int32_t> tofs_ns{};
-  size_t events = 0;
+  std::span<const uint32_t> slots;
+  /// Both arrays are aligned, and may be read to the end of their last vector.
+  const int32_t* tofs_ns = nullptr;
+  /// The least and the greatest slot, if there is any.
+  PixelRange reach;
 };
 
 /// Finds the pixels of one source's events.
@@ -43,13 +42,14 @@ class Locator {
   /// One more than the last slot.
   uint32_t slots() const { return slots_; }
 
-  /// Adds the events that it leaves out to `tallies`. Spoils `block`.
-  void locate(events::Block& block, Hits& hits, Tallies& tallies) const;
+  /// Adds the events that it leaves out to `tallies`. The result lies in `block`.
+  Hits locate(events::Block& block, Tallies& tallies) const;
 
  private:
   void add_segments(const PixelMap::Stretch& stretch, const std::vector<PixelRange>& mask);
   void make_table();
-  uint32_t search(uint32_t id) const;
+  const Segment& segment_near(uint32_t id) const;
+  void find_slots(events::Block& block, PixelRange reach) const;
 
   bool is_monitor_;
   uint32_t origin_ = 0;

@@ -1,5 +1,7 @@
 #include <cmath>
 
+#include "events/blocks.hpp"
+#include "events/sorting.hpp"
 #include "fold/traffic.hpp"
 #include "instrument/histogram.hpp"
 #include "instrument/load.hpp"
@@ -26,12 +28,33 @@ Instrument awkward() {
     ])");
 }
 
+/// Sorts each pulse, and sums the folds of its first third, its middle and its end.
+std::optional<Counts> fold_in_shares(Folder& folder, const std::vector<PulseEvents>& pulses) {
+  constexpr size_t kShares = 3;
+  std::array<std::vector<PulseBlocks>, kShares> shares;
+  for (const PulseEvents& pulse : pulses) {
+    const Bytes blocks = events::sort_and_pack(pulse.pixels, pulse.tofs_ns);
+    const auto ends = events::index_blocks(blocks.span()).value_or(events::BlockIndex()).ends;
+    for (size_t block = 0, start = 0; block < ends.size(); start = ends[block++]) {
+      shares.at(block * kShares / ends.size())
+          .push_back({blocks.slice(start, ends[block] - start), pulse.vetoed});
+    }
+  }
+  std::vector<Counts> deltas;
+  deltas.reserve(kShares);
+  for (const auto& share : shares) deltas.push_back(folder.fold(share).value_or(Counts()));
+  return merge(deltas);
+}
+
 void expect_naive_result(const Instrument& instrument, SourceIndex source, const Settings& settings,
                          const std::vector<PulseEvents>& pulses) {
   ASSERT_EQ(check_settings(instrument, settings), std::nullopt);
   const PlainCounts expected = naive_fold(instrument, source, settings, pulses);
   Folder folder(instrument, source, settings);
-  on_every_target([&] { EXPECT_TRUE(same(folder.fold(packed(pulses)), expected)); });
+  on_every_target([&] {
+    EXPECT_TRUE(same(folder.fold(packed(pulses)), expected));
+    EXPECT_TRUE(same(fold_in_shares(folder, pulses), expected));
+  });
 }
 
 Axis random_axis(std::mt19937_64& random, Quantity quantity) {
