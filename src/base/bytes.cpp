@@ -5,6 +5,8 @@
 #include <xxh_x86dispatch.h>
 #endif
 
+#include <algorithm>
+
 #include "base/check.hpp"
 
 namespace halvard {
@@ -16,7 +18,11 @@ Bytes::Bytes(std::vector<uint8_t> data) {
 }
 
 Bytes Bytes::copy_of(std::span<const uint8_t> data) {
-  return Bytes(std::vector<uint8_t>(data.begin(), data.end()));
+  if (data.empty()) return {};
+  auto owner = std::make_shared_for_overwrite<uint8_t[]>(data.size());  // NOLINT(*-avoid-c-arrays)
+  const std::span<const uint8_t> view(owner.get(), data.size());
+  std::ranges::copy(data, owner.get());
+  return {std::move(owner), view};
 }
 
 Bytes Bytes::copy_of(std::string_view text) {

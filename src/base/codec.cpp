@@ -11,6 +11,8 @@ namespace {
 /// Below this size a copy is cheaper than another piece in a gathering write.
 constexpr size_t kReferenceBytes = 2048;
 constexpr size_t kMaxDepth = 16;
+/// The unpacker's own limits keep a value this small from making it allocate much.
+constexpr size_t kUncheckedBytes = 2048;
 
 /// Walks a value without building it. Every element that an array announces must really be there,
 /// so a value that passes cannot make the unpacker allocate more than a multiple of its own size.
@@ -28,18 +30,24 @@ bool always_reference(msgpack::type::object_type /*type*/, size_t /*size*/, void
 
 }  // namespace
 
-void RopeWriter::write(const char* data, size_t size) {
+void RopeWriter::write_long(const char* data, size_t size) {
   if (current != nullptr && size >= kReferenceBytes) {
     cut();
     rope_.push_back(*current);
     return;
   }
-  if (pending_.empty()) pending_.reserve(128);
-  pending_.insert(pending_.end(), data, data + size);
+  spilled_.insert(spilled_.end(), staged_.data(), staged_.data() + std::exchange(staged_size_, 0));
+  spilled_.insert(spilled_.end(), data, data + size);
 }
 
 void RopeWriter::cut() {
-  if (!pending_.empty()) rope_.emplace_back(std::exchange(pending_, {}));
+  const std::string_view staged(staged_.data(), std::exchange(staged_size_, 0));
+  if (!spilled_.empty()) {
+    spilled_.insert(spilled_.end(), staged.begin(), staged.end());
+    rope_.emplace_back(std::exchange(spilled_, {}));
+  } else if (!staged.empty()) {
+    rope_.push_back(Bytes::copy_of(staged));
+  }
 }
 
 Rope RopeWriter::finish() {
@@ -51,18 +59,27 @@ bool unpack(const Bytes& bytes, const std::function<void(const msgpack::object&)
   const std::string_view text = bytes.text();
   bool converted = false;
   current = &bytes;
+  // Kept from call to call, since a new one costs more than a small message's parsing.
+  thread_local msgpack::zone zone;
   try {
     DepthCheck check;
     size_t end = 0;
-    if (msgpack::parse(text.data(), text.size(), end, check) && end == text.size()) {
-      convert(msgpack::unpack(text.data(), text.size(), always_reference).get());
-      converted = true;
+    if (text.size() <= kUncheckedBytes || msgpack::parse(text.data(), text.size(), end, check)) {
+      const size_t most = text.size();
+      end = 0;
+      bool referenced = false;
+      const msgpack::object object =
+          msgpack::unpack(zone, text.data(), text.size(), end, referenced, always_reference,
+                          nullptr, msgpack::unpack_limit(most, most, most, most, most, kMaxDepth));
+      converted = end == text.size();
+      if (converted) convert(object);
     }
   } catch (const msgpack::type_error&) {
     converted = false;
   } catch (const msgpack::unpack_error&) {
     converted = false;
   }
+  zone.clear();
   current = nullptr;
   return converted;
 }

@@ -16,6 +16,8 @@
 #include <msgpack/object.hpp>
 #include <msgpack/pack.hpp>
 
+#include <algorithm>
+#include <array>
 #include <functional>
 #include <optional>
 #include <vector>
@@ -35,14 +37,25 @@ inline thread_local const Bytes* current = nullptr;
 
 class RopeWriter {
  public:
-  void write(const char* data, size_t size);
+  // NOLINTNEXTLINE(*-member-init, *-use-equals-default): `staged_` is written before it is read
+  RopeWriter() {}
+
+  void write(const char* data, size_t size) {
+    if (size > staged_.size() - staged_size_) return write_long(data, size);
+    std::copy_n(data, size, staged_.data() + staged_size_);
+    staged_size_ += size;
+  }
   Rope finish();
 
  private:
+  void write_long(const char* data, size_t size);
   void cut();
 
   Rope rope_;
-  std::vector<uint8_t> pending_;
+  /// The piece being written is `spilled_` and then `staged_`. Most never outgrow the latter.
+  std::vector<uint8_t> spilled_;
+  std::array<char, 2047> staged_;
+  size_t staged_size_ = 0;
 };
 
 bool unpack(const Bytes& bytes, const std::function<void(const msgpack::object&)>& convert);
