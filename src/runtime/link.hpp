@@ -32,6 +32,10 @@ class Link {
     send_packet(Packet::of(message));
   }
 
+  /// From now on a small message may wait until the callbacks that are ready have run, so that a
+  /// burst costs one system call and wakes the peer once.
+  virtual void gather_sends() {}
+
   /// Bytes queued here that the network has not taken yet.
   virtual size_t backlog_bytes() const = 0;
   /// While false, no messages are delivered and the peer's backlog grows.

@@ -4,17 +4,37 @@
 #include <sys/socket.h>
 
 #include <boost/asio/io_context.hpp>
+#include <boost/asio/post.hpp>
 
 namespace halvard::shell {
 
 Channel::Channel(boost::asio::io_context& io, Descriptor socket, std::unique_ptr<TlsSession> tls)
     : socket_(io, socket.release()), write_watch_(io), tls_(std::move(tls)) {}
 
-void Channel::handshake(std::function<void()> done) {
-  const bool finished = !tls_ || tls_->handshake(failure_);
+void Channel::handshake(std::function<void()> done, boost::asio::thread_pool* aside) {
+  if (!tls_ || aside == nullptr) {
+    return go_on_with_handshake(!tls_ || tls_->handshake(failure_), std::move(done), aside);
+  }
+  lent_ = true;
+  boost::asio::post(*aside, [self = shared_from_this(), done = std::move(done), aside,
+                             loop = socket_.get_executor()]() mutable {
+    std::string failure;
+    const bool finished = self->tls_->handshake(failure);
+    boost::asio::post(loop,
+                      [self = std::move(self), done = std::move(done), aside, finished, failure] {
+                        self->lent_ = false;
+                        if (self->close_on_return_) return self->close({});
+                        self->failure_ = failure;
+                        self->go_on_with_handshake(finished, done, aside);
+                      });
+  });
+}
+
+void Channel::go_on_with_handshake(bool finished, std::function<void()> done,
+                                   boost::asio::thread_pool* aside) {
   const bool flushed = flush();
   if (!failure_.empty() || (finished && flushed)) return done();
-  const auto go_on = [this, done = std::move(done)] { handshake(done); };
+  const auto go_on = [this, done = std::move(done), aside] { handshake(done, aside); };
   if (flushed) return when_readable(go_on);
   when_writable(go_on);
 }
@@ -95,6 +115,8 @@ void Channel::finish_writing() {
 void Channel::close(std::string reason) {
   if (failure_.empty()) failure_ = std::move(reason);
   write_failed_ = true;
+  close_on_return_ = lent_;
+  if (lent_) return;
   boost::system::error_code ignored;
   write_watch_.close(ignored);
   socket_.close(ignored);

@@ -3,6 +3,7 @@
 #include <sys/uio.h>
 
 #include <boost/asio/posix/stream_descriptor.hpp>
+#include <boost/asio/thread_pool.hpp>
 
 #include <functional>
 #include <memory>
@@ -19,8 +20,9 @@ class Channel : public std::enable_shared_from_this<Channel> {
  public:
   Channel(boost::asio::io_context& io, Descriptor socket, std::unique_ptr<TlsSession> tls);
 
-  /// Finishes connecting, and calls back even if that fails.
-  void handshake(std::function<void()> done);
+  /// Finishes connecting, and calls back even if that fails. With `aside`, which is joined before
+  /// the loop ends, the arithmetic is done there.
+  void handshake(std::function<void()> done, boost::asio::thread_pool* aside = nullptr);
 
   /// Both return how many bytes they moved: 0 if the socket is not ready, or has failed.
   /// A read that does not fill `into` has taken all that there was.
@@ -45,6 +47,8 @@ class Channel : public std::enable_shared_from_this<Channel> {
  private:
   using Socket = boost::asio::posix::stream_descriptor;
 
+  void go_on_with_handshake(bool finished, std::function<void()> done,
+                            boost::asio::thread_pool* aside);
   size_t send(std::span<const iovec> from);
 
   Socket socket_;
@@ -52,6 +56,9 @@ class Channel : public std::enable_shared_from_this<Channel> {
   std::unique_ptr<TlsSession> tls_;
   std::string failure_;
   bool write_failed_ = false;
+  /// Another thread has `tls_` and is reading the socket, so closing has to wait.
+  bool lent_ = false;
+  bool close_on_return_ = false;
 };
 
 }  // namespace halvard::shell

@@ -12,6 +12,8 @@ constexpr size_t kScratchBytes = size_t{16} << 10;
 /// Other links get their turn after this many reads.
 constexpr int kReadsPerTurn = 8;
 constexpr size_t kPiecesPerWrite = 256;
+/// Past this, copying costs more than the system call, and the peer may as well start reading.
+constexpr size_t kMaxGatheredBytes = size_t{128} << 10;
 /// How long a dropped link goes on trying to send what was queued.
 constexpr Duration kLinger = 1s;
 
@@ -35,6 +37,7 @@ class Connection::Handle final : public Link {
   Handle& operator=(const Handle&) = delete;
 
   void send_packet(Packet packet) override { connection_->send(std::move(packet)); }
+  void gather_sends() override { connection_->gathers_ = true; }
   size_t backlog_bytes() const override { return connection_->outbox_.bytes(); }
   void set_reading(bool reading) override {
     connection_->reading_ = reading;
@@ -93,7 +96,13 @@ void Connection::send(Packet packet) {
   if (outbox_.bytes() > (member_ ? kMaxBacklogBytes : kMaxOutsiderBacklogBytes)) {
     return fail("the peer has fallen too far behind");
   }
-  if (channel_ && !write_scheduled_) write();
+  if (!channel_ || write_scheduled_) return;
+  if (!gathers_ || outbox_.bytes() > kMaxGatheredBytes) return write();
+  if (std::exchange(gathered_write_posted_, true)) return;
+  loop_.post([self = shared_from_this()] {
+    self->gathered_write_posted_ = false;
+    if (self->open() && !self->write_scheduled_) self->write();
+  });
 }
 
 void Connection::write() {

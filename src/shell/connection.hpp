@@ -67,6 +67,8 @@ class Connection : public std::enable_shared_from_this<Connection> {
   bool reading_ = true;
   bool read_scheduled_ = false;
   bool write_scheduled_ = false;
+  bool gathers_ = false;
+  bool gathered_write_posted_ = false;
   Pending lingering_;
 };
 

@@ -69,20 +69,23 @@ void Listener::meet(Descriptor socket, bool tls) {
   const auto channel = std::make_shared<Channel>(loop_.io(), std::move(socket), std::move(session));
   strangers_[id] = {.channel = channel,
                     .deadline = loop_.after(kGreetingLimit, [this, id] { dismiss(id); })};
-  channel->handshake([this, id] {
-    Stranger& stranger = strangers_.at(id);
-    if (!stranger.channel->failure().empty()) {
-      spdlog::info("a handshake failed: {}", stranger.channel->failure());
-      return dismiss(id);
-    }
-    stranger.connection = std::make_shared<Connection>(loop_);
-    stranger.connection->inbox.max_message_bytes = kMaxHelloBytes;
-    stranger.connection->intercept = [this, id](const Message& message) {
-      greet(id, message);
-      return true;
-    };
-    stranger.connection->attach(stranger.channel);
-  });
+  if (tls && !handshakes_) handshakes_.emplace(1);
+  channel->handshake([this, id] { await_greeting(id); }, tls ? &*handshakes_ : nullptr);
+}
+
+void Listener::await_greeting(uint64_t id) {
+  Stranger& stranger = strangers_.at(id);
+  if (!stranger.channel->failure().empty()) {
+    spdlog::info("a handshake failed: {}", stranger.channel->failure());
+    return dismiss(id);
+  }
+  stranger.connection = std::make_shared<Connection>(loop_);
+  stranger.connection->inbox.max_message_bytes = kMaxHelloBytes;
+  stranger.connection->intercept = [this, id](const Message& message) {
+    greet(id, message);
+    return true;
+  };
+  stranger.connection->attach(stranger.channel);
 }
 
 void Listener::dismiss(uint64_t id) {

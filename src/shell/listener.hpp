@@ -3,6 +3,7 @@
 #include <list>
 #include <map>
 #include <memory>
+#include <optional>
 
 #include "shell/connection.hpp"
 #include "shell/network.hpp"
@@ -47,6 +48,7 @@ class Listener {
   void add_port(Descriptor socket, bool tls);
   void accept_from(Port& port);
   void meet(Descriptor socket, bool tls);
+  void await_greeting(uint64_t id);
   void dismiss(uint64_t id);
   void greet(uint64_t id, const Message& message);
   std::string admit(const Hello& hello, Stranger& stranger);
@@ -63,6 +65,8 @@ class Listener {
   /// The links of a process whose role accepts none. They serve only for reports.
   std::map<uint64_t, std::unique_ptr<Link>> unclaimed_;
   Pending rechecking_;
+  /// Handshakes run here, one at a time, so that a burst of them makes no message late.
+  std::optional<boost::asio::thread_pool> handshakes_;
 };
 
 }  // namespace halvard::shell

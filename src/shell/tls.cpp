@@ -2,6 +2,7 @@
 
 #include <openssl/err.h>
 #include <openssl/ssl.h>
+#include <sys/socket.h>
 
 #include <boost/asio/ssl/context.hpp>
 
@@ -62,20 +63,23 @@ ssl::context& TlsContexts::https_server() {
 }
 
 TlsSession::TlsSession(ssl::context& context, int socket, Side side)
-    : ssl_(SSL_new(context.native_handle())) {
-  static const BIO_METHOD* const collector = [] {
-    BIO_METHOD* method = BIO_meth_new(BIO_get_new_index() | BIO_TYPE_SOURCE_SINK, "collector");
+    : ssl_(SSL_new(context.native_handle())), socket_(socket) {
+  static const BIO_METHOD* const plumbing = [] {
+    BIO_METHOD* method = BIO_meth_new(BIO_get_new_index() | BIO_TYPE_SOURCE_SINK, "plumbing");
     BIO_meth_set_write(method, collect);
-    BIO_meth_set_ctrl(method, [](BIO*, int command, long, void*) -> long {
+    BIO_meth_set_read(method, receive);
+    BIO_meth_set_ctrl(method, [](BIO* bio, int command, long, void*) -> long {
+      if (command == BIO_CTRL_EOF)
+        return static_cast<TlsSession*>(BIO_get_data(bio))->ended_ ? 1 : 0;
       return command == BIO_CTRL_FLUSH ? 1 : 0;
     });
     return method;
   }();
-  BIO* output = BIO_new(collector);
-  HALVARD_CHECK(ssl_ != nullptr && output != nullptr);
-  BIO_set_data(output, this);
-  BIO_set_init(output, 1);
-  SSL_set_bio(ssl_, BIO_new_socket(socket, BIO_NOCLOSE), output);
+  BIO* both = BIO_new(plumbing);
+  HALVARD_CHECK(ssl_ != nullptr && both != nullptr);
+  BIO_set_data(both, this);
+  BIO_set_init(both, 1);
+  SSL_set_bio(ssl_, both, both);
   // Messages carry their own lengths, so a cut is noticed without TLS's closing alert.
   SSL_set_options(ssl_, SSL_OP_IGNORE_UNEXPECTED_EOF | SSL_OP_NO_RENEGOTIATION);
   SSL_set_read_ahead(ssl_, 1);
@@ -95,6 +99,17 @@ int TlsSession::collect(BIO* bio, const char* data, int size) {
   std::vector<char>& output = static_cast<TlsSession*>(BIO_get_data(bio))->output_;
   output.insert(output.end(), data, data + size);
   return size;
+}
+
+int TlsSession::receive(BIO* bio, char* data, int size) {
+  TlsSession& self = *static_cast<TlsSession*>(BIO_get_data(bio));
+  BIO_clear_retry_flags(bio);
+  const ssize_t count =
+      self.drained_ ? -1 : ::recv(self.socket_, data, static_cast<size_t>(size), 0);
+  if (self.drained_ || (count < 0 && (errno == EAGAIN || errno == EINTR))) BIO_set_retry_read(bio);
+  self.drained_ = count < size;
+  self.ended_ = count == 0;
+  return static_cast<int>(count);
 }
 
 void TlsSession::explain(int result, std::string& failure) const {
@@ -119,13 +134,15 @@ void TlsSession::expect_host(const std::string& host) {
 
 bool TlsSession::handshake(std::string& failure) {
   ERR_clear_error();
+  drained_ = false;
   const int result = SSL_do_handshake(ssl_);
   if (result != 1) explain(result, failure);
   return result == 1;
 }
 
 size_t TlsSession::read(std::span<const iovec> into, std::string& failure) {
-  ERR_clear_error();
+  if (ERR_peek_error() != 0) ERR_clear_error();
+  drained_ = false;
   size_t total = 0;
   for (const iovec& piece : into) {
     for (size_t filled = 0; filled < piece.iov_len;) {

@@ -67,9 +67,14 @@ class TlsSession {
 
  private:
   static int collect(bio_st* bio, const char* data, int size);
+  static int receive(bio_st* bio, char* data, int size);
   void explain(int result, std::string& failure) const;
 
   ssl_st* ssl_;
+  int socket_;
+  /// The last system call took less than it could, so another would find nothing.
+  bool drained_ = false;
+  bool ended_ = false;
   std::vector<char> output_;
   size_t sent_ = 0;
 };
