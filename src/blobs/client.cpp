@@ -25,7 +25,8 @@ struct Operation {
   std::function<void()> retire;
 };
 
-/// Keeps one answered link to each log node. A TLS handshake costs far more than a put.
+/// Keeps one answered link to each log node that has been used. A TLS handshake costs far more than
+/// a put.
 class WarmLinks {
  public:
   explicit WarmLinks(Env& env) : env_(env) {}
@@ -55,11 +56,6 @@ class Putting : public Operation {
         logs_(std::move(logs)),
         packet_(Packet::of(put)),
         done_(std::move(done)) {
-    // A name always prefers the same nodes, so that its old versions are overwritten.
-    const uint64_t seed = checksum(Bytes::copy_of(put.name).span());
-    std::ranges::sort(logs_, {}, [seed](const Address& log) {
-      return checksum(Bytes::copy_of(log).span(), seed);
-    });
     for (size_t copy = 0; copy < kCopies; ++copy) send_to_next();
     deadline_ = env_.after(kDeadline, [this] { finish(); });
   }
@@ -109,17 +105,16 @@ class Putting : public Operation {
   Pending deadline_;
 };
 
-/// A blob is on two nodes, so answers from all but one show it. With fewer, it waits for the
-/// deadline; and with none it goes on, since the log is out of reach as well.
+/// Asks the three nodes that the name prefers, and one more for each that does not answer. A blob
+/// is on two nodes, so answers from all but one show it. With fewer, it waits for the deadline; and
+/// with none it goes on, since the log is out of reach as well.
 class Getting : public Operation {
  public:
-  Getting(Env& env, const std::vector<Address>& logs, Get get,
+  Getting(Env& env, WarmLinks& warm, const std::vector<Address>& logs, Search search, Get get,
           std::function<void(std::optional<Blob>)> done)
-      : env_(env), get_(std::move(get)), done_(std::move(done)), nodes_(logs.size()) {
-    for (size_t node = 0; node < logs.size(); ++node) {
-      nodes_[node].address = logs[node];
-      ask(nodes_[node]);
-    }
+      : env_(env), warm_(warm), search_(search), get_(std::move(get)), done_(std::move(done)) {
+    for (const Address& log : logs) nodes_.push_back({log});
+    ask_more(kCopies + 1);
   }
 
  private:
@@ -129,8 +124,13 @@ class Getting : public Operation {
     Pending redial;
   };
 
+  void ask_more(size_t count) {
+    for (; count > 0 && asked_ < nodes_.size(); --count) ask(nodes_[asked_++]);
+    hedge_ = env_.after(kHedgeDelay, [this] { ask_more(1); });
+  }
+
   void ask(Node& node) {
-    node.link = env_.dial(node.address);
+    node.link = warm_.take(node.address);
     node.link->on_close = [this, &node](const std::string&) {
       node.redial = env_.after(kRedialDelay, [this, &node] { ask(node); });
     };
@@ -146,8 +146,11 @@ class Getting : public Operation {
   }
 
   void answered(Node& node) {
-    node.link.reset();
-    const size_t silent = nodes_.size() - ++answers_;
+    warm_.keep(node.address, std::move(node.link));
+    const bool widens = !best_ && search_ == Search::kEverywhere;
+    const size_t needed = widens ? nodes_.size() : std::min(kCopies + 1, nodes_.size());
+    const size_t silent = needed - std::min(++answers_, needed);
+    if (widens && answers_ > 1) ask_more(1);
     if (silent == 0 || (best_ && best_->version == get_.at_most)) {
       finish();
     } else if (silent == 1) {
@@ -165,33 +168,49 @@ class Getting : public Operation {
   }
 
   Env& env_;
+  WarmLinks& warm_;
+  Search search_;
   Get get_;
   std::function<void(std::optional<Blob>)> done_;
   std::vector<Node> nodes_;
+  size_t asked_ = 0;
   size_t answers_ = 0;
   std::optional<Blob> best_;
+  Pending hedge_;
   Pending deadline_;
 };
 
 class LinkClient : public Client {
  public:
-  LinkClient(Env& env, std::vector<Address> logs) : env_(env), logs_(std::move(logs)) {}
+  LinkClient(Env& env, std::vector<Address> logs, Search search)
+      : env_(env), logs_(std::move(logs)), search_(search) {}
 
   Pending put(const std::string& name, Blob blob, std::function<void(bool)> done) override {
     auto [handle, guarded] = Pending::guard(std::move(done));
     const Put put{name, blob.version, blob.data, checksum(blob.data.span())};
-    adopt(std::make_unique<Putting>(env_, warm_, logs_, put, std::move(guarded)));
+    adopt(std::make_unique<Putting>(env_, warm_, preferred_by(name), put, std::move(guarded)));
     return std::move(handle);
   }
 
   Pending get(const std::string& name, uint64_t at_most,
               std::function<void(std::optional<Blob>)> done) override {
     auto [handle, guarded] = Pending::guard(std::move(done));
-    adopt(std::make_unique<Getting>(env_, logs_, Get{name, at_most}, std::move(guarded)));
+    adopt(std::make_unique<Getting>(env_, warm_, preferred_by(name), search_, Get{name, at_most},
+                                    std::move(guarded)));
     return std::move(handle);
   }
 
  private:
+  /// A name always prefers the same nodes, so that its old versions are overwritten.
+  std::vector<Address> preferred_by(const std::string& name) const {
+    const uint64_t seed = checksum(Bytes::copy_of(name).span());
+    std::vector<Address> logs = logs_;
+    std::ranges::sort(logs, {}, [seed](const Address& log) {
+      return checksum(Bytes::copy_of(log).span(), seed);
+    });
+    return logs;
+  }
+
   void adopt(std::unique_ptr<Operation> operation) {
     const auto place = operations_.insert(operations_.end(), std::move(operation));
     (*place)->retire = [this, place] { operations_.erase(place); };
@@ -199,14 +218,15 @@ class LinkClient : public Client {
 
   Env& env_;
   std::vector<Address> logs_;
+  Search search_;
   WarmLinks warm_{env_};
   std::list<std::unique_ptr<Operation>> operations_;
 };
 
 }  // namespace
 
-std::unique_ptr<Client> make_client(Env& env, std::vector<Address> logs) {
-  return std::make_unique<LinkClient>(env, std::move(logs));
+std::unique_ptr<Client> make_client(Env& env, std::vector<Address> logs, Search search) {
+  return std::make_unique<LinkClient>(env, std::move(logs), search);
 }
 
 }  // namespace halvard::blobs

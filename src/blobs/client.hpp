@@ -30,6 +30,15 @@ class Client {
                       std::function<void(std::optional<Blob>)> done) = 0;
 };
 
-std::unique_ptr<Client> make_client(Env& env, std::vector<Address> logs);
+/// Where a get looks when the log nodes that a name prefers do not have it, as after more were
+/// added.
+enum class Search {
+  kEverywhere,
+  /// For processes so many that each must not dial every log node.
+  kNoFurther,
+};
+
+std::unique_ptr<Client> make_client(Env& env, std::vector<Address> logs,
+                                    Search search = Search::kEverywhere);
 
 }  // namespace halvard::blobs

@@ -14,7 +14,7 @@ class Workshop {
   Workshop(Env& process, const Instrument& described, const log::Roster& roster)
       : env(process),
         instrument(described),
-        blobs(blobs::make_client(process, roster.logs)),
+        blobs(blobs::make_client(process, roster.logs, blobs::Search::kNoFurther)),
         roster_(roster) {}
 
   /// A way into the log, for as long as it is held. Only replays need one, and a link from every

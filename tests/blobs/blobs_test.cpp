@@ -132,6 +132,28 @@ TEST_F(ClientTest, AGetWaitsForALogThatIsStillStarting) {
   EXPECT_EQ(get(99), 10);
 }
 
+TEST(ManyNodes, AGetAsksThreeUnlessItHasToSearchFurther) {
+  sim::World world{1};
+  sim::LogNodes logs(world, 12);
+  Env& env = world.add_client("worker");
+  const auto near = make_client(env, logs.roster().logs, Search::kNoFurther);
+  const auto far = make_client(env, logs.roster().logs);
+  const auto get = [&](Client& client) {
+    uint64_t version = 0;
+    const Pending asked = client.get("share", 99, [&](auto blob) { version = version_of(blob); });
+    EXPECT_TRUE(world.run_until([&] { return !asked.waiting(); }, 1s));
+    return version;
+  };
+  size_t found_near = 0;
+  for (size_t node = 0; node < logs.size(); ++node) {
+    ASSERT_TRUE(logs.shelf(node).put("share", make_blob(7)));
+    found_near += get(*near) == 7 ? 1 : 0;
+    EXPECT_EQ(get(*far), 7);
+    logs.shelf(node).blobs.clear();
+  }
+  EXPECT_EQ(found_near, 3);
+}
+
 TEST_F(ClientTest, ANodeRefusesADamagedPut) {
   const std::unique_ptr<Link> link = env.dial("log-0");
   std::optional<PutReply> reply;
