@@ -32,6 +32,7 @@ class Ingest final : public Role {
     for (SourceIndex source = 0; source < instrument_.sources.size(); ++source) {
       streams_.push_back(std::make_unique<Stream>(env, *log_, instrument_, source));
     }
+    log_->prepare_to_write();
     timing_reader_ = log_->read(
         {.stream = instrument_.stream_of(kTimingSource), .from = Pulse::max(), .lazy = true},
         [this](const log::Delivery& entry) { follow_timing(entry); });

@@ -13,7 +13,9 @@ namespace {
 class StorePort final : public ArchivePort, Library {
  public:
   StorePort(Env& env, store::Store& archive, Roster roster)
-      : archive_(archive), boot_(env.random() | 1), peers_(env, std::move(roster)) {}
+      : archive_(archive), boot_(env.random() | 1), peers_(env, std::move(roster)) {
+    peers_.link_to_all();
+  }
 
   std::unique_ptr<Reader> follow(const std::string& stream, Offset from,
                                  std::function<void(Entry)> on_entry) override {
@@ -52,6 +54,7 @@ class StorePort final : public ArchivePort, Library {
   }
 
  private:
+  Env& env() override { return peers_.env(); }
   store::Store& store() override { return archive_; }
   Pong status() const override { return {.boot = boot_}; }
   bool is_archive() const override { return true; }

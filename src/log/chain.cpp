@@ -1,6 +1,7 @@
 #include "log/chain.hpp"
 
 #include <algorithm>
+#include <set>
 #include <tuple>
 
 namespace halvard::log {
@@ -25,6 +26,15 @@ bool Chain::lists(const Address& node) const {
   return std::ranges::any_of(quorums, [&](const Quorum& quorum) {
     return std::ranges::count(quorum, node, &Member::address) != 0;
   });
+}
+
+std::vector<Address> Chain::nodes() const {
+  std::set<Address> named;
+  for (const Segment& segment : segments) named.insert(segment.nodes.begin(), segment.nodes.end());
+  for (const Quorum& quorum : quorums) {
+    for (const Member& member : quorum) named.insert(member.address);
+  }
+  return {named.begin(), named.end()};
 }
 
 const Segment* Chain::segment_at(Offset offset) const {

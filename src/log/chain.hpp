@@ -70,6 +70,8 @@ struct Chain {
   bool recovering() const { return claimed > open_epoch(); }
   /// Whether some boot of that node is in a quorum.
   bool lists(const Address& node) const;
+  /// The nodes of all segments and quorums, in order.
+  std::vector<Address> nodes() const;
   /// Null if that part of the chain has been dropped.
   const Segment* segment_at(Offset offset) const;
   /// `Offset::max()` for the open segment.

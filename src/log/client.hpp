@@ -13,12 +13,15 @@
 
 namespace halvard::log {
 
+/// An entry and its neighbours in a batch must fit one message.
+inline constexpr size_t kMaxEntryBytes = kMaxMessageBytes - (size_t{16} << 20);
+
 /// The processes that hold the log.
 struct Roster {
   std::vector<Address> logs;
   /// They serve what the log nodes have trimmed.
   std::vector<Address> archivers;
-  /// For the streams with most bytes, the first of their neighbouring places in `logs`, from
+  /// For the streams with most bytes, which three neighbours in `logs` hold them, as told by
   /// `deal_seats`. Any other stream is placed by a hash of its name.
   std::map<std::string, size_t, std::less<>> seats;
 };
@@ -39,7 +42,8 @@ class Writer {
  public:
   virtual ~Writer() = default;
 
-  /// Only between `on_open` and `on_fenced`. The caller bounds `uncommitted_bytes`.
+  /// Only between `on_open` and `on_fenced`. The caller bounds `uncommitted_bytes`. An entry over
+  /// `kMaxEntryBytes` throws `Error` and takes no offset, and the writer carries on.
   virtual Offset append(Entry entry) = 0;
   virtual size_t uncommitted_bytes() const = 0;
   /// False while the log nodes' disks have only their reserve left. Entries without blocks still
@@ -58,10 +62,14 @@ struct ReadOptions {
   /// A lazy reader's entries are held back, for at most 100 ms, until one of them `wakes`. If it
   /// takes shares, they also come as soon as a good many bytes have piled up.
   bool lazy = false;
+  /// Called once, with a plain sentence, if the next entry has left the log and the archive does
+  /// not have it, as after `halvard archive delete`. Without this, the sentence is logged.
+  std::function<void(const std::string&)> on_gone;
 };
 
 /// Delivers a stream's committed entries in order, each once, from whichever replica or archiver
-/// has them. It needs no etcd, waits for a stream that does not exist yet, and never gives up.
+/// has them. It needs no etcd, waits for a stream that does not exist yet, and never gives up:
+/// even after `on_gone` it carries on if the archive is restored.
 class Reader {
  public:
   virtual ~Reader() = default;
@@ -78,6 +86,9 @@ class Client {
  public:
   virtual ~Client() = default;
 
+  /// Links to every log node now, so that a later takeover need not. A client that only reads
+  /// links to the nodes of its streams alone.
+  virtual void prepare_to_write() {}
   virtual std::unique_ptr<Writer> write(const std::string& stream, WriterEvents events) = 0;
   virtual std::unique_ptr<Reader> read(ReadOptions options,
                                        std::function<void(Delivery)> on_entry) = 0;

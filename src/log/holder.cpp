@@ -11,10 +11,6 @@ namespace {
 /// Entries are refused while this much waits for the disk. Writers offer them again.
 constexpr size_t kMaxUnsyncedBytes = size_t{1} << 30;
 constexpr Duration kMaxLazyDelay = 100ms;
-/// Sending this much ahead of the window's close is worth waking its readers for.
-constexpr size_t kMaxPiledBytes = size_t{192} << 10;
-/// By then the window's frame is usually committed, and the disk has the most time until the next.
-constexpr Duration kSettleDelay = 20ms;
 constexpr Duration kSaveDelay = 250ms;
 
 bool writer_is_current(const Chain& chain, const Append& request) {
@@ -29,7 +25,8 @@ Holder::Holder(Env& env, store::Store& store, std::function<void(const View&)> o
   for (const auto& [name, view] : saved_views(store_.notes())) {
     Replica& replica = open(name).replica;
     replica.view = view;
-    replica.released = replica.settled = view.committed;
+    replica.released = view.committed;
+    replica.nodes = view.chain.nodes();
   }
 }
 
@@ -50,8 +47,12 @@ void Holder::learn(const View& view) {
   const Epoch epoch = replica.view.chain.open_epoch();
   if (!replica.view.merge(view) && replica.view.committed == committed) return;
   const Chain& chain = replica.view.chain;
-  replica.member = !chain.quorums.empty() &&
-                   std::ranges::count(chain.quorums.back(), Member{env_.address(), boot_}) != 0;
+  const bool member = !chain.quorums.empty() &&
+                      std::ranges::count(chain.quorums.back(), Member{env_.address(), boot_}) != 0;
+  std::vector<Address> nodes = chain.nodes();
+  if (member != replica.member || nodes != replica.nodes) ++replica.moves;
+  replica.member = member;
+  replica.nodes = std::move(nodes);
 
   publish(stream, chain.open_epoch() != epoch);
 }
@@ -96,8 +97,8 @@ void Holder::copy(Copy request, Answer answer) {
     return;
   }
   Stream& stream = open(request.segment.stream);
-  stream.piled_bytes += request.entry.body.size();
   Replica& replica = stream.replica;
+  replica.received_bytes += request.entry.body.size();
   replica.unsynced[{stored.epoch, stored.offset}] = request.entry;
   bytes_stored_ += weight(request.entry);
   store_.append(request.segment, std::move(request.entry),
@@ -141,16 +142,9 @@ void Holder::trim() {
 
 void Holder::publish(Stream& stream, bool wakes) {
   Replica& replica = stream.replica;
-  if (wakes || stream.piled_bytes >= kMaxPiledBytes) {
-    replica.piled = replica.view.committed;
-    stream.piled_bytes = 0;
-  }
   if (wakes) {
     replica.released = replica.view.committed;
     stream.release.cancel();
-    if (!stream.settle.waiting()) {
-      stream.settle = env_.after(kSettleDelay, [this, &replica] { settle(replica); });
-    }
   } else if (replica.released < replica.view.committed && !stream.release.waiting()) {
     stream.release = env_.after(kMaxLazyDelay, [this, &stream] { publish(stream, true); });
   }
@@ -160,11 +154,6 @@ void Holder::publish(Stream& stream, bool wakes) {
   stream.unsaved = true;
   if (!save_.waiting()) save_ = env_.after(kSaveDelay, [this] { save(); });
   on_advance_(replica.view);
-}
-
-void Holder::settle(Replica& replica) {
-  replica.settled = replica.view.committed;
-  advance(replica.view.chain.stream);
 }
 
 void Holder::save() {

@@ -20,10 +20,7 @@ class Holder final : public Library {
     Ranges acknowledged;
     Epoch acknowledged_epoch;
     bool unsaved = false;
-    /// Received since `replica.piled` last moved.
-    size_t piled_bytes = 0;
     Pending release;
-    Pending settle;
   };
 
   /// `on_advance` is told of each stream whose chain, commit point or release point has changed.
@@ -33,6 +30,7 @@ class Holder final : public Library {
   Holder(const Holder&) = delete;
   Holder& operator=(const Holder&) = delete;
 
+  Env& env() override { return env_; }
   store::Store& store() override { return store_; }
   const Replica& replica(const std::string& stream) override { return open(stream).replica; }
   Pong status() const override;
@@ -54,7 +52,6 @@ class Holder final : public Library {
  private:
   Stream& open(const std::string& stream);
   void publish(Stream& stream, bool wakes);
-  void settle(Replica& replica);
   void save();
 
   Env& env_;

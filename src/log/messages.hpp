@@ -139,7 +139,7 @@ struct Copy {
   MSGPACK_DEFINE(id, segment, entry)
 };
 
-// Reading. A reader subscribes at every log node: one serves it, and the others send notices.
+// Reading. A reader subscribes at its stream's nodes: one serves it, and the others send notices.
 
 /// Replaces any earlier subscription with this id.
 struct Subscribe {
@@ -155,7 +155,9 @@ struct Subscribe {
   Slice slice;
   /// Asks for whole `Entry`s in place of `Delivery`s.
   bool verbatim = false;
-  MSGPACK_DEFINE(id, stream, lazy, turn, from, seek, slice, verbatim)
+  /// Entries and notices are sent this long after they are ready.
+  uint16_t delay_ms = 0;
+  MSGPACK_DEFINE(id, stream, lazy, turn, from, seek, slice, verbatim, delay_ms)
 };
 
 struct Unsubscribe {
@@ -173,7 +175,9 @@ struct Notice {
   bool member = false;
   /// Announces a batch that will take a while, so that this is not mistaken for a fault.
   uint64_t coming_bytes = 0;
-  MSGPACK_DEFINE(id, end, member, coming_bytes)
+  /// Every node that the stream's chain names. Empty if that has not changed.
+  std::vector<Address> nodes;
+  MSGPACK_DEFINE(id, end, member, coming_bytes, nodes)
 };
 
 struct Batch {
@@ -202,7 +206,9 @@ struct Missing {
   static constexpr MessageType kType = 0x0135;
   uint64_t id = 0;
   uint64_t turn = 0;
-  MSGPACK_DEFINE(id, turn)
+  /// It will not come either: a log node has trimmed it, or an archive has gone on without it.
+  bool for_good = false;
+  MSGPACK_DEFINE(id, turn, for_good)
 };
 
 using Reply = std::variant<Stored, Described, Holdings, Fetched, Notice, Batch, Missing>;

@@ -26,7 +26,9 @@ class Node final : public Role {
         orphans_(peers_, holder_),
         lobby_(env, [this](std::unique_ptr<Link> link, const Message& first) {
           admit(std::move(link), first);
-        }) {}
+        }) {
+    peers_.link_to_all();
+  }
 
   Report report() const override {
     Report report{.name = env_.address()};

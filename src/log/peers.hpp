@@ -50,6 +50,10 @@ class Peer {
   std::unique_ptr<Link> link_;
   bool connected_ = false;
   bool dialled_ = false;
+  /// The link is kept while either of these is set, and for a while after.
+  bool pinned_ = false;
+  size_t holds_ = 0;
+  Duration unwanted_for_{};
   bool heard_ = false;
   Duration silence_{};
   Duration link_silence_{};
@@ -58,7 +62,7 @@ class Peer {
   Pending redial_;
 };
 
-/// A process's links to the log: one to each log node, and to the archivers once they are needed.
+/// A process's links to the log: one to each log node or archiver that somebody needs.
 /// It redials, notices half-open links, and hands each reply to the listener that it names.
 class Peers {
  public:
@@ -73,6 +77,8 @@ class Peers {
     virtual void on_reply(Peer& peer, Reply reply) = 0;
     /// The peer has connected or disconnected. What was sent to it before may have been lost.
     virtual void on_link_change(Peer& peer) = 0;
+    /// Twice a second, after the peers' `alive` has been brought up to date.
+    virtual void on_tick() {}
 
    protected:
     Peers& peers() const { return peers_; }
@@ -92,7 +98,11 @@ class Peers {
   std::deque<Peer>& all() { return peers_; }
   /// Null if the roster has no such process.
   Peer* find(const Address& address);
-  void dial_archivers();
+  /// Links to the peer, for as long as the result lives.
+  std::shared_ptr<void> hold(Peer& peer);
+  /// These link for good: to every log node, and to every archiver.
+  void link_to_all() { pin(false); }
+  void dial_archivers() { pin(true); }
 
   /// Sends to every connected log node.
   template <class T>
@@ -104,11 +114,14 @@ class Peers {
   }
 
  private:
+  void pin(bool archivers);
   void dial(Peer& peer);
   void drop(Peer& peer);
   void on_message(Peer& peer, const Message& message);
   void announce(Peer& peer);
+  void tell_listeners(const std::function<void(Listener&)>& tell);
   void tick();
+  void look_after(Peer& peer);
 
   Env& env_;
   Roster roster_;

@@ -8,6 +8,7 @@ namespace halvard::log {
 
 void deal_seats(Roster& roster, std::vector<BusyStream> streams) {
   std::vector<uint64_t> loads(roster.logs.size());
+  std::vector<uint64_t> archiving_loads(loads.size());
   const auto load_from = [&](size_t seat) {
     uint64_t sum = 0;
     for (size_t copy = 0; copy < kCopies; ++copy) sum += loads[(seat + copy) % loads.size()];
@@ -23,21 +24,36 @@ void deal_seats(Roster& roster, std::vector<BusyStream> streams) {
     for (size_t copy = 0; copy < kCopies; ++copy) {
       loads[(best + copy) % loads.size()] += stream.weight;
     }
-    roster.seats[stream.name] = best % loads.size();
+    // The first of the three also serves the archiver. Whole laps of the seat say which that is.
+    const auto archiving = [&](size_t copy) -> uint64_t& {
+      return archiving_loads[(best + copy) % loads.size()];
+    };
+    const size_t first = std::ranges::min({size_t{0}, size_t{1}, size_t{2}}, {}, archiving);
+    archiving(first) += stream.weight;
+    roster.seats[stream.name] = best % loads.size() + first * loads.size();
     next = best + kCopies;
   }
 }
 
 std::vector<Address> preferred_nodes(const Roster& roster, std::string_view stream) {
   std::vector<Address> nodes = roster.logs;
-  if (nodes.size() <= kCopies) return nodes;
+  if (nodes.size() < kCopies) return nodes;
   const auto dealt = roster.seats.find(stream);
   const uint64_t seat = dealt == roster.seats.end() ? spread(stream) : dealt->second;
   std::ranges::rotate(nodes, nodes.begin() + static_cast<ptrdiff_t>(seat % nodes.size()));
+  const auto first = static_cast<ptrdiff_t>(seat / nodes.size() % kCopies);
+  std::rotate(nodes.begin(), nodes.begin() + first, nodes.begin() + kCopies);
   // The spares come in an order of the stream's own, so a lost node's load falls on all others.
   std::ranges::sort(nodes.begin() + kCopies, nodes.end(), {},
                     [&](const Address& node) { return spread(node, spread(stream)); });
   return nodes;
+}
+
+size_t home_seat(const ReadOptions& options, bool archiver, const Address& reader) {
+  const std::vector<Share>& shares = options.slice.shares;
+  if (archiver) return 0;
+  if (shares.empty()) return spread(options.stream, spread(reader)) % kCopies;
+  return 1 + shares.front().value / shares.size() % (kCopies - 1);
 }
 
 uint64_t spread(std::string_view name, uint64_t seed) {

@@ -1,23 +1,29 @@
 #include "log/reader.hpp"
 
+#include <fmt/format.h>
+#include <spdlog/spdlog.h>
+
 #include <algorithm>
 #include <deque>
-#include <tuple>
 
 #include "base/check.hpp"
-#include "log/placement.hpp"
 #include "log/slicing.hpp"
+#include "log/sources.hpp"
 #include "runtime/back_off.hpp"
 #include "runtime/patience.hpp"
 
 namespace halvard::log {
 namespace {
 
-/// How long a node that was late, or lacked an entry, is passed over.
-constexpr Duration kShunFor = 3s;
+/// Notices trail the entries, so that a node first serves its own readers. One node's are prompt.
+/// The others' matter only when two nodes fail together, and come seldom.
+constexpr uint16_t kPromptNoticeMs = 8;
+constexpr uint16_t kSeldomNoticeMs = 400;
+/// By then the window's frame is usually committed, and the disk has the most time until the next.
+constexpr uint16_t kArchiverDelayMs = 20;
 /// How long entries that are known to be committed may take before another node is asked. The wait
 /// doubles with each node that is asked in vain.
-constexpr Duration kLeastPatience = 25ms;
+constexpr Duration kLeastPatience = 20ms;
 constexpr Duration kMostPatience = 1s;
 /// Turning away cancels a read, so an overloaded log must be given long enough to finish one.
 constexpr Duration kLongestWait = 8s;
@@ -26,39 +32,21 @@ constexpr int kMostStrikesWithNoNode = 5;
 /// What an announced batch is allowed on top: the pace of a busy gigabit network.
 constexpr Duration kTimePerMegabyte = 20ms;
 
-/// Takes entries from one node, and notices of the commit point from all the others. When the
-/// notices run ahead of the entries for too long, it turns to another node. It needs no chain: a
-/// node that lacks an entry says so at once. `Item` is `Delivery` or `Entry`.
+/// Takes entries from one node, and notices of the commit point from the stream's others. When the
+/// notices run ahead of the entries for too long, it turns to another node. A node that lacks an
+/// entry says so at once. `Item` is `Delivery` or `Entry`.
 template <class Item>
 class SwitchingReader final : public Reader, Peers::Listener {
  public:
   SwitchingReader(Peers& peers, ReadOptions options, std::function<void(Item)> on_entry)
       : Listener(peers, peers.env().random()),
         options_(std::move(options)),
-        on_entry_(std::make_shared<std::function<void(Item)>>(std::move(on_entry))) {
+        on_entry_(std::make_shared<std::function<void(Item)>>(std::move(on_entry))),
+        sources_(peers, id(), options_, kVerbatim) {
     HALVARD_CHECK(well_formed(options_.slice));
     if (const auto* offset = std::get_if<Offset>(&options_.from)) next_ = *offset;
-    const uint64_t seed = spread(options_.stream, spread(env().address()));
-    const std::vector<Address> preferred = preferred_nodes(peers.roster(), options_.stream);
-    for (Peer& peer : peers.all()) {
-      const auto place = std::ranges::find(preferred, peer.address()) - preferred.begin();
-      sources_.push_back({.peer = &peer,
-                          .rank = spread(peer.address(), seed),
-                          .member = std::cmp_less(place, kCopies) && !peer.archiver()});
-    }
-    choose();
-    for (Source& source : sources_) {
-      if (&source != serving_) watch(source);
-    }
+    supervise();
   }
-
-  ~SwitchingReader() override {
-    const Packet packet = Packet::of(Unsubscribe{id()});
-    for (Source& source : sources_) source.peer->send_packet(packet);
-  }
-
-  SwitchingReader(const SwitchingReader&) = delete;
-  SwitchingReader& operator=(const SwitchingReader&) = delete;
 
   void set_paused(bool paused) override {
     if (std::exchange(paused_, paused) && !paused && !buffer_.empty()) {
@@ -68,57 +56,71 @@ class SwitchingReader final : public Reader, Peers::Listener {
 
   void set_lazy(bool lazy) override {
     if (std::exchange(options_.lazy, lazy) == lazy) return;
-    for (Source& source : sources_) &source == serving_ ? serve_from(source) : watch(source);
+    for (Source& source : sources_) source.notice_delay_ms.reset();
+    if (serving_ != nullptr) serve_from(*serving_);
     supervise();
   }
 
  private:
-  struct Source {
-    Peer* peer = nullptr;
-    /// Spreads a stream's readers over its replicas.
-    uint64_t rank = 0;
-    bool member = false;
-    /// From its last notice.
-    Offset end;
-    /// It has failed to bring the next entry.
-    bool tried = false;
-    std::optional<Instant> lacked_at;
-  };
+  static constexpr bool kVerbatim = std::is_same_v<Item, Entry>;
+  static constexpr uint16_t kDelayMs = kVerbatim ? kArchiverDelayMs : 0;
 
   /// While seeking, any committed entry is one that is waited for.
   Offset next() const { return next_.value_or(Offset{}); }
   bool behind() const { return next() < committed_; }
 
   void on_reply(Peer& peer, Reply reply) override {
-    Source& source = sources_[peer.index()];
+    Source* const source = sources_.find(peer);
+    if (source == nullptr) return;
     if (auto* batch = std::get_if<Batch>(&reply)) {
-      on_batch(source, std::move(*batch));
+      on_batch(*source, std::move(*batch));
       return;
     }
-    if (const auto* notice = std::get_if<Notice>(&reply)) on_notice(source, *notice);
-    if (const auto* missing = std::get_if<Missing>(&reply); missing && missing->turn == turn_) {
-      source.tried = true;
-      source.lacked_at = env().now();
+    if (auto* notice = std::get_if<Notice>(&reply)) on_notice(*source, std::move(*notice));
+    const auto* missing = std::get_if<Missing>(&reply);
+    if (missing != nullptr && source == serving_ && missing->turn == turn_) {
+      source->tried = true;
+      source->lacked_at = env().now();
+      source->lacks_for_good = missing->for_good;
       serving_ = nullptr;
     }
     supervise();
+    if (missing != nullptr && serving_ == nullptr && sources_.gone()) report_gone();
+  }
+
+  void report_gone() {
+    if (std::exchange(gone_reported_, true)) return;
+    const std::string sentence = fmt::format(
+        "{} of stream {} has left the log, and is not in the archive: it was deleted or lost.",
+        next_ ? fmt::format("Entry {}", *next_)
+              : fmt::format("Pulse {}", std::get<Pulse>(options_.from)),
+        options_.stream);
+    if (!options_.on_gone) return spdlog::error("{}", sentence);
+    std::exchange(options_.on_gone, {})(sentence);
   }
 
   void on_link_change(Peer& peer) override {
-    Source& source = sources_[peer.index()];
-    source.end = {};
-    source.tried = false;
-    if (serving_ == &source) serving_ = nullptr;
-    watch(source);
+    Source* const source = sources_.find(peer);
+    if (source == nullptr) return;
+    source->end = {};
+    source->tried = source->lacks_for_good = false;
+    source->notice_delay_ms.reset();
+    if (serving_ == source) serving_ = nullptr;
+    supervise();
+  }
+
+  void on_tick() override {
+    sources_.review(serving_, behind() && buffer_.empty());
     supervise();
   }
 
   // A reader that has caught up goes back to its own replica, so that faults leave no imbalance.
-  void on_notice(Source& source, const Notice& notice) {
+  void on_notice(Source& source, Notice notice) {
     source.end = notice.end;
     source.member = notice.member;
+    if (!notice.nodes.empty()) sources_.learn(source, std::move(notice.nodes));
     const bool at_rest = serving_ != nullptr && !behind() && buffer_.empty();
-    if (at_rest && source.end >= next() && order(source) < order(*serving_)) serve_from(source);
+    if (at_rest && source.end >= next() && sources_.better(source, *serving_)) serve_from(source);
     committed_ = std::max(committed_, notice.end);
     if (notice.coming_bytes != 0 && &source == serving_) {
       const auto megabytes =
@@ -145,7 +147,8 @@ class SwitchingReader final : public Reader, Peers::Listener {
         strikes_ = 0;
         deadline_.cancel();
       }
-      for (Source& other : sources_) other.tried = false;
+      for (Source& other : sources_) other.tried = other.lacks_for_good = false;
+      sources_.note_progress();
     }
     // Two nodes may seek to different offsets.
     if (current && !items_of(batch).empty() && items_of(batch).back().offset >= next()) {
@@ -157,7 +160,7 @@ class SwitchingReader final : public Reader, Peers::Listener {
   }
 
   static std::vector<Item>& items_of(Batch& batch) {
-    if constexpr (std::is_same_v<Item, Entry>) {
+    if constexpr (kVerbatim) {
       return batch.entries;
     } else {
       return batch.deliveries;
@@ -186,6 +189,7 @@ class SwitchingReader final : public Reader, Peers::Listener {
       return;
     }
     if (serving_ == nullptr) choose();
+    ask_for_notices();
     if (deadline_.waiting() || (!behind() && serving_ != nullptr)) return;
     start_deadline({});
   }
@@ -212,63 +216,63 @@ class SwitchingReader final : public Reader, Peers::Listener {
     supervise();
   }
 
-  /// Lower is better.
-  auto order(const Source& source) const {
-    const auto lately = [&](std::optional<Instant> at) {
-      return at && env().now() < *at + kShunFor;
-    };
-    return std::tuple(source.peer->archiver(), lately(source.peer->late_at), !source.member,
-                      lately(source.lacked_at), source.rank);
-  }
-
   bool choose() {
-    Source* best = nullptr;
-    for (Source& source : sources_) {
-      if (source.tried || !source.peer->connected()) continue;
-      const bool may_have_it =
-          source.peer->archiver() ? behind() : !behind() || source.end > next();
-      if (may_have_it && (best == nullptr || order(source) < order(*best))) best = &source;
-    }
+    Source* const best = sources_.best([this](const Source& source) {
+      if (source.tried) return false;
+      return source.peer->archiver() ? behind() : !behind() || source.end > next();
+    });
     if (best != nullptr) {
       serve_from(*best);
     } else if (behind()) {
-      peers().dial_archivers();
+      sources_.add_archivers();
     }
     return best != nullptr;
   }
 
   void serve_from(Source& source) {
-    if (serving_ != nullptr && serving_ != &source) watch(*serving_);
+    if (serving_ != nullptr && serving_ != &source && serving_->peer->archiver()) {
+      serving_->peer->send(Unsubscribe{id()});
+    }
     serving_ = &source;
+    source.notice_delay_ms.reset();
     credits_owed_ = 0;
     deadline_.cancel();
-    Subscribe request{.id = id(),
-                      .stream = options_.stream,
-                      .lazy = options_.lazy,
-                      .turn = ++turn_,
-                      .from = next(),
-                      .slice = options_.slice,
-                      .verbatim = std::is_same_v<Item, Entry>};
+    Subscribe request = subscription(0);
+    request.turn = ++turn_;
+    request.from = next();
+    request.slice = options_.slice;
     if (!next_) request.seek = std::get<Pulse>(options_.from);
     source.peer->send(request);
   }
 
-  void watch(Source& source) {
-    if (source.peer->archiver()) {
-      source.peer->send(Unsubscribe{id()});
-    } else {
-      source.peer->send(Subscribe{.id = id(),
-                                  .stream = options_.stream,
-                                  .lazy = options_.lazy,
-                                  .verbatim = std::is_same_v<Item, Entry>});
+  /// While in trouble, it wants to hear promptly from all.
+  void ask_for_notices() {
+    const auto watches = [this](const Source& source) {
+      return &source != serving_ && !source.peer->archiver();
+    };
+    const bool troubled = serving_ == nullptr || strikes_ > 0;
+    const Source* const second = sources_.best(watches);
+    for (Source& source : sources_) {
+      if (!watches(source)) continue;
+      const uint16_t delay_ms = troubled || &source == second ? kPromptNoticeMs : kSeldomNoticeMs;
+      if (std::exchange(source.notice_delay_ms, delay_ms) == delay_ms) continue;
+      source.peer->send(subscription(delay_ms));
     }
+  }
+
+  Subscribe subscription(uint16_t delay_ms) const {
+    return {.id = id(),
+            .stream = options_.stream,
+            .lazy = options_.lazy,
+            .verbatim = kVerbatim,
+            .delay_ms = static_cast<uint16_t>(kDelayMs + delay_ms)};
   }
 
   ReadOptions options_;
   /// Shared, like `life_`, because the callback may destroy the reader.
   std::shared_ptr<std::function<void(Item)>> on_entry_;
   std::shared_ptr<void> life_ = std::make_shared<bool>();
-  std::vector<Source> sources_;
+  Sources sources_;
   Source* serving_ = nullptr;
   uint64_t turn_ = 0;
   /// The offset after the last one received. Nothing, until a node has found the first.
@@ -278,6 +282,7 @@ class SwitchingReader final : public Reader, Peers::Listener {
   std::deque<Item> buffer_;
   uint32_t credits_owed_ = 0;
   bool paused_ = false;
+  bool gone_reported_ = false;
   Pending resume_;
 
   Patience patience_{kLeastPatience, kMostPatience};

@@ -15,12 +15,13 @@ struct Replica {
   View view;
   /// Lazy readers get the entries before this.
   Offset released;
-  /// Those that take blocks also get the entries before this, which have grown too many to hold.
-  Offset piled;
-  /// The archiver gets those before this. It trails, so as not to compete with a window's frame.
-  Offset settled;
+  /// Of all the bodies that have come, which tells a subscription how much has piled up.
+  uint64_t received_bytes = 0;
   /// Whether the writer sends to this node.
   bool member = false;
+  /// The nodes that the chain names, and how often they or `member` have changed.
+  std::vector<Address> nodes;
+  uint64_t moves = 0;
   /// Entries on their way to disk. They may commit on the other two nodes first.
   std::map<std::pair<Epoch, Offset>, Entry> unsynced;
 

@@ -21,13 +21,8 @@ constexpr uint32_t kMaxCreditsAwaited = 3;
 /// that went from node to node instead would add to the load that made them wait.
 constexpr size_t kHugeBatchBytes = size_t{5} << 20;
 constexpr uint64_t kRecentEntries = 120;
-
-Offset end_for(const Subscribe& request, const Replica& replica) {
-  if (!request.lazy) return replica.view.committed;
-  if (request.verbatim) return replica.settled;
-  if (request.slice.shares.empty()) return replica.released;
-  return std::max(replica.released, replica.piled);
-}
+/// Sending this much ahead of the window's close is worth waking a lazy reader of shares for.
+constexpr size_t kMaxPiledBytes = size_t{192} << 10;
 
 void keep_before(Offset end, std::vector<Entry>& entries) {
   std::erase_if(entries, [&](const Entry& entry) { return entry.offset >= end; });
@@ -67,12 +62,40 @@ bool Session::subscribe(Subscribe request) {
   const Replica& replica = library_.replica(request.stream);
   Subscription& subscription = subscriptions_[request.id];
   subscription = {
-      .request = std::move(request), .replica = &replica, .due = replica.view.committed};
+      .request = std::move(request), .replica = &replica, .due_at_bytes = replica.received_bytes};
   subscription.following =
-      library_.follow(subscription.request.stream, [this, &subscription] { pump(subscription); });
+      library_.follow(subscription.request.stream, [this, &subscription] { review(subscription); });
+  subscription.due = ready_end(subscription);
   notify(subscription);
+  // What was committed when it began is never held back.
+  if (subscription.request.turn != 0) subscription.due = replica.view.committed;
   pump(subscription);
   return true;
+}
+
+Offset Session::ready_end(const Subscription& subscription) {
+  const Subscribe& request = subscription.request;
+  const Replica& replica = *subscription.replica;
+  const bool piled = request.turn != 0 && !request.slice.shares.empty() &&
+                     replica.received_bytes - subscription.due_at_bytes >= kMaxPiledBytes;
+  return request.lazy && !piled ? replica.released : replica.view.committed;
+}
+
+void Session::review(Subscription& subscription) {
+  const Offset ready = ready_end(subscription);
+  if (ready > subscription.due && !subscription.delay.waiting()) {
+    subscription.due_at_bytes = subscription.replica->received_bytes;
+    if (subscription.request.delay_ms == 0) {
+      subscription.due = ready;
+    } else {
+      subscription.delay =
+          library_.env().after(1ms * subscription.request.delay_ms, [this, &subscription, ready] {
+            subscription.due = std::max(subscription.due, ready);
+            review(subscription);
+          });
+    }
+  }
+  pump(subscription);
 }
 
 void Session::pump(Subscription& subscription) {
@@ -80,16 +103,12 @@ void Session::pump(Subscription& subscription) {
   while (request.turn != 0 && !subscription.read.waiting() &&
          subscription.credits_awaited < kMaxCreditsAwaited) {
     if (library_.is_archive()) subscription.due = library_.replica(request.stream).view.committed;
-    const Offset end = std::max(subscription.due, end_for(request, *subscription.replica));
-    const bool waits = (request.seek ? Offset{} : request.from) >= end;
+    const bool waits = (request.seek ? Offset{} : request.from) >= subscription.due;
     if (waits && !library_.is_archive()) break;
-    if (waits || !serve_next(subscription)) {
-      link_->send(Missing{request.id, std::exchange(request.turn, 0)});
-    }
+    if (waits || !serve_next(subscription)) send_missing(subscription);
   }
-  const bool membership_changed =
-      subscription.noticed && subscription.noticed->second != subscription.replica->member;
-  if (request.turn == 0 || membership_changed) notify(subscription);
+  const bool advanced = request.turn == 0 && subscription.due > subscription.noticed_end;
+  if (advanced || subscription.noticed_moves != subscription.replica->moves) notify(subscription);
 }
 
 bool Session::serve_next(Subscription& subscription) {
@@ -106,9 +125,7 @@ bool Session::serve_next(Subscription& subscription) {
   const Segment* segment = chain.segment_at(request.from);
   if (segment == nullptr) return false;
   const Epoch epoch = segment->epoch;
-  const store::OffsetRange range{
-      request.from,
-      std::min(chain.end_of(*segment), std::max(subscription.due, end_for(request, replica)))};
+  const store::OffsetRange range{request.from, std::min(chain.end_of(*segment), subscription.due)};
 
   if (replica.unsynced.contains({epoch, range.begin})) {
     std::vector<Entry> entries;
@@ -125,8 +142,7 @@ bool Session::serve_next(Subscription& subscription) {
         keep_before(range.end, entries);
         subscription.replica->add_unsynced(range, epoch, kWholeReadBytes, entries);
         if (entries.empty()) {
-          Subscribe& asked = subscription.request;
-          link_->send(Missing{asked.id, std::exchange(asked.turn, 0)});
+          send_missing(subscription);
         } else {
           send_batch(subscription, std::move(entries));
         }
@@ -138,9 +154,7 @@ bool Session::serve_next(Subscription& subscription) {
 void Session::send_batch(Subscription& subscription, std::vector<Entry> entries) {
   Subscribe& request = subscription.request;
   request.from = entries.back().offset + 1;
-  Batch batch{.id = request.id,
-              .turn = request.turn,
-              .end = std::max(subscription.due, end_for(request, *subscription.replica))};
+  Batch batch{.id = request.id, .turn = request.turn, .end = subscription.due};
   size_t bytes = 0;
   for (Entry& entry : entries) {
     bytes += request.verbatim ? weight(batch.entries.emplace_back(std::move(entry)))
@@ -157,17 +171,33 @@ void Session::send_batch(Subscription& subscription, std::vector<Entry> entries)
   link_->send(batch);
 }
 
+void Session::send_missing(Subscription& subscription) {
+  Subscribe& request = subscription.request;
+  const View& view = subscription.replica->view;
+  const Offset wanted = request.seek ? Offset{} : request.from;
+  const bool for_good =
+      library_.is_archive()
+          ? wanted < view.committed &&
+                (request.seek ||
+                 !contains(library_.store().held(archive_segment(request.stream)), wanted))
+          : wanted < view.chain.kept_from();
+  link_->send(Missing{request.id, std::exchange(request.turn, 0), for_good});
+  subscription.due = ready_end(subscription);
+}
+
 void Session::announce(const Subscription& subscription, size_t bytes) {
-  const Replica& replica = *subscription.replica;
-  const Offset end = std::max(subscription.due, end_for(subscription.request, replica));
-  link_->send(Notice{subscription.request.id, end, replica.member, bytes});
+  link_->send(
+      Notice{subscription.request.id, subscription.due, subscription.replica->member, bytes});
 }
 
 void Session::notify(Subscription& subscription) {
-  const std::pair news(end_for(subscription.request, *subscription.replica),
-                       subscription.replica->member);
-  if (std::exchange(subscription.noticed, news) == news) return;
-  link_->send(Notice{subscription.request.id, news.first, news.second});
+  const Replica& replica = *subscription.replica;
+  subscription.noticed_end = subscription.due;
+  Notice notice{subscription.request.id, subscription.noticed_end, replica.member};
+  if (std::exchange(subscription.noticed_moves, replica.moves) != replica.moves) {
+    notice.nodes = replica.nodes;
+  }
+  link_->send(notice);
 }
 
 bool Session::fetch(const Fetch& request) {

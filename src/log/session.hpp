@@ -15,6 +15,7 @@ class Library {
  public:
   virtual ~Library() = default;
 
+  virtual Env& env() = 0;
   virtual store::Store& store() = 0;
   /// Stays valid for as long as the library lives. A stream that is not known is empty.
   virtual const Replica& replica(const std::string& stream) = 0;
@@ -38,7 +39,9 @@ class Library {
 class Session {
  public:
   Session(Library& library, std::unique_ptr<Link> link)
-      : library_(library), link_(std::move(link)) {}
+      : library_(library), link_(std::move(link)) {
+    link_->gather_sends();
+  }
 
   Link& link() { return *link_; }
 
@@ -50,9 +53,14 @@ class Session {
     /// `from` and `seek` follow the reader along.
     Subscribe request;
     const Replica* replica = nullptr;
-    /// What was committed when it began is never held back.
+    /// The entries before this are no longer held back.
     Offset due;
-    std::optional<std::pair<Offset, bool>> noticed;
+    /// The replica's `received_bytes` when `due` last moved.
+    uint64_t due_at_bytes = 0;
+    Pending delay;
+    /// What the last notice told of: its `end`, and the replica's `moves`.
+    Offset noticed_end;
+    std::optional<uint64_t> noticed_moves;
     size_t bytes_since_credit = 0;
     uint32_t credits_awaited = 0;
     Pending read;
@@ -60,9 +68,12 @@ class Session {
   };
 
   bool subscribe(Subscribe request);
+  static Offset ready_end(const Subscription& subscription);
+  void review(Subscription& subscription);
   void pump(Subscription& subscription);
   bool serve_next(Subscription& subscription);
   void send_batch(Subscription& subscription, std::vector<Entry> entries);
+  void send_missing(Subscription& subscription);
   void announce(const Subscription& subscription, size_t bytes);
   void notify(Subscription& subscription);
   bool fetch(const Fetch& request);

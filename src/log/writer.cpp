@@ -4,9 +4,11 @@
 #include <spdlog/spdlog.h>
 
 #include "base/check.hpp"
+#include "base/error.hpp"
 #include "log/membership.hpp"
 #include "log/placement.hpp"
 #include "log/replicator.hpp"
+#include "log/slicing.hpp"
 #include "log/takeover.hpp"
 
 namespace halvard::log {
@@ -39,6 +41,11 @@ class ChainWriter final : public Writer, Peers::Listener {
 
   Offset append(Entry entry) override {
     HALVARD_CHECK(replicator_.has_value() && !fenced_);
+    const size_t bytes = weight(entry) + (1 + sizeof(uint32_t)) * entry.block_ends.size();
+    if (bytes > kMaxEntryBytes) {
+      throw Error("an entry of {} bytes for stream {} is over the log's limit of {}", bytes,
+                  chain().stream, kMaxEntryBytes);
+    }
     return replicator_->append(std::move(entry));
   }
 

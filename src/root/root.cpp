@@ -32,6 +32,7 @@ Root::Root(Env& env, const Instrument& instrument, const log::Roster& roster, ui
       lobby_(env, [this](std::unique_ptr<Link> link, const Message& first) {
         admit(std::move(link), first);
       }) {
+  context_.log->prepare_to_write();
   stand_by();
 }
 

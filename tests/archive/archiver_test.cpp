@@ -320,6 +320,26 @@ TEST_F(ArchiverTest, DeletesOneRunsEventsAndNothingElse) {
   }
 }
 
+TEST_F(ArchiverTest, AReaderOfADeletedRunIsToldSo) {
+  for (const size_t windows : {9, 40, 9}) story.run(windows);
+  commit();
+  ASSERT_TRUE(trimmed());
+  give(order_to_delete(2));
+  ASSERT_EQ(answer().error, "");
+  const auto fate = [&](std::variant<Offset, Pulse> from) {
+    std::string told;
+    const auto client =
+        log::make_client(world.add_client(fmt::format("r{}", from.index())), logs.roster());
+    const auto reader = client->read(
+        {.stream = kBank, .from = from, .on_gone = [&](const std::string& why) { told = why; }},
+        [](const log::Delivery&) {});
+    world.run_for(1s);
+    return told;
+  };
+  EXPECT_THAT(fate(Offset{}), HasSubstr("deleted or lost"));
+  EXPECT_THAT(fate(first_pulse_of(2) + 100), HasSubstr("deleted or lost"));
+}
+
 TEST_F(ArchiverTest, ShowsItsOwnFilesAndNoOthers) {
   story.run(5);
   commit();

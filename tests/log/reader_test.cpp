@@ -3,8 +3,10 @@
 #include <algorithm>
 #include <list>
 
+#include "base/error.hpp"
 #include "log/fixture.hpp"
 #include "log/messages.hpp"
+#include "log/placement.hpp"
 
 namespace halvard::log {
 namespace {
@@ -194,12 +196,77 @@ TEST_F(ReaderTest, CatchesUpWhenEveryDiskTakesSecondsToRead) {
   time_until([&] { return reader.deliveries.size() == 200; }, 40s);
 }
 
+TEST_F(ReaderTest, AnEntryOverTheLimitIsRefusedAndTheStreamGoesOn) {
+  TestWriter& writer = open_writer("a");
+  TestReader& reader = start_reader("r");
+  EXPECT_THAT([&] { writer.append("huge", kMaxEntryBytes); },
+              testing::ThrowsMessage<Error>(testing::HasSubstr("over the log's limit")));
+  write(writer, 2);
+  time_until([&] { return reader.deliveries.size() == 2; });
+  EXPECT_EQ(reader.heads(), names(0, 2));
+}
+
 TEST_F(ReaderTest, NeedsNoEtcd) {
   write(open_writer("a"), 5);
   world.set_etcd_up(false);
   TestReader& reader = start_reader("r");
   world.run_for(10ms);
   EXPECT_EQ(reader.heads(), names(0, 5));
+}
+
+/// Twelve log nodes, of which the stream prefers `nodes_` in that order.
+class ManyNodesTest : public LogTest {
+ protected:
+  ManyNodesTest() : LogTest(12) {}
+
+  size_t nodes_with_readers() {
+    size_t count = 0;
+    for (size_t node = 0; node < logs.size(); ++node) {
+      count += logs.report(node).metrics.at("log_readers") > 0 ? 1 : 0;
+    }
+    return count;
+  }
+
+  void pause(size_t begin, size_t end, bool paused = true) {
+    for (; begin < end; ++begin) world.set_paused(nodes_[begin], paused);
+  }
+
+  std::vector<Address> nodes_ = preferred_nodes(logs.roster(), kStream);
+};
+
+TEST_F(ManyNodesTest, AReaderKeepsToTheNodesOfItsStream) {
+  TestWriter& writer = open_writer("a");
+  world.run_for(1s);
+  TestReader& reader = start_reader("r");
+  write(writer, 5);
+  world.run_for(10s);
+  EXPECT_EQ(reader.heads(), names(0, 5));
+  EXPECT_EQ(nodes_with_readers(), 3);
+}
+
+TEST_F(ManyNodesTest, AReaderFollowsItsStreamFromNodeToNodeWithoutDelay) {
+  TestWriter& writer = open_writer("a");
+  TestReader& reader = start_reader("r");
+  world.run_for(1s);
+  for (size_t lost = 0; lost < 8; ++lost) {
+    pause(lost, lost + 1);
+    for (int entry = 0; entry < 40; ++entry) {
+      write(writer, 1);
+      ASSERT_LT(time_until([&] { return reader.deliveries.size() == writer.next.value; }), 40ms);
+      world.run_for(100ms);
+    }
+  }
+}
+
+TEST_F(ManyNodesTest, AReaderFindsItsStreamWhenAllThatItKnowsAreLostAndSoIsEtcd) {
+  pause(0, 9);
+  write(open_writer("a"), 5);
+  world.set_etcd_up(false);
+  TestReader& reader = start_reader("r");
+  time_until([&] { return reader.deliveries.size() == 5; });
+  pause(0, 9, false);
+  world.run_for(10s);
+  EXPECT_EQ(nodes_with_readers(), 6);
 }
 
 }  // namespace

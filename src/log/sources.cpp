@@ -1,0 +1,125 @@
+#include "log/sources.hpp"
+
+#include <algorithm>
+#include <set>
+#include <tuple>
+
+#include "log/placement.hpp"
+
+namespace halvard::log {
+namespace {
+
+/// How long a node that was late, or lacked an entry, is passed over.
+constexpr Duration kShunFor = 3s;
+constexpr size_t kTicksUntilStuck = 2;
+/// Long enough for a busy node to finish a handshake and answer.
+constexpr size_t kTicksPerScout = 4;
+
+}  // namespace
+
+Sources::Sources(Peers& peers, uint64_t id, const ReadOptions& options, bool archiver)
+    : peers_(peers), id_(id), home_(home_seat(options, archiver, peers.env().address())) {
+  for (const Address& node : preferred_nodes(peers.roster(), options.stream)) {
+    preferred_.push_back(peers.find(node));
+  }
+  for (size_t seat = 0; seat < std::min(kCopies, preferred_.size()); ++seat) add(*preferred_[seat]);
+}
+
+Sources::~Sources() {
+  for (const Source& source : sources_) source.peer->send(Unsubscribe{id_});
+}
+
+Source* Sources::find(const Peer& peer) {
+  const auto found = std::ranges::find(sources_, &peer, &Source::peer);
+  return found == sources_.end() ? nullptr : &*found;
+}
+
+void Sources::add(Peer& peer) {
+  if (find(peer) != nullptr) return;
+  const auto seat = static_cast<size_t>(std::ranges::find(preferred_, &peer) - preferred_.begin());
+  sources_.push_back({.peer = &peer,
+                      .link = peers_.hold(peer),
+                      .rank = seat < kCopies ? (seat + kCopies - home_) % kCopies : seat,
+                      .member = seat < kCopies && !peer.archiver()});
+}
+
+void Sources::add_archivers() {
+  for (Peer& peer : peers_.all()) {
+    if (peer.archiver() && peer.address() != peers_.env().address()) add(peer);
+  }
+}
+
+void Sources::learn(Source& from, std::vector<Address> named) {
+  from.named = std::move(named);
+  for (const Address& node : from.named) {
+    if (Peer* peer = peers_.find(node)) add(*peer);
+  }
+}
+
+bool Sources::better(const Source& one, const Source& other) const {
+  const auto lately = [&](std::optional<Instant> at) {
+    return at && peers_.env().now() < *at + kShunFor;
+  };
+  const auto order = [&](const Source& source) {
+    return std::tuple(source.peer->archiver(), lately(source.peer->late_at), !source.peer->alive(),
+                      !source.member, lately(source.lacked_at), source.rank);
+  };
+  return order(one) < order(other);
+}
+
+Source* Sources::best(const std::function<bool(const Source&)>& fit) {
+  Source* best = nullptr;
+  for (Source& source : sources_) {
+    if (!source.peer->connected() || !fit(source)) continue;
+    if (best == nullptr || better(source, *best)) best = &source;
+  }
+  return best;
+}
+
+bool Sources::lacked_for_good(bool by_archiver) const {
+  return std::ranges::any_of(sources_, [&](const Source& source) {
+    return source.lacks_for_good && source.peer->archiver() == by_archiver;
+  });
+}
+
+bool Sources::gone() const {
+  return lacked_for_good(false) && lacked_for_good(true);
+}
+
+bool Sources::named(const Peer& peer) const {
+  return std::ranges::any_of(sources_, [&](const Source& source) {
+    return std::ranges::count(source.named, peer.address()) != 0;
+  });
+}
+
+void Sources::review(const Source* serving, bool waiting) {
+  std::set<const Peer*> wanted;
+  size_t answering = 0;
+  for (const Source& source : sources_) {
+    const Peer& peer = *source.peer;
+    if (peer.archiver() ? !waiting : source.rank >= kCopies && !named(peer)) continue;
+    wanted.insert(&peer);
+    if (!peer.archiver() && peer.connected() && peer.alive()) ++answering;
+  }
+  stuck_ticks_ = waiting ? stuck_ticks_ + 1 : 0;
+  // A recovery may have left an entry on a node that the chain does not name.
+  const bool searching = stuck_ticks_ > kTicksUntilStuck && !lacked_for_good(false) &&
+                         (serving == nullptr || scouting_ticks_ > 0);
+  if (preferred_.size() > kCopies && (answering < kSyncsToCommit || searching)) {
+    const size_t first = scouting_ticks_++ / kTicksPerScout * kCopies;
+    for (size_t scout = first; scout < first + kCopies; ++scout) {
+      Peer& peer = *preferred_[kCopies + scout % (preferred_.size() - kCopies)];
+      add(peer);
+      wanted.insert(&peer);
+    }
+  } else {
+    scouting_ticks_ = 0;
+  }
+  std::erase_if(sources_, [&](const Source& source) {
+    if (&source == serving || wanted.contains(source.peer)) return false;
+    source.peer->send(Unsubscribe{id_});
+    return true;
+  });
+}
+
+}  // namespace halvard::log

@@ -1,0 +1,72 @@
+#pragma once
+
+#include <functional>
+#include <list>
+#include <memory>
+#include <optional>
+#include <vector>
+
+#include "log/peers.hpp"
+
+namespace halvard::log {
+
+/// A log node or an archiver, as one reader sees it.
+struct Source {
+  Peer* peer = nullptr;
+  std::shared_ptr<void> link;
+  /// Spreads a stream's readers over its replicas.
+  size_t rank = 0;
+  /// From its notices.
+  bool member = false;
+  Offset end;
+  std::vector<Address> named;
+  /// What it was last asked for, if that was notices.
+  std::optional<uint16_t> notice_delay_ms;
+  /// It has failed to bring the next entry, and perhaps has said that it never will.
+  bool tried = false;
+  bool lacks_for_good = false;
+  std::optional<Instant> lacked_at;
+};
+
+/// The few processes that one reader keeps in touch with: the three log nodes that its stream
+/// prefers, and those that they name. While these are not enough it also has three scouts, which
+/// move on through the other log nodes, and the archivers.
+class Sources {
+ public:
+  /// `id` is the reader's, which is unsubscribed from each source that is let go.
+  Sources(Peers& peers, uint64_t id, const ReadOptions& options, bool archiver);
+  ~Sources();
+  Sources(const Sources&) = delete;
+  Sources& operator=(const Sources&) = delete;
+
+  auto begin() { return sources_.begin(); }
+  auto end() { return sources_.end(); }
+  Source* find(const Peer& peer);
+  bool better(const Source& one, const Source& other) const;
+  /// The best of those that are connected and `fit`, or null.
+  Source* best(const std::function<bool(const Source&)>& fit);
+  /// Whether the log has trimmed the next entry, and the archive has gone on without it.
+  bool gone() const;
+
+  void learn(Source& from, std::vector<Address> named);
+  void add_archivers();
+  void note_progress() { stuck_ticks_ = 0; }
+  /// Call it on each tick. Only this lets sources go, and never the one that is `serving`.
+  void review(const Source* serving, bool waiting);
+
+ private:
+  void add(Peer& peer);
+  bool named(const Peer& peer) const;
+  bool lacked_for_good(bool by_archiver) const;
+
+  Peers& peers_;
+  uint64_t id_;
+  std::vector<Peer*> preferred_;
+  size_t home_;
+  std::list<Source> sources_;
+  /// Ticks for which committed entries have not come, and ticks spent scouting.
+  size_t stuck_ticks_ = 0;
+  size_t scouting_ticks_ = 0;
+};
+
+}  // namespace halvard::log
