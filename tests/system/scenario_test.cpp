@@ -4,6 +4,7 @@
 #include <spdlog/spdlog.h>
 
 #include "base/planted.hpp"
+#include "blobs/messages.hpp"
 #include "log/placement.hpp"
 #include "system/cluster.hpp"
 
@@ -105,6 +106,34 @@ TEST(OneOfEachRole, WakesAsAZombieAfterAMinute) {
   EXPECT_GT(cluster.arrivals().size(), 600);
   world.heal();
   EXPECT_TRUE(cluster.finish(5s));
+  EXPECT_THAT(cluster.verdict(), IsEmpty());
+}
+
+TEST(TwoHundredWorkers, SpreadTheirSnapshotsOverTheInterval) {
+  Cluster cluster(usual_seed(), 200, [](Instrument& large) {
+    large.processes.workers = 200;
+    large.processes.nodes = 8;
+    large.barrier_pulses = 60;
+    for (const char* bank : {"left", "right"}) {
+      large.sources[large.find_source(bank).value()].shares = 100;
+    }
+  });
+  sim::World& world = cluster.world();
+  std::map<int64_t, std::set<Address>> savers_by_tenth;
+  std::set<Address> savers;
+  for (const Address& worker : cluster.processes().at("worker")) {
+    world.tamper(worker, [&, worker](const Message& message) {
+      if (message.type != blobs::Put::kType) return;
+      savers_by_tenth[world.now().time_since_epoch() / 100ms].insert(worker);
+      savers.insert(worker);
+    });
+  }
+  ASSERT_TRUE(cluster.start());
+  cluster.command({.kind = Kind::kStartRun});
+  EXPECT_TRUE(cluster.finish(30s));
+  EXPECT_EQ(savers.size(), 200);
+  // Evenly spread, there would be 20.
+  for (const auto& [tenth, workers] : savers_by_tenth) EXPECT_LE(workers.size(), 50);
   EXPECT_THAT(cluster.verdict(), IsEmpty());
 }
 

@@ -9,9 +9,9 @@ from collections import Counter
 from dataclasses import dataclass
 
 import psutil
-import websockets
 
 from .program import wait_for
+from .viewer import viewer
 
 BURST_NS = 20_000_000
 
@@ -51,11 +51,7 @@ class _Onlooker:
         self._thread.join()
 
     async def _watch(self):
-        gateway = self.cluster.client["gateways"][0].replace("http", "ws")
-        url = f"{gateway}/api/instruments/{self.cluster.name}/live"
-        async with websockets.connect(url, max_size=None, ping_interval=None) as socket:
-            await socket.send(json.dumps({"type": "subscribe"}))
-            await socket.send(json.dumps({"type": "view", "id": 0, "view": {"histogram": "image"}}))
+        async with viewer(self.cluster, [{"histogram": "image"}]) as socket:
             reading = asyncio.create_task(self._read(socket))
             while not self._over.is_set() and not reading.done():
                 for role, server in self._servers:
