@@ -20,14 +20,12 @@
 namespace halvard::events {
 namespace {
 
-/// For each byte of a stair, how many 0 bits come before each of its 1 bits.
-constexpr auto kRisesBefore = [] {
-  std::array<std::array<uint8_t, 8>, 256> table{};
+/// For each byte, the places of its 1 bits.
+alignas(64) constexpr auto kPlacesOfOnes = [] {
+  std::array<std::array<uint16_t, 8>, 256> table{};
   for (size_t byte = 0; byte < table.size(); ++byte) {
-    for (size_t bit = 0, ones = 0; bit < 8; ++bit) {
-      if ((byte >> bit & 1) == 0) continue;
-      table[byte][ones] = static_cast<uint8_t>(bit - ones);
-      ++ones;
+    for (uint16_t bit = 0, ones = 0; bit < 8; ++bit) {
+      if ((byte >> bit & 1) != 0) table[byte][ones++] = bit;
     }
   }
   return table;
@@ -93,54 +91,79 @@ void add_up_steps(uint32_t start, size_t rows, uint32_t* values) {
   }
 }
 
-/// Any bits are a stair: one that is too short goes on level, and one too long is cut off.
-void add_stair(const Header& header, const uint8_t* bits, Block& block) {
-  const Stair stair = header.stair();
+using Places = std::array<uint16_t, kBlockEvents + 32>;
+
+/// Finds each event's 1 bit. A stair that is too short goes on level, and one too long is cut off.
+void find_ones(const Header& header, const uint8_t* bits, Places& places) {
+  const hn::CappedTag<uint16_t, 8> tag;
+  const uint8_t* const end = bits + header.stair().words * sizeof(uint32_t);
   const size_t events = header.events();
-  HWY_ALIGN std::array<uint32_t, kBlockEvents + 4 * kLanes> heights;
-  uint32_t height = stair.first_height;
+  auto first = hn::Zero(tag);
   size_t found = 0;
-  const Words row;
-  for (size_t word = 0; word < stair.words && found < events; ++word) {
+  for (; bits != end && found < events; bits += sizeof(uint32_t)) {
 #pragma GCC unroll 4
-    for (const uint8_t byte : std::span(bits + word * sizeof(uint32_t), sizeof(uint32_t))) {
-      for (size_t lane = 0; lane < kLanes; lane += hn::Lanes(row)) {
-        const auto rises = hn::LoadU(hn::Rebind<uint8_t, Words>(), &kRisesBefore[byte][lane]);
-        hn::StoreU(hn::Add(hn::PromoteTo(row, rises), hn::Set(row, height)), row,
-                   &heights[found + lane]);
-      }
-      const auto ones = static_cast<uint32_t>(hwy::PopCount(byte));
-      found += ones;
-      height += 8 - ones;
+    for (const uint8_t byte : std::span(bits, sizeof(uint32_t))) {
+      for (size_t lane = 0; lane < 8; lane += hn::Lanes(tag))
+        hn::StoreU(hn::Add(hn::Load(tag, &kPlacesOfOnes[byte][lane]), first), tag,
+                   &places[found + lane]);
+      found += hwy::PopCount(byte);
+      first = hn::Add(first, hn::Set(tag, 8));
     }
   }
-  for (; found < kBlockEvents; ++found) heights[found] = height;
+  for (uint16_t place = hn::GetLane(first); found < kBlockEvents; ++found) places[found] = place++;
+}
 
+/// Adds the high bits to the times, and to the pixels if their column is not empty.
+template <bool kHasLowPixelBits, bool kHasHighTimeBits>
+void add_stair(const Header& header, const Places& places, Block& block) {
   const hn::CappedTag<uint32_t, 2 * kLanes> tag;
-  const auto add = [&](uint32_t* values, int shift, uint32_t mask, int low_bits) HWY_ATTR {
-    for (size_t at = 0; at < events; at += hn::Lanes(tag)) {
-      const auto high =
-          hn::And(hn::ShiftRightSame(hn::Load(tag, &heights[at]), shift), hn::Set(tag, mask));
-      hn::Store(hn::Add(hn::Load(tag, values + at), hn::ShiftLeftSame(high, low_bits)), tag,
-                values + at);
+  const Stair stair = header.stair();
+  const auto pixel_base = hn::Set(tag, header.pixel_base);
+  const auto time_mask = hn::Set(tag, low_mask(stair.time_bits));
+  const auto time_bits = hn::Set(tag, stair.time_bits);
+  const auto low_pixel_bits = hn::Set(tag, header.pixel_bits);
+  const auto low_time_bits = hn::Set(tag, header.tof_bits);
+  auto* const times = reinterpret_cast<uint32_t*>(block.tofs_ns.data());
+  auto level = hn::Sub(hn::Iota(tag, 0), hn::Set(tag, stair.first_height));
+#pragma GCC unroll 4
+  for (size_t at = 0; at < kBlockEvents; at += hn::Lanes(tag)) {
+    const auto place = hn::Load(hn::Rebind<uint16_t, decltype(tag)>(), &places[at]);
+    auto height = hn::Sub(hn::PromoteTo(tag, place), level);
+    level = hn::Add(level, hn::Set(tag, hn::Lanes(tag)));
+    if constexpr (kHasHighTimeBits) {
+      const auto high = hn::Shl(hn::And(height, time_mask), low_time_bits);
+      hn::Store(hn::Add(hn::Load(tag, times + at), high), tag, times + at);
+      height = hn::Shr(height, time_bits);
     }
-  };
-  add(block.pixels.data(), stair.time_bits, ~0U, header.pixel_bits);
-  if (stair.time_bits == 0) return;
-  add(reinterpret_cast<uint32_t*>(block.tofs_ns.data()), 0, low_mask(stair.time_bits),
-      header.tof_bits);
+    hn::Store(kHasLowPixelBits
+                  ? hn::Add(hn::Load(tag, &block.pixels[at]), hn::Shl(height, low_pixel_bits))
+                  : hn::Add(pixel_base, height),
+              tag, &block.pixels[at]);
+  }
 }
 
 void unpack_block(const Header& header, const uint8_t* columns, Block& block) {
   const size_t rows = header.rows();
+  const bool has_stair = header.layout == Layout::kStair;
+  HWY_ALIGN Places places;
+  if (has_stair) {
+    find_ones(
+        header,
+        columns + header.column_bytes(header.pixel_bits) + header.column_bytes(header.tof_bits),
+        places);
+  }
+  if (!has_stair || header.pixel_bits > 0)
+    unpack_column(columns, rows, {header.pixel_base, header.pixel_bits}, block.pixels.data());
   auto* times = reinterpret_cast<uint32_t*>(block.tofs_ns.data());
-  unpack_column(columns, rows, {header.pixel_base, header.pixel_bits}, block.pixels.data());
-  columns += header.column_bytes(header.pixel_bits);
-  unpack_column(columns, rows, {header.tof_base, header.tof_bits}, times);
-  columns += header.column_bytes(header.tof_bits);
-  if (header.layout == Layout::kSteps) add_up_steps(header.extra, rows, times);
-  if (header.layout == Layout::kStair) add_stair(header, columns, block);
+  unpack_column(columns + header.column_bytes(header.pixel_bits), rows,
+                {header.tof_base, header.tof_bits}, times);
   block.events = header.events();
+  if (header.layout == Layout::kSteps) add_up_steps(header.extra, rows, times);
+  if (!has_stair) return;
+  static constexpr std::array kAdders{add_stair<false, false>, add_stair<false, true>,
+                                      add_stair<true, false>, add_stair<true, true>};
+  kAdders[(header.pixel_bits > 0 ? 2 : 0) + (header.stair().time_bits > 0 ? 1 : 0)](header, places,
+                                                                                    block);
 }
 
 }  // namespace

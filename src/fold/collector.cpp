@@ -4,6 +4,8 @@
 #include <numeric>
 #include <utility>
 
+#include "fold/runs.hpp"
+
 namespace halvard {
 namespace {
 
@@ -42,18 +44,37 @@ void Collector::widen(PixelRange reach) {
 
 void Collector::count(std::span<const uint32_t> offsets) {
   uint8_t* const scratch = scratch_.get();
-#pragma GCC unroll 8
-  for (const uint32_t offset : offsets) {
+  const auto count_one = [&](uint32_t offset) {
     if (++scratch[offset] == 0) [[unlikely]] {
-      list_.push_back(uint32_t{offset});
+      carry(offset);
     }
+  };
+  size_t at = 0;
+  for (; at + 8 <= offsets.size(); at += 8) {
+#pragma GCC unroll 8
+    for (size_t step = 0; step < 8; ++step) count_one(offsets[at + step]);
   }
+  for (; at < offsets.size(); ++at) count_one(offsets[at]);
 }
 
-void Collector::count_same(uint32_t offset, size_t events) {
-  const size_t sum = scratch_[offset] + events;
-  scratch_[offset] = static_cast<uint8_t>(sum);
-  list_.insert(list_.end(), sum / bins::kCarry, offset);
+[[gnu::noinline, gnu::cold]] void Collector::carry(uint32_t offset) {
+  list_.push_back(offset);
+}
+
+void Collector::count_runs(std::span<const uint32_t> offsets, uint32_t least) {
+  Runs runs;
+  uint8_t* const scratch = &scratch_[least];
+  uint32_t begin = 0;
+#pragma GCC unroll 4
+  for (const Run& run : std::span(runs).first(find_runs(offsets, least, runs))) {
+    const size_t step = run.step;
+    const uint32_t end = run.end;
+    const uint32_t sum = scratch[step] + end - std::exchange(begin, end);
+    scratch[step] = static_cast<uint8_t>(sum);
+    if (sum >= bins::kCarry) [[unlikely]] {
+      carry(least + step);
+    }
+  }
 }
 
 void Collector::add(std::span<const uint32_t> offsets, PixelRange reach) {
@@ -61,7 +82,9 @@ void Collector::add(std::span<const uint32_t> offsets, PixelRange reach) {
   events_ += offsets.size();
   widen(reach);
   if (dense_) {
-    return reach.first == reach.last ? count_same(reach.first, offsets.size()) : count(offsets);
+    // So narrow a reach means sorted pixels, and each would wait for the count of the one before.
+    const bool repeats = reach.last - reach.first < 2 * offsets.size();
+    return repeats ? count_runs(offsets, reach.first) : count(offsets);
   }
   list_.insert(list_.end(), offsets.begin(), offsets.end());
   if (list_.size() < (end_ - begin_) * kDenseEvents * 2) return;

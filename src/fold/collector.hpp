@@ -24,6 +24,7 @@ class Collector {
   /// Forgets any earlier events. The estimate affects only speed.
   void begin(size_t expected_events);
   /// Adds an event at each of these distances from `origin()`, which all lie within `reach`.
+  /// They are at most a block's worth.
   void add(std::span<const uint32_t> offsets, PixelRange reach);
   uint64_t events() const { return events_; }
   Bytes finish();
@@ -32,7 +33,8 @@ class Collector {
   void clear_scratch(uint32_t begin, uint32_t end);
   void widen(PixelRange reach);
   void count(std::span<const uint32_t> offsets);
-  void count_same(uint32_t offset, size_t events);
+  void count_runs(std::span<const uint32_t> offsets, uint32_t least);
+  void carry(uint32_t offset);
   void sort_list();
   void write_sparse_page(uint32_t page, std::span<const uint16_t> entries,
                          bins::PageWriter& writer) const;
