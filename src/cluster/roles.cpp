@@ -16,6 +16,7 @@
 #include "cluster/spawn.hpp"
 #include "gateway/gateway.hpp"
 #include "ingest/ingest.hpp"
+#include "log/chain.hpp"
 #include "log/node.hpp"
 #include "root/root.hpp"
 #include "shell/process_setup.hpp"
@@ -69,8 +70,8 @@ std::unique_ptr<Role> make_archiver(Env& env, const Cluster& cluster, const Proc
     if (archiver == process.address()) options.streams.push_back(stream);
   }
 
-  // A quarter of the log's space, in which each entry lies three times.
-  options.kept_in_log_bytes = facility.log_limit_bytes / 4 * facility.logs / 3 / facility.archivers;
+  const uint64_t kept_by_each = std::min(facility.log_limit_bytes / 4, store::kRecentBytes);
+  options.kept_in_log_bytes = kept_by_each * facility.logs / log::kCopies / facility.archivers;
   return archive::make_archiver(env, std::move(options));
 }
 

@@ -23,7 +23,6 @@ constexpr uint64_t kMaxFileBytes = 64 * kMiB;
 constexpr uint64_t kMaxReserveBytes = 1024 * kMiB;
 /// This much of the disk is always left to others, such as etcd.
 constexpr uint64_t kLeftToOthersBytes = 256 * kMiB;
-constexpr uint64_t kMaxCacheBytes = 2560 * kMiB;
 /// A read waits this long at most for the writes to pause, so a busy disk serves them first.
 constexpr Duration kReadsGiveWayFor = 25ms;
 constexpr size_t kSurveyThreads = 8;
@@ -279,7 +278,7 @@ class DiskStore : public Store {
 
 size_t default_cache_bytes() {
   const auto memory = static_cast<uint64_t>(::sysconf(_SC_PHYS_PAGES) * ::sysconf(_SC_PAGESIZE));
-  return std::min(memory / 8, kMaxCacheBytes);
+  return std::min(memory / 8, kRecentBytes / 4 * 5);
 }
 
 std::unique_ptr<Store> open_disk_store(DiskOptions options, Post post) {
