@@ -5,9 +5,8 @@
 #include "events/sorting.hpp"
 
 #include <algorithm>
-#include <bit>
-#include <memory>
 #include <utility>
+#include <vector>
 
 #include "base/check.hpp"
 #include "events/packer.hpp"
@@ -32,8 +31,9 @@ constexpr size_t kFewEvents = kBlockEvents;
 /// ids and wild ids alike.
 constexpr uint32_t kCrowdedEvents = 2 * kBlockEvents;
 /// More events than this would not be dealt within the cache, so they are first cut into parts.
-constexpr size_t kCachedEvents = 200'000;
+constexpr size_t kCachedEvents = 300'000;
 constexpr size_t kPartEvents = 16'384;
+constexpr size_t kBucketsAtOnce = 32;
 
 struct Events {
   const uint32_t* pixels = nullptr;
@@ -41,15 +41,22 @@ struct Events {
   size_t size = 0;
 };
 
-/// One store moves both.
-struct Pair {
-  uint32_t pixel;
-  int32_t tof_ns;
+/// A pixel, and above it a time, so that one store moves both.
+using Pair = uint64_t;
+
+/// Each thread keeps its own, since fresh memory costs more than the sort.
+struct Scratch {
+  std::vector<Pair> pairs;
+  std::vector<uint32_t> buckets;
+  std::vector<uint32_t> pixels;
+  std::vector<int32_t> tofs_ns;
+  std::vector<std::span<Pair>> crowded;
 };
 
 template <class T>
-std::unique_ptr<T[]> uncleared(size_t size) {
-  return std::make_unique_for_overwrite<T[]>(size);
+T* room_for(size_t size, std::vector<T>& values) {
+  if (values.size() < size) values.resize(size);
+  return values.data();
 }
 
 template <class T>
@@ -114,45 +121,66 @@ void split(const Pair* pairs, size_t size, uint32_t* pixels, int32_t* tofs_ns) {
     hn::StoreU(hn::BitCast(Times(), time), Times(), tofs_ns + at);
   }
   for (; at < size; ++at) {
-    pixels[at] = pairs[at].pixel;
-    tofs_ns[at] = pairs[at].tof_ns;
+    pixels[at] = static_cast<uint32_t>(pairs[at]);
+    tofs_ns[at] = static_cast<int32_t>(pairs[at] >> 32);
   }
 }
 
-/// Sorts at least `kFewEvents` into `out`. Returns the crowded buckets.
-std::vector<std::span<Pair>> deal(Events events, Pair* out) {
-  const size_t most = events.size > kCachedEvents ? events.size / kPartEvents : events.size * 2;
+/// Turns the counts of buckets into their starts, and lists the crowded ones that are not
+/// everything.
+void find_starts(std::span<uint32_t> buckets, std::span<Pair> out, Scratch& scratch) {
+  for (size_t first = 0, start = 0; first < buckets.size(); first += kBucketsAtOnce) {
+    uint32_t* const group = &buckets[first];
+    const size_t begin = start;
+#if HWY_TARGET == HWY_SCALAR
+    for (size_t at = 0; at < kBucketsAtOnce; ++at) start += std::exchange(group[at], start);
+#else
+    const hn::Full128<uint32_t> tag;
+    auto before = hn::Set(tag, start);
+#pragma GCC unroll 8
+    for (size_t at = 0; at < kBucketsAtOnce; at += hn::Lanes(tag)) {
+      const auto counts = hn::LoadU(tag, group + at);
+      auto sums = hn::Add(counts, hn::ShiftLeftLanes<1>(tag, counts));
+      sums = hn::Add(sums, hn::ShiftLeftLanes<2>(tag, sums));
+      hn::StoreU(hn::Add(before, hn::Sub(sums, counts)), tag, group + at);
+      before = hn::Add(before, hn::Broadcast<3>(sums));
+    }
+    start = hn::GetLane(before);
+#endif
+    for (size_t at = 0; start - begin >= kCrowdedEvents && at < kBucketsAtOnce; ++at) {
+      const size_t count = (at + 1 < kBucketsAtOnce ? group[at + 1] : start) - group[at];
+      if (count >= kCrowdedEvents && count < out.size())
+        scratch.crowded.push_back(out.subspan(group[at], count));
+    }
+  }
+}
+
+/// Deals at least `kFewEvents` into buckets in `out`.
+void deal(Events events, Pair* out, Scratch& scratch) {
+  const size_t most = events.size > kCachedEvents ? events.size / kPartEvents : events.size * 5 / 4;
   const Slabs pixels(events.pixels, events.size, most);
   const Slabs times(events.tofs_ns, events.size, pixels.shift == 0 ? most / pixels.count : 1);
-  std::vector<uint32_t> buckets(size_t{pixels.count} * times.count);
-  uint32_t* const next = buckets.data();
+  scratch.buckets.assign(hwy::RoundUpTo(size_t{pixels.count} * times.count, kBucketsAtOnce), 0);
+  uint32_t* const next = scratch.buckets.data();
   for_each_bucket(events, pixels, times, [next](size_t, uint32_t bucket) { ++next[bucket]; });
-  std::vector<std::span<Pair>> crowded;
-  uint32_t start = 0;
-#pragma GCC unroll 8
-  for (uint32_t& bucket : buckets) {
-    const uint32_t count = std::exchange(bucket, start);
-    if (count >= kCrowdedEvents && count < events.size) [[unlikely]] {
-      crowded.push_back({out + start, count});
-    }
-    start += count;
-  }
+  find_starts(scratch.buckets, {out, events.size}, scratch);
   for_each_bucket(events, pixels, times, [=](size_t at, uint32_t bucket) {
-    out[next[bucket]++] = {events.pixels[at], events.tofs_ns[at]};
+    const uint64_t pair =
+        uint64_t{static_cast<uint32_t>(events.tofs_ns[at])} << 32 | events.pixels[at];
+    out[next[bucket]++] = pair;
   });
-  return crowded;
 }
 
 Bytes sort_then_pack(const uint32_t* pixels, const int32_t* tofs_ns, size_t size) {
-  const auto pairs = uncleared<Pair>(size);
-  for (auto crowded = deal({pixels, tofs_ns, size}, pairs.get()); !crowded.empty();) {
-    const std::span<Pair> bucket = crowded.back();
-    crowded.pop_back();
-    const auto own_pixels = uncleared<uint32_t>(bucket.size());
-    const auto own_times = uncleared<int32_t>(bucket.size());
-    split(bucket.data(), bucket.size(), own_pixels.get(), own_times.get());
-    std::ranges::copy(deal({own_pixels.get(), own_times.get(), bucket.size()}, bucket.data()),
-                      std::back_inserter(crowded));
+  thread_local Scratch scratch;
+  Pair* const pairs = room_for(size, scratch.pairs);
+  scratch.crowded.clear();
+  for (deal({pixels, tofs_ns, size}, pairs, scratch); !scratch.crowded.empty();) {
+    const std::span<Pair> bucket = scratch.crowded.back();
+    scratch.crowded.pop_back();
+    split(bucket.data(), bucket.size(), room_for(bucket.size(), scratch.pixels),
+          room_for(bucket.size(), scratch.tofs_ns));
+    deal({scratch.pixels.data(), scratch.tofs_ns.data(), bucket.size()}, bucket.data(), scratch);
   }
   Packer packer(size);
   Block block;

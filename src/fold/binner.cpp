@@ -6,7 +6,9 @@
 #include <functional>
 #include <limits>
 #include <numeric>
+#include <utility>
 
+#include "fold/prefetch.hpp"
 #include "instrument/histogram.hpp"
 
 namespace halvard {
@@ -20,6 +22,8 @@ constexpr size_t kScalesPerFold = 16'384;
 constexpr size_t kScalesPerEvent = 4;
 /// A fold of fewer events than this is quicker by the plain rule than by making a table.
 constexpr size_t kFewEvents = 128;
+/// More of the table than this would not stay in the cache until it is used.
+constexpr size_t kMaxFetchedBytes = 256 << 10;
 
 }  // namespace
 
@@ -118,6 +122,11 @@ bool Binner::formula_holds(const SlottedBank& bank) const {
 
 void Binner::expect(size_t events) {
   allowance_ = events < kFewEvents ? 0 : kScalesPerFold + kScalesPerEvent * events;
+  // A share's events fall where they did the last time.
+  const auto [first, last] = std::exchange(used_, kNoSlots);
+  if (first <= last &&
+      (last - first) * sizeof(float) <= std::min(events * kLineBytes / 2, kMaxFetchedBytes))
+    prefetch(std::as_bytes(std::span(&model_.scales[first], last - first + 1)));
 }
 
 std::optional<uint32_t> Binner::exact_bin(uint32_t slot, int32_t tof_ns) const {
@@ -153,6 +162,7 @@ std::span<const uint32_t> Binner::bin(const Hits& hits, Estimates& estimates) {
     }
   };
   if (has_scales(hits.reach)) {
+    used_ = {std::min(used_.first, hits.reach.first), std::max(used_.last, hits.reach.last)};
     estimate(model_, hits, estimates);
     std::ranges::for_each(std::span(estimates.doubts).first(estimates.doubtful), settle);
   } else {

@@ -68,6 +68,9 @@ class Binner {
   /// Whether each chunk of slots has its scales.
   std::vector<uint8_t> scaled_;
   size_t allowance_ = 0;
+  static constexpr PixelRange kNoSlots{~0U, 0};
+  /// The slots whose scales this fold has looked up lie within this.
+  PixelRange used_ = kNoSlots;
 };
 
 }  // namespace halvard

@@ -154,7 +154,10 @@ void Emitter::fill(const Target& target, float stretch, Dice dice, std::span<uin
   Dice scout = where_dice;
   for (size_t step = 0; step < kScoutLead; ++step) scout.next();
   for (size_t event = 0; event < pixels.size(); ++event) {
-    __builtin_prefetch(slot_at(scout.next()));
+    // A slot may lie across two cache lines.
+    const Slot* const soon = slot_at(scout.next());
+    __builtin_prefetch(&soon->split);
+    __builtin_prefetch(&soon->pixels[1].longest_ns);
     const uint64_t where = where_dice.next();
     const Slot& slot = *slot_at(where);
     const Pixel pixel = slot.pixels[static_cast<uint32_t>(where) >= slot.split ? 1 : 0];
