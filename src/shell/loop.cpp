@@ -43,6 +43,11 @@ Pending Loop::after(Duration delay, std::function<void()> callback) {
   return std::move(handle);
 }
 
+void Loop::skip_cancelled() {
+  if (armed_for_ == Instant::min() || timers_.empty()) return;
+  if (timers_.begin()->second.wanted.expired()) arm();
+}
+
 void Loop::arm() {
   armed_for_ = Instant::min();
   while (!timers_.empty() && timers_.begin()->second.wanted.expired()) {

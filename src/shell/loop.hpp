@@ -37,6 +37,9 @@ class Loop {
 
   /// By the role of the peer.
   std::map<std::string, Traffic> traffic;
+  /// Most timers are deadlines that get cancelled. This saves waking up for one, if it is called
+  /// between callbacks.
+  void skip_cancelled();
 
  private:
   struct Timer {

@@ -85,6 +85,7 @@ bool RealEnv::run_until(const std::function<bool()>& done, Duration limit) {
   // Other code with sockets of its own may have stopped the context itself.
   io().restart();
   while (!done()) {
+    state_->loop.skip_cancelled();
     if (expired || state_->stopping.exchange(false) || io().run_one() == 0) return false;
   }
   return true;
