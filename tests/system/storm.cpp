@@ -9,18 +9,24 @@ namespace {
 
 constexpr size_t kPulses = 240;
 constexpr Duration kStormLength = 4s;
+constexpr int kLingeringStretch = 20;
 /// Promise 4.
 constexpr Duration kCorrectedWithin = 5s;
 
 class Storm {
  public:
-  Storm(Cluster& cluster, StormOutcome& outcome, bool trace)
-      : cluster_(cluster), world_(cluster.world()), outcome_(outcome), trace_(trace) {}
+  /// The storm, the gaps in it and its faults all last `stretch` times as long as usual.
+  Storm(Cluster& cluster, StormOutcome& outcome, int stretch, bool trace)
+      : cluster_(cluster),
+        world_(cluster.world()),
+        outcome_(outcome),
+        stretch_(stretch),
+        trace_(trace) {}
 
   void run() {
-    const Duration mean_gap = world_.between(40ms, 600ms);
-    const Instant end = world_.now() + kStormLength;
-    for (Duration at{}; at < kStormLength; at += world_.between({}, 1s)) {
+    const Duration mean_gap = stretch_ * world_.between(40ms, 600ms);
+    const Instant end = world_.now() + stretch_ * kStormLength;
+    for (Duration at{}; at < stretch_ * kStormLength; at += stretch_ * world_.between({}, 1s)) {
       world_.after(at, [this] { steer(); });
     }
     while (world_.now() < end) {
@@ -61,7 +67,7 @@ class Storm {
   void fired(const std::string& kind, const std::string& role, const Address& victim,
              std::function<void()> undo) {
     ++outcome_.faults[kind + " " + role];
-    const Duration length = world_.between(5ms, world_.below(3) == 0 ? 3s : 400ms);
+    const Duration length = stretch_ * world_.between(5ms, world_.below(3) == 0 ? 3s : 400ms);
     note(fmt::format("{} {} for {:.3f}", kind, victim, to_seconds(length)));
     world_.after(length, [healed = healed_, undo = std::move(undo)] {
       if (!*healed) undo();
@@ -154,6 +160,7 @@ class Storm {
   Cluster& cluster_;
   sim::World& world_;
   StormOutcome& outcome_;
+  int stretch_;
   bool trace_;
   bool wiped_ = false;
   uint32_t histograms_ = 0;
@@ -162,10 +169,12 @@ class Storm {
 
 StormOutcome weather(uint64_t seed, Crowd crowd, bool trace) {
   StormOutcome outcome;
-  Cluster cluster(seed, kPulses, crowd == Crowd::kMeddling ? vary(seed) : Cluster::Adjust());
+  const int stretch = crowd == Crowd::kLingering ? kLingeringStretch : 1;
+  Cluster cluster(seed, kPulses * stretch,
+                  crowd == Crowd::kMeddling ? vary(seed) : Cluster::Adjust());
   if (!cluster.start()) return {.violations = {"the cluster did not start"}};
   if (crowd == Crowd::kMeddling) meddle(cluster, kStormLength, outcome.faults);
-  Storm storm(cluster, outcome, trace);
+  Storm storm(cluster, outcome, stretch, trace);
   storm.run();
   const std::optional<Duration> taken = cluster.finish(60s);
   outcome.violations = cluster.verdict();

@@ -20,6 +20,8 @@ enum class Crowd {
   kPlain,
   /// Also the operators of `meddle`, on instruments with other windows, flight times and roots.
   kMeddling,
+  /// As plain, but everything lasts 20 times as long: up to a minute, so that back-offs grow.
+  kLingering,
 };
 
 /// Runs a cluster for a few simulated seconds of overlapping faults and live commands, all drawn

@@ -7,12 +7,12 @@
 int main(int argc, char** argv) {
   using halvard::system::Crowd;
   Crowd crowd = Crowd::kPlain;
-  if (argc > 1 && std::string_view(argv[argc - 1]) == "--meddling") {
-    crowd = Crowd::kMeddling;
-    --argc;
-  }
+  const std::string_view option = argv[argc - 1];
+  if (option == "--meddling") crowd = Crowd::kMeddling;
+  if (option == "--lingering") crowd = Crowd::kLingering;
+  if (crowd != Crowd::kPlain) --argc;
   if (argc < 2) {
-    fmt::print(stderr, "usage: storm_main FIRST [LAST] [--meddling]\n");
+    fmt::print(stderr, "usage: storm_main FIRST [LAST] [--meddling | --lingering]\n");
     return 2;
   }
   const bool trace = argc == 2;

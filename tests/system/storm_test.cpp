@@ -49,6 +49,16 @@ TEST(Storm, KeepsEveryPromiseThoughOperatorsMeddle) {
   }
 }
 
+TEST(Storm, KeepsEveryPromiseThoughFaultsLinger) {
+  spdlog::set_level(spdlog::level::off);
+  for (uint64_t seed = 0; seed < 2; ++seed) {
+    const StormOutcome outcome = run_storm(seed, Crowd::kLingering);
+    EXPECT_FALSE(outcome.faults.empty());
+    EXPECT_EQ(outcome.violations, std::vector<std::string>{})
+        << "run `storm_main " << seed << " --lingering`";
+  }
+}
+
 TEST(Storm, ASeedRepeatsItsRun) {
   EXPECT_EQ(run_storm(7).fingerprint, run_storm(7).fingerprint);
 }
