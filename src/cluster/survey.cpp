@@ -3,7 +3,6 @@
 #include <nlohmann/json.hpp>
 
 #include <algorithm>
-#include <set>
 
 #include "cluster/presence.hpp"
 #include "instrument/names.hpp"
@@ -35,8 +34,8 @@ class Surveyor : public std::enable_shared_from_this<Surveyor> {
 
   void start(Duration limit) {
     for (const Process& process : processes_) {
-      hosts_.insert(process.host);
       const Address address = process.address();
+      hosts_[process.host].push_back(address);
       if (process.host == cluster_.host) observed_[address] = observe(cluster_, address);
       if (process.role == "worker" || known_absent(address)) continue;
       if (process.role == "etcd") {
@@ -45,10 +44,11 @@ class Surveyor : public std::enable_shared_from_this<Surveyor> {
         ask(address);
       }
     }
-    for (const std::string& host : hosts_) {
+    for (const auto& [host, addresses] : hosts_) {
       const Address address = supervisor_address(host);
-      if (host == cluster_.host) observed_[address] = observe(cluster_, kUpPresence);
-      if (!known_absent(address)) ask(address);
+      const bool own = host == cluster_.host;
+      if (own) observed_[address] = observe(cluster_, kUpPresence);
+      if (!known_absent(address)) ask(address, own ? std::vector<Address>() : addresses);
     }
     deadline_ = env_.after(waiting_.empty() ? Duration() : limit, [this] { finish(); });
   }
@@ -58,12 +58,15 @@ class Surveyor : public std::enable_shared_from_this<Surveyor> {
     return observed_.contains(address) && observed_.at(address).state != "alive";
   }
 
-  void ask(const Address& address) {
+  void ask(const Address& address, const std::vector<Address>& to_observe = {}) {
     Link& link = *(waiting_[address] = env_.dial(address));
     link.on_message = [this, address](const Message& message) {
-      (void)dispatch(message, [&](Report report) { hear(address, std::move(report)); });
+      (void)dispatch(
+          message, [&](Report report) { hear(address, std::move(report)); },
+          [&](Observations seen) { note(std::move(seen)); });
     };
     link.on_close = [this, address](const std::string& reason) { give_up(address, reason); };
+    if (!to_observe.empty()) link.send(ObservationRequest{to_observe});
     link.send(ReportRequest{});
   }
 
@@ -79,14 +82,15 @@ class Surveyor : public std::enable_shared_from_this<Surveyor> {
                      });
   }
 
-  void hear(const Address& address, Report report) {
-    if (address.starts_with(supervisor_address("")) && !cluster_.facility.find(address)) {
-      for (Report& part : std::exchange(report.parts, {})) {
-        const Address name = part.name;
-        observed_.try_emplace(name, std::move(part));
-        if (known_absent(name)) waiting_.erase(name);
-      }
+  void note(Observations seen) {
+    for (Report& report : seen.reports) {
+      const Address name = report.name;
+      observed_.try_emplace(name, std::move(report));
+      if (known_absent(name)) waiting_.erase(name);
     }
+  }
+
+  void hear(const Address& address, Report report) {
     reports_[address] = std::move(report);
     give_up(address, {});
   }
@@ -162,7 +166,7 @@ class Surveyor : public std::enable_shared_from_this<Surveyor> {
     for (const Process& process : processes_) {
       result.processes.push_back(finding_of(process, process.address()));
     }
-    for (const std::string& host : hosts_) {
+    for (const auto& [host, addresses] : hosts_) {
       result.supervisors.push_back(
           finding_of({.role = "up", .host = host}, supervisor_address(host)));
     }
@@ -174,7 +178,8 @@ class Surveyor : public std::enable_shared_from_this<Surveyor> {
   const Cluster& cluster_;
   std::vector<Process> processes_;
   std::function<void(Survey)> done_;
-  std::set<std::string> hosts_;
+  /// The processes on each.
+  std::map<std::string, std::vector<Address>> hosts_;
   std::map<Address, std::unique_ptr<Link>> waiting_;
   std::map<Address, Report> observed_;
   std::map<Address, Report> reports_;

@@ -11,6 +11,19 @@
 
 namespace halvard::cluster {
 
+/// Asks a host's `halvard up` to `observe` some of its processes.
+struct ObservationRequest {
+  static constexpr MessageType kType = 0x0603;
+  std::vector<Address> addresses;
+  MSGPACK_DEFINE(addresses)
+};
+
+struct Observations {
+  static constexpr MessageType kType = 0x0604;
+  std::vector<Report> reports;
+  MSGPACK_DEFINE(reports)
+};
+
 struct Finding {
   /// A host's `halvard up` has the role `up`.
   Process process;

@@ -5,6 +5,7 @@
 
 #include <algorithm>
 #include <csignal>
+#include <set>
 
 #include "base/error.hpp"
 #include "cluster/data_directory.hpp"
@@ -45,6 +46,7 @@ class Up {
     for (const int signal : {SIGINT, SIGTERM, SIGHUP})
       env_.on_signal(signal, [this] { env_.stop(); });
     env_.answer_reports([this] { return report(); });
+    env_.answer(ObservationRequest::kType, std::bind_front(&Up::observe_for, this));
     take_orders(env_, [this](const Order& order) {
       if (order.kind != Order::Kind::kReload) throw Error("that order is for a node");
       cluster_ = prepare_data_directory(options_.facility_file, options_.data, cluster_.host);
@@ -103,9 +105,18 @@ class Up {
     Report report;
     supervisor_.add_to(report);
     report.metrics[kFoundedMetric] = fs::exists(founded_marker(cluster_)) ? 1 : 0;
-    for (const Process& process : own_)
-      report.parts.push_back(observe(cluster_, process.address()));
     return report;
+  }
+
+  Packet observe_for(const Message& message) const {
+    const auto request = decode<ObservationRequest>(message.body).value_or(ObservationRequest());
+    const std::set<Address> wanted(request.addresses.begin(), request.addresses.end());
+    Observations seen;
+    for (const Process& process : own_) {
+      const Address address = process.address();
+      if (wanted.contains(address)) seen.reports.push_back(observe(cluster_, address));
+    }
+    return Packet::of(seen);
   }
 
   /// A host of a larger cluster does not wait for the others, which may be started after it.
