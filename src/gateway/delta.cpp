@@ -21,23 +21,6 @@ std::vector<bins::Page> pages_of(const Delta& delta, HistogramId id) {
   return pages;
 }
 
-/// Calls `change(bin, count)` for the bins that a page has counts for, and perhaps with some zeros.
-template <class Change>
-void apply(const bins::Page& page, std::span<uint64_t> all, Change change) {
-  const size_t first = size_t{page.header.number} * bins::kPageBins;
-  if (first >= all.size()) return;
-  const std::span<uint64_t> here =
-      all.subspan(first, std::min<size_t>(bins::kPageBins, all.size() - first));
-  if (page.header.bits == 0) {
-    return page.for_each_entry([&](uint32_t place, uint64_t count) {
-      if (place < here.size()) change(here[place], count);
-    });
-  }
-  bins::WideCounts counts{};
-  bins::add_page(page, counts);
-  for (size_t place = 0; place < here.size(); ++place) change(here[place], counts[place]);
-}
-
 }  // namespace
 
 size_t Delta::bytes() const {
@@ -75,21 +58,12 @@ bool Delta::has(HistogramId id) const {
   return std::ranges::find(histograms, id) != histograms.end();
 }
 
-void Delta::add_to(HistogramId id, std::span<uint64_t> bins) const {
-  for (const bins::Page& page : pages_of(*this, id)) {
-    const size_t first = size_t{page.header.number} * bins::kPageBins;
-    if (first + bins::kPageBins <= bins.size()) {
-      bins::add_page(page, bins.subspan(first).first<bins::kPageBins>());
-    } else {
-      apply(page, bins, [](uint64_t& bin, uint64_t count) { bin += count; });
-    }
-  }
+void Delta::add_to(HistogramId id, DenseBins& sum) const {
+  for (const bins::Page& page : pages_of(*this, id)) sum.add(page);
 }
 
-void Delta::subtract_from(HistogramId id, std::span<uint64_t> bins) const {
-  for (const bins::Page& page : pages_of(*this, id)) {
-    apply(page, bins, [](uint64_t& bin, uint64_t count) { bin -= count; });
-  }
+void Delta::subtract_from(HistogramId id, DenseBins& sum) const {
+  for (const bins::Page& page : pages_of(*this, id)) sum.subtract(page);
 }
 
 uint64_t Delta::count_in(HistogramId id, std::span<const BinRun> runs) const {

@@ -5,6 +5,7 @@
 #include <vector>
 
 #include "frames/commit.hpp"
+#include "gateway/dense_bins.hpp"
 #include "gateway/shape.hpp"
 
 namespace halvard::gateway {
@@ -27,8 +28,8 @@ struct Delta {
   bool has(HistogramId id) const;
 
   // Counts that are malformed are left out.
-  void add_to(HistogramId id, std::span<uint64_t> bins) const;
-  void subtract_from(HistogramId id, std::span<uint64_t> bins) const;
+  void add_to(HistogramId id, DenseBins& sum) const;
+  void subtract_from(HistogramId id, DenseBins& sum) const;
   /// `runs` are in order.
   uint64_t count_in(HistogramId id, std::span<const BinRun> runs) const;
 };

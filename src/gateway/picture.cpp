@@ -71,24 +71,28 @@ std::vector<Tile> tiles_of(const Instrument& instrument, const View& view,
 
 /// A step that is known when compiling makes the inner loop vanish.
 template <uint32_t kStep>
-void add_row(const uint64_t* bins, uint32_t width, uint32_t any_step, uint64_t* cells) {
+void join_columns(const uint64_t* bins, uint32_t width, uint32_t any_step, uint64_t* cells) {
   const uint32_t step = kStep != 0 ? kStep : any_step;
   const uint32_t whole = width / step;
   for (uint32_t column = 0; column < whole; ++column, bins += step) {
-    cells[column] += std::reduce(bins, bins + step);
+    cells[column] = std::reduce(bins, bins + step);
   }
-  if (width % step != 0) cells[whole] += std::reduce(bins, bins + width % step);
+  if (width % step != 0) cells[whole] = std::reduce(bins, bins + width % step);
 }
 
-void reduce_tile(const Tile& tile, const uint64_t* bins, uint64_t* cells) {
-  auto* add = add_row<0>;
-  if (tile.step_x == 1) add = add_row<1>;
-  if (tile.step_x == 2) add = add_row<2>;
-  if (tile.step_x == 3) add = add_row<3>;
-  if (tile.step_x == 4) add = add_row<4>;
-  for (uint32_t row = 0; row < tile.height; ++row) {
-    add(bins + tile.origin + size_t{tile.y + row} * tile.stride + tile.x, tile.width, tile.step_x,
-        cells + size_t{row / tile.step_y} * tile.columns);
+void reduce_tile(const Tile& tile, const DenseBins& bins, uint64_t* cells) {
+  auto* join = join_columns<0>;
+  if (tile.step_x == 1) join = join_columns<1>;
+  if (tile.step_x == 2) join = join_columns<2>;
+  if (tile.step_x == 3) join = join_columns<3>;
+  if (tile.step_x == 4) join = join_columns<4>;
+  std::vector<uint64_t> sums(tile.width);
+  for (uint32_t top = 0; top < tile.height; top += tile.step_y, cells += tile.columns) {
+    std::ranges::fill(sums, 0);
+    for (uint32_t row = top; row < std::min(top + tile.step_y, tile.height); ++row) {
+      bins.add_to(tile.origin + size_t{tile.y + row} * tile.stride + tile.x, sums);
+    }
+    join(sums.data(), tile.width, tile.step_x, cells);
   }
 }
 
@@ -139,26 +143,23 @@ void write_log8(std::span<const uint64_t> values, const Figures& figures, uint8_
   for (const uint64_t value : values) *out++ = table[key_of(value)];
 }
 
-Json describe_tiles(const Instrument& instrument, const std::vector<Tile>& tiles) {
-  Json list = Json::array();
+/// As text, because a JSON object for each of 20 banks is slow to make.
+std::string describe_tiles(const Instrument& instrument, const std::vector<Tile>& tiles) {
+  std::string list;
   for (const Tile& tile : tiles) {
-    list.push_back({{"bank", tile.bank ? Json(instrument.banks[*tile.bank].name) : Json()},
-                    {"x", tile.x},
-                    {"y", tile.y},
-                    {"width", tile.width},
-                    {"height", tile.height},
-                    {"step_x", tile.step_x},
-                    {"step_y", tile.step_y},
-                    {"columns", tile.columns},
-                    {"rows", tile.rows},
-                    {"offset", tile.offset}});
+    fmt::format_to(std::back_inserter(list),
+                   R"({}{{"bank":{},"x":{},"y":{},"width":{},"height":{},"step_x":{},"step_y":{},)"
+                   R"("columns":{},"rows":{},"offset":{}}})",
+                   list.empty() ? "" : ",",
+                   tile.bank ? to_text(instrument.banks[*tile.bank].name) : "null", tile.x, tile.y,
+                   tile.width, tile.height, tile.step_x, tile.step_y, tile.columns, tile.rows,
+                   tile.offset);
   }
   return list;
 }
 
 /// The header's length and the header, followed by room for the cells.
-std::vector<uint8_t> begin_picture(const Json& header, size_t cell_bytes) {
-  std::string text = to_text(header);
+std::vector<uint8_t> begin_picture(std::string text, size_t cell_bytes) {
   text.resize((text.size() + 7) / 8 * 8, ' ');
   const auto length = static_cast<uint32_t>(text.size());
   std::vector<uint8_t> bytes(sizeof length + length + cell_bytes);
@@ -182,12 +183,9 @@ std::vector<Tile> plan_tiles(const Instrument& instrument, const View& view,
 }
 
 void reduce(const Summed& summed, Cells& cells) {
-  cells.values.assign(cells_in(cells.tiles), 0);
-  for (const Tile& tile : cells.tiles) {
-    uint64_t* const values = cells.values.data() + tile.offset;
-    reduce_tile(tile, summed.bins.data(), values);
-    if (summed.running) reduce_tile(tile, summed.running->data(), values);
-  }
+  cells.values.resize(cells_in(cells.tiles));
+  for (const Tile& tile : cells.tiles)
+    reduce_tile(tile, summed.bins, cells.values.data() + tile.offset);
 }
 
 Bytes encode_picture(const Instrument& instrument, const Summed& summed, const Cells& cells,
@@ -207,10 +205,12 @@ Bytes encode_picture(const Instrument& instrument, const Summed& summed, const C
                     {"dtype", log8 ? "log8" : fmt::format("u{}", bits)},
                     {"total", figures.total},
                     {"low", figures.low},
-                    {"high", figures.high},
-                    {"tiles", describe_tiles(instrument, cells.tiles)}};
+                    {"high", figures.high}};
+  std::string text = to_text(header);
+  text.pop_back();
+  text += fmt::format(R"(,"tiles":[{}]}})", describe_tiles(instrument, cells.tiles));
   const size_t cell_bytes = cells.values.size() * (log8 ? 1 : bits / 8);
-  std::vector<uint8_t> bytes = begin_picture(header, cell_bytes);
+  std::vector<uint8_t> bytes = begin_picture(std::move(text), cell_bytes);
   uint8_t* out = bytes.data() + bytes.size() - cell_bytes;
   if (log8) {
     write_log8(cells.values, figures, out);
@@ -227,7 +227,7 @@ Bytes encode_picture(const Instrument& instrument, const Summed& summed, const C
 }
 
 Bytes encode_picture(const Json& header) {
-  return Bytes(begin_picture(header, 0));
+  return Bytes(begin_picture(to_text(header), 0));
 }
 
 }  // namespace halvard::gateway

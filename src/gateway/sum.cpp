@@ -5,20 +5,17 @@
 namespace halvard::gateway {
 
 Sum::Sum(HistogramSpec spec, uint32_t size, Span span)
-    : span_(span), summed_{.spec = std::move(spec), .bins = std::vector<uint64_t>(size)} {}
+    : span_(span), summed_{.spec = std::move(spec), .bins = DenseBins(size)} {}
 
 void Sum::add(const std::shared_ptr<const Delta>& delta) {
   reached_ = std::max(reached_, delta->end);
+  if (delta->begin < span_.from || delta->begin >= span_.to) return;
   const HistogramId id = summed_.spec.id;
-  if (delta->begin < span_.from || delta->begin >= span_.to) {
-    if (leans()) delta->subtract_from(id, summed_.bins);
-    return;
-  }
   if (delta->has(id)) {
     first_version_ = std::min(first_version_, delta->settings_version);
     last_version_ = std::max(last_version_, delta->settings_version);
   }
-  if (!leans()) delta->add_to(id, summed_.bins);
+  delta->add_to(id, summed_.bins);
   summed_.changed = std::max(summed_.changed, delta->seq);
   extent_current_ = false;
 
@@ -34,11 +31,6 @@ void Sum::add(const std::shared_ptr<const Delta>& delta) {
     summary->counts.clear();
     windows_[delta->begin].deltas = {std::move(summary)};
   }
-}
-
-void Sum::lean_on(std::shared_ptr<const std::vector<uint64_t>> running) {
-  std::ranges::transform(summed_.bins, *running, summed_.bins.begin(), std::minus());
-  summed_.running = std::move(running);
 }
 
 void Sum::slide() {

@@ -23,9 +23,7 @@ struct Extent {
 /// One binning summed over some pulses: all that a picture is made from.
 struct Summed {
   HistogramSpec spec;
-  std::vector<uint64_t> bins;
-  /// If there is one, a bin's count is the sum of both, modulo 2^64.
-  std::shared_ptr<const std::vector<uint64_t>> running;
+  DenseBins bins;
   Extent extent;
   /// The last frame that changed it. Equal specs, spans and `changed` mean equal content.
   uint64_t changed = 0;
@@ -40,11 +38,6 @@ class Sum {
   void add(const std::shared_ptr<const Delta>& delta);
   /// A sliding sum gives up the windows that begin before `pulse`.
   void drop_before(Pulse pulse);
-  /// From now on, every delta is added to `running` before it comes here. The sum then keeps only
-  /// its difference from that, which few deltas change, so that any number of clears cost one
-  /// addition.
-  void lean_on(std::shared_ptr<const std::vector<uint64_t>> running);
-  bool leans() const { return summed_.running != nullptr; }
   /// Whether no later frame can change it.
   bool settled() const { return reached_ >= span_.to && windows_.empty(); }
   const Summed& summed();

@@ -41,27 +41,17 @@ void Sums::add(const Commit& commit, const CommitBody& body) {
   notice_restore(book_.next - 1);
   const auto delta = delta_of(commit, body, book_.settings);
   if (!delta) return;
-  share_additions(*delta);
   for (auto& [key, held] : held_) {
+    // After any other kind of commit, a run's totals are copied from the follower again.
+    if (held.totals && !held.loading && held.seq + 1 == delta->seq && !commit.backfilled) {
+      if (delta->run == key.second.number) delta->add_to(key.first, held.totals->bins);
+      held.seq = delta->seq;
+    }
     if (!held.sum || held.loading || held.seq >= delta->seq) continue;
     held.sum->add(delta);
     held.seq = delta->seq;
   }
   if (delta->begin >= held_from_) keep(delta);
-}
-
-void Sums::share_additions(const Delta& delta) {
-  for (auto& [key, held] : held_) {
-    const auto& [id, span] = key;
-    // One that is ahead of the follower, or starts in the future, would have to undo each delta.
-    const bool in_step = !held.loading && held.seq < delta.seq && span.from <= delta.begin;
-    if (span.kind != Span::Kind::kRange || span.bounded() || !in_step || held.sum->leans())
-      continue;
-    auto& running = running_[id];
-    if (!running) running = std::make_shared<std::vector<uint64_t>>(held.bytes / sizeof(uint64_t));
-    held.sum->lean_on(running);
-  }
-  for (const auto& [id, running] : running_) delta.add_to(id, *running);
 }
 
 void Sums::keep(const std::shared_ptr<const Delta>& delta) {
@@ -89,14 +79,12 @@ void Sums::sweep() {
     const bool costly = span.kind == Span::Kind::kRange && !span.bounded() && !item.second.loading;
     return now - item.second.used > (costly ? kLongLinger : kLinger);
   });
-  std::erase_if(running_, [](const auto& item) { return item.second.use_count() == 1; });
   std::erase_if(regions_, [now](const auto& item) { return now - item.second.used > kLinger; });
 }
 
 size_t Sums::sum_bytes() const {
   size_t bytes = 0;
   for (const auto& [key, held] : held_) bytes += held.bytes;
-  for (const auto& [id, running] : running_) bytes += running->size() * sizeof(uint64_t);
   for (const auto& [key, region] : regions_) bytes += region.counts.bytes();
   return bytes;
 }
@@ -188,24 +176,26 @@ void Sums::fill_from_memory(Sum& sum, const Span& span) {
 const Summed* Sums::of_run(const HistogramSpan& histogram, const RunSummary& run) {
   const RunId id = run.plan.id;
   Held& held = hold(histogram.spec, {.kind = Span::Kind::kRun, .number = id});
-  Summed& summed = held.totals;
   const uint64_t changed = run.totals_at ? run.totals_at->value + 1 : book_.next.value;
-  if (!summed.bins.empty() && summed.changed == changed && !held.loading) return &summed;
+  if (held.totals && held.totals->changed == changed && !held.loading) return &*held.totals;
+  const bool in_step = held.totals && held.seq == book_.next.value && !run.totals_at;
+  if (!held.totals) held.totals = {.bins = DenseBins(shape_of(instrument_, histogram.spec).size())};
+  Summed& summed = *held.totals;
 
   const auto of_this_run = [id](const auto& open) { return open.second.window.run == id; };
   summed.spec = histogram.spec;
   summed.changed = changed;
   summed.extent = {histogram.begin, histogram.end, id,
                    std::ranges::none_of(book_.open, of_this_run), histogram.exposure};
-  summed.bins.resize(shape_of(instrument_, summed.spec).size());
   if (const Totals* totals = follower_.totals(id)) {
-    totals->read(summed.spec.id, 0, summed.bins);
+    if (!in_step) summed.bins.assign(*totals, summed.spec.id);
+    held.seq = book_.next.value;
   } else if (run.totals_at) {
-    read(held, *run.totals_at, [&held](const Commit& /*commit*/, const CommitBody& body) {
+    read(held, *run.totals_at, [&held, &summed](const Commit& /*commit*/, const CommitBody& body) {
       Totals totals;
       const auto add = [&totals](const Counts& counts) { return totals.add(counts); };
       if (std::ranges::all_of(body.counts, add)) {
-        totals.read(held.totals.spec.id, 0, held.totals.bins);
+        summed.bins.assign(totals, summed.spec.id);
       } else {
         held.failure = "the run's totals cannot be decoded";
       }

@@ -34,6 +34,7 @@ class Sums {
  private:
   using Deltas = std::vector<std::shared_ptr<const Delta>>;
   struct Held {
+    /// The most that it can take.
     size_t bytes = 0;
     Instant used;
     /// Until it has been read from the log as far as the follower has come.
@@ -43,7 +44,7 @@ class Sums {
     uint64_t seq = 0;
     std::optional<Sum> sum;
     /// A run's totals, in place of a sum.
-    Summed totals;
+    std::optional<Summed> totals;
     bool served = false;
     std::string failure;
   };
@@ -53,7 +54,6 @@ class Sums {
   };
 
   void notice_restore(Offset next);
-  void share_additions(const Delta& delta);
   void keep(const std::shared_ptr<const Delta>& delta);
   Held& hold(const HistogramSpec& spec, const Span& span);
   void fill_from_memory(Sum& sum, const Span& span);
@@ -75,8 +75,6 @@ class Sums {
   Pulse held_from_;
   size_t window_bytes_ = 0;
   std::map<std::pair<HistogramId, Span>, Held> held_;
-  /// By histogram, what its open ranges lean on.
-  std::map<HistogramId, std::shared_ptr<std::vector<uint64_t>>> running_;
   std::map<std::pair<HistogramId, std::string>, Region> regions_;
 };
 

@@ -20,38 +20,39 @@ const Instrument& reference() {
 
 /// About 4 M events a window: 70% of them spread evenly, and the rest on a thousandth of the
 /// pixels.
-Summed image_of(int64_t windows) {
+std::vector<uint64_t> counts_in(int64_t windows) {
   std::mt19937 random(1);
   std::poisson_distribution<uint64_t> usual(5.3 * static_cast<double>(windows));
   std::poisson_distribution<uint64_t> hot(2300 * static_cast<double>(windows));
-  Summed summed{.spec = {.id = 1}, .bins = std::vector<uint64_t>(kPixels)};
-  for (uint64_t& bin : summed.bins) bin = random() % 1000 == 0 ? hot(random) : usual(random);
-  return summed;
+  std::vector<uint64_t> bins(kPixels);
+  for (uint64_t& bin : bins) bin = random() % 1000 == 0 ? hot(random) : usual(random);
+  return bins;
 }
 
 Delta one_window() {
   std::map<uint32_t, uint64_t> bins;
-  for (const Summed image = image_of(1); const uint64_t count : image.bins) {
-    bins.emplace_hint(bins.end(), bins.size(), count);
-  }
+  for (const uint64_t count : counts_in(1)) bins.emplace_hint(bins.end(), bins.size(), count);
   return {.counts = {counts_of(1, kPixels, bins)}};
 }
 
 void add(benchmark::State& state) {
   const Delta delta = one_window();
-  std::vector<uint64_t> bins(kPixels);
+  DenseBins bins(kPixels);
   while (state.KeepRunning()) delta.add_to(1, bins);
   state.counters["bytes"] = static_cast<double>(delta.bytes());
 }
 
-void subtract(benchmark::State& state) {
+void add_and_subtract(benchmark::State& state) {
   const Delta delta = one_window();
-  std::vector<uint64_t> bins(kPixels);
-  while (state.KeepRunning()) delta.subtract_from(1, bins);
+  DenseBins bins(kPixels);
+  while (state.KeepRunning()) {
+    delta.add_to(1, bins);
+    delta.subtract_from(1, bins);
+  }
 }
 
 void reduce_to(benchmark::State& state) {
-  const Summed summed = image_of(1);
+  const Summed summed = image_of(counts_in(1), kPixels);
   const auto side = static_cast<uint32_t>(state.range(0));
   Cells cells{plan_tiles(reference(), {.columns = side, .rows = side}, summed.spec)};
   while (state.KeepRunning()) reduce(summed, cells);
@@ -61,7 +62,7 @@ enum Encoding : uint8_t { kExact, kCoarse, kExactZstd };
 
 /// Eight banks of 128 by 128 cells, summed over `range(0)` windows.
 void encode_as(benchmark::State& state, Encoding encoding) {
-  const Summed summed = image_of(state.range(0));
+  const Summed summed = image_of(counts_in(state.range(0)), kPixels);
   Cells cells{plan_tiles(reference(), {.columns = 128, .rows = 128}, summed.spec)};
   reduce(summed, cells);
   std::vector<char> packed(ZSTD_compressBound(sizeof(uint64_t) * kPixels));
@@ -76,7 +77,7 @@ void encode_as(benchmark::State& state, Encoding encoding) {
 }
 
 BENCHMARK(add);
-BENCHMARK(subtract);
+BENCHMARK(add_and_subtract);
 BENCHMARK(reduce_to)->Arg(256)->Arg(128)->Arg(86)->Arg(64)->Arg(32);
 BENCHMARK_CAPTURE(encode_as, exact, kExact)->Arg(1)->Arg(600);
 BENCHMARK_CAPTURE(encode_as, coarse, kCoarse)->Arg(1)->Arg(600);

@@ -12,11 +12,6 @@
 namespace halvard::gateway {
 namespace {
 
-Summed image_of(std::vector<uint64_t> bins) {
-  bins.resize(kToyPixels);
-  return {.spec = toy().settings.histograms[0], .bins = std::move(bins)};
-}
-
 Bytes paint(const Summed& summed, bool coarse) {
   Cells cells{plan_tiles(toy(), {}, summed.spec)};
   reduce(summed, cells);
@@ -26,8 +21,9 @@ Bytes paint(const Summed& summed, bool coarse) {
 TEST(Picture, ReducesAsAPlainLoopDoes) {
   std::mt19937 random(1);
   const auto below = [&random](uint32_t bound) { return static_cast<uint32_t>(random() % bound); };
-  Summed summed = image_of({});
-  for (uint64_t& bin : summed.bins) bin = below(1000);
+  std::vector<uint64_t> bins(kToyPixels);
+  for (uint64_t& bin : bins) bin = below(1000);
+  const Summed summed = image_of(bins);
   for (int round = 0; round < 500; ++round) {
     const View view{.x = below(3 + round % 2 * 90),
                     .y = below(70),
@@ -48,7 +44,7 @@ TEST(Picture, ReducesAsAPlainLoopDoes) {
         const uint32_t y = pixel / bank.width - view.y;
         if (x >= view.width || y >= view.height) continue;
         expected.at(tile.offset + size_t{y / tile.step_y} * tile.columns + x / tile.step_x) +=
-            summed.bins[(tile.bank == 0 ? 0 : 9000) + pixel];
+            bins[(tile.bank == 0 ? 0 : 9000) + pixel];
       }
     }
     ASSERT_EQ(cells.values, expected) << view.key();

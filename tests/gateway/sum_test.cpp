@@ -28,6 +28,8 @@ class Story {
     for (size_t left = random_() % 2 == 0 ? 20 : 5000; left > 0; --left) {
       bins[random_() % kToyPixels] += left % 100 == 0 ? random_() : 1;
     }
+    const uint64_t most = std::array<uint64_t, 4>{1, 16, 256, 70000}[random_() % 4];
+    for (uint32_t bin = 0; most > 1 && bin < kToyPixels / 2; ++bin) bins[bin] += random_() % most;
     for (const auto& [bin, count] : bins) truth_[window][bin] += count;
     return delta_of(frame_commit(++seq_, window, complete), {{counts_of(1, kToyPixels, bins)}},
                     toy().settings);
@@ -72,11 +74,8 @@ TEST(Sum, EveryKindHoldsExactlyItsWindowsThroughCorrections) {
   Sum sliding = image_sum({.number = 30});
   Sum range = image_sum({.kind = Span::Kind::kRange, .from = {13}, .to = {120}});
   Sum clear = image_sum({.kind = Span::Kind::kRange, .from = {36}});
-  const auto running = std::make_shared<std::vector<uint64_t>>(kToyPixels, 1000);
   for (int frame = 0; frame < 120 && !HasFailure(); ++frame) {
     const auto delta = story.next();
-    if (frame == 4) clear.lean_on(running);
-    delta->add_to(1, *running);
     for (Sum* sum : {&newest, &sliding, &range, &clear}) sum->add(delta);
     const uint64_t end = story.windows();
     story.expect(newest, end - 1, end);
@@ -97,9 +96,29 @@ TEST(Sum, LeavesOutTheWindowsAndChargeOfAnotherBinning) {
   sum.add(delta_of(frame_commit(1, 0, false), {{counts_of(2, 200, {{5, 100}})}}, toy().settings));
   sum.add(delta_of(later, {{counts_of(3, 200, {{5, 7}})}}, rebinned));
   sum.add(delta_of(frame_commit(3, 0, true), {{counts_of(2, 200, {{5, 100}})}}, rebinned));
-  EXPECT_EQ(sum.summed().bins[5], 7);
+  uint64_t count = 0;
+  sum.summed().bins.add_to(5, {&count, 1});
+  EXPECT_EQ(count, 7);
   EXPECT_EQ(sum.summed().extent.begin, Pulse{6});
   EXPECT_EQ(sum.summed().extent.exposure.charge_uah, 3);
+}
+
+TEST(Sum, CarriesBetweenTheHalvesOfItsCounts) {
+  // A dense page of small counts takes bins past 2^31 and 2^32, and back.
+  std::vector<uint64_t> before(kToyPixels, (uint64_t{1} << 32) - 2);
+  before[1] = (uint64_t{1} << 31) - 1;
+  Summed summed = image_of(before);
+  std::map<uint32_t, uint64_t> more;
+  std::vector<uint64_t> after = before;
+  for (uint32_t bin = 0; bin < kToyPixels; ++bin) after[bin] += more[bin] = bin % 4;
+  const Delta delta{.counts = {counts_of(1, kToyPixels, more)}};
+  Cells cells{plan_tiles(toy(), {}, summed.spec)};
+  delta.add_to(1, summed.bins);
+  reduce(summed, cells);
+  EXPECT_EQ(cells.values, after);
+  delta.subtract_from(1, summed.bins);
+  reduce(summed, cells);
+  EXPECT_EQ(cells.values, before);
 }
 
 TEST(Region, CountsEachWindowThroughCorrections) {

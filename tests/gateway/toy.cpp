@@ -33,6 +33,14 @@ Counts counts_of(HistogramId id, uint32_t size, const std::map<uint32_t, uint64_
           .histograms = {{.id = id, .size = size, .binned = total, .bins = writer.finish()}}};
 }
 
+Summed image_of(const std::vector<uint64_t>& counts, uint32_t size) {
+  std::map<uint32_t, uint64_t> bins;
+  for (const uint64_t count : counts) bins.emplace_hint(bins.end(), bins.size(), count);
+  Summed summed{.spec = toy().settings.histograms[0], .bins = DenseBins(size)};
+  Delta{.counts = {counts_of(1, size, bins)}}.add_to(1, summed.bins);
+  return summed;
+}
+
 Commit frame_commit(uint64_t seq, uint64_t window, bool complete) {
   Frame frame{.seq = seq,
               .window = {.begin = {6 * window}, .end = {6 * window + 6}, .settings_version = 1},

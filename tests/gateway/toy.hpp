@@ -5,6 +5,7 @@
 
 #include "frames/commit.hpp"
 #include "gateway/fields.hpp"
+#include "gateway/sum.hpp"
 #include "instrument/instrument.hpp"
 
 namespace halvard::gateway {
@@ -21,5 +22,8 @@ Commit frame_commit(uint64_t seq, uint64_t window, bool complete);
 
 /// The header and the cells of a picture that lacks its view's id.
 std::pair<Json, std::string_view> split_picture(const Bytes& picture);
+
+/// A sum of the image with these counts.
+Summed image_of(const std::vector<uint64_t>& counts, uint32_t size = kToyPixels);
 
 }  // namespace halvard::gateway
