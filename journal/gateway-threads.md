@@ -45,11 +45,47 @@ With one viewer of summaries at 40 M events/s, a gateway takes 0.026 cores in ei
 - **Health and commands.** A survey reads `/proc` for every process, and a mask may be a megabyte of
   JSON. Both were moved off the serving thread from reasoning, without a measurement.
 
+## Twelve instruments: a serving thread for each
+
+On separate machines, with 12 instruments at 3 M events/s and 144 viewers, one thread of a gateway was
+saturated. The first guess was a studio, since painting is what is proportional to bins. It was wrong:
+with HTTPS switched on (one host in a network namespace), the busiest studio took 0.13 cores and the one
+serving thread 0.53 to 0.64. Without TLS it took 0.24, which is why one machine had never shown it.
+
+- **Handshakes.** The API client closed its connection after each request. The benchmark asks about its run
+  40 times a second for each instrument, all at the first gateway: about 0.3 cores. The client now
+  keeps its connection. That thread's partner at the second gateway took 0.23 to 0.29.
+- **Pictures of other instruments.** All windows close together, so one instrument's summary queued behind
+  another's pictures, which Asio's TLS stream wrote 16 KiB a system call.
+
+Now a connection moves to its instrument's thread when it becomes a WebSocket. The main thread keeps
+HTTP, handshakes and downloads. Asio's TLS stream is tied to one event loop, so `client::Stream` uses the
+links' `TlsSession`, which is not, and which writes 128 KiB at once. A pool of threads that each serve all
+instruments would need no move, but each would read every frame stream, and isolate nothing.
+
+12 instruments at 4 M events/s, 144 viewers, HTTPS, runs of 6 s at a load average of 40 to 80:
+
+| | busiest thread, cores | gateway to viewer: p50, p90, p99, ms |
+| --- | --- | --- |
+| One serving thread, two runs | 0.64; 0.53 | 0.5, 5.8, 27; 0.5, 3.3, 16 |
+| One for each instrument | 0.14 | 0.5, 1.1, 2.8 |
+
+With 150 viewers of one instrument, the wait is 150 system calls in a row. Both gateways used to make them
+in no particular order. Now each starts with the viewers that take their pictures from it, so they cover
+different halves. The median went from 1.2 ms to 0.8, in runs under different loads.
+
+An instrument that nobody watches costs a gateway 0.009 cores at 4 M events/s. Letting its studio sleep was
+not built: a new viewer's `last:10` would start empty, to save 0.2 cores in a whole facility.
+
 ## Failover without a timeout
 
 The plan was a warm second connection, and a switch after 60 ms of silence. That needs fast heartbeats,
 and loses 60 ms. A summary is under 1 KB, so the client subscribes at two gateways and takes each frame
 from whichever has it first. Only pictures switch, when their gateway is 60 ms later than the other.
+
+That left a hole. A restarted gateway has the newest summaries at once, but no bins until it has restored a
+checkpoint, and if no log node offers one in time it replays from the first frame. A viewer that moved its
+pictures there saw no reason to move again. The state now says `behind`, and both clients leave such a gateway.
 
 A viewer is a cursor into the frame stream, not a queue. A stuck one holds one message, and if it falls
 out of the 3,000 summaries in memory it gets a reader of its own on the log.

@@ -1,4 +1,4 @@
-# Pictures: painted on demand, one byte a cell, and clears that share a sum
+# Pictures: painted on demand, one byte a cell, from sums of 32 bits
 
 ## The problem
 
@@ -37,8 +37,8 @@ From that, 150 viewers were expected to cost 1 core. They cost 1.9 across two ga
 
 - **Clears.** Each was a sum of its own, updated with every frame, also for the 30 s that it is kept
   after its viewer has gone. With 25 such leftovers the 150 viewers cost 2.06 cores and fell to 8
-  pictures a second. Now all of a histogram's clears lean on one running sum, and each keeps only its
-  difference from it, which changes only when an older window is corrected. The 150 viewers went from
+  pictures a second. So all of a histogram's clears were made to lean on one running sum, and each kept only its
+  difference from it, until the narrower sums below replaced that. The 150 viewers went from
   1.86 and 1.90 cores to 1.36 (9.4 pictures a second).
 - **Sizes.** Screens differ by a few pixels, but a cell is a whole number of bins. Pictures are therefore
   shared by their tiles, not by the size asked for. The 1.9 cores above already include this; before it,
@@ -48,6 +48,24 @@ From that, 150 viewers were expected to cost 1 core. They cost 1.9 across two ga
 
 1,000 such viewers cost 2.4 cores on two gateways, and get every summary but only 2.6 pictures a second:
 one thread paints for each instrument. More gateways divide that work.
+
+## How wide a sum is
+
+At 4 M events/s, half of a gateway's time still went into adding, subtracting and reducing 64-bit sums. Each
+is cold in the cache by the next frame, so the cost is bytes of memory. At that rate there is about one event
+for each bin in a window, so work in proportion to the events would be no less. Each pair below ran at the same
+time, as two clusters, at a load average of 50 to 75. Cores of both gateways:
+
+| sums | 2 large instruments at 4 M/s, 24 viewers | 40 M/s, 150 viewers | the crowd |
+| --- | --- | --- | --- |
+| 64 bits, with shared clears (two runs) | 0.63, 0.64 | 0.52, 0.54 | 1.33, 1.28 |
+| A byte, and a 64-bit remainder (`alternatives/gateway-sums-in-totals.patch`) | 0.54 | 0.55 | 1.64 |
+| 32 bits, and upper halves when needed (kept) | 0.48 | 0.44 | 1.10 |
+
+The bytes were expected to win, since they make the workers' totals cheap. But a hot pixel gives its page a
+remainder, nearly every page has one, and every picture then reads nine bytes a bin. With 32 bits the upper
+halves hardly ever exist. A run's totals are now also kept up to date like any sum, where they used to be copied
+for each frame, and the shared running sum is gone.
 
 ## Python
 

@@ -179,7 +179,8 @@ class TwoGatewayViewer final : public Viewer {
     const std::string cause = error.value("error", "");
     if (!error.value("id", json()).is_null()) return report(cause, false);
     const int status = error.value("status", 0);
-    status == 400 || status == 401 || status == 403 ? give_up(cause) : drop(line, cause);
+    const bool hopeless = status == 400 || status == 401 || status == 403 || status == 410;
+    hopeless ? give_up(cause) : drop(line, cause);
   }
 
   void receive_frame(Line& line, uint64_t seq, std::string_view message) {

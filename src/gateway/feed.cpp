@@ -124,18 +124,23 @@ std::optional<Bytes> Feed::Cursor::take() {
   return next->json;
 }
 
+void Feed::Cursor::check() const {
+  if (!gone_.empty()) throw Refusal(Status::kGone, "{}", gone_);
+}
+
 void Feed::Cursor::read_old() {
   if (reader_ && old_.empty()) reader_->set_paused(false);
   if (reader_ || feed_.old_readers_ >= kMaxOldReaders) return;
   ++feed_.old_readers_;
-  reader_ =
-      feed_.log_.read({.stream = feed_.instrument_.frame_stream(), .from = Offset{*position_}},
-                      [this](const log::Delivery& entry) {
-                        old_.push_back(feed_.summarise(entry, decode<Commit>(entry.head)));
-                        if (old_.size() >= kMaxOldBuffered) reader_->set_paused(true);
-                        const auto on_more = on_more_;
-                        on_more();
-                      });
+  reader_ = feed_.log_.read({.stream = feed_.instrument_.frame_stream(),
+                             .from = Offset{*position_},
+                             .on_gone = [this](const std::string& cause) { gone_ = cause; }},
+                            [this](const log::Delivery& entry) {
+                              old_.push_back(feed_.summarise(entry, decode<Commit>(entry.head)));
+                              if (old_.size() >= kMaxOldBuffered) reader_->set_paused(true);
+                              const auto on_more = on_more_;
+                              on_more();
+                            });
 }
 
 }  // namespace halvard::gateway

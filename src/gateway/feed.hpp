@@ -43,6 +43,8 @@ class Feed {
     /// Every frame up to this one has been taken. Nothing until the feed knows where now is.
     std::optional<uint64_t> position() const { return position_; }
     std::optional<Bytes> take();
+    /// Throws a `Refusal` if its next frame is in neither the log nor the archive.
+    void check() const;
     /// Leading cursors hear of a frame before the others do.
     void set_leading(bool leading) { leading_ = leading; }
 
@@ -53,6 +55,7 @@ class Feed {
     Feed& feed_;
     std::optional<uint64_t> position_;
     std::function<void()> on_more_;
+    std::string gone_;
     bool leading_ = false;
     std::unique_ptr<log::Reader> reader_;
     /// With empty JSON for a commit that is not shown.

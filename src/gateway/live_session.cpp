@@ -89,6 +89,7 @@ class LiveSession final : public Session {
     if (sending_ && now - sending_since_ > kStuckTime) return close_after(0s);
     try {
       hall().site.require(Right::kWatch, token_, stage_.instrument());
+      if (viewer_) viewer_->check();
     } catch (const Refusal& refusal) {
       end(refusal);
     }

@@ -47,7 +47,12 @@ class Poll {
 
   void finish() {
     deadline_.cancel();
-    respond_(frames_response(frames_, cursor_.position()));
+    try {
+      if (frames_.empty()) cursor_.check();
+      respond_(frames_response(frames_, cursor_.position()));
+    } catch (const Refusal& refusal) {
+      respond_(error_response(refusal.status(), refusal.what()));
+    }
   }
 
   Env& env_;

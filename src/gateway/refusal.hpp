@@ -14,6 +14,7 @@ enum class Status : uint16_t {
   kNotFound = 404,
   kWrongMethod = 405,
   kConflict = 409,
+  kGone = 410,
   kBodyTooLarge = 413,
   kTooManyRequests = 429,
   kHeadTooLarge = 431,

@@ -107,8 +107,9 @@ Sums::Held& Sums::hold(const HistogramSpec& spec, const Span& span) {
     found = held_.emplace(std::pair(spec.id, span), Held{.bytes = bytes}).first;
   }
   Held& held = found->second;
-  held.used = env_.now();
+  // One that has failed is left to be swept, and is then tried afresh.
   if (!held.failure.empty()) throw Refusal(Status::kUnavailable, "{}", held.failure);
+  held.used = env_.now();
   return held;
 }
 
@@ -121,22 +122,29 @@ void Sums::read(Held& held, std::variant<Offset, Pulse> from,
   if (held.reader || std::cmp_greater_equal(std::ranges::count_if(held_, reading), kMaxReplays)) {
     return;
   }
-  held.reader =
-      log_.read({.stream = instrument_.frame_stream(), .from = from, .slice = {.whole = true}},
-                [this, &held, take = std::move(take)](const log::Delivery& entry) {
-                  const auto commit = decode<Commit>(entry.head);
-                  const bool bare = entry.parts.empty() || entry.parts[0].empty();
-                  const auto body = bare ? CommitBody() : decode<CommitBody>(entry.parts[0]);
-                  held.seq = entry.offset.value + 1;
-                  if (!commit || !body) {
-                    held.failure = fmt::format("frame {} cannot be decoded", held.seq);
-                  } else if (take(*commit, *body)) {
-                    return;
-                  }
-                  held.loading = false;
-                  on_ready_();
-                  held.reader.reset();
-                });
+  const auto on_gone = [this, &held](const std::string& cause) {
+    held.failure = cause;
+    on_ready_();
+  };
+  held.reader = log_.read({.stream = instrument_.frame_stream(),
+                           .from = from,
+                           .slice = {.whole = true},
+                           .on_gone = on_gone},
+                          [this, &held, take = std::move(take)](const log::Delivery& entry) {
+                            const auto commit = decode<Commit>(entry.head);
+                            const bool bare = entry.parts.empty() || entry.parts[0].empty();
+                            const auto body =
+                                bare ? CommitBody() : decode<CommitBody>(entry.parts[0]);
+                            held.seq = entry.offset.value + 1;
+                            if (!commit || !body) {
+                              held.failure = fmt::format("frame {} cannot be decoded", held.seq);
+                            } else if (take(*commit, *body)) {
+                              return;
+                            }
+                            held.loading = false;
+                            on_ready_();
+                            held.reader.reset();
+                          });
 }
 
 const Summed* Sums::of_windows(const HistogramSpec& spec, const Span& span) {

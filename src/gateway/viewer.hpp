@@ -29,8 +29,9 @@ class Viewer {
   Viewer(Env& env, Stage& stage, std::optional<uint64_t> after, double picture_bytes_per_s,
          std::function<void()> on_more);
 
-  /// Throws a `Refusal` if the connection should end.
+  /// These two throw a `Refusal` if the connection should end.
   void receive(const Json& message);
+  void check() const { cursor_.check(); }
   std::optional<Outgoing> next();
 
  private:

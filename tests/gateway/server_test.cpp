@@ -22,6 +22,11 @@ using boost::asio::ip::tcp;
 using testing::HasSubstr;
 using testing::ThrowsMessage;
 
+class IdleReader final : public log::Reader {
+  void set_paused(bool /*paused*/) override {}
+  void set_lazy(bool /*lazy*/) override {}
+};
+
 class HandFedGateway final : log::Client, Site {
  public:
   explicit HandFedGateway(shell::RealEnv& env, const std::string& host = "127.0.0.1")
@@ -65,8 +70,13 @@ class HandFedGateway final : log::Client, Site {
                                      log::WriterEvents /*events*/) override {
     return nullptr;
   }
-  std::unique_ptr<log::Reader> read(log::ReadOptions /*options*/,
+  std::unique_ptr<log::Reader> read(log::ReadOptions options,
                                     std::function<void(log::Delivery)> on_entry) override {
+    if (std::holds_alternative<Offset>(options.from)) {
+      // It has no frames but those that it was fed.
+      options.on_gone("lost");
+      return std::make_unique<IdleReader>();
+    }
     on_entry_ = std::move(on_entry);
     return nullptr;
   }
@@ -114,9 +124,11 @@ class ServerTest : public testing::Test {
     return answer.get();
   }
 
-  std::unique_ptr<client::Viewer> watch(std::vector<std::string> views = {}) {
+  std::unique_ptr<client::Viewer> watch(std::vector<std::string> views = {},
+                                        std::optional<uint64_t> after = {}) {
     return client::make_viewer(
-        env_.io(), {.access = access_, .instrument = "toy", .views = std::move(views)},
+        env_.io(),
+        {.access = access_, .instrument = "toy", .after = after, .views = std::move(views)},
         {.on_frame = [this](uint64_t seq, std::string_view /*json*/) { frames_.push_back(seq); },
          .on_picture = [this](uint32_t /*view*/, std::string_view picture) { picture_ = picture; },
          .on_error = [this](const std::string& cause,
@@ -153,6 +165,15 @@ TEST_F(ServerTest, AViewerWithAWrongTokenGivesUp) {
   const auto viewer = watch();
   await([this] { return !fatal_.empty(); });
   EXPECT_EQ(fatal_, "wrong token");
+  EXPECT_THAT(frames_, testing::IsEmpty());
+}
+
+TEST_F(ServerTest, AViewerIsToldIfItsNextFrameIsLost) {
+  first_.feed(5, 6);
+  second_.feed(5, 6);
+  const auto viewer = watch({}, 2);
+  await([this] { return !fatal_.empty(); });
+  EXPECT_EQ(fatal_, "lost");
   EXPECT_THAT(frames_, testing::IsEmpty());
 }
 

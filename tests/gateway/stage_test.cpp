@@ -86,6 +86,7 @@ class StageTest : public testing::Test {
   void publish(size_t count, Duration gap = 100ms) {
     for (; count > 0; --count, ++seq_) {
       Commit commit = frame_commit(seq_ + 1, seq_, true);
+      commit.frame.value().window.run = run_;
       if (seq_ == 0) commit.settings = toy().settings;
       writer_->append({.reach = {6 * seq_ + 6},
                        .wakes = true,
@@ -101,6 +102,7 @@ class StageTest : public testing::Test {
   std::unique_ptr<log::Client> log_ = log::make_client(world_.add_client("root"), logs_.roster());
   std::unique_ptr<log::Writer> writer_;
   uint64_t seq_ = 0;
+  RunId run_ = kNoRun;
   std::optional<SimulatedGateway> gateway_;
 };
 
@@ -184,6 +186,28 @@ TEST_F(StageTest, SumsFromBeforeMemoryComeFromTheLogEvenPastTheLimitOnReplays) {
   }
   EXPECT_EQ(sliding.pictures.back()["total"], 1);
   EXPECT_EQ(sliding.pictures.back()["exposure"]["pulses"], 6);
+}
+
+TEST_F(StageTest, ARunsPicturesHoldItsFramesAndNoOthers) {
+  SimulatedGateway& gateway = start_gateway();
+  publish(3);
+  run_ = 1;
+  publish(2);
+  Screen screen(gateway, std::nullopt, R"({"histogram": "image", "sum": "run:1"})");
+  publish(4);
+  // A commit that is not a frame.
+  screen.stuck = true;
+  writer_->append({.reach = {6 * seq_++}, .head = encode(Commit()), .body = encode(CommitBody())});
+  publish(1);
+  screen.stuck = false;
+  publish(3);
+  run_ = 2;
+  publish(4);
+  for (const Json& picture : screen.pictures) {
+    EXPECT_EQ(6 * picture["total"].get<uint64_t>(), picture["exposure"]["pulses"]);
+  }
+  ASSERT_GE(screen.pictures.size(), 8);
+  EXPECT_EQ(screen.pictures.back()["total"], 10);
 }
 
 TEST_F(StageTest, PicturesAreSkippedToStayWithinTheViewersRate) {
