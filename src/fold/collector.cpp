@@ -4,6 +4,7 @@
 #include <numeric>
 #include <utility>
 
+#include "events/blocks.hpp"
 #include "fold/runs.hpp"
 
 namespace halvard {
@@ -42,55 +43,38 @@ void Collector::widen(PixelRange reach) {
   end_ = end;
 }
 
-void Collector::count(std::span<const uint32_t> offsets) {
+void Collector::count(std::span<const uint32_t> offsets, PixelRange reach) {
   uint8_t* const scratch = scratch_.get();
-  const auto count_one = [&](uint32_t offset) {
-    if (++scratch[offset] == 0) [[unlikely]] {
-      carry(offset);
-    }
-  };
-  size_t at = 0;
-  for (; at + 8 <= offsets.size(); at += 8) {
-#pragma GCC unroll 8
-    for (size_t step = 0; step < 8; ++step) count_one(offsets[at + step]);
-  }
-  for (; at < offsets.size(); ++at) count_one(offsets[at]);
-}
-
-[[gnu::noinline, gnu::cold]] void Collector::carry(uint32_t offset) {
-  list_.push_back(offset);
-}
-
-void Collector::count_runs(std::span<const uint32_t> offsets, uint32_t least) {
-  Runs runs;
-  uint8_t* const scratch = &scratch_[least];
-  uint32_t begin = 0;
-#pragma GCC unroll 4
-  for (const Run& run : std::span(runs).first(find_runs(offsets, least, runs))) {
-    const size_t step = run.step;
-    const uint32_t end = run.end;
-    const uint32_t sum = scratch[step] + end - std::exchange(begin, end);
-    scratch[step] = static_cast<uint8_t>(sum);
-    if (sum >= bins::kCarry) [[unlikely]] {
-      carry(least + step);
+  std::array<uint32_t, events::kBlockEvents> carried;
+  uint32_t* carry = carried.data();
+  // So narrow a reach means sorted pixels, and each would wait for the count of the one before.
+  if (reach.last - reach.first < 2 * offsets.size()) {
+    carry = count_runs(offsets, reach.first, scratch + reach.first, carry);
+  } else {
+#pragma GCC unroll 16
+    for (const uint32_t& offset : offsets) {
+      if (++scratch[offset] == 0) [[unlikely]] {
+        *carry++ = offset;
+      }
     }
   }
+  if (carry != carried.data()) list_.insert(list_.end(), carried.data(), carry);
 }
 
 void Collector::add(std::span<const uint32_t> offsets, PixelRange reach) {
   if (offsets.empty()) return;
   events_ += offsets.size();
   widen(reach);
-  if (dense_) {
-    // So narrow a reach means sorted pixels, and each would wait for the count of the one before.
-    const bool repeats = reach.last - reach.first < 2 * offsets.size();
-    return repeats ? count_runs(offsets, reach.first) : count(offsets);
-  }
+  if (dense_) return count(offsets, reach);
   list_.insert(list_.end(), offsets.begin(), offsets.end());
   if (list_.size() < (end_ - begin_) * kDenseEvents * 2) return;
   dense_ = true;
   clear_scratch(begin_, end_);
-  count(std::exchange(list_, {}));
+  const std::vector<uint32_t> listed = std::exchange(list_, {});
+  for (size_t at = 0; at < listed.size(); at += events::kBlockEvents) {
+    count(std::span(listed).subspan(at, std::min(events::kBlockEvents, listed.size() - at)),
+          {begin_ * kPageBins, end_ * kPageBins - 1});
+  }
 }
 
 void Collector::sort_list() {

@@ -32,9 +32,7 @@ class Collector {
  private:
   void clear_scratch(uint32_t begin, uint32_t end);
   void widen(PixelRange reach);
-  void count(std::span<const uint32_t> offsets);
-  void count_runs(std::span<const uint32_t> offsets, uint32_t least);
-  void carry(uint32_t offset);
+  void count(std::span<const uint32_t> offsets, PixelRange reach);
   void sort_list();
   void write_sparse_page(uint32_t page, std::span<const uint16_t> entries,
                          bins::PageWriter& writer) const;

@@ -1,7 +1,6 @@
 #include "fold/estimate.hpp"
 
 #include <cmath>
-#include <limits>
 
 #undef HWY_TARGET_INCLUDE
 #define HWY_TARGET_INCLUDE "fold/estimate.cpp"
@@ -30,11 +29,12 @@ struct Place {
   hn::Vec<Floats> error;
 };
 
-/// The time, the scale and their product are rounded once each, and so are the shift and the sum.
+/// The time, the scale and their product are rounded once each, and so are the shift and the sum,
+/// unless there is no shift.
 HWY_INLINE Place linear_place(hn::Vec<Floats> u, float shift) {
   const Floats tag;
   return {hn::Sub(u, hn::Set(tag, shift)),
-          hn::MulAdd(hn::Abs(u), hn::Set(tag, 4.5F * kRounding),
+          hn::MulAdd(hn::Abs(u), hn::Set(tag, (shift == 0 ? 3.25F : 4.5F) * kRounding),
                      hn::Set(tag, (std::abs(shift) * 3 + 4) * kRounding))};
 }
 
@@ -57,23 +57,37 @@ HWY_INLINE hn::Vec<Unsigned> as_integers(hn::Vec<Floats> values) {
 }
 
 /// Plain loads, since the gather instruction is slower on most CPUs.
-template <class T>
-HWY_INLINE void look_up(const T* table, std::span<const uint32_t> slots, T* HWY_RESTRICT out) {
-#pragma GCC unroll 16
-  for (const uint32_t slot : slots) *out++ = table[slot];
+HWY_INLINE hn::Vec<Floats> look_up(const float* table, const uint32_t* slots) {
+#if HWY_TARGET == HWY_AVX2 || HWY_TARGET == HWY_AVX3
+  // Loading into every lane and blending needs neither a store nor a shuffle.
+  const auto eight = [table](const uint32_t* at) HWY_ATTR __attribute__((always_inline)) {
+    const auto two = [&](size_t first) HWY_ATTR __attribute__((always_inline)) {
+      return _mm256_blend_ps(_mm256_set1_ps(table[at[first]]), _mm256_set1_ps(table[at[first + 1]]),
+                             0xaa);
+    };
+    return hn::Vec256<float>{_mm256_blend_ps(_mm256_blend_ps(two(0), two(2), 0xcc),
+                                             _mm256_blend_ps(two(4), two(6), 0xcc), 0xf0)};
+  };
+#endif
+#if HWY_TARGET == HWY_AVX2
+  return eight(slots);
+#elif HWY_TARGET == HWY_AVX3
+  return hn::Combine(Floats(), eight(slots + 8), eight(slots));
+#else
+  return hn::GatherIndex(Floats(), table, hn::BitCast(Signed(), hn::Load(Unsigned(), slots)));
+#endif
 }
 
 /// Writes the result that each hit would have in bin 0.
 void find_starts(const AxisModel& model, const Hits& hits, uint32_t* starts) {
   const Floats tag;
-  if (!model.groups.empty()) look_up(model.groups.data(), hits.slots, starts);
   for (size_t at = 0; at < hits.slots.size(); at += hn::Lanes(tag)) {
     const auto slot = hn::BitCast(Signed(), hn::Load(Unsigned(), hits.slots.data() + at));
     const auto place = hn::Add(hn::Mul(hn::ConvertTo(tag, slot), hn::Set(tag, model.group_slope)),
                                hn::Set(tag, model.group_start));
     const auto group = model.groups.empty()
                            ? hn::BitCast(Unsigned(), hn::ConvertTo(Signed(), place))
-                           : hn::Load(Unsigned(), starts + at);
+                           : hn::GatherIndex(Unsigned(), model.groups.data(), slot);
     hn::Store(
         hn::Add(hn::Mul(group, hn::Set(Unsigned(), model.bins)), hn::Set(Unsigned(), model.origin)),
         Unsigned(), starts + at);
@@ -84,9 +98,6 @@ template <bool kLogarithmic, bool kDivides>
 void estimate_on(const AxisModel& model, const Hits& hits, Estimates& estimates) {
   const Floats tag;
   const size_t events = hits.slots.size();
-  HWY_ALIGN std::array<float, events::kBlockEvents + kEventLanes> scales;
-  look_up(model.scales.get(), hits.slots, scales.data());
-  hn::StoreU(hn::Set(tag, std::numeric_limits<float>::quiet_NaN()), tag, &scales[events]);
 
   // Groups never fall, so a sorted block is mostly of one, and a single vector serves for all.
   HWY_ALIGN std::array<uint32_t, events::kBlockEvents> starts;
@@ -98,11 +109,16 @@ void estimate_on(const AxisModel& model, const Hits& hits, Estimates& estimates)
 
   const auto end = hn::Set(tag, static_cast<float>(model.bins));
   const float constant = kLogarithmic ? model.bins_per_e : model.shift;
+  const float* const scales = model.scales.get();
+  const uint32_t* const slots = hits.slots.data();
   const int32_t* const tofs_ns = hits.tofs_ns;
   uint32_t* results = estimates.results.data();
   uint32_t* doubts = estimates.doubts.data();
   for (size_t at = 0; at < events; at += hn::Lanes(tag)) {
-    const auto scale = hn::Load(tag, &scales[at]);
+    auto scale = look_up(scales, slots + at);
+    if (HWY_UNLIKELY(at + hn::Lanes(tag) > events)) {
+      scale = hn::IfThenElse(hn::FirstN(tag, events - at), scale, hn::NaN(tag));
+    }
     const auto time = hn::ConvertTo(tag, hn::Load(Signed(), tofs_ns + at));
     const auto u = kDivides ? hn::Div(scale, time) : hn::Mul(scale, time);
     const Place place = kLogarithmic ? logarithmic_place(u, constant) : linear_place(u, constant);

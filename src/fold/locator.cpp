@@ -175,6 +175,7 @@ void Locator::find_slots(events::Block& block, PixelRange reach) const {
 
 Hits Locator::locate(events::Block& block, Tallies& tallies) const {
   const auto hits = [&](PixelRange reach) {
+    for (size_t at = block.events; at % kEventLanes != 0; ++at) block.pixels[at] = reach.first;
     return Hits{std::span(block.pixels).first(block.events), block.tofs_ns.data(), reach};
   };
   if (is_monitor_) {

@@ -17,7 +17,7 @@ inline constexpr size_t kEventLanes = 16;
 struct Hits {
   /// A slot is a pixel's image bin less its source's origin. A monitor has only slot 0.
   std::span<const uint32_t> slots;
-  /// Both arrays are aligned, and may be read to the end of their last vector.
+  /// Both arrays are aligned, and go on to the end of their last vector, with slots that are hit.
   const int32_t* tofs_ns = nullptr;
   /// The least and the greatest slot, if there is any.
   PixelRange reach;
