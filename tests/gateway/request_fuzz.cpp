@@ -13,7 +13,9 @@ void paint(const Json& json) {
   const View view = parse_view(toy(), json);
   if (view.region) pixels_in(toy(), *view.region);
   for (const HistogramSpec& spec : toy().settings.histograms) {
-    const Summed summed{spec, std::vector<uint64_t>(shape_of(toy(), spec).size(), 300)};
+    const uint32_t size = shape_of(toy(), spec).size();
+    Summed summed = image_of(std::vector<uint64_t>(size, 300), size);
+    summed.spec = spec;
     Cells cells{plan_tiles(toy(), view, summed.spec)};
     reduce(summed, cells);
     encode_picture(toy(), summed, cells, view.coarse, 1);
