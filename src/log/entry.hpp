@@ -14,7 +14,7 @@ struct Entry {
   /// One past the highest pulse that this or any earlier entry tells about. It never decreases, so
   /// that a reader can seek by pulse.
   Pulse reach;
-  /// Lazy readers are served at once when this entry commits.
+  /// All readers are served at once when this entry commits. Otherwise, eager ones within 25 ms.
   bool wakes = false;
   /// What every reader gets.
   Bytes head;

@@ -118,7 +118,7 @@ void Holder::commit(const Commit& commit) {
   View& view = stream.replica.view;
   if (commit.segment.epoch > view.chain.open_epoch()) return;
   view.committed = std::max(view.committed, commit.end);
-  publish(stream, commit.wakes);
+  publish(stream, commit.wakes, 1ms * commit.held_ms);
 }
 
 Holdings Holder::fence(const Fence& request) {
@@ -140,13 +140,13 @@ void Holder::trim() {
   }
 }
 
-void Holder::publish(Stream& stream, bool wakes) {
+void Holder::publish(Stream& stream, bool wakes, Duration held) {
   Replica& replica = stream.replica;
   if (wakes) {
     replica.released = replica.view.committed;
     stream.release.cancel();
   } else if (replica.released < replica.view.committed && !stream.release.waiting()) {
-    stream.release = env_.after(kMaxLazyDelay, [this, &stream] { publish(stream, true); });
+    stream.release = env_.after(kMaxLazyDelay - held, [this, &stream] { publish(stream, true); });
   }
   std::erase_if(stream.acknowledged, [&](const store::OffsetRange& range) {
     return range.end <= replica.view.committed;

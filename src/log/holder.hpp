@@ -51,7 +51,7 @@ class Holder final : public Library {
 
  private:
   Stream& open(const std::string& stream);
-  void publish(Stream& stream, bool wakes);
+  void publish(Stream& stream, bool wakes, Duration held = {});
   void save();
 
   Env& env_;

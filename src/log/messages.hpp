@@ -13,6 +13,9 @@
 
 namespace halvard::log {
 
+/// Sending this much ahead of the window's close is worth waking a lazy reader of shares for.
+inline constexpr size_t kMaxPiledBytes = size_t{192} << 10;
+
 constexpr bool is_log_message(MessageType type) {
   return type >> 8 == 1;
 }
@@ -71,7 +74,9 @@ struct Commit {
   Offset end;
   /// Whether an entry that wakes lazy readers has committed since the last such message.
   bool wakes = false;
-  MSGPACK_DEFINE(segment, end, wakes)
+  /// How long it waited in vain for an entry to travel with. Lazy readers wait that much less.
+  uint16_t held_ms = 0;
+  MSGPACK_DEFINE(segment, end, wakes, held_ms)
 };
 
 // Taking over and repairing.

@@ -14,11 +14,17 @@ namespace {
 /// How much of one stream a member may leave unanswered before it is sent no more.
 constexpr size_t kMaxInFlightBytes = size_t{16} << 20;
 constexpr uint32_t kStallTicks = 3;
+/// The longest that a commit point waits for an entry to travel with.
+constexpr uint16_t kMaxHeldMs = 25;
 
 }  // namespace
 
 Replicator::Replicator(Peers& peers, uint64_t owner, store::SegmentId segment, Offset next)
-    : peers_(peers), owner_(owner), segment_(std::move(segment)), committed_(next) {}
+    : peers_(peers),
+      owner_(owner),
+      segment_(std::move(segment)),
+      committed_(next),
+      announced_(next) {}
 
 void Replicator::use(const Quorum& quorum) {
   std::vector<Replica> replicas;
@@ -38,12 +44,26 @@ Offset Replicator::append(Entry entry) {
   HALVARD_CHECK(well_formed(entry));
   uncommitted_bytes_ += weight(entry);
   uncommitted_.push_back(std::move(entry));
-  for (Replica& replica : replicas_) send_to(replica);
+  const Instant now = peers_.env().now();
+  brisk_ = appended_at_ && now - *appended_at_ < 1ms * kMaxHeldMs;
+  appended_at_ = now;
+  announce(0);
   return uncommitted_.back().offset;
 }
 
-void Replicator::send_to(Replica& replica) {
+void Replicator::announce(uint16_t held_ms) {
+  announced_ = committed_;
+  unannounced_bytes_ = 0;
+  announcement_.cancel();
+  for (Replica& replica : replicas_) send_to(replica, held_ms);
+}
+
+void Replicator::send_to(Replica& replica, uint16_t held_ms) {
   if (!replica.reachable()) return;
+  if (replica.commit_sent < announced_ && replica.in_flight_bytes < kMaxInFlightBytes) {
+    replica.peer->send(Commit{segment_, announced_, replica.commit_sent < woken_, held_ms});
+    replica.commit_sent = announced_;
+  }
   replica.next_to_send = std::max(replica.next_to_send, committed_);
   // A node's reserve is not spent on events while the other two can commit them.
   const bool spared = !replica.peer->status().room && has_room() && !stalled();
@@ -56,10 +76,6 @@ void Replicator::send_to(Replica& replica) {
     replica.peer->send(Append{owner_, segment_, replica.member.boot, entry});
     replica.in_flight[entry.offset] = weight(entry);
     replica.in_flight_bytes += weight(entry);
-  }
-  if (replica.commit_sent < committed_ && replica.in_flight_bytes < kMaxInFlightBytes) {
-    replica.peer->send(Commit{segment_, committed_, replica.commit_sent < woken_});
-    replica.commit_sent = committed_;
   }
 }
 
@@ -79,13 +95,21 @@ bool Replicator::on_stored(const Peer& peer, const Stored& stored) {
   while (std::cmp_greater_equal(std::ranges::count_if(replicas_, has_next), kSyncsToCommit)) {
     ++committed_;
     if (uncommitted_.front().wakes) woken_ = committed_;
+    unannounced_bytes_ += uncommitted_.front().body.size();
     uncommitted_bytes_ -= weight(uncommitted_.front());
     uncommitted_.pop_front();
     ticks_without_commit_ = 0;
   }
   for (Replica& replica : replicas_) {
     std::erase_if(replica.synced, [&](const auto& range) { return range.end <= committed_; });
-    send_to(replica);
+  }
+  if (!brisk_ || woken_ > announced_ || unannounced_bytes_ >= kMaxPiledBytes) {
+    announce(0);
+  } else {
+    if (announced_ < committed_ && !announcement_.waiting()) {
+      announcement_ = peers_.env().after(1ms * kMaxHeldMs, [this] { announce(kMaxHeldMs); });
+    }
+    for (Replica& replica : replicas_) send_to(replica);
   }
   return committed_ != before;
 }

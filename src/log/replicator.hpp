@@ -46,7 +46,8 @@ class Replicator {
     bool reachable() const { return peer->connected() && peer->status().boot == member.boot; }
   };
 
-  void send_to(Replica& replica);
+  void send_to(Replica& replica, uint16_t held_ms = 0);
+  void announce(uint16_t held_ms);
   bool stalled() const;
 
   Peers& peers_;
@@ -59,6 +60,13 @@ class Replicator {
   Offset committed_;
   /// One past the last committed entry that wakes.
   Offset woken_;
+  /// A commit point past this one, which no lazy reader is waiting for, may travel with the next
+  /// entry if entries are coming briskly. That halves the times that a log node is woken.
+  Offset announced_;
+  size_t unannounced_bytes_ = 0;
+  std::optional<Instant> appended_at_;
+  bool brisk_ = false;
+  Pending announcement_;
   uint32_t ticks_without_commit_ = 0;
 };
 

@@ -21,8 +21,12 @@ constexpr uint32_t kMaxCreditsAwaited = 3;
 /// that went from node to node instead would add to the load that made them wait.
 constexpr size_t kHugeBatchBytes = size_t{5} << 20;
 constexpr uint64_t kRecentEntries = 120;
-/// Sending this much ahead of the window's close is worth waking a lazy reader of shares for.
-constexpr size_t kMaxPiledBytes = size_t{192} << 10;
+
+/// Lengthens `delay` by up to a quarter, so that the subscriptions that share it fall due together.
+Duration rounded_up(Duration delay, Instant now) {
+  const Duration step = delay / 4;
+  return delay + step - now.time_since_epoch() % step;
+}
 
 void keep_before(Offset end, std::vector<Entry>& entries) {
   std::erase_if(entries, [&](const Entry& entry) { return entry.offset >= end; });
@@ -88,8 +92,9 @@ void Session::review(Subscription& subscription) {
     if (subscription.request.delay_ms == 0) {
       subscription.due = ready;
     } else {
-      subscription.delay =
-          library_.env().after(1ms * subscription.request.delay_ms, [this, &subscription, ready] {
+      subscription.delay = library_.env().after(
+          rounded_up(1ms * subscription.request.delay_ms, library_.env().now()),
+          [this, &subscription, ready] {
             subscription.due = std::max(subscription.due, ready);
             review(subscription);
           });

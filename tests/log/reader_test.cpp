@@ -100,6 +100,17 @@ TEST_F(ReaderTest, ALazyReaderWaitsForAnEntryThatWakesOrATenthOfASecond) {
   EXPECT_LT(time_until([&] { return reader.deliveries.size() == 3; }), 110ms);
 }
 
+TEST_F(ReaderTest, AnEagerReaderSoonGetsTheLastOfABriskRunOfEntriesThatDoNotWake) {
+  TestWriter& writer = open_writer("a");
+  TestReader& reader = *start_readers(1).front();
+  for (size_t entry = 0; entry < 5; ++entry) {
+    world.run_for(16ms);
+    writer.append(std::to_string(entry), 0, false);
+  }
+  EXPECT_LT(time_until([&] { return reader.deliveries.size() == 4; }), 5ms);
+  EXPECT_LT(time_until([&] { return reader.deliveries.size() == 5; }), 35ms);
+}
+
 TEST_F(ReaderTest, LosesLittleTimeToAnyOneFaultyNode) {
   TestWriter& writer = open_writer("a");
   const std::vector<TestReader*> readers = start_readers(9);
