@@ -10,6 +10,9 @@ constexpr Duration kSilentGrace = 25ms;
 constexpr Duration kTalkingGrace = 300ms;
 /// With no frame due, there is no hurry.
 constexpr Duration kIdleSilence = 400ms;
+/// After a window that comes this late, a leader that talks is excused for this long.
+constexpr Duration kSlowLog = 150ms;
+constexpr Duration kSlowLogExcuse = 1s;
 constexpr Duration kRedialDelay = 50ms;
 /// A link that has said nothing for this long may be dead without either end knowing.
 constexpr Duration kRedialSilence = 2s;
@@ -26,7 +29,8 @@ Lookout::Lookout(Context& context, uint32_t index, Duration reluctance,
       patience_(45ms, 1s),
       // When all start together, the first root goes first.
       heard_at_(context.env.now() + index * 50ms),
-      commit_at_(context.env.now()) {
+      commit_at_(context.env.now()),
+      window_at_(context.env.now()) {
   const Instrument& instrument = context.instrument;
   for (uint32_t other = 0; other < instrument.processes.roots; ++other) {
     if (other == index) continue;
@@ -35,6 +39,7 @@ Lookout::Lookout(Context& context, uint32_t index, Duration reluctance,
   timing_ =
       read_records(*context.log, {instrument.stream_of(kTimingSource), Pulse::max(), {}, true},
                    [this](Offset /*offset*/, const Record& record, const auto& /*parts*/) {
+                     if (!record.windows.empty()) allow_for_slow_log();
                      if (record.windows.empty() || record.windows.back().end <= published_) return;
                      if (owed_.size() >= kMaxOwed) owed_.pop_back();
                      owed_.emplace_back(record.windows.back().end,
@@ -42,6 +47,13 @@ Lookout::Lookout(Context& context, uint32_t index, Duration reluctance,
                      arm();
                    });
   arm();
+}
+
+// A log that keeps windows from this root keeps them from the leader too, perhaps for longer.
+void Lookout::allow_for_slow_log() {
+  const Instant now = context_.env.now();
+  const Duration late = now - std::exchange(window_at_, now) - context_.instrument.window_period();
+  if (late > kSlowLog) excused_at_ = std::max(excused_at_, now + kSlowLogExcuse);
 }
 
 void Lookout::connect(Peer& peer) {
@@ -69,7 +81,7 @@ void Lookout::hear(Peer& peer, const Heartbeat& heartbeat) {
   peer.heard_at = heard_at_ = now;
   peer.retry = context_.env.after(kRedialSilence, [this, &peer] { connect(peer); });
   lost_at_.reset();
-  if (heartbeat.excused) excused_at_ = now;
+  if (heartbeat.excused) excused_at_ = std::max(excused_at_, now);
   if (!heartbeat.struggling) {
     struggling_since_.reset();
   } else if (!struggling_since_) {

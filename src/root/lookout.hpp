@@ -54,6 +54,7 @@ class Lookout {
   void connect(Peer& peer);
   void hear(Peer& peer, const Heartbeat& heartbeat);
   Instant deadline() const;
+  void allow_for_slow_log();
   void arm();
 
   Context& context_;
@@ -66,6 +67,7 @@ class Lookout {
   std::deque<Peer> peers_;
   Instant heard_at_;
   Instant commit_at_;
+  Instant window_at_;
   Instant excused_at_;
   std::optional<Instant> struggling_since_;
   std::optional<Instant> lost_at_;
