@@ -23,6 +23,8 @@ using nlohmann::json;
 
 constexpr size_t kViewersPerThread = 20;
 constexpr Duration kRunPoll = 25ms;
+/// A run's end can be brought forward.
+constexpr Duration kSlowRunPoll = 2s;
 
 enum class Habit : uint8_t { kPrompt, kSlow, kStuck };
 
@@ -58,6 +60,8 @@ std::vector<std::string> views_of(const Instrument& instrument, size_t viewer) {
 struct Shared {
   std::atomic<size_t> connected = 0;
   std::atomic<RunId> run = kNoRun;
+  /// The latest in any frame.
+  std::atomic<uint64_t> last_pulse = 0;
   std::mutex mutex;
   std::map<uint64_t, std::string> frames;
   std::string refusal;
@@ -91,10 +95,12 @@ class Spectator {
       timer_ = env_.after(0s, [this] { set_reading(false); });
     }
     const std::scoped_lock lock(shared_.mutex);
-    if (shared_.frames.try_emplace(seq, frame).second && shared_.run == kNoRun) {
-      const json run = json::parse(frame).at("run");
-      if (!run.is_null()) shared_.run = run.get<RunId>();
+    if (!shared_.frames.try_emplace(seq, frame).second) return;
+    const json parsed = json::parse(frame);
+    if (shared_.run == kNoRun && !parsed.at("run").is_null()) {
+      shared_.run = parsed.at("run").get<RunId>();
     }
+    shared_.last_pulse = std::max<uint64_t>(shared_.last_pulse, parsed.at("last_pulse"));
   }
 
   void set_reading(bool reading) {
@@ -144,19 +150,41 @@ class Audience {
   std::vector<std::jthread> threads_;
 };
 
-/// Brings `record` up to date once the run has finished, and says whether it has been audited.
-bool poll_run(client::Api& api, const Env& env, RunId id, json& record) {
-  try {
-    const json run = api.get(fmt::format("/runs/{}", id));
-    if (run.at("state") != "finished") return false;
-    if (record.is_null()) record = {{"type", "run"}, {"finished_ns", env.wall_ns()}};
-    record["run"] = run;
-    return run.at("audit") != "pending";
-  } catch (const Error& error) {
-    spdlog::warn("cannot ask about run {}: {}", id, error.what());
-    return false;
+/// Finds out when the run finishes, and how its audit ends.
+class RunWatch {
+ public:
+  RunWatch(client::Api& api, const Env& env, Shared& shared)
+      : api_(api), env_(env), shared_(shared) {}
+
+  /// Says whether the run has been audited. It seldom asks while the run's end is still ahead.
+  bool poll() {
+    const bool due = shared_.last_pulse >= last_pulse_ || env_.now() >= asked_at_ + kSlowRunPoll;
+    if (shared_.run == kNoRun || !due) return false;
+    asked_at_ = env_.now();
+    try {
+      const json run = api_.get(fmt::format("/runs/{}", shared_.run.load()));
+      if (!run.at("last_pulse").is_null()) last_pulse_ = run.at("last_pulse");
+      if (run.at("state") != "finished") return false;
+      if (record_.is_null()) record_ = {{"type", "run"}, {"finished_ns", env_.wall_ns()}};
+      record_["run"] = run;
+      return run.at("audit") != "pending";
+    } catch (const Error& error) {
+      spdlog::warn("cannot ask about run {}: {}", shared_.run.load(), error.what());
+      return false;
+    }
   }
-}
+
+  /// Null until the run has finished.
+  const json& record() const { return record_; }
+
+ private:
+  client::Api& api_;
+  const Env& env_;
+  Shared& shared_;
+  uint64_t last_pulse_ = 0;
+  Instant asked_at_;
+  json record_;
+};
 
 }  // namespace
 
@@ -180,8 +208,8 @@ void record_audience(const cluster::Cluster& cluster, const Instrument& instrume
   on_ready();
 
   client::Api api(client::access_to(cluster), instrument.name);
-  json run;
-  while (goes_on(kRunPoll) && (shared.run == kNoRun || !poll_run(api, env, shared.run, run))) {
+  RunWatch run(api, env, shared);
+  while (goes_on(kRunPoll) && !run.poll()) {
   }
   // The last frames may still be on their way to some viewers.
   goes_on(1s);
@@ -195,7 +223,7 @@ void record_audience(const cluster::Cluster& cluster, const Instrument& instrume
     output.print("{}\n", line.dump());
   }
   for (const auto& [seq, frame] : shared.frames) output.print("{}\n", frame);
-  if (!run.is_null()) output.print("{}\n", run.dump());
+  if (!run.record().is_null()) output.print("{}\n", run.record().dump());
 }
 
 }  // namespace halvard::bench
