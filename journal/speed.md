@@ -22,7 +22,8 @@ gained less than the spread, so we took neither.
 **The gain in the wait did not hold in the final runs.** On another machine, 57bb010 took 0.2 cores less
 than 8ea906e, with a median 1 ms lower, but its p99 was 45 ms against 31 ms. Between the two lie these
 changes, delivery by size ([delivery.md](delivery.md)), and changes to how workers dial the log and
-rebuild. We have not bisected it. It is there with no archiver, too.
+rebuild. It was there with no archiver, too. We never bisected it: with fewer
+bytes and a smaller cache, such a machine gave 23.5 ms.
 
 ## The first window of a large instrument
 
@@ -35,16 +36,5 @@ that such an instrument takes were not reduced.
 ## Stalls of the log
 
 On three machines, runs that wrote more than about 13 GB saw acknowledgements stop, for 0.2 s to 10 s, with
-or without faults. On one, the disk's write rate dipped once in 38 s, about 18 s in, and `dd` with direct
-writes halved its rate over its 12th to 16th GB. So we blame the host behind the virtual disk. But the log
-also begins to trim at about that time at 40 M events/s. The runs at 120 M events/s stalled within 8 s, before
-its usual time to trim, and a run of 90 s on a fourth machine had no stall. A run on a physical disk would settle it.
-
-## Left open
-
-- Twelve instruments on one machine do not keep up at 4 M events/s each. Each log node serves its readers
-  from one thread, which was near a full core at a quarter of that rate. But nine log nodes did not cure it.
-- At 120 M events/s the archiver takes only 200 to 330 of 590 MB/s. One thread writes, syncs and reads
-  back, on the log's disk.
-- The fold ran at 110 M events/s on the measuring machines, at both commits. We did not check which
-  vector instructions they offer.
+or without faults. We first blamed the rate of writing, and suspected the log's trimming too. It was the
+number of distinct blocks: see [log-footprint.md](log-footprint.md).
