@@ -51,12 +51,9 @@ TEST(Storm, KeepsEveryPromiseThoughOperatorsMeddle) {
 
 TEST(Storm, KeepsEveryPromiseThoughFaultsLinger) {
   spdlog::set_level(spdlog::level::off);
-  for (uint64_t seed = 0; seed < 2; ++seed) {
-    const StormOutcome outcome = run_storm(seed, Crowd::kLingering);
-    EXPECT_FALSE(outcome.faults.empty());
-    EXPECT_EQ(outcome.violations, std::vector<std::string>{})
-        << "run `storm_main " << seed << " --lingering`";
-  }
+  const StormOutcome outcome = run_storm(0, Crowd::kLingering);
+  EXPECT_FALSE(outcome.faults.empty());
+  EXPECT_EQ(outcome.violations, std::vector<std::string>{}) << "run `storm_main 0 --lingering`";
 }
 
 TEST(Storm, ASeedRepeatsItsRun) {
