@@ -79,9 +79,7 @@ class SwitchingReader final : public Reader, Peers::Listener {
     if (auto* notice = std::get_if<Notice>(&reply)) on_notice(*source, std::move(*notice));
     const auto* missing = std::get_if<Missing>(&reply);
     if (missing != nullptr && source == serving_ && missing->turn == turn_) {
-      source->tried = true;
-      source->lacked_at = env().now();
-      source->lacks_for_good = missing->for_good;
+      sources_.note_missing(*source, missing->for_good);
       serving_ = nullptr;
     }
     supervise();
@@ -103,13 +101,15 @@ class SwitchingReader final : public Reader, Peers::Listener {
     Source* const source = sources_.find(peer);
     if (source == nullptr) return;
     source->end = {};
-    source->tried = source->lacks_for_good = false;
+    source->tried = false;
     source->notice_delay_ms.reset();
     if (serving_ == source) serving_ = nullptr;
     supervise();
   }
 
   void on_tick() override {
+    // Each newcomer that is asked restarts the deadline, so that alone might never do this.
+    if (serving_ == nullptr) sources_.forgive();
     sources_.review(serving_, behind() && buffer_.empty());
     supervise();
   }
@@ -147,7 +147,6 @@ class SwitchingReader final : public Reader, Peers::Listener {
         strikes_ = 0;
         deadline_.cancel();
       }
-      for (Source& other : sources_) other.tried = other.lacks_for_good = false;
       sources_.note_progress();
     }
     // Two nodes may seek to different offsets.
@@ -205,7 +204,7 @@ class SwitchingReader final : public Reader, Peers::Listener {
   void on_deadline() {
     if (strikes_ < (serving_ != nullptr ? kMostStrikes : kMostStrikesWithNoNode)) ++strikes_;
     if (serving_ == nullptr) {
-      for (Source& source : sources_) source.tried = false;
+      sources_.forgive();
     } else if (behind()) {
       serving_->tried = true;
       serving_->peer->late_at = env().now();

@@ -76,14 +76,20 @@ Source* Sources::best(const std::function<bool(const Source&)>& fit) {
   return best;
 }
 
-bool Sources::lacked_for_good(bool by_archiver) const {
-  return std::ranges::any_of(sources_, [&](const Source& source) {
-    return source.lacks_for_good && source.peer->archiver() == by_archiver;
-  });
+void Sources::note_missing(Source& source, bool for_good) {
+  source.tried = true;
+  source.lacked_at = peers_.env().now();
+  if (for_good) (source.peer->archiver() ? not_archived_ : trimmed_) = true;
 }
 
-bool Sources::gone() const {
-  return lacked_for_good(false) && lacked_for_good(true);
+void Sources::note_progress() {
+  stuck_ticks_ = 0;
+  trimmed_ = not_archived_ = false;
+  forgive();
+}
+
+void Sources::forgive() {
+  for (Source& source : sources_) source.tried = false;
 }
 
 bool Sources::named(const Peer& peer) const {
@@ -103,8 +109,8 @@ void Sources::review(const Source* serving, bool waiting) {
   }
   stuck_ticks_ = waiting ? stuck_ticks_ + 1 : 0;
   // A recovery may have left an entry on a node that the chain does not name.
-  const bool searching = stuck_ticks_ > kTicksUntilStuck && !lacked_for_good(false) &&
-                         (serving == nullptr || scouting_ticks_ > 0);
+  const bool searching =
+      stuck_ticks_ > kTicksUntilStuck && !trimmed_ && (serving == nullptr || scouting_ticks_ > 0);
   if (preferred_.size() > kCopies && (answering < kSyncsToCommit || searching)) {
     const size_t first = scouting_ticks_++ / kTicksPerScout * kCopies;
     for (size_t scout = first; scout < first + kCopies; ++scout) {

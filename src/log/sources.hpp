@@ -22,9 +22,8 @@ struct Source {
   std::vector<Address> named;
   /// What it was last asked for, if that was notices.
   std::optional<uint16_t> notice_delay_ms;
-  /// It has failed to bring the next entry, and perhaps has said that it never will.
+  /// It has failed to bring the next entry.
   bool tried = false;
-  bool lacks_for_good = false;
   std::optional<Instant> lacked_at;
 };
 
@@ -46,24 +45,29 @@ class Sources {
   /// The best of those that are connected and `fit`, or null.
   Source* best(const std::function<bool(const Source&)>& fit);
   /// Whether the log has trimmed the next entry, and the archive has gone on without it.
-  bool gone() const;
+  bool gone() const { return trimmed_ && not_archived_; }
 
   void learn(Source& from, std::vector<Address> named);
   void add_archivers();
-  void note_progress() { stuck_ticks_ = 0; }
+  void note_missing(Source& source, bool for_good);
+  void note_progress();
+  /// Lets all be tried again.
+  void forgive();
   /// Call it on each tick. Only this lets sources go, and never the one that is `serving`.
   void review(const Source* serving, bool waiting);
 
  private:
   void add(Peer& peer);
   bool named(const Peer& peer) const;
-  bool lacked_for_good(bool by_archiver) const;
 
   Peers& peers_;
   uint64_t id_;
   std::vector<Peer*> preferred_;
   size_t home_;
   std::list<Source> sources_;
+  /// What has been said of the next entry.
+  bool trimmed_ = false;
+  bool not_archived_ = false;
   /// Ticks for which committed entries have not come, and ticks spent scouting.
   size_t stuck_ticks_ = 0;
   size_t scouting_ticks_ = 0;

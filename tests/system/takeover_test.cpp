@@ -91,6 +91,16 @@ TEST(WhileEveryDiskIsSlow, TheRootsDoNotKeepReplacingEachOther) {
   }
 }
 
+TEST(AfterASpellOfSlowDisks, AReaderThatFellBehindTheTrimmingCatchesUp) {
+  spdlog::set_level(spdlog::level::off);
+  Cluster cluster(71, 2 * kPulses);
+  ASSERT_TRUE(cluster.start());
+  slow_every_disk(cluster, 700ms);
+  cluster.world().run_for(10s);
+  slow_every_disk(cluster, {});
+  EXPECT_GT(cost_of(cluster).longest_wait, 700ms);
+}
+
 TEST(AfterASpellOfSlowDisks, ARootIsReplacedAsQuicklyAsEver) {
   spdlog::set_level(spdlog::level::off);
   for (const uint64_t seed : seeds_with(true, 4)) {
