@@ -47,7 +47,7 @@ def refusal(cluster, *arguments):
 
 def test_a_run_several_times_the_log_stays_exact_while_the_archiver_is_killed(start_cluster):
     cluster = limited(start_cluster, log_limit_gb=LOG_LIMIT_GB)
-    generator = cluster.start_generator(16, rate="2.5M")
+    generator = cluster.start_generator(16, rate="4M")
     for pulses, role in ((120, "archiver"), (360, "archiver"), (600, "worker")):
         wait_for(lambda pulses=pulses: len(generator.ledger()) > pulses, f"{pulses} pulses")
         cluster.signal(cluster.process(role), signal.SIGKILL)
@@ -85,10 +85,10 @@ def test_recount_needs_only_the_log_when_the_archiver_lags(cluster):
 
 def test_a_full_archive_ends_in_backpressure_and_deleting_a_run_relieves_it(start_cluster):
     cluster = limited(start_cluster, log_limit_gb=LOG_LIMIT_GB, archive_limit_gb=0.18)
-    first = cluster.generate(10, rate="3M")
+    first = cluster.generate(10, rate="4.8M")
     assert_exact(cluster, 1, first)
     totals, _ = cluster.bins("image", "run:1")
-    generator = cluster.start_generator(8, rate="3M")
+    generator = cluster.start_generator(8, rate="4.8M")
     wait_for(lambda: "The archive is full" in problems(cluster, "archiver"), "the alarm")
     wait_for(lambda: "waiting" in generator.errors(), "the generator to be held back")
     assert len(generator.ledger()) < 8 * 60
