@@ -128,6 +128,7 @@ void serve(const Cluster& cluster, const Address& address) {
 
   const bool worker = process->role == "worker";
   if (worker || process->role == "node") shell::retain_freed_memory(kLittleFreedMemory);
+  if (process->role == "log" || process->role == "archiver") shell::share_one_heap();
   shell::RealEnv env(address, cluster.network());
   for (const int signal : {SIGINT, SIGTERM}) env.on_signal(signal, [&env] { env.stop(); });
   // Setting OpenSSL up takes long enough to make a window late, were it left to a first snapshot.

@@ -64,6 +64,11 @@ void retain_freed_memory(size_t bytes) {
   // NOLINTEND(concurrency-mt-unsafe)
 }
 
+void share_one_heap() {
+  ::mallopt(M_ARENA_MAX,
+            1);  // NOLINT(concurrency-mt-unsafe): called before there are other threads
+}
+
 void allow_many_files() {
   rlimit limit{};
   if (::getrlimit(RLIMIT_NOFILE, &limit) != 0) return;

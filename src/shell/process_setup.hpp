@@ -13,6 +13,11 @@ inline constexpr size_t kUsualFreedMemory = size_t{128} << 20;
 /// maps and unmaps each, and the page faults cost more than filling the buffer does.
 void retain_freed_memory(size_t bytes);
 
+/// Makes all threads share one heap. Otherwise each thread that reads the disk has a heap of its
+/// own, in which nothing fills the holes between its aligned buffers, and memory creeps up for
+/// hours.
+void share_one_heap();
+
 /// Raises the limit on open files as far as is allowed.
 void allow_many_files();
 
