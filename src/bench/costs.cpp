@@ -11,6 +11,14 @@ double figure_of(const Usage& usage, const std::string& name) {
   return found == usage.figures.end() ? 0 : found->second;
 }
 
+void add_course(std::span<const Usage> series, const std::string& name,
+                std::array<double, Costs::kStretches>& course_mb) {
+  for (size_t index = 0; index < series.size(); ++index) {
+    double& most = course_mb.at(index * course_mb.size() / series.size());
+    most = std::max(most, figure_of(series[index], name) / 1e6);
+  }
+}
+
 void add_host(std::span<const Usage> series, Costs& costs) {
   const double seconds = static_cast<double>(series.back().time_ns - series.front().time_ns) / 1e9;
   for (const auto& [name, last] : series.back().figures) {
@@ -20,6 +28,11 @@ void add_host(std::span<const Usage> series, Costs& costs) {
 
     const std::string kind = name.substr(0, name.find('/'));
     const std::string subject = name.substr(name.find('/') + 1);
+    const bool is_long = seconds >= to_seconds(Costs::kLongEnough);
+    if (kind == "largest_disk_bytes") {
+      if (is_long) add_course(series, name, costs.disk_mb_over_time[subject]);
+      continue;
+    }
     if (kind == "bytes") {
       if (rate > 0) costs.mb_per_s[subject] += rate / 1e6;
       continue;
@@ -30,6 +43,7 @@ void add_host(std::span<const Usage> series, Costs& costs) {
     if (kind == "private_bytes") role.private_mb += peak / 1e6;
     if (kind == "largest_private_bytes") {
       role.largest_private_mb = std::max(role.largest_private_mb, peak / 1e6);
+      if (is_long) add_course(series, name, costs.memory_mb_over_time[subject]);
     }
   }
 }

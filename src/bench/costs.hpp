@@ -1,8 +1,10 @@
 #pragma once
 
+#include <array>
 #include <map>
 #include <string>
 
+#include "base/time.hpp"
 #include "bench/records.hpp"
 
 namespace halvard::bench {
@@ -20,11 +22,17 @@ struct RoleCost {
 };
 
 struct Costs {
+  static constexpr size_t kStretches = 10;
+  static constexpr Duration kLongEnough = 100s;
+
   std::map<std::string, RoleCost> roles;
   /// Of all roles but the clients.
   RoleCost cluster;
   /// By hop, such as `worker to node`.
   std::map<std::string, double> mb_per_s;
+  /// In each tenth of a measurement of `kLongEnough`, the most that one process of a role had.
+  std::map<std::string, std::array<double, kStretches>> memory_mb_over_time;
+  std::map<std::string, std::array<double, kStretches>> disk_mb_over_time;
 };
 
 /// The mean use between two moments, over all hosts.

@@ -15,6 +15,7 @@ namespace {
 /// A killed process's last CPU time is missed, by half of this on average.
 constexpr Duration kSampleInterval = 250ms;
 constexpr Duration kAskInterval = 1s;
+constexpr Duration kWeighInterval = 10s;
 /// With more processes than this, the meter would itself be a load, so it looks less often.
 constexpr size_t kManyProcesses = 1000;
 
@@ -24,6 +25,18 @@ Duration paced(Duration interval, size_t processes) {
 
 bool is_role(const std::string& peer) {
   return std::ranges::count(chaos::role_names(), peer) > 0;
+}
+
+/// Files come and go meanwhile.
+double bytes_under(const std::filesystem::path& directory) {
+  double sum = 0;
+  std::error_code gone;
+  for (std::filesystem::recursive_directory_iterator file(directory, gone), end; file != end;
+       file.increment(gone)) {
+    const uintmax_t size = file->file_size(gone);
+    if (!gone) sum += static_cast<double>(size);
+  }
+  return sum;
 }
 
 }  // namespace
@@ -36,6 +49,7 @@ Meter::Meter(shell::RealEnv& env, const cluster::Cluster& cluster,
     if (process.host == cluster.host) subjects_.push_back({process.role, process.address()});
   }
   subjects_.push_back({"up", cluster::kUpPresence});
+  weigh_directories();
   sample();
   ask_for_bytes();
 }
@@ -66,9 +80,25 @@ void Meter::sample() {
     largest = std::max(largest, bytes);
   }
   figures.insert(totals_.begin(), totals_.end());
+  figures.insert(disk_figures_.begin(), disk_figures_.end());
   output_ << nlohmann::json{{"time_ns", env_.wall_ns()}, {"figures", figures}} << '\n'
           << std::flush;
   sampling_ = env_.after(paced(kSampleInterval, subjects_.size()), [this] { sample(); });
+}
+
+void Meter::weigh_directories() {
+  disk_figures_.clear();
+  const auto weigh = [this](const std::string& name, const std::filesystem::path& directory) {
+    double& largest = disk_figures_["largest_disk_bytes/" + name];
+    largest = std::max(largest, bytes_under(directory));
+  };
+  for (const std::string role : {"log", "archiver", "etcd"}) {
+    for (const Address& address : cluster_.facility.addresses(role)) {
+      weigh(role, cluster_.data_of(address));
+      if (role == "etcd") weigh("etcd's database", cluster_.data_of(address) / "member" / "snap");
+    }
+  }
+  weighing_ = env_.after(kWeighInterval, [this] { weigh_directories(); });
 }
 
 void Meter::ask_for_bytes() {

@@ -12,7 +12,8 @@ namespace halvard::bench {
 
 /// Writes down what this host's part of a cluster uses, a few times a second. The figures are
 /// `cpu_seconds/ROLE` and `bytes/ROLE to ROLE`, which only rise and include processes that have
-/// died, and `processes/ROLE`, `private_bytes/ROLE` and `largest_private_bytes/ROLE`.
+/// died, and `processes/ROLE`, `private_bytes/ROLE`, `largest_private_bytes/ROLE` and
+/// `largest_disk_bytes/ROLE`.
 class Meter {
  public:
   /// Throws `Error` if the file cannot be written.
@@ -30,6 +31,7 @@ class Meter {
   };
 
   void sample();
+  void weigh_directories();
   void ask_for_bytes();
   void count_bytes(const cluster::Finding& finding);
   /// Adds the growth of one process's counter to a figure.
@@ -41,7 +43,9 @@ class Meter {
   std::vector<Subject> subjects_;
   std::map<std::string, double> totals_;
   std::map<std::pair<std::string, int>, double> last_values_;
+  std::map<std::string, double> disk_figures_;
   Pending sampling_;
+  Pending weighing_;
   Pending asking_;
   std::shared_ptr<void> surveying_;
 };

@@ -1,6 +1,6 @@
 #include "bench/verdict.hpp"
 
-#include <fmt/core.h>
+#include <fmt/format.h>
 #include <nlohmann/json.hpp>
 
 #include <cmath>
@@ -92,6 +92,15 @@ std::string costs_text(const Costs& costs) {
   return text;
 }
 
+std::string course_text(std::string_view what, const auto& courses) {
+  if (courses.empty()) return {};
+  std::string text = fmt::format("\n{} of the largest process, in each tenth of the time\n", what);
+  for (const auto& [name, course] : courses) {
+    text += fmt::format("{:<16}{:>8.1f}\n", name, fmt::join(course, ""));
+  }
+  return text;
+}
+
 std::string problems_text(const std::vector<std::string>& problems) {
   if (problems.empty()) {
     return "\nEvery count is right: each frame, the recount and the workers' audit.\n";
@@ -122,6 +131,8 @@ std::string Verdict::text() const {
       "{:.2f} M events/s; {} windows; {} faults; {} viewers, of which {} timed\n",
       waits.events_per_s / 1e6, waits.windows, waits.faults.size(), viewers, waits.timed_viewers);
   text += waits_text(waits) + costs_text(costs);
+  text += course_text("private MB", costs.memory_mb_over_time) +
+          course_text("MB on disk", costs.disk_mb_over_time);
   return text + problems_text(problems);
 }
 
@@ -149,6 +160,8 @@ std::string Verdict::json() const {
   for (const auto& [role, cost] : by_role(waits.faults)) all["faulted_roles"][role] = json_of(cost);
   for (const auto& [role, cost] : costs.roles) all["roles"][role] = json_of(cost);
   for (const auto& [hop, rate] : costs.mb_per_s) all["mb_per_s"][hop] = number(rate);
+  all["memory_mb_over_time"] = costs.memory_mb_over_time;
+  all["disk_mb_over_time"] = costs.disk_mb_over_time;
   return all.dump();
 }
 
