@@ -39,8 +39,8 @@ Keeper::Keeper(Context& context, const Instrument& instrument, std::string strea
       files_(*context.vault->streams.at(stream_)),
       written_(files_.end()) {
   // What is old by its pulses goes at once, so that an archiver that keeps restarting still trims.
-  if (const std::vector<Chunk> chunks = files_.chunks(); !chunks.empty()) {
-    const Pulse last = chunks.back().reach;
+  if (const std::optional<Chunk> chunk = files_.last_chunk()) {
+    const Pulse last = chunk->reach;
     const auto kept = static_cast<uint64_t>(kKeptBarriers * instrument_.barrier_pulses);
     marks_.push_back(
         {Instant::min(), files_.chunk_for(last - std::min(last.value, kept))->offsets.begin});

@@ -53,19 +53,17 @@ struct Shredder::Job {
   bool shred_next(StreamFiles& files) {
     files.secure();
     if (!cursor) cursor = files.chunk_for(order.begin).value_or(Chunk()).offsets.begin;
-    const std::vector<Chunk> chunks = files.chunks();
-    const auto chunk = std::ranges::lower_bound(chunks, *cursor, {},
-                                                [](const Chunk& own) { return own.offsets.begin; });
-    if (chunk == chunks.end() || closed >= order.end) return false;
+    const std::optional<Chunk> chunk = files.chunk_from(*cursor);
+    if (!chunk || closed >= order.end) return false;
     cursor = chunk->offsets.begin + 1;
 
-    const bool last = chunk + 1 == chunks.end();
-    const bool inside = closed >= order.begin && !last && (chunk + 1)->reach <= order.end;
+    const std::optional<Chunk> next = files.chunk_from(*cursor);
+    const bool inside = closed >= order.begin && next && next->reach <= order.end;
     const uint64_t before = files.bytes();
     if (inside) {
       files.remove(*chunk);
     } else {
-      if (last) files.finish_chunk();
+      if (!next) files.finish_chunk();
       files.rewrite(*chunk, [&](log::Entry& entry) { return strip(entry, *chunk); });
     }
     order.freed_bytes += before - std::min(before, files.bytes());

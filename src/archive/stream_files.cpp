@@ -53,6 +53,12 @@ std::span<const Place> select(std::span<const Place> table, Offset from, size_t 
   return {first, last};
 }
 
+/// `more` begins no earlier than any of `ranges`.
+void extend(std::vector<OffsetRange>& ranges, OffsetRange more) {
+  if (ranges.empty() || ranges.back().end < more.begin) ranges.push_back(more);
+  ranges.back().end = std::max(ranges.back().end, more.end);
+}
+
 }  // namespace
 
 std::vector<std::string> streams_of(const Instrument& instrument) {
@@ -116,21 +122,23 @@ uint64_t StreamFiles::salt_of(Offset begin) const {
   return checksum(Bytes::copy_of(name.string()).span());
 }
 
-std::vector<Chunk> StreamFiles::chunks() const {
+std::optional<Chunk> StreamFiles::chunk_from(Offset offset) const {
   const std::lock_guard lock(mutex_);
-  std::vector<Chunk> all;
-  for (const auto& [begin, chunk] : chunks_) all.push_back(chunk);
-  return all;
+  const auto found = chunks_.lower_bound(offset);
+  return found == chunks_.end() ? std::nullopt : std::optional(found->second);
+}
+
+std::optional<Chunk> StreamFiles::last_chunk() const {
+  return chunk_at(Offset::max());
 }
 
 std::vector<OffsetRange> StreamFiles::held() const {
   const std::lock_guard lock(mutex_);
-  std::vector<OffsetRange> ranges;
-  for (const auto& [begin, chunk] : chunks_) {
-    if (ranges.empty() || ranges.back().end < begin) ranges.push_back(chunk.offsets);
-    ranges.back().end = std::max(ranges.back().end, chunk.offsets.end);
+  if (!held_) {
+    held_.emplace();
+    for (const auto& [begin, chunk] : chunks_) extend(*held_, chunk.offsets);
   }
-  return ranges;
+  return *held_;
 }
 
 Offset StreamFiles::end() const {
@@ -279,6 +287,7 @@ void StreamFiles::secure() {
   Chunk& held = chunks_[draft.chunk.offsets.begin];
   bytes_ += draft.chunk.bytes - held.bytes;
   held = draft.chunk;
+  if (held_) extend(*held_, held.offsets);
   open_table_ = std::move(table);
   draft_ = std::move(draft);
 }
@@ -303,6 +312,7 @@ void StreamFiles::remove(const Chunk& chunk) {
   const std::lock_guard lock(mutex_);
   bytes_ -= chunk.bytes;
   chunks_.erase(begin);
+  held_.reset();
   forget_table(begin);
 }
 

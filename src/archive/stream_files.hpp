@@ -46,7 +46,9 @@ class StreamFiles {
   StreamFiles(std::shared_ptr<FileSystem> files, Path directory, FileSystem::Mode mode,
               Limits limits);
 
-  std::vector<Chunk> chunks() const;
+  /// The first chunk that begins at `offset` or later.
+  std::optional<Chunk> chunk_from(Offset offset) const;
+  std::optional<Chunk> last_chunk() const;
   std::vector<OffsetRange> held() const;
   /// Where the last chunk ends.
   Offset end() const;
@@ -108,6 +110,8 @@ class StreamFiles {
   mutable std::mutex mutex_;
   std::map<Offset, Chunk> chunks_;
   uint64_t bytes_ = 0;
+  /// The last answer of `held`, which walks every chunk. Readers ask with each request.
+  mutable std::optional<std::vector<OffsetRange>> held_;
   /// The last chunk's, until it is finished.
   std::shared_ptr<const Table> open_table_;
   /// Those read last, by their chunks' first offsets.
