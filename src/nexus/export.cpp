@@ -1,9 +1,11 @@
 #include "nexus/export.hpp"
 
+#include <fcntl.h>
 #include <unistd.h>
 
 #include <algorithm>
 #include <cmath>
+#include <future>
 #include <numeric>
 
 #include "base/error.hpp"
@@ -73,10 +75,8 @@ void write_sensor_logs(const Node& logs, recount::History& history, const recoun
   keep(readings_before(history, run));
   for (SourceIndex source = 0; source < instrument.sources.size(); ++source) {
     if (instrument.sources[source].kind != SourceKind::kSensors) continue;
-    for (const recount::Piece& piece : pieces_of(run, source)) {
-      read_piece(history, run, piece,
-                 [&](const Record& record, const Bytes&) { keep(record.readings); });
-    }
+    read_source(history, run, source,
+                [&](const Record& record, const Bytes&) { keep(record.readings); });
     for (const Sensor& sensor : instrument.sources[source].sensors) {
       auto& points = series[sensor.name];
       std::ranges::stable_sort(points, {}, &std::pair<double, double>::first);
@@ -188,6 +188,36 @@ void write_file(recount::History& history, const recount::Run& run, const fs::pa
   root.flush();
 }
 
+/// Sends a file to the disk as it grows, and out of the page cache. Otherwise a large export would
+/// fill the memory, and then hold up every other sync on its disk while it is flushed.
+class WriteBehind {
+ public:
+  explicit WriteBehind(fs::path file) : file_(std::move(file)) {}
+
+  void note(uint64_t events) {
+    if (events < flushed_events_ + kFlushEvents) return;
+    flushed_events_ = events;
+    wait();
+    flushing_ = std::async(std::launch::async, [this] {
+      shell::sync_path(file_);
+      const shell::Descriptor file(::open(file_.c_str(), O_RDONLY | O_CLOEXEC));
+      ::posix_fadvise(file.get(), 0, 0, POSIX_FADV_DONTNEED);
+    });
+  }
+
+  /// Throws if a sync has failed, which a later one might not tell.
+  void wait() {
+    if (flushing_.valid()) flushing_.get();
+  }
+
+ private:
+  static constexpr uint64_t kFlushEvents = 8'000'000;
+
+  fs::path file_;
+  uint64_t flushed_events_ = 0;
+  std::future<void> flushing_;
+};
+
 }  // namespace
 
 void export_run(recount::History& history, const recount::Run& run, const fs::path& file,
@@ -201,7 +231,12 @@ void export_run(recount::History& history, const recount::Run& run, const fs::pa
   }
   const fs::path partial = fmt::format("{}.{}.partial", file.string(), ::getpid());
   try {
-    write_file(history, run, partial, with_events, progress);
+    WriteBehind behind(partial);
+    write_file(history, run, partial, with_events, [&](uint64_t events) {
+      behind.note(events);
+      progress(events);
+    });
+    behind.wait();
     shell::sync_path(partial);
     fs::rename(partial, file);
   } catch (...) {

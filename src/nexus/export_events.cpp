@@ -136,13 +136,11 @@ class EventWriter {
       }
     };
     const uint64_t before = events_;
-    for (const recount::Piece& piece : pieces_of(run_, source)) {
-      read_piece(history_, run_, piece, [&](const Record& record, const Bytes& blocks) {
-        open.emplace(record.pulse, blocks);
-        close_before(record.closed);
-        progress_(events_);
-      });
-    }
+    read_source(history_, run_, source, [&](const Record& record, const Bytes& blocks) {
+      open.emplace(record.pulse, blocks);
+      close_before(record.closed);
+      progress_(events_);
+    });
     close_before(Pulse::max());
     const std::vector<Tallies>& tallies = run_.summary.exposure.tallies;
     const uint64_t expected = source < tallies.size() ? tallies[source].saved : 0;

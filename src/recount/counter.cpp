@@ -4,7 +4,6 @@
 #include <cmath>
 
 #include "base/error.hpp"
-#include "events/blocks.hpp"
 #include "instrument/geometry.hpp"
 
 namespace halvard::recount {
@@ -55,10 +54,9 @@ std::vector<double> edges_of(const Axis& axis) {
 
 /// The k with edges[k] <= value < edges[k + 1], for a value on the axis. The formula only says
 /// where to start looking: the edges decide.
-size_t axis_bin(const Axis& axis, const std::vector<double>& edges, double value) {
-  const double part = axis.logarithmic ? std::log(value / axis.low) / std::log(axis.high / axis.low)
-                                       : (value - axis.low) / (axis.high - axis.low);
-  size_t bin = part < 1 ? static_cast<uint32_t>(part * axis.bins) : axis.bins - 1;
+size_t axis_bin(const Axis& axis, const double* edges, double scale, double value) {
+  const double guess = scale * (axis.logarithmic ? std::log(value / axis.low) : value - axis.low);
+  size_t bin = guess >= 0 && guess < axis.bins ? static_cast<uint32_t>(guess) : axis.bins - 1;
   while (value < edges[bin]) --bin;
   while (value >= edges[bin + 1]) ++bin;
   return bin;
@@ -108,8 +106,8 @@ Counter::Counter(const Instrument& instrument, const Run& run)
   for (const HistogramSpan& span : run.summary.histograms) binnings_.push_back(make_binning(span));
 }
 
-std::vector<bool> Counter::pixels_in(const std::vector<PixelRange>& ranges) const {
-  std::vector<bool> inside(pixels_.size());
+std::vector<uint8_t> Counter::pixels_in(const std::vector<PixelRange>& ranges) const {
+  std::vector<uint8_t> inside(pixels_.size());
   for (const PixelRange& wanted : ranges) {
     for (const std::vector<IdRange>& source : ids_) {
       auto range = std::ranges::lower_bound(source, wanted.first, {},
@@ -117,7 +115,7 @@ std::vector<bool> Counter::pixels_in(const std::vector<PixelRange>& ranges) cons
       for (; range != source.end() && range->ids.first <= wanted.last; ++range) {
         const uint64_t last = std::min(wanted.last, range->ids.last);
         for (uint64_t id = std::max(wanted.first, range->ids.first); id <= last; ++id) {
-          inside[range->first_pixel + (id - range->ids.first)] = true;
+          inside[range->first_pixel + (id - range->ids.first)] = 1;
         }
       }
     }
@@ -129,10 +127,13 @@ Counter::Binning Counter::make_binning(const HistogramSpan& span) const {
   const HistogramSpec& spec = span.spec;
   if (!spec.axis) return {&span, pixels_.size()};
   Binning binning{&span, spec.axis->bins, edges_of(*spec.axis)};
+  const Axis& axis = *spec.axis;
+  binning.scale =
+      axis.bins / (axis.logarithmic ? std::log(axis.high / axis.low) : axis.high - axis.low);
   if (!spec.monitor.empty()) return binning;
   if (!spec.region.empty()) {
-    for (const bool inside : pixels_in(spec.region))
-      binning.groups.push_back(inside ? 0 : kNoGroup);
+    for (const uint8_t inside : pixels_in(spec.region))
+      binning.groups.push_back(inside != 0 ? 0 : kNoGroup);
     return binning;
   }
   const uint64_t groups = spec.groups_per_bank;
@@ -160,77 +161,102 @@ uint64_t Counter::bin_count() const {
   return count;
 }
 
-std::optional<uint32_t> Counter::pixel_of(SourceIndex source, uint32_t id) const {
-  const auto range = std::ranges::lower_bound(ids_[source], id, {},
-                                              [](const IdRange& own) { return own.ids.last; });
-  if (range == ids_[source].end() || id < range->ids.first) return std::nullopt;
-  return range->first_pixel + (id - range->ids.first);
+/// Keeps the events that reach the histograms, with their pixels' numbers in place of their ids.
+void Counter::sift(SourceIndex source, const std::vector<uint8_t>& masked, events::Block& block,
+                   Tallies& tallies) const {
+  const std::vector<IdRange>& ranges = ids_[source];
+  IdRange last{{1, 0}};
+  size_t kept = 0;
+  for (size_t event = 0; event < block.events; ++event) {
+    const uint32_t id = block.pixels[event];
+    if (id < last.ids.first || id > last.ids.last) {
+      const auto range =
+          std::ranges::lower_bound(ranges, id, {}, [](const IdRange& own) { return own.ids.last; });
+      if (range == ranges.end() || id < range->ids.first) {
+        ++tallies.unknown;
+        continue;
+      }
+      last = *range;
+    }
+    const uint32_t pixel = last.first_pixel + (id - last.ids.first);
+    if (masked[pixel] != 0) {
+      ++tallies.masked;
+      continue;
+    }
+    block.pixels[kept] = pixel;
+    block.tofs_ns[kept++] = block.tofs_ns[event];
+  }
+  block.events = kept;
 }
 
 void Counter::count(SourceIndex source, const Record& record, const Bytes& blocks,
                     Sums& sums) const {
-  thread_local std::vector<uint32_t> ids;
-  thread_local std::vector<int32_t> tofs_ns;
-  thread_local std::vector<Event> events;
-  ids.clear();
-  tofs_ns.clear();
-  events.clear();
-  if (!events::unpack(blocks.span(), ids, tofs_ns) || ids.size() != record.events) {
+  const bool vetoed = run_.vetoed(record.pulse);
+  const bool monitor = instrument_.sources[source].kind == SourceKind::kMonitor;
+  const std::vector<uint8_t>& masked = masked_.at(run_.window_of(record.pulse).settings_version);
+  std::vector<size_t> spanning;
+  for (size_t index = 0; index < binnings_.size(); ++index) {
+    const HistogramSpan& span = *binnings_[index].span;
+    if (record.pulse >= span.begin && record.pulse < span.end) spanning.push_back(index);
+  }
+
+  Tallies tallies;
+  events::Block block;
+  std::span<const uint8_t> rest = blocks.span();
+  while (events::unpack_next(rest, block)) {
+    tallies.saved += block.events;
+    if (vetoed) {
+      tallies.vetoed += block.events;
+      continue;
+    }
+    if (!monitor) sift(source, masked, block, tallies);
+    for (const size_t index : spanning)
+      fill(binnings_[index], source, block, sums.histograms[index]);
+  }
+  if (!rest.empty() || tallies.saved != record.events) {
     throw Error("an entry of {} does not hold the {} events of pulse {} that it announces",
                 instrument_.stream_of(source), record.events, record.pulse);
   }
-
-  const bool vetoed = run_.vetoed(record.pulse);
-  const bool monitor = instrument_.sources[source].kind == SourceKind::kMonitor;
-  const std::vector<bool>& masked = masked_.at(run_.window_of(record.pulse).settings_version);
-  Tallies tallies{.saved = ids.size()};
-  for (size_t event = 0; event < ids.size(); ++event) {
-    if (vetoed) {
-      ++tallies.vetoed;
-    } else if (monitor) {
-      events.push_back({0, tofs_ns[event]});
-    } else if (const std::optional<uint32_t> pixel = pixel_of(source, ids[event]); !pixel) {
-      ++tallies.unknown;
-    } else if (masked[*pixel]) {
-      ++tallies.masked;
-    } else {
-      events.push_back({*pixel, tofs_ns[event]});
-    }
-  }
-
   sums.tallies[source] += tallies;
-  for (size_t index = 0; index < binnings_.size(); ++index) {
-    const HistogramSpan& span = *binnings_[index].span;
-    if (record.pulse < span.begin || record.pulse >= span.end) continue;
-    sums.histograms[index].tallies[source] += tallies;
-    fill(binnings_[index], source, events, sums.histograms[index]);
-  }
+  for (const size_t index : spanning) sums.histograms[index].tallies[source] += tallies;
 }
 
-void Counter::fill(const Binning& binning, SourceIndex source, std::span<const Event> events,
+void Counter::fill(const Binning& binning, SourceIndex source, const events::Block& block,
                    Histogram& histogram) const {
   const HistogramSpec& spec = binning.span->spec;
   const SourceSpec& from = instrument_.sources[source];
   const bool monitor = from.kind == SourceKind::kMonitor;
+  const size_t count = block.events;
+  uint64_t* const bins = histogram.bins.data();
   if (monitor ? spec.monitor != from.name : !spec.monitor.empty()) {
-    histogram.outside += events.size();
+    histogram.outside += count;
     return;
   }
   if (!spec.axis) {
-    for (const Event& event : events) ++histogram.bins[event.pixel];
+    for (size_t event = 0; event < count; ++event) ++bins[block.pixels[event]];
     return;
   }
+  // Three short loops, so that the processor works on many events' divisions and cache misses at
+  // once.
   const Axis axis = *spec.axis;
-  for (const Event& event : events) {
-    const Pixel pixel = monitor ? Pixel{from.flight_path_m, NAN} : pixels_[event.pixel];
-    const uint64_t group = monitor ? 0 : binning.groups[event.pixel];
-    const double value = axis_value(axis.quantity, event.tof_ns, pixel.flight_path_m, pixel.difc);
+  std::array<double, events::kBlockEvents> values;  // NOLINT(*-member-init)
+  for (size_t event = 0; event < count; ++event) {
+    const Pixel pixel = monitor ? Pixel{from.flight_path_m, NAN} : pixels_[block.pixels[event]];
+    values[event] =
+        axis_value(axis.quantity, block.tofs_ns[event], pixel.flight_path_m, pixel.difc);
+  }
+  std::array<uint64_t, events::kBlockEvents> hits;  // NOLINT(*-member-init)
+  size_t inside = 0;
+  for (size_t event = 0; event < count; ++event) {
+    const uint64_t group = monitor ? 0 : binning.groups[block.pixels[event]];
+    const double value = values[event];
     if (group != kNoGroup && value >= axis.low && value < axis.high) {
-      ++histogram.bins[group * axis.bins + axis_bin(axis, binning.edges, value)];
-    } else {
-      ++histogram.outside;
+      hits[inside++] =
+          group * axis.bins + axis_bin(axis, binning.edges.data(), binning.scale, value);
     }
   }
+  for (size_t hit = 0; hit < inside; ++hit) ++bins[hits[hit]];
+  histogram.outside += count - inside;
 }
 
 }  // namespace halvard::recount

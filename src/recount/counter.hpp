@@ -6,6 +6,7 @@
 #include <map>
 #include <vector>
 
+#include "events/blocks.hpp"
 #include "recount/run.hpp"
 
 namespace halvard::recount {
@@ -52,19 +53,17 @@ class Counter {
     const HistogramSpan* span = nullptr;
     uint64_t size = 0;
     std::vector<double> edges;
+    /// Bins for each unit of the axis, or of its logarithm.
+    double scale = 0;
     /// By pixel, or `kNoGroup`. Empty for an image or a monitor.
     std::vector<uint32_t> groups;
   };
-  /// An event that reaches the histograms. A monitor's has no pixel.
-  struct Event {
-    uint32_t pixel = 0;
-    int32_t tof_ns = 0;
-  };
 
-  std::vector<bool> pixels_in(const std::vector<PixelRange>& ranges) const;
+  std::vector<uint8_t> pixels_in(const std::vector<PixelRange>& ranges) const;
   Binning make_binning(const HistogramSpan& span) const;
-  std::optional<uint32_t> pixel_of(SourceIndex source, uint32_t id) const;
-  void fill(const Binning& binning, SourceIndex source, std::span<const Event> events,
+  void sift(SourceIndex source, const std::vector<uint8_t>& masked, events::Block& block,
+            Tallies& tallies) const;
+  void fill(const Binning& binning, SourceIndex source, const events::Block& block,
             Histogram& histogram) const;
 
   const Instrument& instrument_;
@@ -73,7 +72,7 @@ class Counter {
   /// By source, in order of id.
   std::vector<std::vector<IdRange>> ids_;
   /// By version of the settings, and pixel.
-  std::map<uint64_t, std::vector<bool>> masked_;
+  std::map<uint64_t, std::vector<uint8_t>> masked_;
   std::vector<Binning> binnings_;
 };
 

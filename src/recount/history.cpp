@@ -134,12 +134,16 @@ struct History::Listing {
 
 History::History(const Instrument& instrument, Directories directories)
     : instrument_(instrument), directories_(std::move(directories)) {
-  refresh();
+  list({.archives = directories_.archives});
 }
 
 void History::refresh() {
+  list(directories_);
+}
+
+void History::list(const Directories& directories) {
   try {
-    auto fresh = std::make_shared<Listing>(instrument_, directories_);
+    auto fresh = std::make_shared<Listing>(instrument_, directories);
     const std::lock_guard lock(mutex_);
     listing_ = std::move(fresh);
   } catch (const std::system_error& error) {

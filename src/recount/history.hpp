@@ -36,7 +36,7 @@ Directories directories_of(const cluster::Cluster& cluster, const Instrument& in
 /// which may be running or not. It changes nothing. Any number of threads may use it at once.
 class History {
  public:
-  /// `instrument` outlives it.
+  /// `instrument` outlives it. It leaves the log nodes' busy disks alone until the first `refresh`.
   History(const Instrument& instrument, Directories directories);
 
   const Instrument& instrument() const { return instrument_; }
@@ -56,6 +56,7 @@ class History {
  private:
   struct Listing;
 
+  void list(const Directories& directories);
   std::shared_ptr<Listing> listing() const;
 
   const Instrument& instrument_;

@@ -1,6 +1,8 @@
 #include "recount/run.hpp"
 
 #include <algorithm>
+#include <deque>
+#include <future>
 #include <thread>
 
 #include "archive/marks.hpp"
@@ -10,7 +12,10 @@
 namespace halvard::recount {
 namespace {
 
-constexpr uint64_t kPieceEntries = 64;
+/// A piece is a few large reads from the disk, however many events its source has in a pulse.
+constexpr double kPieceEvents = 2e6;
+constexpr double kMaxPieceEntries = 1024;
+constexpr size_t kPiecesAhead = 4;
 constexpr Duration kRetryDelay = 200ms;
 /// The files trail the cluster by a second or two, and by more on a busy machine.
 constexpr Duration kFilesTrailBy = 5s;
@@ -179,6 +184,11 @@ Run load_run(History& history, RunId id, Duration patience) {
   const auto start = std::chrono::steady_clock::now();
   const auto waited = [start] { return std::chrono::steady_clock::now() - start; };
   std::optional<Duration> finished_after;
+  try {
+    return try_load(history, id);
+  } catch (const NotYet&) {
+    history.refresh();
+  }
   for (bool stopped = false;; history.refresh()) {
     try {
       return try_load(history, id);
@@ -202,19 +212,22 @@ Run load_run(History& history, RunId id, Duration patience) {
 std::vector<Piece> pieces_of(const Run& run, SourceIndex source) {
   std::vector<Piece> pieces;
   const auto [begin, end] = run.entries.at(source);
-  if (run.deleted_by && begin == end && run.summary.exposure.tallies.size() > source &&
-      run.summary.exposure.tallies[source].saved > 0) {
+  const std::vector<Tallies>& tallies = run.summary.exposure.tallies;
+  const uint64_t events = source < tallies.size() ? tallies[source].saved : 0;
+  if (run.deleted_by && begin == end && events > 0) {
     throw Error("the raw events of run {} were deleted by {}", run.summary.plan.id,
                 *run.deleted_by);
   }
-  for (Offset offset = begin; offset < end; offset = offset + kPieceEntries) {
-    pieces.push_back({source, offset, std::min(offset + kPieceEntries, end)});
+  const auto entries = static_cast<uint64_t>(
+      std::clamp(kPieceEvents * static_cast<double>(end - begin) / static_cast<double>(events + 1),
+                 1.0, kMaxPieceEntries));
+  for (Offset offset = begin; offset < end; offset = offset + entries) {
+    pieces.push_back({source, offset, std::min(offset + entries, end)});
   }
   return pieces;
 }
 
-void read_piece(History& history, const Run& run, const Piece& piece,
-                const std::function<void(const Record&, const Bytes&)>& visit) {
+void read_piece(History& history, const Run& run, const Piece& piece, const Visit& visit) {
   const auto outside = [&](Pulse pulse) { return pulse < run.begin() || pulse >= run.end(); };
   find_entry<Record>(history, history.instrument().stream_of(piece.source),
                      {piece.begin, piece.end}, [&](Record& record, const log::Entry& entry) {
@@ -228,6 +241,25 @@ void read_piece(History& history, const Run& run, const Piece& piece,
                        }
                        return false;
                      });
+}
+
+void read_source(History& history, const Run& run, SourceIndex source, const Visit& visit) {
+  using Entries = std::vector<std::pair<Record, Bytes>>;
+  const auto load = [&](const Piece& piece) {
+    Entries entries;
+    read_piece(history, run, piece, [&](const Record& record, const Bytes& blocks) {
+      entries.emplace_back(record, blocks);
+    });
+    return entries;
+  };
+  const std::vector<Piece> pieces = pieces_of(run, source);
+  std::deque<std::future<Entries>> loading;
+  for (auto next = pieces.begin(); next != pieces.end() || !loading.empty(); loading.pop_front()) {
+    while (next != pieces.end() && loading.size() < kPiecesAhead) {
+      loading.push_back(std::async(std::launch::async, load, *next++));
+    }
+    for (const auto& [record, blocks] : loading.front().get()) visit(record, blocks);
+  }
 }
 
 std::vector<Reading> readings_before(History& history, const Run& run) {

@@ -3,7 +3,7 @@
 // Reading a finished run offline:
 //   History history(instrument, directories_of(cluster));
 //   const Run run = load_run(history, id);
-//   for (const Piece& piece : pieces_of(run, source)) read_piece(history, run, piece, f);
+//   read_source(history, run, source, visit);
 // Everything here throws `Error` with the cause.
 
 #include <functional>
@@ -52,10 +52,13 @@ struct Piece {
 /// The pieces, in order, that hold all that a detector, monitor or sensor source gave to the run.
 std::vector<Piece> pieces_of(const Run& run, SourceIndex source);
 
+using Visit = std::function<void(const Record& record, const Bytes& blocks)>;
+
 /// Visits the entries that have events or readings of the run, in the order saved, which need not
 /// be that of their pulses. What belongs to other pulses is left out of `record` and `blocks`.
-void read_piece(History& history, const Run& run, const Piece& piece,
-                const std::function<void(const Record& record, const Bytes& blocks)>& visit);
+void read_piece(History& history, const Run& run, const Piece& piece, const Visit& visit);
+/// The same for all of a source's pieces, on this thread, while others read ahead.
+void read_source(History& history, const Run& run, SourceIndex source, const Visit& visit);
 
 /// Each sensor's last reading before the run.
 std::vector<Reading> readings_before(History& history, const Run& run);
