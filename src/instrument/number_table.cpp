@@ -34,6 +34,14 @@ bool is_among(std::string_view text, const NumberTable::Names& names) {
   return std::ranges::find(names, letters_of(text)) != names.end();
 }
 
+/// A spreadsheet's error, such as #N/A or #DIV/0!, is a value that is wrong, and no comment.
+bool is_comment(std::string_view line) {
+  const size_t mark = line.find_first_not_of("ABCDEFGHIJKLMNOPQRSTUVWXYZ/0", 1);
+  const bool error = line.starts_with("#N/A") ||
+                     (mark > 1 && mark < line.size() && (line[mark] == '!' || line[mark] == '?'));
+  return line.starts_with('#') && !error;
+}
+
 size_t unit_start(std::string_view heading) {
   return std::min(heading.find_first_of("(["), heading.size());
 }
@@ -111,7 +119,7 @@ std::optional<size_t> NumberTable::column(const Names& names, const Names& units
 
 bool NumberTable::next_row() {
   while (next_line()) {
-    if (trim(line_).starts_with('#')) continue;
+    if (is_comment(trim(line_))) continue;
     split();
     if (cells_.size() > headings_.size()) {
       fail(fmt::format("this row has {} values for {} headings", cells_.size(), headings_.size()));

@@ -5,7 +5,7 @@
 
 #include "base/bytes.hpp"
 #include "base/ids.hpp"
-#include "instrument/pixels.hpp"
+#include "instrument/dealer.hpp"
 
 namespace halvard::kafka {
 
@@ -30,14 +30,8 @@ class Splitter {
              std::vector<Piece>& pieces);
 
  private:
-  size_t stretch_of(uint32_t pixel) const;
-
-  /// All ids, cut where the source changes: each stretch's first id, and its source.
-  std::vector<uint32_t> starts_;
-  std::vector<SourceIndex> sources_;
-  /// By source.
-  std::vector<std::vector<uint32_t>> pixels_;
-  std::vector<std::vector<int32_t>> tofs_ns_;
+  Dealer dealer_;
+  std::vector<EventList> by_source_;
 };
 
 }  // namespace halvard::kafka

@@ -24,6 +24,8 @@ namespace fs = std::filesystem;
 constexpr double kPanelToleranceM = 1e-6;
 constexpr size_t kRangesPerLine = 4;
 constexpr size_t kMaxDraftSensors = 1024;
+/// Each source costs the cluster some work in every pulse, however few its events.
+constexpr size_t kMaxDraftDetectors = 8;
 
 double distance_between(const Position& one, const Position& other) {
   return std::hypot(one[0] - other[0], one[1] - other[1], one[2] - other[2]);
@@ -78,7 +80,7 @@ class Drafter {
   std::map<fs::path, std::string> write(const ReadOptions& options, const std::string& name) {
     const std::vector<DraftBank> banks = draft_banks(recording_, options, sample_, note_);
     add_head(name.empty() ? file_name(options) : name);
-    for (const DraftBank& bank : banks) add_bank(bank);
+    add_banks(banks);
     add_monitors();
     add_sensors();
     add("\n[[instrument.histogram]]\nname = \"image\"\n");
@@ -128,9 +130,9 @@ class Drafter {
     add("[[instrument]]\nname = \"{}\"\npulse_hz = {}\n", name, std::clamp(pulse_hz, 0.1, 1000.0));
     longest_ns_ = 1e9 / pulse_hz;
     const double period_ns = longest_ns_;
-    Events events;
+    const uint64_t sample = 1 + EventStream::kMaxRead / recording_.streams.size();
     for (const EventStream& stream : recording_.streams) {
-      stream.read(0, std::min(stream.size, EventStream::kMaxRead), events);
+      const EventList events = stream.read(0, std::min(stream.size, sample));
       for (const int32_t tof_ns : events.tofs_ns) {
         if (tof_ns < 2'147'000'000) longest_ns_ = std::max(longest_ns_, tof_ns + 1.0);
       }
@@ -172,6 +174,24 @@ class Drafter {
     }
     const bool with_places = !panel && !bank.places.empty();
     if (with_places || !bank.difc.empty()) add_table(bank, name, with_places);
+  }
+
+  /// Many banks are sent in groups, in the order of their ids.
+  void add_banks(const std::vector<DraftBank>& banks) {
+    std::vector<uint32_t> first_ids;
+    first_ids.reserve(banks.size());
+    for (const DraftBank& bank : banks) first_ids.push_back(bank.ids.front());
+    std::ranges::sort(first_ids);
+    std::vector<std::string> groups;
+    while (banks.size() > kMaxDraftDetectors && groups.size() < kMaxDraftDetectors) {
+      groups.push_back(free_name(fmt::format("detectors{}", groups.size() + 1)));
+    }
+    for (const DraftBank& bank : banks) {
+      add_bank(bank);
+      if (groups.empty()) continue;
+      const size_t rank = std::ranges::lower_bound(first_ids, bank.ids.front()) - first_ids.begin();
+      add("source = \"{}\"\n", groups[rank * groups.size() / banks.size()]);
+    }
   }
 
   void add_monitors() {

@@ -64,6 +64,9 @@ std::optional<DraftBank> bank_of_detector(const Node& detector, const Position& 
   }
   try {
     bank.places = pixel_places(detector, shape, sample);
+    if (bank.places.empty() && detector.find("x_pixel_offset")) {
+      detector.fail("it has pixel offsets, but no depends_on that says from where");
+    }
   } catch (const Error& error) {
     note(fmt::format("bank '{}' is left without geometry: {}", bank.name, error.what()));
   }
@@ -121,11 +124,11 @@ std::vector<DraftBank> banks_of_map(const std::filesystem::path& file) {
 DraftBank bank_of_events(const Recording& recording) {
   uint32_t least = std::numeric_limits<uint32_t>::max();
   uint32_t most = 0;
-  Events events;
   for (const EventStream& stream : recording.streams) {
     for (uint64_t first = 0; stream.kind == EventStream::Kind::kDetector && first < stream.size;
          first += EventStream::kMaxRead) {
-      stream.read(first, std::min(stream.size - first, EventStream::kMaxRead), events);
+      const EventList events =
+          stream.read(first, std::min(stream.size - first, EventStream::kMaxRead));
       least = std::min(least, std::ranges::min(events.ids));
       most = std::max(most, std::ranges::max(events.ids));
     }

@@ -199,25 +199,28 @@ void find_offset_units(Recording& recording, const ReadOptions& options, const N
 
 }  // namespace
 
-void EventStream::read(uint64_t first, uint64_t count, Events& out) const {
-  std::vector<double> flights(count);
+EventList EventStream::read(uint64_t first, uint64_t count) const {
+  thread_local std::vector<double> flights;
+  flights.resize(count);
   offsets.read(first, std::span(flights));
-  out.tofs_ns.resize(count);
-  for (size_t at = 0; at < count; ++at) {
+  EventList events;
+  events.tofs_ns.resize(count);
+  std::ranges::transform(flights, events.tofs_ns.begin(), [this](double flight) {
     // Rounding down keeps an event on its side of every edge that is a whole nanosecond.
-    const double ns = std::floor(flights[at] * offset_unit_ns + 1e-6);
-    const bool fits = std::abs(ns + 0.5) <= 0x1p31;
-    out.tofs_ns[at] = fits ? static_cast<int32_t>(ns) : std::numeric_limits<int32_t>::max();
-    out.clamped += fits ? 0 : 1;
-  }
-  out.ids.clear();
-  if (!ids) return;
-  std::vector<int64_t> wide(count);
+    const double ns = flight * offset_unit_ns + 1e-6;
+    if (!(ns >= -0x1p31 && ns < 0x1p31)) return std::numeric_limits<int32_t>::max();
+    const auto towards_zero = static_cast<int32_t>(ns);
+    return towards_zero - (towards_zero > ns ? 1 : 0);
+  });
+  if (!ids) return events;
+  thread_local std::vector<int64_t> wide;
+  wide.resize(count);
   ids->read(first, std::span(wide));
-  out.ids.resize(count);
-  std::ranges::transform(wide, out.ids.begin(), [](int64_t id) {
+  events.ids.resize(count);
+  std::ranges::transform(wide, events.ids.begin(), [](int64_t id) {
     return static_cast<uint32_t>(std::min<uint64_t>(id, std::numeric_limits<uint32_t>::max()));
   });
+  return events;
 }
 
 uint64_t Recording::events() const {

@@ -6,6 +6,7 @@
 #include <vector>
 
 #include "ingest/records.hpp"
+#include "instrument/dealer.hpp"
 #include "nexus/contents.hpp"
 
 namespace halvard::nexus {
@@ -26,13 +27,6 @@ struct Slice {
   uint64_t pulse = 0;
   uint64_t first = 0;
   uint64_t count = 0;
-};
-
-struct Events {
-  std::vector<uint32_t> ids;
-  std::vector<int32_t> tofs_ns;
-  /// How many times of flight so far were not numbers or beyond 2.147 s, and were clamped.
-  uint64_t clamped = 0;
 };
 
 /// One NXevent_data.
@@ -58,8 +52,9 @@ struct EventStream {
   /// In order of pulse. Empty ones are left out.
   std::vector<Slice> slices;
 
-  /// Replaces the events in `out`. An id that no pixel can have becomes the highest one.
-  void read(uint64_t first, uint64_t count, Events& out) const;
+  /// An id that no pixel can have becomes the highest one. So does a time of flight that is not a
+  /// number, or beyond 2.147 s.
+  EventList read(uint64_t first, uint64_t count) const;
 };
 
 struct SensorLog {

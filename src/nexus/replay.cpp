@@ -8,7 +8,7 @@
 
 #include "base/error.hpp"
 #include "base/wall_clock.hpp"
-#include "nexus/routing.hpp"
+#include "nexus/feed.hpp"
 #include "source/send_command.hpp"
 #include "source/source.hpp"
 
@@ -56,9 +56,7 @@ class Replay {
         recording_(open_recording(options.read, note)),
         router_(instrument_, recording_, options.read, options.allow_unknown, note),
         readings_(readings_for(instrument_, recording_, note)),
-        next_reading_(readings_.size()),
-        next_slice_(recording_.streams.size()),
-        dealt_(instrument_.sources.size()) {
+        next_reading_(readings_.size()) {
     progress_.planned_pulses = recording_.pulses.size();
   }
 
@@ -72,10 +70,10 @@ class Replay {
       leave();
       throw;
     }
-    if (read_.clamped > 0) {
+    if (clamped_ > 0) {
       note_(fmt::format(
           "{} times of flight were beyond 2.147 s or not numbers, and were sent as 2.147 s",
-          read_.clamped));
+          clamped_));
     }
     return progress_;
   }
@@ -136,6 +134,7 @@ class Replay {
     const auto since_start = [&](uint64_t pulses) {
       return Duration(std::llround(static_cast<double>(pulses) * 1e9 / instrument_.pulse_hz));
     };
+    Feed feed(instrument_, recording_, router_, progress_.first_pulse);
     for (uint64_t& index = progress_.pulses; index < progress_.planned_pulses; ++index) {
       if (!report({})) return stop_run(index);
       if (!options_.fast) std::this_thread::sleep_until(start + since_start(index + 1));
@@ -143,45 +142,26 @@ class Replay {
       PulseInfo info = recording_.pulses[index];
       info.pulse = progress_.first_pulse + index;
       if (info.time_ns == kBadTime) info.time_ns = (start_wall + since_start(index)).count();
-      play_events(index);
+      play_events(feed, info.pulse);
       play_readings(index);
       send(*sources_[kTimingSource], {.pulses = {info}, .closed = info.pulse + 1});
     }
   }
 
-  void play_events(uint64_t index) {
-    for (size_t number = 0; number < recording_.streams.size(); ++number) {
-      const EventStream& stream = recording_.streams[number];
-      for (size_t& next = next_slice_[number];
-           router_.plays(number) && next < stream.slices.size() &&
-           stream.slices[next].pulse == index;
-           ++next) {
-        const Slice& slice = stream.slices[next];
-        for (uint64_t done = 0; done < slice.count; done += EventStream::kMaxRead) {
-          stream.read(slice.first + done, std::min(slice.count - done, EventStream::kMaxRead),
-                      read_);
-          router_.deal(number, read_, dealt_);
-          send_dealt(index, false);
+  void play_events(Feed& feed, Pulse pulse) {
+    for (bool ended = false; !ended;) {
+      Feed::Helping helping = feed.next();
+      ended = helping.ends_pulse;
+      for (SourceIndex source = 0; source < sources_.size(); ++source) {
+        if (!instrument_.sources[source].has_events()) continue;
+        std::vector<Batch>& batches = helping.batches[source];
+        if (ended) batches.back().closed = pulse + 1;
+        for (Batch& batch : batches) {
+          if (ended || !batch.blocks.empty()) send(*sources_[source], std::move(batch));
         }
       }
-    }
-    send_dealt(index, true);
-  }
-
-  /// Until the pulse's `last` events, a source sends only once it has many.
-  void send_dealt(uint64_t index, bool last) {
-    const Pulse pulse = progress_.first_pulse + index;
-    for (SourceIndex source = 0; source < dealt_.size(); ++source) {
-      Events& events = dealt_[source];
-      if (!instrument_.sources[source].has_events() ||
-          (!last && events.tofs_ns.size() < EventStream::kMaxRead))
-        continue;
-      Batch batch = event_batch(pulse, events.ids, events.tofs_ns);
-      if (last) batch.closed = pulse + 1;
-      send(*sources_[source], std::move(batch));
-      progress_.events += events.tofs_ns.size();
-      events.ids.clear();
-      events.tofs_ns.clear();
+      progress_.events += helping.events;
+      clamped_ += helping.clamped;
     }
   }
 
@@ -231,10 +211,8 @@ class Replay {
   const Router router_;
   const std::vector<std::vector<Reading>> readings_;
   std::vector<size_t> next_reading_;
-  std::vector<size_t> next_slice_;
   std::vector<std::unique_ptr<Source>> sources_;
-  Events read_;
-  std::vector<Events> dealt_;
+  uint64_t clamped_ = 0;
   ReplayProgress progress_;
   std::optional<Instant> give_up_at_;
 };

@@ -3,7 +3,7 @@
 #include <optional>
 #include <vector>
 
-#include "instrument/pixels.hpp"
+#include "instrument/dealer.hpp"
 #include "nexus/recording.hpp"
 
 namespace halvard::nexus {
@@ -18,8 +18,8 @@ class Router {
 
   /// Whether the instrument has a source for this one of the recording's streams.
   bool plays(size_t stream) const { return routes_[stream].source.has_value(); }
-  /// Appends `events`, which it spoils, to the entries of `by_source`.
-  void deal(size_t stream, Events& events, std::vector<Events>& by_source) const;
+  /// Appends `events` to the entries of `by_source`.
+  void deal(size_t stream, EventList events, std::vector<EventList>& by_source) const;
 
  private:
   struct Route {
@@ -29,11 +29,11 @@ class Router {
   };
 
   void map_spectra(std::vector<uint32_t>& ids) const;
-  /// Adds the route of a detector's stream, and returns how many of `sample`'s ids are known.
-  uint64_t route_detector(const EventStream& stream, Events& sample);
+  /// Adds the route of a detector's stream, and returns how many of its first `sample` ids are
+  /// known.
+  uint64_t route_detector(const EventStream& stream, uint64_t sample);
 
-  PixelMap pixels_;
-  std::vector<SourceIndex> source_of_bank_;
+  Dealer dealer_;
   /// In order of spectrum. Empty if events carry the instrument's own ids.
   std::vector<MappedPixel> spectra_;
   std::vector<Route> routes_;

@@ -56,6 +56,25 @@ def test_chains_units_and_column_order_give_the_right_places(tmp_path):
     assert rows[2] == pytest.approx([9, 1.5, 0, 3 * np.cos(np.pi / 6)])
 
 
+def test_many_banks_share_a_few_sources_in_the_order_of_their_ids(tmp_path):
+    def add_banks(data):
+        for bank in range(24):
+            group(data.parent, f"bank{bank}", "NXdetector")["detector_number"] = [bank + 1]
+
+    banks = draft(write(tmp_path / "a.nxs", EVENTS, add_banks), tmp_path)["bank"]
+    sources = {bank["first_id"]: bank["source"] for bank in banks}
+    assert sources == {bank + 1: f"detectors{bank // 3 + 1}" for bank in range(24)}
+
+
+@pytest.mark.parametrize("error", ["#N/A", "#DIV/0!", "#NAME?"])
+def test_a_spreadsheets_error_in_a_map_is_no_comment(tmp_path, error):
+    table = tmp_path / "map.csv"
+    table.write_text(f"Detector,Spectrum\n# NOTE!\n101,1\n{error},2\n")
+    options = ("--spectrum-map", table, "--output", tmp_path / "draft.toml")
+    refused = halvard("draft", write(tmp_path / "a.nxs", EVENTS), *options, check=False)
+    assert "map.csv:4: 'Detector' must be a plain number" in refused.stderr
+
+
 def second_entry(data):
     add_events(group(data.file, "later", "NXentry"), "events", EVENTS)
 

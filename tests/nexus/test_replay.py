@@ -141,6 +141,26 @@ def test_every_manner_of_file_gives_the_same_bins(cluster, tmp_path, change):
     assert_plays_the_events(cluster, write(tmp_path / "a.nxs", EVENTS, change))
 
 
+@pytest.mark.sanitized
+def test_pulses_of_any_size_are_played_whole(cluster, tmp_path):
+    # Around the sizes at which reading ahead, packing on threads and cutting a pulse begin.
+    counts = np.zeros(PULSES, int)
+    counts[:9] = [5000, 8191, 8192, 5000, 7000, 2**20, 16384, 2**20 + 3, 1]
+    random = np.random.default_rng(2)
+    pixel, tof_us = (random.integers(1, end, counts.sum()) for end in (65, 50_000))
+    file = write(tmp_path / "a.nxs", (np.repeat(np.arange(PULSES), counts), pixel, tof_us))
+    played = cluster.run("replay", file, "--instrument", "plain", "--run", "--fast")
+    run = int(played.stdout.split()[1])
+    cluster.audited_run(run)
+    assert np.array_equal(cluster.bins("image", f"run:{run}")[0], np.bincount(pixel - 1))
+    assert np.array_equal(cluster.bins("tof", f"run:{run}")[0], np.bincount(tof_us, None, 50_000))
+    cluster.run("export", "plain", "--run", run, "--output", tmp_path / "b.nxs")
+    with h5py.File(tmp_path / "b.nxs") as root:
+        groups = [one for name, one in root["entry"].items() if name.endswith("_events")]
+        firsts = sum(one["event_index"][()] for one in groups if "event_index" in one)
+    assert np.array_equal(firsts, np.cumsum(counts) - counts)
+
+
 def test_spectrum_numbers_need_their_map(cluster, tmp_path):
     file = write(tmp_path / "a.nxs", (PULSE, 1000 - PIXEL, TOF_US))
     refused = cluster.run("replay", file, "--instrument", "plain", check=False)
