@@ -1,6 +1,6 @@
 #include "base/error.hpp"
+#include "base/parse_number.hpp"
 #include "cli/verbs.hpp"
-#include "gateway/fields.hpp"
 
 namespace halvard::cli {
 namespace {
@@ -16,8 +16,8 @@ json parse_ranges(const std::vector<std::string>& texts) {
   json ranges = json::array();
   for (const std::string_view text : texts) {
     const size_t dash = text.find('-');
-    const auto first = gateway::parse_number<uint32_t>(text.substr(0, dash));
-    const auto last = gateway::parse_number<uint32_t>(text.substr(dash + 1));
+    const auto first = parse_number<uint32_t>(text.substr(0, dash));
+    const auto last = parse_number<uint32_t>(text.substr(dash + 1));
     if (!first || !last)
       throw Error("'{}' is neither a pixel id nor a range such as 100-199", text);
     ranges.push_back({*first, *last});

@@ -1,10 +1,10 @@
 #include "cluster/facility_file.hpp"
 
 #include <algorithm>
-#include <charconv>
 #include <sstream>
 
 #include "base/error.hpp"
+#include "base/parse_number.hpp"
 #include "instrument/load.hpp"
 #include "instrument/names.hpp"
 #include "instrument/strict_table.hpp"
@@ -19,13 +19,6 @@ constexpr size_t kMaxHostLength = 64;
 constexpr double kLeastLimitGb = 0.03;
 /// Every role but the workers, which run where their node does.
 constexpr std::span<const std::string_view> kPlacedRoles(kRoles.data(), kRoles.size() - 1);
-
-std::optional<size_t> whole_number(std::string_view text) {
-  size_t number = 0;
-  const auto [end, error] = std::from_chars(text.data(), text.data() + text.size(), number);
-  if (error != std::errc() || end != text.data() + text.size()) return std::nullopt;
-  return number;
-}
 
 std::string checked_host(std::string name) {
   const auto allowed = [](unsigned char c) { return std::isalnum(c) != 0 || c == '-' || c == '.'; };
@@ -112,10 +105,10 @@ std::vector<std::string> expand_hosts(std::string_view pattern) {
   const size_t dash = pattern.find('-', open);
   const size_t close = pattern.find(']', dash);
   const size_t digits = dash - open - 1;
-  const auto first = whole_number(pattern.substr(open + 1, digits));
+  const auto first = parse_number<size_t>(pattern.substr(open + 1, digits));
   const auto last = close == std::string_view::npos
                         ? std::nullopt
-                        : whole_number(pattern.substr(dash + 1, close - dash - 1));
+                        : parse_number<size_t>(pattern.substr(dash + 1, close - dash - 1));
   if (!first || !last || *last < *first || *last - *first >= kMaxHostsInRange) {
     throw Error("'{}' needs a rising range of at most {} hosts, such as rack[01-40]", pattern,
                 kMaxHostsInRange);

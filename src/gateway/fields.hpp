@@ -2,13 +2,13 @@
 
 #include <nlohmann/json.hpp>
 
-#include <charconv>
 #include <limits>
 #include <optional>
 #include <string>
 #include <string_view>
 #include <vector>
 
+#include "base/parse_number.hpp"
 #include "gateway/refusal.hpp"
 
 namespace halvard::gateway {
@@ -19,15 +19,6 @@ using Json = nlohmann::ordered_json;
 Json parse_json(std::string_view text);
 /// Bytes that are not UTF-8 become U+FFFD.
 std::string to_text(const Json& json);
-
-/// The number that is the whole of `text`.
-template <class Number>
-std::optional<Number> parse_number(std::string_view text) {
-  Number number{};
-  const auto [end, error] = std::from_chars(text.begin(), text.end(), number);
-  if (error != std::errc() || end != text.end()) return std::nullopt;
-  return number;
-}
 
 /// A caller's value as a `T`, or a `Refusal` that calls it `name`.
 template <class T>

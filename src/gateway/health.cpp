@@ -45,7 +45,10 @@ std::vector<std::string> causes_in(const Survey& survey) {
   const auto add = [&causes](const std::string& name, const Report& report) {
     for (const std::string& problem : report.problems) {
       std::string cause = fmt::format("{}: {}", name, problem);
-      const bool known = std::ranges::find(causes, cause) != causes.end();
+      // An ingest repeats the problems of its sources.
+      const bool known = std::ranges::any_of(causes, [&](const std::string& other) {
+        return other == cause || other.ends_with(": " + cause);
+      });
       if (!known && causes.size() < kMaxCauses) causes.push_back(std::move(cause));
     }
   };
