@@ -74,8 +74,10 @@ With 150 viewers of one instrument, the wait is 150 system calls in a row. Both 
 in no particular order. Now each starts with the viewers that take their pictures from it, so they cover
 different halves. The median went from 1.2 ms to 0.8, in runs under different loads.
 
-An instrument that nobody watches costs a gateway 0.009 cores at 4 M events/s. Letting its studio sleep was
-not built: a new viewer's `last:10` would start empty, to save 0.2 cores in a whole facility.
+An instrument that nobody watches cost a gateway 0.009 cores at 4 M events/s, so letting its studio sleep was
+not worth building. Its memory mattered more: each gateway filled 2 GiB with recent windows in case someone
+asked for `last:60`, and on a freshly booted VM the first touch of a gigabyte takes up to 3 s. It now holds 20
+windows, and reads more back from the log when they are first wanted (`RecentWindows`).
 
 ## Failover without a timeout
 

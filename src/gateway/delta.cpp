@@ -31,6 +31,14 @@ size_t Delta::bytes() const {
   return sum;
 }
 
+std::optional<Contents> contents_of(const log::Delivery& entry) {
+  auto commit = decode<Commit>(entry.head);
+  const bool bare = entry.parts.empty() || entry.parts[0].empty();
+  auto body = bare ? CommitBody() : decode<CommitBody>(entry.parts[0]);
+  if (!commit || !body) return std::nullopt;
+  return Contents{std::move(*commit), std::move(*body)};
+}
+
 std::shared_ptr<const Delta> delta_of(const Commit& commit, const CommitBody& body,
                                       const Settings& settings) {
   if (!commit.frame || commit.hidden || commit.provisional) return nullptr;

@@ -7,6 +7,7 @@
 #include "frames/commit.hpp"
 #include "gateway/dense_bins.hpp"
 #include "gateway/shape.hpp"
+#include "log/entry.hpp"
 
 namespace halvard::gateway {
 
@@ -33,6 +34,14 @@ struct Delta {
   /// `runs` are in order.
   uint64_t count_in(HistogramId id, std::span<const BinRun> runs) const;
 };
+
+struct Contents {
+  Commit commit;
+  CommitBody body;
+};
+
+/// Of an entry of the frame stream that was read whole. Nothing if it is malformed.
+std::optional<Contents> contents_of(const log::Delivery& entry);
 
 /// Null unless the commit is a frame for real pulses. `settings` may be those of any window.
 std::shared_ptr<const Delta> delta_of(const Commit& commit, const CommitBody& body,

@@ -9,11 +9,11 @@
 namespace halvard::gateway {
 namespace {
 
-/// A region starts with up to this many earlier windows.
-constexpr size_t kRegionHistory = 20;
 constexpr Duration kLinger = 3s;
 /// For a personal clear, which may take a long replay to make again.
 constexpr Duration kLongLinger = 30s;
+/// For the windows of a long sliding sum, which a script may ask for again and again.
+constexpr Duration kWindowLinger = 120s;
 
 }  // namespace
 
@@ -24,15 +24,13 @@ Sums::Sums(Env& env, log::Client& log, const Instrument& instrument, const Follo
       instrument_(instrument),
       follower_(follower),
       book_(follower.book()),
-      max_window_bytes_(window_bytes),
-      on_ready_(std::move(on_ready)) {}
+      on_ready_(std::move(on_ready)),
+      recent_(env, log, instrument, book_, window_bytes, on_ready_) {}
 
 /// The follower jumps when it restores a checkpoint, and then nothing held here is whole.
 void Sums::notice_restore(Offset next) {
   if (std::exchange(next_, book_.next) == next) return;
-  windows_.clear();
-  window_bytes_ = 0;
-  held_from_ = book_.published;
+  recent_.restart();
   held_.clear();
   regions_.clear();
 }
@@ -51,24 +49,14 @@ void Sums::add(const Commit& commit, const CommitBody& body) {
     held.sum->add(delta);
     held.seq = delta->seq;
   }
-  if (delta->begin >= held_from_) keep(delta);
+  if (delta->begin >= recent_.begin()) keep(delta);
 }
 
 void Sums::keep(const std::shared_ptr<const Delta>& delta) {
-  Deltas& window = windows_[delta->begin];
-  window.push_back(delta);
-  window_bytes_ += delta->bytes();
+  const RecentWindows::Deltas window = recent_.add(delta);
   for (auto& [key, region] : regions_) region.counts.update(window);
-
-  // A few spare, for the short windows where runs start and stop.
-  const auto most = static_cast<size_t>(kMaxSlidingSeconds * 1s / instrument_.window_period()) + 8;
-  while (windows_.size() > most || (windows_.size() > 1 && window_bytes_ > max_window_bytes_)) {
-    for (const auto& old : windows_.begin()->second) window_bytes_ -= old->bytes();
-    windows_.erase(windows_.begin());
-    held_from_ = windows_.begin()->first;
-  }
   for (auto& [key, held] : held_) {
-    if (held.sum) held.sum->drop_before(held_from_);
+    if (held.sum) held.sum->drop_before(recent_.begin());
   }
 }
 
@@ -80,6 +68,12 @@ void Sums::sweep() {
     return now - item.second.used > (costly ? kLongLinger : kLinger);
   });
   std::erase_if(regions_, [now](const auto& item) { return now - item.second.used > kLinger; });
+  for (const auto& [key, held] : held_) {
+    if (key.second.kind == Span::Kind::kSliding) longest_ = std::max(longest_, key.second.number);
+  }
+  if (now < next_shrinking_) return;
+  next_shrinking_ = now + kWindowLinger;
+  recent_.limit_to(std::exchange(longest_, 0));
 }
 
 size_t Sums::sum_bytes() const {
@@ -126,32 +120,31 @@ void Sums::read(Held& held, std::variant<Offset, Pulse> from,
     held.failure = cause;
     on_ready_();
   };
+  const auto on_entry = [this, &held, take = std::move(take)](const log::Delivery& entry) {
+    const std::optional<Contents> contents = contents_of(entry);
+    held.seq = entry.offset.value + 1;
+    if (!contents) {
+      held.failure = fmt::format("frame {} cannot be decoded", held.seq);
+    } else if (take(contents->commit, contents->body)) {
+      return;
+    }
+    held.loading = false;
+    on_ready_();
+    held.reader.reset();
+  };
   held.reader = log_.read({.stream = instrument_.frame_stream(),
                            .from = from,
                            .slice = {.whole = true},
                            .on_gone = on_gone},
-                          [this, &held, take = std::move(take)](const log::Delivery& entry) {
-                            const auto commit = decode<Commit>(entry.head);
-                            const bool bare = entry.parts.empty() || entry.parts[0].empty();
-                            const auto body =
-                                bare ? CommitBody() : decode<CommitBody>(entry.parts[0]);
-                            held.seq = entry.offset.value + 1;
-                            if (!commit || !body) {
-                              held.failure = fmt::format("frame {} cannot be decoded", held.seq);
-                            } else if (take(*commit, *body)) {
-                              return;
-                            }
-                            held.loading = false;
-                            on_ready_();
-                            held.reader.reset();
-                          });
+                          on_entry);
 }
 
 const Summed* Sums::of_windows(const HistogramSpec& spec, const Span& span) {
   Held& held = hold(spec, span);
   if (!held.sum) {
+    if (span.kind == Span::Kind::kSliding && !recent_.reach_back(span.number)) return nullptr;
     held.sum.emplace(spec, shape_of(instrument_, spec).size(), span);
-    held.loading = span.kind == Span::Kind::kRange && span.from < held_from_;
+    held.loading = span.kind == Span::Kind::kRange && span.from < recent_.begin();
     if (!held.loading) fill_from_memory(*held.sum, span);
   }
   if (held.loading) {
@@ -168,15 +161,16 @@ const Summed* Sums::of_windows(const HistogramSpec& spec, const Span& span) {
 }
 
 void Sums::fill_from_memory(Sum& sum, const Span& span) {
-  auto window = windows_.lower_bound(span.from);
+  const RecentWindows::Windows& windows = recent_.windows();
+  auto window = windows.lower_bound(span.from);
   if (span.kind == Span::Kind::kSliding) {
-    window = windows_.end();
-    for (uint64_t pulses = 0; pulses < span.number && window != windows_.begin();) {
+    window = windows.end();
+    for (uint64_t pulses = 0; pulses < span.number && window != windows.begin();) {
       pulses += (--window)->second.back()->exposure.pulses;
     }
-    sum.drop_before(window == windows_.end() ? held_from_ : window->first);
+    sum.drop_before(window == windows.end() ? recent_.begin() : window->first);
   }
-  for (; window != windows_.end() && window->first < span.to; ++window) {
+  for (; window != windows.end() && window->first < span.to; ++window) {
     for (const auto& delta : window->second) sum.add(delta);
   }
 }
@@ -222,8 +216,9 @@ const RegionCounts& Sums::of_region(const HistogramSpec& image, const View& view
     if (image.axis) throw Refusal(Status::kBadRequest, "'{}' is not an image", image.name);
     RegionCounts counts(image.id, bins_in(instrument_, *view.region));
     make_room(counts.bytes());
-    const auto history = static_cast<ptrdiff_t>(std::min(kRegionHistory, windows_.size()));
-    for (auto window = std::prev(windows_.end(), history); window != windows_.end(); ++window) {
+    const RecentWindows::Windows& windows = recent_.windows();
+    const auto history = static_cast<ptrdiff_t>(std::min(RecentWindows::kLeast, windows.size()));
+    for (auto window = std::prev(windows.end(), history); window != windows.end(); ++window) {
       counts.update(window->second);
     }
     found = regions_.emplace(std::move(key), Region{.counts = std::move(counts)}).first;

@@ -5,13 +5,14 @@
 #include <memory>
 
 #include "frames/follower.hpp"
+#include "gateway/recent_windows.hpp"
 #include "gateway/region.hpp"
 #include "gateway/sum.hpp"
 
 namespace halvard::gateway {
 
-/// An instrument's recent windows, and the sums and regions that someone is looking at. Each is
-/// made when first wanted, from memory or else from the frame stream, and dropped when unused.
+/// The sums and regions of an instrument that someone is looking at. Each is made when first
+/// wanted, from memory or else from the frame stream, and dropped when unused.
 class Sums {
  public:
   /// `on_ready` is called when a sum that was being read from the log can be had.
@@ -29,10 +30,9 @@ class Sums {
   const RegionCounts& of_region(const HistogramSpec& image, const View& view);
 
   size_t sum_bytes() const;
-  size_t window_bytes() const { return window_bytes_; }
+  size_t window_bytes() const { return recent_.bytes(); }
 
  private:
-  using Deltas = std::vector<std::shared_ptr<const Delta>>;
   struct Held {
     /// The most that it can take.
     size_t bytes = 0;
@@ -66,14 +66,13 @@ class Sums {
   const Instrument& instrument_;
   const Follower& follower_;
   const Book& book_;
-  size_t max_window_bytes_;
   std::function<void()> on_ready_;
 
   Offset next_;
-  /// Every delta of every window from `held_from_` on.
-  std::map<Pulse, Deltas> windows_;
-  Pulse held_from_;
-  size_t window_bytes_ = 0;
+  RecentWindows recent_;
+  /// The longest sliding sum, in pulses, since `recent_` was last limited.
+  uint64_t longest_ = 0;
+  Instant next_shrinking_;
   std::map<std::pair<HistogramId, Span>, Held> held_;
   std::map<std::pair<HistogramId, std::string>, Region> regions_;
 };

@@ -188,6 +188,32 @@ TEST_F(StageTest, SumsFromBeforeMemoryComeFromTheLogEvenPastTheLimitOnReplays) {
   EXPECT_EQ(sliding.pictures.back()["exposure"]["pulses"], 6);
 }
 
+TEST_F(StageTest, FewWindowsAreHeldUntilALongSumReadsThemBack) {
+  SimulatedGateway& gateway = start_gateway();
+  const auto held = [&gateway] {
+    std::map<std::string, double> metrics;
+    gateway.stage.add_metrics(metrics);
+    return metrics["gateway_window_bytes"];
+  };
+  publish(RecentWindows::kLeast);
+  const double least = held();
+  publish(200);
+  EXPECT_EQ(held(), least);
+  {
+    const Screen screen(gateway, std::nullopt, R"({"histogram": "image", "sum": "last:10"})");
+    // Frames go on while it reads.
+    publish(50, 1ms);
+    ASSERT_FALSE(screen.pictures.empty());
+    for (const Json& picture : screen.pictures) {
+      EXPECT_EQ(picture["total"], 100);
+      EXPECT_EQ(picture["first_pulse"], 6 * (picture["seq"].get<uint64_t>() - 100));
+    }
+    EXPECT_GE(held(), 5 * least);
+  }
+  publish(30, 10s);
+  EXPECT_EQ(held(), least);
+}
+
 TEST_F(StageTest, ARunsPicturesHoldItsFramesAndNoOthers) {
   SimulatedGateway& gateway = start_gateway();
   publish(3);

@@ -247,11 +247,11 @@ export class Feed {
 }
 
 /**
- * A gateway keeps the sum since a clear only while someone watches it. So every gateway is asked
+ * A gateway keeps a sum of many windows only while someone watches it. So every gateway is asked
  * for one cell of it, and none has to read the log when it takes over.
  */
 function warm(link: Link, id: number, { histogram, sum }: View, wanted = true): void {
-  if (!link.greeted || !sum?.startsWith("since:")) return;
+  if (!link.greeted || !/^(since|last):/.test(sum ?? "")) return;
   const view = wanted ? { histogram, sum, width: 1, height: 1 } : null;
   send(link, { type: "view", id: id + SPARE_VIEW, view });
 }
