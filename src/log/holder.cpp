@@ -99,15 +99,15 @@ void Holder::copy(Copy request, Answer answer) {
   Stream& stream = open(request.segment.stream);
   Replica& replica = stream.replica;
   replica.received_bytes += request.entry.body.size();
-  replica.unsynced[{stored.epoch, stored.offset}] = request.entry;
+  replica.recent[{stored.epoch, stored.offset}] = {request.entry};
   bytes_stored_ += weight(request.entry);
   store_.append(request.segment, std::move(request.entry),
                 [this, alive = std::weak_ptr(life_), &replica, stored,
                  answer = std::move(answer)](store::WriteStatus outcome) mutable {
                   if (alive.expired()) return;
-                  replica.unsynced.erase({stored.epoch, stored.offset});
                   failed_ = failed_ || outcome == store::WriteStatus::kFailed;
                   stored.synced = outcome == store::WriteStatus::kSynced;
+                  replica.note_written(stored.epoch, stored.offset, stored.synced);
                   stored.room = status().room;
                   answer(stored);
                 });
@@ -143,7 +143,7 @@ void Holder::trim() {
 void Holder::publish(Stream& stream, bool wakes, Duration held) {
   Replica& replica = stream.replica;
   if (wakes) {
-    replica.released = replica.view.committed;
+    replica.release();
     stream.release.cancel();
   } else if (replica.released < replica.view.committed && !stream.release.waiting()) {
     stream.release = env_.after(kMaxLazyDelay - held, [this, &stream] { publish(stream, true); });

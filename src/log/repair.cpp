@@ -97,7 +97,7 @@ void Repair::start_job() {
       if (hole.begin >= hole.end) continue;
       const Segment& segment = *replica.view.chain.segment_at(hole.begin);
       // It came from the writer, and this disk is slow.
-      if (replica.unsynced.contains({segment.epoch, hole.begin})) continue;
+      if (replica.unsynced(segment.epoch, hole.begin)) continue;
 
       job_ = Job{.segment = {name, segment.epoch}, .range = hole};
       for (Peer& peer : peers().all()) {

@@ -12,15 +12,34 @@ std::optional<store::SegmentId> Replica::segment_at(Offset offset) const {
   return store::SegmentId{view.chain.stream, segment->epoch};
 }
 
-void Replica::add_unsynced(store::OffsetRange range, Epoch epoch, size_t max_bytes,
-                           std::vector<Entry>& entries) const {
+bool Replica::unsynced(Epoch epoch, Offset offset) const {
+  const auto found = recent.find({epoch, offset});
+  return found != recent.end() && !found->second.synced;
+}
+
+void Replica::note_written(Epoch epoch, Offset offset, bool synced) {
+  const auto found = recent.find({epoch, offset});
+  if (found == recent.end()) return;
+  found->second.synced = synced;
+  if (!synced || offset < released) recent.erase(found);
+}
+
+void Replica::release() {
+  std::erase_if(recent, [this](const auto& item) {
+    return item.second.synced && item.first.second < released;
+  });
+  released = view.committed;
+}
+
+void Replica::add_recent(store::OffsetRange range, Epoch epoch, size_t max_bytes,
+                         std::vector<Entry>& entries) const {
   size_t bytes = 0;
   for (Offset offset = range.begin + entries.size(); offset < range.end; ++offset) {
-    const auto found = unsynced.find({epoch, offset});
-    if (found == unsynced.end()) return;
-    bytes += weight(found->second);
+    const auto found = recent.find({epoch, offset});
+    if (found == recent.end()) return;
+    bytes += weight(found->second.entry);
     if (bytes > max_bytes && !entries.empty()) return;
-    entries.push_back(found->second);
+    entries.push_back(found->second.entry);
   }
 }
 
@@ -39,7 +58,7 @@ std::optional<Offset> Replica::seek(const store::Store& store, Pulse pulse) cons
     const std::optional<store::SegmentId> segment = segment_at(start - 1);
     if (!segment) return std::nullopt;
     if (contains(store.held(*segment), start - 1)) return std::min(start, view.committed - 1);
-    if (!unsynced.contains({segment->epoch, start - 1})) return std::nullopt;
+    if (!unsynced(segment->epoch, start - 1)) return std::nullopt;
   }
   return Offset{};
 }

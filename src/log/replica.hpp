@@ -12,6 +12,11 @@ namespace halvard::log {
 
 /// What a log node or an archiver has of one stream, by the stream's own offsets.
 struct Replica {
+  struct Recent {
+    Entry entry;
+    bool synced = false;
+  };
+
   View view;
   /// Lazy readers get the entries before this.
   Offset released;
@@ -22,14 +27,20 @@ struct Replica {
   /// The nodes that the chain names, and how often they or `member` have changed.
   std::vector<Address> nodes;
   uint64_t moves = 0;
-  /// Entries on their way to disk. They may commit on the other two nodes first.
-  std::map<std::pair<Epoch, Offset>, Entry> unsynced;
+  /// The entries on their way to disk, which may commit on the other two nodes first, and those
+  /// from the last release on. Readers that keep up are served from here, without asking the store.
+  std::map<std::pair<Epoch, Offset>, Recent> recent;
 
+  bool unsynced(Epoch epoch, Offset offset) const;
+  /// The store has finished with an entry, well or badly.
+  void note_written(Epoch epoch, Offset offset, bool synced);
+  /// Lets lazy readers have all that is committed.
+  void release();
   /// Where a store would keep the entry at `offset`. Nothing if it has left the chain.
   std::optional<store::SegmentId> segment_at(Offset offset) const;
-  /// Extends `entries`, which begin at `range.begin`, by about `max_bytes` of unsynced ones.
-  void add_unsynced(store::OffsetRange range, Epoch epoch, size_t max_bytes,
-                    std::vector<Entry>& entries) const;
+  /// Extends `entries`, which begin at `range.begin`, by about `max_bytes` of recent ones.
+  void add_recent(store::OffsetRange range, Epoch epoch, size_t max_bytes,
+                  std::vector<Entry>& entries) const;
   /// Where to start reading for `pulse`, as in `ReadOptions`. Nothing if a hole hides the place.
   std::optional<Offset> seek(const store::Store& store, Pulse pulse) const;
   /// The committed entries that belong on `node` and that `store` lacks, up to `end`.

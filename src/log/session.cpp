@@ -132,20 +132,21 @@ bool Session::serve_next(Subscription& subscription) {
   const Epoch epoch = segment->epoch;
   const store::OffsetRange range{request.from, std::min(chain.end_of(*segment), subscription.due)};
 
-  if (replica.unsynced.contains({epoch, range.begin})) {
+  const bool whole = request.verbatim || request.slice.whole;
+  const size_t max_bytes = whole ? kWholeReadBytes : kSlicedReadBytes;
+  if (replica.recent.contains({epoch, range.begin})) {
     std::vector<Entry> entries;
-    replica.add_unsynced(range, epoch, kWholeReadBytes, entries);
+    replica.add_recent(range, epoch, max_bytes, entries);
     send_batch(subscription, std::move(entries));
     return true;
   }
-  const bool whole = request.verbatim || request.slice.whole;
   if (replica.view.committed - range.begin > kRecentEntries)
     announce(subscription, kSlicedReadBytes);
   subscription.read = library_.store().read(
-      {chain.stream, epoch}, range.begin, whole ? kWholeReadBytes : kSlicedReadBytes,
+      {chain.stream, epoch}, range.begin, max_bytes,
       [this, &subscription, range, epoch](std::vector<Entry> entries) {
         keep_before(range.end, entries);
-        subscription.replica->add_unsynced(range, epoch, kWholeReadBytes, entries);
+        subscription.replica->add_recent(range, epoch, kWholeReadBytes, entries);
         if (entries.empty()) {
           send_missing(subscription);
         } else {

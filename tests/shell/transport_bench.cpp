@@ -3,6 +3,8 @@
 #include <benchmark/benchmark.h>
 
 #include <algorithm>
+#include <array>
+#include <atomic>
 #include <csignal>
 #include <thread>
 
@@ -47,6 +49,54 @@ BENCHMARK(one_hop)
     ->MeasureProcessCPUTime()
     ->Unit(benchmark::kMicrosecond);
 
+/// The wait for a small answer while `range(0)` other processes dial the same server at once.
+void answer_during_handshakes(benchmark::State& state) {
+  constexpr size_t kDiallers = 4;
+  const Rig rig(true);
+  RealEnv server("server", rig.network);
+  server.answer(0x0101, [](const Message& message) { return Packet{message.type}; });
+  const std::jthread serving([&] { server.run(); });
+  const auto ask = [](RealEnv& env, std::span<const std::unique_ptr<Link>> links) {
+    size_t answers = 0;
+    for (const auto& link : links) {
+      link->on_message = [&answers](const Message& /*message*/) { ++answers; };
+      link->send_packet({0x0101});
+    }
+    env.run_until([&] { return answers == links.size(); });
+  };
+
+  RealEnv client("client", rig.network);
+  const std::array link{client.dial("server")};
+  ask(client, link);
+  for ([[maybe_unused]] auto _ : state) {
+    std::atomic<size_t> dialling = kDiallers;
+    std::vector<std::jthread> crowd;
+    while (crowd.size() < kDiallers) {
+      crowd.emplace_back([&] {
+        RealEnv env("crowd", rig.network);
+        std::vector<std::unique_ptr<Link>> links(static_cast<size_t>(state.range(0)) / kDiallers);
+        for (auto& each : links) each = env.dial("server");
+        ask(env, links);
+        --dialling;
+      });
+    }
+    Duration longest{};
+    while (dialling > 0) {
+      const Instant asked = client.now();
+      ask(client, link);
+      longest = std::max(longest, client.now() - asked);
+      client.run_for(1ms);
+    }
+    state.SetIterationTime(to_seconds(longest));
+  }
+  server.stop();
+}
+BENCHMARK(answer_during_handshakes)
+    ->Arg(600)
+    ->Iterations(5)
+    ->UseManualTime()
+    ->Unit(benchmark::kMillisecond);
+
 /// 0 pauses no member, 1 a follower and 2 the leader. Each swap is the first after the pause began.
 void swap_with_pause(benchmark::State& state) {
   const EtcdTrio etcd;
@@ -89,6 +139,7 @@ BENCHMARK(swap_with_pause)
 /// `--default-malloc` shows what the allocator's tuning is worth.
 int main(int argc, char** argv) {
   benchmark::Initialize(&argc, argv);
+  halvard::shell::allow_many_files();
   if (argc < 2 || std::string_view(argv[1]) != "--default-malloc") {
     halvard::shell::retain_freed_memory(halvard::shell::kUsualFreedMemory);
   }
