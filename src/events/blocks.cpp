@@ -219,10 +219,13 @@ bool unpack_next(std::span<const uint8_t>& blocks, Block& block) {
   const std::optional<Header> header = header_of(blocks);
   if (!header) return false;
   HWY_DYNAMIC_DISPATCH(unpack_block)(*header, blocks.data() + sizeof(Header), block);
-  blocks = blocks.subspan(header->bytes());
+  block.rising = header->pixel_bits == 0 && block.pixels[0] <= block.pixels[header->last_event];
+  const size_t bytes = header->bytes();
+  blocks = blocks.subspan(bytes);
   // The next block arrives in the cache while the caller works on this one.
-  for (size_t at = 0; at < std::min(header->bytes(), blocks.size()); at += 64)
-    __builtin_prefetch(&blocks[at]);
+  const std::span<const uint8_t> next = blocks.first(std::min(bytes, blocks.size()));
+#pragma GCC unroll 4
+  for (size_t at = 0; at < next.size(); at += 64) __builtin_prefetch(&next[at]);
   return true;
 }
 

@@ -34,6 +34,8 @@ struct Block {
   alignas(64) std::array<uint32_t, kBlockEvents> pixels{};
   alignas(64) std::array<int32_t, kBlockEvents> tofs_ns{};
   size_t events = 0;
+  /// Set by unpacking, where the layout shows that pixels never fall.
+  bool rising = false;
 };
 
 /// Unpacks the first of `blocks`, and moves past it. Returns false if it is malformed or absent.

@@ -5,7 +5,7 @@
 #include <utility>
 
 #include "events/blocks.hpp"
-#include "fold/runs.hpp"
+#include "fold/rising.hpp"
 
 namespace halvard {
 namespace {
@@ -29,7 +29,8 @@ void Collector::begin(size_t expected_events) {
 }
 
 void Collector::clear_scratch(uint32_t begin, uint32_t end) {
-  if (!scratch_) scratch_ = std::make_unique_for_overwrite<uint8_t[]>(size_t{pages_} * kPageBins);
+  if (!scratch_)
+    scratch_ = std::make_unique_for_overwrite<uint8_t[]>(size_t{pages_} * kPageBins + kSpareBytes);
   std::fill_n(scratch_.get() + size_t{begin} * kPageBins, size_t{end - begin} * kPageBins, 0);
 }
 
@@ -43,13 +44,13 @@ void Collector::widen(PixelRange reach) {
   end_ = end;
 }
 
-void Collector::count(std::span<const uint32_t> offsets, PixelRange reach) {
+void Collector::count(std::span<const uint32_t> offsets, bool rising) {
   uint8_t* const scratch = scratch_.get();
   std::array<uint32_t, events::kBlockEvents> carried;
   uint32_t* carry = carried.data();
-  // So narrow a reach means sorted pixels, and each would wait for the count of the one before.
-  if (reach.last - reach.first < 2 * offsets.size()) {
-    carry = count_runs(offsets, reach.first, scratch + reach.first, carry);
+  // Sorted pixels repeat, and in the plain loop each would wait for the count of the one before.
+  if (rising && offsets.back() - offsets.front() < kMaxRise) {
+    carry = count_rising(offsets, scratch, carry);
   } else {
 #pragma GCC unroll 16
     for (const uint32_t& offset : offsets) {
@@ -61,19 +62,18 @@ void Collector::count(std::span<const uint32_t> offsets, PixelRange reach) {
   if (carry != carried.data()) list_.insert(list_.end(), carried.data(), carry);
 }
 
-void Collector::add(std::span<const uint32_t> offsets, PixelRange reach) {
+void Collector::add(std::span<const uint32_t> offsets, PixelRange reach, bool rising) {
   if (offsets.empty()) return;
   events_ += offsets.size();
   widen(reach);
-  if (dense_) return count(offsets, reach);
+  if (dense_) return count(offsets, rising);
   list_.insert(list_.end(), offsets.begin(), offsets.end());
   if (list_.size() < (end_ - begin_) * kDenseEvents * 2) return;
   dense_ = true;
   clear_scratch(begin_, end_);
   const std::vector<uint32_t> listed = std::exchange(list_, {});
   for (size_t at = 0; at < listed.size(); at += events::kBlockEvents) {
-    count(std::span(listed).subspan(at, std::min(events::kBlockEvents, listed.size() - at)),
-          {begin_ * kPageBins, end_ * kPageBins - 1});
+    count(std::span(listed).subspan(at, std::min(events::kBlockEvents, listed.size() - at)), false);
   }
 }
 

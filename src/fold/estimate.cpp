@@ -1,5 +1,6 @@
 #include "fold/estimate.hpp"
 
+#include <bit>
 #include <cmath>
 
 #undef HWY_TARGET_INCLUDE
@@ -9,7 +10,7 @@
 // This must follow highway.h.
 #include <hwy/contrib/math/math-inl.h>
 
-#include "fold/append-inl.hpp"
+#include "fold/masks-inl.hpp"
 
 HWY_BEFORE_NAMESPACE();
 namespace halvard::HWY_NAMESPACE {
@@ -50,11 +51,9 @@ HWY_INLINE Place logarithmic_place(hn::Vec<Floats> u, float bins_per_e) {
                            hn::Set(tag, (bins_per_e * 5 + 4) * kRounding))};
 }
 
-/// For whole numbers from 0 to 2^23. No bin beyond that is ever sure.
-HWY_INLINE hn::Vec<Unsigned> as_integers(hn::Vec<Floats> values) {
-  const auto magic = hn::Set(Floats(), 0x1p23F);
-  return hn::BitCast(Unsigned(), hn::Xor(hn::Add(values, magic), magic));
-}
+/// Adding this to a whole number below it leaves that number in the low bits. No bin beyond it is
+/// ever sure.
+constexpr float kUnitsPlace = 0x1p23F;
 
 /// Plain loads, since the gather instruction is slower on most CPUs.
 HWY_INLINE hn::Vec<Floats> look_up(const float* table, const uint32_t* slots) {
@@ -78,7 +77,11 @@ HWY_INLINE hn::Vec<Floats> look_up(const float* table, const uint32_t* slots) {
 #endif
 }
 
-/// Writes the result that each hit would have in bin 0.
+/// What makes a result of the bits of `bin + kUnitsPlace`.
+uint32_t start_of(const AxisModel& model, uint32_t group) {
+  return model.origin + group * model.bins - std::bit_cast<uint32_t>(kUnitsPlace);
+}
+
 void find_starts(const AxisModel& model, const Hits& hits, uint32_t* starts) {
   const Floats tag;
   for (size_t at = 0; at < hits.slots.size(); at += hn::Lanes(tag)) {
@@ -88,9 +91,9 @@ void find_starts(const AxisModel& model, const Hits& hits, uint32_t* starts) {
     const auto group = model.groups.empty()
                            ? hn::BitCast(Unsigned(), hn::ConvertTo(Signed(), place))
                            : hn::GatherIndex(Unsigned(), model.groups.data(), slot);
-    hn::Store(
-        hn::Add(hn::Mul(group, hn::Set(Unsigned(), model.bins)), hn::Set(Unsigned(), model.origin)),
-        Unsigned(), starts + at);
+    hn::Store(hn::Add(hn::Mul(group, hn::Set(Unsigned(), model.bins)),
+                      hn::Set(Unsigned(), start_of(model, 0))),
+              Unsigned(), starts + at);
   }
 }
 
@@ -99,13 +102,11 @@ void estimate_on(const AxisModel& model, const Hits& hits, Estimates& estimates)
   const Floats tag;
   const size_t events = hits.slots.size();
 
-  // Groups never fall, so a sorted block is mostly of one, and a single vector serves for all.
+  // Groups never fall, so a sorted block is mostly of one.
   HWY_ALIGN std::array<uint32_t, events::kBlockEvents> starts;
   const uint32_t group = model.group_at(hits.reach.first);
   const bool one_group = group == model.group_at(hits.reach.last);
-  hn::Store(hn::Set(Unsigned(), model.origin + group * model.bins), Unsigned(), starts.data());
   if (!one_group) find_starts(model, hits, starts.data());
-  const size_t start_mask = one_group ? 0 : ~size_t{0};
 
   const auto end = hn::Set(tag, static_cast<float>(model.bins));
   const float constant = kLogarithmic ? model.bins_per_e : model.shift;
@@ -114,11 +115,8 @@ void estimate_on(const AxisModel& model, const Hits& hits, Estimates& estimates)
   const int32_t* const tofs_ns = hits.tofs_ns;
   uint32_t* results = estimates.results.data();
   uint32_t* doubts = estimates.doubts.data();
-  for (size_t at = 0; at < events; at += hn::Lanes(tag)) {
-    auto scale = look_up(scales, slots + at);
-    if (HWY_UNLIKELY(at + hn::Lanes(tag) > events)) {
-      scale = hn::IfThenElse(hn::FirstN(tag, events - at), scale, hn::NaN(tag));
-    }
+  const auto step = [&](size_t at, hn::Vec<Floats> scale, hn::Vec<Unsigned> start) HWY_ATTR
+      __attribute__((always_inline)) {
     const auto time = hn::ConvertTo(tag, hn::Load(Signed(), tofs_ns + at));
     const auto u = kDivides ? hn::Div(scale, time) : hn::Mul(scale, time);
     const Place place = kLogarithmic ? logarithmic_place(u, constant) : linear_place(u, constant);
@@ -127,17 +125,27 @@ void estimate_on(const AxisModel& model, const Hits& hits, Estimates& estimates)
     const auto most = hn::Add(place.bins, place.error);
     const auto bin = hn::Max(hn::Floor(most), hn::Zero(tag));
     const auto sure = hn::And(hn::Gt(least, bin), hn::Lt(bin, end));
-    const auto result = hn::Add(as_integers(bin), hn::Load(Unsigned(), &starts[at & start_mask]));
+    const auto result =
+        hn::Add(hn::BitCast(Unsigned(), hn::Add(bin, hn::Set(tag, kUnitsPlace))), start);
     if (HWY_LIKELY(hn::AllTrue(tag, sure))) {
       hn::StoreU(result, Unsigned(), results);
       results += hn::Lanes(tag);
-      continue;
+      return;
     }
     results += append(Unsigned(), result, hn::RebindMask(Unsigned(), sure), results);
     const auto off_axis = hn::Or(hn::Lt(most, hn::Zero(tag)), hn::Gt(least, end));
     const auto doubtful = hn::AndNot(hn::Or(sure, off_axis), hn::Eq(scale, scale));
     doubts +=
         append(Unsigned(), hn::Iota(Unsigned(), at), hn::RebindMask(Unsigned(), doubtful), doubts);
+  };
+  const auto start = hn::Set(Unsigned(), start_of(model, group));
+  size_t at = 0;
+  for (; one_group && at + hn::Lanes(tag) <= events; at += hn::Lanes(tag))
+    step(at, look_up(scales, slots + at), start);
+  for (; at < events; at += hn::Lanes(tag)) {
+    const auto present = hn::FirstN(tag, std::min(events - at, hn::Lanes(tag)));
+    step(at, hn::IfThenElse(present, look_up(scales, slots + at), hn::NaN(tag)),
+         one_group ? start : hn::Load(Unsigned(), &starts[at]));
   }
   estimates.binned = results - estimates.results.data();
   estimates.doubtful = doubts - estimates.doubts.data();

@@ -9,7 +9,7 @@
 #include <hwy/foreach_target.h>
 #include <hwy/highway.h>
 
-#include "fold/append-inl.hpp"
+#include "fold/masks-inl.hpp"
 
 HWY_BEFORE_NAMESPACE();
 namespace halvard::HWY_NAMESPACE {
@@ -34,6 +34,20 @@ void compare_ids(std::span<const Locator::Segment> segments, events::Block& bloc
     }
     hn::Store(slots, tag, &block.pixels[at]);
   }
+}
+
+bool is_rising(const events::Block& block) {
+  const Tag tag;
+  const size_t lanes = hn::Lanes(tag);
+  if (block.events <= lanes) return false;
+  auto falls = hn::Zero(tag);
+#pragma GCC unroll 4
+  for (size_t next = 0; next < block.events; next += lanes) {
+    const uint32_t* const at = &block.pixels[std::min(next, block.events - lanes - 1)];
+    const auto after = hn::LoadU(tag, at + 1);
+    falls = hn::Or(falls, hn::Xor(hn::Max(hn::LoadU(tag, at), after), after));
+  }
+  return hn::AllTrue(tag, hn::Eq(falls, hn::Zero(tag)));
 }
 
 /// The least and the greatest of a block's pixels, of which it has at least one.
@@ -89,6 +103,7 @@ namespace halvard {
 namespace {
 
 HWY_EXPORT(compare_ids);
+HWY_EXPORT(is_rising);
 HWY_EXPORT(reach_of);
 HWY_EXPORT(add_to_ids);
 HWY_EXPORT(keep_hits);
@@ -176,7 +191,8 @@ void Locator::find_slots(events::Block& block, PixelRange reach) const {
 Hits Locator::locate(events::Block& block, Tallies& tallies) const {
   const auto hits = [&](PixelRange reach) {
     for (size_t at = block.events; at % kEventLanes != 0; ++at) block.pixels[at] = reach.first;
-    return Hits{std::span(block.pixels).first(block.events), block.tofs_ns.data(), reach};
+    return Hits{std::span(block.pixels).first(block.events), block.tofs_ns.data(), reach,
+                block.rising};
   };
   if (is_monitor_) {
     block.pixels.fill(0);
@@ -186,7 +202,9 @@ Hits Locator::locate(events::Block& block, Tallies& tallies) const {
     tallies.unknown += block.events;
     return {};
   }
-  const PixelRange ids = HWY_DYNAMIC_DISPATCH(reach_of)(block);
+  block.rising = block.rising || HWY_DYNAMIC_DISPATCH(is_rising)(block);
+  const PixelRange ids = block.rising ? PixelRange{block.pixels[0], block.pixels[block.events - 1]}
+                                      : HWY_DYNAMIC_DISPATCH(reach_of)(block);
   const Segment& segment = segment_near(ids.first);
   if (segment.ids.first <= ids.first && ids.last <= segment.ids.last &&
       segment.first_slot != kMasked) {
@@ -195,6 +213,7 @@ Hits Locator::locate(events::Block& block, Tallies& tallies) const {
     return hits({ids.first + step, ids.last + step});
   }
   const size_t events = block.events;
+  block.rising = false;
   find_slots(block, ids);
   const size_t masked = HWY_DYNAMIC_DISPATCH(keep_hits)(block);
   tallies.masked += masked;

@@ -7,11 +7,14 @@
 #include <hwy/foreach_target.h>
 #include <hwy/highway.h>
 
+#include "fold/masks-inl.hpp"
+
 HWY_BEFORE_NAMESPACE();
 namespace halvard::bins::HWY_NAMESPACE {
 namespace {
 
 namespace hn = hwy::HWY_NAMESPACE;
+using halvard::HWY_NAMESPACE::bits_of;
 
 /// At most 64 lanes, so that a mask fits one word.
 using ByteTag = hn::CappedTag<uint8_t, 64>;
@@ -19,9 +22,7 @@ using CountTag = hn::CappedTag<uint64_t, 8>;
 
 /// Appends `first` plus the number of each true lane.
 HWY_INLINE uint16_t* list_lanes(hn::Mask<ByteTag> mask, size_t first, uint16_t* places) {
-  std::array<uint8_t, sizeof(uint64_t)> bytes{};
-  hn::StoreMaskBits(ByteTag(), mask, bytes.data());
-  for (auto lanes = std::bit_cast<uint64_t>(bytes); lanes != 0; lanes &= lanes - 1) {
+  for (auto lanes = bits_of(ByteTag(), mask); lanes != 0; lanes &= lanes - 1) {
     *places++ = static_cast<uint16_t>(first + std::countr_zero(lanes));
   }
   return places;

@@ -2,6 +2,7 @@
 
 #include "base/check.hpp"
 #include "events/blocks.hpp"
+#include "events/sorting.hpp"
 #include "fold/naive.hpp"
 #include "instrument/load.hpp"
 
@@ -33,6 +34,9 @@ void fuzz(std::span<const uint8_t> blocks) {
   PulseEvents again;
   HALVARD_CHECK(events::unpack(packed({pulse})[0].blocks.span(), again.pixels, again.tofs_ns));
   HALVARD_CHECK(again.pixels == pulse.pixels && again.tofs_ns == pulse.tofs_ns);
+  const PulseBlocks sorted{events::sort_and_pack(pulse.pixels, pulse.tofs_ns)};
+  HALVARD_CHECK(same(Folder(kInstrument, 3, kInstrument.settings).fold({&sorted, 1}),
+                     naive_fold(kInstrument, 3, kInstrument.settings, {pulse})));
   for (SourceIndex source = 1; source <= 3; ++source) {
     const PulseBlocks given{Bytes::copy_of(blocks)};
     const auto counts = Folder(kInstrument, source, kInstrument.settings).fold({&given, 1});

@@ -1,18 +1,31 @@
 // Included once for each instruction set, after highway.h.
 
-#if defined(HALVARD_APPEND_INL) == defined(HWY_TARGET_TOGGLE)
-#ifdef HALVARD_APPEND_INL
-#undef HALVARD_APPEND_INL
+#if defined(HALVARD_MASKS_INL) == defined(HWY_TARGET_TOGGLE)
+#ifdef HALVARD_MASKS_INL
+#undef HALVARD_MASKS_INL
 #else
-#define HALVARD_APPEND_INL
+#define HALVARD_MASKS_INL
 #endif
 
 #include <hwy/highway.h>
 
 #include <array>
+#include <cstring>
 
 HWY_BEFORE_NAMESPACE();
 namespace halvard::HWY_NAMESPACE {
+
+/// A bit for each lane, of which there are at most 64.
+template <class Tag>
+HWY_INLINE uint64_t bits_of(Tag tag, hwy::HWY_NAMESPACE::Mask<Tag> mask) {
+  namespace hn = hwy::HWY_NAMESPACE;
+  std::array<uint8_t, 8> bytes{};
+  hn::StoreMaskBits(tag, mask, bytes.data());
+  // Loading more bytes than were stored would stall.
+  hwy::UnsignedFromSize<(hn::MaxLanes(Tag()) + 7) / 8> bits;
+  std::memcpy(&bits, bytes.data(), sizeof bits);
+  return bits;
+}
 
 /// Stores the wanted 32-bit lanes, and returns how many they are. It writes a whole vector.
 template <class Tag, class T>
@@ -30,11 +43,9 @@ HWY_INLINE size_t append(Tag tag, hwy::HWY_NAMESPACE::Vec<Tag> values,
     }
     return table;
   }();
-  std::array<uint8_t, 8> bits{};
-  hn::StoreMaskBits(tag, wanted, bits.data());
-  const auto lanes =
-      hn::PromoteTo(hn::RebindToUnsigned<Tag>(),
-                    hn::LoadU(hn::Rebind<uint8_t, Tag>(), kWantedLanes[bits[0]].data()));
+  const auto lanes = hn::PromoteTo(
+      hn::RebindToUnsigned<Tag>(),
+      hn::LoadU(hn::Rebind<uint8_t, Tag>(), kWantedLanes[bits_of(tag, wanted)].data()));
   hn::StoreU(hn::TableLookupLanes(values, hn::IndicesFromVec(tag, lanes)), tag, out);
 #else
   hn::StoreU(hn::Compress(values, wanted), tag, out);
