@@ -1,0 +1,73 @@
+# Guarding the frame stream
+
+The frame stream is never rewritten, and both roots and every gateway add up all that is in it. So an
+entry that they cannot read, or that no link will carry, stops the instrument for good. Reading the
+root with that in mind gave three ways to get there, and testing it gave two bugs in takeovers.
+
+## A malformed delta
+
+The root committed a child's bins unseen. Torn bins would stop every reader at that entry. Worse, a
+histogram of the wrong size reads well, and then makes every good delta after it unreadable.
+
+| option | why not |
+| --- | --- |
+| Readers skip what they cannot add | The frame would be complete without those events. |
+| Check when publishing, where the window's binning is known | The lane has moved on by then. The root could only subscribe again, at the same bad child. |
+| **Check as the delta arrives** | Chosen. The child is treated as lost, so another stands in. |
+
+A histogram's id fixes its size, so the check needs no window: only the binnings that the root has
+heard of. A delta that outruns the news of its binning is refused and asked for again. The check
+cannot see wrong counts that are well formed; the audit and the recount are there for those.
+
+## An entry that is too large
+
+Frames are bounded by the root's 96 MiB of waiting bytes. Final totals are not: the limits allowed
+2^26 live bins and as many again from replaced binnings, and rebinnings planned ahead were not counted
+at all. At 2 bytes a bin that passes the 256 MiB of a message.
+
+Cutting the totals into one entry for each histogram would mend only the stream. A checkpoint, a
+snapshot and an audit's sum are one message each too. So the limit moved instead: 3 x 2^24 bins over
+all the binnings of a run, refused when the command is given. At 4 bytes a bin that is 192 MiB. Only
+counts past 2^32 take more, and a test shows that two days at 120 M events/s make too few of them.
+
+One run of 30 s at 8 M events/s with exactly that many bins was exact, with no partial frame, and was
+audited 0.4 s after its end. Its counts were small, so its totals were far from 192 MiB. An entry of
+that size has not been sent by a real root.
+
+## The limit of incomplete windows
+
+It had no test. At the limit the leader publishes nothing, which its standby took for a failure, so the
+two would have changed places for as long as the source was silent. The heartbeat now says that the
+leader is excused. The tests use a limit of 20.
+
+The real limit was reached once, with 1,000 windows a second and one bank silent, on a busy machine:
+
+| | |
+| --- | --- |
+| Private memory at 200,000 windows | 665 MiB in each root, 248 MiB in each gateway |
+| Takeovers while frames waited, for 45 s | 0 |
+| All corrected after the bank's return | in 18 s, and exact |
+| Takeovers on the way there | 25, from 40,000 windows on |
+
+Those last are probably the leader copying its open windows for a checkpoint, on its main thread. At
+10 windows a second that would be one late frame every 10 to 40 minutes, after an hour of silence.
+It was left.
+
+## Roots on a slow log
+
+With every disk slow, a root gave up after 300 ms without a commit, and the other did no better.
+Real clusters showed it in the overload test. In simulation, with syncs of up to 700 ms:
+
+| | before | after |
+| --- | --- | --- |
+| Takeovers in 10 s, 4 seeds | 8, 12, 10, 9 | 1, 1, 2, 1 |
+| Longest wait for a root fault 6 s after the disks were well | 0.42 to 0.83 s | under 0.25 s |
+
+A root now allows for the delay that the log has lately shown it. The second row was the worse bug:
+the reluctance that damps such turns never wore off, so one bad spell slowed the next real takeover,
+however much later it came.
+
+## Heartbeats were kept
+
+They are most of a root's wake-ups, 50 a second. But both roots together take 0.04 cores at
+4 M events/s, and asking only on suspicion would add about 20 ms to each takeover. It was not built.
