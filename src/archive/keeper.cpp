@@ -80,11 +80,12 @@ void Keeper::write() {
   writing_ = attempt(
       context_.env,
       [vault = context_.vault, &files = files_, entries = std::move(entries), before, secure,
-       instrument = instrument_.name, frames = stream_ == instrument_.frame_stream()] {
+ hurried = bytes >= kMaxWaitingBytes * 3 / 4,       instrument = instrument_.name, frames = stream_ == instrument_.frame_stream()] {
         try {
           // A deletion also secures, and may have met the failure.
           if (files.written() != before) throw Error("its last writes were not kept");
           if (frames) mark_finished_runs(*vault, instrument, entries);
+          files.set_hurried(hurried);
           files.write(entries);
           if (secure) files.secure();
         } catch (const std::runtime_error&) {

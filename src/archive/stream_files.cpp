@@ -17,6 +17,8 @@ constexpr size_t kKeptTables = 8;
 /// One write or read-back is about this large at most, so that a log node on the same disk never
 /// waits long.
 constexpr size_t kBatchBytes = size_t{2} << 20;
+/// On a crowded disk each request waits about as long whatever its size, so a backlog takes these.
+constexpr size_t kHurriedBatchBytes = size_t{12} << 20;
 
 std::string data_name(Offset begin) {
   return fmt::format("{:015}.entries", begin);
@@ -224,6 +226,10 @@ std::vector<log::Entry> StreamFiles::read_places(Offset begin,
   return entries;
 }
 
+size_t StreamFiles::batch_bytes() const {
+  return hurried_ ? kHurriedBatchBytes : kBatchBytes;
+}
+
 /// Writes the first few of `entries`, and takes them off.
 void StreamFiles::write_batch(Draft& draft, std::span<const log::Entry>& entries) const {
   thread_local store::Batch batch;
@@ -232,7 +238,7 @@ void StreamFiles::write_batch(Draft& draft, std::span<const log::Entry>& entries
     const Rope payload = encode_rope(entries.front());
     draft.table.push_back(store::place_of(entries.front(), batch.add(payload), payload));
     entries = entries.subspan(1);
-  } while (!entries.empty() && batch.end() - draft.chunk.bytes < kBatchBytes &&
+  } while (!entries.empty() && batch.end() - draft.chunk.bytes < batch_bytes() &&
            draft.table.size() < limits_.entries);
   batch.write_to(*draft.file);
   draft.chunk.bytes = batch.end();
@@ -243,7 +249,7 @@ void StreamFiles::verify(Draft& draft) const {
   draft.file->sync();
   while (draft.secured < draft.table.size()) {
     const std::span<const Place> places =
-        select(draft.table, draft.table[draft.secured].offset, kBatchBytes);
+        select(draft.table, draft.table[draft.secured].offset, batch_bytes());
     const size_t goal = draft.secured + places.size();
     store::read_records(*draft.file, salt_of(begin), places,
                         [&](const Place&, const Bytes&) { return ++draft.secured > 0; });

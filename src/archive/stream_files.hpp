@@ -69,6 +69,8 @@ class StreamFiles {
   void secure();
   /// Where the last write ends. Only the thread that writes may ask.
   Offset written() const;
+  /// While there is a backlog, it trades the disk's other users' latency for speed.
+  void set_hurried(bool hurried) { hurried_ = hurried; }
   void forget_unsecured() { draft_ = {}; }
   void finish_chunk();
   /// Deletes a finished chunk.
@@ -95,6 +97,7 @@ class StreamFiles {
   Table scan(Offset begin) const;
   std::shared_ptr<const Table> table_of(const Chunk& chunk);
   std::vector<log::Entry> read_places(Offset begin, std::span<const store::Place> places) const;
+  size_t batch_bytes() const;
   void write_batch(Draft& draft, std::span<const log::Entry>& entries) const;
   void verify(Draft& draft) const;
   std::optional<Chunk> chunk_at(Offset offset) const;
@@ -106,6 +109,7 @@ class StreamFiles {
   Limits limits_;
   /// It is taken out while the disk works on it, so that nothing is written behind a failure.
   Draft draft_;
+  bool hurried_ = false;
 
   mutable std::mutex mutex_;
   std::map<Offset, Chunk> chunks_;
