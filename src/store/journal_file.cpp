@@ -58,11 +58,15 @@ void read_records(File& file, uint64_t salt, std::span<const Place> places,
     }
     const uint64_t start = places.front().position;
     const Bytes bytes = file.read(start, end_of(places[count - 1]) - start);
+    // Whoever keeps a few small records must not keep all that lay between them.
+    size_t wanted = 0;
+    for (const Place& place : places.first(count)) wanted += place.length;
+    const bool sparse = wanted < bytes.size() / 2;
     for (const Place& place : places.first(count)) {
       if (end_of(place) - start > bytes.size()) return;
       const std::optional<Bytes> payload =
           parse_record(bytes.slice(place.position - start, place.length), salt, place.position);
-      if (!payload || !visit(place, *payload)) return;
+      if (!payload || !visit(place, sparse ? Bytes::copy_of(payload->span()) : *payload)) return;
     }
     places = places.subspan(count);
   }
