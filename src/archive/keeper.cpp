@@ -80,7 +80,8 @@ void Keeper::write() {
   writing_ = attempt(
       context_.env,
       [vault = context_.vault, &files = files_, entries = std::move(entries), before, secure,
- hurried = bytes >= kMaxWaitingBytes * 3 / 4,       instrument = instrument_.name, frames = stream_ == instrument_.frame_stream()] {
+       hurried = bytes >= kMaxWaitingBytes * 3 / 4, instrument = instrument_.name,
+       frames = stream_ == instrument_.frame_stream()] {
         try {
           // A deletion also secures, and may have met the failure.
           if (files.written() != before) throw Error("its last writes were not kept");

@@ -4,6 +4,7 @@
 #include "base/error.hpp"
 #include "cli/cluster_option.hpp"
 #include "cli/command.hpp"
+#include "cli/run_choice.hpp"
 #include "cli/user_name.hpp"
 #include "frames/commit.hpp"
 #include "recount/run.hpp"
@@ -17,9 +18,7 @@ constexpr Duration kCataloguePatience = 5s;
 constexpr Duration kQuietWait = 5s;
 constexpr Duration kPollDelay = 200ms;
 
-struct Options {
-  std::string instrument;
-  RunId run = kNoRun;
+struct Options : RunChoice {
   bool lead_in = false;
 };
 
@@ -96,11 +95,7 @@ Action define(CLI::App& command) {
   command.require_subcommand(1);
   CLI::App& remove =
       *command.add_subcommand("delete", "Delete a finished run's raw events for good");
-  remove.add_option("NAME", options->instrument, "The instrument")->required();
-  remove.add_option("--run", options->run, "The finished run")
-      ->required()
-      ->check(CLI::PositiveNumber)
-      ->type_name("ID");
+  options->define_run(remove);
   remove.add_flag("--with-lead-in", options->lead_in,
                   "Also delete the events between the previous run and this one");
   return [options, load = cluster_option(remove)] { return delete_events(load(), *options); };

@@ -5,6 +5,7 @@
 #include "cli/command.hpp"
 #include "cli/interrupt.hpp"
 #include "cli/progress_bar.hpp"
+#include "cli/run_choice.hpp"
 #include "nexus/draft.hpp"
 #include "nexus/export.hpp"
 #include "nexus/replay.hpp"
@@ -32,18 +33,13 @@ void print_rate(std::string_view what, uint64_t events, Instant start) {
              static_cast<double>(events) / seconds / 1e6);
 }
 
-struct ExportOptions {
-  std::string instrument;
-  RunId run = kNoRun;
+struct ExportOptions : RunChoice {
   std::string output;
-  std::vector<store::Path> archives;
   bool no_events = false;
 };
 
 int export_run(const cluster::Cluster& cluster, const ExportOptions& options) {
-  const Instrument& instrument = cluster.facility.instrument(options.instrument);
-  recount::History history(instrument,
-                           recount::directories_of(cluster, instrument, options.archives));
+  recount::History history = options.history(cluster);
   const recount::Run run = recount::load_run(history, options.run);
   const std::atomic<bool>& interrupted = catch_interrupts();
   const uint64_t total = options.no_events ? 0 : run.totals.tallies.saved;
@@ -62,20 +58,12 @@ int export_run(const cluster::Cluster& cluster, const ExportOptions& options) {
 
 Action define_export(CLI::App& command) {
   const auto options = std::make_shared<ExportOptions>();
-  command.add_option("NAME", options->instrument, "The instrument")->required();
-  command.add_option("--run", options->run, "The finished run")
-      ->required()
-      ->check(CLI::PositiveNumber)
-      ->type_name("ID");
+  options->define_run(command);
   command.add_option("--output", options->output, "The file to write")
       ->required()
       ->type_name("FILE");
   command.add_flag("--no-events", options->no_events, "Write only geometry, logs and histograms");
-  command
-      .add_option("--archive", options->archives,
-                  "Read only this archive, such as a backup; repeat it for several")
-      ->allow_extra_args(false)
-      ->check(CLI::ExistingDirectory);
+  options->define_archives(command);
   return [options, load = cluster_option(command)] { return export_run(load(), *options); };
 }
 

@@ -7,15 +7,13 @@
 #include "cli/cluster_option.hpp"
 #include "cli/command.hpp"
 #include "cli/progress_bar.hpp"
+#include "cli/run_choice.hpp"
 #include "shell/ask_etcd.hpp"
 
 namespace halvard::cli {
 namespace {
 
-struct Options {
-  std::string instrument;
-  RunId run = kNoRun;
-  std::vector<store::Path> archives;
+struct Options : RunChoice {
   bool json = false;
 };
 
@@ -53,12 +51,10 @@ void print(const Options& options, const recount::Verdict& verdict, double secon
 }
 
 int recount_run(const cluster::Cluster& cluster, const Options& options) {
-  const Instrument& instrument = cluster.facility.instrument(options.instrument);
-  recount::History history(instrument,
-                           recount::directories_of(cluster, instrument, options.archives));
+  recount::History history = options.history(cluster);
   const recount::Run run = recount::load_run(history, options.run);
   const Instant start = std::chrono::steady_clock::now();
-  const recount::Verdict verdict = recount::compare(instrument, run, count(history, run));
+  const recount::Verdict verdict = recount::compare(history.instrument(), run, count(history, run));
   const double seconds = to_seconds(std::chrono::steady_clock::now() - start);
 
   const nlohmann::json json = {{"run", options.run},
@@ -80,16 +76,8 @@ int recount_run(const cluster::Cluster& cluster, const Options& options) {
 
 Action define(CLI::App& command) {
   const auto options = std::make_shared<Options>();
-  command.add_option("NAME", options->instrument, "The instrument")->required();
-  command.add_option("--run", options->run, "The finished run")
-      ->required()
-      ->check(CLI::PositiveNumber)
-      ->type_name("ID");
-  command
-      .add_option("--archive", options->archives,
-                  "Read only this archive, such as a backup; repeat it for several")
-      ->allow_extra_args(false)
-      ->check(CLI::ExistingDirectory);
+  options->define_run(command);
+  options->define_archives(command);
   command.add_flag("--json", options->json, "Print the verdict as JSON");
   return [options, load = cluster_option(command)] { return recount_run(load(), *options); };
 }

@@ -9,6 +9,7 @@
 #include "instrument/validate.hpp"
 #include "nexus/draft.hpp"
 #include "nexus/places.hpp"
+#include "nexus/spectrum_map.hpp"
 
 namespace halvard::nexus {
 namespace {

@@ -8,6 +8,7 @@
 #include "ingest/records.hpp"
 #include "instrument/dealer.hpp"
 #include "nexus/contents.hpp"
+#include "nexus/times.hpp"
 
 namespace halvard::nexus {
 
@@ -80,24 +81,7 @@ struct Recording {
 /// Throws `Error`, naming what is wrong, or what is ambiguous and the option that settles it.
 Recording open_recording(const ReadOptions& options, const Note& note);
 
-/// Stands for a time that is not a number, or lies outside the years 1970 to 2200.
-inline constexpr int64_t kBadTime = -1;
-
-/// Nanoseconds since 1970. They count from the dataset's `offset` or `start`, or else from the
-/// entry's `start_time` unless they are large enough to count from 1970.
-std::vector<int64_t> read_times(const Node& dataset, double unit_ns, const Node& entry);
-/// From its `units`, or else by Mantid's rule: integers are nanoseconds, and others seconds.
-double time_unit_of(const Node& dataset);
-
 /// Fills in the pulses' charges and vetoes, and the sensors.
 void read_logs(Recording& recording, const Note& note);
-
-struct MappedPixel {
-  uint32_t detector = 0;
-  uint32_t spectrum = 0;
-};
-
-/// A table with the headings `Detector` and `Spectrum`, in the order of its rows.
-std::vector<MappedPixel> read_spectrum_map(const std::filesystem::path& file);
 
 }  // namespace halvard::nexus

@@ -5,6 +5,7 @@
 
 #include "instrument/dealer.hpp"
 #include "nexus/recording.hpp"
+#include "nexus/spectrum_map.hpp"
 
 namespace halvard::nexus {
 

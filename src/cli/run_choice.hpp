@@ -1,0 +1,37 @@
+#pragma once
+
+#include "cli/command.hpp"
+#include "cluster/cluster.hpp"
+#include "recount/history.hpp"
+
+namespace halvard::cli {
+
+/// The options that name a finished run, and say where its events are.
+struct RunChoice {
+  std::string instrument;
+  RunId run = kNoRun;
+  std::vector<store::Path> archives;
+
+  void define_run(CLI::App& command) {
+    command.add_option("NAME", instrument, "The instrument")->required();
+    command.add_option("--run", run, "The finished run")
+        ->required()
+        ->check(CLI::PositiveNumber)
+        ->type_name("ID");
+  }
+
+  void define_archives(CLI::App& command) {
+    command
+        .add_option("--archive", archives,
+                    "Read only this archive, such as a backup; repeat it for several")
+        ->allow_extra_args(false)
+        ->check(CLI::ExistingDirectory);
+  }
+
+  recount::History history(const cluster::Cluster& cluster) const {
+    const Instrument& found = cluster.facility.instrument(instrument);
+    return {found, recount::directories_of(cluster, found, archives)};
+  }
+};
+
+}  // namespace halvard::cli
