@@ -1,6 +1,7 @@
 #include "cluster/data_directory.hpp"
 
 #include <netdb.h>
+#include <sys/un.h>
 
 #include <algorithm>
 #include <random>
@@ -47,6 +48,20 @@ std::string choose_host(const Facility& facility, const std::string& asked) {
               hosts.size());
 }
 
+/// Keeps other clusters from picking a port for as long as this process lives, also while nothing
+/// listens on it. Abstract socket names are shared by the same processes as ports are.
+bool reserve(uint16_t port) {
+  static std::map<uint16_t, shell::Descriptor> reserved;
+  if (reserved.contains(port)) return true;
+  sockaddr_un name{.sun_family = AF_UNIX};
+  fmt::format_to(&name.sun_path[1], "halvard-port-{}", port);
+  shell::Descriptor socket(::socket(AF_UNIX, SOCK_STREAM | SOCK_CLOEXEC, 0));
+  if (::bind(socket.get(), reinterpret_cast<const sockaddr*>(&name), sizeof name) != 0)
+    return false;
+  reserved[port] = std::move(socket);
+  return true;
+}
+
 bool is_free(uint16_t port) {
   try {
     shell::listen_on_port(std::string(kLocalHost), port);
@@ -66,11 +81,12 @@ void pick_ports(Cluster& cluster, const std::map<Address, uint16_t>& earlier) {
     if (process.role != "gateway" && process.role != "ingest") continue;
     const Address address = process.address();
     uint16_t port = earlier.contains(address) ? earlier.at(address) : 0;
-    if (port != 0 && !cluster.pid_of(address) && !is_free(port)) port = 0;
+    const bool available = port != 0 && reserve(port) && is_free(port);
+    if (!available && !cluster.pid_of(address)) port = 0;
     for (int tries = 0; port == 0; ++tries) {
       if (tries == 1000) throw Error("there is no free port on {}", kLocalHost);
       port = any_port(random);
-      if (!taken.insert(port).second || !is_free(port)) port = 0;
+      if (!taken.insert(port).second || !reserve(port) || !is_free(port)) port = 0;
     }
     cluster.ports[address] = port;
   }

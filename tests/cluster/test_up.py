@@ -68,6 +68,22 @@ def test_it_starts_everything_stops_everything_and_resumes(cluster):
     cluster.run("recount", cluster.name, "--run", 1)
 
 
+def test_a_cluster_leaves_alone_the_ports_that_another_is_about_to_use(start_cluster):
+    first, second = start_cluster(), start_cluster()
+    ports = [one.ready.rstrip("/\n").rsplit(":", 1)[1] for one in (first, second)]
+    second.stop()
+    text = second.client_file.read_text()
+    assert f"= {ports[1]}\n" in text
+    second.client_file.write_text(text.replace(f"= {ports[1]}\n", f"= {ports[0]}\n"))
+
+    gateway = first.process("gateway", name="gateway-0")
+    with first.paused({"pid": first.up.pid, "role": "up"}):
+        first.signal(gateway, signal.SIGKILL)
+        wait_for(lambda: first.status("gateway", state="dead"), "the port to be free")
+        assert f":{ports[0]}/" not in second.start().ready
+    await_replacement(first, gateway)
+
+
 def test_a_description_that_contradicts_the_data_is_refused(cluster):
     cluster.stop()
     text = cluster.config.read_text()
