@@ -72,7 +72,9 @@ instruments would need no move, but each would read every frame stream, and isol
 
 With 150 viewers of one instrument, the wait is 150 system calls in a row. Both gateways used to make them
 in no particular order. Now each starts with the viewers that take their pictures from it, so they cover
-different halves. The median went from 1.2 ms to 0.8, in runs under different loads.
+different halves. The median went from 1.2 ms to 0.8, in runs under different loads. What is left of the tail is
+mostly not the gateway's: in the 8 worst of 150 frames, one or two of the benchmark's 8 viewer threads were 3 to 6 ms
+late, and the others on time.
 
 An instrument that nobody watches cost a gateway 0.009 cores at 4 M events/s, so letting its studio sleep was
 not worth building. Its memory mattered more: each gateway filled 2 GiB with recent windows in case someone
@@ -88,6 +90,10 @@ from whichever has it first. Only pictures switch, when their gateway is 60 ms l
 That left a hole. A restarted gateway has the newest summaries at once, but no bins until it has restored a
 checkpoint, and if no log node offers one in time it replays from the first frame. A viewer that moved its
 pictures there saw no reason to move again. The state now says `behind`, and both clients leave such a gateway.
+
+We found it by reading, in search of a page that had once stood still for 15 s in a test, after a log node's
+pause and a gateway's kill. It fits, but it is not proven to be the cause: 75 more rounds of those faults against the
+old code, in Chromium on a busy machine, did not bring the stall back.
 
 A viewer is a cursor into the frame stream, not a queue. A stuck one holds one message, and if it falls
 out of the 3,000 summaries in memory it gets a reader of its own on the log.

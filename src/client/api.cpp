@@ -92,7 +92,6 @@ Api::Api(Access access, const std::string& instrument, Duration patience)
   if (access_.urls.empty()) throw Error("the cluster has no gateway");
 }
 
-Api::Api(Api&&) noexcept = default;
 Api::~Api() = default;
 
 std::string Api::fetch(const std::string& path) {

@@ -15,7 +15,6 @@ namespace halvard::client {
 class Api {
  public:
   Api(Access access, const std::string& instrument, Duration patience = 15s);
-  Api(Api&&) noexcept;
   ~Api();
 
   /// `path` follows `/api/instruments/NAME`, as in `/runs`.

@@ -149,7 +149,6 @@ class TwoGatewayViewer final : public Viewer {
   void receive(Line& line, std::string_view message, bool binary) {
     last_heard_ = line.heard = Clock::now();
     complained_ = false;
-    received_bytes_ += message.size();
     if (binary) return receive_picture(line, message);
     if (const auto seq = number_after(R"({"type":"frame","seq":)", message)) {
       return receive_frame(line, *seq, message);
@@ -211,8 +210,6 @@ class TwoGatewayViewer final : public Viewer {
     if (events_.on_picture) events_.on_picture(id, message);
   }
 
-  uint64_t received_bytes() const override { return received_bytes_; }
-
   boost::asio::io_context& io_;
   ViewerOptions options_;
   ViewerEvents events_;
@@ -226,7 +223,6 @@ class TwoGatewayViewer final : public Viewer {
   bool reading_ = true;
   bool timing_ = false;
   bool complained_ = false;
-  uint64_t received_bytes_ = 0;
   std::string last_cause_ = "no reply";
   Clock::time_point ticked_;
   Clock::time_point last_heard_;

@@ -48,8 +48,6 @@ class Viewer {
   virtual ~Viewer() = default;
   /// While false it takes no bytes from the network, like a viewer that is stuck.
   virtual void set_reading(bool reading) = 0;
-  /// From both gateways.
-  virtual uint64_t received_bytes() const = 0;
 };
 
 std::unique_ptr<Viewer> make_viewer(boost::asio::io_context& io, ViewerOptions options,

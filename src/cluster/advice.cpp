@@ -5,12 +5,15 @@
 #include <algorithm>
 #include <span>
 
+#include "instrument/histogram.hpp"
+
 namespace halvard::cluster {
 namespace {
 
-/// Packed events in no particular order, and sparse deltas in which few events share a bin.
-constexpr double kEventBytes = 5;
-constexpr double kDeltaBytes = 2;
+/// All on the high side. A delta grows with its events until it is dense, and then with its bins.
+constexpr double kEventBytes = 4;
+constexpr double kDeltaBytesPerEvent = 3;
+constexpr double kDeltaBytesPerBin = 1.5;
 constexpr double kCopies = 3;
 
 constexpr std::string_view kStarterInstrument = R"(
@@ -50,6 +53,15 @@ std::pair<std::string, size_t> busiest_host(const std::vector<Process>& processe
   return *std::ranges::max_element(counts, {}, &std::pair<const std::string, size_t>::second);
 }
 
+double delta_bytes_per_second(const Instrument& instrument, double events_per_second) {
+  double bins = 0;
+  for (const HistogramSpec& spec : instrument.settings.histograms) {
+    bins += shape_of(instrument, spec).size();
+  }
+  return std::min(events_per_second * kDeltaBytesPerEvent,
+                  bins * kDeltaBytesPerBin / to_seconds(instrument.window_period()));
+}
+
 }  // namespace
 
 std::map<std::string, HostLoad> estimate_load(const Facility& facility, double events_per_second) {
@@ -67,9 +79,9 @@ std::map<std::string, HostLoad> estimate_load(const Facility& facility, double e
     }
   };
   const double events = events_per_second * kEventBytes;
-  const double deltas = events_per_second * kDeltaBytes;
-  const double both = events + deltas;
   for (const Instrument& instrument : facility.instruments) {
+    const double deltas = delta_bytes_per_second(instrument, events_per_second);
+    const double both = events + deltas;
     const double followers = instrument.processes.roots + facility.gateways;
     spread("ingest", instrument.name, {.network_in = events, .network_out = kCopies * events});
     spread("node", instrument.name, {.network_in = events, .network_out = deltas});
