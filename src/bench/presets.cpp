@@ -26,6 +26,8 @@ const std::vector<Preset>& presets() {
        {.config = "facility",
         .rate = "4M",
         .seconds = 20,
+        // The log nodes' caches grow for this long, which would make the quiet run the worse one.
+        .warm_up_seconds = 10,
         .faults = {"kill", "pause"},
         .chaos_options = {{"--roles", "ingest,worker,node,merger,root"},
                           {"--every", "1"},

@@ -3,7 +3,7 @@
 #include "base/time.hpp"
 
 // Every level measures from the same moment, when the log has the whole window, so these do not
-// add up. Each leaves the level below time to mend its own trouble first. The deadlines are the
+// add up. The deadlines are the
 // least that is allowed: each grows with the delays that its level usually sees.
 namespace halvard::tree {
 
@@ -11,12 +11,11 @@ namespace halvard::tree {
 inline constexpr Duration kWorkerDeadline = 10ms;
 /// A node sends what it has.
 inline constexpr Duration kNodeHold = 25ms;
-/// Another node takes a node's shares.
-inline constexpr Duration kNodeDeadline = 30ms;
+/// Another node or merger takes the shares of one that is silent. One that is mending trouble of
+/// its own answers a probe, and is left to it.
+inline constexpr Duration kChildDeadline = 30ms;
 /// A merger sends what it has.
 inline constexpr Duration kMergerHold = 50ms;
-/// Another merger takes a merger's shares.
-inline constexpr Duration kMergerDeadline = 55ms;
 /// No deadline grows past this.
 inline constexpr Duration kLongestDeadline = 1s;
 

@@ -11,15 +11,13 @@ namespace halvard::tree {
 
 /// The lanes of one parent, against which each of them is judged late.
 struct PeerGroup {
-  explicit PeerGroup(Level of)
-      : level(of),
-        patience(of == Level::kNodes ? kNodeDeadline : kMergerDeadline, kLongestDeadline) {}
+  explicit PeerGroup(Level of) : level(of) {}
 
   /// When most are waiting, the cause is likely shared, and stand-ins would only add to the load.
   bool mostly_owing() const { return lanes > 2 && 2 * owing > lanes; }
 
   Level level;
-  Patience patience;
+  Patience patience{kChildDeadline, kLongestDeadline};
   /// If set, a child whose next delta fails this is replaced, as if its link had closed.
   std::function<bool(const Delta&)> accepts;
   size_t lanes = 0;
