@@ -178,12 +178,19 @@ std::string FacilityVerdict::text() const {
       instruments.size(), first.quiet.waits.events_per_s / 1e6, first.storm.waits.faults.size(),
       first.name, "   p50   p99   ack partial");
   std::vector<std::string> problems;
+  std::vector<double> ratios;
   for (const Row& row : instruments) {
+    if (&row != &first)
+      ratios.push_back(row.storm.waits.complete.p99 / row.quiet.waits.complete.p99);
     text += fmt::format("{:<12}{} |{}\n", row.name, brief(row.quiet.waits), brief(row.storm.waits));
     for (const Verdict* run : {&row.quiet, &row.storm}) {
       for (const std::string& problem : run->problems)
         problems.push_back(row.name + ": " + problem);
     }
+  }
+  if (const Spread ratio = spread_of(ratios); ratio.count > 0) {
+    text += fmt::format("the others' p99, storm over quiet: median {:.2f}, worst {:.2f}\n",
+                        ratio.p50, ratio.max);
   }
   text += fmt::format("quiet: {}\nstorm: {}\n", brief(first.quiet.costs), brief(first.storm.costs));
   return text + problems_text(problems);
