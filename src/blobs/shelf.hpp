@@ -1,6 +1,5 @@
 #pragma once
 
-#include <map>
 #include <memory>
 #include <optional>
 #include <string>
@@ -30,14 +29,5 @@ class Shelf {
 std::shared_ptr<Shelf> open_disk_shelf(
     const store::Path& directory,
     std::shared_ptr<store::FileSystem> file_system = store::local_file_system());
-
-/// The disk shelf's twin, for the simulator, which may lose or change `blobs` as a disk might.
-class MemoryShelf : public Shelf {
- public:
-  bool put(const std::string& name, const Blob& blob) override;
-  std::optional<Blob> get(const std::string& name, uint64_t at_most) override;
-
-  std::map<std::string, std::map<uint64_t, Bytes>> blobs;
-};
 
 }  // namespace halvard::blobs

@@ -161,13 +161,6 @@ Descriptor listen_on_port(const std::string& host, uint16_t port) {
   return socket;
 }
 
-uint16_t port_of(const Descriptor& socket) {
-  tcp::endpoint own;
-  auto size = static_cast<socklen_t>(own.capacity());
-  ::getsockname(socket.get(), own.data(), &size);
-  return own.port();
-}
-
 void tune_unix_socket(const Descriptor& socket) {
   set_option(socket, SOL_SOCKET, SO_SNDBUF, kUnixSendBufferBytes);
 }

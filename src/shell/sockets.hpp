@@ -22,7 +22,6 @@ using Opened = std::function<void(std::shared_ptr<Channel>, const std::string& f
 Descriptor listen_on_path(const std::filesystem::path& path);
 /// Listens on `host` alone if that is loopback, and otherwise on every interface.
 Descriptor listen_on_port(const std::string& host, uint16_t port);
-uint16_t port_of(const Descriptor& socket);
 
 void tune_unix_socket(const Descriptor& socket);
 void tune_tcp_socket(const Descriptor& socket);

@@ -3,6 +3,7 @@
 #include <memory>
 #include <vector>
 
+#include "blobs/memory_shelf.hpp"
 #include "blobs/shelf.hpp"
 #include "log/client.hpp"
 #include "log/memory_store.hpp"

@@ -1,5 +1,6 @@
 #include "shell/rig.hpp"
 
+#include <netinet/in.h>
 #include <sys/wait.h>
 
 #include <nlohmann/json.hpp>
@@ -15,6 +16,18 @@
 
 namespace halvard::shell {
 
+namespace {
+
+uint16_t free_port() {
+  const Descriptor socket = listen_on_port("127.0.0.1", 0);
+  sockaddr_in own{};
+  socklen_t size = sizeof own;
+  ::getsockname(socket.get(), reinterpret_cast<sockaddr*>(&own), &size);
+  return ntohs(own.sin_port);
+}
+
+}  // namespace
+
 Rig::Rig(bool tls) {
   std::string name = std::filesystem::temp_directory_path() / "halvard-XXXXXX";
   HALVARD_CHECK(::mkdtemp(name.data()) != nullptr);
@@ -22,7 +35,7 @@ Rig::Rig(bool tls) {
   cluster::issue_credentials(directory, {});
   network.credentials = cluster::load_credentials(directory, cluster::kOperator);
   if (tls) {
-    route = {.host = "127.0.0.1", .port = port_of(listen_on_port("127.0.0.1", 0))};
+    route = {.host = "127.0.0.1", .port = free_port()};
   } else {
     route.socket = directory / "server";
   }

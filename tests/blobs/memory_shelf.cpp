@@ -1,4 +1,4 @@
-#include "blobs/shelf.hpp"
+#include "blobs/memory_shelf.hpp"
 
 namespace halvard::blobs {
 
