@@ -24,6 +24,8 @@ constexpr uint16_t kArchiverDelayMs = 20;
 /// How long entries that are known to be committed may take before another node is asked. The wait
 /// doubles with each node that is asked in vain.
 constexpr Duration kLeastPatience = 20ms;
+/// The archiver is in no hurry, and its batches are the largest.
+constexpr Duration kLeastArchiverPatience = 200ms;
 constexpr Duration kMostPatience = 1s;
 /// Turning away cancels a read, so an overloaded log must be given long enough to finish one.
 constexpr Duration kLongestWait = 8s;
@@ -143,7 +145,8 @@ class SwitchingReader final : public Reader, Peers::Listener {
     if (next_ != before) {
       // A node that keeps sending but trails its peers is late. One that is catching us up is not.
       if (next() >= awaited_ || next() < batch.end) {
-        patience_.observe(deadline_.waiting() ? env().now() - waiting_since_ : Duration{});
+        const Instant since = current ? waiting_since_ : first_waiting_since_;
+        patience_.observe(deadline_.waiting() ? env().now() - since : Duration{});
         strikes_ = 0;
         deadline_.cancel();
       }
@@ -198,6 +201,7 @@ class SwitchingReader final : public Reader, Peers::Listener {
                                    serving_ != nullptr ? kLongestWait + extra : kMostPatience);
     awaited_ = committed_;
     waiting_since_ = env().now();
+    if (strikes_ == 0) first_waiting_since_ = waiting_since_;
     deadline_ = env().after(limit, [this] { on_deadline(); });
   }
 
@@ -284,10 +288,12 @@ class SwitchingReader final : public Reader, Peers::Listener {
   bool gone_reported_ = false;
   Pending resume_;
 
-  Patience patience_{kLeastPatience, kMostPatience};
+  Patience patience_{kVerbatim ? kLeastArchiverPatience : kLeastPatience, kMostPatience};
   int strikes_ = 0;
   Offset awaited_;
+  /// For the serving node, and for the first that was asked.
   Instant waiting_since_;
+  Instant first_waiting_since_;
   Pending deadline_;
 };
 

@@ -199,6 +199,47 @@ TEST_F(ReaderTest, WaitsLongerForABatchThatIsAnnouncedAsHuge) {
   EXPECT_EQ(batches, 1);
 }
 
+TEST_F(ReaderTest, LearnsThatEntriesTakeLongerOnTheWireThanNotices) {
+  // Each node's notices come at once, and its batches 70 ms later.
+  const Roster roster{.logs = {"narrow-0", "narrow-1", "narrow-2"}};
+  std::list<std::unique_ptr<Link>> links;
+  std::map<Link*, Subscribe> subscriptions;
+  Offset end;
+  int batches = 0;
+  const auto serve = [&](Link& link) {
+    Subscribe& request = subscriptions[&link];
+    if (request.turn == 0) return link.send(Notice{request.id, end, true});
+    for (; request.from < end; ++request.from, ++batches) {
+      const Batch batch{request.id, request.turn, {Delivery{request.from}}, {}, end};
+      world.after(70ms, [&link, batch] { link.send(batch); });
+    }
+  };
+  for (const Address& node : roster.logs) {
+    world.add_client(node).listen([&](std::unique_ptr<Link> accepted) {
+      Link& link = *links.emplace_back(std::move(accepted));
+      link.on_message = [&](const Message& message) {
+        std::ignore = dispatch(
+            message, [&](Ping /*ping*/) { link.send(Pong{.boot = 1}); },
+            [&](const Subscribe& request) {
+              subscriptions[&link] = request;
+              serve(link);
+            });
+      };
+    });
+  }
+  const std::unique_ptr<Client> client = make_client(world.add_client("r"), roster);
+  int delivered = 0;
+  const auto reader = client->read({.stream = kStream}, [&](const Delivery&) { ++delivered; });
+  world.run_for(10ms);
+  for (int entry = 0; entry < 100; ++entry) {
+    ++end;
+    for (const auto& link : links) serve(*link);
+    world.run_for(200ms);
+  }
+  EXPECT_EQ(delivered, 100);
+  EXPECT_LT(batches, 110);
+}
+
 TEST_F(ReaderTest, CatchesUpWhenEveryDiskTakesSecondsToRead) {
   write(open_writer("a"), 200, 100'000);
   world.run_for(10ms);
