@@ -33,6 +33,8 @@ for each fault of a log node, for three times the bytes all day. We chose notice
 Serving only synced entries makes every window wait for the slowest of the three disks, which throws
 away what a quorum is for.
 
+[log-links.md](log-links.md) has how the notices and links were later thinned out.
+
 ## Readers have no chain
 
 We expected readers to look up segments. It proved enough that a node says "missing" at once, and the

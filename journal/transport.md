@@ -54,12 +54,40 @@ snapshot client: it dialled two log nodes for each put, which on Unix sockets is
 was 40 handshakes a second on the log nodes' event loops. Keeping those links brought the workers back
 to 0.55 cores and the log nodes from 1.65 to about 1.2.
 
+### Measured again
+
+With events of 3.1 bytes and fewer messages ([log-links.md](log-links.md)), at 40 M events/s, one run
+each, with a load average of about 80 (`alternatives/tls-on-loopback.sh`):
+
+| | cores | log nodes | ingests | wait p50 | wait p99 |
+| --- | --- | --- | --- | --- | --- |
+| Unix | 1.98 | 0.74 | 0.17 | 18 ms | 38 ms |
+| TLS | 3.12 | 1.20 | 0.46 | 21 ms | 46 ms |
+
+Two earlier TLS runs gave a p99 of 116 and 137 ms, the second with 77 processes waiting for 32 cores. In
+that one TCP had no timeout and 186 retransmissions in 11 s. So we put the first figure of 218 ms down to the
+busy machine, and found no stall of TLS's own. Of an ingest's time 34% is the cipher and 30% is sending.
+OpenSSL 3.0 does not use the wide AES instructions, and this kernel has no TLS, so that cost stays.
+
+### Handshakes
+
+`transport_bench` dials one server 600 times at once, and takes the longest wait for a small answer on
+a link that is already open. Three runs of five bursts:
+
+| handshakes run on | longest wait |
+| --- | --- |
+| the event loop | 373, 415 and 413 ms |
+| one thread of their own (taken) | 31, 33 and 22 ms |
+
+Resuming sessions was not built. The worst burst follows a log node's restart, which loses its keys.
+
 ### Tried and left out
 
 - **Gathering the small messages of one turn into one write** (`alternatives/tls-gather-writes.patch`).
   A trace showed that 44% of a log node's sends and 58% of an ingest's could be merged. It gave 3.5 and
   3.3 cores against 4.1 and 3.6, but later runs without it gave 3.3 too. It also holds a heartbeat back
   until the end of the turn, which is the wrong direction for a system that acts on 50 ms of silence.
+  It came back later, for the log's links alone.
 - **CUBIC in place of the machine's BBR** (one `setsockopt`), on the guess that pacing delays bursts:
   p99 of 216, 56 and 236 ms against 65, 65 and 100. Loopback says little about a real network.
 
@@ -77,6 +105,9 @@ At 40 M events/s:
 The gain shows in the two roles that churn, and is lost in the noise of the whole. Huge pages
 (`glibc.malloc.hugetlb=1`) removed the 105,000 faults a second with which the log nodes first fill
 their caches, and saved no CPU: the time went to clearing the pages.
+
+mimalloc and tcmalloc, preloaded and run side by side with glibc at 4 M events/s, saved nothing:
+1.20 and 1.24, and 1.17 and 1.20 cores, against 1.19 and 1.21. They held 1.5 and 2.5 GB against 1.3.
 
 ## Timers
 
