@@ -41,6 +41,9 @@ totals are always cold, so what counts is memory traffic: 128 kB a window instea
 
 ## The whole window
 
+The figures from here on are from before [shares became stretches of pixels](event-order.md), which cut the
+reference's deltas to 15 MB/s and removed the first two misses below.
+
 `fold_bench`'s `window` runs all 200 workers in turn on one core, so each finds its tables evicted.
 
 Milliseconds of one core for each 100 ms window, median of 5 runs, at a load average of 70 to 120:

@@ -33,8 +33,8 @@ reads only headers, at 0.02 ns an event.
 Sorting is the one real trade: 31% fewer bytes for 3.6 ns an event, which is 0.14 cores at 40 M/s, and it
 would take a source from over 1,000 to about 230 M events/s a core. It also loses the order in which
 events were sent. Detectors mostly send in time order anyway, so the format takes the gain when it is
-free: each block stores steps if they are narrower than the times. A source that is short of network
-can sort before it sends.
+free: each block stores steps if they are narrower than the times. That was the wrong call. Bytes proved
+to be the wall, and [sources now sort](event-order.md), by pixel.
 
 Steps are taken from the event eight before, not the one before, so that undoing them is one vector add
 a row and needs no prefix sum.

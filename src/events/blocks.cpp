@@ -22,9 +22,9 @@ namespace {
 
 /// For each byte, the places of its 1 bits.
 alignas(64) constexpr auto kPlacesOfOnes = [] {
-  std::array<std::array<uint16_t, 8>, 256> table{};
+  std::array<std::array<uint8_t, 8>, 256> table{};
   for (size_t byte = 0; byte < table.size(); ++byte) {
-    for (uint16_t bit = 0, ones = 0; bit < 8; ++bit) {
+    for (uint8_t bit = 0, ones = 0; bit < 8; ++bit) {
       if ((byte >> bit & 1) != 0) table[byte][ones++] = bit;
     }
   }
@@ -104,8 +104,10 @@ void find_ones(const Header& header, const uint8_t* bits, Places& places) {
 #pragma GCC unroll 4
     for (const uint8_t byte : std::span(bits, sizeof(uint32_t))) {
       for (size_t lane = 0; lane < 8; lane += hn::Lanes(tag))
-        hn::StoreU(hn::Add(hn::Load(tag, &kPlacesOfOnes[byte][lane]), first), tag,
-                   &places[found + lane]);
+        hn::StoreU(hn::Add(hn::PromoteTo(tag, hn::Load(hn::Rebind<uint8_t, decltype(tag)>(),
+                                                       &kPlacesOfOnes[byte][lane])),
+                           first),
+                   tag, &places[found + lane]);
       found += hwy::PopCount(byte);
       first = hn::Add(first, hn::Set(tag, 8));
     }

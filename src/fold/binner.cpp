@@ -20,8 +20,10 @@ constexpr uint32_t kChunkSlots = 1024;
 /// otherwise hold up its first window for tens of milliseconds.
 constexpr size_t kScalesPerFold = 16'384;
 constexpr size_t kScalesPerEvent = 4;
-/// A fold of fewer events than this is quicker by the plain rule than by making a table.
-constexpr size_t kFewEvents = 128;
+/// A fold of fewer events than this makes no table for a block that has more slots than this for
+/// each event. The plain rule is quicker.
+constexpr size_t kFewEvents = 1024;
+constexpr size_t kSparseSlots = 64;
 /// More of the table than this would not stay in the cache until it is used.
 constexpr size_t kMaxFetchedBytes = 256 << 10;
 
@@ -64,11 +66,13 @@ void Binner::add_scales(uint32_t first, uint32_t end) {
   }
 }
 
-bool Binner::has_scales(PixelRange slots) {
+bool Binner::has_scales(const Hits& hits) {
+  const PixelRange slots = hits.reach;
+  const bool sparse = few_events_ && slots.last - slots.first > kSparseSlots * hits.slots.size();
   const uint8_t* const end = &scaled_[slots.last / kChunkSlots] + 1;
   for (uint8_t* chunk = &scaled_[slots.first / kChunkSlots];; allowance_ -= kChunkSlots) {
     chunk = static_cast<uint8_t*>(std::memchr(chunk, 0, end - chunk));
-    if (chunk == nullptr || allowance_ < kChunkSlots) return chunk == nullptr;
+    if (chunk == nullptr || sparse || allowance_ < kChunkSlots) return chunk == nullptr;
     const auto first = static_cast<uint32_t>(chunk - scaled_.data()) * kChunkSlots;
     add_scales(first, first + kChunkSlots);
     *chunk = 1;
@@ -121,7 +125,8 @@ bool Binner::formula_holds(const SlottedBank& bank) const {
 }
 
 void Binner::expect(size_t events) {
-  allowance_ = events < kFewEvents ? 0 : kScalesPerFold + kScalesPerEvent * events;
+  allowance_ = kScalesPerFold + kScalesPerEvent * events;
+  few_events_ = events < kFewEvents;
   // A share's events fall where they did the last time.
   const auto [first, last] = std::exchange(used_, kNoSlots);
   if (first <= last &&
@@ -161,7 +166,7 @@ std::span<const uint32_t> Binner::bin(const Hits& hits, Estimates& estimates) {
       estimates.results[estimates.binned++] = *bin;
     }
   };
-  if (has_scales(hits.reach)) {
+  if (has_scales(hits)) {
     used_ = {std::min(used_.first, hits.reach.first), std::max(used_.last, hits.reach.last)};
     estimate(model_, hits, estimates);
     std::ranges::for_each(std::span(estimates.doubts).first(estimates.doubtful), settle);

@@ -51,7 +51,7 @@ class Binner {
   float scale_of(const PixelGeometry& pixel) const;
   void add_scales(uint32_t first, uint32_t end);
   /// Works out those that are missing, as far as this fold's allowance goes.
-  bool has_scales(PixelRange slots);
+  bool has_scales(const Hits& hits);
   void model_groups();
   bool formula_holds(const SlottedBank& bank) const;
   std::optional<uint32_t> exact_bin(uint32_t slot, int32_t tof_ns) const;
@@ -68,6 +68,7 @@ class Binner {
   /// Whether each chunk of slots has its scales.
   std::vector<uint8_t> scaled_;
   size_t allowance_ = 0;
+  bool few_events_ = false;
   static constexpr PixelRange kNoSlots{~0U, 0};
   /// The slots whose scales this fold has looked up lie within this.
   PixelRange used_ = kNoSlots;
