@@ -4,6 +4,7 @@
 
 #include "archive/file_service.hpp"
 #include "archive/keeper.hpp"
+#include "archive/legacies.hpp"
 #include "archive/reading_room.hpp"
 #include "archive/shredder.hpp"
 #include "log/chain.hpp"
@@ -29,18 +30,18 @@ class Archiver : public Role {
   Archiver(Env& env, Options options)
       : env_(env),
         options_(std::move(options)),
-        vault_(open_vault(options_.file_system, options_.directory, options_.streams,
-                          options_.chunk_limits)),
+        vault_(open_vault(options_.file_system, options_.directory, options_.instruments,
+                          options_.streams, options_.chunk_limits)),
         reading_room_(make_reading_room(env, vault_)),
         port_(log::make_archive_port(env, *reading_room_, options_.roster)),
         file_service_(env, vault_),
         lobby_(env, std::bind_front(&Archiver::admit, this)),
+        legacies_(env, own_legacies()),
         context_{env, *port_, vault_} {
     set_room(vault_->files->free_bytes(vault_->directory));
     for (const Instrument& instrument : options_.instruments) {
       for (const std::string& stream : streams_of(instrument)) {
-        if (vault_->streams.contains(stream))
-          keepers_.try_emplace(stream, context_, instrument, stream);
+        if (keeps(stream)) keepers_.try_emplace(stream, context_, instrument, stream);
       }
       shredders_.try_emplace(deletion_key(instrument.name), env, vault_, instrument);
     }
@@ -62,7 +63,8 @@ class Archiver : public Role {
           "`halvard archive delete`.",
           room / 1e9, bytes_per_second_ / 1e6));
     }
-    for (const auto& [stream, keeper] : keepers_) keeper.add_problems(report.problems);
+    for (const auto& [stream, keeper] : keepers_)
+      keeper.add_problems(legacies_.end_elsewhere(stream), report.problems);
     reading_room_->add_to(report);
     report.metrics = {{"archive_used_bytes", used},
                       {"archive_free_bytes", room},
@@ -71,6 +73,18 @@ class Archiver : public Role {
   }
 
  private:
+  bool keeps(const std::string& stream) const {
+    return std::ranges::count(options_.streams, stream) > 0;
+  }
+
+  std::vector<Legacy> own_legacies() const {
+    std::vector<Legacy> own;
+    for (const auto& [stream, files] : vault_->streams) {
+      if (!keeps(stream)) own.push_back({stream, env_.address(), files->end()});
+    }
+    return own;
+  }
+
   void admit(std::unique_ptr<Link> link, const Message& first) {
     if (first.type == FileRequest::kType) return file_service_.adopt(std::move(link), first);
     const Link& accepted = *link;
@@ -139,12 +153,18 @@ class Archiver : public Role {
   void check_chains() {
     checking_ = env_.meta().list(
         std::string(log::kChainPrefix), [this](std::optional<std::vector<MetaValue>> chains) {
-          for (const MetaValue& stored : chains.value_or(std::vector<MetaValue>())) {
-            const std::optional<log::View> view = log::load_view(stored.value);
-            const auto keeper = view ? keepers_.find(view->chain.stream) : keepers_.end();
-            if (keeper != keepers_.end()) keeper->second.on_trimmed(view->chain.kept_from());
+          if (!chains) {
+            checking_ = env_.after(kTick / kTurns, [this] { check_chains(); });
+            return;
           }
-          checking_ = env_.after(kChainCheck, [this] { check_chains(); });
+          std::map<std::string, Offset> trimmed;
+          for (const MetaValue& stored : *chains) {
+            const std::optional<log::View> view = log::load_view(stored.value);
+            if (view) trimmed[view->chain.stream] = view->chain.kept_from();
+          }
+          for (auto& [stream, keeper] : keepers_) keeper.on_trimmed(trimmed[stream]);
+          legacies_.refresh(
+              [this] { checking_ = env_.after(kChainCheck, [this] { check_chains(); }); });
         });
   }
 
@@ -155,6 +175,7 @@ class Archiver : public Role {
   std::unique_ptr<log::ArchivePort> port_;
   FileService file_service_;
   Lobby lobby_;
+  Legacies legacies_;
   Keeper::Context context_;
   /// By stream, and by etcd key.
   std::map<std::string, Keeper> keepers_;

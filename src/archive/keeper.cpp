@@ -44,11 +44,13 @@ Keeper::Keeper(Context& context, const Instrument& instrument, std::string strea
     const auto kept = static_cast<uint64_t>(kKeptBarriers * instrument_.barrier_pulses);
     marks_.push_back(
         {Instant::min(), files_.chunk_for(last - std::min(last.value, kept))->offsets.begin});
+    follow(written_);
   }
-  follow(written_);
 }
 
 void Keeper::follow(Offset from) {
+  waiting_.clear();
+  waiting_bytes_ = 0;
   next_ = from;
   reader_ =
       context_.port.follow(stream_, next_, [this](log::Entry entry) { take(std::move(entry)); });
@@ -116,7 +118,9 @@ void Keeper::on_written(const std::string& failure) {
 }
 
 void Keeper::secure() {
-  if (!reader_) follow(std::max(written_, trimmed_));
+  // A stream that is new here may have a long past on another archiver, which is to stay there.
+  if (!trimmed_ && files_.end() == Offset{}) return;
+  if (!reader_) follow(std::max(written_, trimmed_.value_or(Offset{})));
   securing_ = true;
   write();
 }
@@ -140,16 +144,20 @@ void Keeper::release(Instant now) {
 }
 
 void Keeper::on_trimmed(Offset offset) {
-  trimmed_ = std::max(trimmed_, offset);
-  if (trimmed_ <= next_ || writing_.waiting() || !waiting_.empty()) return;
+  const bool first_word = !trimmed_;
+  trimmed_ = std::max(trimmed_.value_or(offset), offset);
+  if (offset <= next_) {
+    if (first_word && !reader_) follow(next_);
+    return;
+  }
   // Waiting would not bring them back, and would fill the log.
-  lost_ = {written_, trimmed_};
-  spdlog::error("entries {} to {} of {} are trimmed from the log, and are not in this archive",
-                lost_->begin, lost_->end - 1, stream_);
-  follow(trimmed_);
+  lost_ = {written_, offset};
+  spdlog::warn("entries {} to {} of {} are trimmed from the log, and are not in this archive",
+               lost_->begin, lost_->end - 1, stream_);
+  follow(offset);
 }
 
-void Keeper::add_problems(std::vector<std::string>& problems) const {
+void Keeper::add_problems(Offset elsewhere, std::vector<std::string>& problems) const {
   if (!failure_.empty()) {
     problems.push_back(
         fmt::format("Archiving {} fails, and the log keeps it meanwhile: {}.", stream_, failure_));
@@ -158,7 +166,7 @@ void Keeper::add_problems(std::vector<std::string>& problems) const {
     problems.push_back(
         fmt::format("The archive's disk has stalled. The log keeps {} meanwhile.", stream_));
   }
-  if (lost_) {
+  if (lost_ && lost_->end > elsewhere) {
     problems.push_back(
         fmt::format("Entries {} to {} of {} were archived once, but are not in this archive. "
                     "Restore its directory.",

@@ -31,7 +31,8 @@ class Keeper {
   void release(Instant now);
   /// The log has trimmed the entries before `offset`.
   void on_trimmed(Offset offset);
-  void add_problems(std::vector<std::string>& problems) const;
+  /// Other archivers have the entries before `elsewhere`.
+  void add_problems(Offset elsewhere, std::vector<std::string>& problems) const;
   bool starved() const { return waiting_bytes_ > context_.room_bytes; }
 
  private:
@@ -52,9 +53,9 @@ class Keeper {
   StreamFiles& files_;
 
   std::unique_ptr<log::Reader> reader_;
-  /// The next entry to come, and the first that the log still has.
+  /// The next entry to come, and the first that the log still has, once etcd has said.
   Offset next_;
-  Offset trimmed_;
+  std::optional<Offset> trimmed_;
   /// Where the writes that were ordered so far end, and whether the next is to secure them.
   Offset written_;
   bool securing_ = false;

@@ -1,5 +1,6 @@
 #include "archive/vault.hpp"
 
+#include <algorithm>
 #include <system_error>
 
 #include "base/error.hpp"
@@ -13,14 +14,19 @@ uint64_t Vault::bytes() const {
 }
 
 std::shared_ptr<Vault> open_vault(std::shared_ptr<FileSystem> files, const Path& directory,
-                                  const std::vector<std::string>& streams,
+                                  const std::vector<Instrument>& instruments,
+                                  const std::vector<std::string>& kept,
                                   StreamFiles::Limits limits) {
   try {
     files->make_directory(directory);
     auto vault = std::make_shared<Vault>(Vault{files, directory, files->lock(directory)});
-    for (const std::string& stream : streams) {
-      vault->streams[stream] = std::make_unique<StreamFiles>(
-          files, stream_directory(directory, stream), FileSystem::Mode::kWrite, limits);
+    for (const Instrument& instrument : instruments) {
+      for (const std::string& stream : streams_of(instrument)) {
+        const Path own = stream_directory(directory, stream);
+        if (std::ranges::count(kept, stream) == 0 && files->list(own).empty()) continue;
+        vault->streams[stream] =
+            std::make_unique<StreamFiles>(files, own, FileSystem::Mode::kWrite, limits);
+      }
     }
     return vault;
   } catch (const std::system_error& error) {

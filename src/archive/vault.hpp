@@ -18,10 +18,11 @@ struct Vault {
   uint64_t bytes() const;
 };
 
-/// Blocks, and throws `Error` if the directory cannot be used.
+/// Opens the `kept` streams, and any other of the instruments that has files there. Blocks, and
+/// throws `Error` if the directory cannot be used.
 std::shared_ptr<Vault> open_vault(std::shared_ptr<FileSystem> files, const Path& directory,
-                                  const std::vector<std::string>& streams,
-                                  StreamFiles::Limits limits);
+                                  const std::vector<Instrument>& instruments,
+                                  const std::vector<std::string>& kept, StreamFiles::Limits limits);
 
 /// Runs `work` in the background, and then `done` with what it threw, or with an empty text.
 Pending attempt(Env& env, std::function<void()> work, std::function<void(const std::string&)> done);

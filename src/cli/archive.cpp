@@ -74,7 +74,7 @@ int delete_events(const cluster::Cluster& cluster, const Options& options) {
   const Pulse end = recount::load_run(archives, options.run).end();
   const archive::Deletion order{options.run,
                                 options.lead_in ? lead_in_begin(env, name, plan) : plan.begin, end,
-                                user_name(), cluster.facility.archivers_of(name)};
+                                user_name(), recount::archivers_of(cluster, instrument)};
   const std::string key = archive::deletion_key(name);
   const MetaValue previous = answered_order(env, key, -1);
   if (!shell::swap_key(env, previous, encode(order))) {

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <cmath>
+#include <future>
 
 #include "base/error.hpp"
 #include "instrument/geometry.hpp"
@@ -10,6 +11,7 @@ namespace halvard::recount {
 namespace {
 
 constexpr uint32_t kNoGroup = UINT32_MAX;
+constexpr size_t kLargeBankPixels = 65536;
 
 double axis_value(Quantity quantity, int32_t tof_ns, double flight_path_m, double difc) {
   const double time_us = tof_ns / 1000.0;
@@ -82,19 +84,18 @@ void Sums::add(const Sums& more) {
 Counter::Counter(const Instrument& instrument, const Run& run)
     : instrument_(instrument), run_(run) {
   std::vector<std::vector<IdRange>> ids_by_bank;
+  uint32_t pixel_count = 0;
   for (uint32_t bank = 0; bank < instrument.banks.size(); ++bank) {
-    auto next = static_cast<uint32_t>(pixels_.size());
+    uint32_t next = pixel_count;
     std::vector<IdRange>& ranges = ids_by_bank.emplace_back();
     for (const PixelRange& ids : instrument.banks[bank].ids) {
       ranges.push_back({ids, next});
       next += ids.last - ids.first + 1;
     }
-    const BankGeometry geometry(instrument, bank);
-    for (uint32_t position = 0; position < instrument.banks[bank].pixels(); ++position) {
-      const PixelGeometry pixel = geometry.at(position);
-      pixels_.push_back({pixel.flight_path_m, pixel.difc});
-    }
+    pixel_count = next;
   }
+  pixels_.resize(pixel_count);
+  place_pixels();
   for (const SourceSpec& source : instrument.sources) {
     std::vector<IdRange>& ranges = ids_.emplace_back();
     for (const uint32_t bank : source.banks) {
@@ -104,6 +105,26 @@ Counter::Counter(const Instrument& instrument, const Run& run)
   }
   for (const auto& [version, settings] : run.settings) masked_[version] = pixels_in(settings.mask);
   for (const HistogramSpan& span : run.summary.histograms) binnings_.push_back(make_binning(span));
+}
+
+/// A large bank may have a table that takes a second to read, so each gets a thread.
+void Counter::place_pixels() {
+  std::vector<std::future<void>> placing;
+  std::span<Pixel> rest(pixels_);
+  for (uint32_t bank = 0; bank < instrument_.banks.size(); ++bank) {
+    const std::span<Pixel> own = rest.first(instrument_.banks[bank].pixels());
+    rest = rest.subspan(own.size());
+    const auto place = [this, bank, own] {
+      const BankGeometry geometry(instrument_, bank);
+      for (uint32_t position = 0; position < own.size(); ++position) {
+        const PixelGeometry pixel = geometry.at(position);
+        own[position] = {pixel.flight_path_m, pixel.difc};
+      }
+    };
+    placing.push_back(std::async(
+        own.size() >= kLargeBankPixels ? std::launch::async : std::launch::deferred, place));
+  }
+  for (std::future<void>& one : placing) one.get();
 }
 
 std::vector<uint8_t> Counter::pixels_in(const std::vector<PixelRange>& ranges) const {

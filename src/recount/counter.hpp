@@ -59,6 +59,7 @@ class Counter {
     std::vector<uint32_t> groups;
   };
 
+  void place_pixels();
   std::vector<uint8_t> pixels_in(const std::vector<PixelRange>& ranges) const;
   Binning make_binning(const HistogramSpan& span) const;
   void sift(SourceIndex source, const std::vector<uint8_t>& masked, events::Block& block,

@@ -26,6 +26,10 @@ struct Directories {
   std::vector<Directory> archives;
 };
 
+/// Those that keep any of the instrument's streams, and if etcd answers, those that once did.
+std::vector<std::string> archivers_of(const cluster::Cluster& cluster,
+                                      const Instrument& instrument);
+
 /// The `given` archives alone, if there are any. Otherwise the cluster's directories on this host,
 /// and over the network those of the instrument's other archivers. Throws `Error` if there are
 /// none.

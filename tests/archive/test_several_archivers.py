@@ -86,3 +86,31 @@ def test_a_spread_run_is_recounted_exported_and_deleted_from_any_host(spread, tm
     assert "archiver-1 has some" in refusal(spread, "recount", "small", "--run", 2)
     mounts = [word for one in spread.archives for word in ("--archive", one)]
     assert recounted(spread, 2, *mounts) == second
+
+
+def test_an_archiver_added_in_mid_run_takes_streams_over_and_nothing_is_missed(start_cluster):
+    limits = "[cluster]\narchivers = 1\nlog_limit_gb = 0.03\n[[instrument]]"
+    cluster = start_cluster(edit={"[[instrument]]": limits})
+    generator = cluster.start_generator(3600, rate="500k")
+
+    def chunks(archiver):
+        return sorted((cluster.data / archiver / "streams/small/bank2").glob("*.entries"))
+
+    def archived():
+        processes = cluster.api("health")["processes"]
+        parts = [part for one in processes if one["role"] == "log" for part in one["parts"]]
+        bank = [part["metrics"] for part in parts if part["name"].endswith("bank2")]
+        return any(metrics["log_archived_entries"] > 1 for metrics in bank)
+
+    wait_for(archived, "the log to trim")
+    cluster.config.write_text(cluster.config.read_text().replace("archivers = 1", "archivers = 2"))
+    cluster.run("reload")
+    wait_for(lambda: chunks("archiver-1"), "the new archiver to keep bank2")
+    assert int(chunks("archiver-1")[0].stem) > 0
+    cluster.wait_for_health()
+    assert generator.stop() == 0
+    cluster.check_run(1, generator.ledger())
+
+    before = sum(chunk.stat().st_size for chunk in chunks("archiver-0"))
+    cluster.run("archive", "delete", "small", "--run", 1)
+    assert sum(chunk.stat().st_size for chunk in chunks("archiver-0")) < before / 2
