@@ -68,6 +68,9 @@ priority. Every event was saved, with no incident.
 | the same | 80 M/s | 1.06 | 852 MiB | 1,134, 1,311 ms |
 | 100,000 events of all banks, as at ISIS | 40 M/s | 0.93 | 481 MiB | 1,379, 1,442 ms |
 
+With events sorted before packing, 8 s at 80 M/s took 0.84 and 1.10 cores for the two styles, at a load of 50 to 100.
+Neither Debian nor conda-forge packages a real broker.
+
 The limit was not reached. Events are packed as they are read, so closing a pulse only joins blocks. The
 ISIS messages probably wait longer because each partition gets one only every nine pulses, and progress
 takes two. A mock partition keeps 5 MB, so neither a long backlog nor the whole rate on one partition

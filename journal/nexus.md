@@ -31,12 +31,31 @@ vetoes. So banks hold only what the totals counted (and masked pixels, which NeX
 charge log is 0 in vetoed pulses, and the rest is under `rejected_events`, by source. Nothing is lost: a
 replay of the file gives the same tallies, the same bins and the same datasets again.
 
-## Export is one thread
+## Export writes on one thread
 
 We meant to read sources in parallel, and measured first. A run of 320 M events of the reference instrument
 (2.6 GB) took 2.98, 3.43 and 4.98 s including the sync, at a load average of 65: 64 to 108 M events/s against
 a goal of 40. Only 0.6 s of it is our own code. The rest is the kernel's copying and the disk, so threads
 would add little. The file replayed at 30 M events/s, and gave equal totals.
+
+Files that we had not tuned to then showed two gaps. A run with 8 events a pulse in each of 100 banks was read
+in tiny pieces, one after another, so pieces are now sized by events and four are read ahead. And the file went
+to the disk only at the end, in one flush that also holds up the log's syncs, so it is now written behind. On a
+busy machine, one run each: 9 became 27 M events/s for the first, and 110 became 186 for 800 M events of the
+reference instrument.
+
+## Replay
+
+One run each with `--fast`, on a busy machine, of made-up files in three facilities' manners:
+
+| file | before | after | the limit now |
+| --- | --- | --- | --- |
+| 100 banks with 8 events a pulse each, gzip | 2.5 times real time | 42 times | The cluster's cost for each batch. |
+| 8 banks mixed in one group, gzip | 11 M events/s | 22 to 24 | HDF5 inflates on one thread. |
+| 4 M pixels in 4 banks, plain | 38 M events/s | 70 to 94 | Reading. |
+
+The first gained most from the draft, which made each bank a source and now makes eight. The others gained from
+sorting and packing on further threads.
 
 ## Missing units
 
