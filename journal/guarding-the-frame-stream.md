@@ -34,6 +34,17 @@ One run of 30 s at 8 M events/s with exactly that many bins was exact, with no p
 audited 0.4 s after its end. Its counts were small, so its totals were far from 192 MiB. An entry of
 that size has not been sent by a real root.
 
+**A much smaller entry wedged the stream on a slow link.** A run of 48 M events in that many bins was
+stopped with the roots' links capped, in network namespaces. Each root began to send the totals, was
+replaced for committing nothing, and left its successor to start again.
+
+| the roots' links | before | with 500 ns more for each byte past 4 MiB |
+| --- | --- | --- |
+| 200 Mbit/s | Finished within 6 s, after 2 takeovers | not run |
+| 80 Mbit/s | Not finished after 50 s and 15 takeovers, with no frame meanwhile | Finished within 6 s, with none |
+
+Frames still wait behind such an entry, here for over 3 s.
+
 ## The limit of incomplete windows
 
 It had no test. At the limit the leader publishes nothing, which its standby took for a failure, so the

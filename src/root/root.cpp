@@ -13,6 +13,10 @@ constexpr uint64_t kCheckpointInterval = 50;
 /// try. A log that is slow for one root is mostly slow for all, and a takeover only adds to it.
 constexpr Duration kStruggleAfter = 300ms;
 constexpr Duration kMostLogDelay = 1s;
+/// An entry larger than a frame, such as a run's final totals, gets this much more for each byte.
+/// The next root would only have to send it again.
+constexpr Duration kSlowestByte{500};
+constexpr size_t kUsualEntryBytes = size_t{4} << 20;
 constexpr Duration kMostReluctance = 2s;
 
 }  // namespace
@@ -110,7 +114,9 @@ void Root::note_flow() {
 void Root::beat() {
   const Instant now = context_.env.now();
   if (term_ && writer_->uncommitted_bytes() == 0) flowing_at_ = now;
-  struggling_ = now - flowing_at_ > kStruggleAfter + 2 * log_delay_;
+  const size_t largest = term_ ? term_->appender.largest_uncommitted_bytes() : 0;
+  const auto excess = static_cast<int64_t>(largest - std::min(largest, kUsualEntryBytes));
+  struggling_ = now - flowing_at_ > kStruggleAfter + 2 * log_delay_ + excess * kSlowestByte;
   const Heartbeat heartbeat{.struggling = struggling_ || (term_ && term_->publisher.cut_off()),
                             .excused = !opened_at_ || writer_->uncommitted_bytes() > 0 ||
                                        (term_ && term_->publisher.at_limit())};

@@ -1,8 +1,10 @@
-// What the root does about a child that sends nonsense, and about too many incomplete windows.
+// What the root does about a child that sends nonsense, a huge entry, and too many incomplete
+// windows.
 
 #include <gmock/gmock.h>
 #include <spdlog/spdlog.h>
 
+#include "fold/bins.hpp"
 #include "system/cluster.hpp"
 #include "tree/messages.hpp"
 
@@ -45,6 +47,51 @@ INSTANTIATE_TEST_SUITE_P(
                     Damage{"unknown_histogram", [](auto& bad) { bad.id += 1000; }},
                     Damage{"events_without_a_place", [](auto& bad) { ++bad.outside; }}),
     [](const auto& damage) { return damage.param.name; });
+
+/// The same counts, at 8 bytes for every bin.
+Bytes widened(const HistogramCounts& histogram) {
+  bins::PageWriter writer;
+  for (uint32_t page = 0; page < bins::pages_for(histogram.size); ++page) {
+    bins::WideCounts counts{};
+    EXPECT_TRUE(bins::add_to(histogram, page * bins::kPageBins, counts));
+    uint8_t* plane = writer.start({.bits = 64, .number = static_cast<uint16_t>(page)});
+    for (const uint64_t count : counts) plane = store_bytes(plane, count);
+  }
+  return writer.finish();
+}
+
+/// The leader's link to the log takes 1.5 s over one frame, which is either small or of 8 MiB.
+double takeovers_during_a_slow_commit(bool huge) {
+  Cluster cluster(seeds_with(true, 1).front(), 180, [](Instrument& fine) {
+    fine.settings.histograms.back().axis = Axis{Quantity::kTimeOfFlight, 0, 1 << 20, 1U << 20};
+  });
+  EXPECT_TRUE(cluster.start());
+  sim::World& world = cluster.world();
+  world.run_for(1s);
+  const double before = cluster.roots_metric("takeovers_total");
+  bool sent = false;
+  world.tamper("sim/merger-0", [&](Message& message) {
+    std::ignore = dispatch(Message(message), [&](tree::Delta delta) {
+      if (delta.counts.histograms.empty() || std::exchange(sent, true)) return;
+      HistogramCounts& fine = delta.counts.histograms.back();
+      if (huge) fine.bins = widened(fine);
+      message.body = encode(delta);
+    });
+  });
+  EXPECT_TRUE(world.run_until([&] { return sent; }, 1s));
+  for (const Address& log : cluster.processes().at("log")) world.cut(cluster.leader().value(), log);
+  world.run_for(1500ms);
+  world.heal();
+  EXPECT_TRUE(cluster.finish(5s));
+  EXPECT_THAT(cluster.verdict(), IsEmpty());
+  return cluster.roots_metric("takeovers_total") - before;
+}
+
+// Otherwise each root in turn would start on a run's final totals, and none would finish.
+TEST(AHugeEntry, IsGivenTimeToCommit) {
+  EXPECT_GT(takeovers_during_a_slow_commit(false), 0);
+  EXPECT_EQ(takeovers_during_a_slow_commit(true), 0);
+}
 
 class AtTheLimitOfIncompleteWindows : public testing::Test {
  protected:
