@@ -4,6 +4,7 @@
 import argparse
 import json
 import multiprocessing
+import os
 import pickle
 import shutil
 import signal
@@ -19,6 +20,7 @@ sys.path.append(str(HERE.parents[1] / "python/src"))
 import h5py
 import halvard
 import judge
+import network
 import numpy as np
 import tamper
 import viewers
@@ -28,6 +30,20 @@ from sources import Beam
 from truth import Truth, fingerprint
 
 from cluster import Cluster, wait_until
+
+LARGEST_EXPORT = 150_000_000  # events, of 8 bytes each
+
+
+def probe_the_machine(path):
+    """Logs how late a sleeper wakes and how long a sync takes, as evidence about late frames."""
+    with path.open("w", buffering=1) as log, path.with_suffix(".sync").open("wb", 0) as file:
+        while True:
+            start = time.time()
+            time.sleep(0.05)
+            woken = time.time()
+            os.pwrite(file.fileno(), bytes(4096), 0)
+            os.fdatasync(file.fileno())
+            print(json.dumps([start, woken - start - 0.05, time.time() - woken]), file=log)
 
 
 def exported_fingerprint(cluster, layout, run):
@@ -59,9 +75,11 @@ def collect_runs(cluster, layout, record):
     for run in record["runs"]:
         done = cluster.run("recount", layout.name, "--run", run["id"])
         run["recounted"] = done.returncode and done.stdout + done.stderr
+        run["deleted"] = any(fault.get("deleted") == run["id"] for fault in record["faults"])
         if "batches" not in record:
             continue
-        run["exported"] = exported_fingerprint(cluster, layout, run["id"])
+        if not run["deleted"] and run["exposure"]["events"] <= LARGEST_EXPORT:
+            run["exported"] = exported_fingerprint(cluster, layout, run["id"])
         for part in run["histograms"]:
             try:
                 total = instrument.histogram(part["name"], run=run["id"], binning=part["id"])
@@ -98,7 +116,10 @@ def make_record(options, cluster, layout):
     record = {"frames": [], "faults": [], "errors": []}
     pipe, far_end = multiprocessing.Pipe()
     arguments = cluster, layout, not options.generate, far_end
-    multiprocessing.Process(target=viewers.view, args=arguments, daemon=True).start()
+    audience = multiprocessing.Process(target=viewers.view, args=arguments, daemon=True)
+    audience.start()
+    probe = cluster.folder / "machine.jsonl"
+    multiprocessing.Process(target=probe_the_machine, args=[probe], daemon=True).start()
     cluster.watch(layout.name, record["frames"])
     time.sleep(2)
     beam, ledger = None, cluster.folder / "ledger.jsonl"
@@ -108,9 +129,9 @@ def make_record(options, cluster, layout):
     else:
         beam = Beam(cluster, layout, options.seed, options.rate)
     wait_until(lambda: record["frames"], 30)
-    operator = beam and viewers.Operator(cluster, layout, options.seed)
+    operator = beam and viewers.Operator(cluster, layout, options.seed, record["frames"])
     time.sleep(4)
-    faults = Faults(cluster, layout.name, beam, options.seed, options.longest_pause)
+    faults = Faults(cluster, layout.name, beam, audience.pid, options.seed, options.longest_pause)
     strike_until(time.time() + options.seconds, faults, options.faults, record)
     if beam:
         record.update(operator.finish())
@@ -127,6 +148,9 @@ def make_record(options, cluster, layout):
     pipe.send(last)
     record.update(pipe.recv())
     collect_runs(cluster, layout, record)
+    record["last_seq"] = record["frames"][-1]["seq"]
+    record["histories"] = viewers.history_at_each_gateway(cluster, layout.name, record["last_seq"])
+    record["machine"] = [json.loads(line) for line in probe.read_text().splitlines()]
     return record
 
 
@@ -154,11 +178,16 @@ def main():
     add("--rate", type=int, default=100_000, help="events a second")
     add("--generate", action="store_true", help="play `halvard generate`, and judge by its ledger")
     add("--faults", nargs="+", default=[], help="only these in turn, such as pause:root:60")
+    add("--spread", action="store_true", help="on many hosts, with links to cut; needs root")
+    add("--log-limit", type=float, metavar="GB", help="0.2 or less adds faults that fill the log")
+    add("--unjudged", action="store_true", help="only keep the record, for --record")
     add("--longest-pause", type=float, default=7)
     add("--program", type=Path, default=HERE.parents[1] / "build/halvard")
     add("--record", type=Path, help="judge this record of an earlier failure again")
     add("--tamper", action="store_true", help="also show that a spoilt record is caught")
     options = parser.parse_args()
+    if options.spread:
+        network.leave_the_machines_network()
     signal.signal(signal.SIGTERM, lambda *_: sys.exit(1))  # so that the cluster is stopped
     layout, folder = Layout(options.config.read_text()), None
     if options.record:
@@ -166,13 +195,16 @@ def main():
     else:
         folder = Path(tempfile.mkdtemp(prefix=f"{layout.name}-{options.seed}-"))
         print(f"working in {folder}, which is kept if the check fails", flush=True)
-        cluster = Cluster(options.program, options.config, folder)
+        limits = {"log_limit_gb": options.log_limit} if options.log_limit else {}
+        cluster = Cluster(options.program, options.config, folder, options.spread, **limits)
         try:
             cluster.start()
             record = make_record(options, cluster, layout)
         finally:
             cluster.stop()
         (folder / "record.pickle").write_bytes(pickle.dumps(record))
+    if options.unjudged:
+        return 0
     truth = Truth(layout, record)
     passed = is_sound(record, truth)
     if options.tamper:

@@ -7,7 +7,10 @@ import signal
 import subprocess
 import threading
 import time
+import tomllib
 from pathlib import Path
+
+from network import Network
 
 
 def wait_until(condition, seconds):
@@ -25,6 +28,10 @@ def kernel_state(pid):
         return "X"
 
 
+def all_are(pids, state):
+    return bool(pids) and wait_until(lambda: all(kernel_state(pid) == state for pid in pids), 10)
+
+
 def send_signal(pids, number):
     for pid in pids:
         with contextlib.suppress(ProcessLookupError):
@@ -37,18 +44,50 @@ def in_background(function, *arguments):
     return thread
 
 
-class Cluster:
-    def __init__(self, program, config, folder):
-        self.program, self.config, self.folder = str(program), config, folder
-        self.data = folder / "data"
-        self.client_file = self.data / "client.toml"
-        self.environment = {**os.environ, "HALVARD_CLUSTER": str(self.client_file)}
-        self.errors = (folder / "stderr.txt").open("a")
-        self.children = []
+def spread_over_hosts(settings):
+    """The hosts of each role. Only etcd shares its hosts, with the first three log nodes."""
+    counts = {"archiver": settings.get("archivers", 1), "log": settings.get("logs", 3)}
+    counts.update(ingest=3, root=2, merger=2, node=3, gateway=2)
+    addresses = (f"10.9.0.{number}" for number in range(1, 200))
+    hosts = {role: [next(addresses) for _ in range(count)] for role, count in counts.items()}
+    return {**hosts, "etcd": hosts["log"][:3]}
 
-    def spawn(self, *arguments, **options):
+
+def toml_table(name, entries):
+    return "".join([f"[{name}]\n", *(f"{k} = {json.dumps(v)}\n" for k, v in entries.items())])
+
+
+class Cluster:
+    """On one host, which is called None, or with `spread` on many."""
+
+    def __init__(self, program, config, folder, spread=False, **overrides):
+        self.program, self.config, self.folder = str(program), folder / "facility.toml", folder
+        text = config.read_text()
+        self.settings = {**tomllib.loads(text).get("cluster", {}), **overrides}
+        self.hosts, self.network, tables = [None], None, toml_table("cluster", self.settings)
+        if spread:
+            roles = spread_over_hosts(self.settings)
+            self.hosts = list(dict.fromkeys(host for hosts in roles.values() for host in hosts))
+            self.network = Network(self.hosts)
+            tables += 'credentials = "credentials"\n' + toml_table("cluster.hosts", roles)
+        self.config.write_text(tables + text[text.index("[[instrument]]") :])
+        self.client_file = self.data_of(self.hosts[0]) / "client.toml"
+        self.environment = {**os.environ, "HALVARD_CLUSTER": str(self.client_file)}
+        self.environment["HALVARD_DISK_FAULTS"] = "1"
+        self.errors = (folder / "stderr.txt").open("a")
+        self.children, self.ups = [], {}
+        if spread:
+            self.run("init", self.config).check_returncode()
+
+    def data_of(self, host):
+        return self.folder / (host or "data")
+
+    def host_of(self, process):
+        return self.network and process["host"]
+
+    def spawn(self, *arguments, host=None, **options):
         options = {"stdout": subprocess.PIPE, "stderr": self.errors, **options}
-        command = [self.program, *map(str, arguments)]
+        command = [*(self.network.prefix(host) if host else []), self.program, *map(str, arguments)]
         self.children.append(child := subprocess.Popen(command, env=self.environment, **options))
         return child
 
@@ -59,10 +98,14 @@ class Cluster:
         )
 
     def start(self):
-        self.up = self.spawn("up", self.config, "--data", self.data)
-        self.ready = next((line for line in self.up.stdout if line.startswith(b"ready")), None)
-        if not self.ready:
-            raise RuntimeError(f"halvard up did not become ready: see {self.errors.name}")
+        """Starts `halvard up` wherever it is not running."""
+        down = [h for h in self.hosts if h not in self.ups or self.ups[h].poll() is not None]
+        for host in down:
+            self.ups[host] = self.spawn("up", self.config, "--data", self.data_of(host), host=host)
+        for host in down:
+            self.ready = next((r for r in self.ups[host].stdout if r.startswith(b"ready")), None)
+            if not self.ready:
+                raise RuntimeError(f"halvard up did not become ready: see {self.errors.name}")
 
     def processes(self, *options):
         return json.loads(self.run("status", "--json", *options).stdout)["processes"]
@@ -70,9 +113,9 @@ class Cluster:
     def runs(self, name):
         return json.loads(self.run("run", "list", name, "--json").stdout)["runs"]
 
-    def watch(self, name, frames):
+    def watch(self, name, frames, *options):
         """Appends each frame, with its time of arrival, to `frames`."""
-        child = self.spawn("watch", name, "--json")
+        child = self.spawn("watch", name, "--json", *options)
 
         def read():
             for line in child.stdout:
@@ -82,10 +125,12 @@ class Cluster:
         return child
 
     def stop(self):
-        self.up.send_signal(signal.SIGCONT)
-        self.up.send_signal(signal.SIGINT)
-        wait_until(lambda: self.up.poll() is not None, 30)
-        self.run("down")
+        for up in self.ups.values():
+            up.send_signal(signal.SIGCONT)
+            up.send_signal(signal.SIGINT)
+        wait_until(lambda: all(up.poll() is not None for up in self.ups.values()), 30)
+        for host in self.hosts:
+            self.run("down", "--cluster", self.data_of(host) / "client.toml")
         for child in self.children:
             child.kill()
             child.wait()

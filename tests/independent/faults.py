@@ -1,28 +1,27 @@
 """The faults. Each returns whether it was seen to take effect."""
 
-import os
+import copy
 import random
-import shutil
 import signal
-import subprocess
 import time
 
 import halvard
-import numpy as np
+from disk_faults import DiskFaults
+from link_faults import LinkFaults
+from source_faults import SourceFaults
 
-from cluster import in_background, kernel_state, send_signal, wait_until
+from cluster import all_are, in_background, kernel_state, send_signal, wait_until
 
 ROLES = "worker", "node", "whole-node", "merger", "root", "gateway", "ingest", "log", "etcd"
 ROLES += ("archiver",)
+HOSTED = "node", "merger", "root", "gateway", "ingest", "log", "archiver"
+# The log fills in a few seconds if its limit is no more than this.
+SMALL_LOG_GB = 0.2
 
 
-def all_are(pids, state):
-    return bool(pids) and wait_until(lambda: all(kernel_state(pid) == state for pid in pids), 10)
-
-
-class Faults:
-    def __init__(self, cluster, name, beam, seed, longest_pause):
-        self.cluster, self.name, self.beam = cluster, name, beam
+class Faults(DiskFaults, LinkFaults, SourceFaults):
+    def __init__(self, cluster, name, beam, viewers, seed, longest_pause):
+        self.cluster, self.name, self.beam, self.viewers = cluster, name, beam, viewers
         self.draw, self.longest_pause = random.Random(seed + 2), longest_pause
         self.notes = {}
 
@@ -35,12 +34,33 @@ class Faults:
         plain = ["two_at_once", "second_during_recovery"] * 4 + ["everything"] * 2
         plain += ["up_killed", "up_paused", "no_quorum", "no_etcd", "redeploy", "drain"]
         plain += ["damaged_snapshots", "whole_role", "whole_role", "storm", "storm"]
+        plain += ["pair"] * 8 + ["stuck_viewers", "long_pause"]
+        for kind in "slow-disk", "full-disk", "fail-sync":
+            cards += [("ailing", "log", kind, "one"), ("ailing", "log", kind, "most")]
+            cards += [("ailing", "archiver", kind)]
+        cards += [
+            ("without_archiver", r) for r in ("worker", "snapshots", "root", "gateway", "log")
+        ]
+        if self.beam and self.cluster.settings.get("log_limit_gb", 16) <= SMALL_LOG_GB:
+            cards += [("full_log", role) for role in ("worker", "root", "ingest", "log")]
+        if self.cluster.network:
+            cards += self.link_cards()
         if self.beam:
+            plain += ["zombie_source", "zombie_source"]
             plain += ["silent_source", "killed_source", "killed_source", "bad_batches"]
             plain += ["wrong_clock", "pulse_jump", "overload", "closed_source"]
         cards += [(name,) for name in plain]
         self.draw.shuffle(cards)
         return cards
+
+    def link_cards(self):
+        cards = [("cut", r, way) for r in (*HOSTED, "clients") for way in ("in", "out", "both")]
+        cards += [("cut_from", "root", r) for r in ("root", "merger", "log")]
+        cards += [("cut_from", r, "log") for r in ("node", "merger", "ingest", "gateway", "log")]
+        cards += [("cut_from", "merger", "node"), ("cut_from", "ingest", "clients")]
+        cards += [("flaky", r, harm) for r in HOSTED for harm in ("reset", "lossy")]
+        cards += [("lost_host", role) for role in HOSTED]
+        return [*cards, ("cut_quorum",), *[("split",), ("tangle",)] * 2]
 
     def strike(self, card):
         self.notes = {"name": " ".join(card), "victims": []}
@@ -83,7 +103,38 @@ class Faults:
 
     def pause(self, role, seconds=None):
         lengths = [0.05, 0.12, 0.4, 2, 2, self.longest_pause]
+        self.notes["ridden_out"] = True
         return self.hold(self.choose(role), float(seconds or self.draw.choice(lengths)))
+
+    def long_pause(self):
+        """Past the 30 s after which sources go home and silent log nodes lose their places."""
+        return self.pause(self.draw.choice(ROLES), 35)
+
+    def pair(self):
+        """Any two faults that overlap, on different roles. Only one of them loses data."""
+        one, other = self.draw.sample(HOSTED, 2)
+        firsts = [("pause", one, "2"), ("slow", one), ("pause", one, "4")]
+        seconds = [("kill", other), ("pause", other, "1"), ("slow", other)]
+        if "log" not in (one, other):
+            firsts += [("ailing", "log", "slow-disk"), ("ailing", "log", "fail-sync")]
+            firsts += [("disk", "log", "empty"), ("disk", "log", "damaged")]
+        if self.cluster.network:
+            firsts += [("cut", one, way, "3") for way in ("in", "out", "both")]
+            seconds += [("cut", other, way, "2") for way in ("in", "out")]
+        cards, fired = (self.draw.choice(firsts), self.draw.choice(seconds)), []
+
+        def play(card):
+            twin = copy.copy(self)
+            twin.notes = {"victims": [], "start": time.time()}
+            fired.append(getattr(twin, card[0])(*card[1:]) and not twin.notes.get("unrepaired"))
+            self.notes["victims"].append(" ".join([*card, *twin.notes["victims"]]))
+            self.notes["end"] = max(twin.notes.get("end", time.time()), self.notes.get("end", 0))
+
+        thread = in_background(play, cards[0])
+        time.sleep(self.draw.choice([0, 0.03, 0.08, 0.3]))
+        play(cards[1])
+        thread.join()
+        return fired == [True, True]
 
     def slow(self, role):
         pids, stall, fired = self.choose(role), self.draw.uniform(0.02, 0.15), False
@@ -126,10 +177,13 @@ class Faults:
         time.sleep(2)  # the longest that a process in a crash loop is left dead
         return fired
 
+    def supervisors(self):
+        return [up.pid for up in self.cluster.ups.values()]
+
     def everything(self, while_down=lambda: True):
         senders = [sender.child.pid for sender in self.beam.senders.values()] if self.beam else []
         senders = senders if self.draw.random() < 0.5 else []
-        pids = [self.cluster.up.pid, *(process["pid"] for process in self.known), *senders]
+        pids = [*self.supervisors(), *(process["pid"] for process in self.known), *senders]
         send_signal(pids, signal.SIGSTOP)
         fired = self.end(pids)
         fired = while_down() and fired
@@ -142,13 +196,13 @@ class Faults:
         return self.everything(spoil) and self.await_repair()
 
     def up_killed(self):
-        fired = self.end([self.cluster.up.pid]) and self.kill(self.draw.choice(ROLES))
+        fired = self.end(self.supervisors()) and self.kill(self.draw.choice(ROLES))
         time.sleep(1)
         self.cluster.start()
         return fired
 
     def up_paused(self):
-        return self.hold([self.cluster.up.pid], 1.5, lambda: self.kill(self.draw.choice(ROLES)))
+        return self.hold(self.supervisors(), 1.5, lambda: self.kill(self.draw.choice(ROLES)))
 
     def no_quorum(self):
         logs = sum(process["role"] == "log" for process in self.known)
@@ -159,65 +213,11 @@ class Faults:
             if not any("log" in problem for problem in problems):
                 self.notes["failed"] = f"viewers are not told why: {problems}"
 
+        self.notes["least_acknowledgement"] = 1000
         return self.hold(self.choose("log", logs - 1), 1, ask_why)
 
     def no_etcd(self):
         return self.hold(self.choose("etcd", 3), 4)
-
-    def prepare_disk(self, pids, how):
-        """Returns the function that spoils the victim's directory."""
-        folder = self.cluster.data / self.notes["victims"][0]
-        spare = folder.with_suffix(".spare")
-        if how == "damaged":
-            return lambda: self.flip_bits(folder)
-        if how == "old":
-            self.hold(pids, 0, lambda: subprocess.run(["cp", "-a", folder, spare], check=True))
-            time.sleep(3)
-
-        def replace():
-            shutil.rmtree(folder)
-            return how == "empty" or spare.rename(folder)
-
-        return replace
-
-    def disk(self, role, how):
-        pids = self.choose(role)
-        spoil = self.prepare_disk(pids, how)
-        send_signal(pids, signal.SIGSTOP)
-        fired = all_are(pids, "T") and spoil()
-        return self.end(pids) and self.await_repair() and fired
-
-    def await_repair(self):
-        """Only one disk may lack an entry at a time, so the runbook says to wait."""
-        self.notes["end"] = time.time()
-        time.sleep(2)
-        self.notes["unrepaired"] = not wait_until(self.is_repaired, 60)
-        return True
-
-    def is_repaired(self):
-        stores = [p for p in self.cluster.processes("--metrics") if p["role"] in ("log", "etcd")]
-        return not any(
-            p["state"] != "running" or p["problems"] or p["metrics"].get("log_missing_entries")
-            for p in ({"metrics": {}, **store} for store in stores)
-        )
-
-    def flip_bits(self, folder):
-        flipped = 0
-        for path in sorted(path for path in folder.rglob("*") if path.is_file()):
-            try:
-                with path.open("r+b") as file:
-                    content = np.frombuffer(file.read(8 << 20), np.uint8)
-                    used = np.flatnonzero(content)
-                    for at in self.draw.choices(used, k=3) if used.size else []:
-                        flipped += os.pwrite(file.fileno(), bytes([content[at] ^ 16]), int(at))
-            except FileNotFoundError:
-                continue
-        return flipped > 0
-
-    def damaged_snapshots(self):
-        folders = sorted(self.cluster.data.glob("log-*/blobs"))
-        wait_until(lambda: any(any(folder.iterdir()) for folder in folders), 15)
-        return sum(map(self.flip_bits, folders)) and self.end(self.choose("worker", 1000))
 
     def command(self, *arguments):
         done = self.cluster.run(*arguments)
@@ -236,67 +236,3 @@ class Faults:
         time.sleep(2)
         fired = any(process["state"] == "draining" for process in self.cluster.processes())
         return self.command(*order, "--undo") and fired
-
-    def any_sender(self, name=None):
-        sender = self.beam.senders[name or self.draw.choice(list(self.beam.senders))]
-        self.notes["victims"].append(sender.name)
-        return sender
-
-    def silent_source(self, name=None, seconds=None):
-        sender = self.any_sender(name)
-        sender.silent = True
-        time.sleep(float(seconds or self.draw.choice([1, 3, self.longest_pause])))
-        fired, sender.silent = "sent" not in sender.batches[-1], False
-        return fired
-
-    def closed_source(self):
-        """An operator signs a silent source off. It returns, and its backlog is refused."""
-        sender = self.any_sender(self.draw.choice(list(self.beam.layout.detectors)))
-        sender.silent = True
-        time.sleep(1)
-        fired = self.command("source", "close", self.name, sender.name)
-        time.sleep(1)
-        sender.silent, count = False, len(sender.batches)
-        back = wait_until(lambda: "saved" in [b.get("outcome") for b in sender.batches[count:]], 30)
-        return fired and back
-
-    def killed_source(self):
-        """With a backlog in flight, and at times with its ingest gone as well."""
-        sender = self.any_sender()
-        lives = len(sender.lives)
-        self.hold([sender.child.pid], 0.3)
-        time.sleep(self.draw.uniform(0, 0.004))
-        self.end([sender.child.pid, *self.choose("ingest", self.draw.randrange(2))])
-        return wait_until(lambda: len(sender.lives) > lives, 30)
-
-    def bad_batches(self):
-        self.beam.send_bad_batches(self.draw.choice(list(self.beam.layout.detectors)))
-        time.sleep(0.5)
-        return True
-
-    def wrong_clock(self):
-        self.beam.clock_error_ns = self.draw.choice([-86400, -30, 30, 86400]) * 10**9
-        self.notes["victims"].append(f"{self.beam.clock_error_ns // 10**9} s")
-        fired = self.kill("root") if self.draw.random() < 0.5 else True
-        time.sleep(1.5)
-        self.beam.clock_error_ns = 0
-        return fired
-
-    def pulse_jump(self):
-        self.beam.jump_by = self.draw.choice([1, 11, 10**4, 10**10])
-        return wait_until(lambda: not self.beam.jump_by, 5)
-
-    def overload(self):
-        """Four times the events, while the log nodes and workers run a tenth of the time."""
-        self.beam.strength, self.notes["start"] = 4, time.time()
-        pids = [p["pid"] for p in self.known if p["role"] in ("log", "worker")]
-
-        def starve(pid):
-            while time.time() < self.notes["start"] + 4:
-                self.hold([pid], random.uniform(0.1, 0.4))
-                time.sleep(0.01)
-
-        for thread in [in_background(starve, pid) for pid in pids]:
-            thread.join()
-        self.beam.strength = 1
-        return "held" in self.notes

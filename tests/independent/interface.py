@@ -116,8 +116,8 @@ def check_files(cluster):
 
 def check_resuming(cluster, frames, watch):
     pids, ledger = [p["pid"] for p in cluster.processes()], cluster.folder / "ledger.jsonl"
-    cluster.up.send_signal(signal.SIGINT)
-    expect("SIGINT ends up with 0", cluster.up.wait(30) == 0)
+    cluster.ups[None].send_signal(signal.SIGINT)
+    expect("SIGINT ends up with 0", cluster.ups[None].wait(30) == 0)
     expect("and every process", all(kernel_state(pid) == "X" for pid in pids))
     cluster.start()
     listed = succeed(cluster, f"run list small --cluster {cluster.client_file}")

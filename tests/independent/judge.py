@@ -9,6 +9,8 @@ import numpy as np
 TALLIES = "events", "vetoed", "masked", "unknown", "pulses", "good_pulses"
 CORRECTION_SECONDS = 5
 QUIET_SECONDS = 0.25
+# The longest that a window may wait during a fault for which something stands in.
+TAKEOVER_SECONDS = 2
 WORKER_PAUSES = "pause worker", "pause node", "pause whole-node"
 
 
@@ -51,7 +53,7 @@ def acknowledgements(record, _):
         failed = "failed" in life and life["source"] not in closed
         if life["cursor"] < life["last_saved"] or failed:
             yield f"a source failed, or its standing lacks an acknowledged batch: {life}"
-    outages = [fault["held"] for fault in record["faults"] if fault["name"] == "no_quorum"]
+    outages = [fault for fault in record["faults"] if "least_acknowledgement" in fault]
     for batch in record.get("batches", []):
         if batch.get("outcome") == "refused" and any(
             batch["source"] in fault["victims"] and fault["start"] - 1 < batch["due"] < fault["end"]
@@ -62,8 +64,10 @@ def acknowledgements(record, _):
             yield f"wrong outcome: {batch}"
         elif not batch["bad"]:
             sent, answered = batch["sent"], batch.get("answered", math.inf)
-            if any(start < sent and answered < end for start, end in outages):
-                yield f"acknowledged by one log node: {batch}"
+            for fault in outages:
+                start, end = fault["held"]
+                if start < sent and answered < min(end, sent + fault["least_acknowledgement"]):
+                    yield f"acknowledged before two nodes can have synced it: {batch}, {fault}"
 
 
 def clients_succeed(record, _):
@@ -138,6 +142,20 @@ def viewers_agree(record, _):
             yield f"viewers differ on frame {seq}"
 
 
+def gateways_tell_the_same_history(record, _):
+    def facts(frame):
+        return {k: v for k, v in frame.items() if k not in ("arrived", "stamps", "type")}
+
+    for gateway, frames in record["histories"].items():
+        told = {frame["seq"]: facts(frame) for frame in frames}
+        for frame in record["frames"]:
+            if frame["seq"] <= record["last_seq"] and told.get(frame["seq"]) != facts(frame):
+                yield f"{gateway} later tells {told.get(frame['seq'])} for {facts(frame)}"
+        seen = {frame["seq"] for frame in record["frames"]}
+        if unseen := [seq for seq in told.keys() - seen if min(seen) < seq < max(seen)]:
+            yield f"{gateway} has frames that were never shown: {unseen}"
+
+
 def dense(picture):
     counts = np.zeros(picture["size"], np.int64)
     counts[picture["bins"]] = picture["counts"]
@@ -185,12 +203,14 @@ def runs_are_exact(record, truth):
             yield f"run {number}: {difference}"
         if not tally["pulses"]:
             continue
-        if (run["state"], run["audit"], run["recounted"]) != ("finished", "equal", 0):
+        # A recount of deleted events must fail, and say why.
+        recounted = "deleted" in str(run["recounted"]) if run["deleted"] else not run["recounted"]
+        if (run["state"], run["audit"], recounted) != ("finished", "equal", True):
             yield f"run {number}: {run['state']}, audit {run['audit']}, recount {run['recounted']}"
         totals = [frame["run_events"] for frame in record["frames"] if frame["run"] == number]
         if totals[-1:] != [tally["events"]]:
             yield f"run {number}: frames end at {totals[-1:]}, not {tally['events']}"
-        if "batches" in record and run["exported"] != tally["fingerprint"] % 2**64:
+        if "exported" in run and run["exported"] != truth.fingerprint(*span(run)):
             yield f"run {number}: the export does not hold the events sent: {run['exported']}"
         for order in record.get("commands", []):
             if order["kind"] == "histogram" and order["value"]["backfill"]:
@@ -227,6 +247,13 @@ def partial_frames_say_why(record, _):
                 yield f"frame {frame['seq']} names {frame['missing']} during {fault}"
 
 
+def stalls(record, start, seconds):
+    """What the machine did meanwhile to a program that has nothing to do with the cluster."""
+    samples = [sample[1:] for sample in record["machine"] if -1 < sample[0] - start < seconds]
+    wake, sync = np.max([(0, 0), *samples], axis=0)
+    return f"the machine's worst wake-up took {wake:.2f} s, and its worst sync {sync:.2f} s"
+
+
 def frames_are_timely(record, truth):
     faults, late = record["faults"], {}
     ends = [fault["end"] for fault in faults]
@@ -236,15 +263,31 @@ def frames_are_timely(record, truth):
             waited = min(end, frame["arrived"]) - max(start, due)
             quiet = number == 0 and due > truth.due[truth.pulses[0]] + 1
             if waited > (QUIET_SECONDS if quiet else CORRECTION_SECONDS):
-                late[number] = max(waited, late.get(number, 0))
-    for number, waited in late.items():
-        yield f"a window waited {waited:.2f} s after {faults[number - 1] if number else 'no fault'}"
+                late[number] = max((waited, frame["seq"], due), late.get(number, (0,)))
+    for number, (waited, seq, due) in late.items():
+        cause, machine = faults[number - 1] if number else "no fault", stalls(record, due, waited)
+        yield f"frame {seq} waited {waited:.2f} s after {cause}; {machine}"
     for fault in faults:
         if fault["name"].startswith(("no_etcd", *WORKER_PAUSES)):
             start, end = fault["held"]
             times = [f["arrived"] for f in record["frames"] if start < f["arrived"] < end]
             if (gap := max(np.diff([start, *times, end]))) > 0.15 + QUIET_SECONDS:
-                yield f"no frame for {gap:.2f} s during {fault}"
+                machine = stalls(record, start, end - start)
+                yield f"no frame for {gap:.2f} s during {fault}; {machine}"
+
+
+def one_failure_is_ridden_out(record, truth):
+    if not truth.layout.table.get("stand_in", True):
+        return
+    completions = [(due, frame) for frame, due in waits(record, truth)]
+    for fault in record["faults"]:
+        if fault.get("ridden_out"):
+            start, end = fault["held"]
+            during = [(f["arrived"] - due, due) for due, f in completions if start < due < end]
+            waited, due = max(during, default=(0, 0))
+            if waited > TAKEOVER_SECONDS:
+                machine = stalls(record, due, waited)
+                yield f"a window waited {waited:.2f} s during {fault}; {machine}"
 
 
 CHECKS = (
@@ -255,8 +298,10 @@ CHECKS = (
     every_pulse_once,
     nothing_goes_backward,
     viewers_agree,
+    gateways_tell_the_same_history,
     bins_are_exact,
     runs_are_exact,
     partial_frames_say_why,
     frames_are_timely,
+    one_failure_is_ridden_out,
 )

@@ -1,15 +1,44 @@
 """Plays every source through `halvard send`, and records each batch and what became of it."""
 
 import contextlib
+import fcntl
 import json
 import math
 import random
 import subprocess
 import time
+from itertools import takewhile
 
 import numpy as np
 
 from cluster import in_background, wait_until
+
+# Above this rate the batches come from a pool, since numpy cannot draw them in real time.
+POOLED_RATE = 5e6
+POOL_SIZE = 16
+
+
+def reshape(draw, ids, tofs):
+    """Now and then, a batch that is at an extreme of whatever sorts and packs it."""
+    shape = draw.integers(40)
+    if shape == 0:
+        ids[:] = ids[-1:]
+    elif shape == 1:
+        tofs[:] = tofs[-1:]
+    elif shape == 2:
+        ids[:], tofs[:] = ids[-1:], tofs[-1:]
+    elif shape in (3, 4):
+        ids[:] = np.sort(ids)[:: 1 if shape == 3 else -1]
+    elif shape == 5:
+        tofs.sort()
+    elif shape == 6:
+        ids[::2] = draw.integers(0, 2**32, len(ids[::2]))
+    elif shape == 7:
+        tofs[:] = draw.integers(-(2**31), 2**31, len(tofs))
+    elif shape == 8:
+        ids[:1], ids[-1:] = 2**32 - 1, 0
+    elif shape == 9:
+        ids[:] = ids.min(initial=2**32 - 1) + np.arange(len(ids))
 
 
 def events_of(layout, batch):
@@ -25,7 +54,18 @@ def events_of(layout, batch):
     ids[::3] = known[len(known) // 2]
     ids[5::53] += 1  # into the gaps
     ids[11::211] = draw.choice(layout.ids, len(ids[11::211]))  # other sources' pixels
+    reshape(draw, ids, tofs)
     return ids.astype(np.uint32), tofs
+
+
+def kind_of(batch):
+    """Batches of one kind have the same events."""
+    return batch["source"], batch["seed"], batch["count"]
+
+
+def body_of(layout, batch):
+    ids, tofs = events_of(layout, batch)
+    return (b"" if ids is None else ids.tobytes()) + tofs.tobytes()
 
 
 class Sender:
@@ -33,21 +73,34 @@ class Sender:
 
     def __init__(self, cluster, layout, name):
         self.cluster, self.layout, self.name = cluster, layout, name
-        self.batches, self.lives = [], []
+        self.batches, self.lives, self.pool = [], [], {}
         self.silent = self.ended = self.abandoned = False
-        self.thread = in_background(self.keep_sending)
+        self.generation = 0
+        self.start_again()
 
-    def keep_sending(self):
-        while not (self.abandoned or self.signed_off()):
+    def start_again(self):
+        """Starts a new life, and leaves any present one to go on as a zombie."""
+        self.generation += 1
+        in_background(self.keep_sending, self.generation)
+
+    def waiting(self):
+        """For how many seconds the oldest batch without an outcome has been due."""
+        open_ones = list(takewhile(lambda batch: "outcome" not in batch, reversed(self.batches)))
+        return time.time() - open_ones[-1]["due"] if open_ones else 0
+
+    def keep_sending(self, generation):
+        while generation == self.generation and not (self.abandoned or self.signed_off()):
             arguments = "send", self.layout.name, self.name, "--own-watermarks", "--wait", 120
             self.child = self.cluster.spawn(*arguments, stdin=subprocess.PIPE, bufsize=0)
-            self.live(self.child)
+            with contextlib.suppress(OSError):
+                fcntl.fcntl(self.child.stdin, fcntl.F_SETPIPE_SZ, 1 << 20)
+            self.live(self.child, generation)
             time.sleep(0.05)
 
     def signed_off(self):
         return self.ended and "outcome" in self.batches[-1]
 
-    def live(self, child):
+    def live(self, child, generation):
         lines = (json.loads(line) for line in open(child.stdout.fileno(), closefd=False))  # noqa: SIM115
         standing = next(lines, {})
         if standing.get("type") != "ready":
@@ -56,11 +109,17 @@ class Sender:
         cursor = int(standing["cursor"] or -1)
         life = {"source": self.name, "cursor": cursor, "last_saved": max(saved, default=-1)}
         self.lives.append(life)
+        heir = len(self.lives)
         for batch in self.batches[: cursor + 1]:
             batch.setdefault("outcome", "refused" if batch["bad"] else "saved")
         writer = in_background(self.write, child, cursor + 1)
         for line in lines:
-            if line["type"] in ("saved", "refused"):
+            if generation != self.generation:
+                # Whatever a zombie is told is saved must be in its heir's standing.
+                if line["type"] == "saved" and wait_until(lambda: self.lives[heir:], 60):
+                    known = self.lives[heir]["last_saved"]
+                    self.lives[heir]["last_saved"] = max(known, cursor + line["batch"])
+            elif line["type"] in ("saved", "refused"):
                 batch = self.batches[cursor + line["batch"]]
                 batch.update(outcome=line["type"], answered=time.time(), reason=line.get("reason"))
             elif line["type"] == "failed" and not self.signed_off():
@@ -73,10 +132,10 @@ class Sender:
         batch = self.batches[number]
         head, body = {**batch["head"], "cursor": str(number)}, b""
         if "count" in batch:
-            ids, tofs = events_of(self.layout, batch)
-            head.update(pulse=batch["pulse"], events=len(tofs), pixels=ids is not None)
-            body = (b"" if ids is None else ids.tobytes()) + tofs.tobytes()
-        return json.dumps(head).encode() + b"\n" + body
+            pixels = self.name not in self.layout.monitors
+            head.update(pulse=batch["pulse"], events=batch["count"], pixels=pixels)
+            body = self.pool.get(kind_of(batch)) or body_of(self.layout, batch)
+        return json.dumps(head).encode() + b"\n", body
 
     def write(self, child, number):
         """Encodes while it is silent too, so that a backlog goes as fast as it is taken."""
@@ -89,9 +148,9 @@ class Sender:
                     continue
                 for batch in self.batches[number : number + len(backlog)]:
                     batch.setdefault("sent", time.time())
-                rest = memoryview(b"".join(backlog))
-                while rest:
-                    rest = rest[pipe.write(rest) :]
+                for rest in (memoryview(part) for parts in backlog for part in parts):
+                    while rest:
+                        rest = rest[pipe.write(rest) :]
                 number, backlog = number + len(backlog), []
 
     def add(self, head, bad=False, **events):
@@ -110,6 +169,10 @@ class Beam:
         self.open_pulses = max(1, math.ceil(layout.flight_ns * layout.hz / 1e9))
         self.clock_error_ns, self.strength, self.jump_by, self.ending = 0, 1, 0, False
         self.jumped_at = 0
+        for source in [*layout.detectors, *layout.monitors] if rate > POOLED_RATE else []:
+            for batch in (self.fresh_events(source) for _ in range(POOL_SIZE)):
+                batch["source"] = source
+                self.senders[source].pool[kind_of(batch)] = body_of(layout, batch)
         if not wait_until(lambda: all(sender.lives for sender in self.senders.values()), 60):
             raise RuntimeError("the sources could not connect")
         self.thread = in_background(self.play)
@@ -141,15 +204,26 @@ class Beam:
                 if draw.random() < 0.2
             ]
             self.senders[source].add({"readings": readings, "closed": pulse + 1, "jump": jump})
-        mean = self.rate * self.strength / self.layout.hz / self.open_pulses
         for source in [*self.layout.detectors, *self.layout.monitors]:
-            share = 0.01 if source in self.layout.monitors else 1 / len(self.layout.detectors)
             for age in range(min(self.open_pulses, len(self.pulses))):
                 of, head = self.pulses[-1 - age], {"jump": jump}
                 if age == self.open_pulses - 1:
                     head["closed"] = of + 1
-                count = draw.choice([0, 1, 256, 257, *[draw.randint(0, int(3 * mean * share))] * 8])
-                self.senders[source].add(head, pulse=of, count=count, seed=draw.getrandbits(60))
+                self.senders[source].add(head, pulse=of, **self.next_events(source))
+
+    def fresh_events(self, source):
+        mean = self.rate * self.strength / self.layout.hz / self.open_pulses
+        share = 0.01 if source in self.layout.monitors else 1 / len(self.layout.detectors)
+        edge = self.draw.choice([2, 255, 511, 512, 513, 1024, 4097])
+        count = self.draw.randint(0, int(3 * mean * share))
+        count = self.draw.choice([0, 1, 256, 257, edge, *[count] * 10])
+        return {"count": count, "seed": self.draw.getrandbits(60)}
+
+    def next_events(self, source):
+        if not (pool := self.senders[source].pool):
+            return self.fresh_events(source)
+        _, seed, count = self.draw.choice(list(pool))
+        return {"count": count, "seed": seed}
 
     def send_bad_batches(self, source):
         """Events for a pulse that is closed, and for a wild one. Both must be refused."""

@@ -22,7 +22,8 @@ def an_event_is_counted_twice(record):
 def a_count_is_in_the_next_bin(record):
     pictures = [picture for picture in record["pictures"] if len(picture["counts"]) > 1]
     counts = middle(pictures, kind="total")["counts"]
-    counts[0], counts[1] = counts[0] - 1, counts[1] + 1
+    at = counts[:-1].argmax()
+    counts[at], counts[at + 1] = counts[at] - 1, counts[at + 1] + 1
 
 
 def a_reading_has_the_next_pulse(record):
@@ -44,7 +45,8 @@ def a_viewer_misses_a_frame(record):
 
 
 def the_export_differs(record):
-    max(record["runs"], key=lambda run: run["exposure"]["events"])["exported"] += 1
+    exported = [run for run in record["runs"] if "exported" in run]
+    max(exported, key=lambda run: run["exposure"]["events"])["exported"] += 1
 
 
 def a_correction_is_late(record):
@@ -55,7 +57,25 @@ def a_fault_never_fired(record):
     record["faults"][0]["fired"] = False
 
 
+def a_gateway_rewrites_history(record):
+    middle(next(iter(record["histories"].values())))["run_events"] += 1
+
+
+def a_batch_is_saved_before_its_sync(record):
+    batch = middle([batch for batch in record["batches"] if "answered" in batch], bad=False)
+    held = batch["sent"] - 1, batch["answered"] + 1
+    record["faults"].append({"name": "ailing", "held": held, "least_acknowledgement": 1000})
+
+
+def nothing_stands_in(record):
+    a_correction_is_late(record)
+    record["faults"].append({"ridden_out": True, "held": (0, 2**40)})
+
+
 TAMPERINGS = {
+    a_gateway_rewrites_history: judge.gateways_tell_the_same_history,
+    a_batch_is_saved_before_its_sync: judge.acknowledgements,
+    nothing_stands_in: judge.one_failure_is_ridden_out,
     an_acknowledged_event_is_lost: judge.frames_are_exact,
     an_event_is_counted_twice: judge.frames_are_exact,
     a_count_is_in_the_next_bin: judge.bins_are_exact,

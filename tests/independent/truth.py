@@ -1,11 +1,12 @@
 """What viewers should have seen, worked out from the sources' and the operator's records alone."""
 
 import bisect
+import functools
 from collections import Counter, defaultdict
 
 import numpy as np
 from binning import expand
-from sources import events_of
+from sources import events_of, kind_of
 
 
 def fingerprint(pulses, ids, tofs):
@@ -19,7 +20,12 @@ def fingerprint(pulses, ids, tofs):
 
 class Truth:
     def __init__(self, layout, record):
-        self.layout, self.commands = layout, record.get("commands", [])
+        orders = [order for order in record.get("commands", []) if "at" in order]
+        self.layout, self.commands = layout, sorted(orders, key=lambda order: order["at"])
+        self.first_mask = layout.table.get("mask", [])
+        self.kinds, self.masks, self.histograms = defaultdict(list), {}, {}
+        self.sift = functools.cache(self.sift)
+        self.bins_of_part = functools.lru_cache(2000)(self.bins_of_part)
         self.tallies, self.readings = defaultdict(Counter), defaultdict(list)
         self.kept, self.due, self.sums = defaultdict(list), defaultdict(float), {}
         for line in record.get("ledger", []):
@@ -54,23 +60,46 @@ class Truth:
             charge = good * declared["charge_uah"]
             self.tallies[pulse].update(pulses=1, good_pulses=int(good), charge_uah=charge)
 
+    def events_of_kind(self, kind):
+        return events_of(self.layout, dict(zip(("source", "seed", "count"), kind, strict=True)))
+
+    def sift(self, kind, mask):
+        """A batch's unknown and masked events, and the rows and flight times of the rest."""
+        ids, tofs = self.events_of_kind(kind)
+        if ids is None:
+            return 0, 0, None, tofs
+        rows = self.layout.rows_of(kind[0], ids)
+        masked = (rows >= 0) & np.isin(ids, self.masks[mask])
+        keep = (rows >= 0) & ~masked
+        return int((rows < 0).sum()), int(masked.sum()), rows[keep].astype(np.int32), tofs[keep]
+
     def add_events(self, batch):
         source, pulse, tally = batch["source"], batch["pulse"], self.tallies[batch["pulse"]]
-        ids, tofs = events_of(self.layout, batch)
-        tally["events"] += len(tofs)
-        tally["fingerprint"] += fingerprint([pulse], 0 * tofs if ids is None else ids, tofs)
+        tally["events"] += batch["count"]
+        self.kinds[pulse].append(kind_of(batch))
         if not tally["good_pulses"]:
-            tally["vetoed"] += len(tofs)
-        elif ids is None:
-            tally["monitor", source] += len(tofs)
-            self.kept[pulse, source].append((None, tofs))
-        else:
-            rows = self.layout.rows_of(source, ids)
-            mask = expand(self.setting("mask", pulse, self.layout.table.get("mask", [])))
-            masked = (rows >= 0) & np.isin(ids, mask)
-            tally.update(unknown=int((rows < 0).sum()), masked=int(masked.sum()))
-            keep = (rows >= 0) & ~masked
-            self.kept[pulse, None].append((rows[keep].astype(np.int32), tofs[keep]))
+            tally["vetoed"] += batch["count"]
+            return
+        mask = self.setting("mask", pulse, self.first_mask)
+        if id(mask) not in self.masks:
+            self.masks[id(mask)] = expand(mask)
+        unknown, masked, rows, _ = self.sift(kind_of(batch), id(mask))
+        tally.update(unknown=unknown, masked=masked)
+        if rows is None:
+            tally["monitor", source] += batch["count"]
+        self.kept[pulse, source if rows is None else None].append((kind_of(batch), id(mask)))
+
+    def fingerprint(self, first, last):
+        total = 0
+        for pulse in self.between(first, last):
+            for ids, tofs in map(self.events_of_kind, self.kinds[pulse]):
+                total += fingerprint([pulse], 0 * tofs if ids is None else ids, tofs)
+        return total % 2**64
+
+    def bins_of_part(self, histogram, part):
+        return self.layout.bins_of(self.histograms[histogram], *self.sift(*part)[2:]).astype(
+            np.int32
+        )
 
     def between(self, first, last):
         start = bisect.bisect_left(self.pulses, first)
@@ -89,13 +118,15 @@ class Truth:
         if reached is None or reached > last:
             reached, total = first - 1, np.zeros(self.layout.size_of(histogram), np.int64)
         pulses, monitor = self.between(reached + 1, last), histogram.get("monitor")
-        for start in range(0, len(pulses), 50):
-            parts = [part for p in pulses[start : start + 50] for part in self.kept[p, monitor]]
-            if parts:
-                rows = None if monitor else np.concatenate([part[0] for part in parts])
-                tofs = np.concatenate([part[1] for part in parts])
-                bins = self.layout.bins_of(histogram, rows, tofs)
-                total = total + np.bincount(bins, minlength=total.size)
+        self.histograms[key[0]], by_repeats = histogram, defaultdict(list)
+        for part, repeats in Counter(
+            part for p in pulses for part in self.kept[p, monitor]
+        ).items():
+            by_repeats[repeats].append(part)
+        for repeats, parts in by_repeats.items():
+            for start in range(0, len(parts), 200):
+                bins = [self.bins_of_part(key[0], part) for part in parts[start : start + 200]]
+                total = total + repeats * np.bincount(np.concatenate(bins), minlength=total.size)
         self.sums.pop(key, None)
         self.sums[key] = last, total
         if len(self.sums) > 64:

@@ -3,7 +3,10 @@
 import dataclasses
 import json
 import random
+import ssl
 import time
+import tomllib
+import urllib.request
 
 import halvard
 import numpy as np
@@ -15,7 +18,8 @@ PATIENCE = 300
 
 def picture_of(histogram, kind, **more):
     counts = histogram.counts.ravel()
-    filled = np.flatnonzero(counts)
+    is_dense = np.count_nonzero(counts) > counts.size / 8
+    filled = slice(None) if is_dense else np.flatnonzero(counts).astype(np.uint32)
     fields = "name", "binning", "first_pulse", "last_pulse", "complete", "run", "seq"
     return {
         **{field: getattr(histogram, field) for field in fields},
@@ -23,8 +27,8 @@ def picture_of(histogram, kind, **more):
         "axis": histogram.axis and dataclasses.asdict(histogram.axis),
         "exposure": dataclasses.asdict(histogram.exposure),
         "size": counts.size,
-        "bins": filled.astype(np.uint32),
-        "counts": counts[filled].astype(np.uint32),
+        "bins": filled,
+        "counts": counts[filled].astype(np.min_scalar_type(counts.max(initial=0))),
         **more,
     }
 
@@ -83,13 +87,35 @@ def view(cluster, layout, with_bins, pipe):
     pipe.send({key: list(values) for key, values in seen.items()})
 
 
+def history_at_each_gateway(cluster, name, last_seq):
+    """Every frame that there has been, as each gateway tells it over plain HTTP requests."""
+    client = tomllib.loads(cluster.client_file.read_text())["client"]
+    secure = ssl.create_default_context(cadata=client["authority"])
+    handlers = urllib.request.ProxyHandler({}), urllib.request.HTTPSHandler(context=secure)
+    opener, histories = urllib.request.build_opener(*handlers), {}
+    opener.addheaders = [("Authorization", f"Bearer {client['token']}")]
+    for gateway in client["gateways"]:
+        frames, seq, deadline = histories.setdefault(gateway, []), 0, time.time() + 60
+        while seq < last_seq and time.time() < deadline:
+            address = f"{gateway.rstrip('/')}/api/instruments/{name}/frames?after={seq}&wait=1"
+            try:
+                answer = json.load(opener.open(address, timeout=30))
+            except OSError as error:
+                print(f"{address}: {error}")
+                time.sleep(1)
+                continue
+            frames += answer["frames"]
+            seq = answer["seq"]
+    return histories
+
+
 class Operator:
     """Starts and stops runs back to back, and changes masks and binnings, whatever else happens."""
 
-    def __init__(self, cluster, layout, seed):
+    def __init__(self, cluster, layout, seed, frames):
         self.cluster, self.layout, self.draw = cluster, layout, random.Random(seed + 1)
         self.instrument = halvard.connect(layout.name, cluster.client_file, patience=PATIENCE)
-        self.commands, self.ending = [], False
+        self.commands, self.ending, self.frames, self.run_until = [], False, frames, 0
         self.thread = in_background(self.work)
 
     def work(self):
@@ -111,17 +137,29 @@ class Operator:
             self.commands.append({"kind": "retry", "error": f"run {verb}: {done.stderr}"})
 
     def next_run(self):
-        self.order_run("stop", "--no-wait")
-        self.order_run("start")
+        """Some runs last long enough for a rebuild to need snapshots and the archive."""
+        if time.time() > self.run_until:
+            self.order_run("stop", "--no-wait")
+            self.order_run("start")
+            self.run_until = time.time() + self.draw.choice([0, 0, 0, 15, 45])
+
+    def set_at_some_pulse(self, kind, setter, value):
+        """Half of the orders are for a pulse that is still to come, and must take effect there."""
+        at = self.draw.choice([None, self.frames[-1]["last_pulse"] + self.draw.randint(30, 300)])
+        try:
+            answer = setter(value, at=at)
+        except halvard.RefusedError:
+            if at is None:
+                raise
+            return  # that pulse has passed
+        self.commands.append({"kind": kind, "value": value, "at": at or answer})
 
     def mask(self):
         ids = sorted({int(self.draw.choice(self.layout.ids)) for _ in range(40)})
-        self.commands.append({"kind": "mask", "value": ids, "at": self.instrument.set_mask(ids)})
+        self.set_at_some_pulse("mask", self.instrument.set_mask, ids)
 
     def veto(self):
-        bits = self.draw.randrange(8)
-        at = self.instrument.set_veto_mask(bits)
-        self.commands.append({"kind": "veto_mask", "value": bits, "at": at})
+        self.set_at_some_pulse("veto_mask", self.instrument.set_veto_mask, self.draw.randrange(8))
 
     def rebin(self, name="d_spacing", backfill=False):
         quantity = self.draw.choice(["d_spacing", "wavelength", "q"])

@@ -1,0 +1,163 @@
+"""Faults of disks, of what is on them, and of the archiver. A part of `Faults`."""
+
+import json
+import os
+import shutil
+import signal
+import subprocess
+import time
+
+import numpy as np
+
+from cluster import all_are, in_background, send_signal, wait_until
+
+SLOW_SYNC_SECONDS = 0.3
+FILLING_RATE = 4e6
+
+
+def bytes_under(folder):
+    """Of the journal files, which are what the limit is about."""
+    sizes = subprocess.run(
+        ["find", folder, "-name", "*.journal", "-printf", "%s\\n"], capture_output=True
+    )
+    return sum(map(int, sizes.stdout.split()))
+
+
+class DiskFaults:
+    def folder_of(self, name):
+        process = next(process for process in self.known if process["name"] == name)
+        return self.cluster.data_of(self.cluster.host_of(process)) / name
+
+    def prepare_disk(self, pids, how):
+        """Returns the function that spoils the victim's directory."""
+        folder = self.folder_of(self.notes["victims"][0])
+        spare = folder.with_suffix(".spare")
+        if how == "damaged":
+            return lambda: self.flip_bits(folder)
+        if how == "old":
+            self.hold(pids, 0, lambda: subprocess.run(["cp", "-a", folder, spare], check=True))
+            time.sleep(3)
+
+        def replace():
+            shutil.rmtree(folder)
+            return how == "empty" or spare.rename(folder)
+
+        return replace
+
+    def disk(self, role, how):
+        pids = self.choose(role)
+        spoil = self.prepare_disk(pids, how)
+        send_signal(pids, signal.SIGSTOP)
+        fired = all_are(pids, "T") and spoil()
+        return self.end(pids) and self.await_repair() and fired
+
+    def await_repair(self):
+        """Only one disk may lack an entry at a time, so the runbook says to wait."""
+        self.notes["end"] = time.time()
+        time.sleep(2)
+        self.notes["unrepaired"] = not wait_until(self.is_repaired, 60)
+        return True
+
+    def is_repaired(self):
+        stores = [p for p in self.cluster.processes("--metrics") if p["role"] in ("log", "etcd")]
+        return not any(
+            p["state"] != "running" or p["problems"] or p["metrics"].get("log_missing_entries")
+            for p in ({"metrics": {}, **store} for store in stores)
+        )
+
+    def flip_bits(self, folder):
+        flipped = 0
+        for path in sorted(path for path in folder.rglob("*") if path.is_file()):
+            try:
+                with path.open("r+b") as file:
+                    content = np.frombuffer(file.read(8 << 20), np.uint8)
+                    used = np.flatnonzero(content)
+                    for at in self.draw.choices(used, k=3) if used.size else []:
+                        flipped += os.pwrite(file.fileno(), bytes([content[at] ^ 16]), int(at))
+            except FileNotFoundError:
+                continue
+        return flipped > 0
+
+    def damaged_snapshots(self):
+        folders = sorted(self.cluster.folder.glob("*/log-*/blobs"))
+        wait_until(lambda: any(any(folder.iterdir()) for folder in folders), 15)
+        return sum(map(self.flip_bits, folders)) and self.end(self.choose("worker", 1000))
+
+    def ailing(self, role, kind, how_many="one"):
+        """Through `halvard chaos`. `most` leaves one sound disk, so that no quorum is sound."""
+        count = sum(process["role"] == role for process in self.known)
+        self.choose(role, 1 if how_many == "one" else count - 1)
+        seconds, strikes = 4, []
+        for name in self.notes["victims"]:
+            file = self.folder_of(name).parent / "client.toml"
+            options = "--only", name, "--kinds", kind, "--for", seconds, "--count", 1
+            strikes.append(
+                self.cluster.spawn("chaos", "--cluster", file, *options, "--every", seconds)
+            )
+        lines = [strike.stdout.readline() for strike in strikes]
+        since = time.time() + 0.2  # a sync that had begun is not affected
+        if not all(lines):
+            return False
+        self.notes["held"] = (
+            since,
+            min(json.loads(line)["time_ns"] for line in lines) / 1e9 + seconds,
+        )
+        if how_many == "one":
+            self.notes["ridden_out"] = True
+        elif kind == "slow-disk":
+            self.notes["least_acknowledgement"] = SLOW_SYNC_SECONDS
+        return not any(strike.wait() for strike in strikes) and self.await_repair()
+
+    def without_archiver(self, role, seconds=9):
+        """What restarts has to rebuild its state while trimmed entries are out of reach."""
+        archivers = self.choose("archiver", 1000)
+
+        def meanwhile():
+            if role == "snapshots":
+                self.notes["struck"] = self.damaged_snapshots()
+            else:
+                self.notes["struck"] = self.end(self.choose(role, self.draw.choice([1, 1000])))
+
+        return self.hold(archivers, float(seconds), meanwhile) and self.notes["struck"]
+
+    def full_log(self, role=None):
+        """The archiver is away until sources are held back, and `role` is killed meanwhile."""
+        logs = [self.folder_of(p["name"]) for p in self.known if p["role"] == "log"]
+
+        def is_held_back():
+            senders = self.beam.senders.values()
+            return "full" in self.cluster.run("status").stdout and any(
+                s.waiting() > 2 for s in senders
+            )
+
+        def meanwhile():
+            self.beam.strength = max(1, FILLING_RATE / self.beam.rate)
+            self.notes["struck"] = wait_until(is_held_back, 90)
+            self.beam.strength = 1
+            if role:
+                self.notes["struck"] &= self.end(self.choose(role))
+            most = max(map(bytes_under, logs))
+            if most > self.cluster.settings["log_limit_gb"] * 2**30:
+                self.notes["failed"] = f"a log node holds {most} bytes, which is over its limit"
+
+        return self.hold(self.choose("archiver", 1000), 2, meanwhile) and self.notes["struck"]
+
+    def delete_run(self):
+        """Deletes an old run's events, while workers rebuild the present one."""
+        runs = wait_until(
+            lambda: [
+                r
+                for r in self.cluster.runs(self.name)
+                if r["audit"] == "equal" and r["exposure"]["events"]
+            ],
+            60,
+        )
+        if not runs:
+            return False
+        self.notes["deleted"] = runs[0]["id"]
+        time.sleep(3)  # the archive has the whole run a second or two after it finishes
+        killing = in_background(self.end, self.choose("worker", 1000))
+        lead_in = ["--with-lead-in"] * self.draw.randrange(2)
+        fired = self.command("archive", "delete", self.name, "--run", runs[0]["id"], *lead_in)
+        killing.join()
+        return fired
