@@ -11,6 +11,7 @@ import signal
 import sys
 import tempfile
 import time
+import tomllib
 from pathlib import Path
 
 HERE = Path(__file__).resolve().parent
@@ -22,6 +23,7 @@ import halvard
 import judge
 import network
 import numpy as np
+import raw_api
 import tamper
 import viewers
 from binning import Layout
@@ -88,7 +90,7 @@ def collect_runs(cluster, layout, record):
                 record["errors"].append(f"run {run['id']}, {part['name']}: {error!r}")
 
 
-def strike_until(deadline, faults, cards, record):
+def strike_for(seconds, faults, cards, record):
     """After each fault, waits for the frames to catch up, so that a slow recovery has one cause."""
 
     def caught_up(since):
@@ -97,9 +99,12 @@ def strike_until(deadline, faults, cards, record):
         fresh = newest["stamps"]["ingested_ns"] / 1e9 > since and newest["complete"]
         return fresh and all(complete.values())
 
-    deck = []
-    while time.time() < deadline:
-        deck = deck or [tuple(card.split(":")) for card in reversed(cards)] or faults.deck()
+    def fresh_deck():
+        return [tuple(card.split(":")) for card in reversed(cards)] or faults.deck()
+
+    deck, deadline = fresh_deck(), seconds and time.time() + seconds
+    while time.time() < deadline if seconds else deck:
+        deck = deck or fresh_deck()
         fault = faults.strike(deck.pop())
         record["faults"].append(fault)
         recovered = wait_until(lambda since=fault["end"]: caught_up(since), 30)
@@ -132,7 +137,7 @@ def make_record(options, cluster, layout):
     operator = beam and viewers.Operator(cluster, layout, options.seed, record["frames"])
     time.sleep(4)
     faults = Faults(cluster, layout.name, beam, audience.pid, options.seed, options.longest_pause)
-    strike_until(time.time() + options.seconds, faults, options.faults, record)
+    strike_for(options.seconds, faults, options.faults, record)
     if beam:
         record.update(operator.finish())
         time.sleep(2)
@@ -149,7 +154,7 @@ def make_record(options, cluster, layout):
     record.update(pipe.recv())
     collect_runs(cluster, layout, record)
     record["last_seq"] = record["frames"][-1]["seq"]
-    record["histories"] = viewers.history_at_each_gateway(cluster, layout.name, record["last_seq"])
+    record["histories"] = raw_api.history_at_each_gateway(cluster, layout.name, record["last_seq"])
     record["machine"] = [json.loads(line) for line in probe.read_text().splitlines()]
     return record
 
@@ -161,6 +166,8 @@ def is_sound(record, truth):
     print(f"{events} events, {len(record['faults'])} faults, {len(record['runs'])} runs,", end=" ")
     print(f"{len(record['frames'])} frames ({partial} partial),", end=" ")
     print(f"{len(record['pictures'])} pictures, median wait {np.median(waits) * 1000:.0f} ms")
+    for _, sentence in sorted(judge.costs_of_single_failures(record, truth))[-3:]:
+        print(sentence)
     sound = True
     for check in judge.CHECKS:
         if breaches := list(check(record, truth)):
@@ -173,13 +180,13 @@ def main():
     parser = argparse.ArgumentParser(description=__doc__)
     add = parser.add_argument
     add("--seed", type=int, default=1)
-    add("--seconds", type=float, default=120, help="how long to start new faults")
+    add("--seconds", type=float, help="how long to strike; by default each fault once")
     add("--config", type=Path, default=HERE / "odd.toml")
     add("--rate", type=int, default=100_000, help="events a second")
     add("--generate", action="store_true", help="play `halvard generate`, and judge by its ledger")
     add("--faults", nargs="+", default=[], help="only these in turn, such as pause:root:60")
     add("--spread", action="store_true", help="on many hosts, with links to cut; needs root")
-    add("--log-limit", type=float, metavar="GB", help="0.2 or less adds faults that fill the log")
+    add("--set", nargs="+", default=[], metavar="KEY=VALUE", help="in the [cluster] table")
     add("--unjudged", action="store_true", help="only keep the record, for --record")
     add("--longest-pause", type=float, default=7)
     add("--program", type=Path, default=HERE.parents[1] / "build/halvard")
@@ -195,8 +202,8 @@ def main():
     else:
         folder = Path(tempfile.mkdtemp(prefix=f"{layout.name}-{options.seed}-"))
         print(f"working in {folder}, which is kept if the check fails", flush=True)
-        limits = {"log_limit_gb": options.log_limit} if options.log_limit else {}
-        cluster = Cluster(options.program, options.config, folder, options.spread, **limits)
+        settings = tomllib.loads("\n".join(options.set))
+        cluster = Cluster(options.program, options.config, folder, options.spread, **settings)
         try:
             cluster.start()
             record = make_record(options, cluster, layout)

@@ -46,7 +46,7 @@ def in_background(function, *arguments):
 
 def spread_over_hosts(settings):
     """The hosts of each role. Only etcd shares its hosts, with the first three log nodes."""
-    counts = {"archiver": settings.get("archivers", 1), "log": settings.get("logs", 3)}
+    counts = {"archiver": settings.get("archivers", 1), "log": settings["logs"]}
     counts.update(ingest=3, root=2, merger=2, node=3, gateway=2)
     addresses = (f"10.9.0.{number}" for number in range(1, 200))
     hosts = {role: [next(addresses) for _ in range(count)] for role, count in counts.items()}
@@ -63,7 +63,7 @@ class Cluster:
     def __init__(self, program, config, folder, spread=False, **overrides):
         self.program, self.config, self.folder = str(program), folder / "facility.toml", folder
         text = config.read_text()
-        self.settings = {**tomllib.loads(text).get("cluster", {}), **overrides}
+        self.settings = {"logs": 3, **tomllib.loads(text).get("cluster", {}), **overrides}
         self.hosts, self.network, tables = [None], None, toml_table("cluster", self.settings)
         if spread:
             roles = spread_over_hosts(self.settings)

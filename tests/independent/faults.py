@@ -2,6 +2,7 @@
 
 import copy
 import random
+import re
 import signal
 import time
 
@@ -43,8 +44,11 @@ class Faults(DiskFaults, LinkFaults, SourceFaults):
         ]
         if self.beam and self.cluster.settings.get("log_limit_gb", 16) <= SMALL_LOG_GB:
             cards += [("full_log", role) for role in ("worker", "root", "ingest", "log")]
-        if self.cluster.network:
-            cards += self.link_cards()
+        if self.cluster.settings["logs"] >= 5:
+            cards += [("log_nodes_leave", "2"), ("log_nodes_leave", "3")]
+        cards += (
+            self.link_cards() if self.cluster.network else [("grow", "logs"), ("grow", "nodes")]
+        )
         if self.beam:
             plain += ["zombie_source", "zombie_source"]
             plain += ["silent_source", "killed_source", "killed_source", "bad_batches"]
@@ -99,7 +103,11 @@ class Faults(DiskFaults, LinkFaults, SourceFaults):
         return fired
 
     def kill(self, role):
+        self.notes.update(ridden_out=True, held=(time.time() - 0.1, time.time() + 0.1))
         return self.end(self.choose(role))
+
+    def kill_any(self):
+        return self.end(self.choose(self.draw.choice(ROLES)))
 
     def pause(self, role, seconds=None):
         lengths = [0.05, 0.12, 0.4, 2, 2, self.longest_pause]
@@ -196,13 +204,13 @@ class Faults(DiskFaults, LinkFaults, SourceFaults):
         return self.everything(spoil) and self.await_repair()
 
     def up_killed(self):
-        fired = self.end(self.supervisors()) and self.kill(self.draw.choice(ROLES))
+        fired = self.end(self.supervisors()) and self.kill_any()
         time.sleep(1)
         self.cluster.start()
         return fired
 
     def up_paused(self):
-        return self.hold(self.supervisors(), 1.5, lambda: self.kill(self.draw.choice(ROLES)))
+        return self.hold(self.supervisors(), 1.5, self.kill_any)
 
     def no_quorum(self):
         logs = sum(process["role"] == "log" for process in self.known)
@@ -216,6 +224,21 @@ class Faults(DiskFaults, LinkFaults, SourceFaults):
         self.notes["least_acknowledgement"] = 1000
         return self.hold(self.choose("log", logs - 1), 1, ask_why)
 
+    def log_nodes_leave(self, count):
+        """One after another, so that streams move to the spares, and then the readers restart."""
+        pids = self.choose("log", int(count))
+
+        def next_one(rest):
+            time.sleep(4)
+            if rest:
+                self.hold(rest[:1], 0, lambda: next_one(rest[1:]))
+            else:
+                self.notes["struck"] = self.end(self.choose(self.draw.choice(ROLES[:7]), 1000))
+                time.sleep(3)
+
+        self.notes["struck"] = False
+        return self.hold(pids[:1], 0, lambda: next_one(pids[1:])) and self.notes["struck"]
+
     def no_etcd(self):
         return self.hold(self.choose("etcd", 3), 4)
 
@@ -228,6 +251,17 @@ class Faults(DiskFaults, LinkFaults, SourceFaults):
     def redeploy(self):
         workers = [process["pid"] for process in self.known if process["role"] == "worker"]
         return self.command("redeploy", self.name) and all_are(workers, "X")
+
+    def grow(self, what):
+        """Adds a log node or a node, as the runbook says."""
+        role, text = what.removesuffix("s"), self.cluster.config.read_text()
+        count = sum(process["role"] == role for process in self.known)
+        self.cluster.config.write_text(re.sub(rf"\b{what} = \d+", f"{what} = {count + 1}", text))
+        if advice := re.search(r"keep (shares = .*)", self.cluster.run("reload").stderr):
+            text = self.cluster.config.read_text()
+            self.cluster.config.write_text(text.replace("processes =", f"{advice[1]}\nprocesses ="))
+        self.command("reload")
+        return sum(process["role"] == role for process in self.cluster.processes()) == count + 1
 
     def drain(self):
         self.choose("node")

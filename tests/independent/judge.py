@@ -1,6 +1,7 @@
 """Judges a record against each promise. Every check yields a sentence for each breach."""
 
 import math
+import time
 from collections import Counter
 from itertools import pairwise
 
@@ -11,6 +12,7 @@ CORRECTION_SECONDS = 5
 QUIET_SECONDS = 0.25
 # The longest that a window may wait during a fault for which something stands in.
 TAKEOVER_SECONDS = 2
+PICTURE_KINDS = {"window", "newest", "run", "last", "old", "live", "total"}
 WORKER_PAUSES = "pause worker", "pause node", "pause whole-node"
 
 
@@ -73,6 +75,9 @@ def acknowledgements(record, _):
 def clients_succeed(record, _):
     yield from record["viewer_errors"] + record["errors"]
     yield from (c["error"] for c in record.get("commands", []) if c["kind"] == "error")
+    kinds = {picture["kind"].partition(" ")[0] for picture in record["pictures"]}
+    if "batches" in record and (lacking := PICTURE_KINDS - kinds or not record["regions"]):
+        yield f"some viewers were shown nothing: {lacking}"
 
 
 def frames_are_exact(record, truth):
@@ -111,7 +116,7 @@ def every_pulse_once(record, truth):
 
 
 def nothing_goes_backward(record, _):
-    for viewer in "frames", "summaries":
+    for viewer in "frames", "summaries", "resumed":
         for earlier, later in pairwise(record[viewer]):
             if later["seq"] <= earlier["seq"]:
                 yield f"{viewer}: seq {later['seq']} follows {earlier['seq']}"
@@ -133,13 +138,14 @@ def nothing_goes_backward(record, _):
 
 def viewers_agree(record, _):
     watched = {frame["seq"]: frame for frame in record["frames"]}
-    others = {frame["seq"]: frame for frame in record["summaries"]}
-    low, high = max(min(watched), min(others)), min(max(watched), max(others))
-    for seq in sorted(seq for seq in watched.keys() | others.keys() if low <= seq <= high):
-        if seq not in watched or seq not in others:
-            yield f"one viewer missed frame {seq}"
-        elif any(watched[seq][field] != value for field, value in others[seq].items()):
-            yield f"viewers differ on frame {seq}"
+    for viewer in "summaries", "resumed":
+        others = {frame["seq"]: frame for frame in record[viewer]}
+        low, high = max(min(watched), min(others)), min(max(watched), max(others))
+        for seq in sorted(seq for seq in watched.keys() | others.keys() if low <= seq <= high):
+            if seq not in watched or seq not in others:
+                yield f"watch or {viewer} missed frame {seq}"
+            elif any(watched[seq][field] != value for field, value in others[seq].items()):
+                yield f"watch and {viewer} differ on frame {seq}"
 
 
 def gateways_tell_the_same_history(record, _):
@@ -162,8 +168,22 @@ def dense(picture):
     return counts
 
 
+def regions_are_exact(record, truth):
+    spans, banks = dict(first_complete(record).keys()), truth.layout.banks
+    for region in record["regions"] if "batches" in record else []:
+        number = [bank["name"] for bank in banks].index(region["bank"])
+        x, y, width, height = region["rectangle"]
+        for window in region["windows"][-3:]:
+            if (first := window["first_pulse"]) in spans:
+                image = truth.counts({"name": "image"}, first, spans[first])
+                rows = image[truth.layout.bank == number].reshape(-1, banks[number]["width"])
+                true = rows[y : y + height, x : x + width].sum()
+                if window["counts"] > true or (window["complete"] and window["counts"] < true):
+                    yield f"{region['bank']} {region['rectangle']} has {window}, not {true}"
+
+
 def bins_are_exact(record, truth):
-    for picture in record["pictures"]:
+    for picture in record["pictures"] if "batches" in record else []:
         first, last = picture.get("of") or span(picture)
         where = f"{picture['kind']} {picture['name']} {first}-{last} at frame {picture['seq']}"
         if first is None or not truth.between(first, last):
@@ -276,18 +296,23 @@ def frames_are_timely(record, truth):
                 yield f"no frame for {gap:.2f} s during {fault}; {machine}"
 
 
-def one_failure_is_ridden_out(record, truth):
-    if not truth.layout.table.get("stand_in", True):
-        return
+def costs_of_single_failures(record, truth):
+    """The longest wait during each fault for which something should stand in, with a sentence."""
     completions = [(due, frame) for frame, due in waits(record, truth)]
     for fault in record["faults"]:
-        if fault.get("ridden_out"):
+        if fault.get("ridden_out") and truth.layout.table.get("stand_in", True):
             start, end = fault["held"]
             during = [(f["arrived"] - due, due) for due, f in completions if start < due < end]
             waited, due = max(during, default=(0, 0))
-            if waited > TAKEOVER_SECONDS:
-                machine = stalls(record, due, waited)
-                yield f"a window waited {waited:.2f} s during {fault}; {machine}"
+            what = f"{fault['name']} {fault['victims']} for {end - start:.1f} s"
+            when = f"{due - start:.1f} s into {what} at {time.strftime('%X', time.gmtime(start))}"
+            yield waited, f"a window waited {waited:.2f} s, {when}; {stalls(record, due, waited)}"
+
+
+def one_failure_is_ridden_out(record, truth):
+    for waited, sentence in costs_of_single_failures(record, truth):
+        if waited > TAKEOVER_SECONDS:
+            yield sentence
 
 
 CHECKS = (
@@ -300,6 +325,7 @@ CHECKS = (
     viewers_agree,
     gateways_tell_the_same_history,
     bins_are_exact,
+    regions_are_exact,
     runs_are_exact,
     partial_frames_say_why,
     frames_are_timely,

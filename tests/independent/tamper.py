@@ -69,7 +69,7 @@ def a_batch_is_saved_before_its_sync(record):
 
 def nothing_stands_in(record):
     a_correction_is_late(record)
-    record["faults"].append({"ridden_out": True, "held": (0, 2**40)})
+    record["faults"].append({**record["faults"][0], "ridden_out": True, "held": (0, 2**40)})
 
 
 TAMPERINGS = {

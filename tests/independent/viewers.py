@@ -1,15 +1,13 @@
 """Viewers and an operator that use the Python package, in a process of their own."""
 
+import asyncio
 import dataclasses
 import json
 import random
-import ssl
 import time
-import tomllib
-import urllib.request
 
 import halvard
-import numpy as np
+from raw_api import LiveViews, compact
 
 from cluster import in_background, wait_until
 
@@ -17,25 +15,20 @@ PATIENCE = 300
 
 
 def picture_of(histogram, kind, **more):
-    counts = histogram.counts.ravel()
-    is_dense = np.count_nonzero(counts) > counts.size / 8
-    filled = slice(None) if is_dense else np.flatnonzero(counts).astype(np.uint32)
     fields = "name", "binning", "first_pulse", "last_pulse", "complete", "run", "seq"
     return {
         **{field: getattr(histogram, field) for field in fields},
         "kind": kind,
         "axis": histogram.axis and dataclasses.asdict(histogram.axis),
         "exposure": dataclasses.asdict(histogram.exposure),
-        "size": counts.size,
-        "bins": filled,
-        "counts": counts[filled].astype(np.min_scalar_type(counts.max(initial=0))),
+        **compact(histogram.counts.ravel()),
         **more,
     }
 
 
 def view(cluster, layout, with_bins, pipe):
     """Records until it is told the last pulse, and then sends back what it saw."""
-    seen = {"summaries": [], "pictures": [], "viewer_errors": []}
+    seen = {"summaries": [], "pictures": [], "viewer_errors": [], "resumed": [], "regions": []}
     names, reached = [histogram["name"] for histogram in layout.table["histogram"]], [0]
 
     def summaries(instrument):
@@ -82,31 +75,12 @@ def view(cluster, layout, with_bins, pipe):
 
     for viewer in [summaries, windows, newest, sums, old_sums] if with_bins else [summaries]:
         in_background(guarded, viewer)
+    roamer = in_background(asyncio.run, LiveViews(cluster, layout, seen).roam())
     last_pulse = pipe.recv()
+    if not roamer.is_alive():
+        seen["viewer_errors"].append("the viewer of live sums has crashed")
     wait_until(lambda: not with_bins or reached[0] >= last_pulse, 90)
     pipe.send({key: list(values) for key, values in seen.items()})
-
-
-def history_at_each_gateway(cluster, name, last_seq):
-    """Every frame that there has been, as each gateway tells it over plain HTTP requests."""
-    client = tomllib.loads(cluster.client_file.read_text())["client"]
-    secure = ssl.create_default_context(cadata=client["authority"])
-    handlers = urllib.request.ProxyHandler({}), urllib.request.HTTPSHandler(context=secure)
-    opener, histories = urllib.request.build_opener(*handlers), {}
-    opener.addheaders = [("Authorization", f"Bearer {client['token']}")]
-    for gateway in client["gateways"]:
-        frames, seq, deadline = histories.setdefault(gateway, []), 0, time.time() + 60
-        while seq < last_seq and time.time() < deadline:
-            address = f"{gateway.rstrip('/')}/api/instruments/{name}/frames?after={seq}&wait=1"
-            try:
-                answer = json.load(opener.open(address, timeout=30))
-            except OSError as error:
-                print(f"{address}: {error}")
-                time.sleep(1)
-                continue
-            frames += answer["frames"]
-            seq = answer["seq"]
-    return histories
 
 
 class Operator:
