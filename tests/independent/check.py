@@ -90,6 +90,21 @@ def collect_runs(cluster, layout, record):
                 record["errors"].append(f"run {run['id']}, {part['name']}: {error!r}")
 
 
+def ask_fresh_gateways(cluster, layout, record, faults):
+    """Gateways that have seen none of it must give old windows in the binning of their time."""
+    record["faults"].append(faults.strike(("whole_role", "gateway")))
+    instrument, windows = (
+        halvard.connect(layout.name, cluster.client_file),
+        judge.first_complete(record),
+    )
+    for window in faults.draw.sample(list(windows), min(40, len(windows))):
+        try:
+            old = instrument.histogram("d_spacing", pulses=window)
+            record["pictures"].append(viewers.picture_of(old, "window", of=window))
+        except halvard.HalvardError as error:
+            record["errors"].append(f"window {window}: {error!r}")
+
+
 def strike_for(seconds, faults, cards, record):
     """After each fault, waits for the frames to catch up, so that a slow recovery has one cause."""
 
@@ -152,6 +167,7 @@ def make_record(options, cluster, layout):
     wait_until(lambda: any(window[1] >= last for window in judge.first_complete(record)), 30)
     pipe.send(last)
     record.update(pipe.recv())
+    ask_fresh_gateways(cluster, layout, record, faults)
     collect_runs(cluster, layout, record)
     record["last_seq"] = record["frames"][-1]["seq"]
     record["histories"] = raw_api.history_at_each_gateway(cluster, layout.name, record["last_seq"])

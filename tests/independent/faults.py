@@ -165,8 +165,8 @@ class Faults(DiskFaults, LinkFaults, SourceFaults):
         time.sleep(self.draw.uniform(0, 0.06))
         return fired and (self.end(second) if self.draw.random() < 0.6 else self.hold(second, 1))
 
-    def whole_role(self):
-        return self.end(self.choose(self.draw.choice(ROLES[:2] + ROLES[3:]), 1000))
+    def whole_role(self, role=None):
+        return self.end(self.choose(role or self.draw.choice(ROLES[:2] + ROLES[3:]), 1000))
 
     def storm(self):
         """Kills and pauses that overlap, about ten a second, with no time to recover."""

@@ -3,10 +3,14 @@
 import bisect
 import functools
 from collections import Counter, defaultdict
+from itertools import chain
 
 import numpy as np
 from binning import expand
 from sources import events_of, kind_of
+
+# Long sums are put together from stretches of this many pulses, which are summed once.
+STRETCHES = 512, 32
 
 
 def fingerprint(pulses, ids, tofs):
@@ -20,14 +24,18 @@ def fingerprint(pulses, ids, tofs):
 
 class Truth:
     def __init__(self, layout, record):
-        orders = [order for order in record.get("commands", []) if "at" in order]
-        self.layout, self.commands = layout, sorted(orders, key=lambda order: order["at"])
+        self.layout, self.orders = layout, defaultdict(list)
+        given = [order for order in record.get("commands", []) if "value" in order]
+        for order in sorted(given, key=lambda order: order["at"]):
+            name = order["value"]["name"] if order["kind"] == "histogram" else None
+            self.orders[order["kind"], name].append(order)
         self.first_mask = layout.table.get("mask", [])
         self.kinds, self.masks, self.histograms = defaultdict(list), {}, {}
         self.sift = functools.cache(self.sift)
-        self.bins_of_part = functools.lru_cache(2000)(self.bins_of_part)
+        self.bins_of_part = functools.lru_cache(20000)(self.bins_of_part)
+        self.kept_stretch = functools.lru_cache(1000)(self.stretch)
         self.tallies, self.readings = defaultdict(Counter), defaultdict(list)
-        self.kept, self.due, self.sums = defaultdict(list), defaultdict(float), {}
+        self.kept, self.due = defaultdict(list), defaultdict(float)
         for line in record.get("ledger", []):
             self.tallies[line["pulse"]].update(events=line["events"], pulses=1)
             self.readings[line["pulse"]] = [(r["name"], r["value"]) for r in line["readings"]]
@@ -41,9 +49,9 @@ class Truth:
         self.pulses = sorted(pulse for pulse, tally in self.tallies.items() if tally["pulses"])
 
     def setting(self, kind, pulse, first_value, name=None):
-        orders = [c for c in self.commands if c["kind"] == kind and c["at"] <= pulse]
-        orders = [c for c in orders if name is None or c["value"]["name"] == name]
-        return orders[-1]["value"] if orders else first_value
+        orders = self.orders[kind, name]
+        count = bisect.bisect_right(orders, pulse, key=lambda order: order["at"])
+        return orders[count - 1]["value"] if count else first_value
 
     def histogram_at(self, name, pulse):
         first = next((h for h in self.layout.table["histogram"] if h["name"] == name), None)
@@ -112,23 +120,23 @@ class Truth:
         return total
 
     def counts(self, histogram, first, last):
-        """Every bin of a histogram over these pulses. A sum that only grew is carried on."""
-        key = repr(histogram), first
-        reached, total = self.sums.get(key, (None, None))
-        if reached is None or reached > last:
-            reached, total = first - 1, np.zeros(self.layout.size_of(histogram), np.int64)
-        pulses, monitor = self.between(reached + 1, last), histogram.get("monitor")
-        self.histograms[key[0]], by_repeats = histogram, defaultdict(list)
-        for part, repeats in Counter(
-            part for p in pulses for part in self.kept[p, monitor]
-        ).items():
-            by_repeats[repeats].append(part)
-        for repeats, parts in by_repeats.items():
-            for start in range(0, len(parts), 200):
-                bins = [self.bins_of_part(key[0], part) for part in parts[start : start + 200]]
-                total = total + repeats * np.bincount(np.concatenate(bins), minlength=total.size)
-        self.sums.pop(key, None)
-        self.sums[key] = last, total
-        if len(self.sums) > 64:
-            del self.sums[next(iter(self.sums))]
+        """Every bin of a histogram over these pulses."""
+        self.histograms[key := repr(histogram)] = histogram
+        start, end = bisect.bisect_left(self.pulses, first), bisect.bisect_right(self.pulses, last)
+        total = np.zeros(self.layout.size_of(histogram), np.int64)
+        while start < end:
+            size = next((s for s in STRETCHES if start % s == 0 and start + s <= end), None)
+            stop = start + size if size else min(end, start + STRETCHES[-1] - start % STRETCHES[-1])
+            total += (self.kept_stretch if size else self.stretch)(key, start, stop)
+            start = stop
+        return total
+
+    def stretch(self, key, start, stop):
+        histogram, by_repeats = self.histograms[key], defaultdict(list)
+        parts = (self.kept[pulse, histogram.get("monitor")] for pulse in self.pulses[start:stop])
+        for part, repeats in Counter(chain.from_iterable(parts)).items():
+            by_repeats[repeats].append(self.bins_of_part(key, part))
+        total = np.zeros(self.layout.size_of(histogram), np.int64)
+        for repeats, bins in by_repeats.items():
+            total += repeats * np.bincount(np.concatenate(bins), minlength=total.size)
         return total
