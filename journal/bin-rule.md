@@ -42,6 +42,8 @@ latter puts edge 3 at 0.30000000000000004, and an event at exactly 300 ns in the
 
 ## Speed
 
+These figures are of the first version, with AVX-512. [The fold has changed since.](fold-speed.md)
+
 `fold_bench`, unpack to encoded delta, an image and 8 x 8,192 d-spacing bins, warm caches. The machine's
 vCPUs were shared with other work (load average 20 to 25 of 32), and the same binary ran up to 1.7 times
 slower from one vCPU to the next. So we give the best and the median of 11 runs on different vCPUs.

@@ -89,5 +89,5 @@ and a monitor. A bucket of 512 events or more is sorted again by the same rule, 
 - We first allocated the sort's arrays for each batch. On a machine where a fresh page is dear, the generator took 4.6 cores
   and fell behind at 120 M events/s. With the memory kept, and the next fix, it took 3.0 and kept up.
 - The generator fetched each pixel's slot ahead, but a slot is 20 bytes and a quarter lie across two cache lines.
-  Fetching both halved the draw, from 13 to 7 ns, and from 22 to 10 with 5 M pixels. The events are the same.
+  Fetching both took the draw from 11 or 13 ns to 7, and from 22 to 10 with 5 M pixels, though the load also fell. The events are the same.
 - Fetching the sort's output ahead, for a thread that wakes cold, made no difference that we could measure.
