@@ -114,7 +114,10 @@ void add_binning_options(CLI::App& verb, HistogramOptions& options) {
   verb.add_option("--low", options.low, "The first edge, in us, angstrom or 1/angstrom");
   verb.add_option("--high", options.high, "The last edge");
   verb.add_option("--bins", options.bins, "How many bins")->check(whole_number());
-  verb.add_flag("--log,!--linear", options.logarithmic, "Logarithmic or linear bins");
+  // Bound to the variable itself, CLI11 would set it to false when neither is given.
+  verb.add_flag_function(
+      "--log,!--linear", [&spacing = options.logarithmic](int64_t count) { spacing = count > 0; },
+      "Logarithmic or linear bins");
   verb.add_option("--groups-per-bank", options.groups_per_bank, "0 makes one group of all banks")
       ->check(whole_number());
   verb.add_option("--monitor", options.monitor, "Count this monitor instead of the banks");
