@@ -5,7 +5,6 @@
 #include <ranges>
 
 #include "gateway/csv.hpp"
-#include "instrument/spelling.hpp"
 
 namespace halvard::gateway {
 namespace {
@@ -15,7 +14,6 @@ constexpr Duration kTick = 250ms;
 constexpr Duration kPaintingTurn = 1ms;
 constexpr int kMaxCsvAtOnce = 2;
 constexpr size_t kMaxSharedBytes = 64 << 20;
-constexpr size_t kMaxBinnings = 1024;
 
 uint64_t version_of(HistogramId id, RunId run, uint64_t changed) {
   const std::array<uint64_t, 3> parts{id, run, changed};
@@ -37,21 +35,13 @@ Studio::Studio(Env& env, log::Client& log, blobs::Client& blobs, const Instrumen
               ++refreshes_;
               make_all_due();
             }),
-      sums_(env, log, instrument, follower_, window_bytes, [this] { make_all_due(); }) {
+      binnings_(log, instrument, follower_.book(), [this] { make_all_due(); }),
+      sums_(env, log, instrument, follower_, binnings_, window_bytes, [this] { make_all_due(); }) {
   ticking_ = env_.after(0ms, [this] { tick(); });
 }
 
-const Settings& Studio::settings() const {
-  const Settings& newest = follower_.book().settings;
-  return newest.version != 0 ? newest : instrument_.settings;
-}
-
 void Studio::on_applied(const Commit& commit, const CommitBody& body) {
-  if (commit.settings && commit.frame) {
-    for (const HistogramSpec& spec : commit.settings->histograms) {
-      binnings_.try_emplace(spec.id, Binning{spec, commit.frame->window.begin});
-    }
-  }
+  binnings_.note(commit);
   runs_.note(commit);
   tell_standing();
   sums_.add(commit, body);
@@ -72,17 +62,9 @@ void Studio::tick() {
 
 void Studio::tell_standing() {
   const Book& book = follower_.book();
-  if (!told_settings_ || told_settings_->version != settings().version) {
-    told_settings_ = std::make_shared<const Settings>(settings());
-    for (const RunSummary& run : book.runs | std::views::values) {
-      for (const HistogramSpan& span : run.histograms) {
-        binnings_.try_emplace(span.spec.id, Binning{span.spec, span.begin});
-      }
-    }
-    for (const HistogramSpec& spec : settings().histograms) {
-      binnings_.try_emplace(spec.id, Binning{spec});
-    }
-    while (binnings_.size() > kMaxBinnings) binnings_.erase(binnings_.begin());
+  const Settings& settings = binnings_.newest();
+  if (!told_settings_ || told_settings_->version != settings.version) {
+    told_settings_ = std::make_shared<const Settings>(settings);
   }
   const RunSummary* run = runs_.current();
   on_standing_({.seq = book.next.value,
@@ -149,15 +131,19 @@ std::optional<Answer> Studio::answer(QuestionId id, Open& open) {
     return Answer{.body = Bytes::copy_of(to_text(json))};
   }
   const View& view = *open.question.view;
+  if (view.span.kind == Span::Kind::kRun && !view.region) {
+    const Summed* summed = sum_of_run(view);
+    return summed != nullptr ? paint(id, open, *summed) : std::nullopt;
+  }
+  const HistogramSpec* spec = binnings_.find(view);
+  if (spec == nullptr) return std::nullopt;
   if (view.region) {
-    const HistogramSpec& image = binning_for(view);
-    const RegionCounts& counts = sums_.of_region(image, view);
-    const uint64_t version = version_of(image.id, kNoRun, counts.changed());
+    const RegionCounts& counts = sums_.of_region(*spec, view);
+    const uint64_t version = version_of(spec->id, kNoRun, counts.changed());
     if (version == open.question.known_version) return std::nullopt;
     return Answer{.body = encode_picture(counts.describe(seq)), .version = version};
   }
-  const bool of_run = view.span.kind == Span::Kind::kRun;
-  const Summed* summed = of_run ? sum_of_run(view) : sums_.of_windows(binning_for(view), view.span);
+  const Summed* summed = sums_.of_windows(*spec, view.span);
   return summed != nullptr ? paint(id, open, *summed) : std::nullopt;
 }
 
@@ -225,32 +211,10 @@ const Summed* Studio::sum_of_run(const View& view) {
   if (run.histograms.empty()) {
     // It has had no pulses, so its sum is empty in whichever binning is in force.
     const Pulse begin = run.plan.begin;
-    return sums_.of_run({.spec = binning_for(view), .begin = begin, .end = begin}, run);
+    return sums_.of_run({.spec = *binnings_.find(view), .begin = begin, .end = begin}, run);
   }
   throw Refusal(Status::kNotFound, "run {} has no such binning of a histogram '{}'", run.plan.id,
                 view.histogram);
-}
-
-const HistogramSpec& Studio::binning_for(const View& view) const {
-  std::vector<std::string_view> names;
-  if (view.binning || view.span.bounded()) {
-    const HistogramSpec* best = nullptr;
-    for (const auto& [id, binning] : binnings_) {
-      if (binning.spec.name != view.histogram || view.binning.value_or(id) != id) continue;
-      if (best == nullptr || binning.since < view.span.to) best = &binning.spec;
-    }
-    if (best != nullptr) return *best;
-  }
-  for (const HistogramSpec& spec : settings().histograms) {
-    if (spec.name == view.histogram && view.binning.value_or(spec.id) == spec.id) return spec;
-    names.emplace_back(spec.name);
-  }
-  if (view.binning) {
-    throw Refusal(Status::kNotFound, "no binning {} of '{}' is known here; ask for it in its run",
-                  *view.binning, view.histogram);
-  }
-  throw Refusal(Status::kNotFound, "there is no histogram '{}'; {}", view.histogram,
-                suggest(view.histogram, names));
 }
 
 }  // namespace halvard::gateway

@@ -34,11 +34,6 @@ class Studio {
     uint64_t refreshes = 0;
     Pending formatting;
   };
-  struct Binning {
-    HistogramSpec spec;
-    /// Where it is first known to have been in force.
-    Pulse since;
-  };
 
   void on_applied(const Commit& commit, const CommitBody& body);
   void tick();
@@ -52,16 +47,14 @@ class Studio {
   std::optional<Answer> paint(QuestionId id, Open& open, const Summed& summed);
   Bytes picture_of(const View& view, const Summed& summed);
   const Summed* sum_of_run(const View& view);
-  const HistogramSpec& binning_for(const View& view) const;
-  const Settings& settings() const;
 
   Env& env_;
   const Instrument& instrument_;
   std::function<void(Standing)> on_standing_;
   Follower follower_;
   Runs runs_;
+  Binnings binnings_;
   Sums sums_;
-  std::map<HistogramId, Binning> binnings_;
   std::shared_ptr<const Settings> told_settings_;
   uint64_t refreshes_ = 0;
   QuestionId last_id_ = 0;

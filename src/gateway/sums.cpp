@@ -18,12 +18,13 @@ constexpr Duration kWindowLinger = 120s;
 }  // namespace
 
 Sums::Sums(Env& env, log::Client& log, const Instrument& instrument, const Follower& follower,
-           size_t window_bytes, std::function<void()> on_ready)
+           const Binnings& binnings, size_t window_bytes, std::function<void()> on_ready)
     : env_(env),
       log_(log),
       instrument_(instrument),
       follower_(follower),
       book_(follower.book()),
+      binnings_(binnings),
       on_ready_(std::move(on_ready)),
       recent_(env, log, instrument, book_, window_bytes, on_ready_) {}
 
@@ -149,7 +150,8 @@ const Summed* Sums::of_windows(const HistogramSpec& spec, const Span& span) {
   }
   if (held.loading) {
     read(held, span.from, [this, &held](const Commit& commit, const CommitBody& body) {
-      if (const auto delta = delta_of(commit, body, book_.settings)) {
+      const uint64_t version = commit.frame ? commit.frame->window.settings_version : 0;
+      if (const auto delta = delta_of(commit, body, binnings_.of_version(version))) {
         held.sum->add(delta);
       }
       return held.seq < book_.next.value && !held.sum->settled();

@@ -5,6 +5,7 @@
 #include <memory>
 
 #include "frames/follower.hpp"
+#include "gateway/binnings.hpp"
 #include "gateway/recent_windows.hpp"
 #include "gateway/region.hpp"
 #include "gateway/sum.hpp"
@@ -17,7 +18,7 @@ class Sums {
  public:
   /// `on_ready` is called when a sum that was being read from the log can be had.
   Sums(Env& env, log::Client& log, const Instrument& instrument, const Follower& follower,
-       size_t window_bytes, std::function<void()> on_ready);
+       const Binnings& binnings, size_t window_bytes, std::function<void()> on_ready);
 
   /// Call it with each commit, once the follower has applied it.
   void add(const Commit& commit, const CommitBody& body);
@@ -66,6 +67,7 @@ class Sums {
   const Instrument& instrument_;
   const Follower& follower_;
   const Book& book_;
+  const Binnings& binnings_;
   std::function<void()> on_ready_;
 
   Offset next_;

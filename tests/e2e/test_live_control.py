@@ -108,3 +108,43 @@ def test_a_repeated_command_takes_effect_once(cluster):
     (run,) = wait_for(lambda: cluster.api("runs")["runs"], "the run to be listed")
     assert (run["title"], run["started_by"]) == (command["title"], "operator")
     assert "\x1b" not in cluster.run("run", "list", cluster.name).stdout
+
+
+def test_a_rebinning_keeps_what_its_options_do_not_name(cluster):
+    for options, logarithmic in [(["--log"], True), (["--bins", 9], True), (["--linear"], False)]:
+        at = order(cluster, "histogram", "rebin", "d_spacing", "--low", 1, *options)["histogram"]
+        cluster.generate(0.2, run=False)
+        (now,) = wait_for(
+            lambda at=at: [one for one in cluster.api("state")["histograms"] if one["id"] == at],
+            "the new binning",
+        )
+        assert (now["axis"]["logarithmic"], now["axis"]["high"]) == (logarithmic, 4)
+
+
+@pytest.mark.sanitized
+def test_restarted_gateways_give_old_pulses_in_the_binning_of_their_time(cluster):
+    stretches = []
+    for bins in (None, 100, 200, 300):
+        if bins:
+            order(cluster, "histogram", "rebin", "d_spacing", "--bins", bins)
+        # Also between runs, where no run's record names the binning.
+        ledger = cluster.generate(0.5, run=bins != 200)
+        published(cluster, ledger[-7]["pulse"])
+        stretches.append((bins or 2048, f"pulses:{ledger[0]['pulse']}-{ledger[-1]['pulse']}"))
+    order(cluster, "histogram", "add", "late")
+    cluster.generate(0.5)
+    cluster.audited_run(4)
+    before = [cluster.bins("d_spacing", span) for _, span in stretches]
+
+    # The checkpoint that follows a run's audit is newer than all of those binnings.
+    cluster.generate(0.5)
+    for gateway in cluster.status("gateway"):
+        cluster.signal(gateway, signal.SIGKILL)
+        cluster.wait_for_death(gateway)
+    for (bins, span), (counts, header) in zip(stretches, before, strict=True):
+        again, told = cluster.bins("d_spacing", span)
+        assert told["histogram"]["axis"]["bins"] == bins
+        assert told["exposure"] == header["exposure"] and told["exposure"]["pulses"] == 30
+        assert again.sum() > 0 and (again == counts).all()
+    with pytest.raises(halvard.RefusedError, match="there was no histogram 'late' at pulse"):
+        halvard.connect(cluster.name, cluster.client_file).histogram("late", pulses=(0, 10))

@@ -1,0 +1,141 @@
+#include "gateway/binnings.hpp"
+
+#include <algorithm>
+#include <ranges>
+
+#include "gateway/limits.hpp"
+#include "instrument/spelling.hpp"
+
+namespace halvard::gateway {
+namespace {
+
+constexpr size_t kMaxStretches = 256;
+
+bool is_meant(const View& view, const HistogramSpec& spec) {
+  return spec.name == view.histogram && view.binning.value_or(spec.id) == spec.id;
+}
+
+const HistogramSpec* meant_in(const Settings& settings, const View& view) {
+  const auto found = std::ranges::find_if(settings.histograms, std::bind_front(is_meant, view));
+  return found == settings.histograms.end() ? nullptr : &*found;
+}
+
+}  // namespace
+
+Binnings::Binnings(log::Client& log, const Instrument& instrument, const Book& book,
+                   std::function<void()> on_ready)
+    : log_(log), instrument_(instrument), book_(book), on_ready_(std::move(on_ready)) {}
+
+void Binnings::note(const Commit& commit) {
+  if (!commit.frame || commit.provisional) return;
+  const Window& window = commit.frame->window;
+  if (window.settings_version == newest().version) learn(newest(), window.begin, window.end);
+}
+
+const Settings& Binnings::newest() const {
+  return book_.settings.version != 0 ? book_.settings : instrument_.settings;
+}
+
+const Settings& Binnings::of_version(uint64_t version) const {
+  for (const Stretch& stretch : stretches_) {
+    if (stretch.settings.version == version) return stretch.settings;
+  }
+  return newest();
+}
+
+/// Versions only rise, so one that was in force at two pulses was also in between.
+void Binnings::learn(const Settings& settings, Pulse begin, Pulse end) {
+  for (Stretch& stretch : stretches_) {
+    if (stretch.settings.version != settings.version) continue;
+    stretch.begin = std::min(stretch.begin, begin);
+    stretch.end = std::max(stretch.end, end);
+    return;
+  }
+  stretches_.push_back({begin, end, {settings.version, settings.histograms}});
+  if (stretches_.size() > kMaxStretches) stretches_.pop_front();
+}
+
+const HistogramSpec* Binnings::find(const View& view) {
+  if (view.span.bounded() && view.span.from < book_.published) return find_in_range(view);
+  if (const HistogramSpec* spec = meant_in(newest(), view)) return spec;
+  if (!view.binning) {
+    std::vector<std::string_view> names;
+    for (const HistogramSpec& spec : newest().histograms) names.emplace_back(spec.name);
+    throw Refusal(Status::kNotFound, "there is no histogram '{}'; {}", view.histogram,
+                  suggest(view.histogram, names));
+  }
+  for (const Stretch& stretch : stretches_) {
+    if (const HistogramSpec* spec = meant_in(stretch.settings, view)) return spec;
+  }
+  for (const RunSummary& run : book_.runs | std::views::values) {
+    for (const HistogramSpan& span : run.histograms) {
+      if (is_meant(view, span.spec)) return &span.spec;
+    }
+  }
+  throw Refusal(Status::kNotFound, "no binning {} of '{}' is known here; ask for it in its run",
+                *view.binning, view.histogram);
+}
+
+const HistogramSpec* Binnings::find_in_range(const View& view) {
+  const Pulse last = std::min(view.span.to, book_.published) - 1;
+  if (!knows(last)) return nullptr;
+  const Stretch* best = nullptr;
+  for (const Stretch& stretch : stretches_) {
+    const bool overlaps = stretch.begin <= last && stretch.end > view.span.from;
+    if (!overlaps || meant_in(stretch.settings, view) == nullptr) continue;
+    if (best == nullptr || stretch.begin > best->begin) best = &stretch;
+  }
+  if (best != nullptr) return meant_in(best->settings, view);
+  if (!knows(view.span.from)) return nullptr;
+  throw Refusal(Status::kNotFound, "there was no {}histogram '{}' at pulse {} or {}",
+                view.binning ? "such binning of a " : "", view.histogram, view.span.from, last);
+}
+
+bool Binnings::knows(Pulse pulse) {
+  const auto holds = [pulse](const Stretch& one) { return one.begin <= pulse && pulse < one.end; };
+  if (std::ranges::any_of(stretches_, holds)) return true;
+  if (const auto found = look_ups_.find(pulse); found != look_ups_.end()) {
+    if (found->second.failure.empty()) return false;
+    throw Refusal(Status::kUnavailable, "{}", look_ups_.extract(found).mapped().failure);
+  }
+  if (look_ups_.size() >= kMaxReplays) {
+    std::erase_if(look_ups_, [](const auto& item) { return !item.second.failure.empty(); });
+    return false;
+  }
+  read(pulse, instrument_.frame_stream(), pulse, [this, pulse](const log::Delivery& entry) {
+    const std::optional<Commit> commit = decode<Commit>(entry.head);
+    if (!commit || !commit->frame || commit->provisional) return;
+    if (commit->frame->window.end > pulse) on_window(pulse, commit->frame->window);
+  });
+  return false;
+}
+
+void Binnings::on_window(Pulse pulse, const Window& window) {
+  const auto finish = [this, pulse, window](const Settings& settings) {
+    learn(settings, std::min(pulse, window.begin), window.end);
+    on_ready_();
+    look_ups_.erase(Pulse(pulse));
+  };
+  const Settings& known = of_version(window.settings_version);
+  if (known.version == window.settings_version) return finish(known);
+  read(pulse, instrument_.stream_of(kTimingSource), window.settings_at,
+       [finish, version = window.settings_version](const log::Delivery& entry) {
+         const std::optional<Record> record = decode<Record>(entry.head);
+         if (record && record->settings && record->settings->version == version) {
+           finish(*record->settings);
+         }
+       });
+}
+
+void Binnings::read(Pulse pulse, std::string stream, std::variant<Offset, Pulse> from,
+                    std::function<void(const log::Delivery&)> take) {
+  LookUp& look_up = look_ups_[pulse];
+  const auto on_gone = [this, &look_up](const std::string& cause) {
+    look_up.failure = cause;
+    on_ready_();
+  };
+  look_up.reader =
+      log_.read({.stream = std::move(stream), .from = from, .on_gone = on_gone}, std::move(take));
+}
+
+}  // namespace halvard::gateway

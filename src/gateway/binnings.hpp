@@ -1,0 +1,60 @@
+#pragma once
+
+#include <deque>
+#include <functional>
+#include <map>
+#include <memory>
+
+#include "frames/book.hpp"
+#include "gateway/view.hpp"
+#include "log/client.hpp"
+
+namespace halvard::gateway {
+
+/// Which binning a view means. For a past range, that is the one in force at its pulses, which is
+/// looked up in the log unless it has been seen.
+class Binnings {
+ public:
+  /// `on_ready` is called when a look-up has ended.
+  Binnings(log::Client& log, const Instrument& instrument, const Book& book,
+           std::function<void()> on_ready);
+
+  /// Call it with each commit, once the book has applied it.
+  void note(const Commit& commit);
+
+  const Settings& newest() const;
+  /// The histograms of that version if they are known, and otherwise `newest`.
+  const Settings& of_version(uint64_t version) const;
+  /// Null means not yet. It lasts until the loop's next callback. Throws a `Refusal`.
+  const HistogramSpec* find(const View& view);
+
+ private:
+  /// Pulses for which these settings are known to have been in force. They have no mask.
+  struct Stretch {
+    Pulse begin;
+    Pulse end;
+    Settings settings;
+  };
+  struct LookUp {
+    std::unique_ptr<log::Reader> reader;
+    std::string failure;
+  };
+
+  void learn(const Settings& settings, Pulse begin, Pulse end);
+  /// If not, it starts to find out.
+  bool knows(Pulse pulse);
+  void read(Pulse pulse, std::string stream, std::variant<Offset, Pulse> from,
+            std::function<void(const log::Delivery&)> take);
+  void on_window(Pulse pulse, const Window& window);
+  const HistogramSpec* find_in_range(const View& view);
+
+  log::Client& log_;
+  const Instrument& instrument_;
+  const Book& book_;
+  std::function<void()> on_ready_;
+  /// One for each version, in the order of learning.
+  std::deque<Stretch> stretches_;
+  std::map<Pulse, LookUp> look_ups_;
+};
+
+}  // namespace halvard::gateway
