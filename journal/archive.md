@@ -42,6 +42,7 @@ once those are rare. The log keeps several seconds anyway, so the archiver syncs
 At 120 M events/s it still took only 168 and 202 of 340 MB/s. We had blamed its single thread, but that
 thread was waiting: each request took 4 to 6 ms, behind the log's writes. So with a backlog it makes
 requests of 12 MiB. It then took 346 MB/s. Those are single runs of 12 to 15 s, at loads of 44 to 60.
+On an idle machine it took 349 MB/s, with a p99 of 46 ms for the frames (one run of 12 s).
 
 ## Several archivers for one instrument
 
@@ -54,7 +55,8 @@ That left recount and export without a place where the whole run lies.
 | Read through the log's client | It never gives up, so a damaged entry would hang a recount. |
 | **Let each archiver show its files** | One request and one reply. All of the offline reader is used as it is, checksums included. |
 
-These were weighed, not measured. The price is that the whole run crosses one host's link.
+These were weighed, not measured. The price is that the whole run crosses one host's link. With four
+archivers and TLS on loopback, 480 M events recounted at 267 M/s and exported at 160 M/s, at load 23.
 
 Adding an archiver deals the streams anew. The first answer was a page that told operators to stop and move
 directories, which may be 100 TB. Now a former keeper goes on serving its part, and names it in etcd. The
@@ -106,7 +108,8 @@ cores. Listing the files before counting takes a further 0.3 to 1.4 s.
 
 Events of 3.1 bytes, sorted by pixel, then made the cores matter again. Taking a block at a time through
 three short loops, with no copy of the entry, cut the user time for 800 M events from 17.3 s to 8.7.
-The log nodes' files are now left alone unless the archive lacks something.
+The log nodes' files are now left alone unless the archive lacks something. On an idle machine that
+run was counted at 686, 686 and 664 M events/s, and exported at 203 M/s.
 
 ## A long run
 

@@ -54,8 +54,8 @@ One run each with `--fast`, on a busy machine, of made-up files in three facilit
 | 8 banks mixed in one group, gzip | 11 M events/s | 22 to 24 | HDF5 inflates on one thread. |
 | 4 M pixels in 4 banks, plain | 38 M events/s | 70 to 94 | Reading. |
 
-The first gained most from the draft, which made each bank a source and now makes eight. The others gained from
-sorting and packing on further threads.
+Three things changed at once: a draft makes eight sources and not one for each bank, small pulses are read
+ahead, and other threads sort and pack.
 
 ## Missing units
 
