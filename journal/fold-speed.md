@@ -35,13 +35,16 @@ best of 400 passes, and is good to about 0.1 ns. The Zen 3 was quiet, and its co
 | scales loaded into every lane and blended; runs' lengths found by vectors | 1.60 | 378 |
 | lost: counting inside the estimate's loop (`alternatives/fold/fused-count.patch`) | 1.66 | |
 | the image counted by stores and a running maximum | 1.52 | |
-| **and no test for the tail or for groups in the usual loop** | **1.29** | 413 |
+| no test for the tail or for groups in the usual loop (commit fc3c746) | 1.27 | 413 |
+| **the image's counts read from the stair** | **1.21** | not measured |
 
-With AVX-512 the Zen 5 went from 1.78 to 1.13 ns.
+With AVX-512 the Zen 5 went from 1.78 to 1.13 ns, before the last row.
 
 Sorted pixels are harder to count than random ones, which we had not expected. Each increment waits for the one before,
-and counting was at first 40% of the fold. Runs break the chain, but finding them costs as much as they save. What won
-reads nothing back: each event stores its position in its pixel's byte, and vectors turn those into counts.
+and counting was at first 40% of the fold. Runs break the chain, but finding them costs as much as they save. Better
+was for each event to store its position in its pixel's byte, and for vectors to turn those into counts. But that was still a fifth of
+the fold on the Zen 3. A stair already holds each pixel's count, as the length of a tread, so reading it takes one store for
+three or four events. That ties the fold to the blocks' layout, and the packer now prefers a stair where it costs next to nothing.
 
 We thought that counting would hide behind the estimate's arithmetic if they shared a loop. It was slower, and we did not find why.
 
@@ -50,8 +53,8 @@ it had been in every page's encoder with AVX2.
 
 ## What is left
 
-An event still takes two byte stores, one for the image and one for its bin, and those with their loops are a third of the fold.
-The image's counts could be read from the stair itself, for perhaps 6%, but that would tie the fold to the blocks' layout.
+The Zen 3 missed the target when it was last measured. There the increment of each event's bin took 0.7 ns, over three times
+the Zen 5's. Wider counters may be quicker on that CPU, and we did not try them.
 
 In a real worker at 40 M events/s the fold, totals and snapshots take 3 ns an event, with cold caches. At 4 M events/s they are a fifth of the
 worker, and at 300 events a pulse a tenth. The rest is waking up and messages.

@@ -221,8 +221,13 @@ bool unpack_next(std::span<const uint8_t>& blocks, Block& block) {
   const std::optional<Header> header = header_of(blocks);
   if (!header) return false;
   HWY_DYNAMIC_DISPATCH(unpack_block)(*header, blocks.data() + sizeof(Header), block);
-  block.rising = header->pixel_bits == 0 && block.pixels[0] <= block.pixels[header->last_event];
   const size_t bytes = header->bytes();
+  const Stair stair = header->stair();
+  const auto bits = blocks.first(bytes).last(stair.words * sizeof(uint32_t));
+  const bool tells_pixels = header->pixel_bits == 0 && bits.size() <= PixelStair::kMaxBytes &&
+                            block.pixels[0] == header->pixel_base &&
+                            block.pixels[0] <= block.pixels[header->last_event];
+  block.stair = {tells_pixels ? bits : bits.first(0), stair.time_bits, stair.first_height};
   blocks = blocks.subspan(bytes);
   // The next block arrives in the cache while the caller works on this one.
   const std::span<const uint8_t> next = blocks.first(std::min(bytes, blocks.size()));

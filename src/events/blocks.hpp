@@ -29,13 +29,24 @@ struct BlockIndex {
 [[nodiscard]] bool unpack(std::span<const uint8_t> blocks, std::vector<uint32_t>& pixels,
                           std::vector<int32_t>& tofs_ns);
 
+/// A block's stair, where it alone tells the pixels. It starts in the first event's pixel, and the
+/// pixel changes whenever the height reaches a multiple of 2^`time_bits`.
+struct PixelStair {
+  static constexpr size_t kMaxBytes = 128;
+
+  /// From each byte's low bit: a 0 for each rise, and a 1 for each event.
+  std::span<const uint8_t> bits;
+  uint8_t time_bits = 0;
+  uint16_t first_height = 0;
+};
+
 /// One block's events. The entries from `events` on hold nothing of meaning.
 struct Block {
   alignas(64) std::array<uint32_t, kBlockEvents> pixels{};
   alignas(64) std::array<int32_t, kBlockEvents> tofs_ns{};
   size_t events = 0;
-  /// Set by unpacking, where the layout shows that pixels never fall.
-  bool rising = false;
+  /// Set by unpacking, and lies in the packed block. If it has any bits, pixels never fall.
+  PixelStair stair;
 };
 
 /// Unpacks the first of `blocks`, and moves past it. Returns false if it is malformed or absent.

@@ -20,6 +20,8 @@ using Times = hn::RebindToSigned<Words>;
 
 /// A stair with more rises than this for each event is longer than a wider column.
 constexpr size_t kMaxRises = 2;
+/// One that alone tells the pixels is quicker to count, which is worth up to half a bit.
+constexpr size_t kMaxPixelRises = 3;
 
 template <class T>
 struct Range {
@@ -136,7 +138,7 @@ Header stair_for(const Block& block, Header plain, Range<uint32_t> pixels, Range
                       {.time_bits = time_bits, .first_height = static_cast<uint16_t>(first)});
   }
   for (int bits = pixel_disorder; bits < plain.pixel_bits; ++bits) {
-    if (pixels.rise(bits) > most_rises) continue;
+    if (pixels.rise(bits) > (bits == 0 ? kMaxPixelRises * block.events : most_rises)) continue;
     return with_stair(with_columns(plain, pixels.low(bits), times.whole()), pixels.rise(bits), {});
   }
   return plain;
@@ -159,7 +161,7 @@ void pack_stair(const Block& block, const Header& header, uint8_t* out) {
     place = hn::Add(place, hn::Set(tag, hn::Lanes(tag)));
   }
   // A byte for each bit, since setting bits in words would make each event wait for the last.
-  HWY_ALIGN std::array<uint8_t, (1 + kMaxRises) * kBlockEvents> marks{};
+  HWY_ALIGN std::array<uint8_t, (1 + kMaxPixelRises) * kBlockEvents> marks{};
 #pragma GCC unroll 8
   for (const uint32_t mark : std::span(places).first(block.events)) marks[mark] = 1;
   constexpr uint64_t kGatherLowBits = 0x0102040810204080;
@@ -184,9 +186,11 @@ uint8_t* pack_block(const Block& block, uint8_t* out) {
                    range_of(reinterpret_cast<const int32_t*>(steps.data()), rows).whole());
   stepped.layout = Layout::kSteps;
   stepped.extra = times[0];
-  for (const Header& other : {stepped, stair_for(block, plain, pixels, tofs)}) {
-    if (other.bytes() < header.bytes()) header = other;
-  }
+  if (stepped.bytes() < header.bytes()) header = stepped;
+  // A stair is quicker to count, so it may be a word longer.
+  const Header stair = stair_for(block, plain, pixels, tofs);
+  if (stair.layout == Layout::kStair && stair.bytes() <= header.bytes() + sizeof(uint32_t))
+    header = stair;
 
   out = store_bytes(out, header);
   pack_column(block.pixels.data(), rows, {header.pixel_base, header.pixel_bits}, out);
@@ -217,7 +221,8 @@ uint8_t* write_block(const Block& block, uint8_t* out) {
 }  // namespace packer
 
 Packer::Packer(size_t events)
-    : buffer_((events / kBlockEvents + 1) * sizeof(Header) + (events / kLanes + 1) * 2 * kRowBytes),
+    : buffer_((events / kBlockEvents + 1) * (sizeof(Header) + sizeof(uint32_t)) +
+              (events / kLanes + 1) * 2 * kRowBytes),
       end_(buffer_.begin()) {}
 
 void Packer::add(Block& block) {

@@ -4,7 +4,6 @@
 #include <numeric>
 #include <utility>
 
-#include "events/blocks.hpp"
 #include "fold/rising.hpp"
 
 namespace halvard {
@@ -44,13 +43,13 @@ void Collector::widen(PixelRange reach) {
   end_ = end;
 }
 
-void Collector::count(std::span<const uint32_t> offsets, bool rising) {
+void Collector::count(std::span<const uint32_t> offsets, const events::PixelStair& stair) {
   uint8_t* const scratch = scratch_.get();
   std::array<uint32_t, events::kBlockEvents> carried;
   uint32_t* carry = carried.data();
   // Sorted pixels repeat, and in the plain loop each would wait for the count of the one before.
-  if (rising && offsets.back() - offsets.front() < kMaxRise) {
-    carry = count_rising(offsets, scratch, carry);
+  if (!stair.bits.empty()) {
+    carry = count_rising(offsets, stair, scratch, carry);
   } else {
 #pragma GCC unroll 16
     for (const uint32_t& offset : offsets) {
@@ -62,18 +61,26 @@ void Collector::count(std::span<const uint32_t> offsets, bool rising) {
   if (carry != carried.data()) list_.insert(list_.end(), carried.data(), carry);
 }
 
-void Collector::add(std::span<const uint32_t> offsets, PixelRange reach, bool rising) {
+void Collector::count_same(uint32_t offset, size_t events) {
+  const size_t sum = scratch_[offset] + events;
+  scratch_[offset] = static_cast<uint8_t>(sum);
+  if (sum >= bins::kCarry) list_.push_back(offset);
+}
+
+void Collector::add(std::span<const uint32_t> offsets, PixelRange reach,
+                    const events::PixelStair& stair) {
   if (offsets.empty()) return;
   events_ += offsets.size();
   widen(reach);
-  if (dense_) return count(offsets, rising);
+  if (dense_ && reach.first == reach.last) return count_same(reach.first, offsets.size());
+  if (dense_) return count(offsets, stair);
   list_.insert(list_.end(), offsets.begin(), offsets.end());
   if (list_.size() < (end_ - begin_) * kDenseEvents * 2) return;
   dense_ = true;
   clear_scratch(begin_, end_);
   const std::vector<uint32_t> listed = std::exchange(list_, {});
   for (size_t at = 0; at < listed.size(); at += events::kBlockEvents) {
-    count(std::span(listed).subspan(at, std::min(events::kBlockEvents, listed.size() - at)), false);
+    count(std::span(listed).subspan(at, std::min(events::kBlockEvents, listed.size() - at)), {});
   }
 }
 

@@ -5,6 +5,7 @@
 #include <span>
 #include <vector>
 
+#include "events/blocks.hpp"
 #include "fold/page_writer.hpp"
 #include "instrument/instrument.hpp"
 
@@ -24,15 +25,17 @@ class Collector {
   /// Forgets any earlier events. The estimate affects only speed.
   void begin(size_t expected_events);
   /// Adds an event at each of these distances from `origin()`, which all lie within `reach`.
-  /// They are at most a block's worth. With `rising`, they never fall.
-  void add(std::span<const uint32_t> offsets, PixelRange reach, bool rising = false);
+  /// They are at most a block's worth. `stair` is theirs, if it has any bits.
+  void add(std::span<const uint32_t> offsets, PixelRange reach,
+           const events::PixelStair& stair = {});
   uint64_t events() const { return events_; }
   Bytes finish();
 
  private:
   void clear_scratch(uint32_t begin, uint32_t end);
   void widen(PixelRange reach);
-  void count(std::span<const uint32_t> offsets, bool rising);
+  void count(std::span<const uint32_t> offsets, const events::PixelStair& stair);
+  void count_same(uint32_t offset, size_t events);
   void sort_list();
   void write_sparse_page(uint32_t page, std::span<const uint16_t> entries,
                          bins::PageWriter& writer) const;

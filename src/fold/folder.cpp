@@ -83,7 +83,7 @@ struct Folder::State {
       if (target.binner) {
         target.collector->add(target.binner->bin(hits, estimates), target.binner->reach_of(hits));
       } else if (target.collector) {
-        target.collector->add(hits.slots, hits.reach, hits.rising);
+        target.collector->add(hits.slots, hits.reach, hits.stair);
       }
     }
   }

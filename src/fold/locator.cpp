@@ -36,20 +36,6 @@ void compare_ids(std::span<const Locator::Segment> segments, events::Block& bloc
   }
 }
 
-bool is_rising(const events::Block& block) {
-  const Tag tag;
-  const size_t lanes = hn::Lanes(tag);
-  if (block.events <= lanes) return false;
-  auto falls = hn::Zero(tag);
-#pragma GCC unroll 4
-  for (size_t next = 0; next < block.events; next += lanes) {
-    const uint32_t* const at = &block.pixels[std::min(next, block.events - lanes - 1)];
-    const auto after = hn::LoadU(tag, at + 1);
-    falls = hn::Or(falls, hn::Xor(hn::Max(hn::LoadU(tag, at), after), after));
-  }
-  return hn::AllTrue(tag, hn::Eq(falls, hn::Zero(tag)));
-}
-
 /// The least and the greatest of a block's pixels, of which it has at least one.
 PixelRange reach_of(const events::Block& block) {
   const Tag tag;
@@ -103,7 +89,6 @@ namespace halvard {
 namespace {
 
 HWY_EXPORT(compare_ids);
-HWY_EXPORT(is_rising);
 HWY_EXPORT(reach_of);
 HWY_EXPORT(add_to_ids);
 HWY_EXPORT(keep_hits);
@@ -192,7 +177,7 @@ Hits Locator::locate(events::Block& block, Tallies& tallies) const {
   const auto hits = [&](PixelRange reach) {
     for (size_t at = block.events; at % kEventLanes != 0; ++at) block.pixels[at] = reach.first;
     return Hits{std::span(block.pixels).first(block.events), block.tofs_ns.data(), reach,
-                block.rising};
+                block.stair};
   };
   if (is_monitor_) {
     block.pixels.fill(0);
@@ -202,9 +187,9 @@ Hits Locator::locate(events::Block& block, Tallies& tallies) const {
     tallies.unknown += block.events;
     return {};
   }
-  block.rising = block.rising || HWY_DYNAMIC_DISPATCH(is_rising)(block);
-  const PixelRange ids = block.rising ? PixelRange{block.pixels[0], block.pixels[block.events - 1]}
-                                      : HWY_DYNAMIC_DISPATCH(reach_of)(block);
+  const PixelRange ids = !block.stair.bits.empty()
+                             ? PixelRange{block.pixels[0], block.pixels[block.events - 1]}
+                             : HWY_DYNAMIC_DISPATCH(reach_of)(block);
   const Segment& segment = segment_near(ids.first);
   if (segment.ids.first <= ids.first && ids.last <= segment.ids.last &&
       segment.first_slot != kMasked) {
@@ -213,7 +198,7 @@ Hits Locator::locate(events::Block& block, Tallies& tallies) const {
     return hits({ids.first + step, ids.last + step});
   }
   const size_t events = block.events;
-  block.rising = false;
+  block.stair = {};
   find_slots(block, ids);
   const size_t masked = HWY_DYNAMIC_DISPATCH(keep_hits)(block);
   tallies.masked += masked;

@@ -21,8 +21,8 @@ struct Hits {
   const int32_t* tofs_ns = nullptr;
   /// The least and the greatest slot, if there is any.
   PixelRange reach;
-  /// Whether slots are known never to fall.
-  bool rising = false;
+  /// If it has any bits, it tells the slots as it does the pixels.
+  events::PixelStair stair;
 };
 
 /// Finds the pixels of one source's events.

@@ -1,7 +1,8 @@
 #include "fold/rising.hpp"
 
-#include <algorithm>
 #include <bit>
+
+#include "events/buffer.hpp"
 
 #undef HWY_TARGET_INCLUDE
 #define HWY_TARGET_INCLUDE "fold/rising.cpp"
@@ -14,50 +15,54 @@ HWY_BEFORE_NAMESPACE();
 namespace halvard::HWY_NAMESPACE {
 namespace {
 
-#if HWY_TARGET == HWY_SCALAR
-uint32_t* add_rising(std::span<const uint32_t> offsets, uint8_t* scratch, uint32_t* carried) {
-  for (const uint32_t offset : offsets) {
-    if (++scratch[offset] == 0) *carried++ = offset;
-  }
-  return carried;
-}
-#else
 namespace hn = hwy::HWY_NAMESPACE;
 
-/// Each bin notes the position of its last event. A running maximum fills in the empty bins, and a
-/// bin's count is then its difference from the bin before. No bin has all 256 events.
-uint32_t* add_rising(std::span<const uint32_t> offsets, uint8_t* scratch, uint32_t* carried) {
-  const hn::Full128<uint8_t> tag;
+/// For each byte, a byte for each of its 0 bits, with how many 1 bits come before that.
+constexpr auto kOnesBefore = [] {
+  std::array<uint64_t, 256> table{};
+  for (size_t byte = 0; byte < table.size(); ++byte) {
+    for (uint64_t bit = 0, ones = 0; bit < 8; ++bit) {
+      if ((byte >> bit & 1) == 0) table[byte] |= ones << 8 * (bit - ones);
+      ones += byte >> bit & 1;
+    }
+  }
+  return table;
+}();
+
+/// Writes how many events come before each rise. That is right up to the last event, since no
+/// earlier byte overflows.
+HWY_INLINE void count_before_rises(std::span<const uint8_t> bits, uint8_t* out) {
+  constexpr uint64_t kEveryByte = 0x0101010101010101;
+  uint64_t events = 0;
+  for (size_t word = 0; word < bits.size(); word += sizeof(uint32_t)) {
+#pragma GCC unroll 4
+    for (size_t at = word; at < word + sizeof(uint32_t); ++at) {
+      const uint64_t byte = bits[at];
+      store_bytes(out + (8 * at - events), kOnesBefore[byte] + events * kEveryByte);
+      events += hwy::PopCount(byte);
+    }
+  }
+}
+
+/// No bin has all 256 events.
+uint32_t* add_rising(std::span<const uint32_t> offsets, const events::PixelStair& stair,
+                     uint8_t* scratch, uint32_t* carried) {
+  const hn::CappedTag<uint8_t, kSpareBytes> tag;
   const uint32_t first = offsets.front();
-  const size_t bins = offsets.back() - first + 1;
-  HWY_ALIGN std::array<uint8_t, kMaxRise> lasts;
-  const hn::CappedTag<uint8_t, 64> wide;
-  for (size_t half = 0; half < bins; half += kMaxRise / 2) {
-#pragma GCC unroll 32
-    for (size_t at = 0; at < kMaxRise / 2; at += hn::Lanes(wide))
-      hn::Store(hn::Zero(wide), wide, &lasts[half + at]);
+  const size_t last = offsets.back() - first;
+  // How many events lie before each bin, modulo 256.
+  std::array<uint8_t, 1 + 8 * events::PixelStair::kMaxBytes + kSpareBytes> before;
+  before[0] = 0;
+  count_before_rises(stair.bits, &before[1]);
+  if (stair.time_bits > 0) {
+    const uint8_t* from = &before[(size_t{1} << stair.time_bits) - stair.first_height];
+    for (size_t bin = 0; bin < last; ++bin) before[bin + 1] = from[bin << stair.time_bits];
   }
-  if (offsets.size() == events::kBlockEvents) {
-#pragma GCC unroll 256
-    for (size_t at = 0; at < events::kBlockEvents; ++at)
-      lasts[size_t{offsets[at]} - first] = static_cast<uint8_t>(at);
-  } else {
-    for (size_t at = 0; at < offsets.size(); ++at)
-      lasts[offsets[at] - first] = static_cast<uint8_t>(at);
-  }
+  hn::StoreU(hn::Set(tag, static_cast<uint8_t>(offsets.size())), tag, &before[last + 1]);
 
   uint8_t* const bytes = scratch + first;
-  auto most = hn::Zero(tag);
-  auto before = hn::Set(tag, 255);
-  for (size_t at = 0; at < bins; at += hn::Lanes(tag)) {
-    auto last = hn::Load(tag, &lasts[at]);
-    last = hn::Max(last, hn::ShiftLeftBytes<1>(tag, last));
-    last = hn::Max(last, hn::ShiftLeftBytes<2>(tag, last));
-    last = hn::Max(last, hn::ShiftLeftBytes<4>(tag, last));
-    last = hn::Max(hn::Max(last, hn::ShiftLeftBytes<8>(tag, last)), most);
-    most = hn::TableLookupBytes(last, hn::Set(tag, 15));
-    const auto counts = hn::Sub(last, hn::CombineShiftRightBytes<15>(tag, last, before));
-    before = last;
+  for (size_t at = 0; at <= last; at += hn::Lanes(tag)) {
+    const auto counts = hn::Sub(hn::LoadU(tag, &before[at + 1]), hn::LoadU(tag, &before[at]));
     const auto sums = hn::Add(hn::LoadU(tag, bytes + at), counts);
     hn::StoreU(sums, tag, bytes + at);
     for (auto lanes = bits_of(tag, hn::Lt(sums, counts)); HWY_UNLIKELY(lanes != 0);
@@ -66,7 +71,6 @@ uint32_t* add_rising(std::span<const uint32_t> offsets, uint8_t* scratch, uint32
   }
   return carried;
 }
-#endif
 
 }  // namespace
 }  // namespace halvard::HWY_NAMESPACE
@@ -80,13 +84,9 @@ HWY_EXPORT(add_rising);
 
 }  // namespace
 
-uint32_t* count_rising(std::span<const uint32_t> offsets, uint8_t* bytes, uint32_t* carried) {
-  if (offsets.front() != offsets.back())
-    return HWY_DYNAMIC_DISPATCH(add_rising)(offsets, bytes, carried);
-  const size_t sum = bytes[offsets.front()] + offsets.size();
-  bytes[offsets.front()] = static_cast<uint8_t>(sum);
-  if (sum > UINT8_MAX) *carried++ = offsets.front();
-  return carried;
+uint32_t* count_rising(std::span<const uint32_t> offsets, const events::PixelStair& stair,
+                       uint8_t* bytes, uint32_t* carried) {
+  return HWY_DYNAMIC_DISPATCH(add_rising)(offsets, stair, bytes, carried);
 }
 
 }  // namespace halvard

@@ -7,12 +7,12 @@
 
 namespace halvard {
 
-inline constexpr size_t kMaxRise = 4 * events::kBlockEvents;
 /// `count_rising` may rewrite this many bytes beyond its last.
-inline constexpr size_t kSpareBytes = 16;
+inline constexpr size_t kSpareBytes = 32;
 
-/// Counts from 1 to a block's worth of offsets into a byte each. They never fall, and rise by less
-/// than `kMaxRise` in all. Appends those whose byte carried to `carried`, and returns its new end.
-uint32_t* count_rising(std::span<const uint32_t> offsets, uint8_t* bytes, uint32_t* carried);
+/// Counts a block's offsets, which are not all equal, into a byte each by reading their stair.
+/// Appends those whose byte carried to `carried`, and returns its new end.
+uint32_t* count_rising(std::span<const uint32_t> offsets, const events::PixelStair& stair,
+                       uint8_t* bytes, uint32_t* carried);
 
 }  // namespace halvard

@@ -1,6 +1,8 @@
+#include <bit>
 #include <cmath>
 
 #include "events/blocks.hpp"
+#include "events/header.hpp"
 #include "events/sorting.hpp"
 #include "fold/traffic.hpp"
 #include "instrument/histogram.hpp"
@@ -156,6 +158,31 @@ TEST(Folder, CountsFarMoreEventsThanTheBytesSuggest) {
   const PulseEvents pulse{std::vector<uint32_t>(70'000, 5),
                           std::vector<int32_t>(70'000, 1'000'000)};
   expect_naive_result(powder, 1, powder.settings, {pulse});
+}
+
+TEST(Folder, CountsAnyStairAsItUnpacks) {
+  const Instrument powder = load_instruments("examples/powder.toml").front();
+  std::mt19937_64 random(1);
+  std::vector<uint8_t> blocks;
+  for (size_t count = 0; count < 2000; ++count) {
+    const auto time_bits = static_cast<uint8_t>(random() % 3 * (random() % 9));
+    const events::Stair stair{static_cast<uint8_t>(random() % 36), time_bits,
+                              static_cast<uint16_t>(random() % ((1U << time_bits) + 1))};
+    const events::Header header{.layout = events::Layout::kStair,
+                                .last_event = static_cast<uint8_t>(255 - random() % 2 * random()),
+                                .pixel_base = static_cast<uint32_t>(random() % 66'000) - 100,
+                                .extra = std::bit_cast<uint32_t>(stair)};
+    std::ranges::copy(std::bit_cast<std::array<uint8_t, sizeof header>>(header),
+                      std::back_inserter(blocks));
+    for (size_t at = 0; at < stair.words * sizeof(uint32_t); ++at)
+      blocks.push_back(static_cast<uint8_t>(random() | (count % 2 == 0 ? 0 : random())));
+  }
+  PulseEvents pulse;
+  ASSERT_TRUE(events::unpack(blocks, pulse.pixels, pulse.tofs_ns));
+  const PlainCounts expected = naive_fold(powder, 1, powder.settings, {pulse});
+  const PulseBlocks given{Bytes(std::move(blocks))};
+  Folder folder(powder, 1, powder.settings);
+  on_every_target([&] { EXPECT_TRUE(same(folder.fold({&given, 1}), expected)); });
 }
 
 TEST(Folder, PutsAnEventOnAnEdgeInTheBinAboveIt) {
