@@ -54,9 +54,9 @@ The cut moves by a fraction of a block from entry to entry, so that batches of f
 shares. Each entry says how it is cut. Changing the rule for old entries would have made their shares disagree
 with the snapshots already taken.
 
-`halvard bench cores`, one run each, with the data in memory, on the same busy machine: workers take 0.35 cores at
-the reference, of which the code in `fold` and `events` is 0.12. The whole cluster takes 3.2 cores with 5 M pixels, where
-8.8 had been measured, though with 150 viewers and faults, and on a slower machine.
+`halvard bench cores`, one run of 12 s each, with the data in memory, at a load average of about 10: workers take 0.33 cores at
+the reference, of which the code in `fold` and `events` is 0.13. With 5 M pixels they take 0.43, and the whole cluster 2.5. It had
+been 8.8, though with 150 viewers and faults, on a slower machine, and before other savings in the log and the tree.
 
 ## The sort
 
