@@ -6,6 +6,7 @@ import json
 import multiprocessing
 import os
 import pickle
+import re
 import shutil
 import signal
 import sys
@@ -88,6 +89,13 @@ def collect_runs(cluster, layout, record):
                 record["pictures"].append(viewers.picture_of(total, "total", of=judge.span(part)))
             except halvard.HalvardError as error:
                 record["errors"].append(f"run {run['id']}, {part['name']}: {error!r}")
+
+
+def recount_with_everything_stopped(cluster, layout, record):
+    runs = [run for run in record["runs"] if run["exposure"]["pulses"] and not run["deleted"]]
+    for run in runs[:2]:
+        if (done := cluster.run("recount", layout.name, "--run", run["id"])).returncode:
+            record["errors"].append(f"offline: {done.stdout}{done.stderr}")
 
 
 def ask_fresh_gateways(cluster, layout, record, faults):
@@ -187,7 +195,8 @@ def is_sound(record, truth):
     sound = True
     for check in judge.CHECKS:
         if breaches := list(check(record, truth)):
-            print(f"BROKEN {check.__name__}, {len(breaches)} times:", *breaches[:5], sep="\n  ")
+            unlike = list({re.sub(r"[-\d.]", "", b): b for b in reversed(breaches)}.values())
+            print(f"BROKEN {check.__name__}, {len(breaches)} times:", *unlike[:9], sep="\n  ")
             sound = False
     return sound
 
@@ -225,6 +234,8 @@ def main():
             record = make_record(options, cluster, layout)
         finally:
             cluster.stop()
+        if not options.spread:
+            recount_with_everything_stopped(cluster, layout, record)
         (folder / "record.pickle").write_bytes(pickle.dumps(record))
     if options.unjudged:
         return 0

@@ -186,6 +186,13 @@ def bins_are_exact(record, truth):
     for picture in record["pictures"] if "batches" in record else []:
         first, last = picture.get("of") or span(picture)
         where = f"{picture['kind']} {picture['name']} {first}-{last} at frame {picture['seq']}"
+        begin, reach = picture.get("must_cover", (first, last))
+        if "must_cover" in picture and (first != begin or last < reach):
+            yield f"{where} was asked to cover the windows from {begin} to {reach}"
+        if picture["kind"] in ("run so far", "live run") and picture["name"] == "image":
+            run = next((run for run in record["runs"] if run["id"] == picture["run"]), None)
+            if first is not None and (not run or truth.between(run["first_pulse"], first - 1)):
+                yield f"{where} does not begin with its run"
         if first is None or not truth.between(first, last):
             if picture["counts"].any():
                 yield f"{where} has counts and no pulses"

@@ -1,8 +1,8 @@
 """Hosts as unnamed network namespaces on a bridge. The machine's own network is never touched."""
 
 import contextlib
-import json
 import os
+import re
 import subprocess
 import sys
 from pathlib import Path
@@ -52,19 +52,19 @@ class Network:
 
     @contextlib.contextmanager
     def harmed(self, ways, harm="drop"):
-        """Harms the packets of each (from, to) as they arrive. Yields a list, which at the end
-        gets how many were hit at each receiver."""
-        table, hits = f"ip cut{os.urandom(4).hex()}", []
-        receivers = {to: [start for start, end in ways if end == to] for _, to in ways}
-        for host, senders in receivers.items():
-            rule = f"iifname != lo ip saddr {{ {', '.join(senders)} }} {HARMS[harm]}"
-            chain = f"chain arrivals {{\ntype filter hook input priority 0\n{rule}\n}}"
-            self.call(host, ["nft", "-f", "-"], f"table {table} {{\n{chain}\n}}\n")
+        """Harms the packets of every (from, to), all from the same moment. Yields a list, which at
+        the end gets how many were hit. Resets come from the first way's sender."""
+        host, family, hooks = CLIENTS, "bridge", ("input", "postrouting")
+        if harm == "reset":
+            host, family, hooks = ways[0][0], "ip", ("input",)
+        table, hits = f"{family} cut{os.urandom(4).hex()}", []
+        pairs = ", ".join(f"{start} . {end}" for start, end in ways)
+        rule = f"ip saddr . ip daddr {{ {pairs} }} {HARMS[harm]}"
+        chains = (f"chain at_{h} {{\ntype filter hook {h} priority 0\n{rule}\n}}\n" for h in hooks)
+        self.call(host, ["nft", "-f", "-"], f"table {table} {{\n{''.join(chains)}}}\n")
         try:
             yield hits
         finally:
-            for host in receivers:
-                shown = json.loads(self.call(host, ["nft", "-j", f"list table {table}"]))
-                self.call(host, ["nft", f"delete table {table}"])
-                steps = shown["nftables"][-1]["rule"]["expr"]
-                hits += [step["counter"]["packets"] for step in steps if "counter" in step]
+            shown = self.call(host, ["nft", f"list table {table}"])
+            self.call(host, ["nft", f"delete table {table}"])
+            hits += map(int, re.findall(r"counter packets (\d+)", shown))

@@ -237,4 +237,4 @@ class Beam:
             sender.abandoned = True
         batches = [batch for sender in self.senders.values() for batch in sender.batches]
         lives = [life for sender in self.senders.values() for life in sender.lives]
-        return {"batches": batches, "lives": lives}
+        return {"batches": batches, "lives": lives, "is_pooled": self.rate > POOLED_RATE}

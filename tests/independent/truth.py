@@ -32,7 +32,8 @@ class Truth:
         self.first_mask = layout.table.get("mask", [])
         self.kinds, self.masks, self.histograms = defaultdict(list), {}, {}
         self.sift = functools.cache(self.sift)
-        self.bins_of_part = functools.lru_cache(20000)(self.bins_of_part)
+        self.kept_bins = functools.lru_cache(2000)(self.bins_of_parts)
+        self.is_pooled = record.get("is_pooled")
         self.kept_stretch = functools.lru_cache(1000)(self.stretch)
         self.tallies, self.readings = defaultdict(Counter), defaultdict(list)
         self.kept, self.due = defaultdict(list), defaultdict(float)
@@ -77,7 +78,7 @@ class Truth:
         if ids is None:
             return 0, 0, None, tofs
         rows = self.layout.rows_of(kind[0], ids)
-        masked = (rows >= 0) & np.isin(ids, self.masks[mask])
+        masked = (rows >= 0) & self.masks[mask][rows]
         keep = (rows >= 0) & ~masked
         return int((rows < 0).sum()), int(masked.sum()), rows[keep].astype(np.int32), tofs[keep]
 
@@ -90,7 +91,7 @@ class Truth:
             return
         mask = self.setting("mask", pulse, self.first_mask)
         if id(mask) not in self.masks:
-            self.masks[id(mask)] = expand(mask)
+            self.masks[id(mask)] = np.isin(self.layout.ids, expand(mask))
         unknown, masked, rows, _ = self.sift(kind_of(batch), id(mask))
         tally.update(unknown=unknown, masked=masked)
         if rows is None:
@@ -104,10 +105,11 @@ class Truth:
                 total += fingerprint([pulse], 0 * tofs if ids is None else ids, tofs)
         return total % 2**64
 
-    def bins_of_part(self, histogram, part):
-        return self.layout.bins_of(self.histograms[histogram], *self.sift(*part)[2:]).astype(
-            np.int32
-        )
+    def bins_of_parts(self, key, parts):
+        _, _, rows, tofs = zip(*(self.sift(*part) for part in parts), strict=True)
+        rows = None if rows[0] is None else np.concatenate(rows)
+        bins = self.layout.bins_of(self.histograms[key], rows, np.concatenate(tofs))
+        return bins.astype(np.int32)
 
     def between(self, first, last):
         start = bisect.bisect_left(self.pulses, first)
@@ -135,8 +137,12 @@ class Truth:
         histogram, by_repeats = self.histograms[key], defaultdict(list)
         parts = (self.kept[pulse, histogram.get("monitor")] for pulse in self.pulses[start:stop])
         for part, repeats in Counter(chain.from_iterable(parts)).items():
-            by_repeats[repeats].append(self.bins_of_part(key, part))
+            by_repeats[repeats].append(part)
         total = np.zeros(self.layout.size_of(histogram), np.int64)
-        for repeats, bins in by_repeats.items():
-            total += repeats * np.bincount(np.concatenate(bins), minlength=total.size)
+        for repeats, parts in by_repeats.items():
+            if self.is_pooled:
+                bins = np.concatenate([self.kept_bins(key, (part,)) for part in parts])
+            else:
+                bins = self.bins_of_parts(key, parts)
+            total += repeats * np.bincount(bins, minlength=total.size)
         return total

@@ -34,6 +34,7 @@ def view(cluster, layout, with_bins, pipe):
     def summaries(instrument):
         for frame in instrument.summaries():
             fields = "seq", "first_pulse", "last_pulse", "complete", "events", "run_events"
+            fields += ("provisional",)
             seen["summaries"].append({field: getattr(frame, field) for field in fields})
 
     def windows(instrument):
@@ -57,12 +58,11 @@ def view(cluster, layout, with_bins, pipe):
     def old_sums(instrument):
         while True:
             time.sleep(1.5)
-            if starts := [frame["first_pulse"] for frame in seen["summaries"]]:
+            if starts := [f["first_pulse"] for f in seen["summaries"] if not f["provisional"]]:
                 first, last = sorted(random.choices(starts, k=2))
-                for span in {"pulses": (first, last)}, {"since": last}:
-                    seen["pictures"].append(
-                        picture_of(instrument.histogram("image", **span), "old")
-                    )
+                for span, begin in ({"pulses": (first, last)}, first), ({"since": last}, last):
+                    old = instrument.histogram("image", **span)
+                    seen["pictures"].append(picture_of(old, "old", must_cover=(begin, last)))
 
     def guarded(viewer):
         instrument = halvard.connect(layout.name, cluster.client_file, patience=PATIENCE)
