@@ -33,6 +33,8 @@ class LinkFaults:
             meanwhile()
             time.sleep(seconds)
             self.notes["held"] = since, time.time()
+        if not sum(hits) and seconds < 2:  # too short for a host that has little to say
+            return self.harm(ways, 2, harm)
         self.notes["packets"] = sum(hits)
         return sum(hits) > 0
 
@@ -45,6 +47,9 @@ class LinkFaults:
 
     def cut_from(self, role, peers, seconds=None):
         """One host loses all hosts of another role, and keeps the rest."""
+        if peers == "clients":
+            links = self.cluster.network.call(CLIENTS, ["ss", "-Htn", "state", "established"])
+            self.known = [process for process in self.known if f"{process['host']}:" in links]
         host = self.host_with(role)
         self.notes["ridden_out"] = True
         others = [other for other in self.hosts_of(peers) if other != host]

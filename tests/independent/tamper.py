@@ -72,7 +72,19 @@ def nothing_stands_in(record):
     record["faults"].append({**record["faults"][0], "ridden_out": True, "held": (0, 2**40)})
 
 
+def a_region_lacks_a_count(record):
+    windows = [window for region in record["regions"] for window in region["windows"][-1:]]
+    middle(windows, complete=True)["counts"] -= 1
+
+
+def an_old_sum_is_empty(record):
+    picture = middle(record["pictures"], kind="old")
+    picture.update(first_pulse=None, last_pulse=None, counts=picture["counts"] * 0)
+
+
 TAMPERINGS = {
+    a_region_lacks_a_count: judge.regions_are_exact,
+    an_old_sum_is_empty: judge.bins_are_exact,
     a_gateway_rewrites_history: judge.gateways_tell_the_same_history,
     a_batch_is_saved_before_its_sync: judge.acknowledgements,
     nothing_stands_in: judge.one_failure_is_ridden_out,
