@@ -78,6 +78,10 @@ A root now allows for the delay that the log has lately shown it. The second row
 the reluctance that damps such turns never wore off, so one bad spell slowed the next real takeover,
 however much later it came.
 
+The first fix overdid it. A root that had been replaced while it waited for the log gave its successor
+a second, even if that one died: the independent check saw such a fault cost 0.95 s. That second now
+goes only to a successor that still talks.
+
 ## Heartbeats were kept
 
 They are most of a root's wake-ups, 50 a second. But both roots together take 0.04 cores at

@@ -19,7 +19,7 @@ constexpr Duration kRedialSilence = 2s;
 
 }  // namespace
 
-Lookout::Lookout(Context& context, uint32_t index, Duration reluctance,
+Lookout::Lookout(Context& context, uint32_t index, Reluctance reluctance,
                  std::function<void()> take_over)
     : context_(context),
       index_(index),
@@ -101,14 +101,17 @@ void Lookout::saw_commit(Pulse published) {
 }
 
 Instant Lookout::deadline() const {
-  Instant due = std::max(heard_at_, commit_at_) + kIdleSilence;
+  Instant silent = std::max(heard_at_, commit_at_) + kIdleSilence;
+  std::optional<Instant> failing = struggling_since_;
   if (!owed_.empty()) {
     const Instant stalled_at = std::max(owed_.front().second, commit_at_);
-    due = std::min({due, std::max(heard_at_ + patience_.value(), stalled_at + kSilentGrace),
-                    std::max(stalled_at, excused_at_) + kTalkingGrace + patience_.value()});
+    silent = std::min(silent, std::max(heard_at_ + patience_.value(), stalled_at + kSilentGrace));
+    const Instant overdue = std::max(stalled_at, excused_at_) + kTalkingGrace + patience_.value();
+    failing = std::min(overdue, failing.value_or(overdue));
   }
-  return std::min({due, lost_at_.value_or(due), struggling_since_.value_or(due)}) + reluctance_ +
-         index_ * 5ms;
+  Instant due = silent + reluctance_.if_silent;
+  if (failing) due = std::min(due, *failing + reluctance_.if_talking);
+  return std::min(due, lost_at_.value_or(due)) + index_ * 5ms;
 }
 
 void Lookout::arm() {

@@ -35,9 +35,14 @@ class Lookout {
   /// Windows beyond this many are not tracked; the oldest is what matters.
   static constexpr size_t kMaxOwed = 256;
 
-  /// `reluctance` is added to each wait until the leader has settled, so that roots that keep
-  /// failing take turns slowly.
-  Lookout(Context& context, uint32_t index, Duration reluctance, std::function<void()> take_over);
+  /// How much longer to wait until the leader has settled, so that roots that keep failing take
+  /// turns slowly. A leader whose link closes is not waited for.
+  struct Reluctance {
+    Duration if_silent{};
+    Duration if_talking{};
+  };
+
+  Lookout(Context& context, uint32_t index, Reluctance reluctance, std::function<void()> take_over);
 
   /// A commit has been seen, and the frames have reached `published`.
   void saw_commit(Pulse published);
@@ -59,7 +64,7 @@ class Lookout {
 
   Context& context_;
   uint32_t index_;
-  Duration reluctance_;
+  Reluctance reluctance_;
   /// Since when commits have kept coming.
   Instant flowing_since_;
   std::function<void()> take_over_;

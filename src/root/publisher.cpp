@@ -68,8 +68,10 @@ bool Publisher::accepts(const tree::Delta& delta) {
   const bool ignored = delta.begin < book.published && !book.open.contains(delta.begin);
   if (ignored || inspector_.accepts(delta.begin, delta.counts)) return true;
   ++refused_;
-  spdlog::warn("a delta for pulse {} does not fit its histograms; it is asked for again",
-               delta.begin);
+  spdlog::warn(
+      "a delta for pulse {} is malformed, or in a binning that this root has not read "
+      "yet; it is asked for again",
+      delta.begin);
   return false;
 }
 

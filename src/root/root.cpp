@@ -44,12 +44,14 @@ void Root::stand_by() {
   const bool brief = writer_ && context_.env.now() - tried_at_ < kSettledTerm + reluctance_;
   reluctance_ = brief ? std::clamp<Duration>(2 * reluctance_, 50ms, kMostReluctance) : Duration{};
   // One that was replaced while it waited for the log gives its successor as long.
-  if (struggling_) reluctance_ = std::max(reluctance_, kMostReluctance / 2);
+  const Lookout::Reluctance reluctance{
+      .if_silent = reluctance_,
+      .if_talking = std::max(reluctance_, struggling_ ? kMostLogDelay : Duration{})};
   term_.reset();
   writer_.reset();
   opened_at_.reset();
   beat_.cancel();
-  lookout_ = std::make_unique<Lookout>(context_, index_, reluctance_, [this] { take_over(); });
+  lookout_ = std::make_unique<Lookout>(context_, index_, reluctance, [this] { take_over(); });
   lookout_->saw_commit(follower_.book().published);
 }
 

@@ -123,6 +123,28 @@ TEST(AfterASpellOfSlowDisks, ARootIsReplacedAsQuicklyAsEver) {
   }
 }
 
+TEST(ARootThatHasJustTakenOver, IsReplacedAsQuicklyAsAnyOther) {
+  spdlog::set_level(spdlog::level::off);
+  for (const uint64_t seed : seeds_with(true, 4)) {
+    Cluster cluster(seed, kPulses);
+    ASSERT_TRUE(cluster.start());
+    sim::World& world = cluster.world();
+    world.run_for(1s);
+    const Address first = cluster.leader().value();
+    for (const Address& log : cluster.processes().at("log")) world.cut(first, log);
+    world.run_for(1s);
+    world.heal();
+    world.run_for(500ms);
+    const Instant since = world.now();
+    const Address second = cluster.leader().value();
+    ASSERT_NE(second, first);
+    seed % 2 == 0 ? world.kill(second) : world.set_paused(second, true);
+    world.run_for(2s);
+    world.heal();
+    EXPECT_LE(to_seconds(cost_of(cluster, since).longest_wait), 0.25) << "seed " << seed;
+  }
+}
+
 TEST(NoFailure, GivesNoPartialFrame) {
   Cluster cluster(seeds_with(true, 1).front(), kPulses);
   ASSERT_TRUE(cluster.start());
