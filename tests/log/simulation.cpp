@@ -22,7 +22,7 @@ class Simulation {
  public:
   explicit Simulation(uint64_t seed)
       : world_(seed),
-        logs_(world_, world_.below(3) == 0 ? 4 + world_.below(5) : 3,
+        logs_(world_, world_.below(3) == 0 ? 4 + world_.below(seed < kFirstWideSeed ? 2 : 5) : 3,
               std::vector<Address>(world_.below(2), "archiver-0")) {
     const Roster& roster = logs_.roster();
     everyone_ = roster.logs;

@@ -65,6 +65,13 @@ TEST_F(LogSimulation, KeepsItsPromisesThroughEveryKindOfFault) {
   for (const char* kind : kinds) EXPECT_TRUE(fired_enough(kind)) << kind << ": " << totals[kind];
 }
 
+TEST_F(LogSimulation, KeepsItsPromisesAmongManyLogNodes) {
+  for (uint64_t seed = kFirstWideSeed; seed < kFirstWideSeed + kSeeds / 2; ++seed) {
+    ASSERT_EQ(simulate(seed).failure, "")
+        << "Repeat it with: log_seeds_main --count 1 --first " << seed;
+  }
+}
+
 TEST_F(LogSimulation, ASeedRepeatsItsRun) {
   EXPECT_EQ(simulate(7).fingerprint, simulate(7).fingerprint);
   EXPECT_NE(simulate(7).fingerprint, simulate(8).fingerprint);
