@@ -13,6 +13,13 @@ namespace {
 constexpr Duration kLeastSilence = 50ms;
 constexpr Duration kLeastProgress = 90ms;
 constexpr Duration kMostPatience = 2s;
+/// A move resends the backlog, to an ingest that has its own load. Where parcels are large or slow
+/// to save, that takes longer than a stall of the network does, so a source waits in proportion to
+/// both: `Patience` doubles the factor.
+constexpr int kSavingFactor = 6;
+constexpr Duration kMovingByte{40};
+constexpr Duration kLeastMoveCost = 5ms;
+constexpr Duration kMostMoveCost = 350ms;
 /// An ingest that is saving other streams is busy, not stuck, and gets this many times as long.
 constexpr int kBusyFactor = 10;
 /// A takeover needs several round trips and etcd, and is not worth breaking off lightly.
@@ -43,7 +50,8 @@ Line::Line(Env& env, std::vector<Address> ingests, size_t home, Events events)
       events_(std::move(events)),
       home_delay_(kFirstHomeDelay),
       silence_(kLeastSilence),
-      progress_(kLeastProgress) {
+      progress_(kLeastProgress),
+      move_cost_(kLeastMoveCost, kMostMoveCost) {
   HALVARD_CHECK(!ingests_.empty());
   pausing_ = env_.after({}, [this] { connect(); });
 }
@@ -120,8 +128,10 @@ void Line::expect(size_t bytes) {
     const auto heated = patience.limit(now) * std::pow(factor, heat_);
     return std::min(std::chrono::duration_cast<Duration>(heated), most);
   };
+  move_limit_ = std::clamp<Duration>(kMovingByte * bytes, move_cost_.value(), kMostMoveCost);
   silence_limit_ = limit(silence_, kSilenceHeatFactor);
-  progress_limit_ = std::max(limit(progress_, kProgressHeatFactor), silence_limit_ * 3 / 2);
+  progress_limit_ =
+      std::max({limit(progress_, kProgressHeatFactor), silence_limit_ * 3 / 2, move_limit_});
   if (opening_) progress_limit_ *= kOpeningFactor;
   waiting_since_ = now;
   heard_at_ = now;
@@ -130,7 +140,9 @@ void Line::expect(size_t bytes) {
 
 void Line::satisfied() {
   if (waiting_since_ && !opening_ && !held_) {
-    progress_.observe(env_.now(), std::min(env_.now() - *waiting_since_, progress_limit_));
+    const Duration saving = std::min(env_.now() - *waiting_since_, progress_limit_);
+    progress_.observe(env_.now(), saving);
+    move_cost_.observe(kSavingFactor * saving);
   }
   waiting_since_.reset();
   if (opening_) served_since_ = env_.now();
@@ -155,7 +167,7 @@ void Line::watch() {
   if (now - watch_due_ > step) return arm(step / 4);
 
   const Duration silent = now - heard_at_;
-  if (pinged_at_ && now - *pinged_at_ >= step && silent >= silence_limit_) {
+  if (pinged_at_ && now - *pinged_at_ >= step && silent >= std::max(silence_limit_, move_limit_)) {
     return lose_patience(fmt::format("{} does not answer", ingest(0)));
   }
   if (heard_at_ - std::max(*waiting_since_, log_moved_at_) >= progress_limit_ ||

@@ -7,6 +7,7 @@
 #include <vector>
 
 #include "runtime/env.hpp"
+#include "runtime/patience.hpp"
 #include "source/peak_patience.hpp"
 #include "source/protocol.hpp"
 
@@ -71,9 +72,11 @@ class Line {
   /// For an ingest that says nothing, and for one that answers but achieves nothing.
   PeakPatience silence_;
   PeakPatience progress_;
-  /// Both as they were when the present wait began.
+  Patience move_cost_;
+  /// All three as they were when the present wait began.
   Duration silence_limit_{};
   Duration progress_limit_{};
+  Duration move_limit_{};
   std::optional<Instant> waiting_since_;
   std::optional<Instant> pinged_at_;
   Instant heard_at_;

@@ -112,6 +112,22 @@ TEST_P(Failover, ASlowNetworkCausesNoLastingSwitching) {
   expect_all_saved_once();
 }
 
+TEST_P(Failover, AShortStallIsWaitedOutWhereSavingIsSlow) {
+  rig.world.set_latency(4ms, 5ms);
+  play(3s);
+  const uint64_t before = switches();
+  const Address home = rig.serving("left");
+  rig.world.set_paused(home, true);
+  play(130ms);
+  rig.world.set_paused(home, false);
+  play(3s);
+  EXPECT_EQ(switches(), before);
+  rig.world.set_paused(home, true);
+  EXPECT_LT(play(2s), 450ms);
+  EXPECT_GT(switches(), before);
+  expect_all_saved_once();
+}
+
 TEST_P(Failover, ALostQuorumIsWaitedOutWithFewSwitches) {
   play(1s);
   rig.world.kill(rig.logs.address(0));
