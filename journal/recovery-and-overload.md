@@ -31,6 +31,10 @@ its windows are complete. A restart's own time is included.
 | | two log nodes paused for 60 s | 60 | 0.7 s | 0.8 s |
 | | everything dead for 60 s, three runs | 60 | 6.0, 1.3, under 1.4 s | **6.3**, 1.4, under 1.4 s |
 
+Repeated at 30fe226, with the log's later savings and at a load of about 15: everything dead for 8.5 and
+12 s at 40 M took 3.4 and 3.8 s. At 4 M, 60 s without two log nodes took 2.7 s, and 60 s with
+everything dead 3.0 s.
+
 A pause of 60 s leaves no backlog, since another process does the work. No window waited more than
 250 ms past the pause's end, for each of nine roles at 1 M events/s, and for a root, ingest, log node,
 node and merger of powder at 4 M.
