@@ -17,15 +17,21 @@ class Admission : public testing::Test {
     rig.send(left, {.closed = {1000}});
   }
 
+  /// Readers may get an entry that closes no window up to 25 ms after its source is told.
+  const std::vector<Seen>& saved(const std::string& source) {
+    rig.world.run_for(30ms);
+    return rig.stream(source);
+  }
+
   /// The batch is refused for `cause`, moves nothing, and does not stop the source.
   void expect_refused(Life& life, const std::string& name, Batch batch, const std::string& cause) {
-    const size_t entries = rig.stream(name).size();
-    const Pulse closed = rig.stream(name).back().record.closed;
+    const size_t entries = saved(name).size();
+    const Pulse closed = saved(name).back().record.closed;
     const Outcome outcome = rig.send(life, std::move(batch));
     EXPECT_EQ(outcome.fate, Outcome::kRefused);
     EXPECT_THAT(outcome.reason, HasSubstr(cause));
     EXPECT_EQ(rig.send(life, {}).fate, Outcome::kSaved);
-    for (const Seen& seen : std::span(rig.stream(name)).subspan(entries)) {
+    for (const Seen& seen : std::span(saved(name)).subspan(entries)) {
       EXPECT_EQ(seen.record.closed, closed);
       EXPECT_TRUE(seen.body.empty() && seen.record.readings.empty());
     }
@@ -42,7 +48,7 @@ TEST_F(Admission, SavesEventsAsTheyWereSent) {
   const Outcome outcome = rig.send(left, batch);
   EXPECT_EQ(outcome.fate, Outcome::kSaved);
   EXPECT_EQ(outcome.events, 700);
-  const Seen& seen = rig.stream("left").back();
+  const Seen& seen = saved("left").back();
   EXPECT_EQ(seen.body, batch.blocks);
   EXPECT_EQ(seen.record.events, 700);
   EXPECT_EQ(seen.record.pulse, Pulse{1000});
@@ -140,11 +146,11 @@ TEST_F(Admission, AWrongClockIsReportedAndChangesNothing) {
 
 TEST_F(Admission, ABarrierPointsAtTheFirstEntryBeyondItsCut) {
   rig.send(left, tagged_batch(1019, 1));
-  const Offset early{rig.stream("left").size()};
+  const Offset early{saved("left").size()};
   rig.send(left, tagged_batch(1021, 2));
   rig.send(left, tagged_batch(1020, 3));
   rig.send(left, {.closed = {1022}});
-  const Barrier barrier = rig.stream("left").back().record.barrier.value();
+  const Barrier barrier = saved("left").back().record.barrier.value();
   EXPECT_EQ(barrier.cut, Pulse{1020});
   EXPECT_EQ(barrier.resume_at, early);
 }
