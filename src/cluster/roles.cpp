@@ -5,6 +5,7 @@
 #include <sys/stat.h>
 
 #include <csignal>
+#include <set>
 
 #include "archive/archiver.hpp"
 #include "base/error.hpp"
@@ -70,8 +71,13 @@ std::unique_ptr<Role> make_archiver(Env& env, const Cluster& cluster, const Proc
     if (archiver == process.address()) options.streams.push_back(stream);
   }
 
-  const uint64_t kept_by_each = std::min(facility.log_limit_bytes / 4, store::kRecentBytes);
-  options.kept_in_log_bytes = kept_by_each * facility.logs / log::kCopies / facility.archivers;
+  // Log nodes that share a machine share its disk, so they keep no more than three of them would.
+  std::set<std::string> hosts;
+  for (const Process& log : facility.processes("log")) hosts.insert(log.host);
+  const uint64_t kept_by_all = std::min(
+      facility.log_limit_bytes / 4 * facility.logs,
+      store::kRecentBytes * std::min<uint64_t>(facility.logs, log::kCopies * hosts.size()));
+  options.kept_in_log_bytes = kept_by_all / log::kCopies / facility.archivers;
   return archive::make_archiver(env, std::move(options));
 }
 
