@@ -16,5 +16,7 @@ Nothing restarts a paused process, so without a stand-in its windows wait out th
 in costs no cores that we could measure. It costs code, in `tree/lane` and `tree/crew`, and repeated work
 under overload, which had to be damped.
 
+A parent now [probes a child](facility-on-one-machine.md#probing-before-standing-in) before it stands in.
+
 Both rows include a stall of the log: the p99 of acknowledgements was 203 to 787 ms, though no log node
 was struck. That is most of the first row's p99. [speed.md](speed.md) says what we know of it.
