@@ -132,6 +132,7 @@ log::Roster Facility::roster() const {
     }
   }
   log::deal_seats(roster, std::move(busy));
+  roster.keepers = archive_plan();
   return roster;
 }
 

@@ -67,17 +67,30 @@ std::unique_ptr<Role> make_archiver(Env& env, const Cluster& cluster, const Proc
                            .instruments = facility.instruments,
                            .roster = facility.roster(),
                            .limit_bytes = facility.archive_limit_bytes};
-  for (const auto& [stream, archiver] : facility.archive_plan()) {
+  for (const auto& [stream, archiver] : options.roster.keepers) {
     if (archiver == process.address()) options.streams.push_back(stream);
   }
+  // Shares stand for bytes. The first one is for the streams that have none.
+  uint64_t own_shares = 1;
+  uint64_t all_shares = facility.archivers;
+  for (const Instrument& instrument : facility.instruments) {
+    for (SourceIndex source = 0; source < instrument.sources.size(); ++source) {
+      const uint32_t shares = instrument.sources[source].shares;
+      all_shares += shares;
+      const Address& keeper = options.roster.keepers.at(instrument.stream_of(source));
+      if (keeper == process.address()) own_shares += shares;
+    }
+  }
 
-  // Log nodes that share a machine share its disk, so they keep no more than three of them would.
+  // Log nodes that share a machine share its disk, which is quickest while they keep little.
   std::set<std::string> hosts;
   for (const Process& log : facility.processes("log")) hosts.insert(log.host);
-  const uint64_t kept_by_all = std::min(
-      facility.log_limit_bytes / 4 * facility.logs,
-      store::kRecentBytes * std::min<uint64_t>(facility.logs, log::kCopies * hosts.size()));
-  options.kept_in_log_bytes = kept_by_all / log::kCopies / facility.archivers;
+  uint64_t kept_by_all = facility.log_limit_bytes / 4 * facility.logs;
+  if (hosts.size() < facility.logs) {
+    const uint64_t amounts = std::min<uint64_t>(facility.logs, log::kCopies * hosts.size());
+    kept_by_all = std::min(kept_by_all, store::kRecentBytes * amounts);
+  }
+  options.kept_in_log_bytes = kept_by_all / log::kCopies * own_shares / all_shares;
   return archive::make_archiver(env, std::move(options));
 }
 

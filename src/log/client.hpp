@@ -24,6 +24,8 @@ struct Roster {
   /// For the streams with most bytes, which three neighbours in `logs` hold them, as told by
   /// `deal_seats`. Any other stream is placed by a hash of its name.
   std::map<std::string, size_t, std::less<>> seats;
+  /// The archiver that follows each stream. Its oldest entries may lie with any other.
+  std::map<std::string, Address> keepers;
 };
 
 struct WriterEvents {

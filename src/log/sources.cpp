@@ -14,6 +14,9 @@ constexpr Duration kShunFor = 3s;
 constexpr size_t kTicksUntilStuck = 2;
 /// Long enough for a busy node to finish a handshake and answer.
 constexpr size_t kTicksPerScout = 4;
+/// Until then only the stream's own archiver is asked, since a handshake with each of many costs
+/// more than the entries do.
+constexpr size_t kTicksUntilAllArchivers = 10;
 
 }  // namespace
 
@@ -23,6 +26,10 @@ Sources::Sources(Peers& peers, uint64_t id, const ReadOptions& options, bool arc
     preferred_.push_back(peers.find(node));
   }
   for (size_t seat = 0; seat < std::min(kCopies, preferred_.size()); ++seat) add(*preferred_[seat]);
+  const auto keeper = peers.roster().keepers.find(options.stream);
+  if (keeper != peers.roster().keepers.end() && keeper->second != peers.env().address()) {
+    keeper_ = peers.find(keeper->second);
+  }
 }
 
 Sources::~Sources() {
@@ -44,8 +51,10 @@ void Sources::add(Peer& peer) {
 }
 
 void Sources::add_archivers() {
+  const bool all = keeper_ == nullptr || keeper_lacks_ || stuck_ticks_ > kTicksUntilAllArchivers;
   for (Peer& peer : peers_.all()) {
-    if (peer.archiver() && peer.address() != peers_.env().address()) add(peer);
+    if (!peer.archiver() || peer.address() == peers_.env().address()) continue;
+    if (all || &peer == keeper_) add(peer);
   }
 }
 
@@ -79,12 +88,13 @@ Source* Sources::best(const std::function<bool(const Source&)>& fit) {
 void Sources::note_missing(Source& source, bool for_good) {
   source.tried = true;
   source.lacked_at = peers_.env().now();
+  if (source.peer == keeper_ && (for_good || trimmed_)) keeper_lacks_ = true;
   if (for_good) (source.peer->archiver() ? not_archived_ : trimmed_) = true;
 }
 
 void Sources::note_progress() {
   stuck_ticks_ = 0;
-  trimmed_ = not_archived_ = false;
+  trimmed_ = not_archived_ = keeper_lacks_ = false;
   forgive();
 }
 

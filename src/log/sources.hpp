@@ -63,11 +63,13 @@ class Sources {
   Peers& peers_;
   uint64_t id_;
   std::vector<Peer*> preferred_;
+  Peer* keeper_ = nullptr;
   size_t home_;
   std::list<Source> sources_;
   /// What has been said of the next entry.
   bool trimmed_ = false;
   bool not_archived_ = false;
+  bool keeper_lacks_ = false;
   /// Ticks for which committed entries have not come, and ticks spent scouting.
   size_t stuck_ticks_ = 0;
   size_t scouting_ticks_ = 0;

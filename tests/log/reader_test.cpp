@@ -168,6 +168,41 @@ TEST_F(ReaderTest, OnASlowNetworkEachEntryIsSentAboutOnce) {
   EXPECT_LT(sent_by(0) + sent_by(1) + sent_by(2), 1.3 * 200 * 10'000);
 }
 
+TEST_F(ReaderTest, AsksOtherArchiversOnlyForWhatTheStreamsOwnLacks) {
+  const Roster roster{.logs = {"trimmed-0", "trimmed-1", "trimmed-2"},
+                      .archivers = {"old", "own"},
+                      .keepers = {{kStream, "own"}}};
+  std::multimap<Address, std::unique_ptr<Link>> links;
+  Address holder;
+  const auto serve = [&](const Address& name, Link& link, const Subscribe& request) {
+    link.send(Notice{request.id, Offset{1}, true});
+    if (request.turn == 0) return;
+    if (name == holder)
+      return link.send(Batch{request.id, request.turn, {Delivery{}}, {}, Offset{1}});
+    link.send(
+        Missing{.id = request.id, .turn = request.turn, .for_good = name.starts_with("trimmed")});
+  };
+  for (const Address name : {"trimmed-0", "trimmed-1", "trimmed-2", "old", "own"}) {
+    world.add_client(name).listen([&, name](std::unique_ptr<Link> accepted) {
+      Link& link = *links.emplace(name, std::move(accepted))->second;
+      link.on_message = [&serve, &link, name](const Message& message) {
+        std::ignore = dispatch(
+            message, [&](Ping /*ping*/) { link.send(Pong{.boot = 1}); },
+            [&](const Subscribe& request) { serve(name, link, request); });
+      };
+    });
+  }
+  const std::unique_ptr<Client> client = make_client(world.add_client("r"), roster);
+  for (const Address name : {"own", "old"}) {
+    holder = name;
+    bool delivered = false;
+    const auto reader =
+        client->read({.stream = kStream}, [&](const Delivery&) { delivered = true; });
+    EXPECT_LT(time_until([&] { return delivered; }), 100ms);
+    EXPECT_EQ(links.contains("old"), name == "old");
+  }
+}
+
 TEST_F(ReaderTest, WaitsLongerForABatchThatIsAnnouncedAsHuge) {
   // Each node sends its batch a tenth of a second after announcing it.
   const Roster roster{.logs = {"slow-0", "slow-1", "slow-2"}};
