@@ -11,6 +11,8 @@ namespace {
 
 /// Over a second of the hot bank at the highest rates, and small enough for a dozen generators.
 constexpr size_t kBufferBytes = size_t{192} << 20;
+/// From this size, one thread may be too slow to draw a pulse and sort it too.
+constexpr size_t kDrawAheadEvents = 1'000'000;
 
 }  // namespace
 
@@ -84,7 +86,16 @@ void Player::play(Schedule& schedule) {
 
 std::vector<Batch> Player::prepare(uint64_t index, Part& part) {
   const Pulse pulse = part.pulse.pulse;
-  emitter_.draw(index, events_);
+  if (drawing_.valid()) {
+    drawing_.get();
+    std::swap(events_, next_events_);
+  } else {
+    emitter_.draw(index, events_);
+  }
+  if (events_.tofs_ns.size() >= kDrawAheadEvents) {
+    drawing_ =
+        std::async(std::launch::async, [this, index] { emitter_.draw(index + 1, next_events_); });
+  }
   ledger_.sent(index_, part.pulse, events_);
   part.events = events_.tofs_ns.size();
   part.readings = scene_.readings(index_, index);

@@ -3,6 +3,7 @@
 #include <atomic>
 #include <condition_variable>
 #include <deque>
+#include <future>
 #include <mutex>
 #include <optional>
 
@@ -74,6 +75,9 @@ class Player {
   Ledger& ledger_;
   const Emitter emitter_;
   Events events_;
+  /// Those of the pulse after, while `drawing_` is valid.
+  Events next_events_;
+  std::future<void> drawing_;
   std::atomic<int64_t> due_ns_ = INT64_MAX;
   std::atomic<Duration> most_lateness_{};
 
