@@ -38,7 +38,7 @@ LARGEST_EXPORT = 150_000_000  # events, of 8 bytes each
 
 
 def probe_the_machine(path):
-    """Logs how late a sleeper wakes and how long a sync takes, as evidence about late frames."""
+    """Logs how late a sleeper wakes, how long a sync takes, and how many threads want a core."""
     with path.open("w", buffering=1) as log, path.with_suffix(".sync").open("wb", 0) as file:
         while True:
             start = time.time()
@@ -46,7 +46,9 @@ def probe_the_machine(path):
             woken = time.time()
             os.pwrite(file.fileno(), bytes(4096), 0)
             os.fdatasync(file.fileno())
-            print(json.dumps([start, woken - start - 0.05, time.time() - woken]), file=log)
+            sample = [start, woken - start - 0.05, time.time() - woken]
+            runnable = int(Path("/proc/loadavg").read_text().split()[3].partition("/")[0])
+            print(json.dumps([*sample, runnable / os.cpu_count()]), file=log)
 
 
 def exported_fingerprint(cluster, layout, run):

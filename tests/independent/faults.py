@@ -116,7 +116,15 @@ class Faults(DiskFaults, LinkFaults, SourceFaults):
 
     def long_pause(self):
         """Past the 30 s after which sources go home and silent log nodes lose their places."""
-        return self.pause(self.draw.choice(ROLES), 35)
+        role = self.draw.choice(ROLES)
+
+        def linger():
+            time.sleep(35)
+            # Nothing stands in for an archiver: once the log is full, sources have to wait.
+            is_full = role == "archiver" and "full" in self.cluster.run("status").stdout
+            self.notes["ridden_out"] = not is_full
+
+        return self.hold(self.choose(role), 0, linger)
 
     def pair(self):
         """Any two faults that overlap, on different roles. Only one of them loses data."""

@@ -277,8 +277,10 @@ def partial_frames_say_why(record, _):
 def stalls(record, start, seconds):
     """What the machine did meanwhile to a program that has nothing to do with the cluster."""
     samples = [sample[1:] for sample in record["machine"] if -1 < sample[0] - start < seconds]
-    wake, sync = np.max([(0, 0), *samples], axis=0)
-    return f"the machine's worst wake-up took {wake:.2f} s, and its worst sync {sync:.2f} s"
+    if not samples:
+        return "the machine's probe did not run"
+    (wake, sync, _), crowd = np.max(samples, axis=0), np.mean(samples, axis=0)[2]
+    return f"the machine: worst wake-up {wake:.2f} s, sync {sync:.2f} s, {crowd:.1f} threads a core"
 
 
 def frames_are_timely(record, truth):
