@@ -146,3 +146,20 @@ A day cannot be waited for, so two runs sped up what might grow:
   with windows but the archiver, by the holes above. Others rose in a few small steps, after stalls.
 - 2,400 runs and 300 kills of ingests and a log node, in 11 minutes. Each run adds 1.5 KB to etcd and 2.6 KB
   to each gateway, for its place in the list of runs. Nothing else grew.
+
+`halvard bench long` repeats the long run: 2.4 G events (8.2 GB) through a log limited to 0.4 GB. At b0584b5, on a
+busy machine, every count was right, and the largest process of each role had these MB:
+
+| in the two minutes up to | 2 | 6 | 10 | 14 | 20 |
+| --- | --- | --- | --- | --- | --- |
+| a log node's memory | 124.5 | 131.8 | 134.2 | 136.0 | 136.7 |
+| the archiver's | 20.1 | 22.2 | 26.4 | 26.4 | 26.4 |
+| a gateway's | 6.5 | 8.1 | 8.1 | 8.1 | 8.1 |
+| etcd's | 36.9 | 39.3 | 41.4 | 43.8 | 46.4 |
+| a log node's directory | 151.7 | 151.7 | 151.7 | 151.8 | 151.9 |
+| etcd's directory | 128.1 | 128.3 | 128.6 | 128.6 | 128.6 |
+| its database | 0.1 | 0.3 | 0.6 | 0.6 | 0.6 |
+
+Ingests, roots, mergers, nodes and workers stayed within 0.1 MB. A run before it, at a lower load, had its log nodes at
+135.9 MB from minute 10 to the end. etcd's own memory was still rising. In the two faster runs above it levelled off
+between 50 and 56 MB. Nothing has run for 24 hours.
