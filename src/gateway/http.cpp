@@ -96,7 +96,13 @@ SiteCheck::SiteCheck(const std::vector<std::string>& gateway_urls)
 void SiteCheck::check(std::string_view host, std::string_view origin) const {
   // Any port will do, so that the page works through a tunnel.
   const std::string own = scheme_ + boost::to_lower_copy(std::string(host));
-  if (!contains(hosts_, client::parse_url(own).host)) {
+  std::string name;
+  try {
+    name = client::parse_url(own).host;
+  } catch (const Error&) {
+    throw Refusal(Status::kBadRequest, "the Host header is missing, or names no host");
+  }
+  if (!contains(hosts_, name)) {
     throw Refusal(Status::kForbidden, "this gateway is not called '{:.100}'", host);
   }
   if (!origin.empty() && origin != own && !contains(origins_, std::string(origin))) {
