@@ -108,7 +108,9 @@ ArchivingActor::ArchivingActor(Env& env, const Roster& roster, const std::string
                                sim::Disk& disk)
     : env_(env), stream_(stream), store_(env, disk), port_(make_archive_port(env, store_, roster)) {
   env.listen([this](std::unique_ptr<Link> link) { port_->accept(std::move(link)); });
-  reader_ = port_->follow(stream, synced_end(), [this](Entry entry) {
+  read_end_ = synced_end();
+  reader_ = port_->follow(stream, read_end_, [this](Entry entry) {
+    read_end_ = entry.offset + 1;
     store_.append(archive_segment(stream_), std::move(entry), [](store::WriteStatus /*status*/) {});
   });
   release();
@@ -121,7 +123,8 @@ Offset ArchivingActor::synced_end() const {
 
 void ArchivingActor::release() {
   timer_ = env_.after(up_to(env_, 1s), [this] { release(); });
-  port_->release(stream_, synced_end());
+  // Unlike the real archive, this disk can keep entries beyond a gap. They are read again.
+  port_->release(stream_, std::min(synced_end(), read_end_));
 }
 
 }  // namespace halvard::log

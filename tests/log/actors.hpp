@@ -82,6 +82,7 @@ class ArchivingActor {
   std::string stream_;
   sim::MemoryStore store_;
   std::unique_ptr<ArchivePort> port_;
+  Offset read_end_;
   std::unique_ptr<Reader> reader_;
   Pending timer_;
 };
