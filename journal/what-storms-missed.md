@@ -41,3 +41,28 @@ staged, which takes under a second. Searching seeds for it took a minute.
 
 A reader of a range that has been deleted from the archive waits for ever. Only a finished and
 catalogued run can be deleted, and nothing on the data's path needs such a run's events any more.
+
+## The long runs
+
+Each batch had seeds of its own.
+
+| commit | simulation | seeds | faults | failed |
+| --- | --- | --- | --- | --- |
+| 5963eae | whole system | 100,000 | 3,225,847 | 0 |
+| | with `--meddling` | 20,000 | 1,335,239 | 0 |
+| | with `--lingering` | 1,000 | 32,255 | 0 |
+| | the log | 100,000 | | 0 |
+| 24ca370 | whole system | 100,000 | 3,265,082 | 0 |
+| | with `--meddling` | 10,000 | 667,046 | 0 |
+| | the log | 100,000 | | 1 |
+
+**The failure was the simulation's own.** In log seed 7094257 nothing more was trimmed. The log's
+simulation has a stand-in for the archiver, whose disk had kept entries 83 and 84 beyond a gap through a
+power loss. Once it had filled the gap it released them, ahead of its own reader, which then waited
+for entry 83. The real archiver reads on from the end of its files, and releases no further. With the
+stand-in doing the same, those 100,000 seeds all pass.
+
+**A false alarm is left.** About ten times in 200,000 log seeds, a reader said that an entry had left the log and
+was not in the archive, and then read on. A gateway would refuse the one request that needed it. The cause
+was not traced. For a seek by pulse, an archiver that is only behind gives the same answer as one that
+has deleted the entry, which may explain half of them.
