@@ -1,7 +1,7 @@
-# From one machine to 71: what broke at each size
+# From one machine to the whole facility: what broke at each size
 
 The figures that stand are in `docs/scaling.md`. This is how we got there. Nothing below ever cost a
-count. Every failure was a loop in which the remedy for lateness made more lateness.
+count. Most failures were a loop in which the remedy for lateness made more lateness.
 
 ## One busy machine: the cliff behind the cache
 
@@ -58,11 +58,84 @@ A rebuild is never urgent, so it now waits for 1 to 5 s without a new gap. The s
 then gave p99 86 to 212 ms, with a longest wait of 444 ms. We did not profile the collapse itself, so
 the evidence for the cause is that this one change removed it.
 
+On those 71 machines, most with 2 cores, the facility then held 3 M events/s an instrument, with p99
+194 to 313 ms. One instrument also survived every machine losing power at once, and the replacement of a
+destroyed log machine. Those two were not repeated on the machines below.
+
+## 22 machines, four instruments at 40 M events/s: the network has zones
+
+Events had shrunk to 3.1 bytes, and readers linked only to their stream's three log nodes.
+
+**Log nodes were dealt streams by count.** A one-bank instrument weighed as much as one of twenty banks.
+By arithmetic on the facility file, the busiest of 24 log nodes would carry 96 M events/s against a mean of
+60. Dealing by shares, heaviest first, gives about 68.
+
+**An instrument with one source saved only 22 M events/s.** We suspected the source's window of bytes in
+flight, and then BBR. CUBIC changed nothing. `iperf3` between all pairs showed two zones, with 0.5 Gbit/s
+on a connection between them and 2 within. With its panel split into eight sources, the same instrument
+held 40 M events/s at p99 116 ms. For the figures that stand we left the facility file's sources alone,
+and placed the heavy ones within a zone.
+
+**Waits had a tail that began about 10 s into each run.** Plain TCP bursts, without Halvard, had it too. Of
+44,800, one took over 100 ms before 10 s, and 228 in the 20 s after. With CUBIC on those connections it
+was 6 and 219. Ten seconds is BBR's interval for probing the round trip, so we take it for the tunnel's
+own BBR, which we could not change. A window waits for the slowest of many links.
+
+## 60 machines, 12 × 40 M events/s: leaving too soon
+
+It kept up at the first try, with p99 119 to 1,207 ms. But in 33 s without a fault, sources left their
+ingest 192 times after 50 ms of silence. Each move resent a backlog to an ingest that had its own load,
+perhaps in the other zone, and the source stayed there for 30 s. One run of 33 to 36 s each:
+
+| when a source leaves | moves | instruments with p99 ≤ 250 ms | worst p99, ms |
+| --- | --- | --- | --- |
+| After 50 ms of silence | 192 | 5 | 4,431 |
+| After 550 ms, as a bound on the gain | 0 | 9 | 388 |
+| After 20 ms more for each MB | 35 | 6 | 7,238 |
+| Not while TCP has had an acknowledgement within 60 ms | 65 | 3 | 10,743 |
+| The same, within 300 ms (a cluster's first run) | 57 | 0 | 15,934 |
+| **After 12 usual acknowledgements, or 40 ms for each MB** | 8 | 7 | 2,373 |
+
+Asking TCP (`alternatives/source-asks-tcp.patch`) looked best on paper, since it tells a slow network
+from a paused process. In most moves nothing was unacknowledged, so it had nothing to say. The rule that
+won keeps the wait short where saving is quick, as on one machine. Its first form also slowed the pings,
+and failed the test of an ingest that is cut off from the log; now only the decision to leave waits.
+
+The worst instrument in the last row was imaging, which later runs showed to be limited by the generator:
+one thread drew and sorted 4 M events a pulse, and was 100% busy. It now draws the next pulse on another
+thread. Its p99 went from 939 ms to 476 and 431.
+
+## The same, with machines failing: everyone dials every archiver
+
+The first run of two minutes collapsed at the third fault, with waits of 80 s, and we ended it before
+every source had caught up. The meters' records showed the order:
+
+| seconds | what happened | archivers' cores | archive to readers, MB/s | log to nodes, MB/s |
+| --- | --- | --- | --- | --- |
+| 60 | No fault yet | 3 | 0 | 1,434 |
+| 75 | 10 s after a worker machine was paused | 18 | 127 | 1,550 |
+| 93 | After another lost power, and a log machine too | 37 | 480 | 4,613 |
+
+Two things met. Log nodes kept only 768 MiB each, which suits three that share a disk, and is under 4 s
+here. That was divided equally among 50 archivers, so a heavy stream kept less. Every rebuild therefore
+went to the archive, and a reader that goes there dialled all 50 archivers. The archivers shared machines
+with the generators, so sources slowed, more readers were late, and late readers asked one replica after
+another for the same bytes.
+
+A reader now asks its stream's own archiver first. Log nodes with a machine each keep a quarter of their
+limit, divided by the streams' shares. We also raised that limit from 6 GB to the default 16, all at once, so
+we do not know what each change gave. Under the same first five faults, archivers peaked at 6 cores and
+the log sent nodes at most 1,834 MB/s. In the next full run, ten instruments had p99 144 to 207 ms in the
+quiet minute, the other two 379 and 939, and the longest wait under faults was 4.1 s.
+
 ## What is next
 
-- We could not get the machines for 12 × 40 M events/s.
-- A reader subscribes at every log node, so links grow as processes × log nodes. It should keep only
-  its stream's three, and ask the others when those fail.
-- Handshakes belong off the log node's main thread, or should resume sessions.
-- At low rates the frame stream is a large share of the bytes, since a sparse bin costs about as much
-  as half an event.
+- Late readers still triple the log's traffic once the network is saturated. We removed what led there,
+  not the loop itself.
+- A minute after the collapse, with the network idle, two instruments' mergers still said that one bank's
+  part was not arriving. We had ended those banks' generators in mid-run, and did not find out whether
+  that explains it.
+- A pulse crosses each hop whole. Sending a large one in parts would overlap the hops.
+- A source that leaves its ingest takes the next in the list, however busy that is.
+- A cluster's first run at 160 M events/s was always its worst. Log nodes touching memory for the first
+  time is the likely cause: clearing pages was a third of one's CPU in an earlier profile.
