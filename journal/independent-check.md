@@ -96,6 +96,135 @@ and disk, so they do not tell those causes apart.
 2. A 120 s backlog took 24 s to correct. Each batch was acknowledged 10 ms after it was written: the
    check was making the events as it sent them. With the backlog encoded beforehand it takes 1.6 s.
 
+## The second check: links, disks and the full rate
+
+The first check left out cut links, backpressure, slow, full and failing disks, and bins at the full
+rate. It also passed a paused leader that nobody replaced, as long as all was corrected afterwards.
+A fresh list of the promises, made before reading it, added those, and these: live sums on a
+WebSocket, old frames and windows at a restarted gateway, orders for future pulses, long runs,
+restarts while the archiver is away, a doubled source, deleting a run, adding nodes, and batches at
+the extremes of the packing. The judge now catches 15 ways of spoiling its record (seed 222).
+
+- **The full rate, bin by bin.** The generator's `--events-out` would take 1 GB a second. Instead each
+  source draws from a pool of 16 batches, and the judge multiplies. Two equal batches that changed
+  places would pass, which the lower rates cover.
+- **Syncs, from outside.** With all log nodes but one syncing 300 ms late, no acknowledgement may come
+  sooner than that.
+- **Cuts are made on the bridge,** by one rule. One rule on each host took up to a second to apply, so
+  a cut began as a string of other cuts.
+- **The limit of 2 s during a single failure is the check's own.** Promise 4 only asks for 5 s after
+  recovery.
+
+### Runs
+
+All ran on one 32-core machine that other work kept at a load of 10 to 110, up to six at once.
+"Spread" is 16 to 20 hosts in network namespaces. Rates were 0.03 to 1 M events/s unless stated, and
+4 M while a log was being filled.
+
+| commit | seeds | what | faults | result |
+| --- | --- | --- | --- | --- |
+| 867de1a | 201, 202 | the first check, unchanged | 173 | passed |
+| 867de1a | 203, 204 | trials of the new faults | 12 | sound; 204 was ended during its tamperings |
+| d91509a | 205, 206 | shuffled; 206 spread | 154 | passed |
+| d91509a | 207 | shuffled, spread | 62 | **wrong answer 1** |
+| d91509a | 208 | powder, 40 M | 18 | passed |
+| d91509a | 209 | log nodes leave and are added | 16 | exact; adding a node was refused (3) |
+| 17a8326 | 210, 211, 214 | every fault; 211 spread; 214 a trial | 272 | passed |
+| 17a8326 | 213 | every fault, spread | 158 | exact; late (4) |
+| 17a8326 | 215 | 120 M, with 4.68 G events in one bin | 4 kills | exact, in the totals and three live sums |
+| 17a8326 | 216 | powder, 40 M | 8 | passed |
+| 17a8326, 2a250e9 | 212, 217, 218, 219 | shuffled and chosen | 220 | **wrong answer 1** |
+| 5ded327 | 220 | cuts of roots and ingests | 20 | exact; two cuts hit no packet (6) |
+| 5ded327, 4d85c57 | 221 to 224 | after the fix; 223 spread, 224 at 8 M | 176 | passed |
+| 5963eae | 301 | every fault | 103 | exact; the check's mistake (6) |
+| 5963eae | 302, 304 | every fault, spread | 316 | exact; late (2) |
+| 5963eae | 303, 305, 306 | every fault; no stand-ins; powder at 40 M | 186 | passed |
+| 5963eae | 307 | powder, 40 M | 8 | exact; **missed promise 4** (5) |
+| df22da7 | 308 | powder, 40 M, to explain 307 | 7 | ran out of time unjudged; late (5) |
+| df22da7 | 401, 403, 406, 407 | every fault; 406 and 407 powder at 40 M | 233 | passed |
+| df22da7 | 402, 404 | every fault, spread | 316 | exact; late (2) |
+
+**On the final source, 24ca370,** with new seeds and a load of 8 to 60:
+
+| seed | what | faults | events | result |
+| --- | --- | --- | --- | --- |
+| 501 | odd, every fault, a log of 0.1 GB | 103 | 247 M | passed |
+| 502 | odd, spread, every fault | 157 | 98 M | passed |
+| 503 | middling, 7 log nodes, every fault | 105 | 685 M | **failed:** exact and on time, but one fault did not fire (7) |
+| 504 | middling, spread, 540 s | 134 | 77 M | **failed:** exact, but 2.08 s late (2) |
+| 505 | odd, no stand-ins, 3 archivers | 70 | 32 M | passed |
+| 506 | powder at 40 M: kills, pauses, pairs, a failing disk, the archiver away | 17 | 1,996 M | passed |
+| 507 | powder at 40 M: no quorum, everything killed, a storm, an empty disk, a redeploy | 8 | 1,710 M | passed |
+| 508 | the fault that did not fire in 503 | 3 | 88 M | passed |
+
+`interface.py` passed its 49 steps at 867de1a, 5963eae, df22da7 and 24ca370. No run lost or doubled
+an event, had a wrongly complete frame, or went backward.
+
+### Findings
+
+1. **A wrong answer, now fixed.** A restarted gateway knew only the binnings of its checkpoint's runs.
+   Asked for an older window of a rebinned histogram, it answered in the facility file's binning, with
+   no counts, and called that complete. A Python `windows()` loop that had fallen behind got 575 such
+   windows. The check now ends by asking fresh gateways for 40 old windows, of which 37 were wrong
+   on seed 217. The gateway now reads the binning from the log.
+2. **A merger that is cut from its nodes, but not from the root, is replaced late. This is not fixed,**
+   so `--spread` fails whenever that merger's host has most of the shares. It answers probes and passes
+   for busy. Windows waited 2.06 to 2.14 s in four runs, and on seed 304 for the whole 4 s cut, when
+   two of three mergers shared the host. The machine was not the cause: on seed 504 it had 0.4
+   threads for each core. Partial frames go on and promise 4 holds. `docs/promises.md` now says this.
+3. **Adding a node can change the default shares,** and is then refused with advice. The runbook said
+   nothing of that, and now does.
+4. **A second failure soon after a first costs more,** because the back-offs have not run out. An ingest
+   cut from its sources 2 s after a split cost 2.02 s, against under 0.5 s alone. A root that stops
+   hearing usually costs 0.4 to 0.5 s, and cost 1.48 s just after its standby had been cut off. A root
+   cut from the log cost 0.36 to 1.39 s.
+5. **Promise 4 was missed at 40 M events/s and a load of 70 to 110.** On seed 307 acknowledgements fell
+   to a third of the rate for 8 s during a redeploy, and windows were corrected 10.9 s after it. Wake-ups
+   and syncs of an unrelated process took under 30 ms, so the disk was not stalled. Seed 308 repeated
+   the redeploy, which cost 0.1 s. But it lagged for 22 s after every worker was killed, while 100 to
+   230 threads wanted the 32 cores, as they had from a second before that fault. The three log nodes'
+   main threads then waited about 2.5 s for a core in each second, between them. So 307 probably
+   lacked cores too, but that was not measured in it. Seeds 406 and 507 had the same faults at a load
+   of about 50, and passed. The check now records how many threads want a core.
+6. **The check's own mistakes.** It cut an ingest from sources that it did not have, which now is not
+   chosen. It also expected frames to stay complete while an archiver was paused for 35 s with a log of
+   0.1 GB, where holding detectors back is what is promised. That exemption applies only if the status
+   says that the log is full.
+7. **On seed 503 a fault did not fire.** Both paused archivers were ended by a SIGHUP and restarted, so
+   the log never filled. That was in the second in which the shell that had started the check
+   ended. It was not traced further.
+
+### A wait of 1,011 ms with no fault
+
+`halvard bench small --seconds 3` had once shown that. It did not come again in 477 runs, from
+d91509a to c2bc0c2, with a probe syncing 4 kB on the same disk beside them.
+
+| data on | runs | over 200 ms | worst |
+| --- | --- | --- | --- |
+| the shared disk | 232 | 6 | 588 ms |
+| memory | 245 | 0 | 41 ms |
+
+In each of the six the probe's own sync took 87 to 310 ms, and the time was in the stages that wait for
+the log. A window needs two syncs in a row, its events' and its frame's, so a disk whose syncs take
+0.5 s would give 1 s. Nothing makes a short stall longer: stopping the log nodes, those and etcd, or
+everything, for 0.1 to 0.7 s cost at most 11 ms more than the stop in 36 tries. So the disk is the
+likely cause, but the one run left no record to prove it.
+
+### Tests that were changed
+
+Every changed or removed line of `tests`, `python/tests` and `model` since 53afbad was read. None
+leaves a test weaker.
+
+| change | judgement |
+| --- | --- |
+| `test_archive.py` sends 1.6 times the events. | Events take that much less room, so the bytes are the same. |
+| The archiver's `RefusesToDeleteARunThatHasNotFinished` is gone. | The refusal moved to the command, and `test_archive.py` tests it. |
+| `ARunKeepsOnlySoManyEarlierBinnings` makes 47, not 65. | The limit itself was lowered. |
+| `Admission` waits 30 ms of simulated time before it reads a stream. | Commit points are now held for 25 ms. The assertions are the same. |
+| The log's simulation drew up to 8 nodes, which made 4 and 5 rarer. | Undone for the old seeds. The wider draw has seeds of its own. |
+| Its archiver releases no further than it has read. | The real archive cannot hold entries beyond a gap. The judge and the limits are the same. |
+| `EveryCpuWritesTheSameBytes` is gone. | Its successor asks the same of the sorted packing that sources now use. |
+
 ## The SANS2D test
 
 `tests/nexus` names the run's two banks by their first detector id, where the known answers say
