@@ -20,3 +20,15 @@ A parent now [probes a child](facility-on-one-machine.md#probing-before-standing
 
 Both rows include a stall of the log: the p99 of acknowledgements was 203 to 787 ms, though no log node
 was struck. That is most of the first row's p99. [speed.md](speed.md) says what we know of it.
+
+## A merger that answers but cannot work
+
+Probes tell a busy child from a dead one, which stopped the facility's storms of stand-ins
+([facility-on-one-machine.md](facility-on-one-machine.md)). They also made a merger that was cut from its
+nodes pass for busy. The [independent check](independent-check.md) saw windows wait 2.1 s, and the simulator
+then gave 2.01 to 2.04 s when that merger had most of the shares, and 0.34 s when it had not.
+
+Honouring the `stuck` flag while most children are late was the obvious fix. We did not take it, because
+under overload every child is stuck, and the storms would return. A merger now stays silent only when none
+of its own nodes has answered a probe for 200 ms. The same 12 seeds then waited under 0.33 s. This has not
+run on a saturated network, where it could call stand-ins that the old rule did not.

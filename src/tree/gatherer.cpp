@@ -25,6 +25,12 @@ bool Gatherer::stuck_for(Duration duration) const {
   });
 }
 
+bool Gatherer::unanswered_for(Duration duration) const {
+  return stuck_for(duration) && std::ranges::all_of(lanes_, [&](const Lane& lane) {
+           return lane.unanswered_for(duration);
+         });
+}
+
 void Gatherer::add_to(Report& report) const {
   double& stand_ins = report.metrics["stand_ins"];
   for (const Lane& lane : lanes_) {

@@ -24,6 +24,8 @@ class Gatherer {
   }
   /// Whether every one of its lanes has owed a window for at least this long.
   bool stuck_for(Duration duration) const;
+  /// Whether that is because no child answers.
+  bool unanswered_for(Duration duration) const;
   void add_to(Report& report) const;
 
  private:

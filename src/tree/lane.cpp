@@ -73,6 +73,15 @@ void Lane::open(size_t child) {
   if (paused_) feed.link->set_reading(false);
 }
 
+bool Lane::unanswered_for(Duration duration) const {
+  Instant first_asked = feeds_.empty() ? Instant{} : env_.now();
+  for (const auto& [child, feed] : feeds_) {
+    if (!feed.asked_at) return false;
+    first_asked = std::min(first_asked, *feed.asked_at);
+  }
+  return env_.now() - first_asked >= duration;
+}
+
 bool Lane::is_silent(const Feed& feed) const {
   return !paused_ && feed.asked_at &&
          env_.now() - std::max(*feed.asked_at, feed.current_at) > Working::kPatience;

@@ -9,6 +9,9 @@
 namespace halvard::tree {
 namespace {
 
+/// A node that is only busy answers a probe well within this time.
+constexpr Duration kUnreachableAfter = 200ms;
+
 class MergeSession : public Session {
  public:
   MergeSession(Context& context, Link& parent, const Subscribe& subscription,
@@ -20,6 +23,7 @@ class MergeSession : public Session {
           outbox_.add(std::move(delta), available_at);
         }) {}
 
+  bool cut_off() const override { return gatherer_.unanswered_for(kUnreachableAfter); }
   void add_to(Report& report) const override { gatherer_.add_to(report); }
 
  private:

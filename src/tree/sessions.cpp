@@ -21,7 +21,10 @@ void Sessions::admit(std::unique_ptr<Link> link, const Message& request) {
       });
   if (!understood || !session) return;
   link->on_message = [end, &parent = *link, &work = *session](const Message& message) {
-    if (!dispatch(message, [&](Probe /*probe*/) { parent.send(work.answer_probe()); })) end();
+    const auto answer = [&](Probe /*probe*/) {
+      if (!work.cut_off()) parent.send(work.answer_probe());
+    };
+    if (!dispatch(message, answer)) end();
   };
   link->on_close = [end](const std::string& /*reason*/) { end(); };
   open_[id] = {std::move(link), std::move(session)};

@@ -71,6 +71,25 @@ INSTANTIATE_TEST_SUITE_P(EachRole, OneFailure,
                                   (std::get<1>(fault.param) ? "_paused" : "_killed");
                          });
 
+TEST(AMergerCutFromItsNodes, IsReplacedThoughTheRootHearsIt) {
+  spdlog::set_level(spdlog::level::off);
+  for (const uint64_t seed : seeds_with(true, 12)) {
+    Cluster cluster(seed, kPulses);
+    ASSERT_TRUE(cluster.start());
+    sim::World& world = cluster.world();
+    world.run_for(world.between(1s, 1500ms));
+    const std::vector<Address>& mergers = cluster.processes().at("merger");
+    for (const Address& node : cluster.processes().at("node")) {
+      world.cut(node, mergers[seed % mergers.size()]);
+    }
+    world.run_for(3s);
+    world.heal();
+    const double wait = to_seconds(cost_of(cluster).longest_wait);
+    EXPECT_GE(wait, 0.1) << "the cut had no effect with seed " << seed;
+    EXPECT_LE(wait, 0.33) << "seed " << seed;
+  }
+}
+
 void slow_every_disk(Cluster& cluster, Duration slowness) {
   for (size_t node = 0; node < cluster.logs().size(); ++node) {
     cluster.logs().disk(node).slowness = slowness;
