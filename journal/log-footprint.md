@@ -60,3 +60,15 @@ At 40 M/s it keeps 6 s, which covers a root's or gateway's restart from its chec
 from its snapshot. That rebuild now reads the archive, and waits while the archiver is away. No frame waits
 for it; only the run's audit does. At 120 M/s the log keeps 2 s, and a root or gateway that restarts may
 need the archiver too.
+
+On separate machines that price was too high. Rebuilds after a machine's failure all turned to the
+archivers, and the facility collapsed ([scaling.md](scaling.md)). A log node with a machine of its own now
+keeps a quarter of its limit, and the small ring is for log nodes that share a disk.
+
+## It is not cured
+
+Of three more 90 s runs under faults, one stalled again: acknowledgements stopped for up to 1.6 s between
+70 and 80 s, and p99 was 1,231 ms. The other two gave 129 and 162. By then the rings and the archive come
+to about 13 GB, so it fits, but we did not watch the disk in those runs. The probe's table above has
+one run for each size, and its 5 ms for a ring of 1,000 MB was probably luck. What is left is to give the
+archive another disk, as a real facility would.
