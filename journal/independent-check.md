@@ -50,7 +50,7 @@ and nothing going backward. One more run was ended unjudged because the disk was
 `interface.py` passed its 49 steps at the first and the last commit. The check grew as it went, and
 only seeds 33, 40 and 41 had every check.
 
-**Repeated on the final source.** At c1a0263, the unchanged check passed with new seeds, at 0.1 M
+**Repeated later.** At c1a0263, the unchanged check passed with new seeds, at 0.1 M
 events a second and a load of about 10 to 40. Seed 101 (odd, 89 shuffled faults), seed 102 (middling,
 81) and the 49 steps of `interface.py` ran side by side, once each. Seed 105 (middling, 91 faults)
 killed and paused seven roles in turn, and silenced sources; a first start of it ended unjudged on a
@@ -144,7 +144,7 @@ All ran on one 32-core machine that other work kept at a load of 10 to 110, up t
 | df22da7 | 401, 403, 406, 407 | every fault; 406 and 407 powder at 40 M | 233 | passed |
 | df22da7 | 402, 404 | every fault, spread | 316 | exact; late (2) |
 
-**On the final source, 24ca370,** with new seeds and a load of 8 to 60:
+**At 24ca370,** with new seeds and a load of 8 to 60:
 
 | seed | what | faults | events | result |
 | --- | --- | --- | --- | --- |
@@ -160,6 +160,24 @@ All ran on one 32-core machine that other work kept at a load of 10 to 110, up t
 `interface.py` passed its 49 steps at 867de1a, 5963eae, df22da7 and 24ca370. No run lost or doubled
 an event, had a wrongly complete frame, or went backward.
 
+**On the final source, f8a7bad,** which fixes finding 2, with the check unchanged. Each ran once, side by
+side. The longest wait is that of a window during a single failure, whose limit is 2 s. Each count of
+faults includes the closing restart of the gateways.
+
+| seed | what | faults | events | load | longest wait | result |
+| --- | --- | --- | --- | --- | --- | --- |
+| 504 | the failed run again: middling, spread, 540 s | 137 | 76 M | 6 to 64 | 0.51 s | passed |
+| 601 | middling, spread, only `cut_from:merger:node` | 27 | 17 M | 6 to 36 | 0.41 s | passed |
+| 602 | the same | 27 | 17 M | 30 to 64 | 0.74 s | passed |
+| 603 | odd, shuffled for 400 s, a log of 0.1 GB | 110 | 176 M | 6 to 64 | 0.10 s | passed |
+| 604 | middling, shuffled for 400 s | 104 | 57 M | 6 to 64 | 0.24 s | passed |
+| 605 | powder at 40 M: kills and pauses | 44 | 2,448 M | about 34 | 0.14 s | passed |
+| 606 | odd, no stand-ins: kills and pauses of nodes, workers and mergers | 33 | 11 M | 17 to 36 | not judged | passed |
+| 607 | odd, the archiver paused for 35 s with no exemption (6) | 2 | 8 M | 30 to 49 | 0.06 s | passed |
+| 601 | **the control,** at 85ae2cd, before the fix | 27 | 18 M | 30 to 64 | 4.34 s | **failed:** exact, but 14 of 26 cuts were late |
+
+`interface.py` passed its 49 steps at f8a7bad too.
+
 ### Findings
 
 1. **A wrong answer, now fixed.** A restarted gateway knew only the binnings of its checkpoint's runs.
@@ -167,11 +185,14 @@ an event, had a wrongly complete frame, or went backward.
    no counts, and called that complete. A Python `windows()` loop that had fallen behind got 575 such
    windows. The check now ends by asking fresh gateways for 40 old windows, of which 37 were wrong
    on seed 217. The gateway now reads the binning from the log.
-2. **A merger that is cut from its nodes, but not from the root, is replaced late. This is not fixed,**
-   so `--spread` fails whenever that merger's host has most of the shares. It answers probes and passes
-   for busy. Windows waited 2.06 to 2.14 s in four runs, and on seed 304 for the whole 4 s cut, when
+2. **A merger that was cut from its nodes, but not from the root, was replaced late. f8a7bad fixes it.**
+   It answered probes and passed for busy, so `--spread` failed whenever that merger's host had most of
+   the shares. Windows waited 2.06 to 2.14 s in four runs, and on seed 304 for the whole 4 s cut, when
    two of three mergers shared the host. The machine was not the cause: on seed 504 it had 0.4
-   threads for each core. Partial frames go on and promise 4 holds. `docs/promises.md` now says this.
+   threads for each core. Partial frames went on and promise 4 held. Such a merger now
+   [stops answering](standing-in.md#a-merger-that-answers-but-cannot-work). None of 53 cuts was then
+   late, and 30 of them struck the host with two mergers. The worst cost 0.74 s, with 2.5 threads for
+   each core. No run had a saturated network.
 3. **Adding a node can change the default shares,** and is then refused with advice. The runbook said
    nothing of that, and now does.
 4. **A second failure soon after a first costs more,** because the back-offs have not run out. An ingest
@@ -188,8 +209,10 @@ an event, had a wrongly complete frame, or went backward.
    of about 50, and passed. The check now records how many threads want a core.
 6. **The check's own mistakes.** It cut an ingest from sources that it did not have, which now is not
    chosen. It also expected frames to stay complete while an archiver was paused for 35 s with a log of
-   0.1 GB, where holding detectors back is what is promised. That exemption applies only if the status
-   says that the log is full.
+   0.1 GB, where holding detectors back is what is promised. That exemption is meant only for a full
+   log, but **it is looser than that, and is not yet corrected.** It looks for the word "full" in the
+   status, which the alarm "It is over half full" has too: seed 607 showed that alarm while no source was
+   held back. It also excuses all 35 s, and not just those after the log filled. No run at f8a7bad used it.
 7. **On seed 503 a fault did not fire.** Both paused archivers were ended by a SIGHUP and restarted, so
    the log never filled. That was in the second in which the shell that had started the check
    ended. It was not traced further.
