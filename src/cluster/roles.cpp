@@ -61,15 +61,8 @@ class LogProcess final : public Role {
   std::unique_ptr<Role> node_;
 };
 
-std::unique_ptr<Role> make_archiver(Env& env, const Cluster& cluster, const Process& process) {
-  const Facility& facility = cluster.facility;
-  archive::Options options{.directory = cluster.data_of(env.address()),
-                           .instruments = facility.instruments,
-                           .roster = facility.roster(),
-                           .limit_bytes = facility.archive_limit_bytes};
-  for (const auto& [stream, archiver] : options.roster.keepers) {
-    if (archiver == process.address()) options.streams.push_back(stream);
-  }
+/// How many bytes of this archiver's streams the log keeps once they are archived.
+uint64_t kept_in_log(const Facility& facility, const log::Roster& roster, const Address& archiver) {
   // Shares stand for bytes. The first one is for the streams that have none.
   uint64_t own_shares = 1;
   uint64_t all_shares = facility.archivers;
@@ -77,8 +70,8 @@ std::unique_ptr<Role> make_archiver(Env& env, const Cluster& cluster, const Proc
     for (SourceIndex source = 0; source < instrument.sources.size(); ++source) {
       const uint32_t shares = instrument.sources[source].shares;
       all_shares += shares;
-      const Address& keeper = options.roster.keepers.at(instrument.stream_of(source));
-      if (keeper == process.address()) own_shares += shares;
+      const Address& keeper = roster.keepers.at(instrument.stream_of(source));
+      if (keeper == archiver) own_shares += shares;
     }
   }
 
@@ -90,7 +83,19 @@ std::unique_ptr<Role> make_archiver(Env& env, const Cluster& cluster, const Proc
     const uint64_t amounts = std::min<uint64_t>(facility.logs, log::kCopies * hosts.size());
     kept_by_all = std::min(kept_by_all, store::kRecentBytes * amounts);
   }
-  options.kept_in_log_bytes = kept_by_all / log::kCopies * own_shares / all_shares;
+  return kept_by_all / log::kCopies * own_shares / all_shares;
+}
+
+std::unique_ptr<Role> make_archiver(Env& env, const Cluster& cluster, const Process& process) {
+  const Facility& facility = cluster.facility;
+  archive::Options options{.directory = cluster.data_of(env.address()),
+                           .instruments = facility.instruments,
+                           .roster = facility.roster(),
+                           .limit_bytes = facility.archive_limit_bytes};
+  for (const auto& [stream, archiver] : options.roster.keepers) {
+    if (archiver == process.address()) options.streams.push_back(stream);
+  }
+  options.kept_in_log_bytes = kept_in_log(facility, options.roster, process.address());
   return archive::make_archiver(env, std::move(options));
 }
 

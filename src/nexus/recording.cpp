@@ -222,12 +222,6 @@ EventList EventStream::read(uint64_t first, uint64_t count) const {
   return events;
 }
 
-uint64_t Recording::events() const {
-  uint64_t sum = 0;
-  for (const EventStream& stream : streams) sum += stream.size;
-  return sum;
-}
-
 Recording open_recording(const ReadOptions& options, const Note& note) {
   Recording recording{list_contents(options.file, options.entry, note)};
   for (const Node& group : recording.contents.event_groups) {

@@ -74,8 +74,6 @@ struct Recording {
   double period_ns = 0;
   std::vector<EventStream> streams;
   std::vector<SensorLog> sensors;
-
-  uint64_t events() const;
 };
 
 /// Throws `Error`, naming what is wrong, or what is ambiguous and the option that settles it.

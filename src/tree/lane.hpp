@@ -28,7 +28,7 @@ class Lane {
 
   /// Since when it has owed a window without making progress.
   std::optional<Instant> owed_since() const { return owed_since_; }
-  /// Whether every child owes it an answer, and one of them has for this long.
+  /// Whether it has no link, or every child owes it an answer and one of them has for this long.
   bool unanswered_for(Duration duration) const;
   const Route& route() const { return route_; }
   /// The child that stands in, if any does.
