@@ -30,8 +30,7 @@ struct Task {
 /// Packs a pulse as a source does, and has the log cut it into the tasks' shares.
 void deal(const generator::Events& drawn, uint64_t pulse, std::span<Task> tasks) {
   log::Entry entry{.body = event_batch({pulse}, drawn.pixels, drawn.tofs_ns).blocks,
-                   .phase = pulse,
-                   .in_stretches = true};
+                   .phase = pulse};
   entry.block_ends = events::index_blocks(entry.body.span()).value().ends;
   const auto shares = static_cast<uint32_t>(tasks.size());
   for (uint32_t share = 0; share < shares; ++share) {

@@ -91,8 +91,7 @@ void Scribe::take(source::Parcel parcel, Verdict verdict) {
   write(std::move(record), {.wakes = batch.sign_off,
                             .body = std::move(batch.blocks),
                             .block_ends = std::move(verdict.index.ends),
-                            .phase = phase,
-                            .in_stretches = true});
+                            .phase = phase});
 }
 
 void Scribe::note(Pulse pulse, uint64_t events, uint64_t items) {

@@ -23,11 +23,10 @@ struct Entry {
   Bytes body;
   /// Where each block of `body` ends.
   std::vector<uint32_t> block_ends;
-  uint64_t phase = 0;
   /// Of B blocks, share i of n has those from (B * i + phase mod n) / n to where the next share's
-  /// begin. Otherwise block b belongs to share (phase + b) mod n.
-  bool in_stretches = false;
-  MSGPACK_DEFINE(offset, reach, wakes, head, state, body, block_ends, phase, in_stretches)
+  /// begin.
+  uint64_t phase = 0;
+  MSGPACK_DEFINE(offset, reach, wakes, head, state, body, block_ends, phase)
 };
 
 /// Which part of each body a reader wants.

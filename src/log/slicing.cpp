@@ -10,27 +10,12 @@ constexpr size_t kOverheadBytes = 256;
 
 Bytes blocks_of(const Entry& entry, Share share, uint64_t share_count) {
   const std::vector<uint32_t>& ends = entry.block_ends;
-  const auto begin_of = [&](size_t block) { return block == 0 ? 0 : ends[block - 1]; };
-  if (entry.in_stretches || share_count == 1) {
-    const auto start = [&](uint64_t of) {
-      return begin_of((ends.size() * of + entry.phase % share_count) / share_count);
-    };
-    const uint32_t size = start(uint64_t{share.value} + 1) - start(share.value);
-    return size == 0 ? Bytes() : entry.body.slice(start(share.value), size);
-  }
-
-  const size_t first = (share.value + share_count - entry.phase % share_count) % share_count;
-  size_t size = 0;
-  for (size_t block = first; block < ends.size(); block += share_count) {
-    size += ends[block] - begin_of(block);
-  }
-  if (size == 0) return {};
-  std::vector<uint8_t> part;
-  part.reserve(size);
-  for (size_t block = first; block < ends.size(); block += share_count) {
-    part.insert(part.end(), entry.body.data() + begin_of(block), entry.body.data() + ends[block]);
-  }
-  return Bytes(std::move(part));
+  const auto start = [&](uint64_t of) {
+    const size_t block = (ends.size() * of + entry.phase % share_count) / share_count;
+    return block == 0 ? 0 : ends[block - 1];
+  };
+  const uint32_t size = start(uint64_t{share.value} + 1) - start(share.value);
+  return size == 0 ? Bytes() : entry.body.slice(start(share.value), size);
 }
 
 }  // namespace

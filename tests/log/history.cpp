@@ -14,7 +14,6 @@ Entry History::make_entry(uint64_t previous, Pulse reach, uint64_t random) {
               .head = encode(number),
               .state = encode(number),
               .phase = dice()};
-  entry.in_stretches = number % 2 == 0;
   std::vector<uint8_t> body;
   for (size_t blocks = dice() % 6; blocks > 0; --blocks) {
     body.insert(body.end(), dice() % 8, static_cast<uint8_t>(dice()));
@@ -62,9 +61,8 @@ void History::saw(const Delivery& delivery, const Slice& slice, const std::strin
     uint32_t begin = 0;
     for (size_t block = 0; block < entry.block_ends.size(); begin = entry.block_ends[block++]) {
       const uint64_t count = slice.share_count;
-      const uint64_t owner = entry.in_stretches ? ((block + 1) * count - 1 - entry.phase % count) /
-                                                      entry.block_ends.size()
-                                                : (entry.phase + block) % count;
+      const uint64_t owner =
+          ((block + 1) * count - 1 - entry.phase % count) / entry.block_ends.size();
       if (owner != share.value) continue;
       part += entry.body.text().substr(begin, entry.block_ends[block] - begin);
     }

@@ -70,8 +70,8 @@ TEST_F(ReaderTest, GetsTheBlocksOfItsShares) {
   TestReader& reader = start_reader(
       "r", {.stream = kStream, .slice = {.share_count = 3, .shares = {Share{1}, Share{0}}}});
   time_until([&] { return reader.deliveries.size() == 1; });
-  EXPECT_EQ(reader.deliveries.at(0).parts.at(0).text(), "aad");
-  EXPECT_EQ(reader.deliveries.at(0).parts.at(1).text(), "ccc");
+  EXPECT_EQ(reader.deliveries.at(0).parts.at(0).text(), "ccc");
+  EXPECT_EQ(reader.deliveries.at(0).parts.at(1).text(), "aab");
 }
 
 TEST_F(ReaderTest, SeeksByPulseAcrossWriters) {
