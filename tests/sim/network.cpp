@@ -1,3 +1,4 @@
+#include <algorithm>
 #include <array>
 
 #include "sim/state.hpp"
@@ -9,6 +10,8 @@ namespace {
 constexpr size_t kSocketBufferBytes = size_t{256} << 10;
 /// When TCP's keep-alive would notice a peer that vanished.
 constexpr Duration kKeepAlive = 10s;
+/// Links take turns on a limited wire with so many bytes.
+constexpr size_t kTurnBytes = size_t{16} << 10;
 
 }  // namespace
 
@@ -19,6 +22,8 @@ class Connection : public std::enable_shared_from_this<Connection> {
     enum Kind { kOpen, kMessage, kClose } kind = kMessage;
     Message message;
     Instant due;
+    /// What has yet to pass a limited wire.
+    size_t unsent_bytes = 0;
   };
 
   struct End {
@@ -29,6 +34,7 @@ class Connection : public std::enable_shared_from_this<Connection> {
     /// On its way to this end.
     std::deque<Item> inbound;
     size_t inbound_bytes = 0;
+    bool on_the_wire = false;
   };
 
   Connection(World::State& world, Process* from, Process* to) : world_(world) {
@@ -43,7 +49,8 @@ class Connection : public std::enable_shared_from_this<Connection> {
     if (end.process != nullptr) due += world_.between({}, end.process->slowness);
     if (!end.inbound.empty()) due = std::max(due, end.inbound.back().due);
     end.inbound_bytes += message.body.size();
-    end.inbound.push_back({kind, std::move(message), due});
+    const size_t unsent_bytes = limited(side) ? message.body.size() : 0;
+    end.inbound.push_back({kind, std::move(message), due, unsent_bytes});
     pump_at(due, side);
   }
 
@@ -89,9 +96,37 @@ class Connection : public std::enable_shared_from_this<Connection> {
            (sender != nullptr && world_.is_cut(sender->address, end.process->address));
   }
 
+  bool limited(size_t side) const {
+    const Process* from = ends.at(1 - side).process;
+    const Process* to = ends.at(side).process;
+    return from != nullptr && to != nullptr &&
+           from->outward.bytes_per_second + to->inward.bytes_per_second > 0;
+  }
+
+  /// Puts the link's next turn on the wires.
+  void transmit(size_t side) {
+    End& end = ends.at(side);
+    size_t bytes = 0;
+    for (Item& item : end.inbound) {
+      if (item.due > world_.now || bytes == kTurnBytes) break;
+      const size_t part = std::min(item.unsent_bytes, kTurnBytes - bytes);
+      item.unsent_bytes -= part;
+      bytes += part;
+    }
+    end.on_the_wire = true;
+    world_.at(std::max(ends.at(1 - side).process->outward.carry(world_.now, bytes),
+                       end.process->inward.carry(world_.now, bytes)),
+              [self = shared_from_this(), side] {
+                self->ends.at(side).on_the_wire = false;
+                self->pump(side);
+              });
+  }
+
   void pump(size_t side) {
     End& end = ends.at(side);
-    while (!end.inbound.empty() && end.inbound.front().due <= world_.now && !held(side)) {
+    while (!end.inbound.empty() && end.inbound.front().due <= world_.now && !held(side) &&
+           !end.on_the_wire) {
+      if (end.inbound.front().unsent_bytes > 0) return transmit(side);
       const Item item = std::move(end.inbound.front());
       end.inbound.pop_front();
       const bool backlogged = backlog_from(1 - side) > 0;

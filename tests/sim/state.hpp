@@ -7,6 +7,20 @@
 
 namespace halvard::sim {
 
+/// One direction of a process's network port.
+struct Wire {
+  /// 0 means no limit.
+  double bytes_per_second = 0;
+  Instant free_at;
+
+  /// Queues some bytes, and returns when they will have passed.
+  Instant carry(Instant now, size_t bytes) {
+    if (bytes_per_second == 0) return now;
+    const double nanoseconds = 1e9 * static_cast<double>(bytes) / bytes_per_second;
+    return free_at = std::max(free_at, now) + Duration(static_cast<int64_t>(nanoseconds));
+  }
+};
+
 struct Process {
   Address address;
   World::Boot boot;
@@ -15,6 +29,8 @@ struct Process {
   bool paused = false;
   bool died_silently = false;
   Duration slowness{};
+  Wire outward;
+  Wire inward;
   std::function<void(Message&)> tamper;
   std::unique_ptr<Env> env;
   std::shared_ptr<void> object;

@@ -53,6 +53,8 @@ class World {
   void set_etcd_stale(bool stale);
   /// Each message takes between these two times.
   void set_latency(Duration least, Duration most);
+  /// Limits what the process sends, and what it receives. Its busy links get equal parts.
+  void set_bandwidth(const Address& address, double bytes_per_second);
 
   Instant now() const;
   std::mt19937_64& random();

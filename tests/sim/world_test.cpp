@@ -66,6 +66,20 @@ TEST(World, OnlyASilentDeathGoesUnnoticed) {
   }
 }
 
+TEST(World, LinksShareALimitedWire) {
+  Pair pair(3);
+  pair.world.set_bandwidth("server", 1e6);
+  const std::unique_ptr<Link> other = pair.world.add_client("other").dial("server");
+  other->send(Report{.name = std::string(900'000, 'a')});
+  pair.link->send(Report{.name = std::string(100'000, 'b')});
+  pair.world.run_for(170ms);
+  EXPECT_EQ(pair.heard.size(), 0);
+  pair.world.run_for(800ms);
+  EXPECT_EQ(pair.heard.size(), 100'000);
+  pair.world.run_for(40ms);
+  EXPECT_EQ(pair.heard.size(), 1'000'000);
+}
+
 TEST(World, ASeedRepeatsItsRun) {
   const auto fingerprint = [](uint64_t seed) {
     Pair pair(seed);
