@@ -64,8 +64,9 @@ struct ReadOptions {
   /// A lazy reader's entries are held back, for at most 100 ms, until one of them `wakes`. If it
   /// takes shares, they also come as soon as a good many bytes have piled up.
   bool lazy = false;
-  /// Called once, with a plain sentence, if the next entry has left the log and the archive does
-  /// not have it, as after `halvard archive delete`. Without this, the sentence is logged.
+  /// Called once, with a plain sentence, if the next entry has left the log and every archiver has
+  /// said that it lacks it, as after `halvard archive delete`. Without this, the sentence is
+  /// logged.
   std::function<void(const std::string&)> on_gone;
 };
 

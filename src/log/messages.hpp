@@ -206,16 +206,28 @@ struct Credit {
   MSGPACK_DEFINE(id, turn)
 };
 
+enum class Lack : uint8_t {
+  /// A log node has a hole there, or an archive could not read what it holds.
+  kForNow,
+  /// An archive ends before it.
+  kNotReached,
+  /// A log node has trimmed it, or an archive has gone on without it.
+  kForGood,
+};
+
 /// The next entry is not here. The subscription goes on with notices only.
 struct Missing {
   static constexpr MessageType kType = 0x0135;
   uint64_t id = 0;
   uint64_t turn = 0;
-  /// It will not come either: a log node has trimmed it, or an archive has gone on without it.
-  bool for_good = false;
-  MSGPACK_DEFINE(id, turn, for_good)
+  /// Which entry. Nothing if it is the place of the pulse that was sought.
+  std::optional<Offset> offset;
+  Lack lack = Lack::kForNow;
+  MSGPACK_DEFINE(id, turn, offset, lack)
 };
 
 using Reply = std::variant<Stored, Described, Holdings, Fetched, Notice, Batch, Missing>;
 
 }  // namespace halvard::log
+
+MSGPACK_ADD_ENUM(halvard::log::Lack)

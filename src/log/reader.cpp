@@ -81,7 +81,8 @@ class SwitchingReader final : public Reader, Peers::Listener {
     if (auto* notice = std::get_if<Notice>(&reply)) on_notice(*source, std::move(*notice));
     const auto* missing = std::get_if<Missing>(&reply);
     if (missing != nullptr && source == serving_ && missing->turn == turn_) {
-      sources_.note_missing(*source, missing->for_good);
+      // Another node's batch may have moved this reader on since it asked.
+      sources_.note_missing(*source, missing->offset == next_ ? missing->lack : Lack::kForNow);
       serving_ = nullptr;
     }
     supervise();
@@ -104,6 +105,7 @@ class SwitchingReader final : public Reader, Peers::Listener {
     if (source == nullptr) return;
     source->end = {};
     source->tried = false;
+    source->lack = Lack::kForNow;
     source->notice_delay_ms.reset();
     if (serving_ == source) serving_ = nullptr;
     supervise();

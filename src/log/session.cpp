@@ -32,6 +32,22 @@ void keep_before(Offset end, std::vector<Entry>& entries) {
   std::erase_if(entries, [&](const Entry& entry) { return entry.offset >= end; });
 }
 
+Lack lack_in_log(const store::Store& store, const Replica& replica, const Subscribe& request) {
+  const Offset kept_from = replica.view.chain.kept_from();
+  if (!request.seek) return request.from < kept_from ? Lack::kForGood : Lack::kForNow;
+  // Any hole may hide a pulse's place. It is trimmed only if the oldest entry kept is past it.
+  const std::optional<store::SegmentId> oldest = replica.segment_at(kept_from);
+  const std::optional<Offset> past = oldest ? store.seek(*oldest, *request.seek) : std::nullopt;
+  return kept_from > Offset{} && past && *past <= kept_from ? Lack::kForGood : Lack::kForNow;
+}
+
+Lack lack_in_archive(const store::Store& store, const Replica& replica, const Subscribe& request) {
+  if ((request.seek ? Offset{} : request.from) >= replica.view.committed) return Lack::kNotReached;
+  const bool held =
+      !request.seek && contains(store.held(archive_segment(request.stream)), request.from);
+  return held ? Lack::kForNow : Lack::kForGood;
+}
+
 }  // namespace
 
 std::shared_ptr<void> Library::follow(const std::string& stream, std::function<void()> callback) {
@@ -179,15 +195,10 @@ void Session::send_batch(Subscription& subscription, std::vector<Entry> entries)
 
 void Session::send_missing(Subscription& subscription) {
   Subscribe& request = subscription.request;
-  const View& view = subscription.replica->view;
-  const Offset wanted = request.seek ? Offset{} : request.from;
-  const bool for_good =
-      library_.is_archive()
-          ? wanted < view.committed &&
-                (request.seek ||
-                 !contains(library_.store().held(archive_segment(request.stream)), wanted))
-          : wanted < view.chain.kept_from();
-  link_->send(Missing{request.id, std::exchange(request.turn, 0), for_good});
+  const auto lack = library_.is_archive() ? lack_in_archive : lack_in_log;
+  link_->send(Missing{request.id, std::exchange(request.turn, 0),
+                      request.seek ? std::nullopt : std::optional(request.from),
+                      lack(library_.store(), *subscription.replica, request)});
   subscription.due = ready_end(subscription);
 }
 

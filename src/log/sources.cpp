@@ -50,11 +50,14 @@ void Sources::add(Peer& peer) {
                       .member = seat < kCopies && !peer.archiver()});
 }
 
+bool Sources::other_archiver(const Peer& peer) const {
+  return peer.archiver() && peer.address() != peers_.env().address();
+}
+
 void Sources::add_archivers() {
   const bool all = keeper_ == nullptr || keeper_lacks_ || stuck_ticks_ > kTicksUntilAllArchivers;
   for (Peer& peer : peers_.all()) {
-    if (!peer.archiver() || peer.address() == peers_.env().address()) continue;
-    if (all || &peer == keeper_) add(peer);
+    if (other_archiver(peer) && (all || &peer == keeper_)) add(peer);
   }
 }
 
@@ -85,16 +88,31 @@ Source* Sources::best(const std::function<bool(const Source&)>& fit) {
   return best;
 }
 
-void Sources::note_missing(Source& source, bool for_good) {
+// One source is asked at a time, so an archiver that answers after a log node was also asked after.
+// The order matters: an archive may still get an entry while the log has it.
+void Sources::note_missing(Source& source, Lack lack) {
   source.tried = true;
   source.lacked_at = peers_.env().now();
-  if (source.peer == keeper_ && (for_good || trimmed_)) keeper_lacks_ = true;
-  if (for_good) (source.peer->archiver() ? not_archived_ : trimmed_) = true;
+  if (source.peer == keeper_ && (lack == Lack::kForGood || trimmed_)) keeper_lacks_ = true;
+  if (!source.peer->archiver()) {
+    trimmed_ = trimmed_ || lack == Lack::kForGood;
+  } else if (trimmed_) {
+    source.lack = lack;
+  }
+}
+
+bool Sources::gone() const {
+  const auto saying = [&](Lack lack) { return std::ranges::count(sources_, lack, &Source::lack); };
+  const auto archivers =
+      std::ranges::count_if(peers_.all(), [&](const Peer& peer) { return other_archiver(peer); });
+  return saying(Lack::kForGood) > 0 &&
+         saying(Lack::kForGood) + saying(Lack::kNotReached) == archivers;
 }
 
 void Sources::note_progress() {
   stuck_ticks_ = 0;
-  trimmed_ = not_archived_ = keeper_lacks_ = false;
+  trimmed_ = keeper_lacks_ = false;
+  for (Source& source : sources_) source.lack = Lack::kForNow;
   forgive();
 }
 

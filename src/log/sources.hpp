@@ -25,6 +25,8 @@ struct Source {
   /// It has failed to bring the next entry.
   bool tried = false;
   std::optional<Instant> lacked_at;
+  /// What an archiver has said of the next entry, since the log was known to have trimmed it.
+  Lack lack = Lack::kForNow;
 };
 
 /// The few processes that one reader keeps in touch with: the three log nodes that its stream
@@ -44,12 +46,13 @@ class Sources {
   bool better(const Source& one, const Source& other) const;
   /// The best of those that are connected and `fit`, or null.
   Source* best(const std::function<bool(const Source&)>& fit);
-  /// Whether the log has trimmed the next entry, and the archive has gone on without it.
-  bool gone() const { return trimmed_ && not_archived_; }
+  /// Whether the log has trimmed the next entry, every archiver has since said that it lacks it,
+  /// and one has gone on without it.
+  bool gone() const;
 
   void learn(Source& from, std::vector<Address> named);
   void add_archivers();
-  void note_missing(Source& source, bool for_good);
+  void note_missing(Source& source, Lack lack);
   void note_progress();
   /// Lets all be tried again.
   void forgive();
@@ -58,6 +61,7 @@ class Sources {
 
  private:
   void add(Peer& peer);
+  bool other_archiver(const Peer& peer) const;
   bool named(const Peer& peer) const;
 
   Peers& peers_;
@@ -68,7 +72,6 @@ class Sources {
   std::list<Source> sources_;
   /// What has been said of the next entry.
   bool trimmed_ = false;
-  bool not_archived_ = false;
   bool keeper_lacks_ = false;
   /// Ticks for which committed entries have not come, and ticks spent scouting.
   size_t stuck_ticks_ = 0;

@@ -2,6 +2,8 @@
 
 #include <fmt/format.h>
 
+#include "log/ranges.hpp"
+
 namespace halvard::log {
 namespace {
 
@@ -69,7 +71,9 @@ ReadingActor::ReadingActor(Env& env, const Roster& roster, Subject& subject)
 void ReadingActor::start(bool from_the_beginning) {
   options_ = {.stream = subject_.stream,
               .slice = {.share_count = History::kShares, .whole = env_.random() % 8 == 0},
-              .lazy = env_.random() % 2 == 0};
+              .lazy = env_.random() % 2 == 0,
+              // No archive here ever loses an entry.
+              .on_gone = [](const std::string& sentence) { throw Violation(sentence); }};
   for (uint32_t share = 0; share < History::kShares && !options_.slice.whole; ++share) {
     if (env_.random() % 2 == 0) options_.slice.shares.push_back(Share{share});
   }
@@ -105,9 +109,11 @@ void ReadingActor::on_entry(const Delivery& delivery) {
 }
 
 ArchivingActor::ArchivingActor(Env& env, const Roster& roster, const std::string& stream,
-                               sim::Disk& disk)
+                               sim::Disk& disk, std::optional<Offset> from)
     : env_(env), stream_(stream), store_(env, disk), port_(make_archive_port(env, store_, roster)) {
   env.listen([this](std::unique_ptr<Link> link) { port_->accept(std::move(link)); });
+  if (!from) return;
+  from_ = *from;
   read_end_ = synced_end();
   reader_ = port_->follow(stream, read_end_, [this](Entry entry) {
     read_end_ = entry.offset + 1;
@@ -117,8 +123,7 @@ ArchivingActor::ArchivingActor(Env& env, const Roster& roster, const std::string
 }
 
 Offset ArchivingActor::synced_end() const {
-  const std::vector<store::OffsetRange> held = store_.held(archive_segment(stream_));
-  return held.empty() || held.front().begin != Offset{} ? Offset{} : held.front().end;
+  return run_end(store_.held(archive_segment(stream_)), from_);
 }
 
 void ArchivingActor::release() {

@@ -69,19 +69,22 @@ class ReadingActor {
 };
 
 /// The least that an archiver does: it follows a stream to its own disk and releases what is
-/// synced.
+/// synced. With no place to start `from`, it only serves what it has.
 class ArchivingActor {
  public:
-  ArchivingActor(Env& env, const Roster& roster, const std::string& stream, sim::Disk& disk);
+  ArchivingActor(Env& env, const Roster& roster, const std::string& stream, sim::Disk& disk,
+                 std::optional<Offset> from = Offset{});
+
+  Offset synced_end() const;
 
  private:
-  Offset synced_end() const;
   void release();
 
   Env& env_;
   std::string stream_;
   sim::MemoryStore store_;
   std::unique_ptr<ArchivePort> port_;
+  Offset from_;
   Offset read_end_;
   std::unique_ptr<Reader> reader_;
   Pending timer_;

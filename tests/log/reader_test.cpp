@@ -179,8 +179,8 @@ TEST_F(ReaderTest, AsksOtherArchiversOnlyForWhatTheStreamsOwnLacks) {
     if (request.turn == 0) return;
     if (name == holder)
       return link.send(Batch{request.id, request.turn, {Delivery{}}, {}, Offset{1}});
-    link.send(
-        Missing{.id = request.id, .turn = request.turn, .for_good = name.starts_with("trimmed")});
+    link.send(Missing{request.id, request.turn, request.from,
+                      name.starts_with("trimmed") ? Lack::kForGood : Lack::kNotReached});
   };
   for (const Address name : {"trimmed-0", "trimmed-1", "trimmed-2", "old", "own"}) {
     world.add_client(name).listen([&, name](std::unique_ptr<Link> accepted) {

@@ -4,6 +4,7 @@
 #include <spdlog/spdlog.h>
 
 #include <algorithm>
+#include <array>
 
 #include "log/actors.hpp"
 #include "log/chain_editor.hpp"
@@ -23,7 +24,7 @@ class Simulation {
   explicit Simulation(uint64_t seed)
       : world_(seed),
         logs_(world_, world_.below(3) == 0 ? 4 + world_.below(seed < kFirstWideSeed ? 2 : 5) : 3,
-              std::vector<Address>(world_.below(2), "archiver-0")) {
+              draw_archivers()) {
     const Roster& roster = logs_.roster();
     everyone_ = roster.logs;
     for (const Address& writer : writers_) {
@@ -33,12 +34,15 @@ class Simulation {
     }
     for (const Address& reader : readers_) {
       add(reader, [this](Env& env) {
-        return std::make_shared<ReadingActor>(env, logs_.roster(), subject_);
+        Roster known = logs_.roster();
+        if (!known.archivers.empty()) known.keepers[subject_.stream] = pick(known.archivers);
+        return std::make_shared<ReadingActor>(env, known, subject_);
       });
     }
-    for (const Address& archiver : roster.archivers) {
-      add(archiver, [this](Env& env) {
-        return std::make_shared<ArchivingActor>(env, logs_.roster(), subject_.stream, archive_);
+    for (size_t archiver = 0; archiver < roster.archivers.size(); ++archiver) {
+      add(roster.archivers[archiver], [this, archiver](Env& env) {
+        return std::make_shared<ArchivingActor>(env, logs_.roster(), subject_.stream,
+                                                archives_.at(archiver), kept_from_.at(archiver));
       });
     }
 
@@ -67,6 +71,12 @@ class Simulation {
 
  private:
   using Fault = void (Simulation::*)();
+
+  std::vector<Address> draw_archivers() {
+    if (world_.below(2) == 0) return {};
+    if (world_.below(2) == 0) return {"archiver-0"};
+    return {"archiver-0", "archiver-1"};
+  }
 
   void add(const Address& address, sim::World::Boot boot) {
     everyone_.push_back(address);
@@ -103,7 +113,7 @@ class Simulation {
          {&Simulation::kill, &Simulation::pause, &Simulation::slow, &Simulation::cut,
           &Simulation::isolate, &Simulation::reset, &Simulation::lose_power,
           &Simulation::upset_etcd, &Simulation::swap_disk, &Simulation::damage,
-          &Simulation::upset_disk, &Simulation::give_up}) {
+          &Simulation::upset_disk, &Simulation::give_up, &Simulation::hand_over}) {
       faults.insert(faults.end(), world_.below(4), fault);
     }
     const int pace = 5 + static_cast<int>(world_.below(6));
@@ -248,6 +258,20 @@ class Simulation {
         });
   }
 
+  /// The stream is dealt to the second archiver. The first keeps what it has.
+  void hand_over() {
+    const std::vector<Address>& archivers = logs_.roster().archivers;
+    if (archivers.size() < 2 || !kept_from_[0]) return;
+    const auto* former = world_.find<ArchivingActor>(archivers[0]);
+    if (former == nullptr || former->synced_end() == Offset{}) return;
+    note("new archiver");
+    kept_from_ = {std::nullopt, former->synced_end() - 1};
+    for (const Address& archiver : archivers) {
+      world_.kill(archiver);
+      undo([this, archiver] { world_.restart(archiver); });
+    }
+  }
+
   void await(
       const std::string& what, Duration limit, const std::function<bool()>& done,
       const std::function<void()>& nudge = [] {}) {
@@ -347,12 +371,16 @@ class Simulation {
     }
     return std::ranges::all_of(committed, [&](const auto& known) {
       return copies[known.first.value] >= kCopies ||
-             archive_.holds(archive_segment(subject_.stream), known.first);
+             std::ranges::any_of(archives_, [&](const sim::Disk& archive) {
+               return archive.holds(archive_segment(subject_.stream), known.first);
+             });
     });
   }
 
   Subject subject_{.stream = "powder/bank"};
-  sim::Disk archive_;
+  std::array<sim::Disk, 2> archives_;
+  /// Where each archiver began to follow the stream, if it does.
+  std::array<std::optional<Offset>, 2> kept_from_{Offset{}, std::nullopt};
   const std::vector<Address> writers_{"writer-0", "writer-1", "writer-2"};
   const std::vector<Address> readers_{"reader-0", "reader-1"};
   sim::World world_;

@@ -17,7 +17,7 @@ struct Outcome {
 /// From this seed on, there may be up to eight log nodes.
 inline constexpr uint64_t kFirstWideSeed = 1'000'000;
 
-/// Runs rival writers, readers and perhaps an archiver on three to five log nodes, through two
+/// Runs rival writers, readers and up to two archivers on three to five log nodes, through two
 /// storms of faults. The seed picks everything, the kinds of fault and their rate too. In each
 /// storm one node's disk may lose data. After each, the log must take entries, serve them all, and
 /// bring each back to three copies.
