@@ -114,6 +114,7 @@ void Book::apply(const Commit& commit) {
   if (commit.frame && commit.provisional) guessed = commit.frame->window.begin;
   if (commit.frame && !commit.provisional) apply_frame(*this, commit, *commit.frame);
   if (commit.backfilled) apply_backfill(*this, *commit.backfilled);
+  if (commit.abandoned) std::erase(backfills, *commit.abandoned);
   if (commit.finished) runs[commit.finished->plan.id] = *commit.finished;
   if (commit.retired) runs.erase(commit.retired->plan.id);
 }

@@ -99,8 +99,9 @@ struct HistogramSpan {
   MSGPACK_DEFINE(spec, begin, end, exposure, earlier, backfilled)
 };
 
-/// Whether the workers' own totals, summed through the tree, equal the root's.
-enum class Audit : uint8_t { kPending, kEqual, kDifferent };
+/// Whether the workers' own totals, summed through the tree, equal the root's. It is impossible if
+/// a worker missed events that have since left both the log and the archive.
+enum class Audit : uint8_t { kPending, kEqual, kDifferent, kImpossible };
 
 struct RunSummary {
   RunPlan plan;
@@ -140,8 +141,10 @@ struct Commit {
   std::optional<RunSummary> retired;
   /// With a window's first frame, the entry of the timing stream that holds the window.
   Offset window_at;
+  /// This backfill is dropped, since its events are gone.
+  std::optional<Backfill> abandoned;
   MSGPACK_DEFINE(format, frame, covers, provisional, hidden, settings, runs, backfills, timing_next,
-                 backfilled, finished, retired, window_at)
+                 backfilled, finished, retired, window_at, abandoned)
 };
 
 struct CommitBody {

@@ -185,7 +185,7 @@ Json describe(const Instrument& instrument, const RunSummary& run, Pulse publish
     histogram["first_pulse"] = span.begin.value;
     histogram["last_pulse"] = span.end.value - 1;
   }
-  const char* audit = run.audit == Audit::kEqual ? "equal" : "different";
+  constexpr std::array kAudits{"pending", "equal", "different", "impossible"};
   return {{"id", plan.id},
           {"title", plan.title},
           {"state", state_of(run, published)},
@@ -202,7 +202,7 @@ Json describe(const Instrument& instrument, const RunSummary& run, Pulse publish
             {"monitor", plan.preset.monitor}}},
           {"exposure", describe(instrument, run.exposure)},
           {"histograms", std::move(histograms)},
-          {"audit", run.audit == Audit::kPending ? "pending" : audit},
+          {"audit", kAudits.at(static_cast<size_t>(run.audit))},
           {"recount", nullptr}};
 }
 

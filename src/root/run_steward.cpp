@@ -71,8 +71,8 @@ void RunSteward::enforce_presets() {
   }
 }
 
-std::unique_ptr<tree::SumQuery> RunSteward::sum(tree::SumRequest request,
-                                                std::function<void(std::optional<Counts>)> done) {
+std::unique_ptr<tree::SumQuery> RunSteward::sum(
+    tree::SumRequest request, std::function<void(std::optional<tree::SumReply>)> done) {
   const Instrument& instrument = context_.instrument;
   std::vector<tree::SumRequest> requests;
   for (SourceIndex source = 0; source < instrument.sources.size(); ++source) {
@@ -99,17 +99,25 @@ void RunSteward::backfill() {
     return appender_.append({.backfilled = order});
   }
   backfilling_ = sum({{}, order.run, run->second.plan.begin, order.end, order.histogram},
-                     [this, order](std::optional<Counts> counts) {
-                       const auto is_ordered = [&](const HistogramCounts& histogram) {
-                         return fits(histogram, context_.instrument, order.histogram);
-                       };
-                       if (counts && std::ranges::all_of(counts->histograms, is_ordered)) {
-                         // The run's tallies have these events already.
-                         counts->tallies = {};
-                         appender_.append({.backfilled = order}, {{std::move(*counts)}});
-                       }
+                     [this, order](std::optional<tree::SumReply> sum) {
+                       if (sum) commit_backfill(order, std::move(*sum));
                        backfilling_.reset();
                      });
+}
+
+void RunSteward::commit_backfill(const Backfill& order, tree::SumReply sum) {
+  const auto is_ordered = [&](const HistogramCounts& histogram) {
+    return fits(histogram, context_.instrument, order.histogram);
+  };
+  if (sum.gone) {
+    spdlog::error("run {}: '{}' cannot be backfilled, since earlier events are gone", order.run,
+                  order.histogram.name);
+    appender_.append({.abandoned = order});
+  } else if (std::ranges::all_of(sum.counts.histograms, is_ordered)) {
+    // The run's tallies have these events already.
+    sum.counts.tallies = {};
+    appender_.append({.backfilled = order}, {{std::move(sum.counts)}});
+  }
 }
 
 void RunSteward::finish() {
@@ -135,7 +143,7 @@ void RunSteward::finish() {
 }
 
 // An earlier root may have catalogued the run and then died. Its events may have been deleted
-// since, and a second audit would wait for them for ever.
+// since, and a second audit would then be impossible.
 void RunSteward::retire_next() {
   for (const auto& [id, run] : follower_.book().runs) {
     if (!run.totals_at || !run.plan.end || !appender_.book().runs.contains(id)) continue;
@@ -154,14 +162,15 @@ void RunSteward::retire_next() {
 
 void RunSteward::audit(const RunSummary& run) {
   const tree::SumRequest request{{}, run.plan.id, run.plan.begin, run.plan.end.value_or(Pulse{})};
-  auditing_ = sum(request, [this, run](std::optional<Counts> sum) {
+  auditing_ = sum(request, [this, run](std::optional<tree::SumReply> sum) {
     auto verdict = std::make_shared<RunSummary>(run);
     retiring_ = context_.env.offload(
         [verdict, sum = std::move(sum), ours = totals_of(follower_, run.plan.id)] {
           Totals theirs;
-          const bool equal =
-              sum && theirs.add(*sum) && comparable(theirs, *verdict) == comparable(ours, *verdict);
+          const bool equal = sum && theirs.add(sum->counts) &&
+                             comparable(theirs, *verdict) == comparable(ours, *verdict);
           verdict->audit = equal ? Audit::kEqual : Audit::kDifferent;
+          if (sum && sum->gone) verdict->audit = Audit::kImpossible;
         },
         [this, verdict] { catalogue(*verdict); });
     auditing_.reset();
@@ -184,6 +193,9 @@ void RunSteward::retire(const RunSummary& run) {
   if (run.audit == Audit::kDifferent) {
     ++audits_failed_;
     spdlog::error("run {}: the workers' totals differ from the root's", run.plan.id);
+  } else if (run.audit == Audit::kImpossible) {
+    spdlog::error("run {} cannot be audited, since events that the workers missed are gone",
+                  run.plan.id);
   }
   appender_.append({.retired = run});
   advance();

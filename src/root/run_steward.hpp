@@ -23,13 +23,14 @@ class RunSteward {
  private:
   void enforce_presets();
   void backfill();
+  void commit_backfill(const Backfill& order, tree::SumReply sum);
   void finish();
   void retire_next();
   void audit(const RunSummary& run);
   void catalogue(const RunSummary& run);
   void retire(const RunSummary& run);
   std::unique_ptr<tree::SumQuery> sum(tree::SumRequest request,
-                                      std::function<void(std::optional<Counts>)> done);
+                                      std::function<void(std::optional<tree::SumReply>)> done);
 
   Context& context_;
   Appender& appender_;

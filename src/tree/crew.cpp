@@ -5,8 +5,9 @@
 
 namespace halvard::tree {
 
-Crew::Crew(Env& env, bool stand_in, std::function<void()> on_empty)
+Crew::Crew(Env& env, Replayer& replayer, bool stand_in, std::function<void()> on_empty)
     : env_(env),
+      replayer_(replayer),
       may_stand_in_(stand_in),
       on_empty_(std::move(on_empty)),
       patience_(kWorkerDeadline, kLongestDeadline) {}
@@ -14,12 +15,17 @@ Crew::Crew(Env& env, bool stand_in, std::function<void()> on_empty)
 void Crew::enlist(uint32_t index, std::unique_ptr<Link> link) {
   link->on_message = [this, index](const Message& message) { receive(index, message); };
   link->on_close = [this, index](const std::string& /*reason*/) { dismiss(index); };
+  forget(index);
   members_[index] = {.link = std::move(link), .report = {worker_name(index)}};
   place_all();
 }
 
+void Crew::forget(uint32_t index) {
+  if (const auto member = members_.extract(index)) replayer_.forget(*member.mapped().link);
+}
+
 void Crew::dismiss(uint32_t index) {
-  members_.erase(index);
+  forget(index);
   members_.empty() ? on_empty_() : place_all();
 }
 
@@ -90,7 +96,7 @@ void Crew::receive(uint32_t index, const Message& message) {
   const bool understood = dispatch(
       message, [&](worker::Result result) { accept(member, std::move(result)); },
       [&](Report report) { member.report = std::move(report); }, [](Working /*working*/) {});
-  if (!understood) return dismiss(index);
+  if (!understood && !replayer_.handle(*member.link, message)) return dismiss(index);
   member.late = member.late && !member.folds.empty();
   watch(index);
   if (was_blocked) place_all();
@@ -102,7 +108,7 @@ void Crew::accept(Member& member, worker::Result result) {
   auto job = jobs_.extract(result.id);
   if (job.empty()) return;
   if (was_fold) patience_.observe(env_.now() - member.active_at);
-  job.mapped().done(std::move(result.counts));
+  job.mapped().done(std::move(result));
 }
 
 void Crew::watch(uint32_t index) {

@@ -6,6 +6,7 @@
 #include <variant>
 
 #include "runtime/patience.hpp"
+#include "tree/replayer.hpp"
 #include "worker/messages.hpp"
 
 namespace halvard::tree {
@@ -21,14 +22,14 @@ class Crew {
     std::variant<worker::Task, worker::SumTask> task;
     std::shared_ptr<const Settings> settings;
     uint32_t home = 0;
-    std::function<void(Counts)> done;
+    std::function<void(worker::Result)> done;
   };
 
   /// Owns a job: dropping it withdraws the job.
   using Ticket = std::shared_ptr<void>;
 
   /// `on_empty` is called when the last worker has gone.
-  Crew(Env& env, bool stand_in, std::function<void()> on_empty);
+  Crew(Env& env, Replayer& replayer, bool stand_in, std::function<void()> on_empty);
 
   void enlist(uint32_t index, std::unique_ptr<Link> link);
   /// `job.done` is called once, never from inside this call. The crew outlives the ticket.
@@ -58,10 +59,12 @@ class Crew {
   void receive(uint32_t index, const Message& message);
   void accept(Member& member, worker::Result result);
   void watch(uint32_t index);
+  void forget(uint32_t index);
   void dismiss(uint32_t index);
   void withdraw(uint64_t id);
 
   Env& env_;
+  Replayer& replayer_;
   bool may_stand_in_;
   std::function<void()> on_empty_;
   Patience patience_;

@@ -4,10 +4,11 @@
 
 namespace halvard::tree {
 
-FoldSession::FoldSession(Context& context, Crew& crew, Link& parent, const Subscribe& subscription,
-                         std::function<void()> end)
+FoldSession::FoldSession(Context& context, Crew& crew, Pace& pace, Link& parent,
+                         const Subscribe& subscription, std::function<void()> end)
     : context_(context),
       crew_(crew),
+      pace_(pace),
       subscription_(subscription),
       outbox_(context.env, parent, subscription, kNodeHold, std::move(end), [this] { pump(); }),
       assembler_(context, subscription.set, Frontier(subscription).lowest(), [this] { pump(); }) {}
@@ -37,8 +38,9 @@ void FoldSession::hand_out(WindowInput input) {
                               window.run_begin, input.barrier, std::move(input.blocks[i])},
          .settings = input.settings,
          .home = home_worker(context_.instrument, set.source, set.count, share),
-         .done = [this, share, stamps, begin = window.begin, end = window.end](Counts counts) {
-           finish({begin, end, {share}, std::move(counts), stamps});
+         .done = [this, share, stamps, begin = window.begin,
+                  end = window.end](worker::Result result) {
+           finish({begin, end, {share}, std::move(result.counts), stamps});
          }});
   }
 }
@@ -51,6 +53,8 @@ void FoldSession::finish(Delta piece) {
   if (work.tickets.empty()) {
     unfinished_bytes_ -= work.bytes;
     unfinished_.erase(piece.begin);
+    const Instant now = context_.env.now();
+    pace_.note_window(now, now - std::exchange(finished_at_, now));
   }
   piece.stamps.folded_ns = context_.env.wall_ns();
   outbox_.add(std::move(piece), available_at);

@@ -16,7 +16,7 @@ class FoldSession : public Session {
   static constexpr size_t kMaxUnfinished = 1024;
   static constexpr size_t kMaxUnfinishedBytes = size_t{64} << 20;
 
-  FoldSession(Context& context, Crew& crew, Link& parent, const Subscribe& subscription,
+  FoldSession(Context& context, Crew& crew, Pace& pace, Link& parent, const Subscribe& subscription,
               std::function<void()> end);
 
   Alive answer_probe() const override { return {.stuck = crew_.all_late()}; }
@@ -36,10 +36,12 @@ class FoldSession : public Session {
 
   Context& context_;
   Crew& crew_;
+  Pace& pace_;
   Subscribe subscription_;
   std::map<Pulse, Unfinished> unfinished_;
   size_t unfinished_bytes_ = 0;
   size_t unstarted_ = 0;
+  Instant finished_at_;
   Outbox outbox_;
   Assembler assembler_;
 };

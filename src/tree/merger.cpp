@@ -37,7 +37,7 @@ class SumSession : public Session {
   SumSession(Context& context, Link& parent, const SumRequest& request)
       : answer_(context.env, parent),
         query_(context.env, context.instrument, {request}, Level::kNodes,
-               [this](std::optional<Counts> sum) { answer_.finish(std::move(sum)); }) {}
+               [this](const std::optional<SumReply>& sum) { answer_.finish(sum); }) {}
 
  private:
   SumAnswer answer_;

@@ -44,7 +44,9 @@ struct SumRequest {
 struct SumReply {
   static constexpr MessageType kType = 0x0504;
   Counts counts;
-  MSGPACK_DEFINE(counts)
+  /// Events that it needs have left the log and the archive, so `counts` mean nothing.
+  bool gone = false;
+  MSGPACK_DEFINE(counts, gone)
 };
 
 /// A parent asks this of a child whose window is late, to tell a busy child from a lost one.

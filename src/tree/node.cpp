@@ -12,14 +12,16 @@ class CrewSumSession : public Session {
   CrewSumSession(Context& context, Crew& crew, Link& parent, const SumRequest& request)
       : answer_(context.env, parent),
         collector_(context.env, request.set.shares.size(),
-                   [this](std::optional<Counts> sum) { answer_.finish(std::move(sum)); }) {
+                   [this](const std::optional<SumReply>& sum) { answer_.finish(sum); }) {
     for (const Share share : request.set.shares) {
       worker::SumTask task{.request = request};
       task.request.set.shares = {share};
       tickets_.push_back(crew.submit(
           {.task = std::move(task),
            .home = home_worker(context.instrument, request.set.source, request.set.count, share),
-           .done = [this](Counts counts) { collector_.add(std::move(counts)); }}));
+           .done = [this](worker::Result result) {
+             collector_.add({std::move(result.counts), result.gone});
+           }}));
     }
   }
 
@@ -34,11 +36,13 @@ class CrewSumSession : public Session {
 Node::Node(Env& env, const Instrument& instrument, const log::Roster& roster, uint32_t index)
     : context_(env, instrument, roster),
       index_(index),
-      crew_(env, instrument.stand_in, [this] { sessions_.end_all(); }),
+      pace_(instrument.window_period()),
+      replayer_(context_, pace_),
+      crew_(env, replayer_, instrument.stand_in, [this] { sessions_.end_all(); }),
       sessions_(
           instrument,
           [this](Link& parent, const Subscribe& subscription, std::function<void()> end) {
-            return std::make_unique<FoldSession>(context_, crew_, parent, subscription,
+            return std::make_unique<FoldSession>(context_, crew_, pace_, parent, subscription,
                                                  std::move(end));
           },
           [this](Link& parent, const SumRequest& request) {
@@ -63,6 +67,7 @@ Report Node::report() const {
   Report report{node_name(index_), draining_ ? "draining" : "running"};
   sessions_.add_to(report);
   crew_.add_to(report);
+  replayer_.add_to(report);
   return report;
 }
 

@@ -24,6 +24,8 @@ class Node : public Role {
   Context context_;
   uint32_t index_;
   bool draining_ = false;
+  Pace pace_;
+  Replayer replayer_;
   Crew crew_;
   Sessions sessions_;
   Lobby lobby_;

@@ -32,4 +32,8 @@ inline Level top_level(const Instrument& instrument) {
 /// Whether `set`, from a peer, names shares of one of the instrument's event sources.
 bool is_valid(const Instrument& instrument, const ShareSet& set);
 
+inline bool is_one_share(const Instrument& instrument, const ShareSet& set) {
+  return is_valid(instrument, set) && set.shares.size() == 1;
+}
+
 }  // namespace halvard::tree

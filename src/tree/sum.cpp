@@ -7,21 +7,26 @@ constexpr Duration kRetryDelay = 50ms;
 
 }  // namespace
 
-SumCollector::SumCollector(Env& env, size_t parts, std::function<void(std::optional<Counts>)> done)
+SumCollector::SumCollector(Env& env, size_t parts,
+                           std::function<void(std::optional<SumReply>)> done)
     : env_(env), expected_(parts), done_(std::move(done)) {
-  if (parts == 0) merging_ = env.after({}, [done = done_] { done(Counts{}); });
+  if (parts == 0) merging_ = env.after({}, [done = done_] { done(SumReply{}); });
 }
 
-void SumCollector::add(Counts part) {
-  parts_.push_back(std::move(part));
+void SumCollector::add(SumReply part) {
+  parts_.push_back(std::move(part.counts));
+  gone_ = gone_ || part.gone;
   if (parts_.size() < expected_) return;
-  auto sum = std::make_shared<std::optional<Counts>>();
-  merging_ = env_.offload([sum, parts = std::move(parts_)] { *sum = merge(parts); },
-                          [sum, done = done_] { done(std::move(*sum)); });
+  auto sum = std::make_shared<std::optional<SumReply>>();
+  merging_ = env_.offload(
+      [sum, parts = std::move(parts_), gone = gone_] {
+        if (auto counts = merge(parts)) *sum = {std::move(*counts), gone};
+      },
+      [sum, done = done_] { done(std::move(*sum)); });
 }
 
 SumQuery::SumQuery(Env& env, const Instrument& instrument, const std::vector<SumRequest>& requests,
-                   Level level, std::function<void(std::optional<Counts>)> done)
+                   Level level, std::function<void(std::optional<SumReply>)> done)
     : env_(env) {
   for (const SumRequest& request : requests) {
     for (Route& route : routes(instrument, request.set, level)) {
@@ -43,7 +48,7 @@ void SumQuery::ask(Part& part) {
         message, [&](Working /*working*/) { ask_again(part, Working::kPatience); },
         [&](SumReply reply) {
           part.timer.cancel();
-          collector_->add(std::move(reply.counts));
+          collector_->add(std::move(reply));
           part.link.reset();
         });
     if (!understood) ask_again(part, kRetryDelay);
@@ -65,9 +70,9 @@ void SumAnswer::say_working() {
   timer_ = env_.after(Working::kInterval, [this] { say_working(); });
 }
 
-void SumAnswer::finish(std::optional<Counts> counts) {
+void SumAnswer::finish(const std::optional<SumReply>& sum) {
   timer_.cancel();
-  if (counts) parent_.send(SumReply{std::move(*counts)});
+  if (sum) parent_.send(*sum);
 }
 
 }  // namespace halvard::tree

@@ -11,14 +11,15 @@ namespace halvard::tree {
 class SumCollector {
  public:
   /// `done` gets nothing if a part was malformed. It may destroy the collector.
-  SumCollector(Env& env, size_t parts, std::function<void(std::optional<Counts>)> done);
-  void add(Counts part);
+  SumCollector(Env& env, size_t parts, std::function<void(std::optional<SumReply>)> done);
+  void add(SumReply part);
 
  private:
   Env& env_;
   size_t expected_;
-  std::function<void(std::optional<Counts>)> done_;
+  std::function<void(std::optional<SumReply>)> done_;
   std::vector<Counts> parts_;
+  bool gone_ = false;
   Pending merging_;
 };
 
@@ -27,7 +28,7 @@ class SumQuery {
  public:
   /// `done` gets the sum of all the requests. It may destroy the query.
   SumQuery(Env& env, const Instrument& instrument, const std::vector<SumRequest>& requests,
-           Level level, std::function<void(std::optional<Counts>)> done);
+           Level level, std::function<void(std::optional<SumReply>)> done);
 
  private:
   struct Part {
@@ -51,7 +52,7 @@ class SumAnswer {
  public:
   SumAnswer(Env& env, Link& parent);
   /// With nothing, it falls silent, and the parent asks someone else.
-  void finish(std::optional<Counts> counts);
+  void finish(const std::optional<SumReply>& sum);
 
  private:
   void say_working();

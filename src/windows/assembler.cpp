@@ -7,22 +7,27 @@
 namespace halvard {
 
 Assembler::Assembler(Context& context, const ShareSet& shares, Pulse from,
-                     std::function<void()> on_change, const std::optional<ResumePoint>& resume)
+                     std::function<void()> on_change, const AssemblerOptions& options)
     : source_(shares.source),
       share_total_(shares.shares.size()),
       window_pulses_(context.instrument.window_pulses),
+      buffer_bytes_(options.buffer_bytes),
       from_(from),
       on_change_(std::move(on_change)),
-      timing_(context, from, resume ? std::optional(resume->timing) : std::nullopt, [this] {
-        throttle();
-        on_change_();
-      }) {
-  log::ReadOptions options{.stream = context.instrument.stream_of(source_),
+      timing_(
+          context, from, options.resume ? std::optional(options.resume->timing) : std::nullopt,
+          [this] {
+            throttle();
+            on_change_();
+          },
+          {}, options.on_gone) {
+  log::ReadOptions reading{.stream = context.instrument.stream_of(source_),
                            .from = from,
                            .slice = {shares.count, shares.shares},
-                           .lazy = true};
-  if (resume) options.from = resume->stream;
-  reader_ = read_records(*context.log, std::move(options),
+                           .lazy = true,
+                           .on_gone = options.on_gone};
+  if (options.resume) reading.from = options.resume->stream;
+  reader_ = read_records(*context.log, std::move(reading),
                          [this](Offset offset, Record record, std::vector<Bytes> parts) {
                            absorb(offset, std::move(record), std::move(parts));
                            throttle();
@@ -88,7 +93,7 @@ void Assembler::move_pulse(Pulse pulse, PulseData& data, WindowInput& input) {
 
 void Assembler::throttle() {
   const bool full =
-      buffered_bytes_ > kMaxBufferedBytes || pulses_.size() + barriers_.size() > kMaxBufferedPulses;
+      buffered_bytes_ > buffer_bytes_ || pulses_.size() + barriers_.size() > kMaxBufferedPulses;
   const bool needed = timing_.front() != nullptr && !has_closed(timing_.front()->window);
   // A source's stream wakes its readers only at the usual ends of windows.
   reader_->set_lazy(!needed || timing_.front()->window.end.value % window_pulses_ == 0);

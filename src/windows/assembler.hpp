@@ -29,18 +29,24 @@ struct WindowInput {
   int64_t ingested_ns = 0;
 };
 
+struct AssemblerOptions {
+  std::optional<ResumePoint> resume;
+  size_t buffer_bytes = size_t{8} << 20;
+  /// As in `log::ReadOptions`, but for each of the streams. It must not destroy the assembler.
+  std::function<void(const std::string&)> on_gone;
+};
+
 /// Aligns a source's stream with the timing stream. A window comes out once a record of the source
 /// has closed it, and never on a timeout, so what comes out is a pure function of the log.
 class Assembler {
  public:
-  /// Reading pauses past these, unless it is needed to close the next window.
-  static constexpr size_t kMaxBufferedBytes = size_t{8} << 20;
+  /// Reading pauses past this or `buffer_bytes`, unless it is needed to close the next window.
   static constexpr size_t kMaxBufferedPulses = 4096;
 
   /// Starts at the window that begins at `from`. With no shares, only heads are read.
   /// `on_change` is called when `take` may have something new.
   Assembler(Context& context, const ShareSet& shares, Pulse from, std::function<void()> on_change,
-            const std::optional<ResumePoint>& resume = {});
+            const AssemblerOptions& options = {});
 
   [[nodiscard]] std::optional<WindowInput> take();
 
@@ -59,6 +65,7 @@ class Assembler {
   SourceIndex source_;
   size_t share_total_;
   uint32_t window_pulses_;
+  size_t buffer_bytes_;
   Pulse from_;
   std::function<void()> on_change_;
   std::map<Pulse, PulseData> pulses_;

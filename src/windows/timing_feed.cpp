@@ -11,12 +11,14 @@ constexpr size_t kMaxRememberedSettings = 8;
 
 TimingFeed::TimingFeed(Context& context, Pulse from, std::optional<Offset> start,
                        std::function<void()> on_change,
-                       std::function<void(Offset, const Record&)> on_record)
+                       std::function<void(Offset, const Record&)> on_record,
+                       std::function<void(const std::string&)> on_gone)
     : context_(context),
       from_(from),
       on_change_(std::move(on_change)),
-      on_record_(std::move(on_record)) {
-  log::ReadOptions options{context.instrument.stream_of(kTimingSource), from, {}, true};
+      on_record_(std::move(on_record)),
+      on_gone_(std::move(on_gone)) {
+  log::ReadOptions options{context.instrument.stream_of(kTimingSource), from, {}, true, on_gone_};
   if (start) options.from = *start;
   reader_ = read_records(
       *context.log, std::move(options),
@@ -64,14 +66,17 @@ void TimingFeed::resolve_settings() {
     queue_.front().settings = known->second;
     settings_reader_.reset();
   } else if (!settings_reader_) {
-    settings_reader_ = read_records(
-        *context_.log, {context_.instrument.stream_of(kTimingSource), window.settings_at},
-        [this](Offset /*offset*/, const Record& record, const auto& /*parts*/) {
-          if (!record.settings) return;
-          remember(*record.settings);
-          resolve_settings();
-          on_change_();
-        });
+    settings_reader_ =
+        read_records(*context_.log,
+                     {.stream = context_.instrument.stream_of(kTimingSource),
+                      .from = window.settings_at,
+                      .on_gone = on_gone_},
+                     [this](Offset /*offset*/, const Record& record, const auto& /*parts*/) {
+                       if (!record.settings) return;
+                       remember(*record.settings);
+                       resolve_settings();
+                       on_change_();
+                     });
   }
 }
 

@@ -24,9 +24,11 @@ class TimingFeed {
 
   /// Yields the windows that begin at `from` or later. `start` may say where to find the first.
   /// `on_change` is called when a window may have become ready, and `on_record` before it.
+  /// `on_gone` is as in `log::ReadOptions`.
   TimingFeed(Context& context, Pulse from, std::optional<Offset> start,
              std::function<void()> on_change,
-             std::function<void(Offset, const Record&)> on_record = {});
+             std::function<void(Offset, const Record&)> on_record = {},
+             std::function<void(const std::string&)> on_gone = {});
 
   /// The next window, or null if it is not known yet.
   const TimedWindow* front() const;
@@ -41,6 +43,7 @@ class TimingFeed {
   Pulse from_;
   std::function<void()> on_change_;
   std::function<void(Offset, const Record&)> on_record_;
+  std::function<void(const std::string&)> on_gone_;
   std::deque<TimedWindow> queue_;
   std::unique_ptr<log::Reader> reader_;
   std::unique_ptr<log::Reader> settings_reader_;

@@ -15,7 +15,9 @@ void Holdings::add(Task task, Counts delta) {
   Env& env = workshop_.env;
   const Instrument& instrument = workshop_.instrument;
   Held& held = held_[task.share];
-  if (env.now() - held.seen_at > kAbandonAfter) held.windows = 0;
+  const bool after_gap = task.begin > held.end;
+  if (!held.keeper && after_gap) held.windows = 0;
+  held.end = std::max(held.end, task.end);
   held.seen_at = env.now();
   ++held.windows;
   if (!held.keeper) {
@@ -27,8 +29,9 @@ void Holdings::add(Task task, Counts delta) {
   task.blocks.clear();
   held.unadded.emplace_back(std::move(task), std::move(delta));
   if (held.unadded.size() >= 2 * kMaxUnadded) return settle();
-  // Workers take turns, so that they do not all add in the same window.
-  if ((held.windows + index_) % kMaxUnadded == 0 && !settling_.waiting()) {
+  // Workers take turns, so that they do not all add in the same window. But a gap is not kept
+  // waiting, so that those who have it in common ask their node for it together.
+  if ((after_gap || (held.windows + index_) % kMaxUnadded == 0) && !settling_.waiting()) {
     settling_ = env.after(instrument.window_period() * 2 / 5, [this] { settle(); });
   }
 }
@@ -44,7 +47,7 @@ void Holdings::settle() {
   });
 }
 
-std::optional<Counts> Holdings::find(const tree::SumRequest& request) {
+std::optional<Kept> Holdings::find(const tree::SumRequest& request) {
   settle();
   const auto found = held_.find(request.set);
   if (found == held_.end() || !found->second.keeper) return std::nullopt;

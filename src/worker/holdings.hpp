@@ -12,14 +12,15 @@ namespace halvard::worker {
 class Holdings {
  public:
   static constexpr size_t kMaxUnadded = 8;
-  /// A stand-in adopts a share after this many windows, and lets go this long after the last.
+  /// A stand-in adopts a share after this many windows in a row, and lets go this long after the
+  /// last.
   static constexpr uint32_t kWindowsToAdopt = 50;
   static constexpr Duration kAbandonAfter = 10s;
 
   Holdings(Workshop& workshop, uint32_t index);
 
   void add(Task task, Counts delta);
-  std::optional<Counts> find(const tree::SumRequest& request);
+  std::optional<Kept> find(const tree::SumRequest& request);
   void add_to(Report& report) const;
 
  private:
@@ -27,6 +28,8 @@ class Holdings {
     std::unique_ptr<Keeper> keeper;
     bool own = false;
     uint32_t windows = 0;
+    /// The end of its newest window.
+    Pulse end;
     Instant seen_at;
     std::vector<std::pair<Task, Counts>> unadded;
   };

@@ -12,50 +12,42 @@ Keeper::Keeper(Workshop& workshop, ShareSet share, Duration stagger)
       saved_at_(workshop.env.now()) {}
 
 void Keeper::add(const Task& task, const Counts& delta) {
-  if (task.begin < live_.end) return;
+  if (task.begin < known_.end) return;
   if (task.run != run_) begin_run(task);
   if (run_ == kNoRun) {
-    live_.end = task.end;
+    known_.end = task.end;
     saved_at_ = workshop_.env.now();
     return;
   }
-  if (task.begin > live_.end) skip_to(task.begin);
-  HALVARD_CHECK(live_.totals.add(delta));
-  live_.end = task.end;
-  if (task.barrier && whole() && workshop_.instrument.snapshots) snapshot(*task.barrier);
+  if (task.begin > known_.end) skip_to(task.begin);
+  HALVARD_CHECK(known_.totals.add(delta));
+  known_.end = task.end;
+  if (task.barrier && !rebuilding() && workshop_.instrument.snapshots) snapshot(*task.barrier);
 }
 
 void Keeper::begin_run(const Task& task) {
-  if (run_ != kNoRun && whole()) {
+  if (run_ != kNoRun) {
     if (ended_.size() >= kMaxEndedRuns) ended_.pop_front();
-    ended_.push_back({run_, live_.end, live_.totals.to_counts()});
+    ended_.push_back(pack());
   }
   calming_.cancel();
-  before_gap_ = {};
   rebuild_.reset();
   run_ = task.run;
-  run_begin_ = task.run_begin;
-  live_ = {run_begin_, run_begin_};
+  known_ = {task.run_begin, task.run_begin};
 }
 
 // Gaps come from trouble, and many rebuilds at once would feed it with handshakes and old reads.
 // So a rebuild waits for a calm spell. The worker whose snapshots are oldest waits least.
 void Keeper::skip_to(Pulse begin) {
-  Stretch before = std::exchange(live_, {begin, begin});
-  if (rebuild_) return rebuild_->extend(begin);
-  if (!calming_.waiting()) before_gap_ = std::move(before);
+  rebuild_.reset();
+  known_.skip_to(begin);
   const Duration calm = barrier_period(workshop_.instrument) - stagger_;
   calming_ = workshop_.env.after(calm, [this] { rebuild(); });
 }
 
 void Keeper::rebuild() {
-  rebuild_ =
-      std::make_unique<Rebuild>(workshop_, tree::SumRequest{share_, run_, run_begin_, live_.begin},
-                                std::exchange(before_gap_, {}), [this](const Totals& earlier) {
-                                  HALVARD_CHECK(live_.totals.add(earlier.to_counts()));
-                                  live_.begin = run_begin_;
-                                  rebuild_.reset();
-                                });
+  rebuild_ = std::make_unique<Rebuild>(workshop_, tree::SumRequest{share_, run_}, known_,
+                                       [this](bool /*whole*/) { rebuild_.reset(); });
 }
 
 void Keeper::snapshot(const ResumePoint& barrier) {
@@ -70,18 +62,18 @@ void Keeper::snapshot(const ResumePoint& barrier) {
                                      ++snapshots_;
                                    });
   };
-  auto encode_it = [data, barrier, run = run_, totals = std::make_shared<Totals>(live_.totals)] {
+  auto encode_it = [data, barrier, run = run_, totals = std::make_shared<Totals>(known_.totals)] {
     *data = encode(Snapshot{.run = run, .resume = barrier, .totals = totals->to_counts()});
   };
   saving_ =
       env.after(stagger_, [this, &env, encode_it, put] { saving_ = env.offload(encode_it, put); });
 }
 
-std::optional<Counts> Keeper::find(const tree::SumRequest& request) const {
+std::optional<Kept> Keeper::find(const tree::SumRequest& request) const {
   if (request.histogram) return std::nullopt;
-  if (request.run == run_ && whole() && request.end == live_.end) return live_.totals.to_counts();
-  for (const Ended& ended : ended_) {
-    if (ended.run == request.run && ended.end == request.end) return ended.totals;
+  if (request.run == run_ && known_.end <= request.end) return pack();
+  for (const Kept& ended : ended_) {
+    if (ended.run == request.run && ended.end <= request.end) return ended;
   }
   return std::nullopt;
 }

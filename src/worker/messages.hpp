@@ -53,7 +53,61 @@ struct Result {
   static constexpr MessageType kType = 0x0516;
   uint64_t id = 0;
   Counts counts;
-  MSGPACK_DEFINE(id, counts)
+  /// As in a `SumReply`.
+  bool gone = false;
+  MSGPACK_DEFINE(id, counts, gone)
+};
+
+/// The whole windows from `begin` up to `end`.
+struct Gap {
+  Pulse begin;
+  Pulse end;
+  MSGPACK_DEFINE(begin, end)
+};
+
+/// In rising order, and none is empty.
+using Gaps = std::vector<Gap>;
+
+/// Takes the pulses before `end` out of the first gap.
+inline void fill_first(Gaps& gaps, Pulse end) {
+  gaps.front().begin = end;
+  if (end >= gaps.front().end) gaps.erase(gaps.begin());
+}
+
+/// A worker asks its node for old windows of one share. They come in order, as `ReplayTask`s.
+struct Replay {
+  static constexpr MessageType kType = 0x0517;
+  uint64_t id = 0;
+  ShareSet share;
+  Gaps gaps;
+  /// It saves a search, if a gap begins at its cut.
+  std::optional<ResumePoint> resume;
+  MSGPACK_DEFINE(id, share, gaps, resume)
+};
+
+struct ReplayTask {
+  static constexpr MessageType kType = 0x0518;
+  uint64_t id = 0;
+  Pulse begin;
+  Pulse end;
+  /// Present if they are not those of this replay's last task.
+  std::optional<Settings> settings;
+  std::vector<PulseBlocks> blocks;
+  MSGPACK_DEFINE(id, begin, end, settings, blocks)
+};
+
+/// The answer to each `ReplayTask`.
+struct Replayed {
+  static constexpr MessageType kType = 0x0519;
+  uint64_t id = 0;
+  MSGPACK_DEFINE(id)
+};
+
+/// From a worker, it wants no more. From a node, the next window's events are gone.
+struct EndReplay {
+  static constexpr MessageType kType = 0x051a;
+  uint64_t id = 0;
+  MSGPACK_DEFINE(id)
 };
 
 }  // namespace halvard::worker

@@ -1,63 +1,81 @@
 #include "worker/rebuild.hpp"
 
+#include "base/check.hpp"
 #include "worker/snapshot.hpp"
 
 namespace halvard::worker {
 
-Rebuild::Rebuild(Workshop& workshop, tree::SumRequest request, Stretch known,
-                 std::function<void(Totals)> done)
+Rebuild::Rebuild(Workshop& workshop, tree::SumRequest request, Patchwork& known,
+                 std::function<void(bool)> done)
     : workshop_(workshop),
+      id_(++workshop.last_replay),
       request_(std::move(request)),
-      known_(std::move(known)),
+      known_(known),
       done_(std::move(done)) {
   const uint64_t interval = workshop.instrument.barrier_pulses;
-  const bool crosses_barrier = request_.end.value / interval > known_.end.value / interval;
-  if (crosses_barrier && !request_.histogram) {
-    restore(request_.end.value);
+  const Gap& first = known.gaps.front();
+  const bool barrier_in_first =
+      first.begin == known.begin && first.end.value / interval > first.begin.value / interval;
+  if (!request_.histogram && (barrier_in_first || known.missing_pulses() > interval)) {
+    restore(known.end.value);
   } else {
-    replay(std::nullopt);
+    replay();
   }
+}
+
+Rebuild::~Rebuild() {
+  if (workshop_.replays.erase(id_) > 0 && workshop_.node) workshop_.node->send(EndReplay{id_});
 }
 
 void Rebuild::restore(uint64_t at_most) {
   const std::string name = snapshot_name(workshop_.instrument, request_.set);
-  next_ = workshop_.blobs->get(name, at_most, [this](std::optional<blobs::Blob> blob) {
-    if (!blob || blob->version <= known_.end.value) return replay(std::nullopt);
+  restoring_ = workshop_.blobs->get(name, at_most, [this](std::optional<blobs::Blob> blob) {
+    if (!blob || blob->version <= known_.gaps.front().begin.value) return replay();
     const std::optional<Snapshot> snapshot = decode<Snapshot>(blob->data);
-    Totals totals;
+    Totals saved;
     if (!snapshot || snapshot->format > kSnapshotFormat || snapshot->run != request_.run ||
-        snapshot->resume.cut.value != blob->version || !totals.add(snapshot->totals)) {
+        snapshot->resume.cut.value != blob->version || !saved.add(snapshot->totals)) {
       return restore(blob->version - 1);
     }
-    known_.end = snapshot->resume.cut;
-    known_.totals = std::move(totals);
-    replay(snapshot->resume);
+    start_from(snapshot->resume, std::move(saved));
+    known_.gaps.empty() ? std::exchange(done_, {})(true) : replay();
   });
 }
 
-void Rebuild::replay(const std::optional<ResumePoint>& resume) {
-  context_ = workshop_.open_log();
-  assembler_.emplace(
-      *context_, request_.set, known_.end, [this] { schedule(); }, resume);
-  schedule();
-}
-
-void Rebuild::schedule() {
-  if (!next_.waiting()) next_ = workshop_.env.after({}, [this] { step(); });
-}
-
-void Rebuild::step() {
-  if (known_.end >= request_.end) {
-    assembler_.reset();
-    return std::exchange(done_, {})(std::move(known_.totals));
+// A sum hides its parts, so a snapshot adds to what is known only if all of that is after its cut.
+// Otherwise it can only take its place.
+void Rebuild::start_from(const ResumePoint& barrier, Totals saved) {
+  const Gap& first = known_.gaps.front();
+  if (first.begin == known_.begin && barrier.cut <= first.end) {
+    HALVARD_CHECK(known_.totals.add(saved.to_counts()));
+    fill_first(known_.gaps, barrier.cut);
+  } else if (const Pulse end = known_.end; end - barrier.cut < known_.missing_pulses()) {
+    known_ = {known_.begin, barrier.cut, std::move(saved)};
+    known_.skip_to(end);
   }
-  const std::optional<WindowInput> input = assembler_->take();
-  if (!input) return;
-  const std::optional<Counts> counts = workshop_.fold(request_.set.source, *input->settings,
-                                                      input->blocks.front(), request_.histogram);
-  if (!counts || !known_.totals.add(*counts)) return assembler_.reset();
-  known_.end = input->window.end;
-  schedule();
+  resume_ = barrier;
+}
+
+void Rebuild::replay() {
+  workshop_.replays[id_] = this;
+  ask();
+}
+
+void Rebuild::ask() {
+  if (workshop_.node) workshop_.node->send(Replay{id_, request_.set, known_.gaps, resume_});
+}
+
+bool Rebuild::take(ReplayTask task) {
+  const Gap& first = known_.gaps.front();
+  if (task.begin != first.begin || task.end <= task.begin || task.end > first.end) return false;
+  if (task.settings) settings_ = std::move(*task.settings);
+  const std::optional<Counts> counts =
+      workshop_.fold(request_.set.source, settings_, task.blocks, request_.histogram);
+  if (!counts) return false;
+  HALVARD_CHECK(known_.totals.add(*counts));
+  fill_first(known_.gaps, task.end);
+  if (known_.gaps.empty()) std::exchange(done_, {})(true);
+  return true;
 }
 
 }  // namespace halvard::worker

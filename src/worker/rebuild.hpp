@@ -1,43 +1,42 @@
 #pragma once
 
-#include "fold/totals.hpp"
-#include "tree/messages.hpp"
-#include "windows/assembler.hpp"
+#include "worker/patchwork.hpp"
 #include "worker/workshop.hpp"
 
 namespace halvard::worker {
 
-/// One share's totals over the pulses from `begin` to `end`.
-struct Stretch {
-  Pulse begin;
-  Pulse end;
-  Totals totals;
-};
-
-/// Computes one share's totals from the start of a run: the newest usable snapshot, and then a
-/// replay of the log. It works one window at a time, so that live tasks get in between.
+/// Fills the gaps in one share's totals: from the newest snapshot if that saves work, and then from
+/// the windows that its node replays for it.
 class Rebuild {
  public:
-  /// `known` is what the caller already has from the run's first pulse on. `done` may destroy this.
-  Rebuild(Workshop& workshop, tree::SumRequest request, Stretch known,
-          std::function<void(Totals)> done);
+  /// Of `request` it uses the share, the run and the histogram. `known` must have a gap and outlive
+  /// this. Its owner may go on adding at its end, but must not open another gap.
+  /// `done` says whether it is whole, which it is unless events are gone. It may destroy this.
+  Rebuild(Workshop& workshop, tree::SumRequest request, Patchwork& known,
+          std::function<void(bool whole)> done);
+  ~Rebuild();
+  Rebuild(const Rebuild&) = delete;
+  Rebuild& operator=(const Rebuild&) = delete;
 
-  /// Moves the request's end to a later pulse.
-  void extend(Pulse end) { request_.end = end; }
+  /// Asks the node for what is still missing. Call it again on each new link to the node.
+  void ask();
+  /// Returns false if `task` is not the next window that was asked for, or is malformed.
+  [[nodiscard]] bool take(ReplayTask task);
+  void give_up() { std::exchange(done_, {})(false); }
 
  private:
   void restore(uint64_t at_most);
-  void replay(const std::optional<ResumePoint>& resume);
-  void schedule();
-  void step();
+  void start_from(const ResumePoint& barrier, Totals saved);
+  void replay();
 
   Workshop& workshop_;
+  uint64_t id_;
   tree::SumRequest request_;
-  Stretch known_;
-  std::function<void(Totals)> done_;
-  std::shared_ptr<Context> context_;
-  std::optional<Assembler> assembler_;
-  Pending next_;
+  Patchwork& known_;
+  std::function<void(bool)> done_;
+  std::optional<ResumePoint> resume_;
+  Settings settings_;
+  Pending restoring_;
 };
 
 }  // namespace halvard::worker

@@ -1,5 +1,6 @@
 #include "worker/worker.hpp"
 
+#include "base/check.hpp"
 #include "instrument/names.hpp"
 #include "tree/plan.hpp"
 
@@ -7,10 +8,6 @@ namespace halvard::worker {
 namespace {
 
 constexpr Duration kReportInterval = 1s;
-
-bool is_one_share(const Instrument& instrument, const ShareSet& set) {
-  return tree::is_valid(instrument, set) && set.shares.size() == 1;
-}
 
 }  // namespace
 
@@ -22,18 +19,19 @@ Worker::Worker(Env& env, const Instrument& instrument, const log::Roster& roster
 void Worker::connect() {
   const Instrument& instrument = workshop_.instrument;
   const ProcessCounts& counts = instrument.processes;
-  node_ = workshop_.env.dial(
+  workshop_.node = workshop_.env.dial(
       address_in(instrument.name, node_name(node_of_worker(index_, counts.workers, counts.nodes))));
-  node_->on_message = [this](const Message& message) { receive(message); };
-  node_->on_close = [this](const std::string& /*reason*/) { reconnect(); };
-  node_->send(Hello{index_});
-  node_->send(report());
+  workshop_.node->on_message = [this](const Message& message) { receive(message); };
+  workshop_.node->on_close = [this](const std::string& /*reason*/) { reconnect(); };
+  workshop_.node->send(Hello{index_});
+  workshop_.node->send(report());
+  for (const auto& [id, rebuild] : workshop_.replays) rebuild->ask();
 }
 
 void Worker::reconnect() {
   sums_.clear();
   working_.cancel();
-  node_.reset();
+  workshop_.node.reset();
   retry_delay_ = std::clamp<Duration>(2 * retry_delay_, 10ms, 500ms);
   retry_ = workshop_.env.after(retry_delay_, [this] { connect(); });
 }
@@ -45,46 +43,64 @@ void Worker::receive(const Message& message) {
       [&](UseSettings use) { settings_ = std::move(use.settings); },
       [&](const SumTask& task) { valid = sum(task); },
       [&](CancelSum cancel) { sums_.erase(cancel.id); },
-      [&](tree::Working probe) { node_->send(probe); });
+      [&](ReplayTask task) { valid = replay(std::move(task)); },
+      [&](EndReplay end) {
+        const auto found = workshop_.replays.find(end.id);
+        if (found != workshop_.replays.end()) found->second->give_up();
+      },
+      [&](tree::Working probe) { workshop_.node->send(probe); });
   if (!understood || !valid) reconnect();
 }
 
 bool Worker::fold(Task task) {
-  if (!is_one_share(workshop_.instrument, task.share)) return false;
+  if (!tree::is_one_share(workshop_.instrument, task.share)) return false;
   std::optional<Counts> delta = workshop_.fold(task.share.source, settings_, task.blocks);
   if (!delta) return false;
-  node_->send(Result{task.id, *delta});
+  workshop_.node->send(Result{task.id, *delta});
   retry_delay_ = {};
   events_ += delta->tallies.saved;
   for (const HistogramCounts& histogram : delta->histograms) delta_bytes_ += histogram.bins.size();
   holdings_.add(std::move(task), std::move(*delta));
   if (const Instant now = workshop_.env.now(); now - reported_at_ >= kReportInterval) {
     reported_at_ = now;
-    node_->send(report());
+    workshop_.node->send(report());
   }
   return true;
 }
 
 bool Worker::sum(const SumTask& task) {
   const tree::SumRequest& request = task.request;
-  if (!is_one_share(workshop_.instrument, request.set)) return false;
-  if (std::optional<Counts> totals = holdings_.find(request)) {
-    node_->send(Result{task.id, std::move(*totals)});
+  if (!tree::is_one_share(workshop_.instrument, request.set)) return false;
+  Kept kept = holdings_.find(request).value_or(Kept{.end = request.begin});
+  if (kept.gaps.empty() && kept.end >= request.end) {
+    workshop_.node->send(Result{task.id, std::move(kept.totals)});
     return true;
   }
-  sums_[task.id] =
-      std::make_unique<Rebuild>(workshop_, request, Stretch{request.begin, request.begin},
-                                [this, id = task.id](const Totals& totals) {
-                                  node_->send(Result{id, totals.to_counts()});
-                                  sums_.erase(id);
-                                });
+  sums_.erase(task.id);
+  Sum& sum = sums_[task.id];
+  sum.known = {.begin = request.begin, .end = kept.end, .gaps = std::move(kept.gaps)};
+  HALVARD_CHECK(sum.known.totals.add(kept.totals));
+  sum.known.skip_to(request.end);
+  sum.rebuild.emplace(workshop_, request, sum.known, [this, &sum, id = task.id](bool whole) {
+    workshop_.node->send(Result{id, sum.known.totals.to_counts(), !whole});
+    sums_.erase(id);
+  });
   if (!working_.waiting()) say_working();
+  return true;
+}
+
+bool Worker::replay(ReplayTask task) {
+  const auto found = workshop_.replays.find(task.id);
+  if (found == workshop_.replays.end()) return true;
+  const Replayed answer{task.id};
+  if (!found->second->take(std::move(task))) return false;
+  workshop_.node->send(answer);
   return true;
 }
 
 void Worker::say_working() {
   if (sums_.empty()) return;
-  node_->send(tree::Working{});
+  workshop_.node->send(tree::Working{});
   working_ = workshop_.env.after(tree::Working::kInterval, [this] { say_working(); });
 }
 

@@ -13,19 +13,24 @@ class Worker : public Role {
   Report report() const override;
 
  private:
+  struct Sum {
+    Patchwork known;
+    std::optional<Rebuild> rebuild;
+  };
+
   void connect();
   void reconnect();
   void receive(const Message& message);
   bool fold(Task task);
   bool sum(const SumTask& task);
+  bool replay(ReplayTask task);
   void say_working();
 
   uint32_t index_;
   Workshop workshop_;
   Holdings holdings_;
-  std::unique_ptr<Link> node_;
   Settings settings_;
-  std::map<uint64_t, std::unique_ptr<Rebuild>> sums_;
+  std::map<uint64_t, Sum> sums_;
   uint64_t events_ = 0;
   uint64_t delta_bytes_ = 0;
   Instant reported_at_;

@@ -10,12 +10,6 @@ constexpr ptrdiff_t kMaxTablesPerSource = 2;
 
 }  // namespace
 
-std::shared_ptr<Context> Workshop::open_log() {
-  std::shared_ptr<Context> context = context_.lock();
-  if (!context) context_ = context = std::make_shared<Context>(env, instrument, roster_);
-  return context;
-}
-
 std::optional<Counts> Workshop::fold(SourceIndex source, const Settings& settings,
                                      std::span<const PulseBlocks> blocks,
                                      const std::optional<HistogramSpec>& only) {

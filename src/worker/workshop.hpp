@@ -1,12 +1,16 @@
 #pragma once
 
 #include <list>
+#include <map>
 
 #include "blobs/client.hpp"
 #include "fold/folder.hpp"
-#include "windows/context.hpp"
+#include "instrument/instrument.hpp"
+#include "log/client.hpp"
 
 namespace halvard::worker {
+
+class Rebuild;
 
 /// What all the work of one worker shares.
 class Workshop {
@@ -14,12 +18,7 @@ class Workshop {
   Workshop(Env& process, const Instrument& described, const log::Roster& roster)
       : env(process),
         instrument(described),
-        blobs(blobs::make_client(process, roster.logs, blobs::Search::kNoFurther)),
-        roster_(roster) {}
-
-  /// A way into the log, for as long as it is held. Only replays need one, and a link from every
-  /// worker to every log node would be tens of thousands in a facility.
-  std::shared_ptr<Context> open_log();
+        blobs(blobs::make_client(process, roster.logs, blobs::Search::kNoFurther)) {}
 
   /// Folds under `settings`, or into the histogram `only` with their mask. Tables are kept for the
   /// last few combinations. Returns nothing, and logs an error, if a block is malformed.
@@ -30,6 +29,11 @@ class Workshop {
   Env& env;
   const Instrument& instrument;
   std::unique_ptr<blobs::Client> blobs;
+  /// Null while there is no link.
+  std::unique_ptr<Link> node;
+  /// The rebuilds that have asked the node for a replay, by its id.
+  std::map<uint64_t, Rebuild*> replays;
+  uint64_t last_replay = 0;
 
  private:
   struct Tables {
@@ -45,8 +49,6 @@ class Workshop {
     Folder folder;
   };
 
-  log::Roster roster_;
-  std::weak_ptr<Context> context_;
   /// Most recently used first.
   std::list<Tables> tables_;
 };

@@ -3,7 +3,6 @@
 #include "archive/archiver.hpp"
 #include "ingest/ingest.hpp"
 #include "instrument/names.hpp"
-#include "store/memory_file_system.hpp"
 #include "tree/merger.hpp"
 #include "tree/node.hpp"
 #include "worker/worker.hpp"
@@ -69,17 +68,22 @@ void Cluster::add_role(const std::string& role, const std::string& name, uint32_
 // little of what is archived that recoveries often have to read the archive.
 void Cluster::add_archiver() {
   world_.add(processes_["archiver"].emplace_back("archiver-0"),
-             [this, kept = uint64_t{1} << (12 + random_() % 10),
-              disk = std::make_shared<sim::MemoryFileSystem>()](Env& env) mutable {
-               disk = disk->after_power_cut(env.random());
+             [this, kept = uint64_t{1} << (12 + random_() % 10)](Env& env) {
+               archive_disk_ = archive_disk_->after_power_cut(env.random());
                return std::shared_ptr<Role>(
                    archive::make_archiver(env, {.directory = "archive",
                                                 .instruments = {instrument_},
                                                 .streams = archive::streams_of(instrument_),
                                                 .roster = logs_.roster(),
                                                 .kept_in_log_bytes = kept,
-                                                .file_system = disk}));
+                                                .file_system = archive_disk_}));
              });
+}
+
+void Cluster::lose_archive() {
+  world_.kill("archiver-0");
+  archive_disk_ = std::make_shared<sim::MemoryFileSystem>();
+  world_.restart("archiver-0");
 }
 
 void Cluster::add_tree(size_t max_open_windows) {
@@ -120,6 +124,7 @@ void Cluster::show(Offset offset, const Commit& commit) {
   if (earlier->second != bytes) {
     violations_.push_back(fmt::format("viewers saw two different commits at {}", offset));
   }
+  if (commit.retired) retired_[commit.retired->plan.id] = *commit.retired;
   if (is_new && commit.frame && !commit.hidden) arrivals_.emplace_back(world_.now(), *commit.frame);
 }
 
@@ -149,9 +154,9 @@ std::optional<Address> Cluster::leader() {
   return std::nullopt;
 }
 
-double Cluster::roots_metric(const std::string& name) {
+double Cluster::metric(const std::string& role, const std::string& name) {
   double sum = 0;
-  for (const Address& address : processes_.at("root")) {
+  for (const Address& address : processes_.at(role)) {
     sum += world_.find<Role>(address)->report().metrics[name];
   }
   return sum;
@@ -200,6 +205,13 @@ std::optional<Duration> Cluster::finish(Duration limit) {
     }
   }
   return taken;
+}
+
+Instant Cluster::closed_at(const Window& window) const {
+  // A detector closes each pulse one period late, when its stragglers are in.
+  const auto& pulses = script_.pulses;
+  const auto played = std::distance(pulses.begin(), pulses.lower_bound(window.end)) + 1;
+  return started_at() + instrument_.window_period() * played / instrument_.window_pulses;
 }
 
 bool Cluster::await_book(const std::function<bool(const Book&)>& holds, Duration limit) {

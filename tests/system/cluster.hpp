@@ -4,6 +4,7 @@
 #include "log/log_nodes.hpp"
 #include "root/root.hpp"
 #include "sim/world.hpp"
+#include "store/memory_file_system.hpp"
 #include "system/judge.hpp"
 #include "system/player.hpp"
 
@@ -38,12 +39,19 @@ class Cluster {
   Instant started_at() const { return start_.value(); }
   /// When each frame first reached a viewer.
   const std::vector<std::pair<Instant, Frame>>& arrivals() const { return arrivals_; }
+  /// When the last of its sources is due to close `window`.
+  Instant closed_at(const Window& window) const;
+  /// The audited runs that viewers have seen.
+  const std::map<RunId, RunSummary>& retired() const { return retired_; }
   /// By role.
   const std::map<std::string, std::vector<Address>>& processes() const { return processes_; }
   /// The root that publishes, if one does.
   std::optional<Address> leader();
-  /// The sum of a metric over the roots, which must be alive.
-  double roots_metric(const std::string& name);
+  /// The sum of a metric over the processes of a role, which must be alive.
+  double metric(const std::string& role, const std::string& name);
+  double roots_metric(const std::string& name) { return metric("root", name); }
+  /// The archiver returns with an empty disk.
+  void lose_archive();
   /// Prints what the roles of the tree say is wrong.
   void print_reports();
   sim::World& world() { return world_; }
@@ -72,6 +80,8 @@ class Cluster {
   std::vector<std::pair<Instant, Frame>> arrivals_;
   std::vector<std::string> violations_;
   std::map<std::string, std::vector<Address>> processes_;
+  std::map<RunId, RunSummary> retired_;
+  std::shared_ptr<sim::MemoryFileSystem> archive_disk_ = std::make_shared<sim::MemoryFileSystem>();
   sim::World world_;
   sim::LogNodes logs_;
   Env& operator_;

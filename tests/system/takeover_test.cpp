@@ -21,15 +21,10 @@ Cost cost_of(Cluster& cluster, Instant since = {}) {
   EXPECT_TRUE(cluster.finish(30s));
   const auto arrivals = cluster.arrivals();
   EXPECT_EQ(cluster.verdict(), std::vector<std::string>{});
-  const auto& pulses = cluster.script().pulses;
-  const Instrument& instrument = cluster.instrument();
   Cost cost;
   std::optional<Instant> previous;
   for (const auto& [at, frame] : arrivals) {
-    // A detector closes each pulse one period late, when its stragglers are in.
-    const auto played = std::distance(pulses.begin(), pulses.lower_bound(frame.window.end)) + 1;
-    const Instant closed =
-        cluster.started_at() + instrument.window_period() * played / instrument.window_pulses;
+    const Instant closed = cluster.closed_at(frame.window);
     if (closed < since) continue;
     if (frame.complete) cost.longest_wait = std::max(cost.longest_wait, at - closed);
     cost.longest_gap = std::max(cost.longest_gap, at - previous.value_or(at));

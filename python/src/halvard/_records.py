@@ -98,7 +98,7 @@ class Run:
     started_by: str
     stopped_by: str
     exposure: Exposure
-    audit: Literal["pending", "equal", "different"]
+    audit: Literal["pending", "equal", "different", "impossible"]
     recount: Json | None
     """The verdict of `halvard recount`, if there has been one."""
     histograms: Sequence[Json] = field(repr=False)

@@ -75,7 +75,7 @@ export interface Run {
   preset: Preset;
   exposure: Exposure;
   histograms: Histogram[];
-  audit: "pending" | "equal" | "different";
+  audit: "pending" | "equal" | "different" | "impossible";
   recount: { equal: boolean } | null;
 }
 

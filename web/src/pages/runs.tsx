@@ -36,8 +36,8 @@ function RunRow({ run }: { run: Run }) {
       <td>{finished ? state : <Badge tone="good">{state}</Badge>}</td>
       <td>
         <Verdict
-          equal={audit === "pending" ? null : audit === "equal"}
-          otherwise={finished ? "pending" : ""}
+          equal={audit === "pending" || audit === "impossible" ? null : audit === "equal"}
+          otherwise={finished ? audit : ""}
         />
       </td>
       <td>
