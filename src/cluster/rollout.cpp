@@ -28,7 +28,7 @@ std::vector<Process> workers_across_nodes(const Facility& facility, const std::s
 }
 
 Finding find_worker(shell::RealEnv& env, const Cluster& cluster, const Process& worker) {
-  return survey(env, cluster, {worker, node_of(cluster.facility, worker)}).processes.front();
+  return survey(env, cluster, {worker}).processes.front();
 }
 
 void await_return(shell::RealEnv& env, const Cluster& cluster, const Finding& old) {

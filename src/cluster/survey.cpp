@@ -33,8 +33,7 @@ class Surveyor : public std::enable_shared_from_this<Surveyor> {
       : env_(env), cluster_(cluster), processes_(std::move(processes)), done_(std::move(done)) {}
 
   void start(Duration limit) {
-    for (const Process& process : processes_) {
-      const Address address = process.address();
+    for (const auto& [address, process] : with_nodes_of_workers()) {
       hosts_[process.host].push_back(address);
       if (process.host == cluster_.host) observed_[address] = observe(cluster_, address);
       if (process.role == "worker" || known_absent(address)) continue;
@@ -54,6 +53,17 @@ class Surveyor : public std::enable_shared_from_this<Surveyor> {
   }
 
  private:
+  std::map<Address, Process> with_nodes_of_workers() const {
+    std::map<Address, Process> all;
+    for (const Process& process : processes_) {
+      all.emplace(process.address(), process);
+      if (process.role != "worker") continue;
+      const Process node = node_of(cluster_.facility, process);
+      all.emplace(node.address(), node);
+    }
+    return all;
+  }
+
   bool known_absent(const Address& address) const {
     return observed_.contains(address) && observed_.at(address).state != "alive";
   }

@@ -41,8 +41,8 @@ struct Survey {
 };
 
 /// Asks processes how they are, and waits at most `limit` for those that do not answer; not at all
-/// for one that is known to be paused. A worker is asked through its node, which must be listed
-/// too. Dropping the result cancels it. `cluster` outlives it.
+/// for one that is known to be paused. A worker is asked through its node. Dropping the result
+/// cancels it. `cluster` outlives it.
 [[nodiscard]] std::shared_ptr<void> start_survey(shell::RealEnv& env, const Cluster& cluster,
                                                  std::vector<Process> processes, Duration limit,
                                                  std::function<void(Survey)> done);

@@ -162,6 +162,12 @@ def test_frames_go_on_without_etcd(experiment):
     experiment.finish()
 
 
+def test_chaos_records_a_workers_own_state(cluster):
+    chaos = cluster.spawn("chaos", "--roles=worker", "--kinds=pause", "--for=0.1", "--count=1")
+    (fault,) = wait_for(chaos.records, "the fault")
+    assert fault["state"] == "running"
+
+
 def test_chaos_wakes_its_victim_even_if_it_is_killed(cluster):
     chaos = cluster.spawn("chaos", "--roles=root", "--kinds=pause", "--for=600", "--count=1")
     (fault,) = wait_for(chaos.records, "the fault")
