@@ -5,7 +5,6 @@
 #include <sys/stat.h>
 
 #include <csignal>
-#include <set>
 
 #include "archive/archiver.hpp"
 #include "base/error.hpp"
@@ -14,10 +13,10 @@
 #include "cluster/node_process.hpp"
 #include "cluster/presence.hpp"
 #include "cluster/recipes.hpp"
+#include "cluster/retention.hpp"
 #include "cluster/spawn.hpp"
 #include "gateway/gateway.hpp"
 #include "ingest/ingest.hpp"
-#include "log/chain.hpp"
 #include "log/node.hpp"
 #include "root/root.hpp"
 #include "shell/process_setup.hpp"
@@ -61,31 +60,6 @@ class LogProcess final : public Role {
   std::unique_ptr<Role> node_;
 };
 
-/// How many bytes of this archiver's streams the log keeps once they are archived.
-uint64_t kept_in_log(const Facility& facility, const log::Roster& roster, const Address& archiver) {
-  // Shares stand for bytes. The first one is for the streams that have none.
-  uint64_t own_shares = 1;
-  uint64_t all_shares = facility.archivers;
-  for (const Instrument& instrument : facility.instruments) {
-    for (SourceIndex source = 0; source < instrument.sources.size(); ++source) {
-      const uint32_t shares = instrument.sources[source].shares;
-      all_shares += shares;
-      const Address& keeper = roster.keepers.at(instrument.stream_of(source));
-      if (keeper == archiver) own_shares += shares;
-    }
-  }
-
-  // Log nodes that share a machine share its disk, which is quickest while they keep little.
-  std::set<std::string> hosts;
-  for (const Process& log : facility.processes("log")) hosts.insert(log.host);
-  uint64_t kept_by_all = facility.log_limit_bytes / 4 * facility.logs;
-  if (hosts.size() < facility.logs) {
-    const uint64_t amounts = std::min<uint64_t>(facility.logs, log::kCopies * hosts.size());
-    kept_by_all = std::min(kept_by_all, store::kRecentBytes * amounts);
-  }
-  return kept_by_all / log::kCopies * own_shares / all_shares;
-}
-
 std::unique_ptr<Role> make_archiver(Env& env, const Cluster& cluster, const Process& process) {
   const Facility& facility = cluster.facility;
   archive::Options options{.directory = cluster.data_of(env.address()),
@@ -95,7 +69,7 @@ std::unique_ptr<Role> make_archiver(Env& env, const Cluster& cluster, const Proc
   for (const auto& [stream, archiver] : options.roster.keepers) {
     if (archiver == process.address()) options.streams.push_back(stream);
   }
-  options.kept_in_log_bytes = kept_in_log(facility, options.roster, process.address());
+  options.kept_in_log_bytes = kept_in_log(facility, process.address());
   return archive::make_archiver(env, std::move(options));
 }
 

@@ -5,6 +5,7 @@
 #include "base/error.hpp"
 #include "cluster/advice.hpp"
 #include "cluster/facility_file.hpp"
+#include "cluster/retention.hpp"
 
 namespace halvard::cluster {
 namespace {
@@ -50,6 +51,38 @@ std::string error_in(const std::string& text) {
     return error.what();
   }
   return "";
+}
+
+/// What each log node is left of the archived entries, in MB.
+double kept_by_a_log_node(const Facility& facility) {
+  uint64_t bytes = 0;
+  for (const Address& archiver : facility.addresses("archiver"))
+    bytes += kept_in_log(facility, archiver);
+  return static_cast<double>(bytes) * 3 / facility.logs / 1e6;
+}
+
+TEST(Facility, ALogNodeKeepsAQuarterOfItsLimitAndLessOnASharedMachine) {
+  constexpr double kSmallAmount = 768 * 1.048576;
+  EXPECT_NEAR(kept_by_a_log_node(load(on_hosts() + instrument("a"))), 4000, 1);
+  Facility local = load("[cluster]\narchivers = 2\n" + instrument("a") + instrument("b"));
+  EXPECT_NEAR(kept_by_a_log_node(local), kSmallAmount, 1);
+  local.logs = 12;
+  EXPECT_NEAR(kept_by_a_log_node(local), kSmallAmount * 3 / 12, 1);
+  local.log_limit_bytes = 100'000'000;
+  EXPECT_NEAR(kept_by_a_log_node(local), 25, 1);
+}
+
+TEST(Facility, ArchiversDivideWhatTheLogKeepsByTheSharesOfTheirStreams) {
+  Facility facility = load("[cluster]\narchivers = 3\n" + instrument("a") + instrument("b"));
+  facility.log_limit_bytes = 400'000'000;
+  for (Instrument& one : facility.instruments) {
+    for (auto& source : one.sources) {
+      if (source.kind == SourceKind::kDetector) source.shares = one.name == "a" ? 79 : 18;
+    }
+  }
+  EXPECT_EQ(kept_in_log(facility, "archiver-0"), 80'000'000);
+  EXPECT_EQ(kept_in_log(facility, "archiver-1"), 19'000'000);
+  EXPECT_EQ(kept_in_log(facility, "archiver-2"), 1'000'000);
 }
 
 TEST(Facility, DealsDetectorsEvenlyToArchiversAndANewInstrumentMovesNone) {

@@ -1,0 +1,36 @@
+#include "cluster/retention.hpp"
+
+#include <algorithm>
+#include <set>
+
+#include "log/chain.hpp"
+#include "store/disk_store.hpp"
+
+namespace halvard::cluster {
+
+uint64_t kept_in_log(const Facility& facility, const Address& archiver) {
+  const std::map<std::string, Address> keepers = facility.archive_plan();
+  // Shares stand for bytes. The first one is for the streams that have none.
+  uint64_t own_shares = 1;
+  uint64_t all_shares = facility.archivers;
+  for (const Instrument& instrument : facility.instruments) {
+    for (SourceIndex source = 0; source < instrument.sources.size(); ++source) {
+      const uint32_t shares = instrument.sources[source].shares;
+      all_shares += shares;
+      const Address& keeper = keepers.at(instrument.stream_of(source));
+      if (keeper == archiver) own_shares += shares;
+    }
+  }
+
+  // Log nodes that share a machine share its disk, which is quickest while they keep little.
+  std::set<std::string> hosts;
+  for (const Process& log : facility.processes("log")) hosts.insert(log.host);
+  uint64_t kept_by_all = facility.log_limit_bytes / 4 * facility.logs;
+  if (hosts.size() < facility.logs) {
+    const uint64_t amounts = std::min<uint64_t>(facility.logs, log::kCopies * hosts.size());
+    kept_by_all = std::min(kept_by_all, store::kRecentBytes * amounts);
+  }
+  return kept_by_all / log::kCopies * own_shares / all_shares;
+}
+
+}  // namespace halvard::cluster
