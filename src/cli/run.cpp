@@ -53,7 +53,7 @@ void await_finish(Call& call, uint64_t id, double timeout_seconds) {
   std::string told;
   // The gateway may not have heard of a run that has only just been started.
   const auto known = [&] {
-    const json runs = call.api->get("/runs")["runs"];
+    const json runs = call.api->get("/runs?limit=1")["runs"];
     return !runs.empty() && runs.front()["id"] >= id;
   };
   for (bool listed = false;; std::this_thread::sleep_for(25ms)) {
@@ -99,9 +99,19 @@ void stop(Call& call, const RunOptions& options) {
              fmt::format("run {} stops before pulse {}", reply["run"].dump(), reply["at"].dump()));
 }
 
+json all_runs(Call& call) {
+  json runs = json::array();
+  for (std::string path = "/runs";;) {
+    const json page = call.api->get(path);
+    runs.insert(runs.end(), page["runs"].begin(), page["runs"].end());
+    if (page["older"].is_null()) return runs;
+    path = "/runs?before=" + page["older"].dump();
+  }
+}
+
 void list(Call& call) {
   constexpr const char* kRow = "{:>5}  {:<8}  {:<19}  {:>9}  {:>14}  {:<9}  {}";
-  const json answer = call.api->get("/runs");
+  const json answer{{"runs", all_runs(call)}};
   std::string table =
       fmt::format(kRow, "run", "state", "start (UTC)", "seconds", "events", "recount", "title");
   for (const json& run : answer["runs"]) {

@@ -37,6 +37,14 @@ Response response_to(const CommandReply& reply) {
                         {"histogram", reply.histogram != 0 ? Json(reply.histogram) : Json()}});
 }
 
+std::function<void(Answer)> passing_json_to(Respond respond) {
+  return [respond = std::move(respond)](const Answer& answer) {
+    const bool found = answer.status == Status::kOk;
+    respond(found ? Response{.body = {answer.body}}
+                  : error_response(answer.status, answer.body.text()));
+  };
+}
+
 }  // namespace
 
 std::shared_ptr<void> Desk::take_ticket(Load share) {
@@ -95,12 +103,18 @@ Response Desk::download(const View& view, const Answer& answer) {
   return response;
 }
 
-Work Desk::runs(std::optional<RunId> run, Respond respond) {
-  return ask_({.run = run}, [respond = std::move(respond)](const Answer& answer) {
-    const bool found = answer.status == Status::kOk;
-    respond(found ? Response{.body = {answer.body}}
-                  : error_response(answer.status, answer.body.text()));
-  });
+Work Desk::run(RunId run, Respond respond) {
+  return ask_({.run = run}, passing_json_to(std::move(respond)));
+}
+
+Work Desk::runs(const Request& request, Respond respond) {
+  const Json query = query_as_json(request, {});
+  const Fields fields(query, "the query", {"before", "limit"});
+  const RunPage page{fields.maybe<RunId>("before"), fields.get("limit", RunPage().limit)};
+  if (page.limit == 0 || page.limit > kMaxRunsAtOnce) {
+    throw Refusal(Status::kBadRequest, "'limit' must be from 1 to {}", kMaxRunsAtOnce);
+  }
+  return ask_({.page = page}, passing_json_to(std::move(respond)));
 }
 
 Work Desk::command(const std::string& body, const shell::Principal& giver, Respond respond) {

@@ -114,11 +114,12 @@ class Gateway final : public Role, Site {
     if (path.size() == 5 && what == "histograms") {
       return station.desk().picture(path[4], request, std::move(respond));
     }
-    if (path.size() == 5 && what == "runs" && parse_number<RunId>(path[4])) {
-      return station.desk().runs(parse_number<RunId>(path[4]), std::move(respond));
+    if (path.size() == 5 && what == "runs") {
+      if (const auto id = parse_number<RunId>(path[4]))
+        return station.desk().run(*id, std::move(respond));
     }
     if (path.size() > 4) throw not_found(request);
-    if (what == "runs") return station.desk().runs(std::nullopt, std::move(respond));
+    if (what == "runs") return station.desk().runs(request, std::move(respond));
     if (what == "frames") {
       const auto poll = [request](Env& env, Stage& stage, const Respond& finish) {
         return poll_frames(env, stage.feed(), request, finish);

@@ -30,6 +30,7 @@ inline constexpr size_t kMaxSumBytes = size_t{2} << 30;
 inline constexpr size_t kMaxPictureBytes = size_t{1} << 30;
 inline constexpr size_t kMaxDownloads = 256;
 inline constexpr size_t kMaxDownloadBytes = size_t{1} << 30;
+inline constexpr size_t kMaxRunsAtOnce = 1000;
 inline constexpr size_t kMaxReplays = 4;
 inline constexpr uint32_t kMaxSlidingSeconds = 60;
 inline constexpr double kPictureBytesPerSecond = 2e6;

@@ -12,10 +12,17 @@
 
 namespace halvard::gateway {
 
+/// The newest runs among those with ids under `before`.
+struct RunPage {
+  std::optional<RunId> before;
+  size_t limit = 100;
+};
+
 struct Question {
-  /// Without it, the question is about `run`, or about all runs.
+  /// Without it, the question is about `run`, or else about `page`.
   std::optional<View> view;
   std::optional<RunId> run;
+  RunPage page;
   /// The answer waits until this frame is included,
   uint64_t seq = 0;
   /// and until its version is not this one.

@@ -35,6 +35,7 @@ void Runs::read_verdicts() {
       Json verdict = Json::parse(value.value.text(), nullptr, false);
       if (run && verdict.is_object()) verdicts_[*run] = std::move(verdict);
     }
+    if (values) fresh_until_ = env_.now() + 1s;
     on_refreshed_();
   });
 }
@@ -78,14 +79,21 @@ Json Runs::describe(const RunSummary& run) const {
   return json;
 }
 
-Json Runs::describe_all() const {
-  std::map<RunId, const RunSummary*, std::greater<>> all;
+Json Runs::describe(const RunPage& page) const {
+  // One more than the limit from each shows whether any are left.
+  std::map<RunId, const RunSummary*, std::greater<>> newest;
   for (const auto* runs : {&book_.runs, &catalogue_}) {
-    for (const auto& [id, run] : *runs) all.emplace(id, &run);
+    const auto end = page.before ? runs->lower_bound(*page.before) : runs->end();
+    auto run = std::reverse_iterator(end);
+    for (size_t taken = 0; run != runs->rend() && taken <= page.limit; ++run, ++taken) {
+      newest.emplace(run->first, &run->second);
+    }
   }
   Json list = Json::array();
-  for (const auto& [id, run] : all) list.push_back(describe(*run));
-  return list;
+  for (const auto& [id, run] : newest) {
+    if (list.size() < page.limit) list.push_back(describe(*run));
+  }
+  return {{"runs", list}, {"older", newest.size() > page.limit ? list.back()["id"] : Json()}};
 }
 
 }  // namespace halvard::gateway

@@ -5,6 +5,7 @@
 
 #include "frames/book.hpp"
 #include "gateway/fields.hpp"
+#include "gateway/question.hpp"
 #include "instrument/instrument.hpp"
 #include "runtime/env.hpp"
 
@@ -23,6 +24,8 @@ class Runs {
   void refresh();
   /// Whether the catalogue has been read at all. Every later run passes through `note`.
   bool loaded() const { return loaded_; }
+  /// Whether a refresh has succeeded within the last second.
+  bool fresh() const { return env_.now() < fresh_until_; }
 
   const RunSummary* find(RunId run) const;
   /// The run that is going on or else planned, if any.
@@ -33,7 +36,7 @@ class Runs {
   /// Throws a `Refusal` if there is no such run.
   const RunSummary& require(RunId run) const;
   Json describe(const RunSummary& run) const;
-  Json describe_all() const;
+  Json describe(const RunPage& page) const;
 
  private:
   void read_verdicts();
@@ -45,6 +48,7 @@ class Runs {
   std::map<RunId, RunSummary> catalogue_;
   std::map<RunId, Json> verdicts_;
   bool loaded_ = false;
+  Instant fresh_until_;
   Pending refreshing_;
 };
 

@@ -127,7 +127,7 @@ std::optional<Answer> Studio::answer(QuestionId id, Open& open) {
   if (!open.question.view) {
     const std::optional<RunId>& run = open.question.run;
     const Json json =
-        run ? runs_.describe(runs_.require(*run)) : Json{{"runs", runs_.describe_all()}};
+        run ? runs_.describe(runs_.require(*run)) : runs_.describe(open.question.page);
     return Answer{.body = Bytes::copy_of(to_text(json))};
   }
   const View& view = *open.question.view;
@@ -149,6 +149,8 @@ std::optional<Answer> Studio::answer(QuestionId id, Open& open) {
 
 bool Studio::needs_catalogue(const Question& question) const {
   if (!question.view) {
+    // Paging through all runs must not read the whole catalogue for each page.
+    if (question.page.before) return !runs_.fresh();
     // A run that is not finished has no verdict, so watching it does not depend on etcd.
     const RunSummary* run = runs_.find(question.run.value_or(kNoRun));
     return run == nullptr || run->totals_at;

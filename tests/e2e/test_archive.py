@@ -4,6 +4,7 @@ import json
 import shutil
 import signal
 
+import halvard
 import pytest
 from harness import wait_for
 
@@ -140,3 +141,15 @@ def test_two_hundred_short_runs_back_to_back_are_each_exact(cluster):
         assert cluster.audited_run(run)["audit"] == "equal"
         expected = sum(events[pulse] for pulse in pulses)
         assert recounted(cluster, run, "--archive", cluster.data / "archiver-0") == expected
+
+    def page(**query):
+        answer = cluster.api("runs", **query)
+        return [run["id"] for run in answer["runs"]], answer["older"]
+
+    newest_first = sorted(runs, reverse=True)
+    assert page() == (newest_first[:100], 101)
+    assert page(before=101) == (newest_first[100:], None)
+    assert page(before=50, limit=2) == ([49, 48], 48)
+    listed = json.loads(cluster.run("run", "list", "small", "--json").stdout)
+    assert [run["id"] for run in listed["runs"]] == newest_first
+    assert [run.id for run in halvard.connect("small", cluster.client_file).runs()] == newest_first

@@ -220,6 +220,8 @@ MANY_CORNERS = {"bank": "bank1", "polygon": [[0, 0]] * 257}
         ("/histograms/image?x=128", None, 400, "outside"),
         ("/histograms/monitor?bank=bank1", None, 400, "not grouped by bank"),
         ("/histograms/image?sum=run:77", None, 404, "no run 77"),
+        ("/runs?limit=0", None, 400, "from 1 to 1000"),
+        ("/runs?befor=3", None, 400, "did you mean 'before'"),
         ("/frames?after=%zz", None, 400, "hexadecimal"),
         ("/../../../../etc/passwd", None, 404, "there is no"),
     ],

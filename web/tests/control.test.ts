@@ -4,7 +4,7 @@ import assert from "node:assert/strict";
 import { after, before, test } from "node:test";
 import type { Browser, Page } from "playwright-core";
 import type { Run, State } from "../src/api/types";
-import { BankOnScreen, coverageOf, launch, open, panel, press, shows } from "./browser";
+import { BankOnScreen, coverageOf, download, launch, open, panel, press, shows } from "./browser";
 import { Cluster, eventually, example } from "./cluster";
 import { HOSTILE_TITLE } from "./known-run";
 
@@ -108,6 +108,27 @@ test("a run counts until a preset time, charge or count", async (t) => {
     const run = await finishedRun(goal);
     assert(reached(run), JSON.stringify(run.exposure));
   }
+});
+
+test("older runs are a page away, and the CSV has them all", async (t) => {
+  const page = await open(t, browser, cluster.signedIn);
+  // Pages of three, for the four runs so far.
+  await page.route(/\/runs(\?|$)/, (route) => {
+    const url = new URL(route.request().url());
+    url.searchParams.set("limit", "3");
+    return route.continue({ url: url.href });
+  });
+  await tab(page, "Runs");
+  const runs = panel(page, "Runs");
+  await shows(runs, /Run 4.*Run 3.*Run 2/s);
+  await press(runs, "Older runs");
+  await shows(runs, "Run 1");
+  assert.equal(await runs.getByRole("link").count(), 1);
+  assert.equal(await runs.getByRole("button", { name: "Older runs" }).count(), 0);
+  const { content } = await download(runs, "CSV");
+  assert.deepEqual(content.toString().match(/^\d+(?=,)/gm), ["4", "3", "2", "1"]);
+  await press(runs, "Newer runs");
+  await shows(runs, "Run 4");
 });
 
 test("a histogram is added, filled from the run's start, rebinned and removed", async (t) => {

@@ -141,7 +141,13 @@ class Viewer:
 
     def runs(self) -> list[Run]:
         """Newest first."""
-        return [Run.from_json(run) for run in self._get("/runs")["runs"]]
+        runs: list[Run] = []
+        older = None
+        while True:
+            page = self._get("/runs", before=older)
+            runs += map(Run.from_json, page["runs"])
+            if (older := page["older"]) is None:
+                return runs
 
     def run(self, run: int) -> Run:
         return Run.from_json(self._get(f"/runs/{run}"))

@@ -235,7 +235,7 @@ class Cluster:
         """Waits until a run is finished and the workers have checked it, and returns it."""
 
         def audited():
-            runs = self.api("runs", name=name)["runs"]
+            runs = self.api("runs", name=name, before=run + 1, limit=1)["runs"]
             return next((r for r in runs if r["id"] == run and r["audit"] != "pending"), None)
 
         return wait_for(audited, f"run {run} to be finished and audited")

@@ -1,5 +1,5 @@
 import { useState } from "preact/hooks";
-import { instrumentPath } from "../api/http";
+import { describeError, getJson, instrumentPath } from "../api/http";
 import type { Run } from "../api/types";
 import { saveTable } from "../model/downloads";
 import { calendar, duration, exact, measured } from "../model/format";
@@ -10,7 +10,14 @@ import { Badge } from "../parts/controls";
 import { Panel } from "../parts/panel";
 
 const POLL_MS = 1000;
-const PAGE_OF_RUNS = 100;
+
+interface PageOfRuns {
+  runs: Run[];
+  older: number | null;
+}
+
+const pagePath = (instrument: string, before: number | null) =>
+  `${instrumentPath(instrument)}/runs${before === null ? "" : `?before=${before}`}`;
 
 function Verdict({ equal, otherwise }: { equal: boolean | null; otherwise: string }) {
   if (equal === null) return <span class="muted">{otherwise}</span>;
@@ -47,7 +54,14 @@ function RunRow({ run }: { run: Run }) {
   );
 }
 
-function saveRuns(instrument: string, runs: Run[]): void {
+async function saveRuns(instrument: string): Promise<void> {
+  const runs: Run[] = [];
+  let before: number | null = null;
+  do {
+    const page: PageOfRuns = await getJson(pagePath(instrument, before));
+    runs.push(...page.runs);
+    before = page.older;
+  } while (before !== null);
   const heading = ["run", "title", "state", "seconds", "events", "charge_uah", "audit", "recount"];
   const rows = runs.map(({ id, title, state, exposure, audit, recount }) => [
     ...[id, title, state, exposure.seconds, exposure.events, exposure.charge_uah, audit],
@@ -58,18 +72,25 @@ function saveRuns(instrument: string, runs: Run[]): void {
 
 export function RunsPage({ session }: { session: Session }) {
   const { name } = session.description;
-  const { value, error } = usePolled<{ runs: Run[] }>(`${instrumentPath(name)}/runs`, POLL_MS);
-  const [shown, setShown] = useState(PAGE_OF_RUNS);
+  // Where each page that was opened after the first begins.
+  const [trail, setTrail] = useState<number[]>([]);
+  const [failure, setFailure] = useState<string | null>(null);
+  const { value, error } = usePolled<PageOfRuns>(pagePath(name, trail.at(-1) ?? null), POLL_MS);
   const runs = value?.runs ?? [];
+  const older = value?.older ?? null;
+  const save = () => {
+    setFailure(null);
+    saveRuns(name).catch((cause: unknown) => setFailure(describeError(cause)));
+  };
   const csv = (
     <span class="downloads">
-      <button onClick={() => saveRuns(name, runs)}>CSV</button>
+      <button onClick={save}>CSV</button>
     </span>
   );
   return (
     <main class="sheet">
       <Panel title="Runs" controls={csv}>
-        {error && <p class="bad">{error}</p>}
+        {(error ?? failure) && <p class="bad">{error ?? failure}</p>}
         <table>
           <tr>
             {["Run", "Title", "Started", "By"].map((heading) => (
@@ -82,14 +103,15 @@ export function RunsPage({ session }: { session: Session }) {
               <th>{heading}</th>
             ))}
           </tr>
-          {runs.slice(0, shown).map((run) => (
+          {runs.map((run) => (
             <RunRow key={run.id} run={run} />
           ))}
         </table>
         {value && runs.length === 0 && <p class="muted">No run has been started yet.</p>}
-        {runs.length > shown && (
-          <button onClick={() => setShown(shown + PAGE_OF_RUNS)}>Show older runs</button>
+        {trail.length > 0 && (
+          <button onClick={() => setTrail(trail.slice(0, -1))}>Newer runs</button>
         )}
+        {older !== null && <button onClick={() => setTrail([...trail, older])}>Older runs</button>}
       </Panel>
       <p class="muted">
         The audit compares a run's totals with those that the workers kept themselves. The recount,{" "}
