@@ -13,6 +13,10 @@ constexpr Duration kIdleSilence = 400ms;
 /// After a window that comes this late, a leader that talks is excused for this long.
 constexpr Duration kSlowLog = 150ms;
 constexpr Duration kSlowLogExcuse = 1s;
+/// A leader whose frames have all been within the first of these for the second has a log that
+/// works, so nothing is left to allow for.
+constexpr Duration kPrompt = 50ms;
+constexpr Duration kProof = 250ms;
 constexpr Duration kRedialDelay = 50ms;
 /// A link that has said nothing for this long may be dead without either end knowing.
 constexpr Duration kRedialSilence = 2s;
@@ -25,6 +29,7 @@ Lookout::Lookout(Context& context, uint32_t index, Reluctance reluctance,
       index_(index),
       reluctance_(reluctance),
       flowing_since_(context.env.now()),
+      prompt_since_(context.env.now()),
       take_over_(std::move(take_over)),
       patience_(45ms, 1s),
       // When all start together, the first root goes first.
@@ -94,6 +99,13 @@ void Lookout::saw_commit(Pulse published) {
   const Instant now = context_.env.now();
   if (now - commit_at_ > kTalkingGrace + context_.instrument.window_period()) flowing_since_ = now;
   if (now - flowing_since_ > kSettledTerm) reluctance_ = {};
+  const bool overdue = !owed_.empty() && now - owed_.front().second > kPrompt;
+  if (overdue || now - commit_at_ > kPrompt + context_.instrument.window_period()) {
+    prompt_since_ = now;
+  } else if (now - prompt_since_ > kProof) {
+    reluctance_.if_talking = reluctance_.if_silent;
+    excused_at_ = std::min(excused_at_, now);
+  }
   commit_at_ = now;
   published_ = published;
   while (!owed_.empty() && owed_.front().first <= published) owed_.pop_front();

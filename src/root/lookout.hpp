@@ -67,6 +67,7 @@ class Lookout {
   Reluctance reluctance_;
   /// Since when commits have kept coming.
   Instant flowing_since_;
+  Instant prompt_since_;
   std::function<void()> take_over_;
   Patience patience_;
   std::deque<Peer> peers_;

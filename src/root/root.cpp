@@ -13,6 +13,7 @@ constexpr uint64_t kCheckpointInterval = 50;
 /// try. A log that is slow for one root is mostly slow for all, and a takeover only adds to it.
 constexpr Duration kStruggleAfter = 300ms;
 constexpr Duration kMostLogDelay = 1s;
+constexpr Duration kPromptCommit = 50ms;
 /// An entry larger than a frame, such as a run's final totals, gets this much more for each byte.
 /// The next root would only have to send it again.
 constexpr Duration kSlowestByte{500};
@@ -109,7 +110,9 @@ void Root::admit(std::unique_ptr<Link> link, const Message& first) {
 
 void Root::note_flow() {
   const Instant now = context_.env.now();
-  log_delay_ = std::clamp(now - flowing_at_, log_delay_ * 7 / 8, kMostLogDelay);
+  // A slow log commits in bursts too, but seldom all that there is as soon as it is asked.
+  const bool prompt = writer_->uncommitted_bytes() == 0 && now - flowing_at_ < kPromptCommit;
+  log_delay_ = std::clamp(now - flowing_at_, log_delay_ * (prompt ? 4 : 7) / 8, kMostLogDelay);
   flowing_at_ = now;
 }
 

@@ -31,6 +31,10 @@ constexpr int kSilenceHeatFactor = 2;
 constexpr int kProgressHeatFactor = 4;
 constexpr int kMostHeat = 6;
 constexpr Duration kCooling = 2s;
+/// Or until it has so often saved all that there was, with no wait of `kLeastSilence` in between.
+/// That does not happen in an overload, but soon does after an outage.
+constexpr int kRestsToCool = 12;
+constexpr Duration kLeastRest = 1ms;
 /// A message gets extra time for its size, as if the network were this slow.
 constexpr Duration kSlowestByte{500};
 constexpr Duration kFirstPause = 10ms;
@@ -39,6 +43,12 @@ constexpr Duration kStandbyRedial = 500ms;
 /// It doubles with each return that fails, as one does while etcd is away.
 constexpr Duration kFirstHomeDelay = 30s;
 constexpr Duration kMostHomeDelay = 3600s;
+
+/// One wait at most doubles a limit. A longer one was an outage, or this process was held up, and
+/// neither says how slow the ingest is.
+void learn(PeakPatience& patience, Instant now, Duration wait) {
+  patience.observe(now, std::min(wait, patience.limit(now)));
+}
 
 }  // namespace
 
@@ -115,15 +125,15 @@ void Line::receive(const Message& message) {
 }
 
 void Line::observe(Duration round_trip) {
-  // It can pass the limit only if this process was held up, which says nothing about the ingest.
-  silence_.observe(env_.now(), std::min(round_trip, silence_limit_));
+  learn(silence_, env_.now(), round_trip);
 }
 
 void Line::expect(size_t bytes) {
   if (waiting_since_ || !active_) return;
   const Instant now = env_.now();
   const Duration most = kMostPatience + kSlowestByte * bytes;
-  if (!opening_ && now - served_since_ >= kCooling) heat_ = 0;
+  if (now - satisfied_at_ >= kLeastRest) rests_ = std::min(rests_ + 1, kRestsToCool);
+  if (!opening_ && (now - served_since_ >= kCooling || rests_ == kRestsToCool)) heat_ = 0;
   const auto limit = [&](const PeakPatience& patience, int factor) {
     const auto heated = patience.limit(now) * std::pow(factor, heat_);
     return std::min(std::chrono::duration_cast<Duration>(heated), most);
@@ -139,9 +149,11 @@ void Line::expect(size_t bytes) {
 }
 
 void Line::satisfied() {
+  satisfied_at_ = env_.now();
+  if (opening_ || satisfied_at_ - waiting_since_.value_or(satisfied_at_) >= kLeastSilence) rests_ = 0;
   if (waiting_since_ && !opening_ && !held_) {
     const Duration saving = std::min(env_.now() - *waiting_since_, progress_limit_);
-    progress_.observe(env_.now(), saving);
+    learn(progress_, env_.now(), saving);
     move_cost_.observe(kSavingFactor * saving);
   }
   waiting_since_.reset();

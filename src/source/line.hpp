@@ -84,6 +84,9 @@ class Line {
   Instant watch_due_;
   int heat_ = 0;
   Instant served_since_;
+  Instant satisfied_at_;
+  /// How often it has had nothing to wait for, since its last long wait.
+  int rests_ = 0;
   bool opening_ = true;
   bool held_ = false;
   /// Tries in a row that came to nothing.

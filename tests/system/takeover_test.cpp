@@ -159,6 +159,70 @@ TEST(ARootThatHasJustTakenOver, IsReplacedAsQuicklyAsAnyOther) {
   }
 }
 
+/// Cuts `victim` from every process of a role, both ways.
+void cut_from(Cluster& cluster, const Address& victim, const std::string& role) {
+  for (const Address& other : cluster.processes().at(role)) {
+    cluster.world().cut(victim, other);
+    cluster.world().cut(other, victim);
+  }
+}
+
+/// The longest wait when `second` strikes half a second after 3 s of `first`.
+double wait_after_both(uint64_t seed, const std::function<void(Cluster&)>& first,
+                       const std::function<void(Cluster&)>& second) {
+  spdlog::set_level(spdlog::level::off);
+  Cluster cluster(seed, size_t{60} * 7);
+  EXPECT_TRUE(cluster.start());
+  sim::World& world = cluster.world();
+  world.run_for(1s);
+  first(cluster);
+  world.run_for(3s);
+  world.heal();
+  world.run_for(500ms);
+  const Instant since = world.now();
+  second(cluster);
+  world.run_for(2500ms);
+  world.heal();
+  return to_seconds(cost_of(cluster, since).longest_wait);
+}
+
+void cut_every_ingest(Cluster& cluster) {
+  for (const Address& ingest : cluster.processes().at("ingest")) cut_from(cluster, ingest, "source");
+}
+
+void pause_the_timing_ingest(Cluster& cluster) {
+  for (const Address& ingest : cluster.processes().at("ingest")) {
+    const Report timing = cluster.world().find<Role>(ingest)->report().parts.at(kTimingSource);
+    if (timing.state == "connected") return cluster.world().set_paused(ingest, true);
+  }
+  ADD_FAILURE() << "no ingest has the timing source";
+}
+
+void cut_the_leader_from_the_log(Cluster& cluster) {
+  cut_from(cluster, cluster.leader().value(), "log");
+}
+
+void pause_the_log(Cluster& cluster) {
+  for (const Address& log : cluster.processes().at("log")) cluster.world().set_paused(log, true);
+}
+
+TEST(ASecondFailure, OfAnIngestCostsNoMoreThanAFirst) {
+  for (const uint64_t seed : seeds_with(true, 3)) {
+    EXPECT_LE(wait_after_both(seed, cut_every_ingest, pause_the_timing_ingest), 0.25) << seed;
+  }
+}
+
+// Alone, it costs up to 0.45 s.
+TEST(ASecondFailure, OfARootCostsNoMoreThanAFirst) {
+  for (const uint64_t seed : seeds_with(true, 3)) {
+    for (const auto first : {cut_the_leader_from_the_log, pause_the_log}) {
+      const double wait = wait_after_both(seed, first, cut_the_leader_from_the_log);
+      EXPECT_GE(wait, 0.25) << "the cut had no effect with seed " << seed;
+      EXPECT_LE(wait, 0.5) << "seed " << seed;
+    }
+  }
+}
+
 TEST(NoFailure, GivesNoPartialFrame) {
   Cluster cluster(seeds_with(true, 1).front(), kPulses);
   ASSERT_TRUE(cluster.start());
