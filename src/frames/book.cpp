@@ -76,11 +76,7 @@ void apply_frame(Book& book, const Commit& commit, const Frame& frame) {
     book.window_at = commit.window_at;
   }
   for (const Coverage& cover : commit.covers) advance(book, cover, window.end);
-  if (frame.complete) {
-    book.open.erase(window.begin);
-  } else {
-    book.open[window.begin] = frame;
-  }
+  book.open.update(frame);
   if (window.run == kNoRun) return;
   RunSummary& run = book.runs[window.run];
   if (first) extend(run, window, book.settings);

@@ -5,7 +5,7 @@
 #include <vector>
 
 #include "fold/totals.hpp"
-#include "frames/commit.hpp"
+#include "frames/open_windows.hpp"
 
 namespace halvard {
 
@@ -18,8 +18,7 @@ struct Book {
   std::vector<std::vector<Pulse>> frontier;
   /// The end of the newest published window.
   Pulse published;
-  /// The last frame of each published window that is not complete, by its first pulse.
-  std::map<Pulse, Frame> open;
+  OpenWindows open;
   /// The first pulse of the last provisional frame.
   std::optional<Pulse> guessed;
   /// Those of the newest published window.
@@ -35,7 +34,7 @@ struct Book {
 
   void apply(const Commit& commit);
   /// Every window before this pulse is complete.
-  Pulse complete_before() const { return open.empty() ? published : open.begin()->first; }
+  Pulse complete_before() const { return open.empty() ? published : open.oldest().window.begin; }
 
   MSGPACK_DEFINE(next, frontier, published, open, guessed, settings, runs, backfills, readings,
                  timing_next, window_at)

@@ -186,11 +186,9 @@ const Summed* Sums::of_run(const HistogramSpan& histogram, const RunSummary& run
   if (!held.totals) held.totals = {.bins = DenseBins(shape_of(instrument_, histogram.spec).size())};
   Summed& summed = *held.totals;
 
-  const auto of_this_run = [id](const auto& open) { return open.second.window.run == id; };
   summed.spec = histogram.spec;
   summed.changed = changed;
-  summed.extent = {histogram.begin, histogram.end, id,
-                   std::ranges::none_of(book_.open, of_this_run), histogram.exposure};
+  summed.extent = {histogram.begin, histogram.end, id, !book_.open.any_of(id), histogram.exposure};
   if (const Totals* totals = follower_.totals(id)) {
     if (!in_step) summed.bins.assign(*totals, summed.spec.id);
     held.seq = book_.next.value;

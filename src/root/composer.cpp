@@ -45,9 +45,9 @@ void name_missing(const Instrument& instrument, const std::vector<Progress>& pro
 
 Commit compose(const Instrument& instrument, const Book& book, const Window& window,
                const Gathered& gathered, const std::vector<Progress>& progress) {
-  const auto last = book.open.find(window.begin);
-  Frame frame = last != book.open.end() ? last->second : Frame{.window = window};
-  frame.correction = last != book.open.end() || book.guessed == window.begin;
+  const Frame* last = book.open.find(window.begin);
+  Frame frame = last != nullptr ? *last : Frame{.window = window};
+  frame.correction = last != nullptr || book.guessed == window.begin;
   frame.tallies.resize(instrument.sources.size());
   frame.run_events = run_events(book, window.run);
   frame.stamps.raise(gathered.stamps);

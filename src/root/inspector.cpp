@@ -43,8 +43,7 @@ const HistogramSpec* Inspector::find(HistogramId id, const Frame* published) con
 }
 
 bool Inspector::accepts(Pulse begin, const Counts& counts) const {
-  const auto open = book_.open.find(begin);
-  const Frame* published = open == book_.open.end() ? nullptr : &open->second;
+  const Frame* published = book_.open.find(begin);
   // Between runs no earlier binning is remembered, and nothing is added to any totals.
   const bool between_runs = published != nullptr && published->window.run == kNoRun;
   const Tallies& tallies = counts.tallies;

@@ -65,7 +65,7 @@ void Publisher::subscribe(SourceIndex source) {
 
 bool Publisher::accepts(const tree::Delta& delta) {
   const Book& book = appender_.book();
-  const bool ignored = delta.begin < book.published && !book.open.contains(delta.begin);
+  const bool ignored = delta.begin < book.published && book.open.find(delta.begin) == nullptr;
   if (ignored || inspector_.accepts(delta.begin, delta.counts)) return true;
   ++refused_;
   spdlog::warn(
@@ -77,7 +77,7 @@ bool Publisher::accepts(const tree::Delta& delta) {
 
 void Publisher::gather(SourceIndex source, tree::Delta delta, std::vector<Reading> readings) {
   const Book& book = appender_.book();
-  if (delta.begin < book.published && !book.open.contains(delta.begin)) return;
+  if (delta.begin < book.published && book.open.find(delta.begin) == nullptr) return;
   std::vector<Pulse>& frontier = progress_[source].frontier;
   for (const Share share : delta.shares) {
     frontier[share.value] = std::max(frontier[share.value], delta.end);
@@ -142,8 +142,8 @@ void Publisher::advance() {
   const Book& book = appender_.book();
   do {
     take_readings();
-    while (has_room() && !book.open.empty() && is_complete(book.open.begin()->second.window.end)) {
-      publish(Window(book.open.begin()->second.window), nullptr);
+    while (has_room() && !book.open.empty() && is_complete(book.open.oldest().window.end)) {
+      publish(Window(book.open.oldest().window), nullptr);
     }
   } while (has_room() && publish_next());
   publish_provisional();
@@ -206,7 +206,7 @@ bool Publisher::publish_next() {
 
 void Publisher::publish_corrections(Pulse before) {
   while (!gathered_.empty() && gathered_.begin()->first < before) {
-    publish(Window(appender_.book().open.at(gathered_.begin()->first).window), nullptr);
+    publish(Window(appender_.book().open.find(gathered_.begin()->first)->window), nullptr);
   }
 }
 
@@ -273,7 +273,7 @@ void Publisher::add_to(Report& report) const {
   if (book.open.size() > 2) {
     report.problems.push_back(
         fmt::format("{} windows are incomplete for want of {}; they are corrected when it arrives",
-                    book.open.size(), fmt::join(book.open.rbegin()->second.missing, ", ")));
+                    book.open.size(), fmt::join(book.open.newest().missing, ", ")));
   }
   if (at_limit()) {
     report.problems.emplace_back(
