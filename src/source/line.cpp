@@ -150,7 +150,8 @@ void Line::expect(size_t bytes) {
 
 void Line::satisfied() {
   satisfied_at_ = env_.now();
-  if (opening_ || satisfied_at_ - waiting_since_.value_or(satisfied_at_) >= kLeastSilence) rests_ = 0;
+  if (opening_ || satisfied_at_ - waiting_since_.value_or(satisfied_at_) >= kLeastSilence)
+    rests_ = 0;
   if (waiting_since_ && !opening_ && !held_) {
     const Duration saving = std::min(env_.now() - *waiting_since_, progress_limit_);
     learn(progress_, env_.now(), saving);

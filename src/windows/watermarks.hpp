@@ -16,8 +16,9 @@ inline bool has_closed(const Window& window, SourceIndex source, Pulse closed,
 /// its readers are. It only tells who is late: no count depends on it.
 class Watermarks {
  public:
-  /// `on_advance` is called when `available` has grown. It must not make or destroy a `Watermarks`.
-  Watermarks(Context& context, SourceIndex source, std::function<void()> on_advance);
+  /// `on_change` is called when `available` has changed. It must not make or destroy a
+  /// `Watermarks`.
+  Watermarks(Context& context, SourceIndex source, std::function<void()> on_change);
   ~Watermarks();
   Watermarks(const Watermarks&) = delete;
   Watermarks& operator=(const Watermarks&) = delete;
@@ -29,16 +30,22 @@ class Watermarks {
   friend NewestWindow;
 
   void update();
+  void guess();
+  void set(Pulse available);
 
+  Context& context_;
   SourceIndex source_;
-  uint64_t window_pulses_;
-  std::function<void()> on_advance_;
+  std::function<void()> on_change_;
   std::shared_ptr<NewestWindow> newest_;
   Pulse closed_;
   uint64_t signed_off_ = 0;
   Pulse available_;
   std::unique_ptr<log::Reader> stream_;
   Pending starting_;
+  /// The watermark, behind the newest window, for which `available_` was last guessed.
+  Pulse guessed_for_;
+  Pending checking_;
+  std::unique_ptr<log::Reader> finder_;
 };
 
 }  // namespace halvard

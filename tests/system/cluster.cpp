@@ -162,6 +162,17 @@ double Cluster::metric(const std::string& role, const std::string& name) {
   return sum;
 }
 
+std::vector<std::string> Cluster::tree_problems() {
+  std::vector<std::string> problems;
+  for (const char* role : {"merger", "root"}) {
+    for (const Address& address : processes_[role]) {
+      std::ranges::copy(world_.find<Role>(address)->report().problems,
+                        std::back_inserter(problems));
+    }
+  }
+  return problems;
+}
+
 void Cluster::print_reports() {
   for (const char* role : {"ingest", "node", "merger", "root"}) {
     for (const Address& address : processes_[role]) {

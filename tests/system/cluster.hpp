@@ -52,6 +52,8 @@ class Cluster {
   double roots_metric(const std::string& name) { return metric("root", name); }
   /// The archiver returns with an empty disk.
   void lose_archive();
+  /// What the mergers and roots say is wrong.
+  std::vector<std::string> tree_problems();
   /// Prints what the roles of the tree say is wrong.
   void print_reports();
   sim::World& world() { return world_; }

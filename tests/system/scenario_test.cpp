@@ -89,6 +89,28 @@ TEST(ALongSilentSource, IsCorrectedThroughSeveralRunsAndANewRoot) {
   EXPECT_THAT(cluster.verdict(), IsEmpty());
 }
 
+// Its stream then has a sign-off in every record, which closes nothing.
+TEST(ASourceThatRejoinedAndFellSilent, MakesNoRestartedParentBlameItsChildren) {
+  Cluster cluster(usual_seed(), 600);
+  ASSERT_TRUE(cluster.start());
+  sim::World& world = cluster.world();
+  world.run_for(500ms);
+  world.find<Player>("source-left")->take_a_break();
+  world.run_for(1500ms);
+  world.kill("source-left");
+  // The timing stream's newest record is then one without a window.
+  world.run_for(1050ms);
+  for (const char* parent : {"sim/merger-0", "sim/merger-1", "sim/root-0", "sim/root-1"}) {
+    world.kill(parent);
+    world.restart(parent);
+  }
+  world.run_for(5s);
+  EXPECT_THAT(cluster.tree_problems(), testing::ElementsAre(HasSubstr("for want of left")));
+  world.heal();
+  EXPECT_TRUE(cluster.finish(5s));
+  EXPECT_THAT(cluster.verdict(), IsEmpty());
+}
+
 TEST(OneOfEachRole, WakesAsAZombieAfterAMinute) {
   Cluster cluster(usual_seed(), size_t{60} * 64);
   ASSERT_TRUE(cluster.start());

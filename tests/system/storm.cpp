@@ -12,6 +12,8 @@ constexpr Duration kStormLength = 4s;
 constexpr int kLingeringStretch = 20;
 /// Promise 4.
 constexpr Duration kCorrectedWithin = 5s;
+/// By then every share is back at its home.
+constexpr Duration kSettledWithin = 15s;
 
 class Storm {
  public:
@@ -167,13 +169,27 @@ class Storm {
   std::shared_ptr<bool> healed_ = std::make_shared<bool>(false);
 };
 
+/// Each port of some roles carries 20 to 640 kB/s until the storm ends.
+void narrow_ports(Cluster& cluster, StormOutcome& outcome) {
+  sim::World& world = cluster.world();
+  for (const auto& [role, addresses] : cluster.processes()) {
+    if (world.below(2) == 0) continue;
+    for (const Address& address : addresses) {
+      world.set_bandwidth(address, static_cast<double>(20'000U << world.below(6)));
+      world.after(kStormLength, [&world, address] { world.set_bandwidth(address, 0); });
+      ++outcome.faults["narrow " + role];
+    }
+  }
+}
+
 StormOutcome weather(uint64_t seed, Crowd crowd, bool trace) {
   StormOutcome outcome;
   const int stretch = crowd == Crowd::kLingering ? kLingeringStretch : 1;
-  Cluster cluster(seed, kPulses * stretch,
-                  crowd == Crowd::kMeddling ? vary(seed) : Cluster::Adjust());
+  const bool meddling = crowd == Crowd::kMeddling || crowd == Crowd::kNarrow;
+  Cluster cluster(seed, kPulses * stretch, meddling ? vary(seed) : Cluster::Adjust());
   if (!cluster.start()) return {.violations = {"the cluster did not start"}};
-  if (crowd == Crowd::kMeddling) meddle(cluster, kStormLength, outcome.faults);
+  if (meddling) meddle(cluster, kStormLength, outcome.faults);
+  if (crowd == Crowd::kNarrow) narrow_ports(cluster, outcome);
   Storm storm(cluster, outcome, stretch, trace);
   storm.run();
   const std::optional<Duration> taken = cluster.finish(60s);
@@ -181,6 +197,10 @@ StormOutcome weather(uint64_t seed, Crowd crowd, bool trace) {
   if (!taken || *taken > kCorrectedWithin) {
     outcome.violations.push_back(fmt::format("windows were still incomplete {:.1f} s after healing",
                                              to_seconds(taken.value_or(60s))));
+  }
+  if (!cluster.world().run_until([&] { return cluster.tree_problems().empty(); }, kSettledWithin)) {
+    outcome.violations.push_back("a complaint outlived the storm: " +
+                                 cluster.tree_problems().front());
   }
   for (const auto& [at, frame] : cluster.arrivals()) {
     outcome.partial_frames += frame.complete ? 0 : 1;

@@ -22,6 +22,8 @@ enum class Crowd {
   kMeddling,
   /// As plain, but everything lasts 20 times as long: up to a minute, so that back-offs grow.
   kLingering,
+  /// As meddling, with ports so narrow during the storm that the network saturates.
+  kNarrow,
 };
 
 /// Runs a cluster for a few simulated seconds of overlapping faults and live commands, all drawn

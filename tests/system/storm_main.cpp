@@ -10,9 +10,10 @@ int main(int argc, char** argv) {
   const std::string_view option = argv[argc - 1];
   if (option == "--meddling") crowd = Crowd::kMeddling;
   if (option == "--lingering") crowd = Crowd::kLingering;
+  if (option == "--narrow") crowd = Crowd::kNarrow;
   if (crowd != Crowd::kPlain) --argc;
   if (argc < 2) {
-    fmt::print(stderr, "usage: storm_main FIRST [LAST] [--meddling | --lingering]\n");
+    fmt::print(stderr, "usage: storm_main FIRST [LAST] [--meddling | --lingering | --narrow]\n");
     return 2;
   }
   const bool trace = argc == 2;

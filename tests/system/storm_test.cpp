@@ -56,6 +56,18 @@ TEST(Storm, KeepsEveryPromiseThoughFaultsLinger) {
   EXPECT_EQ(outcome.violations, std::vector<std::string>{}) << "run `storm_main 0 --lingering`";
 }
 
+TEST(Storm, KeepsEveryPromiseThoughTheNetworkSaturates) {
+  spdlog::set_level(spdlog::level::off);
+  uint64_t narrowed = 0;
+  for (uint64_t seed = 0; seed < 15; ++seed) {
+    StormOutcome outcome = run_storm(seed, Crowd::kNarrow);
+    EXPECT_EQ(outcome.violations, std::vector<std::string>{})
+        << "run `storm_main " << seed << " --narrow`";
+    narrowed += outcome.faults["narrow log"];
+  }
+  EXPECT_GT(narrowed, 0U);
+}
+
 TEST(Storm, ASeedRepeatsItsRun) {
   EXPECT_EQ(run_storm(7).fingerprint, run_storm(7).fingerprint);
 }

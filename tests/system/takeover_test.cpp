@@ -187,7 +187,8 @@ double wait_after_both(uint64_t seed, const std::function<void(Cluster&)>& first
 }
 
 void cut_every_ingest(Cluster& cluster) {
-  for (const Address& ingest : cluster.processes().at("ingest")) cut_from(cluster, ingest, "source");
+  for (const Address& ingest : cluster.processes().at("ingest"))
+    cut_from(cluster, ingest, "source");
 }
 
 void pause_the_timing_ingest(Cluster& cluster) {
