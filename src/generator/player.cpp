@@ -11,8 +11,8 @@ namespace {
 
 /// Over a second of the hot bank at the highest rates, and small enough for a dozen generators.
 constexpr size_t kBufferBytes = size_t{192} << 20;
-/// From this size, one thread may be too slow to draw a pulse and sort it too.
-constexpr size_t kDrawAheadEvents = 1'000'000;
+/// From this lateness on, it has a backlog.
+constexpr Duration kLate = 250ms;
 
 }  // namespace
 
@@ -61,19 +61,23 @@ void Player::play(Schedule& schedule) {
   const bool flies = instrument.sources[index_].shares > 0;
   const Duration flight = flies ? instrument.close_delay : Duration{};
   const Pulse first = schedule.first();
-  for (uint64_t index = std::max(source_.standing().closed, first) - first; schedule.claim(index);
-       ++index) {
+  const uint64_t first_index = std::max(source_.standing().closed, first) - first;
+  Forge forge(first_index, [this, first](uint64_t index, Forge::Piece& piece) {
+    make(first + index, index, piece);
+  });
+  for (uint64_t index = first_index; schedule.claim(index); ++index) {
     const int64_t due_ns = schedule.time_ns(index + 1) + flight.count();
     due_ns_ = due_ns;
     Part part{scene_.pulse(index)};
     part.pulse.pulse = first + index;
     part.pulse.time_ns = schedule.time_ns(index);
-    std::vector<Batch> batches = prepare(index, part);
+    Forge::Piece& piece = forge.next(flies && lateness() > kLate);
+    complete(index, piece, part);
     std::unique_lock lock(mutex_);
     woken_.wait_until(lock, std::chrono::system_clock::time_point(Duration(due_ns)),
                       [this] { return abandoned_; });
     lock.unlock();
-    for (Batch& batch : batches) {
+    for (Batch& batch : piece.batches) {
       const bool last = batch.closed != Pulse{};
       send(std::move(batch), last ? std::optional(part) : std::nullopt);
     }
@@ -84,34 +88,27 @@ void Player::play(Schedule& schedule) {
   (void)source_.flush();
 }
 
-std::vector<Batch> Player::prepare(uint64_t index, Part& part) {
+void Player::make(Pulse pulse, uint64_t index, Forge::Piece& piece) const {
+  emitter_.draw(index, piece.events);
+  const auto& [pixels, tofs_ns] = piece.events;
+  const std::vector<OpenPulse>& open = source_.standing().open;
+  const auto begun = std::ranges::find(open, pulse, &OpenPulse::pulse);
+  const size_t saved = begun == open.end() ? 0 : std::min(begun->events, tofs_ns.size());
+  piece.batches = event_batches(pulse, std::span(pixels).subspan(pixels.empty() ? 0 : saved),
+                                std::span(tofs_ns).subspan(saved));
+}
+
+void Player::complete(uint64_t index, Forge::Piece& piece, Part& part) {
   const Pulse pulse = part.pulse.pulse;
-  if (drawing_.valid()) {
-    drawing_.get();
-    std::swap(events_, next_events_);
-  } else {
-    emitter_.draw(index, events_);
-  }
-  if (events_.tofs_ns.size() >= kDrawAheadEvents) {
-    drawing_ =
-        std::async(std::launch::async, [this, index] { emitter_.draw(index + 1, next_events_); });
-  }
-  ledger_.sent(index_, part.pulse, events_);
-  part.events = events_.tofs_ns.size();
+  ledger_.sent(index_, part.pulse, piece.events);
+  part.events = piece.events.tofs_ns.size();
   part.readings = scene_.readings(index_, index);
   for (Reading& reading : part.readings) reading.pulse = pulse;
 
-  const std::vector<OpenPulse>& open = source_.standing().open;
-  const auto begun = std::ranges::find(open, pulse, &OpenPulse::pulse);
-  const size_t saved = begun == open.end() ? 0 : std::min(begun->events, part.events);
-  std::vector<Batch> batches =
-      event_batches(pulse, std::span(events_.pixels).subspan(events_.pixels.empty() ? 0 : saved),
-                    std::span(events_.tofs_ns).subspan(saved));
-  Batch& last = batches.back();
+  Batch& last = piece.batches.back();
   last.readings = part.readings;
   if (index_ == kTimingSource) last.pulses = {part.pulse};
   last.closed = pulse + 1;
-  return batches;
 }
 
 void Player::send(Batch batch, std::optional<Part> completes) {

@@ -3,11 +3,10 @@
 #include <atomic>
 #include <condition_variable>
 #include <deque>
-#include <future>
 #include <mutex>
 #include <optional>
 
-#include "generator/emitter.hpp"
+#include "generator/forge.hpp"
 #include "generator/ledger.hpp"
 #include "source/source.hpp"
 
@@ -66,7 +65,8 @@ class Player {
   Duration waiting();
 
  private:
-  std::vector<Batch> prepare(uint64_t index, Part& part);
+  void make(Pulse pulse, uint64_t index, Forge::Piece& piece) const;
+  void complete(uint64_t index, Forge::Piece& piece, Part& part);
   void send(Batch batch, std::optional<Part> completes);
   void settle(const Outcome& outcome);
 
@@ -74,10 +74,6 @@ class Player {
   const SourceIndex index_;
   Ledger& ledger_;
   const Emitter emitter_;
-  Events events_;
-  /// Those of the pulse after, while `drawing_` is valid.
-  Events next_events_;
-  std::future<void> drawing_;
   std::atomic<int64_t> due_ns_ = INT64_MAX;
   std::atomic<Duration> most_lateness_{};
 

@@ -1,0 +1,39 @@
+#include "generator/forge.hpp"
+
+#include <boost/asio/post.hpp>
+
+#include <utility>
+
+namespace halvard::generator {
+namespace {
+
+constexpr size_t kThreads = 4;
+/// From this size, one thread may be too slow to draw a pulse and sort it too.
+constexpr size_t kHugePulseEvents = 1'000'000;
+
+}  // namespace
+
+Forge::Piece& Forge::next(bool late) {
+  const bool huge = current_.events.tofs_ns.size() >= kHugePulseEvents;
+  const size_t wanted = huge ? 2 : (late ? kThreads : 0);
+  while (ahead_.size() < wanted) {
+    if (!pool_) pool_.emplace(kThreads);
+    // The last piece's memory is used again.
+    std::packaged_task<Piece()> task(
+        [this, index = next_index_++, piece = std::exchange(current_, {})]() mutable {
+          make_(index, piece);
+          return std::move(piece);
+        });
+    ahead_.push_back(task.get_future());
+    boost::asio::post(*pool_, std::move(task));
+  }
+  if (ahead_.empty()) {
+    make_(next_index_++, current_);
+  } else {
+    current_ = ahead_.front().get();
+    ahead_.pop_front();
+  }
+  return current_;
+}
+
+}  // namespace halvard::generator
