@@ -16,9 +16,9 @@ using namespace source;
 
 // How much may be in flight starts small on each new ingest, and grows with each acknowledgement,
 // so that resending a backlog does not bury the other sources' takeovers. It shrinks again while
-// parcels only stand in a queue.
+// parcels only stand in a queue: while they take this much longer than the quickest did.
 constexpr size_t kLeastFlightBytes = size_t{4} << 20;
-constexpr Duration kQueueing = 400ms;
+constexpr Duration kQueueing = 50ms;
 
 // A source that follows timing has nothing to send until a `Tick` comes, and so would never notice
 // that its ingest has stopped. When one is overdue it sends an empty batch, and then keeps doing
@@ -89,7 +89,7 @@ class Core final : public SourceCore {
   void open() {
     if (ended_) return;
     attached_ = false;
-    line_->expect(0);
+    line_->expect(0, buffered_bytes_);
     send_open(std::nullopt);
   }
 
@@ -126,6 +126,7 @@ class Core final : public SourceCore {
     in_flight_ = 0;
     in_flight_bytes_ = 0;
     flight_limit_ = kLeastFlightBytes;
+    quickest_ = Duration::max();
     if (!settle(welcome.settled)) return;
     highest_sent_ = settled_;
     if (!welcome.ended.empty()) return fail(welcome.ended, 0);
@@ -169,7 +170,9 @@ class Core final : public SourceCore {
     ++settled_;
     buffered_bytes_ -= done.weight;
     if (in_flight_ > 0) {
-      if (env_.now() - done.sent_at > kQueueing) {
+      const Duration took = env_.now() - done.sent_at;
+      quickest_ = std::min(quickest_, took);
+      if (took - quickest_ > kQueueing) {
         flight_limit_ -= std::min(done.weight / 2, flight_limit_ - kLeastFlightBytes);
       } else if (2 * in_flight_bytes_ >= flight_limit_) {
         flight_limit_ = std::min(flight_limit_ + done.weight, kMaxFlightBytes);
@@ -192,7 +195,7 @@ class Core final : public SourceCore {
       highest_sent_ = settled_ + in_flight_;
       line_->send(Parcel{highest_sent_, settled_, next.batch});
     }
-    if (!waiting_.empty()) line_->expect(waiting_.front().weight);
+    if (!waiting_.empty()) line_->expect(waiting_.front().weight, buffered_bytes_);
   }
 
   /// Parcels up to `in_doubt_through` may be in the log.
@@ -277,6 +280,7 @@ class Core final : public SourceCore {
   size_t in_flight_ = 0;
   size_t in_flight_bytes_ = 0;
   size_t flight_limit_ = kLeastFlightBytes;
+  Duration quickest_ = Duration::max();
 
   Tick tick_;
   Instant ticked_at_;

@@ -13,8 +13,8 @@ namespace {
 constexpr Duration kLeastSilence = 50ms;
 constexpr Duration kLeastProgress = 90ms;
 constexpr Duration kMostPatience = 2s;
-/// A move resends the backlog, to an ingest that has its own load. Where parcels are large or slow
-/// to save, that takes longer than a stall of the network does, so a source waits in proportion to
+/// A move resends the backlog, to an ingest that has its own load. Where that is large or slow
+/// to save, it takes longer than a stall of the network does, so a source waits in proportion to
 /// both: `Patience` doubles the factor.
 constexpr int kSavingFactor = 6;
 constexpr Duration kMovingByte{40};
@@ -128,7 +128,7 @@ void Line::observe(Duration round_trip) {
   learn(silence_, env_.now(), round_trip);
 }
 
-void Line::expect(size_t bytes) {
+void Line::expect(size_t bytes, size_t backlog_bytes) {
   if (waiting_since_ || !active_) return;
   const Instant now = env_.now();
   const Duration most = kMostPatience + kSlowestByte * bytes;
@@ -138,7 +138,8 @@ void Line::expect(size_t bytes) {
     const auto heated = patience.limit(now) * std::pow(factor, heat_);
     return std::min(std::chrono::duration_cast<Duration>(heated), most);
   };
-  move_limit_ = std::clamp<Duration>(kMovingByte * bytes, move_cost_.value(), kMostMoveCost);
+  move_limit_ =
+      std::clamp<Duration>(kMovingByte * backlog_bytes, move_cost_.value(), kMostMoveCost);
   silence_limit_ = limit(silence_, kSilenceHeatFactor);
   progress_limit_ =
       std::max({limit(progress_, kProgressHeatFactor), silence_limit_ * 3 / 2, move_limit_});

@@ -33,7 +33,8 @@ class Line {
   }
 
   /// An answer is due, to a message of `bytes`. Does nothing if one is due already.
-  void expect(size_t bytes);
+  /// `backlog_bytes` is all that the source has yet to get saved.
+  void expect(size_t bytes, size_t backlog_bytes);
   /// The ingest did what was expected.
   void satisfied();
   /// The ingest answered in `round_trip` without touching the log.
