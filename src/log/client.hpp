@@ -26,6 +26,8 @@ struct Roster {
   std::map<std::string, size_t, std::less<>> seats;
   /// The archiver that follows each stream. Its oldest entries may lie with any other.
   std::map<std::string, Address> keepers;
+  /// A writer that never gets below this much uncommitted has a backlog.
+  size_t backlog_bytes = size_t{2} << 20;
 };
 
 struct WriterEvents {

@@ -76,7 +76,9 @@ struct Commit {
   bool wakes = false;
   /// How long it waited in vain for an entry to travel with. Lazy readers wait that much less.
   uint16_t held_ms = 0;
-  MSGPACK_DEFINE(segment, end, wakes, held_ms)
+  /// The writer is in a `Rush`.
+  bool rushed = false;
+  MSGPACK_DEFINE(segment, end, wakes, held_ms, rushed)
 };
 
 // Taking over and repairing.

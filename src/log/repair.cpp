@@ -88,7 +88,7 @@ uint64_t Repair::missing_entries(const std::string& stream) const {
 
 void Repair::start_job() {
   if (!holder_.status().room || holder_.status().failed) return;
-  if (holder_.store().unsynced_bytes() > kBusyDiskBytes) return;
+  if (holder_.rushed() || holder_.store().unsynced_bytes() > kBusyDiskBytes) return;
   for (auto ripe = ripe_.lower_bound(cursor_.first); ripe != ripe_.end(); ++ripe) {
     const std::string& name = ripe->first;
     const Replica& replica = holder_.replica(name);

@@ -22,6 +22,8 @@ class Library {
   virtual Pong status() const = 0;
   /// An archive keeps each stream under one epoch, and sends on a reader that reaches its end.
   virtual bool is_archive() const = 0;
+  /// While a writer is in a `Rush`, archivers wait.
+  virtual bool rushed() const { return false; }
 
   /// Has `advance` call `callback` for as long as the result lives.
   std::shared_ptr<void> follow(const std::string& stream, std::function<void()> callback);
@@ -68,7 +70,7 @@ class Session {
   };
 
   bool subscribe(Subscribe request);
-  static Offset ready_end(const Subscription& subscription);
+  Offset ready_end(const Subscription& subscription) const;
   void review(Subscription& subscription);
   void pump(Subscription& subscription);
   bool serve_next(Subscription& subscription);

@@ -8,6 +8,9 @@ The data goes to `$TMPDIR`. Each fault is KIND:SECONDS, and they follow each oth
     quorum       two log nodes are paused
     source       the last bank's generator is killed, and returns with its backlog
     pause-ROLE   one process is paused: the leader if there is one, and a node with its workers
+
+Saving the backlog is the disk's work, so it also tells how busy the machine's disks were. At the
+end the run must equal the ledger, the workers' totals and the recount.
 """
 
 import argparse
@@ -16,6 +19,7 @@ import time
 from collections.abc import Callable
 from typing import Any
 
+import psutil
 from harness import wait_for
 from harness.cluster import Cluster
 from harness.program import ROOT, Child
@@ -23,6 +27,17 @@ from harness.program import ROOT, Child
 FIRST_PULSE = 9_200_000_000
 # A window that waits less than this counts as live.
 LIVE_S = 0.25
+
+
+class DiskMeter:
+    def __init__(self) -> None:
+        self.since_s, self.before = time.time(), psutil.disk_io_counters()
+
+    def read(self) -> str:
+        seconds, now = time.time() - self.since_s, psutil.disk_io_counters()
+        written = (now.write_bytes - self.before.write_bytes) / 1e9
+        busy = (now.busy_time - self.before.busy_time) / 1e3
+        return f"wrote {written:.1f} GB, and was busy for {busy:.1f} of {seconds:.1f} s"
 
 
 class Trial:
@@ -92,7 +107,9 @@ class Trial:
         kind, seconds = fault.split(":")
         began_s = time.time()
         undone_s = self.suffer(kind, float(seconds))
+        disk = DiskMeter()
         self.wait_until_live()
+        disk_use = disk.read()
         ledgers = [line for child in (self.main, self.bank) if child for line in child.ledger()]
         acks = [(self.end_s(line["pulse"]), line["acked_ns"] / 1e9) for line in ledgers]
         print(fault)
@@ -105,6 +122,23 @@ class Trial:
                 f"  live again {max(after):5.2f} s",
                 flush=True,
             )
+        print(f"  disk      {disk_use}")
+        live_s = time.time()
+        self.cluster.wait_for_health()
+        waits = [at - end for end, at in self.completions() if end > live_s] or [0]
+        print(
+            f"  repaired  after {time.time() - undone_s:5.2f} s  longest wait {max(waits):5.2f} s"
+        )
+
+    def check(self) -> None:
+        self.main.stop()
+        if self.bank:
+            self.bank.stop()
+            assert self.cluster.audited_run(1)["audit"] == "equal"
+            self.cluster.run("recount", self.cluster.name, "--run", 1)
+        else:
+            self.cluster.check_run(1, self.main.ledger())
+        print("exact")
 
 
 def main() -> None:
@@ -122,6 +156,7 @@ def main() -> None:
         trial.wait_until_live()
         for fault in options.faults:
             trial.measure(fault)
+        trial.check()
     finally:
         cluster.close()
 

@@ -17,6 +17,9 @@ class LogNodes {
  public:
   explicit LogNodes(World& world, size_t count = 3, std::vector<Address> archivers = {});
 
+  /// Writers that start from now on are in a `Rush` for as long as one may last.
+  void always_rush() { roster_.backlog_bytes = 0; }
+
   const log::Roster& roster() const { return roster_; }
   size_t size() const { return roster_.logs.size(); }
   const Address& address(size_t node) const { return roster_.logs[node]; }

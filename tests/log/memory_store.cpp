@@ -6,11 +6,6 @@
 #include "log/slicing.hpp"
 
 namespace halvard::sim {
-namespace {
-
-constexpr uint64_t kDiskBytes = uint64_t{100} << 30;
-
-}  // namespace
 
 bool Disk::holds(const store::SegmentId& segment, Offset offset) const {
   const auto found = contents.entries.find(segment);
@@ -165,7 +160,8 @@ uint64_t MemoryStore::used_bytes() const {
 }
 
 uint64_t MemoryStore::free_bytes() const {
-  return disk_.space == store::Space::kPlenty ? kDiskBytes - used_bytes() : 0;
+  if (disk_.space != store::Space::kPlenty) return 0;
+  return disk_.size_bytes - std::min(disk_.size_bytes, used_bytes());
 }
 
 }  // namespace halvard::sim

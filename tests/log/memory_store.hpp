@@ -25,6 +25,8 @@ struct Disk {
   /// Each sync and each read takes up to this much longer.
   Duration slowness{};
   store::Space space = store::Space::kPlenty;
+  /// Only for `free_bytes`.
+  uint64_t size_bytes = uint64_t{100} << 30;
   /// The next sync fails, and with it all later writes of that store.
   bool fail_next_sync = false;
   /// How often a sync has failed, a write has not fitted, and a read has met damage.

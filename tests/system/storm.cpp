@@ -187,6 +187,13 @@ StormOutcome weather(uint64_t seed, Crowd crowd, bool trace) {
   const int stretch = crowd == Crowd::kLingering ? kLingeringStretch : 1;
   const bool meddling = crowd == Crowd::kMeddling || crowd == Crowd::kNarrow;
   Cluster cluster(seed, kPulses * stretch, meddling ? vary(seed) : Cluster::Adjust());
+  if (seed % 3 == 0) {
+    cluster.logs().always_rush();
+    for (const Address& ingest : cluster.processes().at("ingest")) {
+      cluster.world().kill(ingest);
+      cluster.world().restart(ingest);
+    }
+  }
   if (!cluster.start()) return {.violations = {"the cluster did not start"}};
   if (meddling) meddle(cluster, kStormLength, outcome.faults);
   if (crowd == Crowd::kNarrow) narrow_ports(cluster, outcome);
