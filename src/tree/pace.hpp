@@ -17,7 +17,8 @@ class Pace {
   /// The factor then halves this often.
   static constexpr Duration kHalfLife = 200ms;
   /// So that the work ends even if the trouble does not.
-  static constexpr Duration kLongestRest = 1s;
+  static constexpr Duration kLongestRest = 250ms;
+  static constexpr Duration kCatchingUpRest = 1s;
   static constexpr Duration kLeastTolerance = 50ms;
   /// A window that is overdue by this much is no longer expected.
   static constexpr Duration kIdleAfter = 2s;
@@ -41,7 +42,7 @@ class Pace {
 
   /// How long to rest after background work that took `worked`.
   Duration rest(Instant now, Duration worked) const {
-    if (catching_up(now)) return kLongestRest;
+    if (catching_up(now)) return kCatchingUpRest;
     const bool overdue = now > due_at_ + tolerance_ && now < due_at_ + kIdleAfter;
     const double halvings = overdue ? 0 : to_seconds(now - upset_at_) / to_seconds(kHalfLife);
     const auto rest = worked * kMostRestFactor * std::exp2(-halvings);
