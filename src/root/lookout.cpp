@@ -17,6 +17,9 @@ constexpr Duration kSlowLogExcuse = 1s;
 /// works, so nothing is left to allow for.
 constexpr Duration kPrompt = 50ms;
 constexpr Duration kProof = 250ms;
+/// A leader that commits more often than this in a window's time is working off a backlog, in long
+/// turns with no heartbeat. It may then be silent for up to `kTalkingGrace`.
+constexpr int kBusyCommits = 8;
 constexpr Duration kRedialDelay = 50ms;
 /// A link that has said nothing for this long may be dead without either end knowing.
 constexpr Duration kRedialSilence = 2s;
@@ -106,6 +109,8 @@ void Lookout::saw_commit(Pulse published) {
     reluctance_.if_talking = reluctance_.if_silent;
     excused_at_ = std::min(excused_at_, now);
   }
+  busy_until_ = std::clamp(busy_until_, now, now + kTalkingGrace) +
+                context_.instrument.window_period() / kBusyCommits;
   commit_at_ = now;
   published_ = published;
   while (!owed_.empty() && owed_.front().first <= published) owed_.pop_front();
@@ -121,7 +126,7 @@ Instant Lookout::deadline() const {
     const Instant overdue = std::max(stalled_at, excused_at_) + kTalkingGrace + patience_.value();
     failing = std::min(overdue, failing.value_or(overdue));
   }
-  Instant due = silent + reluctance_.if_silent;
+  Instant due = std::max(silent, busy_until_) + reluctance_.if_silent;
   if (failing) due = std::min(due, *failing + reluctance_.if_talking);
   return std::min(due, lost_at_.value_or(due)) + index_ * 5ms;
 }

@@ -73,6 +73,7 @@ class Lookout {
   std::deque<Peer> peers_;
   Instant heard_at_;
   Instant commit_at_;
+  Instant busy_until_;
   Instant window_at_;
   Instant excused_at_;
   std::optional<Instant> struggling_since_;

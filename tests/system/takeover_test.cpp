@@ -159,6 +159,28 @@ TEST(ARootThatHasJustTakenOver, IsReplacedAsQuicklyAsAnyOther) {
   }
 }
 
+// Corrections come to it in bursts, and it sends no heartbeat in the middle of one.
+TEST(ARootThatWorksOffABacklog, IsGivenLongerButNotForEver) {
+  spdlog::set_level(spdlog::level::off);
+  for (const Duration pause : {200ms, 400ms}) {
+    Cluster cluster(seeds_with(true, 1).front(), 3 * kPulses);
+    ASSERT_TRUE(cluster.start());
+    sim::World& world = cluster.world();
+    world.kill("source-left");
+    world.run_for(10s);
+    world.heal();
+    ASSERT_TRUE(cluster.await_book([](const Book& book) { return book.open.size() < 50; }, 5s));
+    const Address leader = cluster.leader().value();
+    const double before = cluster.roots_metric("takeovers_total");
+    world.set_paused(leader, true);
+    world.run_for(pause);
+    world.heal();
+    EXPECT_TRUE(cluster.finish(10s));
+    EXPECT_EQ(cluster.roots_metric("takeovers_total") - before, pause == 200ms ? 0 : 1);
+    EXPECT_EQ(cluster.verdict(), std::vector<std::string>{});
+  }
+}
+
 /// Cuts `victim` from every process of a role, both ways.
 void cut_from(Cluster& cluster, const Address& victim, const std::string& role) {
   for (const Address& other : cluster.processes().at(role)) {
