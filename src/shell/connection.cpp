@@ -9,8 +9,9 @@ namespace {
 
 /// Read along with the end of a body. Small messages come in bulk through it, and are copied out.
 constexpr size_t kScratchBytes = size_t{16} << 10;
-/// Other links get their turn after this many reads.
-constexpr int kReadsPerTurn = 8;
+/// Other links get their turn after this many reads. Each may bring a whole pulse, so with more a
+/// process that takes in backlogs would look silent.
+constexpr int kReadsPerTurn = 2;
 constexpr size_t kPiecesPerWrite = 256;
 /// Past this, copying costs more than the system call, and the peer may as well start reading.
 constexpr size_t kMaxGatheredBytes = size_t{128} << 10;

@@ -17,6 +17,7 @@ import argparse
 import signal
 import time
 from collections.abc import Callable
+from pathlib import Path
 from typing import Any
 
 import psutil
@@ -145,11 +146,12 @@ def main() -> None:
     parser = argparse.ArgumentParser(
         description=__doc__, formatter_class=argparse.RawDescriptionHelpFormatter
     )
-    parser.add_argument("example")
+    parser.add_argument("example", help="the name of an example, or a facility file")
     parser.add_argument("faults", nargs="+")
     parser.add_argument("--rate", default="1M")
     options = parser.parse_args()
-    cluster = Cluster((ROOT / "examples" / f"{options.example}.toml").read_text())
+    example = ROOT / "examples" / f"{options.example}.toml"
+    cluster = Cluster((example if example.exists() else Path(options.example)).read_text())
     try:
         apart = any(fault.startswith("source") for fault in options.faults)
         trial = Trial(cluster.start(), options.rate, apart)
