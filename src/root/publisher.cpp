@@ -10,6 +10,12 @@ namespace {
 constexpr Duration kLeastDeadline = 65ms;
 constexpr Duration kLongestDeadline = 200ms;
 constexpr Duration kCutOffAfter = 300ms;
+/// A source whose windows come this many times faster than real time is catching up, unless none
+/// has come for the second figure.
+constexpr int kHurryingFactor = 4;
+constexpr Duration kLongestHitch = 300ms;
+/// After this many frames, heartbeats and input get their turn.
+constexpr uint64_t kFramesPerTurn = 128;
 /// After this many provisional frames, they slow to one a second.
 constexpr uint32_t kPromptProvisionalFrames = 600;
 
@@ -79,8 +85,15 @@ void Publisher::gather(SourceIndex source, tree::Delta delta, std::vector<Readin
   const Book& book = appender_.book();
   if (delta.begin < book.published && book.open.find(delta.begin) == nullptr) return;
   std::vector<Pulse>& frontier = progress_[source].frontier;
+  const Pulse before = std::ranges::min(frontier);
   for (const Share share : delta.shares) {
     frontier[share.value] = std::max(frontier[share.value], delta.end);
+  }
+  if (std::ranges::min(frontier) > before) {
+    const Instant now = context_.env.now();
+    Instant& until = sources_[source].hurrying_until;
+    until = std::clamp(until, now, now + kLongestHitch) +
+            context_.instrument.window_period() / kHurryingFactor;
   }
   Gathered& gathered = gathered_[delta.begin];
   gathered.covers.push_back({source, std::move(delta.shares),
@@ -140,12 +153,17 @@ Instant Publisher::deadline(const TimedWindow& next) const {
 
 void Publisher::advance() {
   const Book& book = appender_.book();
+  const uint64_t turn_end = frames_ + kFramesPerTurn;
+  const auto may_publish = [&] { return has_room() && frames_ < turn_end; };
   do {
     take_readings();
-    while (has_room() && !book.open.empty() && is_complete(book.open.oldest().window.end)) {
+    while (may_publish() && !book.open.empty() && is_complete(book.open.oldest().window.end)) {
       publish(Window(book.open.oldest().window), nullptr);
     }
-  } while (has_room() && publish_next());
+  } while (may_publish() && publish_next());
+  if (frames_ >= turn_end && !next_turn_.waiting()) {
+    next_turn_ = context_.env.after({}, [this] { advance(); });
+  }
   publish_provisional();
   // A source that turns out to be only a little late may always be, as over a slow network.
   if (awaited_ && is_complete(awaited_->first)) {
@@ -175,6 +193,21 @@ void Publisher::advance() {
   arm_timer();
 }
 
+// Publishing ahead of a source that is catching up would cost a correction for each such source in
+// each window, and complete none any sooner.
+bool Publisher::is_crowded(const Window& next) const {
+  if (gathered_bytes_ > kMaxWaitingBytes / 2) return true;
+  for (SourceIndex source = kTimingSource + 1; source < sources_.size(); ++source) {
+    if (context_.env.now() < sources_[source].hurrying_until &&
+        std::ranges::min(progress_[source].frontier) < next.end) {
+      return false;
+    }
+  }
+  const ptrdiff_t in_flight = context_.instrument.close_delay / context_.instrument.window_period();
+  return std::ranges::next(gathered_.lower_bound(next.begin), kMaxGatheredWindows + in_flight,
+                           gathered_.end()) != gathered_.end();
+}
+
 bool Publisher::publish_next() {
   const TimedWindow* next = timing_.front();
   if (next != nullptr) inspector_.expect(*next->settings);
@@ -182,11 +215,7 @@ bool Publisher::publish_next() {
   const Instant now = context_.env.now();
   const Duration waited = now - next->known_at - context_.instrument.close_delay;
   const bool complete = is_complete(next->window.end);
-  const ptrdiff_t in_flight = context_.instrument.close_delay / context_.instrument.window_period();
-  const bool crowded = std::distance(gathered_.lower_bound(next->window.begin), gathered_.end()) >
-                           kMaxGatheredWindows + in_flight ||
-                       gathered_bytes_ > kMaxWaitingBytes / 2;
-  if (!complete && now < deadline(*next) && !crowded) return false;
+  if (!complete && now < deadline(*next) && !is_crowded(next->window)) return false;
   // A window that waits for a source says nothing about how long the tree takes, but one that waits
   // for the tree alone is a sign that the deadline is too short for this cluster.
   const bool sources_closed = std::ranges::all_of(sources_, [&](const Source& source) {

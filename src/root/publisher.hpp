@@ -18,7 +18,7 @@ class Publisher {
   /// Gathering pauses while this much waits to be appended or committed.
   static constexpr size_t kMaxWaitingBytes = size_t{96} << 20;
   /// With more windows than this gathered in part, beyond those that are still in flight, the
-  /// oldest goes out as it is.
+  /// oldest goes out as it is, unless what it lacks is catching up.
   static constexpr ptrdiff_t kMaxGatheredWindows = 16;
   /// Corrections that leave their windows partial are batched, up to this many windows.
   static constexpr size_t kMaxGatheredCorrections = 256;
@@ -38,6 +38,8 @@ class Publisher {
   struct Source {
     std::unique_ptr<tree::Gatherer> events;
     std::unique_ptr<Assembler> sensors;
+    /// Until then it counts as catching up.
+    Instant hurrying_until;
   };
 
   void subscribe(SourceIndex source);
@@ -48,6 +50,7 @@ class Publisher {
   bool has_room() const;
   bool is_complete(Pulse end) const;
   Instant deadline(const TimedWindow& next) const;
+  bool is_crowded(const Window& next) const;
   bool publish_next();
   void publish_corrections(Pulse before);
   void publish(const Window& window, const TimedWindow* first);
@@ -78,6 +81,7 @@ class Publisher {
   Pending timer_;
   Instant timer_due_;
   Pending correcting_;
+  Pending next_turn_;
   TimingFeed timing_;
 };
 

@@ -89,6 +89,35 @@ TEST(ALongSilentSource, IsCorrectedThroughSeveralRunsAndANewRoot) {
   EXPECT_THAT(cluster.verdict(), IsEmpty());
 }
 
+// Each source that trailed the fastest would otherwise add a correction to every window.
+TEST(ABacklogThatOneSourceWorksOffMoreSlowly, GivesEachWindowAboutOneFrame) {
+  Cluster cluster(usual_seed(), size_t{60} * 32);
+  ASSERT_TRUE(cluster.start());
+  sim::World& world = cluster.world();
+  for (const Address& source : cluster.processes().at("source")) world.set_paused(source, true);
+  world.run_for(30s);
+  const size_t before = partial_frames(cluster);
+  world.set_bandwidth("source-left", 2e6);
+  world.heal();
+  EXPECT_TRUE(cluster.finish(5s));
+  EXPECT_LE(partial_frames(cluster) - before, 30);
+  EXPECT_THAT(cluster.verdict(), IsEmpty());
+}
+
+TEST(ABacklogThatOneSourceBarelyWorksOff, HoldsNoOtherBack) {
+  Cluster cluster(usual_seed(), size_t{60} * 35);
+  ASSERT_TRUE(cluster.start());
+  sim::World& world = cluster.world();
+  for (const Address& source : cluster.processes().at("source")) world.set_paused(source, true);
+  world.run_for(30s);
+  world.set_bandwidth("source-left", 100e3);
+  world.heal();
+  EXPECT_TRUE(cluster.await_book([](const Book& book) { return book.open.size() > 250; }, 2s));
+  world.set_bandwidth("source-left", 0);
+  EXPECT_TRUE(cluster.finish(5s));
+  EXPECT_THAT(cluster.verdict(), IsEmpty());
+}
+
 // Its stream then has a sign-off in every record, which closes nothing.
 TEST(ASourceThatRejoinedAndFellSilent, MakesNoRestartedParentBlameItsChildren) {
   Cluster cluster(usual_seed(), 600);
