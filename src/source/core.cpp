@@ -6,6 +6,7 @@
 #include <utility>
 
 #include "events/blocks.hpp"
+#include "source/flight_limit.hpp"
 #include "source/line.hpp"
 #include "source/protocol.hpp"
 
@@ -13,12 +14,6 @@ namespace halvard {
 namespace {
 
 using namespace source;
-
-// How much may be in flight starts small on each new ingest, and grows with each acknowledgement,
-// so that resending a backlog does not bury the other sources' takeovers. It shrinks again while
-// parcels only stand in a queue: while they take this much longer than the quickest did.
-constexpr size_t kLeastFlightBytes = size_t{4} << 20;
-constexpr Duration kQueueing = 50ms;
 
 // A source that follows timing has nothing to send until a `Tick` comes, and so would never notice
 // that its ingest has stopped. When one is overdue it sends an empty batch, and then keeps doing
@@ -125,8 +120,7 @@ class Core final : public SourceCore {
     line_->satisfied();
     in_flight_ = 0;
     in_flight_bytes_ = 0;
-    flight_limit_ = kLeastFlightBytes;
-    quickest_ = Duration::max();
+    flight_limit_ = {};
     if (!settle(welcome.settled)) return;
     highest_sent_ = settled_;
     if (!welcome.ended.empty()) return fail(welcome.ended, 0);
@@ -170,13 +164,7 @@ class Core final : public SourceCore {
     ++settled_;
     buffered_bytes_ -= done.weight;
     if (in_flight_ > 0) {
-      const Duration took = env_.now() - done.sent_at;
-      quickest_ = std::min(quickest_, took);
-      if (took - quickest_ > kQueueing) {
-        flight_limit_ -= std::min(done.weight / 2, flight_limit_ - kLeastFlightBytes);
-      } else if (2 * in_flight_bytes_ >= flight_limit_) {
-        flight_limit_ = std::min(flight_limit_ + done.weight, kMaxFlightBytes);
-      }
+      flight_limit_.observe(env_.now(), env_.now() - done.sent_at, done.weight, in_flight_bytes_);
       --in_flight_;
       in_flight_bytes_ -= done.weight;
     }
@@ -188,7 +176,7 @@ class Core final : public SourceCore {
   void transmit() {
     if (!attached_) return;
     while (in_flight_ < std::min(waiting_.size(), kMaxFlightParcels) &&
-           in_flight_bytes_ < flight_limit_) {
+           in_flight_bytes_ < flight_limit_.bytes()) {
       Waiting& next = waiting_[in_flight_++];
       next.sent_at = env_.now();
       in_flight_bytes_ += next.weight;
@@ -279,8 +267,7 @@ class Core final : public SourceCore {
   size_t buffered_bytes_ = 0;
   size_t in_flight_ = 0;
   size_t in_flight_bytes_ = 0;
-  size_t flight_limit_ = kLeastFlightBytes;
-  Duration quickest_ = Duration::max();
+  FlightLimit flight_limit_;
 
   Tick tick_;
   Instant ticked_at_;
