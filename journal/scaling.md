@@ -130,8 +130,8 @@ quiet minute, the other two 379 and 939, and the longest wait under faults was 4
 
 ## What is next
 
-- Late readers still triple the log's traffic once the network is saturated. We removed what led there,
-  not the loop itself.
+- Late readers tripled the log's traffic once the network was saturated. We removed what led there,
+  and later the loop itself ([late-readers.md](late-readers.md)).
 - A minute after the collapse, with the network idle, two instruments' mergers still said that one bank's
   part was not arriving. We had ended those banks' generators in mid-run, and did not find out whether
   that explains it.

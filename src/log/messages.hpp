@@ -208,6 +208,14 @@ struct Credit {
   MSGPACK_DEFINE(id, turn)
 };
 
+/// Asks the node to end this turn, with `Missing`, which follows all that it has sent.
+struct Stop {
+  static constexpr MessageType kType = 0x0136;
+  uint64_t id = 0;
+  uint64_t turn = 0;
+  MSGPACK_DEFINE(id, turn)
+};
+
 enum class Lack : uint8_t {
   /// A log node has a hole there, or an archive could not read what it holds.
   kForNow,

@@ -28,6 +28,8 @@ class Peer {
   Duration silence() const { return silence_; }
   /// Whether it has been heard from lately. A short pause or a lost link does not change this.
   bool alive() const;
+  /// On the present link.
+  uint64_t received_bytes() const { return link_ ? link_->received_bytes() : 0; }
 
   void send_packet(const Packet& packet) {
     if (connected_) link_->send_packet(packet);

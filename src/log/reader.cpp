@@ -29,14 +29,19 @@ constexpr Duration kLeastArchiverPatience = 200ms;
 constexpr Duration kMostPatience = 1s;
 /// Turning away cancels a read, so an overloaded log must be given long enough to finish one.
 constexpr Duration kLongestWait = 8s;
+/// A reader that has deserted one node, and not caught up since, deserts the next only after this
+/// long a silence. TCP stalls for 200 ms over a lost packet.
+constexpr Duration kLongSilence = 250ms;
 constexpr int kMostStrikes = 9;
 constexpr int kMostStrikesWithNoNode = 5;
 /// What an announced batch is allowed on top: the pace of a busy gigabit network.
 constexpr Duration kTimePerMegabyte = 20ms;
 
 /// Takes entries from one node, and notices of the commit point from the stream's others. When the
-/// notices run ahead of the entries for too long, it turns to another node. A node that lacks an
-/// entry says so at once. `Item` is `Delivery` or `Entry`.
+/// notices run ahead of the entries for too long, it turns to another node. It deserts a silent one
+/// at once. One that is still sending is asked to stop first, so that a busy network never carries
+/// the same bytes twice. A node that lacks an entry says so at once. `Item` is `Delivery` or
+/// `Entry`.
 template <class Item>
 class SwitchingReader final : public Reader, Peers::Listener {
  public:
@@ -70,6 +75,7 @@ class SwitchingReader final : public Reader, Peers::Listener {
   /// While seeking, any committed entry is one that is waited for.
   Offset next() const { return next_.value_or(Offset{}); }
   bool behind() const { return next() < committed_; }
+  uint64_t lag() const { return behind() ? committed_ - next() : 0; }
 
   void on_reply(Peer& peer, Reply reply) override {
     Source* const source = sources_.find(peer);
@@ -82,7 +88,8 @@ class SwitchingReader final : public Reader, Peers::Listener {
     const auto* missing = std::get_if<Missing>(&reply);
     if (missing != nullptr && source == serving_ && missing->turn == turn_) {
       // Another node's batch may have moved this reader on since it asked.
-      sources_.note_missing(*source, missing->offset == next_ ? missing->lack : Lack::kForNow);
+      const Lack lack = missing->offset == next_ ? missing->lack : Lack::kForNow;
+      if (!stopping_) sources_.note_missing(*source, lack);
       serving_ = nullptr;
     }
     supervise();
@@ -118,13 +125,10 @@ class SwitchingReader final : public Reader, Peers::Listener {
     supervise();
   }
 
-  // A reader that has caught up goes back to its own replica, so that faults leave no imbalance.
   void on_notice(Source& source, Notice notice) {
     source.end = notice.end;
     source.member = notice.member;
     if (!notice.nodes.empty()) sources_.learn(source, std::move(notice.nodes));
-    const bool at_rest = serving_ != nullptr && !behind() && buffer_.empty();
-    if (at_rest && source.end >= next() && sources_.better(source, *serving_)) serve_from(source);
     committed_ = std::max(committed_, notice.end);
     if (notice.coming_bytes != 0 && &source == serving_) {
       const auto megabytes =
@@ -144,9 +148,11 @@ class SwitchingReader final : public Reader, Peers::Listener {
       buffer_.push_back(std::move(item));
     }
     if (current && batch.wants_credit) ++credits_owed_;
+    source.end = std::max(source.end, batch.end);
+    committed_ = std::max(committed_, batch.end);
     if (next_ != before) {
       // A node that keeps sending but trails its peers is late. One that is catching us up is not.
-      if (next() >= awaited_ || next() < batch.end) {
+      if (!deadline_.waiting() || next() >= awaited_ || lag() < lag_before_wait_) {
         const Instant since = current ? waiting_since_ : first_waiting_since_;
         patience_.observe(deadline_.waiting() ? env().now() - since : Duration{});
         strikes_ = 0;
@@ -158,8 +164,6 @@ class SwitchingReader final : public Reader, Peers::Listener {
     if (current && !items_of(batch).empty() && items_of(batch).back().offset >= next()) {
       serve_from(source);
     }
-    source.end = std::max(source.end, batch.end);
-    committed_ = std::max(committed_, batch.end);
     deliver();
   }
 
@@ -192,16 +196,28 @@ class SwitchingReader final : public Reader, Peers::Listener {
       deadline_.cancel();
       return;
     }
-    if (serving_ == nullptr) choose();
+    if (Source* const best = serving_ == nullptr ? candidate() : nullptr) serve_from(*best);
+    if (!behind()) rest();
     ask_for_notices();
     if (deadline_.waiting() || (!behind() && serving_ != nullptr)) return;
     start_deadline({});
+  }
+
+  /// A reader that has caught up goes back to its own replica, so that faults leave no imbalance.
+  void rest() {
+    deserted_ = false;
+    if (serving_ == nullptr || stopping_) return;
+    Source* const best =
+        sources_.best([this](const Source& source) { return source.end >= next(); });
+    if (best != nullptr && sources_.better(*best, *serving_)) serve_from(*best);
   }
 
   void start_deadline(Duration extra) {
     const Duration limit = doubled(patience_.value() + extra, strikes_,
                                    serving_ != nullptr ? kLongestWait + extra : kMostPatience);
     awaited_ = committed_;
+    lag_before_wait_ = lag();
+    if (serving_ != nullptr) bytes_before_wait_ = serving_->peer->received_bytes();
     waiting_since_ = env().now();
     if (strikes_ == 0) first_waiting_since_ = waiting_since_;
     deadline_ = env().after(limit, [this] { on_deadline(); });
@@ -212,26 +228,35 @@ class SwitchingReader final : public Reader, Peers::Listener {
     if (serving_ == nullptr) {
       sources_.forgive();
     } else if (behind()) {
-      serving_->tried = true;
-      serving_->peer->late_at = env().now();
-      if (!choose()) {
-        for (Source& source : sources_) source.tried = &source == serving_;
-      }
+      turn_away();
     }
     supervise();
   }
 
-  bool choose() {
-    Source* const best = sources_.best([this](const Source& source) {
+  void turn_away() {
+    serving_->tried = true;
+    serving_->peer->late_at = env().now();
+    Source* const other = candidate();
+    const bool silent = serving_->peer->received_bytes() == bytes_before_wait_ &&
+                        (!deserted_ || env().now() - waiting_since_ >= kLongSilence);
+    if (other != nullptr && silent) {
+      deserted_ = true;
+      serve_from(*other);
+    } else if (other != nullptr && sources_.better(*other, *serving_)) {
+      if (!std::exchange(stopping_, true)) serving_->peer->send(Stop{id(), turn_});
+    } else {
+      for (Source& source : sources_) source.tried = &source == serving_;
+    }
+  }
+
+  /// Whom to ask next. It turns to the archivers if no log node is left.
+  Source* candidate() {
+    const auto fit = [this](const Source& source) {
       if (source.tried) return false;
       return source.peer->archiver() ? behind() : !behind() || source.end > next();
-    });
-    if (best != nullptr) {
-      serve_from(*best);
-    } else if (behind()) {
-      sources_.add_archivers();
-    }
-    return best != nullptr;
+    };
+    if (behind() && sources_.best(fit) == nullptr) sources_.add_archivers();
+    return sources_.best(fit);
   }
 
   void serve_from(Source& source) {
@@ -239,6 +264,7 @@ class SwitchingReader final : public Reader, Peers::Listener {
       serving_->peer->send(Unsubscribe{id()});
     }
     serving_ = &source;
+    stopping_ = false;
     source.notice_delay_ms.reset();
     credits_owed_ = 0;
     deadline_.cancel();
@@ -280,6 +306,10 @@ class SwitchingReader final : public Reader, Peers::Listener {
   Sources sources_;
   Source* serving_ = nullptr;
   uint64_t turn_ = 0;
+  /// The serving node has been asked to end its turn.
+  bool stopping_ = false;
+  /// It has left a node without asking, and has not caught up since.
+  bool deserted_ = false;
   /// The offset after the last one received. Nothing, until a node has found the first.
   std::optional<Offset> next_;
   Offset committed_;
@@ -293,6 +323,8 @@ class SwitchingReader final : public Reader, Peers::Listener {
   Patience patience_{kVerbatim ? kLeastArchiverPatience : kLeastPatience, kMostPatience};
   int strikes_ = 0;
   Offset awaited_;
+  uint64_t lag_before_wait_ = 0;
+  uint64_t bytes_before_wait_ = 0;
   /// For the serving node, and for the first that was asked.
   Instant waiting_since_;
   Instant first_waiting_since_;

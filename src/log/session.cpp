@@ -66,15 +66,26 @@ bool Session::handle(const Message& message) {
       [&](Subscribe request) { accepted = subscribe(std::move(request)); },
       [&](Unsubscribe request) { subscriptions_.erase(request.id); },
       [&](Credit credit) {
-        const auto found = subscriptions_.find(credit.id);
-        if (found == subscriptions_.end()) return;
-        Subscription& subscription = found->second;
-        if (subscription.request.turn != credit.turn || subscription.credits_awaited == 0) return;
-        --subscription.credits_awaited;
-        pump(subscription);
+        Subscription* const subscription = serving(credit.id, credit.turn);
+        if (subscription == nullptr || subscription->credits_awaited == 0) return;
+        --subscription->credits_awaited;
+        pump(*subscription);
+      },
+      [&](Stop stop) {
+        Subscription* const subscription = serving(stop.id, stop.turn);
+        if (subscription == nullptr) return;
+        subscription->read.cancel();
+        send_missing(*subscription);
+        pump(*subscription);
       },
       [&](const Fetch& request) { accepted = fetch(request); });
   return understood && accepted;
+}
+
+Session::Subscription* Session::serving(uint64_t id, uint64_t turn) {
+  const auto found = subscriptions_.find(id);
+  return found != subscriptions_.end() && found->second.request.turn == turn ? &found->second
+                                                                             : nullptr;
 }
 
 bool Session::subscribe(Subscribe request) {

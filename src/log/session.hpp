@@ -69,6 +69,8 @@ class Session {
     std::shared_ptr<void> following;
   };
 
+  /// Null unless that turn is the present one.
+  Subscription* serving(uint64_t id, uint64_t turn);
   bool subscribe(Subscribe request);
   Offset ready_end(const Subscription& subscription) const;
   void review(Subscription& subscription);

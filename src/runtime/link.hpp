@@ -38,6 +38,8 @@ class Link {
 
   /// Bytes queued here that the network has not taken yet.
   virtual size_t backlog_bytes() const = 0;
+  /// How many bytes have come, counting those of a message that is not whole yet.
+  virtual uint64_t received_bytes() const = 0;
   /// While false, no messages are delivered and the peer's backlog grows.
   virtual void set_reading(bool reading) = 0;
 

@@ -40,6 +40,7 @@ class Connection::Handle final : public Link {
   void send_packet(Packet packet) override { connection_->send(std::move(packet)); }
   void gather_sends() override { connection_->gathers_ = true; }
   size_t backlog_bytes() const override { return connection_->outbox_.bytes(); }
+  uint64_t received_bytes() const override { return connection_->received_bytes_; }
   void set_reading(bool reading) override {
     connection_->reading_ = reading;
     if (reading) connection_->schedule_read();
@@ -159,6 +160,7 @@ bool Connection::read_once() {
   const size_t count = channel_->read(into);
   if (count == 0) return false;
   loop_.note_input();
+  received_bytes_ += count;
   if (open()) {
     const size_t direct = std::min(count, gap.size());
     inbox.fill_gap(direct);

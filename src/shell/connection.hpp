@@ -62,6 +62,7 @@ class Connection : public std::enable_shared_from_this<Connection> {
   Phase phase_ = Phase::kOpen;
   Outbox outbox_;
   Traffic* traffic_ = nullptr;
+  uint64_t received_bytes_ = 0;
   Principal peer_;
   bool member_ = false;
   bool reading_ = true;

@@ -17,7 +17,7 @@ struct Subject {
   std::string stream;
   History history;
   uint64_t takeovers = 0;
-  /// While set, writers append nothing.
+  /// While set, writers append nothing, and readers do not start afresh.
   bool quiet = false;
 };
 

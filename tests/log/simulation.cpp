@@ -116,11 +116,11 @@ class Simulation {
     old_copy_ = logs_.disk(weak_node_).contents;
     subject_.quiet = false;
     std::vector<Fault> faults(4, &Simulation::take_over);
-    for (const Fault fault :
-         {&Simulation::kill, &Simulation::pause, &Simulation::slow, &Simulation::cut,
-          &Simulation::isolate, &Simulation::reset, &Simulation::lose_power,
-          &Simulation::upset_etcd, &Simulation::swap_disk, &Simulation::damage,
-          &Simulation::upset_disk, &Simulation::give_up, &Simulation::hand_over}) {
+    for (const Fault fault : {&Simulation::kill, &Simulation::pause, &Simulation::slow,
+                              &Simulation::cut, &Simulation::isolate, &Simulation::reset,
+                              &Simulation::lose_power, &Simulation::upset_etcd,
+                              &Simulation::swap_disk, &Simulation::damage, &Simulation::upset_disk,
+                              &Simulation::give_up, &Simulation::hand_over, &Simulation::narrow}) {
       faults.insert(faults.end(), world_.below(4), fault);
     }
     const int pace = 5 + static_cast<int>(world_.below(6));
@@ -169,6 +169,13 @@ class Simulation {
     note("slow process", process);
     world_.set_slow(process, span(7));
     undo([this, process] { world_.set_slow(process, {}); });
+  }
+
+  void narrow() {
+    const Address& process = pick(everyone_);
+    note("narrow network", process);
+    world_.set_bandwidth(process, 2e5 * (1 << world_.below(8)));
+    undo([this, process] { world_.set_bandwidth(process, 0); });
   }
 
   void cut_for_a_while(const Address& from, const Address& to) {
@@ -322,6 +329,7 @@ class Simulation {
   void recover() {
     note("calm");
     world_.heal();
+    for (const Address& process : everyone_) world_.set_bandwidth(process, 0);
     for (size_t node = 0; node < logs_.size(); ++node) mend_disk(node);
     if (world_.below(2) == 0) {
       note("abandoned");
@@ -329,9 +337,11 @@ class Simulation {
         world_.kill(writer);
         world_.restart(writer);
       }
+      subject_.quiet = true;
       await(
           "an abandoned stream hides entries", 2 * kRecoveryLimit, [&] { return all_read(); },
           [this] { obey_pleas(); });
+      subject_.quiet = false;
     }
     const auto nudge = [this] {
       if (!any_writer(&WritingActor::writing)) take_over();

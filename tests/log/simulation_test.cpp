@@ -35,11 +35,12 @@ class LogSimulation : public testing::Test {
 
 TEST_F(LogSimulation, KeepsItsPromisesThroughEveryKindOfFault) {
   std::map<std::string, uint64_t> totals;
-  const auto kinds = {
-      "kill",        "pause",         "long pause",       "slow process", "cut",
-      "reset links", "power loss",    "etcd down",        "etcd stale",   "empty disk",
-      "old disk",    "damaged entry", "failed sync",      "full disk",    "slow disk",
-      "abandoned",   "new archiver",  "operator's order", "takeovers",    "rush"};
+  const auto kinds = {"kill",          "pause",          "long pause",       "slow process",
+                      "cut",           "narrow network", "reset links",      "power loss",
+                      "etcd down",     "etcd stale",     "empty disk",       "old disk",
+                      "damaged entry", "failed sync",    "full disk",        "slow disk",
+                      "abandoned",     "new archiver",   "operator's order", "takeovers",
+                      "rush"};
   const auto fired_enough = [&](const char* kind) { return totals[kind] >= kSeeds / 15; };
   // Any change to the protocol changes what the seeds draw, so a rare kind may need more of them.
   for (uint64_t seed = 1;

@@ -88,6 +88,17 @@ TEST_P(LinkTest, CarriesMessagesOfEverySizeInOrder) {
   EXPECT_TRUE(far.link->peer_may(Right::kAdminister, "powder"));
 }
 
+TEST_P(LinkTest, CountsTheBytesOfAMessageThatIsNotWholeYet) {
+  connect();
+  const uint64_t before = far.link->received_bytes();
+  const size_t messages = far.messages.size();
+  near.link->send_packet({kLogMessage, {noise(32 << 20, 1)}});
+  ASSERT_TRUE(run([&] { return far.link->received_bytes() > before; }));
+  EXPECT_EQ(far.messages.size(), messages);
+  ASSERT_TRUE(run([&] { return far.messages.size() > messages; }));
+  EXPECT_GE(far.link->received_bytes(), before + (32 << 20));
+}
+
 TEST_P(LinkTest, APeerThatDoesNotReadPushesBack) {
   connect();
   far.link->set_reading(false);

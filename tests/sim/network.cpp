@@ -35,6 +35,7 @@ class Connection : public std::enable_shared_from_this<Connection> {
     std::deque<Item> inbound;
     size_t inbound_bytes = 0;
     bool on_the_wire = false;
+    uint64_t received_bytes = 0;
   };
 
   Connection(World::State& world, Process* from, Process* to) : world_(world) {
@@ -116,8 +117,9 @@ class Connection : public std::enable_shared_from_this<Connection> {
     end.on_the_wire = true;
     world_.at(std::max(ends.at(1 - side).process->outward.carry(world_.now, bytes),
                        end.process->inward.carry(world_.now, bytes)),
-              [self = shared_from_this(), side] {
+              [self = shared_from_this(), side, bytes] {
                 self->ends.at(side).on_the_wire = false;
+                self->ends.at(side).received_bytes += bytes;
                 self->pump(side);
               });
   }
@@ -131,6 +133,7 @@ class Connection : public std::enable_shared_from_this<Connection> {
       end.inbound.pop_front();
       const bool backlogged = backlog_from(1 - side) > 0;
       end.inbound_bytes -= item.message.body.size();
+      if (!limited(side)) end.received_bytes += item.message.body.size();
       if (backlogged && backlog_from(1 - side) == 0) tell_drained(1 - side);
       deliver(side, item);
     }
@@ -171,6 +174,7 @@ class SimLink : public Link {
     connection_->push(1 - side_, Connection::Item::kMessage, std::move(message));
   }
   size_t backlog_bytes() const override { return connection_->backlog_from(side_); }
+  uint64_t received_bytes() const override { return connection_->ends.at(side_).received_bytes; }
   void set_reading(bool reading) override {
     connection_->ends.at(side_).reading = reading;
     if (reading) connection_->pump_at(world_.now, side_);

@@ -54,6 +54,7 @@ class World {
   /// Each message takes between these two times.
   void set_latency(Duration least, Duration most);
   /// Limits what the process sends, and what it receives. Its busy links get equal parts.
+  /// 0 lifts the limit.
   void set_bandwidth(const Address& address, double bytes_per_second);
 
   Instant now() const;
