@@ -26,11 +26,12 @@ constexpr Duration kRedialSilence = 2s;
 
 }  // namespace
 
-Lookout::Lookout(Context& context, uint32_t index, Reluctance reluctance,
+Lookout::Lookout(Context& context, uint32_t index, Reluctance reluctance, Relapse& slow_log,
                  std::function<void()> take_over)
     : context_(context),
       index_(index),
       reluctance_(reluctance),
+      slow_log_(slow_log),
       flowing_since_(context.env.now()),
       prompt_since_(context.env.now()),
       take_over_(std::move(take_over)),
@@ -61,7 +62,9 @@ Lookout::Lookout(Context& context, uint32_t index, Reluctance reluctance,
 void Lookout::allow_for_slow_log() {
   const Instant now = context_.env.now();
   const Duration late = now - std::exchange(window_at_, now) - context_.instrument.window_period();
-  if (late > kSlowLog) excused_at_ = std::max(excused_at_, now + kSlowLogExcuse);
+  if (late <= kSlowLog) return;
+  slow_log_.note_trouble(now);
+  excused_at_ = std::max(excused_at_, now + kSlowLogExcuse);
 }
 
 void Lookout::connect(Peer& peer) {
@@ -106,8 +109,11 @@ void Lookout::saw_commit(Pulse published) {
   if (overdue || now - commit_at_ > kPrompt + context_.instrument.window_period()) {
     prompt_since_ = now;
   } else if (now - prompt_since_ > kProof) {
-    reluctance_.if_talking = reluctance_.if_silent;
-    excused_at_ = std::min(excused_at_, now);
+    slow_log_.note_well();
+    if (!slow_log_.happened()) {
+      reluctance_.if_talking = reluctance_.if_silent;
+      excused_at_ = std::min(excused_at_, now);
+    }
   }
   busy_until_ = std::clamp(busy_until_, now, now + kTalkingGrace) +
                 context_.instrument.window_period() / kBusyCommits;

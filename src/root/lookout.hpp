@@ -3,6 +3,7 @@
 #include <deque>
 
 #include "runtime/patience.hpp"
+#include "runtime/relapse.hpp"
 #include "windows/context.hpp"
 #include "windows/record_reader.hpp"
 
@@ -42,7 +43,9 @@ class Lookout {
     Duration if_talking{};
   };
 
-  Lookout(Context& context, uint32_t index, Reluctance reluctance, std::function<void()> take_over);
+  /// `slow_log` is what this root has seen of the log, as a leader too.
+  Lookout(Context& context, uint32_t index, Reluctance reluctance, Relapse& slow_log,
+          std::function<void()> take_over);
 
   /// A commit has been seen, and the frames have reached `published`.
   void saw_commit(Pulse published);
@@ -65,6 +68,7 @@ class Lookout {
   Context& context_;
   uint32_t index_;
   Reluctance reluctance_;
+  Relapse& slow_log_;
   /// Since when commits have kept coming.
   Instant flowing_since_;
   Instant prompt_since_;

@@ -48,11 +48,13 @@ void Root::stand_by() {
   const Lookout::Reluctance reluctance{
       .if_silent = reluctance_,
       .if_talking = std::max(reluctance_, struggling_ ? kMostLogDelay : Duration{})};
+  if (struggling_) slow_log_.note_trouble(context_.env.now());
   term_.reset();
   writer_.reset();
   opened_at_.reset();
   beat_.cancel();
-  lookout_ = std::make_unique<Lookout>(context_, index_, reluctance, [this] { take_over(); });
+  lookout_ =
+      std::make_unique<Lookout>(context_, index_, reluctance, slow_log_, [this] { take_over(); });
   lookout_->saw_commit(follower_.book().published);
 }
 
@@ -112,7 +114,10 @@ void Root::note_flow() {
   const Instant now = context_.env.now();
   // A slow log commits in bursts too, but seldom all that there is as soon as it is asked.
   const bool prompt = writer_->uncommitted_bytes() == 0 && now - flowing_at_ < kPromptCommit;
-  log_delay_ = std::clamp(now - flowing_at_, log_delay_ * (prompt ? 4 : 7) / 8, kMostLogDelay);
+  if (prompt) slow_log_.note_well();
+  if (now - flowing_at_ > kStruggleAfter / 2) slow_log_.note_trouble(now);
+  const bool over = prompt && !slow_log_.happened();
+  log_delay_ = std::clamp(now - flowing_at_, log_delay_ * (over ? 4 : 7) / 8, kMostLogDelay);
   flowing_at_ = now;
 }
 

@@ -50,6 +50,7 @@ class Root : public Role {
   Duration reluctance_{};
   Instant tried_at_;
   uint64_t takeovers_ = 0;
+  Relapse slow_log_;
   std::unique_ptr<Lookout> lookout_;
   std::unique_ptr<log::Writer> writer_;
   /// Once the writer is open, the offset that the follower must reach before the term starts.

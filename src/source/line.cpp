@@ -32,7 +32,7 @@ constexpr int kProgressHeatFactor = 4;
 constexpr int kMostHeat = 6;
 constexpr Duration kCooling = 2s;
 /// Or until it has so often saved all that there was, with no wait of `kLeastSilence` in between.
-/// That does not happen in an overload, but soon does after an outage.
+/// That does not happen in an overload, but soon does after an outage. A relapse keeps one step.
 constexpr int kRestsToCool = 12;
 constexpr Duration kLeastRest = 1ms;
 /// A message gets extra time for its size, as if the network were this slow.
@@ -43,12 +43,6 @@ constexpr Duration kStandbyRedial = 500ms;
 /// It doubles with each return that fails, as one does while etcd is away.
 constexpr Duration kFirstHomeDelay = 30s;
 constexpr Duration kMostHomeDelay = 3600s;
-
-/// One wait at most doubles a limit. A longer one was an outage, or this process was held up, and
-/// neither says how slow the ingest is.
-void learn(PeakPatience& patience, Instant now, Duration wait) {
-  patience.observe(now, std::min(wait, patience.limit(now)));
-}
 
 }  // namespace
 
@@ -124,8 +118,15 @@ void Line::receive(const Message& message) {
   if (!pong) events_.on_message(message);
 }
 
+// The one long wait that ends an outage does not say how slow the ingest is.
+void Line::learn(PeakPatience& patience, Duration wait) {
+  const Instant now = env_.now();
+  patience.observe(now, std::min(wait, patience.limit(now)));
+}
+
 void Line::observe(Duration round_trip) {
-  learn(silence_, env_.now(), round_trip);
+  // It can pass the limit only if this process was held up, which says nothing about the ingest.
+  learn(silence_, std::min(round_trip, silence_limit_));
 }
 
 void Line::expect(size_t bytes, size_t backlog_bytes) {
@@ -133,7 +134,11 @@ void Line::expect(size_t bytes, size_t backlog_bytes) {
   const Instant now = env_.now();
   const Duration most = kMostPatience + kSlowestByte * bytes;
   if (now - satisfied_at_ >= kLeastRest) rests_ = std::min(rests_ + 1, kRestsToCool);
-  if (!opening_ && (now - served_since_ >= kCooling || rests_ == kRestsToCool)) heat_ = 0;
+  if (!opening_ && rests_ == kRestsToCool) {
+    relapse_.note_well();
+    heat_ = std::min(heat_, relapse_.happened() ? 1 : 0);
+  }
+  if (!opening_ && now - served_since_ >= kCooling) heat_ = 0;
   const auto limit = [&](const PeakPatience& patience, int factor) {
     const auto heated = patience.limit(now) * std::pow(factor, heat_);
     return std::min(std::chrono::duration_cast<Duration>(heated), most);
@@ -155,7 +160,7 @@ void Line::satisfied() {
     rests_ = 0;
   if (waiting_since_ && !opening_ && !held_) {
     const Duration saving = std::min(env_.now() - *waiting_since_, progress_limit_);
-    learn(progress_, env_.now(), saving);
+    learn(progress_, saving);
     move_cost_.observe(kSavingFactor * saving);
   }
   waiting_since_.reset();
@@ -198,6 +203,7 @@ void Line::watch() {
 }
 
 void Line::lose_patience(std::string why) {
+  relapse_.note_trouble(env_.now());
   heat_ = std::min(heat_ + 1, kMostHeat);
   leave(std::move(why));
 }

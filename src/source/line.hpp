@@ -8,6 +8,7 @@
 
 #include "runtime/env.hpp"
 #include "runtime/patience.hpp"
+#include "runtime/relapse.hpp"
 #include "source/peak_patience.hpp"
 #include "source/protocol.hpp"
 
@@ -52,6 +53,7 @@ class Line {
   void connect();
   void warm_standby();
   void receive(const Message& message);
+  void learn(PeakPatience& patience, Duration wait);
   void watch();
   void arm(Duration delay);
   void look_home();
@@ -88,6 +90,7 @@ class Line {
   Instant satisfied_at_;
   /// How often it has had nothing to wait for, since its last long wait.
   int rests_ = 0;
+  Relapse relapse_;
   bool opening_ = true;
   bool held_ = false;
   /// Tries in a row that came to nothing.

@@ -105,6 +105,40 @@ TEST(WhileEveryDiskIsSlow, TheRootsDoNotKeepReplacingEachOther) {
   }
 }
 
+double source_takeovers(Cluster& cluster) {
+  double sum = 0;
+  for (const Address& ingest : cluster.processes().at("ingest")) {
+    for (Report& part : cluster.world().find<Role>(ingest)->report().parts) {
+      sum += part.metrics["source_takeovers_total"];
+    }
+  }
+  return sum;
+}
+
+// Forgetting each spell as soon as it is over would give about 5 and 27 for each seed.
+TEST(WhileTheDisksAreSlowEverySecond, RootsAndSourcesDoNotMoveEachTime) {
+  spdlog::set_level(spdlog::level::off);
+  double roots = 0;
+  double sources = 0;
+  for (const uint64_t seed : seeds_with(true, 4)) {
+    Cluster cluster(seed, 2 * kPulses);
+    ASSERT_TRUE(cluster.start());
+    roots -= cluster.roots_metric("takeovers_total");
+    sources -= source_takeovers(cluster);
+    for (int spell = 0; spell < 10; ++spell) {
+      slow_every_disk(cluster, 700ms);
+      cluster.world().run_for(400ms);
+      slow_every_disk(cluster, {});
+      cluster.world().run_for(600ms);
+    }
+    roots += cluster.roots_metric("takeovers_total");
+    sources += source_takeovers(cluster);
+    EXPECT_GT(cost_of(cluster).longest_wait, 400ms);
+  }
+  EXPECT_LE(roots, 4 * 3);
+  EXPECT_LE(sources, 4 * 17);
+}
+
 TEST(AfterASpellOfSlowDisks, AReaderThatFellBehindTheTrimmingCatchesUp) {
   spdlog::set_level(spdlog::level::off);
   Cluster cluster(71, 2 * kPulses);
