@@ -5,8 +5,6 @@ namespace {
 
 /// A file is thin once less than one part in this many of it is still held.
 constexpr uint64_t kThinRatio = 32;
-/// However small the entries are, no read takes more.
-constexpr size_t kMaxReadEntries = 4096;
 
 Place place_of(Offset offset, const Slot& slot) {
   return {offset, slot.reach, slot.position, slot.length};

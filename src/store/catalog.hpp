@@ -5,6 +5,10 @@
 
 namespace halvard::store {
 
+/// However small the entries are, no read takes more. Each costs the process's thread as much as a
+/// large one, for every reader.
+inline constexpr size_t kMaxReadEntries = 256;
+
 inline Slot slot_of(const JournalFile& file, const Place& place) {
   return {place.reach, file.number, place.position, place.length};
 }

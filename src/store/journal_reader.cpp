@@ -51,6 +51,7 @@ void JournalReader::fetch(Waiter waiter) {
     bytes += slot->length;
     if (entry == nullptr || (!entries.empty() && bytes > waiter.max_bytes)) break;
     entries.push_back(*entry);
+    if (entries.size() == kMaxReadEntries) break;
   }
   post_([answer = std::move(waiter.answer), entries = std::move(entries)]() mutable {
     answer(std::move(entries));

@@ -4,6 +4,7 @@
 #include <set>
 
 #include "base/error.hpp"
+#include "store/catalog.hpp"
 #include "store/fixture.hpp"
 
 namespace halvard::store {
@@ -30,6 +31,14 @@ TEST_F(StoreTest, AnEntryMayBeLargerThanAFile) {
   append(kBank, 0, 3, 1 << 20);
   open();
   expect_entries(kBank, 0, 3, 1 << 20);
+}
+
+TEST_F(StoreTest, AReadOfTinyEntriesIsShortFromMemoryAndFromDisk) {
+  append(kBank, 0, 3 * kMaxReadEntries);
+  for (int boot = 0; boot < 2; ++boot, open()) {
+    EXPECT_EQ(read(kBank, 0, options.limit_bytes).size(), kMaxReadEntries);
+    EXPECT_EQ(metric("disk_reads_total"), boot);
+  }
 }
 
 TEST_F(StoreTest, RecentEntriesComeFromBoundedMemory) {
