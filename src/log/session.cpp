@@ -17,6 +17,9 @@ constexpr size_t kSlicedReadBytes = size_t{4} << 20;
 /// A reader is asked for credit after so many bytes, and may owe so many credits.
 constexpr size_t kCreditBytes = size_t{1} << 20;
 constexpr uint32_t kMaxCreditsAwaited = 3;
+/// Past this, bodies wait for the link. What is queued there cannot be taken back, and holds up all
+/// the process's readers even if its own has gone.
+constexpr size_t kMaxQueuedBytes = size_t{1} << 20;
 /// These are announced: a huge batch, and a read so far back that it may wait for the disk. Readers
 /// that went from node to node instead would add to the load that made them wait.
 constexpr size_t kHugeBatchBytes = size_t{5} << 20;
@@ -59,12 +62,21 @@ void Library::advance(const std::string& stream) const {
   for (auto [place, end] = followers_.equal_range(stream); place != end; ++place) place->second();
 }
 
+Session::Session(Library& library, std::unique_ptr<Link> link)
+    : library_(library), link_(std::move(link)) {
+  link_->gather_sends();
+  link_->on_drained = [this] { resume(); };
+}
+
 bool Session::handle(const Message& message) {
   bool accepted = true;
   const bool understood = dispatch(
       message, [&](Ping /*ping*/) { link_->send(library_.status()); },
       [&](Subscribe request) { accepted = subscribe(std::move(request)); },
-      [&](Unsubscribe request) { subscriptions_.erase(request.id); },
+      [&](Unsubscribe request) {
+        subscriptions_.erase(request.id);
+        std::erase(held_up_, request.id);
+      },
       [&](Credit credit) {
         Subscription* const subscription = serving(credit.id, credit.turn);
         if (subscription == nullptr || subscription->credits_awaited == 0) return;
@@ -138,10 +150,27 @@ void Session::pump(Subscription& subscription) {
     if (library_.is_archive()) subscription.due = library_.replica(request.stream).view.committed;
     const bool waits = (request.seek ? Offset{} : request.from) >= subscription.due;
     if (waits && !library_.is_archive()) break;
+    if (!waits && !has_room(subscription)) break;
     if (waits || !serve_next(subscription)) send_missing(subscription);
   }
   const bool advanced = request.turn == 0 && subscription.due > subscription.noticed_end;
   if (advanced || subscription.noticed_moves != subscription.replica->moves) notify(subscription);
+}
+
+bool Session::has_room(Subscription& subscription) {
+  const Subscribe& request = subscription.request;
+  const bool bodies = request.verbatim || request.slice.whole || !request.slice.shares.empty();
+  if (!bodies || link_->backlog_bytes() < kMaxQueuedBytes) return true;
+  if (std::ranges::count(held_up_, request.id) == 0) held_up_.push_back(request.id);
+  return false;
+}
+
+void Session::resume() {
+  while (!held_up_.empty() && link_->backlog_bytes() < kMaxQueuedBytes) {
+    Subscription& subscription = subscriptions_.at(held_up_.front());
+    held_up_.pop_front();
+    pump(subscription);
+  }
 }
 
 bool Session::serve_next(Subscription& subscription) {

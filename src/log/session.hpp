@@ -1,5 +1,6 @@
 #pragma once
 
+#include <deque>
 #include <functional>
 #include <list>
 #include <map>
@@ -40,10 +41,9 @@ class Library {
 /// Serves the readers at the other end of one link. Its library outlives it.
 class Session {
  public:
-  Session(Library& library, std::unique_ptr<Link> link)
-      : library_(library), link_(std::move(link)) {
-    link_->gather_sends();
-  }
+  Session(Library& library, std::unique_ptr<Link> link);
+  Session(const Session&) = delete;
+  Session& operator=(const Session&) = delete;
 
   Link& link() { return *link_; }
 
@@ -75,6 +75,9 @@ class Session {
   Offset ready_end(const Subscription& subscription) const;
   void review(Subscription& subscription);
   void pump(Subscription& subscription);
+  /// If the link has none, the subscription waits its turn.
+  bool has_room(Subscription& subscription);
+  void resume();
   bool serve_next(Subscription& subscription);
   void send_batch(Subscription& subscription, std::vector<Entry> entries);
   void send_missing(Subscription& subscription);
@@ -85,6 +88,8 @@ class Session {
   Library& library_;
   std::unique_ptr<Link> link_;
   std::map<uint64_t, Subscription> subscriptions_;
+  /// The subscriptions that wait for the link, oldest first.
+  std::deque<uint64_t> held_up_;
   std::list<Pending> fetches_;
 };
 

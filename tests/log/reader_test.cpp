@@ -168,6 +168,24 @@ TEST_F(ReaderTest, OnASlowNetworkEachEntryIsSentAboutOnce) {
   EXPECT_LT(sent_by(0) + sent_by(1) + sent_by(2), 1.3 * 200 * 10'000);
 }
 
+TEST_F(ReaderTest, ReadersThatHaveGoneLeaveLittleQueuedOnANarrowLink) {
+  write(open_writer("a"), 100, 100'000);
+  const std::unique_ptr<Client> client = make_client(world.add_client("r"), logs.roster());
+  world.set_bandwidth("r", 2e6);
+  for (int dropped = 0; dropped < 10; ++dropped) {
+    const auto reader =
+        client->read({.stream = kStream, .slice = {.whole = true}}, [](const Delivery&) {});
+    world.run_for(50ms);
+  }
+  bool delivered = false;
+  const auto reader =
+      client->read({.stream = kStream, .from = Offset{99}, .slice = {.whole = true}},
+                   [&](const Delivery&) { delivered = true; });
+  time_until([&] { return delivered; }, 4s);
+  // What the wire has carried, what the kernel and the link may hold, and one batch.
+  EXPECT_LT(sent_by(0) + sent_by(1) + sent_by(2), 1e6 + 3 * (1.3e6 + 1.1e6));
+}
+
 TEST_F(ReaderTest, AsksOtherArchiversOnlyForWhatTheStreamsOwnLacks) {
   const Roster roster{.logs = {"trimmed-0", "trimmed-1", "trimmed-2"},
                       .archivers = {"old", "own"},
