@@ -36,7 +36,7 @@ class Catalog {
   }
   const JournalFile& file_of(const Slot& slot) const { return files_.at(slot.file).name; }
   /// The places of consecutive entries from `from` that share a file: at least one if `from` is
-  /// held, and then up to `max_bytes`.
+  /// held, and then up to `max_bytes` or `kMaxReadEntries`.
   std::vector<Place> places(const SegmentId& segment, Offset from, size_t max_bytes) const;
 
   /// The oldest finished file that is kept for only a few entries.

@@ -34,6 +34,8 @@ TEST_F(StoreTest, AnEntryMayBeLargerThanAFile) {
 }
 
 TEST_F(StoreTest, AReadOfTinyEntriesIsShortFromMemoryAndFromDisk) {
+  options.cache_bytes = options.limit_bytes;
+  open();
   append(kBank, 0, 3 * kMaxReadEntries);
   for (int boot = 0; boot < 2; ++boot, open()) {
     EXPECT_EQ(read(kBank, 0, options.limit_bytes).size(), kMaxReadEntries);
