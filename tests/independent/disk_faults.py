@@ -13,6 +13,8 @@ from cluster import all_are, in_background, send_signal, wait_until
 
 SLOW_SYNC_SECONDS = 0.3
 FILLING_RATE = 4e6
+# A log node keeps a quarter of its limit in reserve, and a sixteenth for its next two files.
+FULL_FROM = 2 / 3
 
 
 def bytes_under(folder):
@@ -120,15 +122,34 @@ class DiskFaults:
 
         return self.hold(archivers, float(seconds), meanwhile) and self.notes["struck"]
 
+    def fullness_of_logs(self):
+        """The part of its limit that each log node's journals take, fullest first."""
+        logs = [self.folder_of(p["name"]) for p in self.known if p["role"] == "log"]
+        limit = self.cluster.settings.get("log_limit_gb", 16) * 2**30
+        return sorted((bytes_under(folder) / limit for folder in logs), reverse=True)
+
+    def log_is_full(self):
+        """The status says that events are held back, and two log nodes' files bear that out."""
+        said = "disks are full, so events are held back" in self.cluster.run("status").stdout
+        return said and self.fullness_of_logs()[1] >= FULL_FROM
+
+    def note_when_log_fills(self, seconds):
+        """Nothing stands in for an archiver: once the log is full, sources have to wait."""
+        had_room = time.time()
+        until = had_room + seconds
+        while (asked := time.time()) < until:
+            if self.log_is_full():
+                self.notes["full_since"] = had_room
+                break
+            had_room = asked
+            time.sleep(0.05)
+        time.sleep(max(0, until - time.time()))
+
     def full_log(self, role=None):
         """The archiver is away until sources are held back, and `role` is killed meanwhile."""
-        logs = [self.folder_of(p["name"]) for p in self.known if p["role"] == "log"]
 
         def is_held_back():
-            senders = self.beam.senders.values()
-            return "full" in self.cluster.run("status").stdout and any(
-                s.waiting() > 2 for s in senders
-            )
+            return self.log_is_full() and any(s.waiting() > 2 for s in self.beam.senders.values())
 
         def meanwhile():
             self.beam.strength = max(1, FILLING_RATE / self.beam.rate)
@@ -136,9 +157,8 @@ class DiskFaults:
             self.beam.strength = 1
             if role:
                 self.notes["struck"] &= self.end(self.choose(role))
-            most = max(map(bytes_under, logs))
-            if most > self.cluster.settings["log_limit_gb"] * 2**30:
-                self.notes["failed"] = f"a log node holds {most} bytes, which is over its limit"
+            if (most := self.fullness_of_logs()[0]) > 1:
+                self.notes["failed"] = f"a log node holds {most} times its limit"
 
         return self.hold(self.choose("archiver", 1000), 2, meanwhile) and self.notes["struck"]
 

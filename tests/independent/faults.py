@@ -114,17 +114,12 @@ class Faults(DiskFaults, LinkFaults, SourceFaults):
         self.notes["ridden_out"] = True
         return self.hold(self.choose(role), float(seconds or self.draw.choice(lengths)))
 
-    def long_pause(self):
+    def long_pause(self, role=None, seconds=35):
         """Past the 30 s after which sources go home and silent log nodes lose their places."""
-        role = self.draw.choice(ROLES)
-
-        def linger():
-            time.sleep(35)
-            # Nothing stands in for an archiver: once the log is full, sources have to wait.
-            is_full = role == "archiver" and "full" in self.cluster.run("status").stdout
-            self.notes["ridden_out"] = not is_full
-
-        return self.hold(self.choose(role), 0, linger)
+        role, self.notes["ridden_out"] = role or self.draw.choice(ROLES), True
+        if role != "archiver":
+            return self.hold(self.choose(role), float(seconds))
+        return self.hold(self.choose(role), 0, lambda: self.note_when_log_fills(float(seconds)))
 
     def pair(self):
         """Any two faults that overlap, on different roles. Only one of them loses data."""

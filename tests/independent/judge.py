@@ -311,7 +311,9 @@ def costs_of_single_failures(record, truth):
     for fault in record["faults"]:
         if fault.get("ridden_out") and truth.layout.table.get("stand_in", True):
             start, end = fault["held"]
-            during = [(f["arrived"] - due, due) for due, f in completions if start < due < end]
+            # A full log may hold back what was still on its way, but no earlier window.
+            until = min(end, fault.get("full_since", math.inf) - QUIET_SECONDS)
+            during = [(f["arrived"] - due, due) for due, f in completions if start < due < until]
             waited, due = max(during, default=(0, 0))
             what = f"{fault['name']} {fault['victims']} for {end - start:.1f} s"
             when = f"{due - start:.1f} s into {what} at {time.strftime('%X', time.gmtime(start))}"

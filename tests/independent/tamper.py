@@ -69,7 +69,14 @@ def a_batch_is_saved_before_its_sync(record):
 
 def nothing_stands_in(record):
     a_correction_is_late(record)
-    record["faults"].append({**record["faults"][0], "ridden_out": True, "held": (0, 2**40)})
+    record["faults"].append(
+        {"name": "pause", "victims": [], "ridden_out": True, "held": (0, 2**40)}
+    )
+
+
+def a_window_waits_before_the_log_is_full(record):
+    nothing_stands_in(record)
+    record["faults"][-1]["full_since"] = record["frames"][-1]["arrived"] + 1
 
 
 def a_region_lacks_a_count(record):
@@ -88,6 +95,7 @@ TAMPERINGS = {
     a_gateway_rewrites_history: judge.gateways_tell_the_same_history,
     a_batch_is_saved_before_its_sync: judge.acknowledgements,
     nothing_stands_in: judge.one_failure_is_ridden_out,
+    a_window_waits_before_the_log_is_full: judge.one_failure_is_ridden_out,
     an_acknowledged_event_is_lost: judge.frames_are_exact,
     an_event_is_counted_twice: judge.frames_are_exact,
     a_count_is_in_the_next_bin: judge.bins_are_exact,
