@@ -119,10 +119,11 @@ def strike_for(seconds, faults, cards, record):
     """After each fault, waits for the frames to catch up, so that a slow recovery has one cause."""
 
     def caught_up(since):
-        complete = {frame["first_pulse"]: frame["complete"] for frame in judge.real_frames(record)}
         newest = record["frames"][-1]
-        fresh = newest["stamps"]["ingested_ns"] / 1e9 > since and newest["complete"]
-        return fresh and all(complete.values())
+        if newest["stamps"]["ingested_ns"] / 1e9 <= since or not newest["complete"]:
+            return False
+        complete = {frame["first_pulse"]: frame["complete"] for frame in judge.real_frames(record)}
+        return all(complete.values())
 
     def fresh_deck():
         return [tuple(card.split(":")) for card in reversed(cards)] or faults.deck()
@@ -161,7 +162,7 @@ def make_record(options, cluster, layout):
     wait_until(lambda: record["frames"], 30)
     operator = beam and viewers.Operator(cluster, layout, options.seed, record["frames"])
     time.sleep(4)
-    faults = Faults(cluster, layout.name, beam, audience.pid, options.seed, options.longest_pause)
+    faults = Faults(cluster, layout, beam, audience.pid, options.seed, options.longest_pause)
     strike_for(options.seconds, faults, options.faults, record)
     if beam:
         record.update(operator.finish())

@@ -3,6 +3,7 @@
 import contextlib
 import json
 import os
+import shutil
 import signal
 import subprocess
 import threading
@@ -61,7 +62,8 @@ class Cluster:
     """On one host, which is called None, or with `spread` on many."""
 
     def __init__(self, program, config, folder, spread=False, **overrides):
-        self.program, self.config, self.folder = str(program), folder / "facility.toml", folder
+        self.config, self.folder = folder / "facility.toml", folder
+        self.program = str(shutil.copy(program, folder / "halvard"))  # which an upgrade replaces
         text = config.read_text()
         self.settings = {"logs": 3, **tomllib.loads(text).get("cluster", {}), **overrides}
         self.hosts, self.network, tables = [None], None, toml_table("cluster", self.settings)

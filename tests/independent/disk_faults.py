@@ -6,6 +6,7 @@ import shutil
 import signal
 import subprocess
 import time
+from collections import Counter
 
 import numpy as np
 
@@ -36,6 +37,8 @@ class DiskFaults:
         spare = folder.with_suffix(".spare")
         if how == "damaged":
             return lambda: self.flip_bits(folder)
+        if how == "torn":
+            return lambda: self.tear(folder)
         if how == "old":
             self.hold(pids, 0, lambda: subprocess.run(["cp", "-a", folder, spare], check=True))
             time.sleep(3)
@@ -79,6 +82,32 @@ class DiskFaults:
             except FileNotFoundError:
                 continue
         return flipped > 0
+
+    def tear(self, folder):
+        """Zeroes the last bytes that were written to a log node's journal, or to etcd's."""
+        files = [*folder.rglob("*.journal"), *folder.rglob("*.wal")]
+        for path in sorted(files, key=lambda path: path.stat().st_mtime_ns, reverse=True):
+            content = np.memmap(path, np.uint8) if path.stat().st_size else []
+            if (used := np.flatnonzero(content)).size:
+                content[self.draw.choice(used[-3000:]) :] = 0
+                return True
+        return False
+
+    def snapshots_are_spread(self):
+        """Only watches the log nodes' files, for two intervals between barriers."""
+        table, written = self.table, set()
+        interval = table.get("barrier_pulses", 50 * table["window_pulses"]) / table["pulse_hz"]
+        time.sleep(2 * interval)
+        for path in self.cluster.folder.glob("*/log-*/blobs/*"):
+            if (at := path.stat().st_mtime - self.notes["start"]) > 0:
+                written.add((int(10 * at / interval), path.stem))
+        most = max(Counter(tenth for tenth, _ in written).values(), default=0)
+        owners = len({owner for _, owner in written})
+        self.notes["victims"].append(f"{most} of {owners} in a tenth of the interval")
+        # Among a few, chance alone puts several together.
+        if most > 4 + owners / 4:
+            self.notes["failed"] = "the snapshots came in a burst"
+        return owners > 0
 
     def damaged_snapshots(self):
         folders = sorted(self.cluster.folder.glob("*/log-*/blobs"))

@@ -2,13 +2,13 @@
 
 import copy
 import random
-import re
 import signal
 import time
 
 import halvard
 from disk_faults import DiskFaults
 from link_faults import LinkFaults
+from operations import Operations
 from source_faults import SourceFaults
 
 from cluster import all_are, in_background, kernel_state, send_signal, wait_until
@@ -16,26 +16,32 @@ from cluster import all_are, in_background, kernel_state, send_signal, wait_unti
 ROLES = "worker", "node", "whole-node", "merger", "root", "gateway", "ingest", "log", "etcd"
 ROLES += ("archiver",)
 HOSTED = "node", "merger", "root", "gateway", "ingest", "log", "archiver"
+SPOILT = "empty", "old", "damaged", "torn"
 # The log fills in a few seconds if its limit is no more than this.
 SMALL_LOG_GB = 0.2
 
 
-class Faults(DiskFaults, LinkFaults, SourceFaults):
-    def __init__(self, cluster, name, beam, viewers, seed, longest_pause):
-        self.cluster, self.name, self.beam, self.viewers = cluster, name, beam, viewers
+class Faults(DiskFaults, LinkFaults, Operations, SourceFaults):
+    def __init__(self, cluster, layout, beam, viewers, seed, longest_pause):
+        self.cluster, self.beam, self.viewers = cluster, beam, viewers
+        self.name, self.table = layout.name, layout.table
         self.draw, self.longest_pause = random.Random(seed + 2), longest_pause
         self.notes = {}
 
     def deck(self):
         """Every fault once, shuffled, as a method's name and its arguments."""
         cards = [(kind, role) for kind in ("kill", "pause", "slow") for role in ROLES]
-        cards += [("disk", r, how) for r in ("log", "etcd") for how in ("empty", "old", "damaged")]
-        cards += [("everything_and_a_disk", "log", how) for how in ("empty", "old", "damaged")]
-        cards += [("everything_and_a_disk", "etcd", how) for how in ("empty", "damaged")]
+        cards += [("disk", role, how) for role in ("log", "etcd") for how in SPOILT]
+        cards += [("everything_and_a_disk", "log", how) for how in SPOILT]
+        cards += [("everything_and_a_disk", "etcd", how) for how in SPOILT if how != "old"]
+        cards += [("crash_loop", role) for role in ("worker", self.draw.choice(HOSTED))]
+        cards += [("kill_without", "etcd", role) for role in ("root", "ingest", "log")]
+        cards += [("kill_without", "log", role) for role in ("root", "ingest", "whole-node")]
         plain = ["two_at_once", "second_during_recovery"] * 4 + ["everything"] * 2
         plain += ["up_killed", "up_paused", "no_quorum", "no_etcd", "redeploy", "drain"]
         plain += ["damaged_snapshots", "whole_role", "whole_role", "storm", "storm"]
         plain += ["pair"] * 8 + ["stuck_viewers", "long_pause"]
+        plain += ["up_slow", "redeploy_new", "redeploy_broken", "upgrade", "snapshots_are_spread"]
         for kind in "slow-disk", "full-disk", "fail-sync":
             cards += [("ailing", "log", kind, "one"), ("ailing", "log", kind, "most")]
             cards += [("ailing", "archiver", kind)]
@@ -50,7 +56,7 @@ class Faults(DiskFaults, LinkFaults, SourceFaults):
             self.link_cards() if self.cluster.network else [("grow", "logs"), ("grow", "nodes")]
         )
         if self.beam:
-            plain += ["zombie_source", "zombie_source"]
+            plain += ["zombie_source", "zombie_source", "paused_source", "slow_source", "node_gone"]
             plain += ["silent_source", "killed_source", "killed_source", "bad_batches"]
             plain += ["wrong_clock", "pulse_jump", "overload", "closed_source"]
         cards += [(name,) for name in plain]
@@ -114,7 +120,7 @@ class Faults(DiskFaults, LinkFaults, SourceFaults):
         self.notes["ridden_out"] = True
         return self.hold(self.choose(role), float(seconds or self.draw.choice(lengths)))
 
-    def long_pause(self, role=None, seconds=35):
+    def long_pause(self, role=None, seconds=60):
         """Past the 30 s after which sources go home and silent log nodes lose their places."""
         role, self.notes["ridden_out"] = role or self.draw.choice(ROLES), True
         if role != "archiver":
@@ -147,12 +153,54 @@ class Faults(DiskFaults, LinkFaults, SourceFaults):
         thread.join()
         return fired == [True, True]
 
-    def slow(self, role):
-        pids, stall, fired = self.choose(role), self.draw.uniform(0.02, 0.15), False
+    def crawl(self, pids):
+        stall, fired = self.draw.uniform(0.02, 0.15), False
         while time.time() < self.notes["start"] + 2:
             fired |= self.hold(pids, stall)
             time.sleep(stall / 9)
         return fired
+
+    def slow(self, role):
+        return self.crawl(self.choose(role))
+
+    def crash_loop(self, role):
+        """For 8 s, one process is killed as soon as the status shows it."""
+        deaths = self.end(self.choose(role))
+        while time.time() < self.notes["start"] + 8:
+            lives = [p for p in self.cluster.processes() if p["name"] in self.notes["victims"]]
+            deaths += self.end([process["pid"] for process in lives if process["pid"]])
+            time.sleep(0.02)
+        self.notes.update(ridden_out=True, held=(self.notes["start"], time.time()), deaths=deaths)
+        time.sleep(2)  # the longest that a process in a crash loop is left dead
+        return deaths > 2
+
+    def node_gone(self):
+        """A node never wakes. The others must account for its part of the run under way."""
+        pids = self.choose("whole-node")
+
+        def others_take_over():
+            number = self.cluster.runs(self.name)[0]["id"]
+
+            def is_audited():
+                time.sleep(0.5)
+                runs = self.cluster.runs(self.name)
+                return any(run["id"] >= number and run["audit"] == "equal" for run in runs)
+
+            if not wait_until(is_audited, 120):
+                self.notes["failed"] = f"run {number} was not audited without the node"
+            self.end(pids)
+
+        self.notes["ridden_out"] = True
+        return self.hold(pids, 0, others_take_over)
+
+    def kill_without(self, lacking, role):
+        """A takeover is due while etcd, or a quorum of the log, is away."""
+        count = sum(process["role"] == lacking for process in self.known)
+        paused, killed = self.choose(lacking, count - 1), self.choose(role)
+        return (
+            self.hold(paused, 3, lambda: self.notes.update(struck=self.end(killed)))
+            and (self.notes["struck"])
+        )
 
     def two_at_once(self):
         paused, killed = (self.choose(role) for role in self.draw.sample(ROLES[2:], 2))
@@ -212,8 +260,11 @@ class Faults(DiskFaults, LinkFaults, SourceFaults):
         self.cluster.start()
         return fired
 
-    def up_paused(self):
-        return self.hold(self.supervisors(), 1.5, self.kill_any)
+    def up_paused(self, seconds=1.5):
+        return self.hold(self.supervisors(), float(seconds), self.kill_any)
+
+    def up_slow(self):
+        return self.kill_any() and self.crawl(self.supervisors())
 
     def no_quorum(self):
         logs = sum(process["role"] == "log" for process in self.known)
@@ -244,32 +295,3 @@ class Faults(DiskFaults, LinkFaults, SourceFaults):
 
     def no_etcd(self):
         return self.hold(self.choose("etcd", 3), 4)
-
-    def command(self, *arguments):
-        done = self.cluster.run(*arguments)
-        if done.returncode:
-            self.notes["failed"] = f"{arguments}: {done.stderr}"
-        return done.returncode == 0
-
-    def redeploy(self):
-        workers = [process["pid"] for process in self.known if process["role"] == "worker"]
-        return self.command("redeploy", self.name) and all_are(workers, "X")
-
-    def grow(self, what):
-        """Adds a log node or a node, as the runbook says."""
-        role, text = what.removesuffix("s"), self.cluster.config.read_text()
-        count = sum(process["role"] == role for process in self.known)
-        self.cluster.config.write_text(re.sub(rf"\b{what} = \d+", f"{what} = {count + 1}", text))
-        if advice := re.search(r"keep (shares = .*)", self.cluster.run("reload").stderr):
-            text = self.cluster.config.read_text()
-            self.cluster.config.write_text(text.replace("processes =", f"{advice[1]}\nprocesses ="))
-        self.command("reload")
-        return sum(process["role"] == role for process in self.cluster.processes()) == count + 1
-
-    def drain(self):
-        self.choose("node")
-        order = "drain", self.name, self.notes["victims"][0]
-        self.command(*order)
-        time.sleep(2)
-        fired = any(process["state"] == "draining" for process in self.cluster.processes())
-        return self.command(*order, "--undo") and fired

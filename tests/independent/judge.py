@@ -275,12 +275,17 @@ def partial_frames_say_why(record, _):
 
 
 def stalls(record, start, seconds):
-    """What the machine did meanwhile to a program that has nothing to do with the cluster."""
+    """What the machine did meanwhile to an unrelated program, and to the check's own sources."""
     samples = [sample[1:] for sample in record["machine"] if -1 < sample[0] - start < seconds]
     if not samples:
         return "the machine's probe did not run"
     (wake, sync, _), crowd = np.max(samples, axis=0), np.mean(samples, axis=0)[2]
-    return f"the machine: worst wake-up {wake:.2f} s, sync {sync:.2f} s, {crowd:.1f} threads a core"
+    due = [batch for batch in record.get("batches", []) if -1 < batch["due"] - start < 0.01]
+    unsent = max((batch.get("sent", 0) - batch["due"] for batch in due), default=0)
+    return (
+        f"the machine: worst wake-up {wake:.2f} s, sync {sync:.2f} s, {crowd:.1f} threads a core;"
+        f" the check had its batches for up to {unsent:.2f} s before it sent them"
+    )
 
 
 def frames_are_timely(record, truth):

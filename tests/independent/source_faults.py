@@ -19,6 +19,13 @@ class SourceFaults:
         fired, sender.silent = "sent" not in sender.batches[-1], False
         return fired
 
+    def paused_source(self, seconds=None):
+        seconds = float(seconds or self.draw.choice([0.05, 2, self.longest_pause]))
+        return self.hold([self.any_sender().child.pid], seconds)
+
+    def slow_source(self):
+        return self.crawl([self.any_sender().child.pid])
+
     def closed_source(self):
         """An operator signs a silent source off. It returns, and its backlog is refused."""
         sender = self.any_sender(self.draw.choice(list(self.beam.layout.detectors)))

@@ -4,8 +4,10 @@ import contextlib
 import fcntl
 import json
 import math
+import multiprocessing
 import random
 import subprocess
+import threading
 import time
 from itertools import takewhile
 
@@ -68,6 +70,28 @@ def body_of(layout, batch):
     return (b"" if ids is None else ids.tobytes()) + tofs.tobytes()
 
 
+def draw_bodies(layout, pipe):
+    with contextlib.suppress(EOFError):
+        while True:
+            pipe.send([body_of(layout, batch) for batch in pipe.recv()])
+
+
+class Drawer:
+    """Draws events in a process of its own. Among the check's threads, each call of numpy would
+    wait its turn for the interpreter, and on a busy machine a source would fall seconds behind."""
+
+    def __init__(self, layout):
+        self.lock, (self.pipe, far_end) = threading.Lock(), multiprocessing.Pipe()
+        fresh = multiprocessing.get_context("spawn")
+        fresh.Process(target=draw_bodies, args=(layout, far_end), daemon=True).start()
+        self.bodies_of([])
+
+    def bodies_of(self, batches):
+        with self.lock:
+            self.pipe.send([dict(batch) for batch in batches])
+            return self.pipe.recv()
+
+
 class Sender:
     """One source. After a crash it resumes from the cursor in its standing."""
 
@@ -75,7 +99,8 @@ class Sender:
         self.cluster, self.layout, self.name = cluster, layout, name
         self.batches, self.lives, self.pool = [], [], {}
         self.silent = self.ended = self.abandoned = False
-        self.generation = 0
+        self.generation, self.news = 0, threading.Event()
+        self.drawer = Drawer(layout) if name in (*layout.detectors, *layout.monitors) else None
         self.start_again()
 
     def start_again(self):
@@ -128,23 +153,27 @@ class Sender:
         child.wait()
         writer.join()
 
-    def encode(self, number):
-        batch = self.batches[number]
-        head, body = {**batch["head"], "cursor": str(number)}, b""
-        if "count" in batch:
-            pixels = self.name not in self.layout.monitors
-            head.update(pulse=batch["pulse"], events=batch["count"], pixels=pixels)
-            body = self.pool.get(kind_of(batch)) or body_of(self.layout, batch)
-        return json.dumps(head).encode() + b"\n", body
+    def encode(self, numbers):
+        batches = [self.batches[number] for number in numbers]
+        unpooled = [b for b in batches if "count" in b and kind_of(b) not in self.pool]
+        drawn = iter(self.drawer.bodies_of(unpooled) if unpooled else [])
+        for number, batch in zip(numbers, batches, strict=True):
+            head, body = {**batch["head"], "cursor": str(number)}, b""
+            if "count" in batch:
+                pixels = self.name not in self.layout.monitors
+                head.update(pulse=batch["pulse"], events=batch["count"], pixels=pixels)
+                body = self.pool[kind_of(batch)] if kind_of(batch) in self.pool else next(drawn)
+            yield json.dumps(head).encode() + b"\n", body
 
     def write(self, child, number):
         """Encodes while it is silent too, so that a backlog goes as fast as it is taken."""
         backlog = []
         with contextlib.suppress(BrokenPipeError), child.stdin as pipe:
             while child.poll() is None and not (self.ended and number == len(self.batches)):
-                backlog += map(self.encode, range(number + len(backlog), len(self.batches)))
+                backlog += self.encode(range(number + len(backlog), len(self.batches)))
                 if self.silent or not backlog:
-                    time.sleep(0.003)
+                    self.news.wait(0.05)
+                    self.news.clear()
                     continue
                 for batch in self.batches[number : number + len(backlog)]:
                     batch.setdefault("sent", time.time())
@@ -156,6 +185,7 @@ class Sender:
     def add(self, head, bad=False, **events):
         batch = {"source": self.name, "head": head, "bad": bad, "due": time.time(), **events}
         self.batches.append(batch)
+        self.news.set()
 
 
 class Beam:
