@@ -209,10 +209,8 @@ faults includes the closing restart of the gateways.
    of about 50, and passed. The check now records how many threads want a core.
 6. **The check's own mistakes.** It cut an ingest from sources that it did not have, which now is not
    chosen. It also expected frames to stay complete while an archiver was paused for 35 s with a log of
-   0.1 GB, where holding detectors back is what is promised. That exemption is meant only for a full
-   log, but **it is looser than that, and is not yet corrected.** It looks for the word "full" in the
-   status, which the alarm "It is over half full" has too: seed 607 showed that alarm while no source was
-   held back. It also excuses all 35 s, and not just those after the log filled. No run at f8a7bad used it.
+   0.1 GB, where holding detectors back is what is promised. The exemption that it then got was too
+   loose, and [the third check](#the-third-check-clause-by-clause-and-on-separate-machines) corrects it.
 7. **On seed 503 a fault did not fire.** Both paused archivers were ended by a SIGHUP and restarted, so
    the log never filled. That was in the second in which the shell that had started the check
    ended. It was not traced further.
@@ -247,6 +245,87 @@ leaves a test weaker.
 | The log's simulation drew up to 8 nodes, which made 4 and 5 rarer. | Undone for the old seeds. The wider draw has seeds of its own. |
 | Its archiver releases no further than it has read. | The real archive cannot hold entries beyond a gap. The judge and the limits are the same. |
 | `EveryCpuWritesTheSameBytes` is gone. | Its successor asks the same of the sorted packing that sources now use. |
+
+## The third check: clause by clause, and on separate machines
+
+Each fault that the system must survive was matched with a test of real processes under load. These had
+none, or only a weak one, and are now in the deck:
+
+| clause | what there was | now |
+| --- | --- | --- |
+| Pauses of 60 s | 35 s here, and 60 s by hand | `long_pause` |
+| A source paused or slowed; `up` slowed | A source paused for 0.3 s | `paused_source`, `slow_source`, `up_slow` |
+| A worker's node gone for good | Only the simulation | `node_gone` |
+| A crash loop | Only of a worker | `crash_loop`, of any role |
+| A failure while a quorum is lost | A worker's, without etcd | `kill_without` |
+| All 200 workers get a new binary | 4 workers, and a copy of the same | `redeploy_new`, `redeploy_broken`, `upgrade` |
+| A torn tail | Only a log node's, and alone | `torn`, for etcd and after a full stop too |
+| The storage sees no burst of snapshots | Only the simulation | `snapshots_are_spread` |
+
+**The archiver's exemption** looked for the word "full" in the status, which the alarm "It is over half
+full" has too, and then excused the whole pause. Now the status must say that events are held back, and
+two log nodes' files must be over 2/3 of their limit: they stood at 0.699 when that was first said. It is
+asked every 70 ms or so. Only windows from 250 ms before the last "no" are excused.
+
+### Runs on one machine
+
+The load was 15 to 90.
+
+| commit | seed | what | faults | result |
+| --- | --- | --- | --- | --- |
+| 364a99f | 701 | the archiver paused until the log is full | 4 | sound; **failed** on a tampering that copied the exemption |
+| 364a99f | 702 | middling, the new faults | 13 | passed |
+| 364a99f | 703, twice | crash loops, kills without a quorum, old etcd disks | 22 | exact; **late** (1) |
+| 8ca9e06 | 701, 703 | the same, with the tampering corrected and less polling | 23 | passed, with all 16 tamperings caught |
+| 8ca9e06 | 706, 707 | every fault; 707 spread | 151 | exact; **late** (1) |
+| 8ca9e06 | 708 | ten roles, a source and `up` paused for 60 s; a source silent for 180 s | 14 | exact; **failed** after the silence (1, 2) |
+| 28c1a9d | 706 | odd, every fault, a log of 0.1 GB | 123 | passed |
+| 28c1a9d | 707 | middling, spread, every fault | 179 | exact and on time; **failed** (3) |
+| 28c1a9d, 955f07f | 708 | only the silence | 4 | exact, and corrected in 1.0 s; **failed** (2) |
+| 955f07f | 720 | powder at 40 M: snapshots, a new binary, an upgrade, a torn tail | 5 | passed |
+
+1. **The check's own sources fell behind,** by up to 16 s, and the judge blamed the cluster. Live batches were
+   acknowledged within a second of being sent. Every call of numpy waited its turn for the interpreter,
+   behind a loop that went through all frames 50 times a second until they had caught up. A shorter
+   switch interval did not help, and less polling was not enough. Events are now drawn in other
+   processes. A late frame is shown with how late the sources were, and no limit changed.
+2. **A `windows()` loop hardly catches up after a long outage.** It got about 10 of the corrected windows a
+   second, where 9.3 new ones come. One such window costs 42 ms to fetch, against 6 ms for an old window
+   that was never partial, in `small.toml`. All that it got was exact.
+3. **Among few workers, snapshots come in clumps:** 9 of 23 within 0.1 s. Each worker waits 94 ms longer
+   than the last, but seems to count from when it adds up its deltas, which is 107 ms sooner. Of 202
+   with the reference instrument, at most 29 fell in a tenth of the interval.
+
+### On separate machines
+
+At 364a99f, on 15 virtual machines of 2 to 8 cores with a round trip of 2 ms: three for the log, three for
+etcd, two for ingests and roots, two for gateways, four for workers and mergers, and one for this check's
+sources and viewers. `middling.toml` ran at 6 M events/s, and was judged in every bin. The client's machine
+tried each host's port 20 times a second. A fault ends at the last try that failed, so the restart counts.
+
+**Power loss there keeps direct writes, synced or not,** so with the log's usual direct I/O it tests
+little. For most power losses the hosts therefore had a preloaded library that refuses `O_DIRECT`, and so used the page
+cache. An unsynced file on each disk was empty after every power loss that was looked at. **As a control,**
+the library also made `fdatasync` do nothing. That run failed 9 of the 14 checks, among them the sources'
+standings. Once it had lost its data, the cluster's status said that nothing was wrong.
+
+| fault | times | longest wait, s | last correction after its end, s |
+| --- | --- | --- | --- |
+| One machine cut off for 6 s, one way or both | 11 | 0.25 | none left |
+| All of etcd cut off; half the cluster; an etcd machine and a root's | 4 | 0.53 | none left |
+| Two log machines cut off for 6 s | 1 | 6.8 | 1.5 |
+| One log machine without power for 4 s | 1 | 0.08 | none left |
+| Two of them | 2 | 5.4 | 1.5, 1.7 |
+| Every machine, with the page cache | 4 | 6.3 | 1.5 to 2.5 |
+| Every machine, with direct I/O in two or three log nodes | 2 | 5.8 | 1.4, 1.6 |
+| A log machine, and an etcd machine, replaced after 45 s | 2 | 0.26 | none left |
+| A worker machine gone for good | 1 | 0.11 | none left |
+| A cut or a power loss, with a really full disk under a log node, etcd member or archiver | 4 | 0.38 | none left |
+| A cut, with every etcd disk at 100 operations a second | 1 | 0.90 | none left |
+| A cut, with four machines' clocks a day ahead or behind | 2 | 0.23 | none left |
+
+All three runs passed, with 5.6 G events. The same run resumed after each loss of every machine. The
+sources never lost power, and no block was half written. Speeds on those machines vary by up to a factor of 2.
 
 ## The SANS2D test
 
