@@ -54,6 +54,30 @@ same reason, catching up while one port is too narrow took 6 to 9 s where it had
 - **Stop only for a better node.** When all three have been late, a reader stays. Moving anyway
   scattered readers by chance, and the first row took 5 to 17 s.
 
+## The whole system had a second loop
+
+With that fixed, we ran `examples/small.toml` at 3 M events/s over real TCP, on the network namespaces of
+`test_cut_links.py` (`alternatives/narrow-racks-probe.py`). `tc` held the two worker machines' ports to half
+their need for 4 s, and then widened them. It collapsed just as before: the probe above has no readers that come and go.
+
+Stand-ins do. Each new reader had three batches queued for it at once, and they stayed queued when its
+parent gave it up. The log had queued hundreds of MB that the ports had not carried. New readers timed out
+behind them, and queued more. Now bodies wait while 1 MiB is queued on their link, and readers take turns.
+
+| ports afterwards | before | with the reader's fix | and with turns |
+| --- | --- | --- | --- |
+| 10 times the need | never | 5.1 s | 1.3 s (0.8) |
+| 6 times | never | never | 9.1 s (2.7 and 11.0) |
+| 4 times | | | (never) |
+| 3 times | never | never | (never) |
+
+These are single runs, several at once on one machine. "Never" is not within 19 s. In brackets, the limit was 256 KiB.
+We chose 1 MiB so that a read still overlaps the sending of the last batch. The table further up moved by
+at most 0.04 and 1.6 s. Catching up after 4 s without any process, at 40 M events/s, trailed the saving by
+0.03 to 0.06 s with turns and without.
+
+What was left at 3 times is not the log's: the root and both mergers kept stand-ins, and each read its shares again.
+
 ## Wrong guesses
 
 - That the first turn after being on time could always be a desertion, since it costs one window. Near
@@ -63,4 +87,4 @@ same reason, catching up while one port is too narrow took 6 to 9 s where it had
 ## Not shown
 
 The simulator has no packet loss beyond those stalls, and no CPU. We have not repeated the run on 60 machines.
-Readers of whole entries are placed by a hash, and twelve of them took 6 to 17 s to spread well over narrow log ports.
+Readers of whole entries are placed by a hash, and twelve of them took 3 to 17 s to spread well over narrow log ports.

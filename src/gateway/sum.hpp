@@ -38,8 +38,10 @@ class Sum {
   void add(const std::shared_ptr<const Delta>& delta);
   /// A sliding sum gives up the windows that begin before `pulse`.
   void drop_before(Pulse pulse);
+  /// Whether only corrections can change it.
+  bool has_all_windows() const { return reached_ >= span_.to; }
   /// Whether no later frame can change it.
-  bool settled() const { return reached_ >= span_.to && windows_.empty(); }
+  bool settled() const { return has_all_windows() && windows_.empty(); }
   const Summed& summed();
 
  private:

@@ -14,6 +14,8 @@ constexpr Duration kLinger = 3s;
 constexpr Duration kLongLinger = 30s;
 /// For the windows of a long sliding sum, which a script may ask for again and again.
 constexpr Duration kWindowLinger = 120s;
+/// Reading through this many commits costs about as much as a new reader.
+constexpr uint64_t kLeastSkip = 64;
 
 }  // namespace
 
@@ -32,6 +34,7 @@ Sums::Sums(Env& env, log::Client& log, const Instrument& instrument, const Follo
 void Sums::notice_restore(Offset next) {
   if (std::exchange(next_, book_.next) == next) return;
   recent_.restart();
+  corrections_.restart(book_);
   held_.clear();
   regions_.clear();
 }
@@ -40,6 +43,7 @@ void Sums::add(const Commit& commit, const CommitBody& body) {
   notice_restore(book_.next - 1);
   const auto delta = delta_of(commit, body, book_.settings);
   if (!delta) return;
+  corrections_.note(*delta);
   for (auto& [key, held] : held_) {
     // After any other kind of commit, a run's totals are copied from the follower again.
     if (held.totals && !held.loading && held.seq + 1 == delta->seq && !commit.backfilled) {
@@ -109,7 +113,7 @@ Sums::Held& Sums::hold(const HistogramSpec& spec, const Span& span) {
 }
 
 /// Gives `take` the commits from `from` on until it returns false, unless enough reads are going
-/// on.
+/// on. It may skip some, by raising `held.seq`.
 void Sums::read(Held& held, std::variant<Offset, Pulse> from,
                 std::function<bool(const Commit&, const CommitBody&)> take) {
   held.loading = true;
@@ -127,7 +131,9 @@ void Sums::read(Held& held, std::variant<Offset, Pulse> from,
     if (!contents) {
       held.failure = fmt::format("frame {} cannot be decoded", held.seq);
     } else if (take(contents->commit, contents->body)) {
-      return;
+      if (held.seq == entry.offset.value + 1) return;
+      held.reader.reset();
+      return read(held, Offset{held.seq}, take);
     }
     held.loading = false;
     on_ready_();
@@ -149,12 +155,17 @@ const Summed* Sums::of_windows(const HistogramSpec& spec, const Span& span) {
     if (!held.loading) fill_from_memory(*held.sum, span);
   }
   if (held.loading) {
-    read(held, span.from, [this, &held](const Commit& commit, const CommitBody& body) {
+    read(held, span.from, [this, &held, span](const Commit& commit, const CommitBody& body) {
       const uint64_t version = commit.frame ? commit.frame->window.settings_version : 0;
       if (const auto delta = delta_of(commit, body, binnings_.of_version(version))) {
         held.sum->add(delta);
       }
-      return held.seq < book_.next.value && !held.sum->settled();
+      if (held.sum->settled()) return false;
+      if (held.sum->has_all_windows()) {
+        const Offset next = corrections_.next_for(span, Offset{held.seq}, book_.next);
+        if (next.value > held.seq + kLeastSkip) held.seq = next.value;
+      }
+      return held.seq < book_.next.value;
     });
     return nullptr;
   }

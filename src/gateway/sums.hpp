@@ -6,6 +6,7 @@
 
 #include "frames/follower.hpp"
 #include "gateway/binnings.hpp"
+#include "gateway/corrections.hpp"
 #include "gateway/recent_windows.hpp"
 #include "gateway/region.hpp"
 #include "gateway/sum.hpp"
@@ -72,6 +73,7 @@ class Sums {
 
   Offset next_;
   RecentWindows recent_;
+  Corrections corrections_;
   /// The longest sliding sum, in pulses, since `recent_` was last limited.
   uint64_t longest_ = 0;
   Instant next_shrinking_;

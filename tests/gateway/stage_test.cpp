@@ -97,11 +97,34 @@ class StageTest : public testing::Test {
     world_.run_for(1s);
   }
 
+  /// A frame for any window, with one event in each of the first `bins` bins.
+  void publish_for(uint64_t window, bool complete, uint32_t bins) {
+    Commit commit = frame_commit(seq_ + 1, window, complete);
+    if (seq_++ == 0) commit.settings = toy().settings;
+    std::map<uint32_t, uint64_t> counts;
+    for (uint32_t bin = 0; bin < bins; ++bin) counts[bin] = 1;
+    reach_ = std::max(reach_, Pulse{6 * window + 6});
+    writer_->append({.reach = reach_,
+                     .wakes = true,
+                     .head = encode(commit),
+                     .body = encode(CommitBody{{counts_of(1, kToyPixels, counts)}})});
+    world_.run_for(2ms);
+  }
+
+  double sent_by_the_log() {
+    double bytes = 0;
+    for (size_t node = 0; node < logs_.size(); ++node) {
+      bytes += logs_.report(node).metrics.at("log_sent_bytes_total");
+    }
+    return bytes;
+  }
+
   sim::World world_{1};
   sim::LogNodes logs_{world_};
   std::unique_ptr<log::Client> log_ = log::make_client(world_.add_client("root"), logs_.roster());
   std::unique_ptr<log::Writer> writer_;
   uint64_t seq_ = 0;
+  Pulse reach_;
   RunId run_ = kNoRun;
   std::optional<SimulatedGateway> gateway_;
 };
@@ -186,6 +209,32 @@ TEST_F(StageTest, SumsFromBeforeMemoryComeFromTheLogEvenPastTheLimitOnReplays) {
   }
   EXPECT_EQ(sliding.pictures.back()["total"], 1);
   EXPECT_EQ(sliding.pictures.back()["exposure"]["pulses"], 6);
+}
+
+TEST_F(StageTest, AWindowOfALongOutageIsSummedWithoutReadingTheWholeOutage) {
+  constexpr uint64_t kWindows = 2500;
+  SimulatedGateway& gateway = start_gateway(1);
+  for (uint64_t window = 0; window < kWindows; ++window) {
+    publish_for(window, false, 9000);
+    if (window == 9) publish_for(5, false, 200);
+  }
+  for (uint64_t window = 0; window < 100; ++window) publish_for(window, window != 7, 30);
+  world_.run_for(1s);
+  const double everything = sent_by_the_log();
+  const Screen corrected(gateway, std::nullopt, R"({"histogram": "image", "sum": "pulses:24-35"})");
+  world_.run_for(1s);
+  EXPECT_LT(sent_by_the_log() - everything, everything / 2) << everything;
+  ASSERT_EQ(corrected.pictures.size(), 1);
+  EXPECT_EQ(corrected.pictures.back()["total"], 2 * 9030 + 200);
+  EXPECT_EQ(corrected.pictures.back()["complete"], true);
+
+  const Screen open(gateway, std::nullopt, R"({"histogram": "image", "sum": "pulses:42-47"})");
+  world_.run_for(1s);
+  publish_for(7, true, 4);
+  world_.run_for(1s);
+  ASSERT_EQ(open.pictures.size(), 2);
+  EXPECT_EQ(open.pictures.front()["total"], 9030);
+  EXPECT_EQ(open.pictures.back()["total"], 9034);
 }
 
 TEST_F(StageTest, FewWindowsAreHeldUntilALongSumReadsThemBack) {

@@ -1,0 +1,34 @@
+#pragma once
+
+#include <deque>
+
+#include "frames/book.hpp"
+#include "gateway/delta.hpp"
+#include "gateway/view.hpp"
+
+namespace halvard::gateway {
+
+/// Where in the frame stream the latest corrections are. Without it, each window of a long outage
+/// would cost a read of the whole outage.
+class Corrections {
+ public:
+  /// Forgets everything, after the book has jumped.
+  void restart(const Book& book);
+  /// Takes every delta, in order.
+  void note(const Delta& delta);
+  /// The first commit from `from` on that may correct a window of `span`, or else `end`.
+  Offset next_for(const Span& span, Offset from, Offset end) const;
+
+ private:
+  struct Correction {
+    Offset offset;
+    Pulse window;
+  };
+
+  /// All those from `known_from_` on.
+  std::deque<Correction> corrections_;
+  Offset known_from_;
+  Pulse published_;
+};
+
+}  // namespace halvard::gateway
