@@ -284,7 +284,7 @@ void Publisher::arm_timer() {
 bool Publisher::cut_off() const {
   bool any = false;
   for (const Source& source : sources_) {
-    if (source.events && !source.events->stuck_for(kCutOffAfter)) return false;
+    if (source.events && !source.events->unanswered_for(kCutOffAfter)) return false;
     any = any || source.events;
   }
   return any;

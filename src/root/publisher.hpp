@@ -28,7 +28,8 @@ class Publisher {
 
   /// Publishes whatever is due. Call it when the log has committed something.
   void advance();
-  /// Whether the log has had events for a while, and none of them has come up the tree.
+  /// Whether the log has had events for a while, and no child answers. Where children answer but
+  /// are late, another root would only make them start again.
   bool cut_off() const;
   /// Whether new windows wait because too many are incomplete.
   bool at_limit() const { return appender_.book().open.size() >= max_open_windows_; }

@@ -4,20 +4,36 @@
 
 namespace halvard::tree {
 
-FoldSession::FoldSession(Context& context, Crew& crew, Pace& pace, Link& parent,
+FoldSession::FoldSession(Context& context, Crew& crew, Pace& pace, Brake& brake, Link& parent,
                          const Subscribe& subscription, std::function<void()> end)
     : context_(context),
       crew_(crew),
       pace_(pace),
+      brake_(brake),
       subscription_(subscription),
-      outbox_(context.env, parent, subscription, kNodeHold, std::move(end), [this] { pump(); }),
-      assembler_(context, subscription.set, Frontier(subscription).lowest(), [this] { pump(); }) {}
+      outbox_(context.env, parent, subscription, kNodeHold, std::move(end), [this] { pump(); }) {
+  start();
+}
+
+FoldSession::~FoldSession() {
+  if (assembler_ && !has_read_) brake_.note_waste(context_.env.now());
+}
+
+void FoldSession::start() {
+  if (const Duration wait = brake_.until() - context_.env.now(); wait > Duration{}) {
+    starting_ = context_.env.after(wait, [this] { start(); });
+    return;
+  }
+  assembler_.emplace(context_, subscription_.set, Frontier(subscription_).lowest(),
+                     [this] { pump(); });
+}
 
 void FoldSession::pump() {
   while (unstarted_ < kMaxUnstarted && unfinished_bytes_ < kMaxUnfinishedBytes &&
          unfinished_.size() + outbox_.held_windows() < kMaxUnfinished && !outbox_.congested()) {
-    std::optional<WindowInput> input = assembler_.take();
+    std::optional<WindowInput> input = assembler_ ? assembler_->take() : std::nullopt;
     if (!input) return;
+    has_read_ = true;
     hand_out(std::move(*input));
   }
 }

@@ -1,5 +1,6 @@
 #pragma once
 
+#include "tree/brake.hpp"
 #include "tree/crew.hpp"
 #include "tree/outbox.hpp"
 #include "tree/sessions.hpp"
@@ -16,8 +17,9 @@ class FoldSession : public Session {
   static constexpr size_t kMaxUnfinished = 1024;
   static constexpr size_t kMaxUnfinishedBytes = size_t{64} << 20;
 
-  FoldSession(Context& context, Crew& crew, Pace& pace, Link& parent, const Subscribe& subscription,
-              std::function<void()> end);
+  FoldSession(Context& context, Crew& crew, Pace& pace, Brake& brake, Link& parent,
+              const Subscribe& subscription, std::function<void()> end);
+  ~FoldSession() override;
 
   Alive answer_probe() const override { return {.stuck = crew_.all_late()}; }
 
@@ -30,6 +32,7 @@ class FoldSession : public Session {
     bool started = false;
   };
 
+  void start();
   void pump();
   void hand_out(WindowInput input);
   void finish(Delta piece);
@@ -37,13 +40,16 @@ class FoldSession : public Session {
   Context& context_;
   Crew& crew_;
   Pace& pace_;
+  Brake& brake_;
   Subscribe subscription_;
   std::map<Pulse, Unfinished> unfinished_;
   size_t unfinished_bytes_ = 0;
   size_t unstarted_ = 0;
   Instant finished_at_;
   Outbox outbox_;
-  Assembler assembler_;
+  bool has_read_ = false;
+  Pending starting_;
+  std::optional<Assembler> assembler_;
 };
 
 }  // namespace halvard::tree

@@ -1,6 +1,11 @@
 #include "tree/gatherer.hpp"
 
 namespace halvard::tree {
+namespace {
+
+constexpr uint64_t kBacklogWindows = 10;
+
+}  // namespace
 
 Gatherer::Gatherer(Context& context, const Subscribe& subscription, PeerGroup& peers,
                    const std::function<void(Delta)>& on_delta)
@@ -8,6 +13,7 @@ Gatherer::Gatherer(Context& context, const Subscribe& subscription, PeerGroup& p
         available_at_ = context_.env.now();
         for (Lane& lane : lanes_) lane.set_available(available());
       }) {
+  peers.backlog_pulses = kBacklogWindows * context.instrument.window_pulses;
   for (Route& route : routes(context.instrument, subscription.set, peers.level)) {
     lanes_.emplace_back(context.env, std::move(route), subscription, peers,
                         context.instrument.stand_in, on_delta);
@@ -19,16 +25,11 @@ void Gatherer::set_paused(bool paused) {
   for (Lane& lane : lanes_) lane.set_paused(paused);
 }
 
-bool Gatherer::stuck_for(Duration duration) const {
-  return std::ranges::all_of(lanes_, [&](const Lane& lane) {
-    return lane.owed_since() && context_.env.now() - *lane.owed_since() >= duration;
-  });
-}
-
 bool Gatherer::unanswered_for(Duration duration) const {
-  return stuck_for(duration) && std::ranges::all_of(lanes_, [&](const Lane& lane) {
-           return lane.unanswered_for(duration);
-         });
+  return std::ranges::all_of(lanes_, [&](const Lane& lane) {
+    return lane.owed_since() && context_.env.now() - *lane.owed_since() >= duration &&
+           lane.unanswered_for(duration);
+  });
 }
 
 void Gatherer::add_to(Report& report) const {

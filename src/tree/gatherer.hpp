@@ -22,9 +22,7 @@ class Gatherer {
   Instant available_at(Pulse end) const {
     return end == available() ? available_at_ : context_.env.now();
   }
-  /// Whether every one of its lanes has owed a window for at least this long.
-  bool stuck_for(Duration duration) const;
-  /// Whether that is because no child answers.
+  /// Whether every one of its lanes has owed a window for this long, and no child answers.
   bool unanswered_for(Duration duration) const;
   void add_to(Report& report) const;
 

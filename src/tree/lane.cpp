@@ -18,6 +18,10 @@ constexpr int kSharedCauseFactor = 3;
 /// How long a child that answers may trail its peers, and may make no progress along with them.
 constexpr Duration kBusyTime = 300ms;
 constexpr Duration kSharedBusyTime = 2s;
+/// A lane that has been behind for the first of these is short of something that every further feed
+/// takes more of. It keeps only one for the second, and then tries the others again.
+constexpr Duration kLongBehind = 1s;
+constexpr Duration kThriftTime = 4s;
 
 Duration backed_off(Duration delay, uint32_t attempts) {
   const uint32_t doublings = attempts - std::min(attempts, kPromptAttempts);
@@ -127,6 +131,7 @@ void Lane::receive(size_t child, Delta delta) {
     if (child == 0) feeds_.at(0).streak += kStreakToReturn / 2;
     attempts_ = 0;
     progress_at_ = env_.now();
+    fastest_ = child;
   }
   credit(child, delta);
   watch(progressed);
@@ -188,13 +193,21 @@ void Lane::probe_after(Duration delay) {
 bool Lane::deserves_time() const {
   const Instant now = env_.now();
   const Duration stalled = now - owed_since_.value_or(now);
-  const bool shared = peers_.mostly_owing();
+  // A lane that was level a moment ago has only met a jump in the pulse IDs.
+  const bool backlog = available_ - frontier_.lowest() > peers_.backlog_pulses &&
+                       (progress_at_ == Instant{} || now - behind_since_ > kLongBehind);
+  if (backlog && stalled < kBusyTime) return true;
+  const bool shared = backlog || peers_.mostly_owing() || now < thrifty_until_;
   if (shared && stalled < kSharedCauseFactor * peers_.patience.value()) return true;
-  return std::ranges::any_of(feeds_, [&](const auto& item) {
-    const Feed& feed = item.second;
-    if (feed.asked_at) return false;
-    return shared ? stalled < kSharedBusyTime : !feed.stuck && now - behind_since_ < kBusyTime;
+  // Where a backlog comes in large pieces, progress is seldom, but it has been made before.
+  const Duration shared_time = std::clamp<Duration>(owed_since_.value_or(now) - behind_since_,
+                                                    kSharedBusyTime, kWorkingStandInTime);
+  const auto at_work = std::ranges::count_if(feeds_, [&](const auto& item) {
+    return !item.second.asked_at && (shared || !item.second.stuck);
   });
+  // If two are at work on a backlog and get nowhere, a third would hardly do better.
+  if (backlog && at_work > 1) return stalled < kWorkingStandInTime;
+  return at_work > 0 && (shared ? stalled < shared_time : now - behind_since_ < kBusyTime);
 }
 
 void Lane::overdue() {
@@ -205,6 +218,17 @@ void Lane::overdue() {
   if (may_stand_in_) open_stand_in();
   probe_after(backed_off(2 * half, attempts_) - half);
   if (!review_.waiting()) review_ = env_.after(kReviewInterval, [this] { review(); });
+}
+
+void Lane::thin_out() {
+  const Instant now = env_.now();
+  const bool crawling =
+      owed_since_ && now - behind_since_ > kLongBehind && now - progress_at_ < kReviewInterval;
+  // A home that has not been left behind is kept, since the plan spreads the load evenly.
+  const size_t kept = feeds_.contains(0) && !feeds_.at(0).asked_at ? 0 : fastest_;
+  if (!crawling || feeds_.size() < 2 || !feeds_.contains(kept)) return;
+  std::erase_if(feeds_, [kept](const auto& item) { return item.first != kept; });
+  thrifty_until_ = now + kThriftTime;
 }
 
 void Lane::review() {
@@ -220,8 +244,9 @@ void Lane::review() {
     feeds_.erase(std::next(home), feeds_.end());
     attempts_ = 0;
   }
+  thin_out();
   const bool healthy = feeds_.size() == 1 && feeds_.contains(0) && attempts_ == 0;
-  if (!feeds_.contains(0)) open(0);
+  if (!feeds_.contains(0) && (feeds_.empty() || env_.now() >= thrifty_until_)) open(0);
   if (healthy) return;
   probe();
   review_ = env_.after(kReviewInterval, [this] { review(); });

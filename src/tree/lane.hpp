@@ -11,7 +11,8 @@ namespace halvard::tree {
 /// from whichever child delivers it first. When the log has a window that the home child has not
 /// delivered in time, a stand-in computes the same shares, until the home keeps up again.
 /// A child that answers a probe is only busy. It gets much longer, since a stand-in would repeat
-/// its work in a cluster that may have no time to spare.
+/// its work in a cluster that may have no time to spare. For the same reason, a lane that stays
+/// behind goes back to a single child.
 class Lane {
  public:
   /// The home and this many stand-ins are subscribed at most.
@@ -61,6 +62,7 @@ class Lane {
   void probe_after(Duration delay);
   bool deserves_time() const;
   void overdue();
+  void thin_out();
   void review();
 
   Env& env_;
@@ -80,6 +82,9 @@ class Lane {
   /// Since when it has owed some window without a break.
   Instant behind_since_;
   Instant progress_at_;
+  /// The child that made that progress.
+  size_t fastest_ = 0;
+  Instant thrifty_until_;
   Pending deadline_;
   Pending retry_;
   Pending review_;

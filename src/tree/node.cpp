@@ -42,8 +42,8 @@ Node::Node(Env& env, const Instrument& instrument, const log::Roster& roster, ui
       sessions_(
           instrument,
           [this](Link& parent, const Subscribe& subscription, std::function<void()> end) {
-            return std::make_unique<FoldSession>(context_, crew_, pace_, parent, subscription,
-                                                 std::move(end));
+            return std::make_unique<FoldSession>(context_, crew_, pace_, brake_, parent,
+                                                 subscription, std::move(end));
           },
           [this](Link& parent, const SumRequest& request) {
             return std::make_unique<CrewSumSession>(context_, crew_, parent, request);

@@ -2,6 +2,7 @@
 
 #include "runtime/lobby.hpp"
 #include "runtime/role.hpp"
+#include "tree/brake.hpp"
 #include "tree/crew.hpp"
 #include "tree/sessions.hpp"
 #include "windows/context.hpp"
@@ -25,6 +26,7 @@ class Node : public Role {
   uint32_t index_;
   bool draining_ = false;
   Pace pace_;
+  Brake brake_;
   Replayer replayer_;
   Crew crew_;
   Sessions sessions_;

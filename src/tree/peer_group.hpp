@@ -20,6 +20,8 @@ struct PeerGroup {
   Patience patience{kChildDeadline, kLongestDeadline};
   /// If set, a child whose next delta fails this is replaced, as if its link had closed.
   std::function<bool(const Delta&)> accepts;
+  /// A lane that is this many pulses behind has a backlog, and gains little from haste.
+  uint64_t backlog_pulses = std::numeric_limits<uint64_t>::max();
   size_t lanes = 0;
   size_t owing = 0;
 };

@@ -280,6 +280,42 @@ TEST(ASecondFailure, OfARootCostsNoMoreThanAFirst) {
   }
 }
 
+TEST(WhileNoNodeReachesTheLog, TheRootsDoNotReplaceEachOther) {
+  spdlog::set_level(spdlog::level::off);
+  Cluster cluster(seeds_with(true, 1).front(), kPulses);
+  ASSERT_TRUE(cluster.start());
+  const double before = cluster.roots_metric("takeovers_total");
+  for (const Address& node : cluster.processes().at("node")) cut_from(cluster, node, "log");
+  cluster.world().run_for(4s);
+  cluster.world().heal();
+  EXPECT_GT(cost_of(cluster).longest_wait, 3s);
+  EXPECT_EQ(cluster.roots_metric("takeovers_total"), before);
+}
+
+// A node needs about 130 kB/s. With every stand-in at work, each would need four times that.
+// The sources go on sending for longer than the tree is given.
+TEST(AfterTheNodesPortsWereFull, StandInsDoNotKeepThemFull) {
+  spdlog::set_level(spdlog::level::off);
+  for (const uint64_t seed : seeds_with(true, 3)) {
+    Cluster cluster(seed, size_t{60} * 38);
+    ASSERT_TRUE(cluster.start());
+    sim::World& world = cluster.world();
+    const auto set_ports = [&](double bytes_per_second) {
+      for (const Address& node : cluster.processes().at("node")) {
+        world.set_bandwidth(node, bytes_per_second);
+      }
+    };
+    world.run_for(2s);
+    set_ports(10e3);
+    world.run_for(4s);
+    set_ports(450e3);
+    ASSERT_TRUE(cluster.await_book([](const Book& book) { return book.open.size() > 30; }, {}));
+    EXPECT_TRUE(cluster.await_book([](const Book& book) { return book.open.empty(); }, 30s))
+        << "seed " << seed;
+    cost_of(cluster);
+  }
+}
+
 TEST(NoFailure, GivesNoPartialFrame) {
   Cluster cluster(seeds_with(true, 1).front(), kPulses);
   ASSERT_TRUE(cluster.start());

@@ -75,6 +75,13 @@ TEST_F(ThreeLanes, AChildThatFallsSilentWhileBusyIsSoonReplaced) {
   EXPECT_NEAR(ms_until_stand_in(), 130, 20);
 }
 
+TEST_F(ThreeLanes, ASilentChildWithABacklogGetsAsLongAsABusyOne) {
+  start({});
+  peers_.backlog_pulses = 5;
+  world_.set_paused("home", true);
+  EXPECT_NEAR(ms_until_stand_in(), 315, 20);
+}
+
 TEST_F(ThreeLanes, ChildrenThatAreAllBusyGetLongest) {
   start({.stuck = true});
   make_all_late();
