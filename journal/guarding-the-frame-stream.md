@@ -60,9 +60,24 @@ The real limit was reached once, with 1,000 windows a second and one bank silent
 | All corrected after the bank's return | in 18 s, and exact |
 | Takeovers on the way there | 25, from 40,000 windows on |
 
-Those last are probably the leader copying its open windows for a checkpoint, on its main thread. At
-10 windows a second that would be one late frame every 10 to 40 minutes, after an hour of silence.
-It was left.
+Those last were the leader copying its open windows for a checkpoint, on its main thread. Copies of the
+book now share their frames. Side by side, up to 70,000 windows:
+
+| | before | after |
+| --- | --- | --- |
+| Takeovers on the way | 13 | 0 |
+| Private memory of a root | 214 MiB | 140 MiB |
+| All corrected after the bank's return | not within 20 s | in 7.6 s, of which saving took 7.1 |
+
+The later build also had the two changes below. On powder, the root spends about 0.1 ms on a correction.
+
+**After an outage of all sources, each window got about 20 frames.** The fastest source set the pace, and every
+other one added corrections. The root now waits for a source that comes at four times real time or more.
+In simulation that took a backlog of 300 windows from 504 partial frames to under 30. It does not help
+when the log stalls for longer than 300 ms at a time.
+
+**A leader took corrections in bursts of 50 ms,** and was replaced for its silence. One that commits
+that fast now gets 300 ms.
 
 ## Roots on a slow log
 

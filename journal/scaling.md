@@ -133,8 +133,8 @@ quiet minute, the other two 379 and 939, and the longest wait under faults was 4
 - Late readers tripled the log's traffic once the network was saturated. We removed what led there,
   and later the loop itself ([late-readers.md](late-readers.md)).
 - A minute after the collapse, with the network idle, two instruments' mergers still said that one bank's
-  part was not arriving. We had ended those banks' generators in mid-run, and did not find out whether
-  that explains it.
+  part was not arriving. We had ended those banks' generators in mid-run, and
+  [a bug since fixed](what-storms-missed.md#a-parent-that-blamed-its-children) gives just that.
 - A pulse crosses each hop whole. Sending a large one in parts would overlap the hops.
 - A source that leaves its ingest takes the next in the list, however busy that is.
 - A cluster's first run at 160 M events/s was always its worst. Log nodes touching memory for the first

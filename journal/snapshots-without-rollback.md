@@ -30,7 +30,7 @@ once, and a frontier for each share does that.
 totals, while a `Rebuild` computes the stretch before it, one window between tasks. The two are added
 when they meet. The first sketch kept a set of covered intervals. One live stretch is enough: at a
 second gap we throw it away and move the rebuild's end. That repeats a little work and removes the
-bookkeeping.
+bookkeeping. (It [later became](rebuilds.md) one set of totals with a list of gaps.)
 
 **One routine serves four needs.** "This share's totals from the run's first pulse to pulse P" is a
 restart, an adoption by a stand-in, the audit of a run that a worker did not see, and (with one

@@ -32,3 +32,28 @@ Honouring the `stuck` flag while most children are late was the obvious fix. We 
 under overload every child is stuck, and the storms would return. A merger now stays silent only when none
 of its own nodes has answered a probe for 200 ms. The same 12 seeds then waited under 0.33 s. This has not
 run on a saturated network, where it could call stand-ins that the old rule did not.
+
+## Stand-ins that keep a network full
+
+Over real TCP, the nodes' ports were cut to half their need for 4 s, and then given three times their
+need. The tree never caught up. The root and both mergers had stand-ins, so each node read the log for six
+subscriptions. The simulator showed the same, and two loops behind it. A new merger session started with
+30 ms of patience, and tried every node in turn, each of which read the whole backlog. And the roots
+took a stuck tree for their own failure, so each takeover threw all the reads away.
+
+| ports, as a multiple of the need | before | after |
+| --- | --- | --- |
+| 3, real | 23 s behind after 20 s, and falling back | on time after 3.8 and 4.3 s |
+| 2, real | not run | caught up after 12 to 19 s |
+| 3.5, simulated nodes | 2 of 4 seeds not within 30 s | 16 seeds in 9 to 20 s |
+| 2.3, simulated nodes | 0 of 4 within 30 s | 7 of 16 within 30 s |
+
+The real runs also have the log's limit on what it queues for a link. The simulated ports are so slow
+that one batch takes seconds, which is harsher than any real network.
+
+Going back to one child did nothing by itself, because no child made any progress to be chosen by. The longer
+waits did most. The node's brake took the real runs at twice the need from about 190 late windows to 130.
+Allowing a silent child 1 s in a backlog gained nothing over 16 seeds, and made one split cost 1.1 s.
+
+**It is damped, not cured.** With little spare bandwidth, stand-ins still take most of it. A node that
+read for its own shares first, and for others only when it is level, would bound that. It was not built.

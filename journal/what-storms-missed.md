@@ -37,10 +37,17 @@ commits later with their bug still in place. So the fix was checked at the commi
 and the bug is kept as a scenario. For the same reason, the planted publish before a commit is now
 staged, which takes under a second. Searching seeds for it took a minute.
 
-## Left as it is
+## A parent that blamed its children
 
-A reader of a range that has been deleted from the archive waits for ever. Only a finished and
-catalogued run can be deleted, and nothing on the data's path needs such a run's events any more.
+No storm asked what a parent says while a source is silent. A restarted one assumed that each source had
+joined once, so any source that had ever signed off seemed to have closed everything. If it was in fact
+silent, its children looked late for as long as that lasted. They got stand-ins, and the parent said
+that their part was not arriving. That is what two mergers said [after a collapse](scaling.md#what-is-next),
+when generators had been ended in mid-run. The scenario gives the same sentence, but those runs left nothing to
+prove it by. A source that stopped within a stretch that timing skipped had the same effect.
+
+A parent now looks the window up. Storms also fail if any complaint outlives them, and `--narrow` ones
+saturate the network. They found no other cause.
 
 ## The long runs
 
