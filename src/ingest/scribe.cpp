@@ -125,6 +125,12 @@ void Scribe::restore_settings(Settings settings) {
   if (state_.timing->restate || !state_.timing->planned.empty()) write({}, {});
 }
 
+bool Scribe::can_obey(const Order& order) const {
+  if (order.join || !missing_settings()) return true;
+  // Pulses that wait for the settings have not been held against the run's preset yet.
+  return !changes_settings(order.command) && state_.timing->forming.end >= state_.closed;
+}
+
 CommandReply Scribe::obey(const Order& order) {
   if (order.join) {
     uint64_t& joins = state_.timing->joins[order.join->source];

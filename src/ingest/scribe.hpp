@@ -48,7 +48,8 @@ class Scribe {
   /// Where the timing stream's settings are, while they still have to be read back.
   std::optional<Offset> missing_settings() const;
   void restore_settings(Settings settings);
-  /// A change of settings must wait while they are missing.
+  /// False while the answer depends on settings that are missing. The order must then wait.
+  bool can_obey(const Order& order) const;
   CommandReply obey(const Order& order);
 
  private:

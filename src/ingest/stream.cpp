@@ -4,8 +4,6 @@
 
 #include <utility>
 
-#include "ingest/planning.hpp"
-
 namespace halvard::ingest {
 namespace {
 
@@ -107,7 +105,7 @@ void Stream::obey_queued() {
   if (!scribe_) return;
   for (auto queued = queued_.begin(); queued != queued_.end();) {
     const Order& order = queued->order;
-    if (changes_settings(order.command) && scribe_->missing_settings()) {
+    if (!scribe_->can_obey(order)) {
       ++queued;
       continue;
     }

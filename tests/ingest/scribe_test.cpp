@@ -1,0 +1,33 @@
+#include "ingest/scribe.hpp"
+
+#include <gmock/gmock.h>
+
+#include "ingest/rig.hpp"
+
+namespace halvard::ingest {
+namespace {
+
+using Kind = Command::Kind;
+
+TEST(ANewTimingWriter, AnswersNoStopWhilePulsesThatMayEndTheRunWaitForItsSettings) {
+  const Instrument instrument = sim::ingest_instrument();
+  const Scribe::Outlet outlet{[](const log::Entry& /*entry*/) {}, [] { return int64_t{0}; }};
+  Scribe old(instrument, kTimingSource, std::nullopt, Offset{}, outlet);
+  old.obey({.command = {.kind = Kind::kStartRun, .id = 1, .preset = {.seconds = 0.1}}});
+  old.obey({.command = {.kind = Kind::kSetVetoMask, .id = 2, .at = Pulse{2}}});
+
+  Scribe heir(instrument, kTimingSource, old.state(), old.next(), outlet);
+  const Order stop{.command = {.kind = Kind::kStopRun, .id = 3}};
+  EXPECT_TRUE(heir.can_obey(stop));
+  Batch batch{.closed = Pulse{12}};
+  for (Pulse pulse; pulse < batch.closed; ++pulse) batch.pulses.push_back({pulse});
+  heir.take({.sequence = 1, .batch = batch}, judge(instrument, kTimingSource, heir.state(), batch));
+  EXPECT_FALSE(heir.can_obey(stop));
+
+  heir.restore_settings(instrument.settings);
+  ASSERT_TRUE(heir.can_obey(stop));
+  EXPECT_EQ(heir.obey(stop).error, "no run is going on");
+}
+
+}  // namespace
+}  // namespace halvard::ingest
