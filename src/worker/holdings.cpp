@@ -27,7 +27,7 @@ void Holdings::add(Task task, Counts delta) {
     held.keeper = std::make_unique<Keeper>(workshop_, task.share, stagger());
   }
   task.blocks.clear();
-  held.unadded.emplace_back(std::move(task), std::move(delta));
+  held.unadded.emplace_back(std::move(task), std::move(delta), env.now());
   if (held.unadded.size() >= 2 * kMaxUnadded) return settle();
   // Workers take turns, so that they do not all add in the same window. But a gap is not kept
   // waiting, so that those who have it in common ask their node for it together.
@@ -39,7 +39,7 @@ void Holdings::add(Task task, Counts delta) {
 void Holdings::settle() {
   const Instant now = workshop_.env.now();
   for (auto& [share, held] : held_) {
-    for (const auto& [task, delta] : held.unadded) held.keeper->add(task, delta);
+    for (const auto& [task, delta, came_at] : held.unadded) held.keeper->add(task, delta, came_at);
     held.unadded.clear();
   }
   std::erase_if(held_, [now](const auto& item) {

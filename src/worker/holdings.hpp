@@ -31,7 +31,8 @@ class Holdings {
     /// The end of its newest window.
     Pulse end;
     Instant seen_at;
-    std::vector<std::pair<Task, Counts>> unadded;
+    /// With the time at which each came.
+    std::vector<std::tuple<Task, Counts, Instant>> unadded;
   };
 
   void settle();

@@ -11,7 +11,7 @@ Keeper::Keeper(Workshop& workshop, ShareSet share, Duration stagger)
       stagger_(stagger),
       saved_at_(workshop.env.now()) {}
 
-void Keeper::add(const Task& task, const Counts& delta) {
+void Keeper::add(const Task& task, const Counts& delta, Instant came_at) {
   if (task.begin < known_.end) return;
   if (task.run != run_) begin_run(task);
   if (run_ == kNoRun) {
@@ -22,7 +22,9 @@ void Keeper::add(const Task& task, const Counts& delta) {
   if (task.begin > known_.end) skip_to(task.begin);
   HALVARD_CHECK(known_.totals.add(delta));
   known_.end = task.end;
-  if (task.barrier && !rebuilding() && workshop_.instrument.snapshots) snapshot(*task.barrier);
+  if (task.barrier && !rebuilding() && workshop_.instrument.snapshots) {
+    snapshot(*task.barrier, came_at + stagger_);
+  }
 }
 
 void Keeper::begin_run(const Task& task) {
@@ -50,7 +52,7 @@ void Keeper::rebuild() {
                                        [this](bool /*whole*/) { rebuild_.reset(); });
 }
 
-void Keeper::snapshot(const ResumePoint& barrier) {
+void Keeper::snapshot(const ResumePoint& barrier, Instant due) {
   if (saving_.waiting()) return;
   Env& env = workshop_.env;
   auto data = std::make_shared<Bytes>();
@@ -65,8 +67,8 @@ void Keeper::snapshot(const ResumePoint& barrier) {
   auto encode_it = [data, barrier, run = run_, totals = std::make_shared<Totals>(known_.totals)] {
     *data = encode(Snapshot{.run = run, .resume = barrier, .totals = totals->to_counts()});
   };
-  saving_ =
-      env.after(stagger_, [this, &env, encode_it, put] { saving_ = env.offload(encode_it, put); });
+  saving_ = env.after(std::max(due - env.now(), Duration{}),
+                      [this, &env, encode_it, put] { saving_ = env.offload(encode_it, put); });
 }
 
 std::optional<Kept> Keeper::find(const tree::SumRequest& request) const {

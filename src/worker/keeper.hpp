@@ -30,7 +30,7 @@ class Keeper {
   Keeper(Workshop& workshop, ShareSet share, Duration stagger);
 
   /// Windows that it has seen before are ignored.
-  void add(const Task& task, const Counts& delta);
+  void add(const Task& task, const Counts& delta, Instant came_at);
   /// What it has of `request`'s run.
   std::optional<Kept> find(const tree::SumRequest& request) const;
 
@@ -44,7 +44,7 @@ class Keeper {
   void skip_to(Pulse begin);
   void rebuild();
   Kept pack() const { return {run_, known_.end, known_.totals.to_counts(), known_.gaps}; }
-  void snapshot(const ResumePoint& barrier);
+  void snapshot(const ResumePoint& barrier, Instant due);
 
   Workshop& workshop_;
   ShareSet share_;

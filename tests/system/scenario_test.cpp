@@ -160,13 +160,14 @@ TEST(OneOfEachRole, WakesAsAZombieAfterAMinute) {
   EXPECT_THAT(cluster.verdict(), IsEmpty());
 }
 
-TEST(TwoHundredWorkers, SpreadTheirSnapshotsOverTheInterval) {
-  Cluster cluster(usual_seed(), 200, [](Instrument& large) {
-    large.processes.workers = 200;
+void expect_spread_snapshots(uint32_t workers, uint32_t barrier_pulses, size_t pulses,
+                             size_t most_in_100_ms) {
+  Cluster cluster(usual_seed(), pulses, [=](Instrument& large) {
+    large.processes.workers = workers;
     large.processes.nodes = 8;
-    large.barrier_pulses = 60;
+    large.barrier_pulses = barrier_pulses;
     for (const char* bank : {"left", "right"}) {
-      large.sources[large.find_source(bank).value()].shares = 100;
+      large.sources[large.find_source(bank).value()].shares = workers / 2;
     }
   });
   sim::World& world = cluster.world();
@@ -182,10 +183,19 @@ TEST(TwoHundredWorkers, SpreadTheirSnapshotsOverTheInterval) {
   ASSERT_TRUE(cluster.start());
   cluster.command({.kind = Kind::kStartRun});
   EXPECT_TRUE(cluster.finish(30s));
-  EXPECT_EQ(savers.size(), 200);
-  // Evenly spread, there would be 20.
-  for (const auto& [tenth, workers] : savers_by_tenth) EXPECT_LE(workers.size(), 50);
+  EXPECT_EQ(savers.size(), workers);
+  for (const auto& [tenth, some] : savers_by_tenth) EXPECT_LE(some.size(), most_in_100_ms);
   EXPECT_THAT(cluster.verdict(), IsEmpty());
+}
+
+// Evenly spread, there would be 20 at a time.
+TEST(TwoHundredWorkers, SpreadTheirSnapshotsOverTheInterval) {
+  expect_spread_snapshots(200, 60, 200, 50);
+}
+
+// One worker's turn is then about a window after the last one's.
+TEST(AFewWorkers, SpreadTheirSnapshotsToo) {
+  expect_spread_snapshots(36, 300, 1000, 3);
 }
 
 TEST(ALongFlightTime, GivesNoPartialFrame) {
