@@ -55,5 +55,8 @@ Going back to one child did nothing by itself, because no child made any progres
 waits did most. The node's brake took the real runs at twice the need from about 190 late windows to 130.
 Allowing a silent child 1 s in a backlog gained nothing over 16 seeds, and made one split cost 1.1 s.
 
+The test of this first allowed 20 s, and was raised to 30 s after a seed missed that, which it should not
+have been. At 9aaac02 its three seeds take 7 to 9 s, and the limit is 20 s again. Sixteen seeds take 6 to 25 s.
+
 **It is damped, not cured.** With little spare bandwidth, stand-ins still take most of it. A node that
 read for its own shares first, and for others only when it is level, would bound that. It was not built.

@@ -310,7 +310,7 @@ TEST(AfterTheNodesPortsWereFull, StandInsDoNotKeepThemFull) {
     world.run_for(4s);
     set_ports(450e3);
     ASSERT_TRUE(cluster.await_book([](const Book& book) { return book.open.size() > 30; }, {}));
-    EXPECT_TRUE(cluster.await_book([](const Book& book) { return book.open.empty(); }, 30s))
+    EXPECT_TRUE(cluster.await_book([](const Book& book) { return book.open.empty(); }, 20s))
         << "seed " << seed;
     cost_of(cluster);
   }
