@@ -51,8 +51,6 @@ saturate the network. They found no other cause.
 
 ## The long runs
 
-Each batch had seeds of its own.
-
 | commit | simulation | seeds | faults | failed |
 | --- | --- | --- | --- | --- |
 | 5963eae | whole system | 100,000 | 3,225,847 | 0 |
@@ -62,8 +60,18 @@ Each batch had seeds of its own.
 | 24ca370 | whole system | 100,000 | 3,265,082 | 0 |
 | | with `--meddling` | 10,000 | 667,046 | 0 |
 | | the log | 100,000 | | 1 |
+| 3b8d68b | with `--narrow` | 3,200 | | 2 |
+| 9aaac02 | whole system | 55,000 | 1,783,862 | 0 |
+| | with `--meddling` | 35,000 | 2,349,385 | 0 |
+| | with `--narrow`, those 3,200 among them | 8,000 | 646,708 | 0 |
+| | with `--lingering` | 2,000 | 64,816 | 0 |
+| | the log | 100,000 | | 0 |
 
-**The failure was the simulation's own.** In log seed 7094257 nothing more was trimmed. The log's
+**The two narrow storms were a wrong answer to a command.** After a takeover, the timing stream's pulses
+waited for its settings to be read back. A stop was answered with the newest pulse, and the run's preset
+then ended it at an earlier one. Counts were exact. Commands now wait with the pulses.
+
+**The log's failure was the simulation's own.** In log seed 7094257 nothing more was trimmed. The log's
 simulation has a stand-in for the archiver, whose disk had kept entries 83 and 84 beyond a gap through a
 power loss. Once it had filled the gap it released them, ahead of its own reader, which then waited
 for entry 83. The real archiver reads on from the end of its files, and releases no further. With the
