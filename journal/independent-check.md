@@ -327,6 +327,42 @@ standings. Once it had lost its data, the cluster's status said that nothing was
 All three runs passed, with 5.6 G events. The same run resumed after each loss of every machine. The
 sources never lost power, and no block was half written. Speeds on those machines vary by up to a factor of 2.
 
+## The fourth check: faults in a rush
+
+At 9aaac02, side by side at a load of 7 to 37. Nothing had struck while a backlog has only two copies,
+so `in_a_rush` does. Powder's rates are as measured, since a pool of batches shifts them.
+
+| seed | what | faults | result |
+| --- | --- | --- | --- |
+| 800 | odd at 5 M, a trial of `in_a_rush` | 4 | exact; **failed:** two faults came after the catch-up, and it now strikes by the backlog |
+| 801, 802, 803 | every fault, as below | 291 | exact; **failed** when the machine's disk filled (2) |
+| 801 | again: odd, every fault, a log of 0.1 GB | 123 | passed |
+| 802 | again: middling, spread, every fault | 179 | passed |
+| 803 | again: odd, every fault | 119 | passed |
+| 814, 816 | powder at 32 and 43 M: kills, pauses, a redeploy, a storm | 29 | passed |
+| 811 | 52 M, during the catch-up: a log node, an empty disk, an ingest, the root | 5 | passed |
+| 812 | `--rate` 40 M: an empty disk after it, then everything with one during it | 2 | **ended unjudged** (2) |
+| 813, 817 | 31 and 36 M, during it: everything again, with an empty disk | 4 | passed |
+| 815 | 42 M, after it: an empty disk | 2 | **failed** (1) |
+| 818, 819 | 41 and 43 M, after it: an empty disk, a log node, an ingest | 5 | passed |
+| 820 | 38 M, during it: the root | 2 | passed |
+
+Outages lasted 8 to 12 s. Faults during a catch-up struck with the sources 4.7 to 7.2 s behind, and those
+after it with 1,700 to 3,500 copies missing. `interface.py` passed its 49 steps. No judged run lost or doubled an event.
+
+1. **After a full stop, a gateway answers before it has found the newest frame.** Frames up to 50 had been
+   published. A sum of old pulses came as of frame 45, lacked three windows, and said that it was complete.
+   It was exact for the pulses that it named, and that connection had seen no later frame. With `small.toml`,
+   a new connection was told "has had no run yet" after 4 of 5 full stops in mid-run, and after none of 5
+   kills of the gateways alone. `Stage::ask` waits only for the newest frame that the gateway knows of. This is not fixed in 9aaac02.
+2. **Seed 812 filled the disk,** with 46 GB in two minutes, and so held back the three runs beside it. After the
+   second full stop its archiver wrote about 130 MB/s and fell behind, and the log nodes grew to 13 GB each.
+   By the end it had sent 34 GB to gateways and 7 GB to nodes. That may be the cause, and was not traced.
+
+**Tests that were changed** since 364a99f are as strict as before, but for one. The log simulation's readers no
+longer start afresh while it waits on an abandoned stream, which is a little weaker. With that undone,
+20,000 seeds passed at 9aaac02, and so did seed 1051168, its stated reason, at ea58658.
+
 ## The SANS2D test
 
 `tests/nexus` names the run's two banks by their first detector id, where the known answers say

@@ -254,6 +254,41 @@ class Faults(DiskFaults, LinkFaults, Operations, SourceFaults):
         spoil = self.prepare_disk(self.choose(role), how)
         return self.everything(spoil) and self.await_repair()
 
+    def in_a_rush(self, outage, second, when="during", seconds=10):
+        """A second fault while a backlog has only two copies: `during` the catch-up or `after`."""
+        if outage == "everything":
+            fired = self.everything(lambda: not time.sleep(float(seconds)))
+        else:
+            count = sum(process["role"] == "log" for process in self.known)
+            fired = self.hold(self.choose("log", count - 1), float(seconds))
+        self.notes["victims"], restored = [], time.time()
+
+        def behind():
+            return max(sender.waiting() for sender in self.beam.senders.values())
+
+        def copies_missing():
+            self.known = [p for p in self.cluster.processes("--metrics") if p["pid"]]
+            return sum(p.get("metrics", {}).get("log_missing_entries", 0) for p in self.known)
+
+        # A node counts a copy as missing only after a second or so, which may be all of a rush.
+        if when == "during":
+            missing = copies_missing()
+            wait_until(lambda: behind() < 0.6 * float(seconds), 30)
+            timely = behind() > 1
+        else:
+            wait_until(lambda: behind() < 0.5, 30)
+            timely = missing = wait_until(copies_missing, 2)
+        since = time.time() - restored
+        moment = f"{since:.1f} s on, {behind():.1f} s behind, {missing:.0f} copies missing"
+        if second == "empty":
+            struck = self.disk("log", "empty")
+        elif second == "everything":
+            struck = self.everything_and_a_disk("log", "empty")
+        else:
+            struck = self.end(self.choose(second)) and self.await_repair()
+        self.notes["victims"].append(moment)
+        return fired and struck and timely
+
     def up_killed(self):
         fired = self.end(self.supervisors()) and self.kill_any()
         time.sleep(1)
