@@ -53,12 +53,13 @@ void await_finish(Call& call, uint64_t id, double timeout_seconds) {
   std::string told;
   // The gateway may not have heard of a run that has only just been started.
   const auto known = [&] {
-    const json runs = call.api->get("/runs?limit=1")["runs"];
+    const json runs = call.api->get("/runs?limit=1&stale=true")["runs"];
     return !runs.empty() && runs.front()["id"] >= id;
   };
   for (bool listed = false;; std::this_thread::sleep_for(25ms)) {
     listed = listed || known();
-    const json run = listed ? call.api->get(fmt::format("/runs/{}", id)) : json::object();
+    const json run =
+        listed ? call.api->get(fmt::format("/runs/{}?stale=true", id)) : json::object();
     if (run.value("state", "") == "finished") {
       return call.print(
           run, fmt::format("run {} finished with {} events in {} pulses", id,
@@ -68,6 +69,8 @@ void await_finish(Call& call, uint64_t id, double timeout_seconds) {
       explained = Clock::now();
       const std::string words = explain_delay(call);
       if (std::exchange(told, words) != words) fmt::print(stderr, "{}", words);
+      call.api->move_on();
+      listed = false;
     }
     if (timeout_seconds > 0 && to_seconds(Clock::now() - started) > timeout_seconds) {
       throw Error("run {} has not finished after {} s; it will once every source has closed it", id,

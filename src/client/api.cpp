@@ -114,6 +114,11 @@ nlohmann::json Api::command(nlohmann::json body) {
   return nlohmann::json::parse(call("/commands", text));
 }
 
+void Api::move_on() {
+  connection_.reset();
+  current_ = (current_ + 1) % access_.urls.size();
+}
+
 std::string Api::call(const std::string& path, const std::string& body) {
   http::request<http::string_body> request(body.empty() ? http::verb::get : http::verb::post,
                                            prefix_ + path, 11, body);
@@ -136,8 +141,7 @@ std::string Api::call(const std::string& path, const std::string& body) {
       explained = explained || reply.status != 0;
       if (reply.status != 0) cause = cause_of(reply);
       if (!explained) cause = fmt::format("no gateway answers ({})", reply.body);
-      connection_.reset();
-      current_ = (current_ + 1) % access_.urls.size();
+      move_on();
     }
     if (std::chrono::steady_clock::now() >= deadline) throw Error("{}", cause);
     std::this_thread::sleep_for(100ms);

@@ -22,6 +22,8 @@ class Api {
   nlohmann::json get(const std::string& path);
   /// Takes effect once, however often it has to be sent.
   nlohmann::json command(nlohmann::json body);
+  /// Asks another gateway next, since one that is cut off from the log has no news.
+  void move_on();
 
  private:
   class Connection;

@@ -65,7 +65,8 @@ Work Desk::picture(const std::string& histogram, const Request& request, Respond
   const auto format = query.value<std::string>("format", "binary");
   const auto normalise = query.value<std::string>("normalise", "");
   const auto after = value_as<uint64_t>(query.value("after", Json(0U)), "after");
-  for (const char* key : {"format", "normalise", "after"}) query.erase(key);
+  const auto stale = value_as<bool>(query.value("stale", Json(false)), "stale");
+  for (const char* key : {"format", "normalise", "after", "stale"}) query.erase(key);
   query["histogram"] = histogram;
   View view = parse_view(*instrument_, query);
   view.download = true;
@@ -82,7 +83,7 @@ Work Desk::picture(const std::string& histogram, const Request& request, Respond
       respond(error_response(refusal.status(), refusal.what()));
     }
   };
-  return ask_({.view = std::move(view), .seq = after}, std::move(done));
+  return ask_({.view = std::move(view), .seq = after, .stale = stale}, std::move(done));
 }
 
 Response Desk::download(const View& view, const Answer& answer) {
@@ -103,18 +104,22 @@ Response Desk::download(const View& view, const Answer& answer) {
   return response;
 }
 
-Work Desk::run(RunId run, Respond respond) {
-  return ask_({.run = run}, passing_json_to(std::move(respond)));
+Work Desk::run(RunId run, const Request& request, Respond respond) {
+  const Json query = query_as_json(request, {});
+  const Fields fields(query, "the query", {"stale"});
+  return ask_({.run = run, .stale = fields.get("stale", false)},
+              passing_json_to(std::move(respond)));
 }
 
 Work Desk::runs(const Request& request, Respond respond) {
   const Json query = query_as_json(request, {});
-  const Fields fields(query, "the query", {"before", "limit"});
+  const Fields fields(query, "the query", {"before", "limit", "stale"});
   const RunPage page{fields.maybe<RunId>("before"), fields.get("limit", RunPage().limit)};
   if (page.limit == 0 || page.limit > kMaxRunsAtOnce) {
     throw Refusal(Status::kBadRequest, "'limit' must be from 1 to {}", kMaxRunsAtOnce);
   }
-  return ask_({.page = page}, passing_json_to(std::move(respond)));
+  return ask_({.page = page, .stale = fields.get("stale", false)},
+              passing_json_to(std::move(respond)));
 }
 
 Work Desk::command(const std::string& body, const shell::Principal& giver, Respond respond) {

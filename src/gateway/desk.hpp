@@ -23,7 +23,7 @@ class Desk {
 
   Work picture(const std::string& histogram, const Request& request, Respond respond);
   /// One run, or all.
-  Work run(RunId run, Respond respond);
+  Work run(RunId run, const Request& request, Respond respond);
   Work runs(const Request& request, Respond respond);
   /// The caller has checked that `giver` may steer.
   Work command(const std::string& body, const shell::Principal& giver, Respond respond);

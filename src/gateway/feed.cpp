@@ -7,9 +7,6 @@
 namespace halvard::gateway {
 namespace {
 
-/// Reading starts somewhere before the stream's end, and nothing marks the end. It is taken to be
-/// reached with the first frame that is younger than this, or else after this long.
-constexpr Duration kSettleTime = 300ms;
 /// Cursors beyond this many wait for their turn at the log.
 constexpr size_t kMaxOldReaders = 64;
 constexpr size_t kMaxOldBuffered = 1000;
@@ -20,7 +17,25 @@ Feed::Feed(Env& env, log::Client& log, const Instrument& instrument, std::functi
     : env_(env), log_(log), instrument_(instrument), on_frame_(std::move(on_frame)) {
   reader_ = log_.read({.stream = instrument_.frame_stream(), .from = Pulse::max()},
                       [this](const log::Delivery& entry) { on_entry(entry); });
-  settling_ = env_.after(kSettleTime, [this] { wake_all(); });
+  locating_ = catch_up([this] { locate(); });
+}
+
+std::shared_ptr<void> Feed::catch_up(std::function<void()> done) {
+  const uint64_t id = ++waits_begun_;
+  Wait& wait = waits_[id] = {.done = std::move(done)};
+  wait.survey = log_.survey(instrument_.frame_stream(), [this, &wait](Offset bound) {
+    wait.bound = bound;
+    end_waits();
+  });
+  return {this, [this, id](void* /*self*/) { waits_.erase(id); }};
+}
+
+void Feed::end_waits() {
+  for (auto next = waits_.begin(); next != waits_.end();) {
+    const uint64_t id = next->first;
+    if (next->second.bound.value <= newest_) waits_.extract(next).mapped().done();
+    next = waits_.upper_bound(id);
+  }
 }
 
 bool Feed::live() const {
@@ -47,18 +62,8 @@ Feed::Summary Feed::summarise(const log::Delivery& entry,
 void Feed::on_entry(const log::Delivery& entry) {
   const std::optional<Commit> commit = decode<Commit>(entry.head);
   Summary summary = summarise(entry, commit);
-  if (std::exchange(newest_, summary.seq) == 0) {
-    held_after_ = entry.offset.value;
-    settling_ = env_.after(kSettleTime, [this] {
-      locate(newest_);
-      wake_all();
-    });
-  }
+  if (std::exchange(newest_, summary.seq) == 0) held_after_ = entry.offset.value;
   if (!summary.json.empty()) {
-    const Frame& frame = *commit->frame;
-    const int64_t made_ns =
-        std::max(frame.stamps.gathered_ns, close_ns(instrument_, frame.window).value_or(0));
-    if (made_ns > env_.wall_ns() - kSettleTime.count()) locate(entry.offset.value);
     if (located_) last_live_ = env_.now();
     recent_.push_back(std::move(summary));
   }
@@ -67,12 +72,14 @@ void Feed::on_entry(const log::Delivery& entry) {
     recent_.pop_front();
   }
   wake_all();
+  end_waits();
   on_frame_();
 }
 
-void Feed::locate(uint64_t now) {
-  if (std::exchange(located_, true)) return;
-  for (Cursor* cursor : cursors_) cursor->position_ = cursor->position_.value_or(now);
+void Feed::locate() {
+  located_ = newest_;
+  for (Cursor* cursor : cursors_) cursor->position_ = cursor->position_.value_or(newest_);
+  wake_all();
 }
 
 void Feed::wake_all() {

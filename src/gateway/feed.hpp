@@ -2,6 +2,7 @@
 
 #include <deque>
 #include <functional>
+#include <map>
 #include <memory>
 #include <optional>
 #include <set>
@@ -65,8 +66,11 @@ class Feed {
   /// `on_frame` is called after the cursors have been told of a commit.
   Feed(Env& env, log::Client& log, const Instrument& instrument, std::function<void()> on_frame);
 
-  /// Whether `newest` can be trusted to be about the stream's end.
-  bool settled() const { return located_ || (newest_ == 0 && !settling_.waiting()); }
+  /// Calls `done` once `newest` is past every commit that was made before this call, unless the
+  /// handle is dropped first. The handle must go before the feed does.
+  std::shared_ptr<void> catch_up(std::function<void()> done);
+  /// What `newest` was when it first caught up. Until then it may be any old number.
+  std::optional<uint64_t> located() const { return located_; }
   /// The number of the newest commit.
   uint64_t newest() const { return newest_; }
   /// Whether frames are arriving.
@@ -75,9 +79,16 @@ class Feed {
   void wake_all();
 
  private:
+  struct Wait {
+    std::function<void()> done;
+    Offset bound = Offset::max();
+    std::shared_ptr<void> survey;
+  };
+
   Summary summarise(const log::Delivery& entry, const std::optional<Commit>& commit) const;
   void on_entry(const log::Delivery& entry);
-  void locate(uint64_t now);
+  void end_waits();
+  void locate();
 
   Env& env_;
   log::Client& log_;
@@ -87,12 +98,14 @@ class Feed {
   std::deque<Summary> recent_;
   uint64_t held_after_ = 0;
   uint64_t newest_ = 0;
-  bool located_ = false;
+  std::optional<uint64_t> located_;
   std::optional<Instant> last_live_;
   std::set<Cursor*> cursors_;
   size_t old_readers_ = 0;
   std::unique_ptr<log::Reader> reader_;
-  Pending settling_;
+  uint64_t waits_begun_ = 0;
+  std::map<uint64_t, Wait> waits_;
+  std::shared_ptr<void> locating_;
 };
 
 }  // namespace halvard::gateway

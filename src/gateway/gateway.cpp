@@ -116,7 +116,7 @@ class Gateway final : public Role, Site {
     }
     if (path.size() == 5 && what == "runs") {
       if (const auto id = parse_number<RunId>(path[4]))
-        return station.desk().run(*id, std::move(respond));
+        return station.desk().run(*id, request, std::move(respond));
     }
     if (path.size() > 4) throw not_found(request);
     if (what == "runs") return station.desk().runs(request, std::move(respond));

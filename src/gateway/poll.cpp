@@ -8,14 +8,18 @@ constexpr double kMaxWaitSeconds = 10;
 /// Frames that exist are waited for this long, whatever the caller's `wait`.
 constexpr Duration kLogPatience = 2s;
 
-Response frames_response(const std::vector<Bytes>& frames, std::optional<uint64_t> seq) {
+Response frames_response(const std::vector<Bytes>& frames, uint64_t seq) {
   std::string text = R"({"frames":[)";
   for (const Bytes& frame : frames) {
     if (&frame != frames.data()) text += ',';
     text += frame.text();
   }
-  text += fmt::format(R"(],"seq":{}}})", seq ? std::to_string(*seq) : "null");
+  text += fmt::format(R"(],"seq":{}}})", seq);
   return {.body = {Bytes::copy_of(text)}};
+}
+
+void require_located(const Feed& feed) {
+  if (!feed.located()) throw Refusal(Status::kUnavailable, "this gateway has yet to catch up");
 }
 
 /// A request for frames that waits until there are some.
@@ -26,7 +30,7 @@ class Poll {
         feed_(feed),
         respond_(std::move(respond)),
         cursor_(feed, after, [this] { collect(); }) {
-    const bool behind = !feed.settled() || after.value_or(feed.newest()) < feed.newest();
+    const bool behind = !feed.located() || after.value_or(feed.newest()) < feed.newest();
     deadline_ = env.after(behind ? std::max(wait, kLogPatience) : wait, [this] { finish(); });
     collect();
   }
@@ -49,7 +53,8 @@ class Poll {
     deadline_.cancel();
     try {
       if (frames_.empty()) cursor_.check();
-      respond_(frames_response(frames_, cursor_.position()));
+      if (!cursor_.position()) require_located(feed_);
+      respond_(frames_response(frames_, cursor_.position().value_or(0)));
     } catch (const Refusal& refusal) {
       respond_(error_response(refusal.status(), refusal.what()));
     }
@@ -69,13 +74,13 @@ Work poll_frames(Env& env, Feed& feed, const Request& request, const Respond& re
   const Json query = query_as_json(request, {});
   const Fields fields(query, "the query", {"last", "after", "wait"});
   if (const auto last = fields.maybe<size_t>("last")) {
-    if (!feed.settled()) throw Refusal(Status::kUnavailable, "this gateway is still starting");
+    require_located(feed);
     const auto& recent = feed.recent();
     std::vector<Bytes> frames;
     for (size_t at = recent.size() - std::min(*last, recent.size()); at < recent.size(); ++at) {
       frames.push_back(recent[at].json);
     }
-    respond(frames_response(frames, Feed::Cursor(feed, std::nullopt, [] {}).position()));
+    respond(frames_response(frames, feed.newest()));
     return nullptr;
   }
   const double wait = std::clamp(fields.get("wait", 0.0), 0.0, kMaxWaitSeconds);

@@ -27,6 +27,10 @@ struct Question {
   uint64_t seq = 0;
   /// and until its version is not this one.
   uint64_t known_version = 0;
+  /// Whether the gateway's own newest frame will do, though the log may have a later one.
+  bool stale = false;
+  /// Unless this is empty, only a finished run is answered for, and this is the cause of a refusal.
+  std::string doubt;
 };
 
 struct Answer {

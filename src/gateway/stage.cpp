@@ -15,6 +15,8 @@ constexpr Duration kDiagnosisInterval = 900ms;
 /// A frame that the studio has not taken in after this long shows that it is held up.
 constexpr Duration kBinsPatience = 500ms;
 constexpr Duration kStartTime = 1s;
+/// How long a question waits for the log while no frames come. It is within a client's first try.
+constexpr Duration kSurveyPatience = 400ms;
 
 }  // namespace
 
@@ -31,12 +33,35 @@ Stage::Stage(Env& env, log::Client& log, const Instrument& instrument, Ask ask, 
 }
 
 std::shared_ptr<void> Stage::ask(Question question, std::function<void(Answer)> done) {
-  question.seq = std::max(question.seq, feed_.newest());
-  return ask_(std::move(question), std::move(done));
+  const auto inquiry = std::make_shared<Inquiry>(std::move(question), std::move(done));
+  if (inquiry->question.stale && feed_.located()) {
+    pass_on(*inquiry);
+  } else {
+    inquiry->step = feed_.catch_up([this, &waiting = *inquiry] { pass_on(waiting); });
+    be_patient(*inquiry);
+  }
+  return inquiry;
+}
+
+void Stage::pass_on(Inquiry& inquiry) {
+  inquiry.patience.cancel();
+  inquiry.question.seq = std::max(inquiry.question.seq, feed_.newest());
+  inquiry.step = ask_(std::move(inquiry.question), std::move(inquiry.done));
+}
+
+void Stage::be_patient(Inquiry& inquiry) {
+  inquiry.patience = env_.after(kSurveyPatience, [this, &inquiry] {
+    if (feed_.live()) return be_patient(inquiry);
+    last_wanted_ = env_.now();
+    inquiry.question.doubt = fmt::format(
+        "the log cannot tell this gateway which frame of {} is the newest", instrument_.name);
+    for (const std::string& problem : problems_) inquiry.question.doubt += ". " + problem;
+    pass_on(inquiry);
+  });
 }
 
 void Stage::set_standing(Standing standing) {
-  informed_ = informed_ || (feed_.settled() && standing.seq + 1 >= feed_.newest());
+  informed_ = informed_ || (feed_.located() && standing.seq >= *feed_.located());
   if (!informed_) return;
   standing_ = std::move(standing);
   if (signature() != signature_) beat();

@@ -32,7 +32,7 @@ class Stage {
   const Instrument& instrument() const { return instrument_; }
   Feed& feed() { return feed_; }
   Gallery& gallery() { return gallery_; }
-  /// Asks the studio, for an answer that includes at least the newest frame.
+  /// Asks the studio, for an answer that includes every frame that any gateway has shown by now.
   std::shared_ptr<void> ask(Question question, std::function<void(Answer)> done);
 
   // Calling any of the next three keeps the diagnosis of a stall going.
@@ -45,6 +45,16 @@ class Stage {
   void add_metrics(std::map<std::string, double>& metrics) const;
 
  private:
+  struct Inquiry {
+    Question question;
+    std::function<void(Answer)> done;
+    /// The feed's catching up, and then the studio's answering.
+    std::shared_ptr<void> step;
+    Pending patience;
+  };
+
+  void pass_on(Inquiry& inquiry);
+  void be_patient(Inquiry& inquiry);
   Json describe_run() const;
   void beat();
   void beat_if_due();

@@ -119,6 +119,9 @@ void Studio::work() {
 
 std::optional<Answer> Studio::answer(QuestionId id, Open& open) {
   const uint64_t seq = follower_.book().next.value;
+  if (!open.question.doubt.empty() && !names_finished_run(open.question)) {
+    throw Refusal(Status::kUnavailable, "{}", open.question.doubt);
+  }
   if (seq < open.question.seq) return std::nullopt;
   if (refreshes_ == open.refreshes && needs_catalogue(open.question)) {
     runs_.refresh();
@@ -145,6 +148,13 @@ std::optional<Answer> Studio::answer(QuestionId id, Open& open) {
   }
   const Summed* summed = sums_.of_windows(*spec, view.span);
   return summed != nullptr ? paint(id, open, *summed) : std::nullopt;
+}
+
+bool Studio::names_finished_run(const Question& question) const {
+  const std::optional<View>& view = question.view;
+  const bool of_run = view && view->span.kind == Span::Kind::kRun && !view->region;
+  const RunSummary* run = runs_.find(of_run ? view->span.number : question.run.value_or(kNoRun));
+  return run != nullptr && run->totals_at;
 }
 
 bool Studio::needs_catalogue(const Question& question) const {

@@ -41,6 +41,7 @@ class Studio {
   void make_due(QuestionId id, Open& open);
   void make_all_due();
   void work();
+  bool names_finished_run(const Question& question) const;
   bool needs_catalogue(const Question& question) const;
   /// Nothing if the question has to wait. These throw a `Refusal`.
   std::optional<Answer> answer(QuestionId id, Open& open);

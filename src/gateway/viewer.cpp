@@ -88,7 +88,7 @@ std::optional<Outgoing> Viewer::next_bulletin() {
 std::optional<Outgoing> Viewer::next_picture() {
   // A gateway that is behind what the viewer has seen elsewhere shows it nothing.
   const Feed& feed = stage_.feed();
-  if (!feed.settled() || cursor_.position().value_or(0) > feed.newest()) return std::nullopt;
+  if (!feed.located() || cursor_.position().value_or(0) > feed.newest()) return std::nullopt;
   auto view = views_.upper_bound(last_view_);
   for (size_t tried = 0; tried < views_.size(); ++tried, ++view) {
     if (view == views_.end()) view = views_.begin();

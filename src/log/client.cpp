@@ -1,6 +1,7 @@
 #include "log/client.hpp"
 
 #include "log/reader.hpp"
+#include "log/survey.hpp"
 #include "log/writer.hpp"
 
 namespace halvard::log {
@@ -20,6 +21,11 @@ class LinkedClient final : public Client {
   std::unique_ptr<Reader> read(ReadOptions options,
                                std::function<void(Delivery)> on_entry) override {
     return make_reader(peers_, std::move(options), std::move(on_entry));
+  }
+
+  std::shared_ptr<void> survey(const std::string& stream,
+                               std::function<void(Offset)> on_bound) override {
+    return make_survey(peers_, stream, std::move(on_bound));
   }
 
  private:

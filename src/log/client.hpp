@@ -97,6 +97,11 @@ class Client {
   virtual std::unique_ptr<Writer> write(const std::string& stream, WriterEvents events) = 0;
   virtual std::unique_ptr<Reader> read(ReadOptions options,
                                        std::function<void(Delivery)> on_entry) = 0;
+  /// Finds an offset that is past every entry committed before this call. The entries just before
+  /// it may never commit, so lower ones follow for as long as the result lives. It needs no etcd,
+  /// and finds nothing while too few log nodes answer.
+  virtual std::shared_ptr<void> survey(const std::string& stream,
+                                       std::function<void(Offset)> on_bound) = 0;
 };
 
 std::unique_ptr<Client> make_client(Env& env, Roster roster);

@@ -30,6 +30,10 @@ Holder::Holder(Env& env, store::Store& store, std::function<void(const View&)> o
     replica.released = view.committed;
     replica.nodes = view.chain.nodes();
   }
+  for (const store::SegmentId& segment : store_.segments()) {
+    Epoch& found = open(segment.stream).found;
+    found = std::max(found, segment.epoch);
+  }
 }
 
 Holder::Stream& Holder::open(const std::string& stream) {
@@ -141,7 +145,8 @@ Holdings Holder::fence(const Fence& request) {
           .view = stream.replica.view,
           .boot = boot_,
           .held = store_.held({request.view.chain.stream, epoch}),
-          .acknowledged = stream.acknowledged_epoch == epoch ? stream.acknowledged : Ranges{}};
+          .acknowledged = stream.acknowledged_epoch == epoch ? stream.acknowledged : Ranges{},
+          .found = stream.found};
 }
 
 void Holder::trim() {

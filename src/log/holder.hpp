@@ -19,6 +19,8 @@ class Holder final : public Library {
     /// What this boot has acknowledged to the writer of `acknowledged_epoch`.
     Ranges acknowledged;
     Epoch acknowledged_epoch;
+    /// As in `Holdings`.
+    Epoch found;
     bool unsaved = false;
     Pending release;
   };

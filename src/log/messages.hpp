@@ -98,7 +98,8 @@ struct Described {
   MSGPACK_DEFINE(id, view)
 };
 
-/// After this the node acknowledges nothing to a writer older than the view's claim.
+/// After this the node acknowledges nothing to a writer older than the view's claim. A survey
+/// sends a view that some node already has, for the sake of the answer.
 struct Fence {
   static constexpr MessageType kType = 0x0122;
   uint64_t id = 0;
@@ -115,7 +116,9 @@ struct Holdings {
   std::vector<store::OffsetRange> held;
   /// What this boot acknowledged, held or not, from the view's commit point on.
   std::vector<store::OffsetRange> acknowledged;
-  MSGPACK_DEFINE(id, view, boot, held, acknowledged)
+  /// The stream's highest epoch on its disk when it started. The view that it saved may be older.
+  Epoch found;
+  MSGPACK_DEFINE(id, view, boot, held, acknowledged, found)
 };
 
 struct Fetch {

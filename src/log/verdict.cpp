@@ -1,6 +1,7 @@
 #include "log/verdict.hpp"
 
 #include <algorithm>
+#include <ranges>
 #include <set>
 
 #include "base/planted.hpp"
@@ -59,6 +60,38 @@ std::vector<Address> undecided_members(const Chain& chain, const Answers& answer
     }
   }
   return {undecided.begin(), undecided.end()};
+}
+
+// An entry is on two nodes. So two boots that forget nothing include one that knows of it, and so
+// do all three nodes, of which only one may lose its disk.
+std::optional<Offset> end_bound(const View& view, const Answers& answers,
+                                const std::vector<Address>& first_nodes) {
+  const Chain& chain = view.chain;
+  const bool all_answered =
+      std::ranges::all_of(chain.segments.empty() ? first_nodes : chain.segments.back().nodes,
+                          [&](const Address& node) { return answers.contains(node); });
+  const auto heard = [&](const Quorum& quorum) {
+    size_t answered = 0;
+    size_t trusted = 0;
+    for (const Member& member : quorum) {
+      const auto found = answers.find(member.address);
+      if (found == answers.end()) continue;
+      ++answered;
+      trusted += found->second.boot == member.boot ? 1 : 0;
+    }
+    return trusted >= kSyncsToCommit || (all_answered && answered == quorum.size());
+  };
+  if (chain.quorums.empty() ? !all_answered : !std::ranges::all_of(chain.quorums, heard)) {
+    return std::nullopt;
+  }
+  Offset bound = view.committed;
+  for (const Holdings& answer : answers | std::views::values) {
+    if (answer.found > chain.open_epoch()) return std::nullopt;
+    for (const Ranges* ranges : {&answer.held, &answer.acknowledged}) {
+      if (!ranges->empty()) bound = std::max(bound, ranges->back().end);
+    }
+  }
+  return bound;
 }
 
 }  // namespace halvard::log

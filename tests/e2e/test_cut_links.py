@@ -5,9 +5,11 @@ import signal
 import time
 
 import pytest
+from halvard import connect
 from harness import ROOT, halvard
 from harness.experiment import Experiment
 from harness.network import Network
+from harness.program import PATIENCE
 
 CLIENTS = "10.0.0.100"
 STORES, INGESTS, ROOTS, RACKS, WEBS = ROLE_HOSTS = [
@@ -108,6 +110,18 @@ def test_a_leader_loses_only_some_of_its_peers(experiment, network):
     for peers in (STORES[1:], [CLIENTS]):
         ingest = busiest_ingest(cluster)
         play_through(experiment, network, [(peer, ingest) for peer in peers])
+    experiment.finish()
+
+
+def test_python_leaves_a_gateway_that_has_lost_the_log(experiment, network):
+    cluster = experiment.cluster
+    assert WEBS[0] in cluster.client["gateways"][0]
+    looping, asking = (connect("small", cluster.client_file, patience=PATIENCE) for _ in range(2))
+    windows = looping.windows("image", timeout=PATIENCE)
+    with experiment.fault(), network.cut([(store, WEBS[0]) for store in STORES]):
+        cut_ns = time.time_ns()
+        later = next(frame for frame in windows if frame.time_ns > cut_ns + 1e9)
+        assert asking.histogram("image").seq >= later.seq
     experiment.finish()
 
 

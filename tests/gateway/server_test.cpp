@@ -48,11 +48,11 @@ class HandFedGateway final : log::Client, Site {
     stage_.set_standing({.seq = seq, .settings = std::make_shared<Settings>(toy().settings)});
   }
 
+  /// The gateway takes the stream to have ended before its first fresh frame.
   void feed(uint64_t first, uint64_t last, bool fresh = true) {
+    if (fresh && on_bound_) std::exchange(on_bound_, {})(Offset{});
     for (uint64_t seq = first; seq <= last; ++seq) {
-      Commit commit = frame_commit(seq, seq, true);
-      if (fresh) commit.frame.value().stamps.gathered_ns = env_.wall_ns() + 1'000'000'000;
-      on_entry_({.offset = {seq - 1}, .head = encode(commit)});
+      on_entry_({.offset = {seq - 1}, .head = encode(frame_commit(seq, seq, true))});
     }
   }
 
@@ -81,6 +81,12 @@ class HandFedGateway final : log::Client, Site {
     return nullptr;
   }
 
+  std::shared_ptr<void> survey(const std::string& /*stream*/,
+                               std::function<void(Offset)> on_bound) override {
+    on_bound_ = std::move(on_bound);
+    return nullptr;
+  }
+
   Work handle(const Request& request, Respond respond) override {
     require(Right::kWatch, request.token, toy());
     respond(json_response(request.path));
@@ -101,6 +107,7 @@ class HandFedGateway final : log::Client, Site {
   uint16_t port_;
   size_t subscriptions_ = 0;
   std::function<void(log::Delivery)> on_entry_;
+  std::function<void(Offset)> on_bound_;
   Stage stage_;
   std::unique_ptr<Audience> audience_;
   std::unique_ptr<Server> server_;

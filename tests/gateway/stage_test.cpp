@@ -111,6 +111,16 @@ class StageTest : public testing::Test {
     world_.run_for(2ms);
   }
 
+  /// A download of every window so far.
+  Answer download(Stage& stage, bool stale = false) {
+    std::optional<Answer> answer;
+    const View view = parse_view(toy(), {{"histogram", "image"}, {"sum", "since:0"}});
+    const auto asking =
+        stage.ask({.view = view, .stale = stale}, [&answer](Answer given) { answer = given; });
+    EXPECT_TRUE(world_.run_until([&answer] { return answer.has_value(); }, 5s));
+    return answer.value_or(Answer());
+  }
+
   double sent_by_the_log() {
     double bytes = 0;
     for (size_t node = 0; node < logs_.size(); ++node) {
@@ -161,6 +171,65 @@ TEST_F(StageTest, ANewGatewayShowsNoOldFrameAsLiveAndNoPictureFromItsReplay) {
   EXPECT_EQ(screen.frames, from_to(201, 203));
   ASSERT_FALSE(screen.pictures.empty());
   EXPECT_EQ(screen.pictures.front()["total"], 200);
+}
+
+TEST_F(StageTest, AfterAFullStopNothingIsAnsweredUntilTheNewestFrameIsFound) {
+  publish(10);
+  // The nodes' saved commit points trail these frames.
+  for (int window = 10; window < 15; ++window) publish_for(window, true, 1);
+  world_.run_for(20ms);
+  writer_.reset();
+  for (const Address& node : logs_.roster().logs) world_.kill(node, true);
+  SimulatedGateway& gateway = start_gateway();
+  const Screen screen(gateway, std::nullopt, kSinceEver);
+  EXPECT_EQ(download(gateway.stage, true).status, Status::kUnavailable);
+  world_.heal();
+  int refusals = 0;
+  Answer answer;
+  while ((answer = download(gateway.stage)).status != Status::kOk) ASSERT_LT(++refusals, 12);
+  EXPECT_GT(refusals, 0);
+  EXPECT_EQ(split_picture(answer.body).first["total"], 15);
+  world_.run_for(1s);
+  ASSERT_EQ(screen.pictures.size(), 1);
+  EXPECT_EQ(screen.pictures.front()["total"], 15);
+}
+
+TEST_F(StageTest, AGatewayThatIsCutOffGivesAnOldAnswerOnlyIfThatWillDo) {
+  SimulatedGateway& gateway = start_gateway();
+  publish(5);
+  world_.cut("*", "gateway-0");
+  publish(3);
+  const Answer refusal = download(gateway.stage);
+  EXPECT_EQ(refusal.status, Status::kUnavailable);
+  EXPECT_THAT(refusal.body.text(), testing::HasSubstr("which frame of toy is the newest"));
+  EXPECT_EQ(download(gateway.stage, true).seq, 5);
+}
+
+TEST_F(StageTest, AGatewayThatWakesCatchesUpBeforeItAnswers) {
+  SimulatedGateway& gateway = start_gateway();
+  publish(5);
+  world_.set_paused("gateway-0", true);
+  publish(5);
+  world_.set_paused(logs_.address(0), true);
+  world_.after(1ms, [this] { world_.set_paused("gateway-0", false); });
+  EXPECT_EQ(download(gateway.stage).seq, 10);
+}
+
+TEST_F(StageTest, AFinishedRunIsAnsweredForWithoutTheLog) {
+  SimulatedGateway& gateway = start_gateway();
+  const Commit commit{.retired = RunSummary{.plan = {.id = 3}, .totals_at = Offset{}}};
+  writer_->append({.wakes = true, .head = encode(commit), .body = encode(CommitBody())});
+  world_.run_for(1s);
+  for (const Address& node : logs_.roster().logs) world_.kill(node);
+  std::map<RunId, Status> statuses;
+  std::vector<std::shared_ptr<void>> asking;
+  for (const RunId run : {3, 4}) {
+    asking.push_back(gateway.stage.ask(
+        {.run = run}, [&statuses, run](const Answer& answer) { statuses[run] = answer.status; }));
+  }
+  world_.run_for(1s);
+  EXPECT_THAT(statuses, testing::ElementsAre(testing::Pair(3, Status::kOk),
+                                             testing::Pair(4, Status::kUnavailable)));
 }
 
 TEST_F(StageTest, AGatewayThatIsBehindTheViewerShowsItNothing) {

@@ -2,6 +2,7 @@
 
 #include <fmt/format.h>
 
+#include "log/chain.hpp"
 #include "log/ranges.hpp"
 
 namespace halvard::log {
@@ -100,12 +101,32 @@ void ReadingActor::on_entry(const Delivery& delivery) {
   }
   next_ = delivery.offset + 1;
   const uint64_t dice = env_.random() % 600;
-  if (dice == 0 && !subject_.quiet) {
+  if (dice == 0) {
     start();
   } else if (dice < 6) {
     reader_->set_paused(true);
     resume_ = env_.after(up_to(env_, 50ms), [this] { reader_->set_paused(false); });
   }
+}
+
+SurveyingActor::SurveyingActor(Env& env, const Roster& roster, Subject& subject)
+    : env_(env),
+      subject_(subject),
+      client_(make_client(env, roster)),
+      spares_(roster.logs.size() > kCopies) {
+  start();
+}
+
+void SurveyingActor::start() {
+  timer_ = env_.after(up_to(env_, env_.random() % 8 == 0 ? 1s : 50ms), [this] { start(); });
+  survey_ = client_->survey(subject_.stream, [this, known = subject_.history.end()](Offset bound) {
+    bound_ = bound;
+    ++subject_.surveys;
+    if (bound >= known) return;
+    ++subject_.short_surveys;
+    if (spares_) return;
+    throw Violation(fmt::format("a survey found {}, though {} were committed", bound, known));
+  });
 }
 
 ArchivingActor::ArchivingActor(Env& env, const Roster& roster, const std::string& stream,

@@ -17,7 +17,9 @@ struct Subject {
   std::string stream;
   History history;
   uint64_t takeovers = 0;
-  /// While set, writers append nothing, and readers do not start afresh.
+  uint64_t surveys = 0;
+  uint64_t short_surveys = 0;
+  /// While set, writers append nothing.
   bool quiet = false;
 };
 
@@ -66,6 +68,26 @@ class ReadingActor {
   std::unique_ptr<Reader> reader_;
   std::optional<Offset> next_;
   Pending resume_;
+};
+
+/// Asks again and again where the stream ends.
+class SurveyingActor {
+ public:
+  SurveyingActor(Env& env, const Roster& roster, Subject& subject);
+
+  /// Whether a survey since the last commit has found just where the stream ends.
+  bool exact() const { return bound_ == subject_.history.end(); }
+
+ private:
+  void start();
+
+  Env& env_;
+  Subject& subject_;
+  std::unique_ptr<Client> client_;
+  bool spares_;
+  std::optional<Offset> bound_;
+  std::shared_ptr<void> survey_;
+  Pending timer_;
 };
 
 /// The least that an archiver does: it follows a stream to its own disk and releases what is

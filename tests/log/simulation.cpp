@@ -46,6 +46,9 @@ class Simulation {
         return std::make_shared<ReadingActor>(env, known, subject_);
       });
     }
+    add(surveyor_, [this](Env& env) {
+      return std::make_shared<SurveyingActor>(env, logs_.roster(), subject_);
+    });
     for (size_t archiver = 0; archiver < roster.archivers.size(); ++archiver) {
       add(roster.archivers[archiver], [this, archiver](Env& env) {
         return std::make_shared<ArchivingActor>(env, logs_.roster(), subject_.stream,
@@ -67,6 +70,8 @@ class Simulation {
     }
     outcome_.counts["entries"] = subject_.history.end().value;
     outcome_.counts["takeovers"] = subject_.takeovers;
+    outcome_.counts["surveys"] = subject_.surveys;
+    outcome_.counts["short surveys"] = subject_.short_surveys;
     for (size_t node = 0; node < logs_.size(); ++node) {
       outcome_.counts["failed sync"] += logs_.disk(node).failed_syncs;
       outcome_.counts["full disk"] += logs_.disk(node).refused_writes;
@@ -337,11 +342,9 @@ class Simulation {
         world_.kill(writer);
         world_.restart(writer);
       }
-      subject_.quiet = true;
       await(
           "an abandoned stream hides entries", 2 * kRecoveryLimit, [&] { return all_read(); },
           [this] { obey_pleas(); });
-      subject_.quiet = false;
     }
     const auto nudge = [this] {
       if (!any_writer(&WritingActor::writing)) take_over();
@@ -357,6 +360,9 @@ class Simulation {
     world_.find<ReadingActor>(readers_.front())->start(true);
     await(
         "a reader is stuck", kRecoveryLimit, [&] { return all_read(); }, nudge);
+    await(
+        "no survey finds the end", kRecoveryLimit,
+        [&] { return world_.find<SurveyingActor>(surveyor_)->exact(); }, nudge);
     await(
         "an entry lacks three copies", kRepairLimit, [&] { return repaired(); }, nudge);
     if (logs_.roster().archivers.empty()) return;
@@ -400,6 +406,7 @@ class Simulation {
   std::array<std::optional<Offset>, 2> kept_from_{Offset{}, std::nullopt};
   const std::vector<Address> writers_{"writer-0", "writer-1", "writer-2"};
   const std::vector<Address> readers_{"reader-0", "reader-1"};
+  const Address surveyor_ = "surveyor";
   sim::World world_;
   sim::LogNodes logs_;
   std::vector<Address> everyone_;

@@ -22,6 +22,10 @@ struct ScriptedLog : log::Client {
     readers.push_back(std::move(on_entry));
     return std::make_unique<Reader>();
   }
+  std::shared_ptr<void> survey(const std::string& /*stream*/,
+                               std::function<void(Offset)> /*on_bound*/) override {
+    return nullptr;
+  }
 
   std::deque<std::function<void(log::Delivery)>> readers;
 };

@@ -59,6 +59,10 @@ class Gateways:
         if hasattr(self, "_idle"):
             self.close()
 
+    def move_on(self) -> None:
+        """Asks another gateway next, since one that is cut off from the log has no news."""
+        self._current = (self._current + 1) % len(self._urls)
+
     def request(self, path: str, query: Mapping[str, Any] | None = None, body: Any = None) -> bytes:
         """A POST if there is a `body`. It may be sent twice, so it must be idempotent."""
         given = {key: value for key, value in (query or {}).items() if value is not None}

@@ -70,7 +70,7 @@ class Viewer:
     def _start(self, after: int | None) -> int:
         if after is not None:
             return after
-        return max(self._seen, int(self._get("/frames", last=0)["seq"] or 0))
+        return max(self._seen, int(self._get("/frames", last=0)["seq"]))
 
     def _batches(
         self, after: int, timeout: float | None, deadline: float = math.inf
@@ -84,6 +84,8 @@ class Viewer:
                 self._seen = max(self._seen, after)
                 yield [Frame.from_json(frame) for frame in answer["frames"]]
                 quiet_until = deadline_after(timeout)
+            else:
+                self._gateways.move_on()
             if time.monotonic() >= min(quiet_until, deadline):
                 raise TimeoutError(" ".join(["the time ran out.", *self.state()["problems"]]))
 
@@ -103,8 +105,9 @@ class Viewer:
                 yield self._with_bins(frame, histograms)
 
     def _with_bins(self, frame: Frame, names: Sequence[str]) -> Frame:
-        pulses = (frame.first_pulse, frame.last_pulse)
-        bins = {name: self.histogram(name, pulses=pulses) for name in names}
+        # Any gateway that has this frame will do, so a loop rides out a stopped log.
+        span = f"pulses:{frame.first_pulse}-{frame.last_pulse}"
+        bins = {name: self._histogram(name, sum=span, stale="true") for name in names}
         return dataclasses.replace(frame, histograms=bins)
 
     # Histograms and runs
@@ -131,9 +134,12 @@ class Viewer:
             spans.append(f"pulses:{pulses[0]}-{pulses[1]}")
         if len(spans) > 1:
             raise HalvardError("give only one of run, last, since and pulses")
+        return self._histogram(name, sum=spans[0] if spans else "run", binning=binning)
+
+    def _histogram(self, name: str, **query: Any) -> Histogram:
         picture = self._gateways.request(
             f"{self._path}/histograms/{urllib.parse.quote(name, safe='')}",
-            {"sum": spans[0] if spans else "run", "binning": binning, "after": self._seen},
+            {**query, "after": self._seen},
         )
         histogram = Histogram.from_picture(picture, self._banks)
         self._seen = max(self._seen, histogram.seq)
@@ -159,19 +165,22 @@ class Viewer:
         deadline = deadline_after(timeout)
         while True:
             try:
-                found = self.run(run)
+                found = Run.from_json(self._get(f"/runs/{run}", stale="true"))
                 if found.state == "finished":
                     self._seen = self._start(None)
                     return found
             except RefusedError as refusal:
-                # The gateway may not have heard of a run that has only just been started.
-                if refusal.status != 404 or run > self._newest_run_started:
+                if refusal.status != 404:
                     raise
+                # That gateway may be behind, and none has heard of a run that has only just begun.
+                if run > self._newest_run_started:
+                    self.run(run)
             if time.monotonic() >= deadline:
                 newest = self._get("/frames", last=1)["frames"]
                 missing = ", ".join(newest[0]["missing"]) if newest else ""
                 why = f"; waiting for {missing}" if missing else ""
                 raise TimeoutError(f"run {run} has not finished after {timeout} s{why}")
+            self._gateways.move_on()
             time.sleep(0.05)
 
     def wait_for_counts(self, events: int, timeout: float | None = None) -> Frame:

@@ -1,0 +1,48 @@
+"""No connection is given an answer from before a frame that another has seen."""
+
+import itertools
+from concurrent.futures import ThreadPoolExecutor
+
+import halvard
+import pytest
+from harness.program import PATIENCE
+
+
+def connect(cluster, patience=PATIENCE):
+    return halvard.connect("small", cluster.client_file, patience=patience)
+
+
+def play_into_a_run(cluster):
+    cluster.start_generator(3600, run=False)
+    instrument = connect(cluster)
+    next(instrument.windows(timeout=PATIENCE))
+    return instrument, instrument.start_run()
+
+
+def test_after_a_full_stop_the_first_answer_has_every_frame_from_before(cluster):
+    instrument, run = play_into_a_run(cluster)
+    for _ in range(3):
+        in_run = (frame for frame in instrument.windows(timeout=PATIENCE) if frame.run == run)
+        *_, last = itertools.islice(in_run, 3)
+        assert cluster.kill_everything() > 0
+        with ThreadPoolExecutor() as pool:
+            asking = pool.submit(lambda: connect(cluster).histogram("image"))
+            cluster.start()
+            totals = asking.result()
+        assert totals.run == run
+        assert totals.seq >= last.seq
+
+
+def test_without_two_log_nodes_only_a_finished_run_is_answered_for(cluster):
+    instrument, finished = play_into_a_run(cluster)
+    instrument.wait_for_counts(1, timeout=PATIENCE)
+    events = instrument.stop_run().exposure.events
+    running = instrument.start_run()
+    instrument.wait_for_counts(1, timeout=PATIENCE)
+    with cluster.paused(*cluster.status("log")[:2]):
+        with pytest.raises(halvard.UnavailableError, match="the log cannot tell"):
+            connect(cluster, patience=3).histogram("image")
+        with pytest.raises(TimeoutError):
+            instrument.wait_for_run(running, timeout=0.2)
+        assert instrument.run(finished).exposure.events == events
+    assert instrument.histogram("image").run == running

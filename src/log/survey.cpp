@@ -1,0 +1,98 @@
+#include "log/survey.hpp"
+
+#include <algorithm>
+#include <map>
+
+#include "log/placement.hpp"
+#include "log/verdict.hpp"
+
+namespace halvard::log {
+namespace {
+
+constexpr Duration kFirstRest = 20ms;
+constexpr Duration kLongestRest = 200ms;
+
+/// Asks a stream's nodes what they hold, again and again. It claims nothing, so it fences nobody.
+class Survey final : Peers::Listener {
+ public:
+  Survey(Peers& peers, const std::string& stream, std::function<void(Offset)> on_bound)
+      : Listener(peers, peers.env().random()),
+        on_bound_(std::move(on_bound)),
+        first_nodes_(preferred_nodes(peers.roster(), stream)) {
+    view_.chain.stream = stream;
+    first_nodes_.resize(std::min(first_nodes_.size(), kCopies));
+    repeat(kFirstRest);
+  }
+
+ private:
+  struct Witness {
+    std::shared_ptr<void> link;
+    /// The epoch that it has been asked about, until it answers.
+    std::optional<Epoch> asked;
+  };
+
+  void repeat(Duration rest) {
+    repeat_ = env().after(rest, [this, rest] { repeat(std::min(2 * rest, kLongestRest)); });
+    ask_all();
+  }
+
+  void ask_all() {
+    for (const auto& nodes : {first_nodes_, view_.chain.nodes()}) {
+      for (const Address& node : nodes) {
+        if (Peer* peer = peers().find(node)) ask(*peer);
+      }
+    }
+  }
+
+  void ask(Peer& peer) {
+    Witness& witness = witnesses_[&peer];
+    if (!witness.link) witness.link = peers().hold(peer);
+    if (witness.asked || !peer.connected()) return;
+    witness.asked = view_.chain.open_epoch();
+    peer.send(Fence{id(), view_});
+  }
+
+  void on_link_change(Peer& peer) override {
+    const auto found = witnesses_.find(&peer);
+    if (found == witnesses_.end()) return;
+    found->second.asked.reset();
+    ask(peer);
+  }
+
+  void on_reply(Peer& peer, Reply reply) override {
+    auto* holdings = std::get_if<Holdings>(&reply);
+    if (holdings == nullptr) return;
+    const std::optional<Epoch> asked = std::exchange(witnesses_[&peer].asked, std::nullopt);
+    const Epoch epoch = view_.chain.open_epoch();
+    const bool moved = view_.merge(holdings->view);
+    if (view_.chain.open_epoch() != epoch) answers_.clear();
+    if (asked == view_.chain.open_epoch()) {
+      answers_[peer.address()] = std::move(*holdings);
+    } else {
+      ask(peer);
+    }
+    if (moved) ask_all();
+    const std::optional<Offset> bound = end_bound(view_, answers_, first_nodes_);
+    if (!bound || *bound >= lowest_) return;
+    lowest_ = *bound;
+    // The callback may destroy this survey, so it runs from a copy.
+    std::function<void(Offset)>{on_bound_}(*bound);
+  }
+
+  std::function<void(Offset)> on_bound_;
+  std::vector<Address> first_nodes_;
+  View view_;
+  std::map<const Peer*, Witness> witnesses_;
+  Answers answers_;
+  Offset lowest_ = Offset::max();
+  Pending repeat_;
+};
+
+}  // namespace
+
+std::shared_ptr<void> make_survey(Peers& peers, const std::string& stream,
+                                  std::function<void(Offset)> on_bound) {
+  return std::make_shared<Survey>(peers, stream, std::move(on_bound));
+}
+
+}  // namespace halvard::log
