@@ -19,6 +19,7 @@ HERE = Path(__file__).resolve().parent
 sys.path.append(str(HERE.parents[1] / "python/src"))
 
 # ruff: noqa: E402
+import freshness
 import h5py
 import halvard
 import judge
@@ -29,6 +30,7 @@ import tamper
 import viewers
 from binning import Layout
 from faults import Faults
+from newcomers import Newcomers
 from sources import Beam
 from truth import Truth, fingerprint
 
@@ -115,7 +117,7 @@ def ask_fresh_gateways(cluster, layout, record, faults):
             record["errors"].append(f"window {window}: {error!r}")
 
 
-def strike_for(seconds, faults, cards, record):
+def strike_for(seconds, faults, cards, record, newcomers):
     """After each fault, waits for the frames to catch up, so that a slow recovery has one cause."""
 
     def caught_up(since):
@@ -140,6 +142,7 @@ def strike_for(seconds, faults, cards, record):
         if not recovered:
             record["errors"].append(f"no recovery: {faults.cluster.run('status').stdout}")
             return
+        wait_until(lambda since=fault["end"]: newcomers.all_served_since(since), 30)
         time.sleep(faults.draw.uniform(0, 0.6))
 
 
@@ -149,6 +152,7 @@ def make_record(options, cluster, layout):
     arguments = cluster, layout, not options.generate, far_end
     audience = multiprocessing.Process(target=viewers.view, args=arguments, daemon=True)
     audience.start()
+    newcomers = Newcomers(cluster, layout.name)
     probe = cluster.folder / "machine.jsonl"
     multiprocessing.Process(target=probe_the_machine, args=[probe], daemon=True).start()
     cluster.watch(layout.name, record["frames"])
@@ -163,7 +167,7 @@ def make_record(options, cluster, layout):
     operator = beam and viewers.Operator(cluster, layout, options.seed, record["frames"])
     time.sleep(4)
     faults = Faults(cluster, layout, beam, audience.pid, options.seed, options.longest_pause)
-    strike_for(options.seconds, faults, options.faults, record)
+    strike_for(options.seconds, faults, options.faults, record, newcomers)
     if beam:
         record.update(operator.finish())
         time.sleep(2)
@@ -178,6 +182,7 @@ def make_record(options, cluster, layout):
     wait_until(lambda: any(window[1] >= last for window in judge.first_complete(record)), 30)
     pipe.send(last)
     record.update(pipe.recv())
+    record.update(newcomers.finish())
     ask_fresh_gateways(cluster, layout, record, faults)
     collect_runs(cluster, layout, record)
     record["last_seq"] = record["frames"][-1]["seq"]
@@ -195,8 +200,9 @@ def is_sound(record, truth):
     print(f"{len(record['pictures'])} pictures, median wait {np.median(waits) * 1000:.0f} ms")
     for _, sentence in sorted(judge.costs_of_single_failures(record, truth))[-3:]:
         print(sentence)
+    print(*freshness.summary(record), sep="\n")
     sound = True
-    for check in judge.CHECKS:
+    for check in judge.CHECKS + freshness.CHECKS:
         if breaches := list(check(record, truth)):
             unlike = list({re.sub(r"[-\d.]", "", b): b for b in reversed(breaches)}.values())
             print(f"BROKEN {check.__name__}, {len(breaches)} times:", *unlike[:9], sep="\n  ")

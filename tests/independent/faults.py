@@ -2,6 +2,7 @@
 
 import copy
 import random
+import re
 import signal
 import time
 
@@ -35,7 +36,7 @@ class Faults(DiskFaults, LinkFaults, Operations, SourceFaults):
         cards += [("everything_and_a_disk", "log", how) for how in SPOILT]
         cards += [("everything_and_a_disk", "etcd", how) for how in SPOILT if how != "old"]
         cards += [("crash_loop", role) for role in ("worker", self.draw.choice(HOSTED))]
-        cards += [("kill_without", "etcd", role) for role in ("root", "ingest", "log")]
+        cards += [("kill_without", "etcd", r) for r in ("root", "ingest", "log", "gateway")]
         cards += [("kill_without", "log", role) for role in ("root", "ingest", "whole-node")]
         plain = ["two_at_once", "second_during_recovery"] * 4 + ["everything"] * 2
         plain += ["up_killed", "up_paused", "no_quorum", "no_etcd", "redeploy", "drain"]
@@ -51,7 +52,7 @@ class Faults(DiskFaults, LinkFaults, Operations, SourceFaults):
         if self.beam and self.cluster.settings.get("log_limit_gb", 16) <= SMALL_LOG_GB:
             cards += [("full_log", role) for role in ("worker", "root", "ingest", "log")]
         if self.cluster.settings["logs"] >= 5:
-            cards += [("log_nodes_leave", "2"), ("log_nodes_leave", "3")]
+            cards += [("log_nodes_leave", "2"), ("log_nodes_leave", "3"), ("frames_move_away",)]
         cards += (
             self.link_cards() if self.cluster.network else [("grow", "logs"), ("grow", "nodes")]
         )
@@ -70,7 +71,12 @@ class Faults(DiskFaults, LinkFaults, Operations, SourceFaults):
         cards += [("cut_from", "merger", "node"), ("cut_from", "ingest", "clients")]
         cards += [("flaky", r, harm) for r in HOSTED for harm in ("reset", "lossy")]
         cards += [("lost_host", role) for role in HOSTED]
-        return [*cards, ("cut_quorum",), *[("split",), ("tangle",)] * 2]
+        return [
+            *cards,
+            ("cut_quorum",),
+            ("gateway_keeps_one_log_node",),
+            *[("split",), ("tangle",)] * 2,
+        ]
 
     def strike(self, card):
         self.notes = {"name": " ".join(card), "victims": []}
@@ -327,6 +333,25 @@ class Faults(DiskFaults, LinkFaults, Operations, SourceFaults):
 
         self.notes["struck"] = False
         return self.hold(pids[:1], 0, lambda: next_one(pids[1:])) and self.notes["struck"]
+
+    def frames_move_away(self):
+        """The frames' three nodes are paused in turn, so that only spares are left."""
+        listing = self.cluster.run("log", "list").stdout
+        stream = re.search(rf"^{self.name}/frames:.*(\n .*)+", listing, re.MULTILINE)
+        self.notes["victims"], moved = re.findall(r"log-\d+", stream[1]), []
+        pids = [p["pid"] for p in self.known if p["name"] in self.notes["victims"]]
+
+        def next_one(rest):
+            time.sleep(4)
+            if rest:
+                self.hold(rest[:1], 0, lambda: next_one(rest[1:]))
+            else:
+                moved.append(time.time())
+                time.sleep(4)
+
+        fired = self.hold(pids[:1], 0, lambda: next_one(pids[1:]))
+        self.notes.update(ridden_out=True, held=(*moved, time.time()))
+        return fired and len(pids) == 3
 
     def no_etcd(self):
         return self.hold(self.choose("etcd", 3), 4)

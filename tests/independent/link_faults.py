@@ -55,6 +55,12 @@ class LinkFaults:
         others = [other for other in self.hosts_of(peers) if other != host]
         return self.harm(both_ways([host], others), seconds or 4)
 
+    def gateway_keeps_one_log_node(self):
+        """It may still get frames, and can no longer know that they are the newest."""
+        host, logs = self.host_with("gateway"), self.hosts_of("log")
+        self.notes.update(ridden_out=True, gateways_respond=True)
+        return self.harm(both_ways([host], self.draw.sample(logs, len(logs) - 1)), 8)
+
     def flaky(self, role, harm):
         host = self.host_with(role)
         return self.harm(both_ways([host], self.others(host)), 3, harm)

@@ -2,6 +2,7 @@
 
 import copy
 
+import freshness
 import judge
 from truth import Truth
 
@@ -89,7 +90,34 @@ def an_old_sum_is_empty(record):
     picture.update(first_pulse=None, last_pulse=None, counts=picture["counts"] * 0)
 
 
+def an_answer_is_a_frame_old(record):
+    ask = middle(record["asks"], kind="totals", status=200)
+    ask["seq"] = max(seq for seq, at in record["shown"].items() if at < ask["sent"]) - 1
+
+
+def a_newcomer_finds_no_run(record):
+    middle(record["asks"], kind="totals", status=200)["status"] = 404
+
+
+def a_list_lacks_its_runs(record):
+    middle(record["asks"], kind="list", status=200)["runs"] = []
+
+
+def a_fresh_sum_lacks_a_count(record):
+    middle(record["asks"], kind="pulses", complete=True)["total"] -= 1
+
+
+def a_gateway_goes_on_refusing(record):
+    for ask in record["asks"]:
+        ask["status"] = ask["status"] if ask["gateway"] else 503
+
+
 TAMPERINGS = {
+    an_answer_is_a_frame_old: freshness.answers_are_fresh,
+    a_newcomer_finds_no_run: freshness.answers_are_fresh,
+    a_list_lacks_its_runs: freshness.answers_are_fresh,
+    a_fresh_sum_lacks_a_count: freshness.answers_are_exact,
+    a_gateway_goes_on_refusing: freshness.refusals_end,
     a_region_lacks_a_count: judge.regions_are_exact,
     an_old_sum_is_empty: judge.bins_are_exact,
     a_gateway_rewrites_history: judge.gateways_tell_the_same_history,
