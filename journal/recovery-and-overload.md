@@ -50,7 +50,7 @@ went into copying entries out of the store for each reader. Serving readers from
 entries, which was built for another reason, cut their user time in such a run from about 14 s to 5.
 
 So the 5 s cannot hold for every backlog. Twenty seconds of 40 M events/s are 8 GB for the log to
-write. The promise now says so, with the size of backlog that does fit.
+write. The promise now says so, with the size of backlog that does fit. [A rush](rush.md) later halved the writing.
 
 ## Back-offs
 

@@ -1,0 +1,55 @@
+# Working off a backlog
+
+## The problem
+
+Promise 4 gives 5 s from recovery to the last correction. After 20 s with everything dead at 40 M
+events/s it took 8.1 s. [Frames follow acknowledgements within 0.5 s](recovery-and-overload.md), so the
+time is the log's. Watching the disk showed that it was the limit, and that it wrote each event four
+times: three log nodes and the archive. Workers' rebuilds read another 500 to 1,000 MB/s from it.
+
+A window needs two synced copies. Everything else can wait a few seconds.
+
+## Options
+
+| option | result |
+| --- | --- |
+| Acknowledge or count from memory, and sync later. | Breaks promise 1, or lets a count go backward. Not built. |
+| Compress harder. | An event takes 3.1 bytes, which is near its entropy. Not built. |
+| Erasure coding, at 1.5 copies. | It needs all three nodes to answer, and a share could no longer be cut from one node. Not built. |
+| Put off the third copy, repair and the archive. | Chosen: bd30eb8. The way that it replaced is 364a99f. |
+| Let rebuilds give way to live windows. | Also done: see [rebuilds](rebuilds.md). |
+
+The price is a spell with two copies. Promise 1 asks no more, and one lost disk is still survived. The
+rush ends after 15 s, or the archive would starve in a lasting overload, and a half-full node never holds
+the archive back. The fourth [independent check](independent-check.md) killed nodes and emptied disks in
+that spell.
+
+## What went wrong on the way
+
+- **The first rush still wrote 3.0 copies.** The writer brings the third node back when the other two
+  drift apart. With seconds of backlog queued at the nodes, they always did. Sources now shrink what they
+  have in flight once an acknowledgement takes over twice the quickest plus 40 ms (44cbbe2), and it fell to 2.2.
+- **Sources herded onto one ingest.** An ingest that was busy with backlogs looked silent, so sources
+  resent to the other. A source's patience now grows with its backlog, and an ingest takes 2 reads a turn
+  from each link in place of 8.
+- **The generator was a limit.** One thread a bank made the backlog as it was sent, which a real source
+  has at hand (e979df0).
+- **tmpfs is no stand-in for separate disks.** Fresh pages cost so much that a 60 s backlog took 19 s.
+- **Single runs mislead.** The virtual disk takes from 1.2 to 4 GB/s, as its host allows. The new source
+  took 4.1 s on a good minute and 6.8 s on a bad one, and the old one 4.8 to 5.9 s on good ones. Only
+  alternating runs settled it.
+
+## Result
+
+Two log nodes paused for 20 s at 40 M events/s, on an idle machine whose one disk took 1.6 GB/s. Seconds to
+the last correction, in alternating runs:
+
+| 364a99f | 9aaac02 |
+| --- | --- |
+| 11.08, 12.26, 11.07 | 5.55, 5.20, 4.77 |
+
+The disk wrote 7.8 to 8.9 GB and was busy for 83 to 86% of that time. The third copies were back after 14 to
+25 s, and meanwhile no window waited more than 0.43 s.
+
+What remains is arithmetic. A minute at 40 M events/s is 15 GB in two copies, so 5 s need disks that take
+over 3 GB/s between them. [promises.md](../docs/promises.md#after-an-outage) has today's figures.
