@@ -6,6 +6,8 @@ import signal
 
 import numpy as np
 import pytest
+from harness import wait_for
+from harness.program import Child
 
 
 @contextlib.contextmanager
@@ -86,14 +88,51 @@ def test_a_log_disk_misbehaves(experiment, kind):
     experiment.finish()
 
 
+def take_over_through_etcd_0(experiment):
+    """A root and every source need a takeover, while etcd has no majority without that member."""
+    cluster = experiment.cluster
+    cluster.wait_for_health()
+    victims = [cluster.process("root", state="leader"), *cluster.status("ingest")]
+    with experiment.fault(), cluster.paused(cluster.process(name="etcd-1")):
+        for victim in victims:
+            cluster.signal(victim, signal.SIGKILL)
+        experiment.play(seconds=0.5)
+
+
 def test_an_etcd_member_returns_empty(experiment):
     with while_down(experiment, "etcd-0") as directory:
         shutil.rmtree(directory)
-    experiment.cluster.wait_for_health()
-    # A takeover needs etcd, and now it needs that member.
-    with experiment.striking("etcd", "pause", seconds=4, only="etcd-1"):
-        experiment.cluster.signal(
-            experiment.cluster.process("root", state="leader"), signal.SIGKILL
-        )
-        experiment.play(seconds=0.5)
+    take_over_through_etcd_0(experiment)
+    experiment.finish()
+
+
+@contextlib.contextmanager
+def failing_syncs(cluster, member):
+    """Every sync of this process fails. Yields a function that tells whether one has."""
+    # etcd makes its system calls itself, so no preloaded library would see them.
+    log = cluster.directory / f"{member['name']}.strace"
+    options = ["-f", "--trace=fsync,fdatasync", "--inject=fsync,fdatasync:error=EIO"]
+    tracer = Child(["strace", *options, "-p", member["pid"]], log, None)
+    try:
+        wait_for(lambda: "attached" in tracer.errors() or not tracer.running(), "strace")
+        if "Operation not permitted" in tracer.errors():
+            pytest.skip("it needs the right to trace a process")
+        assert "attached" in tracer.errors()
+        yield lambda: "(INJECTED)" in tracer.errors()
+    finally:
+        tracer.stop()
+
+
+@pytest.mark.parametrize("count", [1, 3])
+def test_the_syncs_of_etcd_members_fail(experiment, count):
+    cluster = experiment.cluster
+    members = [cluster.process(name=f"etcd-{index}") for index in range(count)]
+    with experiment.fault(), contextlib.ExitStack() as stack:
+        failed = [stack.enter_context(failing_syncs(cluster, member)) for member in members]
+        # The takeover writes to etcd.
+        cluster.signal(cluster.process("root", state="leader"), signal.SIGKILL)
+        wait_for(lambda: all(has_failed() for has_failed in failed), "a sync to fail in each")
+        # None may go on as if it had synced.
+        experiment.wait_for_replacements(members)
+    take_over_through_etcd_0(experiment)
     experiment.finish()
