@@ -31,6 +31,5 @@ The longest waits differed by 6% at most.
 ## What is left
 
 - A third failure within 10 s may cost a root 1.4 s.
-- A source that is still opening its stream when the second failure comes keeps its long limit, of up to
-  8 s. One seed in ten waited so for the whole 3 s of an ingest's cut from the log. Shortening it could
-  keep a slow takeover from ever finishing.
+- A source that is still opening its stream when the second failure comes keeps its long limit. It may
+  cost [up to 4 s](opening-a-stream.md).

@@ -24,6 +24,9 @@ constexpr Duration kMostMoveCost = 350ms;
 constexpr int kBusyFactor = 10;
 /// A takeover needs several round trips and etcd, and is not worth breaking off lightly.
 constexpr int kOpeningFactor = 4;
+/// But an ingest that is cut off from the log or from etcd must be left within promise 4's 5 s,
+/// however long the limits have grown. What it says of a takeover changes with each step.
+constexpr Duration kLongestOpeningStep = 2500ms;
 /// In an overload every switch adds work, so they would feed on each other. Each switch on a
 /// timeout therefore multiplies the limits, until an ingest has served for `kCooling`. The one for
 /// silence grows more slowly, since a real pause may come at any time.
@@ -37,6 +40,7 @@ constexpr int kRestsToCool = 12;
 constexpr Duration kLeastRest = 1ms;
 /// A message gets extra time for its size, as if the network were this slow.
 constexpr Duration kSlowestByte{500};
+constexpr Duration kLongestPingGap = 100ms;
 constexpr Duration kFirstPause = 10ms;
 constexpr Duration kLongestPause = 320ms;
 constexpr Duration kStandbyRedial = 500ms;
@@ -108,7 +112,10 @@ void Line::receive(const Message& message) {
   const bool pong = dispatch(message, [&](const Pong& answer) {
     if (pinged_at_) observe(heard_at_ - *std::exchange(pinged_at_, std::nullopt));
     if (!waiting_since_) return;
-    if (!answer.trouble.empty()) trouble_ = answer.trouble;
+    if (!answer.trouble.empty() && answer.trouble != trouble_) {
+      trouble_ = answer.trouble;
+      stepped_at_ = heard_at_;
+    }
     log_moved_at_ = heard_at_ - std::max(Duration(answer.stalled_ns), Duration{});
     if (answer.holding) {
       held_ = true;
@@ -151,7 +158,8 @@ void Line::expect(size_t bytes, size_t backlog_bytes) {
   if (opening_) progress_limit_ *= kOpeningFactor;
   waiting_since_ = now;
   heard_at_ = now;
-  if (!watching_.waiting() || watch_due_ > now + silence_limit_ / 2) arm(silence_limit_ / 2);
+  stepped_at_ = now;
+  if (!watching_.waiting() || watch_due_ > now + ping_gap()) arm(ping_gap());
 }
 
 void Line::satisfied() {
@@ -173,6 +181,10 @@ void Line::satisfied() {
   trouble_.clear();
 }
 
+Duration Line::ping_gap() const {
+  return std::min(silence_limit_ / 2, kLongestPingGap);
+}
+
 void Line::arm(Duration delay) {
   watch_due_ = env_.now() + delay;
   watching_ = env_.after(delay, [this] { watch(); });
@@ -181,25 +193,31 @@ void Line::arm(Duration delay) {
 void Line::watch() {
   if (!waiting_since_) return;
   const Instant now = env_.now();
-  const Duration step = silence_limit_ / 2;
+  const Duration gap = ping_gap();
   // This process was held up itself, and the answer may be lying unread.
-  if (now - watch_due_ > step) return arm(step / 4);
+  if (now - watch_due_ > gap) return arm(gap / 4);
 
   const Duration silent = now - heard_at_;
-  if (pinged_at_ && now - *pinged_at_ >= step && silent >= std::max(silence_limit_, move_limit_)) {
+  if (pinged_at_ && now - *pinged_at_ >= silence_limit_ / 2 &&
+      silent >= std::max(silence_limit_, move_limit_)) {
     return lose_patience(fmt::format("{} does not answer", ingest(0)));
   }
-  if (heard_at_ - std::max(*waiting_since_, log_moved_at_) >= progress_limit_ ||
-      now - *waiting_since_ >= progress_limit_ * kBusyFactor) {
+  if (stuck()) {
     return lose_patience(trouble_.empty() ? fmt::format("{} is saving nothing", ingest(0))
                                           : trouble_);
   }
-  if (silent < step) return arm(step - silent);
+  if (silent < gap) return arm(gap - silent);
   if (!pinged_at_) {
     active_->send(Ping{});
     pinged_at_ = now;
   }
-  arm(step);
+  arm(gap);
+}
+
+bool Line::stuck() const {
+  return heard_at_ - std::max(*waiting_since_, log_moved_at_) >= progress_limit_ ||
+         env_.now() - *waiting_since_ >= progress_limit_ * kBusyFactor ||
+         (opening_ && heard_at_ - stepped_at_ >= kLongestOpeningStep);
 }
 
 void Line::lose_patience(std::string why) {

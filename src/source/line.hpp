@@ -55,6 +55,9 @@ class Line {
   void receive(const Message& message);
   void learn(PeakPatience& patience, Duration wait);
   void watch();
+  /// Whether the ingest, though it answers, has achieved nothing for too long.
+  bool stuck() const;
+  Duration ping_gap() const;
   void arm(Duration delay);
   void look_home();
   void lose_patience(std::string why);
@@ -84,6 +87,8 @@ class Line {
   std::optional<Instant> pinged_at_;
   Instant heard_at_;
   Instant log_moved_at_;
+  /// When the wait began, or the ingest last told of a different trouble.
+  Instant stepped_at_;
   Instant watch_due_;
   int heat_ = 0;
   Instant served_since_;
