@@ -90,6 +90,15 @@ void spoil_blobs(Cluster& cluster) {
   }
 }
 
+bool has_a_snapshot(Cluster& cluster) {
+  for (size_t node = 0; node < cluster.logs().size(); ++node) {
+    for (const auto& [name, versions] : cluster.logs().shelf(node).blobs) {
+      if (name.find("-of-") != std::string::npos && !versions.empty()) return true;
+    }
+  }
+  return false;
+}
+
 struct Deed {
   const char* name;
   void (*act)(Cluster&);
@@ -122,8 +131,8 @@ void meddle(Cluster& cluster, Duration length, std::map<std::string, uint64_t>& 
   const Duration mean_gap = world.between(30ms, 300ms);
   for (Duration at{}; at < length; at += world.between({}, 2 * mean_gap)) {
     world.after(at, [&cluster, &done, deed = kDeeds.at(world.below(kDeeds.size()))] {
+      if (deed.act != spoil_blobs || has_a_snapshot(cluster)) ++done[deed.name];
       deed.act(cluster);
-      ++done[deed.name];
     });
   }
 }

@@ -1,6 +1,9 @@
 #include "system/storm.hpp"
 
+#include <set>
+
 #include "instrument/names.hpp"
+#include "log/messages.hpp"
 #include "system/cluster.hpp"
 #include "system/meddling.hpp"
 
@@ -182,6 +185,22 @@ void narrow_ports(Cluster& cluster, StormOutcome& outcome) {
   }
 }
 
+/// Counts the rushes that the ingests' writers tell the log nodes of.
+void count_rushes(Cluster& cluster, StormOutcome& outcome) {
+  for (const Address& ingest : cluster.processes().at("ingest")) {
+    cluster.world().tamper(
+        ingest, [&outcome, rushing = std::set<std::string>()](const Message& message) mutable {
+          std::ignore = dispatch(message, [&](const log::Commit& commit) {
+            if (!commit.rushed) {
+              rushing.erase(commit.segment.stream);
+            } else if (rushing.insert(commit.segment.stream).second) {
+              ++outcome.rushes;
+            }
+          });
+        });
+  }
+}
+
 StormOutcome weather(uint64_t seed, Crowd crowd, bool trace) {
   StormOutcome outcome;
   const int stretch = crowd == Crowd::kLingering ? kLingeringStretch : 1;
@@ -195,6 +214,7 @@ StormOutcome weather(uint64_t seed, Crowd crowd, bool trace) {
     }
   }
   if (!cluster.start()) return {.violations = {"the cluster did not start"}};
+  count_rushes(cluster, outcome);
   if (meddling) meddle(cluster, kStormLength, outcome.faults);
   if (crowd == Crowd::kNarrow) narrow_ports(cluster, outcome);
   Storm storm(cluster, outcome, stretch, trace);

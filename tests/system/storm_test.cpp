@@ -16,19 +16,32 @@ TEST_P(Storms, KeepEveryPromise) {
   constexpr uint64_t kSeeds = 40;
   spdlog::set_level(spdlog::level::off);
   std::map<std::string, uint64_t> faults;
+  uint64_t rushes = 0;
   uint64_t partial_frames = 0;
   for (uint64_t seed = GetParam() * kSeeds; seed < (GetParam() + 1) * kSeeds; ++seed) {
     const StormOutcome outcome = run_storm(seed);
     EXPECT_EQ(outcome.violations, std::vector<std::string>{}) << "run `storm_main " << seed << "`";
     for (const auto& [kind, count] : outcome.faults) faults[kind] += count;
+    rushes += outcome.rushes;
     partial_frames += outcome.partial_frames;
   }
-  for (const char* role :
+  // These two are drawn too seldom to hit every role in each batch.
+  uint64_t slowed = 0;
+  uint64_t reset = 0;
+  for (const std::string role :
        {"source", "ingest", "log", "worker", "node", "merger", "root", "gateway", "archiver"}) {
     for (const char* kind : {"kill ", "pause ", "cut "}) {
-      EXPECT_GT(faults[std::string(kind) + role], 0U) << kind << role << " never fired";
+      EXPECT_GT(faults[kind + role], 0U) << kind << role << " never fired";
     }
+    slowed += faults["slow " + role];
+    reset += faults["reset " + role];
   }
+  EXPECT_GT(slowed, 0U);
+  EXPECT_GT(reset, 0U);
+  for (const char* kind : {"wipe log", "fill disk", "slow disk", "stop etcd", "power all"}) {
+    EXPECT_GT(faults[kind], 0U) << kind << " never fired";
+  }
+  EXPECT_GT(rushes, 0U) << "no writer was ever in a rush";
   EXPECT_GT(partial_frames, 0U);
 }
 
