@@ -7,6 +7,7 @@ The data goes to `$TMPDIR`. Each fault is KIND:SECONDS, and they follow each oth
     everything   every process is killed, and `halvard up` is started again
     quorum       two log nodes are paused
     source       the last bank's generator is killed, and returns with its backlog
+    silence      the generator of all sources is paused, and returns with their backlog
     pause-ROLE   one process is paused: the leader if there is one, and a node with its workers
 
 Saving the backlog is the disk's work, so it also tells how busy the machine's disks were. At the
@@ -14,6 +15,7 @@ end the run must equal the ledger, the workers' totals and the recount.
 """
 
 import argparse
+import json
 import signal
 import time
 from collections.abc import Callable
@@ -50,13 +52,15 @@ class Trial:
         self.apart = [name for name in names if name.startswith("bank")][-1:] if bank_apart else []
         self.start_s = time.time() + 3
         self.viewer = cluster.watch("--after=0")
+        self.lines_read = 0
+        self.completed: list[tuple[float, float]] = []
         self.main = self.play([name for name in names if name not in self.apart], run=True)
         self.bank = self.play(self.apart, run=False) if bank_apart else None
 
     def play(self, sources: list[str], run: bool) -> Child:
         shared = ("--first-pulse", FIRST_PULSE, "--start-at", self.start_s)
         return self.cluster.start_generator(
-            3600, *shared, "--sources", ",".join(sources), rate=self.rate, run=run
+            86_400, *shared, "--sources", ",".join(sources), rate=self.rate, run=run
         )
 
     def end_s(self, pulse: int) -> float:
@@ -64,8 +68,12 @@ class Trial:
 
     def completions(self) -> list[tuple[float, float]]:
         """When each complete window closed, and when the viewer had it."""
-        frames = [frame for frame in self.viewer.records() if frame["complete"]]
-        return [(self.end_s(frame["last_pulse"]), frame["received_ns"] / 1e9) for frame in frames]
+        # Each line is parsed once, or a long backlog would hold up the thread that times them.
+        for received_ns, line in self.viewer.lines[self.lines_read :]:
+            self.lines_read += 1
+            if (frame := json.loads(line))["complete"]:
+                self.completed.append((self.end_s(frame["last_pulse"]), received_ns / 1e9))
+        return self.completed
 
     def wait_until_live(self) -> None:
         since = time.time()
@@ -98,6 +106,8 @@ class Trial:
         return undone_s
 
     def victims(self, kind: str) -> list[dict[str, Any]]:
+        if kind == "silence":
+            return [{"pid": self.main.pid}]
         if kind == "quorum":
             return self.cluster.status("log")[:2]
         role = kind.removeprefix("pause-")
