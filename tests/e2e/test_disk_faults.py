@@ -1,13 +1,17 @@
 """Disks come back empty, old or damaged, or fail while in use."""
 
 import contextlib
+import re
 import shutil
 import signal
+import time
 
 import numpy as np
 import pytest
 from harness import wait_for
 from harness.program import Child
+
+SYNCS = "fsync,fdatasync"
 
 
 @contextlib.contextmanager
@@ -81,9 +85,35 @@ def test_every_log_disk_is_replaced_in_turn(experiment):
     experiment.finish()
 
 
-@pytest.mark.parametrize("kind", ["slow-disk", "full-disk", "fail-sync"])
+def has_slow_syncs(cluster):
+    def syncs():
+        metrics = cluster.process(name="log-0", metrics=True)["metrics"]
+        return np.array([metrics["disk_syncs_total"], metrics["disk_sync_seconds_total"]])
+
+    before = syncs()
+    time.sleep(0.5)
+    count, seconds = syncs() - before
+    return count > 0 and seconds / count >= 0.3
+
+
+SYMPTOMS = {
+    "slow-disk": has_slow_syncs,
+    "full-disk": lambda cluster: "reserve" in str(cluster.process(name="log-0")["problems"]),
+    "fail-sync": lambda cluster: "disk has failed" in (cluster.data / "logs/log-0.log").read_text(),
+}
+
+
+@pytest.mark.parametrize("kind", SYMPTOMS)
 def test_a_log_disk_misbehaves(experiment, kind):
-    experiment.strike("log", kind, seconds=2, only="log-0")
+    cluster = experiment.cluster
+    with experiment.fault():
+        chaos = cluster.spawn(
+            "chaos", "--roles=log", "--only=log-0", f"--kinds={kind}", "--for=600", "--count=1"
+        )
+        wait_for(chaos.records, "the fault")
+        experiment.play(seconds=1.5)
+        wait_for(lambda: SYMPTOMS[kind](cluster), "the node to feel it")
+        assert chaos.stop() == 0
     lean_on(experiment)
     experiment.finish()
 
@@ -99,40 +129,62 @@ def take_over_through_etcd_0(experiment):
         experiment.play(seconds=0.5)
 
 
-def test_an_etcd_member_returns_empty(experiment):
+@pytest.mark.parametrize("damage", [shutil.rmtree, tear, flip_bits], ids=["wipe", "tear", "flip"])
+def test_an_etcd_member_returns_empty_or_damaged(experiment, damage):
     with while_down(experiment, "etcd-0") as directory:
-        shutil.rmtree(directory)
+        damage(directory)
     take_over_through_etcd_0(experiment)
     experiment.finish()
 
 
 @contextlib.contextmanager
-def failing_syncs(cluster, member):
-    """Every sync of this process fails. Yields a function that tells whether one has."""
-    # etcd makes its system calls itself, so no preloaded library would see them.
+def ailing(cluster, member, calls, effect):
+    """Gives these system calls on the member's files an effect, in strace's words.
+
+    Yields a function that tells whether any has had it. etcd makes its calls itself, so no
+    preloaded library would see them.
+    """
+    files = [f"--trace-path={file}" for file in (cluster.data / member["name"]).rglob("*")]
+    options = ["-f", f"--trace={calls}", f"--inject={calls}:{effect}", *files]
     log = cluster.directory / f"{member['name']}.strace"
-    options = ["-f", "--trace=fsync,fdatasync", "--inject=fsync,fdatasync:error=EIO"]
     tracer = Child(["strace", *options, "-p", member["pid"]], log, None)
     try:
         wait_for(lambda: "attached" in tracer.errors() or not tracer.running(), "strace")
         if "Operation not permitted" in tracer.errors():
             pytest.skip("it needs the right to trace a process")
         assert "attached" in tracer.errors()
-        yield lambda: "(INJECTED)" in tracer.errors()
+        yield lambda: re.search(r"\((INJECTED|DELAYED)\)", tracer.errors())
     finally:
         tracer.stop()
 
 
-@pytest.mark.parametrize("count", [1, 3])
-def test_the_syncs_of_etcd_members_fail(experiment, count):
+def strike_etcd_disks(experiment, stack, members, calls, effect):
+    """The fault lasts as long as `stack`. A root is killed, so that its takeover writes to them."""
     cluster = experiment.cluster
-    members = [cluster.process(name=f"etcd-{index}") for index in range(count)]
-    with experiment.fault(), contextlib.ExitStack() as stack:
-        failed = [stack.enter_context(failing_syncs(cluster, member)) for member in members]
-        # The takeover writes to etcd.
-        cluster.signal(cluster.process("root", state="leader"), signal.SIGKILL)
-        wait_for(lambda: all(has_failed() for has_failed in failed), "a sync to fail in each")
-        # None may go on as if it had synced.
+    stack.enter_context(experiment.fault())
+    felt = [stack.enter_context(ailing(cluster, member, calls, effect)) for member in members]
+    cluster.signal(cluster.process("root", state="leader"), signal.SIGKILL)
+    wait_for(lambda: all(has_felt() for has_felt in felt), "each member to feel the fault")
+
+
+@pytest.mark.parametrize(
+    ("count", "calls", "error"),
+    [(1, SYNCS, "EIO"), (3, SYNCS, "EIO"), (1, "write,pwrite64", "ENOSPC")],
+    ids=["one-failed-sync", "three-failed-syncs", "one-full"],
+)
+def test_the_disks_of_etcd_members_fail(experiment, count, calls, error):
+    members = [experiment.cluster.process(name=f"etcd-{index}") for index in range(count)]
+    with contextlib.ExitStack() as stack:
+        strike_etcd_disks(experiment, stack, members, calls, f"error={error}")
+        # None may go on as if it had saved.
         experiment.wait_for_replacements(members)
     take_over_through_etcd_0(experiment)
+    experiment.finish()
+
+
+def test_an_etcd_members_disk_is_slow(experiment):
+    member = experiment.cluster.process(name="etcd-0")
+    with contextlib.ExitStack() as stack:
+        strike_etcd_disks(experiment, stack, [member], SYNCS, "delay_enter=300ms")
+        experiment.play(seconds=0.5)
     experiment.finish()

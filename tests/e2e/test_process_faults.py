@@ -20,7 +20,7 @@ def test_a_role_is_killed_and_then_paused(experiment, role):
 
 
 def test_processes_crawl(experiment):
-    for role in ("log", "node", "root", "ingest"):
+    for role in ROLES:
         experiment.strike(role, "slow")
     experiment.finish()
 
@@ -115,6 +115,17 @@ def test_up_is_killed_and_started_again(experiment):
         cluster.start()
     # It still looks after them.
     experiment.strike("root", "kill")
+    experiment.finish()
+
+
+def test_up_is_paused_while_a_root_dies(experiment):
+    cluster = experiment.cluster
+    root = cluster.process("root", state="leader")
+    with experiment.fault():
+        with cluster.paused({"pid": cluster.up.pid}):
+            cluster.signal(root, signal.SIGKILL)
+            experiment.play(seconds=1)
+        experiment.wait_for_replacements([root])
     experiment.finish()
 
 
