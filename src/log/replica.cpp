@@ -25,9 +25,14 @@ void Replica::note_written(Epoch epoch, Offset offset, bool synced) {
 }
 
 void Replica::release() {
-  std::erase_if(recent, [this](const auto& item) {
-    return item.second.synced && item.first.second < released;
-  });
+  for (auto item = recent.begin(); item != recent.end();) {
+    const auto [epoch, offset] = item->first;
+    if (offset >= released) {
+      item = recent.lower_bound({epoch + 1, Offset{}});
+    } else {
+      item = item->second.synced ? recent.erase(item) : std::next(item);
+    }
+  }
   released = view.committed;
 }
 
