@@ -136,10 +136,12 @@ def refusals_end(record, _):
         if (waited := wait_for_totals(by_gateway, fault["end"])) > CORRECTION_SECONDS:
             machine = stalls(record, fault["end"], waited)
             yield f"some gateway gave no totals for {waited:.1f} s after {fault}; {machine}"
+    began = record["asks"][0]["sent"]  # the cluster's first start is a recovery too
+    troubles = [(began, began), *((fault["start"], fault["end"]) for fault in faults)]
     for ask in record["asks"]:
         if ask["status"] == 503 and not any(
-            fault["start"] < ask["answered"] and ask["sent"] < fault["end"] + CORRECTION_SECONDS
-            for fault in faults
+            start < ask["answered"] and ask["sent"] < end + CORRECTION_SECONDS
+            for start, end in troubles
         ):
             yield f"refused with no fault: {ask}"
 
