@@ -34,8 +34,13 @@ class SourceFaults:
         fired = self.command("source", "close", self.name, sender.name)
         time.sleep(1)
         sender.silent, count = False, len(sender.batches)
-        back = wait_until(lambda: "saved" in [b.get("outcome") for b in sender.batches[count:]], 30)
-        return fired and back
+
+        def is_back():
+            """Until then its oldest open pulse may be from before it joined again."""
+            saved = [batch for batch in sender.batches[count:] if batch.get("outcome") == "saved"]
+            return any(batch["count"] and "closed" in batch["head"] for batch in saved)
+
+        return fired and wait_until(is_back, 30)
 
     def killed_source(self):
         """With a backlog in flight, and at times with its ingest gone as well."""
