@@ -199,7 +199,8 @@ bool Session::serve_next(Subscription& subscription) {
   }
   if (replica.view.committed - range.begin > kRecentEntries)
     announce(subscription, kSlicedReadBytes);
-  subscription.read = library_.store().read(
+  const auto read = request.verbatim ? &store::Store::read_to_archive : &store::Store::read;
+  subscription.read = (library_.store().*read)(
       {chain.stream, epoch}, range.begin, max_bytes,
       [this, &subscription, range, epoch](std::vector<Entry> entries) {
         keep_before(range.end, entries);

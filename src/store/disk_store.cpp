@@ -71,6 +71,11 @@ class DiskStore : public Store {
     return reader_.read(segment, from, max_bytes, std::move(done));
   }
 
+  Pending read_to_archive(const SegmentId& segment, Offset from, size_t max_bytes,
+                          std::function<void(std::vector<log::Entry>)> done) override {
+    return reader_.read_to_archive(segment, from, max_bytes, std::move(done));
+  }
+
   std::vector<SegmentId> segments() const override {
     std::vector<SegmentId> ids;
     for (const auto& [id, index] : catalog_.segments()) ids.push_back(id);

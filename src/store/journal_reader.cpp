@@ -5,21 +5,16 @@
 #include <algorithm>
 
 namespace halvard::store {
-namespace {
-
-constexpr size_t kThreads = 2;
-
-}  // namespace
 
 JournalReader::JournalReader(const DiskOptions& options, Catalog& catalog, Post post,
                              std::function<void()> give_way)
     : options_(options),
       catalog_(catalog),
       post_(std::move(post)),
-      give_way_(std::move(give_way)),
       written_(options.cache_bytes / 5 * 4),
       loaded_(options.cache_bytes / 5),
-      lane_(kThreads) {}
+      readers_{.give_way = std::move(give_way)},
+      archiver_{.give_way = [] {}} {}
 
 void JournalReader::remember(const Slot& slot, log::Entry entry, Instant now) {
   written_.add(slot, std::move(entry), now);
@@ -33,20 +28,30 @@ const log::Entry* JournalReader::cached(const Slot& slot) const {
 
 Pending JournalReader::read(const SegmentId& segment, Offset from, size_t max_bytes,
                             Answer answer) {
+  return join(readers_, segment, from, max_bytes, std::move(answer));
+}
+
+Pending JournalReader::read_to_archive(const SegmentId& segment, Offset from, size_t max_bytes,
+                                       Answer answer) {
+  return join(archiver_, segment, from, max_bytes, std::move(answer));
+}
+
+Pending JournalReader::join(Line& line, const SegmentId& segment, Offset from, size_t max_bytes,
+                            Answer answer) {
   auto [handle, guarded] = Pending::guard(std::move(answer));
-  std::erase_if(queue_, [](const Waiter& queued) { return queued.wanted.expired(); });
-  fetch({segment, from, max_bytes, std::move(guarded), handle.watch()});
+  std::erase_if(line.queue, [](const Waiter& queued) { return queued.wanted.expired(); });
+  fetch(line, {segment, from, max_bytes, std::move(guarded), handle.watch()});
   return std::move(handle);
 }
 
-void JournalReader::fetch(Waiter waiter) {
+void JournalReader::fetch(Line& line, Waiter waiter) {
   if (waiter.wanted.expired()) return;
   std::vector<log::Entry> entries;
   size_t bytes = 0;
   while (const Slot* slot = catalog_.find(waiter.segment, waiter.from + entries.size())) {
     const log::Entry* const entry = cached(*slot);
     if (entry == nullptr && entries.empty()) {
-      return wait_for_disk(std::move(waiter));
+      return wait_for_disk(line, std::move(waiter));
     }
     bytes += slot->length;
     if (entry == nullptr || (!entries.empty() && bytes > waiter.max_bytes)) break;
@@ -58,20 +63,20 @@ void JournalReader::fetch(Waiter waiter) {
   });
 }
 
-void JournalReader::wait_for_disk(Waiter waiter) {
+void JournalReader::wait_for_disk(Line& line, Waiter waiter) {
   const SegmentId segment = waiter.segment;
   const auto under_way = [&](Offset offset) {
-    return std::ranges::find_if(loads_, [&](const SharedLoad& load) {
+    return std::ranges::find_if(line.loads, [&](const SharedLoad& load) {
       return load.places.front().offset <= offset && offset <= load.places.back().offset &&
              load.segment == segment;
     });
   };
-  if (const auto load = under_way(waiter.from); load != loads_.end()) {
+  if (const auto load = under_way(waiter.from); load != line.loads.end()) {
     load->waiters.push_back(std::move(waiter));
     return;
   }
-  if (loads_.size() >= kThreads) {
-    queue_.push_back(std::move(waiter));
+  if (line.loads.size() >= kThreads) {
+    line.queue.push_back(std::move(waiter));
     return;
   }
   const JournalFile file = catalog_.file_of(*catalog_.find(segment, waiter.from));
@@ -79,20 +84,21 @@ void JournalReader::wait_for_disk(Waiter waiter) {
   places.erase(std::ranges::find_if(places,
                                     [&](const Place& place) {
                                       return cached(slot_of(file, place)) != nullptr ||
-                                             under_way(place.offset) != loads_.end();
+                                             under_way(place.offset) != line.loads.end();
                                     }),
                places.end());
   const auto shared =
-      loads_.insert(loads_.end(), {segment, std::move(places), {std::move(waiter)}});
-  load(segment, shared->places, [this, shared, file](const std::vector<log::Entry>& entries) {
-    const SharedLoad finished = std::move(*shared);
-    loads_.erase(shared);
-    share(finished, file, entries);
-    for (Waiter& queued : std::exchange(queue_, {})) fetch(std::move(queued));
-  });
+      line.loads.insert(line.loads.end(), {segment, std::move(places), {std::move(waiter)}});
+  load(line, segment, shared->places,
+       [this, &line, shared, file](const std::vector<log::Entry>& entries) {
+         const SharedLoad finished = std::move(*shared);
+         line.loads.erase(shared);
+         share(line, finished, file, entries);
+         for (Waiter& queued : std::exchange(line.queue, {})) fetch(line, std::move(queued));
+       });
 }
 
-void JournalReader::share(const SharedLoad& load, const JournalFile& file,
+void JournalReader::share(Line& line, const SharedLoad& load, const JournalFile& file,
                           std::span<const log::Entry> entries) {
   const Instant now = std::chrono::steady_clock::now();
   for (size_t index = 0; index < entries.size(); ++index) {
@@ -107,7 +113,7 @@ void JournalReader::share(const SharedLoad& load, const JournalFile& file,
       wanted.push_back(entries[index]);
     }
     if (wanted.empty()) {
-      fetch(waiter);
+      fetch(line, waiter);
     } else {
       post_([answer = waiter.answer, wanted = std::move(wanted)]() mutable {
         answer(std::move(wanted));
@@ -118,11 +124,16 @@ void JournalReader::share(const SharedLoad& load, const JournalFile& file,
 
 void JournalReader::load(const SegmentId& segment, const std::vector<Place>& places,
                          const Answer& answer) {
+  load(readers_, segment, places, answer);
+}
+
+void JournalReader::load(Line& line, const SegmentId& segment, const std::vector<Place>& places,
+                         const Answer& answer) {
   ++reads_;
   for (const Place& place : places) read_bytes_ += place.length;
   const JournalFile file = catalog_.file_of(*catalog_.find(segment, places.front().offset));
-  lane_.run([=, this] {
-    give_way_();
+  line.lane.run([=, this, &line] {
+    line.give_way();
     post_([=, this,
            entries = read_entries(*options_.file_system, options_.directory, file, segment,
                                   places)]() mutable {

@@ -11,13 +11,14 @@ namespace halvard::store {
 
 /// Answers a store's reads. Many readers fall behind together, and each wants the same entries, so
 /// an entry comes from the disk once: reads under way are shared, and what they bring is kept.
+/// The archiver's reads have threads of their own, and give way to nothing.
 /// All calls and callbacks are on the process's thread.
 class JournalReader {
  public:
   using Answer = std::function<void(std::vector<log::Entry>)>;
 
   /// `options` and `catalog` outlive it, and nothing given to `post` runs after it is destroyed.
-  /// `give_way` is called on a background thread before each read, and may block.
+  /// `give_way` is called on a background thread before each other read, and may block.
   JournalReader(const DiskOptions& options, Catalog& catalog, Post post,
                 std::function<void()> give_way);
 
@@ -25,6 +26,7 @@ class JournalReader {
   void remember(const Slot& slot, log::Entry entry, Instant now);
   /// As `Store::read`. A read that is cancelled before its turn costs nothing.
   Pending read(const SegmentId& segment, Offset from, size_t max_bytes, Answer answer);
+  Pending read_to_archive(const SegmentId& segment, Offset from, size_t max_bytes, Answer answer);
   /// Reads held entries of one file from the disk, up to the first bad one. That one is then no
   /// longer held, unless it was trimmed or written again in the meantime.
   void load(const SegmentId& segment, const std::vector<Place>& places, const Answer& answer);
@@ -32,6 +34,8 @@ class JournalReader {
   void add_to(Report& report) const;
 
  private:
+  static constexpr size_t kThreads = 2;
+
   struct Waiter {
     SegmentId segment;
     Offset from;
@@ -45,27 +49,36 @@ class JournalReader {
     std::vector<Place> places;
     std::vector<Waiter> waiters;
   };
+  /// Reads that wait for one another.
+  struct Line {
+    std::function<void()> give_way;
+    /// One for each thread at most. The others wait, and look in the caches again at their turn.
+    std::list<SharedLoad> loads;
+    /// At most one for each read that the store's caller has under way.
+    std::list<Waiter> queue;
+    Lane lane{kThreads};
+  };
 
   const log::Entry* cached(const Slot& slot) const;
-  void fetch(Waiter waiter);
-  void wait_for_disk(Waiter waiter);
-  void share(const SharedLoad& load, const JournalFile& file, std::span<const log::Entry> entries);
+  Pending join(Line& line, const SegmentId& segment, Offset from, size_t max_bytes, Answer answer);
+  void fetch(Line& line, Waiter waiter);
+  void wait_for_disk(Line& line, Waiter waiter);
+  void share(Line& line, const SharedLoad& load, const JournalFile& file,
+             std::span<const log::Entry> entries);
+  void load(Line& line, const SegmentId& segment, const std::vector<Place>& places,
+            const Answer& answer);
 
   const DiskOptions& options_;
   Catalog& catalog_;
   Post post_;
-  std::function<void()> give_way_;
   /// Apart, so that a long replay cannot push out what the live readers need.
   EntryCache written_;
   EntryCache loaded_;
-  /// One for each thread at most. The other reads wait, and look in the caches again at their turn.
-  std::list<SharedLoad> loads_;
-  /// At most one for each read that the store's caller has under way.
-  std::list<Waiter> queue_;
   uint64_t reads_ = 0;
   uint64_t read_bytes_ = 0;
   uint64_t damaged_ = 0;
-  Lane lane_;
+  Line readers_;
+  Line archiver_;
 };
 
 }  // namespace halvard::store

@@ -52,6 +52,11 @@ class Store {
   /// it leaves `held`.
   virtual Pending read(const SegmentId& segment, Offset from, size_t max_bytes,
                        std::function<void(std::vector<log::Entry>)> done) = 0;
+  /// The same for the archiver. Only its reads free the disk, so they wait for no others.
+  virtual Pending read_to_archive(const SegmentId& segment, Offset from, size_t max_bytes,
+                                  std::function<void(std::vector<log::Entry>)> done) {
+    return read(segment, from, max_bytes, std::move(done));
+  }
 
   virtual std::vector<SegmentId> segments() const = 0;
   /// What is synced, in order, as far as is known without reading it again. An entry that is not

@@ -1,16 +1,33 @@
 #include <unistd.h>
 
+#include <future>
 #include <random>
 #include <set>
 
 #include "base/error.hpp"
 #include "store/catalog.hpp"
 #include "store/fixture.hpp"
+#include "store/journal_reader.hpp"
+#include "store/wrapped_file_system.hpp"
 
 namespace halvard::store {
 namespace {
 
 constexpr size_t kLarge = 30000;
+
+/// Whoever opens a file to read it while `places` is above 0 takes one, and waits for `opening`.
+struct Turnstile : WrappedFileSystem {
+  using WrappedFileSystem::WrappedFileSystem;
+
+  std::unique_ptr<File> open(const Path& path, Mode mode) override {
+    if (mode == Mode::kRead && places-- > 0) opened.wait();
+    return WrappedFileSystem::open(path, mode);
+  }
+
+  std::atomic<int> places = 0;
+  std::promise<void> opening;
+  std::shared_future<void> opened = opening.get_future();
+};
 
 TEST_F(StoreTest, KeepsEntriesAcrossFilesAndRestarts) {
   for (uint64_t offset = 0; offset < 100; offset += 10) {
@@ -84,6 +101,45 @@ TEST_F(StoreTest, CancelledReadsDoNotReachTheDisk) {
   }
   EXPECT_EQ(read(kBank, 39).size(), 1);
   EXPECT_LE(metric("disk_reads_total"), 3);
+}
+
+TEST_F(StoreTest, TheArchiversReadsWaitForNoOthers) {
+  const auto turnstile = std::make_shared<Turnstile>(disk);
+  options.file_system = turnstile;
+  open();
+  append(kBank, 0, 40, kLarge);
+  turnstile->places = 2;
+  size_t replayed = 0;
+  std::vector<Pending> replays;
+  for (uint64_t offset = 0; offset < 40; ++offset) {
+    replays.push_back(store->read(kBank, Offset{offset}, 1, [&](const auto&) { ++replayed; }));
+  }
+  EXPECT_TRUE(mailbox.run_until([&] { return turnstile->places <= 0; }));
+  const Pending archiving = store->read_to_archive(
+      kBank, Offset{}, 1 << 20, [](const auto& entries) { EXPECT_GT(entries.size(), 1); });
+  EXPECT_TRUE(mailbox.run_until([&] { return !archiving.waiting(); }));
+  EXPECT_EQ(replayed, 0);
+  turnstile->opening.set_value();
+  EXPECT_TRUE(mailbox.run_until([&] { return replayed == 40; }));
+}
+
+TEST_F(StoreTest, OnlyTheArchiversReadsDoNotGiveWayToWrites) {
+  append(kBank, 0, 2, kLarge);
+  store.reset();
+  options.file_system = disk;
+  Catalog catalog(options.limit_bytes, [](const JournalFile&) {});
+  const JournalFile file = list_journal(*disk, options.directory).front();
+  catalog.hold_all(file, survey_file(*disk, options.directory, file).contents);
+  std::atomic<int> gave_way = 0;
+  JournalReader reader(options, catalog, mailbox.post(), [&] { ++gave_way; });
+  const auto one = [](const std::vector<log::Entry>& entries) { EXPECT_EQ(entries.size(), 1); };
+
+  const Pending archiving = reader.read_to_archive(kBank, Offset{0}, 1, one);
+  ASSERT_TRUE(mailbox.run_until([&] { return !archiving.waiting(); }));
+  EXPECT_EQ(gave_way, 0);
+  const Pending replaying = reader.read(kBank, Offset{1}, 1, one);
+  ASSERT_TRUE(mailbox.run_until([&] { return !replaying.waiting(); }));
+  EXPECT_EQ(gave_way, 1);
 }
 
 TEST_F(StoreTest, ARestartReadsOnlyTablesAndTheLastFiles) {

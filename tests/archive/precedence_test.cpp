@@ -1,0 +1,66 @@
+// A log node tells its disk which reads are the archiver's.
+
+#include <gtest/gtest.h>
+
+#include "log/archive_port.hpp"
+#include "log/log_nodes.hpp"
+#include "log/memory_store.hpp"
+#include "log/node.hpp"
+
+namespace halvard::archive {
+namespace {
+
+/// It has time for no reads but the archiver's.
+struct CrowdedStore : sim::MemoryStore {
+  using MemoryStore::MemoryStore;
+  using Answer = std::function<void(std::vector<log::Entry>)>;
+
+  Pending read(const store::SegmentId&, Offset, size_t, Answer done) override {
+    return Pending::guard(std::move(done)).first;
+  }
+  Pending read_to_archive(const store::SegmentId& segment, Offset from, size_t max_bytes,
+                          Answer done) override {
+    return MemoryStore::read(segment, from, max_bytes, std::move(done));
+  }
+};
+
+struct CrowdedNode {
+  CrowdedNode(Env& env, const log::Roster& roster)
+      : store(env, disk), node(log::make_node(env, store, roster)) {}
+
+  sim::Disk disk;
+  CrowdedStore store;
+  std::unique_ptr<Role> node;
+};
+
+TEST(Precedence, AnArchiverCatchesUpFromDisksThatServeNobodyElse) {
+  constexpr uint64_t kEntries = 300;
+  sim::World world(1);
+  const log::Roster roster{.logs = {"log-0", "log-1", "log-2"}};
+  for (const Address& address : roster.logs) {
+    world.add(address, [&](Env& env) { return std::make_shared<CrowdedNode>(env, roster); });
+  }
+  const auto client = log::make_client(world.add_client("client"), roster);
+  bool open = false;
+  const auto writer =
+      client->write("bank", {[&](Offset, const auto&) { open = true; }, [](Offset) {}, [] {}});
+  ASSERT_TRUE(world.run_until([&] { return open; }, 5s));
+  for (uint64_t entry = 0; entry < kEntries; ++entry) {
+    writer->append({.reach = Pulse{entry}, .wakes = true});
+    world.run_for(10ms);
+  }
+
+  Env& env = world.add_client("archiver-0");
+  sim::Disk disk;
+  sim::MemoryStore archive(env, disk);
+  const auto port = log::make_archive_port(env, archive, roster);
+  uint64_t archived = 0;
+  uint64_t replayed = 0;
+  const auto keeper = port->follow("bank", Offset{}, [&](const log::Entry&) { ++archived; });
+  const auto replay = client->read({"bank", Offset{}}, [&](const log::Delivery&) { ++replayed; });
+  EXPECT_TRUE(world.run_until([&] { return archived == kEntries; }, 10s));
+  EXPECT_EQ(replayed, 0);
+}
+
+}  // namespace
+}  // namespace halvard::archive
