@@ -41,12 +41,10 @@ class ReadingRoom : public store::Store {
     return files != nullptr ? files->held() : std::vector<OffsetRange>();
   }
 
-  /// It may answer with an earlier entry, since only the disk knows the exact one.
+  /// It may answer with an earlier entry, if only the disk knows the exact one.
   std::optional<Offset> seek(const SegmentId& segment, Pulse pulse) const override {
     const StreamFiles* const files = find(segment);
-    const std::optional<Chunk> chunk = files != nullptr ? files->chunk_for(pulse) : std::nullopt;
-    if (!chunk) return std::nullopt;
-    return chunk->offsets.begin + (chunk->reach <= pulse ? 1 : 0);
+    return files != nullptr ? files->seek(pulse) : std::nullopt;
   }
 
   void append(const SegmentId&, log::Entry, std::function<void(store::WriteStatus)>) override {

@@ -173,17 +173,21 @@ StreamFiles::Table StreamFiles::scan(Offset begin) const {
   return table;
 }
 
-std::shared_ptr<const StreamFiles::Table> StreamFiles::table_of(const Chunk& chunk) {
-  const Offset begin = chunk.offsets.begin;
-  std::unique_lock lock(mutex_);
+std::shared_ptr<const StreamFiles::Table> StreamFiles::table_in_memory(Offset begin) const {
+  const std::lock_guard lock(mutex_);
   if (open_table_ && open_table_->front().offset == begin) return open_table_;
   for (const auto& [first, table] : tables_) {
     if (first == begin) return table;
   }
-  lock.unlock();
+  return nullptr;
+}
+
+std::shared_ptr<const StreamFiles::Table> StreamFiles::table_of(const Chunk& chunk) {
+  const Offset begin = chunk.offsets.begin;
+  if (std::shared_ptr<const Table> kept = table_in_memory(begin)) return kept;
   std::optional<Table> loaded = store::load_value<Table>(*files_, table_path(chunk));
   auto table = std::make_shared<const Table>(loaded ? std::move(*loaded) : scan(begin));
-  lock.lock();
+  const std::lock_guard lock(mutex_);
   tables_.emplace_front(begin, table);
   if (tables_.size() > kKeptTables) tables_.pop_back();
   return table;
@@ -211,6 +215,19 @@ std::optional<Offset> StreamFiles::last_within(Pulse pulse) {
   const std::shared_ptr<const Table> table = table_of(*chunk);
   const auto beyond = std::ranges::upper_bound(*table, pulse, {}, &Place::reach);
   return beyond == table->begin() ? std::nullopt : std::optional(std::prev(beyond)->offset);
+}
+
+std::optional<Offset> StreamFiles::seek(Pulse pulse) const {
+  const std::optional<Chunk> chunk = chunk_for(pulse);
+  if (!chunk) return std::nullopt;
+  const auto [begin, end] = chunk->offsets;
+  if (chunk->reach > pulse) return begin;
+  const std::shared_ptr<const Table> table = table_in_memory(begin);
+  if (!table) return begin + 1;
+  // It stays within the chunk, so that a reader of a deleted run learns which entry is gone.
+  const auto beyond = std::ranges::upper_bound(*table, pulse, {}, &Place::reach);
+  const Offset exact = beyond == table->end() ? end : beyond->offset;
+  return std::max(begin + 2, std::min(exact + 1, end)) - 1;
 }
 
 std::vector<log::Entry> StreamFiles::read_places(Offset begin,

@@ -60,6 +60,9 @@ class StreamFiles {
   std::vector<log::Entry> read(Offset from, size_t max_bytes, Offset end = Offset::max());
   /// The last entry whose reach does not pass `pulse`. It may read a table.
   std::optional<Offset> last_within(Pulse pulse);
+  /// Where a reader should start for what passes `pulse`, without touching the disk. It is exact if
+  /// the chunk has been read lately, and may otherwise be as early as the chunk's second entry.
+  std::optional<Offset> seek(Pulse pulse) const;
 
   /// Writes consecutive entries from `written` or later. They are not held until they are secured.
   void write(std::span<const log::Entry> entries);
@@ -95,6 +98,7 @@ class StreamFiles {
   uint64_t salt_of(Offset begin) const;
   void recover(Offset begin, FileSystem::Mode mode);
   Table scan(Offset begin) const;
+  std::shared_ptr<const Table> table_in_memory(Offset begin) const;
   std::shared_ptr<const Table> table_of(const Chunk& chunk);
   std::vector<log::Entry> read_places(Offset begin, std::span<const store::Place> places) const;
   size_t batch_bytes() const;

@@ -7,11 +7,18 @@ namespace {
 
 /// Seven hours of windows, in 4 MiB. Older ones are forgotten.
 constexpr size_t kMaxCorrections = size_t{1} << 18;
+/// Three hours of frames, in 8 MiB. Then all are forgotten.
+constexpr size_t kMaxRecalled = size_t{1} << 17;
+
+bool within(const Span& span, Pulse window) {
+  return window >= span.from && window < span.to;
+}
 
 }  // namespace
 
 void Corrections::restart(const Book& book) {
   corrections_.clear();
+  recalled_.clear();
   known_from_ = book.next;
   published_ = book.published;
 }
@@ -24,13 +31,22 @@ void Corrections::note(const Delta& delta) {
   corrections_.pop_front();
 }
 
+void Corrections::recall(Offset offset, const Delta* delta) {
+  if (offset >= known_from_) return;
+  if (recalled_.size() >= kMaxRecalled) recalled_.clear();
+  recalled_[offset] = delta != nullptr ? std::optional(delta->begin) : std::nullopt;
+}
+
 Offset Corrections::next_for(const Span& span, Offset from, Offset end) const {
-  if (from < known_from_) return from;
-  const auto next =
-      std::find_if(std::ranges::lower_bound(corrections_, from, {}, &Correction::offset),
-                   corrections_.end(), [&](const Correction& correction) {
-                     return correction.window >= span.from && correction.window < span.to;
-                   });
+  for (auto known = recalled_.find(from); from < known_from_; ++known, ++from) {
+    if (known == recalled_.end() || known->first != from) return from;
+    if (const std::optional<Pulse> window = known->second; window && within(span, *window)) {
+      return from;
+    }
+  }
+  const auto next = std::find_if(
+      std::ranges::lower_bound(corrections_, from, {}, &Correction::offset), corrections_.end(),
+      [&](const Correction& correction) { return within(span, correction.window); });
   return next == corrections_.end() ? end : next->offset;
 }
 

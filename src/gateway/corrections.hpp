@@ -1,6 +1,7 @@
 #pragma once
 
 #include <deque>
+#include <map>
 
 #include "frames/book.hpp"
 #include "gateway/delta.hpp"
@@ -16,6 +17,9 @@ class Corrections {
   void restart(const Book& book);
   /// Takes every delta, in order.
   void note(const Delta& delta);
+  /// Takes a commit that a sum has read back while it looked for corrections, in any order. `delta`
+  /// is null if it has none.
+  void recall(Offset offset, const Delta* delta);
   /// The first commit from `from` on that may correct a window of `span`, or else `end`.
   Offset next_for(const Span& span, Offset from, Offset end) const;
 
@@ -29,6 +33,8 @@ class Corrections {
   std::deque<Correction> corrections_;
   Offset known_from_;
   Pulse published_;
+  /// The windows of some commits before `known_from_`, such as those from before a restart.
+  std::map<Offset, std::optional<Pulse>> recalled_;
 };
 
 }  // namespace halvard::gateway

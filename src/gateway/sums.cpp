@@ -14,8 +14,14 @@ constexpr Duration kLinger = 3s;
 constexpr Duration kLongLinger = 30s;
 /// For the windows of a long sliding sum, which a script may ask for again and again.
 constexpr Duration kWindowLinger = 120s;
-/// Reading through this many commits costs about as much as a new reader.
+/// Reading through this many commits, or bytes, costs about as much as a new reader.
 constexpr uint64_t kLeastSkip = 64;
+constexpr uint64_t kLeastSkipBytes = uint64_t{4} << 20;
+
+/// It takes them to be as large as the one before.
+bool worth_skipping(uint64_t commits, const Delta* before) {
+  return commits > kLeastSkip || (before != nullptr && commits * before->bytes() > kLeastSkipBytes);
+}
 
 }  // namespace
 
@@ -157,13 +163,15 @@ const Summed* Sums::of_windows(const HistogramSpec& spec, const Span& span) {
   if (held.loading) {
     read(held, span.from, [this, &held, span](const Commit& commit, const CommitBody& body) {
       const uint64_t version = commit.frame ? commit.frame->window.settings_version : 0;
-      if (const auto delta = delta_of(commit, body, binnings_.of_version(version))) {
-        held.sum->add(delta);
-      }
+      const auto delta = delta_of(commit, body, binnings_.of_version(version));
+      if (delta) held.sum->add(delta);
       if (held.sum->settled()) return false;
       if (held.sum->has_all_windows()) {
+        corrections_.recall(Offset{held.seq - 1}, delta.get());
         const Offset next = corrections_.next_for(span, Offset{held.seq}, book_.next);
-        if (next.value > held.seq + kLeastSkip) held.seq = next.value;
+        if (next.value > held.seq && worth_skipping(next.value - held.seq, delta.get())) {
+          held.seq = next.value;
+        }
       }
       return held.seq < book_.next.value;
     });

@@ -119,6 +119,15 @@ class Site {
     return world.run_until(at_end, 30s) ? std::optional(seen.front()) : std::nullopt;
   }
 
+  /// Where a reader of the bank that asks for `pulse` begins.
+  Offset first_for(Pulse pulse) {
+    std::optional<Offset> first;
+    const auto reader = client_->read(
+        {kBank, pulse}, [&](const log::Delivery& entry) { first = first.value_or(entry.offset); });
+    EXPECT_TRUE(world.run_until([&] { return first.has_value(); }, 5s));
+    return first.value_or(Offset::max());
+  }
+
   /// Reads the bank's heads with many readers at once, and returns whether all reach its end.
   bool crowd(size_t size) {
     size_t delivered = 0;
@@ -232,6 +241,19 @@ TEST_F(ArchiverTest, LetsTheLogTrimAndServesWhatItTrimmed) {
   EXPECT_LE(start.value, 20 * 7);
   EXPECT_GT(start.value, 20 * 7 - 25);
   EXPECT_THAT(problems(), IsEmpty());
+}
+
+TEST_F(ArchiverTest, AReaderStartsAtItsPulseInAChunkThatWasReadLately) {
+  story.run(30);
+  commit();
+  ASSERT_TRUE(trimmed());
+  const std::vector<log::Entry>& bank = story.streams[kBank];
+  for (Pulse pulse = first_pulse_of(1); pulse < bank.back().reach; pulse = pulse + 5) {
+    const auto exact = static_cast<uint64_t>(
+        std::ranges::upper_bound(bank, pulse, {}, &log::Entry::reach) - bank.begin());
+    EXPECT_LE(first_for(pulse).value, exact);
+    EXPECT_THAT(exact - first_for(pulse).value, testing::Le(1)) << pulse.value;
+  }
 }
 
 TEST_F(ArchiverTest, ACrowdOfReadersCostsTheDiskNoMoreThanOne) {
