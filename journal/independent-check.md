@@ -357,7 +357,8 @@ after it with 1,700 to 3,500 copies missing. `interface.py` passed its 49 steps.
    kills of the gateways alone. `Stage::ask` waits only for the newest frame that the gateway knows of. This is not fixed in 9aaac02.
 2. **Seed 812 filled the disk,** with 46 GB in two minutes, and so held back the three runs beside it. After the
    second full stop its archiver wrote about 130 MB/s and fell behind, and the log nodes grew to 13 GB each.
-   By the end it had sent 34 GB to gateways and 7 GB to nodes. That may be the cause, and was not traced.
+   By the end it had sent 34 GB to gateways and 7 GB to nodes. That was not the cause: on a busy disk its reads
+   [waited for the log's writes](archiver-after-a-full-stop.md). Both are fixed since.
 
 **Tests that were changed** since 364a99f are as strict as before, but for one. The log simulation's readers no
 longer start afresh while it waits on an abandoned stream, which is a little weaker. With that undone,
