@@ -364,6 +364,50 @@ after it with 1,700 to 3,500 copies missing. `interface.py` passed its 49 steps.
 longer start afresh while it waits on an abandoned stream, which is a little weaker. With that undone,
 20,000 seeds passed at 9aaac02, and so did seed 1051168, its stated reason, at ea58658.
 
+## The fifth check: fresh answers
+
+Since af77ae7 an answer includes every frame that any gateway had shown, or is a 503. The viewers here had
+all sent `after`, which hides a breach, so newcomers now ask each gateway without it. The control is a66b035.
+The load was 2 to 30.
+
+| commit | seed | what | faults | result |
+| --- | --- | --- | --- | --- |
+| control | 900 | full stops, a paused gateway, no quorum | 9 | **56 stale answers**; a first try **ended unjudged** (6) |
+| control | 904 | 5 log nodes, spread: also cuts, empty and old disks | 15 | **223 stale answers** |
+| control | 815 | powder, `--rate` 40 M, as in the fourth check | 2 | **42 stale answers** |
+| control | 905 | `frames_move_away` | 2 | passed |
+| af77ae7 | 900, 815 | as their controls | 11 | passed, with all 21 tamperings caught in 900 |
+| af77ae7 | 903 | 3 log nodes, spread: the faults of 904, twice | 29 | passed |
+| af77ae7 | 904 | 5 log nodes: the same | 29 | fresh; **failed** (7), and passed when judged again |
+| af77ae7 | 901 | odd, every fault | 123 | passed |
+| af77ae7 | 902 | middling, spread, every fault | 181 | fresh and exact; **failed** (1, 2, 7) |
+| af77ae7 | 905, 906, 907 | each finding alone | 14 | **failed** (1, 2, 4) |
+| af77ae7 | 908 | closed sources | 9 | passed |
+
+First tries of 902, 903, 904 and 906 ended for want of `nft`. The first of 905 passed, since the judge did not yet count silence.
+
+Of 95,000 requests in 901 and 902, 2,585 were refused. Refusals lasted as long as a lost quorum or a cut, up to
+0.5 s after a full stop, and up to 1 s with most log disks full or starved. The last came at most 0.7 s after
+its fault. No single failed log node, etcd member, root or ingest caused any.
+
+1. **With only spares holding the frames, nothing is answered,** though frames flow. A survey asks only the
+   stream's three preferred nodes until one names others.
+2. **A gateway that reaches one log node neither answers nor refuses,** for as long as that node sends it frames.
+3. **Waits and loops do not survive new gateways during a lost quorum.** In 75 s without one, `wait_for_run` and loops that
+   were behind or new raised `UnavailableError`, waits ignored `timeout`, and `run start --wait` failed. With
+   the gateways left alone all carried on, as they did either way in the control.
+4. **A gateway that starts without etcd lists no finished run,** with a 200. So does the control.
+5. **Without a quorum, `run list` and `runs()` fail,** and so does a sum of old pulses. Neither client offers `stale`.
+6. The new Python package fails on an older gateway's `"seq": null`.
+7. **Two mistakes of the check.** It allowed no 503 in the cluster's first second, before etcd had answered. And
+   `closed_source` ended at the first empty batch, one pulse before the source's last rightful refusal.
+
+| changed test | verdict |
+| --- | --- |
+| `HandFedGateway` | As strict. With the client's guard against gaps removed, its test fails. |
+| `test_overload.py` | Stricter on memory, and weaker on capacity: the probe is now an overload too, so a collapse would lower both sides. |
+| The log simulation | Stricter, but 4 of 10,000 seeds failed wrongly: readers started afresh 27 to 43 times in the last wait of 5 s. With that alone undone, 20,000 passed. |
+
 ## The SANS2D test
 
 `tests/nexus` names the run's two banks by their first detector id, where the known answers say
