@@ -101,7 +101,7 @@ void ReadingActor::on_entry(const Delivery& delivery) {
   }
   next_ = delivery.offset + 1;
   const uint64_t dice = env_.random() % 600;
-  if (dice == 0) {
+  if (dice == 0 && !subject_.quiet) {
     start();
   } else if (dice < 6) {
     reader_->set_paused(true);

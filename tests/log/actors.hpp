@@ -19,7 +19,7 @@ struct Subject {
   uint64_t takeovers = 0;
   uint64_t surveys = 0;
   uint64_t short_surveys = 0;
-  /// While set, writers append nothing.
+  /// While set, writers append nothing, and readers do not start afresh.
   bool quiet = false;
 };
 
