@@ -46,10 +46,21 @@ Requests 7 ms apart to one gateway, a66b035 alternating with af77ae7, the median
 
 The real price is that without two log nodes nobody can download a live run's totals: a gateway cannot
 tell that from being cut off itself. It says 503, and clients turn to the other gateway. Finished runs
-cannot change, so they are exempt. Loops and waits ask with `stale=true`, or they would end with an error
-in a long outage. They change gateway when they hear nothing new; before, a Python loop stayed with a
-cut-off gateway for as long as the cut lasted. WebSocket viewers are not surveyed for, as their state
+cannot change, so they are exempt, and `stale` accepts an old answer. Loops and waits keep asking, and
+change gateway when they hear nothing new; before, a Python loop stayed with a cut-off gateway for as long as the cut lasted. WebSocket viewers are not surveyed for, as their state
 already says that the picture is not live.
+
+## What the first version got wrong
+
+The fifth independent check found these in af77ae7 within 20 minutes.
+
+- Each survey started from nothing, at the stream's first three nodes. Once the stream had moved to
+  spares and those three were away, no request was answered. A client now remembers the chain, which also
+  saves a round trip, and asks every node if that fails.
+- A request waited for as long as frames came. A gateway with one log node gets frames and no survey.
+- Waits asked with `stale=true`, which a new gateway refused until it had caught up. So they ended in an
+  error if the gateways restarted during an outage.
+- Older, but of the same kind: a gateway that started without etcd listed no past runs, with a 200.
 
 ## What is left
 

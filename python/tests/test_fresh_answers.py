@@ -1,11 +1,13 @@
 """No connection is given an answer from before a frame that another has seen."""
 
 import itertools
+import signal
+import time
 from concurrent.futures import ThreadPoolExecutor
 
 import halvard
 import pytest
-from harness.program import PATIENCE
+from harness.program import PATIENCE, wait_for
 
 
 def connect(cluster, patience=PATIENCE):
@@ -45,4 +47,28 @@ def test_without_two_log_nodes_only_a_finished_run_is_answered_for(cluster):
         with pytest.raises(TimeoutError):
             instrument.wait_for_run(running, timeout=0.2)
         assert instrument.run(finished).exposure.events == events
+        assert instrument.histogram("image", stale=True).run == running
+        assert [run.id for run in instrument.runs(stale=True)] == [running, finished]
+        assert len(cluster.run("run", "list", "small", "--stale").stdout.splitlines()) == 3
+        assert "counts" in cluster.run("histogram", "csv", "small", "image", "--stale").stdout
     assert instrument.histogram("image").run == running
+
+
+def test_loops_and_waits_outlast_a_stopped_log_and_new_gateways(cluster):
+    instrument, run = play_into_a_run(cluster)
+    instrument.wait_for_counts(1, timeout=PATIENCE)
+    hasty = connect(cluster, patience=2)
+    with ThreadPoolExecutor() as pool:
+        with cluster.paused(*cluster.status("log")[:2]):
+            for gateway in cluster.status("gateway"):
+                cluster.signal(gateway, signal.SIGKILL)
+                cluster.wait_for_death(gateway)
+            wait_for(lambda: instrument.state()["problems"], "a new gateway")
+            waiting = pool.submit(hasty.wait_for_run, run, PATIENCE)
+            looping = pool.submit(lambda: next(hasty.windows("image", timeout=PATIENCE)))
+            with pytest.raises(TimeoutError):
+                instrument.wait_for_counts(1, timeout=3)
+            time.sleep(2)
+        assert looping.result().complete
+        instrument.stop_run()
+        assert waiting.result().state == "finished"

@@ -24,6 +24,7 @@ struct HistogramOptions {
   std::optional<uint64_t> run;
   std::optional<uint32_t> rows;
   std::string normalise;
+  bool stale = false;
 };
 
 /// The histogram that is in force under this name, or null.
@@ -101,10 +102,10 @@ void csv(Call& call, const HistogramOptions& options) {
     if (const auto cause = check_name(name)) throw Error("{}", *cause);
   }
   const std::string text =
-      call.api->fetch(fmt::format("/histograms/{}?format=csv&sum=run{}{}&normalise={}{}",
+      call.api->fetch(fmt::format("/histograms/{}?format=csv&sum=run{}{}&normalise={}{}&stale={}",
                                   options.name, options.run ? fmt::format(":{}", *options.run) : "",
                                   options.rows ? fmt::format("&rows={}", *options.rows) : "",
-                                  by_monitor ? "monitor:" : "", options.normalise));
+                                  by_monitor ? "monitor:" : "", options.normalise, options.stale));
   fmt::print("{}", text);
   if (std::fflush(stdout) != 0) throw Error("cannot write the CSV to the standard output");
 }
@@ -148,6 +149,7 @@ Action define(CLI::App& command) {
   saving.add_option("--rows", options->rows, "Sum the groups into this many")
       ->check(whole_number());
   saving.add_option("--normalise", options->normalise, "`charge`, or a monitor's name");
+  saving.add_flag("--stale", options->stale, "Accept old totals, as while the log is down");
   return verbs.action();
 }
 

@@ -23,12 +23,13 @@ struct RunOptions {
   std::string monitor;
   bool wait = false;
   bool no_wait = false;
+  bool stale = false;
   double timeout_seconds = 0;
 };
 
 /// What holds back the windows of the newest frames, in words.
 std::string explain_delay(Call& call) {
-  const json frames = call.api->get("/frames?last=1")["frames"];
+  const json frames = call.api->get("/frames?last=1&stale=true")["frames"];
   std::set<std::string> missing;
   if (!frames.empty()) missing = frames.back()["missing"].get<std::set<std::string>>();
   std::string words;
@@ -102,19 +103,19 @@ void stop(Call& call, const RunOptions& options) {
              fmt::format("run {} stops before pulse {}", reply["run"].dump(), reply["at"].dump()));
 }
 
-json all_runs(Call& call) {
+json all_runs(Call& call, bool stale) {
   json runs = json::array();
-  for (std::string path = "/runs";;) {
-    const json page = call.api->get(path);
+  for (std::string before;;) {
+    const json page = call.api->get(fmt::format("/runs?stale={}{}", stale, before));
     runs.insert(runs.end(), page["runs"].begin(), page["runs"].end());
     if (page["older"].is_null()) return runs;
-    path = "/runs?before=" + page["older"].dump();
+    before = "&before=" + page["older"].dump();
   }
 }
 
-void list(Call& call) {
+void list(Call& call, const RunOptions& options) {
   constexpr const char* kRow = "{:>5}  {:<8}  {:<19}  {:>9}  {:>14}  {:<9}  {}";
-  const json answer{{"runs", all_runs(call)}};
+  const json answer{{"runs", all_runs(call, options.stale)}};
   std::string table =
       fmt::format(kRow, "run", "state", "start (UTC)", "seconds", "events", "recount", "title");
   for (const json& run : answer["runs"]) {
@@ -157,7 +158,10 @@ Action define(CLI::App& command) {
     verb->add_option("--timeout", options->timeout_seconds, "Wait at most this many seconds")
         ->check(CLI::PositiveNumber);
   }
-  verbs.add_query("list", "List the runs, newest first", list);
+  verbs
+      .add_query("list", "List the runs, newest first",
+                 [options](Call& call) { list(call, *options); })
+      .add_flag("--stale", options->stale, "Accept an old list, as while the log is down");
   return verbs.action();
 }
 

@@ -122,7 +122,7 @@ class Gateway final : public Role, Site {
     if (what == "runs") return station.desk().runs(request, std::move(respond));
     if (what == "frames") {
       const auto poll = [request](Env& env, Stage& stage, const Respond& finish) {
-        return poll_frames(env, stage.feed(), request, finish);
+        return poll_frames(env, stage, request, finish);
       };
       return station.serve(poll, std::move(respond));
     }

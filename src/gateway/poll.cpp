@@ -18,8 +18,13 @@ Response frames_response(const std::vector<Bytes>& frames, uint64_t seq) {
   return {.body = {Bytes::copy_of(text)}};
 }
 
-void require_located(const Feed& feed) {
-  if (!feed.located()) throw Refusal(Status::kUnavailable, "this gateway has yet to catch up");
+Response last_frames(const Feed& feed, size_t count) {
+  const auto& recent = feed.recent();
+  std::vector<Bytes> frames;
+  for (size_t at = recent.size() - std::min(count, recent.size()); at < recent.size(); ++at) {
+    frames.push_back(recent[at].json);
+  }
+  return frames_response(frames, feed.newest());
 }
 
 /// A request for frames that waits until there are some.
@@ -53,8 +58,9 @@ class Poll {
     deadline_.cancel();
     try {
       if (frames_.empty()) cursor_.check();
-      if (!cursor_.position()) require_located(feed_);
-      respond_(frames_response(frames_, cursor_.position().value_or(0)));
+      const std::optional<uint64_t> seq = cursor_.position();
+      if (!seq) throw Refusal(Status::kUnavailable, "this gateway has yet to catch up");
+      respond_(frames_response(frames_, *seq));
     } catch (const Refusal& refusal) {
       respond_(error_response(refusal.status(), refusal.what()));
     }
@@ -70,18 +76,16 @@ class Poll {
 
 }  // namespace
 
-Work poll_frames(Env& env, Feed& feed, const Request& request, const Respond& respond) {
+Work poll_frames(Env& env, Stage& stage, const Request& request, const Respond& respond) {
+  Feed& feed = stage.feed();
   const Json query = query_as_json(request, {});
-  const Fields fields(query, "the query", {"last", "after", "wait"});
+  const Fields fields(query, "the query", {"last", "stale", "after", "wait"});
   if (const auto last = fields.maybe<size_t>("last")) {
-    require_located(feed);
-    const auto& recent = feed.recent();
-    std::vector<Bytes> frames;
-    for (size_t at = recent.size() - std::min(*last, recent.size()); at < recent.size(); ++at) {
-      frames.push_back(recent[at].json);
-    }
-    respond(frames_response(frames, feed.newest()));
-    return nullptr;
+    const auto done = [&feed, count = *last, respond](const std::string& doubt) {
+      respond(doubt.empty() ? last_frames(feed, count)
+                            : error_response(Status::kUnavailable, doubt));
+    };
+    return stage.confirm(fields.get("stale", false), done);
   }
   const double wait = std::clamp(fields.get("wait", 0.0), 0.0, kMaxWaitSeconds);
   return std::make_shared<Poll>(env, feed, fields.maybe<uint64_t>("after"),

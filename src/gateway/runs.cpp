@@ -62,11 +62,15 @@ RunId Runs::newest() const {
   return newest;
 }
 
-const RunSummary& Runs::require(RunId run) const {
-  if (const RunSummary* found = find(run)) return *found;
+void Runs::require_catalogue() const {
   if (!loaded_) {
     throw Refusal(Status::kUnavailable, "past runs are not known yet: etcd does not answer");
   }
+}
+
+const RunSummary& Runs::require(RunId run) const {
+  if (const RunSummary* found = find(run)) return *found;
+  require_catalogue();
   if (run == kNoRun) throw Refusal(Status::kNotFound, "{} has had no run yet", instrument_.name);
   throw Refusal(Status::kNotFound, "{} has no run {}", instrument_.name, run);
 }

@@ -33,7 +33,8 @@ class Runs {
   /// The newest run that has begun, or `kNoRun`.
   RunId newest() const;
 
-  /// Throws a `Refusal` if there is no such run.
+  // These two throw a `Refusal`: if the catalogue has not been read, or there is no such run.
+  void require_catalogue() const;
   const RunSummary& require(RunId run) const;
   Json describe(const RunSummary& run) const;
   Json describe(const RunPage& page) const;

@@ -15,8 +15,9 @@ constexpr Duration kDiagnosisInterval = 900ms;
 /// A frame that the studio has not taken in after this long shows that it is held up.
 constexpr Duration kBinsPatience = 500ms;
 constexpr Duration kStartTime = 1s;
-/// How long a question waits for the log while no frames come. It is within a client's first try.
+/// How long a request waits for the log. While no frames come, that is within a client's first try.
 constexpr Duration kSurveyPatience = 400ms;
+constexpr Duration kLiveSurveyPatience = 2s;
 
 }  // namespace
 
@@ -32,32 +33,49 @@ Stage::Stage(Env& env, log::Client& log, const Instrument& instrument, Ask ask, 
   beating_ = env_.after(kHeartbeat, [this] { beat(); });
 }
 
-std::shared_ptr<void> Stage::ask(Question question, std::function<void(Answer)> done) {
-  const auto inquiry = std::make_shared<Inquiry>(std::move(question), std::move(done));
-  if (inquiry->question.stale && feed_.located()) {
-    pass_on(*inquiry);
-  } else {
-    inquiry->step = feed_.catch_up([this, &waiting = *inquiry] { pass_on(waiting); });
-    be_patient(*inquiry);
+std::shared_ptr<void> Stage::confirm(bool stale, std::function<void(std::string)> done) {
+  if (stale) {
+    done({});
+    return nullptr;
   }
-  return inquiry;
+  struct Race {
+    std::shared_ptr<void> catching_up;
+    Pending deadline;
+  };
+  const auto race = std::make_shared<Race>();
+  const auto finish = [&race = *race, done = std::move(done)](std::string doubt) {
+    race = {};
+    done(std::move(doubt));
+  };
+  race->catching_up = feed_.catch_up([finish] { finish({}); });
+  race->deadline = env_.after(feed_.live() ? kLiveSurveyPatience : kSurveyPatience,
+                              [this, finish] { finish(explain_doubt()); });
+  return race;
 }
 
-void Stage::pass_on(Inquiry& inquiry) {
-  inquiry.patience.cancel();
-  inquiry.question.seq = std::max(inquiry.question.seq, feed_.newest());
-  inquiry.step = ask_(std::move(inquiry.question), std::move(inquiry.done));
+std::string Stage::explain_doubt() {
+  last_wanted_ = env_.now();
+  return fmt::format(
+      "the log cannot tell this gateway which frame of {} is the newest, so only a stale answer "
+      "can be had{}{}",
+      instrument_.name, problems_.empty() ? "" : ". ", fmt::join(problems_, " "));
 }
 
-void Stage::be_patient(Inquiry& inquiry) {
-  inquiry.patience = env_.after(kSurveyPatience, [this, &inquiry] {
-    if (feed_.live()) return be_patient(inquiry);
-    last_wanted_ = env_.now();
-    inquiry.question.doubt = fmt::format(
-        "the log cannot tell this gateway which frame of {} is the newest", instrument_.name);
-    for (const std::string& problem : problems_) inquiry.question.doubt += ". " + problem;
-    pass_on(inquiry);
+std::shared_ptr<void> Stage::ask(Question question, std::function<void(Answer)> done) {
+  struct Steps {
+    std::shared_ptr<void> confirming;
+    std::shared_ptr<void> asking;
+  };
+  const auto steps = std::make_shared<Steps>();
+  const bool stale = question.stale;
+  steps->confirming = confirm(stale, [this, &asking = steps->asking, question = std::move(question),
+                                      done = std::move(done)](std::string doubt) {
+    Question passed = question;
+    passed.seq = std::max(passed.seq, feed_.newest());
+    passed.doubt = std::move(doubt);
+    asking = ask_(std::move(passed), done);
   });
+  return steps;
 }
 
 void Stage::set_standing(Standing standing) {

@@ -32,7 +32,10 @@ class Stage {
   const Instrument& instrument() const { return instrument_; }
   Feed& feed() { return feed_; }
   Gallery& gallery() { return gallery_; }
-  /// Asks the studio, for an answer that includes every frame that any gateway has shown by now.
+  /// Calls back once the feed has every frame that any gateway has shown by now, or else with the
+  /// cause of its doubt. If `stale` will do, it calls back from inside this call.
+  std::shared_ptr<void> confirm(bool stale, std::function<void(std::string doubt)> done);
+  /// Asks the studio, after `confirm`.
   std::shared_ptr<void> ask(Question question, std::function<void(Answer)> done);
 
   // Calling any of the next three keeps the diagnosis of a stall going.
@@ -45,16 +48,7 @@ class Stage {
   void add_metrics(std::map<std::string, double>& metrics) const;
 
  private:
-  struct Inquiry {
-    Question question;
-    std::function<void(Answer)> done;
-    /// The feed's catching up, and then the studio's answering.
-    std::shared_ptr<void> step;
-    Pending patience;
-  };
-
-  void pass_on(Inquiry& inquiry);
-  void be_patient(Inquiry& inquiry);
+  std::string explain_doubt();
   Json describe_run() const;
   void beat();
   void beat_if_due();

@@ -129,6 +129,7 @@ std::optional<Answer> Studio::answer(QuestionId id, Open& open) {
   }
   if (!open.question.view) {
     const std::optional<RunId>& run = open.question.run;
+    if (!run && !open.question.stale) runs_.require_catalogue();
     const Json json =
         run ? runs_.describe(runs_.require(*run)) : runs_.describe(open.question.page);
     return Answer{.body = Bytes::copy_of(to_text(json))};

@@ -30,12 +30,10 @@ void check_histograms(const json& state, const Config& config) {
   }
 }
 
-/// The next frames, or nothing while no gateway answers. `seq` is null until the first frame.
-std::optional<json> frames_after(client::Api& api, const json& seq) {
+/// The next frames, or nothing while no gateway answers.
+std::optional<json> frames_after(client::Api& api, uint64_t seq) {
   try {
-    if (!seq.is_null()) return api.get(fmt::format("/frames?after={}&wait=1", seq.dump()));
-    std::this_thread::sleep_for(kPublishRetryWait);
-    return api.get("/frames?last=1000");
+    return api.get(fmt::format("/frames?after={}&wait=1", seq));
   } catch (const Error& error) {
     spdlog::warn("Waiting for frames to publish: {}", error.what());
     std::this_thread::sleep_for(kPublishRetryWait);
@@ -48,7 +46,7 @@ std::vector<Bytes> messages_for(client::Api& api, const Instrument& instrument, 
   const uint64_t first = frame.at("first_pulse");
   try {
     const std::string picture = api.fetch(
-        fmt::format("/histograms/{}?sum=pulses:{}-{}&after={}", histogram, first,
+        fmt::format("/histograms/{}?sum=pulses:{}-{}&after={}&stale=true", histogram, first,
                     frame.at("last_pulse").get<uint64_t>(), frame.at("seq").get<uint64_t>()));
     return to_data_arrays(instrument, picture, frame.at("time_ns"));
   } catch (const Error& error) {
@@ -65,7 +63,7 @@ void run_publisher(const cluster::Cluster& cluster, const Instrument& instrument
   client::Api api(client::access_to(cluster), instrument.name);
   check_histograms(api.get("/state"), config);
   Producer producer(config.properties);
-  json seq = api.get("/frames?last=1").at("seq");
+  uint64_t seq = api.get("/frames?last=0").at("seq");
   spdlog::info("Publishing frames to '{}'.", config.publish_topic);
   while (!stop) {
     const auto answer = frames_after(api, seq);
@@ -80,6 +78,7 @@ void run_publisher(const cluster::Cluster& cluster, const Instrument& instrument
       }
     }
     seq = answer->at("seq");
+    if (answer->at("frames").empty()) api.move_on();
   }
   if (!producer.flush(kLastFlush)) spdlog::warn("Kafka did not take the last frames in time.");
 }

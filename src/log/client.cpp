@@ -25,11 +25,14 @@ class LinkedClient final : public Client {
 
   std::shared_ptr<void> survey(const std::string& stream,
                                std::function<void(Offset)> on_bound) override {
-    return make_survey(peers_, stream, std::move(on_bound));
+    View& known = surveyed_[stream];
+    known.chain.stream = stream;
+    return make_survey(peers_, known, std::move(on_bound));
   }
 
  private:
   Peers peers_;
+  std::map<std::string, View> surveyed_;
 };
 
 }  // namespace

@@ -15,11 +15,12 @@ constexpr Duration kLongestRest = 200ms;
 /// Asks a stream's nodes what they hold, again and again. It claims nothing, so it fences nobody.
 class Survey final : Peers::Listener {
  public:
-  Survey(Peers& peers, const std::string& stream, std::function<void(Offset)> on_bound)
+  Survey(Peers& peers, View& known, std::function<void(Offset)> on_bound)
       : Listener(peers, peers.env().random()),
         on_bound_(std::move(on_bound)),
-        first_nodes_(preferred_nodes(peers.roster(), stream)) {
-    view_.chain.stream = stream;
+        first_nodes_(preferred_nodes(peers.roster(), known.chain.stream)),
+        known_(known),
+        view_(known) {
     first_nodes_.resize(std::min(first_nodes_.size(), kCopies));
     repeat(kFirstRest);
   }
@@ -34,13 +35,18 @@ class Survey final : Peers::Listener {
   void repeat(Duration rest) {
     repeat_ = env().after(rest, [this, rest] { repeat(std::min(2 * rest, kLongestRest)); });
     ask_all();
+    // The stream may have left every node that is known of.
+    if (rest == kLongestRest && lowest_ == Offset::max()) ask_each(peers().roster().logs);
   }
 
   void ask_all() {
-    for (const auto& nodes : {first_nodes_, view_.chain.nodes()}) {
-      for (const Address& node : nodes) {
-        if (Peer* peer = peers().find(node)) ask(*peer);
-      }
+    ask_each(first_nodes_);
+    ask_each(view_.chain.nodes());
+  }
+
+  void ask_each(const std::vector<Address>& nodes) {
+    for (const Address& node : nodes) {
+      if (Peer* peer = peers().find(node)) ask(*peer);
     }
   }
 
@@ -65,6 +71,7 @@ class Survey final : Peers::Listener {
     const std::optional<Epoch> asked = std::exchange(witnesses_[&peer].asked, std::nullopt);
     const Epoch epoch = view_.chain.open_epoch();
     const bool moved = view_.merge(holdings->view);
+    known_.merge(view_);
     if (view_.chain.open_epoch() != epoch) answers_.clear();
     if (asked == view_.chain.open_epoch()) {
       answers_[peer.address()] = std::move(*holdings);
@@ -81,6 +88,8 @@ class Survey final : Peers::Listener {
 
   std::function<void(Offset)> on_bound_;
   std::vector<Address> first_nodes_;
+  View& known_;
+  /// Other surveys change `known_`, but the answers go with this one.
   View view_;
   std::map<const Peer*, Witness> witnesses_;
   Answers answers_;
@@ -90,9 +99,8 @@ class Survey final : Peers::Listener {
 
 }  // namespace
 
-std::shared_ptr<void> make_survey(Peers& peers, const std::string& stream,
-                                  std::function<void(Offset)> on_bound) {
-  return std::make_shared<Survey>(peers, stream, std::move(on_bound));
+std::shared_ptr<void> make_survey(Peers& peers, View& known, std::function<void(Offset)> on_bound) {
+  return std::make_shared<Survey>(peers, known, std::move(on_bound));
 }
 
 }  // namespace halvard::log

@@ -2,14 +2,12 @@
 
 #include <functional>
 #include <memory>
-#include <string>
 
 #include "log/peers.hpp"
 
 namespace halvard::log {
 
-/// As `Client::survey`.
-std::shared_ptr<void> make_survey(Peers& peers, const std::string& stream,
-                                  std::function<void(Offset)> on_bound);
+/// As `Client::survey`. It starts from `known`, a view of the stream, and keeps that up to date.
+std::shared_ptr<void> make_survey(Peers& peers, View& known, std::function<void(Offset)> on_bound);
 
 }  // namespace halvard::log

@@ -182,7 +182,7 @@ TEST_F(StageTest, AfterAFullStopNothingIsAnsweredUntilTheNewestFrameIsFound) {
   for (const Address& node : logs_.roster().logs) world_.kill(node, true);
   SimulatedGateway& gateway = start_gateway();
   const Screen screen(gateway, std::nullopt, kSinceEver);
-  EXPECT_EQ(download(gateway.stage, true).status, Status::kUnavailable);
+  EXPECT_EQ(download(gateway.stage).status, Status::kUnavailable);
   world_.heal();
   int refusals = 0;
   Answer answer;
@@ -203,6 +203,34 @@ TEST_F(StageTest, AGatewayThatIsCutOffGivesAnOldAnswerOnlyIfThatWillDo) {
   EXPECT_EQ(refusal.status, Status::kUnavailable);
   EXPECT_THAT(refusal.body.text(), testing::HasSubstr("which frame of toy is the newest"));
   EXPECT_EQ(download(gateway.stage, true).seq, 5);
+}
+
+TEST_F(StageTest, AGatewayThatGetsFramesFromItsOnlyLogNodeRefusesInTime) {
+  SimulatedGateway& gateway = start_gateway();
+  publish(1);
+  for (const size_t node : {0, 1}) world_.cut(logs_.address(node), "gateway-0");
+  publish(4);
+  std::optional<Status> status;
+  publish_for(5, true, 1);
+  ASSERT_TRUE(world_.run_until([&gateway] { return gateway.stage.feed().live(); }, 1s));
+  const auto asking =
+      gateway.stage.ask({.run = 1}, [&status](const Answer& answer) { status = answer.status; });
+  for (uint64_t window = 6; window < 36; ++window) {
+    publish_for(window, true, 1);
+    world_.run_for(100ms);
+  }
+  EXPECT_TRUE(gateway.stage.feed().live());
+  EXPECT_EQ(status, Status::kUnavailable);
+}
+
+TEST_F(StageTest, NoListOfRunsIsGivenWithoutTheCatalogue) {
+  publish(1);
+  world_.set_etcd_up(false);
+  SimulatedGateway& gateway = start_gateway();
+  std::optional<Answer> list;
+  const auto asking = gateway.stage.ask({}, [&list](Answer answer) { list = std::move(answer); });
+  world_.run_for(30s);
+  EXPECT_THAT(list.value_or(Answer()).body.text(), testing::HasSubstr("etcd does not answer"));
 }
 
 TEST_F(StageTest, AGatewayThatWakesCatchesUpBeforeItAnswers) {

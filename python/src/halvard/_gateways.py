@@ -4,6 +4,7 @@ from __future__ import annotations
 
 import http.client
 import json
+import math
 import os
 import ssl
 import threading
@@ -63,12 +64,21 @@ class Gateways:
         """Asks another gateway next, since one that is cut off from the log has no news."""
         self._current = (self._current + 1) % len(self._urls)
 
-    def request(self, path: str, query: Mapping[str, Any] | None = None, body: Any = None) -> bytes:
+    def request(
+        self,
+        path: str,
+        query: Mapping[str, Any] | None = None,
+        body: Any = None,
+        deadline: float = math.inf,
+    ) -> bytes:
         """A POST if there is a `body`. It may be sent twice, so it must be idempotent."""
         given = {key: value for key, value in (query or {}).items() if value is not None}
-        target = f"{path}?{urllib.parse.urlencode(given)}" if given else path
+        words = {
+            key: str(one).lower() if isinstance(one, bool) else one for key, one in given.items()
+        }
+        target = f"{path}?{urllib.parse.urlencode(words)}" if words else path
         content = None if body is None else json.dumps(body, default=_plain).encode()
-        deadline = time.monotonic() + self._patience
+        deadline = min(deadline, time.monotonic() + self._patience)
         limit = _FIRST_TRY
         explanation = failure = ""
         while True:

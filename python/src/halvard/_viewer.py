@@ -10,13 +10,22 @@ import urllib.parse
 from collections.abc import Iterator, Sequence
 from typing import Any
 
-from ._errors import HalvardError, RefusedError
+from ._errors import HalvardError, RefusedError, UnavailableError
 from ._gateways import Gateways
 from ._histogram import Histogram
 from ._records import Frame, Json, Run
 
 # Seconds for which a gateway holds a request for frames. A paused one is noticed soon after.
 _POLL = 0.5
+_LEAST_TRYING = 2.0
+
+
+def _timed_out(problems: Sequence[str]) -> TimeoutError:
+    return TimeoutError(" ".join(["the time ran out.", *problems]))
+
+
+def _histogram_path(name: str) -> str:
+    return "/histograms/" + urllib.parse.quote(name, safe="")
 
 
 def deadline_after(timeout: float | None) -> float:
@@ -44,6 +53,18 @@ class Viewer:
     def _get(self, path: str, **query: Any) -> Any:
         return json.loads(self._gateways.request(self._path + path, query))
 
+    def _await(self, path: str, deadline: float, **query: Any) -> bytes:
+        """For loops and waits, which outlast a stopped log for as long as a gateway says why."""
+        while True:
+            try:
+                # Even with no time left, a gateway that is merely slow gets a few tries.
+                until = max(deadline, time.monotonic() + _LEAST_TRYING)
+                return self._gateways.request(self._path + path, query, deadline=until)
+            except UnavailableError:
+                problems = self.state()["problems"]
+                if time.monotonic() >= deadline:
+                    raise _timed_out(problems) from None
+
     def state(self) -> Json:
         """Whether frames are coming and if not why, and the run, histograms and mask in force."""
         state: Json = self._get("/state")
@@ -53,24 +74,24 @@ class Viewer:
 
     def summaries(self, after: int | None = None, timeout: float | None = None) -> Iterator[Frame]:
         """Every frame once and in order, partial ones and corrections too, without bins."""
-        batches = self._batches(self._start(after), timeout)
+        batches = self._batches(
+            self._now(deadline_after(timeout)) if after is None else after, timeout
+        )
         return (frame for batch in batches for frame in batch)
 
     def frames(self, *histograms: str, timeout: float | None = None) -> Iterator[Frame]:
         """The newest window each time, which may be partial. A slow loop skips windows."""
-        return self._newest(self._start(None), histograms, timeout)
+        return self._newest(self._now(deadline_after(timeout)), histograms, timeout)
 
     def windows(
         self, *histograms: str, after: int | None = None, timeout: float | None = None
     ) -> Iterator[Frame]:
         """Every window once it is complete, in order of pulse. A slow loop only falls behind."""
         complete = complete_in_order(self.summaries(after, timeout))
-        return (self._with_bins(frame, histograms) for frame in complete)
+        return (self._with_bins(frame, histograms, timeout) for frame in complete)
 
-    def _start(self, after: int | None) -> int:
-        if after is not None:
-            return after
-        return max(self._seen, int(self._get("/frames", last=0)["seq"]))
+    def _now(self, deadline: float) -> int:
+        return max(self._seen, int(json.loads(self._await("/frames", deadline, last=0))["seq"]))
 
     def _batches(
         self, after: int, timeout: float | None, deadline: float = math.inf
@@ -87,7 +108,7 @@ class Viewer:
             else:
                 self._gateways.move_on()
             if time.monotonic() >= min(quiet_until, deadline):
-                raise TimeoutError(" ".join(["the time ran out.", *self.state()["problems"]]))
+                raise _timed_out(self.state()["problems"])
 
     def _newest(
         self, after: int, histograms: Sequence[str], timeout: float | None
@@ -95,19 +116,28 @@ class Viewer:
         shown = -1
         while True:
             # After a long pause in the loop, only the last few frames matter.
-            after = max(after, self._start(None) - 50)
+            after = max(after, self._now(deadline_after(timeout)) - 50)
             batch = next(self._batches(after, timeout))
             after = batch[-1].seq
             real = [one for one in batch if not one.provisional and one.first_pulse >= shown]
             if real:
                 frame = max(real, key=lambda one: (one.first_pulse, one.seq))
                 shown = frame.first_pulse
-                yield self._with_bins(frame, histograms)
+                yield self._with_bins(frame, histograms, timeout)
 
-    def _with_bins(self, frame: Frame, names: Sequence[str]) -> Frame:
-        # Any gateway that has this frame will do, so a loop rides out a stopped log.
+    def _with_bins(self, frame: Frame, names: Sequence[str], timeout: float | None) -> Frame:
         span = f"pulses:{frame.first_pulse}-{frame.last_pulse}"
-        bins = {name: self._histogram(name, sum=span, stale="true") for name in names}
+        bins = {}
+        for name in names:
+            # Any gateway that has this frame will do.
+            picture = self._await(
+                _histogram_path(name),
+                deadline_after(timeout),
+                sum=span,
+                after=self._seen,
+                stale=True,
+            )
+            bins[name] = self._unpack(picture)
         return dataclasses.replace(frame, histograms=bins)
 
     # Histograms and runs
@@ -121,12 +151,14 @@ class Viewer:
         since: int | None = None,
         pulses: tuple[int, int] | None = None,
         binning: int | None = None,
+        stale: bool = False,
     ) -> Histogram:
         """The totals of the newest run, or of what one of these names.
 
         `run` is a run's id, and `last` a number of seconds up to 60. `since` takes the windows
         that begin at or after that pulse, and `pulses` those that begin from the first to the
-        last. `binning` picks an earlier binning of a rebinned histogram.
+        last. `binning` picks an earlier binning of a rebinned histogram. `stale` accepts old
+        counts, as while the log is down.
         """
         given = {"run": run, "last": last, "since": since}
         spans = [f"{word}:{number}" for word, number in given.items() if number is not None]
@@ -134,29 +166,30 @@ class Viewer:
             spans.append(f"pulses:{pulses[0]}-{pulses[1]}")
         if len(spans) > 1:
             raise HalvardError("give only one of run, last, since and pulses")
-        return self._histogram(name, sum=spans[0] if spans else "run", binning=binning)
+        span = spans[0] if spans else "run"
+        query = {"sum": span, "binning": binning, "after": self._seen, "stale": stale}
+        return self._unpack(self._gateways.request(self._path + _histogram_path(name), query))
 
-    def _histogram(self, name: str, **query: Any) -> Histogram:
-        picture = self._gateways.request(
-            f"{self._path}/histograms/{urllib.parse.quote(name, safe='')}",
-            {**query, "after": self._seen},
-        )
+    def _unpack(self, picture: bytes) -> Histogram:
         histogram = Histogram.from_picture(picture, self._banks)
         self._seen = max(self._seen, histogram.seq)
         return histogram
 
-    def runs(self) -> list[Run]:
+    def runs(self, *, stale: bool = False) -> list[Run]:
         """Newest first."""
         runs: list[Run] = []
         older = None
         while True:
-            page = self._get("/runs", before=older)
+            page = self._get("/runs", before=older, stale=stale)
             runs += map(Run.from_json, page["runs"])
             if (older := page["older"]) is None:
                 return runs
 
-    def run(self, run: int) -> Run:
-        return Run.from_json(self._get(f"/runs/{run}"))
+    def run(self, run: int, *, stale: bool = False) -> Run:
+        return Run.from_json(self._get(f"/runs/{run}", stale=stale))
+
+    def _await_run(self, run: int, deadline: float) -> Run:
+        return Run.from_json(json.loads(self._await(f"/runs/{run}", deadline)))
 
     # Waiting. Each raises `TimeoutError` after `timeout` seconds.
 
@@ -165,35 +198,33 @@ class Viewer:
         deadline = deadline_after(timeout)
         while True:
             try:
-                found = Run.from_json(self._get(f"/runs/{run}", stale="true"))
+                found = self._await_run(run, deadline)
                 if found.state == "finished":
-                    self._seen = self._start(None)
                     return found
             except RefusedError as refusal:
-                if refusal.status != 404:
+                # The gateway may not have heard of a run that has only just been started.
+                if refusal.status != 404 or run > self._newest_run_started:
                     raise
-                # That gateway may be behind, and none has heard of a run that has only just begun.
-                if run > self._newest_run_started:
-                    self.run(run)
             if time.monotonic() >= deadline:
-                newest = self._get("/frames", last=1)["frames"]
+                newest = self._get("/frames", last=1, stale=True)["frames"]
                 missing = ", ".join(newest[0]["missing"]) if newest else ""
                 why = f"; waiting for {missing}" if missing else ""
                 raise TimeoutError(f"run {run} has not finished after {timeout} s{why}")
-            self._gateways.move_on()
             time.sleep(0.05)
 
     def wait_for_counts(self, events: int, timeout: float | None = None) -> Frame:
         """Waits until the current run has this many saved events, and returns that frame."""
         run = None
-        for batch in self._batches(self._start(None), None, deadline_after(timeout)):
+        deadline = deadline_after(timeout)
+        for batch in self._batches(self._now(deadline), None, deadline):
             for frame in batch:
                 if frame.run is not None and frame.run_events >= events:
                     return frame
                 run = run or frame.run
-            if run is not None and batch[-1].run != run and self.run(run).state == "finished":
-                total = self.run(run).exposure.events
-                if total < events:
+            if run is not None and batch[-1].run != run:
+                ended = self._await_run(run, deadline)
+                total = ended.exposure.events
+                if ended.state == "finished" and total < events:
                     raise HalvardError(f"run {run} finished with only {total} events")
         raise AssertionError("frames never end")
 
@@ -213,7 +244,8 @@ class Viewer:
         sensors = [one["name"] for one in self.description["sensors"]]
         if sensor not in sensors:
             raise HalvardError(f"{self.name} has no sensor '{sensor}'; it has {sensors}")
-        batches = self._batches(self._start(None), None, deadline_after(timeout))
+        deadline = deadline_after(timeout)
+        batches = self._batches(self._now(deadline), None, deadline)
         steady_pulses = 0
         for frame in complete_in_order(frame for batch in batches for frame in batch):
             values = [frame.in_force.get(sensor, math.nan)]

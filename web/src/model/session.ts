@@ -168,7 +168,7 @@ export class Session {
   }
 
   private async fetchBacklog(): Promise<void> {
-    const path = `${instrumentPath(this.description.name)}/frames?last=${BACKLOG_FRAMES}`;
+    const path = `${instrumentPath(this.description.name)}/frames?last=${BACKLOG_FRAMES}&stale=true`;
     // Without the backlog the plots against time merely start now.
     const answer = await getJson<{ frames: Frame[] }>(path).catch(() => null);
     for (const frame of answer?.frames ?? []) this.add(frame);
