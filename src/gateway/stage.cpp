@@ -17,7 +17,7 @@ constexpr Duration kBinsPatience = 500ms;
 constexpr Duration kStartTime = 1s;
 /// How long a request waits for the log. While no frames come, that is within a client's first try.
 constexpr Duration kSurveyPatience = 400ms;
-constexpr Duration kLiveSurveyPatience = 2s;
+constexpr Duration kLiveSurveyPatience = 1s;
 
 }  // namespace
 
