@@ -408,6 +408,22 @@ its fault. No single failed log node, etcd member, root or ingest caused any.
 | `test_overload.py` | Stricter on memory, and weaker on capacity: the probe is now an overload too, so a collapse would lower both sides. |
 | The log simulation | Stricter, but 4 of 10,000 seeds failed wrongly: readers started afresh 27 to 43 times in the last wait of 5 s. With that alone undone, 20,000 passed. |
 
+### After the fixes
+
+f492828 answers findings 1 to 5, and 6 is left since nothing has been released. 4d39b47 gives the overload test a
+floor, a quarter of the light offer's rate, and keeps the simulation's readers in place for the last wait only.
+
+| commit | seed | what | faults | result |
+| --- | --- | --- | --- | --- |
+| f492828 | 815, 901, 905, 907 | as above | 137 | passed |
+| f492828 | 903, 904, 906, 909 | with the new faults; 909 is 540 s of middling, spread | 173 | fresh and exact; **failed** (2) |
+| e458689 | 903, 904, 906 | the same | 75 | passed |
+| e458689 | 910 | one log node, etcd member, root or ingest, paused or killed; a root cut off | 28 | passed, with no 503 |
+
+At f492828 the gateway with one log node refused only after 2 s, which is all the silence that the check allows. It now takes 1 s.
+Every wait and loop outlasted 75 s without a quorum, with new gateways too, and `timeout=3` took 3.6 s.
+The log simulation passed 20,000 seeds, and none of its 1,980,398 surveys fell short.
+
 ## The SANS2D test
 
 `tests/nexus` names the run's two banks by their first detector id, where the known answers say
