@@ -22,7 +22,8 @@ def test_four_times_capacity_is_pushed_back_and_all_is_counted_in_the_end(cluste
     print(probe, overload, sep="\n")
     assert overload.saved < overload.offered / 2, "the sources were not held back"
     assert overload.counted > capacity / 2, "the overload cost most of the capacity"
-    assert overload.counted > light.counted / 4, "both the probe and the overload collapsed"
+    # The light offer overrates capacity, but shows if both the probe and the overload collapse.
+    assert overload.counted > min(light.counted, LIGHT_RATE / 1.5) / 2
     assert 0 < overload.pictures < overload.frames, "no picture was skipped"
     # The backlog waits at the sources. Log nodes also cache what they have lately saved.
     backlog_bytes = (overload.offered - overload.saved) * SECONDS * LEAST_EVENT_BYTES
