@@ -51,5 +51,23 @@ the last correction, in alternating runs:
 The disk wrote 7.8 to 8.9 GB and was busy for 83 to 86% of that time. The third copies were back after 14 to
 25 s, and meanwhile no window waited more than 0.43 s.
 
-What remains is arithmetic. A minute at 40 M events/s is 15 GB in two copies, so 5 s need disks that take
+## Many small entries
+
+At a low rate the log pays for entries, not bytes. Powder makes 660 a second, and each goes to many
+readers. An hour's backlog was exact, but took 10 to 25 s for `small` at 10 k events/s, and 39 to 66 s for
+powder at 30 k. The log nodes' main threads were at 100%.
+
+- `Replica::release` walked every recent entry at each commit, for 18 to 26% of that time. It now skips
+  those that it keeps, which gained 7 to 15% in single pairs of runs.
+- Every sixth entry wakes readers, so a backlog reached them six entries at a time. The writer now sends its
+  commit point every 25 ms while over 64 entries are uncommitted. Five minutes of powder at 1 M events/s were
+  saved in 5.6, 6.8, 6.3, 7.7 and 6.9 s, alternating with 8.1, 7.6, 8.9, 8.6 and 9.3 s before.
+- Huge pages and a larger thread cache for malloc gained little: 7.3 and 8.2 s against 8.1 and 7.6.
+
+The rest is spread over copying, encoding and sending each entry to each reader. Several pulses in one entry
+would divide that, but shares are cut by pulse, so it changes the stored format. It was not built.
+
+## What remains
+
+For bytes it is arithmetic. A minute at 40 M events/s is 15 GB in two copies, so 5 s need disks that take
 over 3 GB/s between them. [promises.md](../docs/promises.md#after-an-outage) has today's figures.

@@ -17,6 +17,8 @@ constexpr size_t kMaxInFlightBytes = size_t{16} << 20;
 constexpr uint32_t kStallTicks = 3;
 /// The longest that a commit point waits for an entry to travel with.
 constexpr uint16_t kMaxHeldMs = 25;
+/// With more than this uncommitted it always waits that long, so that readers get large batches.
+constexpr size_t kBacklogEntries = 64;
 
 }  // namespace
 
@@ -50,7 +52,11 @@ Offset Replicator::append(Entry entry) {
   const Instant now = peers_.env().now();
   brisk_ = appended_at_ && now - *appended_at_ < 1ms * kMaxHeldMs;
   appended_at_ = now;
-  announce(0);
+  if (uncommitted_.size() <= kBacklogEntries) {
+    announce(0);
+  } else {
+    for (Replica& replica : replicas_) send_to(replica);
+  }
   return uncommitted_.back().offset;
 }
 
@@ -109,7 +115,8 @@ bool Replicator::on_stored(const Peer& peer, const Stored& stored) {
   for (Replica& replica : replicas_) {
     std::erase_if(replica.synced, [&](const auto& range) { return range.end <= committed_; });
   }
-  if (!brisk_ || woken_ > announced_ || unannounced_bytes_ >= kMaxPiledBytes) {
+  const bool due = !brisk_ || woken_ > announced_ || unannounced_bytes_ >= kMaxPiledBytes;
+  if (due && uncommitted_.size() <= kBacklogEntries) {
     announce(0);
   } else {
     if (announced_ < committed_ && !announcement_.waiting()) {

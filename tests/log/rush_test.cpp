@@ -4,6 +4,7 @@
 
 #include "log/actors.hpp"
 #include "log/fixture.hpp"
+#include "log/messages.hpp"
 #include "log/placement.hpp"
 
 namespace halvard::log {
@@ -55,6 +56,17 @@ class RushTest : public LogTest {
  private:
   Bytes body_{std::vector<uint8_t>(kEntryBytes)};
 };
+
+TEST_F(RushTest, ABacklogOfSmallEntriesReachesReadersInFewBatches) {
+  size_t commits = 0;
+  world.tamper("writer", [&commits](const Message& message) {
+    commits += message.type == Commit::kType ? 1 : 0;
+  });
+  const TestReader& reader = start_reader("reader");
+  for (int entry = 0; entry < 5000; ++entry) writer.append("small", 4000);
+  time_until([&reader] { return reader.deliveries.size() == 5000; });
+  EXPECT_THAT(commits, testing::AllOf(testing::Gt(0), testing::Lt(300)));
+}
 
 TEST_F(RushTest, ABacklogIsSavedTwiceAndItsThirdCopyIsMadeAfterwards) {
   press(300ms);
