@@ -424,6 +424,60 @@ At f492828 the gateway with one log node refused only after 2 s, which is all th
 Every wait and loop outlasted 75 s without a quorum, with new gateways too, and `timeout=3` took 3.6 s.
 The log simulation passed 20,000 seeds, and none of its 1,980,398 surveys fell short.
 
+## The sixth check: slow takeovers
+
+At ee4fda0. Other work raised the load to 110 during 812, 1004 and 1005, and early in 1001 to 1003. Later it fell to 3 to 25.
+The control is a66b035, and was not judged. Powder ran at `--rate` 40 M. No judged run lost or doubled an event, or gave a stale answer.
+
+| seed | what | faults | result |
+| --- | --- | --- | --- |
+| 1001 | odd, every fault, a log of 0.1 GB | 124 | passed |
+| 1003 | middling, every fault | 123 | passed |
+| 1002 | middling, spread, every fault | 182 | **failed** (1, 4) |
+| 812 | powder, as in the fourth check | 3 | **late** (2) |
+| 1007 | the same faults, at a load of 15 | 3 | passed |
+| 1008 | powder: kills, pauses and a redeploy | 18 | passed |
+| 1009, 1010 | powder, in a rush: an ingest, log node, root, archiver, gateway and empty disk | 8 | passed |
+| 1004, 1005, 1006, 1013 | `slow_takeover`, with syncs of 0.1 to 4 s | 25 | passed (3) |
+| 1011 | full stops, lost quorums and restarted gateways | 13 | passed, with all 21 tamperings caught |
+| 1012 | spread: ingests cut from their sources | 13 | passed |
+| 1014, 1017 | spread: a gateway paused for 60 s | 5 | **failed** (1) |
+| 1015, 1018 | the same on one host, without TLS | 5 | passed |
+| 1016 | spread: paused for 20 and 40 s | 3 | passed |
+| 1019 | spread: paused for 60 s, beside the control | 2 | only timed, and **late** (1) |
+
+`interface.py` passed its 49 steps.
+
+1. **With TLS, a gateway that wakes after 60 s answers no new connection for 6.4 to 8.1 s,** where the check allows 5.
+   The control took 4.7 s, and 5.8 s beside the run that took 8.1.
+   About 2,000 connections that newcomers had given up wait ahead, and each probably gets a handshake. The other
+   gateway serves meanwhile, and no frame is late. `--seed 1014 --spread --config tests/independent/middling.toml
+   --faults long_pause:gateway` repeats it. This is not fixed in ee4fda0.
+2. **A window waited 6.85 s after the second full stop,** with 4.5 threads wanting each core. The archiver caught
+   up, and each log node ended with under 0.2 GB.
+3. **When all disks are slow, a takeover waits far longer than its syncs.** Windows were corrected within a second of the
+   fault's end, so no promise is broken. The 2.5 s limit on a step made no clear difference. These are the waits until every source
+   saved again after all ingests were killed, in one to three tries each:
+
+   | each sync | ee4fda0, s | control, s |
+   | --- | --- | --- |
+   | etcd, 0.1 s | 2.1 | 3.9 |
+   | etcd, 0.2 s | 13.2 | 11.6 |
+   | etcd, 0.3 s, which is over its election timeout | over 20 | over 20 |
+   | log, 2 s | 27.3 | 23.3 |
+   | log, 3 s | over 60; 1 of 6 sources saved | over 60; 3 of 6 |
+   | log, 4 s | over 60; none | over 60; none |
+4. **One cut hit no packet.** The check could choose an ingest to which sources had only their idle second links.
+   It now chooses one that they send to.
+
+| changed test | verdict |
+| --- | --- |
+| `test_overload.py` | As strict. Wherever the old premise held, the new floor is the old one. Memory has the same baseline. The premise itself now allows twice the capacity. |
+| An etcd member returns empty | Stricter. The other member stays paused until frames are complete, ingests die too, and two kinds of damage are added. |
+| `test_a_log_disk_misbehaves` | Stricter. The node must be seen to feel the fault, and windows must complete during it. |
+| The storms, `test_processes_crawl`, the log simulation | Stricter: more must fire, more roles crawl, and surveys are judged. |
+| `HandFedGateway`, `recovery_bench.py` | No assertion or limit changed. |
+
 ## The SANS2D test
 
 `tests/nexus` names the run's two banks by their first detector id, where the known answers say

@@ -139,6 +139,33 @@ class DiskFaults:
             self.notes["least_acknowledgement"] = SLOW_SYNC_SECONDS
         return not any(strike.wait() for strike in strikes) and self.await_repair()
 
+    def slow_takeover(self, store, delay, role="ingest", seconds=20):
+        """Every sync of every log node, or etcd member, takes `delay` s, and all of `role` die."""
+        calls, pids = "fsync,fdatasync", self.choose(store, 1000)
+        injection = f"--inject={calls}:delay_enter={float(delay) * 1000:.0f}ms"
+        traces = [self.cluster.folder / f"{pid}.strace" for pid in pids]
+        strace = ["strace", "-fq", f"--trace={calls}", injection]
+        tracers = [
+            subprocess.Popen([*strace, f"-o{to}", f"-p{pid}"])
+            for pid, to in zip(pids, traces, strict=True)
+        ]
+        try:
+            time.sleep(1 + 2 * float(delay))  # so that the writers die with much uncommitted
+            fired, since = self.end(self.choose(role, 1000)), time.time()
+            time.sleep(float(seconds))
+            waits = [
+                min((b.get("answered", np.inf) for b in s.batches if b["due"] > since), default=0)
+                - since
+                for s in self.beam.senders.values()
+            ]
+        finally:
+            for tracer in tracers:
+                tracer.terminate()
+            for tracer in tracers:
+                tracer.wait()
+        self.notes["victims"] = [f"each source saved again after {np.sort(waits).round(1)} s"]
+        return fired and all("DELAYED" in trace.read_text() for trace in traces)
+
     def without_archiver(self, role, seconds=9):
         """What restarts has to rebuild its state while trimmed entries are out of reach."""
         archivers = self.choose("archiver", 1000)

@@ -1,5 +1,6 @@
 """Faults of the network and of whole hosts. A part of `Faults`, for a spread cluster."""
 
+import re
 import signal
 import time
 
@@ -48,8 +49,10 @@ class LinkFaults:
     def cut_from(self, role, peers, seconds=None):
         """One host loses all hosts of another role, and keeps the rest."""
         if peers == "clients":
-            links = self.cluster.network.call(CLIENTS, ["ss", "-Htn", "state", "established"])
-            self.known = [process for process in self.known if f"{process['host']}:" in links]
+            # A source also keeps a link to a second ingest, and sends nothing on it.
+            links = self.cluster.network.call(CLIENTS, ["ss", "-HtniO", "state", "established"])
+            used = re.sub(r".* lastsnd:\d{4}.*", "", links)
+            self.known = [process for process in self.known if f"{process['host']}:" in used]
         host = self.host_with(role)
         self.notes["ridden_out"] = True
         others = [other for other in self.hosts_of(peers) if other != host]
