@@ -138,16 +138,10 @@ class HttpSession final : public Session {
     // A caller that hangs up frees what its request holds.
     stream_.next_layer().async_wait(client::Stream::Socket::wait_read,
                                     [this, self = shared_from_this()](error_code error) {
-                                      if (!error && !closed() && answering_.waiting() && hung_up())
+                                      if (!error && !closed() && answering_.waiting() &&
+                                          hung_up(stream_.next_layer().native_handle()))
                                         close();
                                     });
-  }
-
-  bool hung_up() {
-    char byte = 0;
-    const int socket = stream_.next_layer().native_handle();
-    const ssize_t got = recv(socket, &byte, 1, MSG_PEEK | MSG_DONTWAIT);
-    return got == 0 || (got < 0 && errno != EAGAIN);
   }
 
   std::string head_of(const Response& response, size_t length) const {

@@ -1,5 +1,7 @@
 #include "gateway/server.hpp"
 
+#include <poll.h>
+
 #include <boost/asio/io_context.hpp>
 
 #include "base/check.hpp"
@@ -50,6 +52,8 @@ class Listener final : public Server {
   }
 
   void admit(tcp::socket socket) {
+    // After a pause thousands may be queued, and a handshake with each would hold up the live ones.
+    if (tls_ != nullptr && hung_up(socket.native_handle())) return;
     if (hall_.site.traffic.connections < kMaxConnections) {
       return start_http_session(hall_, check_, client::Stream(std::move(socket), tls_));
     }
@@ -73,6 +77,11 @@ class Listener final : public Server {
 };
 
 }  // namespace
+
+bool hung_up(int socket) {
+  pollfd watch{.fd = socket, .events = POLLRDHUP};
+  return ::poll(&watch, 1, 0) > 0;
+}
 
 std::unique_ptr<Server> make_server(shell::RealEnv& env, const shell::Route& route, bool secure,
                                     SiteCheck check, Site& site) {

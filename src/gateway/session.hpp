@@ -107,4 +107,7 @@ struct Upgrade {
 
 void start_http_session(Hall& hall, const SiteCheck& check, client::Stream stream);
 
+/// Whether the peer has closed its end, though some of its bytes may be unread.
+bool hung_up(int socket);
+
 }  // namespace halvard::gateway

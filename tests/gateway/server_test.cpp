@@ -3,8 +3,10 @@
 #include "gateway/server.hpp"
 
 #include <gmock/gmock.h>
+
 #include <boost/asio/io_context.hpp>
 #include <boost/asio/ip/tcp.hpp>
+#include <boost/asio/ssl.hpp>
 
 #include <future>
 
@@ -41,6 +43,7 @@ class HandFedGateway final : log::Client, Site {
         server_(make_server(env, {.host = host, .port = port_}, true, SiteCheck({url()}), *this)) {}
 
   std::string url() const { return fmt::format("https://{}:{}", host_, port_); }
+  uint16_t port() const { return port_; }
   size_t subscriptions() const { return subscriptions_; }
 
   /// Until this is called, the gateway says that its bins are behind.
@@ -164,6 +167,20 @@ TEST_F(ServerTest, SpeaksOnlyHttpsAndIsTrustedOnlyThroughItsAuthority) {
   EXPECT_THAT([&] { fetch(elsewhere); }, ThrowsMessage<Error>(HasSubstr("address mismatch")));
   const client::Access plain{{"http" + first_.url().substr(5)}, "secret"};
   EXPECT_THAT([&] { fetch(plain); }, ThrowsMessage<Error>(HasSubstr("no gateway answers")));
+}
+
+TEST_F(ServerTest, AConnectionThatWasGivenUpInTheQueueGetsNoHandshake) {
+  boost::asio::io_context io;
+  boost::asio::ssl::context context(boost::asio::ssl::context::tls_client);
+  boost::asio::ssl::stream<tcp::socket> stream(io, context);
+  tcp::socket& socket = stream.next_layer();
+  socket.connect({boost::asio::ip::make_address("127.0.0.1"), first_.port()});
+  stream.async_handshake(boost::asio::ssl::stream_base::client, [](const auto& /*error*/) {});
+  io.poll();
+  socket.shutdown(tcp::socket::shutdown_send);
+  // A later connection is accepted later.
+  fetch(access_);
+  EXPECT_EQ(socket.available(), 0);
 }
 
 TEST_F(ServerTest, AViewerWithAWrongTokenGivesUp) {
