@@ -478,6 +478,20 @@ The control is a66b035, and was not judged. Powder ran at `--rate` 40 M. No judg
 | The storms, `test_processes_crawl`, the log simulation | Stricter: more must fire, more roles crawl, and surveys are judged. |
 | `HandFedGateway`, `recovery_bench.py` | No assertion or limit changed. |
 
+### After the fix
+
+fa57f28 answers finding 1. The woken gateway gave totals after 0.46, 0.55 and 0.62 s, at a load of 50 to 60.
+Seed 1002 struck for only 740 s, which ended before its long pause of a gateway.
+
+| seed | what | faults | result |
+| --- | --- | --- | --- |
+| 1014, 1017 | spread: a gateway paused for 60 s | 5 | passed |
+| 1002 | middling, spread, the first 740 s | 151 | passed |
+| 1101 | odd, every fault, for 740 s | 182 | passed |
+| 1102 | powder at `--rate` 40 M: kills and pauses | 11 | passed |
+
+`interface.py` passed its 49 steps.
+
 ## The SANS2D test
 
 `tests/nexus` names the run's two banks by their first detector id, where the known answers say
