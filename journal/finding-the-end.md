@@ -67,7 +67,7 @@ The fifth independent check found these in af77ae7 within 20 minutes.
 The log's simulation now surveys all the time. In 10,000 seeds, 9 of 967,145 surveys fell short, all with
 spare log nodes: the writer had left two nodes that could hear neither it nor etcd. Closing that needs
 an answer from all nodes but one, so any two dead nodes in a facility would stop every download. We
-kept the gap, and the manual states it.
+kept the gap, and the manual states it. Once clients remembered the chain, it was 3 surveys in 9.9 million.
 
 The first test with real processes passed on the old binary too, because it asked after "ready". It now
 asks during the start, and fails on the old binary in 3 runs of 3.

@@ -66,6 +66,8 @@ saturate the network. They found no other cause.
 | | with `--narrow`, those 3,200 among them | 8,000 | 646,708 | 0 |
 | | with `--lingering` | 2,000 | 64,816 | 0 |
 | | the log | 100,000 | | 0 |
+| ee4fda0 | whole system, plain, meddling and narrow | 30,000 | 1,416,720 | 0 |
+| | the log | 100,000 | | 0 |
 
 **The two narrow storms were a wrong answer to a command.** After a takeover, the timing stream's pulses
 waited for its settings to be read back. A stop was answered with the newest pulse, and the run's preset
