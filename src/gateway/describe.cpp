@@ -48,6 +48,15 @@ const char* state_of(const RunSummary& run, Pulse published) {
   return run.plan.begin < published ? "running" : "planned";
 }
 
+/// When the window was due to close, on the timing system's clock.
+std::optional<int64_t> close_ns(const Instrument& instrument, const Window& window) {
+  if (window.pulses.empty()) return std::nullopt;
+  // Unsigned, because a source may state any time at all.
+  return static_cast<int64_t>(static_cast<uint64_t>(window.pulses.back().time_ns) +
+                              static_cast<uint64_t>(1e9 / instrument.pulse_hz) +
+                              static_cast<uint64_t>(instrument.close_delay.count()));
+}
+
 }  // namespace
 
 Json run_or_null(RunId run) {
@@ -62,14 +71,6 @@ Exposure exposure_of(const Frame& frame) {
     exposure.charge_uah += pulse.charge_uah;
   }
   return exposure;
-}
-
-std::optional<int64_t> close_ns(const Instrument& instrument, const Window& window) {
-  if (window.pulses.empty()) return std::nullopt;
-  // Unsigned, because a source may state any time at all.
-  return static_cast<int64_t>(static_cast<uint64_t>(window.pulses.back().time_ns) +
-                              static_cast<uint64_t>(1e9 / instrument.pulse_hz) +
-                              static_cast<uint64_t>(instrument.close_delay.count()));
 }
 
 Json describe(const Instrument& instrument) {

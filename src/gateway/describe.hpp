@@ -11,8 +11,6 @@ namespace halvard::gateway {
 
 /// The pulses, charge and tallies of a frame's window.
 Exposure exposure_of(const Frame& frame);
-/// When the window was due to close, on the timing system's clock.
-std::optional<int64_t> close_ns(const Instrument& instrument, const Window& window);
 
 Json describe(const Instrument& instrument);
 Json describe(const Instrument& instrument, const Frame& frame, bool provisional,
