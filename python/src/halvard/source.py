@@ -111,11 +111,11 @@ class Source:
         self,
         instrument: str,
         name: str,
-        *,
         cluster: str | os.PathLike[str] | None = None,
         follow_timing: bool = True,
         on_outcome: Callable[[Outcome], None] | None = None,
         timeout: float = 30,
+        *,
         program: str | os.PathLike[str] | None = None,
     ) -> None:
         found = shutil.which(os.fspath(program or os.environ.get("HALVARD") or "halvard"))
@@ -154,8 +154,8 @@ class Source:
         pulse: int,
         pixels: ArrayLike | None,
         tofs_ns: ArrayLike,
-        *,
         last: bool = False,
+        *,
         cursor: str | None = None,
     ) -> int:
         """Sends events of one pulse. A monitor has no `pixels`. `last` also closes the pulse.
@@ -182,11 +182,11 @@ class Source:
     def send_pulse(
         self,
         pulse: int,
-        *,
         time_ns: int | None = None,
         charge_uah: float = 0,
         veto_bits: int = 0,
         jump: bool = False,
+        *,
         cursor: str | None = None,
     ) -> int:
         """Declares and closes a pulse, by default at this moment. A leap in IDs needs `jump`."""
@@ -202,9 +202,9 @@ class Source:
         self,
         name: str,
         value: float,
-        *,
         pulse: int | None = None,
         time_ns: int | None = None,
+        *,
         cursor: str | None = None,
     ) -> int:
         """Sends a sensor's reading, by default for the pulse under way."""
@@ -216,7 +216,7 @@ class Source:
         }
         return self._send({"readings": [reading]} | self._ending(None, cursor))
 
-    def close_through(self, pulse: int, *, jump: bool = False, cursor: str | None = None) -> int:
+    def close_through(self, pulse: int, jump: bool = False, *, cursor: str | None = None) -> int:
         """Says that nothing more comes for `pulse` or any before it."""
         return self._send({"jump": bool(jump)} | self._ending(pulse, cursor))
 
