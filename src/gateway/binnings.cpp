@@ -51,7 +51,7 @@ void Binnings::learn(const Settings& settings, Pulse begin, Pulse end) {
     stretch.end = std::max(stretch.end, end);
     return;
   }
-  stretches_.push_back({begin, end, {settings.version, settings.histograms}});
+  stretches_.push_back({begin, end, settings});
   if (stretches_.size() > kMaxStretches) stretches_.pop_front();
 }
 
@@ -89,6 +89,32 @@ const HistogramSpec* Binnings::find_in_range(const View& view) {
   if (!knows(view.span.from)) return nullptr;
   throw Refusal(Status::kNotFound, "there was no {}histogram '{}' at pulse {} or {}",
                 view.binning ? "such binning of a " : "", view.histogram, view.span.from, last);
+}
+
+std::vector<const Settings*> Binnings::in_force(Pulse begin, Pulse end) {
+  if (!knows(begin) || !knows(end - 1)) return {};
+  std::vector<const Stretch*> found;
+  for (const Stretch& stretch : stretches_) {
+    if (stretch.begin < end && stretch.end > begin) found.push_back(&stretch);
+  }
+  std::ranges::sort(found, {}, &Stretch::begin);
+  if (found.back()->settings.version - found.front()->settings.version >= kMaxStretches / 2) {
+    throw Refusal(Status::kBadRequest, "the settings changed over {} times during these pulses",
+                  kMaxStretches / 2 - 1);
+  }
+  std::vector<const Settings*> versions;
+  const Stretch* before = nullptr;
+  for (const Stretch* stretch : found) {
+    if (before != nullptr && before->end < stretch->begin &&
+        before->settings.version + 1 < stretch->settings.version) {
+      // Another version may lie between them. Each look-up halves the pulses where it could.
+      (void)knows(before->end + (stretch->begin - before->end) / 2);
+      return {};
+    }
+    versions.push_back(&stretch->settings);
+    before = stretch;
+  }
+  return versions;
 }
 
 bool Binnings::knows(Pulse pulse) {

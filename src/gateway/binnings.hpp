@@ -11,8 +11,8 @@
 
 namespace halvard::gateway {
 
-/// Which binning a view means. For a past range, that is the one in force at its pulses, which is
-/// looked up in the log unless it has been seen.
+/// Which binning a view means, and which settings were in force at some pulses. Those of the past
+/// are looked up in the log unless they have been seen.
 class Binnings {
  public:
   /// `on_ready` is called when a look-up has ended.
@@ -27,9 +27,12 @@ class Binnings {
   const Settings& of_version(uint64_t version) const;
   /// Null means not yet. It lasts until the loop's next callback. Throws a `Refusal`.
   const HistogramSpec* find(const View& view);
+  /// Every version in force from `begin` until before `end`, oldest first. These pulses have been
+  /// published. None means not yet. They last, and it throws, as for `find`.
+  std::vector<const Settings*> in_force(Pulse begin, Pulse end);
 
  private:
-  /// Pulses for which these settings are known to have been in force. They have no mask.
+  /// Pulses for which these settings are known to have been in force.
   struct Stretch {
     Pulse begin;
     Pulse end;

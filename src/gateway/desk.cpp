@@ -71,6 +71,7 @@ Work Desk::picture(const std::string& histogram, const Request& request, Respond
   View view = parse_view(*instrument_, query);
   view.download = true;
   if (format == "csv") {
+    if (view.mask) throw Refusal(Status::kBadRequest, "a mask has no CSV form");
     view.csv = parse_normalisation(*instrument_, normalise);
   } else if (format != "binary" || !normalise.empty()) {
     throw Refusal(Status::kBadRequest, "'format' is binary or csv, and only csv can be normalised");
@@ -95,10 +96,8 @@ Response Desk::download(const View& view, const Answer& answer) {
     return response;
   }
   // Both names have passed `check_name`. A run's title never goes into a file name.
-  const bool of_run = view.span.kind == Span::Kind::kRun && view.span.number != kNoRun;
   response.headers["Content-Disposition"] = fmt::format(
-      R"(attachment; filename="{}-{}-{}.csv")", instrument_->name, view.histogram,
-      of_run ? fmt::format("run-{}", view.span.number) : fmt::format("frame-{}", answer.seq));
+      R"(attachment; filename="{}-{}-{}.csv")", instrument_->name, view.histogram, answer.extent);
   response.content_type = "text/csv; charset=utf-8";
   response.body = {answer.body};
   return response;

@@ -38,9 +38,12 @@ void Feed::end_waits() {
   }
 }
 
+Duration Feed::patience() const {
+  return std::max<Duration>(1s, 3 * instrument_.window_period());
+}
+
 bool Feed::live() const {
-  const Duration patience = std::max<Duration>(1s, 3 * instrument_.window_period());
-  return last_live_ && env_.now() - *last_live_ < patience;
+  return last_live_ && env_.now() - *last_live_ < patience();
 }
 
 Feed::Summary Feed::summarise(const log::Delivery& entry,
@@ -63,8 +66,14 @@ void Feed::on_entry(const log::Delivery& entry) {
   const std::optional<Commit> commit = decode<Commit>(entry.head);
   Summary summary = summarise(entry, commit);
   if (std::exchange(newest_, summary.seq) == 0) held_after_ = entry.offset.value;
-  if (!summary.json.empty()) {
-    if (located_) last_live_ = env_.now();
+  if (commit && commit->frame && !summary.json.empty()) {
+    if (commit->provisional) {
+      pulses_overdue_ = true;
+    } else if (commit->frame->window.end > published_) {
+      published_ = commit->frame->window.end;
+      pulses_overdue_ = false;
+      if (located_) last_live_ = env_.now();
+    }
     recent_.push_back(std::move(summary));
   }
   if (recent_.size() > kKept) {

@@ -73,8 +73,11 @@ class Feed {
   std::optional<uint64_t> located() const { return located_; }
   /// The number of the newest commit.
   uint64_t newest() const { return newest_; }
-  /// Whether frames are arriving.
+  /// Whether a new window has come within `patience`.
   bool live() const;
+  Duration patience() const;
+  /// Whether a frame has said that the timing system is late, and no new window has come since.
+  bool pulses_overdue() const { return pulses_overdue_; }
   const std::deque<Summary>& recent() const { return recent_; }
   void wake_all();
 
@@ -100,6 +103,9 @@ class Feed {
   uint64_t newest_ = 0;
   std::optional<uint64_t> located_;
   std::optional<Instant> last_live_;
+  /// The end of the newest real window.
+  Pulse published_;
+  bool pulses_overdue_ = false;
   std::set<Cursor*> cursors_;
   size_t old_readers_ = 0;
   std::unique_ptr<log::Reader> reader_;

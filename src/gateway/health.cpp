@@ -14,7 +14,6 @@ using cluster::Survey;
 
 constexpr Duration kFresh = 800ms;
 constexpr Duration kPatience = 700ms;
-constexpr size_t kMaxCauses = 12;
 
 Report report_of(const Finding& finding) {
   Report report = finding.report;
@@ -38,26 +37,6 @@ Json describe_health(const cluster::Facility& facility, const Survey& survey) {
     list.emplace_back(describe(report))["role"] = process.role;
   }
   return {{"processes", std::move(list)}};
-}
-
-std::vector<std::string> causes_in(const Survey& survey) {
-  std::vector<std::string> causes;
-  const auto add = [&causes](const std::string& name, const Report& report) {
-    for (const std::string& problem : report.problems) {
-      std::string cause = fmt::format("{}: {}", name, problem);
-      // An ingest repeats the problems of its sources.
-      const bool known = std::ranges::any_of(causes, [&](const std::string& other) {
-        return other == cause || other.ends_with(": " + cause);
-      });
-      if (!known && causes.size() < kMaxCauses) causes.push_back(std::move(cause));
-    }
-  };
-  for (const Finding& finding : survey.processes) add(finding.process.name(), finding.report);
-  for (const Finding& finding : survey.processes) {
-    if (finding.process.role != "ingest") continue;
-    for (const Report& source : finding.report.parts) add(source.name, source);
-  }
-  return causes;
 }
 
 }  // namespace
@@ -118,16 +97,14 @@ Health::Handle Health::metrics(std::vector<std::string> instruments,
   return thread_.call<Bytes>(start, std::move(done));
 }
 
-Health::Handle explain_stall(shell::RealEnv& env, const cluster::Cluster& cluster,
-                             const std::string& instrument,
-                             std::function<void(std::vector<std::string>)> done) {
+Health::Handle survey_frame_path(shell::RealEnv& env, const cluster::Cluster& cluster,
+                                 const std::string& instrument, std::function<void(Survey)> done) {
   std::vector<Process> processes = cluster.facility.processes();
   std::erase_if(processes, [&instrument](const Process& process) {
     const std::string& role = process.role;
     return process.instrument == instrument ? role != "root" && role != "ingest" : role != "log";
   });
-  return start_survey(env, cluster, std::move(processes), kPatience,
-                      [done = std::move(done)](const Survey& found) { done(causes_in(found)); });
+  return start_survey(env, cluster, std::move(processes), kPatience, std::move(done));
 }
 
 }  // namespace halvard::gateway

@@ -45,10 +45,10 @@ class Health {
   SideThread thread_;
 };
 
-/// Why an instrument may be making no frames, going by its roots and ingests and the log nodes.
+/// Surveys what an instrument's frames cannot do without: its roots and ingests, and the log nodes.
 /// It works on the thread of `env`.
-Health::Handle explain_stall(shell::RealEnv& env, const cluster::Cluster& cluster,
-                             const std::string& instrument,
-                             std::function<void(std::vector<std::string>)> done);
+Health::Handle survey_frame_path(shell::RealEnv& env, const cluster::Cluster& cluster,
+                                 const std::string& instrument,
+                                 std::function<void(cluster::Survey)> done);
 
 }  // namespace halvard::gateway

@@ -194,10 +194,12 @@ Bytes encode_picture(const Instrument& instrument, const Summed& summed, const C
   const size_t bits = std::bit_ceil(std::max<size_t>(8, std::bit_width(figures.high)));
   const bool log8 = coarse && bits > 8 && cells.values.size() > kAlwaysExactCells;
   const Extent& extent = summed.extent;
-  const bool empty = extent.begin >= extent.end;
+  const bool empty = extent.empty();
   const Json header{{"seq", seq},
                     {"histogram", describe(instrument, summed.spec)},
                     {"run", run_or_null(extent.run)},
+                    {"first_run", run_or_null(extent.first_run)},
+                    {"last_run", run_or_null(extent.last_run)},
                     {"first_pulse", empty ? Json() : Json(extent.begin.value)},
                     {"last_pulse", empty ? Json() : Json(extent.end.value - 1)},
                     {"complete", extent.complete},

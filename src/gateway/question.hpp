@@ -41,6 +41,8 @@ struct Answer {
   uint64_t seq = 0;
   /// Never 0. Answers for one view that have the same version have the same counts.
   uint64_t version = 1;
+  /// For a CSV file, its run and pulses as a part of its name.
+  std::string extent;
 };
 
 /// Calls back once with the answer, unless the handle is dropped first.
@@ -50,6 +52,9 @@ using Ask = std::function<std::shared_ptr<void>(Question, std::function<void(Ans
 struct Standing {
   uint64_t seq = 0;
   Pulse published;
+  /// How many windows are partial, and what the oldest of them lacks.
+  size_t open_windows = 0;
+  std::vector<std::string> missing;
   std::optional<RunSummary> run;
   RunId last_run = kNoRun;
   std::shared_ptr<const Settings> settings;

@@ -48,10 +48,13 @@ const RunSummary* Runs::find(RunId run) const {
 }
 
 const RunSummary* Runs::current() const {
+  const RunSummary* stopping = nullptr;
   for (const RunSummary& run : book_.runs | std::views::values) {
-    if (!run.totals_at && (!run.plan.end || *run.plan.end > book_.published)) return &run;
+    if (run.totals_at) continue;
+    if (!run.plan.end || *run.plan.end > book_.published) return &run;
+    stopping = &run;
   }
-  return nullptr;
+  return stopping;
 }
 
 RunId Runs::newest() const {

@@ -28,7 +28,7 @@ class Runs {
   bool fresh() const { return env_.now() < fresh_until_; }
 
   const RunSummary* find(RunId run) const;
-  /// The run that is going on or else planned, if any.
+  /// The run that is going on, or else planned, or else the newest that is stopping.
   const RunSummary* current() const;
   /// The newest run that has begun, or `kNoRun`.
   RunId newest() const;

@@ -26,7 +26,7 @@ Stage::Stage(Env& env, log::Client& log, const Instrument& instrument, Ask ask, 
       instrument_(instrument),
       ask_(ask),
       diagnose_(std::move(diagnose)),
-      feed_(env, log, instrument, [this] { beat_if_due(); }),
+      feed_(env, log, instrument, [this] { on_frame(); }),
       gallery_(std::move(ask)),
       standing_{.settings = std::make_shared<const Settings>(instrument.settings)},
       started_(env.now()) {
@@ -58,7 +58,7 @@ std::string Stage::explain_doubt() {
   return fmt::format(
       "the log cannot tell this gateway which frame of {} is the newest, so only a stale answer "
       "can be had{}{}",
-      instrument_.name, problems_.empty() ? "" : ". ", fmt::join(problems_, " "));
+      instrument_.name, stall_ ? ". " : "", stall_.value_or(""));
 }
 
 std::shared_ptr<void> Stage::ask(Question question, std::function<void(Answer)> done) {
@@ -93,26 +93,45 @@ bool Stage::bins_behind() const {
 
 std::string Stage::signature() const {
   const RunPlan plan = standing_.run ? standing_.run->plan : RunPlan();
-  return fmt::format("{} {} {} {} {} {} {} {}", informed_, bins_behind(), feed_.live(),
+  return fmt::format("{} {} {} {} {} {} {} {} {}", informed_, bins_behind(), feed_.live(),
                      standing_.settings->version, standing_.last_run, plan.id,
-                     plan.end.value_or(Pulse()), fmt::join(problems_, " "));
+                     plan.end.value_or(Pulse()), plan.end && *plan.end <= standing_.published,
+                     fmt::join(problems(), " "));
 }
 
-void Stage::beat_if_due() {
-  if (env_.now() - last_beat_ >= kEarlyHeartbeat || !problems_.empty()) beat();
+void Stage::on_frame() {
+  if (!feed_.live() && feed_.located() && feed_.pulses_overdue()) {
+    // A survey may find a deeper cause, and must find out when this one is over.
+    last_wanted_ = env_.now();
+    if (!stall_) stall_ = explain_overdue_pulses();
+  }
+  if (env_.now() - last_beat_ >= kEarlyHeartbeat || (feed_.live() && stall_)) beat();
+}
+
+Symptoms Stage::symptoms() const {
+  const Duration waited =
+      static_cast<int64_t>(standing_.open_windows) * instrument_.window_period();
+  const bool long_wait = !feed_.live() || waited > feed_.patience();
+  return {feed_.pulses_overdue(), long_wait ? standing_.missing : std::vector<std::string>()};
+}
+
+std::vector<std::string> Stage::problems() const {
+  if (!feed_.live()) return stall_ ? std::vector{*stall_} : std::vector<std::string>();
+  const std::vector<std::string> missing = symptoms().missing;
+  return missing.empty() ? std::vector<std::string>() : std::vector{explain_missing(missing)};
 }
 
 void Stage::beat() {
   last_beat_ = env_.now();
   beating_ = env_.after(kHeartbeat, [this] { beat(); });
   if (feed_.live()) {
-    problems_.clear();
+    stall_.reset();
     diagnosing_.reset();
   } else if (last_beat_ - last_wanted_ < kInterest && !diagnosing_ &&
              last_beat_ - last_diagnosis_ > kDiagnosisInterval) {
     last_diagnosis_ = last_beat_;
-    diagnosing_ = diagnose_([this](std::vector<std::string> found) {
-      problems_ = std::move(found);
+    diagnosing_ = diagnose_([this](const cluster::Survey& found) {
+      stall_ = explain_stall(found, symptoms());
       diagnosing_.reset();
     });
   }
@@ -142,13 +161,15 @@ Json Stage::state() {
   for (const HistogramSpec& spec : settings.histograms) {
     histograms.push_back(describe(instrument_, spec));
   }
-  Json problems = problems_;
-  if (!informed_) problems.push_back("This gateway is still catching up with the frames.");
+  std::vector<std::string> causes = problems();
+  if (!informed_ && causes.empty()) {
+    causes.emplace_back("This gateway is still catching up with the frames.");
+  }
   // The viewer client reads the first two keys by their order.
   return {{"type", "state"},
           {"behind", bins_behind()},
           {"live", feed_.live()},
-          {"problems", std::move(problems)},
+          {"problems", std::move(causes)},
           {"run", describe_run()},
           {"last_run", run_or_null(standing_.last_run)},
           {"histograms", std::move(histograms)},
@@ -180,7 +201,7 @@ Json Stage::overview() {
           {"events_per_s", seconds > 0 ? events / seconds : 0},
           {"beam_ua", seconds > 0 ? charge_uah * 3600 / seconds : 0},
           {"complete_share", windows.empty() ? 1 : complete / static_cast<double>(windows.size())},
-          {"problems", problems_}};
+          {"problems", problems()}};
 }
 
 void Stage::add_metrics(std::map<std::string, double>& metrics) const {

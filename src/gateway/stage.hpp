@@ -6,15 +6,15 @@
 
 #include "gateway/feed.hpp"
 #include "gateway/gallery.hpp"
+#include "gateway/stall.hpp"
 
 namespace halvard::gateway {
 
 /// All that viewers see of one instrument, on the thread that serves its WebSockets.
 class Stage {
  public:
-  /// Finds out why no frames come.
-  using Diagnose =
-      std::function<std::shared_ptr<void>(std::function<void(std::vector<std::string>)>)>;
+  /// Surveys the processes that could be why no frames come.
+  using Diagnose = std::function<std::shared_ptr<void>(std::function<void(cluster::Survey)>)>;
 
   /// The state as sent to viewers. `beat` rises with every heartbeat, and `edition` whenever more
   /// has changed than the running totals.
@@ -51,7 +51,9 @@ class Stage {
   std::string explain_doubt();
   Json describe_run() const;
   void beat();
-  void beat_if_due();
+  void on_frame();
+  Symptoms symptoms() const;
+  std::vector<std::string> problems() const;
   bool bins_behind() const;
   std::string signature() const;
 
@@ -64,7 +66,8 @@ class Stage {
   Standing standing_;
   /// Whether the studio has caught up, so that its news is not of long ago.
   bool informed_ = false;
-  std::vector<std::string> problems_;
+  /// Why the instrument is not live.
+  std::optional<std::string> stall_;
   Bulletin bulletin_;
   std::string signature_;
   Instant started_;

@@ -71,11 +71,12 @@ class Station::Resident {
     return thread_.call<Answer>(start, std::move(done));
   }
 
-  Work diagnose(std::function<void(std::vector<std::string>)> done) {
+  Work diagnose(std::function<void(cluster::Survey)> done) {
     const auto start = [this](auto finish) {
-      return explain_stall(backstage_->env, cluster_, station_.instrument_.name, std::move(finish));
+      return survey_frame_path(backstage_->env, cluster_, station_.instrument_.name,
+                               std::move(finish));
     };
-    return thread_.call<std::vector<std::string>>(start, std::move(done));
+    return thread_.call<cluster::Survey>(start, std::move(done));
   }
 
   Env& env_;

@@ -1,10 +1,11 @@
 #include "gateway/studio.hpp"
 
 #include <algorithm>
-#include <array>
 #include <ranges>
 
 #include "gateway/csv.hpp"
+#include "gateway/describe.hpp"
+#include "gateway/masks.hpp"
 
 namespace halvard::gateway {
 namespace {
@@ -15,9 +16,9 @@ constexpr Duration kPaintingTurn = 1ms;
 constexpr int kMaxCsvAtOnce = 2;
 constexpr size_t kMaxSharedBytes = 64 << 20;
 
-uint64_t version_of(HistogramId id, RunId run, uint64_t changed) {
-  const std::array<uint64_t, 3> parts{id, run, changed};
-  return checksum({reinterpret_cast<const uint8_t*>(parts.data()), sizeof parts}) | 1;
+uint64_t version_of(std::initializer_list<uint64_t> parts) {
+  const auto* bytes = reinterpret_cast<const uint8_t*>(parts.begin());
+  return checksum({bytes, parts.size() * sizeof(uint64_t)}) | 1;
 }
 
 }  // namespace
@@ -67,13 +68,16 @@ void Studio::tell_standing() {
     told_settings_ = std::make_shared<const Settings>(settings);
   }
   const RunSummary* run = runs_.current();
-  on_standing_({.seq = book.next.value,
-                .published = book.published,
-                .run = run != nullptr ? std::optional(*run) : std::nullopt,
-                .last_run = runs_.newest(),
-                .settings = told_settings_,
-                .window_bytes = sums_.window_bytes(),
-                .sum_bytes = sums_.sum_bytes()});
+  on_standing_(
+      {.seq = book.next.value,
+       .published = book.published,
+       .open_windows = book.open.size(),
+       .missing = book.open.empty() ? std::vector<std::string>() : book.open.oldest().missing,
+       .run = run != nullptr ? std::optional(*run) : std::nullopt,
+       .last_run = runs_.newest(),
+       .settings = told_settings_,
+       .window_bytes = sums_.window_bytes(),
+       .sum_bytes = sums_.sum_bytes()});
 }
 
 std::shared_ptr<void> Studio::ask(Question question, std::function<void(Answer)> done) {
@@ -143,7 +147,7 @@ std::optional<Answer> Studio::answer(QuestionId id, Open& open) {
   if (spec == nullptr) return std::nullopt;
   if (view.region) {
     const RegionCounts& counts = sums_.of_region(*spec, view);
-    const uint64_t version = version_of(spec->id, kNoRun, counts.changed());
+    const uint64_t version = version_of({spec->id, counts.changed()});
     if (version == open.question.known_version) return std::nullopt;
     return Answer{.body = encode_picture(counts.describe(seq)), .version = version};
   }
@@ -175,7 +179,10 @@ bool Studio::needs_catalogue(const Question& question) const {
 std::optional<Answer> Studio::paint(QuestionId id, Open& open, const Summed& summed) {
   const View& view = *open.question.view;
   const uint64_t seq = follower_.book().next.value;
-  const uint64_t version = version_of(summed.spec.id, summed.extent.run, summed.changed);
+  const Extent& extent = summed.extent;
+  if (view.mask) return mask_of(open.question, extent);
+  const uint64_t version =
+      version_of({summed.spec.id, extent.run, summed.changed, extent.complete ? 1U : 0U});
   if (version == open.question.known_version) return std::nullopt;
   cells_.tiles = plan_tiles(instrument_, view, summed.spec);
   if (!view.csv) return Answer{.body = picture_of(view, summed), .version = version};
@@ -188,11 +195,25 @@ std::optional<Answer> Studio::paint(QuestionId id, Open& open, const Summed& sum
       [text, counted = writing_csv_, instrument = instrument_, spec = summed.spec,
        cells = std::move(cells_),
        divisor] { *text = encode_csv(instrument, spec, cells, divisor); },
-      [this, id, text, seq] {
+      [this, id, text, seq, name = extent.name()] {
         const Bytes body(text, {reinterpret_cast<const uint8_t*>(text->data()), text->size()});
-        open_.extract(id).mapped().done({.body = body, .seq = seq});
+        open_.extract(id).mapped().done({.body = body, .seq = seq, .extent = name});
       });
   return std::nullopt;
+}
+
+std::optional<Answer> Studio::mask_of(const Question& question, const Extent& extent) {
+  const std::vector<const Settings*> in_force = extent.empty()
+                                                    ? std::vector{&binnings_.newest()}
+                                                    : binnings_.in_force(extent.begin, extent.end);
+  if (in_force.empty()) return std::nullopt;
+  const uint64_t version = version_of({in_force.front()->version, in_force.back()->version});
+  if (version == question.known_version) return std::nullopt;
+  const Masked masked = masked_under(in_force);
+  const Json header{{"seq", follower_.book().next.value},
+                    {"masked", describe(masked.throughout)},
+                    {"partly_masked", describe(masked.partly)}};
+  return Answer{.body = encode_picture(header), .version = version};
 }
 
 Bytes Studio::picture_of(const View& view, const Summed& summed) {

@@ -46,6 +46,7 @@ class Studio {
   /// Nothing if the question has to wait. These throw a `Refusal`.
   std::optional<Answer> answer(QuestionId id, Open& open);
   std::optional<Answer> paint(QuestionId id, Open& open, const Summed& summed);
+  std::optional<Answer> mask_of(const Question& question, const Extent& extent);
   Bytes picture_of(const View& view, const Summed& summed);
   const Summed* sum_of_run(const View& view);
 

@@ -4,11 +4,22 @@
 
 namespace halvard::gateway {
 
+std::string Extent::name() const {
+  std::string text;
+  if (run != kNoRun) {
+    text = fmt::format("run-{}-", run);
+  } else if (first_run != last_run) {
+    text = fmt::format("runs-{}-{}-", first_run, last_run);
+  }
+  text += empty() ? "no-pulses" : fmt::format("pulses-{}-{}", begin.value, end.value - 1);
+  return complete ? text : text + "-partial";
+}
+
 Sum::Sum(HistogramSpec spec, uint32_t size, Span span)
     : span_(span), summed_{.spec = std::move(spec), .bins = DenseBins(size)} {}
 
 void Sum::add(const std::shared_ptr<const Delta>& delta) {
-  reached_ = std::max(reached_, delta->end);
+  reach(delta->end);
   if (delta->begin < span_.from || delta->begin >= span_.to) return;
   const HistogramId id = summed_.spec.id;
   if (delta->has(id)) {
@@ -31,6 +42,11 @@ void Sum::add(const std::shared_ptr<const Delta>& delta) {
     summary->counts.clear();
     windows_[delta->begin].deltas = {std::move(summary)};
   }
+}
+
+void Sum::reach(Pulse pulse) {
+  if (!has_all_windows() && pulse >= span_.to) extent_current_ = false;
+  reached_ = std::max(reached_, pulse);
 }
 
 void Sum::slide() {
@@ -60,11 +76,14 @@ bool Sum::has_binning(const Delta& delta) const {
 void Sum::include(Extent& extent, const Delta& delta) const {
   extent.complete = extent.complete && delta.complete;
   if (!has_binning(delta)) return;
-  extent.begin = std::min(extent.begin, delta.begin);
-  if (delta.end > extent.end) {
-    extent.end = delta.end;
-    extent.run = delta.run;
+  extent.run = extent.empty() || extent.run == delta.run ? delta.run : kNoRun;
+  if (delta.run != kNoRun) {
+    extent.first_run =
+        extent.first_run == kNoRun ? delta.run : std::min(extent.first_run, delta.run);
+    extent.last_run = std::max(extent.last_run, delta.run);
   }
+  extent.begin = std::min(extent.begin, delta.begin);
+  extent.end = std::max(extent.end, delta.end);
   Exposure& exposure = extent.exposure;
   exposure.pulses += delta.exposure.pulses;
   exposure.good_pulses += delta.exposure.good_pulses;
@@ -79,6 +98,7 @@ const Summed& Sum::summed() {
   if (!std::exchange(extent_current_, true)) {
     summed_.extent = finished_;
     for (const auto& [begin, window] : windows_) include(summed_.extent, *window.deltas.back());
+    if (span_.bounded() && !has_all_windows()) summed_.extent.complete = false;
   }
   return summed_;
 }

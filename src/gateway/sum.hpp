@@ -14,10 +14,17 @@ struct Extent {
   /// Empty if `begin` is not before `end`.
   Pulse begin = Pulse::max();
   Pulse end;
-  /// That of the newest window.
+  /// The run that holds every one of its pulses, if there is one.
   RunId run = kNoRun;
   bool complete = true;
   Exposure exposure;
+  /// The oldest and newest runs that hold any.
+  RunId first_run = run;
+  RunId last_run = run;
+
+  bool empty() const { return begin >= end; }
+  /// As a part of a file's name, such as `run-17-pulses-100-125`.
+  std::string name() const;
 };
 
 /// One binning summed over some pulses: all that a picture is made from.
@@ -38,6 +45,8 @@ class Sum {
   void add(const std::shared_ptr<const Delta>& delta);
   /// A sliding sum gives up the windows that begin before `pulse`.
   void drop_before(Pulse pulse);
+  /// Says that it has been given every window before `pulse`.
+  void reach(Pulse pulse);
   /// Whether only corrections can change it.
   bool has_all_windows() const { return reached_ >= span_.to; }
   /// Whether no later frame can change it.

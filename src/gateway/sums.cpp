@@ -178,7 +178,15 @@ const Summed* Sums::of_windows(const HistogramSpec& spec, const Span& span) {
     return nullptr;
   }
   held.served = true;
-  return &held.sum->summed();
+  held.sum->reach(book_.published);
+  const Summed& summed = held.sum->summed();
+  if (summed.extent.empty() && held.sum->settled()) {
+    throw Refusal(Status::kNotFound,
+                  "counts are kept by whole windows, and none begins in pulses {}-{}; windows "
+                  "begin at multiples of {}, and where a command takes effect",
+                  span.from, span.to - 1, instrument_.window_pulses);
+  }
+  return &summed;
 }
 
 void Sums::fill_from_memory(Sum& sum, const Span& span) {

@@ -48,10 +48,10 @@ uint32_t extent(const Fields& fields, const char* key) {
 }  // namespace
 
 std::string View::key() const {
-  std::string text = fmt::format("{} {} {} {} {} {} {} {} {} {} {} {} {} {}", histogram,
+  std::string text = fmt::format("{} {} {} {} {} {} {} {} {} {} {} {} {} {} {}", histogram,
                                  static_cast<int>(span.kind), span.number, span.from, span.to,
                                  binning.value_or(kAll), bank.value_or(kAll), x, y, width, height,
-                                 columns, rows, coarse);
+                                 columns, rows, coarse, mask);
   if (!region) return text;
   text += fmt::format(" {}", region->bank);
   for (const Shape::Corner& corner : region->corners) {
@@ -63,7 +63,7 @@ std::string View::key() const {
 View parse_view(const Instrument& instrument, const Json& json) {
   const Fields fields(json, "a view",
                       {"histogram", "sum", "binning", "bank", "x", "y", "width", "height",
-                       "columns", "rows", "coarse", "region"});
+                       "columns", "rows", "coarse", "region", "mask"});
   View view{.histogram = fields.get<std::string>("histogram"),
             .span = parse_span(instrument, fields.get<std::string>("sum", "window")),
             .binning = fields.maybe<HistogramId>("binning"),
@@ -73,7 +73,8 @@ View parse_view(const Instrument& instrument, const Json& json) {
             .height = extent(fields, "height"),
             .columns = extent(fields, "columns"),
             .rows = extent(fields, "rows"),
-            .coarse = fields.get("coarse", false)};
+            .coarse = fields.get("coarse", false),
+            .mask = fields.get("mask", false)};
   if (const auto cause = check_name(view.histogram)) {
     throw Refusal(Status::kBadRequest, "'histogram' is no name: {:.200}", *cause);
   }

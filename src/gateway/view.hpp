@@ -50,6 +50,8 @@ struct View {
   uint32_t rows = kAll;
   bool coarse = false;
   std::optional<Shape> region;
+  /// Wants the pixels that were masked during the sum, and not its cells.
+  bool mask = false;
 
   /// A download may be as large as the histogram.
   bool download = false;

@@ -284,4 +284,6 @@ def test_viewers_are_told_why_frames_stall(playing):
 
     state = asyncio.run(watch())
     assert not state["live"]
-    assert any(problem.startswith("log-0: ") for problem in state["problems"])
+    (problem,) = state["problems"]
+    assert problem.startswith("The log nodes log-0 and log-1 are down or out of reach")
+    assert "What was saved is safe" in problem

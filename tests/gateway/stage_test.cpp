@@ -111,6 +111,14 @@ class StageTest : public testing::Test {
     world_.run_for(2ms);
   }
 
+  void append(const Commit& commit) {
+    ++seq_;
+    if (!commit.provisional) reach_ = std::max(reach_, commit.frame.value().window.end);
+    writer_->append(
+        {.reach = reach_, .wakes = true, .head = encode(commit), .body = encode(CommitBody())});
+    world_.run_for(100ms);
+  }
+
   /// A download of every window so far.
   Answer download(Stage& stage, bool stale = false) {
     std::optional<Answer> answer;
@@ -380,6 +388,42 @@ TEST_F(StageTest, ARunsPicturesHoldItsFramesAndNoOthers) {
   }
   ASSERT_GE(screen.pictures.size(), 8);
   EXPECT_EQ(screen.pictures.back()["total"], 10);
+}
+
+TEST_F(StageTest, FramesThatOnlyGuessAtAWindowAreNotLive) {
+  Stage& stage = start_gateway().stage;
+  publish(5);
+  publish_for(5, true, 1);
+  world_.run_for(100ms);
+  EXPECT_TRUE(stage.state()["live"]);
+  for (int guesses = 0; guesses < 15; ++guesses) {
+    Commit guess = frame_commit(seq_ + 1, 6, false);
+    guess.provisional = true;
+    append(guess);
+  }
+  for (const Json& told : {stage.state(), stage.overview()}) {
+    EXPECT_FALSE(told["live"]);
+    EXPECT_EQ(told["problems"], Json::array({explain_overdue_pulses()}));
+  }
+  EXPECT_EQ(stage.overview()["beam_ua"], 0);
+  append(frame_commit(seq_ + 1, 6, true));
+  EXPECT_TRUE(stage.state()["live"]);
+  EXPECT_TRUE(stage.state()["problems"].empty());
+}
+
+TEST_F(StageTest, ARunThatCannotFinishStaysInTheStateWithWhatItLacks) {
+  Stage& stage = start_gateway().stage;
+  publish(1);
+  for (uint64_t window = 1; window < 15; ++window) {
+    Commit commit = frame_commit(seq_ + 1, window, false);
+    commit.frame.value().missing = {"banks"};
+    if (window == 1) commit.runs = {{.id = 1, .begin = {6}, .end = Pulse{12}}};
+    append(commit);
+    EXPECT_EQ(stage.state()["problems"].empty(), window <= 10) << window;
+  }
+  EXPECT_TRUE(stage.state()["live"]);
+  EXPECT_EQ(stage.state()["run"]["state"], "stopping");
+  EXPECT_EQ(stage.state()["problems"], Json::array({explain_missing({"banks"})}));
 }
 
 TEST_F(StageTest, PicturesAreSkippedToStayWithinTheViewersRate) {

@@ -45,7 +45,7 @@ class Story {
     return sum;
   }
 
-  void expect(Sum& sum, uint64_t begin, uint64_t end) const {
+  void expect(Sum& sum, uint64_t begin, uint64_t end, bool windows_due = false) const {
     const Summed& summed = sum.summed();
     Cells cells{plan_tiles(toy(), {}, summed.spec)};
     reduce(summed, cells);
@@ -54,7 +54,8 @@ class Story {
     EXPECT_EQ(summed.extent.end, Pulse{6 * end});
     EXPECT_EQ(summed.extent.exposure.pulses, 6 * (end - begin));
     EXPECT_EQ(summed.extent.exposure.charge_uah, 3 * (end - begin));
-    EXPECT_EQ(summed.extent.complete, open_.lower_bound(begin) == open_.lower_bound(end));
+    EXPECT_EQ(summed.extent.complete,
+              !windows_due && open_.lower_bound(begin) == open_.lower_bound(end));
   }
 
  private:
@@ -81,9 +82,26 @@ TEST(Sum, EveryKindHoldsExactlyItsWindowsThroughCorrections) {
     story.expect(newest, end - 1, end);
     story.expect(sliding, end - std::min<uint64_t>(end, 5), end);
     if (end > 6) story.expect(clear, 6, end);
-    if (end > 3) story.expect(range, 3, std::min<uint64_t>(end, 20));
+    if (end > 3) story.expect(range, 3, std::min<uint64_t>(end, 20), end < 20);
   }
   EXPECT_TRUE(range.settled());
+}
+
+TEST(Sum, NamesARunOnlyIfThatHoldsAllItsPulses) {
+  Sum sum = image_sum({.kind = Span::Kind::kRange, .to = {24}});
+  std::vector<std::string> names{sum.summed().extent.name()};
+  uint64_t window = 0;
+  for (const RunId run : {RunId{4}, RunId{4}, kNoRun, RunId{5}}) {
+    Commit commit = frame_commit(window + 1, window, true);
+    commit.frame.value().window.run = run;
+    sum.add(delta_of(commit, {}, toy().settings));
+    names.push_back(sum.summed().extent.name());
+    ++window;
+  }
+  const std::vector<std::string> expected{"no-pulses-partial", "run-4-pulses-0-5-partial",
+                                          "run-4-pulses-0-11-partial", "pulses-0-17-partial",
+                                          "runs-4-5-pulses-0-23"};
+  EXPECT_EQ(names, expected);
 }
 
 TEST(Sum, LeavesOutTheWindowsAndChargeOfAnotherBinning) {
