@@ -1,0 +1,18 @@
+"""Data that the last release wrote, with a run under way."""
+
+import json
+
+from harness.released import EVENTS, unpack_release
+
+
+def test_it_opens_whole(start_cluster):
+    cluster = unpack_release(start_cluster).start()
+    later = sum(pulse["events"] for pulse in cluster.generate(1, run=False))
+    cluster.run("run", "stop", "small")
+    assert cluster.audited_run(3)["audit"] == "equal"
+
+    for run, events in ((2, EVENTS[2]), (3, EVENTS[3] + later)):
+        verdict = json.loads(cluster.run("recount", "small", "--run", run, "--json").stdout)
+        assert verdict["events"] == events
+    assert cluster.audited_run(1)["exposure"]["events"] == EVENTS[1]
+    assert "were deleted by" in cluster.run("recount", "small", "--run", 1, check=False).stderr
