@@ -1,5 +1,7 @@
 #include "instrument/number_table.hpp"
 
+#include <fmt/format.h>
+
 #include <algorithm>
 #include <cctype>
 #include <charconv>
@@ -59,12 +61,29 @@ NumberTable::NumberTable(std::filesystem::path path, const Names& key)
     for (const char separator : {'\t', ';', ',', '|', ' '}) {
       separator_ = separator;
       split();
-      headings_.assign(cells_.begin(), cells_.end());
+      take_headings();
       if (headings_.size() > 1 && column(key)) return;
     }
   }
   throw Error("{}: found no row of headings with '{}'; the file must be UTF-8 text", path_.string(),
               key.front());
+}
+
+void NumberTable::take_headings() {
+  headings_.clear();
+  bool in_unit = false;
+  for (const std::string_view cell : cells_) {
+    // Between spaces, a unit in brackets belongs to the heading before it.
+    if (separator_ == ' ' && !headings_.empty() && (in_unit || unit_start(cell) == 0)) {
+      headings_.back().append(" ").append(cell);
+    } else {
+      headings_.emplace_back(cell);
+    }
+    const std::string& heading = headings_.back();
+    in_unit = unit_start(heading) < heading.size() && heading.find_first_of(")]") == heading.npos;
+  }
+  heading_cells_.assign(cells_.begin(), cells_.end());
+  known_.assign(headings_.size(), false);
 }
 
 void NumberTable::fail(std::string_view cause) const {
@@ -99,10 +118,11 @@ void NumberTable::split() {
     if (separator_ != ' ' || !cell.empty()) cells_.push_back(cell);
     start = at + 1;
   }
+  width_ = cells_.size();
   while (!cells_.empty() && cells_.back().empty()) cells_.pop_back();
 }
 
-std::optional<size_t> NumberTable::column(const Names& names, const Names& units) const {
+std::optional<size_t> NumberTable::column(const Names& names, const Names& units) {
   std::optional<size_t> found;
   for (size_t index = 0; index < headings_.size(); ++index) {
     const std::string_view heading = headings_[index];
@@ -113,18 +133,53 @@ std::optional<size_t> NumberTable::column(const Names& names, const Names& units
       fail(fmt::format("'{}' must be in {}", heading, units.front()));
     }
     found = index;
+    known_[index] = true;
   }
   return found;
+}
+
+void NumberTable::ignore(const Names& names) {
+  for (size_t index = 0; index < headings_.size(); ++index) {
+    const std::string_view heading = headings_[index];
+    // pandas writes its row numbers first, under no heading.
+    if (is_among(heading.substr(0, unit_start(heading)), names) ||
+        (index == 0 && heading.empty()) || letters_of(heading).starts_with("note") ||
+        letters_of(heading).starts_with("unnamed0"))
+      known_[index] = true;
+  }
+}
+
+std::optional<bool> NumberTable::truth(size_t column) const {
+  const std::string_view cell = column < cells_.size() ? cells_[column] : "";
+  if (is_among(cell, {"true", "yes", "y", "on"})) return true;
+  if (is_among(cell, {"false", "no", "n", "off"})) return false;
+  const std::string_view mantissa = cell.substr(0, cell.find_first_of("eE"));
+  if (cell.find_first_not_of("0123456789+-.,eE\u2212") != cell.npos ||
+      mantissa.find_first_of("0123456789") == cell.npos)
+    return std::nullopt;
+  return mantissa.find_first_of("123456789") != cell.npos;
+}
+
+void NumberTable::refuse_unknown_values() const {
+  for (size_t index = 0; index < cells_.size(); ++index) {
+    if (known_[index] || !truth(index).value_or(false)) continue;
+    fail(
+        fmt::format("the column '{0}' is not one that is applied, and its {1:?} might change the "
+                    "result; remove it, or head it 'note_{0}'",
+                    headings_[index], cells_[index].substr(0, kShownCharacters)));
+  }
 }
 
 bool NumberTable::next_row() {
   while (next_line()) {
     if (is_comment(trim(line_))) continue;
     split();
-    if (cells_.size() > headings_.size()) {
-      fail(fmt::format("this row has {} values for {} headings", cells_.size(), headings_.size()));
+    if (cells_.empty() || std::ranges::equal(cells_, heading_cells_)) continue;
+    if (cells_.size() > headings_.size() || width_ < headings_.size()) {
+      fail(fmt::format("this row has {} values for {} headings: {}", cells_.size(),
+                       headings_.size(), fmt::join(headings_, " | ")));
     }
-    if (!cells_.empty() && !std::ranges::equal(cells_, headings_)) return true;
+    return true;
   }
   if (!doubtful_.empty() && !decimal_mark_is_certain_) {
     line_number_ = doubtful_line_;

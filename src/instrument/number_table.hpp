@@ -21,15 +21,24 @@ class NumberTable {
   NumberTable(std::filesystem::path path, const Names& key);
 
   /// Throws if the heading appears twice, or states a unit in brackets that is not in `units`.
-  std::optional<size_t> column(const Names& names, const Names& units = {}) const;
-  /// Moves to the next row that is not empty. Returns false at the end.
+  std::optional<size_t> column(const Names& names, const Names& units = {});
+  /// Says that these columns cannot change the result. Nor can one whose heading begins with
+  /// "note".
+  void ignore(const Names& names);
+  /// Moves to the next row that is not empty. Returns false at the end. Throws unless the row is as
+  /// wide as the headings.
   bool next_row();
   double number(size_t column);
+  /// Whether a cell says yes or is a number other than 0. Nothing if it is other text, or empty.
+  std::optional<bool> truth(size_t column) const;
+  /// Throws if this row has such a value in a column that was neither asked for nor ignored.
+  void refuse_unknown_values() const;
   [[noreturn]] void fail(std::string_view cause) const;
 
  private:
   bool next_line();
   void split();
+  void take_headings();
   void note_decimal_mark(std::string_view cell);
 
   std::filesystem::path path_;
@@ -38,7 +47,13 @@ class NumberTable {
   std::string line_;
   char separator_ = ',';
   std::vector<std::string> headings_;
+  /// The headings as they were cut, to tell a row that repeats them.
+  std::vector<std::string> heading_cells_;
+  /// By column, whether it was asked for or ignored.
+  std::vector<bool> known_;
+  /// Without the empty ones at the end, which `width_` counts.
   std::vector<std::string_view> cells_;
+  size_t width_ = 0;
   char decimal_mark_ = 0;
   bool decimal_mark_is_certain_ = false;
   /// The first number such as 1,500, and its line.

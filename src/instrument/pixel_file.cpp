@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <cmath>
 #include <limits>
+#include <numbers>
 
 #include "base/error.hpp"
 #include "instrument/geometry.hpp"
@@ -21,6 +22,11 @@ std::vector<Value> read_rows(NumberTable& table, const std::string& path,
                              const Instrument& instrument, uint32_t bank, ReadRow read_row) {
   const PixelMap pixels(instrument);
   const size_t id_column = table.column(id_headings()).value_or(0);
+  const std::optional<size_t> used =
+      table.column({"use", "used", "select", "selected", "enabled", "active", "good", "valid"});
+  table.ignore({"index",    "number",         "name",  "comment", "comments", "date",     "bank",
+                "module",   "panel",          "tube",  "row",     "column",   "col",      "group",
+                "spectrum", "spectrumnumber", "dasid", "chi2",    "error",    "difcerror"});
   std::vector<Value> values(instrument.banks[bank].pixels());
   std::vector<bool> seen(values.size());
   while (table.next_row()) {
@@ -32,6 +38,13 @@ std::vector<Value> read_rows(NumberTable& table, const std::string& path,
     if (!place || place->bank != bank) continue;
     if (seen[place->position]) table.fail(fmt::format("pixel {} has a second row", id));
     seen[place->position] = true;
+    if (used && table.truth(*used) != true) {
+      table.fail(
+          fmt::format("pixel {} is not marked as in use; put it in the instrument's 'mask', and "
+                      "remove the column",
+                      id));
+    }
+    table.refuse_unknown_values();
     values[place->position] = read_row();
   }
   const auto missing = std::find(seen.begin(), seen.end(), false);
@@ -52,7 +65,10 @@ std::vector<double> read_difc_file(const Instrument& instrument, uint32_t bank) 
   // Of a unit such as "µs/Å" only the ASCII letters are compared.
   const auto difc = table.column({"difc"}, {"us/angstrom", "usangstrom", "usa", "us", "s", "sa"});
   if (!difc) table.fail("these headings lack 'difc'");
-  const std::array other_terms{table.column({"difa"}), table.column({"tzero", "t0"})};
+  const std::array other_terms{table.column({"difa"}),
+                               table.column({"tzero", "t0", "zero", "tofzero", "timezero"})};
+  // A calibrated DIFC replaces the one that the place gives.
+  table.ignore({"x", "y", "z", "l1", "l2", "distance", "twotheta", "2theta", "azimuth", "phi"});
   return read_rows<double>(table, path, instrument, bank, [&] {
     for (const std::optional<size_t>& term : other_terms) {
       if (term && table.number(*term) != 0) table.fail("DIFA and TZERO must be 0: d is tof / DIFC");
@@ -67,23 +83,31 @@ std::vector<Position> read_position_file(const Instrument& instrument, uint32_t 
   const std::string& path = instrument.banks[bank].placement.position_file;
   NumberTable table(path, id_headings());
   const NumberTable::Names metres{"m", "metre", "metres", "meter", "meters"};
+  const Placement& placement = instrument.banks[bank].placement;
+  if (placement.difc || !placement.difc_file.empty()) table.ignore({"difc"});
   const auto x = table.column({"x"}, metres);
   const auto y = table.column({"y"}, metres);
   const auto z = table.column({"z"}, metres);
   if (x && y && z) {
+    table.ignore({"l2", "distance", "twotheta", "2theta", "azimuth", "phi"});
     return read_rows<Position>(table, path, instrument, bank, [&] {
       return Position{table.number(*x), table.number(*y), table.number(*z)};
     });
   }
   const auto l2 = table.column({"l2", "distance"}, metres);
-  const auto angle = table.column({"twotheta", "2theta"}, {"degrees", "degree", "deg"});
+  const NumberTable::Names in_degrees{"degrees", "degree", "deg"};
+  const auto angle = table.column({"twotheta", "2theta"}, in_degrees);
+  const auto azimuth = table.column({"azimuth", "phi", "azimuthalangle"}, in_degrees);
+  if (x || y || z) table.fail("these headings have some of 'x', 'y' and 'z', but not all");
   if (!l2 || !angle) table.fail("these headings need 'x', 'y' and 'z', or 'l2' and 'two_theta'");
   return read_rows<Position>(table, path, instrument, bank, [&] {
     const double distance_m = table.number(*l2);
     const double degrees = table.number(*angle);
     if (distance_m <= 0) table.fail("l2 must be more than 0");
     if (std::abs(degrees) > 180) table.fail("two_theta must be from -180 to 180 degrees");
-    return position_at(distance_m, degrees);
+    const Position level = position_at(distance_m, degrees);
+    const double turn = azimuth ? table.number(*azimuth) * std::numbers::pi / 180 : 0;
+    return Position{level[0] * std::cos(turn), level[0] * std::sin(turn), level[2]};
   });
 }
 

@@ -50,6 +50,9 @@ TEST_F(PixelFile, ReadsAlikeHoweverItWasSaved) {
            "Calibration of May\n\nDetector ID;DIFC (µs/Å);note\n7;1500,5;\"a;b\"\n8;2000;\n",
            "# detid difc difa tzero\n-1 0 0 0\n7.0e+00   1.5005e+03 0 0\n8 2000 0 0\n9 1 0 0\n",
            "difc\tpixel\t\n 1500.5 \t7\t\n# checked\n+2000\t8\t\n",
+           "id  L2 (m)  DIFC [us / A]  group\n7 1.5 1500.5 1000\n8 1.5 2000 1000\n",
+           ",id,difc,zero,use,offset,by,note_run\n1,7,1500.5,0,1,0.0,Ada,41\n2,8,2000,0,yes,0,,"
+           "41\n",
        }) {
     EXPECT_THAT(difc_from("difc_file", table), ElementsAre(1500.5, 2000)) << table;
   }
@@ -63,6 +66,18 @@ TEST_F(PixelFile, AnglesAndPlacesGiveTheSameDifc) {
               ElementsAre(near, near));
 }
 
+TEST_F(PixelFile, AnAzimuthTurnsAPixelAboutTheBeam) {
+  const Instrument instrument =
+      load_instruments(write("position_file", "id,l2,two_theta,phi\n7,4,90,90\n8,4,90,0")).front();
+  const auto near = [](double value) { return ::testing::DoubleNear(value, 1e-9); };
+  EXPECT_THAT(BankGeometry(instrument, 0).at(0).position, ElementsAre(near(0), near(4), near(0)));
+}
+
+TEST_F(PixelFile, ACalibrationAmongPlacesIsNotPassedOver) {
+  EXPECT_THAT([&] { difc_from("position_file", "id,x,y,z,difc\n7,4,0,0,5000\n"); },
+              ThrowsMessage<Error>(HasSubstr("the column 'difc' is not one that is applied")));
+}
+
 TEST_F(PixelFile, WhatIsWrongOrAmbiguousIsNamed) {
   const std::vector<std::pair<std::string, std::string>> cases{
       {"7,1\n8,2\n", "found no row of headings with 'id'"},
@@ -74,6 +89,12 @@ TEST_F(PixelFile, WhatIsWrongOrAmbiguousIsNamed) {
       {"id;difc\n7;1,500\n8;2,000\n", ":2: the comma in '1,500' may mark decimals or thousands"},
       {"id;difc\n7;999.5\n8;2,000\n", ":3: '2,000' has ','"},
       {"id,difc,tzero\n7,1,0.4\n", ":2: DIFA and TZERO must be 0"},
+      {"# detector ID, difc, zero\n7, 5000, 500\n", ":2: DIFA and TZERO must be 0"},
+      {"detector id difc group\n7 1500 1\n", ":2: this row has 3 values for 4 headings"},
+      {"id,l2,difc,group\n7,1500,1\n", ":2: this row has 3 values for 4 headings"},
+      {"id,difc,offset\n7,1,0.01\n", ":2: the column 'offset' is not one that is applied"},
+      {"id,difc,masked\n7,1,no\n8,1,TRUE\n", ":3: the column 'masked' is not one"},
+      {"id,difc,use\n7,1,1\n8,1,0\n", ":3: pixel 8 is not marked as in use"},
       {"id,difc (ns/A)\n7,1\n", ":1: 'difc (ns/A)' must be in us/angstrom"},
   };
   for (const auto& item : cases) {
