@@ -6,6 +6,7 @@
 #include "cli/interrupt.hpp"
 #include "cli/progress_bar.hpp"
 #include "cli/run_choice.hpp"
+#include "client/api.hpp"
 #include "nexus/draft.hpp"
 #include "nexus/export.hpp"
 #include "nexus/replay.hpp"
@@ -80,9 +81,21 @@ void define_reading(CLI::App& command, nexus::ReadOptions& options) {
   add("--spectrum-map", options.spectrum_map,
       "A table of Detector and Spectrum, if events carry spectra")
       ->check(CLI::ExistingFile);
+  add("--events", options.events, "The only groups that hold a detector's events")
+      ->delimiter(',')
+      ->allow_extra_args(false);
+  add("--period", options.period, "The period to count; the pulses of the others are vetoed");
 }
 
-int replay(const cluster::Cluster& cluster, const nexus::ReplayOptions& options) {
+Settings masks_of(const cluster::Cluster& cluster, const std::string& instrument) {
+  const nlohmann::json state = client::Api(client::access_to(cluster), instrument).get("/state");
+  Settings settings{.veto_mask = state["veto_mask"]};
+  for (const nlohmann::json& range : state["mask"]) settings.mask.push_back({range[0], range[1]});
+  return settings;
+}
+
+int replay(const cluster::Cluster& cluster, nexus::ReplayOptions options) {
+  options.ask_masks = [&] { return masks_of(cluster, options.instrument); };
   const std::atomic<bool>& interrupted = catch_interrupts();
   const Instant start = std::chrono::steady_clock::now();
   Instant drawn = start;
@@ -119,6 +132,8 @@ Action define_replay(CLI::App& command) {
   command.add_flag("--fast", options->fast, "As fast as it is accepted, not at the pulse rate");
   command.add_flag("--allow-unknown", options->allow_unknown,
                    "Play it even if most of its pixel ids are unknown");
+  command.add_flag("--ignore-masks", options->ignore_masks,
+                   "Count the pixels and pulses that the file masks, pauses or vetoes");
   return [options, load = cluster_option(command)] { return replay(load(), *options); };
 }
 

@@ -4,6 +4,7 @@
 
 #include <algorithm>
 #include <cctype>
+#include <map>
 #include <set>
 
 #include "base/error.hpp"
@@ -14,20 +15,50 @@ namespace halvard::nexus {
 namespace {
 
 constexpr size_t kMaxDepth = 16;
+/// The classes that only hold things, and are no part of an instrument.
+constexpr std::array<std::string_view, 9> kContainers{
+    "NXentry", "NXsubentry", "NXinstrument", "NXcollection",    "NXdata",
+    "NXData",  "NXroot",     "NXevent_data", "NXdetector_group"};
 
 class Walk {
  public:
-  Walk(const Node& entry, const Note& note) : contents_{entry}, note_(note) { visit(entry, 0); }
+  Walk(const Node& entry, const Note& note) : contents_{entry}, note_(note) { visit(entry, "", 0); }
 
   Contents take() { return std::move(contents_); }
 
  private:
-  void visit(const Node& group, size_t depth) {
-    if (depth > kMaxDepth || !seen_.insert(group.identity()).second) return;
+  /// Writers link one set of events into several groups, or link the group itself.
+  void add_events(const Node& group, const std::string& component) {
+    const std::optional<Node> offsets = time_offsets_of(group);
+    if (!offsets) {
+      const std::optional<Node> ids = event_ids_of(group);
+      if (ids && ids->size() > 0) group.fail("it has an event_id, but no event_time_offset");
+      return;
+    }
+    std::vector<EventGroupPlace>& all = contents_.event_groups;
+    const auto [known, is_new] = events_.emplace(offsets->identity(), all.size());
+    EventGroupPlace& kept =
+        is_new ? all.emplace_back(EventGroupPlace{group, component}) : all[known->second];
+    kept.paths.push_back(group.path());
+    const auto rank = [](const Node& one, const std::string& its) {
+      return std::tuple(one.find("event_index").has_value(), monitor_of(one).has_value(),
+                        its == "NXdetector", !its.empty());
+    };
+    if (rank(group, component) > rank(kept.group, kept.component)) {
+      kept.group = group;
+      kept.component = component;
+    }
+  }
+
+  /// `component` is the class of the nearest group above that is a part of the instrument.
+  void visit(const Node& group, std::string component, size_t depth) {
+    if (depth > kMaxDepth) return;
     const std::string kind = group.attribute("NX_class");
     // A log among transformations is a motor that moves a component, not a sensor.
     if (kind == "NXtransformations") return;
-    if (time_offsets_of(group)) contents_.event_groups.push_back(group);
+    if (kind.starts_with("NX") && std::ranges::count(kContainers, kind) == 0) component = kind;
+    add_events(group, component);
+    if (!seen_.insert(group.identity()).second) return;
     if (kind == "NXlog" || (kind.empty() && group.find("value"))) contents_.logs.push_back(group);
     if (kind == "NXdetector") contents_.detectors.push_back(group);
     if (kind == "NXmoderator" && find_any(group, {"depends_on", "distance"}))
@@ -38,13 +69,15 @@ class Walk {
     for (const std::string& name : group.names()) {
       const std::optional<Node> child = group.find(name);
       if (!child) note_(fmt::format("{}/{} is a broken link, and is left out", group.path(), name));
-      if (child && child->is_group()) visit(*child, depth + 1);
+      if (child && child->is_group()) visit(*child, component, depth + 1);
     }
   }
 
   Contents contents_;
   const Note& note_;
   std::set<std::pair<uint64_t, uint64_t>> seen_;
+  /// Positions in `event_groups`, by the identity of their times of flight.
+  std::map<std::pair<uint64_t, uint64_t>, size_t> events_;
 };
 
 }  // namespace
@@ -60,6 +93,15 @@ std::optional<Node> time_offsets_of(const Node& group) {
   return find_any(group, {"event_time_offset", "event_time_of_flight"});
 }
 
+std::optional<Node> event_ids_of(const Node& group) {
+  return find_any(group, {"event_id", "event_pixel_id"});
+}
+
+std::optional<Node> pixel_numbers_of(const Node& detector) {
+  // At ISIS, events carry spectrum numbers.
+  return find_any(detector, {"spectrum_index", "detector_number", "pixel_id"});
+}
+
 std::optional<Node> monitor_of(const Node& group) {
   const Node parent = group.parent();
   const std::optional<Node> namesake =
@@ -67,6 +109,7 @@ std::optional<Node> monitor_of(const Node& group) {
   for (const Node& candidate : {group, parent, namesake.value_or(group)}) {
     if (candidate.attribute("NX_class") == "NXmonitor") return candidate;
   }
+  if (group.name().starts_with("monitor") && !group.name().ends_with("_events")) return group;
   return std::nullopt;
 }
 

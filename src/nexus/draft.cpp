@@ -13,6 +13,8 @@
 #include "instrument/histogram.hpp"
 #include "instrument/load.hpp"
 #include "instrument/spelling.hpp"
+#include "nexus/id_ranges.hpp"
+#include "nexus/layout.hpp"
 #include "nexus/places.hpp"
 
 namespace halvard::nexus {
@@ -26,10 +28,6 @@ constexpr size_t kRangesPerLine = 4;
 constexpr size_t kMaxDraftSensors = 1024;
 /// Each source costs the cluster some work in every pulse, however few its events.
 constexpr size_t kMaxDraftDetectors = 8;
-
-double distance_between(const Position& one, const Position& other) {
-  return std::hypot(one[0] - other[0], one[1] - other[1], one[2] - other[2]);
-}
 
 std::optional<Panel> panel_of(const DraftBank& bank) {
   const size_t height = bank.ids.size() / bank.width;
@@ -49,16 +47,20 @@ std::optional<Panel> panel_of(const DraftBank& bank) {
   return panel;
 }
 
-std::string ids_text(const DraftBank& bank) {
-  const std::vector<PixelRange> ranges = ranges_of(bank.ids);
-  if (ranges.size() == 1) return fmt::format("first_id = {}\n", ranges[0].first);
-  std::string text = "ids = [";
+std::string ranges_text(std::string_view key, const std::vector<PixelRange>& ranges) {
+  std::string text = fmt::format("{} = [", key);
   for (size_t at = 0; at < ranges.size(); ++at) {
     const auto [first, last] = ranges[at];
     text += at % kRangesPerLine == 0 ? "\n  " : " ";
     text += first == last ? fmt::format("{},", first) : fmt::format("[{}, {}],", first, last);
   }
   return text + "\n]\n";
+}
+
+std::string ids_text(const DraftBank& bank) {
+  const std::vector<PixelRange> ranges = ranges_of(bank.ids);
+  return ranges.size() == 1 ? fmt::format("first_id = {}\n", ranges[0].first)
+                            : ranges_text("ids", ranges);
 }
 
 /// As a TOML string.
@@ -80,6 +82,7 @@ class Drafter {
   std::map<fs::path, std::string> write(const ReadOptions& options, const std::string& name) {
     const std::vector<DraftBank> banks = draft_banks(recording_, options, sample_, note_);
     add_head(name.empty() ? file_name(options) : name);
+    add_masks();
     add_banks(banks);
     add_monitors();
     add_sensors();
@@ -101,7 +104,7 @@ class Drafter {
 
   std::optional<Position> located(const std::optional<Node>& component) const {
     try {
-      return component ? place_of(*component) : std::nullopt;
+      return component ? place_of(recording_, *component) : std::nullopt;
     } catch (const Error& error) {
       note_(fmt::format("a position is left out: {}", error.what()));
       return std::nullopt;
@@ -140,6 +143,15 @@ class Drafter {
     if (longest_ns_ > period_ns) add("longest_flight_time_ms = {}\n", std::ceil(longest_ns_ / 1e6));
     if (moderator_distance() > 0) add("moderator_distance = {}\n", moderator_distance());
     add("processes = {{ workers = 4, nodes = 2, mergers = 2 }}\n");
+  }
+
+  void add_masks() {
+    if (!recording_.mask.empty()) add("{}", ranges_text("mask", recording_.mask));
+    uint32_t harmless = 0;
+    for (const PulseInfo& pulse : recording_.pulses) harmless |= pulse.vetoed ? 0 : pulse.veto_bits;
+    // Only an export says which of its bits vetoed.
+    if (harmless != 0 && is_export(recording_.contents.entry))
+      add("veto_mask = {:#x}\n", ~harmless);
   }
 
   /// Sources share one set of names.
@@ -253,6 +265,9 @@ class Drafter {
 void draft(const ReadOptions& options, const std::string& name, const fs::path& output,
            const Note& note) {
   const Recording recording = open_recording(options, note);
+  if (recording.periods.size() > 1)
+    note(fmt::format("the file has the periods {}; replay one at a time with --period",
+                     fmt::join(recording.periods, ", ")));
   const std::map<fs::path, std::string> files =
       Drafter(recording, output, note).write(options, name);
   for (const auto& [path, text] : files) {

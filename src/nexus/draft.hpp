@@ -29,7 +29,10 @@ struct DraftBank {
 std::vector<DraftBank> draft_banks(const Recording& recording, const ReadOptions& options,
                                    const Position& sample, const Note& note);
 
-/// The ids, in their order, as few ranges as they make.
-std::vector<PixelRange> ranges_of(const std::vector<uint32_t>& ids);
+/// Orders a bank's pixels as they are seen from the sample: the bottom row first, each from the
+/// left. `seen` has a place for each pixel. With `has_rows`, the bank's width is the file's own.
+DraftBank as_seen_from_sample(DraftBank bank, const std::vector<Position>& seen, bool has_rows);
+/// For a bank with no places: turns or mirrors it so that ids rise along its rows.
+DraftBank with_rising_rows(DraftBank bank);
 
 }  // namespace halvard::nexus

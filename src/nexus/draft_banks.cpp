@@ -8,6 +8,8 @@
 #include "base/error.hpp"
 #include "instrument/validate.hpp"
 #include "nexus/draft.hpp"
+#include "nexus/id_ranges.hpp"
+#include "nexus/layout.hpp"
 #include "nexus/places.hpp"
 #include "nexus/spectrum_map.hpp"
 
@@ -21,38 +23,9 @@ uint32_t squarest_width(size_t pixels) {
   return static_cast<uint32_t>(pixels / height);
 }
 
-/// Reorders a bank's pixels: each place gets the one at `source(row, column)`.
-template <class Source>
-DraftBank reordered(const DraftBank& bank, uint32_t width, Source source) {
-  DraftBank result{bank.name, width};
-  for (size_t position = 0; position < bank.ids.size(); ++position) {
-    const size_t from = source(position / width, position % width);
-    result.ids.push_back(bank.ids[from]);
-    if (!bank.places.empty()) result.places.push_back(bank.places[from]);
-    if (!bank.difc.empty()) result.difc.push_back(bank.difc[from]);
-  }
-  return result;
-}
-
-/// Turns or mirrors a bank so that ids rise along its rows, and can be written as ranges.
-DraftBank with_rising_rows(DraftBank bank) {
-  const auto height = static_cast<uint32_t>(bank.ids.size() / bank.width);
-  const auto apart = [&](size_t other) { return std::abs(int64_t{bank.ids[other]} - bank.ids[0]); };
-  if (height > 1 && bank.width > 1 && apart(1) != 1 && apart(bank.width) == 1) {
-    bank = reordered(bank, height,
-                     [&](size_t row, size_t column) { return column * bank.width + row; });
-  }
-  const uint32_t width = bank.width;
-  if (width == 1 || bank.ids[1] + 1 != bank.ids[0]) return bank;
-  return reordered(bank, width,
-                   [&](size_t row, size_t column) { return row * width + width - 1 - column; });
-}
-
-std::optional<DraftBank> bank_of_detector(const Node& detector, const Position& sample,
-                                          const Note& note) {
-  // At ISIS, events carry spectrum numbers.
-  const std::optional<Node> numbers =
-      find_any(detector, {"spectrum_index", "detector_number", "pixel_id"});
+std::optional<DraftBank> bank_of_detector(const Recording& recording, const Node& detector,
+                                          const Position& sample, const Note& note) {
+  const std::optional<Node> numbers = pixel_numbers_of(detector);
   if (!numbers || numbers->size() == 0) return std::nullopt;
   if (numbers->size() > kMaxPixels)
     numbers->fail(fmt::format("an instrument has at most {} pixels", kMaxPixels));
@@ -63,9 +36,13 @@ std::optional<DraftBank> bank_of_detector(const Node& detector, const Position& 
     if (!std::in_range<uint32_t>(id)) numbers->fail(fmt::format("{} cannot be a pixel id", id));
     bank.ids.push_back(static_cast<uint32_t>(id));
   }
+  std::vector<Position> seen;
   try {
-    bank.places = pixel_places(detector, shape, sample);
-    if (bank.places.empty() && detector.find("x_pixel_offset")) {
+    // Until its place is known, a detector is taken to lie straight down the beam.
+    seen = pixel_offsets(detector, shape);
+    for (Position& offset : seen) offset[2] = 1;
+    bank.places = pixel_places(recording, detector, shape, sample);
+    if (bank.places.empty() && !seen.empty()) {
       detector.fail("it has pixel offsets, but no depends_on that says from where");
     }
   } catch (const Error& error) {
@@ -76,7 +53,10 @@ std::optional<DraftBank> bank_of_detector(const Node& detector, const Position& 
   const std::optional<Node> difc = detector.find("difc");
   if (difc && difc->shape() == shape && difc->attribute("units") == "us/angstrom")
     bank.difc = difc->read<double>();
-  return with_rising_rows(std::move(bank));
+  if (is_export(recording.contents.entry)) return bank;
+  if (!bank.places.empty()) seen = bank.places;
+  if (seen.empty()) return with_rising_rows(std::move(bank));
+  return as_seen_from_sample(std::move(bank), seen, shape.size() > 1);
 }
 
 /// A bank's rows are its stretches of consecutive detector ids, if those are equally long.
@@ -150,15 +130,6 @@ DraftBank bank_of_events(const Recording& recording) {
 
 }  // namespace
 
-std::vector<PixelRange> ranges_of(const std::vector<uint32_t>& ids) {
-  std::vector<PixelRange> ranges;
-  for (const uint32_t id : ids) {
-    if (ranges.empty() || id != uint64_t{ranges.back().last} + 1) ranges.push_back({id, id});
-    ranges.back().last = id;
-  }
-  return ranges;
-}
-
 std::vector<DraftBank> draft_banks(const Recording& recording, const ReadOptions& options,
                                    const Position& sample, const Note& note) {
   if (!options.spectrum_map.empty()) {
@@ -169,7 +140,8 @@ std::vector<DraftBank> draft_banks(const Recording& recording, const ReadOptions
   }
   std::vector<DraftBank> banks;
   for (const Node& detector : recording.contents.detectors) {
-    if (auto bank = bank_of_detector(detector, sample, note)) banks.push_back(std::move(*bank));
+    if (auto bank = bank_of_detector(recording, detector, sample, note))
+      banks.push_back(std::move(*bank));
   }
   if (!banks.empty()) return banks;
   note(

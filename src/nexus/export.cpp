@@ -171,9 +171,8 @@ void write_file(recount::History& history, const recount::Run& run, const fs::pa
   const Instrument& instrument = history.instrument();
   const Node root = Node::create(file);
   const Node entry = write_entry(root, run);
-  const Settings& settings =
-      run.settings.empty() ? instrument.settings : run.settings.rbegin()->second;
-  const std::vector<Node> detectors = write_geometry(entry, instrument, settings.mask);
+  const std::vector<Node> detectors =
+      write_geometry(entry, instrument, lasting_mask(instrument, run));
   const Node logs = entry.add_group("DASlogs", "NXcollection");
   write_pulse_logs(logs, run);
   write_sensor_logs(logs, history, run);
@@ -182,7 +181,8 @@ void write_file(recount::History& history, const recount::Run& run, const fs::pa
   std::map<SourceIndex, Node> monitors;
   for (SourceIndex source = 0; source < instrument.sources.size(); ++source) {
     if (instrument.sources[source].kind != SourceKind::kMonitor) continue;
-    monitors.emplace(source, write_monitor(entry, instrument, instrument.sources[source]));
+    monitors.emplace(source, write_monitor(entry, instrument, instrument.sources[source],
+                                           static_cast<int32_t>(monitors.size() + 1)));
   }
   if (with_events) write_events(entry, detectors, monitors, history, run, progress);
   root.flush();

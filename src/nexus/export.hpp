@@ -21,8 +21,11 @@ void export_run(recount::History& history, const recount::Run& run,
 /// Writes the instrument and the sample, and returns the NXdetector of each bank.
 std::vector<Node> write_geometry(const Node& entry, const Instrument& instrument,
                                  const std::vector<PixelRange>& mask);
-/// Returns the NXmonitor.
-Node write_monitor(const Node& entry, const Instrument& instrument, const SourceSpec& monitor);
+/// The pixels that were masked for the whole run.
+std::vector<PixelRange> lasting_mask(const Instrument& instrument, const recount::Run& run);
+/// Returns the NXmonitor. Monitors are numbered from 1.
+Node write_monitor(const Node& entry, const Instrument& instrument, const SourceSpec& monitor,
+                   int32_t number);
 /// `homes` has the NXdetector of each bank, and `monitors` the NXmonitor of each source that is
 /// one.
 void write_events(const Node& entry, const std::vector<Node>& homes,

@@ -4,6 +4,7 @@
 #include "events/blocks.hpp"
 #include "instrument/pixels.hpp"
 #include "nexus/export.hpp"
+#include "nexus/id_ranges.hpp"
 #include "nexus/layout.hpp"
 
 namespace halvard::nexus {
@@ -65,12 +66,11 @@ class EventGroup {
     tofs_.finish(group()).set("units", "ns");
     group().add("event_index", index_);
     if (times) return group().add_link("event_time_zero", *times);
-    constexpr const char* kEpoch = "1970-01-01T00:00:00Z";
+    // With a `start` beside the `offset`, scippnexus would load these as plain integers.
     times = group()
                 .add("event_time_zero", times_ns)
                 .set("units", "ns")
-                .set("offset", kEpoch)
-                .set("start", kEpoch);
+                .set("offset", "1970-01-01T00:00:00Z");
   }
 
  private:
@@ -88,19 +88,32 @@ class EventGroup {
   uint64_t events_ = 0;
 };
 
+/// The first few of `ids`, which are all in `mask` or all outside it.
+std::span<const uint32_t> leading_alike(const std::vector<PixelRange>& mask,
+                                        std::span<const uint32_t> ids) {
+  if (mask.empty()) return ids;
+  return ids.first(std::ranges::find_if(ids, [&](uint32_t id) { return id != ids[0]; }) -
+                   ids.begin());
+}
+
 class EventWriter {
  public:
   EventWriter(const Node& entry, recount::History& history, const recount::Run& run,
               const ExportProgress& progress)
       : entry_(entry),
         rejected_(entry.add_group(kRejectedEvents, "NXcollection")),
+        masked_(entry.add_group(kMaskedEvents, "NXcollection")),
         history_(history),
         run_(run),
         progress_(progress),
         pixels_(history.instrument()),
         pulses_(for_pulses<Pulse>(run, &PulseInfo::pulse)),
         times_ns_(for_pulses<uint64_t>(
-            run, [](const PulseInfo& pulse) { return std::max<int64_t>(pulse.time_ns, 0); })) {}
+            run, [](const PulseInfo& pulse) { return std::max<int64_t>(pulse.time_ns, 0); })) {
+    const std::vector<PixelRange> lasting = lasting_mask(history.instrument(), run);
+    for (const auto& [version, settings] : run.settings)
+      temporary_masks_[version] = without(settings.mask, lasting);
+  }
 
   void write_detector(SourceIndex source, const std::vector<Node>& detectors) {
     for (const uint32_t bank : history_.instrument().sources[source].banks) {
@@ -129,10 +142,11 @@ class EventWriter {
   void write(SourceIndex source, bool has_ids) {
     const std::string& name = history_.instrument().sources[source].name;
     EventGroup rejects([&] { return rejected_.add_group(name, "NXevent_data"); }, has_ids);
+    EventGroup masked([&] { return masked_.add_group(name, "NXevent_data"); }, has_ids);
     std::multimap<Pulse, Bytes> open;
     const auto close_before = [&](Pulse closed) {
       for (; !open.empty() && open.begin()->first < closed; open.erase(open.begin())) {
-        write_blocks(open.begin()->first, open.begin()->second.span(), has_ids, rejects);
+        write_blocks(open.begin()->first, open.begin()->second.span(), has_ids, rejects, masked);
       }
     };
     const uint64_t before = events_;
@@ -150,11 +164,12 @@ class EventWriter {
     }
     for (auto& [bank, group] : groups_) group.finish(times_ns_, times_);
     if (rejects.events() > 0) rejects.finish(times_ns_, times_);
+    if (masked.events() > 0) masked.finish(times_ns_, times_);
     groups_.clear();
   }
 
-  void write_blocks(Pulse pulse, std::span<const uint8_t> blocks, bool has_ids,
-                    EventGroup& rejects) {
+  void write_blocks(Pulse pulse, std::span<const uint8_t> blocks, bool has_ids, EventGroup& rejects,
+                    EventGroup& masked) {
     if (blocks.empty()) return;
     if (pulses_.empty())
       throw Error("the run has events but no pulses; --no-events exports the rest");
@@ -163,6 +178,7 @@ class EventWriter {
     const size_t position =
         std::max<ptrdiff_t>(std::ranges::upper_bound(pulses_, pulse) - pulses_.begin(), 1) - 1;
     const bool vetoed = run_.vetoed(pulse);
+    const std::vector<PixelRange>& mask = temporary_masks_[run_.window_of(pulse).settings_version];
     while (!blocks.empty()) {
       if (!events::unpack_next(blocks, block_))
         throw Error("a block of pulse {} is malformed", pulse);
@@ -172,18 +188,21 @@ class EventWriter {
       if (vetoed || !has_ids) {
         (vetoed ? rejects : groups_.begin()->second).add(position, ids, tofs_ns);
       } else {
-        deal(position, ids, tofs_ns, rejects);
+        deal(position, ids, tofs_ns, mask, rejects, masked);
       }
     }
   }
 
   /// Adds each stretch of events to the bank that they are from.
   void deal(size_t position, std::span<const uint32_t> ids, std::span<const int32_t> tofs_ns,
-            EventGroup& rejects) {
+            const std::vector<PixelRange>& mask, EventGroup& rejects, EventGroup& masked) {
     for (size_t first = 0; first < ids.size();) {
-      const auto [bank, count] = pixels_.leading_bank(ids.subspan(first));
+      const bool is_masked = contains(mask, ids[first]);
+      const auto [bank, count] = pixels_.leading_bank(leading_alike(mask, ids.subspan(first)));
       const auto group = bank ? groups_.find(*bank) : groups_.end();
-      (group == groups_.end() ? rejects : group->second)
+      (group == groups_.end() ? rejects
+       : is_masked            ? masked
+                              : group->second)
           .add(position, ids.subspan(first, count), tofs_ns.subspan(first, count));
       first += count;
     }
@@ -191,10 +210,13 @@ class EventWriter {
 
   const Node& entry_;
   Node rejected_;
+  Node masked_;
   recount::History& history_;
   const recount::Run& run_;
   const ExportProgress& progress_;
   PixelMap pixels_;
+  /// By version of the settings, what it masks that `pixel_mask` does not.
+  std::map<uint64_t, std::vector<PixelRange>> temporary_masks_;
   std::vector<Pulse> pulses_;
   std::vector<uint64_t> times_ns_;
   std::optional<Node> times_;

@@ -4,6 +4,7 @@
 #include "instrument/geometry.hpp"
 #include "instrument/pixels.hpp"
 #include "nexus/export.hpp"
+#include "nexus/id_ranges.hpp"
 #include "nexus/layout.hpp"
 
 namespace halvard::nexus {
@@ -80,6 +81,14 @@ std::vector<std::vector<int32_t>> masks_by_bank(const Instrument& instrument,
 
 }  // namespace
 
+std::vector<PixelRange> lasting_mask(const Instrument& instrument, const recount::Run& run) {
+  if (run.settings.empty()) return instrument.settings.mask;
+  std::vector<PixelRange> mask = run.settings.begin()->second.mask;
+  for (const auto& [version, settings] : run.settings)
+    mask = without(mask, without(mask, settings.mask));
+  return mask;
+}
+
 std::vector<Node> write_geometry(const Node& entry, const Instrument& instrument,
                                  const std::vector<PixelRange>& mask) {
   place_on_beam(entry.add_group("sample", "NXsample"), 0);
@@ -94,6 +103,7 @@ std::vector<Node> write_geometry(const Node& entry, const Instrument& instrument
   for (uint32_t number = 0; number < instrument.banks.size(); ++number) {
     const Bank& bank = instrument.banks[number];
     const Node& detector = detectors.emplace_back(add_named_group(group, bank.name, "NXdetector"));
+    detector.add_text("local_name", bank.name);
     detector.add("detector_number", pixel_ids(bank), {bank.height, bank.width});
     if (!masks[number].empty())
       detector.add("pixel_mask", masks[number], {bank.height, bank.width});
@@ -102,8 +112,12 @@ std::vector<Node> write_geometry(const Node& entry, const Instrument& instrument
   return detectors;
 }
 
-Node write_monitor(const Node& entry, const Instrument& instrument, const SourceSpec& monitor) {
+Node write_monitor(const Node& entry, const Instrument& instrument, const SourceSpec& monitor,
+                   int32_t number) {
   Node group = add_named_group(entry, monitor.name, "NXmonitor");
+  // Mantid needs both. A negative id cannot clash with a pixel's.
+  group.add_scalar("monitor_number", number);
+  group.add_scalar("detector_id", -number);
   if (monitor.flight_path_m > 0 && instrument.moderator_distance_m > 0) {
     place_on_beam(group, monitor.flight_path_m - instrument.moderator_distance_m);
   }

@@ -20,8 +20,9 @@ Feed::Helping pack_helping(const Instrument& instrument, const Router& router, P
   for (auto& [stream, events] : parts) {
     helping.events += events.tofs_ns.size();
     helping.clamped += std::ranges::count(events.tofs_ns, std::numeric_limits<int32_t>::max());
-    router.deal(stream, std::move(events), by_source);
+    helping.withheld += router.deal(stream, std::move(events), by_source);
   }
+  helping.events -= helping.withheld;
   for (const EventList& events : by_source) {
     helping.batches.push_back(event_batches(pulse, events.ids, events.tofs_ns));
   }
@@ -39,7 +40,7 @@ Feed::Feed(const Instrument& instrument, const Recording& recording, const Route
       places_(recording.streams.size()) {}
 
 Feed::Helping Feed::next() {
-  while (helpings_.size() < kHelpingsAhead && pulse_ < recording_.pulses.size()) start_helping();
+  while (helpings_.size() < kHelpingsAhead && pulse_ < recording_.length()) start_helping();
   Helping helping = helpings_.front().get();
   helpings_.pop_front();
   return helping;

@@ -5,23 +5,10 @@
 #include <array>
 
 #include "base/error.hpp"
+#include "base/parse_number.hpp"
+#include "nexus/hdf5_id.hpp"
 
 namespace halvard::nexus {
-
-/// Owns any kind of HDF5 identifier.
-class Node::Id {
- public:
-  explicit Id(hid_t value) : value_(value) {}
-  Id(const Id&) = delete;
-  Id& operator=(const Id&) = delete;
-  ~Id() {
-    if (value_ >= 0) H5Idec_ref(value_);
-  }
-  operator hid_t() const { return value_; }
-
- private:
-  hid_t value_;
-};
 
 namespace {
 
@@ -74,25 +61,33 @@ hid_t make_text_type() {
   return type;
 }
 
-/// The first string that `read(buffer)` gives, whether strings have a fixed length or not.
+/// The strings that `read(buffer)` gives, whether they have a fixed length or not.
 template <class Read>
-std::string first_text(hid_t type, hid_t space, Read read) {
+std::vector<std::string> read_texts(hid_t type, hid_t space, Read read) {
   const hssize_t count = H5Sget_simple_extent_npoints(space);
   if (H5Tget_class(type) != H5T_STRING || count < 1) return {};
   const size_t size = H5Tget_size(type);
   if (size == 0 || static_cast<size_t>(count) > kMaxTextBytes / size) return {};
-  std::string text;
+  std::vector<std::string> texts;
   if (H5Tis_variable_str(type) > 0) {
-    std::vector<char*> texts(count);
-    if (read(static_cast<void*>(texts.data())) < 0) return {};
-    text = texts[0] != nullptr ? texts[0] : "";
-    H5Dvlen_reclaim(type, space, H5P_DEFAULT, static_cast<void*>(texts.data()));
+    std::vector<char*> held(count);
+    if (read(static_cast<void*>(held.data())) < 0) return {};
+    for (const char* text : held) texts.emplace_back(text != nullptr ? text : "");
+    H5Dvlen_reclaim(type, space, H5P_DEFAULT, static_cast<void*>(held.data()));
   } else {
-    text.resize(size * count);
-    if (read(text.data()) < 0) return {};
-    text.resize(std::min(size, text.find('\0')));
+    std::string all(size * count, '\0');
+    if (read(all.data()) < 0) return {};
+    for (size_t at = 0; at < all.size(); at += size) texts.push_back(all.substr(at, size));
   }
-  return text.substr(0, text.find_last_not_of(' ') + 1);
+  for (std::string& text : texts) {
+    text.resize(std::min(text.size(), text.find('\0')));
+    text.resize(text.find_last_not_of(' ') + 1);
+  }
+  return texts;
+}
+
+std::string first_of(const std::vector<std::string>& texts) {
+  return texts.empty() ? "" : texts.front();
 }
 
 }  // namespace
@@ -118,8 +113,23 @@ Node Node::open(const std::filesystem::path& file) {
   const Id access(H5Pcreate(H5P_FILE_ACCESS));
   H5Pset_cache(access, 0, 1009, kChunkCacheBytes, 1);
   const Id opened(H5Fopen(file.c_str(), H5F_ACC_RDONLY, access));
-  if (opened < 0) throw Error("cannot read {} as HDF5: {}", file.string(), last_cause());
-  return {H5Oopen(opened, "/", H5P_DEFAULT), ""};
+  if (opened >= 0) return {H5Oopen(opened, "/", H5P_DEFAULT), ""};
+  const std::string cause = last_cause();
+  const Id shared(H5Fopen(file.c_str(), H5F_ACC_RDONLY | H5F_ACC_SWMR_READ, access));
+  // A shared reader does not check the file's length, so it must not stand in for a cut file.
+  const bool is_open = cause.starts_with("file is already open for write");
+  if (is_open && shared >= 0) return {H5Oopen(shared, "/", H5P_DEFAULT), ""};
+  if (is_open || cause == std::generic_category().message(EWOULDBLOCK)) {
+    throw Error("{} is being written, or its writer died; try again once it is closed",
+                file.string());
+  }
+  throw Error("cannot read {} as HDF5: {}", file.string(), cause);
+}
+
+bool Node::is_being_written() const {
+  unsigned intent = 0;
+  checked(H5Fget_intent(Id(H5Iget_file_id(id())), &intent), "ask how it was opened");
+  return (intent & H5F_ACC_SWMR_READ) != 0;
 }
 
 Node Node::create(const std::filesystem::path& file) {
@@ -169,8 +179,18 @@ std::string Node::attribute(const char* name) const {
   if (H5Aexists(id(), name) <= 0) return {};
   const Id found(checked(H5Aopen(id(), name, H5P_DEFAULT), "read an attribute"));
   const Id type(H5Aget_type(found));
-  return first_text(type, Id(H5Aget_space(found)),
-                    [&](void* to) { return H5Aread(found, type, to); });
+  return first_of(read_texts(type, Id(H5Aget_space(found)),
+                             [&](void* to) { return H5Aread(found, type, to); }));
+}
+
+std::optional<double> Node::attribute_number(const char* name) const {
+  if (const std::string text = attribute(name); !text.empty()) {
+    const std::optional<double> number = parse_number<double>(text);
+    if (!number) fail(fmt::format("its '{}' is {:?}, and no number", name, text));
+    return number;
+  }
+  const std::vector<double> numbers = attribute_numbers(name);
+  return numbers.size() == 1 ? std::optional(numbers[0]) : std::nullopt;
 }
 
 std::vector<double> Node::attribute_numbers(const char* name) const {
@@ -203,11 +223,15 @@ uint64_t Node::size() const {
 uint64_t Node::checked_size() const {
   if (size() > kMaxRead)
     fail(fmt::format("it has {} values, and the limit is {}", size(), kMaxRead));
+  require_sources();
   return size();
 }
 
 bool Node::holds_integers() const {
-  return !is_group() && H5Tget_class(Id(H5Dget_type(id()))) == H5T_INTEGER;
+  if (is_group()) return false;
+  // h5py writes booleans as an enumeration.
+  const H5T_class_t kind = H5Tget_class(Id(H5Dget_type(id())));
+  return kind == H5T_INTEGER || kind == H5T_ENUM;
 }
 
 bool Node::holds_numbers() const {
@@ -215,9 +239,13 @@ bool Node::holds_numbers() const {
 }
 
 std::string Node::text() const {
+  return first_of(texts());
+}
+
+std::vector<std::string> Node::texts() const {
   if (is_group()) return {};
   const Id type(H5Dget_type(id()));
-  return first_text(type, Id(H5Dget_space(id())), [&](void* to) {
+  return read_texts(type, Id(H5Dget_space(id())), [&](void* to) {
     return H5Dread(id(), type, H5S_ALL, H5S_ALL, H5P_DEFAULT, to);
   });
 }

@@ -30,6 +30,7 @@ class Node {
   /// The most numbers that are read from one dataset at once.
   static constexpr uint64_t kMaxRead = uint64_t{1} << 27;
 
+  /// It may be one that a writer is sharing (SWMR).
   static Node open(const std::filesystem::path& file);
   static Node create(const std::filesystem::path& file);
 
@@ -39,6 +40,9 @@ class Node {
   std::pair<uint64_t, uint64_t> identity() const;
   [[noreturn]] void fail(std::string_view cause) const;
 
+  /// Whether the file is open to a writer, so that its datasets may have been read at unlike
+  /// stages.
+  bool is_being_written() const;
   bool is_group() const;
   /// By a relative or an absolute path. Nothing if it is absent, or a link to nowhere.
   std::optional<Node> find(const std::string& name) const;
@@ -49,6 +53,8 @@ class Node {
   std::string attribute(const char* name) const;
   /// Empty if there is no such attribute.
   std::vector<double> attribute_numbers(const char* name) const;
+  /// Nothing unless it is one number, which may be written as text.
+  std::optional<double> attribute_number(const char* name) const;
 
   Shape shape() const;
   uint64_t size() const;
@@ -56,6 +62,9 @@ class Node {
   bool holds_numbers() const;
   /// The first string of a dataset, or empty if it holds none.
   std::string text() const;
+  std::vector<std::string> texts() const;
+  /// Throws if any of a dataset was never stored, and so would be read as its fill value.
+  void require_stored() const;
   /// Numbers are converted, and those out of range are clamped.
   template <class T>
   std::vector<T> read() const {
@@ -109,6 +118,8 @@ class Node {
   T checked(T result, std::string_view action) const;
   std::string path_of(const std::string& name) const;
   uint64_t checked_size() const;
+  /// Throws unless a virtual dataset's sources exist and fill it.
+  void require_sources() const;
   /// Returns the size before.
   uint64_t grow(uint64_t count) const;
   void transfer(Number type, void* to, const void* from, std::optional<uint64_t> first,

@@ -10,6 +10,8 @@ namespace halvard::nexus {
 
 /// Holds a group for each source that had events in vetoed pulses, or with unknown pixels.
 inline constexpr const char* kRejectedEvents = "rejected_events";
+/// Likewise for the events of pixels that were masked at the time, but not for the whole run.
+inline constexpr const char* kMaskedEvents = "masked_events";
 /// 0 in vetoed pulses, so that its sum normalises the banks' events.
 inline constexpr const char* kChargeLog = "proton_charge";
 inline constexpr const char* kRawChargeLog = "raw_proton_charge";
@@ -18,6 +20,11 @@ inline constexpr const char* kVetoedLog = "vetoed";
 inline constexpr const char* kPulseIdLog = "pulse_id";
 /// An attribute with the name of a group's bank, source or sensor, where that name was taken.
 inline constexpr const char* kOwnName = "halvard_name";
+
+/// Whether Halvard wrote the entry.
+inline bool is_export(const Node& entry) {
+  return entry.find(std::string("DASlogs/") + kPulseIdLog) && entry.find(kRejectedEvents);
+}
 
 /// Adds a group for something that a user named, lengthening the name until it is free.
 inline Node add_named_group(const Node& parent, const std::string& name,

@@ -2,6 +2,7 @@
 
 #include <map>
 #include <optional>
+#include <set>
 #include <string>
 #include <vector>
 
@@ -20,11 +21,15 @@ struct ReadOptions {
   std::string time_unit;
   std::string pulse_time_unit;
   std::filesystem::path spectrum_map;
+  /// The paths, or their ends, of the only groups whose events are a detector's.
+  std::vector<std::string> events;
+  /// The one period whose pulses count.
+  std::optional<int64_t> period;
 };
 
 /// Consecutive events of one pulse.
 struct Slice {
-  /// A position in `Recording::pulses`.
+  /// The ID of one of `Recording::pulses`.
   uint64_t pulse = 0;
   uint64_t first = 0;
   uint64_t count = 0;
@@ -37,6 +42,8 @@ struct EventStream {
     kMonitor,
     /// An export's vetoed and unknown events, from the source called `name`.
     kRejected,
+    /// An export's events of pixels that were masked for a part of its run.
+    kMasked,
   };
 
   /// The most events that are read at once.
@@ -45,13 +52,16 @@ struct EventStream {
   Kind kind = Kind::kDetector;
   std::string name;
   Node group;
-  /// Absent for a monitor.
+  /// Absent for a monitor, and for a detector of one pixel, which has `only_id`.
   std::optional<Node> ids;
   Node offsets;
   uint64_t size = 0;
   double offset_unit_ns = 1;
   /// In order of pulse. Empty ones are left out.
   std::vector<Slice> slices;
+  std::optional<uint32_t> only_id;
+  /// Its `event_time_zero`, in the file's order, with any wild time mended.
+  std::vector<int64_t> times_ns;
 
   /// An id that no pixel can have becomes the highest one. So does a time of flight that is not a
   /// number, or beyond 2.147 s.
@@ -61,25 +71,52 @@ struct EventStream {
 struct SensorLog {
   std::string name;
   std::string unit;
-  /// In order of time. `Reading::pulse` is a position in `Recording::pulses`.
+  /// In order of time. `Reading::pulse` is the ID of one of `Recording::pulses`.
   std::vector<Reading> readings;
 };
 
 /// A NeXus event file, checked and brought into Halvard's units. Only its events stay on disk.
 struct Recording {
   Contents contents;
-  /// Their IDs are not set.
+  /// Their IDs count from 0, and skip those of pulses that the instrument did not get. `vetoed` is
+  /// the file's own verdict.
   std::vector<PulseInfo> pulses;
   /// 0 if the file has too few usable pulse times to tell.
   double period_ns = 0;
   std::vector<EventStream> streams;
   std::vector<SensorLog> sensors;
+  /// The pixels that the file masks, sorted.
+  std::vector<PixelRange> mask;
+  /// The periods of the pulses that are not vetoed. Empty if the file has none.
+  std::set<int64_t> periods;
+
+  /// How many pulse IDs it spans.
+  uint64_t length() const { return pulses.back().pulse.value + 1; }
+  /// The position of the last pulse that began by `time_ns`, or -1. There is none long after the
+  /// last.
+  std::optional<int64_t> pulse_at(int64_t time_ns) const;
 };
 
 /// Throws `Error`, naming what is wrong, or what is ambiguous and the option that settles it.
 Recording open_recording(const ReadOptions& options, const Note& note);
 
-/// Fills in the pulses' charges and vetoes, and the sensors.
-void read_logs(Recording& recording, const Note& note);
+// Its steps, in order.
+
+/// Decides which groups hold neutrons, and opens them.
+void open_streams(Recording& recording, const ReadOptions& options, const Note& note);
+/// Makes one list of pulses, and cuts the streams by it.
+void find_pulses(Recording& recording, const ReadOptions& options, const Note& note);
+/// Throws `Error` if two groups have events of the same pixels and pulses.
+void refuse_repeated_detectors(const Recording& recording);
+/// Fills in the pulses' charges and vetoes, and the periods.
+void read_pulse_logs(Recording& recording, const ReadOptions& options, const Note& note);
+/// Leaves out the pulses from before the run's start and after its end.
+void keep_pulses_of_run(Recording& recording, const Note& note);
+void read_sensors(Recording& recording, const Note& note);
+
+/// The log of each pulse's charge, if there is one.
+std::optional<Node> charge_log_of(const Contents& contents);
+/// Throws `Error` unless `unit`, which was given with `option`, is one of time.
+double stated_unit(const std::string& option, const std::string& unit);
 
 }  // namespace halvard::nexus

@@ -3,12 +3,15 @@
 #include <fmt/format.h>
 
 #include <algorithm>
+#include <bit>
 #include <cmath>
 #include <thread>
 
 #include "base/error.hpp"
 #include "base/wall_clock.hpp"
+#include "instrument/geometry.hpp"
 #include "nexus/feed.hpp"
+#include "nexus/places.hpp"
 #include "source/send_command.hpp"
 #include "source/source.hpp"
 
@@ -44,6 +47,31 @@ std::vector<std::vector<Reading>> readings_for(const Instrument& instrument,
   return readings;
 }
 
+bool has_masks(const Recording& recording) {
+  return !recording.mask.empty() || std::ranges::any_of(recording.pulses, &PulseInfo::vetoed);
+}
+
+void refuse_what_cannot_be_counted(const Instrument& instrument, const Recording& recording,
+                                   const ReplayOptions& options, uint32_t veto_mask) {
+  if (options.read.period && options.ignore_masks)
+    throw Error("--period vetoes the other periods' pulses, so it cannot go with --ignore-masks");
+  if (recording.periods.size() > 1) {
+    throw Error(
+        "the file has the periods {}, which a run would add together; choose one with --period",
+        fmt::join(recording.periods, ", "));
+  }
+  if (veto_mask == 0 && std::ranges::any_of(recording.pulses, &PulseInfo::vetoed)) {
+    throw Error(
+        "the file vetoes pulses, but the veto mask of {} is 0; set it, or give --ignore-masks",
+        instrument.name);
+  }
+  const bool placed = std::ranges::any_of(instrument.banks, [&](const Bank& bank) {
+    return has_flight_paths(instrument, bank) || has_difc(instrument, bank);
+  });
+  if (const auto movement = placed ? find_movement(recording) : std::nullopt)
+    throw Error("{}; replay it on an instrument whose banks have no places", *movement);
+}
+
 class Replay {
  public:
   Replay(const cluster::Cluster& cluster, const ReplayOptions& options, const Note& note,
@@ -54,10 +82,12 @@ class Replay {
         watch_(watch),
         instrument_(cluster.facility.instrument(options.instrument)),
         recording_(open_recording(options.read, note)),
-        router_(instrument_, recording_, options.read, options.allow_unknown, note),
+        masks_(has_masks(recording_) && !options.ignore_masks ? options.ask_masks() : Settings()),
+        router_(instrument_, recording_, options, masks_.mask, note),
         readings_(readings_for(instrument_, recording_, note)),
         next_reading_(readings_.size()) {
-    progress_.planned_pulses = recording_.pulses.size();
+    progress_.planned_pulses = recording_.length();
+    refuse_what_cannot_be_counted(instrument_, recording_, options, masks_.veto_mask);
   }
 
   ReplayProgress run() {
@@ -75,6 +105,8 @@ class Replay {
           "{} times of flight were beyond 2.147 s or not numbers, and were sent as 2.147 s",
           clamped_));
     }
+    if (withheld_ > 0)
+      note_(fmt::format("{} events are under the file's pixel_mask, and are left out", withheld_));
     return progress_;
   }
 
@@ -135,17 +167,29 @@ class Replay {
       return Duration(std::llround(static_cast<double>(pulses) * 1e9 / instrument_.pulse_hz));
     };
     Feed feed(instrument_, recording_, router_, progress_.first_pulse);
+    auto declared = recording_.pulses.begin();
     for (uint64_t& index = progress_.pulses; index < progress_.planned_pulses; ++index) {
       if (!report({})) return stop_run(index);
       if (!options_.fast) std::this_thread::sleep_until(start + since_start(index + 1));
       if (options_.fast && index % kLeadPulses == 0) flush();
-      PulseInfo info = recording_.pulses[index];
-      info.pulse = progress_.first_pulse + index;
-      if (info.time_ns == kBadTime) info.time_ns = (start_wall + since_start(index)).count();
-      play_events(feed, info.pulse);
+      const Pulse pulse = progress_.first_pulse + index;
+      Batch timing{.closed = pulse + 1};
+      if (declared->pulse.value == index)
+        timing.pulses = {declaration(*declared++, (start_wall + since_start(index)).count())};
+      play_events(feed, pulse);
       play_readings(index);
-      send(*sources_[kTimingSource], {.pulses = {info}, .closed = info.pulse + 1});
+      send(*sources_[kTimingSource], std::move(timing));
     }
+  }
+
+  /// A pulse that the file vetoes gets a bit that the instrument vetoes, if it has none.
+  PulseInfo declaration(PulseInfo info, int64_t nominal_ns) const {
+    const uint32_t vetoing = masks_.veto_mask;
+    if (info.vetoed && !options_.ignore_masks && (info.veto_bits & vetoing) == 0)
+      info.veto_bits |= std::bit_floor(vetoing);
+    info.pulse = progress_.first_pulse + info.pulse.value;
+    if (info.time_ns == kBadTime) info.time_ns = nominal_ns;
+    return info;
   }
 
   void play_events(Feed& feed, Pulse pulse) {
@@ -162,6 +206,7 @@ class Replay {
       }
       progress_.events += helping.events;
       clamped_ += helping.clamped;
+      withheld_ += helping.withheld;
     }
   }
 
@@ -208,11 +253,13 @@ class Replay {
   const std::function<bool(const ReplayProgress&)>& watch_;
   const Instrument& instrument_;
   const Recording recording_;
+  const Settings masks_;
   const Router router_;
   const std::vector<std::vector<Reading>> readings_;
   std::vector<size_t> next_reading_;
   std::vector<std::unique_ptr<Source>> sources_;
   uint64_t clamped_ = 0;
+  uint64_t withheld_ = 0;
   ReplayProgress progress_;
   std::optional<Instant> give_up_at_;
 };

@@ -19,6 +19,10 @@ struct ReplayOptions {
   /// As fast as the cluster accepts, rather than at the instrument's pulse rate.
   bool fast = false;
   bool allow_unknown = false;
+  /// Leave it to the instrument's masks alone which pixels and pulses count.
+  bool ignore_masks = false;
+  /// Gives the masks that the instrument will apply. It is asked only if the file has any.
+  std::function<Settings()> ask_masks;
 };
 
 struct ReplayProgress {

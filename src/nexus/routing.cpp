@@ -4,6 +4,8 @@
 #include <limits>
 
 #include "base/error.hpp"
+#include "instrument/pixels.hpp"
+#include "nexus/id_ranges.hpp"
 
 namespace halvard::nexus {
 namespace {
@@ -25,10 +27,16 @@ std::vector<MappedPixel> sorted_map(const std::filesystem::path& file) {
 
 }  // namespace
 
-Router::Router(const Instrument& instrument, const Recording& recording, const ReadOptions& options,
-               bool allow_unknown, const Note& note)
+Router::Router(const Instrument& instrument, const Recording& recording,
+               const ReplayOptions& options, const std::vector<PixelRange>& instrument_mask,
+               const Note& note)
     : dealer_(instrument) {
-  if (!options.spectrum_map.empty()) spectra_ = sorted_map(options.spectrum_map);
+  if (!options.read.spectrum_map.empty()) spectra_ = sorted_map(options.read.spectrum_map);
+  if (!options.ignore_masks) {
+    std::vector<uint32_t> masked = pixel_ids({.ids = recording.mask});
+    map_spectra(masked);
+    withheld_ = without(ranges_of(masked), instrument_mask);
+  }
   uint64_t sampled = 0;
   uint64_t known = 0;
   for (const EventStream& stream : recording.streams) {
@@ -40,7 +48,11 @@ Router::Router(const Instrument& instrument, const Recording& recording, const R
     }
     const std::optional<SourceIndex> source = instrument.find_source(stream.name);
     const SourceKind kind = stream.ids ? SourceKind::kDetector : SourceKind::kMonitor;
-    if (source && instrument.sources[*source].kind == kind) {
+    if (stream.kind == EventStream::Kind::kMasked && !options.ignore_masks) {
+      routes_.emplace_back();
+      note(fmt::format("{}: its {} events were masked when they came, and are left out",
+                       stream.group.path(), stream.size));
+    } else if (source && instrument.sources[*source].kind == kind) {
       routes_.push_back({source});
     } else if (stream.ids) {
       routes_.push_back({dealer_.first_source(), true});
@@ -50,7 +62,7 @@ Router::Router(const Instrument& instrument, const Recording& recording, const R
                        stream.name, stream.size));
     }
   }
-  if (known * 2 < sampled && !allow_unknown) {
+  if (known * 2 < sampled && !options.allow_unknown) {
     throw Error(
         "{} of the file's first {} events have ids that {} lacks; {}, or give --allow-unknown",
         sampled - known, sampled, instrument.name,
@@ -84,12 +96,27 @@ void Router::map_spectra(std::vector<uint32_t>& ids) const {
   }
 }
 
-void Router::deal(size_t stream, EventList events, std::vector<EventList>& by_source) const {
+uint64_t Router::deal(size_t stream, EventList events, std::vector<EventList>& by_source) const {
   const Route& route = routes_[stream];
-  if (!route.source) return;
-  if (!route.by_id) return by_source[*route.source].append(events.ids, events.tofs_ns);
-  map_spectra(events.ids);
-  dealer_.deal(events.ids, events.tofs_ns, *route.source, by_source);
+  if (!route.source) return 0;
+  if (route.by_id) map_spectra(events.ids);
+  const size_t before = events.ids.size();
+  if (!withheld_.empty() && before > 0) {
+    size_t kept = 0;
+    for (size_t at = 0; at < before; ++at) {
+      events.ids[kept] = events.ids[at];
+      events.tofs_ns[kept] = events.tofs_ns[at];
+      if (!contains(withheld_, events.ids[at])) ++kept;
+    }
+    events.ids.resize(kept);
+    events.tofs_ns.resize(kept);
+  }
+  if (route.by_id) {
+    dealer_.deal(events.ids, events.tofs_ns, *route.source, by_source);
+  } else {
+    by_source[*route.source].append(events.ids, events.tofs_ns);
+  }
+  return before - events.ids.size();
 }
 
 }  // namespace halvard::nexus

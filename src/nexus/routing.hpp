@@ -4,7 +4,7 @@
 #include <vector>
 
 #include "instrument/dealer.hpp"
-#include "nexus/recording.hpp"
+#include "nexus/replay.hpp"
 #include "nexus/spectrum_map.hpp"
 
 namespace halvard::nexus {
@@ -14,13 +14,14 @@ class Router {
  public:
   /// Throws `Error` if most of the first events have ids that the instrument lacks, unless
   /// `allow_unknown`. `instrument` and `recording` outlive the router.
-  Router(const Instrument& instrument, const Recording& recording, const ReadOptions& options,
-         bool allow_unknown, const Note& note);
+  Router(const Instrument& instrument, const Recording& recording, const ReplayOptions& options,
+         const std::vector<PixelRange>& instrument_mask, const Note& note);
 
   /// Whether the instrument has a source for this one of the recording's streams.
   bool plays(size_t stream) const { return routes_[stream].source.has_value(); }
-  /// Appends `events` to the entries of `by_source`.
-  void deal(size_t stream, EventList events, std::vector<EventList>& by_source) const;
+  /// Appends `events` to the entries of `by_source`, except those that the file masks and the
+  /// instrument would count. Returns how many those are.
+  uint64_t deal(size_t stream, EventList events, std::vector<EventList>& by_source) const;
 
  private:
   struct Route {
@@ -38,6 +39,8 @@ class Router {
   /// In order of spectrum. Empty if events carry the instrument's own ids.
   std::vector<MappedPixel> spectra_;
   std::vector<Route> routes_;
+  /// The pixels that the file masks and the instrument does not, by the instrument's ids.
+  std::vector<PixelRange> withheld_;
 };
 
 }  // namespace halvard::nexus

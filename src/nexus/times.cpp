@@ -31,11 +31,12 @@ std::vector<int64_t> read_times(const Node& dataset, double unit_ns, const Node&
     dataset.fail(fmt::format("its origin {:?} is not an ISO 8601 time", stated));
   const std::optional<Node> start = entry.find("start_time");
   const int64_t start_ns = parse_time(start ? start->text() : "").value_or(0);
+  const long double scale = dataset.attribute_number("scaling_factor").value_or(1);
   std::vector<int64_t> times;
   // A long double holds every 64-bit count of nanoseconds exactly.
   const auto convert = [&](const auto& values) {
     for (const long double value : values) {
-      const long double since = value * unit_ns;
+      const long double since = value * unit_ns * scale;
       const long double time = since + origin.value_or(since > kSurelyAbsoluteNs ? 0 : start_ns);
       times.push_back(time >= 0 && time < kLatestNs ? std::llround(time) : kBadTime);
     }

@@ -30,9 +30,15 @@ for name in ("bank1", "bank2"):
     groups = pixels.fold("pixel", sizes={"group": 4, "pixel": -1}).bins.concat("pixel")
     spectra.append(groups.hist(d_spacing=edges).values)
 
+events = entry["bank1_events"]
+times = events.coords["event_time_zero"]
+early = events["event_time_zero", times[0] : times[10]]
+
 np.savez(
     sys.argv[2],
     image=np.concatenate(image),
     d_spacing=np.concatenate(spectra),
+    early=early.bins.size().values.sum(),
+    time_type=str(times.dtype),
     temperature=entry["DASlogs"]["temperature"].values,
 )

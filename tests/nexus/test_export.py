@@ -91,6 +91,16 @@ def test_scipp_makes_the_same_histograms_of_its_events(cluster, generated, tmp_p
     for name in ("image", "d_spacing"):
         assert np.array_equal(theirs[name].ravel(), cluster.bins(name, "run:1")[0])
     assert theirs["temperature"].size > 0
+    assert theirs["time_type"] == "datetime64"
+    with h5py.File(generated[1]) as root:
+        assert theirs["early"] == root["entry/bank1_events/event_index"][10]
+
+
+def test_it_has_the_fields_that_mantid_asks_for(generated):
+    with h5py.File(generated[1]) as root:
+        monitor = root["entry/monitor"]
+        assert (monitor["monitor_number"][()], monitor["detector_id"][()]) == (1, -1)
+        assert root["entry/instrument/bank2/local_name"][()] == b"bank2"
 
 
 def assert_same_run(file, again):

@@ -7,6 +7,8 @@ START = "2024-03-01T12:00:00Z"
 START_NS = 1_709_294_400 * 10**9
 PERIOD_NS = 50_000_000
 PULSES = 30
+SECONDS = np.arange(PULSES) / 20
+ALONG_BEAM = {"transformation_type": "translation", "vector": [0, 0, 1], "depends_on": "."}
 
 
 def group(parent, name, nexus_class):
@@ -47,6 +49,7 @@ def add_log(parent, name, seconds, values, **attributes):
     log = group(parent, name, "NXlog")
     field(log, "time", np.array(seconds, "f8"), units="second", start=START)
     field(log, "value", values, **attributes)
+    return log
 
 
 def replace(parent, name, values, options=None, **attributes):
@@ -63,3 +66,22 @@ def write(path, events, change=None):
         if change:
             change(data)
     return path
+
+
+def add_panel(entry, shape=(4, 16)):
+    """64 pixels with ids from 1, 4 m behind the sample. Seen from there, id 1 is at bottom left."""
+    bank = group(group(entry, "instrument", "NXinstrument"), "bank", "NXdetector")
+    row, column = np.divmod(np.arange(64), 16)
+    field(bank, "detector_number", np.arange(1, 65).reshape(shape))
+    field(bank, "x_pixel_offset", ((7.5 - column) * 0.01).reshape(shape), units="m")
+    field(bank, "y_pixel_offset", ((row - 1.5) * 0.01).reshape(shape), units="m")
+    bank["depends_on"] = "place"
+    field(bank, "place", 4.0, units="m", **ALONG_BEAM)
+    return bank
+
+
+def add_carriage(entry, seconds, metres):
+    """A panel whose distance is logged."""
+    bank = add_panel(entry)
+    del bank["place"]
+    add_log(bank, "place", seconds, metres, units="m").attrs.update(ALONG_BEAM)
