@@ -23,8 +23,8 @@ class Listener final : public Server {
         tls_(secure ? &env.https_server_context() : nullptr),
         acceptor_(env.io()) {
     try {
-      const tcp::endpoint endpoint =
-          *tcp::resolver(env.io()).resolve(route.host, std::to_string(route.port)).begin();
+      const tcp::endpoint endpoint(
+          boost::asio::ip::make_address(shell::listening_address(route.host)), route.port);
       HALVARD_CHECK(secure || endpoint.address().is_loopback());
       acceptor_ = tcp::acceptor(env.io(), endpoint);
     } catch (const boost::system::system_error& error) {

@@ -15,10 +15,23 @@ constexpr Duration kGreetingLimit = 10s;
 constexpr Duration kAcceptRetry = 50ms;
 constexpr int kAcceptsPerTurn = 16;
 
+/// Why a member may not link to this process, or nothing.
+std::string mismatch(const Hello& hello, const LinkIdentity& own) {
+  const auto differ = [](uint64_t a, uint64_t b) { return a != 0 && b != 0 && a != b; };
+  if (differ(hello.cluster, own.cluster)) {
+    return fmt::format("its host belongs to the cluster {:016x}, and the caller's to {:016x}",
+                       own.cluster, hello.cluster);
+  }
+  if (differ(hello.description, own.description)) {
+    return "its host and the caller's have different descriptions of the instrument";
+  }
+  return {};
+}
+
 }  // namespace
 
-Listener::Listener(Loop& loop, TlsContexts& tls, Address own, const Route& route)
-    : loop_(loop), tls_(tls), own_(std::move(own)) {
+Listener::Listener(Loop& loop, TlsContexts& tls, Address own, const Route& route, Identify identify)
+    : loop_(loop), tls_(tls), own_(std::move(own)), identify_(std::move(identify)) {
   if (route.port != 0) {
     tls_.link_server();
     add_port(listen_on_port(route.host, route.port), true);
@@ -118,6 +131,7 @@ std::string Listener::admit(const Hello& hello, Stranger& stranger) {
   if (hello.to != own_) return fmt::format("this is {}, and another process was dialled", own_);
   if (hello.token.empty()) {
     if (!stranger.channel->peer_is_member()) return "a token is needed";
+    if (std::string why = mismatch(hello, identify_(hello.from, own_)); !why.empty()) return why;
     stranger.connection->admit_member(hello.from);
     return {};
   }

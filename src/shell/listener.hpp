@@ -15,7 +15,7 @@ namespace halvard::shell {
 class Listener {
  public:
   /// Throws `Error` if the route's socket or port cannot be had.
-  Listener(Loop& loop, TlsContexts& tls, Address own, const Route& route);
+  Listener(Loop& loop, TlsContexts& tls, Address own, const Route& route, Identify identify);
   ~Listener();
   Listener(const Listener&) = delete;
   Listener& operator=(const Listener&) = delete;
@@ -58,6 +58,7 @@ class Listener {
   Loop& loop_;
   TlsContexts& tls_;
   Address own_;
+  Identify identify_;
   std::list<Port> ports_;
   uint64_t next_id_ = 0;
   std::map<uint64_t, Stranger> strangers_;

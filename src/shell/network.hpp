@@ -18,7 +18,17 @@ struct Route {
   std::string host;
   /// 0 if it does not listen on TCP.
   uint16_t port = 0;
+  /// Where the host's last known address is kept for later processes. May be empty.
+  std::filesystem::path address_file;
 };
+
+/// What the two ends of a link must agree on. 0 stands for unknown, and agrees with anything.
+struct LinkIdentity {
+  uint64_t cluster = 0;
+  /// A digest of the description of the instrument that either end belongs to.
+  uint64_t description = 0;
+};
+using Identify = std::function<LinkIdentity(const Address& from, const Address& to)>;
 
 bool is_loopback(const std::string& host);
 /// The address that a server on `host` binds: the host itself if it is loopback, or else any.
@@ -45,6 +55,7 @@ struct Network {
   Credentials credentials;
   /// Where a listener keeps its copy of the tokens, for starting without etcd. May be empty.
   std::filesystem::path token_cache;
+  Identify identify = [](const Address&, const Address&) { return LinkIdentity(); };
 };
 
 }  // namespace halvard::shell

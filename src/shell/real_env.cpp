@@ -49,7 +49,7 @@ struct RealEnv::State {
     if (listener) return *listener;
     const std::optional<Route> route = network.route(address);
     if (!route) throw Error("{} has no place to listen in this cluster", address);
-    listener.emplace(loop, tls, address, *route);
+    listener.emplace(loop, tls, address, *route, network.identify);
     if (access) listener->access = &*access;
     return *listener;
   }
@@ -195,7 +195,9 @@ std::unique_ptr<Link> RealEnv::dial(const Address& peer) {
   }
   const Credentials& credentials = state_->network.credentials;
   connection->admit_member(peer);
-  link->send(Hello{address(), peer, credentials.member() ? "" : credentials.token});
+  const LinkIdentity identity = state_->network.identify(address(), peer);
+  link->send(Hello{address(), peer, credentials.member() ? "" : credentials.token, identity.cluster,
+                   identity.description});
   connection->intercept = [&own = *connection](const Message& message) {
     return dispatch(message, [&own](const Refusal& refusal) {
       own.fail(std::string(kRefusedPrefix) + refusal.reason);

@@ -10,6 +10,7 @@
 #include <boost/asio/steady_timer.hpp>
 
 #include "base/error.hpp"
+#include "shell/host_names.hpp"
 
 namespace halvard::shell {
 namespace {
@@ -49,7 +50,7 @@ bool use_path(const Descriptor& socket, const std::filesystem::path& path,
 class Opening : public std::enable_shared_from_this<Opening> {
  public:
   Opening(asio::io_context& io, TlsContexts& tls, Opened opened)
-      : io_(io), tls_(tls), opened_(std::move(opened)), resolver_(io), limit_(io) {}
+      : io_(io), tls_(tls), opened_(std::move(opened)), limit_(io) {}
   ~Opening() {
     if (channel_) channel_->close("abandoned");
   }
@@ -62,18 +63,12 @@ class Opening : public std::enable_shared_from_this<Opening> {
       asio::post(io_, step([this, failure] { finish(failure); }));
       return;
     }
-    error_code not_numeric;
-    const asio::ip::address address = asio::ip::make_address(route.host, not_numeric);
-    if (!not_numeric) {
-      asio::post(io_, step([this, address, port = route.port] { connect_tcp({address, port}); }));
-      return;
-    }
-    resolver_.async_resolve(
-        tcp::v4(), route.host, std::to_string(route.port),
-        step([this, host = route.host](error_code error, const tcp::resolver::results_type& found) {
-          if (error) return finish(fmt::format("cannot look up {}: {}", host, error.message()));
-          connect_tcp(*found.begin());
-        }));
+    lookup_ = find_address(io_, route,
+                           step([this, port = route.port](const asio::ip::address_v4& address,
+                                                          const std::string& failure) {
+                             if (!failure.empty()) return finish(failure);
+                             connect_tcp({address, port});
+                           }));
   }
 
  private:
@@ -126,7 +121,7 @@ class Opening : public std::enable_shared_from_this<Opening> {
   asio::io_context& io_;
   TlsContexts& tls_;
   Opened opened_;
-  tcp::resolver resolver_;
+  std::shared_ptr<void> lookup_;
   asio::steady_timer limit_;
   std::shared_ptr<Channel> channel_;
   bool connected_ = false;

@@ -30,7 +30,10 @@ struct Hello {
   std::string to;
   /// Empty from a member, which has proved itself by its certificate or its user id.
   std::string token;
-  MSGPACK_DEFINE(from, to, token)
+  /// The dialler's `LinkIdentity`.
+  uint64_t cluster = 0;
+  uint64_t description = 0;
+  MSGPACK_DEFINE(from, to, token, cluster, description)
 };
 
 struct Refusal {
