@@ -33,8 +33,11 @@ struct Segment {
   Offset begin;
   /// Where its copies belong.
   std::vector<Address> nodes;
+  /// The chain's `owner` in that epoch, or 0 if unknown. It tells apart two histories that have
+  /// come to the same epoch.
+  uint64_t writer = 0;
   bool operator==(const Segment&) const = default;
-  MSGPACK_DEFINE(epoch, begin, nodes)
+  MSGPACK_DEFINE(epoch, begin, nodes, writer)
 };
 
 /// An operator's order to recover the open segment of `epoch` without what `node` may know.

@@ -131,7 +131,7 @@ class ChainWriter final : public Writer, Peers::Listener {
 
   bool seal(Chain& chain) const {
     if (chain.owner != id() || chain.settled > recovered_->end) return false;
-    chain.extend({chain.claimed, recovered_->end, nodes_for(wanted_, preferred_)});
+    chain.extend({chain.claimed, recovered_->end, nodes_for(wanted_, preferred_), id()});
     chain.settled = recovered_->end;
     chain.quorums = {wanted_};
     return true;
@@ -140,7 +140,8 @@ class ChainWriter final : public Writer, Peers::Listener {
   bool move(Chain& chain) const {
     if (chain.owner != id()) return false;
     const Quorum& active = replicator_->quorum();
-    chain.extend({chain.claimed, active_since_, nodes_for(active, chain.segments.back().nodes)});
+    chain.extend(
+        {chain.claimed, active_since_, nodes_for(active, chain.segments.back().nodes), id()});
     chain.settled = std::max(chain.settled, replicator_->committed());
     chain.quorums = {active};
     if (wanted_ != active) chain.quorums.push_back(wanted_);

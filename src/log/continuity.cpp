@@ -1,0 +1,66 @@
+#include "log/continuity.hpp"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+#include <limits>
+
+namespace halvard::log {
+namespace {
+
+constexpr Duration kEtcdRetryPause = 25ms;
+/// A read may be stale, and a swap that cannot win is answered with the present value.
+constexpr int64_t kUnreachableRevision = std::numeric_limits<int64_t>::max();
+
+/// Whether a segment that a disk holds, committed up to `end`, fits beside a present one.
+bool fits(const Segment& saved, Offset end, const Segment& present, Offset present_end) {
+  if (saved.epoch == present.epoch) {
+    return saved.writer == present.writer || saved.writer == 0 || present.writer == 0;
+  }
+  if (end <= saved.begin) return true;
+  return saved.epoch < present.epoch ? end <= present.begin : present_end <= saved.begin;
+}
+
+}  // namespace
+
+std::string contradiction(const View& saved, const Chain& present) {
+  const Chain& chain = saved.chain;
+  if (chain.claimed > present.claimed || chain.open_epoch() > present.open_epoch() ||
+      (chain.claimed == present.claimed && chain.owner != present.owner)) {
+    return fmt::format("it knows of a writer of {} that this cluster never had", chain.stream);
+  }
+  for (const Segment& segment : chain.segments) {
+    const Offset end = std::min(chain.end_of(segment), saved.committed);
+    for (const Segment& other : present.segments) {
+      if (fits(segment, end, other, present.end_of(other))) continue;
+      return fmt::format("it has other entries of {} than this cluster, from about entry {} on",
+                         chain.stream, std::max(segment.begin, other.begin));
+    }
+  }
+  return {};
+}
+
+ContinuityCheck::ContinuityCheck(Env& env, std::map<std::string, View> saved,
+                                 std::function<void(const std::string&)> done)
+    : env_(env), unchecked_(std::move(saved)), done_(std::move(done)) {
+  ask_after({});
+}
+
+void ContinuityCheck::ask_after(Duration pause) {
+  step_ = env_.after(pause, [this] {
+    if (unchecked_.empty()) return std::exchange(done_, {})({});
+    step_ = env_.meta().swap(chain_key(unchecked_.begin()->first), kUnreachableRevision, {},
+                             [this](const SwapResult& result) { on_answer(result); });
+  });
+}
+
+void ContinuityCheck::on_answer(const SwapResult& result) {
+  if (result.outcome == SwapResult::kUnknown) return ask_after(kEtcdRetryPause);
+  const View saved = std::move(unchecked_.extract(unchecked_.begin()).mapped());
+  const std::optional<View> present = load_view(result.current.value);
+  const std::string found = present ? contradiction(saved, present->chain) : "";
+  if (!found.empty()) return std::exchange(done_, {})(found);
+  ask_after({});
+}
+
+}  // namespace halvard::log
