@@ -7,6 +7,7 @@
 #include "base/error.hpp"
 #include "cli/cluster_option.hpp"
 #include "cli/command.hpp"
+#include "cluster/client_file.hpp"
 #include "cluster/presence.hpp"
 #include "cluster/rollout.hpp"
 #include "cluster/spawn.hpp"
@@ -48,7 +49,8 @@ const Subcommand kUp("up", "Run this host's part of a cluster, until interrupted
 Action define_down(CLI::App& command) {
   return [load = cluster_option(command)] {
     const cluster::Cluster cluster = load();
-    if (cluster.data.empty())
+    std::error_code absent;
+    if (!std::filesystem::equivalent(cluster.file, cluster.data / cluster::kClientFile, absent))
       throw Error("this needs the client.toml in the host's data directory");
     if (const auto up = cluster.pid_of(cluster::kUpPresence)) cluster::ask_to_end(*up);
     shell::RealEnv env("down", cluster.network());

@@ -1,8 +1,11 @@
 #include "cluster/client_file.hpp"
 
+#include "base/bytes.hpp"
 #include "base/error.hpp"
 #include "cluster/credentials.hpp"
+#include "cluster/descriptions.hpp"
 #include "cluster/facility_file.hpp"
+#include "cluster/label.hpp"
 #include "instrument/strict_table.hpp"
 #include "shell/files.hpp"
 
@@ -46,7 +49,24 @@ toml::table client_table(const Cluster& cluster) {
   return client;
 }
 
+/// Reads what a host's data directory adds to its `client.toml`.
+void read_data_directory(const toml::table& table, Cluster& cluster) {
+  std::error_code absent;
+  // In a copy of a data directory, the file still names the original.
+  const std::filesystem::path beside =
+      std::filesystem::weakly_canonical(cluster.file).parent_path();
+  if (std::filesystem::is_directory(beside / "instruments", absent)) cluster.data = beside;
+  if (!std::filesystem::is_directory(cluster.data, absent)) return;
+  const std::optional<Label> label = read_label(cluster.data);
+  cluster.identity = label ? label->cluster : first_identity(cluster.credentials);
+  cluster.descriptions = description_digests(table);
+}
+
 }  // namespace
+
+uint64_t first_identity(const shell::Credentials& credentials) {
+  return checksum(Bytes::copy_of(credentials.authority).span());
+}
 
 Cluster read_client_file(const toml::table& table, const std::filesystem::path& file) {
   Cluster cluster{.file = file, .facility = load_facility(table)};
@@ -71,6 +91,7 @@ Cluster read_client_file(const toml::table& table, const std::filesystem::path& 
   for (const auto& [address, port] : client.table("ports")) {
     cluster.ports[Address(address.str())] = port.value_or(uint16_t{0});
   }
+  if (!cluster.data.empty()) read_data_directory(table, cluster);
   return cluster;
 }
 

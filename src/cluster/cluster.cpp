@@ -9,6 +9,7 @@
 
 #include "base/error.hpp"
 #include "cluster/client_file.hpp"
+#include "cluster/host_record.hpp"
 #include "cluster/presence.hpp"
 #include "instrument/strict_table.hpp"
 
@@ -24,6 +25,16 @@ class Router {
 
   std::optional<shell::Route> route(const Address& address) {
     const std::scoped_lock lock(mutex_);
+    return current().route(address);
+  }
+
+  shell::LinkIdentity identify(const Address& from, const Address& to) {
+    const std::scoped_lock lock(mutex_);
+    return current().identify(from, to);
+  }
+
+ private:
+  const Cluster& current() {
     std::error_code missing;
     const fs::file_time_type written = fs::last_write_time(cluster_.file, missing);
     if (!missing && written != std::exchange(cluster_.written, written)) {
@@ -33,22 +44,40 @@ class Router {
         spdlog::warn("keeping the earlier routes: {}", error.what());
       }
     }
-    return cluster_.route(address);
+    return cluster_;
   }
 
- private:
   std::mutex mutex_;
   Cluster cluster_;
 };
 
+/// A facility file alone does not say which cluster runs it, or where the disks have come to be.
+void learn_from_hosts(Cluster& cluster) {
+  const std::optional<HostRecord> record =
+      prevailing(ask_hosts(cluster, cluster.facility.host_names()), cluster.facility);
+  if (!record) return;
+  cluster.identity = record->cluster;
+  keep_places(cluster.facility, record->places);
+}
+
 }  // namespace
 
 shell::Network Cluster::network() const {
-  return {.route = [router = std::make_shared<Router>(*this)](
-                       const Address& address) { return router->route(address); },
+  const auto router = std::make_shared<Router>(*this);
+  return {.route = std::bind_front(&Router::route, router),
           .etcd = facility.addresses("etcd"),
           .credentials = credentials,
-          .token_cache = data.empty() ? fs::path() : data / "tokens"};
+          .token_cache = data.empty() ? fs::path() : data / "tokens",
+          .identify = std::bind_front(&Router::identify, router)};
+}
+
+shell::LinkIdentity Cluster::identify(const Address& from, const Address& to) const {
+  // Anyone with the credentials may ask a host what it is.
+  if (to.starts_with(supervisor_address(""))) return {};
+  const Address& named = to.find('/') != Address::npos ? to : from;
+  const size_t slash = named.find('/');
+  const auto description = descriptions.find(named.substr(0, slash == Address::npos ? 0 : slash));
+  return {identity, description == descriptions.end() ? 0 : description->second};
 }
 
 std::optional<shell::Route> Cluster::route(const Address& address) const {
@@ -64,9 +93,8 @@ std::optional<shell::Route> Cluster::route(const Address& address) const {
       route.port = ports.at(address);
     }
     if (process->role == "etcd") {
-      if (fixed) return route;
       // etcd names a Unix socket like a host and a port.
-      socket += ":1";
+      socket = fixed ? "" : socket + ":1";
     }
   } else {
     const std::vector<std::string> hosts = facility.host_names();
@@ -75,7 +103,8 @@ std::optional<shell::Route> Cluster::route(const Address& address) const {
     route = {.host = *named, .port = facility.first_port};
     socket = "up";
   }
-  if (route.host == host) route.socket = run_directory() / socket;
+  if (route.host == host && !socket.empty()) route.socket = run_directory() / socket;
+  if (!data.empty()) route.address_file = address_directory() / route.host;
   if (route.socket.empty() && route.port == 0) return std::nullopt;
   return route;
 }
@@ -118,8 +147,10 @@ Cluster load_cluster(const fs::path& file) {
   const fs::path path = fs::absolute(fs::is_directory(named) ? named / kClientFile : named);
   std::error_code missing;
   const fs::file_time_type written = fs::last_write_time(path, missing);
-  Cluster cluster = read_client_file(parse_toml_file(path), path);
+  const toml::table table = parse_toml_file(path);
+  Cluster cluster = read_client_file(table, path);
   cluster.written = written;
+  if (!table.contains("client")) learn_from_hosts(cluster);
   return cluster;
 }
 

@@ -24,10 +24,15 @@ struct Cluster {
   std::string host;
   /// The ports that were picked, if the facility file fixes none.
   std::map<Address, uint16_t> ports;
+  /// The same on all of a cluster's hosts, for good. 0 if it is not known.
+  uint64_t identity = 0;
+  /// For each instrument, a digest of what decides its bins. Empty away from a data directory.
+  std::map<std::string, uint64_t> descriptions;
 
   /// For `shell::RealEnv`. Its routes follow later changes to the file.
   shell::Network network() const;
   std::optional<shell::Route> route(const Address& address) const;
+  shell::LinkIdentity identify(const Address& from, const Address& to) const;
 
   /// Whether gateways use HTTPS and need a token for watching: whenever a host is not loopback.
   bool exposed() const;
@@ -43,6 +48,8 @@ struct Cluster {
 
   /// Holds this host's sockets and locks.
   std::filesystem::path run_directory() const { return data / "run"; }
+  /// Holds each host's last known address.
+  std::filesystem::path address_directory() const { return data / "addresses"; }
 };
 
 /// The address of a host's `halvard up`.

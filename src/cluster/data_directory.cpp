@@ -10,7 +10,9 @@
 #include "base/error.hpp"
 #include "cluster/client_file.hpp"
 #include "cluster/credentials.hpp"
+#include "cluster/descriptions.hpp"
 #include "cluster/facility_file.hpp"
+#include "cluster/label.hpp"
 #include "instrument/load.hpp"
 #include "instrument/strict_table.hpp"
 #include "shell/files.hpp"
@@ -36,12 +38,15 @@ bool is_this_machine(const std::string& host) {
   return bound;
 }
 
-std::string choose_host(const Facility& facility, const std::string& asked) {
+/// A directory that has been a host's stays that host's, so a start needs no name server.
+std::string choose_host(const Facility& facility, const std::string& asked,
+                        const std::string& earlier) {
   std::vector<std::string> hosts = facility.host_names();
   if (!asked.empty()) {
     if (std::ranges::count(hosts, asked) > 0) return asked;
     throw Error("the facility file does not name the host '{}'", asked);
   }
+  if (std::ranges::count(hosts, earlier) > 0) return earlier;
   std::erase_if(hosts, std::not_fn(is_this_machine));
   if (hosts.size() == 1) return hosts.front();
   throw Error("{} of the facility file's hosts are this machine; say which to run with --host",
@@ -118,56 +123,30 @@ void check_same_cluster(const Cluster& earlier, const Cluster& cluster) {
   }
 }
 
-/// Saved events are replayed under the description, so whatever decides their bins is fixed.
-void check_same_instrument(const toml::table& stored, const toml::table& table,
-                           const fs::path& data) {
-  static const std::set<std::string_view> kMayChange{"processes", "hosts", "shares", "stand_in",
-                                                     "snapshots"};
-  const Instrument before = load_instrument(stored);
-  const auto refuse = [&](std::string_view key, std::string_view advice) {
-    fail_at(table.contains(key) ? *table.get(key) : table,
-            fmt::format("'{}' of the instrument '{}' contradicts the data in {}, which was saved "
-                        "under {}; {}",
-                        key, before.name, data.string(), *stored.source().path, advice));
-  };
-  for (const toml::table* side : {&table, &stored}) {
-    for (const auto& [key, value] : *side) {
-      const auto only_key = [&key = key](const toml::table& whole) {
-        toml::table part;
-        if (whole.contains(key)) part.insert(key, *whole.get(key));
-        return toml::parse(to_toml(part));
-      };
-      if (kMayChange.contains(key.str()) || only_key(stored) == only_key(table)) continue;
-      refuse(key.str(),
-             "put it back, or use another instrument name or data directory. "
-             "Histograms and masks can be changed while it runs");
-    }
-  }
-  if (!std::ranges::equal(before.sources, load_instrument(table).sources, {}, &SourceSpec::shares,
-                          &SourceSpec::shares)) {
-    std::vector<std::string> shares;
-    for (const SourceSpec& source : before.sources) {
-      if (source.shares > 0)
-        shares.push_back(fmt::format("\"{}\" = {}", source.name, source.shares));
-    }
-    refuse("shares", fmt::format("to change its workers or nodes, keep shares = {{ {} }}",
-                                 fmt::join(shares, ", ")));
-  }
+/// The record that this start carries on from: the directory's own, or else the other hosts'.
+HostRecord find_basis(const Cluster& cluster, const std::optional<Cluster>& earlier) {
+  if (earlier) return record_of(*earlier);
+  HostRecord founding{.cluster = first_identity(cluster.credentials),
+                      .places = places_of(cluster.facility)};
+  std::vector<std::string> others = cluster.facility.host_names();
+  std::erase(others, cluster.host);
+  return prevailing(ask_hosts(cluster, others), cluster.facility).value_or(std::move(founding));
 }
 
-void keep_instruments(const toml::table& description, const fs::path& data) {
-  shell::make_private_directory(data / "instruments");
-  std::map<fs::path, std::string> added;
-  for (const toml::node& node : *description["instrument"].as_array()) {
-    const toml::table& table = *node.as_table();
-    const fs::path file = data / "instruments" / (table["name"].value_or(std::string()) + ".toml");
-    if (fs::exists(file)) {
-      check_same_instrument(parse_toml_file(file), table, data);
-    } else {
-      added[file] = to_toml(table);
-    }
+/// Writes the host's label and its `client.toml`, whose lists of hosts then say where each disk is.
+Cluster put_in_force(Cluster cluster, toml::table description, const HostRecord& basis) {
+  keep_places(cluster.facility, basis.places);
+  const Places places = places_of(cluster.facility);
+  for (const auto& [role, placed] : places) {
+    toml::array hosts;
+    for (const std::string& host : cluster.facility.hosts.at(role)) hosts.push_back(host);
+    description["cluster"]["hosts"].as_table()->insert_or_assign(role, std::move(hosts));
   }
-  for (const auto& [file, text] : added) shell::write_private_file(file, text);
+  // The label comes first, since processes read it again when the file changes.
+  write_label(cluster.data,
+              {basis.cluster, cluster.host, basis.changes + (places == basis.places ? 0 : 1)});
+  write_client_file(cluster, std::move(description));
+  return load_cluster(cluster.file);
 }
 
 }  // namespace
@@ -177,7 +156,9 @@ Cluster prepare_data_directory(const fs::path& facility_file, const fs::path& da
   toml::table description = parse_toml_file(facility_file);
   Cluster cluster{.file = data / kClientFile, .facility = load_facility(description), .data = data};
   for (const Instrument& instrument : cluster.facility.instruments) check_pixel_files(instrument);
-  cluster.host = choose_host(cluster.facility, host);
+  std::optional<Cluster> earlier;
+  if (fs::exists(cluster.file)) earlier = load_cluster(cluster.file);
+  cluster.host = choose_host(cluster.facility, host, earlier ? earlier->host : "");
 
   fs::path credentials = cluster.facility.credentials;
   if (credentials.empty()) {
@@ -185,14 +166,17 @@ Cluster prepare_data_directory(const fs::path& facility_file, const fs::path& da
     issue_credentials(credentials, {cluster.host});
   }
   cluster.credentials = load_credentials(credentials, cluster.host);
+  shell::make_private_directory(cluster.address_directory());
 
-  const Cluster earlier = fs::exists(cluster.file) ? load_cluster(cluster.file) : cluster;
-  check_same_cluster(earlier, cluster);
+  if (earlier) check_same_cluster(*earlier, cluster);
   keep_pixel_files(description, data / "pixels");
-  keep_instruments(description, data);
-  if (cluster.facility.first_port == 0) pick_ports(cluster, earlier.ports);
-  write_client_file(cluster, std::move(description));
-  return load_cluster(cluster.file);
+  keep_descriptions(description, data);
+  if (cluster.facility.first_port == 0) pick_ports(cluster, earlier.value_or(cluster).ports);
+  return put_in_force(cluster, std::move(description), find_basis(cluster, earlier));
+}
+
+Cluster adopt_places(const Cluster& cluster, const HostRecord& record) {
+  return put_in_force(cluster, parse_toml_file(cluster.file), record);
 }
 
 }  // namespace halvard::cluster

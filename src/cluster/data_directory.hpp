@@ -3,7 +3,7 @@
 #include <filesystem>
 #include <string>
 
-#include "cluster/cluster.hpp"
+#include "cluster/host_record.hpp"
 
 namespace halvard::cluster {
 
@@ -12,5 +12,8 @@ namespace halvard::cluster {
 /// for this machine among the file's. Throws `Error` if the file cannot be used.
 Cluster prepare_data_directory(const std::filesystem::path& facility_file,
                                const std::filesystem::path& data, const std::string& host);
+
+/// Writes `client.toml` again, with the places of another host's record.
+Cluster adopt_places(const Cluster& cluster, const HostRecord& record);
 
 }  // namespace halvard::cluster

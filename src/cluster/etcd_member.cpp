@@ -5,8 +5,15 @@
 #include <nlohmann/json.hpp>
 
 #include <algorithm>
+#include <array>
+#include <cstdio>
+#include <set>
 
+#include "base/error.hpp"
 #include "cluster/credentials.hpp"
+#include "cluster/hindrance.hpp"
+#include "cluster/host_record.hpp"
+#include "cluster/own_disk.hpp"
 #include "cluster/survey.hpp"
 #include "shell/etcd_client.hpp"
 
@@ -22,6 +29,22 @@ constexpr Duration kProbeLimit = 400ms;
 constexpr Duration kChangeLimit = 3s;
 constexpr Duration kRetryPause = 50ms;
 
+bool has_etcd_data(const fs::path& directory) {
+  std::error_code unreadable;
+  return fs::exists(directory / "member" / "wal", unreadable);
+}
+
+/// etcd 3.6 renamed this flag, and 3.7 knows only the new name.
+std::string flag_to_skip_name_check() {
+  const std::string flag = "peer-skip-client-san-verification";
+  const std::unique_ptr<FILE, int (*)(FILE*)> help(::popen("etcd --help 2>&1", "re"),
+                                                   ::pclose);  // NOLINT(cert-env33-c)
+  std::string text;
+  std::array<char, 4096> line{};
+  while (help && std::fgets(line.data(), line.size(), help.get()) != nullptr) text += line.data();
+  return (text.find("--" + flag) != std::string::npos ? "--" : "--experimental-") + flag + "=true";
+}
+
 class Member {
  public:
   Member(shell::RealEnv& env, const Cluster& cluster, const Process& own)
@@ -31,6 +54,11 @@ class Member {
     // etcd does not replace the sockets that a killed member leaves behind.
     for (const char* port : {":1", ":2"})
       fs::remove(cluster_.run_directory() / (own_.name() + port));
+    while (const std::optional<std::string> reason = reason_to_keep_out()) {
+      note_hindrance(cluster_, own_.address(), Hindrance{kExcludedState, *reason});
+      env_.run_for(kProbeLimit);
+    }
+    note_hindrance(cluster_, own_.address(), std::nullopt);
     const Instant started = env_.now();
     for (uint32_t round = 1;; ++round) {
       bool all_listening = true;
@@ -42,7 +70,7 @@ class Member {
         }
         all_listening = all_listening && last_call_was_sent_;
       }
-      if (!fs::exists(directory() / "member" / "wal")) {
+      if (!has_etcd_data(directory())) {
         if (never_founded()) return command("new");
       } else if (!all_listening || env_.now() - started > kElectionWait) {
         spdlog::info("the other members have no majority, so this one starts from its disk");
@@ -81,7 +109,23 @@ class Member {
     return result;
   }
 
+  /// etcd itself would take in any member that has the credentials.
+  std::optional<std::string> reason_to_keep_out() const {
+    std::set<std::string> hosts;
+    for (const Process& member : all_) hosts.insert(member.host);
+    hosts.erase(own_.host);
+    if (hosts.empty()) return std::nullopt;
+    const HostRecords records = ask_hosts(cluster_, {hosts.begin(), hosts.end()}, kProbeLimit);
+    const auto ours = [&](const auto& entry) { return entry.second.cluster == cluster_.identity; };
+    if (records.empty() || std::ranges::any_of(records, ours)) return std::nullopt;
+    return "The other members' hosts belong to another cluster than this host's data directory.";
+  }
+
   bool rejoin_through(const Process& other) {
+    // This process holds the member's place here, so whatever answers is on another machine.
+    if (call(own_, "maintenance/status", json::object(), kProbeLimit)) {
+      throw Error("{} already runs at {}, so this machine is a copy of it", own_.name(), own_.host);
+    }
     const std::optional<json> list = call(other, "cluster/member/list", json::object());
     if (!list) return false;
     for (const json& entry : list->at("members")) {
@@ -91,21 +135,27 @@ class Member {
       }
       if (!call(other, "cluster/member/remove", {{"ID", entry.at("ID")}})) return false;
     }
-    fs::remove_all(directory());
+    // The directory itself may be a mount point or a link.
+    fs::remove_all(directory() / "member");
     spdlog::info("joining as a new member through {}", other.name());
     return call(other, "cluster/member/add", {{"peerURLs", {url(own_, true)}}}).has_value();
   }
 
-  /// Every host that has a member must say so.
+  /// Every host that has a member must say so. Each forgets the founding once all disks are empty.
   bool never_founded() const {
-    if (fs::exists(founded_marker(cluster_))) return false;
     std::vector<Process> remote = all_;
     std::erase_if(remote, [&](const Process& member) { return member.host == own_.host; });
-    return std::ranges::all_of(survey(env_, cluster_, remote, kProbeLimit).supervisors,
-                               [](const Finding& up) {
-                                 const auto founded = up.report.metrics.find(kFoundedMetric);
-                                 return founded != up.report.metrics.end() && founded->second == 0;
-                               });
+    const std::vector<Finding> hosts = survey(env_, cluster_, remote, kProbeLimit).supervisors;
+    const auto all_say = [&](const char* metric, double value) {
+      return std::ranges::all_of(hosts, [&](const Finding& up) {
+        return up.report.metrics.contains(metric) && up.report.metrics.at(metric) == value;
+      });
+    };
+    if (etcd_disks_are_empty(cluster_) && all_say(kEmptyEtcdMetric, 1) &&
+        fs::remove(founded_marker(cluster_))) {
+      spdlog::warn("all three members' disks are empty, so etcd is founded again");
+    }
+    return !fs::exists(founded_marker(cluster_)) && all_say(kFoundedMetric, 0);
   }
 
   std::vector<std::string> command(const std::string& state) const {
@@ -119,8 +169,9 @@ class Member {
         "--listen-peer-urls=" + url(own_, true, true),
         "--initial-advertise-peer-urls=" + url(own_, true),
         fmt::format("--initial-cluster={}", fmt::join(peers, ",")),
-        "--initial-cluster-state=" + state, "--heartbeat-interval=50", "--election-timeout=250",
-        "--pre-vote=true",
+        "--initial-cluster-state=" + state,
+        fmt::format("--initial-cluster-token={:016x}", cluster_.identity),
+        "--heartbeat-interval=50", "--election-timeout=250", "--pre-vote=true",
         // The check would refuse to add a member for five seconds after each election or restart.
         "--strict-reconfig-check=false", "--auto-compaction-mode=periodic",
         "--auto-compaction-retention=5m", "--snapshot-count=2000", "--max-wals=2", "--logger=zap",
@@ -133,7 +184,7 @@ class Member {
       words.push_back(prefix + "client-cert-auth=true");
     }
     // The certificate proves membership. A host with several addresses may call from any of them.
-    words.emplace_back("--experimental-peer-skip-client-san-verification=true");
+    words.push_back(flag_to_skip_name_check());
     return words;
   }
 
@@ -145,6 +196,13 @@ class Member {
 };
 
 }  // namespace
+
+bool etcd_disks_are_empty(const Cluster& cluster) {
+  return std::ranges::all_of(cluster.facility.processes("etcd"), [&](const Process& member) {
+    return member.host != cluster.host || (holds_own_data(cluster, member.address()) &&
+                                           !has_etcd_data(cluster.data_of(member.address())));
+  });
+}
 
 std::vector<std::string> prepare_etcd_member(shell::RealEnv& env, const Cluster& cluster,
                                              const Process& member) {

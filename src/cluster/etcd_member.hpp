@@ -17,10 +17,14 @@ std::vector<std::string> prepare_etcd_member(shell::RealEnv& env, const Cluster&
                                              const Process& member);
 
 /// `halvard up` makes this file once etcd has had a leader, and reports it as the metric below.
-/// From then on, no member with an empty disk founds a new cluster.
+/// From then on, no member with an empty disk founds a new cluster, unless all three are empty.
 inline std::filesystem::path founded_marker(const Cluster& cluster) {
   return cluster.data / "etcd-founded";
 }
 inline constexpr const char* kFoundedMetric = "etcd_founded";
+
+/// Whether this host's members have their own disks, and nothing on them. `halvard up` reports it.
+bool etcd_disks_are_empty(const Cluster& cluster);
+inline constexpr const char* kEmptyEtcdMetric = "etcd_disks_empty";
 
 }  // namespace halvard::cluster

@@ -9,8 +9,11 @@
 #include "archive/archiver.hpp"
 #include "base/error.hpp"
 #include "blobs/server.hpp"
+#include "cluster/disk_watch.hpp"
 #include "cluster/etcd_member.hpp"
 #include "cluster/node_process.hpp"
+#include "cluster/own_disk.hpp"
+#include "cluster/places.hpp"
 #include "cluster/presence.hpp"
 #include "cluster/recipes.hpp"
 #include "cluster/retention.hpp"
@@ -111,6 +114,10 @@ void serve(const Cluster& cluster, const Address& address) {
                                                  Recipes(cluster, "/proc/self/exe").of(*process));
   if (!claim) throw Error("{} is already running", address);
 
+  const bool has_disk = std::ranges::count(kRolesWithDisks, process->role) > 0;
+  if (process->role == "log" || process->role == "archiver") shell::share_one_heap();
+  if (has_disk) await_own_disk(cluster, *process);
+
   if (process->role == "etcd") {
     shell::RealEnv env(address, cluster.network());
     const std::vector<std::string> command = prepare_etcd_member(env, cluster, *process);
@@ -126,7 +133,6 @@ void serve(const Cluster& cluster, const Address& address) {
 
   const bool worker = process->role == "worker";
   if (worker || process->role == "node") shell::retain_freed_memory(kLittleFreedMemory);
-  if (process->role == "log" || process->role == "archiver") shell::share_one_heap();
   shell::RealEnv env(address, cluster.network());
   for (const int signal : {SIGINT, SIGTERM}) env.on_signal(signal, [&env] { env.stop(); });
   // Setting OpenSSL up takes long enough to make a window late, were it left to a first snapshot.
@@ -135,6 +141,8 @@ void serve(const Cluster& cluster, const Address& address) {
   if (!worker) env.answer_reports([&role] { return role->report(); });
   Pending orphan_check;
   end_if_orphaned(env, claim, orphan_check);
+  std::optional<DiskWatch> disk_watch;
+  if (has_disk) disk_watch.emplace(env, cluster.data_of(address));
   if (!worker) spdlog::info("started");
   env.run();
 }

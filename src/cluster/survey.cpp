@@ -4,6 +4,7 @@
 
 #include <algorithm>
 
+#include "cluster/hindrance.hpp"
 #include "cluster/presence.hpp"
 #include "instrument/names.hpp"
 #include "shell/etcd_client.hpp"
@@ -139,6 +140,7 @@ class Surveyor : public std::enable_shared_from_this<Surveyor> {
           fmt::format("`halvard up` on {} is {}, so no process that ends there is restarted.",
                       process.host, known_absent(address) ? seen : "out of reach (" + cause + ")"));
     }
+    if (seen == kWaitingState || seen == kExcludedState) return observed_.at(address);
     if (seen == "paused") {
       return say(
           seen, "A signal has paused it. `kill -CONT` wakes it, and `kill -KILL` has it replaced.");
@@ -148,6 +150,10 @@ class Surveyor : public std::enable_shared_from_this<Surveyor> {
       return say(seen, supervised
                            ? "It is not running. " + keeper + " is restarting it."
                            : "It is not running, and stays so until " + keeper + " is back.");
+    }
+    if (cause.starts_with(kRefusedPrefix)) {
+      return say("refusing", fmt::format("It refuses links from here: {}.",
+                                         cause.substr(kRefusedPrefix.size())));
     }
     if (worker && !supervised) return {.state = "unreachable"};
     if (seen == "alive" && (worker || failures_.contains(address))) {
@@ -177,8 +183,11 @@ class Surveyor : public std::enable_shared_from_this<Surveyor> {
       result.processes.push_back(finding_of(process, process.address()));
     }
     for (const auto& [host, addresses] : hosts_) {
-      result.supervisors.push_back(
-          finding_of({.role = "up", .host = host}, supervisor_address(host)));
+      Finding up = finding_of({.role = "up", .host = host}, supervisor_address(host));
+      for (const Report& part : std::exchange(up.report.parts, {})) {
+        std::ranges::copy(part.problems, std::back_inserter(up.report.problems));
+      }
+      result.supervisors.push_back(std::move(up));
     }
     waiting_.clear();
     std::exchange(done_, nullptr)(std::move(result));
@@ -203,6 +212,10 @@ Report observe(const Cluster& cluster, const Address& address) {
   const std::optional<int> pid = cluster.pid_of(address);
   if (!pid) return {.name = address, .state = "dead"};
   Report report{.name = address, .state = is_paused(*pid) ? "paused" : "alive"};
+  if (const auto hindrance = find_hindrance(cluster, address); hindrance && !is_paused(*pid)) {
+    report.state = hindrance->state;
+    report.problems = {hindrance->problem};
+  }
   report.metrics = shell::usage_of(*pid);
   return report;
 }

@@ -28,8 +28,8 @@ struct Finding {
   /// A host's `halvard up` has the role `up`.
   Process process;
   std::optional<int> pid;
-  /// Whether the report is the process's own. If not, its state is `dead`, `paused`, `starting` or
-  /// `unreachable`, and its problems say what is being done.
+  /// Whether the report is the process's own. If not, its state is `dead`, `paused`, `starting`,
+  /// `refusing`, `unreachable` or a `Hindrance`'s, and its problems say what is being done.
   bool answered = false;
   Report report;
 };
@@ -51,7 +51,7 @@ struct Survey {
 Survey survey(shell::RealEnv& env, const Cluster& cluster, std::vector<Process> processes,
               Duration limit = 1s);
 
-/// What the kernel knows of a process of this host: `alive`, `paused` or `dead`, and its usage.
+/// What this host knows of a process: `alive`, `paused`, `dead` or its `Hindrance`, and its usage.
 Report observe(const Cluster& cluster, const Address& address);
 
 Process node_of(const Facility& facility, const Process& worker);

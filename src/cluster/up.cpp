@@ -8,10 +8,14 @@
 #include <set>
 
 #include "base/error.hpp"
+#include "cluster/client_file.hpp"
 #include "cluster/data_directory.hpp"
 #include "cluster/etcd_member.hpp"
 #include "cluster/facility_file.hpp"
+#include "cluster/hindrance.hpp"
+#include "cluster/host_agreement.hpp"
 #include "cluster/orders.hpp"
+#include "cluster/own_disk.hpp"
 #include "cluster/presence.hpp"
 #include "cluster/spawn.hpp"
 #include "cluster/supervisor.hpp"
@@ -27,7 +31,8 @@ constexpr Duration kSurveyLimit = 1s;
 constexpr Duration kReadyPause = 50ms;
 constexpr Duration kLogGrace = 5s;
 constexpr Duration kProgressPause = 10s;
-/// A fresh start fails when a process has ended this many times in a row.
+/// A process that has ended this many times in a row is not waited for. It fails a very first
+/// start.
 constexpr uint32_t kHopelessExits = 6;
 constexpr Duration kHousekeepingPause = 2s;
 /// A log that passes this replaces its `.old` copy, and starts again.
@@ -39,12 +44,27 @@ std::string last_line_of(const fs::path& file) {
   return text.substr(text.rfind('\n') + 1);
 }
 
+/// As `nohup` leaves SIGHUP.
+bool is_ignored(int signal) {
+  struct sigaction action {};
+  return ::sigaction(signal, nullptr, &action) == 0 && action.sa_handler == SIG_IGN;
+}
+
+/// A copy of a host that starts on another machine would displace the original's processes.
+void refuse_to_be_a_twin(const Cluster& cluster) {
+  if (cluster.facility.first_port == 0 || ask_hosts(cluster, {cluster.host}).empty()) return;
+  throw Error(
+      "another `halvard up` already answers as {} on port {}. If this machine or its data "
+      "directory is a copy, it needs a name of its own and an empty directory",
+      cluster.host, cluster.facility.first_port);
+}
+
 class Up {
  public:
   Up(UpOptions options, Cluster cluster, std::function<void(const Cluster&)> on_ready)
       : options_(std::move(options)), cluster_(std::move(cluster)), on_ready_(std::move(on_ready)) {
-    for (const int signal : {SIGINT, SIGTERM, SIGHUP})
-      env_.on_signal(signal, [this] { env_.stop(); });
+    for (const int signal : {SIGINT, SIGTERM}) env_.on_signal(signal, [this] { env_.stop(); });
+    if (!is_ignored(SIGHUP)) env_.on_signal(SIGHUP, [this] { env_.stop(); });
     env_.answer_reports([this] { return report(); });
     env_.answer(ObservationRequest::kType, std::bind_front(&Up::observe_for, this));
     take_orders(env_, [this](const Order& order) {
@@ -55,8 +75,9 @@ class Up {
     });
   }
 
-  void run(bool fresh) {
+  void run(bool fresh, bool first) {
     fresh_ = fresh;
+    first_ = first;
     apply();
     await_ready();
     keep_house();
@@ -73,6 +94,16 @@ class Up {
     std::erase_if(children, [](const Process& process) { return process.role == "worker"; });
     supervisor_.supervise(cluster_, children, own_program());
     end_strays();
+  }
+
+  void adopt(const HostRecord& record) {
+    spdlog::info("taking the places of the disks from a host that has seen more changes");
+    try {
+      cluster_ = adopt_places(cluster_, record);
+    } catch (const Error& error) {
+      return spdlog::error("{}", error.what());
+    }
+    apply();
   }
 
   /// Those that the file no longer places here. Nodes go first, since they restart their workers.
@@ -105,6 +136,9 @@ class Up {
     Report report;
     supervisor_.add_to(report);
     report.metrics[kFoundedMetric] = fs::exists(founded_marker(cluster_)) ? 1 : 0;
+    report.metrics[kEmptyEtcdMetric] = etcd_disks_are_empty(cluster_) ? 1 : 0;
+    // These pass while a change goes from host to host, so they must not stop it.
+    report.parts.push_back({.name = "hosts", .problems = agreement_.problems()});
     return report;
   }
 
@@ -124,8 +158,12 @@ class Up {
     const Process& process = finding.process;
     if (!fresh_ && finding.pid && !finding.answered && finding.report.state != "starting")
       return true;
-    if (cluster_.facility.host_names().size() > 1)
-      return process.role == "etcd" ? finding.pid.has_value() : finding.answered;
+    if (finding.report.state == kExcludedState || (!first_ && is_hopeless(finding.report.name)))
+      return true;
+    if (cluster_.facility.host_names().size() > 1) {
+      return finding.answered || finding.report.state == kWaitingState ||
+             (process.role == "etcd" && finding.pid);
+    }
     if (!finding.answered || !fresh_) return finding.answered;
     // A log node's first complaint, that etcd is not there yet, passes by itself. Others may not.
     if (process.role == "etcd" || (process.role == "log" && env_.now() < started_ + kLogGrace)) {
@@ -157,8 +195,12 @@ class Up {
     });
   }
 
+  bool is_hopeless(const Address& address) const {
+    return supervisor_.quick_exits(address) >= kHopelessExits;
+  }
+
   void give_up_if_hopeless(const Address& address) const {
-    if (!fresh_ || supervisor_.quick_exits(address) < kHopelessExits) return;
+    if (!first_ || !is_hopeless(address)) return;
     const fs::path log = logs() / (flat_name(address) + ".log");
     throw Error("{} cannot start. The last line of {} is:\n{}", address, log.string(),
                 last_line_of(log));
@@ -175,6 +217,7 @@ class Up {
 
   void keep_house() {
     house_step_ = env_.after(kHousekeepingPause, [this] { keep_house(); });
+    agreement_.compare();
     std::error_code ignored;
     for (const fs::directory_entry& log : fs::directory_iterator(logs(), ignored)) {
       if (log.path().extension() != ".log" || log.file_size(ignored) < kMaxLogBytes) continue;
@@ -196,9 +239,12 @@ class Up {
   std::function<void(const Cluster&)> on_ready_;
   shell::RealEnv env_{supervisor_address(cluster_.host), cluster_.network()};
   Supervisor supervisor_{env_, logs(), std::bind_front(&Up::probe, this)};
+  HostAgreement agreement_{env_, cluster_, std::bind_front(&Up::adopt, this)};
   std::vector<Process> own_;
   /// Whether nothing was running before.
   bool fresh_ = true;
+  /// Whether the data directory is new.
+  bool first_ = true;
   Instant started_ = env_.now();
   Instant next_progress_ = started_ + kProgressPause;
   std::shared_ptr<void> readiness_;
@@ -227,8 +273,13 @@ void run_up(UpOptions options, const std::function<void(const Cluster&)>& on_rea
   const bool fresh = std::ranges::none_of(claimed_addresses(run), [&](const Address& address) {
     return address != kUpPresence && find_presence(run, address);
   });
-  if (fresh) fs::remove_all(run / "programs");
+  if (fresh) {
+    fs::remove_all(run / "programs");
+    forget_disks_in_use(run);
+  }
+  const bool first = !fs::exists(options.data / kClientFile);
   Cluster cluster = prepare_data_directory(options.facility_file, options.data, options.host);
+  refuse_to_be_a_twin(cluster);
   shell::make_private_directory(options.data / "logs");
 
   // The workers of a node that dies then become this process's children, and leave no zombies.
@@ -237,7 +288,7 @@ void run_up(UpOptions options, const std::function<void(const Cluster&)>& on_rea
   {
     Up up(std::move(options), std::move(cluster), on_ready);
     try {
-      up.run(fresh);
+      up.run(fresh, first);
     } catch (const std::exception&) {
       // Processes that were running before are not this one's to end because of its own trouble.
       if (!fresh) throw;

@@ -15,8 +15,8 @@ struct UpOptions {
   std::string host;
 };
 
-/// Runs this host's processes until SIGINT, SIGTERM or SIGHUP, and then ends them all.
-/// Calls `on_ready` once they are all at work. Throws `Error` if they cannot be started.
+/// Runs this host's processes until SIGINT, SIGTERM or a SIGHUP that is not ignored, and then ends
+/// them all. Calls `on_ready` once they are all at work. Throws `Error` if they cannot be started.
 void run_up(UpOptions options, const std::function<void(const Cluster&)>& on_ready);
 
 }  // namespace halvard::cluster

@@ -1,8 +1,9 @@
 #include <algorithm>
+#include <functional>
 
 #include "archive/legacies.hpp"
 #include "base/error.hpp"
-#include "cluster/cluster.hpp"
+#include "cluster/own_disk.hpp"
 #include "recount/history.hpp"
 #include "recount/remote_archive.hpp"
 #include "shell/real_env.hpp"
@@ -38,9 +39,7 @@ Directories directories_of(const cluster::Cluster& cluster, const Instrument& in
         "archive. Use theirs, or give --archive",
         cluster.file.string());
   }
-  const auto is_here = [&](const Address& address) {
-    return !cluster.data.empty() && is_directory(cluster.data_of(address));
-  };
+  const auto is_here = std::bind_front(cluster::holds_own_data, std::cref(cluster));
   for (const Address& log : cluster.facility.addresses("log")) {
     if (is_here(log)) directories.logs.push_back({cluster.data_of(log)});
   }

@@ -1,0 +1,57 @@
+#pragma once
+
+// Hosts tell each other which cluster they belong to, where its disks are, and under which
+// descriptions they count. That needs no etcd, whose own members' places are among the answers.
+
+#include <functional>
+#include <map>
+#include <memory>
+
+#include "cluster/cluster.hpp"
+#include "cluster/places.hpp"
+#include "shell/real_env.hpp"
+
+namespace halvard::cluster {
+
+/// To a host's `halvard up`.
+struct HostRecordRequest {
+  static constexpr MessageType kType = 0x0605;
+  MSGPACK_DEFINE()
+};
+
+struct HostRecord {
+  static constexpr MessageType kType = 0x0606;
+  uint64_t cluster = 0;
+  Places places;
+  /// How often `places` has changed.
+  uint64_t changes = 0;
+  std::map<std::string, uint64_t> descriptions;
+  MSGPACK_DEFINE(cluster, places, changes, descriptions)
+};
+
+inline constexpr Duration kHostAnswerLimit = 1s;
+
+/// By host.
+using HostRecords = std::map<std::string, HostRecord>;
+
+/// That of the host whose `client.toml` this is.
+HostRecord record_of(const Cluster& cluster);
+
+/// Whether `record` is the better one to place a facility's processes by: it fits the file and the
+/// other does not, or else it has seen more changes.
+bool supersedes(const HostRecord& record, const HostRecord& other, const Facility& facility);
+
+/// What a host that has no record of its own takes: the best of the cluster that most belong to.
+std::optional<HostRecord> prevailing(const HostRecords& records, const Facility& facility);
+
+/// Calls back with the answers that came within `limit`. Dropping the result cancels it.
+[[nodiscard]] std::shared_ptr<void> start_asking_hosts(shell::RealEnv& env,
+                                                       const std::vector<std::string>& hosts,
+                                                       Duration limit,
+                                                       std::function<void(HostRecords)> done);
+
+/// The same, waiting for the answers. It goes through the network even to the cluster's own host.
+HostRecords ask_hosts(Cluster cluster, const std::vector<std::string>& hosts,
+                      Duration limit = kHostAnswerLimit);
+
+}  // namespace halvard::cluster

@@ -1,0 +1,59 @@
+#include "cluster/places.hpp"
+
+#include <optional>
+
+namespace halvard::cluster {
+namespace {
+
+/// A host that is listed twice takes twice as many.
+std::vector<std::string> deal_hosts(const std::vector<std::string>& listed,
+                                    std::vector<std::string> placed) {
+  std::vector<size_t> uses(listed.size());
+  const auto take_least_used = [&](const std::string& wanted) {
+    std::optional<size_t> best;
+    for (size_t entry = 0; entry < listed.size(); ++entry) {
+      if (!wanted.empty() && listed[entry] != wanted) continue;
+      if (!best || uses[entry] < uses[*best]) best = entry;
+    }
+    if (!best) return std::string();
+    ++uses[*best];
+    return listed[*best];
+  };
+  for (std::string& host : placed) {
+    if (!host.empty()) host = take_least_used(host);
+  }
+  for (std::string& host : placed) {
+    if (host.empty()) host = take_least_used({});
+  }
+  for (size_t entry = 0; entry < listed.size(); ++entry) {
+    if (uses[entry] == 0) placed.push_back(listed[entry]);
+  }
+  return placed;
+}
+
+}  // namespace
+
+Places places_of(const Facility& facility) {
+  Places places;
+  for (const char* role : kRolesWithDisks) {
+    if (!facility.hosts.contains(role)) continue;
+    std::vector<std::string>& hosts = places[role];
+    for (const Process& process : facility.processes(role)) hosts.push_back(process.host);
+  }
+  return places;
+}
+
+void keep_places(Facility& facility, const Places& before) {
+  for (const auto& [role, hosts] : places_of(facility)) {
+    std::vector<std::string> placed = before.contains(role) ? before.at(role) : hosts;
+    placed.resize(hosts.size());
+    facility.hosts[role] = deal_hosts(facility.hosts[role], std::move(placed));
+  }
+}
+
+bool places_fit(Facility facility, const Places& places) {
+  keep_places(facility, places);
+  return places_of(facility) == places;
+}
+
+}  // namespace halvard::cluster
