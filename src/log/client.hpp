@@ -98,8 +98,8 @@ class Client {
   virtual std::unique_ptr<Reader> read(ReadOptions options,
                                        std::function<void(Delivery)> on_entry) = 0;
   /// Finds an offset that is past every entry committed before this call. The entries just before
-  /// it may never commit, so lower ones follow for as long as the result lives. It needs no etcd,
-  /// and finds nothing while too few log nodes answer.
+  /// it may never commit, so lower ones follow for as long as the result lives. It finds
+  /// nothing while too few log nodes answer. With over three, it needs all of them or else etcd.
   virtual std::shared_ptr<void> survey(const std::string& stream,
                                        std::function<void(Offset)> on_bound) = 0;
 };

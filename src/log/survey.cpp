@@ -10,6 +10,7 @@ namespace halvard::log {
 namespace {
 
 constexpr Duration kFirstRest = 20ms;
+constexpr Duration kRestBeforeAskingAll = 4 * kFirstRest;
 constexpr Duration kLongestRest = 200ms;
 
 /// Asks a stream's nodes what they hold, again and again. It claims nothing, so it fences nobody.
@@ -35,8 +36,37 @@ class Survey final : Peers::Listener {
   void repeat(Duration rest) {
     repeat_ = env().after(rest, [this, rest] { repeat(std::min(2 * rest, kLongestRest)); });
     ask_all();
-    // The stream may have left every node that is known of.
-    if (rest == kLongestRest && lowest_ == Offset::max()) ask_each(peers().roster().logs);
+    if (!knows_quorums() && !asking_etcd_.waiting()) ask_etcd();
+    if (rest >= kRestBeforeAskingAll && !knows_quorums()) ask_each(peers().roster().logs);
+  }
+
+  // With spare nodes, a writer can move to a quorum that shares no member with the old one, whose
+  // members may never hear of that. Only etcd, or all nodes together, can rule it out.
+  bool knows_quorums() const {
+    const size_t nodes = peers().roster().logs.size();
+    return nodes <= kCopies || etcd_agreed_ || answers_.size() == nodes;
+  }
+
+  void ask_etcd() {
+    const auto on_value = [this](const std::optional<MetaValue>& value) {
+      if (!value) return;
+      const std::optional<View> stored = value->revision == 0 ? View() : load_view(value->value);
+      // An etcd that is behind the nodes may have lost changes.
+      if (!stored || view_.chain.newer_than(stored->chain)) return;
+      etcd_agreed_ = true;
+      if (learn(*stored)) ask_all();
+      conclude();
+    };
+    asking_etcd_ = env().meta().get_latest(chain_key(view_.chain.stream), on_value);
+  }
+
+  /// Returns whether the chain changed.
+  bool learn(const View& view) {
+    const Epoch epoch = view_.chain.open_epoch();
+    const bool moved = view_.merge(view);
+    known_.merge(view_);
+    if (view_.chain.open_epoch() != epoch) answers_.clear();
+    return moved;
   }
 
   void ask_all() {
@@ -69,16 +99,18 @@ class Survey final : Peers::Listener {
     auto* holdings = std::get_if<Holdings>(&reply);
     if (holdings == nullptr) return;
     const std::optional<Epoch> asked = std::exchange(witnesses_[&peer].asked, std::nullopt);
-    const Epoch epoch = view_.chain.open_epoch();
-    const bool moved = view_.merge(holdings->view);
-    known_.merge(view_);
-    if (view_.chain.open_epoch() != epoch) answers_.clear();
+    const bool moved = learn(holdings->view);
     if (asked == view_.chain.open_epoch()) {
       answers_[peer.address()] = std::move(*holdings);
     } else {
       ask(peer);
     }
     if (moved) ask_all();
+    conclude();
+  }
+
+  void conclude() {
+    if (!knows_quorums()) return;
     const std::optional<Offset> bound = end_bound(view_, answers_, first_nodes_);
     if (!bound || *bound >= lowest_) return;
     lowest_ = *bound;
@@ -94,6 +126,8 @@ class Survey final : Peers::Listener {
   std::map<const Peer*, Witness> witnesses_;
   Answers answers_;
   Offset lowest_ = Offset::max();
+  bool etcd_agreed_ = false;
+  Pending asking_etcd_;
   Pending repeat_;
 };
 

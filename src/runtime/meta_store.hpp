@@ -25,7 +25,7 @@ struct SwapResult {
   MetaValue current;
 };
 
-/// etcd, as far as it is trusted: reads may be stale, and only `swap` decides anything.
+/// etcd, as far as it is trusted: `get` and `list` may be stale.
 /// Every call answers within about a second; nothing means that no member answered.
 class MetaStore {
  public:
@@ -33,6 +33,9 @@ class MetaStore {
 
   virtual Pending get(const std::string& key,
                       std::function<void(std::optional<MetaValue>)> done) = 0;
+  /// Unlike `get`, it reflects every swap that won before the call, or answers nothing.
+  virtual Pending get_latest(const std::string& key,
+                             std::function<void(std::optional<MetaValue>)> done) = 0;
   virtual Pending list(const std::string& prefix,
                        std::function<void(std::optional<std::vector<MetaValue>>)> done) = 0;
   /// Writes `value` if the key's revision is still `revision`.

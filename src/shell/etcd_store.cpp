@@ -82,6 +82,7 @@ struct EtcdStore::Hedge {
   /// `alone` says that no other copy can have had an effect.
   std::function<std::function<void()>(const json& reply, bool alone)> on_reply;
   std::function<void()> on_silence;
+  bool may_be_stale = false;
 
   Instant started = Loop::now();
   size_t first_member = 0;
@@ -120,7 +121,7 @@ void EtcdStore::try_next(const std::shared_ptr<Hedge>& hedge) {
   const size_t member = (hedge->first_member + hedge->tries++) % client_.members();
   const bool first_round = hedge->tries < client_.members();
   const Instant sent_at = Loop::now();
-  if (hedge->path == "kv/range" && sent_at - hedge->started > kStaleReadAfter) {
+  if (hedge->may_be_stale && sent_at - hedge->started > kStaleReadAfter) {
     hedge->request["serializable"] = true;
   }
   const Duration pause = std::max({2 * usual_delay_, first_round ? kLeastHedgeDelay : kRoundPause,
@@ -150,23 +151,36 @@ void EtcdStore::try_next(const std::shared_ptr<Hedge>& hedge) {
   client_.call(member, hedge->path, hedge->request, hedge->started + kCallLimit - sent_at, on_done);
 }
 
-void EtcdStore::range(json request, Found found) {
+void EtcdStore::range(json request, Found found, bool latest) {
   start(std::make_shared<Hedge>(
       Hedge{.path = "kv/range",
             .request = std::move(request),
             .on_reply = [found](const json& reply, bool /*alone*/) -> std::function<void()> {
               return [found, all = Stored::all_in(reply)] { found(all); };
             },
-            .on_silence = [found] { found(std::nullopt); }}));
+            .on_silence = [found] { found(std::nullopt); },
+            .may_be_stale = !latest}));
 }
 
 Pending EtcdStore::get(const std::string& key, std::function<void(std::optional<MetaValue>)> done) {
+  return get_one(key, false, std::move(done));
+}
+
+Pending EtcdStore::get_latest(const std::string& key,
+                              std::function<void(std::optional<MetaValue>)> done) {
+  return get_one(key, true, std::move(done));
+}
+
+Pending EtcdStore::get_one(const std::string& key, bool latest,
+                           std::function<void(std::optional<MetaValue>)> done) {
   auto guarded = Pending::guard(std::move(done));
-  range({{"key", to_base64(key)}},
-        [key, answer = guarded.second](const std::optional<std::vector<Stored>>& found) {
-          if (!found) return answer(std::nullopt);
-          answer(found->empty() ? MetaValue{key} : found->front().entry);
-        });
+  range(
+      {{"key", to_base64(key)}},
+      [key, answer = guarded.second](const std::optional<std::vector<Stored>>& found) {
+        if (!found) return answer(std::nullopt);
+        answer(found->empty() ? MetaValue{key} : found->front().entry);
+      },
+      latest);
   return std::move(guarded.first);
 }
 

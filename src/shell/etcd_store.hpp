@@ -15,6 +15,8 @@ class EtcdStore final : public MetaStore {
   EtcdStore(Loop& loop, EtcdClient& client) : loop_(loop), client_(client) {}
 
   Pending get(const std::string& key, std::function<void(std::optional<MetaValue>)> done) override;
+  Pending get_latest(const std::string& key,
+                     std::function<void(std::optional<MetaValue>)> done) override;
   Pending list(const std::string& prefix,
                std::function<void(std::optional<std::vector<MetaValue>>)> done) override;
   Pending swap(const std::string& key, int64_t revision, Bytes value,
@@ -26,7 +28,9 @@ class EtcdStore final : public MetaStore {
   struct Swap;
   using Found = std::function<void(std::optional<std::vector<Stored>>)>;
 
-  void range(nlohmann::json request, Found found);
+  Pending get_one(const std::string& key, bool latest,
+                  std::function<void(std::optional<MetaValue>)> done);
+  void range(nlohmann::json request, Found found, bool latest = false);
   void start(const std::shared_ptr<Hedge>& hedge);
   void try_next(const std::shared_ptr<Hedge>& hedge);
   void judge(const std::shared_ptr<Swap>& swap, const Stored& write, int steps_left);

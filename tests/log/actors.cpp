@@ -110,10 +110,7 @@ void ReadingActor::on_entry(const Delivery& delivery) {
 }
 
 SurveyingActor::SurveyingActor(Env& env, const Roster& roster, Subject& subject)
-    : env_(env),
-      subject_(subject),
-      client_(make_client(env, roster)),
-      spares_(roster.logs.size() > kCopies) {
+    : env_(env), subject_(subject), client_(make_client(env, roster)) {
   start();
 }
 
@@ -123,8 +120,6 @@ void SurveyingActor::start() {
     bound_ = bound;
     ++subject_.surveys;
     if (bound >= known) return;
-    ++subject_.short_surveys;
-    if (spares_) return;
     throw Violation(fmt::format("a survey found {}, though {} were committed", bound, known));
   });
 }

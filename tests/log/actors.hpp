@@ -18,7 +18,6 @@ struct Subject {
   History history;
   uint64_t takeovers = 0;
   uint64_t surveys = 0;
-  uint64_t short_surveys = 0;
   /// While set, writers append nothing, and readers do not start afresh.
   bool quiet = false;
 };
@@ -84,7 +83,6 @@ class SurveyingActor {
   Env& env_;
   Subject& subject_;
   std::unique_ptr<Client> client_;
-  bool spares_;
   std::optional<Offset> bound_;
   std::shared_ptr<void> survey_;
   Pending timer_;

@@ -71,7 +71,6 @@ class Simulation {
     outcome_.counts["entries"] = subject_.history.end().value;
     outcome_.counts["takeovers"] = subject_.takeovers;
     outcome_.counts["surveys"] = subject_.surveys;
-    outcome_.counts["short surveys"] = subject_.short_surveys;
     for (size_t node = 0; node < logs_.size(); ++node) {
       outcome_.counts["failed sync"] += logs_.disk(node).failed_syncs;
       outcome_.counts["full disk"] += logs_.disk(node).refused_writes;

@@ -29,5 +29,46 @@ TEST_F(SurveyTest, FindsAStreamThatHasLeftAllItsFirstNodes) {
   EXPECT_LT(time_to_find(), 20ms) << "it forgot where the stream is";
 }
 
+/// Two of the stream's first nodes, which hear only each other and the gateway, believe that they
+/// are still its quorum.
+class AbandonedQuorumTest : public SurveyTest {
+ protected:
+  AbandonedQuorumTest() {
+    TestWriter& writer = open_writer("a");
+    write(writer, 2);
+    for (const Address& left : {nodes[0], nodes[1]}) {
+      for (const Address& other : {nodes[2], nodes[3], nodes[4], Address("a"), Address("etcd")}) {
+        world.cut(left, other);
+        world.cut(other, left);
+      }
+    }
+    world.run_for(3s);
+    write(writer, 4);
+    world.cut(nodes[2], "gateway");
+  }
+
+  std::optional<Offset> survey() {
+    std::optional<Offset> lowest;
+    const auto running = client->survey(kStream, [&lowest](Offset bound) { lowest = bound; });
+    world.run_for(2s);
+    return lowest;
+  }
+
+  const std::vector<Address> nodes = preferred_nodes(logs.roster(), kStream);
+  const std::unique_ptr<Client> client = make_client(world.add_client("gateway"), logs.roster());
+};
+
+TEST_F(AbandonedQuorumTest, EtcdSaysWhereTheStreamWent) {
+  world.set_etcd_stale(true);
+  EXPECT_EQ(survey(), Offset{6});
+}
+
+TEST_F(AbandonedQuorumTest, WithoutEtcdEveryNodeMustAnswer) {
+  world.set_etcd_up(false);
+  EXPECT_EQ(survey(), std::nullopt);
+  world.mend(nodes[2], "gateway");
+  EXPECT_EQ(survey(), Offset{6});
+}
+
 }  // namespace
 }  // namespace halvard::log

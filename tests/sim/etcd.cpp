@@ -14,6 +14,12 @@ class EtcdClient : public MetaStore {
                                           std::move(done));
   }
 
+  Pending get_latest(const std::string& key,
+                     std::function<void(std::optional<MetaValue>)> done) override {
+    return call<std::optional<MetaValue>>([key](World::State& world) { return value(world, key); },
+                                          std::move(done));
+  }
+
   Pending list(const std::string& prefix,
                std::function<void(std::optional<std::vector<MetaValue>>)> done) override {
     return call<std::optional<std::vector<MetaValue>>>(
