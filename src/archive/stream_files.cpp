@@ -69,6 +69,7 @@ std::vector<std::string> streams_of(const Instrument& instrument) {
     streams.push_back(instrument.stream_of(source));
   }
   streams.push_back(instrument.frame_stream());
+  streams.push_back(instrument.catalogue_stream());
   return streams;
 }
 

@@ -2,11 +2,11 @@
 
 #include "archive/marks.hpp"
 #include "base/error.hpp"
+#include "catalogue/operator.hpp"
 #include "cli/cluster_option.hpp"
 #include "cli/command.hpp"
 #include "cli/run_choice.hpp"
 #include "cli/user_name.hpp"
-#include "frames/commit.hpp"
 #include "recount/run.hpp"
 #include "shell/ask_etcd.hpp"
 
@@ -28,9 +28,10 @@ MetaValue must_get(shell::RealEnv& env, const std::string& key) {
   return *value;
 }
 
-RunPlan finished_plan(shell::RealEnv& env, const std::string& instrument, RunId run) {
+RunPlan finished_plan(shell::RealEnv& env, catalogue::Operator& runs, const std::string& instrument,
+                      RunId run) {
   for (const Instant start = env.now(); env.now() - start < kCataloguePatience;) {
-    const auto summary = decode<RunSummary>(must_get(env, run_key(instrument, run)).value);
+    const auto summary = runs.find(run).summary;
     if (summary && summary->plan.end) return summary->plan;
     std::this_thread::sleep_for(kPollDelay);
   }
@@ -39,10 +40,11 @@ RunPlan finished_plan(shell::RealEnv& env, const std::string& instrument, RunId 
 
 /// Where the last run with any pulses before `plan` ended. A cancelled run has none, and may lie
 /// anywhere, even inside another.
-Pulse lead_in_begin(shell::RealEnv& env, const std::string& instrument, const RunPlan& plan) {
+Pulse lead_in_begin(shell::RealEnv& env, catalogue::Operator& runs, const std::string& instrument,
+                    const RunPlan& plan) {
   if (plan.end == plan.begin) return plan.begin;
   for (RunId run = plan.id - 1; run != kNoRun; --run) {
-    const RunPlan earlier = finished_plan(env, instrument, run);
+    const RunPlan earlier = finished_plan(env, runs, instrument, run);
     if (earlier.end > earlier.begin) return earlier.end.value_or(plan.begin);
   }
   return {};
@@ -67,14 +69,15 @@ int delete_events(const cluster::Cluster& cluster, const Options& options) {
   const std::string& name = instrument.name;
   if (cluster.facility.archivers == 0) throw Error("this cluster has no archiver");
   shell::RealEnv env("archive-delete", cluster.network());
-  const RunPlan plan = finished_plan(env, name, options.run);
+  catalogue::Operator runs(env, cluster.facility.roster(), instrument);
+  const RunPlan plan = finished_plan(env, runs, name, options.run);
   // Events that reached an archive after the deletion would stay there.
   recount::History archives(instrument,
                             {.archives = recount::directories_of(cluster, instrument).archives});
   const Pulse end = recount::load_run(archives, options.run).end();
   const archive::Deletion order{options.run,
-                                options.lead_in ? lead_in_begin(env, name, plan) : plan.begin, end,
-                                user_name(), recount::archivers_of(cluster, instrument)};
+                                options.lead_in ? lead_in_begin(env, runs, name, plan) : plan.begin,
+                                end, user_name(), recount::archivers_of(cluster, instrument)};
   const std::string key = archive::deletion_key(name);
   const MetaValue previous = answered_order(env, key, -1);
   if (!shell::swap_key(env, previous, encode(order))) {

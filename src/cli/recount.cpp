@@ -4,11 +4,12 @@
 
 #include <algorithm>
 
+#include "base/error.hpp"
+#include "catalogue/operator.hpp"
 #include "cli/cluster_option.hpp"
 #include "cli/command.hpp"
 #include "cli/progress_bar.hpp"
 #include "cli/run_choice.hpp"
-#include "shell/ask_etcd.hpp"
 
 namespace halvard::cli {
 namespace {
@@ -32,8 +33,12 @@ void record(const cluster::Cluster& cluster, const Options& options, nlohmann::j
   if (std::ranges::all_of(cluster.facility.processes("etcd"), stopped)) return;
   shell::RealEnv env("recount", cluster.network());
   verdict["time_ns"] = env.wall_ns();
-  if (const auto old = shell::get_key(env, recount::verdict_key(options.instrument, options.run))) {
-    shell::swap_key(env, *old, Bytes::copy_of(verdict.dump()));
+  try {
+    catalogue::Operator(env, cluster.facility.roster(),
+                        cluster.facility.instrument(options.instrument))
+        .note(options.run, catalogue::kRecountNote, verdict.dump());
+  } catch (const Error& error) {
+    fmt::print(stderr, "halvard: the verdict is not in the list of runs: {}\n", error.what());
   }
 }
 

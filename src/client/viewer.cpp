@@ -157,10 +157,25 @@ class TwoGatewayViewer final : public Viewer {
       seen_ = seen_.value_or(*seq);
       // It starts later than the other line did, so it would leave a gap.
       if (*seq > *seen_) connect(line);
+    } else if (const auto end = number_after(R"({"type":"rewound","seq":)", message)) {
+      rewind(line, *end);
     } else if (message.starts_with(R"({"type":"state")")) {
       receive_state(line, message);
     } else if (message.starts_with(R"({"type":"error")")) {
       receive_error(line, json::parse(message, nullptr, false));
+    }
+  }
+
+  void rewind(const Line& told, uint64_t end) {
+    report(fmt::format("the history has changed, as after a restore from a copy: it now ends at "
+                       "frame {}, not {}, and carries on from there",
+                       end, seen_.value_or(0)),
+           false);
+    seen_ = end;
+    std::ranges::fill(pictured_, 0);
+    for (Line& line : lines_) {
+      line.seq = 0;
+      if (&line != &told && line.socket) connect(line);
     }
   }
 

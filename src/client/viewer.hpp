@@ -35,8 +35,9 @@ struct ViewerEvents {
   std::function<void(uint32_t view, std::string_view picture)> on_picture;
   /// The instrument's state as JSON, about twice a second.
   std::function<void(std::string_view json)> on_state;
-  /// A view was refused, or no gateway answers. With `fatal`, as for a wrong token or an unknown
-  /// instrument, the viewer has given up.
+  /// A view was refused, no gateway answers, or frame numbers are about to go back because the
+  /// cluster was restored from a copy. With `fatal`, as for a wrong token or an unknown instrument,
+  /// the viewer has given up.
   std::function<void(const std::string& cause, bool fatal)> on_error;
 };
 

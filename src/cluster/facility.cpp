@@ -143,6 +143,7 @@ std::map<std::string, Address> Facility::archive_plan() const {
   for (size_t index = 0; index < instruments.size() && !keepers.empty(); ++index) {
     const Instrument& instrument = instruments[index];
     plan[instrument.frame_stream()] = keepers[index % keepers.size()];
+    plan[instrument.catalogue_stream()] = plan[instrument.frame_stream()];
     for (SourceIndex source = 0; source < instrument.sources.size(); ++source) {
       const bool detector = instrument.sources[source].kind == SourceKind::kDetector;
       plan[instrument.stream_of(source)] =

@@ -152,11 +152,6 @@ struct CommitBody {
   MSGPACK_DEFINE(counts)
 };
 
-/// The etcd key under which the root catalogues a finished run's encoded `RunSummary`.
-inline std::string run_key(const std::string& instrument, RunId run) {
-  return fmt::format("runs/{}/{:010}", instrument, run);
-}
-
 }  // namespace halvard
 
 MSGPACK_ADD_ENUM(halvard::Audit)

@@ -30,6 +30,10 @@ class Follower {
   const Book& book() const { return book_; }
   /// The bins of a run that is in the book and has any, or null.
   const Totals* totals(RunId run) const;
+  /// Empty where `totals` is null.
+  Totals copy_of_totals(RunId run) const {
+    return totals_.contains(run) ? totals_.at(run) : Totals();
+  }
   /// Saves the present state in the background, unless a save is under way.
   void checkpoint();
 

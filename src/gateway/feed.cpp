@@ -14,29 +14,13 @@ constexpr size_t kMaxOldBuffered = 1000;
 }  // namespace
 
 Feed::Feed(Env& env, log::Client& log, const Instrument& instrument, std::function<void()> on_frame)
-    : env_(env), log_(log), instrument_(instrument), on_frame_(std::move(on_frame)) {
-  reader_ = log_.read({.stream = instrument_.frame_stream(), .from = Pulse::max()},
-                      [this](const log::Delivery& entry) { on_entry(entry); });
-  locating_ = catch_up([this] { locate(); });
-}
-
-std::shared_ptr<void> Feed::catch_up(std::function<void()> done) {
-  const uint64_t id = ++waits_begun_;
-  Wait& wait = waits_[id] = {.done = std::move(done)};
-  wait.survey = log_.survey(instrument_.frame_stream(), [this, &wait](Offset bound) {
-    wait.bound = bound;
-    end_waits();
-  });
-  return {this, [this, id](void* /*self*/) { waits_.erase(id); }};
-}
-
-void Feed::end_waits() {
-  for (auto next = waits_.begin(); next != waits_.end();) {
-    const uint64_t id = next->first;
-    if (next->second.bound.value <= newest_) waits_.extract(next).mapped().done();
-    next = waits_.upper_bound(id);
-  }
-}
+    : env_(env),
+      log_(log),
+      instrument_(instrument),
+      on_frame_(std::move(on_frame)),
+      tail_(log, instrument.frame_stream(),
+            [this](const log::Delivery& entry) { on_entry(entry); }),
+      locating_(catch_up([this] { locate(); })) {}
 
 Duration Feed::patience() const {
   return std::max<Duration>(1s, 3 * instrument_.window_period());
@@ -81,7 +65,6 @@ void Feed::on_entry(const log::Delivery& entry) {
     recent_.pop_front();
   }
   wake_all();
-  end_waits();
   on_frame_();
 }
 
@@ -108,6 +91,13 @@ Feed::Cursor::Cursor(Feed& feed, std::optional<uint64_t> after, std::function<vo
     : feed_(feed), position_(after), on_more_(std::move(on_more)) {
   if (!position_ && feed_.located_) position_ = feed_.newest_;
   feed_.cursors_.insert(this);
+  if (!after || *after <= feed_.newest_) return;
+  checking_ = feed_.catch_up([this] {
+    if (position_ <= feed_.newest_) return;
+    position_ = feed_.newest_;
+    rewound_ = true;
+    std::function<void()>{on_more_}();
+  });
 }
 
 Feed::Cursor::~Cursor() {

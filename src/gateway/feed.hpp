@@ -10,7 +10,7 @@
 
 #include "frames/commit.hpp"
 #include "instrument/instrument.hpp"
-#include "log/client.hpp"
+#include "log/tail.hpp"
 
 namespace halvard::gateway {
 
@@ -43,6 +43,9 @@ class Feed {
 
     /// Every frame up to this one has been taken. Nothing until the feed knows where now is.
     std::optional<uint64_t> position() const { return position_; }
+    /// True once, if `after` has turned out to be past the stream's end, as when the cluster has
+    /// been restored from a copy. The position is then the newest frame.
+    bool take_rewind() { return std::exchange(rewound_, false); }
     std::optional<Bytes> take();
     /// Throws a `Refusal` if its next frame is in neither the log nor the archive.
     void check() const;
@@ -58,6 +61,8 @@ class Feed {
     std::function<void()> on_more_;
     std::string gone_;
     bool leading_ = false;
+    bool rewound_ = false;
+    std::shared_ptr<void> checking_;
     std::unique_ptr<log::Reader> reader_;
     /// With empty JSON for a commit that is not shown.
     std::deque<Summary> old_;
@@ -66,9 +71,10 @@ class Feed {
   /// `on_frame` is called after the cursors have been told of a commit.
   Feed(Env& env, log::Client& log, const Instrument& instrument, std::function<void()> on_frame);
 
-  /// Calls `done` once `newest` is past every commit that was made before this call, unless the
-  /// handle is dropped first. The handle must go before the feed does.
-  std::shared_ptr<void> catch_up(std::function<void()> done);
+  /// As `Tail::catch_up`.
+  std::shared_ptr<void> catch_up(std::function<void()> done) {
+    return tail_.catch_up(std::move(done));
+  }
   /// What `newest` was when it first caught up. Until then it may be any old number.
   std::optional<uint64_t> located() const { return located_; }
   /// The number of the newest commit.
@@ -82,15 +88,8 @@ class Feed {
   void wake_all();
 
  private:
-  struct Wait {
-    std::function<void()> done;
-    Offset bound = Offset::max();
-    std::shared_ptr<void> survey;
-  };
-
   Summary summarise(const log::Delivery& entry, const std::optional<Commit>& commit) const;
   void on_entry(const log::Delivery& entry);
-  void end_waits();
   void locate();
 
   Env& env_;
@@ -108,9 +107,7 @@ class Feed {
   bool pulses_overdue_ = false;
   std::set<Cursor*> cursors_;
   size_t old_readers_ = 0;
-  std::unique_ptr<log::Reader> reader_;
-  uint64_t waits_begun_ = 0;
-  std::map<uint64_t, Wait> waits_;
+  log::Tail tail_;
   std::shared_ptr<void> locating_;
 };
 

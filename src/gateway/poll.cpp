@@ -8,13 +8,13 @@ constexpr double kMaxWaitSeconds = 10;
 /// Frames that exist are waited for this long, whatever the caller's `wait`.
 constexpr Duration kLogPatience = 2s;
 
-Response frames_response(const std::vector<Bytes>& frames, uint64_t seq) {
+Response frames_response(const std::vector<Bytes>& frames, uint64_t seq, bool rewound = false) {
   std::string text = R"({"frames":[)";
   for (const Bytes& frame : frames) {
     if (&frame != frames.data()) text += ',';
     text += frame.text();
   }
-  text += fmt::format(R"(],"seq":{}}})", seq);
+  text += fmt::format(R"(],"seq":{}{}}})", seq, rewound ? R"(,"rewound":true)" : "");
   return {.body = {Bytes::copy_of(text)}};
 }
 
@@ -43,6 +43,10 @@ class Poll {
  private:
   void collect() {
     if (!deadline_.waiting()) return;
+    if (cursor_.take_rewind()) {
+      deadline_.cancel();
+      return respond_(frames_response({}, feed_.newest(), true));
+    }
     const bool had_none = frames_.empty();
     while (frames_.size() < kMaxFramesAtOnce) {
       std::optional<Bytes> frame = cursor_.take();

@@ -27,7 +27,7 @@ struct Question {
   uint64_t seq = 0;
   /// and until its version is not this one.
   uint64_t known_version = 0;
-  /// Whether what the gateway knows will do, though the log or etcd may know more.
+  /// Whether what the gateway knows will do, though the log may know more.
   bool stale = false;
   /// Unless this is empty, only a finished run is answered for, and this is the cause of a refusal.
   std::string doubt;

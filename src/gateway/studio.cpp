@@ -31,11 +31,7 @@ Studio::Studio(Env& env, log::Client& log, blobs::Client& blobs, const Instrumen
       follower_(env, log, blobs, instrument,
                 {.on_applied = [this](const Commit& commit,
                                       const CommitBody& body) { on_applied(commit, body); }}),
-      runs_(env, instrument, follower_.book(),
-            [this] {
-              ++refreshes_;
-              make_all_due();
-            }),
+      runs_(env, log, instrument, follower_.book(), [this] { make_all_due(); }),
       binnings_(log, instrument, follower_.book(), [this] { make_all_due(); }),
       sums_(env, log, instrument, follower_, binnings_, window_bytes, [this] { make_all_due(); }) {
   ticking_ = env_.after(0ms, [this] { tick(); });
@@ -51,7 +47,6 @@ void Studio::on_applied(const Commit& commit, const CommitBody& body) {
 
 void Studio::tick() {
   ticking_ = env_.after(kTick, [this] { tick(); });
-  if (!runs_.loaded()) runs_.refresh();
   sums_.sweep();
   tell_standing();
   // Looking at a question again also keeps its sum alive while the instrument is idle.
@@ -82,9 +77,7 @@ void Studio::tell_standing() {
 
 std::shared_ptr<void> Studio::ask(Question question, std::function<void(Answer)> done) {
   const QuestionId id = ++last_id_;
-  make_due(id,
-           open_[id] = {
-               .question = std::move(question), .done = std::move(done), .refreshes = refreshes_});
+  make_due(id, open_[id] = {.question = std::move(question), .done = std::move(done)});
   return {this, [this, id](void* /*self*/) { open_.erase(id); }};
 }
 
@@ -123,24 +116,21 @@ void Studio::work() {
 
 std::optional<Answer> Studio::answer(QuestionId id, Open& open) {
   const uint64_t seq = follower_.book().next.value;
-  if (!open.question.doubt.empty() && !names_finished_run(open.question)) {
-    throw Refusal(Status::kUnavailable, "{}", open.question.doubt);
+  const Question& question = open.question;
+  if (!open.runs) open.runs = std::make_unique<RunQuery>(runs_, question);
+  if (!question.doubt.empty() && !open.runs->names_finished_run()) {
+    throw Refusal(Status::kUnavailable, "{}", question.doubt);
   }
-  if (seq < open.question.seq) return std::nullopt;
-  if (refreshes_ == open.refreshes && needs_catalogue(open.question)) {
-    runs_.refresh();
-    return std::nullopt;
+  if (seq < question.seq) return std::nullopt;
+  if (!question.view) {
+    const std::optional<Json> json = open.runs->describe();
+    if (!json) return std::nullopt;
+    return Answer{.body = Bytes::copy_of(to_text(*json))};
   }
-  if (!open.question.view) {
-    const std::optional<RunId>& run = open.question.run;
-    if (!run && !open.question.stale) runs_.require_catalogue();
-    const Json json =
-        run ? runs_.describe(runs_.require(*run)) : runs_.describe(open.question.page);
-    return Answer{.body = Bytes::copy_of(to_text(json))};
-  }
-  const View& view = *open.question.view;
+  const View& view = *question.view;
   if (view.span.kind == Span::Kind::kRun && !view.region) {
-    const Summed* summed = sum_of_run(view);
+    const RunSummary* run = open.runs->summary();
+    const Summed* summed = run != nullptr ? sum_of_run(view, *run) : nullptr;
     return summed != nullptr ? paint(id, open, *summed) : std::nullopt;
   }
   const HistogramSpec* spec = binnings_.find(view);
@@ -153,27 +143,6 @@ std::optional<Answer> Studio::answer(QuestionId id, Open& open) {
   }
   const Summed* summed = sums_.of_windows(*spec, view.span);
   return summed != nullptr ? paint(id, open, *summed) : std::nullopt;
-}
-
-bool Studio::names_finished_run(const Question& question) const {
-  const std::optional<View>& view = question.view;
-  const bool of_run = view && view->span.kind == Span::Kind::kRun && !view->region;
-  const RunSummary* run = runs_.find(of_run ? view->span.number : question.run.value_or(kNoRun));
-  return run != nullptr && run->totals_at;
-}
-
-bool Studio::needs_catalogue(const Question& question) const {
-  if (!question.view) {
-    // Paging through all runs must not read the whole catalogue for each page.
-    if (question.page.before) return !runs_.fresh();
-    // A run that is not finished has no verdict, so watching it does not depend on etcd.
-    const RunSummary* run = runs_.find(question.run.value_or(kNoRun));
-    return run == nullptr || run->totals_at;
-  }
-  const Span& span = question.view->span;
-  if (span.kind != Span::Kind::kRun) return false;
-  if (span.number != kNoRun) return runs_.find(span.number) == nullptr;
-  return runs_.newest() == kNoRun && !runs_.loaded();
 }
 
 std::optional<Answer> Studio::paint(QuestionId id, Open& open, const Summed& summed) {
@@ -234,9 +203,7 @@ Bytes Studio::picture_of(const View& view, const Summed& summed) {
   return picture;
 }
 
-const Summed* Studio::sum_of_run(const View& view) {
-  const RunSummary& run =
-      runs_.require(view.span.number == kNoRun ? runs_.newest() : view.span.number);
+const Summed* Studio::sum_of_run(const View& view, const RunSummary& run) {
   for (const HistogramSpan& span : run.histograms | std::views::reverse) {
     if (span.spec.name == view.histogram && view.binning.value_or(span.spec.id) == span.spec.id) {
       return sums_.of_run(span, run);

@@ -7,7 +7,7 @@
 
 #include "gateway/picture.hpp"
 #include "gateway/question.hpp"
-#include "gateway/runs.hpp"
+#include "gateway/run_query.hpp"
 #include "gateway/sums.hpp"
 
 namespace halvard::gateway {
@@ -30,8 +30,7 @@ class Studio {
     Question question;
     std::function<void(Answer)> done;
     bool due = false;
-    /// How many refreshes of the runs had ended when it came.
-    uint64_t refreshes = 0;
+    std::unique_ptr<RunQuery> runs;
     Pending formatting;
   };
 
@@ -41,14 +40,12 @@ class Studio {
   void make_due(QuestionId id, Open& open);
   void make_all_due();
   void work();
-  bool names_finished_run(const Question& question) const;
-  bool needs_catalogue(const Question& question) const;
   /// Nothing if the question has to wait. These throw a `Refusal`.
   std::optional<Answer> answer(QuestionId id, Open& open);
   std::optional<Answer> paint(QuestionId id, Open& open, const Summed& summed);
   std::optional<Answer> mask_of(const Question& question, const Extent& extent);
   Bytes picture_of(const View& view, const Summed& summed);
-  const Summed* sum_of_run(const View& view);
+  const Summed* sum_of_run(const View& view, const RunSummary& run);
 
   Env& env_;
   const Instrument& instrument_;
@@ -58,7 +55,6 @@ class Studio {
   Binnings binnings_;
   Sums sums_;
   std::shared_ptr<const Settings> told_settings_;
-  uint64_t refreshes_ = 0;
   QuestionId last_id_ = 0;
   std::map<QuestionId, Open> open_;
   std::deque<QuestionId> due_;

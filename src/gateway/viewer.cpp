@@ -65,6 +65,8 @@ std::optional<Outgoing> Viewer::next() {
   if (cursor_.position() && !std::exchange(greeted_, true)) {
     return text_message({{"type", "hello"}, {"seq", *cursor_.position()}});
   }
+  if (cursor_.take_rewind())
+    return text_message({{"type", "rewound"}, {"seq", cursor_.position().value_or(0)}});
   // A first state goes before any backlog of frames, and later ones after it.
   if (beat_ == 0) {
     if (auto bulletin = next_bulletin()) return bulletin;

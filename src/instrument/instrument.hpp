@@ -138,6 +138,8 @@ struct Instrument {
   std::string stream_of(SourceIndex source) const { return name + "/" + sources[source].name; }
   /// No source may be named `frames`.
   std::string frame_stream() const { return name + "/frames"; }
+  /// No source's name starts with an underscore.
+  std::string catalogue_stream() const { return name + "/_runs"; }
 };
 
 }  // namespace halvard

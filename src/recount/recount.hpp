@@ -25,9 +25,4 @@ struct Verdict {
 /// Compares every bin and tally, and the pulses and charge, with those that the root committed.
 Verdict compare(const Instrument& instrument, const Run& run, const Sums& sums);
 
-/// The etcd key of a run's latest verdict, which is a JSON object.
-inline std::string verdict_key(const std::string& instrument, RunId run) {
-  return fmt::format("verdicts/{}/{:010}", instrument, run);
-}
-
 }  // namespace halvard::recount

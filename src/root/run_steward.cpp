@@ -23,29 +23,14 @@ bool has_reached_preset(const Instrument& instrument, const RunSummary& run) {
   return preset.counts > 0 && counts >= preset.counts;
 }
 
-/// Equal totals give equal bytes. The workers never held a backfill, so it is left out.
-Bytes comparable(const Totals& totals, const RunSummary& run) {
-  Counts counts = totals.to_counts();
-  std::erase_if(counts.histograms, [&](const HistogramCounts& histogram) {
-    return std::ranges::any_of(run.histograms, [&](const HistogramSpan& span) {
-      return span.spec.id == histogram.id && span.backfilled;
-    });
-  });
-  return encode(counts);
-}
-
-Totals totals_of(const Follower& follower, RunId run) {
-  const Totals* totals = follower.totals(run);
-  return totals != nullptr ? *totals : Totals();
-}
-
 }  // namespace
 
 RunSteward::RunSteward(Context& context, Appender& appender, const Follower& follower)
     : context_(context),
       appender_(appender),
       follower_(follower),
-      commands_(make_command_client(context.env, ingest_addresses(context.instrument))) {
+      commands_(make_command_client(context.env, ingest_addresses(context.instrument))),
+      auditor_(context, appender, follower) {
   advance();
 }
 
@@ -53,7 +38,7 @@ void RunSteward::advance() {
   if (!stopping_.waiting()) enforce_presets();
   if (!backfilling_) backfill();
   if (!finishing_.waiting()) finish();
-  if (!auditing_ && !retiring_.waiting()) retire_next();
+  auditor_.advance();
 }
 
 void RunSteward::enforce_presets() {
@@ -71,18 +56,6 @@ void RunSteward::enforce_presets() {
   }
 }
 
-std::unique_ptr<tree::SumQuery> RunSteward::sum(
-    tree::SumRequest request, std::function<void(std::optional<tree::SumReply>)> done) {
-  const Instrument& instrument = context_.instrument;
-  std::vector<tree::SumRequest> requests;
-  for (SourceIndex source = 0; source < instrument.sources.size(); ++source) {
-    request.set = ShareSet::all(source, instrument.sources[source].shares);
-    if (request.set.count > 0) requests.push_back(request);
-  }
-  return std::make_unique<tree::SumQuery>(context_.env, instrument, requests,
-                                          tree::top_level(instrument), std::move(done));
-}
-
 void RunSteward::backfill() {
   const Book& book = appender_.book();
   if (book.backfills.empty()) return;
@@ -98,7 +71,8 @@ void RunSteward::backfill() {
       })) {
     return appender_.append({.backfilled = order});
   }
-  backfilling_ = sum({{}, order.run, run->second.plan.begin, order.end, order.histogram},
+  backfilling_ =
+      sum_all_shares(context_, {{}, order.run, run->second.plan.begin, order.end, order.histogram},
                      [this, order](std::optional<tree::SumReply> sum) {
                        if (sum) commit_backfill(order, std::move(*sum));
                        backfilling_.reset();
@@ -132,80 +106,13 @@ void RunSteward::finish() {
     }
     auto counts = std::make_shared<Counts>();
     finishing_ = context_.env.offload(
-        [counts, totals = totals_of(follower_, id)] { *counts = totals.to_counts(); },
+        [counts, totals = follower_.copy_of_totals(id)] { *counts = totals.to_counts(); },
         [this, counts, summary = run]() mutable {
           summary.totals_at = appender_.book().next;
           appender_.append({.finished = summary}, {{std::move(*counts)}});
           advance();
         });
     return;
-  }
-}
-
-// An earlier root may have catalogued the run and then died. Its events may have been deleted
-// since, and a second audit would then be impossible.
-void RunSteward::retire_next() {
-  for (const auto& [id, run] : follower_.book().runs) {
-    if (!run.totals_at || !run.plan.end || !appender_.book().runs.contains(id)) continue;
-    const std::string key = run_key(context_.instrument.name, id);
-    retiring_ = context_.env.meta().get(key, [this, run = run](std::optional<MetaValue> entry) {
-      if (!entry) {
-        retiring_ = context_.env.after(kRetryDelay, [this] { advance(); });
-        return;
-      }
-      const std::optional<RunSummary> audited = decode<RunSummary>(entry->value);
-      audited && audited->totals_at == run.totals_at ? retire(*audited) : audit(run);
-    });
-    return;
-  }
-}
-
-void RunSteward::audit(const RunSummary& run) {
-  const tree::SumRequest request{{}, run.plan.id, run.plan.begin, run.plan.end.value_or(Pulse{})};
-  auditing_ = sum(request, [this, run](std::optional<tree::SumReply> sum) {
-    auto verdict = std::make_shared<RunSummary>(run);
-    retiring_ = context_.env.offload(
-        [verdict, sum = std::move(sum), ours = totals_of(follower_, run.plan.id)] {
-          Totals theirs;
-          const bool equal = sum && theirs.add(sum->counts) &&
-                             comparable(theirs, *verdict) == comparable(ours, *verdict);
-          verdict->audit = equal ? Audit::kEqual : Audit::kDifferent;
-          if (sum && sum->gone) verdict->audit = Audit::kImpossible;
-        },
-        [this, verdict] { catalogue(*verdict); });
-    auditing_.reset();
-  });
-}
-
-void RunSteward::catalogue(const RunSummary& run) {
-  const std::string key = run_key(context_.instrument.name, run.plan.id);
-  // A conflict means that an earlier try, or an earlier root, has written it.
-  retiring_ = context_.env.meta().swap(key, 0, encode(run), [this, run](const SwapResult& result) {
-    if (result.outcome == SwapResult::kUnknown) {
-      retiring_ = context_.env.after(kRetryDelay, [this, run] { catalogue(run); });
-      return;
-    }
-    retire(run);
-  });
-}
-
-void RunSteward::retire(const RunSummary& run) {
-  if (run.audit == Audit::kDifferent) {
-    ++audits_failed_;
-    spdlog::error("run {}: the workers' totals differ from the root's", run.plan.id);
-  } else if (run.audit == Audit::kImpossible) {
-    spdlog::error("run {} cannot be audited, since events that the workers missed are gone",
-                  run.plan.id);
-  }
-  appender_.append({.retired = run});
-  advance();
-}
-
-void RunSteward::add_to(Report& report) const {
-  report.metrics["audits_failed_total"] = static_cast<double>(audits_failed_);
-  if (audits_failed_ > 0) {
-    report.problems.emplace_back(
-        "the workers' totals differed from the root's for a run; check it with `halvard recount`");
   }
 }
 

@@ -3,6 +3,7 @@
 #include "frames/follower.hpp"
 #include "ingest/commands.hpp"
 #include "root/appender.hpp"
+#include "root/auditor.hpp"
 #include "runtime/role.hpp"
 #include "tree/sum.hpp"
 #include "windows/context.hpp"
@@ -10,7 +11,7 @@
 namespace halvard::root {
 
 /// Sees runs through, beside the frames: stops one at its count preset, backfills histograms,
-/// commits final totals, audits them against the workers' own, and catalogues the run.
+/// commits final totals, and has them audited.
 /// Every step is decided from the book, so a new root carries on where the old one stopped.
 class RunSteward {
  public:
@@ -18,19 +19,13 @@ class RunSteward {
 
   /// Call it whenever the follower has applied a commit.
   void advance();
-  void add_to(Report& report) const;
+  void add_to(Report& report) const { auditor_.add_to(report); }
 
  private:
   void enforce_presets();
   void backfill();
   void commit_backfill(const Backfill& order, tree::SumReply sum);
   void finish();
-  void retire_next();
-  void audit(const RunSummary& run);
-  void catalogue(const RunSummary& run);
-  void retire(const RunSummary& run);
-  std::unique_ptr<tree::SumQuery> sum(tree::SumRequest request,
-                                      std::function<void(std::optional<tree::SumReply>)> done);
 
   Context& context_;
   Appender& appender_;
@@ -39,10 +34,7 @@ class RunSteward {
   Pending stopping_;
   std::unique_ptr<tree::SumQuery> backfilling_;
   Pending finishing_;
-  std::unique_ptr<tree::SumQuery> auditing_;
-  /// The steps before and after a run's audit.
-  Pending retiring_;
-  uint64_t audits_failed_ = 0;
+  Auditor auditor_;
 };
 
 }  // namespace halvard::root

@@ -49,12 +49,15 @@ class Screen {
         send(R"({"type":"ack","id":1})");
       } else if (const Json json = Json::parse(message->body.text()); json["type"] == "frame") {
         frames.push_back(json["seq"]);
+      } else if (json["type"] == "rewound") {
+        rewound_to.push_back(json["seq"]);
       }
     }
   }
 
   bool stuck = false;
   std::vector<uint64_t> frames;
+  std::vector<uint64_t> rewound_to;
   std::vector<Json> pictures;
 
  private:
@@ -233,12 +236,11 @@ TEST_F(StageTest, AGatewayThatGetsFramesFromItsOnlyLogNodeRefusesInTime) {
 
 TEST_F(StageTest, NoListOfRunsIsGivenWithoutTheCatalogue) {
   publish(1);
-  world_.set_etcd_up(false);
   SimulatedGateway& gateway = start_gateway();
   std::optional<Answer> list;
   const auto asking = gateway.stage.ask({}, [&list](Answer answer) { list = std::move(answer); });
   world_.run_for(30s);
-  EXPECT_THAT(list.value_or(Answer()).body.text(), testing::HasSubstr("etcd does not answer"));
+  EXPECT_THAT(list.value_or(Answer()).body.text(), testing::HasSubstr("past runs are not known"));
 }
 
 TEST_F(StageTest, AGatewayThatWakesCatchesUpBeforeItAnswers) {
@@ -271,14 +273,30 @@ TEST_F(StageTest, AFinishedRunIsAnsweredForWithoutTheLog) {
 TEST_F(StageTest, AGatewayThatIsBehindTheViewerShowsItNothing) {
   SimulatedGateway& gateway = start_gateway();
   publish(5);
+  world_.cut("*", "gateway-0");
+  publish(3);
   const Screen ahead(gateway, 8, kSinceEver);
   const Screen other(gateway, std::nullopt, kSinceEver);
-  publish(2);
+  world_.run_for(2s);
   EXPECT_THAT(ahead.pictures, testing::IsEmpty());
-  EXPECT_EQ(other.pictures.size(), 3);
-  publish(2);
+  EXPECT_EQ(other.pictures.size(), 1);
+  world_.heal();
+  world_.run_for(2s);
+  publish(1);
+  EXPECT_THAT(ahead.rewound_to, testing::IsEmpty());
   EXPECT_EQ(ahead.frames, from_to(9, 9));
   EXPECT_EQ(ahead.pictures.at(0)["total"], 8);
+}
+
+TEST_F(StageTest, AViewerThatIsPastTheEndOfTheLogIsToldAndCarriesOn) {
+  SimulatedGateway& gateway = start_gateway();
+  publish(5);
+  const Screen restored(gateway, 80, kSinceEver);
+  world_.run_for(100ms);
+  publish(2);
+  EXPECT_EQ(restored.rewound_to, from_to(5, 5));
+  EXPECT_EQ(restored.frames, from_to(6, 7));
+  EXPECT_EQ(restored.pictures.back()["total"], 7);
 }
 
 TEST_F(StageTest, ASharedViewIsPaintedOnceAndANewViewerGetsItAtOnce) {

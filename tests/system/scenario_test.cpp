@@ -5,6 +5,7 @@
 
 #include "base/planted.hpp"
 #include "blobs/messages.hpp"
+#include "log/messages.hpp"
 #include "log/placement.hpp"
 #include "system/cluster.hpp"
 
@@ -274,7 +275,14 @@ TEST(ACataloguedRun, IsRetiredByTheNextRootWithoutTheWorkers) {
   ASSERT_TRUE(cluster.await_book(finished, 1s));
 
   world.kill("sim/root-1");
-  for (const Address& log : processes.at("log")) world.cut("sim/root-0", log);
+  // The root's entries reach the catalogue, and no longer the frame stream.
+  world.tamper("sim/root-0", [&cluster](Message& message) {
+    if (message.type != log::Append::kType) return;
+    if (decode<log::Append>(message.body).value().segment.stream ==
+        cluster.instrument().frame_stream()) {
+      message = {log::Ping::kType, encode(log::Ping())};
+    }
+  });
   for (const Address& node : processes.at("node")) world.set_paused(node, false);
   world.run_for(500ms);
   world.kill("sim/root-0", true);

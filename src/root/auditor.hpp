@@ -1,0 +1,45 @@
+#pragma once
+
+#include "catalogue/importer.hpp"
+#include "frames/follower.hpp"
+#include "root/appender.hpp"
+#include "runtime/role.hpp"
+#include "tree/sum.hpp"
+#include "windows/context.hpp"
+
+namespace halvard::root {
+
+/// Asks the tree for a sum over every share of every source.
+std::unique_ptr<tree::SumQuery> sum_all_shares(
+    Context& context, tree::SumRequest request,
+    std::function<void(std::optional<tree::SumReply>)> done);
+
+/// Takes each finished run in turn: compares its totals with the workers' own, saves it in the
+/// catalogue with the verdict, and then retires it from the book.
+class Auditor {
+ public:
+  Auditor(Context& context, Appender& appender, const Follower& follower);
+
+  /// Call it whenever the follower has applied a commit.
+  void advance();
+  void add_to(Report& report) const;
+
+ private:
+  void audit(const RunSummary& run);
+  void save(const RunSummary& run);
+  void retire(const RunSummary& run);
+
+  Context& context_;
+  Appender& appender_;
+  const Follower& follower_;
+  catalogue::Editor editor_;
+  catalogue::Importer importer_;
+  /// The run whose turn it is, if any.
+  RunId run_ = kNoRun;
+  Instant progressed_at_;
+  std::unique_ptr<tree::SumQuery> summing_;
+  Pending step_;
+  uint64_t audits_failed_ = 0;
+};
+
+}  // namespace halvard::root
