@@ -10,22 +10,30 @@
 namespace halvard {
 
 /// Where events went before any histogram saw them. For each histogram,
-/// binned + outside + masked + unknown + vetoed = saved.
+/// binned + outside + masked + unknown + vetoed + undeclared + not_live = saved.
 struct Tallies {
   uint64_t saved = 0;
   uint64_t vetoed = 0;
   uint64_t unknown = 0;
   uint64_t masked = 0;
+  /// Of pulses that the timing system never declared, which have no charge.
+  uint64_t undeclared = 0;
+  /// Of pulses that their source was not live for.
+  uint64_t not_live = 0;
 
+  /// Those that reach the histograms.
+  uint64_t counted() const { return saved - vetoed - unknown - masked - undeclared - not_live; }
   Tallies& operator+=(const Tallies& more) {
     saved += more.saved;
     vetoed += more.vetoed;
     unknown += more.unknown;
     masked += more.masked;
+    undeclared += more.undeclared;
+    not_live += more.not_live;
     return *this;
   }
   bool operator==(const Tallies&) const = default;
-  MSGPACK_DEFINE(saved, vetoed, unknown, masked)
+  MSGPACK_DEFINE(saved, vetoed, unknown, masked, undeclared, not_live)
 };
 
 struct HistogramCounts {

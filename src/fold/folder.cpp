@@ -68,7 +68,7 @@ struct Folder::State {
   void begin(std::span<const PulseBlocks> pulses) {
     size_t events = 0;
     for (const PulseBlocks& pulse : pulses) {
-      if (!pulse.vetoed) events += pulse.blocks.size() / kUsualEventBytes;
+      if (pulse.is_binned()) events += pulse.blocks.size() / kUsualEventBytes;
     }
     for (Target& target : targets) {
       if (target.collector) target.collector->begin(events);
@@ -111,12 +111,16 @@ std::optional<Counts> Folder::fold(std::span<const PulseBlocks> pulses) {
       tallies.saved += state_->block.events;
       if (pulse.vetoed) {
         tallies.vetoed += state_->block.events;
+      } else if (pulse.undeclared) {
+        tallies.undeclared += state_->block.events;
+      } else if (pulse.not_live) {
+        tallies.not_live += state_->block.events;
       } else {
         state_->fold_block(tallies);
       }
     }
   }
-  const uint64_t hits = tallies.saved - tallies.vetoed - tallies.unknown - tallies.masked;
+  const uint64_t hits = tallies.counted();
   counts.histograms.reserve(state_->targets.size());
   for (Target& target : state_->targets) {
     const uint64_t binned = target.collector ? target.collector->events() : 0;

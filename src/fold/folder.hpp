@@ -12,8 +12,13 @@ namespace halvard {
 /// Whole event blocks of one pulse, end to end.
 struct PulseBlocks {
   Bytes blocks;
+  /// The first of these that holds is the tally that takes all its events.
   bool vetoed = false;
-  MSGPACK_DEFINE(blocks, vetoed)
+  bool undeclared = false;
+  bool not_live = false;
+
+  bool is_binned() const { return !vetoed && !undeclared && !not_live; }
+  MSGPACK_DEFINE(blocks, vetoed, undeclared, not_live)
 };
 
 /// Turns one source's events into counts under one version of the settings.

@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "frames/run_gaps.hpp"
+
 namespace halvard {
 namespace {
 
@@ -11,27 +13,28 @@ T& grown_to(std::vector<T>& items, size_t index) {
   return items[index];
 }
 
-void add(Exposure& exposure, const Exposure& more) {
-  exposure.pulses += more.pulses;
-  exposure.good_pulses += more.good_pulses;
-  exposure.charge_uah += more.charge_uah;
-  for (size_t source = 0; source < more.tallies.size(); ++source) {
-    grown_to(exposure.tallies, source) += more.tallies[source];
+/// The sources that are in `frame` and were not in `before`, its window's last frame if it had one.
+std::vector<SourceIndex> newly_heard(const Frame& frame, const Frame* before) {
+  std::vector<SourceIndex> heard;
+  for (SourceIndex source = 0; source < frame.tallies.size(); ++source) {
+    const auto lacks = [source](const Frame& one) {
+      return std::ranges::count(one.unheard, source) > 0;
+    };
+    if (!lacks(frame) && (before == nullptr || lacks(*before))) heard.push_back(source);
   }
+  return heard;
 }
 
-/// A window's pulses count with its first frame, and its events as they are covered.
-Exposure added_by(const Commit& commit, const Window& window, bool first) {
-  Exposure added;
+/// A window's pulses count with its first frame, a source's with its first share, and its events
+/// as they are covered.
+Exposure added_by(const Commit& commit, const Frame& frame, bool first,
+                  const std::vector<SourceIndex>& heard) {
+  const Exposure so_far = exposure_of(frame);
+  Exposure added = first ? so_far : Exposure{.live = std::vector<Live>(so_far.live.size())};
+  for (const SourceIndex source : heard) added.live[source] = so_far.live[source];
+  added.tallies.clear();
   for (const Coverage& cover : commit.covers)
     grown_to(added.tallies, cover.source) += cover.tallies;
-  if (!first) return added;
-  for (const PulseInfo& pulse : window.pulses) {
-    ++added.pulses;
-    if (pulse.vetoed) continue;
-    ++added.good_pulses;
-    added.charge_uah += pulse.charge_uah;
-  }
   return added;
 }
 
@@ -76,15 +79,17 @@ void apply_frame(Book& book, const Commit& commit, const Frame& frame) {
     book.window_at = commit.window_at;
   }
   for (const Coverage& cover : commit.covers) advance(book, cover, window.end);
+  const std::vector<SourceIndex> heard = newly_heard(frame, book.open.find(window.begin));
   book.open.update(frame);
   if (window.run == kNoRun) return;
   RunSummary& run = book.runs[window.run];
   if (first) extend(run, window, book.settings);
-  const Exposure added = added_by(commit, window, first);
-  add(run.exposure, added);
+  const Exposure added = added_by(commit, frame, first, heard);
+  run.exposure += added;
+  for (const SourceIndex source : heard) list_gaps(run.gaps, frame, source);
   for (HistogramSpan& span : run.histograms) {
     if (window.begin < span.end)
-      add(window.begin < span.begin ? span.earlier : span.exposure, added);
+      (window.begin < span.begin ? span.earlier : span.exposure) += added;
   }
 }
 
@@ -93,7 +98,7 @@ void apply_backfill(Book& book, const Backfill& backfill) {
   const auto run = book.runs.find(backfill.run);
   if (run == book.runs.end()) return;
   if (HistogramSpan* span = span_of(run->second, backfill.histogram.id)) {
-    add(span->exposure, std::exchange(span->earlier, {}));
+    span->exposure += std::exchange(span->earlier, {});
     span->begin = run->second.plan.begin;
     span->backfilled = true;
   }

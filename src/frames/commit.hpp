@@ -5,11 +5,13 @@
 
 #include <algorithm>
 #include <cstdint>
+#include <map>
 #include <optional>
 #include <string>
 #include <vector>
 
 #include "fold/counts.hpp"
+#include "frames/exposure.hpp"
 #include "ingest/records.hpp"
 
 namespace halvard {
@@ -53,6 +55,10 @@ struct Frame {
   /// Its run's saved events so far, over all windows; 0 between runs.
   uint64_t run_events = 0;
   Stamps stamps;
+  /// The detectors and monitors of which no share is in the frame yet.
+  std::vector<SourceIndex> unheard;
+  /// Of the others, those that have any.
+  std::map<SourceIndex, Gaps> gaps;
 
   uint64_t events() const {
     uint64_t sum = 0;
@@ -60,7 +66,7 @@ struct Frame {
     return sum;
   }
   MSGPACK_DEFINE(seq, window, complete, correction, missing, incomplete_sources, tallies, readings,
-                 in_force, run_events, stamps)
+                 in_force, run_events, stamps, unheard, gaps)
 };
 
 /// Some shares of one source, whose frontier moves past a frame's window. A sensor source counts
@@ -74,17 +80,6 @@ struct Coverage {
   Tallies tallies;
   std::vector<Reading> readings;
   MSGPACK_DEFINE(source, shares, share_count, tallies, readings)
-};
-
-/// What a sum is normalised by: exactly the pulses that it covers.
-struct Exposure {
-  uint64_t pulses = 0;
-  uint64_t good_pulses = 0;
-  /// Of the pulses that are not vetoed.
-  double charge_uah = 0;
-  /// By source.
-  std::vector<Tallies> tallies;
-  MSGPACK_DEFINE(pulses, good_pulses, charge_uah, tallies)
 };
 
 /// The stretch of a run that one binning covers.
@@ -103,6 +98,18 @@ struct HistogramSpan {
 /// a worker missed events that have since left both the log and the archive.
 enum class Audit : uint8_t { kPending, kEqual, kDifferent, kImpossible };
 
+/// Pulses of a run that a source was not live for. For the timing system, IDs that it did not
+/// declare, other than those that count as time.
+struct RunGap {
+  SourceIndex source = 0;
+  PulseRange pulses;
+  bool operator==(const RunGap&) const = default;
+  MSGPACK_DEFINE(source, pulses)
+};
+
+/// A run lists at most this many gaps of a source: its latest, and the longest of the others.
+inline constexpr ptrdiff_t kMaxListedGaps = 16;
+
 struct RunSummary {
   RunPlan plan;
   /// The times of its first and last pulses so far.
@@ -113,7 +120,9 @@ struct RunSummary {
   /// Once it is finished, the entry of the frame stream whose body is its final totals.
   std::optional<Offset> totals_at;
   Audit audit = Audit::kPending;
-  MSGPACK_DEFINE(plan, start_ns, end_ns, exposure, histograms, totals_at, audit)
+  /// In order of source, and then of pulse.
+  std::vector<RunGap> gaps;
+  MSGPACK_DEFINE(plan, start_ns, end_ns, exposure, histograms, totals_at, audit, gaps)
 };
 
 struct Commit {

@@ -63,16 +63,6 @@ Json run_or_null(RunId run) {
   return run == kNoRun ? Json() : Json(run);
 }
 
-Exposure exposure_of(const Frame& frame) {
-  Exposure exposure{.pulses = frame.window.pulses.size(), .tallies = frame.tallies};
-  for (const PulseInfo& pulse : frame.window.pulses) {
-    if (pulse.vetoed) continue;
-    ++exposure.good_pulses;
-    exposure.charge_uah += pulse.charge_uah;
-  }
-  return exposure;
-}
-
 Json describe(const Instrument& instrument) {
   constexpr std::array kKinds{"timing", "detector", "monitor", "sensors"};
   Json banks = Json::array();

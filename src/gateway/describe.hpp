@@ -9,9 +9,6 @@
 
 namespace halvard::gateway {
 
-/// The pulses, charge and tallies of a frame's window.
-Exposure exposure_of(const Frame& frame);
-
 Json describe(const Instrument& instrument);
 Json describe(const Instrument& instrument, const Frame& frame, bool provisional,
               int64_t served_ns);

@@ -84,14 +84,7 @@ void Sum::include(Extent& extent, const Delta& delta) const {
   }
   extent.begin = std::min(extent.begin, delta.begin);
   extent.end = std::max(extent.end, delta.end);
-  Exposure& exposure = extent.exposure;
-  exposure.pulses += delta.exposure.pulses;
-  exposure.good_pulses += delta.exposure.good_pulses;
-  exposure.charge_uah += delta.exposure.charge_uah;
-  exposure.tallies.resize(std::max(exposure.tallies.size(), delta.exposure.tallies.size()));
-  for (size_t source = 0; source < delta.exposure.tallies.size(); ++source) {
-    exposure.tallies[source] += delta.exposure.tallies[source];
-  }
+  extent.exposure += delta.exposure;
 }
 
 const Summed& Sum::summed() {

@@ -53,7 +53,10 @@ Pulse Player::untouched() const {
 }
 
 void Player::jump_to(Pulse first) {
-  send({.closed = first, .jump = true}, std::nullopt);
+  Batch leap{.closed = first, .jump = true};
+  const PulseRange unplayed{source_.standing().closed, first};
+  if (scene_.instrument().sources[index_].has_events() && !unplayed.empty()) leap.lost = {unplayed};
+  send(std::move(leap), std::nullopt);
 }
 
 void Player::play(Schedule& schedule) {

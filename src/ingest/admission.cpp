@@ -12,9 +12,14 @@ namespace {
 using Cause = std::optional<std::string>;
 
 Cause check_kind(const SourceSpec& spec, const Batch& batch) {
-  if (!batch.blocks.empty() && spec.kind != SourceKind::kDetector &&
-      spec.kind != SourceKind::kMonitor) {
+  if (!batch.blocks.empty() && !spec.has_events()) {
     return fmt::format("'{}' is not a detector or a monitor, so it cannot send events", spec.name);
+  }
+  if ((!batch.lost.empty() || batch.left_out > 0) && !spec.has_events()) {
+    return fmt::format("'{}' is not a detector or a monitor, so it cannot lose events", spec.name);
+  }
+  if (!batch.blocks.empty() && batch.without_ids && spec.kind == SourceKind::kDetector) {
+    return fmt::format("'{}' is a detector, so its events need pixel ids", spec.name);
   }
   if (!batch.pulses.empty() && spec.kind != SourceKind::kTiming) {
     return fmt::format("'{}' is not the timing system, so it cannot declare pulses", spec.name);
@@ -34,7 +39,7 @@ Cause check_values(const SourceSpec& spec, const Batch& batch) {
       return fmt::format("'{}' has no sensor '{}'; {}", spec.name, reading.name,
                          suggest(reading.name, names));
     }
-    if (!std::isfinite(reading.value)) {
+    if (reading.valid && !std::isfinite(reading.value)) {
       return fmt::format("the reading of '{}' is not a finite number", reading.name);
     }
   }
@@ -46,9 +51,27 @@ Cause check_values(const SourceSpec& spec, const Batch& batch) {
   return std::nullopt;
 }
 
+Cause check_losses(const StreamState& state, const Batch& batch) {
+  if (batch.left_out > UINT32_MAX) {
+    return fmt::format("a batch declares at most {} events left out", UINT32_MAX);
+  }
+  size_t open_losses = state.liveness.open_losses();
+  for (const PulseRange& lost : batch.lost) {
+    if (lost.empty()) return fmt::format("the loss from pulse {} holds no pulse", lost.begin);
+    if (lost.end > kPulseLimit) return fmt::format("pulse IDs are below {}", kPulseLimit);
+    if (lost.begin < state.closed) {
+      return fmt::format("pulse {} is closed, so it can no longer be declared lost", lost.begin);
+    }
+    if (lost.end > batch.closed && ++open_losses > kMaxOpenLosses) {
+      return fmt::format("over {} losses would be open: close the earlier ones", kMaxOpenLosses);
+    }
+  }
+  return std::nullopt;
+}
+
 Cause check_pulses(const StreamState& state, const Batch& batch) {
   std::map<Pulse, uint64_t> items;
-  if (!batch.blocks.empty()) items[batch.pulse];
+  if (!batch.blocks.empty() && !is_late(state, batch)) items[batch.pulse];
   for (const Reading& reading : batch.readings) ++items[reading.pulse];
   for (const PulseInfo& info : batch.pulses) ++items[info.pulse];
 
@@ -112,9 +135,14 @@ Verdict judge(const Instrument& instrument, SourceIndex source, const StreamStat
   if (!cause) cause = check_kind(instrument.sources[source], batch);
   if (!cause) cause = check_values(instrument.sources[source], batch);
   if (!cause) cause = check_pulses(state, batch);
+  if (!cause) cause = check_losses(state, batch);
   if (!cause) cause = check_jump(instrument, state, batch);
   verdict.refusal = cause.value_or("");
   return verdict;
+}
+
+bool is_late(const StreamState& state, const Batch& batch) {
+  return batch.late && batch.pulse < state.closed;
 }
 
 Pulse reach_of(const Batch& batch) {
@@ -122,6 +150,7 @@ Pulse reach_of(const Batch& batch) {
   if (!batch.blocks.empty()) reach = std::max(reach, batch.pulse + 1);
   for (const Reading& reading : batch.readings) reach = std::max(reach, reading.pulse + 1);
   for (const PulseInfo& info : batch.pulses) reach = std::max(reach, info.pulse + 1);
+  for (const PulseRange& lost : batch.lost) reach = std::max(reach, lost.end);
   return reach;
 }
 

@@ -22,6 +22,9 @@ struct Verdict {
 Verdict judge(const Instrument& instrument, SourceIndex source, const StreamState& state,
               const Batch& batch);
 
+/// Whether the batch's events are to be saved as late ones.
+bool is_late(const StreamState& state, const Batch& batch);
+
 /// One past the highest pulse that a batch tells about or closes.
 Pulse reach_of(const Batch& batch);
 

@@ -43,7 +43,8 @@ CommandReply start_run(Pulse closed, const Command& command, TimingState& state,
                         .title = command.name,
                         .begin = begin,
                         .preset = command.preset,
-                        .started_by = command.by});
+                        .started_by = command.by,
+                        .waits_for_pulse = !command.at});
   record.runs.push_back(state.runs.back());
   return {.at = begin, .run = state.last_run};
 }

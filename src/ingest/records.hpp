@@ -7,6 +7,7 @@
 #include <string>
 #include <vector>
 
+#include "base/pulse_ranges.hpp"
 #include "instrument/settings.hpp"
 
 namespace halvard {
@@ -20,8 +21,11 @@ struct PulseInfo {
   uint32_t veto_bits = 0;
   /// Whether the bits overlap the veto mask in force.
   bool vetoed = false;
+  /// How many IDs just before it were skipped, as for pulses that went to another target. They
+  /// count as time. It is 0 after over a second's worth, which is an outage or a jump.
+  uint32_t skipped = 0;
   bool operator==(const PulseInfo&) const = default;
-  MSGPACK_DEFINE(pulse, time_ns, charge_uah, veto_bits, vetoed)
+  MSGPACK_DEFINE(pulse, time_ns, charge_uah, veto_bits, vetoed, skipped)
 };
 
 struct Reading {
@@ -30,8 +34,10 @@ struct Reading {
   double value = 0;
   /// When it was taken, or 0 for its pulse's time.
   int64_t time_ns = 0;
+  /// If false, the sensor has no value from here on, and `value` means nothing.
+  bool valid = true;
   bool operator==(const Reading&) const = default;
-  MSGPACK_DEFINE(pulse, name, value, time_ns)
+  MSGPACK_DEFINE(pulse, name, value, time_ns, valid)
 };
 
 /// The pulses from `begin` up to, but not including, `end`. The timing stream's writer cuts windows
@@ -51,15 +57,19 @@ struct Window {
   /// For each source, how often it had joined when the window was cut.
   std::vector<uint64_t> joins;
   std::vector<PulseInfo> pulses;
+  /// False in stored windows from before gaps were recorded, whose totals bin every pulse that is
+  /// not vetoed and take every source for live.
+  bool records_gaps = false;
   bool operator==(const Window&) const = default;
-  MSGPACK_DEFINE(begin, end, run, run_begin, settings_version, settings_at, joins, pulses)
+  MSGPACK_DEFINE(begin, end, run, run_begin, settings_version, settings_at, joins, pulses,
+                 records_gaps)
 };
 
 /// A run stops by itself once it reaches any of these that is not 0.
 struct Preset {
   double seconds = 0;
   double charge_uah = 0;
-  /// Events that are not vetoed: of `monitor`, or of all detectors if that is empty.
+  /// Events that reach the histograms: of `monitor`, or of all detectors if that is empty.
   uint64_t counts = 0;
   std::string monitor;
   bool operator==(const Preset&) const = default;
@@ -77,8 +87,10 @@ struct RunPlan {
   Preset preset;
   std::string started_by;
   std::string stopped_by;
+  /// It was ordered for no stated pulse, so `begin` moves on to the first that timing declares.
+  bool waits_for_pulse = false;
   bool operator==(const RunPlan&) const = default;
-  MSGPACK_DEFINE(id, title, begin, end, preset, started_by, stopped_by)
+  MSGPACK_DEFINE(id, title, begin, end, preset, started_by, stopped_by, waits_for_pulse)
 };
 
 /// An order to fill a histogram that was added at `end` from the start of its run.
@@ -96,6 +108,20 @@ struct Barrier {
   /// No entry before this one tells about a pulse from `cut` on. At most the barrier's own offset.
   Offset resume_at;
   MSGPACK_DEFINE(cut, resume_at)
+};
+
+/// What the counts of one detector or monitor lack.
+struct Gaps {
+  /// Pulses of which it may not have sent every event. Those that it did send are tallied apart.
+  PulseRanges not_live;
+  /// Events that were saved after their pulse had closed. They are in no window's counts.
+  uint64_t late = 0;
+  /// Events that were not saved: the source says that it dropped them, or they were refused.
+  uint64_t left_out = 0;
+
+  bool empty() const { return not_live.empty() && late == 0 && left_out == 0; }
+  bool operator==(const Gaps&) const = default;
+  MSGPACK_DEFINE(not_live, late, left_out)
 };
 
 struct Record {
@@ -122,8 +148,14 @@ struct Record {
 
   /// When ingest took it, for measuring.
   int64_t received_ns = 0;
+
+  /// `not_live` is of the pulses that this record closes. Beyond the watermark, a source that has
+  /// signed off is not live either. With `late`, the body holds those events, and `events` is 0.
+  Gaps gaps;
+  /// The pulse under which `gaps.late` and `gaps.left_out` are tallied: the watermark before.
+  Pulse gaps_at;
   MSGPACK_DEFINE(format, closed, signed_off, pulse, events, readings, barrier, windows, runs,
-                 backfills, settings, idle, received_ns)
+                 backfills, settings, idle, received_ns, gaps, gaps_at)
 };
 
 }  // namespace halvard

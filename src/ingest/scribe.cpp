@@ -18,6 +18,7 @@ auto first_from(std::vector<OpenEntry>& open, Pulse pulse) {
 Scribe::Scribe(const Instrument& instrument, SourceIndex source, std::optional<StreamState> state,
                Offset next, Outlet outlet)
     : instrument_(instrument),
+      has_events_(instrument.sources[source].has_events()),
       state_(state.value_or(StreamState{})),
       next_(next),
       outlet_(std::move(outlet)) {
@@ -45,6 +46,7 @@ void Scribe::probe() {
 
 void Scribe::begin_session(uint64_t id) {
   state_.session = {.id = id};
+  if (state_.cursor.empty()) state_.liveness.restart(state_.closed, state_.told_end());
   // No window waits for the timing system, so it needs no join.
   state_.joined = state_.joined || timeline_;
   write({}, {});
@@ -52,6 +54,7 @@ void Scribe::begin_session(uint64_t id) {
 
 void Scribe::join(Pulse from) {
   state_.joined = true;
+  state_.liveness.join({state_.closed, from});
   state_.closed = std::max(state_.closed, from);
   write({}, {.wakes = true});
 }
@@ -61,14 +64,20 @@ void Scribe::take(source::Parcel parcel, Verdict verdict) {
   settled.through = parcel.sequence;
   std::erase_if(settled.refusals,
                 [&](const source::Refusal& refusal) { return refusal.sequence <= parcel.settled; });
+  Record record{.gaps_at = state_.closed};
   if (!verdict.refusal.empty()) {
     settled.refusals.push_back({parcel.sequence, std::move(verdict.refusal)});
-    return write({}, {});
+    // No window waits for a source that has left.
+    if (state_.joined && has_events_) record.gaps.left_out = verdict.index.events;
+    return write(std::move(record), {});
   }
 
   Batch& batch = parcel.batch;
-  Record record;
-  if (!batch.blocks.empty()) {
+  record.gaps.left_out = batch.left_out;
+  if (is_late(state_, batch)) {
+    record.pulse = batch.pulse;
+    record.gaps.late = verdict.index.events;
+  } else if (!batch.blocks.empty()) {
     record.pulse = batch.pulse;
     record.events = verdict.index.events;
     note(batch.pulse, record.events, 0);
@@ -83,6 +92,8 @@ void Scribe::take(source::Parcel parcel, Verdict verdict) {
   }
   // A copy, because a slice would keep the whole message alive.
   if (batch.cursor) state_.cursor = Bytes::copy_of(batch.cursor->span());
+  if (batch.sign_off && has_events_) batch.closed = std::max(batch.closed, state_.told_end());
+  state_.liveness.take(batch, {state_.closed, batch.closed});
   state_.closed = std::max(state_.closed, batch.closed);
   state_.closed_by.clear();
   if (batch.sign_off) sign_off("the source has signed off");
@@ -110,9 +121,7 @@ void Scribe::sign_off(std::string why) {
   state_.session.ended = std::move(why);
   if (!state_.timing) return;
   state_.timing->idle = true;
-  if (!state_.open.empty()) {
-    state_.closed = std::max(state_.closed, state_.open.back().saved.pulse + 1);
-  }
+  state_.closed = std::max(state_.closed, state_.told_end());
 }
 
 std::optional<Offset> Scribe::missing_settings() const {
@@ -189,6 +198,9 @@ void Scribe::append(Record record, log::Entry entry) {
   if (timeline_) timeline_->restate(next_, record);
   entry.wakes = entry.wakes || passes(instrument_.window_pulses) || !record.windows.empty();
 
+  if (!record.gaps.empty()) state_.reach = std::max(state_.reach, record.gaps_at + 1);
+  PulseRanges not_live = state_.liveness.take_closed(state_.closed);
+  if (has_events_) record.gaps.not_live = std::move(not_live);
   state_.recorded = record.closed;
   state_.reach = std::max(state_.reach, record.closed);
   if (!timeline_ && !state_.open.empty()) {

@@ -59,6 +59,7 @@ class Scribe {
   void append(Record record, log::Entry entry);
 
   const Instrument& instrument_;
+  bool has_events_;
   StreamState state_;
   Offset next_;
   Outlet outlet_;

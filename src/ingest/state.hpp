@@ -8,6 +8,7 @@
 #include <vector>
 
 #include "ingest/commands.hpp"
+#include "ingest/liveness.hpp"
 #include "ingest/records.hpp"
 #include "source/protocol.hpp"
 
@@ -35,14 +36,16 @@ struct TimingState {
   /// The runs that have not ended by `forming.begin`, in order.
   std::vector<RunPlan> runs;
   RunId last_run = kNoRun;
-  /// Towards the first one's preset.
+  /// Towards the first one's preset. The pulses include the skipped ones that count as time.
   uint64_t run_pulses = 0;
   double run_charge_uah = 0;
   /// The bins of the binnings that have been replaced or removed during it, whose totals it keeps.
   uint64_t run_ended_bins = 0;
+  /// The last pulse that went into a window, unless the timing system has signed off since.
+  std::optional<Pulse> last_pulse;
   MSGPACK_DEFINE(forming, declared, joins, idle, settings_version, settings_at, veto_mask, restate,
                  last_histogram, planned, runs, last_run, run_pulses, run_charge_uah,
-                 run_ended_bins)
+                 run_ended_bins, last_pulse)
 };
 
 /// The source's latest life.
@@ -90,8 +93,12 @@ struct StreamState {
   /// To the most recent commands, oldest first.
   std::vector<Answer> answers;
   std::optional<TimingState> timing;
+  Liveness liveness;
+
+  /// One past the last pulse that the source has closed or told about.
+  Pulse told_end() const { return open.empty() ? closed : open.back().saved.pulse + 1; }
   MSGPACK_DEFINE(format, session, cursor, closed, open, signed_off, joined, closed_by, reach,
-                 recorded, blocks, answers, timing)
+                 recorded, blocks, answers, timing, liveness)
 };
 
 }  // namespace halvard::ingest

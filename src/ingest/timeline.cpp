@@ -63,7 +63,10 @@ bool Timeline::advance(Pulse closed, Offset offset, Record& record) {
       apply_settings(offset, record);
     }
     if (forming.end >= closed) {
-      if (state_.idle) cut(record);
+      if (state_.idle) {
+        cut(record);
+        state_.last_pulse.reset();
+      }
       break;
     }
     const Pulse declared = taken < state_.declared.size() ? state_.declared[taken].pulse : closed;
@@ -72,8 +75,7 @@ bool Timeline::advance(Pulse closed, Offset offset, Record& record) {
       if (forming.end.value % instrument_.window_pulses == 0) cut(record);
     } else {
       cut(record);
-      forming.end = std::min({closed, declared, next_command(forming.end + 1)});
-      cut(record);
+      skip(std::min({closed, declared, next_command(forming.end + 1)}), record);
     }
   }
   state_.declared.erase(state_.declared.begin(), state_.declared.begin() + taken);
@@ -125,6 +127,7 @@ void Timeline::cut(Record& record) {
     window.settings_version = state_.settings_version;
     window.settings_at = state_.settings_at;
     window.joins = state_.joins;
+    window.records_gaps = true;
     record.windows.push_back(std::move(window));
   }
   while (!state_.runs.empty() && state_.runs.front().end.value_or(Pulse::max()) <= end) {
@@ -133,6 +136,18 @@ void Timeline::cut(Record& record) {
     state_.run_charge_uah = 0;
     state_.run_ended_bins = 0;
   }
+}
+
+void Timeline::skip(Pulse end, Record& record) {
+  if (!state_.runs.empty()) {
+    RunPlan& run = state_.runs.front();
+    if (run.waits_for_pulse && run.begin == state_.forming.begin) {
+      run.begin = end;
+      record.runs.push_back(run);
+    }
+  }
+  state_.forming.end = end;
+  cut(record);
 }
 
 void Timeline::apply_settings(Offset offset, Record& record) {
@@ -162,12 +177,16 @@ void Timeline::apply_settings(Offset offset, Record& record) {
 
 void Timeline::take_pulse(PulseInfo info, Record& record) {
   info.vetoed = (info.veto_bits & state_.veto_mask) != 0;
+  const uint64_t skipped = state_.last_pulse ? info.pulse - *state_.last_pulse - 1 : 0;
+  const bool brief = static_cast<double>(skipped) < instrument_.pulse_hz;
+  info.skipped = brief ? static_cast<uint32_t>(skipped) : 0;
+  state_.last_pulse = info.pulse;
   state_.forming.pulses.push_back(info);
   ++state_.forming.end;
   if (run_at(info.pulse) == nullptr) return;
 
   RunPlan& run = state_.runs.front();
-  ++state_.run_pulses;
+  state_.run_pulses += 1 + info.skipped;
   if (!info.vetoed) state_.run_charge_uah += info.charge_uah;
   const double seconds = static_cast<double>(state_.run_pulses) / instrument_.pulse_hz;
   if (run.end != state_.forming.end && (reached(seconds, run.preset.seconds) ||

@@ -38,6 +38,8 @@ class Timeline {
   bool settings_due() const;
   const RunPlan* run_at(Pulse pulse) const;
   void cut(Record& record);
+  /// Makes one window of the undeclared IDs up to `end`.
+  void skip(Pulse end, Record& record);
   void apply_settings(Offset offset, Record& record);
   void take_pulse(PulseInfo info, Record& record);
 

@@ -14,19 +14,20 @@ constexpr double kChargeTolerance = 1e-9;
 
 class Comparison {
  public:
-  Comparison(const Instrument& instrument, const Run& run) : instrument_(instrument), run_(run) {}
+  Comparison(const Instrument& instrument, const Run& run, const Sums& sums)
+      : instrument_(instrument), run_(run), sums_(sums) {}
 
-  Verdict judge(const Sums& sums) {
+  Verdict judge() {
     if (!totals_.add(run_.totals)) verdict_.differences.emplace_back("the totals are malformed");
     if (!verdict_.equal()) return verdict_;
     Tallies all;
-    for (const Tallies& source : sums.tallies) all += source;
+    for (const Tallies& source : sums_.tallies) all += source;
     verdict_.events = all.saved;
     check_tallies("the run", all, run_.totals.tallies);
-    check_exposure("the run", run_.begin(), run_.end(), sums.tallies, run_.summary.exposure);
+    check_exposure("the run", {run_.begin(), run_.end()}, sums_.tallies, run_.summary.exposure);
     check_spans();
-    for (size_t index = 0; index < sums.histograms.size(); ++index) {
-      check_histogram(run_.summary.histograms[index], sums.histograms[index]);
+    for (size_t index = 0; index < sums_.histograms.size(); ++index) {
+      check_histogram(run_.summary.histograms[index], sums_.histograms[index]);
     }
     return verdict_;
   }
@@ -44,29 +45,53 @@ class Comparison {
     check("vetoed events of " + whose, recounted.vetoed, committed.vetoed);
     check("events with unknown pixels of " + whose, recounted.unknown, committed.unknown);
     check("masked events of " + whose, recounted.masked, committed.masked);
+    check("events in undeclared pulses of " + whose, recounted.undeclared, committed.undeclared);
+    check("events in lost pulses of " + whose, recounted.not_live, committed.not_live);
   }
 
-  void check_exposure(const std::string& whose, Pulse begin, Pulse end,
-                      const std::vector<Tallies>& tallies, const Exposure& committed) {
-    Exposure recounted;
+  /// The declared pulses in `span`, other than those in `not_live`.
+  Live pulses_in(PulseRange span, const PulseRanges& not_live) const {
+    Live live;
     for (const Window& window : run_.windows) {
       for (const PulseInfo& pulse : window.pulses) {
-        if (pulse.pulse < begin || pulse.pulse >= end) continue;
-        ++recounted.pulses;
-        recounted.good_pulses += pulse.vetoed ? 0 : 1;
-        recounted.charge_uah += pulse.vetoed ? 0 : pulse.charge_uah;
+        if (!span.contains(pulse.pulse) || contains(not_live, pulse.pulse)) continue;
+        ++live.pulses;
+        live.skipped += pulse.skipped;
+        live.good_pulses += pulse.vetoed ? 0 : 1;
+        live.charge_uah += pulse.vetoed ? 0 : pulse.charge_uah;
       }
     }
+    return live;
+  }
+
+  void check_live(const std::string& whose, const Live& recounted, const Live& committed) {
     check("pulses of " + whose, recounted.pulses, committed.pulses);
     check("good pulses of " + whose, recounted.good_pulses, committed.good_pulses);
+    check("skipped pulses of " + whose, recounted.skipped, committed.skipped);
+    check("late events of " + whose, recounted.late, committed.late);
+    check("events left out of " + whose, recounted.left_out, committed.left_out);
     if (!(std::abs(recounted.charge_uah - committed.charge_uah) <=
           kChargeTolerance * std::abs(recounted.charge_uah))) {
       check("proton charge of " + whose, recounted.charge_uah, committed.charge_uah);
     }
-    for (size_t source = 0; source < tallies.size(); ++source) {
-      check_tallies(fmt::format("{} in {}", instrument_.sources[source].name, whose),
-                    tallies[source],
-                    source < committed.tallies.size() ? committed.tallies[source] : Tallies());
+  }
+
+  void check_exposure(const std::string& whose, PulseRange span,
+                      const std::vector<Tallies>& tallies, const Exposure& committed) {
+    const Live whole = pulses_in(span, {});
+    check_live(whose, whole, committed.whole());
+    for (SourceIndex source = 0; source < tallies.size(); ++source) {
+      const std::string name = fmt::format("{} in {}", instrument_.sources[source].name, whose);
+      check_tallies(name, tallies[source], committed.tallies_of(source));
+      if (committed.live.empty() || !instrument_.sources[source].has_events()) continue;
+      const auto away = sums_.not_live.find(source);
+      Live live = away == sums_.not_live.end() ? whole : pulses_in(span, away->second);
+      if (const auto found = sums_.uncounted.find(source); found != sums_.uncounted.end()) {
+        for (const auto& [at, gaps] : found->second) {
+          if (span.contains(at)) live += {.late = gaps.late, .left_out = gaps.left_out};
+        }
+      }
+      check_live(name, live, committed.of(source));
     }
   }
 
@@ -101,7 +126,7 @@ class Comparison {
     const auto size = static_cast<uint32_t>(recounted.bins.size());
     const HistogramCounts committed =
         found == run_.totals.histograms.end() ? HistogramCounts{.size = size} : *found;
-    check_exposure(name, span.begin, span.end, recounted.tallies, span.exposure);
+    check_exposure(name, {span.begin, span.end}, recounted.tallies, span.exposure);
     check("binned events of " + name, std::reduce(recounted.bins.begin(), recounted.bins.end()),
           committed.binned);
     check("events outside " + name, recounted.outside, committed.outside);
@@ -122,6 +147,7 @@ class Comparison {
 
   const Instrument& instrument_;
   const Run& run_;
+  const Sums& sums_;
   Totals totals_;
   Verdict verdict_;
 };
@@ -129,7 +155,7 @@ class Comparison {
 }  // namespace
 
 Verdict compare(const Instrument& instrument, const Run& run, const Sums& sums) {
-  return Comparison(instrument, run).judge(sums);
+  return Comparison(instrument, run, sums).judge();
 }
 
 }  // namespace halvard::recount

@@ -30,9 +30,13 @@ Sums count_run(History& history, const Run& run, const std::function<void(uint64
     Sums sums = counter.zero();
     try {
       for (size_t index = next++; index < pieces.size(); index = next++) {
-        read_piece(history, run, pieces[index], [&](const Record& record, const Bytes& blocks) {
-          counter.count(pieces[index].source, record, blocks, sums);
+        const SourceIndex source = pieces[index].source;
+        const auto count = [&](const Record& record, const Bytes& blocks) {
+          counter.count(source, record, blocks, sums);
           counted += record.events;
+        };
+        read_piece(history, run, pieces[index], count, [&](const Record& record, const Bytes&) {
+          sums.add_gaps(source, record.gaps_at, record.gaps);
         });
       }
     } catch (...) {
@@ -48,6 +52,9 @@ Sums count_run(History& history, const Run& run, const std::function<void(uint64
   std::vector<std::future<Sums>> parts;
   while (parts.size() < threads) parts.push_back(std::async(std::launch::async, work));
   Sums total = counter.zero();
+  for (SourceIndex source = 0; source < run.not_live.size(); ++source) {
+    total.add_gaps(source, {}, {run.not_live[source]});
+  }
   for (std::future<Sums>& part : parts) {
     while (part.wait_for(100ms) != std::future_status::ready) progress(counted);
     total.add(part.get());

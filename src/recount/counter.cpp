@@ -70,7 +70,18 @@ void add_tallies(std::vector<Tallies>& sums, const std::vector<Tallies>& more) {
 
 }  // namespace
 
+void Sums::add_gaps(SourceIndex source, Pulse at, const Gaps& gaps) {
+  for (const PulseRange& range : gaps.not_live) add_range(not_live[source], range);
+  if (gaps.late == 0 && gaps.left_out == 0) return;
+  uncounted[source][at].late += gaps.late;
+  uncounted[source][at].left_out += gaps.left_out;
+}
+
 void Sums::add(const Sums& more) {
+  for (const auto& [source, ranges] : more.not_live) add_gaps(source, {}, {ranges});
+  for (const auto& [source, pulses] : more.uncounted) {
+    for (const auto& [at, gaps] : pulses) add_gaps(source, at, gaps);
+  }
   add_tallies(tallies, more.tallies);
   for (size_t index = 0; index < histograms.size(); ++index) {
     Histogram& sum = histograms[index];
@@ -212,7 +223,10 @@ void Counter::sift(SourceIndex source, const std::vector<uint8_t>& masked, event
 
 void Counter::count(SourceIndex source, const Record& record, const Bytes& blocks,
                     Sums& sums) const {
-  const bool vetoed = run_.vetoed(record.pulse);
+  const bool binned = run_.is_binned(source, record.pulse);
+  uint64_t Tallies::*apart = &Tallies::not_live;
+  if (run_.undeclared(record.pulse)) apart = &Tallies::undeclared;
+  if (run_.vetoed(record.pulse)) apart = &Tallies::vetoed;
   const bool monitor = instrument_.sources[source].kind == SourceKind::kMonitor;
   const std::vector<uint8_t>& masked = masked_.at(run_.window_of(record.pulse).settings_version);
   std::vector<size_t> spanning;
@@ -226,8 +240,8 @@ void Counter::count(SourceIndex source, const Record& record, const Bytes& block
   std::span<const uint8_t> rest = blocks.span();
   while (events::unpack_next(rest, block)) {
     tallies.saved += block.events;
-    if (vetoed) {
-      tallies.vetoed += block.events;
+    if (!binned) {
+      tallies.*apart += block.events;
       continue;
     }
     if (!monitor) sift(source, masked, block, tallies);

@@ -24,7 +24,12 @@ struct Sums {
   std::vector<Tallies> tallies;
   /// In the order of the run's spans.
   std::vector<Histogram> histograms;
+  /// By source, and by the pulse that they are tallied under.
+  std::map<SourceIndex, std::map<Pulse, Gaps>> uncounted;
+  /// By source.
+  std::map<SourceIndex, PulseRanges> not_live;
 
+  void add_gaps(SourceIndex source, Pulse at, const Gaps& gaps);
   void add(const Sums& more);
 };
 

@@ -96,20 +96,34 @@ void load_windows(History& history, Run& run) {
 }
 
 /// Goes on to the source's watermark if there is one, even past a sign-off.
-store::OffsetRange find_entries(History& history, const Run& run, SourceIndex source) {
+void find_entries(History& history, Run& run, SourceIndex source) {
   const std::string stream = history.instrument().stream_of(source);
   const std::vector<uint64_t>& joins = run.windows.back().joins;
   const uint64_t last_join = source < joins.size() ? joins[source] : 0;
   bool signed_off = last_join == 0;
-  store::OffsetRange range = from_pulse(history, stream, run.begin());
+  store::OffsetRange& range = run.entries[source] = from_pulse(history, stream, run.begin());
+  Pulse watermark;
   const bool closed = find_entry<Record>(history, stream, from_pulse(history, stream, run.end()),
                                          [&](Record& record, const log::Entry& entry) {
                                            signed_off = record.signed_off >= last_join;
                                            range.end = entry.offset + 1;
+                                           watermark = record.closed;
                                            return record.closed >= run.end();
                                          });
   if (!closed && !signed_off) throw cut_short(history, stream);
-  return range;
+  if (history.instrument().sources[source].has_events()) {
+    add_range(run.not_live[source], run.recorded_part({watermark, run.end()}));
+  }
+}
+
+/// A pulse's events come before the record that closes it, so this takes a pass of its own.
+void find_not_live(History& history, Run& run, SourceIndex source) {
+  const Exposure& exposure = run.summary.exposure;
+  if (exposure.of(source).pulses == exposure.pulses) return;
+  const auto [begin, end] = run.entries[source];
+  read_piece(history, run, {source, begin, end}, {}, [&](const Record& record, const Bytes&) {
+    for (const PulseRange& range : record.gaps.not_live) add_range(run.not_live[source], range);
+  });
 }
 
 Run try_load(History& history, RunId id) {
@@ -118,9 +132,11 @@ Run try_load(History& history, RunId id) {
   load_windows(history, run);
   const std::vector<SourceSpec>& sources = history.instrument().sources;
   run.entries.resize(sources.size());
+  run.not_live.resize(sources.size());
   for (SourceIndex source = kTimingSource + 1; source < sources.size(); ++source) {
     if (run.windows.empty() || (run.deleted_by && sources[source].has_events())) continue;
-    run.entries[source] = find_entries(history, run, source);
+    find_entries(history, run, source);
+    if (sources[source].has_events()) find_not_live(history, run, source);
   }
   return run;
 }
@@ -146,6 +162,22 @@ bool Run::vetoed(Pulse pulse) const {
   return std::ranges::any_of(window_of(pulse).pulses, [pulse](const PulseInfo& info) {
     return info.pulse == pulse && info.vetoed;
   });
+}
+
+bool Run::undeclared(Pulse pulse) const {
+  const Window& window = window_of(pulse);
+  return window.records_gaps && std::ranges::count(window.pulses, pulse, &PulseInfo::pulse) == 0;
+}
+
+bool Run::is_binned(SourceIndex source, Pulse pulse) const {
+  return !vetoed(pulse) && !undeclared(pulse) &&
+         !(source < not_live.size() && contains(not_live[source], pulse));
+}
+
+PulseRange Run::recorded_part(PulseRange pulses) const {
+  const auto first = std::ranges::lower_bound(windows, true, {}, &Window::records_gaps);
+  return {std::max(pulses.begin, first == windows.end() ? end() : first->begin),
+          std::min(pulses.end, end())};
 }
 
 Run load_run(History& history, RunId id, Duration patience) {

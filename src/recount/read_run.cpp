@@ -33,20 +33,36 @@ std::vector<Piece> pieces_of(const Run& run, SourceIndex source) {
   return pieces;
 }
 
-void read_piece(History& history, const Run& run, const Piece& piece, const Visit& visit) {
+void read_piece(History& history, const Run& run, const Piece& piece, const Visit& visit,
+                const Visit& on_gaps) {
   const auto outside = [&](Pulse pulse) { return pulse < run.begin() || pulse >= run.end(); };
+  const auto take = [&](Record& record, const log::Entry& entry) {
+    const bool late = record.gaps.late > 0;
+    if (on_gaps && !record.gaps.empty()) {
+      if (outside(record.gaps_at)) record.gaps.late = record.gaps.left_out = 0;
+      for (PulseRange& range : record.gaps.not_live) range = run.recorded_part(range);
+      on_gaps(record, record.gaps.late > 0 ? entry.body : Bytes());
+    }
+    std::erase_if(record.readings, [&](const Reading& reading) { return outside(reading.pulse); });
+    const Bytes blocks = late || outside(record.pulse) ? Bytes() : entry.body;
+    if (outside(record.pulse)) record.events = 0;
+    if (visit && (record.events > 0 || !blocks.empty() || !record.readings.empty())) {
+      visit(record, blocks);
+    }
+    return false;
+  };
   find_entry<Record>(history, history.instrument().stream_of(piece.source),
-                     {piece.begin, piece.end}, [&](Record& record, const log::Entry& entry) {
-                       std::erase_if(record.readings, [&](const Reading& reading) {
-                         return outside(reading.pulse);
-                       });
-                       const Bytes blocks = outside(record.pulse) ? Bytes() : entry.body;
-                       if (outside(record.pulse)) record.events = 0;
-                       if (record.events > 0 || !blocks.empty() || !record.readings.empty()) {
-                         visit(record, blocks);
-                       }
-                       return false;
-                     });
+                     {piece.begin, piece.end}, take);
+}
+
+void read_late(History& history, const Run& run, SourceIndex source,
+               const std::function<void(Pulse pulse, const Bytes& blocks)>& visit) {
+  if (run.summary.exposure.of(source).late == 0) return;
+  for (const Piece& piece : pieces_of(run, source)) {
+    read_piece(history, run, piece, {}, [&](const Record& record, const Bytes& blocks) {
+      if (!blocks.empty()) visit(record.pulse, blocks);
+    });
+  }
 }
 
 void read_source(History& history, const Run& run, SourceIndex source, const Visit& visit) {

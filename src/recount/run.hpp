@@ -29,6 +29,9 @@ struct Run {
 
   /// By source, the entries that may tell of the run. Empty for sources whose events are deleted.
   std::vector<store::OffsetRange> entries;
+  /// By source, the run's pulses that it was not live for. They are looked for in full only where
+  /// the totals say that there are any, and the source's events are not deleted.
+  std::vector<PulseRanges> not_live;
   /// Who had its raw events deleted. If set, only sensors can be read.
   std::optional<std::string> deleted_by;
 
@@ -37,6 +40,11 @@ struct Run {
   /// `pulse` is one of the run's.
   const Window& window_of(Pulse pulse) const;
   bool vetoed(Pulse pulse) const;
+  bool undeclared(Pulse pulse) const;
+  /// Whether the source's events of this pulse reach the histograms, unless masked or unknown.
+  bool is_binned(SourceIndex source, Pulse pulse) const;
+  /// The part of `pulses` that is in the run, and in windows that record gaps.
+  PulseRange recorded_part(PulseRange pulses) const;
 };
 
 /// Waits up to `patience` for a run that has been stopped to finish and reach the disks.
@@ -56,9 +64,15 @@ using Visit = std::function<void(const Record& record, const Bytes& blocks)>;
 
 /// Visits the entries that have events or readings of the run, in the order saved, which need not
 /// be that of their pulses. What belongs to other pulses is left out of `record` and `blocks`.
-void read_piece(History& history, const Run& run, const Piece& piece, const Visit& visit);
+/// `on_gaps` gets those that tell of gaps, with any late events as `blocks`.
+void read_piece(History& history, const Run& run, const Piece& piece, const Visit& visit,
+                const Visit& on_gaps = {});
 /// The same for all of a source's pieces, on this thread, while others read ahead.
 void read_source(History& history, const Run& run, SourceIndex source, const Visit& visit);
+
+/// Visits the late events that were saved during the run, with the pulse that they are of.
+void read_late(History& history, const Run& run, SourceIndex source,
+               const std::function<void(Pulse pulse, const Bytes& blocks)>& visit);
 
 /// Each sensor's last reading before the run.
 std::vector<Reading> readings_before(History& history, const Run& run);

@@ -16,6 +16,14 @@ uint64_t run_events(const Book& book, RunId id) {
   return events;
 }
 
+std::vector<SourceIndex> event_sources(const Instrument& instrument) {
+  std::vector<SourceIndex> sources;
+  for (SourceIndex source = 0; source < instrument.sources.size(); ++source) {
+    if (instrument.sources[source].has_events()) sources.push_back(source);
+  }
+  return sources;
+}
+
 void name_missing(const Instrument& instrument, const std::vector<Progress>& progress,
                   Frame& frame) {
   frame.missing.clear();
@@ -46,13 +54,16 @@ void name_missing(const Instrument& instrument, const std::vector<Progress>& pro
 Commit compose(const Instrument& instrument, const Book& book, const Window& window,
                const Gathered& gathered, const std::vector<Progress>& progress) {
   const Frame* last = book.open.find(window.begin);
-  Frame frame = last != nullptr ? *last : Frame{.window = window};
+  Frame frame =
+      last != nullptr ? *last : Frame{.window = window, .unheard = event_sources(instrument)};
+  frame.gaps.insert(gathered.gaps.begin(), gathered.gaps.end());
   frame.correction = last != nullptr || book.guessed == window.begin;
   frame.tallies.resize(instrument.sources.size());
   frame.run_events = run_events(book, window.run);
   frame.stamps.raise(gathered.stamps);
   for (const Coverage& cover : gathered.covers) {
     frame.tallies[cover.source] += cover.tallies;
+    std::erase(frame.unheard, cover.source);
     if (window.run != kNoRun) frame.run_events += cover.tallies.saved;
     frame.readings.insert(frame.readings.end(), cover.readings.begin(), cover.readings.end());
     if (cover.source < book.readings.size()) {

@@ -11,6 +11,7 @@ struct Gathered {
   std::vector<Coverage> covers;
   CommitBody body;
   Stamps stamps;
+  std::map<SourceIndex, Gaps> gaps;
 };
 
 /// How far each source has come, with everything gathered counted in.

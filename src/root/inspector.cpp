@@ -46,10 +46,8 @@ bool Inspector::accepts(Pulse begin, const Counts& counts) const {
   const Frame* published = book_.open.find(begin);
   // Between runs no earlier binning is remembered, and nothing is added to any totals.
   const bool between_runs = published != nullptr && published->window.run == kNoRun;
-  const Tallies& tallies = counts.tallies;
-  const uint64_t dropped = tallies.vetoed + tallies.unknown + tallies.masked;
   return std::ranges::all_of(counts.histograms, [&](const HistogramCounts& histogram) {
-    if (histogram.binned + histogram.outside + dropped != tallies.saved) return false;
+    if (histogram.binned + histogram.outside != counts.tallies.counted()) return false;
     const HistogramSpec* spec = find(histogram.id, published);
     return spec != nullptr ? fits(histogram, instrument_, *spec)
                            : between_runs && is_well_formed(histogram);

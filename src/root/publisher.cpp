@@ -99,6 +99,7 @@ void Publisher::gather(SourceIndex source, tree::Delta delta, std::vector<Readin
   gathered.covers.push_back({source, std::move(delta.shares),
                              static_cast<uint32_t>(frontier.size()), delta.counts.tallies,
                              std::move(readings)});
+  if (!delta.gaps.empty()) gathered.gaps[source] = std::move(delta.gaps);
   gathered_bytes_ += size_of(delta.counts);
   gathered.body.counts.push_back(std::move(delta.counts));
   delta.stamps.gathered_ns = context_.env.wall_ns();

@@ -17,7 +17,7 @@ bool has_reached_preset(const Instrument& instrument, const RunSummary& run) {
   for (size_t source = 0; source < sources; ++source) {
     const SourceSpec& spec = instrument.sources[source];
     if (preset.monitor.empty() ? spec.kind == SourceKind::kDetector : spec.name == preset.monitor) {
-      counts += run.exposure.tallies[source].saved - run.exposure.tallies[source].vetoed;
+      counts += run.exposure.tallies[source].counted();
     }
   }
   return preset.counts > 0 && counts >= preset.counts;

@@ -16,6 +16,7 @@ Batch event_batch(Pulse pulse, std::span<const uint32_t> pixels, std::span<const
   Batch batch;
   batch.pulse = pulse;
   batch.blocks = events::sort_and_pack(pixels, tofs_ns);
+  batch.without_ids = pixels.empty();
   batch.checksum = checksum_of(batch);
   return batch;
 }
@@ -41,7 +42,8 @@ uint64_t checksum_of(const Batch& batch) {
 size_t weight_of(const Batch& batch) {
   constexpr size_t kOverhead = 256;
   constexpr size_t kItemBytes = 64;
-  size_t weight = kOverhead + batch.blocks.size() + kItemBytes * batch.pulses.size();
+  size_t weight =
+      kOverhead + batch.blocks.size() + kItemBytes * (batch.pulses.size() + batch.lost.size());
   for (const Reading& reading : batch.readings) weight += kItemBytes + reading.name.size();
   return weight + (batch.cursor ? batch.cursor->size() : 0);
 }
@@ -52,6 +54,9 @@ std::optional<std::string> check_size(const Batch& batch) {
   }
   if (batch.readings.size() > kMaxBatchItems || batch.pulses.size() > kMaxBatchItems) {
     return fmt::format("a batch holds at most {} readings or pulses", kMaxBatchItems);
+  }
+  if (batch.lost.size() > kMaxOpenLosses) {
+    return fmt::format("a batch declares at most {} losses", kMaxOpenLosses);
   }
   if (batch.cursor && batch.cursor->size() > kMaxCursorBytes) {
     return fmt::format("a cursor holds at most {} bytes", kMaxCursorBytes);

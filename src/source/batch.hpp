@@ -19,6 +19,8 @@ inline constexpr size_t kMaxBatchItems = 4096;
 inline constexpr size_t kMaxCursorBytes = size_t{64} << 10;
 /// The most pulses that a source may have told about without closing them.
 inline constexpr size_t kMaxOpenPulses = 4096;
+/// The most separate stretches of open pulses that a source may have declared lost.
+inline constexpr size_t kMaxOpenLosses = 256;
 
 /// What a source sends at one time. Every part is optional. It is saved whole or refused whole.
 struct Batch {
@@ -40,7 +42,16 @@ struct Batch {
   std::optional<Bytes> cursor;
   /// The source is leaving. All its pulses are closed, and no window waits for it any more.
   bool sign_off = false;
-  MSGPACK_DEFINE(pulse, blocks, checksum, readings, pulses, closed, jump, cursor, sign_off)
+  /// Open pulses of which a detector or monitor lacks some or all events. It is not live for them.
+  std::vector<PulseRange> lost;
+  /// How many events a detector or monitor has dropped without sending them.
+  uint64_t left_out = 0;
+  /// If `pulse` is closed, the events are saved and tallied as late instead of being refused.
+  bool late = false;
+  /// The events came with no pixel ids, as only a monitor's may. `event_batch` sets it.
+  bool without_ids = false;
+  MSGPACK_DEFINE(pulse, blocks, checksum, readings, pulses, closed, jump, cursor, sign_off, lost,
+                 left_out, late, without_ids)
 };
 
 /// Sorts and packs events, so their order is not kept. `pixels` is as long as `tofs_ns`, or empty

@@ -59,11 +59,19 @@ class Fields {
 };
 
 Reading reading_from(const json& object) {
-  const Fields fields(object, {"pulse", "name", "value", "time_ns"});
+  const Fields fields(object, {"pulse", "name", "value", "time_ns", "valid"});
+  const bool valid = fields.get<bool>("valid", true);
   return {{fields.get<uint64_t>("pulse", 0)},
           fields.get<std::string>("name"),
-          fields.get<double>("value"),
-          fields.get<int64_t>("time_ns", 0)};
+          valid ? fields.get<double>("value") : 0,
+          fields.get<int64_t>("time_ns", 0),
+          valid};
+}
+
+PulseRange loss_from(const json& object) {
+  const Fields fields(object, {"first_pulse", "last_pulse"});
+  const Pulse last{fields.get<uint64_t>("last_pulse")};
+  return {{fields.get<uint64_t>("first_pulse")}, std::min(last, kPulseLimit) + 1};
 }
 
 PulseInfo pulse_from(const json& object) {
@@ -107,7 +115,7 @@ std::optional<Batch> BatchReader::read() {
   const json object =
       json::parse(line_.data(), line_.data() + input_.gcount() - (input_.eof() ? 0 : 1));
   const Fields fields(object, {"pulse", "events", "pixels", "readings", "pulses", "closed", "jump",
-                               "cursor", "sign_off"});
+                               "cursor", "sign_off", "lost", "left_out", "late"});
   Batch batch;
   if (const auto events = fields.get<uint64_t>("events", 0); events > 0) {
     if (events > kMaxBatchEvents) throw Error("a batch holds at most {} events", kMaxBatchEvents);
@@ -119,6 +127,9 @@ std::optional<Batch> BatchReader::read() {
   for (const json& reading : fields.list("readings"))
     batch.readings.push_back(reading_from(reading));
   for (const json& pulse : fields.list("pulses")) batch.pulses.push_back(pulse_from(pulse));
+  for (const json& loss : fields.list("lost")) batch.lost.push_back(loss_from(loss));
+  batch.left_out = fields.get<uint64_t>("left_out", 0);
+  batch.late = fields.get<bool>("late", false);
   batch.closed = {fields.get<uint64_t>("closed", 0)};
   batch.jump = fields.get<bool>("jump", false);
   batch.sign_off = fields.get<bool>("sign_off", false);

@@ -183,6 +183,10 @@ uint64_t Source::close_through(Pulse pulse) {
   return send({.closed = pulse + 1});
 }
 
+uint64_t Source::declare_loss(Pulse first, Pulse last) {
+  return send({.lost = {{first, last + 1}}});
+}
+
 bool Source::flush(Duration limit) {
   State::Lock lock(state_->mutex);
   const uint64_t last = state_->last_number;

@@ -68,6 +68,9 @@ class Source {
   uint64_t send_reading(Reading reading);
   /// Nothing more comes for `pulse` or any before it.
   uint64_t close_through(Pulse pulse);
+  /// Some or all events of these pulses, which must still be open, were lost before they could be
+  /// sent. The source's counts are then normalised without them.
+  uint64_t declare_loss(Pulse first, Pulse last);
 
   /// Waits until every batch so far has had its outcome. Returns false if `limit` comes first.
   [[nodiscard]] bool flush(Duration limit = Duration::max());

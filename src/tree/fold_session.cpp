@@ -54,9 +54,9 @@ void FoldSession::hand_out(WindowInput input) {
                               window.run_begin, input.barrier, std::move(input.blocks[i])},
          .settings = input.settings,
          .home = home_worker(context_.instrument, set.source, set.count, share),
-         .done = [this, share, stamps, begin = window.begin,
+         .done = [this, share, stamps, gaps = input.gaps, begin = window.begin,
                   end = window.end](worker::Result result) {
-           finish({begin, end, {share}, std::move(result.counts), stamps});
+           finish({begin, end, {share}, std::move(result.counts), stamps, gaps});
          }});
   }
 }

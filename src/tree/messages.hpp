@@ -26,7 +26,9 @@ struct Delta {
   std::vector<Share> shares;
   Counts counts;
   Stamps stamps;
-  MSGPACK_DEFINE(begin, end, shares, counts, stamps)
+  /// The source's in this window: the same for every share, and not summed.
+  Gaps gaps;
+  MSGPACK_DEFINE(begin, end, shares, counts, stamps, gaps)
 };
 
 /// Asks for these shares' totals over a run from its first pulse to `end`.

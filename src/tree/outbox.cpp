@@ -48,7 +48,7 @@ void Outbox::flush() {
 }
 
 void Outbox::send(std::span<Delta> pieces) {
-  Delta sum{pieces.front().begin, pieces.front().end};
+  Delta sum{.begin = pieces.front().begin, .end = pieces.front().end, .gaps = pieces.front().gaps};
   std::vector<Counts> parts;
   for (Delta& piece : pieces) {
     sum.shares.insert(sum.shares.end(), piece.shares.begin(), piece.shares.end());

@@ -43,6 +43,13 @@ void Assembler::absorb(Offset offset, Record record, std::vector<Bytes> parts) {
   for (Reading& reading : record.readings) {
     if (reading.pulse >= from_) pulses_[reading.pulse].readings.push_back(std::move(reading));
   }
+  if ((record.gaps.late > 0 || record.gaps.left_out > 0) && record.gaps_at >= from_) {
+    pulses_[record.gaps_at].late += record.gaps.late;
+    pulses_[record.gaps_at].left_out += record.gaps.left_out;
+  }
+  for (const PulseRange& range : record.gaps.not_live) {
+    add_range(not_live_, {std::max(range.begin, from_), range.end});
+  }
   if (record.barrier && record.barrier->cut > from_) {
     barriers_[record.barrier->cut] =
         planted(Bug::kReplayFromWrongOffset) ? offset : record.barrier->resume_at;
@@ -63,6 +70,7 @@ std::optional<WindowInput> Assembler::take() {
                     .settings = std::move(timed.settings),
                     .ingested_ns = std::max(received_ns_, timed.received_ns)};
   input.blocks.resize(share_total_);
+  input.gaps.not_live = take_not_live(input.window);
   from_ = input.window.end;
   while (!pulses_.empty() && pulses_.begin()->first < from_) {
     move_pulse(pulses_.begin()->first, pulses_.begin()->second, input);
@@ -77,14 +85,28 @@ std::optional<WindowInput> Assembler::take() {
   return input;
 }
 
+// Pulses beyond the watermark of a source that has signed off are listed by its next join, so the
+// answer is the same whether or not that has been read yet.
+PulseRanges Assembler::take_not_live(const Window& window) {
+  PulseRanges not_live = take_before(not_live_, window.end);
+  add_range(not_live, {std::max(closed_, window.begin), window.end});
+  if (!window.records_gaps) not_live.clear();
+  return not_live;
+}
+
 void Assembler::move_pulse(Pulse pulse, PulseData& data, WindowInput& input) {
   const auto info = std::ranges::find(input.window.pulses, pulse, &PulseInfo::pulse);
-  const bool vetoed = info != input.window.pulses.end() && info->vetoed;
+  const bool declared = info != input.window.pulses.end();
+  const bool vetoed = declared && info->vetoed;
+  const bool undeclared = !declared && input.window.records_gaps;
+  const bool not_live = contains(input.gaps.not_live, pulse);
+  input.gaps.late += data.late;
+  input.gaps.left_out += data.left_out;
   for (std::vector<Bytes>& parts : data.entries) {
     for (size_t share = 0; share < parts.size(); ++share) {
       input.bytes += parts[share].size();
       if (share < share_total_ && !parts[share].empty()) {
-        input.blocks[share].push_back({std::move(parts[share]), vetoed});
+        input.blocks[share].push_back({std::move(parts[share]), vetoed, undeclared, not_live});
       }
     }
   }
@@ -92,8 +114,8 @@ void Assembler::move_pulse(Pulse pulse, PulseData& data, WindowInput& input) {
 }
 
 void Assembler::throttle() {
-  const bool full =
-      buffered_bytes_ > buffer_bytes_ || pulses_.size() + barriers_.size() > kMaxBufferedPulses;
+  const bool full = buffered_bytes_ > buffer_bytes_ ||
+                    pulses_.size() + barriers_.size() + not_live_.size() > kMaxBufferedPulses;
   const bool needed = timing_.front() != nullptr && !has_closed(timing_.front()->window);
   // A source's stream wakes its readers only at the usual ends of windows.
   reader_->set_lazy(!needed || timing_.front()->window.end.value % window_pulses_ == 0);

@@ -27,6 +27,7 @@ struct WindowInput {
   /// Present if both streams have a barrier at the window's end.
   std::optional<ResumePoint> barrier;
   int64_t ingested_ns = 0;
+  Gaps gaps;
 };
 
 struct AssemblerOptions {
@@ -55,10 +56,13 @@ class Assembler {
     /// For each entry, its part for each share.
     std::vector<std::vector<Bytes>> entries;
     std::vector<Reading> readings;
+    uint64_t late = 0;
+    uint64_t left_out = 0;
   };
 
   void absorb(Offset offset, Record record, std::vector<Bytes> parts);
   bool has_closed(const Window& window) const;
+  PulseRanges take_not_live(const Window& window);
   void move_pulse(Pulse pulse, PulseData& data, WindowInput& input);
   void throttle();
 
@@ -71,6 +75,7 @@ class Assembler {
   std::map<Pulse, PulseData> pulses_;
   size_t buffered_bytes_ = 0;
   std::map<Pulse, Offset> barriers_;
+  PulseRanges not_live_;
   Pulse closed_;
   uint64_t signed_off_ = 0;
   int64_t received_ns_ = 0;

@@ -1,0 +1,61 @@
+#pragma once
+
+// What counts are normalised by.
+
+#include <cstdint>
+#include <vector>
+
+#include "fold/counts.hpp"
+#include "ingest/records.hpp"
+
+namespace halvard {
+
+/// The declared pulses that one source was live for, and its events that no window holds.
+struct Live {
+  uint64_t pulses = 0;
+  uint64_t good_pulses = 0;
+  /// Of the pulses that are not vetoed.
+  double charge_uah = 0;
+  /// As in `PulseInfo`.
+  uint64_t skipped = 0;
+  /// As in `Gaps`.
+  uint64_t late = 0;
+  uint64_t left_out = 0;
+
+  void add(const PulseInfo& pulse);
+  Live& operator+=(const Live& more);
+  double seconds(double pulse_hz) const { return static_cast<double>(pulses + skipped) / pulse_hz; }
+  bool operator==(const Live&) const = default;
+  MSGPACK_DEFINE(pulses, good_pulses, charge_uah, skipped, late, left_out)
+};
+
+/// Exactly the pulses that a sum covers. A source's counts are normalised by `of(source)`.
+struct Exposure {
+  uint64_t pulses = 0;
+  uint64_t good_pulses = 0;
+  /// Of the pulses that are not vetoed.
+  double charge_uah = 0;
+  /// By source.
+  std::vector<Tallies> tallies;
+  /// As in `PulseInfo`.
+  uint64_t skipped = 0;
+  /// By source. Empty in what was stored before this was recorded.
+  std::vector<Live> live;
+
+  /// What a source has that is live throughout.
+  Live whole() const { return {pulses, good_pulses, charge_uah, skipped}; }
+  Live of(SourceIndex source) const;
+  Tallies tallies_of(SourceIndex source) const;
+  /// How many pulse periods it lasts.
+  uint64_t periods() const { return pulses + skipped; }
+  double seconds(double pulse_hz) const { return whole().seconds(pulse_hz); }
+  Exposure& operator+=(const Exposure& more);
+  MSGPACK_DEFINE(pulses, good_pulses, charge_uah, tallies, skipped, live)
+};
+
+struct Frame;
+
+/// A source adds its pulses once some of its counts are in the frame.
+Exposure exposure_of(const Frame& frame);
+
+}  // namespace halvard

@@ -1,0 +1,11 @@
+#pragma once
+
+#include "frames/commit.hpp"
+
+namespace halvard {
+
+/// Brings a run's list up to date with one source's part in a frame. Each source's windows come
+/// once and in order.
+void list_gaps(std::vector<RunGap>& gaps, const Frame& frame, SourceIndex source);
+
+}  // namespace halvard
