@@ -86,7 +86,7 @@ void apply_frame(Book& book, const Commit& commit, const Frame& frame) {
   if (first) extend(run, window, book.settings);
   const Exposure added = added_by(commit, frame, first, heard);
   run.exposure += added;
-  for (const SourceIndex source : heard) list_gaps(run.gaps, frame, source);
+  for (const SourceIndex source : heard) list_gaps(run, frame, source);
   for (HistogramSpan& span : run.histograms) {
     if (window.begin < span.end)
       (window.begin < span.begin ? span.earlier : span.exposure) += added;

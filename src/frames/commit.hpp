@@ -55,7 +55,7 @@ struct Frame {
   /// Its run's saved events so far, over all windows; 0 between runs.
   uint64_t run_events = 0;
   Stamps stamps;
-  /// The detectors and monitors of which no share is in the frame yet.
+  /// The sources of which no share is in the frame yet.
   std::vector<SourceIndex> unheard;
   /// Of the others, those that have any.
   std::map<SourceIndex, Gaps> gaps;
@@ -122,7 +122,8 @@ struct RunSummary {
   Audit audit = Audit::kPending;
   /// In order of source, and then of pulse.
   std::vector<RunGap> gaps;
-  MSGPACK_DEFINE(plan, start_ns, end_ns, exposure, histograms, totals_at, audit, gaps)
+  std::map<SourceIndex, Omissions> omissions;
+  MSGPACK_DEFINE(plan, start_ns, end_ns, exposure, histograms, totals_at, audit, gaps, omissions)
 };
 
 struct Commit {

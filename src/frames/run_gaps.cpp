@@ -22,12 +22,14 @@ void begin_gap(std::vector<RunGap>& gaps, const RunGap& gap) {
 
 }  // namespace
 
-void list_gaps(std::vector<RunGap>& gaps, const Frame& frame, SourceIndex source) {
+void list_gaps(RunSummary& run, const Frame& frame, SourceIndex source) {
+  std::vector<RunGap>& gaps = run.gaps;
   const Window& window = frame.window;
   const bool timing = source == kTimingSource;
   PulseRanges missed;
   if (const auto own = frame.gaps.find(source); own != frame.gaps.end()) {
     missed = own->second.not_live;
+    if (own->second.omissions.count > 0) run.omissions[source].add(own->second.omissions);
   } else if (timing && window.pulses.empty() && window.records_gaps) {
     missed = {{window.begin, window.end}};
   } else if (timing && !window.pulses.empty() && window.pulses.front().skipped > 0) {

@@ -6,6 +6,21 @@
 #include "instrument/histogram.hpp"
 
 namespace halvard::gateway {
+namespace {
+
+/// Of the cells whose first row is `y`. It is 0 if they join banks that differ in it.
+double divisor_of_row(std::span<const double> divisors, const HistogramSpec& spec, const Tile& tile,
+                      uint32_t y) {
+  if (divisors.size() == 1) return divisors.front();
+  if (tile.bank) return divisors[*tile.bank];
+  const uint32_t first = y / spec.groups_per_bank;
+  const uint32_t last =
+      (std::min(y + tile.step_y, tile.y + tile.height) - 1) / spec.groups_per_bank;
+  const auto joined = divisors.subspan(first, last - first + 1);
+  return std::ranges::min(joined) == std::ranges::max(joined) ? joined.front() : 0;
+}
+
+}  // namespace
 
 std::string csv_text(std::string_view text) {
   std::string field;
@@ -15,22 +30,8 @@ std::string csv_text(std::string_view text) {
   return text.find_first_of(",;\"\t\r\n") == std::string_view::npos ? field : '"' + field + '"';
 }
 
-std::optional<double> divisor_of(const Normalisation& normalisation, const Exposure& exposure) {
-  if (!normalisation.by_charge && !normalisation.by_monitor) return std::nullopt;
-  double divisor = 0;
-  if (normalisation.by_charge) {
-    divisor = exposure.charge_uah;
-  } else if (*normalisation.by_monitor < exposure.tallies.size()) {
-    const Tallies& monitor = exposure.tallies[*normalisation.by_monitor];
-    divisor = static_cast<double>(monitor.saved - monitor.vetoed);
-  }
-  if (divisor > 0) return divisor;
-  throw Refusal(Status::kConflict, "these pulses have no {} to normalise by",
-                normalisation.by_charge ? "proton charge" : "monitor counts");
-}
-
 std::string encode_csv(const Instrument& instrument, const HistogramSpec& spec, const Cells& cells,
-                       std::optional<double> divisor) {
+                       std::span<const double> divisors) {
   std::string text = "bank,x,y";
   std::vector<double> edges;
   if (spec.axis) {
@@ -38,7 +39,7 @@ std::string encode_csv(const Instrument& instrument, const HistogramSpec& spec, 
     text = fmt::format("group,{0} from ({1}),{0} to ({1})", quantity_name(spec.axis->quantity),
                        unit_of(spec.axis->quantity));
   }
-  text += divisor ? ",counts,error,normalised,normalised_error\r\n" : ",counts,error\r\n";
+  text += !divisors.empty() ? ",counts,error,normalised,normalised_error\r\n" : ",counts,error\r\n";
   const auto out = std::back_inserter(text);
   for (const Tile& tile : cells.tiles) {
     const std::string bank = tile.bank ? csv_text(instrument.banks[*tile.bank].name) : "";
@@ -54,7 +55,14 @@ std::string encode_csv(const Instrument& instrument, const HistogramSpec& spec, 
       const uint64_t count = cells.values[tile.offset + cell];
       const auto value = static_cast<double>(count);
       fmt::format_to(out, ",{},{:.7g}", count, std::sqrt(value));
-      if (divisor) fmt::format_to(out, ",{},{:.7g}", value / *divisor, std::sqrt(value) / *divisor);
+      if (!divisors.empty()) {
+        const double divisor = divisor_of_row(divisors, spec, tile, y);
+        if (divisor > 0) {
+          fmt::format_to(out, ",{},{:.7g}", value / divisor, std::sqrt(value) / divisor);
+        } else {
+          text += ",,";
+        }
+      }
       text += "\r\n";
     }
   }

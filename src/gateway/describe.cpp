@@ -23,9 +23,69 @@ Json monitor_counts(const Instrument& instrument, const std::vector<Tallies>& ta
   for (size_t source = 0; source < instrument.sources.size(); ++source) {
     if (instrument.sources[source].kind != SourceKind::kMonitor) continue;
     const Tallies its = source < tallies.size() ? tallies[source] : Tallies{};
-    counts[instrument.sources[source].name] = its.saved - its.vetoed;
+    counts[instrument.sources[source].name] = its.counted();
   }
   return counts;
+}
+
+Json value_of(const Reading& reading) {
+  return reading.valid ? Json(reading.value) : Json();
+}
+
+/// The detectors and monitors that are known not to be live for one of the frame's pulses.
+Json absent_from(const Instrument& instrument, const Frame& frame, const Exposure& exposure) {
+  Json absent = Json::array();
+  for (const auto& [source, gaps] : frame.gaps) {
+    if (source < instrument.sources.size() && exposure.of(source).pulses < exposure.pulses) {
+      absent.push_back(instrument.sources[source].name);
+    }
+  }
+  return absent;
+}
+
+Json describe_sources(const Instrument& instrument, const Exposure& exposure) {
+  Json sources = Json::object();
+  for (SourceIndex source = 0; source < instrument.sources.size(); ++source) {
+    if (!instrument.sources[source].has_events()) continue;
+    const Live live = exposure.of(source);
+    const Tallies tallies = exposure.tallies_of(source);
+    sources[instrument.sources[source].name] = {{"pulses", live.pulses},
+                                                {"good_pulses", live.good_pulses},
+                                                {"seconds", live.seconds(instrument.pulse_hz)},
+                                                {"charge_uah", live.charge_uah},
+                                                {"events", tallies.saved},
+                                                {"counts", tallies.counted()},
+                                                {"vetoed", tallies.vetoed},
+                                                {"masked", tallies.masked},
+                                                {"unknown", tallies.unknown},
+                                                {"undeclared", tallies.undeclared},
+                                                {"not_live", tallies.not_live},
+                                                {"late", live.late},
+                                                {"left_out", live.left_out}};
+  }
+  return sources;
+}
+
+Json describe_gaps(const Instrument& instrument, const RunSummary& run) {
+  Json gaps = Json::array();
+  for (const auto& [source, pulses] : run.gaps) {
+    if (source >= instrument.sources.size()) continue;
+    gaps.push_back({{"source", instrument.sources[source].name},
+                    {"first_pulse", pulses.begin.value},
+                    {"last_pulse", pulses.end.value - 1}});
+  }
+  return gaps;
+}
+
+Json describe_omissions(const Instrument& instrument, const RunSummary& run) {
+  Json omissions = Json::array();
+  for (const auto& [source, its] : run.omissions) {
+    if (source >= instrument.sources.size()) continue;
+    omissions.push_back({{"source", instrument.sources[source].name},
+                         {"count", its.count},
+                         {"latest", its.latest}});
+  }
+  return omissions;
 }
 
 Json describe_readings(const Frame& frame) {
@@ -36,7 +96,7 @@ Json describe_readings(const Frame& frame) {
     if (time_ns == 0 && pulse != frame.window.pulses.end()) time_ns = pulse->time_ns;
     readings.push_back({{"pulse", reading.pulse.value},
                         {"name", reading.name},
-                        {"value", reading.value},
+                        {"value", value_of(reading)},
                         {"time_ns", time_ns}});
   }
   return readings;
@@ -100,12 +160,14 @@ Json describe(const Instrument& instrument, const Frame& frame, bool provisional
   const Window& window = frame.window;
   const Exposure exposure = exposure_of(frame);
   const Tallies all = sum_of(frame.tallies);
+  Live uncounted;
+  for (const Live& source : exposure.live) uncounted += source;
   Json incomplete = Json::array();
   for (const SourceIndex source : frame.incomplete_sources) {
     if (source < instrument.sources.size()) incomplete.push_back(instrument.sources[source].name);
   }
   Json in_force = Json::object();
-  for (const Reading& reading : frame.in_force) in_force[reading.name] = reading.value;
+  for (const Reading& reading : frame.in_force) in_force[reading.name] = value_of(reading);
   // The viewer client finds a frame's number by the order of the first two keys.
   return {{"type", "frame"},
           {"seq", frame.seq},
@@ -122,6 +184,12 @@ Json describe(const Instrument& instrument, const Frame& frame, bool provisional
           {"vetoed", all.vetoed},
           {"masked", all.masked},
           {"unknown", all.unknown},
+          {"undeclared", all.undeclared},
+          {"not_live", all.not_live},
+          {"late", uncounted.late},
+          {"left_out", uncounted.left_out},
+          {"absent", absent_from(instrument, frame, exposure)},
+          {"seconds", exposure.seconds(instrument.pulse_hz)},
           {"time_ns", window.pulses.empty() ? Json() : Json(window.pulses.front().time_ns)},
           {"close_ns", or_null(close_ns(instrument, window))},
           {"pulses", exposure.pulses},
@@ -160,11 +228,21 @@ Json describe(const Instrument& instrument, const HistogramSpec& spec) {
 }
 
 Json describe(const Instrument& instrument, const Exposure& exposure) {
+  const Tallies all = sum_of(exposure.tallies);
+  uint64_t counts = 0;
+  for (SourceIndex source = 0; source < instrument.sources.size(); ++source) {
+    if (instrument.sources[source].kind != SourceKind::kDetector) continue;
+    counts += exposure.tallies_of(source).counted();
+  }
   return {{"pulses", exposure.pulses},
           {"good_pulses", exposure.good_pulses},
-          {"seconds", static_cast<double>(exposure.pulses) / instrument.pulse_hz},
+          {"seconds", exposure.seconds(instrument.pulse_hz)},
           {"charge_uah", exposure.charge_uah},
-          {"events", sum_of(exposure.tallies).saved},
+          {"events", all.saved},
+          {"counts", counts},
+          {"masked", all.masked},
+          {"unknown", all.unknown},
+          {"undeclared", all.undeclared},
           {"monitors", monitor_counts(instrument, exposure.tallies)}};
 }
 
@@ -192,6 +270,9 @@ Json describe(const Instrument& instrument, const RunSummary& run, Pulse publish
             {"counts", plan.preset.counts},
             {"monitor", plan.preset.monitor}}},
           {"exposure", describe(instrument, run.exposure)},
+          {"sources", describe_sources(instrument, run.exposure)},
+          {"gaps", describe_gaps(instrument, run)},
+          {"omissions", describe_omissions(instrument, run)},
           {"histograms", std::move(histograms)},
           {"audit", kAudits.at(static_cast<size_t>(run.audit))},
           {"recount", nullptr}};

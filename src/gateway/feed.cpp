@@ -40,7 +40,7 @@ Feed::Summary Feed::summarise(const log::Delivery& entry,
       Bytes::copy_of(to_text(describe(instrument_, frame, commit->provisional, env_.wall_ns())));
   summary.begin = frame.window.begin;
   summary.complete = frame.complete;
-  summary.pulses = exposure.pulses;
+  summary.pulses = exposure.periods();
   summary.events = frame.events();
   summary.charge_uah = exposure.charge_uah;
   return summary;

@@ -3,10 +3,12 @@
 #include <algorithm>
 #include <array>
 
+#include "base/error.hpp"
 #include "gateway/limits.hpp"
 #include "gateway/shape.hpp"
 #include "instrument/histogram.hpp"
 #include "instrument/pixels.hpp"
+#include "instrument/reach.hpp"
 #include "instrument/spelling.hpp"
 #include "instrument/validate.hpp"
 
@@ -80,9 +82,13 @@ HistogramSpec parse_histogram(const Instrument& instrument, const Fields& fields
     spec.region = pixels_in(instrument, parse_shape(instrument, *region));
     if (spec.region.empty()) throw Refusal(Status::kBadRequest, "the region holds no pixel");
   }
-  if (const auto cause = check_histogram(instrument, spec)) {
-    throw Refusal(Status::kBadRequest, "{:.500}", *cause);
+  std::optional<std::string> cause = check_histogram(instrument, spec);
+  try {
+    if (!cause) cause = check_reach(instrument, spec);
+  } catch (const Error& unreadable) {
+    throw Refusal(Status::kUnavailable, "{:.500}", unreadable.what());
   }
+  if (cause) throw Refusal(Status::kBadRequest, "{:.500}", *cause);
   return spec;
 }
 

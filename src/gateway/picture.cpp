@@ -7,6 +7,7 @@
 #include <numeric>
 
 #include "gateway/describe.hpp"
+#include "gateway/divisors.hpp"
 #include "gateway/limits.hpp"
 #include "instrument/histogram.hpp"
 
@@ -204,6 +205,7 @@ Bytes encode_picture(const Instrument& instrument, const Summed& summed, const C
                     {"last_pulse", empty ? Json() : Json(extent.end.value - 1)},
                     {"complete", extent.complete},
                     {"exposure", describe(instrument, extent.exposure)},
+                    {"divisors", describe_divisors(instrument, summed.spec, extent.exposure)},
                     {"dtype", log8 ? "log8" : fmt::format("u{}", bits)},
                     {"total", figures.total},
                     {"low", figures.low},

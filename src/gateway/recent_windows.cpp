@@ -59,7 +59,7 @@ void RecentWindows::restart() {
 
 bool RecentWindows::reach_back(uint64_t pulses) {
   uint64_t held = 0;
-  for (const auto& [first, deltas] : windows_) held += deltas.back()->exposure.pulses;
+  for (const auto& [first, deltas] : windows_) held += deltas.back()->exposure.periods();
   if (recall_ && held < pulses) return false;
   const bool tried = pulses <= wanted_pulses_;
   wanted_pulses_ = std::max(wanted_pulses_, pulses);

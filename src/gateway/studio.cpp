@@ -5,6 +5,7 @@
 
 #include "gateway/csv.hpp"
 #include "gateway/describe.hpp"
+#include "gateway/divisors.hpp"
 #include "gateway/masks.hpp"
 
 namespace halvard::gateway {
@@ -157,13 +158,13 @@ std::optional<Answer> Studio::paint(QuestionId id, Open& open, const Summed& sum
   if (!view.csv) return Answer{.body = picture_of(view, summed), .version = version};
 
   if (writing_csv_.use_count() > kMaxCsvAtOnce) return std::nullopt;
-  const auto divisor = divisor_of(*view.csv, summed.extent.exposure);
+  const auto divisors = divisors_for(*view.csv, instrument_, summed.spec, extent.exposure);
   reduce(summed, cells_);
   const auto text = std::make_shared<std::string>();
   open.formatting = env_.offload(
       [text, counted = writing_csv_, instrument = instrument_, spec = summed.spec,
        cells = std::move(cells_),
-       divisor] { *text = encode_csv(instrument, spec, cells, divisor); },
+       divisors] { *text = encode_csv(instrument, spec, cells, divisors); },
       [this, id, text, seq, name = extent.name()] {
         const Bytes body(text, {reinterpret_cast<const uint8_t*>(text->data()), text->size()});
         open_.extract(id).mapped().done({.body = body, .seq = seq, .extent = name});

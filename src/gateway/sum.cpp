@@ -52,7 +52,7 @@ void Sum::reach(Pulse pulse) {
 void Sum::slide() {
   uint64_t pulses = 0;
   for (auto window = windows_.rbegin(); window != windows_.rend(); ++window) {
-    pulses += window->second.deltas.back()->exposure.pulses;
+    pulses += window->second.deltas.back()->exposure.periods();
     if (pulses >= span_.number) return drop_before(window->first);
   }
 }

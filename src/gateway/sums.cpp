@@ -195,7 +195,7 @@ void Sums::fill_from_memory(Sum& sum, const Span& span) {
   if (span.kind == Span::Kind::kSliding) {
     window = windows.end();
     for (uint64_t pulses = 0; pulses < span.number && window != windows.begin();) {
-      pulses += (--window)->second.back()->exposure.pulses;
+      pulses += (--window)->second.back()->exposure.periods();
     }
     sum.drop_before(window == windows.end() ? recent_.begin() : window->first);
   }

@@ -21,6 +21,9 @@ Cause check_kind(const SourceSpec& spec, const Batch& batch) {
   if (!batch.blocks.empty() && batch.without_ids && spec.kind == SourceKind::kDetector) {
     return fmt::format("'{}' is a detector, so its events need pixel ids", spec.name);
   }
+  if (!batch.omission.empty() && spec.kind == SourceKind::kTiming) {
+    return "the timing system cannot tell of an omission: pulses that it leaves out show as a gap";
+  }
   if (!batch.pulses.empty() && spec.kind != SourceKind::kTiming) {
     return fmt::format("'{}' is not the timing system, so it cannot declare pulses", spec.name);
   }

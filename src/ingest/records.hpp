@@ -110,7 +110,21 @@ struct Barrier {
   MSGPACK_DEFINE(cut, resume_at)
 };
 
-/// What the counts of one detector or monitor lack.
+/// Input that a source says it has left out, whether or not it could count the events in it.
+struct Omissions {
+  uint64_t count = 0;
+  /// The source's own sentence about the last one.
+  std::string latest;
+
+  void add(const Omissions& later) {
+    count += later.count;
+    if (later.count > 0) latest = later.latest;
+  }
+  bool operator==(const Omissions&) const = default;
+  MSGPACK_DEFINE(count, latest)
+};
+
+/// What the data of one source lacks.
 struct Gaps {
   /// Pulses of which it may not have sent every event. Those that it did send are tallied apart.
   PulseRanges not_live;
@@ -118,10 +132,18 @@ struct Gaps {
   uint64_t late = 0;
   /// Events that were not saved: the source says that it dropped them, or they were refused.
   uint64_t left_out = 0;
+  Omissions omissions;
 
-  bool empty() const { return not_live.empty() && late == 0 && left_out == 0; }
+  bool has_tallies() const { return late > 0 || left_out > 0 || omissions.count > 0; }
+  bool empty() const { return not_live.empty() && !has_tallies(); }
+  void add(const Gaps& later) {
+    for (const PulseRange& range : later.not_live) add_range(not_live, range);
+    late += later.late;
+    left_out += later.left_out;
+    omissions.add(later.omissions);
+  }
   bool operator==(const Gaps&) const = default;
-  MSGPACK_DEFINE(not_live, late, left_out)
+  MSGPACK_DEFINE(not_live, late, left_out, omissions)
 };
 
 struct Record {
@@ -152,7 +174,7 @@ struct Record {
   /// `not_live` is of the pulses that this record closes. Beyond the watermark, a source that has
   /// signed off is not live either. With `late`, the body holds those events, and `events` is 0.
   Gaps gaps;
-  /// The pulse under which `gaps.late` and `gaps.left_out` are tallied: the watermark before.
+  /// The pulse under which the rest of `gaps` is tallied: the watermark before.
   Pulse gaps_at;
   MSGPACK_DEFINE(format, closed, signed_off, pulse, events, readings, barrier, windows, runs,
                  backfills, settings, idle, received_ns, gaps, gaps_at)

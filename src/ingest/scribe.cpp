@@ -74,6 +74,7 @@ void Scribe::take(source::Parcel parcel, Verdict verdict) {
 
   Batch& batch = parcel.batch;
   record.gaps.left_out = batch.left_out;
+  if (!batch.omission.empty()) record.gaps.omissions = {1, std::move(batch.omission)};
   if (is_late(state_, batch)) {
     record.pulse = batch.pulse;
     record.gaps.late = verdict.index.events;
@@ -198,7 +199,7 @@ void Scribe::append(Record record, log::Entry entry) {
   if (timeline_) timeline_->restate(next_, record);
   entry.wakes = entry.wakes || passes(instrument_.window_pulses) || !record.windows.empty();
 
-  if (!record.gaps.empty()) state_.reach = std::max(state_.reach, record.gaps_at + 1);
+  if (record.gaps.has_tallies()) state_.reach = std::max(state_.reach, record.gaps_at + 1);
   PulseRanges not_live = state_.liveness.take_closed(state_.closed);
   if (has_events_) record.gaps.not_live = std::move(not_live);
   state_.recorded = record.closed;

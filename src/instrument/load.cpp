@@ -10,6 +10,7 @@
 #include "instrument/histogram.hpp"
 #include "instrument/load_banks.hpp"
 #include "instrument/names.hpp"
+#include "instrument/reach.hpp"
 #include "instrument/spelling.hpp"
 #include "instrument/validate.hpp"
 
@@ -218,6 +219,10 @@ Instrument parse_instrument(std::string_view text) {
 void check_pixel_files(const Instrument& instrument) {
   for (uint32_t bank = 0; bank < instrument.banks.size(); ++bank) {
     const BankGeometry geometry(instrument, bank);
+  }
+  for (const HistogramSpec& spec : instrument.settings.histograms) {
+    if (const auto cause = check_reach(instrument, spec))
+      throw Error("{}: {}", instrument.name, *cause);
   }
 }
 

@@ -56,16 +56,9 @@ Cause check_monitor(const Instrument& instrument, const std::string& name, Quant
 
 /// Whether each bank that the histogram covers has the geometry that its quantity needs.
 Cause check_geometry(const Instrument& instrument, const HistogramSpec& spec, Quantity quantity) {
-  std::vector<bool> covered(instrument.banks.size(), spec.region.empty());
-  if (!spec.region.empty()) {
-    const PixelMap pixels(instrument);
-    for (const PixelRange& range : normalise(spec.region)) {
-      for (const auto& stretch : pixels.within(range)) covered[stretch.first.bank] = true;
-    }
-  }
-  for (size_t index = 0; index < covered.size(); ++index) {
+  if (quantity == Quantity::kTimeOfFlight) return std::nullopt;
+  for (const uint32_t index : banks_of(instrument, spec)) {
     const Bank& bank = instrument.banks[index];
-    if (!covered[index] || quantity == Quantity::kTimeOfFlight) continue;
     if (quantity == Quantity::kWavelength && !has_flight_paths(instrument, bank)) {
       return fmt::format("wavelength needs 'moderator_distance' and the distance of bank '{}'",
                          bank.name);
@@ -105,6 +98,21 @@ Cause check_binning(const Instrument& instrument, const HistogramSpec& spec) {
 }
 
 }  // namespace
+
+std::vector<uint32_t> banks_of(const Instrument& instrument, const HistogramSpec& spec) {
+  std::vector<bool> covered(instrument.banks.size(), spec.region.empty() && spec.monitor.empty());
+  if (!spec.region.empty()) {
+    const PixelMap pixels(instrument);
+    for (const PixelRange& range : normalise(spec.region)) {
+      for (const auto& stretch : pixels.within(range)) covered[stretch.first.bank] = true;
+    }
+  }
+  std::vector<uint32_t> banks;
+  for (uint32_t bank = 0; bank < covered.size(); ++bank) {
+    if (covered[bank]) banks.push_back(bank);
+  }
+  return banks;
+}
 
 Cause check_ranges(const Instrument& instrument, std::span<const PixelRange> ranges) {
   if (ranges.empty()) return std::nullopt;

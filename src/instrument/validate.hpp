@@ -21,6 +21,9 @@ inline constexpr uint32_t kMaxTotalBins = 3U << 24;
 /// In a mask or a region.
 inline constexpr uint32_t kMaxRanges = 1U << 16;
 
+/// In order, the banks that have a pixel in the histogram.
+std::vector<uint32_t> banks_of(const Instrument& instrument, const HistogramSpec& spec);
+
 // Each returns the cause, fit to show to a user, or nothing if all is well.
 
 /// Ranges may overlap, come in any order and span gaps, but each must hold at least one pixel.

@@ -16,12 +16,12 @@ uint64_t run_events(const Book& book, RunId id) {
   return events;
 }
 
-std::vector<SourceIndex> event_sources(const Instrument& instrument) {
-  std::vector<SourceIndex> sources;
-  for (SourceIndex source = 0; source < instrument.sources.size(); ++source) {
-    if (instrument.sources[source].has_events()) sources.push_back(source);
+Frame first_frame(const Instrument& instrument, const Window& window) {
+  Frame frame{.window = window};
+  for (SourceIndex source = kTimingSource + 1; source < instrument.sources.size(); ++source) {
+    frame.unheard.push_back(source);
   }
-  return sources;
+  return frame;
 }
 
 void name_missing(const Instrument& instrument, const std::vector<Progress>& progress,
@@ -54,8 +54,7 @@ void name_missing(const Instrument& instrument, const std::vector<Progress>& pro
 Commit compose(const Instrument& instrument, const Book& book, const Window& window,
                const Gathered& gathered, const std::vector<Progress>& progress) {
   const Frame* last = book.open.find(window.begin);
-  Frame frame =
-      last != nullptr ? *last : Frame{.window = window, .unheard = event_sources(instrument)};
+  Frame frame = last != nullptr ? *last : first_frame(instrument, window);
   frame.gaps.insert(gathered.gaps.begin(), gathered.gaps.end());
   frame.correction = last != nullptr || book.guessed == window.begin;
   frame.tallies.resize(instrument.sources.size());

@@ -32,6 +32,7 @@ Publisher::Publisher(Context& context, Appender& appender, size_t max_open_windo
       appender_(appender),
       max_open_windows_(max_open_windows),
       inspector_(context.instrument, appender.book()),
+      event_problems_(context.instrument),
       progress_(context.instrument.sources.size()),
       peers_(tree::top_level(context.instrument)),
       sources_(progress_.size()),
@@ -114,7 +115,13 @@ void Publisher::take_readings() {
       std::optional<WindowInput> input = sensors->take();
       if (!input) break;
       progress_[source].closed = input->window.end;
-      gather(source, {input->window.begin, input->window.end, {Share{0}}, {}, {input->ingested_ns}},
+      gather(source,
+             {input->window.begin,
+              input->window.end,
+              {Share{0}},
+              {},
+              {input->ingested_ns},
+              std::move(input->gaps)},
              std::move(input->readings));
     }
   }
@@ -254,6 +261,8 @@ void Publisher::publish(const Window& window, const TimedWindow* first) {
     if (first->settings->version != book.settings.version) commit.settings = *first->settings;
   }
   ++frames_;
+  if (commit.frame && commit.frame->complete)
+    event_problems_.see(*commit.frame, context_.env.now());
   if (commit.frame && !commit.frame->complete && !commit.hidden) ++partial_frames_;
   appender_.append(std::move(commit), gathered.body);
 }
@@ -305,6 +314,7 @@ void Publisher::add_to(Report& report) const {
         fmt::format("{} windows are incomplete for want of {}; they are corrected when it arrives",
                     book.open.size(), fmt::join(book.open.newest().missing, ", ")));
   }
+  event_problems_.add_to(report, context_.env.now());
   if (at_limit()) {
     report.problems.emplace_back(
         "no more windows may be incomplete, so new frames wait; bring back what is missing, or "

@@ -4,6 +4,7 @@
 
 #include "root/appender.hpp"
 #include "root/composer.hpp"
+#include "root/event_problems.hpp"
 #include "root/inspector.hpp"
 #include "tree/gatherer.hpp"
 #include "windows/assembler.hpp"
@@ -62,6 +63,7 @@ class Publisher {
   Appender& appender_;
   size_t max_open_windows_;
   Inspector inspector_;
+  EventProblems event_problems_;
   uint64_t refused_ = 0;
   std::vector<Progress> progress_;
   tree::PeerGroup peers_;

@@ -45,7 +45,7 @@ size_t weight_of(const Batch& batch) {
   size_t weight =
       kOverhead + batch.blocks.size() + kItemBytes * (batch.pulses.size() + batch.lost.size());
   for (const Reading& reading : batch.readings) weight += kItemBytes + reading.name.size();
-  return weight + (batch.cursor ? batch.cursor->size() : 0);
+  return weight + batch.omission.size() + (batch.cursor ? batch.cursor->size() : 0);
 }
 
 std::optional<std::string> check_size(const Batch& batch) {
@@ -57,6 +57,9 @@ std::optional<std::string> check_size(const Batch& batch) {
   }
   if (batch.lost.size() > kMaxOpenLosses) {
     return fmt::format("a batch declares at most {} losses", kMaxOpenLosses);
+  }
+  if (batch.omission.size() > kMaxOmissionBytes) {
+    return fmt::format("an omission is told in at most {} bytes", kMaxOmissionBytes);
   }
   if (batch.cursor && batch.cursor->size() > kMaxCursorBytes) {
     return fmt::format("a cursor holds at most {} bytes", kMaxCursorBytes);

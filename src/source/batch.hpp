@@ -16,6 +16,7 @@ inline constexpr size_t kMaxBatchEvents = size_t{4} << 20;
 inline constexpr size_t kMaxBatchBytes = size_t{48} << 20;
 /// The most readings, and the most timing pulses, in one batch.
 inline constexpr size_t kMaxBatchItems = 4096;
+inline constexpr size_t kMaxOmissionBytes = 256;
 inline constexpr size_t kMaxCursorBytes = size_t{64} << 10;
 /// The most pulses that a source may have told about without closing them.
 inline constexpr size_t kMaxOpenPulses = 4096;
@@ -46,12 +47,14 @@ struct Batch {
   std::vector<PulseRange> lost;
   /// How many events a detector or monitor has dropped without sending them.
   uint64_t left_out = 0;
+  /// A sentence on input that a source other than timing has left out, for `status` and the run.
+  std::string omission;
   /// If `pulse` is closed, the events are saved and tallied as late instead of being refused.
   bool late = false;
   /// The events came with no pixel ids, as only a monitor's may. `event_batch` sets it.
   bool without_ids = false;
   MSGPACK_DEFINE(pulse, blocks, checksum, readings, pulses, closed, jump, cursor, sign_off, lost,
-                 left_out, late, without_ids)
+                 left_out, late, without_ids, omission)
 };
 
 /// Sorts and packs events, so their order is not kept. `pixels` is as long as `tofs_ns`, or empty

@@ -115,7 +115,7 @@ std::optional<Batch> BatchReader::read() {
   const json object =
       json::parse(line_.data(), line_.data() + input_.gcount() - (input_.eof() ? 0 : 1));
   const Fields fields(object, {"pulse", "events", "pixels", "readings", "pulses", "closed", "jump",
-                               "cursor", "sign_off", "lost", "left_out", "late"});
+                               "cursor", "sign_off", "lost", "left_out", "omission", "late"});
   Batch batch;
   if (const auto events = fields.get<uint64_t>("events", 0); events > 0) {
     if (events > kMaxBatchEvents) throw Error("a batch holds at most {} events", kMaxBatchEvents);
@@ -129,6 +129,7 @@ std::optional<Batch> BatchReader::read() {
   for (const json& pulse : fields.list("pulses")) batch.pulses.push_back(pulse_from(pulse));
   for (const json& loss : fields.list("lost")) batch.lost.push_back(loss_from(loss));
   batch.left_out = fields.get<uint64_t>("left_out", 0);
+  batch.omission = fields.get<std::string>("omission", "");
   batch.late = fields.get<bool>("late", false);
   batch.closed = {fields.get<uint64_t>("closed", 0)};
   batch.jump = fields.get<bool>("jump", false);

@@ -1,5 +1,7 @@
 #include "windows/assembler.hpp"
 
+#include <utility>
+
 #include "base/planted.hpp"
 #include "windows/record_reader.hpp"
 #include "windows/watermarks.hpp"
@@ -9,6 +11,7 @@ namespace halvard {
 Assembler::Assembler(Context& context, const ShareSet& shares, Pulse from,
                      std::function<void()> on_change, const AssemblerOptions& options)
     : source_(shares.source),
+      has_events_(context.instrument.sources[source_].has_events()),
       share_total_(shares.shares.size()),
       window_pulses_(context.instrument.window_pulses),
       buffer_bytes_(options.buffer_bytes),
@@ -43,12 +46,11 @@ void Assembler::absorb(Offset offset, Record record, std::vector<Bytes> parts) {
   for (Reading& reading : record.readings) {
     if (reading.pulse >= from_) pulses_[reading.pulse].readings.push_back(std::move(reading));
   }
-  if ((record.gaps.late > 0 || record.gaps.left_out > 0) && record.gaps_at >= from_) {
-    pulses_[record.gaps_at].late += record.gaps.late;
-    pulses_[record.gaps_at].left_out += record.gaps.left_out;
-  }
-  for (const PulseRange& range : record.gaps.not_live) {
+  for (const PulseRange& range : std::exchange(record.gaps.not_live, {})) {
     add_range(not_live_, {std::max(range.begin, from_), range.end});
+  }
+  if (record.gaps.has_tallies() && record.gaps_at >= from_) {
+    pulses_[record.gaps_at].gaps.add(record.gaps);
   }
   if (record.barrier && record.barrier->cut > from_) {
     barriers_[record.barrier->cut] =
@@ -90,7 +92,7 @@ std::optional<WindowInput> Assembler::take() {
 PulseRanges Assembler::take_not_live(const Window& window) {
   PulseRanges not_live = take_before(not_live_, window.end);
   add_range(not_live, {std::max(closed_, window.begin), window.end});
-  if (!window.records_gaps) not_live.clear();
+  if (!window.records_gaps || !has_events_) not_live.clear();
   return not_live;
 }
 
@@ -100,8 +102,7 @@ void Assembler::move_pulse(Pulse pulse, PulseData& data, WindowInput& input) {
   const bool vetoed = declared && info->vetoed;
   const bool undeclared = !declared && input.window.records_gaps;
   const bool not_live = contains(input.gaps.not_live, pulse);
-  input.gaps.late += data.late;
-  input.gaps.left_out += data.left_out;
+  input.gaps.add(data.gaps);
   for (std::vector<Bytes>& parts : data.entries) {
     for (size_t share = 0; share < parts.size(); ++share) {
       input.bytes += parts[share].size();

@@ -56,8 +56,8 @@ class Assembler {
     /// For each entry, its part for each share.
     std::vector<std::vector<Bytes>> entries;
     std::vector<Reading> readings;
-    uint64_t late = 0;
-    uint64_t left_out = 0;
+    /// Only its tallies.
+    Gaps gaps;
   };
 
   void absorb(Offset offset, Record record, std::vector<Bytes> parts);
@@ -67,6 +67,7 @@ class Assembler {
   void throttle();
 
   SourceIndex source_;
+  bool has_events_;
   size_t share_total_;
   uint32_t window_pulses_;
   size_t buffer_bytes_;

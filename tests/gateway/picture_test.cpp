@@ -120,11 +120,5 @@ TEST(Csv, TextStaysText) {
   EXPECT_EQ(csv_text("-2,\"x\"\n"), "\"'-2,\"\"x\"\"\n\"");
 }
 
-TEST(Csv, RefusesToDivideByNothing) {
-  EXPECT_THROW(divisor_of({.by_charge = true}, {}), Refusal);
-  EXPECT_THROW(divisor_of({.by_monitor = 2}, {}), Refusal);
-  EXPECT_EQ(divisor_of({.by_monitor = 0}, {.tallies = {{.saved = 5, .vetoed = 2}}}), 3);
-}
-
 }  // namespace
 }  // namespace halvard::gateway

@@ -19,7 +19,7 @@ void paint(const Json& json) {
     Cells cells{plan_tiles(toy(), view, summed.spec)};
     reduce(summed, cells);
     encode_picture(toy(), summed, cells, view.coarse, 1);
-    if (spec.axis) encode_csv(toy(), spec, cells, 2);
+    if (spec.axis) encode_csv(toy(), spec, cells, std::array{2.0});
   }
 }
 

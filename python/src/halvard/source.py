@@ -157,11 +157,13 @@ class Source:
         last: bool = False,
         *,
         cursor: str | None = None,
+        late: bool = False,
     ) -> int:
         """Sends events of one pulse. A monitor has no `pixels`. `last` also closes the pulse.
 
         `cursor` is saved in one step with the events (with the last 4 M of them, if there are
-        more), and comes back in the next life's `standing`.
+        more), and comes back in the next life's `standing`. With `late`, events of a pulse that is
+        closed are saved and tallied as late, instead of being refused.
         """
         pulse = _whole("pulse", pulse)
         columns = [_column("tofs_ns", tofs_ns, "<i4")]
@@ -175,6 +177,7 @@ class Source:
             for first in range(0, max(count, 1), MAX_BATCH_EVENTS):
                 parts = [column[first : first + MAX_BATCH_EVENTS] for column in columns]
                 header = {"pulse": pulse, "events": len(parts[0]), "pixels": pixels is not None}
+                header |= {"late": True} if late else {}
                 final = first + MAX_BATCH_EVENTS >= count
                 number = self._send(header | ending if final else header, *parts)
         return number
@@ -201,16 +204,16 @@ class Source:
     def send_reading(
         self,
         name: str,
-        value: float,
+        value: float | None,
         pulse: int | None = None,
         time_ns: int | None = None,
         *,
         cursor: str | None = None,
     ) -> int:
-        """Sends a sensor's reading, by default for the pulse under way."""
+        """Sends a sensor's reading, by default for the pulse under way. `None` is "not valid"."""
         reading = {
             "name": str(name),
-            "value": _finite("value", value),
+            **({"valid": False} if value is None else {"value": _finite("value", value)}),
             "pulse": _whole("pulse", pulse or 0),
             "time_ns": _whole("time_ns", time_ns or 0),
         }
@@ -219,6 +222,19 @@ class Source:
     def close_through(self, pulse: int, jump: bool = False, *, cursor: str | None = None) -> int:
         """Says that nothing more comes for `pulse` or any before it."""
         return self._send({"jump": bool(jump)} | self._ending(pulse, cursor))
+
+    def declare_loss(self, first: int, last: int, *, cursor: str | None = None) -> int:
+        """Says that events of these pulses, which must still be open, were lost unsent.
+
+        The source's counts are then normalised without them.
+        """
+        lost = {"first_pulse": _whole("first", first), "last_pulse": _whole("last", last)}
+        return self._send({"lost": [lost]} | self._ending(None, cursor))
+
+    def declare_omission(self, cause: str, events: int = 0, *, cursor: str | None = None) -> int:
+        """Tells `status` and the run's record of input that was left out, in one sentence."""
+        omission = {"omission": str(cause), "left_out": _whole("events", events, 32)}
+        return self._send(omission | self._ending(None, cursor))
 
     def flush(self, timeout: float | None = None) -> None:
         """Waits for the outcome of every batch so far, or raises `TimeoutError`."""

@@ -1,0 +1,38 @@
+#pragma once
+
+// What a histogram's counts are divided by, where sources were not all live for the same pulses.
+
+#include "frames/exposure.hpp"
+#include "gateway/fields.hpp"
+#include "gateway/view.hpp"
+
+namespace halvard::gateway {
+
+/// 0 where there is nothing to divide by.
+struct Divisor {
+  double seconds = 0;
+  double charge_uah = 0;
+  /// By source: each monitor's counts, scaled from its own live charge to this one.
+  std::map<SourceIndex, double> monitors;
+};
+
+struct Divisors {
+  /// For each bank's pixels or groups.
+  std::vector<Divisor> banks;
+  /// For a histogram that is not divided by bank. It makes the total the sum of the sources' rates.
+  Divisor summed;
+};
+
+Divisors divisors_of(const Instrument& instrument, const HistogramSpec& spec,
+                     const Exposure& exposure);
+
+/// Null if every detector and monitor was live throughout, so that the exposure is the divisor.
+Json describe_divisors(const Instrument& instrument, const HistogramSpec& spec,
+                       const Exposure& exposure);
+
+/// For each bank if the histogram is divided by bank, or else just one. Empty without a
+/// normalisation. Throws a `Refusal` if all are 0.
+std::vector<double> divisors_for(const Normalisation& normalisation, const Instrument& instrument,
+                                 const HistogramSpec& spec, const Exposure& exposure);
+
+}  // namespace halvard::gateway
