@@ -27,6 +27,7 @@ class Feed {
     Instant arrived;
     Pulse begin;
     bool complete = false;
+    /// With the skipped ones that count as time.
     uint64_t pulses = 0;
     uint64_t events = 0;
     double charge_uah = 0;

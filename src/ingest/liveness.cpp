@@ -3,9 +3,10 @@
 namespace halvard::ingest {
 
 void Liveness::join(PulseRange away) {
-  *this = {};
   add_range(lost_, away);
   starting_ = true;
+  first_.reset();
+  unbroken_at_.reset();
 }
 
 void Liveness::restart(Pulse closed, Pulse told_end) {

@@ -248,6 +248,9 @@ std::vector<std::string> Cluster::verdict() {
   for (SourceIndex source = 0; source < receipts_.size(); ++source) {
     std::ranges::copy(receipts_[source].violations, std::back_inserter(all));
     for (const size_t batch : receipts_[source].missed) leave_out(sent, source, batch);
+    for (auto& [pulse, truth] : sent.pulses) {
+      if (contains(receipts_[source].away, pulse)) truth.away.insert(source);
+    }
   }
   std::ranges::copy(judge(sent, orders_, stream), std::back_inserter(all));
   return all;

@@ -35,7 +35,7 @@ class Cluster {
   std::vector<std::string> verdict();
 
   const Instrument& instrument() const { return instrument_; }
-  const Script& script() const { return script_; }
+  Script& script() { return script_; }
   Instant started_at() const { return start_.value(); }
   /// When each frame first reached a viewer.
   const std::vector<std::pair<Instant, Frame>>& arrivals() const { return arrivals_; }

@@ -36,13 +36,21 @@ void add_event(Bins& bins, const HistogramSpec& spec, const Event& event) {
   if (bin < spec.axis->bins) ++bins[spec.id][bin];
 }
 
+/// The simulated instrument's two banks and its monitor.
+constexpr std::array<SourceIndex, 3> kEventSources = {1, 2, 3};
+constexpr SourceIndex kMonitor = 3;
+constexpr uint64_t kPulseHz = 60;
+
 struct Expected {
   Tallies tallies;
+  /// Those that a preset of counts goes by.
+  uint64_t detector_counts = 0;
   Bins bins;
   std::vector<Reading> readings;
 };
 
-void add_pulse(Expected& expected, const PulseTruth& truth, const Settings& settings) {
+void add_pulse(Expected& expected, const PulseTruth& truth, const Settings& settings,
+               const std::set<SourceIndex>& not_live) {
   std::ranges::copy(truth.readings, std::back_inserter(expected.readings));
   for (const auto& [source, events] : truth.events) {
     for (const Event& event : events) {
@@ -52,11 +60,16 @@ void add_pulse(Expected& expected, const PulseTruth& truth, const Settings& sett
       ++expected.tallies.saved;
       if (truth.vetoed) {
         ++expected.tallies.vetoed;
+      } else if (!truth.declared) {
+        ++expected.tallies.undeclared;
+      } else if (not_live.contains(source)) {
+        ++expected.tallies.not_live;
       } else if (event.pixel % 100 == 65) {
         ++expected.tallies.unknown;
       } else if (std::ranges::any_of(settings.mask, covers)) {
         ++expected.tallies.masked;
-      } else if (event.pixel != 0) {
+      } else if (source != kMonitor) {
+        ++expected.detector_counts;
         for (const HistogramSpec& spec : settings.histograms) add_event(expected.bins, spec, event);
       }
     }
@@ -126,9 +139,10 @@ class Judge {
     add_decoded(shown.bins, seen.body);
     if (seen.commit.provisional) return;
 
+    if (frame.complete) see_liveness(frame, name);
     Expected expected;
-    each_pulse(window.begin, window.end, [&](Pulse /*pulse*/, const PulseTruth& truth) {
-      add_pulse(expected, truth, settings_[window.settings_version]);
+    each_pulse(window.begin, window.end, [&](Pulse pulse, const PulseTruth& truth) {
+      add_pulse(expected, truth, settings_[window.settings_version], not_live_[pulse]);
     });
     expect(frame.events() <= expected.tallies.saved, name + " has too many events");
     if (!frame.complete) return;
@@ -144,6 +158,43 @@ class Judge {
     expect(frame.in_force == in_force, name + " has the wrong reading in force");
   }
 
+  /// A source that is said to be live must have sent all its events. One that is not needs a cause.
+  void see_liveness(const Frame& frame, const std::string& name) {
+    const Window& window = frame.window;
+    each_pulse(window.begin, window.end, [&](Pulse pulse, const PulseTruth& truth) {
+      expect(truth.declared == (std::ranges::count(window.pulses, pulse, &PulseInfo::pulse) == 1),
+             name + " has the wrong pulses");
+      for (const SourceIndex source : kEventSources) {
+        const auto gaps = frame.gaps.find(source);
+        const bool live = gaps == frame.gaps.end() || !contains(gaps->second.not_live, pulse);
+        if (!live) not_live_[pulse].insert(source);
+        expect(truth.lost.contains(source) ? !live : live || truth.away.contains(source),
+               fmt::format("{} is wrong on whether source {} was live at {}", name, source, pulse));
+      }
+    });
+    for (const PulseInfo& info : window.pulses) {
+      const uint64_t skipped = info.pulse - std::exchange(last_declared_, info.pulse) - 1;
+      // After the timing system has signed off, no skipped ID counts as time.
+      const bool left = script_.pulses.at(info.pulse).away.contains(kTimingSource);
+      expect(info.skipped == (skipped < kPulseHz ? skipped : 0) || (left && info.skipped == 0),
+             name + " has the wrong length");
+    }
+  }
+
+  void check_exposure(const Exposure& exposure, Pulse begin, Pulse end, const std::string& name) {
+    for (const SourceIndex source : kEventSources) {
+      uint64_t pulses = 0;
+      double charge_uah = 0;
+      each_pulse(begin, end, [&](Pulse pulse, const PulseTruth& truth) {
+        if (!truth.declared || not_live_[pulse].contains(source)) return;
+        ++pulses;
+        charge_uah += truth.vetoed ? 0 : 0.25;
+      });
+      expect(exposure.of(source).pulses == pulses && exposure.of(source).charge_uah == charge_uah,
+             fmt::format("{} has the wrong live pulses or charge for source {}", name, source));
+    }
+  }
+
   const Window* window_of(Pulse pulse) const {
     const auto after = windows_.upper_bound(pulse);
     if (after == windows_.begin() || std::prev(after)->second.frame.window.end <= pulse) {
@@ -155,7 +206,6 @@ class Judge {
   void see_totals(const RunSummary& run, const CommitBody& body) {
     const std::string name = fmt::format("run {}", run.plan.id);
     expect(finished_.emplace(run.plan.id, run).second, name + " finished twice");
-    check_preset(run);
     Expected expected;
     uint64_t good_pulses = 0;
     each_pulse(run.plan.begin, run.plan.end.value(), [&](Pulse pulse, const PulseTruth& truth) {
@@ -170,9 +220,11 @@ class Judge {
           settings.histograms.push_back(span.spec);
         }
       }
-      add_pulse(expected, truth, settings);
-      good_pulses += truth.vetoed ? 0 : 1;
+      add_pulse(expected, truth, settings, not_live_[pulse]);
+      good_pulses += truth.vetoed || !truth.declared ? 0 : 1;
     });
+    check_preset(run, expected.detector_counts);
+    check_exposure(run.exposure, run.plan.begin, run.plan.end.value(), name);
     Bins bins;
     add_decoded(bins, body);
     expect(bins == expected.bins, name + " has the wrong bins");
@@ -183,27 +235,32 @@ class Judge {
     for (const HistogramSpan& span : run.histograms) {
       Expected covered;
       each_pulse(span.begin, span.end,
-                 [&](Pulse /*pulse*/, const PulseTruth& truth) { add_pulse(covered, truth, {}); });
+                 [&](Pulse /*pulse*/, const PulseTruth& truth) { add_pulse(covered, truth, {}, {}); });
       uint64_t saved = 0;
       for (const Tallies& source : span.exposure.tallies) saved += source.saved;
       expect(saved == covered.tallies.saved, name + " normalises a histogram wrongly");
+      check_exposure(span.exposure, span.begin, span.end, "a histogram of " + name);
     }
   }
 
-  /// The storms give a run one preset at most. One of counts may be overshot, and the others not.
-  void check_preset(const RunSummary& run) {
+  /// The storms give a run one preset at most. One of counts may be overshot, and one of seconds
+  /// only by the IDs that were skipped before its last pulse.
+  void check_preset(const RunSummary& run, uint64_t counts) {
     const Preset& preset = run.plan.preset;
-    const double seconds = static_cast<double>(run.exposure.pulses) / 60;
-    uint64_t counts = 0;
-    each_pulse(run.plan.begin, run.plan.end.value(), [&](Pulse /*pulse*/, const PulseTruth& truth) {
-      for (const auto& [source, events] : truth.events) {
-        counts += truth.vetoed ? 0 : events.size() - std::ranges::count(events, 0U, &Event::pixel);
-      }
+    uint64_t periods = 0;
+    uint64_t before_last = 0;
+    each_pulse(run.plan.begin, run.plan.end.value(), [&](Pulse pulse, const PulseTruth& truth) {
+      const Window* window = window_of(pulse);
+      if (!truth.declared || window == nullptr) return;
+      before_last = periods;
+      periods += 1 + window->pulses.at(pulse - window->begin).skipped;
     });
-    const bool reached = (preset.seconds > 0 && seconds == preset.seconds) ||
+    expect(run.exposure.periods() == periods, fmt::format("run {} has the wrong length", run.plan.id));
+    const auto wanted = static_cast<uint64_t>(preset.seconds * kPulseHz);
+    const bool reached = (wanted > 0 && periods >= wanted) ||
                          (preset.charge_uah > 0 && run.exposure.charge_uah == preset.charge_uah) ||
                          (preset.counts > 0 && counts >= preset.counts);
-    const bool passed = (preset.seconds > 0 && seconds > preset.seconds) ||
+    const bool passed = (wanted > 0 && before_last >= wanted) ||
                         (preset.charge_uah > 0 && run.exposure.charge_uah > preset.charge_uah);
     expect(!passed && (reached || run.plan.stopped_by != "preset"),
            fmt::format("run {} missed its preset", run.plan.id));
@@ -216,7 +273,10 @@ class Judge {
       const RunPlan& plan = finished_[reply.run].plan;
       const bool cancelled =
           plan.begin < reply.at && plan.end == plan.begin && stops_[reply.run].contains(plan.begin);
-      expect(retired_.contains(reply.run) && (plan.begin == reply.at || cancelled),
+      bool waited = !command.at && reply.at < plan.begin;
+      each_pulse(reply.at, plan.begin,
+                 [&](Pulse /*pulse*/, const PulseTruth& truth) { waited = waited && !truth.declared; });
+      expect(retired_.contains(reply.run) && (plan.begin == reply.at || waited || cancelled),
              fmt::format("run {} did not start at {} and finish", reply.run, reply.at));
     } else if (command.kind == Command::Kind::kStopRun) {
       const RunPlan& plan = finished_[reply.run].plan;
@@ -243,6 +303,9 @@ class Judge {
   std::map<RunId, uint64_t> run_events_;
   std::map<RunId, RunSummary> finished_;
   std::set<RunId> retired_;
+  /// As complete frames have said, and `see_liveness` has checked.
+  std::map<Pulse, std::set<SourceIndex>> not_live_;
+  Pulse last_declared_;
   std::map<RunId, std::set<Pulse>> stops_;
 };
 

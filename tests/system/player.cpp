@@ -15,6 +15,7 @@ Player::Player(Env& env, SourceOptions options, const std::vector<TimedBatch>& b
     : env_(env),
       options_(std::move(options)),
       batches_(batches),
+      has_events_(std::ranges::any_of(batches, [](const TimedBatch& one) { return !one.batch.blocks.empty(); })),
       start_(start),
       receipts_(receipts) {
   open();
@@ -38,7 +39,23 @@ void Player::resume(const Standing& standing) {
   receipts_.joined = true;
   // Opening joined it again, so it has to sign off again even if that was saved.
   if (first_ == batches_.size()) first_ = --next_;
+  open_ = {closed_, standing.open.empty() ? closed_ : standing.open.back().pulse + 1};
+  if (receipts_.has_left) note_absence();
   play();
+}
+
+void Player::note_absence() {
+  PulseRange away{{}, Pulse::max()};
+  for (size_t index = 0; index < batches_.size(); ++index) {
+    const Batch& batch = batches_[index].batch;
+    if (index < first_) {
+      away.begin = std::max(away.begin, batch.closed);
+    } else if (!batch.blocks.empty() && batch.pulse >= closed_) {
+      away.end = batch.pulse;
+      break;
+    }
+  }
+  add_range(receipts_.away, away);
 }
 
 void Player::play() {
@@ -47,8 +64,12 @@ void Player::play() {
     Batch batch = batches_[next_].batch;
     if (receipts_.has_left && has_data_before(batch, closed_)) {
       receipts_.missed.insert(next_);
-      batch = {.closed = batch.closed, .cursor = batch.cursor};
+      batch = {.closed = batch.closed, .cursor = batch.cursor, .lost = batch.lost};
     }
+    for (PulseRange& lost : batch.lost) lost.begin = std::max(lost.begin, closed_);
+    std::erase_if(batch.lost, [](const PulseRange& lost) { return lost.empty(); });
+    open_.begin = std::max(open_.begin, batch.closed);
+    if (!batch.blocks.empty()) open_.end = std::max(open_.end, batch.pulse + 1);
     core_->send(std::move(batch));
   }
   if (next_ == batches_.size()) return;
@@ -60,7 +81,9 @@ void Player::take_a_break() {
   if (!playing_.waiting()) return;
   playing_.cancel();
   receipts_.has_left = true;
-  core_->send({.sign_off = true});
+  Batch last{.sign_off = true};
+  if (has_events_ && !open_.empty()) last.lost = {open_};
+  core_->send(std::move(last));
 }
 
 void Player::settle(const Outcome& outcome) {

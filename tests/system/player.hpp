@@ -17,6 +17,8 @@ struct Receipts {
   size_t saved = 0;
   /// The batches that it sent empty, because their pulses had closed while it was away.
   std::set<size_t> missed;
+  /// From the last pulse that it closed before leaving, to its first events after returning.
+  PulseRanges away;
   std::vector<std::string> violations;
 };
 
@@ -34,6 +36,7 @@ class Player {
  private:
   void open();
   void resume(const Standing& standing);
+  void note_absence();
   void play();
   void settle(const Outcome& outcome);
   void fail(const std::string& reason);
@@ -42,11 +45,14 @@ class Player {
   Env& env_;
   SourceOptions options_;
   const std::vector<TimedBatch>& batches_;
+  bool has_events_;
   const std::optional<Instant>& start_;
   Receipts& receipts_;
   size_t first_ = 0;
   size_t next_ = 0;
   Pulse closed_;
+  /// The pulses that it has sent events of, and not closed.
+  PulseRange open_;
   std::unique_ptr<SourceCore> core_;
   Pending playing_;
   Pending returning_;

@@ -108,11 +108,39 @@ Script make_script(const Instrument& instrument, std::mt19937_64& random, size_t
   return script;
 }
 
+void add_gaps(Script& script, const Instrument& instrument, uint64_t seed,
+              std::map<std::string, uint64_t>& faults) {
+  std::mt19937_64 random(seed);
+  for (uint64_t left = random() % 6; left > 0; --left) {
+    const auto source = static_cast<SourceIndex>(random() % 2 == 0 ? kTimingSource : 1 + random() % 3);
+    const Pulse begin = std::next(script.pulses.begin(), static_cast<ptrdiff_t>(random() % script.pulses.size()))->first;
+    const PulseRange gap{begin, begin + 1 + random() % (random() % 2 == 0 ? 3 : 90)};
+    std::vector<TimedBatch>& batches = script.batches[source];
+    const bool silent = random() % 2 == 0;
+    if (instrument.sources[source].has_events()) {
+      const auto first = std::ranges::find(batches, begin, [](const TimedBatch& one) { return one.batch.pulse; });
+      first->batch.lost.push_back(gap);
+    }
+    for (auto& [due, batch] : batches) {
+      if (batch.pulses.empty() || !gap.contains(batch.pulses.front().pulse)) continue;
+      batch.pulses.clear();
+      if (silent) batch.closed = {};
+    }
+    for (auto& [pulse, truth] : script.pulses) {
+      if (!gap.contains(pulse)) continue;
+      truth.lost.insert(source);
+      if (source == kTimingSource) truth.declared = truth.vetoed = false;
+    }
+    ++faults[source == kTimingSource ? "timing gap" : "declared loss"];
+  }
+}
+
 // Whenever a pulse's first batch is left out, so are its stragglers, which come last in its events.
 void leave_out(Script& script, SourceIndex source, size_t batch) {
   const Batch& unsent = script.batches[source][batch].batch;
   for (const Reading& reading : unsent.readings) script.pulses.at(reading.pulse).readings.clear();
   if (unsent.blocks.empty()) return;
+  script.pulses.at(unsent.pulse).lost.insert(source);
   std::vector<Event>& events = script.pulses.at(unsent.pulse).events.at(source);
   events.resize(events.size() - events::index_blocks(unsent.blocks.span()).value().events);
 }

@@ -2,6 +2,7 @@
 
 #include <map>
 #include <random>
+#include <set>
 
 #include "instrument/instrument.hpp"
 #include "source/batch.hpp"
@@ -16,6 +17,11 @@ struct Event {
 /// All that happened in one pulse.
 struct PulseTruth {
   bool vetoed = false;
+  bool declared = true;
+  /// The sources that cannot be live for it: they declared it lost, or left events of it unsent.
+  std::set<SourceIndex> lost;
+  /// Those that need not be, since they were away at about that time.
+  std::set<SourceIndex> away;
   /// By source.
   std::map<SourceIndex, std::vector<Event>> events;
   std::vector<Reading> readings;
@@ -39,6 +45,10 @@ struct Script {
 Instrument make_instrument(std::mt19937_64& random);
 /// The detectors close their pulses later by the instrument's `close_delay`.
 Script make_script(const Instrument& instrument, std::mt19937_64& random, size_t pulse_count);
+/// Makes the timing system leave some stretches undeclared while the other sources go on, and those
+/// declare some stretches lost. Counts each in `faults`.
+void add_gaps(Script& script, const Instrument& instrument, uint64_t seed,
+              std::map<std::string, uint64_t>& faults);
 /// Takes the events and readings of a batch that was never sent out of the script's pulses.
 void leave_out(Script& script, SourceIndex source, size_t batch);
 

@@ -206,6 +206,7 @@ StormOutcome weather(uint64_t seed, Crowd crowd, bool trace) {
   const int stretch = crowd == Crowd::kLingering ? kLingeringStretch : 1;
   const bool meddling = crowd == Crowd::kMeddling || crowd == Crowd::kNarrow;
   Cluster cluster(seed, kPulses * stretch, meddling ? vary(seed) : Cluster::Adjust());
+  if (meddling) add_gaps(cluster.script(), cluster.instrument(), seed, outcome.faults);
   if (seed % 3 == 0) {
     cluster.logs().always_rush();
     for (const Address& ingest : cluster.processes().at("ingest")) {
