@@ -89,7 +89,7 @@ TEST_F(Timeline, ARunCanBeStartedAndStoppedWhileTimingIsIdle) {
   EXPECT_EQ(last_plan().end, Pulse{9});
   rig.command({.kind = Kind::kStartRun});
   rig.play(rig.connect("timing"), 60, 66);
-  EXPECT_THAT(cuts(), ElementsAre("0-6 skipped", "6-9", "9-60 r2 skipped", "60-66 r2"));
+  EXPECT_THAT(cuts(), ElementsAre("0-6 skipped", "6-9", "9-60 skipped", "60-66 r2"));
 }
 
 TEST_F(Timeline, StoppingARunThatHasNotBegunCancelsIt) {

@@ -38,7 +38,6 @@ void add_event(Bins& bins, const HistogramSpec& spec, const Event& event) {
 
 /// The simulated instrument's two banks and its monitor.
 constexpr std::array<SourceIndex, 3> kEventSources = {1, 2, 3};
-constexpr SourceIndex kMonitor = 3;
 constexpr uint64_t kPulseHz = 60;
 
 struct Expected {
@@ -68,7 +67,7 @@ void add_pulse(Expected& expected, const PulseTruth& truth, const Settings& sett
         ++expected.tallies.unknown;
       } else if (std::ranges::any_of(settings.mask, covers)) {
         ++expected.tallies.masked;
-      } else if (source != kMonitor) {
+      } else if (event.pixel != 0) {
         ++expected.detector_counts;
         for (const HistogramSpec& spec : settings.histograms) add_event(expected.bins, spec, event);
       }
@@ -234,8 +233,9 @@ class Judge {
            name + " has the wrong charge");
     for (const HistogramSpan& span : run.histograms) {
       Expected covered;
-      each_pulse(span.begin, span.end,
-                 [&](Pulse /*pulse*/, const PulseTruth& truth) { add_pulse(covered, truth, {}, {}); });
+      each_pulse(span.begin, span.end, [&](Pulse /*pulse*/, const PulseTruth& truth) {
+        add_pulse(covered, truth, {}, {});
+      });
       uint64_t saved = 0;
       for (const Tallies& source : span.exposure.tallies) saved += source.saved;
       expect(saved == covered.tallies.saved, name + " normalises a histogram wrongly");
@@ -255,7 +255,8 @@ class Judge {
       before_last = periods;
       periods += 1 + window->pulses.at(pulse - window->begin).skipped;
     });
-    expect(run.exposure.periods() == periods, fmt::format("run {} has the wrong length", run.plan.id));
+    expect(run.exposure.periods() == periods,
+           fmt::format("run {} has the wrong length", run.plan.id));
     const auto wanted = static_cast<uint64_t>(preset.seconds * kPulseHz);
     const bool reached = (wanted > 0 && periods >= wanted) ||
                          (preset.charge_uah > 0 && run.exposure.charge_uah == preset.charge_uah) ||
@@ -274,8 +275,9 @@ class Judge {
       const bool cancelled =
           plan.begin < reply.at && plan.end == plan.begin && stops_[reply.run].contains(plan.begin);
       bool waited = !command.at && reply.at < plan.begin;
-      each_pulse(reply.at, plan.begin,
-                 [&](Pulse /*pulse*/, const PulseTruth& truth) { waited = waited && !truth.declared; });
+      each_pulse(reply.at, plan.begin, [&](Pulse /*pulse*/, const PulseTruth& truth) {
+        waited = waited && !truth.declared;
+      });
       expect(retired_.contains(reply.run) && (plan.begin == reply.at || waited || cancelled),
              fmt::format("run {} did not start at {} and finish", reply.run, reply.at));
     } else if (command.kind == Command::Kind::kStopRun) {

@@ -15,7 +15,8 @@ Player::Player(Env& env, SourceOptions options, const std::vector<TimedBatch>& b
     : env_(env),
       options_(std::move(options)),
       batches_(batches),
-      has_events_(std::ranges::any_of(batches, [](const TimedBatch& one) { return !one.batch.blocks.empty(); })),
+      has_events_(std::ranges::any_of(
+          batches, [](const TimedBatch& one) { return !one.batch.blocks.empty(); })),
       start_(start),
       receipts_(receipts) {
   open();

@@ -112,13 +112,17 @@ void add_gaps(Script& script, const Instrument& instrument, uint64_t seed,
               std::map<std::string, uint64_t>& faults) {
   std::mt19937_64 random(seed);
   for (uint64_t left = random() % 6; left > 0; --left) {
-    const auto source = static_cast<SourceIndex>(random() % 2 == 0 ? kTimingSource : 1 + random() % 3);
-    const Pulse begin = std::next(script.pulses.begin(), static_cast<ptrdiff_t>(random() % script.pulses.size()))->first;
+    const auto source =
+        static_cast<SourceIndex>(random() % 2 == 0 ? kTimingSource : 1 + random() % 3);
+    const Pulse begin =
+        std::next(script.pulses.begin(), static_cast<ptrdiff_t>(random() % script.pulses.size()))
+            ->first;
     const PulseRange gap{begin, begin + 1 + random() % (random() % 2 == 0 ? 3 : 90)};
     std::vector<TimedBatch>& batches = script.batches[source];
     const bool silent = random() % 2 == 0;
     if (instrument.sources[source].has_events()) {
-      const auto first = std::ranges::find(batches, begin, [](const TimedBatch& one) { return one.batch.pulse; });
+      const auto first =
+          std::ranges::find(batches, begin, [](const TimedBatch& one) { return one.batch.pulse; });
       first->batch.lost.push_back(gap);
     }
     for (auto& [due, batch] : batches) {

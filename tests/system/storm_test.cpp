@@ -56,8 +56,8 @@ TEST(Storm, KeepsEveryPromiseThoughOperatorsMeddle) {
         << "run `storm_main " << seed << " --meddling`";
     for (const auto& [kind, count] : outcome.faults) done[kind] += count;
   }
-  for (const char* deed :
-       {"start", "stop", "rebin", "remove", "sign off", "close", "drain", "spoil"}) {
+  for (const char* deed : {"start", "stop", "rebin", "remove", "sign off", "close", "drain",
+                           "spoil", "timing gap", "declared loss"}) {
     EXPECT_GT(done[deed], 0U) << deed << " never happened";
   }
 }
