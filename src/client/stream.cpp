@@ -1,10 +1,13 @@
 #include "client/stream.hpp"
 
-#include <boost/asio/connect.hpp>
 #include <boost/asio/io_context.hpp>
 #include <boost/asio/ssl/context.hpp>
+#include <boost/asio/steady_timer.hpp>
 
 #include "base/error.hpp"
+
+#include "base/parse_number.hpp"
+#include "shell/host_names.hpp"
 
 namespace halvard::client {
 
@@ -34,23 +37,33 @@ void Stream::accept(const Done& done) {
 }
 
 void Stream::connect(const std::string& host, const std::string& port, const Done& done) {
-  const auto connect_to = [=, this](const asio::ip::tcp::resolver::results_type& endpoints) {
-    asio::async_connect(socket_, endpoints, [=, this](error_code error, const auto& /*peer*/) {
+  const auto connect_to = [=, this](const asio::ip::address& address) {
+    const asio::ip::tcp::endpoint peer(address, parse_number<uint16_t>(port).value_or(0));
+    socket_.async_connect(peer, [=, this](error_code error) {
       if (error) return done(error);
       start(Side::kClient, host, done);
     });
   };
-  const auto resolver = std::make_shared<asio::ip::tcp::resolver>(get_executor());
   error_code not_numeric;
-  const auto numeric =
-      resolver->resolve(host, port, asio::ip::tcp::resolver::numeric_host, not_numeric);
+  const asio::ip::address numeric = asio::ip::make_address(host, not_numeric);
   if (!not_numeric) return connect_to(numeric);
-  resolver->async_resolve(host, port,
-                          [this, resolver, connect_to, done](error_code error, const auto& found) {
-                            if (error || closed_)
-                              return done(error ? error : asio::error::timed_out);
-                            connect_to(found);
-                          });
+
+  // The timer's wait owns the lookup, so that it ends with the event loop.
+  auto& io = static_cast<asio::io_context&>(get_executor().context());
+  const auto timer =
+      std::make_shared<asio::steady_timer>(io, asio::steady_timer::time_point::max());
+  const auto found = std::make_shared<std::optional<asio::ip::address_v4>>();
+  auto lookup = shell::find_address(
+      io, {.host = host},
+      [found, weak = std::weak_ptr(timer)](const auto& address, const std::string& failure) {
+        if (failure.empty()) *found = address;
+        if (const auto waiting = weak.lock()) waiting->cancel();
+      });
+  timer->async_wait(
+      [=, this, kept = std::pair(timer, std::move(lookup))](error_code /*cancelled*/) {
+        if (closed_) return done(asio::error::timed_out);
+        found->has_value() ? connect_to(**found) : done(asio::error::host_not_found);
+      });
 }
 
 void Stream::close() {

@@ -1,6 +1,7 @@
 #include "cluster/own_disk.hpp"
 
 #include <fcntl.h>
+#include <spdlog/spdlog.h>
 #include <sys/stat.h>
 
 #include <algorithm>
@@ -22,6 +23,8 @@ namespace {
 namespace fs = std::filesystem;
 
 constexpr Duration kDiskRecheckPause = 500ms;
+constexpr const char* kForeignAdvice =
+    "It is left untouched. Put the right disk or an empty directory in its place.";
 /// Has a folder for each process, with a copy of the label that it last wrote.
 constexpr const char* kDisksInUse = "disks";
 
@@ -60,17 +63,17 @@ class DiskAdmission {
     try {
       if (auto objection = disk_objection(cluster_, own_.address())) return objection;
       const std::optional<Label> label = read_label(directory());
-      const bool known = label && label == read_label(in_use());
-      if (const std::string why = own_.role == "log" && !known ? other_history() : "";
-          !why.empty()) {
-        return fmt::format(
-            "{} is from another history, such as a clone's or one that a restore undid: {}. It is "
-            "left untouched. Put the right disk or an empty directory in its place.",
-            directory().string(), why);
-      }
+      const bool known = own_.role != "log" || (label && label == read_label(in_use()));
+      const log::Continuity history = known ? log::Continuity() : check_history();
       // The wait for etcd may have been long.
-      if (label != read_label(directory())) return try_to_take();
-      take();
+      if (label != read_label(directory()))
+        return directory().string() + " has just been replaced.";
+      if (!history.contradiction.empty()) {
+        return fmt::format(
+            "{} is from another history, such as a clone's or one that a restore undid: {}. {}",
+            directory().string(), history.contradiction, kForeignAdvice);
+      }
+      take(history);
       return std::nullopt;
     } catch (const std::runtime_error& error) {
       return fmt::format("Its directory cannot be used, and is being tried again: {}.",
@@ -78,12 +81,12 @@ class DiskAdmission {
     }
   }
 
-  std::string other_history() {
-    const auto notes = store::load_value<store::Notes>(*store::local_file_system(),
-                                                       directory() / store::kNotesFile);
-    std::optional<std::string> found;
-    const log::ContinuityCheck check(env_, log::saved_views(notes.value_or(store::Notes())),
-                                     [&found](const std::string& why) { found = why; });
+  log::Continuity check_history() {
+    const auto notes = store::load_value<store::Notes>(*files_, directory() / store::kNotesFile);
+    std::optional<log::Continuity> found;
+    const log::ContinuityCheck check(
+        env_, notes.value_or(store::Notes()),
+        [&found](log::Continuity result) { found = std::move(result); });
     while (!env_.run_until([&] { return found.has_value(); }, kDiskRecheckPause)) {
       if (!problem_.empty()) continue;
       note_hindrance(cluster_, own_.address(),
@@ -91,15 +94,29 @@ class DiskAdmission {
                                "It waits for etcd, to learn whether its disk holds this cluster's "
                                "history."});
     }
-    return found.value_or("");
+    return std::move(found).value_or(log::Continuity());
   }
 
-  void take() {
-    const Label label{cluster_.identity, own_.address(), env_.random()};
-    for (const fs::path& place : {directory(), in_use()}) {
-      shell::make_private_directory(place);
-      write_label(place, label);
+  void take(const log::Continuity& history) {
+    // This fails on a disk that is read-only, or another user's.
+    shell::make_private_directory(directory());
+    if (history.unproven) fs::remove_all(directory() / "blobs");
+    try {
+      if (!history.notes.empty())
+        store::save_record(*files_, directory() / store::kNotesFile, encode_rope(history.notes));
+      leave_marks();
+    } catch (const std::runtime_error& error) {
+      // Only the process can make room on a full disk, and the next start checks it again.
+      if (history.unproven) throw;
+      spdlog::warn("starting without a new label: {}", error.what());
     }
+  }
+
+  void leave_marks() {
+    const Label label{cluster_.identity, own_.address(), env_.random()};
+    write_label(directory(), label);
+    shell::make_private_directory(in_use());
+    write_label(in_use(), label);
     const fs::path marker = mount_marker(cluster_, own_.address());
     if (!is_mount_point(directory())) {
       fs::remove(marker);
@@ -127,6 +144,7 @@ class DiskAdmission {
   const Cluster& cluster_;
   const Process& own_;
   shell::RealEnv env_;
+  std::shared_ptr<store::FileSystem> files_ = store::local_file_system();
   std::string problem_;
   store::NoDisk no_disk_{env_};
   std::unique_ptr<Role> node_;
@@ -147,12 +165,11 @@ std::optional<std::string> disk_objection(const Cluster& cluster, const Address&
   const std::optional<Label> label = read_label(directory);
   if (!label || (label->cluster == cluster.identity && label->owner == address))
     return std::nullopt;
-  return fmt::format(
-      "{} belongs to {} of {}. It is left untouched. Put the right disk or an empty directory in "
-      "its place.",
-      directory.string(), label->owner,
-      label->cluster == cluster.identity ? "this cluster"
-                                         : fmt::format("another cluster, {:016x}", label->cluster));
+  const std::string whose = label->cluster == cluster.identity
+                                ? "this cluster"
+                                : fmt::format("another cluster, {:016x}", label->cluster);
+  return fmt::format("{} belongs to {} of {}. {}", directory.string(), label->owner, whose,
+                     kForeignAdvice);
 }
 
 bool holds_own_data(const Cluster& cluster, const Address& address) {

@@ -40,15 +40,19 @@ std::string contradiction(const View& saved, const Chain& present) {
   return {};
 }
 
-ContinuityCheck::ContinuityCheck(Env& env, std::map<std::string, View> saved,
-                                 std::function<void(const std::string&)> done)
-    : env_(env), unchecked_(std::move(saved)), done_(std::move(done)) {
+ContinuityCheck::ContinuityCheck(Env& env, std::map<std::string, Bytes> notes,
+                                 std::function<void(Continuity)> done)
+    : env_(env),
+      unchecked_(saved_views(notes)),
+      found_{.unproven = !unchecked_.empty(), .notes = std::move(notes)},
+      done_(std::move(done)) {
   ask_after({});
 }
 
 void ContinuityCheck::ask_after(Duration pause) {
   step_ = env_.after(pause, [this] {
-    if (unchecked_.empty()) return std::exchange(done_, {})({});
+    if (unchecked_.empty() || !found_.contradiction.empty())
+      return std::exchange(done_, {})(std::move(found_));
     step_ = env_.meta().swap(chain_key(unchecked_.begin()->first), kUnreachableRevision, {},
                              [this](const SwapResult& result) { on_answer(result); });
   });
@@ -56,10 +60,17 @@ void ContinuityCheck::ask_after(Duration pause) {
 
 void ContinuityCheck::on_answer(const SwapResult& result) {
   if (result.outcome == SwapResult::kUnknown) return ask_after(kEtcdRetryPause);
-  const View saved = std::move(unchecked_.extract(unchecked_.begin()).mapped());
+  View saved = std::move(unchecked_.extract(unchecked_.begin()).mapped());
   const std::optional<View> present = load_view(result.current.value);
-  const std::string found = present ? contradiction(saved, present->chain) : "";
-  if (!found.empty()) return std::exchange(done_, {})(found);
+  if (!present || present->chain.segments.empty() ||
+      present->chain.segments.front().epoch <= saved.chain.open_epoch()) {
+    found_.unproven = false;
+  }
+  if (present) {
+    found_.contradiction = contradiction(saved, present->chain);
+    saved.merge(*present);
+    found_.notes[chain_key(saved.chain.stream)] = store_view(saved);
+  }
   ask_after({});
 }
 

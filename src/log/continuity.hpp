@@ -16,13 +16,25 @@ namespace halvard::log {
 /// not.
 std::string contradiction(const View& saved, const Chain& present);
 
-/// Compares saved views with the chains in etcd, one at a time, and waits for as long as etcd is
-/// away. A stream that etcd does not know passes, since only the log nodes can put its chain back.
+struct Continuity {
+  /// The first one found. If there is one, nothing on the disk may be used.
+  std::string contradiction;
+  /// The disk is so old that the chains have dropped every segment that it ends in. It could be
+  /// from any history, so what it keeps beside the log must go.
+  bool unproven = false;
+  /// The notes to start from. They have the present chains, so that the node serves no entry of a
+  /// segment that could not be compared.
+  std::map<std::string, Bytes> notes;
+};
+
+/// Compares the views in a disk's notes with the chains in etcd, one at a time, and waits for as
+/// long as etcd is away. A stream that etcd does not know passes: only log nodes can put its chain
+/// back.
 class ContinuityCheck {
  public:
-  /// `done` gets the first contradiction, or nothing. It may destroy the check.
-  ContinuityCheck(Env& env, std::map<std::string, View> saved,
-                  std::function<void(const std::string&)> done);
+  /// `done` may destroy the check.
+  ContinuityCheck(Env& env, std::map<std::string, Bytes> notes,
+                  std::function<void(Continuity)> done);
 
  private:
   void ask_after(Duration pause);
@@ -30,7 +42,8 @@ class ContinuityCheck {
 
   Env& env_;
   std::map<std::string, View> unchecked_;
-  std::function<void(const std::string&)> done_;
+  Continuity found_;
+  std::function<void(Continuity)> done_;
   Pending step_;
 };
 

@@ -2,23 +2,40 @@
 
 #include "blobs/server.hpp"
 #include "instrument/names.hpp"
+#include "log/continuity.hpp"
 #include "log/node.hpp"
+#include "store/no_disk.hpp"
 
 namespace halvard::sim {
 
 struct LogNodes::Process {
-  Process(Env& env, std::shared_ptr<Storage> kept, const log::Roster& roster)
-      : storage(std::move(kept)),
-        store(env, storage->disk),
-        blobs(env, storage->shelf),
-        node(log::make_node(env, store, roster,
-                            [this](std::unique_ptr<Link> link, const Message& first) {
-                              blobs.adopt(std::move(link), first);
-                            })) {}
+  Process(Env& own, std::shared_ptr<Storage> kept, log::Roster known)
+      : env(own), storage(std::move(kept)), roster(std::move(known)) {
+    storage->objection.clear();
+    if (!storage->checked) {
+      start(std::make_unique<MemoryStore>(env, storage->disk));
+      return;
+    }
+    check.emplace(env, storage->disk.contents.notes, [this](log::Continuity history) {
+      storage->objection = history.contradiction;
+      if (!history.contradiction.empty()) return start(std::make_unique<store::NoDisk>(env));
+      storage->disk.contents.notes = std::move(history.notes);
+      start(std::make_unique<MemoryStore>(env, storage->disk));
+    });
+  }
 
+  void start(std::unique_ptr<store::Store> opened) {
+    store = std::move(opened);
+    blobs.emplace(env, storage->shelf);
+    node = log::make_node(env, *store, roster, std::bind_front(&blobs::Server::adopt, &*blobs));
+  }
+
+  Env& env;
   std::shared_ptr<Storage> storage;
-  MemoryStore store;
-  blobs::Server blobs;
+  log::Roster roster;
+  std::optional<log::ContinuityCheck> check;
+  std::unique_ptr<store::Store> store;
+  std::optional<blobs::Server> blobs;
   std::unique_ptr<Role> node;
 };
 
@@ -34,7 +51,12 @@ LogNodes::LogNodes(World& world, size_t count, std::vector<Address> archivers) :
 }
 
 Report LogNodes::report(size_t node) {
-  return world_.find<Process>(address(node))->node->report();
+  const std::unique_ptr<Role>& role = world_.find<Process>(address(node))->node;
+  return role ? role->report() : Report();
+}
+
+void LogNodes::check_disks() {
+  for (const auto& storage : storage_) storage->checked = true;
 }
 
 void LogNodes::replace_disk(size_t node, Disk::Contents contents) {

@@ -26,16 +26,22 @@ class LogNodes {
   /// For slowing, filling, failing and damaging it.
   Disk& disk(size_t node) { return storage_[node]->disk; }
   blobs::MemoryShelf& shelf(size_t node) { return *storage_[node]->shelf; }
-  /// The node must be alive.
+  /// The node must be alive. Empty while it checks its disk.
   Report report(size_t node);
 
   /// Kills the node and swaps its disk, by default for an empty one. It stays dead until restarted.
   void replace_disk(size_t node, Disk::Contents contents = {});
+  /// From now on each node starts as on a host that has just booted: it checks its disk's history.
+  void check_disks();
+  /// Why the node's last start left its disk alone. Empty if it did not.
+  const std::string& objection(size_t node) const { return storage_[node]->objection; }
 
  private:
   struct Storage {
     Disk disk;
     std::shared_ptr<blobs::MemoryShelf> shelf = std::make_shared<blobs::MemoryShelf>();
+    bool checked = false;
+    std::string objection;
   };
   struct Process;
 

@@ -1,0 +1,224 @@
+"""Disks and hosts that are not this cluster's, and lists of hosts that change."""
+
+import contextlib
+import json
+import random
+import shutil
+import signal
+
+import pytest
+from harness import ROOT, halvard, wait_for
+from harness.released import unpack_release
+
+SMALL = (ROOT / "examples" / "small.toml").read_text()
+
+
+def contents(directory):
+    return {file: file.read_bytes() for file in directory.rglob("*") if file.is_file()}
+
+
+def put_in_place(cluster, name, source):
+    """Gives a process a copy of another directory, or none, and returns what that holds."""
+    process = cluster.process(name=name)
+    with cluster.paused(process):
+        shutil.rmtree(cluster.data / name)
+        if source:
+            shutil.copytree(source, cluster.data / name)
+        held = contents(cluster.data / name)
+        cluster.signal(process, signal.SIGKILL)
+    cluster.wait_for_death(process)
+    return held
+
+
+def objection(cluster, name):
+    return cluster.process(name=name, state="excluded")["problems"][0]
+
+
+def test_another_clusters_directories_are_left_alone_and_the_rest_carries_on(start_cluster):
+    other, cluster = start_cluster(), start_cluster()
+    other.generate(2, seed=2)
+    other.stop()
+    generator = cluster.start_generator(600)
+    wait_for(generator.ledger, "the first acknowledged pulse")
+    names = ("log-1", "archiver-0", "etcd-2")
+    held = {name: put_in_place(cluster, name, other.data / name) for name in names}
+    for name in names:
+        assert f"belongs to {name} of another cluster" in objection(cluster, name)
+    pulses = len(generator.ledger())
+    wait_for(lambda: len(generator.ledger()) > pulses + 60, "another second of pulses")
+    assert generator.stop() == 0
+    cluster.check_run(1, generator.ledger())
+    assert {name: contents(cluster.data / name) for name in names} == held
+
+    put_in_place(cluster, "log-1", cluster.data / "etcd-0")
+    assert "belongs to etcd-0 of this cluster" in objection(cluster, "log-1")
+    for name in names:
+        shutil.rmtree(cluster.data / name)
+    cluster.wait_for_health()
+    cluster.check_run(1, generator.ledger())
+
+
+def test_a_log_disk_from_a_history_that_a_restore_undid_is_left_alone(cluster):
+    first = cluster.generate(0.5)
+    cluster.stop()
+    sockets = shutil.ignore_patterns("run")
+    backup = shutil.copytree(cluster.data, cluster.directory / "backup", ignore=sockets)
+    cluster.start().generate(2, seed=2)
+
+    stopped = cluster.run("down", "--cluster", backup / "client.toml")
+    lone = shutil.copy(cluster.client_file, cluster.directory)
+    refused = cluster.run("down", "--cluster", lone, check=False)
+    assert (stopped.returncode, refused.returncode, cluster.up.running()) == (0, 1, True)
+
+    cluster.stop()
+    shutil.rmtree(backup / "log-1")
+    (cluster.data / "log-1").rename(backup / "log-1")
+    shutil.rmtree(cluster.data)
+    backup.rename(cluster.data)
+    held = contents(cluster.data / "log-1")
+    later = cluster.start().generate(1, seed=3)
+    assert "is from another history" in objection(cluster, "log-1")
+    cluster.check_run(1, first)
+    cluster.check_run(2, later)
+    assert contents(cluster.data / "log-1") == held
+
+
+def test_released_data_gains_an_identity_that_outlasts_its_credentials(start_cluster):
+    cluster = unpack_release(start_cluster)
+    assert not list(cluster.data.rglob("identity"))
+
+    def identities():
+        cluster.start().wait_for_health()
+        cluster.stop()
+        labels = {file.parent: file.read_text() for file in cluster.data.glob("*/identity")}
+        assert {cluster.data / name for name in ("log-0", "archiver-0", "etcd-0")} <= set(labels)
+        return {text.split()[1] for text in labels.values()}
+
+    (identity,) = identities()
+    shutil.rmtree(cluster.data / "credentials")
+    (cluster.data / "log-2" / "identity").write_text("damaged")
+    assert identities() == {identity}
+
+
+class Hosts:
+    """Hosts that are all this machine's loopback. The cluster's `data` is that of host 9."""
+
+    def __init__(self, cluster):
+        self.cluster = cluster
+        self.stem = f"127.{random.randrange(1, 255)}.{random.randrange(1, 255)}."
+        self.ups = {}
+
+    def describe(self, stores, nodes=(9,)):
+        lists = dict.fromkeys(("etcd", "log", "archiver"), stores) | {"node": nodes}
+        lists |= dict.fromkeys(("gateway", "ingest", "root", "merger"), (9,))
+        lines = [f"{role} = {[f'{self.stem}{n}' for n in on]}\n" for role, on in lists.items()]
+        head = '[cluster]\narchivers = 3\ncredentials = "credentials"\n[cluster.hosts]\n'
+        self.cluster.config.write_text(head + "".join(lines) + SMALL)
+        halvard("init", self.cluster.config)
+
+    def data(self, number):
+        return self.cluster.directory / f"host{number}"
+
+    def start(self, number, config=None, data=None):
+        options = ("--data", data or self.data(number), "--host", f"{self.stem}{number}")
+        return self.cluster.spawn("up", config or self.cluster.config, *options)
+
+    def start_all(self, *numbers):
+        self.ups |= {number: self.start(number) for number in numbers}
+        self.cluster.start("--host", f"{self.stem}9").process("root", state="leader")
+
+    def says(self, words):
+        wait_for(lambda: words in self.cluster.run("status").stdout, f"status to say {words!r}")
+
+    def places(self, *options):
+        shown = json.loads(self.cluster.run("status", "--json", *options).stdout)["processes"]
+        return {
+            one["name"]: (int(one["host"].removeprefix(self.stem)), one["pid"])
+            for one in shown
+            if one["role"] in ("etcd", "log", "archiver")
+        }
+
+
+@pytest.fixture
+def hosts(start_cluster):
+    hosts = Hosts(start_cluster(up=False))
+    yield hosts
+    for up in hosts.ups.values():
+        with contextlib.suppress(ProcessLookupError):
+            up.stop()
+
+
+def test_removing_and_inserting_hosts_moves_no_other_disk(hosts):
+    cluster = hosts.cluster
+    hosts.describe([1, 2, 3])
+    hosts.start_all(1, 2, 3)
+    generator = cluster.start_generator(600)
+    hosts.says("Nothing is wrong")
+    before = hosts.places()
+
+    hosts.ups[1].stop()
+    hosts.describe([2, 3, 4])
+    hosts.ups[4] = hosts.start(4)
+    wait_for(lambda: hosts.ups[4].lines, "the new host")
+    cluster.run("reload", "--all", "--cluster", cluster.config)
+    hosts.says("Nothing is wrong")
+    after = hosts.places()
+    assert {name: after[name][0] for name in after if after[name] != before[name]} == dict.fromkeys(
+        ("etcd-0", "log-0", "archiver-0"), 4
+    )
+    assert hosts.places("--cluster", cluster.config) == after
+
+    # A host that starts empty while no other `up` answers can only go by the order of the list.
+    hosts.describe([5, 2, 3, 4])
+    others = [{"pid": up.pid} for up in (cluster.up, *(hosts.ups[n] for n in (2, 3, 4)))]
+    with cluster.paused(*others):
+        hosts.ups[5] = hosts.start(5)
+        wait_for((hosts.data(5) / "log-0").exists, "the new host to guess")
+    wait_for(lambda: "taking the places" in hosts.ups[5].errors(), "the new host to learn better")
+    cluster.run("reload", "--all", "--cluster", cluster.config)
+    hosts.says("Nothing is wrong")
+    assert {name: on for name, (on, _) in hosts.places().items()} == {
+        name: on for name, (on, _) in after.items()
+    }
+    assert generator.stop() == 0
+    cluster.check_run(1, generator.ledger())
+
+
+def test_a_host_with_another_description_or_data_or_a_twin_is_kept_out(hosts):
+    cluster = hosts.cluster
+    hosts.describe([1, 2, 3], nodes=[9, 4])
+    edited = cluster.directory / "edited.toml"
+    edited.write_text(cluster.config.read_text().replace("\ndistance = 1", "\ndistance = 1.1"))
+    hosts.ups[4] = hosts.start(4, edited)
+    hosts.start_all(1, 2, 3)
+    hosts.says(f"{hosts.stem}4 has another description of 'small'")
+    assert cluster.process(name="node-01", state="refusing")
+    ledger = cluster.generate(1)
+    assert cluster.audited_run(1)["exposure"]["events"] == sum(line["events"] for line in ledger)
+    cluster.run("recount", "small", "--run", 1)
+
+    hosts.ups[4].stop()
+    (hosts.data(4) / "instruments" / "small.toml").unlink()
+    hosts.ups[4] = hosts.start(4)
+    hosts.says("Nothing is wrong")
+
+    before = hosts.places()
+    twin = hosts.start(1, data=cluster.directory / "twin")
+    assert twin.wait(check=False) == 1
+    assert "already answers as" in twin.errors()
+    assert hosts.places() == before
+
+    # A directory that was the same host's in another cluster, whose credentials were its own.
+    other = cluster.directory / "other"
+    other.mkdir()
+    halvard("init", shutil.copy(cluster.config, other))
+    hosts.ups[1].stop()
+    stranger = hosts.start(1, other / "facility.toml", other / "data")
+    wait_for(lambda: stranger.lines, "the other cluster's host")
+    stranger.stop()
+    hosts.ups[1] = hosts.start(1, data=other / "data")
+    hosts.says(f"{hosts.stem}1 has another cluster's data directory")
+    assert cluster.process(name="log-0", state="refusing")
+    assert cluster.process(name="etcd-0", state="excluded")
+    ledger = cluster.generate(1, seed=2)
+    assert cluster.audited_run(2)["exposure"]["events"] == sum(line["events"] for line in ledger)
