@@ -1,5 +1,6 @@
 """The package against a cluster that the generator is playing."""
 
+import functools
 import itertools
 import signal
 import subprocess
@@ -87,14 +88,28 @@ def test_the_example_counts_at_each_temperature(playing):
     ):
         watchdog = threading.Timer(PATIENCE, script.kill)
         watchdog.start()
-        for line in script.stdout:
-            said.append(line)
-            if line.startswith("set"):
-                controller.send_reading("temperature", float(line.split()[-2]))
+        listener = threading.Thread(target=lambda: said.extend(script.stdout))
+        listener.start()
+        while listener.is_alive():
+            if asked := [line for line in said if line.startswith("set")]:
+                controller.send_reading("temperature", float(asked[-1].split()[-2]))
+            listener.join(0.05)
         watchdog.cancel()
     assert script.returncode == 0
     assert [line.split()[0] for line in said] == ["set", "run", "set", "run"]
     assert [run.title for run in connect(playing).runs()[:2]] == ["200.0 K", "100.0 K"]
+
+
+def test_a_hold_is_not_met_by_a_silent_sensors_old_value(playing):
+    instrument = connect(playing)
+    name = next(one["source"] for one in instrument.description["sensors"])
+    with halvard.Source("small", name, cluster=playing.client_file, program=PROGRAM) as controller:
+        controller.send_reading("temperature", 4.2)
+        wait = functools.partial(instrument.wait_for_reading, "temperature", 4.2, tolerance=0.1)
+        wait(timeout=PATIENCE)
+        with pytest.raises(TimeoutError, match="temperature was not seen to stay near"):
+            wait(hold=0.1, timeout=1)
+        assert wait(hold=0.1, on_change=True, timeout=PATIENCE).in_force["temperature"] == 4.2
 
 
 def test_mistakes_are_named(playing, tmp_path):

@@ -168,6 +168,22 @@ def test_every_window_comes_in_order_with_its_own_bins(known):
         )
 
 
+def test_a_range_in_which_no_window_begins_is_refused(known):
+    with pytest.raises(halvard.RefusedError, match="none begins in pulses 6007-6010"):
+        known.instrument.histogram("image", pulses=(6007, 6010))
+
+
+def test_a_range_that_has_not_ended_is_not_complete(known):
+    begun = known.instrument.histogram("image", pulses=(RUN_END, END + 5))
+    assert (begun.first_pulse, begun.last_pulse, begun.complete) == (RUN_END, END - 1, False)
+    assert not known.instrument.histogram("image", pulses=(END + 1, END + 2)).complete
+
+
+def test_a_sum_has_a_run_only_if_that_holds_all_its_pulses(known):
+    inside, across = (known.instrument.histogram("image", pulses=(p, 6017)) for p in (6006, 6000))
+    assert (inside.run, across.run, across.first_run, across.last_run) == (1, None, 1, 1)
+
+
 def test_a_region_holds_the_pixels_whose_centres_it_holds(known):
     row, column = np.indices((3, 7)) + 0.5
     inside = column / 7 + row / 3 < 1
@@ -201,11 +217,14 @@ import json, halvard, scipp as sc
 known = halvard.connect("known")
 d = known.histogram("d_spacing", run=1).to_scipp()
 image = known.histogram("image", run=1)
+early = known.histogram("d_spacing", pulses=(6006, 6011)).to_scipp()
 corner = image.to_scipp("wide")["y", 2]["x", 5]
 print(json.dumps({
     "dims": d.dims,
     "edges_nm": d.coords["dspacing"].to(unit="nm").values.tolist(),
     "per_coulomb": (d / d.coords["proton_charge"]).to(unit="counts/C").values.tolist(),
+    "rest": (d - early).values.tolist(),
+    "rest_coords": sorted((d - early).coords),
     "variances": d.variances.tolist(),
     "corner": [int(corner.coords["detector_number"].value), corner.value],
     "ids": image.to_scipp().coords["detector_number"].values.tolist(),
@@ -226,5 +245,8 @@ def test_scipp_gets_units_coordinates_and_variances(known):
     np.testing.assert_allclose(got["edges_nm"], edges_of("d_spacing") / 10)
     np.testing.assert_allclose(got["per_coulomb"], counts / coulomb)
     np.testing.assert_array_equal(got["variances"], counts)
+    rest = [expected("d_spacing", bank, range(6012, RUN_END)) for bank in BANKS]
+    np.testing.assert_array_equal(got["rest"], rest)
+    assert got["rest_coords"] == ["dspacing", "group"]
     assert got["corner"] == [119, expected("image", "wide", pulses)[2, 5]]
     assert got["ids"] == [*range(100, 121), *range(10, 20)]

@@ -57,8 +57,11 @@ class Histogram:
     first_pulse: int | None
     last_pulse: int | None
     run: int | None
+    """None unless one run holds every pulse."""
+    first_run: int | None
+    last_run: int | None
     complete: bool
-    """While false, some events of these pulses are still to come."""
+    """While false, some events of the pulses that were asked for are still to come."""
     seq: int
     _banks: Mapping[str, Json] = field(repr=False)
 
@@ -118,19 +121,21 @@ class Histogram:
 
         An image has the dimension `detector_number`, or with `bank` the dimensions `y` and `x`.
         Any other histogram has `group`, and its axis with bin edges. The exposure becomes the
-        coordinates `proton_charge`, `duration` and `<monitor>_counts`.
+        coordinates `proton_charge`, `duration` and `<monitor>_counts`. They are not aligned, so
+        arithmetic between two runs drops those that differ.
         """
         try:
             sc: Any = importlib.import_module("scipp")
         except ImportError as error:
             raise HalvardError("to_scipp needs the package scipp") from error
         counts = self.counts if bank is None else self.bank(bank)
-        coords = {
+        exposure = {
             "proton_charge": sc.scalar(float(self.exposure.charge_uah), unit="uAh"),
             "duration": sc.scalar(float(self.exposure.seconds), unit="s"),
         }
         for monitor, count in self.exposure.monitors.items():
-            coords[f"{monitor}_counts"] = sc.scalar(float(count), unit="counts")
+            exposure[f"{monitor}_counts"] = sc.scalar(float(count), unit="counts")
+        coords = {}
         if self.axis is not None:
             dims = ["group", _SCIPP_NAMES[self.axis.quantity]]
             coords["group"] = sc.arange("group", len(counts), unit=None)
@@ -144,7 +149,10 @@ class Histogram:
                     coords[dim] = sc.arange(dim, size, unit=None)
         values = counts.astype(np.float64)
         data = sc.array(dims=dims, values=values, variances=values, unit="counts")
-        return sc.DataArray(data, coords=coords, name=self.name)
+        array = sc.DataArray(data, coords=coords | exposure, name=self.name)
+        for name in exposure:
+            array.coords.set_aligned(name, False)
+        return array
 
     def _pixel_ids(self, bank: str | None) -> NDArray[np.int64]:
         banks = self._banks.values() if bank is None else [self._banks[bank]]

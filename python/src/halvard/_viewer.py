@@ -14,6 +14,7 @@ from ._errors import HalvardError, RefusedError, UnavailableError
 from ._gateways import Gateways
 from ._histogram import Histogram
 from ._records import Frame, Json, Run
+from ._windows import complete_in_order, first_steady
 
 # Seconds for which a gateway holds a request for frames. A paused one is noticed soon after.
 _POLL = 0.5
@@ -235,44 +236,30 @@ class Viewer:
         *,
         tolerance: float,
         hold: float = 0,
+        on_change: bool = False,
         timeout: float | None = None,
     ) -> Frame:
         """Waits until a sensor has stayed within `tolerance` of `value` for `hold` seconds.
 
-        It goes by complete windows, and returns the last of them.
+        A silent sensor proves nothing, so two new readings must lie `hold` seconds apart. For one
+        that is sent only `on_change`, silence counts as steady. It goes by complete windows, and
+        returns the last of them.
         """
         sensors = [one["name"] for one in self.description["sensors"]]
         if sensor not in sensors:
             raise HalvardError(f"{self.name} has no sensor '{sensor}'; it has {sensors}")
         deadline = deadline_after(timeout)
         batches = self._batches(self._now(deadline), None, deadline)
-        steady_pulses = 0
-        for frame in complete_in_order(frame for batch in batches for frame in batch):
-            values = [frame.in_force.get(sensor, math.nan)]
-            values += [one.value for one in frame.readings if one.name == sensor]
-            near = [abs(one - value) <= tolerance for one in values]
-            steady_pulses = steady_pulses + frame.pulses if all(near) else 0
-            if near[-1] and steady_pulses >= hold * self.description["pulse_hz"]:
-                return frame
-        raise AssertionError("frames never end")
-
-
-def complete_in_order(frames: Iterator[Frame]) -> Iterator[Frame]:
-    """The last frame of each window that is first published among `frames`, in order of pulse."""
-    waiting: dict[int, Frame] = {}
-    guessed = None
-    next_pulse = None
-    for frame in frames:
-        if frame.provisional:
-            guessed = frame.first_pulse
-            continue
-        if next_pulse is None and (not frame.correction or frame.first_pulse == guessed):
-            next_pulse = frame.first_pulse
-        if next_pulse is None or frame.first_pulse < next_pulse:
-            continue
-        # Windows are first published in order, which the dictionary keeps.
-        waiting[frame.first_pulse] = frame
-        while waiting and (oldest := next(iter(waiting.values()))).complete:
-            del waiting[oldest.first_pulse]
-            next_pulse = oldest.last_pulse + 1
-            yield oldest
+        frames = complete_in_order(frame for batch in batches for frame in batch)
+        hold_pulses = hold * self.description["pulse_hz"]
+        silence_is_steady = on_change or hold == 0
+        try:
+            return first_steady(
+                frames,
+                sensor,
+                (value - tolerance, value + tolerance),
+                hold_pulses,
+                silence_is_steady,
+            )
+        except TimeoutError as error:
+            raise TimeoutError(f"{sensor} was not seen to stay near {value}: {error}") from None

@@ -1,0 +1,51 @@
+"""When a sensor counts as steady, for windows of six pulses that are written out here."""
+
+from types import SimpleNamespace
+
+import halvard
+import pytest
+from halvard._windows import first_steady
+
+
+def windows(readings, firsts):
+    """The sensor's old value is 300."""
+    in_force = 300
+    for first in firsts:
+        own = [halvard.Reading(p, "t", v, 0) for p, v in readings.items() if 0 <= p - first < 6]
+        yield SimpleNamespace(
+            first_pulse=first, last_pulse=first + 5, readings=own, in_force={"t": in_force}
+        )
+        in_force = own[-1].value if own else in_force
+
+
+def steady_at(readings, silence_is_steady=False, firsts=range(0, 120, 6)):
+    try:
+        window = first_steady(windows(readings, firsts), "t", (299, 301), 12, silence_is_steady)
+    except halvard.HalvardError:
+        return None
+    return window.first_pulse
+
+
+@pytest.mark.parametrize(
+    ("readings", "first_pulse"),
+    [
+        ({}, None),
+        ({50: 300}, None),
+        ({2: 300, 13: 300}, None),
+        ({2: 300, 14: 300}, 12),
+        ({2: 300, 8: 310, 9: 300, 14: 300, 25: 300}, 24),
+        ({2: 300, 8: float("nan"), 14: 300}, None),
+        ({2: 300, 14: 300, 15: 310}, None),
+    ],
+)
+def test_only_new_readings_prove_a_hold(readings, first_pulse):
+    assert steady_at(readings) == first_pulse
+
+
+def test_a_sensor_that_is_sent_on_change_is_steady_while_silent():
+    assert steady_at({}, True) == 6
+    assert steady_at({3: 310, 20: 300}, True) == 30
+
+
+def test_a_leap_in_pulse_ids_is_no_time_held():
+    assert steady_at({2: 300, 6001: 300}, firsts=[0, 6000]) is None
