@@ -58,7 +58,9 @@ function Facility() {
           {problem}
         </p>
       )}
-      {instrument === undefined && <OverviewPage instruments={cluster.value?.instruments ?? []} />}
+      {instrument === undefined && (
+        <OverviewPage instruments={cluster.value?.instruments ?? []} known={!cluster.error} />
+      )}
     </>
   );
 }
@@ -66,7 +68,7 @@ function Facility() {
 function App() {
   return (
     <>
-      {refusal.value === null ? <Facility key={token.value} /> : <Refusal cause={refusal.value} />}
+      {refusal.value === null ? <Facility /> : <Refusal cause={refusal.value} />}
       <Notices />
     </>
   );

@@ -22,8 +22,13 @@ export function launch(): Promise<Browser> {
 }
 
 /** A new viewer. Its test fails if the page throws, opens an alert or asks another host. */
-export async function open(t: TestContext, browser: Browser, address: string): Promise<Page> {
-  const page = await browser.newPage({ viewport: VIEWPORT });
+export async function open(
+  t: TestContext,
+  browser: Browser,
+  address: string,
+  hasTouch = false,
+): Promise<Page> {
+  const page = await browser.newPage({ viewport: VIEWPORT, hasTouch });
   page.setDefaultTimeout(PATIENCE_MS);
   const faults: string[] = [];
   page.on("pageerror", (error) => faults.push(error.stack ?? error.message));
@@ -85,48 +90,60 @@ export async function download(within: Locator, button: "CSV" | "PNG") {
   return { name: file.suggestedFilename(), content: await readFile(await file.path()) };
 }
 
-/** The one bank on the screen, found from the canvas's own pixels and not from the page's code. */
+/**
+ * The one bank on the screen, found from the canvas's own pixels and not from the page's code. It
+ * is found afresh for each use, since a late font or a banner moves it.
+ */
 export class BankOnScreen {
   private constructor(
     private readonly canvas: Locator,
-    private readonly origin: { x: number; y: number },
-    private readonly box: { left: number; top: number; width: number; height: number },
     private readonly size: [columns: number, rows: number],
   ) {}
 
   static async find(page: Page, size: [number, number]): Promise<BankOnScreen> {
-    const canvas = panel(page, "Detector").locator("canvas[data-seq]");
-    const box = await canvas.evaluate((element: HTMLCanvasElement) => {
-      const { width, height } = element;
-      const data = element.getContext("2d")?.getImageData(0, 0, width, height).data ?? [];
-      const [x, y] = [Math.round(width * 0.45), Math.round(height / 2)];
-      // From the middle of the bank outward, as far as the canvas is painted.
-      const [left = 0, right = 0, up = 0, down = 0] = [-1, 1, -width, width].map((step) => {
-        let steps = 0;
-        while (data[(y * width + x + (steps + 1) * step) * 4 + 3] === 255) steps++;
-        return steps;
-      });
-      return {
-        left: x - left + 1,
-        top: y - up + 1,
-        width: left + right - 1,
-        height: up + down - 1,
-      };
-    });
-    const origin = await canvas.boundingBox();
-    assert(origin && box.width > 50 && box.height > 50);
-    return new BankOnScreen(canvas, origin, box, size);
+    await page.evaluate(async () => void (await document.fonts.ready));
+    return new BankOnScreen(panel(page, "Detector").locator("canvas[data-seq]"), size);
   }
 
-  /** The place on the canvas that is this many pixels of the bank from its left and its top. */
-  private place(fromLeft: number, fromTop: number): [number, number] {
-    const { left, top, width, height } = this.box;
-    return [left + (width * fromLeft) / this.size[0], top + (height * fromTop) / this.size[1]];
+  /** The place on the screen that is this many pixels of the bank from its left and its top. */
+  private look(fromLeft: number, fromTop: number) {
+    const parts = [fromLeft / this.size[0], fromTop / this.size[1]] as const;
+    return eventually(async () => {
+      const found = await this.canvas.evaluate((element: HTMLCanvasElement, [across, down]) => {
+        const { width, height } = element;
+        const data = element.getContext("2d")?.getImageData(0, 0, width, height).data ?? [];
+        const [x0, y0] = [Math.round(width * 0.45), Math.round(height / 2)];
+        // From the middle of the bank outward, as far as the canvas is painted.
+        const [left = 0, right = 0, up = 0, below = 0] = [-1, 1, -width, width].map((step) => {
+          let steps = 0;
+          while (data[(y0 * width + x0 + (steps + 1) * step) * 4 + 3] === 255) steps++;
+          return steps;
+        });
+        const x = x0 - left + 1 + (left + right - 1) * across;
+        const y = y0 - up + 1 + (up + below - 1) * down;
+        const first = (Math.floor(y) * width + Math.floor(x)) * 4;
+        const bytes = [0, 1, 2].map((byte) => data[first + byte]?.toString(16).padStart(2, "0"));
+        const bounds = element.getBoundingClientRect();
+        return {
+          x: bounds.left + x,
+          y: bounds.top + y,
+          colour: `#${bytes.join("")}`,
+          drawn: left + right > 50 && up + below > 50 && Math.abs(bounds.height - height) < 1,
+        };
+      }, parts);
+      assert(found.drawn, "the bank is drawn at the size of its panel");
+      return found;
+    });
   }
 
   async point(fromLeft: number, fromTop: number): Promise<void> {
-    const [x, y] = this.place(fromLeft, fromTop);
-    await this.canvas.page().mouse.move(this.origin.x + x, this.origin.y + y);
+    const { x, y } = await this.look(fromLeft, fromTop);
+    await this.canvas.page().mouse.move(x, y);
+  }
+
+  async tap(fromLeft: number, fromTop: number): Promise<void> {
+    const { x, y } = await this.look(fromLeft, fromTop);
+    await this.canvas.page().touchscreen.tap(x, y);
   }
 
   async click(fromLeft: number, fromTop: number): Promise<void> {
@@ -142,16 +159,7 @@ export class BankOnScreen {
     await this.canvas.page().mouse.up();
   }
 
-  colour(fromLeft: number, fromTop: number): Promise<string> {
-    return this.canvas.evaluate(
-      (element: HTMLCanvasElement, [x, y]) => {
-        const data = element.getContext("2d")?.getImageData(x, y, 1, 1).data ?? [];
-        return `#${[...data].map((byte) => byte.toString(16).padStart(2, "0")).join("")}`.slice(
-          0,
-          7,
-        );
-      },
-      this.place(fromLeft, fromTop),
-    );
+  async colour(fromLeft: number, fromTop: number): Promise<string> {
+    return (await this.look(fromLeft, fromTop)).colour;
   }
 }

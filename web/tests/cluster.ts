@@ -128,6 +128,21 @@ export class Cluster {
     });
   }
 
+  /** The operator's. */
+  get token(): string {
+    return new URL(this.signedIn).hash.slice("#token=".length);
+  }
+
+  /** Gives a command as the operator. */
+  async command(instrument: string, command: object): Promise<void> {
+    const response = await fetch(`${this.url}api/instruments/${instrument}/commands`, {
+      method: "POST",
+      headers: { Authorization: `Bearer ${this.token}` },
+      body: JSON.stringify(command),
+    });
+    assert(response.ok, await response.text());
+  }
+
   /** A path under /api, as a viewer with no token. */
   async api<Answer>(path: string): Promise<Answer> {
     const response = await fetch(`${this.url}api/${path}`);

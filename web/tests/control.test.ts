@@ -61,9 +61,14 @@ test("without a token the page watches, and with one it steers until that is rev
   await page.getByRole("button", { name: "Start run", disabled: false }).waitFor();
 
   await cluster.run("token", "revoke", "ana");
-  await shows(page.getByRole("alert"), "Sign in to watch");
+  await shows(
+    page.getByRole("log"),
+    "You are not signed in: the token is wrong or has been revoked",
+  );
+  await page.getByRole("button", { name: "Start run", disabled: true }).waitFor();
+  await shows(coverageOf(page), /[1-9][\d,]* counts/);
   await press(page, "Sign in");
-  await page.getByLabel("Token").fill(new URL(cluster.signedIn).hash.slice("#token=".length));
+  await page.getByLabel("Token").fill(cluster.token);
   await press(page.getByRole("dialog"), "Sign in");
   await page.getByRole("button", { name: "Start run", disabled: false }).waitFor();
 });
@@ -138,12 +143,20 @@ test("a histogram is added, filled from the run's start, rebinned and removed", 
   await page.getByRole("button", { name: "Stop run" }).waitFor();
   await press(page, "Add a histogram");
   await page.getByLabel("Name").fill("extra");
+  const range = () =>
+    Promise.all(["From", "To"].map((end) => page.getByLabel(end, { exact: true }).inputValue()));
+  const { axis } = (await state()).histograms.find(({ name }) => name === "d_spacing") ?? {};
+  await page.getByLabel("Quantity").selectOption("d_spacing");
+  assert.deepEqual(await range(), [String(axis?.low), String(axis?.high)]);
+  await page.getByLabel("Quantity").selectOption("tof");
+  assert.deepEqual(await range(), ["0", "16667"]);
   await page.getByLabel("Bins", { exact: true }).fill("999999999");
   await press(page.getByRole("dialog"), "Add");
   await shows(page.getByRole("dialog").getByRole("log").locator(".bad"), /bins/);
   await page.getByLabel("Also fill it").check();
   const added = await submit(page, "Add", { Bins: "50" }, "The histogram extra starts");
   assert(added > begin);
+  assert.equal(await page.getByRole("log").locator(".bad").count(), 0, "the old error is gone");
   await tab(page, "Live");
   await shows(panel(page, "Spectrum").locator("option:checked"), "extra");
   await shows(coverageOf(page, "Spectrum"), `pulses ${begin}–`);
@@ -170,7 +183,7 @@ test("a region gets a spectrum from its pulse on, and can be masked", async (t) 
   await (await BankOnScreen.find(page, [128, 64])).drag([10.5, 10.5], [29.5, 19.5]);
   await press(page, "Record its spectrum");
   const from = await submit(page, "Add", { Name: "patch" }, "The histogram patch starts");
-  await shows(panel(page, "Region"), `From pulse ${from}`);
+  await shows(coverageOf(page, "Region"), `pulses ${from}–`);
   assert.equal((await state()).histograms.find(({ name }) => name === "patch")?.region_pixels, 200);
 
   await press(panel(page, "Region"), "Mask");
@@ -190,9 +203,10 @@ test("the mask and the vetoes are changed by hand", async (t) => {
   await page.getByRole("textbox").fill("5, 9-x");
   await press(page, "Apply");
   await shows(page.getByRole("dialog").getByRole("log"), '"9-x" is neither');
-  await page.getByRole("textbox").fill("5,\n100 - 199");
+  // Ids end at 18,192.
+  await page.getByRole("textbox").fill("5,\n100 - 199, 18188-20000");
   await submit(page, "Apply", {}, "The mask changes");
-  await shows(panel(page, "Mask"), "101 masked: 5, 100-199");
+  await shows(panel(page, "Mask"), "106 masked: 5, 100-199, 18188-");
 
   await press(page, "Change the vetoes");
   await page.getByRole("textbox").fill("0x6");

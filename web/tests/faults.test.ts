@@ -100,6 +100,7 @@ test("a paused worker shows as partial, by name and bank, and then as corrected"
   await whilePaused([await cluster.process("worker", "worker-000")], async () => {
     await shows(windows, /\d\d windows partial: missing worker-000, affecting bank1$/);
     await shows(coverageOf(page), /partial$/);
+    await shows(page.getByRole("alert"), /^Counts from worker-000 are missing/);
     assert((await marks(page, AMBER)) > 0);
     await shows(panel(health, "Problems"), "worker-000");
     await health.getByTitle(/^worker-000: late/).click();
@@ -167,8 +168,15 @@ test("a personal clear outlives its gateway", async (t) => {
 
 test("the page says when no gateway answers, and comes back by itself", async (t) => {
   const page = await openLive(t, browser, cluster.url);
+  const health = await open(t, browser, `${cluster.url}#tab=health`);
+  const overview = await open(t, browser, `${cluster.url}#tab=overview`);
+  await shows(panel(health, "Log nodes"), "log-0 running");
+  await shows(overview.getByRole("link", { name: "small" }), "Healthy");
   const neverFell = await recordCounts(page);
   await whilePaused(await cluster.processes("gateway"), async () => {
+    await shows(panel(health, "Log nodes"), "log-0 unknown");
+    assert.equal(await health.locator("main .good").count(), 0);
+    await shows(overview.getByRole("link", { name: "small" }), /Unknown.*Count rate–/);
     await shows(connection(page), /Stale|Disconnected/);
     await shows(page.getByRole("alert"), /No gateway answers.*data from \d\d:\d\d:\d\d/);
     await shows(connection(page), "Disconnected");
@@ -182,8 +190,27 @@ test("the page says when frames stop coming", async (t) => {
   const page = await openLive(t, browser, cluster.url);
   await whilePaused(await cluster.processes("root"), async () => {
     await shows(connection(page), "Stalled");
-    await shows(page.getByRole("alert"), /\w+/);
+    await shows(page.getByRole("alert"), /^No root answers \(root-0 and root-1\)/);
   });
+  await shows(connection(page), "Live");
+});
+
+test("without two log nodes the banner names them, and a sent command cannot be cancelled", async (t) => {
+  const page = await openLive(t, browser, `${cluster.signedIn}&sum=run`);
+  await page.getByRole("link", { name: "Setup" }).click();
+  await press(page, "Change the vetoes");
+  await page.getByRole("textbox").fill("0x7");
+  await whilePaused((await cluster.processes("log")).slice(0, 2), async () => {
+    await press(page, "Apply");
+    await shows(page.getByRole("dialog"), "has been sent and cannot be taken back");
+    assert.equal(await page.getByRole("button", { name: "Cancel" }).count(), 0);
+    await press(page, "Close");
+    await shows(
+      page.getByRole("alert"),
+      /^The log nodes log-0 and log-1 are down[^.]*\. What was saved is safe[^.]*\.$/,
+    );
+  });
+  await shows(page.getByRole("log"), "The vetoes change at pulse");
   await shows(connection(page), "Live");
 });
 
@@ -194,6 +221,7 @@ test("controls answer while data lags", async (t) => {
     await press(page, "Stop run");
     await press(page.getByRole("dialog"), "Stop");
     await shows(page.getByRole("log"), /The run stops at pulse \d+/);
+    await shows(panel(page, "Run"), /Run 1.*stopping, waiting for worker-000/);
   });
   await shows(page.getByRole("heading", { level: 1 }), "No run in progress");
 });

@@ -81,24 +81,62 @@ function play(name: string, source: Child, pulse: number): void {
   }
 }
 
+/** The sources of the instrument `known`, which send only when a test tells them to. */
+export class KnownSources {
+  private constructor(private readonly sources: Map<string, Child>) {}
+
+  static async join(cluster: Cluster): Promise<KnownSources> {
+    const names = ["timing", "sample", ...Object.keys(EVENTS)];
+    const sources = new Map(
+      names.map((name) => [name, cluster.spawn("send", "known", name, "--own-watermarks")]),
+    );
+    for (const child of sources.values()) await child.speaks();
+    return new KnownSources(sources);
+  }
+
+  /** Sends the pulses from `first` until before `end`. */
+  play(first: number, end: number, chosen: (name: string) => boolean = () => true): void {
+    for (const [name, child] of this.sources) {
+      for (let pulse = first; pulse < end && chosen(name); pulse++) play(name, child, pulse);
+    }
+  }
+
+  async signOff(chosen: (name: string) => boolean = () => true): Promise<void> {
+    for (const [name, child] of this.sources) {
+      if (!chosen(name)) continue;
+      send(child, { sign_off: true });
+      child.process.stdin.end();
+      assert.equal(await child.ended, 0, child.errors);
+      this.sources.delete(name);
+    }
+  }
+}
+
+export const startKnownCluster = () => Cluster.start(FACILITY);
+
+/**
+ * Waits until the run is audited and the instrument is idle. Until then a page would open on the
+ * last seconds, and be blank for a moment when it turns to the run's totals.
+ */
+export function settled(cluster: Cluster, id: number): Promise<void> {
+  return eventually(async () => {
+    const run = await cluster.api<{ audit: string }>(`instruments/known/runs/${id}`);
+    assert.equal(run.audit, "equal");
+    const { gateways } = await cluster.api<{ gateways: string[] }>("cluster");
+    for (const gateway of gateways) {
+      const answer = await fetch(new URL("/api/instruments/known/state", gateway));
+      assert.equal(((await answer.json()) as { live: boolean }).live, false);
+    }
+  });
+}
+
 export async function startKnownRun(): Promise<Cluster> {
-  const cluster = await Cluster.start(FACILITY);
-  const sources = ["timing", "sample", ...Object.keys(EVENTS)].map((name) => ({
-    name,
-    child: cluster.spawn("send", "known", name, "--own-watermarks"),
-  }));
-  for (const { child } of sources) await child.speaks();
+  const cluster = await startKnownCluster();
+  const sources = await KnownSources.join(cluster);
   await cluster.run("run", "start", "known", `--at=${FIRST}`, `--title=${HOSTILE_TITLE}`);
   await cluster.run("run", "stop", "known", `--at=${END}`, "--no-wait");
-  for (const { name, child } of sources) {
-    for (let pulse = FIRST; pulse < END; pulse++) play(name, child, pulse);
-    send(child, { sign_off: true });
-    child.process.stdin.end();
-    assert.equal(await child.ended, 0, child.errors);
-  }
-  await eventually(async () => {
-    const run = await cluster.api<{ audit: string }>("instruments/known/runs/1");
-    assert.equal(run.audit, "equal");
-  });
+  sources.play(FIRST, END);
+  await sources.signOff();
+  await settled(cluster, 1);
   return cluster;
 }

@@ -76,6 +76,28 @@ test("the image zooms to a single pixel, and the address restores the view", asy
   await shows(coverageOf(again), "2,600 counts");
 });
 
+test("the wheel keeps the pixel under the pointer, all the way in and out again", async (t) => {
+  const page = await view(t, "bank=north");
+  await shows(coverageOf(page), "2,600 counts");
+  await (await BankOnScreen.find(page, [8, 4])).point(6.5, 0.5);
+  for (const size of ["6,3", "4,2", "3,1", "2,1", "1,1"]) {
+    await page.mouse.wheel(0, -100);
+    await eventually(() => assert.match(page.url(), new RegExp(`zoom=%5B\\d,\\d,${size}%5D`)));
+    // A single row is too flat to reach the pointer.
+    if (!size.endsWith(",1")) await shows(page.getByLabel("Pixel"), "x 6, y 3");
+  }
+  assert.match(page.url(), /zoom=%5B6,3,1,1%5D/);
+  await page.mouse.wheel(0, 100);
+  await eventually(() => assert.match(page.url(), /zoom=%5B\d,\d,2,2%5D/));
+});
+
+test("a touch reads a pixel out", async (t) => {
+  const page = await open(t, browser, `${cluster.url}#instrument=known&bank=north`, true);
+  await shows(coverageOf(page), "2,600 counts");
+  await (await BankOnScreen.find(page, [8, 4])).tap(6.5, 0.5);
+  await shows(page.getByLabel("Pixel"), "id 131 · 2,500 counts");
+});
+
 test("each axis puts the events where they belong, with their errors", async (t) => {
   const page = await view(t);
   const spectrum = panel(page, "Spectrum");
@@ -181,8 +203,12 @@ test("a rectangle and a polygon count their own pixels, against time and a senso
   await plotReads(panel(page, "Against a sensor"), 0.98, "300: A 1000 ± 26.7 · B 40 ± 5.35");
   await press(page, "Per µAh");
   await plotReads(panel(page, "Against a sensor"), 0.02, "200: A 200 ± 6.03 · B 8 ± 1.21");
-  const { content } = await download(panel(page, "Regions against time"), "CSV");
-  assert.match(content.toString(), /,124,0.2,1,200,8,300,7\n$/);
+  await press(page, "Per monitor");
+  const { name, content } = await download(panel(page, "Regions against time"), "CSV");
+  assert.equal(name, "known-regions-run-1-pulses-100-125.csv");
+  // The last window has 16 counts in the monitor.
+  const normalised = [200 / 16, Math.sqrt(200) / 16, 8 / 16, Math.sqrt(8) / 16].join();
+  assert(content.toString().endsWith(`,124,0.2,1,200,8,300,7,125,1,${normalised}\n`));
 
   await press(panel(page, "Region"), "Remove");
   await eventually(() => assert.doesNotMatch(page.url(), /polygon/));
@@ -191,13 +217,13 @@ test("a rectangle and a polygon count their own pixels, against time and a senso
 test("plots download as CSV and PNG", async (t) => {
   const page = await view(t, "per=charge");
   const spectrum = await download(panel(page, "Spectrum"), "CSV");
-  assert.equal(spectrum.name, "known-tof-run.csv");
+  assert.equal(spectrum.name, "known-tof-run-1-pulses-100-125.csv");
   assert.match(spectrum.content.toString(), /,1000,2000,100,10,8,0\.8\r?\n/);
   const image = await download(panel(page, "Detector"), "CSV");
   assert.match(image.content.toString(), /\nnorth,6,3,2500,50,200,4\r?\n/);
 
   const picture = await download(panel(page, "Detector"), "PNG");
-  assert.equal(picture.name, "known-image-run.png");
+  assert.equal(picture.name, "known-image-run-1-pulses-100-125.png");
   const brightest = await page.evaluate(
     async (bytes) => {
       const bitmap = await createImageBitmap(new Blob([new Uint8Array(bytes)]));
@@ -216,6 +242,10 @@ test("past runs show their recount's verdict, and open", async (t) => {
   const page = await view(t, "tab=runs");
   const row = page.getByRole("row", { name: "Run 1" });
   await shows(row, /2,938\s*12.5\s*finished\s*equal\s*not done/);
+  const paddings = await row
+    .getByRole("cell")
+    .evaluateAll((cells) => cells.map((cell) => getComputedStyle(cell).paddingLeft));
+  assert.deepEqual(new Set(paddings), new Set(["12px"]));
   await cluster.run("recount", "known", "--run", "1");
   await shows(row, /equal\s*equal/);
   await page.getByRole("link", { name: "Run 1" }).click();

@@ -1,9 +1,9 @@
-import type { PictureHeader, RegionHeader } from "./types";
+import type { MaskHeader, PictureHeader, RegionHeader } from "./types";
 
 /** One binary message of the WebSocket. */
 export interface Packet {
   view: number;
-  header: PictureHeader | RegionHeader;
+  header: PictureHeader | RegionHeader | MaskHeader;
   cells: ArrayBuffer;
 }
 

@@ -1,5 +1,5 @@
 import { decodePacket, type Packet } from "./decode";
-import { instrumentPath, knownGateways, refusal, token } from "./http";
+import { instrumentPath, knownGateways, refusal, rejectToken, token } from "./http";
 import type { Frame, Message, State, View } from "./types";
 
 const TICK_MS = 100;
@@ -28,7 +28,7 @@ export interface FeedEvents {
 }
 
 export interface Watcher {
-  /** Called in an animation frame, never with an older picture than the last. */
+  /** Called in an animation frame, or for a region at once. No picture is older than the last. */
   onPacket(packet: Packet): void;
   onError(cause: string): void;
 }
@@ -36,6 +36,7 @@ export interface Watcher {
 interface Link {
   origin: string;
   socket: WebSocket;
+  token: string | null;
   greeted: boolean;
   heardAt: number;
   seq: number;
@@ -128,6 +129,7 @@ export class Feed {
     const link: Link = {
       origin,
       socket,
+      token: token.peek(),
       greeted: false,
       heardAt: now,
       seq: 0,
@@ -138,7 +140,7 @@ export class Feed {
     socket.onopen = () =>
       send(link, {
         type: "subscribe",
-        token: token.peek() ?? undefined,
+        token: link.token ?? undefined,
         after: this.seq ?? undefined,
       });
     socket.onmessage = ({ data }: MessageEvent<string | ArrayBuffer>) => {
@@ -208,7 +210,8 @@ export class Feed {
         break;
       case "error":
         if (message.id !== null) this.watches.get(message.id)?.onError(message.error);
-        else if (message.status === 401 || message.status === 403) refusal.value = message.error;
+        else if (message.status === 401) rejectToken(link.token, message.error);
+        else if (message.status === 403) refusal.value = message.error;
         break;
     }
   }
@@ -232,26 +235,28 @@ export class Feed {
       watch.seq = packet.header.seq;
       watch.waiting = packet;
     }
-    // A hidden tab has no animation frames, so it acknowledges nothing and is sent nothing.
-    this.animation ??= requestAnimationFrame(() => this.deliver());
+    // A hidden tab has no animation frames, so it acknowledges no picture and is sent no more. But
+    // a region's counts cannot be had later.
+    if (watch.view.region) deliver(packet.view, watch);
+    this.animation ??= requestAnimationFrame(() => {
+      this.animation = null;
+      for (const [id, waiting] of this.watches) deliver(id, waiting);
+    });
   }
+}
 
-  private deliver(): void {
-    this.animation = null;
-    for (const [id, watch] of this.watches) {
-      if (watch.waiting) watch.onPacket(watch.waiting);
-      watch.waiting = null;
-      for (const link of watch.owed.splice(0)) send(link, { type: "ack", id });
-    }
-  }
+function deliver(id: number, watch: Watch): void {
+  if (watch.waiting) watch.onPacket(watch.waiting);
+  watch.waiting = null;
+  for (const link of watch.owed.splice(0)) send(link, { type: "ack", id });
 }
 
 /**
  * A gateway keeps a sum of many windows only while someone watches it. So every gateway is asked
  * for one cell of it, and none has to read the log when it takes over.
  */
-function warm(link: Link, id: number, { histogram, sum }: View, wanted = true): void {
-  if (!link.greeted || !/^(since|last):/.test(sum ?? "")) return;
+function warm(link: Link, id: number, { histogram, sum, mask }: View, wanted = true): void {
+  if (!link.greeted || mask || !/^(since|last):/.test(sum ?? "")) return;
   const view = wanted ? { histogram, sum, width: 1, height: 1 } : null;
   send(link, { type: "view", id: id + SPARE_VIEW, view });
 }

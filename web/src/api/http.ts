@@ -1,4 +1,5 @@
 import { signal } from "@preact/signals";
+import { notify } from "../model/notices";
 import type { Command, Pulse } from "./types";
 
 const TOKEN_KEY = "halvard-token";
@@ -17,6 +18,17 @@ export function setToken(value: string | null): void {
   else sessionStorage.setItem(TOKEN_KEY, value);
   refusal.value = null;
   token.value = value;
+}
+
+/** Takes a 401 for the token `sent`. The page goes on without it, as watching may need none. */
+export function rejectToken(sent: string | null, cause: string): void {
+  if (sent !== token.peek()) return;
+  if (sent === null) {
+    refusal.value = cause;
+  } else {
+    setToken(null);
+    notify("bad", `You are not signed in: ${cause}.`);
+  }
 }
 
 /** The origins of all known gateways. The first is the one that answered last. */
@@ -53,8 +65,13 @@ export function describeError(error: unknown): string {
   return error instanceof Error ? error.message : String(error);
 }
 
+interface Reply {
+  content: Blob;
+  headers: Headers;
+}
+
 /** Asks each gateway in turn until one answers. With a body, the request is a POST. */
-export async function request(path: string, timeoutMs: number, body?: string): Promise<Blob> {
+export async function request(path: string, timeoutMs: number, body?: string): Promise<Reply> {
   const headers = new Headers();
   const bearer = token.peek();
   if (bearer !== null) headers.set("Authorization", `Bearer ${bearer}`);
@@ -66,12 +83,12 @@ export async function request(path: string, timeoutMs: number, body?: string): P
       const abort = AbortSignal.timeout(timeoutMs);
       const response = await fetch(origin + path, { method, headers, body, signal: abort });
       if (response.ok) {
-        const answer = await response.blob();
+        const content = await response.blob();
         gateways = [origin, ...gateways.filter((other) => other !== origin)];
-        return answer;
+        return { content, headers: response.headers };
       }
       cause = ((await response.json()) as { error: string }).error;
-      if (response.status === 401) refusal.value = cause;
+      if (response.status === 401) rejectToken(bearer, cause);
       if (response.status < 500) throw new Refused(response.status, cause);
     } catch (error) {
       if (error instanceof Refused) throw error;
@@ -81,7 +98,7 @@ export async function request(path: string, timeoutMs: number, body?: string): P
 }
 
 export async function getJson<Answer>(path: string): Promise<Answer> {
-  return JSON.parse(await (await request(path, ANSWER_TIMEOUT_MS)).text()) as Answer;
+  return JSON.parse(await (await request(path, ANSWER_TIMEOUT_MS)).content.text()) as Answer;
 }
 
 /** Gives a command, and returns the pulse at which it takes effect. Repeats have no effect. */
@@ -92,7 +109,7 @@ export async function giveCommand(instrument: string, command: Command): Promise
   for (let round = 1; ; round++) {
     try {
       const answer = await request(path, SLOW_ANSWER_TIMEOUT_MS, body);
-      return (JSON.parse(await answer.text()) as { at: Pulse }).at;
+      return (JSON.parse(await answer.content.text()) as { at: Pulse }).at;
     } catch (error) {
       if (error instanceof Refused) throw error;
       if (round === COMMAND_ROUNDS) {

@@ -27,6 +27,12 @@ export interface Histogram {
   axis: Axis | null;
 }
 
+/** The stretch of a run that one binning of a histogram covers. */
+export interface Binning extends Histogram {
+  first_pulse: Pulse;
+  last_pulse: Pulse;
+}
+
 export interface Bank {
   name: string;
   width: number;
@@ -74,7 +80,7 @@ export interface Run {
   started_by: string;
   preset: Preset;
   exposure: Exposure;
-  histograms: Histogram[];
+  histograms: Binning[];
   audit: "pending" | "equal" | "different" | "impossible";
   recount: { equal: boolean } | null;
 }
@@ -156,6 +162,7 @@ export interface View {
   rows?: number;
   coarse?: boolean;
   region?: Shape;
+  mask?: boolean;
 }
 
 export interface Tile {
@@ -171,13 +178,25 @@ export interface Tile {
   offset: number;
 }
 
-export interface PictureHeader {
-  seq: number;
-  histogram: Histogram;
+export interface Extent {
+  /** Null unless one run holds every pulse. */
   run: number | null;
+  first_run: number | null;
+  last_run: number | null;
   first_pulse: Pulse | null;
   last_pulse: Pulse | null;
   complete: boolean;
+}
+
+export interface MaskHeader {
+  seq: number;
+  masked: IdRange[];
+  partly_masked: IdRange[];
+}
+
+export interface PictureHeader extends Extent {
+  seq: number;
+  histogram: Histogram;
   exposure: Exposure;
   dtype: "u8" | "u16" | "u32" | "u64" | "log8";
   total: number;

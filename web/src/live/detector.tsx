@@ -1,18 +1,19 @@
 import { useLayoutEffect, useMemo, useRef, useState } from "preact/hooks";
 import type { Picture } from "../api/decode";
-import type { Bank, Histogram, Point, Shape, State, View } from "../api/types";
+import type { Bank, Histogram, MaskHeader, Point, Shape, State, View } from "../api/types";
 import { saveHistogram } from "../model/downloads";
-import { exact, measured } from "../model/format";
+import { exact, measured, plural } from "../model/format";
 import { namesIn } from "../model/history";
-import { usePicture, useSize, type Size } from "../model/hooks";
+import { useMask, usePicture, useSize, type Loading, type Size } from "../model/hooks";
 import { notify } from "../model/notices";
 import { countsUnit, divisor } from "../model/physics";
 import { adjust, MAX_REGIONS, route } from "../model/route";
 import type { Session } from "../model/session";
+import { BinningMenu } from "../parts/binning-menu";
 import { Menu, named, Switch, type Option } from "../parts/controls";
-import { coverage, Empty, Panel } from "../parts/panel";
+import { Coverage, Empty, Panel } from "../parts/panel";
 import { Painter } from "../plot/colours";
-import { layOut, maskedPieces, pixelId, type Pane } from "../plot/layout";
+import { layOut, maskedPieces, pixelId, pixelsAmong, type Pane } from "../plot/layout";
 import { drawScene, type Outline } from "../plot/scene";
 import { prepare, regionName, seriesColour, THEME } from "../plot/theme";
 import { useGestures, type Tool } from "./gestures";
@@ -35,7 +36,7 @@ function hint(tool: Tool, banks: number): string {
 }
 
 /** Asks for no more cells than the screen can show, and than fit in `MAX_CELLS`. */
-function viewOf(panes: Pane[], histogram: string, sum: string): View {
+function viewOf(panes: Pane[], whole: View): View {
   const most = (side: 2 | 3) => Math.max(...panes.map((pane) => pane.part[side]));
   const stepToFit = (side: 2 | 3) =>
     Math.max(...panes.map(({ part, box }) => Math.ceil(part[side] / box[side] / devicePixelRatio)));
@@ -46,7 +47,7 @@ function viewOf(panes: Pane[], histogram: string, sum: string): View {
     else stepY++;
   }
   const size = { columns: Math.ceil(width / stepX), rows: Math.ceil(height / stepY) };
-  return { histogram, sum, ...partOf(panes), ...size, coarse: true };
+  return { ...whole, ...partOf(panes), ...size, coarse: true };
 }
 
 function partOf([first, ...others]: Pane[]): Partial<View> {
@@ -71,8 +72,7 @@ function addRegion(shape: Shape): void {
 function ReadOut(props: { session: Session; view: View; bank: Bank; at: Point }) {
   const { session, view, bank, at } = props;
   const [x, y] = at;
-  const { histogram, sum } = view;
-  const one = { histogram, sum, bank: bank.name, x, y, width: 1, height: 1 };
+  const one = { ...view, bank: bank.name, x, y, width: 1, height: 1 };
   const picture = usePicture(session, one).value;
   const tile = picture?.tiles[0];
   const { per } = route.value;
@@ -94,10 +94,11 @@ interface ImageProps {
   panes: Pane[];
   size: Size;
   picture: Picture | null;
+  mask: MaskHeader | null;
   draft: Shape | null;
 }
 
-function useImage({ session, panes, size, picture, draft }: ImageProps) {
+function useImage({ session, panes, size, picture, mask, draft }: ImageProps) {
   const canvas = useRef<HTMLCanvasElement>(null);
   const { per, colours, extremes, regions = [] } = route.value;
   const painter = useMemo(() => new Painter(), []);
@@ -106,11 +107,13 @@ function useImage({ session, panes, size, picture, draft }: ImageProps) {
     const colouring = { log: colours !== "linear", trim: !extremes };
     return picture && scale > 0 ? painter.paint(picture, scale, colouring) : null;
   }, [picture, per, colours, extremes]);
-  const mask = session.state.value?.mask ?? [];
-  const masked = useMemo(
-    () => new Map(session.description.banks.map((bank) => [bank.name, maskedPieces(bank, mask)])),
-    [session, JSON.stringify(mask)],
-  );
+  const masked = useMemo(() => {
+    const piecesOf = (bank: Bank) => ({
+      throughout: maskedPieces(bank, mask?.masked ?? []),
+      partly: maskedPieces(bank, mask?.partly_masked ?? []),
+    });
+    return new Map(session.description.banks.map((bank) => [bank.name, piecesOf(bank)]));
+  }, [session, mask]);
   const open = picture?.complete === false ? session.openWindows() : [];
   const partial = session.banksOf(namesIn(open, (slot) => slot.incompleteSources));
   const outlines: Outline[] = regions.map(({ shape, index }) => ({
@@ -126,6 +129,20 @@ function useImage({ session, panes, size, picture, draft }: ImageProps) {
     if (context) drawScene(context, size, { panes, painting, unit, masked, partial, outlines });
   }, [panes, painting, masked, JSON.stringify([partial, outlines])]);
   return { canvas, blank: picture !== null && painting === null };
+}
+
+function MaskNote({ banks, mask }: { banks: Bank[]; mask: Loading<MaskHeader> }) {
+  const partly = useMemo(() => pixelsAmong(banks, mask.value?.partly_masked ?? []), [banks, mask]);
+  const note =
+    mask.error === null
+      ? `${plural(partly, "pixel")} masked part of the time`
+      : "Its mask is not known";
+  if (partly === 0 && mask.error === null) return null;
+  return (
+    <span class="warn" title={mask.error ?? note}>
+      {note}
+    </span>
+  );
 }
 
 function DetectorControls(props: { banks: Bank[]; tool: Tool; onTool: (tool: Tool) => void }) {
@@ -168,42 +185,47 @@ export function Detector({ session }: { session: Session }) {
     return layOut(chosen.length > 0 ? chosen : banks, size, zoom);
   }, [banks, bank, size, String(zoom)]);
   const image = session.histograms.value?.find((histogram) => histogram.axis === null);
-  const ready = image && size.width > 0 && panes.length > 0;
-  const view = ready ? viewOf(panes, image.name, session.sum.value) : null;
+  const whole = image ? session.viewOf(image.name) : null;
+  const view = whole && size.width > 0 && panes.length > 0 ? viewOf(panes, whole) : null;
+  const mask = useMask(session, whole);
   const { value: picture, error } = usePicture(session, view);
-  const { handlers, pixel, draft } = useGestures(panes, tool, (shape) => {
+  const { handlers, pixel, draft } = useGestures(panes, size, tool, (shape) => {
     addRegion(shape);
     setTool("zoom");
   });
-  const { canvas, blank } = useImage({ session, panes, size, picture, draft });
+  const { canvas, blank } = useImage({ session, panes, size, picture, mask: mask.value, draft });
   const absent = !picture && session.state.value && whyBlank(session.state.value, image);
   const problem = error ?? (blank ? NO_EXPOSURE : absent);
   const downloads = picture &&
-    view && {
-      name: [name, view.histogram, session.sum.value],
-      caption: `${name} · ${coverage(picture)}`,
-      saveCsv: () =>
-        saveHistogram(name, { histogram: view.histogram, sum: view.sum, ...partOf(panes) }, per),
+    whole && {
+      name: [name, whole.histogram],
+      extent: () => picture,
+      saveCsv: () => saveHistogram(name, { ...whole, ...partOf(panes) }, per),
     };
+  const controls = (
+    <>
+      <DetectorControls banks={banks} tool={tool} onTool={setTool} />
+      <BinningMenu session={session} name={image?.name} />
+    </>
+  );
 
   return (
-    <Panel
-      title="Detector"
-      class="detector"
-      controls={<DetectorControls banks={banks} tool={tool} onTool={setTool} />}
-      downloads={downloads ?? undefined}
-    >
+    <Panel title="Detector" class="detector" controls={controls} downloads={downloads ?? undefined}>
       <div class="chart" ref={area}>
         <canvas class="fill" ref={canvas} data-seq={picture?.seq} {...handlers} />
         {problem && <Empty>{problem}</Empty>}
       </div>
       <footer>
-        {pixel && view ? (
-          <ReadOut session={session} view={view} {...pixel} />
+        {pixel && whole ? (
+          <ReadOut session={session} view={whole} {...pixel} />
         ) : (
-          <output aria-label="Coverage">{picture && coverage(picture)}</output>
+          <Coverage picture={picture} />
         )}
-        {(pixel !== null || tool !== "zoom") && <span>{hint(tool, panes.length)}</span>}
+        {pixel !== null || tool !== "zoom" ? (
+          <span>{hint(tool, panes.length)}</span>
+        ) : (
+          picture && <MaskNote banks={banks} mask={mask} />
+        )}
       </footer>
     </Panel>
   );

@@ -2,9 +2,9 @@
 
 import { useRef, useState } from "preact/hooks";
 import type { Point, Rectangle, Shape } from "../api/types";
-import { useKey } from "../model/hooks";
+import { useKey, type Size } from "../model/hooks";
 import { adjust, MAX_CORNERS } from "../model/route";
-import { fitInto, spanned, type Pane } from "../plot/layout";
+import { fitInto, layOut, spanned, type Pane } from "../plot/layout";
 
 export type Tool = "zoom" | "rectangle" | "polygon";
 
@@ -30,15 +30,20 @@ function show({ bank }: Pane, part?: Rectangle): void {
   adjust({ bank: bank.name, zoom: whole ? undefined : zoom });
 }
 
-/** Zooms by one step, so that what is under the pointer stays there. */
-function zoomAround(pane: Pane, place: Point, inward: boolean): void {
-  const [x, y] = pane.toBank(place);
-  const [left, bottom, width, height] = pane.part;
+/** Zooms by one step, so that the pixel under the pointer stays there. */
+function zoomAround(pane: Pane, size: Size, place: Point, inward: boolean): void {
   const scaled = (side: number) =>
     inward ? Math.max(Math.floor(side / WHEEL_FACTOR), 1) : Math.ceil(side * WHEEL_FACTOR);
-  const [columns, rows] = [scaled(width), scaled(height)];
-  const start = (at: number, from: number, ratio: number) => at - (at - from) * ratio;
-  show(pane, [start(x, left, columns / width), start(y, bottom, rows / height), columns, rows]);
+  // The new part has other proportions, and so another box on the screen.
+  const [next = pane] = layOut([pane.bank], size, [
+    0,
+    0,
+    scaled(pane.part[2]),
+    scaled(pane.part[3]),
+  ]);
+  const [x = 0, y = 0] = pane.toBank(place).map(Math.floor);
+  const [across = 0, up = 0] = next.toBank(place).map(Math.floor);
+  show(pane, [x - across, y - up, next.part[2], next.part[3]]);
 }
 
 function pan({ pane, start }: Drag, place: Point): void {
@@ -77,7 +82,12 @@ function usePolygon(onShape: (shape: Shape) => void) {
 }
 
 /** Returns the canvas's handlers, the pixel under the pointer, and the shape being drawn. */
-export function useGestures(panes: Pane[], tool: Tool, onShape: (shape: Shape) => void) {
+export function useGestures(
+  panes: Pane[],
+  size: Size,
+  tool: Tool,
+  onShape: (shape: Shape) => void,
+) {
   const [pointer, setPointer] = useState<Point | null>(null);
   const drag = useRef<Drag | null>(null);
   const polygon = usePolygon(onShape);
@@ -91,6 +101,7 @@ export function useGestures(panes: Pane[], tool: Tool, onShape: (shape: Shape) =
     onPointerDown(event: PointerEvent) {
       const start = placeOf(event);
       const pane = paneAt(start);
+      setPointer(start);
       if (!pane || event.button !== 0) return;
       if (tool === "polygon") {
         polygon.click(pane, start);
@@ -113,13 +124,17 @@ export function useGestures(panes: Pane[], tool: Tool, onShape: (shape: Shape) =
         show(ended.pane, shape.rectangle);
       else if (panes.length > 1) show(ended.pane);
     },
-    onPointerLeave: () => setPointer(null),
+    onPointerLeave(event: PointerEvent) {
+      // A finger leaves as it lifts, and its read-out stays until the next touch.
+      if (event.pointerType !== "touch") setPointer(null);
+    },
     onDblClick: () => (tool === "polygon" ? polygon.finish() : adjust({ zoom: undefined })),
     onWheel(event: WheelEvent) {
-      const pane = paneAt(placeOf(event));
+      // Zooming may move the bank's edge past the pointer, which must not stop the wheel.
+      const [pane] = panes;
       if (!pane || panes.length > 1 || event.deltaY === 0) return;
       event.preventDefault();
-      zoomAround(pane, placeOf(event), event.deltaY < 0);
+      zoomAround(pane, size, placeOf(event), event.deltaY < 0);
     },
   };
 

@@ -2,8 +2,9 @@ import { steady } from "../model/format";
 import { adjust, route } from "../model/route";
 import { overall } from "../model/series";
 import type { Session } from "../model/session";
+import { BinningMenu } from "../parts/binning-menu";
 import { Menu, named } from "../parts/controls";
-import { Empty, Panel } from "../parts/panel";
+import { Coverage, Empty, Panel } from "../parts/panel";
 import { THEME } from "../plot/theme";
 import { SpectrumPlot, useSpectrum } from "./spectrum";
 
@@ -12,13 +13,13 @@ function MonitorRates({ session }: { session: Session }) {
   return (
     <span class="muted rates">
       {session.description.monitors.map((name) => {
-        const rate = overall(recent, (slot) => ({
+        const rate = overall(recent ?? [], (slot) => ({
           amount: slot.monitors[name] ?? 0,
           over: slot.seconds,
         }));
         return (
           <span>
-            {name} <b>{steady(rate)}</b>/s
+            {name} <b>{recent ? steady(rate) : "–"}</b>/s
           </span>
         );
       })}
@@ -40,6 +41,7 @@ export function Monitors({ session }: { session: Session }) {
           onChange={(monitor) => adjust({ monitor })}
         />
       )}
+      <BinningMenu session={session} name={chosen?.name} />
       <MonitorRates session={session} />
     </>
   );
@@ -54,6 +56,9 @@ export function Monitors({ session }: { session: Session }) {
       ) : (
         <SpectrumPlot loading={loading} colour={THEME.good} />
       )}
+      <footer>
+        <Coverage picture={loading.value} />
+      </footer>
     </Panel>
   );
 }

@@ -1,13 +1,16 @@
 import { useState } from "preact/hooks";
 import { saveTable } from "../model/downloads";
+import { extentOf, fileWords } from "../model/extent";
 import { plural, withUnit } from "../model/format";
+import type { Slot } from "../model/history";
 import { countsUnit, divisor } from "../model/physics";
 import { adjust, route, type Region } from "../model/route";
 import { Grouping, type Measure } from "../model/series";
 import type { Session } from "../model/session";
 import { HistogramDialog } from "../pages/histogram-dialog";
+import { BinningMenu } from "../parts/binning-menu";
 import { Dialog, Menu, named, NEEDS_STEER, Switch } from "../parts/controls";
-import { Empty, Panel } from "../parts/panel";
+import { Coverage, Empty, Panel, type Downloads } from "../parts/panel";
 import { Chart, type ChartProps } from "../plot/chart";
 import { regionName, seriesColour } from "../plot/theme";
 import type { CountedRegion } from "./region-counts";
@@ -34,29 +37,49 @@ function rateOf({ counts }: CountedRegion): Measure {
   };
 }
 
-function downloadsOf({ session, regions }: Props) {
+const counted = (regions: CountedRegion[], slots: Slot[]) =>
+  slots.filter((slot) => regions.some(({ counts }) => counts.byWindow.has(slot.first)));
+
+function saveCounts({ session, regions }: Props): void {
   const { name, sensors } = session.description;
-  const saveCsv = () => {
-    const heading = [
-      ...["time_s", "first_pulse", "seconds", "charge_uah"],
-      ...regions.map(({ index }) => `region_${regionName(index)}`),
-      ...sensors.map((sensor) => withUnit(sensor.name, sensor.unit)),
-    ];
-    const rows = session.slots
-      .filter((slot) => regions.some(({ counts }) => counts.byWindow.has(slot.first)))
-      .map((slot) => [
-        ...[slot.time, slot.first, slot.seconds, slot.charge_uah],
-        ...regions.map(({ counts }) => counts.byWindow.get(slot.first) ?? null),
-        ...slot.sensors,
-      ]);
-    saveTable([name, "regions"], [heading, ...rows]);
-  };
-  return { name: [name, "regions"], caption: name, saveCsv };
+  const { per } = route.value;
+  const columnOf = ({ index }: Region) => `region_${regionName(index)}`;
+  const normalised = per === undefined ? [] : regions;
+  const heading = [
+    ...["time_s", "first_pulse", "seconds", "charge_uah"],
+    ...regions.map(columnOf),
+    ...sensors.map((sensor) => withUnit(sensor.name, sensor.unit)),
+    ...["last_pulse", "run"],
+    ...normalised.flatMap((region) =>
+      ["normalised", "normalised_error"].map((what) =>
+        withUnit(`${columnOf(region)}_${what}`, countsUnit(per)),
+      ),
+    ),
+  ];
+  const slots = counted(regions, session.slots);
+  const rows = slots.map((slot) => [
+    ...[slot.time, slot.first, slot.seconds, slot.charge_uah],
+    ...regions.map(({ counts }) => counts.byWindow.get(slot.first) ?? null),
+    ...[...slot.sensors, slot.last, slot.run],
+    ...normalised.flatMap((region) => {
+      const part = rateOf(region)(slot);
+      return part?.over
+        ? [part.amount / part.over, Math.sqrt(part.amount) / part.over]
+        : [null, null];
+    }),
+  ]);
+  saveTable([name, "regions", fileWords(extentOf(slots))], [heading, ...rows]);
 }
 
-function RegionChart(
-  props: { regions: CountedRegion[]; grouping: Grouping } & Pick<ChartProps, "style" | "x">,
-) {
+function downloadsOf(props: Props, grouping: Grouping): Downloads {
+  return {
+    name: [props.session.description.name, "regions"],
+    extent: () => extentOf(counted(props.regions, grouping.slots)),
+    saveCsv: () => saveCounts(props),
+  };
+}
+
+function RegionChart(props: Props & { grouping: Grouping } & Pick<ChartProps, "style" | "x">) {
   const { per } = route.value;
   const traces = props.regions.map((region) => ({
     label: regionName(region.index),
@@ -64,6 +87,8 @@ function RegionChart(
     curve: props.grouping.curve(rateOf(region)),
   }));
   const y = { label: per ? countsUnit(per) : "counts / s", fromZero: props.style === "line" };
+  // The newest window or two are often partial for a moment.
+  const open = props.session.openWindows().length;
   return (
     <>
       <div class="legend">
@@ -73,6 +98,7 @@ function RegionChart(
             {counts.error ?? `${plural(counts.pixels ?? 0, "pixel")} of ${shape.bank}`}
           </span>
         ))}
+        {open > 2 && <span class="warn">{plural(open, "partial window")} left out</span>}
       </div>
       <Chart traces={traces} style={props.style} x={props.x} y={y} />
     </>
@@ -83,8 +109,8 @@ function AgainstTime({ session, regions }: Props) {
   const grouping = Grouping.byTime(session.span(spanSeconds()), spanSeconds());
   const x = { range: grouping.range, time: true };
   return (
-    <Panel title="Regions against time" downloads={downloadsOf({ session, regions })}>
-      <RegionChart regions={regions} grouping={grouping} style="line" x={x} />
+    <Panel title="Regions against time" downloads={downloadsOf({ session, regions }, grouping)}>
+      <RegionChart {...{ session, regions, grouping }} style="line" x={x} />
     </Panel>
   );
 }
@@ -93,9 +119,7 @@ function AgainstSensor({ session, regions }: Props) {
   const { sensors } = session.description;
   const sensor = sensors.find(({ name }) => name === route.value.against) ?? sensors[0];
   if (!sensor) return null;
-  const slots = session.slotsAtLeisure.filter((slot) =>
-    regions.some(({ counts }) => counts.byWindow.has(slot.first)),
-  );
+  const slots = counted(regions, session.slotsAtLeisure);
   const grouping = Grouping.bySensor(slots, sensors.indexOf(sensor));
   const x = { range: grouping.range, label: withUnit(sensor.name, sensor.unit) };
   const menu = (
@@ -107,8 +131,12 @@ function AgainstSensor({ session, regions }: Props) {
     />
   );
   return (
-    <Panel title="Against a sensor" controls={menu} downloads={downloadsOf({ session, regions })}>
-      <RegionChart regions={regions} grouping={grouping} style="points" x={x} />
+    <Panel
+      title="Against a sensor"
+      controls={menu}
+      downloads={downloadsOf({ session, regions }, grouping)}
+    >
+      <RegionChart {...{ session, regions, grouping }} style="points" x={x} />
     </Panel>
   );
 }
@@ -165,10 +193,11 @@ function OneRegion({ session, regions }: Props) {
     recorded ? { histogram: recorded.name } : null,
   );
   if (!region) return null;
+  const ordered = session.state.value?.histograms.some(({ name }) => name === region.histogram);
   const steers = session.may("steer");
   const steering = { disabled: !steers, title: steers ? undefined : NEEDS_STEER };
   const remove = () =>
-    recorded && steers ? setQuestion("remove") : changeRegion(region.index, () => []);
+    ordered && steers ? setQuestion("remove") : changeRegion(region.index, () => []);
   const controls = (
     <>
       <Switch
@@ -177,6 +206,7 @@ function OneRegion({ session, regions }: Props) {
         value={region.index}
         onChange={setChosen}
       />
+      <BinningMenu session={session} name={recorded?.name} />
       <button {...steering} onClick={() => setQuestion("mask")}>
         Mask
       </button>
@@ -189,12 +219,18 @@ function OneRegion({ session, regions }: Props) {
         <SpectrumPlot loading={loading} colour={seriesColour(region.index)} />
       ) : (
         <Empty>
-          <button {...steering} onClick={() => setQuestion("spectrum")}>
-            Record its spectrum
-          </button>
+          {ordered ? (
+            `Its spectrum, ${region.histogram}, begins after these pulses.`
+          ) : (
+            <button {...steering} onClick={() => setQuestion("spectrum")}>
+              Record its spectrum
+            </button>
+          )}
         </Empty>
       )}
-      {loading.value && <footer>From pulse {loading.value.first_pulse ?? "…"}</footer>}
+      <footer>
+        <Coverage picture={loading.value} />
+      </footer>
       {question && (
         <RegionDialog {...{ session, region, question }} onClose={() => setQuestion(null)} />
       )}

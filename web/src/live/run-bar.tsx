@@ -1,6 +1,7 @@
 import { useState } from "preact/hooks";
 import type { Preset, Run } from "../api/types";
-import { duration, exact, measured, steady } from "../model/format";
+import { duration, exact, list, measured, steady } from "../model/format";
+import { namesIn } from "../model/history";
 import { eventRate, overall } from "../model/series";
 import type { Session } from "../model/session";
 import {
@@ -79,16 +80,20 @@ function progressOf({ preset, exposure }: Run): { part: number; goal: string } |
     .sort((a, b) => b.part - a.part)[0];
 }
 
-function RunTitle({ run }: { run: Run | null }) {
+function RunTitle({ session, run }: { session: Session; run: Run | null }) {
   if (!run) return <h1 class="muted">No run in progress</h1>;
-  const progress = progressOf(run);
+  const stopping = run.state === "stopping";
+  const progress = stopping ? undefined : progressOf(run);
+  const open = stopping ? session.openWindows().filter((slot) => slot.run === run.id) : [];
+  const missing = list(namesIn(open, (slot) => slot.missing));
   return (
     <>
       <h1>
         Run {run.id} <bdi title={run.title}>{run.title}</bdi>
       </h1>
-      <span class="muted">
+      <span class={missing ? "warn" : "muted"}>
         {run.state}
+        {missing && `, waiting for ${missing}`}
         {run.started_by && `, started by ${run.started_by}`}
         {progress && `, until ${progress.goal} `}
         {progress && <progress value={progress.part} />}
@@ -130,13 +135,12 @@ function RunControl({ session, run }: { session: Session; run: Run | null }) {
 export function RunBar({ session }: { session: Session }) {
   const run = session.state.value?.run ?? null;
   const recent = session.lastSecond();
-  const beam = overall(recent, (slot) => ({ amount: slot.charge_uah, over: slot.seconds }));
-  const known = session.connection.value === "connected";
+  const beam = overall(recent ?? [], (slot) => ({ amount: slot.charge_uah, over: slot.seconds }));
   const frame = session.runFrame.value;
   const events = frame && frame.run === run?.id ? frame.run_events : run?.exposure.events;
   return (
     <section class="run-bar" aria-label="Run">
-      <div class="title">{session.state.value && <RunTitle run={run} />}</div>
+      <div class="title">{session.state.value && <RunTitle session={session} run={run} />}</div>
       {run && (
         <>
           <Figure label="Run time">{duration(run.exposure.seconds)}</Figure>
@@ -147,12 +151,12 @@ export function RunBar({ session }: { session: Session }) {
         </>
       )}
       <Figure label="Count rate" unit="events/s">
-        {known ? steady(overall(recent, eventRate)) : "–"}
+        {recent ? steady(overall(recent, eventRate)) : "–"}
       </Figure>
       <Figure label="Beam" unit="µA">
-        {known ? (beam * SECONDS_PER_HOUR).toFixed(1) : "–"}
+        {recent ? (beam * SECONDS_PER_HOUR).toFixed(1) : "–"}
       </Figure>
-      <RunControl session={session} run={run} />
+      <RunControl session={session} run={run?.state === "stopping" ? null : run} />
     </section>
   );
 }

@@ -7,8 +7,9 @@ import { usePicture, type Loading } from "../model/hooks";
 import { binsWithin, countsUnit, edge, QUANTITIES, toSpectrum } from "../model/physics";
 import { adjust, route } from "../model/route";
 import type { Session } from "../model/session";
+import { BinningMenu } from "../parts/binning-menu";
 import { Menu, named, Switch, type Option } from "../parts/controls";
-import { coverage, Empty, Panel, type Downloads } from "../parts/panel";
+import { Coverage, Empty, Panel, type Downloads } from "../parts/panel";
 import { Chart, type ChartProps } from "../plot/chart";
 import { THEME } from "../plot/theme";
 
@@ -59,13 +60,14 @@ export function SpectrumPlot({ loading: { value: picture, error }, ...look }: Pl
 /** Watches a histogram as one spectrum, and offers it for download at full resolution. */
 export function useSpectrum(session: Session, view: View | null) {
   const { name } = session.description;
-  const whole = view && { ...view, sum: session.sum.value, rows: 1 };
+  const whole = view && { ...view, ...session.viewOf(view.histogram), rows: 1 };
   const loading = usePicture(session, whole && { ...whole, columns: MAX_POINTS });
   let downloads: Downloads | undefined;
-  if (whole && loading.value) {
+  const picture = loading.value;
+  if (whole && picture) {
     downloads = {
-      name: [name, whole.histogram, whole.sum],
-      caption: `${name} · ${whole.bank ?? whole.histogram} · ${coverage(loading.value)}`,
+      name: [name, whole.histogram, ...(whole.bank === undefined ? [] : [whole.bank])],
+      extent: () => picture,
       saveCsv: () => saveHistogram(name, whole, route.value.per),
     };
   }
@@ -100,6 +102,7 @@ export function Spectrum({ session }: { session: Session }) {
         value={histogram.name}
         onChange={(spectrum) => adjust({ spectrum, range: undefined })}
       />
+      <BinningMenu session={session} name={histogram.name} />
       <ScaleSwitch value={counts} onChange={(scale) => adjust({ counts: scale })} />
       {range && <button onClick={() => adjust({ range: undefined })}>Zoom out</button>}
       <span class="muted">{histogram.region_pixels > 0 ? "a region" : (bank ?? "all banks")}</span>
@@ -118,7 +121,7 @@ export function Spectrum({ session }: { session: Session }) {
         />
       )}
       <footer>
-        <output aria-label="Coverage">{loading.value && coverage(loading.value)}</output>
+        <Coverage picture={loading.value} />
       </footer>
     </Panel>
   );

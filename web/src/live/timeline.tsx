@@ -61,7 +61,11 @@ export function Timeline({ session }: { session: Session }) {
   const live = session.slots.slice(-Math.max(Math.floor(size.width / PITCH), 1));
   const shown = held?.slots ?? live;
   const start = size.width - shown.length * PITCH;
-  const pointed = held ? shown[Math.floor((held.x - start) / PITCH)] : undefined;
+  const slotAt = (x: number) => shown[Math.floor((x - start) / PITCH)];
+  const pointed = held ? slotAt(held.x) : undefined;
+  const showAlone = (slot: Slot | undefined) => {
+    if (slot) adjust({ sum: `pulses:${slot.first}-${slot.last}` });
+  };
 
   useLayoutEffect(() => {
     const context = prepare(canvas.current, size);
@@ -97,7 +101,7 @@ export function Timeline({ session }: { session: Session }) {
         title="Click a window to show it alone"
         onPointerMove={(event) => setHeld({ slots: shown, x: event.offsetX })}
         onPointerLeave={() => setHeld(null)}
-        onClick={() => pointed && adjust({ sum: `pulses:${pointed.first}-${pointed.last}` })}
+        onClick={(event) => showAlone(slotAt(event.offsetX))}
       />
     </section>
   );

@@ -1,4 +1,5 @@
 import { saveTable } from "../model/downloads";
+import { extentOf, fileWords } from "../model/extent";
 import { measured, withUnit } from "../model/format";
 import { adjust, route } from "../model/route";
 import { eventRate, Grouping, sensorMean } from "../model/series";
@@ -18,15 +19,19 @@ const SPANS: Option<1 | 5 | 30>[] = [
 export const spanSeconds = () => (route.value.minutes ?? 1) * 60;
 
 function saveWindows(session: Session): void {
-  const { name, monitors, sensors } = session.description;
+  const { slots, description } = session;
+  const { name, monitors, sensors } = description;
   const heading = ["time_s", "first_pulse", "last_pulse", "state", "events", "charge_uah"];
-  const rows = session.slots.map((slot) => [
+  const rows = slots.map((slot) => [
     ...[slot.time, slot.first, slot.last, slot.standing, slot.events, slot.charge_uah],
     ...monitors.map((monitor) => slot.monitors[monitor] ?? null),
-    ...slot.sensors,
+    ...[...slot.sensors, slot.run],
   ]);
   const names = [...monitors, ...sensors.map((sensor) => withUnit(sensor.name, sensor.unit))];
-  saveTable([name, "windows"], [[...heading, ...names], ...rows]);
+  saveTable(
+    [name, "windows", fileWords(extentOf(slots))],
+    [[...heading, ...names, "run"], ...rows],
+  );
 }
 
 function SensorChips({ session, shown }: { session: Session; shown: string[] }) {
@@ -77,7 +82,7 @@ export function Trends({ session }: { session: Session }) {
     />
   );
   const saveCsv = () => saveWindows(session);
-  const downloads = { name: [name, "trends"], caption: name, saveCsv };
+  const downloads = { name: [name, "trends"], extent: () => extentOf(grouping.slots), saveCsv };
   return (
     <Panel title="Rate and sensors" class="trends" controls={span} downloads={downloads}>
       <div class="strips">

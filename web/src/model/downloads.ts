@@ -1,21 +1,24 @@
 import { describeError, instrumentPath, request, SLOW_ANSWER_TIMEOUT_MS } from "../api/http";
 import type { View } from "../api/types";
 import { FONT, THEME } from "../plot/theme";
-import { notify } from "./notices";
+import { dismissErrors, notify } from "./notices";
 
-const MAX_NAME_LENGTH = 120;
 const CAPTION_HEIGHT = 34;
 
-function save(content: Blob, parts: string[], extension: string): void {
-  const name = parts.join("-").replace(/[^\p{L}\p{N}_-]+/gu, "-");
+function save(content: Blob, name: string): void {
   const link = document.createElement("a");
   link.href = URL.createObjectURL(content);
-  link.download = `${name.slice(0, MAX_NAME_LENGTH)}.${extension}`;
+  link.download = name;
   link.click();
   setTimeout(() => URL.revokeObjectURL(link.href), SLOW_ANSWER_TIMEOUT_MS);
+  dismissErrors();
 }
 
-/** Saves a view at full resolution, as the gateway writes it. */
+function fileName(words: string[], extension: string): string {
+  return `${words.join("-").replace(/[^\p{L}\p{N}_-]+/gu, "-")}.${extension}`;
+}
+
+/** Saves a view at full resolution, as the gateway writes it and names it by its pulses. */
 export function saveHistogram(instrument: string, view: View, per?: string): void {
   const { histogram, ...options } = view;
   const query = new URLSearchParams({ format: "csv" });
@@ -24,7 +27,8 @@ export function saveHistogram(instrument: string, view: View, per?: string): voi
   }
   const path = `${instrumentPath(instrument)}/histograms/${encodeURIComponent(histogram)}`;
   request(`${path}?${query.toString()}`, SLOW_ANSWER_TIMEOUT_MS).then(
-    (content) => save(content, [instrument, histogram, view.sum ?? "window"], "csv"),
+    ({ content, headers }) =>
+      save(content, /filename="(.*)"/.exec(headers.get("Content-Disposition") ?? "")?.[1] ?? ""),
     (error: unknown) => notify("bad", describeError(error)),
   );
 }
@@ -40,7 +44,7 @@ function csvField(cell: Cell): string {
 
 export function saveTable(name: string[], rows: Cell[][]): void {
   const lines = rows.map((row) => `${row.map(csvField).join(",")}\n`);
-  save(new Blob(lines, { type: "text/csv" }), name, "csv");
+  save(new Blob(lines, { type: "text/csv" }), fileName(name, "csv"));
 }
 
 /** Saves the canvases and legends within `area` as one picture, under a caption. */
@@ -66,6 +70,6 @@ export function savePicture(area: Element, name: string[], caption: string): voi
     else context.fillText(part.textContent, left, top + height / 2);
   }
   sheet.toBlob((content) => {
-    if (content) save(content, name, "png");
+    if (content) save(content, fileName(name, "png"));
   });
 }

@@ -1,8 +1,8 @@
 import type { RefObject } from "preact";
 import { useEffect, useLayoutEffect, useState } from "preact/hooks";
-import { toPicture, type Picture } from "../api/decode";
-import { describeError, getJson } from "../api/http";
-import type { View } from "../api/types";
+import { toPicture, type Packet, type Picture } from "../api/decode";
+import { describeError, getJson, token } from "../api/http";
+import type { MaskHeader, View } from "../api/types";
 import type { Session } from "./session";
 
 export interface Loading<Value> {
@@ -12,9 +12,10 @@ export interface Loading<Value> {
 
 const NOTHING_YET = { value: null, error: null };
 
-/** Fetches `path` again and again. The last answer stays while there is an error. */
+/** Fetches `path` again and again. The last answer stays through an error or a change of token. */
 export function usePolled<Answer>(path: string | null, periodMs: number): Loading<Answer> {
   const [result, setResult] = useState<Loading<Answer>>(NOTHING_YET);
+  useLayoutEffect(() => () => setResult(NOTHING_YET), [path]);
   useLayoutEffect(() => {
     let ended = false;
     let timer: number | undefined;
@@ -31,29 +32,43 @@ export function usePolled<Answer>(path: string | null, periodMs: number): Loadin
     return () => {
       ended = true;
       clearTimeout(timer);
-      setResult(NOTHING_YET);
     };
-  }, [path, periodMs]);
+  }, [path, periodMs, token.value]);
   return result;
 }
 
 /**
- * The newest picture of a view. While only the rectangle or size changes the last picture stays,
- * but a picture of one sum is never shown under the name of another.
+ * What `read` makes of a view's newest packet. While only the rectangle or size changes the last
+ * one stays, but one of one sum is never shown under the name of another.
  */
-export function usePicture(session: Session, view: View | null): Loading<Picture> {
+function useView<Value>(
+  session: Session,
+  view: View | null,
+  read: (packet: Packet) => Value | null,
+): Loading<Value> {
   const subject = JSON.stringify([view?.histogram, view?.sum, view?.binning]);
-  const [result, setResult] = useState<Loading<Picture> & { subject?: string }>(NOTHING_YET);
+  const [result, setResult] = useState<Loading<Value> & { subject?: string }>(NOTHING_YET);
   useLayoutEffect(() => {
     if (view === null) return undefined;
     return session.feed.watch(view, {
-      onPacket: ({ header, cells }) => {
-        if ("tiles" in header) setResult({ value: toPicture(header, cells), error: null, subject });
-      },
+      onPacket: (packet) => setResult({ value: read(packet), error: null, subject }),
       onError: (error) => setResult({ value: null, error, subject }),
     });
   }, [session, JSON.stringify(view)]);
   return result.subject === subject ? result : NOTHING_YET;
+}
+
+export function usePicture(session: Session, view: View | null): Loading<Picture> {
+  return useView(session, view, ({ header, cells }) =>
+    "tiles" in header ? toPicture(header, cells) : null,
+  );
+}
+
+/** The pixels that were masked during the pulses of a sum. */
+export function useMask(session: Session, view: View | null): Loading<MaskHeader> {
+  return useView(session, view && { ...view, mask: true }, ({ header }) =>
+    "masked" in header ? header : null,
+  );
 }
 
 export interface Size {

@@ -16,9 +16,14 @@ export function dismiss(notice: Notice): void {
   notices.value = notices.value.filter((other) => other !== notice);
 }
 
-/** Good news goes away by itself. Anything else stays until it is dismissed or pushed out. */
+export function dismissErrors(): void {
+  notices.value = notices.value.filter(({ tone }) => tone !== "bad");
+}
+
+/** Good news goes away by itself, and takes earlier errors with it. A warning stays. */
 export function notify(tone: Tone, text: string): void {
   const notice = { tone, text };
+  if (tone === "good") dismissErrors();
   notices.value = [...notices.value, notice].slice(-MAX_NOTICES);
   if (tone === "good") setTimeout(() => dismiss(notice), GOOD_NEWS_MS);
 }

@@ -72,6 +72,11 @@ export class Grouping {
 
   private constructor(readonly range: [number, number]) {}
 
+  /** Its windows, in order of pulse. */
+  get slots(): Slot[] {
+    return this.groups.flat().sort((a, b) => a.first - b.first);
+  }
+
   curve(measure: Measure): Curve {
     return ratios(this.groups, this.x, measure);
   }

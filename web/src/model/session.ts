@@ -1,10 +1,11 @@
-import { batch, computed, effect, signal } from "@preact/signals";
+import { batch, computed, signal } from "@preact/signals";
 import { Feed, type Connection } from "../api/feed";
-import { describeError, getJson, giveCommand, instrumentPath } from "../api/http";
-import type { Command, Description, Frame, Run, State } from "../api/types";
+import { describeError, getJson, giveCommand, instrumentPath, Refused } from "../api/http";
+import type { Binning, Command, Description, Frame, State, View } from "../api/types";
 import { History, type Slot } from "./history";
 import { notify } from "./notices";
 import { route } from "./route";
+import { ShownRun } from "./shown-run";
 
 /** How many earlier frames a new page asks for. */
 const BACKLOG_FRAMES = 600;
@@ -45,6 +46,8 @@ export class Session {
   readonly connection = signal<Connection>("connecting");
   readonly gateway = signal<string | null>(null);
   readonly hasSpare = signal(false);
+  /** They change with the token, which must not cost the page what it has counted. */
+  readonly rights = signal<string[]>([]);
   /** The frame with the highest `seq` of any that belongs to a run. */
   readonly runFrame = signal<Frame | null>(null);
   readonly feed: Feed;
@@ -62,19 +65,20 @@ export class Session {
   /** The name of the detector image that is being counted now. */
   readonly image = computed(() => this.state.value?.histograms.find(({ axis }) => !axis)?.name);
 
-  private readonly pastRun = signal<Run | null>(null);
-  /** The histograms that the sum has: a past run keeps its own. Null until they are known. */
+  readonly shownRun: ShownRun;
+  /** The histograms that the sum has: a run keeps its own. Null until they are known. */
   readonly histograms = computed(() => {
-    const run = this.pastRun.value;
-    if (!run || this.sum.value !== `run:${run.id}`) return this.state.value?.histograms ?? null;
-    return [...new Map(run.histograms.map((histogram) => [histogram.name, histogram])).values()];
+    const own = this.shownRun.record.value?.histograms ?? [];
+    if (own.length === 0) return this.state.value?.histograms ?? null;
+    const newest = new Map(own.map((histogram) => [histogram.name, histogram]));
+    return [...newest].map(([name, histogram]) => this.earlierBinning(name) ?? histogram);
   });
-  private readonly stopFollowing: () => void;
 
   constructor(readonly description: Description) {
     const sensors = description.sensors.map((sensor) => sensor.name);
     this.history = new History(description.pulse_hz, sensors);
-    this.stopFollowing = effect(() => void this.fetchRun(this.sum.value));
+    this.rights.value = description.rights;
+    this.shownRun = new ShownRun(description.name, this.state, this.sum);
     this.feed = new Feed(description.name, {
       onStart: () => void this.fetchBacklog(),
       onFrame: (frame) => this.add(frame),
@@ -90,7 +94,7 @@ export class Session {
 
   close(): void {
     this.feed.close();
-    this.stopFollowing();
+    this.shownRun.close();
   }
 
   /** The recent windows. A component that reads them is drawn again when they change. */
@@ -122,9 +126,32 @@ export class Session {
     return this.slots.slice(-Math.ceil((seconds * pulse_hz) / window_pulses));
   }
 
-  /** What rates are measured over: nothing once frames have stopped coming. */
-  lastSecond(): Slot[] {
-    return this.state.value?.live ? this.recent(1) : [];
+  /** Whether no gateway is heard from, so that all that the page knows is old. */
+  cutOff(): boolean {
+    return this.connection.value === "stale" || this.connection.value === "disconnected";
+  }
+
+  /** What rates are measured over: nothing while idle, and null if a fault hides them. */
+  lastSecond(): Slot[] | null {
+    const state = this.state.value;
+    if (!state || this.cutOff()) return null;
+    if (!state.live) return state.problems.length > 0 ? null : [];
+    return this.recent(1);
+  }
+
+  /** Every binning of a histogram in the run that is shown, oldest first. */
+  binningsOf(name: string | undefined): Binning[] {
+    return this.shownRun.record.value?.histograms.filter((one) => one.name === name) ?? [];
+  }
+
+  /** The one of them that the viewer has chosen in place of the newest. */
+  earlierBinning(name: string | undefined): Binning | undefined {
+    return this.binningsOf(name).find(({ id }) => route.value.binnings?.includes(id));
+  }
+
+  /** The whole of a histogram, in the sum and the binning that the viewer has chosen. */
+  viewOf(histogram: string): View {
+    return { histogram, sum: this.sum.value, binning: this.earlierBinning(histogram)?.id };
   }
 
   openWindows(): Slot[] {
@@ -132,7 +159,7 @@ export class Session {
   }
 
   may(right: "steer" | "administer"): boolean {
-    return this.description.rights.includes(right);
+    return this.rights.value.includes(right);
   }
 
   banksOf(sources: readonly string[]): string[] {
@@ -146,7 +173,7 @@ export class Session {
       notify("good", `${outcome} at pulse ${pulse}.`);
       return true;
     } catch (error) {
-      notify("bad", describeError(error));
+      notify(error instanceof Refused ? "bad" : "warn", describeError(error));
       return false;
     }
   }
@@ -157,14 +184,6 @@ export class Session {
       this.runFrame.value = frame;
     }
     this.redraw();
-  }
-
-  private async fetchRun(sum: string): Promise<void> {
-    if (!sum.startsWith("run:")) return;
-    const path = `${instrumentPath(this.description.name)}/runs/${sum.slice("run:".length)}`;
-    // If there is no such run, its pictures say so.
-    const run = await getJson<Run>(path).catch(() => null);
-    this.pastRun.value = run?.state === "finished" ? run : null;
   }
 
   private async fetchBacklog(): Promise<void> {

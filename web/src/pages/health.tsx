@@ -12,6 +12,7 @@ import { Panel } from "../parts/panel";
 const POLL_MS = 1000;
 const DOWN = ["unreachable", "dead", "paused", "failed"];
 const STRUGGLING = ["late", "rebuilding", "recovering", "opening"];
+const UNKNOWN = "unknown";
 const LATE = "Its counts are missing from a window.";
 
 /** In the order in which events pass them, apart from the tree. */
@@ -25,13 +26,24 @@ const SERVICES = [
 function toneOf({ state, problems }: Report): Tone {
   if (DOWN.includes(state)) return "bad";
   if (problems.length > 0 || STRUGGLING.includes(state)) return "warn";
-  return state === "absent" ? "quiet" : "good";
+  return state === "absent" || state === UNKNOWN ? "quiet" : "good";
 }
 
 /** Adds what the frames say, since a paused process cannot say that it is late. */
 function withLateness(report: Report, missing: string[]): Report {
   const problems = missing.includes(report.name) ? [...report.problems, LATE] : report.problems;
   return { ...report, problems, parts: report.parts.map((part) => withLateness(part, missing)) };
+}
+
+/** What is left of a report once no gateway can renew it. */
+function forgotten(report: Report): Report {
+  return {
+    ...report,
+    state: UNKNOWN,
+    problems: [],
+    metrics: {},
+    parts: report.parts.map(forgotten),
+  };
 }
 
 /** Each source as the ingest that writes its stream reports it. */
@@ -155,12 +167,17 @@ function SignOff({ session, name }: { session: Session; name: string }) {
 
 export function HealthPage({ session }: { session: Session }) {
   const path = `${instrumentPath(session.description.name)}/health`;
-  const { value, error } = usePolled<{ processes: Report[] }>(path, POLL_MS);
+  const { value, error: failure } = usePolled<{ processes: Report[] }>(path, POLL_MS);
+  const error = session.cutOff() ? "No gateway answers." : failure;
   const [chosen, onChoose] = useState<string | null>(null);
   const missing = namesIn(session.openWindows(), (slot) => slot.missing);
-  const processes = (value?.processes ?? []).map((report) => withLateness(report, missing));
+  const processes = (value?.processes ?? []).map((report) =>
+    error === null ? withLateness(report, missing) : forgotten(report),
+  );
   const inRole = (role: string) => processes.filter((report) => report.role === role);
-  const sources = sourcesOf(session, processes, missing);
+  const sources = sourcesOf(session, processes, missing).map((report) =>
+    error === null ? report : forgotten(report),
+  );
   const workers = inRole("node").flatMap((node) => node.parts);
   const all = [...sources, ...processes, ...workers];
   const silent = sources.find(({ name }) => name === chosen && missing.includes(name));

@@ -15,11 +15,24 @@ interface Props {
   onClose: () => void;
 }
 
-function AxisFields({ axis }: { axis: Axis }) {
+/** A range to begin with: that of a histogram in the same quantity, or a pulse's period. */
+function usualRange(session: Session, quantity: Quantity): Pick<Axis, "low" | "high"> | undefined {
+  const like = session.state.value?.histograms.find(({ axis }) => axis?.quantity === quantity);
+  const period = { low: 0, high: Math.round(1e6 / session.description.pulse_hz) };
+  return quantity === "tof" ? period : (like?.axis ?? undefined);
+}
+
+function AxisFields({ session, axis }: { session: Session; axis: Partial<Axis> }) {
+  const followQuantity = ({ form, value }: HTMLSelectElement) => {
+    const range = value === axis.quantity ? axis : usualRange(session, value as Quantity);
+    for (const end of ["low", "high"] as const) {
+      (form?.elements.namedItem(end) as HTMLInputElement).value = String(range?.[end] ?? "");
+    }
+  };
   return (
     <>
       <Field label="Quantity">
-        <select name="quantity">
+        <select name="quantity" onChange={(event) => followQuantity(event.currentTarget)}>
           {Object.entries(QUANTITIES).map(([quantity, { label, unit }]) => (
             <option value={quantity} selected={quantity === axis.quantity}>
               {withUnit(label, unit)}
@@ -77,16 +90,15 @@ function axisFrom(answers: Answers): Axis {
 /** Adds or rebins a histogram that has an axis. */
 export function HistogramDialog({ session, start, region, onSaved, onClose }: Props) {
   const rebinning = start.id !== undefined;
-  const period = Math.round(1e6 / session.description.pulse_hz);
   // The page renders often. Fields that are made once keep what is being typed into them.
   const fields = useMemo(() => {
-    const axis = { quantity: "tof", low: 0, high: period, bins: 1000, logarithmic: false } as const;
+    const axis = { quantity: "tof", ...usualRange(session, "tof"), bins: 1000 } as const;
     return (
       <>
         <Field label="Name">
           <input name="name" required readOnly={rebinning} defaultValue={start.name} />
         </Field>
-        <AxisFields axis={start.axis ?? axis} />
+        <AxisFields session={session} axis={start.axis ?? axis} />
         {!region && <SourceFields session={session} start={start} />}
       </>
     );

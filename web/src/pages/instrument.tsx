@@ -30,8 +30,8 @@ interface Status {
 function statusOf(session: Session): Status {
   const state = session.state.value;
   const connection = session.connection.value;
-  if (connection === "disconnected" || connection === "stale") {
-    const time = session.slots.at(-1)?.time;
+  if (session.cutOff()) {
+    const time = session.slots.findLast((slot) => slot.time !== null)?.time;
     const age = time ? ` The page shows data from ${clock(time)}.` : "";
     const word = connection === "stale" ? "Stale" : "Disconnected";
     return { tone: "bad", word, warning: `No gateway answers. Reconnecting.${age}` };
@@ -89,7 +89,11 @@ function Content({ session }: { session: Session }) {
 
 export function InstrumentPage(props: { description: Description; bar: TopBarProps }) {
   const { description, bar } = props;
-  const session = useMemo(() => new Session(description), [JSON.stringify(description)]);
+  const identity = JSON.stringify({ ...description, rights: null });
+  const session = useMemo(() => new Session(description), [identity]);
+  useLayoutEffect(() => {
+    session.rights.value = description.rights;
+  }, [session, description.rights.join()]);
   useLayoutEffect(() => () => session.close(), [session]);
   return (
     <>

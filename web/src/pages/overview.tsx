@@ -11,9 +11,10 @@ function healthOf({ live, problems, complete_share }: Overview): [Tone, string] 
   return ["good", "Healthy"];
 }
 
-function Card({ instrument }: { instrument: Overview }) {
+function Card({ instrument, known }: { instrument: Overview; known: boolean }) {
   const { name, run, events_per_s, beam_ua, problems } = instrument;
-  const [tone, health] = healthOf(instrument);
+  const [tone, health] = known ? healthOf(instrument) : (["quiet", "Unknown"] as const);
+  const measuring = known && (instrument.live || problems.length === 0);
   return (
     <a class="card" href={addressOf({ instrument: name })} aria-label={name}>
       <header>
@@ -22,14 +23,15 @@ function Card({ instrument }: { instrument: Overview }) {
       </header>
       <p class={run ? "clipped" : "muted"}>
         {run ? `Run ${run.id} · ${duration(run.exposure.seconds)} ` : "No run in progress"}
+        {run?.state === "stopping" && "· stopping "}
         <bdi class="muted">{run?.title}</bdi>
       </p>
       <div class="row">
         <Figure label="Count rate" unit="events/s">
-          {steady(events_per_s)}
+          {measuring ? steady(events_per_s) : "–"}
         </Figure>
         <Figure label="Beam" unit="µA">
-          {beam_ua.toFixed(1)}
+          {measuring ? beam_ua.toFixed(1) : "–"}
         </Figure>
       </div>
       {problems.map((problem) => (
@@ -39,11 +41,12 @@ function Card({ instrument }: { instrument: Overview }) {
   );
 }
 
-export function OverviewPage({ instruments }: { instruments: Overview[] }) {
+/** Unless they are `known`, the figures are those of the last answer. */
+export function OverviewPage({ instruments, known }: { instruments: Overview[]; known: boolean }) {
   return (
     <main class="overview">
       {instruments.map((instrument) => (
-        <Card key={instrument.name} instrument={instrument} />
+        <Card key={instrument.name} instrument={instrument} known={known} />
       ))}
     </main>
   );

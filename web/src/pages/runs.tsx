@@ -30,7 +30,9 @@ function RunRow({ run }: { run: Run }) {
   return (
     <tr>
       <td>
-        <a href={addressOf({ ...route.value, tab: "live", sum: `run:${id}` })}>Run {id}</a>
+        <a href={addressOf({ ...route.value, tab: "live", sum: `run:${id}`, run: undefined })}>
+          Run {id}
+        </a>
       </td>
       <td class="wide">
         <bdi>{run.title}</bdi>
@@ -40,7 +42,9 @@ function RunRow({ run }: { run: Run }) {
       <td class="number">{duration(exposure.seconds)}</td>
       <td class="number">{exact(exposure.events)}</td>
       <td class="number">{measured(exposure.charge_uah)}</td>
-      <td>{finished ? state : <Badge tone="good">{state}</Badge>}</td>
+      <td>
+        {finished ? state : <Badge tone={state === "stopping" ? "warn" : "good"}>{state}</Badge>}
+      </td>
       <td>
         <Verdict
           equal={audit === "pending" || audit === "impossible" ? null : audit === "equal"}

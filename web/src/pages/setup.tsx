@@ -1,4 +1,4 @@
-import { useState } from "preact/hooks";
+import { useMemo, useState } from "preact/hooks";
 import type { Histogram, IdRange, State } from "../api/types";
 import { exact, measured, plural } from "../model/format";
 import { notify } from "../model/notices";
@@ -6,6 +6,7 @@ import { QUANTITIES } from "../model/physics";
 import type { Session } from "../model/session";
 import { Dialog, Field, NEEDS_STEER, type Answers } from "../parts/controls";
 import { Panel } from "../parts/panel";
+import { pixelsAmong } from "../plot/layout";
 import { HistogramDialog } from "./histogram-dialog";
 
 interface Props {
@@ -105,7 +106,10 @@ function parseRanges(text: string): IdRange[] | null {
 
 function Mask({ session, state }: Props) {
   const [editing, setEditing] = useState(false);
-  const pixels = state.mask.reduce((sum, [first, last]) => sum + last - first + 1, 0);
+  const pixels = useMemo(
+    () => pixelsAmong(session.description.banks, state.mask),
+    [session, state],
+  );
   const save = (answers: Answers) => {
     const mask = parseRanges(answers("mask"));
     return mask !== null && session.command({ command: "set_mask", mask }, "The mask changes");

@@ -96,7 +96,8 @@ export function Dialog({ title, action, onSubmit, onClose, children }: DialogPro
     setBusy(true);
     const done = await onSubmit((name) => (data.get(name) as string | null) ?? "");
     setBusy(false);
-    if (done) onClose();
+    // If it was closed meanwhile, `onClose` would close the next one.
+    if (done && dialog.current) onClose();
   };
   return (
     <dialog ref={dialog} aria-label={title} onClose={onClose}>
@@ -108,9 +109,14 @@ export function Dialog({ title, action, onSubmit, onClose, children }: DialogPro
       >
         <h2>{title}</h2>
         {children}
+        {busy && (
+          <p class="warn">
+            The command has been sent and cannot be taken back. Its answer will follow.
+          </p>
+        )}
         <footer>
           <button type="button" onClick={onClose}>
-            Cancel
+            {busy ? "Close" : "Cancel"}
           </button>
           <button class="primary" disabled={busy}>
             {action}

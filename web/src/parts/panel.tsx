@@ -1,13 +1,14 @@
 import type { ComponentChildren } from "preact";
 import { useRef } from "preact/hooks";
 import type { Picture } from "../api/decode";
+import type { Extent } from "../api/types";
 import { savePicture } from "../model/downloads";
-import { exact, measured } from "../model/format";
+import { coverage, describeExtent, fileWords } from "../model/extent";
 
 export interface Downloads {
-  /** The words of the file's name. */
+  /** What the picture is of. Its runs and pulses follow, in the file's name and in the caption. */
   name: string[];
-  caption: string;
+  extent: () => Extent | Picture;
   saveCsv: () => void;
 }
 
@@ -22,7 +23,13 @@ interface PanelProps {
 export function Panel({ title, controls, downloads, children, ...rest }: PanelProps) {
   const body = useRef<HTMLDivElement>(null);
   const savePng = () => {
-    if (body.current && downloads) savePicture(body.current, downloads.name, downloads.caption);
+    if (!body.current || !downloads) return;
+    const extent = downloads.extent();
+    const caption = [
+      ...downloads.name,
+      "tiles" in extent ? coverage(extent) : describeExtent(extent),
+    ];
+    savePicture(body.current, [...downloads.name, fileWords(extent)], caption.join(" · "));
   };
   return (
     <section class={`panel ${rest.class ?? ""}`} aria-label={title}>
@@ -52,16 +59,14 @@ export function Empty({ children }: { children: ComponentChildren }) {
   return <p class="empty">{children}</p>;
 }
 
-/** Exactly what a picture adds up. */
-export function coverage(picture: Picture): string {
-  const { run, first_pulse, last_pulse, exposure, complete, total } = picture;
-  if (first_pulse === null || last_pulse === null) return "No pulses yet";
-  return [
-    ...(run === null ? [] : [`Run ${run}`]),
-    `${exact(total)} counts`,
-    `${measured(exposure.seconds)} s`,
-    `${measured(exposure.charge_uah)} µAh`,
-    `pulses ${first_pulse}–${last_pulse}`,
-    ...(complete ? [] : ["partial"]),
-  ].join(" · ");
+/** The line under a plot. It ends in "partial", which a narrow panel must not cut off. */
+export function Coverage({ picture }: { picture: Picture | null }) {
+  const text = picture ? coverage(picture) : "";
+  const partial = / · partial$/.exec(text);
+  return (
+    <output class="coverage" aria-label="Coverage" title={text}>
+      <span>{text.slice(0, partial?.index)}</span>
+      {partial && <span class="warn">{partial[0]}</span>}
+    </output>
+  );
 }

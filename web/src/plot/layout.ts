@@ -137,6 +137,12 @@ export function pixelId(bank: Bank, [x, y]: Point): number | null {
   return null;
 }
 
+/** How many of these ids belong to a pixel. */
+export function pixelsAmong(banks: Bank[], ranges: IdRange[]): number {
+  const pieces = banks.flatMap((bank) => maskedPieces(bank, ranges));
+  return pieces.reduce((sum, [, , length]) => sum + length, 0);
+}
+
 /** The bank's masked pixels, as pieces of rows. */
 export function maskedPieces(bank: Bank, mask: IdRange[]): Rectangle[] {
   const pieces: Rectangle[] = [];

@@ -20,7 +20,8 @@ export interface Scene {
   panes: Pane[];
   painting: Painting | null;
   unit: string;
-  masked: Map<string, Rectangle[]>;
+  /** By bank, the pixels that were masked for all of the pulses, and for some. */
+  masked: Map<string, { throughout: Rectangle[]; partly: Rectangle[] }>;
   /** The banks of which something is missing. */
   partial: string[];
   outlines: Outline[];
@@ -55,6 +56,13 @@ function drawOutline(context: Context, pane: Pane, { shape, label, colour }: Out
   context.fillText(label, x + 5, y + 15);
 }
 
+function drawPieces(context: Context, pane: Pane, pieces: Rectangle[], colour: string): void {
+  context.beginPath();
+  for (const piece of pieces) context.rect(...pane.boxOf(piece));
+  context.fillStyle = colour;
+  context.fill();
+}
+
 function drawPane(context: Context, pane: Pane, scene: Scene): void {
   const { name } = pane.bank;
   const [left, top, width] = pane.box;
@@ -80,10 +88,9 @@ function drawPane(context: Context, pane: Pane, scene: Scene): void {
     context.imageSmoothingEnabled = Math.min(box[2] / columns, box[3] / rows) < 2;
     context.drawImage(canvas, ...box);
   }
-  context.beginPath();
-  for (const piece of scene.masked.get(name) ?? []) context.rect(...pane.boxOf(piece));
-  context.fillStyle = THEME.masked;
-  context.fill();
+  const { throughout = [], partly = [] } = scene.masked.get(name) ?? {};
+  drawPieces(context, pane, throughout, THEME.masked);
+  drawPieces(context, pane, partly, THEME.partlyMasked);
   for (const outline of scene.outlines) {
     if (outline.shape.bank === name) drawOutline(context, pane, outline);
   }

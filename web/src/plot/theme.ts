@@ -10,6 +10,7 @@ export const THEME = {
   warn: "#ffb224",
   corrected: "#9d8cff",
   masked: "#59626f",
+  partlyMasked: "#59626f90",
 };
 
 export const FONT = '12px "Inter", system-ui, sans-serif';

@@ -1,0 +1,53 @@
+// Which runs and pulses some numbers are of, in words and in a file's name.
+
+import type { Picture } from "../api/decode";
+import type { Extent } from "../api/types";
+import { exact, measured } from "./format";
+import type { Slot } from "./history";
+
+export function extentOf(slots: Slot[]): Extent {
+  const runs = slots.flatMap(({ run }) => run ?? []);
+  const [first_run = null, last_run = null] = [runs[0], runs.at(-1)];
+  return {
+    run: runs.length === slots.length && first_run === last_run ? first_run : null,
+    first_run,
+    last_run,
+    first_pulse: slots[0]?.first ?? null,
+    last_pulse: slots.at(-1)?.last ?? null,
+    complete: slots.every(({ standing }) => standing !== "partial"),
+  };
+}
+
+/** The same words as the gateway gives a CSV file. */
+export function fileWords(extent: Extent): string {
+  const { run, first_run, last_run, first_pulse, last_pulse, complete } = extent;
+  const several = first_run === last_run ? "" : `runs-${first_run}-${last_run}-`;
+  return [
+    run === null ? several : `run-${run}-`,
+    first_pulse === null ? "no-pulses" : `pulses-${first_pulse}-${last_pulse}`,
+    complete ? "" : "-partial",
+  ].join("");
+}
+
+function runsOf({ run, first_run, last_run }: Extent): string[] {
+  if (run !== null) return [`Run ${run}`];
+  if (first_run === null) return [];
+  return [first_run === last_run ? `Partly in run ${first_run}` : `Runs ${first_run}–${last_run}`];
+}
+
+export function describeExtent(extent: Extent, figures: string[] = []): string {
+  const { first_pulse, last_pulse, complete } = extent;
+  if (first_pulse === null) return "No pulses yet";
+  const pulses = `pulses ${first_pulse}–${last_pulse}`;
+  return [...runsOf(extent), ...figures, pulses, ...(complete ? [] : ["partial"])].join(" · ");
+}
+
+/** Exactly what a picture adds up. */
+export function coverage(picture: Picture): string {
+  const { exposure, total } = picture;
+  return describeExtent(picture, [
+    `${exact(total)} counts`,
+    `${measured(exposure.seconds)} s`,
+    `${measured(exposure.charge_uah)} µAh`,
+  ]);
+}

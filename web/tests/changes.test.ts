@@ -1,0 +1,184 @@
+// What the page shows as runs, masks and binnings change, and sources come and go. The tests go on
+// one after the other with the pulses of known-run.ts, which they send as they need them.
+
+import assert from "node:assert/strict";
+import { after, before, test, type TestContext } from "node:test";
+import type { Browser, Page } from "playwright-core";
+import {
+  BankOnScreen,
+  coverageOf,
+  download,
+  launch,
+  open,
+  panel,
+  plotReads,
+  press,
+  shows,
+} from "./browser";
+import { eventually, type Cluster } from "./cluster";
+import { settled, KnownSources, startKnownCluster } from "./known-run";
+
+const GREY = "#59626f";
+const REGION = `regions=${JSON.stringify([{ index: 0, shape: { bank: "north", rectangle: [6, 3, 1, 1] } }])}`;
+
+let cluster: Cluster;
+let browser: Browser;
+let sources: KnownSources;
+const order = (command: string, fields: object) => cluster.command("known", { command, ...fields });
+const view = (t: TestContext, rest = "") =>
+  open(t, browser, `${cluster.url}#instrument=known&${rest}`);
+const badge = (page: Page) => page.locator(".top-bar").getByRole("status");
+
+/** Plays these pulses as a run of its own, and leaves the instrument idle. */
+async function playRun(id: number, first: number, end: number): Promise<void> {
+  sources = await KnownSources.join(cluster);
+  await order("start_run", { at: first });
+  await order("stop_run", { at: end });
+  sources.play(first, end);
+  await sources.signOff();
+  await settled(cluster, id);
+}
+
+before(async () => {
+  cluster = await startKnownCluster();
+  browser = await launch();
+  await order("set_mask", { mask: [[102, 102]] });
+  await playRun(1, 200, 210);
+});
+after(async () => {
+  await cluster.close();
+  await browser.close();
+});
+
+test("an open page moves on to a new run, but a link that was copied from it does not", async (t) => {
+  const page = await view(t, "sum=run");
+  await shows(coverageOf(page), "Run 1 · 1,010 counts");
+  const link = page.url();
+
+  // In run 2, pixel 131 is masked for four pulses in the middle, and tof is rebinned after six.
+  sources = await KnownSources.join(cluster);
+  await order("set_mask", { mask: [], at: 210 });
+  await order("start_run", { at: 210 });
+  await order("set_mask", { mask: [[131, 131]], at: 214 });
+  const axis = { quantity: "tof", low: 0, high: 8000, bins: 2 };
+  await order("set_histogram", { name: "tof", axis, at: 216 });
+  await order("set_mask", { mask: [], at: 218 });
+  await order("stop_run", { at: 230 });
+  sources.play(210, 230);
+  await sources.signOff();
+  await shows(coverageOf(page), "Run 2 · 1,700 counts");
+
+  await shows(coverageOf(await open(t, browser, link)), "Run 1 · 1,010 counts");
+  await shows(coverageOf(await open(t, browser, page.url())), "Run 2 · 1,700 counts");
+});
+
+test("a sum over two runs is named for both", async (t) => {
+  const page = await view(t, "sum=pulses:208-211");
+  await shows(coverageOf(page), /^Runs 1–2 · 412 counts/);
+  const { name } = await download(panel(page, "Detector"), "CSV");
+  assert.equal(name, "known-image-runs-1-2-pulses-208-211.csv");
+});
+
+test("each sum is drawn with the mask of its own pulses, by a gateway that has just started", async (t) => {
+  await cluster.halt();
+  await cluster.resume();
+  const page = await view(t, "sum=run:1&bank=north");
+  await shows(coverageOf(page), "Run 1 · 1,000 counts");
+  const bank = await BankOnScreen.find(page, [8, 4]);
+  await eventually(async () => assert.equal(await bank.colour(1.5, 3.5), GREY));
+  assert.notEqual(await bank.colour(6.5, 0.5), GREY);
+
+  await press(page, "Run totals");
+  await shows(panel(page, "Detector"), /Run 2.*1 pixel masked part of the time/);
+  assert.notEqual(await bank.colour(1.5, 3.5), GREY);
+  assert.notEqual(await bank.colour(6.5, 0.5), GREY);
+});
+
+test("every binning of a run can be shown, linked to and downloaded", async (t) => {
+  const page = await view(t);
+  await shows(coverageOf(page, "Spectrum"), /Run 2 · 1,270 counts.*pulses 216–229/);
+  await page.getByLabel("Binning").selectOption("10 bins of Time of flight, pulses 210–215");
+  const again = await open(t, browser, page.url());
+  await shows(coverageOf(again, "Spectrum"), /Run 2 · 430 counts.*pulses 210–215/);
+  await plotReads(panel(again, "Spectrum"), 0.15, "1500: 24 ± 4.9");
+  const { name, content } = await download(panel(again, "Spectrum"), "CSV");
+  assert.equal(name, "known-tof-run-2-pulses-210-215.csv");
+  assert.match(content.toString(), /,1000,2000,24,/);
+});
+
+test("a region keeps its counts while the tab is hidden, and on signing in", async (t) => {
+  const page = await view(t, REGION);
+  await shows(panel(page, "Regions against time"), "A: 1 pixel");
+  // A hidden tab gets no animation frames.
+  const hidden = await page.evaluateHandle(() => {
+    const held = { waiting: [] as FrameRequestCallback[], ask: requestAnimationFrame };
+    window.requestAnimationFrame = held.waiting.push.bind(held.waiting);
+    return held;
+  });
+  let received = 0;
+  const traffic = await page.context().newCDPSession(page);
+  await traffic.send("Network.enable");
+  traffic.on("Network.webSocketFrameReceived", ({ response }) => {
+    const text = Buffer.from(response.payloadData, "base64").toString();
+    const pulses = [...text.matchAll(/"first_pulse":(\d+),"counts":\d+,"complete":true/g)];
+    received = Math.max(received, ...pulses.map(([, pulse]) => Number(pulse)));
+  });
+  // A gateway remembers 50 windows of a region, and these are 80.
+  sources = await KnownSources.join(cluster);
+  for (let first = 230; first < 390; first += 20) {
+    sources.play(first, first + 20);
+    await eventually(() => assert.equal(received, first + 18));
+  }
+  await hidden.evaluate(({ waiting, ask }) => {
+    window.requestAnimationFrame = ask;
+    for (const callback of waiting) callback(0);
+  });
+  await press(page, "Sign in");
+  await page.getByLabel("Token").fill(cluster.token);
+  await press(page.getByRole("dialog"), "Sign in");
+  await page.getByRole("button", { name: "Start run", disabled: false }).waitFor();
+  const { content } = await download(panel(page, "Regions against time"), "CSV");
+  const rows = content.toString().trim().split("\n").slice(-80);
+  assert.deepEqual(
+    rows.map((row) => row.split(",").slice(1, 5).join()),
+    rows.map((_, index) => `${230 + 2 * index},0.2,1,200`),
+  );
+  assert.equal(rows.length, 80);
+});
+
+test("when the timing source falls silent, nothing looks live", async (t) => {
+  const page = await view(t);
+  await shows(badge(page), "Stalled");
+  await shows(page.getByRole("alert"), /^No pulses arrive from the timing source.*saved is safe/);
+  await shows(panel(page, "Run"), /Count rate– events\/s\s*Beam–/);
+  await shows(panel(page, "Monitors"), "monitor –/s");
+  await sources.signOff();
+  await shows(badge(page), "Idle");
+});
+
+test("a run that waits for a source says so, and so does each plot", async (t) => {
+  sources = await KnownSources.join(cluster);
+  const axis = { quantity: "tof", low: 0, high: 10000, bins: 5 };
+  const region = { bank: "north", rectangle: [6, 3, 1, 1] };
+  await order("set_histogram", { name: "spot", axis, region, at: 390 });
+  await order("start_run", { at: 390 });
+  await order("stop_run", { at: 400 });
+  const prompt = (name: string) => name !== "south";
+  sources.play(390, 400, prompt);
+  await sources.signOff(prompt);
+  const regions = JSON.stringify([{ index: 0, shape: region, histogram: "spot" }]);
+  const page = await view(t, `regions=${regions}`);
+  await shows(panel(page, "Run"), /Run 3.*stopping, waiting for south/);
+  await shows(page.getByRole("alert"), /^Counts from south are missing/);
+  for (const plot of ["Detector", "Spectrum", "Region", "Monitors"]) {
+    await shows(coverageOf(page, plot), /pulses 390–399 · partial$/);
+  }
+  await shows(panel(page, "Regions against time"), "5 partial windows left out");
+  const { name } = await download(panel(page, "Monitors"), "CSV");
+  assert.equal(name, "known-beam-run-3-pulses-390-399-partial.csv");
+
+  sources.play(390, 400);
+  await sources.signOff();
+  await shows(page.getByRole("heading", { level: 1 }), "No run in progress");
+  await shows(coverageOf(page, "Monitors"), /80 counts.*390–399$/);
+});
