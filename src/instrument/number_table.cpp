@@ -183,15 +183,15 @@ bool NumberTable::next_row() {
   }
   if (!doubtful_.empty() && !decimal_mark_is_certain_) {
     line_number_ = doubtful_line_;
-    fail(
-        fmt::format("the comma in '{}' may mark decimals or thousands; write a decimal point and "
-                    "no thousands separator",
-                    doubtful_));
+    fail(fmt::format(
+        "the {} in '{}' may mark decimals or thousands; write no thousands separator, or a fourth "
+        "decimal",
+        decimal_mark_ == '.' ? "point" : "comma", doubtful_));
   }
   return false;
 }
 
-void NumberTable::note_decimal_mark(std::string_view cell) {
+void NumberTable::note_decimal_mark(std::string_view cell, bool is_large) {
   const size_t mark = cell.find_first_of(".,");
   if (mark == std::string_view::npos) return;
   if (decimal_mark_ != 0 && decimal_mark_ != cell[mark]) {
@@ -200,7 +200,9 @@ void NumberTable::note_decimal_mark(std::string_view cell) {
   }
   decimal_mark_ = cell[mark];
   const std::string_view whole = cell.substr(0, mark).substr(cell.starts_with('-') ? 1 : 0);
-  if (decimal_mark_ == '.' || cell.size() - mark != 4 || whole.size() > 3 || whole == "0") {
+  // Where a semicolon cuts the cells, a point may well mark thousands.
+  const bool plain_point = decimal_mark_ == '.' && separator_ != ';' && (!is_large || separator_ == ',');
+  if (plain_point || cell.size() - mark != 4 || whole.size() > 3 || whole == "0") {
     decimal_mark_is_certain_ = true;
   } else if (doubtful_.empty()) {
     doubtful_ = cell;
@@ -208,7 +210,7 @@ void NumberTable::note_decimal_mark(std::string_view cell) {
   }
 }
 
-double NumberTable::number(size_t column) {
+double NumberTable::number(size_t column, bool is_large) {
   if (column >= cells_.size() || cells_[column].empty()) {
     fail(fmt::format("'{}' has no value", headings_[column]));
   }
@@ -224,7 +226,7 @@ double NumberTable::number(size_t column) {
     fail(fmt::format("'{}' must be a plain number, not {:?}", headings_[column],
                      cell.substr(0, kShownCharacters)));
   }
-  note_decimal_mark(cell);
+  note_decimal_mark(cell, is_large);
   return value;
 }
 

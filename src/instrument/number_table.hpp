@@ -28,7 +28,8 @@ class NumberTable {
   /// Moves to the next row that is not empty. Returns false at the end. Throws unless the row is as
   /// wide as the headings.
   bool next_row();
-  double number(size_t column);
+  /// `is_large` says that values are commonly in the thousands, so that 1.500 is in doubt.
+  double number(size_t column, bool is_large = false);
   /// Whether a cell says yes or is a number other than 0. Nothing if it is other text, or empty.
   std::optional<bool> truth(size_t column) const;
   /// Throws if this row has such a value in a column that was neither asked for nor ignored.
@@ -39,7 +40,7 @@ class NumberTable {
   bool next_line();
   void split();
   void take_headings();
-  void note_decimal_mark(std::string_view cell);
+  void note_decimal_mark(std::string_view cell, bool is_large);
 
   std::filesystem::path path_;
   std::ifstream file_;

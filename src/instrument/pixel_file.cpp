@@ -73,7 +73,7 @@ std::vector<double> read_difc_file(const Instrument& instrument, uint32_t bank) 
     for (const std::optional<size_t>& term : other_terms) {
       if (term && table.number(*term) != 0) table.fail("DIFA and TZERO must be 0: d is tof / DIFC");
     }
-    const double value = table.number(*difc);
+    const double value = table.number(*difc, /*is_large=*/true);
     if (value < 0) table.fail("DIFC cannot be negative");
     return value;
   });

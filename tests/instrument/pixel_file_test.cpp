@@ -87,6 +87,8 @@ TEST_F(PixelFile, WhatIsWrongOrAmbiguousIsNamed) {
       {"id,difc\n7,n/a\n", ":2: 'difc' must be a plain number"},
       {"id,difc\n7,1500,5\n", ":2: this row has 3 values for 2 headings"},
       {"id;difc\n7;1,500\n8;2,000\n", ":2: the comma in '1,500' may mark decimals or thousands"},
+      {"id;difc\n7;1.500\n8;999\n", ":2: the point in '1.500' may mark decimals or thousands"},
+      {"id\tdifc\n7\t999\n8\t12.345\n", ":3: the point in '12.345' may mark"},
       {"id;difc\n7;999.5\n8;2,000\n", ":3: '2,000' has ','"},
       {"id,difc,tzero\n7,1,0.4\n", ":2: DIFA and TZERO must be 0"},
       {"# detector ID, difc, zero\n7, 5000, 500\n", ":2: DIFA and TZERO must be 0"},
