@@ -201,7 +201,8 @@ void NumberTable::note_decimal_mark(std::string_view cell, bool is_large) {
   decimal_mark_ = cell[mark];
   const std::string_view whole = cell.substr(0, mark).substr(cell.starts_with('-') ? 1 : 0);
   // Where a semicolon cuts the cells, a point may well mark thousands.
-  const bool plain_point = decimal_mark_ == '.' && separator_ != ';' && (!is_large || separator_ == ',');
+  const bool plain_point =
+      decimal_mark_ == '.' && separator_ != ';' && (!is_large || separator_ == ',');
   if (plain_point || cell.size() - mark != 4 || whole.size() > 3 || whole == "0") {
     decimal_mark_is_certain_ = true;
   } else if (doubtful_.empty()) {

@@ -4,7 +4,6 @@
 #include <unistd.h>
 
 #include <algorithm>
-#include <cmath>
 #include <future>
 #include <numeric>
 
@@ -20,84 +19,6 @@ namespace halvard::nexus {
 namespace {
 
 namespace fs = std::filesystem;
-
-/// In seconds from the run's start, because Mantid refuses logs in nanoseconds.
-double log_time(const recount::Run& run, int64_t time_ns) {
-  return static_cast<double>(static_cast<long double>(time_ns) - run.summary.start_ns) / 1e9;
-}
-
-Node write_log_times(const Node& log, const recount::Run& run, const std::vector<double>& times) {
-  return log.add("time", times).set("units", "s").set("start", format_time(run.summary.start_ns));
-}
-
-void write_pulse_logs(const Node& logs, const recount::Run& run) {
-  const Node charge = logs.add_group(kChargeLog, "NXlog");
-  const Node times =
-      write_log_times(charge, run, for_pulses<double>(run, [&](const PulseInfo& pulse) {
-                        return log_time(run, pulse.time_ns);
-                      }));
-  const auto good_charge = [](const PulseInfo& pulse) {
-    return pulse.vetoed ? 0 : pulse.charge_uah;
-  };
-  charge.add("value", for_pulses<double>(run, good_charge)).set("units", "uAh");
-  const auto add = [&](const char* name, const auto& values) {
-    const Node log = logs.add_group(name, "NXlog");
-    log.add_link("time", times);
-    return log.add("value", values);
-  };
-  add(kRawChargeLog, for_pulses<double>(run, &PulseInfo::charge_uah)).set("units", "uAh");
-  add(kVetoBitsLog, for_pulses<uint32_t>(run, &PulseInfo::veto_bits));
-  add(kVetoedLog, for_pulses<int32_t>(run, &PulseInfo::vetoed));
-  add(kPulseIdLog,
-      for_pulses<uint64_t>(run, [](const PulseInfo& pulse) { return pulse.pulse.value; }));
-}
-
-/// A reading with no time of its own has its pulse's, which is estimated outside the run.
-double reading_time(const Instrument& instrument, const recount::Run& run, const Reading& reading) {
-  if (reading.time_ns != 0) return log_time(run, reading.time_ns);
-  if (reading.pulse >= run.begin()) {
-    const Window& window = run.window_of(reading.pulse);
-    if (!window.pulses.empty())
-      return log_time(run, window.pulses[reading.pulse - window.begin].time_ns);
-  }
-  return (static_cast<double>(reading.pulse.value) - static_cast<double>(run.begin().value)) /
-         instrument.pulse_hz;
-}
-
-void write_sensor_logs(const Node& logs, recount::History& history, const recount::Run& run) {
-  const Instrument& instrument = history.instrument();
-  std::map<std::string, std::vector<std::pair<double, double>>> series;
-  const auto keep = [&](const std::vector<Reading>& readings) {
-    for (const Reading& reading : readings) {
-      series[reading.name].emplace_back(reading_time(instrument, run, reading), reading.value);
-    }
-  };
-  keep(readings_before(history, run));
-  for (SourceIndex source = 0; source < instrument.sources.size(); ++source) {
-    if (instrument.sources[source].kind != SourceKind::kSensors) continue;
-    read_source(history, run, source,
-                [&](const Record& record, const Bytes&) { keep(record.readings); });
-    for (const Sensor& sensor : instrument.sources[source].sensors) {
-      auto& points = series[sensor.name];
-      std::ranges::stable_sort(points, {}, &std::pair<double, double>::first);
-      std::vector<double> times;
-      std::vector<double> values;
-      for (const auto& [time, value] : points) {
-        times.push_back(time);
-        values.push_back(value);
-      }
-      const Node log = add_named_group(logs, sensor.name, "NXlog");
-      write_log_times(log, run, times);
-      log.add("value", values).set("units", sensor.unit);
-    }
-  }
-}
-
-void write_exposure(const Node& group, const Exposure& exposure) {
-  group.add_scalar("raw_frames", exposure.pulses);
-  group.add_scalar("good_frames", exposure.good_pulses);
-  group.add_scalar("proton_charge", exposure.charge_uah).set("units", "uAh");
-}
 
 void write_axes(const Node& data, const Instrument& instrument, const HistogramSpec& spec) {
   std::vector<std::string> axes;
@@ -144,7 +65,13 @@ void write_histogram(const Node& entry, const Instrument& instrument, const reco
   write_axes(data, instrument, spec);
   data.add_scalar("first_pulse", span.begin.value);
   data.add_scalar("end_pulse", span.end.value);
-  write_exposure(data, span.exposure);
+  const std::optional<SourceIndex> monitor = instrument.find_source(spec.monitor);
+  write_live(data, monitor ? span.exposure.of(*monitor) : span.exposure.whole());
+  // scippnexus cannot load an NXdata that holds a group.
+  if (!monitor) {
+    write_bank_exposures(entry.child(kBankExposures).add_group(data.name(), "NXcollection"),
+                         instrument, span.exposure);
+  }
 }
 
 Node write_entry(const Node& root, const recount::Run& run) {
@@ -157,12 +84,8 @@ Node write_entry(const Node& root, const recount::Run& run) {
   entry.add_text("start_time", format_time(summary.start_ns));
   entry.add_text("end_time", format_time(summary.end_ns));
   entry.add_scalar("duration", log_time(run, summary.end_ns)).set("units", "s");
-  write_exposure(entry, summary.exposure);
-  const Node tallies = entry.add_group("event_tallies", "NXcollection");
-  tallies.add_scalar("saved", run.totals.tallies.saved);
-  tallies.add_scalar("vetoed", run.totals.tallies.vetoed);
-  tallies.add_scalar("unknown", run.totals.tallies.unknown);
-  tallies.add_scalar("masked", run.totals.tallies.masked);
+  write_live(entry, summary.exposure.whole());
+  write_tallies(entry.add_group("event_tallies", "NXcollection"), run.totals.tallies);
   return entry;
 }
 
@@ -173,9 +96,11 @@ void write_file(recount::History& history, const recount::Run& run, const fs::pa
   const Node entry = write_entry(root, run);
   const std::vector<Node> detectors =
       write_geometry(entry, instrument, lasting_mask(instrument, run));
-  const Node logs = entry.add_group("DASlogs", "NXcollection");
-  write_pulse_logs(logs, run);
-  write_sensor_logs(logs, history, run);
+  write_logs(entry, history, run);
+  // These come before the monitors, which may have any name.
+  for (const char* name :
+       {kSources, kBankExposures, kRejectedEvents, kMaskedEvents, kUndeclaredEvents, kLateEvents})
+    entry.add_group(name, "NXcollection");
   for (const HistogramSpan& span : run.summary.histograms)
     write_histogram(entry, instrument, run, span);
   std::map<SourceIndex, Node> monitors;
@@ -184,6 +109,7 @@ void write_file(recount::History& history, const recount::Run& run, const fs::pa
     monitors.emplace(source, write_monitor(entry, instrument, instrument.sources[source],
                                            static_cast<int32_t>(monitors.size() + 1)));
   }
+  write_sources(entry, detectors, monitors, instrument, run);
   if (with_events) write_events(entry, detectors, monitors, history, run, progress);
   root.flush();
 }

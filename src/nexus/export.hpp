@@ -32,6 +32,22 @@ void write_events(const Node& entry, const std::vector<Node>& homes,
                   const std::map<SourceIndex, Node>& monitors, recount::History& history,
                   const recount::Run& run, const ExportProgress& progress);
 
+void write_logs(const Node& entry, recount::History& history, const recount::Run& run);
+/// Gives each source a group, and each bank and monitor the pulses and charge that it was live for.
+void write_sources(const Node& entry, const std::vector<Node>& detectors,
+                   const std::map<SourceIndex, Node>& monitors, const Instrument& instrument,
+                   const recount::Run& run);
+/// Adds a group for each bank, with what normalises its part of a sum.
+void write_bank_exposures(const Node& banks, const Instrument& instrument,
+                          const Exposure& exposure);
+void write_live(const Node& group, const Live& live);
+void write_tallies(const Node& group, const Tallies& tallies);
+
+/// In seconds from the run's start, because Mantid refuses logs in nanoseconds.
+double log_time(const recount::Run& run, int64_t time_ns);
+/// If the run does not declare the pulse, it is estimated from the pulse rate.
+int64_t time_of_pulse(const Instrument& instrument, const recount::Run& run, Pulse pulse);
+
 /// A value for each of the run's pulses, in order.
 template <class T, class Get>
 std::vector<T> for_pulses(const recount::Run& run, Get get) {

@@ -3,6 +3,7 @@
 #include "base/error.hpp"
 #include "events/blocks.hpp"
 #include "instrument/pixels.hpp"
+#include "nexus/event_group.hpp"
 #include "nexus/export.hpp"
 #include "nexus/id_ranges.hpp"
 #include "nexus/layout.hpp"
@@ -10,83 +11,8 @@
 namespace halvard::nexus {
 namespace {
 
-constexpr size_t kChunkEvents = size_t{1} << 17;
-
-/// A dataset that is written a whole chunk at a time, or in one piece if it is shorter than one.
-template <class T>
-class Column {
- public:
-  explicit Column(const char* name) : name_(name) {}
-
-  template <class GetGroup>
-  void add(std::span<const T> values, GetGroup group) {
-    while (!values.empty()) {
-      const size_t count = std::min(values.size(), kChunkEvents - buffer_.size());
-      buffer_.insert(buffer_.end(), values.begin(), values.begin() + count);
-      values = values.subspan(count);
-      if (buffer_.size() < kChunkEvents) return;
-      if (!dataset_) dataset_ = group().add_dataset(name_, number_of<T>(), {0}, kChunkEvents);
-      dataset_->append(buffer_);
-      buffer_.clear();
-    }
-  }
-
-  Node finish(const Node& group) {
-    if (!dataset_) return group.add(name_, buffer_);
-    dataset_->append(buffer_);
-    return *dataset_;
-  }
-
- private:
-  const char* name_;
-  std::vector<T> buffer_;
-  std::optional<Node> dataset_;
-};
-
-/// The fields of an NXevent_data. Its group is made when it is first needed.
-class EventGroup {
- public:
-  EventGroup(std::function<Node()> make_group, bool has_ids)
-      : make_group_(std::move(make_group)), has_ids_(has_ids) {}
-
-  uint64_t events() const { return events_; }
-
-  /// `pulse` is a position in the run, and never falls.
-  void add(size_t pulse, std::span<const uint32_t> ids, std::span<const int32_t> tofs_ns) {
-    index_.resize(pulse + 1, events_);
-    events_ += tofs_ns.size();
-    if (has_ids_) ids_.add(ids, [this] { return group(); });
-    tofs_.add(tofs_ns, [this] { return group(); });
-  }
-
-  /// All groups link to one `event_time_zero`, which the first writes.
-  void finish(const std::vector<uint64_t>& times_ns, std::optional<Node>& times) {
-    index_.resize(times_ns.size(), events_);
-    if (has_ids_) ids_.finish(group());
-    tofs_.finish(group()).set("units", "ns");
-    group().add("event_index", index_);
-    if (times) return group().add_link("event_time_zero", *times);
-    // With a `start` beside the `offset`, scippnexus would load these as plain integers.
-    times = group()
-                .add("event_time_zero", times_ns)
-                .set("units", "ns")
-                .set("offset", "1970-01-01T00:00:00Z");
-  }
-
- private:
-  Node group() {
-    if (!group_) group_ = make_group_();
-    return *group_;
-  }
-
-  std::function<Node()> make_group_;
-  bool has_ids_;
-  std::optional<Node> group_;
-  Column<uint32_t> ids_{"event_id"};
-  Column<int32_t> tofs_{"event_time_offset"};
-  std::vector<uint64_t> index_;
-  uint64_t events_ = 0;
-};
+using Ids = std::span<const uint32_t>;
+using Times = std::span<const int32_t>;
 
 /// The first few of `ids`, which are all in `mask` or all outside it.
 std::span<const uint32_t> leading_alike(const std::vector<PixelRange>& mask,
@@ -101,8 +27,6 @@ class EventWriter {
   EventWriter(const Node& entry, recount::History& history, const recount::Run& run,
               const ExportProgress& progress)
       : entry_(entry),
-        rejected_(entry.add_group(kRejectedEvents, "NXcollection")),
-        masked_(entry.add_group(kMaskedEvents, "NXcollection")),
         history_(history),
         run_(run),
         progress_(progress),
@@ -138,16 +62,32 @@ class EventWriter {
   }
 
  private:
+  /// Events under pulses of their own, which the run's list does not have.
+  struct Unlisted {
+    EventGroup events;
+    std::vector<Pulse> pulses;
+  };
+
+  /// Where a source's events go that are not in its banks.
+  struct Apart {
+    EventGroup rejected;
+    EventGroup masked;
+    Unlisted undeclared;
+    Unlisted late;
+  };
+
   /// Entries come in the order saved, so a pulse is held until its source has closed it.
   void write(SourceIndex source, bool has_ids) {
     const std::string& name = history_.instrument().sources[source].name;
-    EventGroup rejects([&] { return rejected_.add_group(name, "NXevent_data"); }, has_ids);
-    EventGroup masked([&] { return masked_.add_group(name, "NXevent_data"); }, has_ids);
+    const auto in = [&](const char* parent) {
+      return EventGroup(
+          [&, parent] { return entry_.child(parent).add_group(name, "NXevent_data"); }, has_ids);
+    };
+    Apart apart{in(kRejectedEvents), in(kMaskedEvents), {in(kUndeclaredEvents)}, {in(kLateEvents)}};
     std::multimap<Pulse, Bytes> open;
     const auto close_before = [&](Pulse closed) {
-      for (; !open.empty() && open.begin()->first < closed; open.erase(open.begin())) {
-        write_blocks(open.begin()->first, open.begin()->second.span(), has_ids, rejects, masked);
-      }
+      for (; !open.empty() && open.begin()->first < closed; open.erase(open.begin()))
+        write_blocks(source, open.begin()->first, open.begin()->second, apart);
     };
     const uint64_t before = events_;
     read_source(history_, run_, source, [&](const Record& record, const Bytes& blocks) {
@@ -156,41 +96,75 @@ class EventWriter {
       progress_(events_);
     });
     close_before(Pulse::max());
-    const std::vector<Tallies>& tallies = run_.summary.exposure.tallies;
-    const uint64_t expected = source < tallies.size() ? tallies[source].saved : 0;
+    const uint64_t expected = run_.summary.exposure.tallies_of(source).saved;
     if (events_ - before != expected) {
       throw Error("source '{}' has {} events in the log, but {} in the run's totals", name,
                   events_ - before, expected);
     }
+    if (run_.summary.exposure.of(source).late > 0) {
+      read_late(history_, run_, source, [&](Pulse pulse, const Bytes& blocks) {
+        unpack(pulse, blocks,
+               [&](Ids ids, Times tofs_ns) { add(apart.late, pulse, ids, tofs_ns); });
+      });
+    }
     for (auto& [bank, group] : groups_) group.finish(times_ns_, times_);
-    if (rejects.events() > 0) rejects.finish(times_ns_, times_);
-    if (masked.events() > 0) masked.finish(times_ns_, times_);
+    for (EventGroup* group : {&apart.rejected, &apart.masked}) {
+      if (group->events() > 0) group->finish(times_ns_, times_);
+    }
+    finish(apart.undeclared);
+    finish(apart.late);
     groups_.clear();
   }
 
-  void write_blocks(Pulse pulse, std::span<const uint8_t> blocks, bool has_ids, EventGroup& rejects,
-                    EventGroup& masked) {
-    if (blocks.empty()) return;
-    if (pulses_.empty())
-      throw Error("the run has events but no pulses; --no-events exports the rest");
-    // Events of a pulse ID that the timing system skipped have no time. They go with the pulse
-    // before.
-    const size_t position =
-        std::max<ptrdiff_t>(std::ranges::upper_bound(pulses_, pulse) - pulses_.begin(), 1) - 1;
-    const bool vetoed = run_.vetoed(pulse);
-    const std::vector<PixelRange>& mask = temporary_masks_[run_.window_of(pulse).settings_version];
-    while (!blocks.empty()) {
+  static void add(Unlisted& group, Pulse pulse, Ids ids, Times tofs_ns) {
+    if (group.pulses.empty() || group.pulses.back() != pulse) group.pulses.push_back(pulse);
+    group.events.add(group.pulses.size() - 1, ids, tofs_ns);
+  }
+
+  void finish(Unlisted& group) const {
+    if (group.pulses.empty()) return;
+    std::vector<uint64_t> ids;
+    std::vector<uint64_t> times_ns;
+    for (const Pulse pulse : group.pulses) {
+      ids.push_back(pulse.value);
+      times_ns.push_back(std::max<int64_t>(time_of_pulse(history_.instrument(), run_, pulse), 0));
+    }
+    std::optional<Node> own_times;
+    group.events.finish(times_ns, own_times);
+    group.events.group().add(kPulseIdLog, ids);
+  }
+
+  template <class Visit>
+  void unpack(Pulse pulse, const Bytes& packed, Visit visit) {
+    for (std::span<const uint8_t> blocks = packed.span(); !blocks.empty();) {
       if (!events::unpack_next(blocks, block_))
         throw Error("a block of pulse {} is malformed", pulse);
-      events_ += block_.events;
-      const auto ids = std::span(block_.pixels).first(block_.events);
-      const auto tofs_ns = std::span(block_.tofs_ns).first(block_.events);
-      if (vetoed || !has_ids) {
-        (vetoed ? rejects : groups_.begin()->second).add(position, ids, tofs_ns);
-      } else {
-        deal(position, ids, tofs_ns, mask, rejects, masked);
-      }
+      visit(Ids(block_.pixels).first(block_.events), Times(block_.tofs_ns).first(block_.events));
     }
+  }
+
+  void write_blocks(SourceIndex source, Pulse pulse, const Bytes& blocks, Apart& apart) {
+    if (blocks.empty()) return;
+    const bool undeclared = run_.undeclared(pulse);
+    if (pulses_.empty() && !undeclared)
+      throw Error("the run has events but no pulses; --no-events exports the rest");
+    // A run from before gaps were recorded counted the events of undeclared pulses. They go with
+    // the pulse before.
+    const size_t position =
+        std::max<ptrdiff_t>(std::ranges::upper_bound(pulses_, pulse) - pulses_.begin(), 1) - 1;
+    const bool binned = run_.is_binned(source, pulse);
+    const bool is_monitor = history_.instrument().sources[source].kind == SourceKind::kMonitor;
+    const std::vector<PixelRange>& mask = temporary_masks_[run_.window_of(pulse).settings_version];
+    unpack(pulse, blocks, [&](Ids ids, Times tofs_ns) {
+      events_ += tofs_ns.size();
+      if (undeclared) {
+        add(apart.undeclared, pulse, ids, tofs_ns);
+      } else if (!binned || is_monitor) {
+        (binned ? groups_.begin()->second : apart.rejected).add(position, ids, tofs_ns);
+      } else {
+        deal(position, ids, tofs_ns, mask, apart.rejected, apart.masked);
+      }
+    });
   }
 
   /// Adds each stretch of events to the bank that they are from.
@@ -209,8 +183,6 @@ class EventWriter {
   }
 
   const Node& entry_;
-  Node rejected_;
-  Node masked_;
   recount::History& history_;
   const recount::Run& run_;
   const ExportProgress& progress_;

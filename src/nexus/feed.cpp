@@ -40,7 +40,7 @@ Feed::Feed(const Instrument& instrument, const Recording& recording, const Route
       places_(recording.streams.size()) {}
 
 Feed::Helping Feed::next() {
-  while (helpings_.size() < kHelpingsAhead && pulse_ < recording_.length()) start_helping();
+  while (helpings_.size() < kHelpingsAhead && pulse_ < recording_.length) start_helping();
   Helping helping = helpings_.front().get();
   helpings_.pop_front();
   return helping;

@@ -160,6 +160,10 @@ std::optional<Node> Node::find(const std::string& name) const {
   return found < 0 ? std::nullopt : std::optional(Node(found, path_of(name)));
 }
 
+Node Node::child(const std::string& name) const {
+  return {checked(H5Oopen(id(), name.c_str(), H5P_DEFAULT), "open " + name), path_of(name)};
+}
+
 Node Node::parent() const {
   const std::string above = path_.substr(0, path_.rfind('/'));
   return {checked(H5Oopen(id(), (above + "/").c_str(), H5P_DEFAULT), "open its group"), above};

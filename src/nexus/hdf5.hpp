@@ -46,6 +46,8 @@ class Node {
   bool is_group() const;
   /// By a relative or an absolute path. Nothing if it is absent, or a link to nowhere.
   std::optional<Node> find(const std::string& name) const;
+  /// Throws if it is absent.
+  Node child(const std::string& name) const;
   Node parent() const;
   std::vector<std::string> names() const;
 

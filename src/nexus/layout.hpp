@@ -8,10 +8,21 @@
 
 namespace halvard::nexus {
 
-/// Holds a group for each source that had events in vetoed pulses, or with unknown pixels.
+/// Holds a group for each source that had events in vetoed pulses, in pulses that it was not live
+/// for, or with unknown pixels.
 inline constexpr const char* kRejectedEvents = "rejected_events";
 /// Likewise for the events of pixels that were masked at the time, but not for the whole run.
 inline constexpr const char* kMaskedEvents = "masked_events";
+/// These two list their own pulses, with a `pulse_id` for each.
+inline constexpr const char* kUndeclaredEvents = "undeclared_events";
+inline constexpr const char* kLateEvents = "late_events";
+/// Holds a group for each detector and monitor, with what it was live for.
+inline constexpr const char* kSources = "sources";
+/// In each: rows of a first pulse ID and one past the last, and a pixel id of each of its banks.
+inline constexpr const char* kNotLive = "not_live_pulses";
+inline constexpr const char* kBankIds = "bank_first_ids";
+/// Holds a group for each histogram of the banks, and in that one for each bank.
+inline constexpr const char* kBankExposures = "bank_exposures";
 /// 0 in vetoed pulses, so that its sum normalises the banks' events.
 inline constexpr const char* kChargeLog = "proton_charge";
 inline constexpr const char* kRawChargeLog = "raw_proton_charge";

@@ -154,10 +154,11 @@ uint64_t keep_pulses(Recording& recording, size_t begin, size_t end) {
   pulses.erase(pulses.begin(), pulses.begin() + static_cast<ptrdiff_t>(begin));
   const uint64_t first = pulses.front().pulse.value;
   for (PulseInfo& pulse : pulses) pulse.pulse.value -= first;
+  recording.length = pulses.back().pulse.value + 1;
   uint64_t lost = 0;
   for (EventStream& stream : recording.streams) {
     std::erase_if(stream.slices, [&](const Slice& one) {
-      const bool outside = one.pulse < first || one.pulse >= first + recording.length();
+      const bool outside = one.pulse < first || one.pulse >= first + recording.length;
       lost += outside ? one.count : 0;
       return outside;
     });
@@ -198,7 +199,8 @@ void find_pulses(Recording& recording, const ReadOptions& options, const Note& n
         stated ? stated_unit("--pulse-time-unit", options.pulse_time_unit) : time_unit_of(field);
     stream.times_ns = read_times(field, unit_ns, entry);
     slice(stream, note);
-    if (!stream.times_ns.empty()) lists.push_back(&stream.times_ns);
+    if (!stream.times_ns.empty() && stream.kind != EventStream::Kind::kUndeclared)
+      lists.push_back(&stream.times_ns);
   }
   if (lists.empty()) throw Error("{} has no pulses", options.file.string());
   const auto are_alike = [&] {
@@ -223,6 +225,7 @@ void find_pulses(Recording& recording, const ReadOptions& options, const Note& n
         "the pulse times are impossible, so the banks' pulses cannot be matched; if the unit is "
         "wrong, give --pulse-time-unit");
   }
+  recording.length = recording.pulses.back().pulse.value + 1;
   if (is_plausible(recording.period_ns)) return;
   if (guessed && lists[0]->size() > 1) {
     throw Error(
@@ -251,8 +254,7 @@ void keep_pulses_of_run(Recording& recording, const Note& note) {
   const std::optional<int64_t> stop = limit("end_time", recording.pulses.back().time_ns);
   const size_t begin = start ? pulses_before(recording, *start - kSamePulseNs) : 0;
   // An end in whole seconds was read off a computer's clock, and does not say which pulse was last.
-  const bool exact =
-      stop && entry.find("end_time").value_or(entry).text().find('.') != std::string::npos;
+  const bool exact = stop && entry.child("end_time").text().find('.') != std::string::npos;
   const size_t end = exact ? pulses_before(recording, *stop + kSamePulseNs) : all;
   if (begin >= end) {
     note("no pulse lies between start_time and end_time, so those are taken to be wrong");

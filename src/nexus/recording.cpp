@@ -7,6 +7,7 @@
 #include "base/error.hpp"
 #include "instrument/pixels.hpp"
 #include "nexus/id_ranges.hpp"
+#include "nexus/layout.hpp"
 #include "nexus/units.hpp"
 
 namespace halvard::nexus {
@@ -123,6 +124,7 @@ Recording open_recording(const ReadOptions& options, const Note& note) {
   Recording recording{list_contents(options.file, options.entry, note)};
   open_streams(recording, options, note);
   find_pulses(recording, options, note);
+  if (is_export(recording.contents.entry)) read_exported_gaps(recording);
   if (options.events.empty()) refuse_repeated_detectors(recording);
   find_offset_units(recording, options, note);
   read_pulse_logs(recording, options, note);

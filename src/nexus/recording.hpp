@@ -44,6 +44,8 @@ struct EventStream {
     kRejected,
     /// An export's events of pixels that were masked for a part of its run.
     kMasked,
+    /// An export's events of pulses that were never declared.
+    kUndeclared,
   };
 
   /// The most events that are read at once.
@@ -75,6 +77,17 @@ struct SensorLog {
   std::vector<Reading> readings;
 };
 
+/// What one of an export's sources lacked.
+struct Loss {
+  std::string source;
+  /// A pixel of each of its banks. Empty for a monitor.
+  std::vector<uint32_t> pixels;
+  /// In the recording's IDs.
+  PulseRanges not_live;
+  /// Events that came too late, or that it dropped.
+  uint64_t events = 0;
+};
+
 /// A NeXus event file, checked and brought into Halvard's units. Only its events stay on disk.
 struct Recording {
   Contents contents;
@@ -90,8 +103,10 @@ struct Recording {
   /// The periods of the pulses that are not vetoed. Empty if the file has none.
   std::set<int64_t> periods;
 
+  std::vector<Loss> losses;
   /// How many pulse IDs it spans.
-  uint64_t length() const { return pulses.back().pulse.value + 1; }
+  uint64_t length = 0;
+
   /// The position of the last pulse that began by `time_ns`, or -1. There is none long after the
   /// last.
   std::optional<int64_t> pulse_at(int64_t time_ns) const;
@@ -106,6 +121,8 @@ Recording open_recording(const ReadOptions& options, const Note& note);
 void open_streams(Recording& recording, const ReadOptions& options, const Note& note);
 /// Makes one list of pulses, and cuts the streams by it.
 void find_pulses(Recording& recording, const ReadOptions& options, const Note& note);
+/// For an export: spaces its pulses as their IDs were, and reads its losses.
+void read_exported_gaps(Recording& recording);
 /// Throws `Error` if two groups have events of the same pixels and pulses.
 void refuse_repeated_detectors(const Recording& recording);
 /// Fills in the pulses' charges and vetoes, and the periods.

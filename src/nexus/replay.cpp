@@ -86,7 +86,7 @@ class Replay {
         router_(instrument_, recording_, options, masks_.mask, note),
         readings_(readings_for(instrument_, recording_, note)),
         next_reading_(readings_.size()) {
-    progress_.planned_pulses = recording_.length();
+    progress_.planned_pulses = recording_.length;
     refuse_what_cannot_be_counted(instrument_, recording_, options, masks_.veto_mask);
   }
 
@@ -174,7 +174,7 @@ class Replay {
       if (options_.fast && index % kLeadPulses == 0) flush();
       const Pulse pulse = progress_.first_pulse + index;
       Batch timing{.closed = pulse + 1};
-      if (declared->pulse.value == index)
+      if (declared != recording_.pulses.end() && declared->pulse.value == index)
         timing.pulses = {declaration(*declared++, (start_wall + since_start(index)).count())};
       play_events(feed, pulse);
       play_readings(index);
@@ -192,6 +192,14 @@ class Replay {
     return info;
   }
 
+  /// Makes `batch` the source's last of the pulse.
+  void close(Batch& batch, SourceIndex source, Pulse pulse) const {
+    const Gaps& gaps = router_.gaps_of(source);
+    if (contains(gaps.not_live, Pulse{progress_.pulses})) batch.lost = {{pulse, pulse + 1}};
+    if (progress_.pulses == 0) batch.left_out = gaps.left_out;
+    batch.closed = pulse + 1;
+  }
+
   void play_events(Feed& feed, Pulse pulse) {
     for (bool ended = false; !ended;) {
       Feed::Helping helping = feed.next();
@@ -199,7 +207,7 @@ class Replay {
       for (SourceIndex source = 0; source < sources_.size(); ++source) {
         if (!instrument_.sources[source].has_events()) continue;
         std::vector<Batch>& batches = helping.batches[source];
-        if (ended) batches.back().closed = pulse + 1;
+        if (ended) close(batches.back(), source, pulse);
         for (Batch& batch : batches) {
           if (ended || !batch.blocks.empty()) send(*sources_[source], std::move(batch));
         }

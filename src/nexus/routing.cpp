@@ -30,7 +30,8 @@ std::vector<MappedPixel> sorted_map(const std::filesystem::path& file) {
 Router::Router(const Instrument& instrument, const Recording& recording,
                const ReplayOptions& options, const std::vector<PixelRange>& instrument_mask,
                const Note& note)
-    : dealer_(instrument) {
+    : dealer_(instrument), gaps_(instrument.sources.size()) {
+  for (const Loss& loss : recording.losses) route_loss(instrument, loss);
   if (!options.read.spectrum_map.empty()) spectra_ = sorted_map(options.read.spectrum_map);
   if (!options.ignore_masks) {
     std::vector<uint32_t> masked = pixel_ids({.ids = recording.mask});
@@ -68,6 +69,17 @@ Router::Router(const Instrument& instrument, const Recording& recording,
         sampled - known, sampled, instrument.name,
         spectra_.empty() ? "if they are spectrum numbers give --spectrum-map"
                          : "if it is described by spectrum number leave out --spectrum-map");
+  }
+}
+
+void Router::route_loss(const Instrument& instrument, const Loss& loss) {
+  std::vector<std::optional<SourceIndex>> sources;
+  for (const uint32_t pixel : loss.pixels) sources.push_back(dealer_.source_of(pixel));
+  if (sources.empty()) sources.push_back(instrument.find_source(loss.source));
+  uint64_t events = loss.events;
+  for (const std::optional<SourceIndex>& source : sources) {
+    if (source)
+      gaps_[*source].add({.not_live = loss.not_live, .left_out = std::exchange(events, 0)});
   }
 }
 

@@ -19,6 +19,8 @@ class Router {
 
   /// Whether the instrument has a source for this one of the recording's streams.
   bool plays(size_t stream) const { return routes_[stream].source.has_value(); }
+  /// What the file says that one of the instrument's sources lacked.
+  const Gaps& gaps_of(SourceIndex source) const { return gaps_[source]; }
   /// Appends `events` to the entries of `by_source`, except those that the file masks and the
   /// instrument would count. Returns how many those are.
   uint64_t deal(size_t stream, EventList events, std::vector<EventList>& by_source) const;
@@ -30,6 +32,7 @@ class Router {
     bool by_id = false;
   };
 
+  void route_loss(const Instrument& instrument, const Loss& loss);
   void map_spectra(std::vector<uint32_t>& ids) const;
   /// Adds the route of a detector's stream, and returns how many of its first `sample` ids are
   /// known.
@@ -39,6 +42,8 @@ class Router {
   /// In order of spectrum. Empty if events carry the instrument's own ids.
   std::vector<MappedPixel> spectra_;
   std::vector<Route> routes_;
+  /// By source.
+  std::vector<Gaps> gaps_;
   /// The pixels that the file masks and the instrument does not, by the instrument's ids.
   std::vector<PixelRange> withheld_;
 };

@@ -18,7 +18,7 @@ bool is_about_pulses(const Node& log) {
   return std::ranges::count(names, log.name()) > 0 || log.parent().name() == "framelog";
 }
 
-/// Of the readings before the first pulse, only the one in force is kept, if it is valid. Returns
+/// Of the readings before the first pulse, only the one in force is kept. Returns
 /// how many others had no place.
 size_t place_readings(const Recording& recording, const Series& series, SensorLog& sensor) {
   std::optional<Reading> in_force;
@@ -26,7 +26,9 @@ size_t place_readings(const Recording& recording, const Series& series, SensorLo
   for (size_t at = 0; at < series.times_ns.size(); ++at) {
     Reading reading{{}, sensor.name, series.values[at], series.times_ns[at]};
     const std::optional<int64_t> pulse = recording.pulse_at(reading.time_ns);
-    if (!pulse || (*pulse >= 0 && !std::isfinite(reading.value))) {
+    reading.valid = std::isfinite(reading.value);
+    if (!reading.valid) reading.value = 0;
+    if (!pulse) {
       ++unplaced;
     } else if (*pulse >= 0) {
       reading.pulse = recording.pulses[*pulse].pulse;
@@ -35,7 +37,7 @@ size_t place_readings(const Recording& recording, const Series& series, SensorLo
       in_force = std::move(reading);
     }
   }
-  if (in_force && std::isfinite(in_force->value)) sensor.readings.push_back(*in_force);
+  if (in_force) sensor.readings.push_back(*in_force);
   std::ranges::stable_sort(sensor.readings, {}, &Reading::time_ns);
   return unplaced;
 }
@@ -71,7 +73,7 @@ void read_sensors(Recording& recording, const Note& note) {
     note(fmt::format("these logs cannot be read as numbers over time, and are left out: {}",
                      fmt::join(skipped, ", ")));
   if (unplaced > 0) {
-    note(fmt::format("{} readings come after the last pulse or are not valid, and are left out",
+    note(fmt::format("{} readings come after the last pulse or have no time, and are left out",
                      unplaced));
   }
 }

@@ -104,6 +104,10 @@ void open_streams(Recording& recording, const ReadOptions& options, const Note& 
       stream.kind = Kind::kRejected;
     } else if (exported && group.parent().name() == kMaskedEvents) {
       stream.kind = Kind::kMasked;
+    } else if (exported && group.parent().name() == kUndeclaredEvents) {
+      stream.kind = Kind::kUndeclared;
+    } else if (exported && group.parent().name() == kLateEvents) {
+      continue;
     } else if (const std::optional<Node> monitor = monitor_of(group)) {
       stream.kind = Kind::kMonitor;
       stream.name = name_of(*monitor);

@@ -256,6 +256,7 @@ def test_readings_are_scaled_and_invalid_ones_are_no_values(play, mark):
     readings = np.array([run["DASlogs/heater/time"], run["DASlogs/heater/value"]]).T
     # The reading in force at the start may be an earlier test's copy of one of these.
     assert np.unique(readings[np.isfinite(readings[:, 1])], axis=0).tolist() == [[0, 80], [0.6, 82]]
+    assert readings[np.equal(run["DASlogs/heater/value_valid"], 0), 0].tolist() == [0.3]
 
 
 def virtual_ids(data):

@@ -180,8 +180,9 @@ def test_readings_are_played_from_the_one_in_force_to_the_last_pulse(cluster, tm
     run = assert_plays_the_events(cluster, write(tmp_path / "a.nxs", EVENTS, add_heater))
     cluster.run("export", "plain", "--run", run, "--output", tmp_path / "b.nxs")
     with h5py.File(tmp_path / "b.nxs") as root:
-        assert list(root["entry/DASlogs/heater/value"]) == [2, 3, 4]
-        assert list(root["entry/DASlogs/heater/time"]) == pytest.approx([-5, 0.26, 0.52])
+        heater = root["entry/DASlogs/heater"]
+        assert np.array_equal(heater["value"], [2, 3, 4, np.nan], equal_nan=True)
+        assert list(heater["time"]) == pytest.approx([-5, 0.26, 0.52, 0.7])
 
 
 def test_an_interrupted_replay_ends_its_run(cluster, tmp_path):
