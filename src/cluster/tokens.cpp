@@ -10,6 +10,7 @@
 namespace halvard::cluster {
 namespace {
 
+using shell::kMaxTokens;
 using shell::TokenTable;
 
 constexpr Duration kEtcdLimit = 15s;
@@ -22,23 +23,27 @@ MetaValue read_key(shell::RealEnv& env, Instant give_up) {
 }
 
 TokenTable table_in(const MetaValue& stored) {
-  const auto table = stored.revision == 0 ? TokenTable() : decode<TokenTable>(stored.value);
-  if (!table || table->format != TokenTable().format) {
-    throw Error("this program cannot read the cluster's list of tokens");
-  }
+  const std::optional<TokenTable> table = TokenTable::from(stored);
+  if (!table) throw Error("this program cannot read the cluster's list of tokens");
   return *table;
 }
 
-/// `edit` may be called again on a table that already has its change.
+/// Edits the list until `edit` finds nothing left to change. An etcd that had lost changes gets
+/// them back meanwhile, and the edit is then made again.
 void edit_table(shell::RealEnv& env, const std::function<void(TokenTable&)>& edit) {
+  // This keeps a copy on this host too, whether an ingest or a gateway is running or not.
+  env.access();
   for (const Instant give_up = env.now() + kEtcdLimit;;) {
     const MetaValue stored = read_key(env, give_up);
-    TokenTable table = table_in(stored);
+    const TokenTable before = table_in(stored);
+    TokenTable table = before;
+    ++table.version;
     edit(table);
-    if (shell::swap_key(env, stored, encode(table))) break;
+    if (table.by_digest == before.by_digest) return;
+    shell::swap_key(env, stored, encode(table));
+    // By then every ingest and gateway that reaches etcd has read it, and has looked at its links.
+    env.run_for(shell::kTokenRefresh * 3 / 2);
   }
-  // By then every ingest and gateway that reaches etcd has read it, and has looked at its links.
-  env.run_for(shell::kTokenRefresh * 3 / 2);
 }
 
 }  // namespace
@@ -70,11 +75,14 @@ std::string create_token(shell::RealEnv& env, const shell::Principal& holder) {
 }
 
 void revoke_token(shell::RealEnv& env, const std::string& name) {
-  size_t erased = 0;
+  bool existed = false;
   edit_table(env, [&](TokenTable& table) {
-    erased += std::erase_if(table.by_digest,
-                            [&](const auto& entry) { return entry.second.name == name; });
-    if (erased == 0) throw Error("there is no token named '{}'; see `halvard token list`", name);
+    for (const auto& [digest, holder] : std::map(table.by_digest)) {
+      if (holder.name != name) continue;
+      table.revoke(digest);
+      existed = true;
+    }
+    if (!existed) throw Error("there is no token named '{}'; see `halvard token list`", name);
   });
 }
 

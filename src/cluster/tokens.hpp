@@ -9,8 +9,6 @@
 
 namespace halvard::cluster {
 
-inline constexpr size_t kMaxTokens = 2000;
-
 std::vector<shell::Principal> list_tokens(shell::RealEnv& env);
 /// Returns the token, of which the cluster keeps only a digest.
 std::string create_token(shell::RealEnv& env, const shell::Principal& holder);

@@ -28,14 +28,6 @@ struct Cached {
 
 }  // namespace
 
-bool Principal::may(Right right, std::string_view instrument) const {
-  return std::ranges::any_of(grants, [&](const Grant& grant) {
-    return (grant.instrument == "*" || grant.instrument == instrument) &&
-           (grant.right == right || grant.right == Right::kAdminister ||
-            (grant.right == Right::kSteer && right == Right::kWatch));
-  });
-}
-
 std::string make_token() {
   std::array<uint8_t, 24> bits{};
   HALVARD_CHECK(RAND_bytes(bits.data(), bits.size()) == 1);
@@ -53,7 +45,8 @@ Access::Access(Env& env, std::string_view operator_token, std::filesystem::path 
   if (std::filesystem::exists(cache_)) {
     const auto cached = decode<Cached>(Bytes::copy_of(read_file(cache_)));
     if (cached && cached->format == Cached().format && cached->sum == cached->right_sum()) {
-      adopt({kTokensKey, cached->table, cached->revision});
+      table_ =
+          TokenTable::from({kTokensKey, cached->table, cached->revision}).value_or(TokenTable());
     }
   }
   refresh();
@@ -66,39 +59,46 @@ std::optional<Principal> Access::check(std::string_view token) const {
   if (digest == operator_digest_) return Principal{"operator", {{Right::kAdminister, "*"}}};
   const std::scoped_lock lock(table_mutex_);
   const auto found = table_.by_digest.find(digest);
-  if (found == table_.by_digest.end()) return std::nullopt;
+  if (unreadable_ || found == table_.by_digest.end()) return std::nullopt;
   return found->second;
 }
 
 void Access::refresh() {
   refreshing_ = env_.meta().get(kTokensKey, [this](const std::optional<MetaValue>& stored) {
     refreshing_ = env_.after(kTokenRefresh, [this] { refresh(); });
-    if (!stored || stored->revision <= revision_) return;
-    adopt(*stored);
-    if (cache_.empty()) return;
-    Cached cached{.revision = stored->revision, .table = stored->value};
-    cached.sum = cached.right_sum();
-    saving_ = env_.offload(
-        [file = cache_, bytes = encode(cached)] {
-          try {
-            write_private_file(file, bytes.text());
-          } catch (const Error& error) {
-            spdlog::warn("{}", error.what());
-          }
-        },
-        [] {});
+    if (stored) take(*stored);
   });
 }
 
-void Access::adopt(const MetaValue& stored) {
-  std::optional<TokenTable> table = decode<TokenTable>(stored.value);
-  if (!table || table->format != TokenTable().format) {
-    spdlog::error("the list of tokens is unreadable, so only the operator's token works");
-    table.emplace();
-  }
+void Access::take(const MetaValue& stored) {
+  const std::optional<TokenTable> theirs = TokenTable::from(stored);
   const std::scoped_lock lock(table_mutex_);
-  table_ = std::move(*table);
-  revision_ = stored.revision;
+  if (!std::exchange(unreadable_, !theirs) && !theirs) {
+    spdlog::error("the list of tokens is unreadable, so only the operator's token works");
+  }
+  if (!theirs || theirs == table_) return;
+  const TokenTable before = table_;
+  table_.merge(*theirs);
+  if (table_ != before) save_copy();
+  if (table_ == theirs) return;
+  // After a stale read this only meets a conflict.
+  restoring_ =
+      env_.meta().swap(kTokensKey, stored.revision, encode(table_), [](const SwapResult&) {});
+}
+
+void Access::save_copy() {
+  if (cache_.empty()) return;
+  Cached cached{.table = encode(table_)};
+  cached.sum = cached.right_sum();
+  saving_ = env_.offload(
+      [file = cache_, bytes = encode(cached)] {
+        try {
+          write_private_file(file, bytes.text());
+        } catch (const Error& error) {
+          spdlog::warn("{}", error.what());
+        }
+      },
+      [] {});
 }
 
 }  // namespace halvard::shell

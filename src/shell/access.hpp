@@ -1,42 +1,15 @@
 #pragma once
 
 #include <filesystem>
-#include <map>
 #include <mutex>
 #include <optional>
 #include <string>
 #include <string_view>
-#include <vector>
 
-#include "runtime/env.hpp"
+#include "shell/token_table.hpp"
 
 namespace halvard::shell {
 
-/// One right on one instrument, or on all of them if `instrument` is `*`.
-struct Grant {
-  Right right = Right::kWatch;
-  std::string instrument;
-  MSGPACK_DEFINE(right, instrument)
-};
-
-/// Whoever holds a token.
-struct Principal {
-  std::string name;
-  std::vector<Grant> grants;
-
-  /// Administering includes every right, and steering includes watching.
-  bool may(Right right, std::string_view instrument) const;
-  MSGPACK_DEFINE(name, grants)
-};
-
-/// The valid tokens, by the SHA-256 of each. It is the value of `kTokensKey` in etcd.
-struct TokenTable {
-  uint32_t format = 1;
-  std::map<std::string, Principal> by_digest;
-  MSGPACK_DEFINE(format, by_digest)
-};
-
-inline constexpr const char* kTokensKey = "tokens";
 /// A new or revoked token is known everywhere after about this long.
 inline constexpr Duration kTokenRefresh = 1s;
 
@@ -44,7 +17,8 @@ inline constexpr Duration kTokenRefresh = 1s;
 std::string make_token();
 std::string token_digest(std::string_view token);
 
-/// Says whose a token is. While etcd is away it goes by the last list that it saw.
+/// Says whose a token is. While etcd is away it goes by the last list that it saw, and it gives
+/// that list back to an etcd that has lost changes.
 class Access {
  public:
   Access(Env& env, std::string_view operator_token, std::filesystem::path cache);
@@ -55,18 +29,18 @@ class Access {
 
  private:
   void refresh();
-  void adopt(const MetaValue& stored);
+  void take(const MetaValue& stored);
+  void save_copy();
 
   Env& env_;
   std::string operator_digest_;
   std::filesystem::path cache_;
   mutable std::mutex table_mutex_;
   TokenTable table_;
-  int64_t revision_ = 0;
+  bool unreadable_ = false;
   Pending refreshing_;
+  Pending restoring_;
   Pending saving_;
 };
 
 }  // namespace halvard::shell
-
-MSGPACK_ADD_ENUM(halvard::Right)
