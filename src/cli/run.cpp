@@ -14,6 +14,7 @@ using Clock = std::chrono::steady_clock;
 
 /// A run that is still not finished this long after its last pulse gets an explanation.
 constexpr Duration kExplainAfter = 2s;
+constexpr uint64_t kRunsAtOnce = 200;
 
 struct RunOptions {
   std::string title;
@@ -24,6 +25,8 @@ struct RunOptions {
   bool wait = false;
   bool no_wait = false;
   bool stale = false;
+  uint64_t limit = std::numeric_limits<uint64_t>::max();
+  uint64_t before = 0;
   double timeout_seconds = 0;
 };
 
@@ -103,34 +106,56 @@ void stop(Call& call, const RunOptions& options) {
              fmt::format("run {} stops before pulse {}", reply["run"].dump(), reply["at"].dump()));
 }
 
-json all_runs(Call& call, bool stale) {
-  json runs = json::array();
-  for (std::string before;;) {
-    const json page = call.api->get(fmt::format("/runs?stale={}{}", stale, before));
-    runs.insert(runs.end(), page["runs"].begin(), page["runs"].end());
-    if (page["older"].is_null()) return runs;
-    before = "&before=" + page["older"].dump();
+/// Calls `take` with each page of the runs that the options ask for.
+void page_through(Call& call, const RunOptions& options,
+                  const std::function<void(const json&)>& take) {
+  json before = options.before != 0 ? json(options.before) : json();
+  for (uint64_t left = options.limit; left > 0;) {
+    const json page = call.api->get(
+        fmt::format("/runs?stale={}&limit={}{}", options.stale, std::min(left, kRunsAtOnce),
+                    before.is_null() ? "" : "&before=" + before.dump()));
+    take(page);
+    left -= std::min<uint64_t>(left, page["runs"].size());
+    before = page["older"];
+    if (before.is_null()) return;
   }
 }
 
-void list(Call& call, const RunOptions& options) {
-  constexpr const char* kRow = "{:>5}  {:<8}  {:<19}  {:>9}  {:>14}  {:<9}  {}";
-  const json answer{{"runs", all_runs(call, options.stale)}};
-  std::string table =
-      fmt::format(kRow, "run", "state", "start (UTC)", "seconds", "events", "recount", "title");
-  for (const json& run : answer["runs"]) {
-    const auto start = static_cast<std::time_t>(run["start_ns"].get<int64_t>() / 1'000'000'000);
-    std::string recount = "-";
-    if (run["recount"].is_object()) {
-      recount = run["recount"].value("equal", false) ? "equal" : "DIFFERENT";
-    }
-    // As JSON, a title cannot send the terminal control codes.
-    table += "\n" + fmt::format(kRow, run["id"].dump(), run["state"].get<std::string>(),
-                                start != 0 ? fmt::format("{:%F %T}", fmt::gmtime(start)) : "-",
-                                fmt::format("{:.1f}", run["exposure"]["seconds"].get<double>()),
-                                run["exposure"]["events"].dump(), recount, run["title"].dump());
+constexpr const char* kRow = "{:>5}  {:<8}  {:<19}  {:>9}  {:>14}  {:<9}  {:<8}  {:<7}  {}\n";
+
+void print_row(const json& run) {
+  const auto start = static_cast<std::time_t>(run["start_ns"].get<int64_t>() / 1'000'000'000);
+  std::string recount = "-";
+  if (run["recount"].is_object()) {
+    recount = run["recount"].value("equal", false) ? "equal" : "DIFFERENT";
   }
-  call.print(answer, table);
+  // As JSON, a title cannot send the terminal control codes.
+  fmt::print(kRow, run["id"].dump(), run["state"].get<std::string>(),
+             start != 0 ? fmt::format("{:%F %T}", fmt::gmtime(start)) : "-",
+             fmt::format("{:.1f}", run["exposure"]["seconds"].get<double>()),
+             run["exposure"]["events"].dump(), recount, run.contains("export") ? "yes" : "no",
+             run.contains("deleted") ? "deleted" : "kept", run["title"].dump());
+}
+
+void list(Call& call, const RunOptions& options) {
+  json all{{"runs", json::array()}, {"lost", json::array()}};
+  bool headed = false;
+  page_through(call, options, [&](const json& page) {
+    if (call.json) {
+      for (const char* key : {"runs", "lost"})
+        all[key].insert(all[key].end(), page[key].begin(), page[key].end());
+      all["older"] = page["older"];
+      return;
+    }
+    if (!std::exchange(headed, true)) {
+      fmt::print(kRow, "run", "state", "start (UTC)", "seconds", "events", "recount", "exported",
+                 "raw", "title");
+    }
+    std::ranges::for_each(page["runs"], print_row);
+    if (!page["lost"].empty())
+      fmt::print("No archive has the records of runs {}.\n", page["lost"].dump());
+  });
+  if (call.json) fmt::print("{}\n", all.dump());
 }
 
 Action define(CLI::App& command) {
@@ -158,10 +183,14 @@ Action define(CLI::App& command) {
     verb->add_option("--timeout", options->timeout_seconds, "Wait at most this many seconds")
         ->check(CLI::PositiveNumber);
   }
-  verbs
-      .add_query("list", "List the runs, newest first",
-                 [options](Call& call) { list(call, *options); })
-      .add_flag("--stale", options->stale, "Accept an old list, as while the log is down");
+  CLI::App& listing = verbs.add_query("list", "List the runs, newest first",
+                                      [options](Call& call) { list(call, *options); });
+  listing.add_flag("--stale", options->stale, "Accept an old list, as while the log is down");
+  for (CLI::Option* option :
+       {listing.add_option("--limit", options->limit, "List at most this many"),
+        listing.add_option("--before", options->before, "List only runs with lower ids")}) {
+    option->check(whole_number())->check(CLI::PositiveNumber);
+  }
   return verbs.action();
 }
 
