@@ -114,6 +114,34 @@ groups:
         annotations:
           summary: "At this rate {{ $labels.process }} is full within four hours."
 
+      - alert: HalvardRunNotCatalogued
+        expr: max by (instrument) (halvard_catalogue_wait_seconds) > 300
+        labels: { severity: ticket }
+        annotations:
+          summary: "A finished run of {{ $labels.instrument }} waits for its audit or its record."
+
+      - alert: HalvardEtcdAlarm
+        expr: max(halvard_etcd_alarms) > 0
+        for: 30s
+        labels: { severity: page }
+        annotations:
+          summary: etcd takes no change, so no ingest or root can take over.
+
+      - alert: HalvardEtcdQuorumLost
+        expr: max(halvard_up{role="etcd"}) unless max(halvard_etcd_leader) == 1
+        for: 30s
+        labels: { severity: page }
+        annotations:
+          summary: etcd has no leader, so no ingest or root can take over.
+
+      # etcd takes no change once a member's file reaches 2 GiB.
+      - alert: HalvardEtcdLarge
+        expr: max by (process) (halvard_etcd_size_bytes) > 1e9
+        for: 5m
+        labels: { severity: ticket }
+        annotations:
+          summary: "{{ $labels.process }} has used half of its space."
+
       - alert: HalvardProcessComplains
         expr: max by (instrument, process) (halvard_problems) > 0
         for: 5m

@@ -70,7 +70,9 @@ class DiskAdmission {
         return directory().string() + " has just been replaced.";
       if (!history.contradiction.empty()) {
         return fmt::format(
-            "{} is from another history, such as a clone's or one that a restore undid: {}. {}",
+            "{} is from another history, such as a clone's or one that a restore undid: {}. {} If "
+            "every log node says so, it is etcd that is old: stop every host, empty its three "
+            "directories, and start again.",
             directory().string(), history.contradiction, kForeignAdvice);
       }
       take(history);

@@ -8,24 +8,11 @@
 #include "cluster/presence.hpp"
 #include "instrument/names.hpp"
 #include "shell/etcd_client.hpp"
+#include "shell/etcd_upkeep.hpp"
 #include "shell/process_setup.hpp"
 
 namespace halvard::cluster {
 namespace {
-
-Report etcd_report(const nlohmann::json& status) {
-  Report report;
-  const std::string leader = status.value("leader", "0");
-  if (leader == "0") {
-    report.state = "electing";
-    report.problems.emplace_back(
-        "It has no leader. Frames go on, but no ingest or root can take over until two of the "
-        "three etcd members reach each other.");
-  }
-  report.metrics["etcd_leader"] =
-      leader == status.value("/header/member_id"_json_pointer, "") ? 1 : 0;
-  return report;
-}
 
 class Surveyor : public std::enable_shared_from_this<Surveyor> {
  public:
@@ -89,7 +76,7 @@ class Surveyor : public std::enable_shared_from_this<Surveyor> {
                        const auto self = weak.lock();
                        if (!self || !self->done_) return;
                        if (reply == nullptr) return self->give_up(address, failure);
-                       self->hear(address, etcd_report(*reply));
+                       self->hear(address, shell::etcd_report(*reply));
                      });
   }
 

@@ -20,6 +20,7 @@
 #include "cluster/spawn.hpp"
 #include "cluster/supervisor.hpp"
 #include "cluster/survey.hpp"
+#include "shell/etcd_upkeep.hpp"
 #include "shell/process_setup.hpp"
 
 namespace halvard::cluster {
@@ -215,6 +216,14 @@ class Up {
     shell::write_private_file(founded_marker(cluster_), "");
   }
 
+  std::vector<size_t> own_etcd_members() const {
+    std::vector<size_t> indices;
+    for (const Process& process : own_) {
+      if (process.role == "etcd") indices.push_back(process.index);
+    }
+    return indices;
+  }
+
   void keep_house() {
     house_step_ = env_.after(kHousekeepingPause, [this] { keep_house(); });
     agreement_.compare();
@@ -241,6 +250,7 @@ class Up {
   Supervisor supervisor_{env_, logs(), std::bind_front(&Up::probe, this)};
   HostAgreement agreement_{env_, cluster_, std::bind_front(&Up::adopt, this)};
   std::vector<Process> own_;
+  shell::EtcdUpkeep etcd_upkeep_{env_, std::bind_front(&Up::own_etcd_members, this)};
   /// Whether nothing was running before.
   bool fresh_ = true;
   /// Whether the data directory is new.

@@ -3,14 +3,11 @@
 #include <fmt/format.h>
 
 #include <algorithm>
-#include <limits>
 
 namespace halvard::log {
 namespace {
 
 constexpr Duration kEtcdRetryPause = 25ms;
-/// A read may be stale, and a swap that cannot win is answered with the present value.
-constexpr int64_t kUnreachableRevision = std::numeric_limits<int64_t>::max();
 
 /// Whether a segment that a disk holds, committed up to `end`, fits beside a present one.
 bool fits(const Segment& saved, Offset end, const Segment& present, Offset present_end) {
@@ -53,15 +50,16 @@ void ContinuityCheck::ask_after(Duration pause) {
   step_ = env_.after(pause, [this] {
     if (unchecked_.empty() || !found_.contradiction.empty())
       return std::exchange(done_, {})(std::move(found_));
-    step_ = env_.meta().swap(chain_key(unchecked_.begin()->first), kUnreachableRevision, {},
-                             [this](const SwapResult& result) { on_answer(result); });
+    step_ = env_.meta().get_latest(chain_key(unchecked_.begin()->first),
+                                   [this](const std::optional<MetaValue>& value) {
+                                     value ? compare(*value) : ask_after(kEtcdRetryPause);
+                                   });
   });
 }
 
-void ContinuityCheck::on_answer(const SwapResult& result) {
-  if (result.outcome == SwapResult::kUnknown) return ask_after(kEtcdRetryPause);
+void ContinuityCheck::compare(const MetaValue& stored) {
   View saved = std::move(unchecked_.extract(unchecked_.begin()).mapped());
-  const std::optional<View> present = load_view(result.current.value);
+  const std::optional<View> present = load_view(stored.value);
   if (!present || present->chain.segments.empty() ||
       present->chain.segments.front().epoch <= saved.chain.open_epoch()) {
     found_.unproven = false;

@@ -38,7 +38,7 @@ class ContinuityCheck {
 
  private:
   void ask_after(Duration pause);
-  void on_answer(const SwapResult& result);
+  void compare(const MetaValue& stored);
 
   Env& env_;
   std::map<std::string, View> unchecked_;

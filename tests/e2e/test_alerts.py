@@ -44,6 +44,10 @@ CASES = {
     "DiskCorrupt": ({"halvard_disk_corrupt_total": "0"}, "1"),
     "LogDiskLow": ({"halvard_log_disk_used_bytes": "90", "halvard_log_disk_free_bytes": "90"}, "9"),
     "ArchiveFilling": ({"halvard_archive_free_bytes": "1000-1"}, "1000-10"),
+    "RunNotCatalogued": ({"halvard_catalogue_wait_seconds": "2"}, "0+60"),
+    "EtcdAlarm": ({"halvard_etcd_alarms": "0"}, "1"),
+    "EtcdQuorumLost": ({'halvard_up{role="etcd"}': "1", "halvard_etcd_leader": "1"}, "0"),
+    "EtcdLarge": ({"halvard_etcd_size_bytes": "1000000"}, "1500000000"),
     "ProcessComplains": ({"halvard_problems": "0"}, "1"),
 }
 

@@ -1,8 +1,12 @@
-#include <gtest/gtest.h>
+#include <gmock/gmock.h>
+
+#include <nlohmann/json.hpp>
 
 #include <csignal>
 #include <list>
 
+#include "shell/etcd_client.hpp"
+#include "shell/etcd_upkeep.hpp"
 #include "shell/rig.hpp"
 
 namespace halvard::shell {
@@ -61,6 +65,51 @@ TEST_F(EtcdStoreTest, GetsListsAndSwaps) {
   EXPECT_TRUE(listed->front().value.empty());
   EXPECT_EQ(listed->back().key, "a/2");
   EXPECT_TRUE(listed->back().value == large);
+}
+
+TEST_F(EtcdStoreTest, AnAlarmIsReportedAndLiftedAndTheSpaceGivenBack) {
+  const auto ask = [this](const char* path, const nlohmann::json& request) {
+    nlohmann::json answer;
+    for (int tries = 0; tries < 60 && answer.is_null(); ++tries) {
+      bool ended = false;
+      env.etcd().call(0, path, request, kTestPatience,
+                      [&](const nlohmann::json* reply, const auto&...) {
+                        if (reply != nullptr) answer = *reply;
+                        ended = true;
+                      });
+      env.run_until([&] { return ended; });
+    }
+    return answer;
+  };
+  const auto report = [&] {
+    return etcd_report(ask("maintenance/status", nlohmann::json::object()));
+  };
+  MetaValue stored;
+  for (int write = 0; write < 60; ++write) {
+    stored = swap("key", stored.revision, Bytes(std::vector<uint8_t>(100'000)));
+  }
+  ask("maintenance/alarm", {{"action", "ACTIVATE"}, {"memberID", "7"}, {"alarm", "NOSPACE"}});
+  const Report full = report();
+  EXPECT_EQ(full.metrics.at("etcd_alarms"), 1);
+  EXPECT_THAT(full.problems, testing::Contains(testing::HasSubstr("NOSPACE")));
+  ASSERT_EQ(swap_once("other", 0, {}).outcome, SwapResult::kUnknown);
+
+  const EtcdUpkeep upkeep(
+      env, [] { return std::vector<size_t>{0}; }, 10ms);
+  EXPECT_NE(swap("other", 0, {}).revision, 0);
+  EXPECT_EQ(report().metrics.at("etcd_alarms"), 0);
+  EXPECT_LT(report().metrics.at("etcd_size_bytes"), full.metrics.at("etcd_size_bytes") / 4);
+  EXPECT_EQ(get("key").value.size(), 100'000);
+}
+
+TEST_F(EtcdStoreTest, WithoutAMajorityTheLatestValueIsNotGiven) {
+  swap("key", 0, {});
+  for (const size_t member : {0, 1}) etcd.signal(member, SIGKILL);
+  std::optional<MetaValue> latest = MetaValue();
+  const Pending call =
+      env.meta().get_latest("key", [&](auto answer) { latest = std::move(answer); });
+  env.run_until([&] { return !call.waiting(); });
+  EXPECT_FALSE(latest.has_value());
 }
 
 TEST_F(EtcdStoreTest, WithoutAMajoritySwapsAreUnknownAndReadsGoOn) {
