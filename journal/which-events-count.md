@@ -20,10 +20,12 @@ compared with numpy on what h5py reads. None is kept in the project.
 | ESS | `minimal_example_with_geometry.nxs`, ess-dmsc/NeXus-Streamer | 7 | equal | Synthetic. Its pulse times are junk. |
 | ESS | `SANS2D_minimal_with_geometry.nxs`, same | | refused | 7,014 ids for 10 times. |
 | ESS | `SANS2D_reduced_with_geometry.nxs`, ess-dmsc/kafka-to-nexus | 237,078 | refused | Its events carry spectrum numbers and its detectors ids. The message asks for the map. |
+| HZB | `ess_file1.nxs` of V20, garethcmurphy/metadatacreator | 0 | refused | All seven groups are empty. Most are a digitiser's records, of class NXlog, which are now left out. |
+| NIAC | `example_nxevent_data.nxs`, nexusformat/features | 7,814 | equal | A cut of the SANS2D run. |
 | NIAC | `NXsnsevent.h5`, nexusformat/exampledata | | refused | A template whose fields are scalars. |
 
-That is four facilities, and we wanted five. HFIR's files in neutrons/PyRS were too large for the copies that
-we could reach, and some twenty other repositories held no event files. Mantid is not on conda-forge, so exports
+That is five facilities, but only three with measured events. HFIR's files in neutrons/PyRS were too large for the copies that
+we could reach, and over twenty other repositories held no event files. Mantid is not on conda-forge, so exports
 still follow only a reading of its loaders.
 
 What the real files taught, beyond the made-up cases:

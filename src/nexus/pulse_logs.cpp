@@ -57,7 +57,8 @@ class PulseLogs {
     if (const std::optional<Node> log = find_log(contents_, {"pause"}))
       apply_state(*log, [&](size_t at, double paused) { pulses_[at].vetoed |= paused != 0; });
     if (const std::optional<Node> times =
-            contents_.entry.find("DASlogs/Veto_pulse/veto_pulse_time")) {
+            contents_.entry.find("DASlogs/Veto_pulse/veto_pulse_time");
+        times && times->size() > 0) {
       for (const int64_t time : read_times(*times, time_unit_of(*times), contents_.entry)) {
         if (const std::optional<size_t> at = nearest(time)) pulses_[*at].vetoed = true;
       }

@@ -29,6 +29,16 @@ std::span<const int64_t> without_wild_ends(std::span<const int64_t> pulses) {
   return pulses.subspan(first, last - first + 1);
 }
 
+/// Whether a list has this time just where the two beside it leave room for one other pulse.
+bool is_out_of_place(const std::vector<std::vector<int64_t>*>& lists, int64_t time,
+                     int64_t period) {
+  return std::ranges::any_of(lists, [&](const std::vector<int64_t>* list) {
+    const auto at = std::ranges::find(*list, time);
+    return at != list->begin() && list->end() - at > 1 && (time < at[-1] || time > at[1]) &&
+           std::abs(at[1] - at[-1] - 2 * period) < period / 2;
+  });
+}
+
 }  // namespace
 
 std::vector<int64_t> distinct_pulses(const std::vector<std::vector<int64_t>*>& lists) {
@@ -72,8 +82,13 @@ size_t mend_wild_times(const std::vector<std::vector<int64_t>*>& lists) {
   }
   const std::vector<int64_t> pulses = distinct_pulses(lists);
   if (impossible * 2 >= times || pulses.size() < kFewestPulses) return 0;
-  const std::span<const int64_t> sound = without_wild_ends(pulses);
+  std::span<const int64_t> sound = without_wild_ends(pulses);
   const int64_t period = std::llround(rhythm_of({sound.begin(), sound.end()}).period_ns);
+  const auto is_stray = [&](int64_t end, int64_t nearest) {
+    return std::abs(end - nearest) > 2 * period && is_out_of_place(lists, end, period);
+  };
+  if (is_stray(sound.front(), sound[1])) sound = sound.subspan(1);
+  if (is_stray(sound.back(), sound.end()[-2])) sound = sound.first(sound.size() - 1);
   const auto is_sound = [&](int64_t time) {
     return time >= sound.front() && time <= sound.back() + kSamePulseNs;
   };

@@ -24,8 +24,9 @@ struct Rhythm {
 Rhythm rhythm_of(const std::vector<int64_t>& pulses);
 
 /// Gives each wild time the one that its neighbours in its list imply, and returns how many there
-/// were. A time is wild if it is impossible, or is one of a few that lie further from the rest than
-/// the rest is long. Nothing is mended if most times are impossible, or there are only a few.
+/// were. A time is wild if it is impossible, or one of a few that lie further from the rest than
+/// the rest is long, or lies apart from the rest while its neighbours leave room for it. Nothing is
+/// mended if most times are impossible, or there are only a few.
 size_t mend_wild_times(const std::vector<std::vector<int64_t>*>& lists);
 
 }  // namespace halvard::nexus

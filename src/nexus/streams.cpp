@@ -108,7 +108,8 @@ void open_streams(Recording& recording, const ReadOptions& options, const Note& 
       stream.kind = Kind::kUndeclared;
     } else if (exported && group.parent().name() == kLateEvents) {
       continue;
-    } else if (const std::optional<Node> monitor = monitor_of(group)) {
+    } else if (const std::optional<Node> monitor = monitor_of(group);
+               monitor && place.component != "NXlog") {
       stream.kind = Kind::kMonitor;
       stream.name = name_of(*monitor);
       stream.ids.reset();

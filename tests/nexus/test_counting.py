@@ -84,12 +84,13 @@ def test_only_a_detectors_neutrons_count_and_only_once(play):
         entry["ticks"] = entry["instrument/chopper/trigger"]
         add_events(bank, "monitor", EVENTS)
         add_events(entry, "bank_error_events", (PULSE, PIXEL + 2**31, TOF_US))
+        add_events(group(entry, "beam", "NXmonitor"), "peaks", EVENTS).attrs["NX_class"] = "NXlog"
         add_events(entry, "hits", EVENTS)
         entry.move("events", "neutrons")
 
     run = play(add_others)
     assert (run.image, run["event_tallies/saved"]) == (image_of(...), PIXEL.size)
-    for name in ("NXdisk_chopper", "monitor", "bank_error_events", "hits"):
+    for name in ("NXdisk_chopper", "NXlog", "monitor", "bank_error_events", "hits"):
         assert name in run.said
 
 
@@ -200,7 +201,9 @@ def test_swapped_pulses_keep_their_own_charge(play, timed):
     assert play(swap)["DASlogs/proton_charge/value"] == list(CHARGE)
 
 
-@pytest.mark.parametrize(("pulse", "seconds"), [(20, 1.3e9), (0, -1e9), (29, 500), (3, np.nan)])
+@pytest.mark.parametrize(
+    ("pulse", "seconds"), [(20, 1.3e9), (20, 1.9), (0, -1e9), (29, 500), (3, np.nan)]
+)
 @pytest.mark.sanitized
 def test_one_wild_pulse_time_is_mended(play, pulse, seconds):
     def spoil(data):
