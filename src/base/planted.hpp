@@ -8,6 +8,7 @@ enum class Bug {
   kMissingSync,
   kMissingFence,
   kTrustedEmptyDisk,
+  kTrustedForeignDisk,
   kDeltaAddedTwice,
   kPublishBeforeCommit,
   kReplayFromWrongOffset,

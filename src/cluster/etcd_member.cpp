@@ -37,8 +37,8 @@ bool has_etcd_data(const fs::path& directory) {
 /// etcd 3.6 renamed this flag, and 3.7 knows only the new name.
 std::string flag_to_skip_name_check() {
   const std::string flag = "peer-skip-client-san-verification";
-  const std::unique_ptr<FILE, int (*)(FILE*)> help(::popen("etcd --help 2>&1", "re"),
-                                                   ::pclose);  // NOLINT(cert-env33-c)
+  // NOLINTNEXTLINE(bugprone-command-processor): the command is a constant
+  const std::unique_ptr<FILE, int (*)(FILE*)> help(::popen("etcd --help 2>&1", "re"), ::pclose);
   std::string text;
   std::array<char, 4096> line{};
   while (help && std::fgets(line.data(), line.size(), help.get()) != nullptr) text += line.data();

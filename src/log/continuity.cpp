@@ -4,6 +4,8 @@
 
 #include <algorithm>
 
+#include "base/planted.hpp"
+
 namespace halvard::log {
 namespace {
 
@@ -64,7 +66,7 @@ void ContinuityCheck::compare(const MetaValue& stored) {
       present->chain.segments.front().epoch <= saved.chain.open_epoch()) {
     found_.unproven = false;
   }
-  if (present) {
+  if (present && !planted(Bug::kTrustedForeignDisk)) {
     found_.contradiction = contradiction(saved, present->chain);
     saved.merge(*present);
     found_.notes[chain_key(saved.chain.stream)] = store_view(saved);

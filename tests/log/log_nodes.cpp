@@ -63,6 +63,7 @@ void LogNodes::replace_disk(size_t node, Disk::Contents contents) {
   world_.kill(address(node), true);
   disk(node).contents = std::move(contents);
   shelf(node).blobs.clear();
+  storage_[node]->objection.clear();
 }
 
 }  // namespace halvard::sim

@@ -20,6 +20,7 @@ int main(int argc, char** argv) {
   const std::map<std::string, Bug> bugs{{"missing-sync", Bug::kMissingSync},
                                         {"missing-fence", Bug::kMissingFence},
                                         {"trusted-empty-disk", Bug::kTrustedEmptyDisk},
+                                        {"trusted-foreign-disk", Bug::kTrustedForeignDisk},
                                         {"publish-before-commit", Bug::kPublishBeforeCommit}};
   CLI::App app("Simulates the log under faults. With --count 1 it also prints each fault.");
   app.add_option("--first", first, "The first seed");

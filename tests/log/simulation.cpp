@@ -23,10 +23,12 @@ constexpr Duration kRepairLimit = 20s;
 class Simulation {
  public:
   explicit Simulation(uint64_t seed)
-      : world_(seed),
+      : seed_(seed),
+        world_(seed),
         logs_(world_, world_.below(3) == 0 ? 4 + world_.below(seed < kFirstWideSeed ? 2 : 5) : 3,
               draw_archivers()) {
     if (seed % 2 == 1) logs_.always_rush();
+    if (mixes_up()) logs_.check_disks();
     const Roster& roster = logs_.roster();
     everyone_ = roster.logs;
     for (const Address& writer : writers_) {
@@ -62,6 +64,7 @@ class Simulation {
   Outcome run() {
     try {
       for (int storm = 0; storm < kStorms; ++storm) {
+        if (storm > 0 && mixes_up()) fork(false);
         rage();
         recover();
       }
@@ -82,6 +85,34 @@ class Simulation {
 
  private:
   using Fault = void (Simulation::*)();
+
+  bool mixes_up() const { return seed_ >= kFirstMixUpSeed; }
+
+  /// The cluster is copied while it writes. One of the two goes on, and the other starts from its
+  /// disks: the copy is a clone, or else this one has been restored and the copy is its lost
+  /// future.
+  void fork(bool copy) {
+    subject_.quiet = false;
+    world_.run_for(span(10));
+    const bool restored = world_.below(2) == 0;
+    if (copy) world_.random().seed(~seed_);
+    may_mix_up_ = !copy;
+    if (restored == copy) return;
+    for (const Address& process : everyone_) world_.kill(process, true);
+    recover();
+  }
+
+  /// A node's disk, after this cluster has run by itself from the fork on.
+  sim::Disk::Contents disk_of_copy(size_t node) {
+    rage();
+    recover();
+    fork(true);
+    if (world_.below(2) == 0) rage();
+    recover();
+    // Its views are saved within this time.
+    world_.run_for(2s);
+    return logs_.disk(node % logs_.size()).contents;
+  }
 
   std::vector<Address> draw_archivers() {
     if (world_.below(2) == 0) return {};
@@ -127,10 +158,12 @@ class Simulation {
                               &Simulation::give_up, &Simulation::hand_over, &Simulation::narrow}) {
       faults.insert(faults.end(), world_.below(4), fault);
     }
+    if (may_mix_up_) faults.insert(faults.end(), 3, &Simulation::mix_up_disk);
     const int pace = 5 + static_cast<int>(world_.below(6));
     take_over();
     for (int fault = 0; fault < kFaultsPerStorm; ++fault) {
       world_.run_for(span(pace));
+      check_objections();
       (this->*faults[world_.below(faults.size())])();
     }
     world_.run_for(span(pace));
@@ -236,8 +269,31 @@ class Simulation {
     note(empty ? "empty disk" : "old disk", node);
     sim::Disk::Contents now = logs_.disk(weak_node_).contents;
     logs_.replace_disk(weak_node_, empty ? sim::Disk::Contents{} : old_copy_);
-    if (world_.below(2) == 0) old_copy_ = std::move(now);
+    if (!std::exchange(has_stranger_, false) && world_.below(2) == 0) old_copy_ = std::move(now);
     world_.after(span(7), [this, node] { world_.restart(node); });
+  }
+
+  /// There are no labels here, so only its history gives another cluster's disk away.
+  void mix_up_disk() {
+    const bool cloned = world_.below(3) != 0;
+    const Address& node = logs_.address(weak_node_);
+    note(cloned ? "cloned disk" : "foreign disk", node);
+    std::optional<sim::Disk::Contents>& disk = cloned ? cloned_disk_ : foreign_disk_;
+    if (!disk) disk = Simulation(cloned ? seed_ : seed_ + 1).disk_of_copy(weak_node_);
+    logs_.replace_disk(weak_node_, *disk);
+    has_stranger_ = true;
+    world_.after(span(7), [this, node] { world_.restart(node); });
+  }
+
+  void check_objections() {
+    for (size_t node = 0; node < logs_.size(); ++node) {
+      if (logs_.objection(node).empty()) continue;
+      if (node != weak_node_ || !has_stranger_) {
+        throw Violation(
+            fmt::format("{} refuses its own disk: {}", logs_.address(node), logs_.objection(node)));
+      }
+      outcome_.counts["excluded disk"] = 1;
+    }
   }
 
   void damage() {
@@ -332,6 +388,7 @@ class Simulation {
 
   void recover() {
     note("calm");
+    subject_.quiet = false;
     world_.heal();
     for (const Address& process : everyone_) world_.set_bandwidth(process, 0);
     for (size_t node = 0; node < logs_.size(); ++node) mend_disk(node);
@@ -352,6 +409,11 @@ class Simulation {
     const Offset goal = subject_.history.end() + 3;
     await(
         "nothing commits", kRecoveryLimit, [&] { return subject_.history.end() >= goal; }, nudge);
+    check_objections();
+    if (std::exchange(has_stranger_, false)) {
+      logs_.replace_disk(weak_node_);
+      world_.restart(logs_.address(weak_node_));
+    }
     subject_.quiet = true;
     await(
         "a writer is stuck", kRecoveryLimit, [&] { return any_writer(&WritingActor::settled); },
@@ -406,6 +468,7 @@ class Simulation {
   const std::vector<Address> writers_{"writer-0", "writer-1", "writer-2"};
   const std::vector<Address> readers_{"reader-0", "reader-1"};
   const Address surveyor_ = "surveyor";
+  uint64_t seed_;
   sim::World world_;
   sim::LogNodes logs_;
   std::vector<Address> everyone_;
@@ -414,6 +477,11 @@ class Simulation {
   int storm_ = 0;
   size_t weak_node_ = 0;
   sim::Disk::Contents old_copy_;
+  bool may_mix_up_ = false;
+  /// Whether the weak node's disk came from another history.
+  bool has_stranger_ = false;
+  std::optional<sim::Disk::Contents> cloned_disk_;
+  std::optional<sim::Disk::Contents> foreign_disk_;
   std::map<size_t, uint64_t> failed_syncs_;
   Outcome outcome_;
 };

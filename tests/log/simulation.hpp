@@ -16,8 +16,8 @@ struct Outcome {
 
 /// From this seed on, there may be up to eight log nodes.
 inline constexpr uint64_t kFirstWideSeed = 1'000'000;
-/// From this seed on, every start checks its disk. In the second storm a node may be given a disk of
-/// another cluster, or of a clone that was taken after the first.
+/// From this seed on, every start checks its disk. In the second storm a node may be given a disk
+/// of another cluster, or of a clone that was taken after the first.
 inline constexpr uint64_t kFirstMixUpSeed = 2'000'000;
 
 /// Runs rival writers, readers and up to two archivers on three to five log nodes, through two

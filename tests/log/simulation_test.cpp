@@ -23,9 +23,9 @@ class LogSimulation : public testing::Test {
   void TearDown() override { planted_bug = Bug::kNone; }
 
   /// A run that only gets stuck does not count: the checks must see a wrong answer.
-  static bool gives_a_wrong_answer(Bug bug) {
+  static bool gives_a_wrong_answer(Bug bug, uint64_t first = 1) {
     planted_bug = bug;
-    for (uint64_t seed = 1; seed <= kSeedsToCatchABug; ++seed) {
+    for (uint64_t seed = first; seed < first + kSeedsToCatchABug; ++seed) {
       const std::string failure = simulate(seed).failure;
       if (!failure.empty() && !failure.starts_with("no progress")) return true;
     }
@@ -60,6 +60,17 @@ TEST_F(LogSimulation, KeepsItsPromisesAmongManyLogNodes) {
   }
 }
 
+TEST_F(LogSimulation, KeepsItsPromisesWithForeignAndClonedDisks) {
+  std::map<std::string, uint64_t> totals;
+  for (uint64_t seed = kFirstMixUpSeed; seed < kFirstMixUpSeed + kSeeds / 4; ++seed) {
+    const Outcome outcome = simulate(seed);
+    ASSERT_EQ(outcome.failure, "") << "Repeat it with: log_seeds_main --count 1 --first " << seed;
+    for (const auto& [kind, times] : outcome.counts) totals[kind] += times;
+  }
+  for (const char* kind : {"foreign disk", "cloned disk", "excluded disk"})
+    EXPECT_GE(totals[kind], kSeeds / 15) << kind;
+}
+
 TEST_F(LogSimulation, ASeedRepeatsItsRun) {
   EXPECT_EQ(simulate(7).fingerprint, simulate(7).fingerprint);
   EXPECT_NE(simulate(7).fingerprint, simulate(8).fingerprint);
@@ -75,6 +86,10 @@ TEST_F(LogSimulation, CatchesAMissingFence) {
 
 TEST_F(LogSimulation, CatchesATrustedEmptyDisk) {
   EXPECT_TRUE(gives_a_wrong_answer(Bug::kTrustedEmptyDisk));
+}
+
+TEST_F(LogSimulation, CatchesATrustedForeignDisk) {
+  EXPECT_TRUE(gives_a_wrong_answer(Bug::kTrustedForeignDisk, kFirstMixUpSeed));
 }
 
 TEST_F(LogSimulation, CatchesAnEntryServedBeforeItsCommit) {
