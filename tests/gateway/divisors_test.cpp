@@ -1,0 +1,68 @@
+#include "gateway/divisors.hpp"
+
+#include <gmock/gmock.h>
+
+#include "frames/run_gaps.hpp"
+#include "gateway/refusal.hpp"
+#include "gateway/toy.hpp"
+
+namespace halvard::gateway {
+namespace {
+
+using testing::DoubleEq;
+using testing::ElementsAre;
+
+constexpr SourceIndex kMonitor = 3;
+const HistogramSpec kImage;
+const HistogramSpec kSummed{.axis = Axis{}};
+
+/// For each uAh the banks count 10 and 30, and the monitor 2. They had 8, 4 and 2 uAh.
+Exposure uneven() {
+  return {.pulses = 8,
+          .good_pulses = 8,
+          .charge_uah = 8,
+          .tallies = {{}, {.saved = 80}, {.saved = 120}, {.saved = 7, .vetoed = 3}},
+          .live = {{8, 8, 8}, {8, 8, 8}, {4, 4, 4}, {2, 2, 2}}};
+}
+
+TEST(Divisors, EachBankHasItsOwn) {
+  EXPECT_THAT(divisors_for({.by_charge = true}, toy(), kImage, uneven()), ElementsAre(8, 4));
+  EXPECT_THAT(divisors_for({.by_monitor = kMonitor}, toy(), kImage, uneven()), ElementsAre(16, 8));
+}
+
+TEST(Divisors, ASumOverBanksGivesTheSumOfTheirRates) {
+  EXPECT_THAT(divisors_for({.by_charge = true}, toy(), kSummed, uneven()),
+              ElementsAre(DoubleEq(200.0 / (10 + 30))));
+}
+
+TEST(Divisors, AMonitorsHistogramHasTheMonitorsCharge) {
+  const HistogramSpec spec{.axis = Axis{}, .monitor = "beam"};
+  EXPECT_THAT(divisors_for({.by_charge = true}, toy(), spec, uneven()), ElementsAre(2));
+}
+
+TEST(Divisors, RefuseToDivideByNothing) {
+  EXPECT_THROW(divisors_for({.by_charge = true}, toy(), kImage, {}), Refusal);
+  EXPECT_THROW(divisors_for({.by_monitor = kMonitor}, toy(), kImage, {}), Refusal);
+}
+
+TEST(Divisors, AnExposureWithoutLivePulsesTakesEverySourceForLive) {
+  Exposure stored = uneven();
+  stored.live.clear();
+  EXPECT_TRUE(describe_divisors(toy(), kImage, stored).is_null());
+  stored += uneven();
+  EXPECT_THAT(divisors_for({.by_charge = true}, toy(), kImage, stored), ElementsAre(16, 12));
+}
+
+TEST(RunGaps, KeepTheLongestOfTooMany) {
+  RunSummary run;
+  for (Pulse begin; begin.value < 1000; begin = begin + 10) {
+    const PulseRange gap{begin, begin + (begin.value == 20 ? 9 : 1)};
+    list_gaps(run, {.window = {.pulses = {{begin}}}, .gaps = {{1, {{gap}}}}}, 1);
+  }
+  EXPECT_EQ(run.gaps.size(), kMaxListedGaps);
+  EXPECT_EQ(run.gaps.front().pulses, (PulseRange{{20}, {29}}));
+  EXPECT_EQ(run.gaps.back().pulses, (PulseRange{{990}, {991}}));
+}
+
+}  // namespace
+}  // namespace halvard::gateway

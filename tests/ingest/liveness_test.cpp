@@ -1,0 +1,96 @@
+#include <gmock/gmock.h>
+
+#include "ingest/rig.hpp"
+
+namespace halvard::sim {
+namespace {
+
+using testing::HasSubstr;
+
+PulseRanges ranges(std::initializer_list<std::pair<uint64_t, uint64_t>> pairs) {
+  PulseRanges all;
+  for (const auto& [begin, end] : pairs) all.push_back({{begin}, {end}});
+  return all;
+}
+
+class Liveness : public testing::Test {
+ protected:
+  /// One life, which ends as in a crash.
+  void live(std::initializer_list<Batch> batches) {
+    Life& life = rig.connect("left");
+    for (const Batch& batch : batches) EXPECT_EQ(rig.send(life, batch).reason, "");
+  }
+
+  PulseRanges not_live() {
+    rig.world.run_for(500ms);
+    Gaps all;
+    for (const Seen& seen : rig.stream("left")) all.add(seen.record.gaps);
+    return all.not_live;
+  }
+
+  static Batch whole(uint64_t pulse) { return tagged_batch(pulse, 1, 1, pulse + 1); }
+  static Batch begun(uint64_t pulse) { return tagged_batch(pulse, 1); }
+
+  IngestRig rig{1};
+};
+
+TEST_F(Liveness, BeginsWithTheFirstPulseThatIsToldAboutInAnyOrder) {
+  live({begun(12), begun(11), {.closed = {9}}, begun(10), {.closed = {20}}});
+  EXPECT_EQ(not_live(), ranges({{0, 10}}));
+}
+
+TEST_F(Liveness, AQuietSourceIsLiveFromItsJoin) {
+  live({});
+  live({{.closed = {100}}});
+  EXPECT_EQ(not_live(), ranges({}));
+}
+
+TEST_F(Liveness, ARestartLosesWhatItSkipsAndThePulsesLeftOpen) {
+  live({whole(0), begun(1)});
+  live({whole(30)});
+  live({{.closed = {60}}, whole(60)});
+  EXPECT_EQ(not_live(), ranges({{1, 30}, {31, 60}}));
+}
+
+TEST_F(Liveness, ARestartThatGoesOnWhereItStoppedLosesNothing) {
+  live({whole(0), begun(1)});
+  live({whole(2)});
+  live({{.closed = {4}}, whole(9)});
+  EXPECT_EQ(not_live(), ranges({}));
+}
+
+TEST_F(Liveness, ASourceWithACursorIsTakenToResume) {
+  live({whole(0), {.cursor = Bytes::copy_of("here")}});
+  live({whole(30)});
+  EXPECT_EQ(not_live(), ranges({}));
+}
+
+TEST_F(Liveness, ADeclaredLossOutlivesItsLife) {
+  live({whole(0), {.lost = ranges({{3, 9}})}, {.sign_off = true}});
+  live({{.closed = {5}}, {.closed = {20}}});
+  EXPECT_EQ(not_live(), ranges({{3, 9}}));
+}
+
+TEST_F(Liveness, OnlyOpenPulsesCanBeDeclaredLostAndOnlySoMany) {
+  Life& life = rig.connect("left");
+  rig.send(life, whole(5));
+  EXPECT_THAT(rig.send(life, {.lost = ranges({{5, 9}})}).reason, HasSubstr("pulse 5 is closed"));
+  EXPECT_THAT(rig.send(life, {.lost = ranges({{9, 9}})}).reason, HasSubstr("holds no pulse"));
+  Batch many;
+  for (Pulse at{6}; many.lost.size() < kMaxOpenLosses; at = at + 2) many.lost.push_back({at, at + 1});
+  EXPECT_EQ(rig.send(life, many).reason, "");
+  EXPECT_THAT(rig.send(life, {.lost = ranges({{550, 551}})}).reason, HasSubstr("would be open"));
+}
+
+TEST(PulseRanges, JoinAndSplit) {
+  PulseRanges all;
+  for (const PulseRange& range : ranges({{10, 12}, {2, 4}, {20, 30}, {4, 5}, {11, 20}, {7, 7}})) {
+    add_range(all, range);
+  }
+  EXPECT_EQ(all, ranges({{2, 5}, {10, 30}}));
+  EXPECT_EQ(take_before(all, {15}), ranges({{2, 5}, {10, 15}}));
+  EXPECT_EQ(all, ranges({{15, 30}}));
+}
+
+}  // namespace
+}  // namespace halvard::sim
