@@ -77,7 +77,8 @@ TEST_F(Liveness, OnlyOpenPulsesCanBeDeclaredLostAndOnlySoMany) {
   EXPECT_THAT(rig.send(life, {.lost = ranges({{5, 9}})}).reason, HasSubstr("pulse 5 is closed"));
   EXPECT_THAT(rig.send(life, {.lost = ranges({{9, 9}})}).reason, HasSubstr("holds no pulse"));
   Batch many;
-  for (Pulse at{6}; many.lost.size() < kMaxOpenLosses; at = at + 2) many.lost.push_back({at, at + 1});
+  for (Pulse at{6}; many.lost.size() < kMaxOpenLosses; at = at + 2)
+    many.lost.push_back({at, at + 1});
   EXPECT_EQ(rig.send(life, many).reason, "");
   EXPECT_THAT(rig.send(life, {.lost = ranges({{550, 551}})}).reason, HasSubstr("would be open"));
 }

@@ -1,0 +1,80 @@
+# Live pulses
+
+## The problem
+
+At c06fc0c a run had one charge. Scripted sources that count 10 events for each µAh showed what that did:
+
+| fault | counts for each µAh | status |
+| --- | --- | --- |
+| A bank killed, closed or signed off for half the run | 5 | clean |
+| Timing killed for half the run | 20 | clean |
+| A 1 s run ordered while timing was off | 100 | clean |
+
+The recount said "exact" each time, since it asked the same wrong question. A watermark meant both "I saw
+nothing more" and "I was not there", and a skipped pulse ID had events but no charge.
+
+## What was built (c40c5e2, 0d40bc9)
+
+The record that closes a pulse says whether its source was live for it. The assembler, which already reads
+every head, hands that to the fold and to the delta. The root adds a source's pulses to the run with its first
+share of each window. None of the options below was built and timed: they were weighed on paper, against the cases.
+
+## When is a source live?
+
+| option | why not |
+| --- | --- |
+| While it is connected | A source that is cut off and returns with its backlog has lost nothing. It would also rest on clocks. |
+| Unless it declares a loss | A killed readout declares nothing, and programs written for c06fc0c cannot. |
+| Only for pulses with events | A weak monitor would lose its empty pulses, and its rate would rise. |
+| From where timing stood when the life began | It is wrong while timing lags or is off, and for a readout that connects before its hardware starts. |
+| **From the first pulse that a life tells about** | Chosen. It is a function of the stream alone. |
+
+Three refinements came from thinking through programs that already work:
+
+- The first pulse is settled only as the watermark passes it, since threads send pulses in any order.
+- A source with a cursor resumes exactly, by the manual. A sparse one would otherwise lose its first empty pulses.
+- A first watermark after joining is believed, or a quiet bank would look absent. After a restart, one that leaps is a skip.
+
+What stays wrong: a source that joins and then skips by a watermark, or keeps a cursor but cannot replay, must
+declare its loss. The generator does so.
+
+## Pulses that were left open
+
+A source that dies leaves part of a pulse saved. Binning it with no charge, or with the whole charge, is wrong by
+up to a pulse for each period of flight time: 0.8% of a 2 s run. So those events are tallied as `not_live`, as a
+vetoed pulse's are, and the export keeps them. A declared loss needed that tally anyway.
+
+## How it reaches the root
+
+| option | why not |
+| --- | --- |
+| The root reads every source's heads | One more reader for each source, and a replay at each takeover. |
+| Pulses as one more summed tally, from share 0 | Charge is not an integer, and the run could not list its gaps. |
+| **Every delta carries its window's gaps, and a sum keeps one copy** | Chosen. It is 7 bytes when there are none. |
+
+Live charge is added up, not subtracted from the run's. A bank that is silent now therefore has the right rate in a
+run that is still going on, and one that was never there has exactly 0.
+
+## Skipped pulse IDs
+
+An instrument that gets four pulses of five ran a 4 s preset for 5 s. Counting every skipped ID as time would
+let a jump in IDs, or an outage, end a run with nothing measured. Pulse times only label data, and one can be wild.
+So IDs count as time if under a second's worth are skipped together. An outage shorter than that counts as time
+with no charge, and is not listed as a gap; its events still show as `undeclared`.
+
+## Sums over banks
+
+No one divisor is right for every bin of a histogram that adds banks with different charges. The one served makes
+its total the sum of the banks' rates. A monitor's counts are scaled by the ratio of live charges: counting them
+over each bank's own pulses would need every monitor's tally for every pulse.
+
+## Late events
+
+They are outside `saved`, so no window's count ever holds another's events. They are tallied in the run during
+which they arrive, since a finished run's record is final. So a tail that comes after its run has finished shows
+in frames and `status`, and in the next run if there is one, but not in its own.
+
+## Stored runs
+
+c06fc0c's totals binned undeclared pulses. A flag in each window says which rule holds, so those runs still
+recount as exact.
