@@ -4,7 +4,7 @@
 
 #include "frames/run_gaps.hpp"
 #include "gateway/refusal.hpp"
-#include "gateway/toy.hpp"
+#include "ingest/rig.hpp"
 
 namespace halvard::gateway {
 namespace {
@@ -16,6 +16,10 @@ constexpr SourceIndex kMonitor = 3;
 const HistogramSpec kImage;
 const HistogramSpec kSummed{.axis = Axis{}};
 
+Instrument instrument() {
+  return sim::ingest_instrument();
+}
+
 /// For each uAh the banks count 10 and 30, and the monitor 2. They had 8, 4 and 2 uAh.
 Exposure uneven() {
   return {.pulses = 8,
@@ -26,31 +30,31 @@ Exposure uneven() {
 }
 
 TEST(Divisors, EachBankHasItsOwn) {
-  EXPECT_THAT(divisors_for({.by_charge = true}, toy(), kImage, uneven()), ElementsAre(8, 4));
-  EXPECT_THAT(divisors_for({.by_monitor = kMonitor}, toy(), kImage, uneven()), ElementsAre(16, 8));
+  EXPECT_THAT(divisors_for({.by_charge = true}, instrument(), kImage, uneven()), ElementsAre(8, 4));
+  EXPECT_THAT(divisors_for({.by_monitor = kMonitor}, instrument(), kImage, uneven()), ElementsAre(16, 8));
 }
 
 TEST(Divisors, ASumOverBanksGivesTheSumOfTheirRates) {
-  EXPECT_THAT(divisors_for({.by_charge = true}, toy(), kSummed, uneven()),
+  EXPECT_THAT(divisors_for({.by_charge = true}, instrument(), kSummed, uneven()),
               ElementsAre(DoubleEq(200.0 / (10 + 30))));
 }
 
 TEST(Divisors, AMonitorsHistogramHasTheMonitorsCharge) {
-  const HistogramSpec spec{.axis = Axis{}, .monitor = "beam"};
-  EXPECT_THAT(divisors_for({.by_charge = true}, toy(), spec, uneven()), ElementsAre(2));
+  const HistogramSpec spec{.axis = Axis{}, .monitor = "monitor"};
+  EXPECT_THAT(divisors_for({.by_charge = true}, instrument(), spec, uneven()), ElementsAre(2));
 }
 
 TEST(Divisors, RefuseToDivideByNothing) {
-  EXPECT_THROW(divisors_for({.by_charge = true}, toy(), kImage, {}), Refusal);
-  EXPECT_THROW(divisors_for({.by_monitor = kMonitor}, toy(), kImage, {}), Refusal);
+  EXPECT_THROW(divisors_for({.by_charge = true}, instrument(), kImage, {}), Refusal);
+  EXPECT_THROW(divisors_for({.by_monitor = kMonitor}, instrument(), kImage, {}), Refusal);
 }
 
 TEST(Divisors, AnExposureWithoutLivePulsesTakesEverySourceForLive) {
   Exposure stored = uneven();
   stored.live.clear();
-  EXPECT_TRUE(describe_divisors(toy(), kImage, stored).is_null());
+  EXPECT_TRUE(describe_divisors(instrument(), kImage, stored).is_null());
   stored += uneven();
-  EXPECT_THAT(divisors_for({.by_charge = true}, toy(), kImage, stored), ElementsAre(16, 12));
+  EXPECT_THAT(divisors_for({.by_charge = true}, instrument(), kImage, stored), ElementsAre(16, 12));
 }
 
 TEST(RunGaps, KeepTheLongestOfTooMany) {
