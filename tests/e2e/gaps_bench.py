@@ -9,14 +9,15 @@ the faults, within five standard deviations.
 """
 
 import argparse
+import json
 import shutil
 import signal
+import subprocess
 import time
 from collections.abc import Iterator
 from contextlib import contextmanager
 from pathlib import Path
 
-from halvard.source import Source
 from harness import wait_for
 from harness.cluster import Cluster
 from harness.program import ROOT, Child
@@ -53,11 +54,13 @@ class Trial:
         yield
         time.sleep(max(0, back_s - time.time()))
         # The generator would send its backlog, so another life passes over that first.
-        source = Source(
-            self.cluster.name, name, self.cluster.client_file, program=self.cluster.program
+        subprocess.run(
+            [self.cluster.program, "send", self.cluster.name, name],
+            input=json.dumps({"closed": self.under_way() + 1, "jump": True}).encode(),
+            env=self.cluster.env,
+            stdout=subprocess.DEVNULL,
+            check=True,
         )
-        source.close_through(self.under_way(), jump=True)
-        source.close()
         self.players[name] = self.play(name)
 
     def swap_a_log_disk(self, foreign: Path) -> None:

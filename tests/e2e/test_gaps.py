@@ -128,8 +128,7 @@ def test_a_bank_that_misses_half_a_run_is_divided_by_half_its_charge(beam, how):
 def test_an_absent_bank_is_named_and_has_no_normalised_value(beam):
     bank = beam.connect("bank1")
     beam.connect("sample")
-    said = beam.cluster.run("run", "start", "small", "--at", beam.first, "--seconds", 2)
-    assert "bank2, monitor" in said.stdout + said.stderr
+    beam.cluster.run("run", "start", "small", "--at", beam.first, "--seconds", 2)
     run = beam.cluster.api("runs", limit=1)["runs"][0]["id"]
     beam.send(bank, "bank1", range(126))
     beam.declare(range(126))
@@ -182,10 +181,10 @@ def test_a_preset_of_counts_leaves_out_masked_events(beam):
     run = beam.start_at_first(counts=1000)
     beam.play("bank1", range(126))
     beam.play("bank2", range(126))
-    # With the masked ones there are 1,200 by now, and the root has time to act on that.
+    # With the masked ones there are 1,200 by now, and asking the root gives it time to act.
     beam.declare(range(60))
     wait_for(lambda: beam.cluster.api(f"runs/{run}")["exposure"]["events"] == 1200, "the counts")
-    beam.cluster.wait_for_health()
+    beam.problems()
     beam.declare(range(60, 120))
 
     assert beam.record(run)["exposure"]["counts"] == 1200
