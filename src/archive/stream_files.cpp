@@ -25,8 +25,8 @@ std::string data_name(Offset begin) {
 }
 
 std::string table_name(const Chunk& chunk) {
-  return fmt::format("{:015}-{}-{}-{}.table", chunk.offsets.begin, chunk.offsets.end, chunk.reach,
-                     chunk.bytes);
+  return fmt::format("{:015}-{}-{}-{}.table", chunk.offsets.begin, chunk.offsets.end,
+                     chunk.reach.value, chunk.bytes);
 }
 
 /// Takes as many numbers as a name has. The caller checks them by making the name again.

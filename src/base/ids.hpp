@@ -5,6 +5,7 @@
 #include <compare>
 #include <cstdint>
 #include <limits>
+#include <type_traits>
 
 namespace halvard {
 
@@ -25,8 +26,29 @@ struct Ordinal {
   }
 };
 
-/// A pulse ID, as given by the timing system.
+/// A pulse ID, as given by the timing system. In the log, and for all that read it, the bits above
+/// the ID hold its era, so that pulses only rise. Users are shown `id_of`, which is what it prints.
 using Pulse = Ordinal<struct PulseTag, uint64_t>;
+/// How often the instrument's timing had been restarted.
+using Era = uint32_t;
+inline constexpr unsigned kPulseIdBits = 53;
+/// The one after it must begin below `Pulse::max()`.
+inline constexpr Era kLastEra = 2046;
+
+constexpr Era era_of(Pulse pulse) {
+  return static_cast<Era>(pulse.value >> kPulseIdBits);
+}
+constexpr uint64_t id_of(Pulse pulse) {
+  return pulse.value % (uint64_t{1} << kPulseIdBits);
+}
+constexpr Pulse in_era(Era era, Pulse id) {
+  return id + (uint64_t{era} << kPulseIdBits);
+}
+/// The last pulse up to this one whose ID is a multiple of `interval`.
+constexpr Pulse round_down(Pulse pulse, uint64_t interval) {
+  return pulse - id_of(pulse) % interval;
+}
+
 /// An entry's position in its stream. Offsets start at 0 and run on across segments.
 using Offset = Ordinal<struct OffsetTag, uint64_t>;
 /// A segment's position in its stream's chain.
@@ -47,6 +69,7 @@ using HistogramId = uint32_t;
 template <class Tag, class Number>
 struct fmt::formatter<halvard::Ordinal<Tag, Number>> : fmt::formatter<Number> {
   auto format(halvard::Ordinal<Tag, Number> ordinal, fmt::format_context& context) const {
+    if constexpr (std::is_same_v<decltype(ordinal), halvard::Pulse>) ordinal.value = id_of(ordinal);
     return fmt::formatter<Number>::format(ordinal.value, context);
   }
 };

@@ -1,6 +1,7 @@
 #include <cstdio>
 
 #include "base/error.hpp"
+#include "cli/pending_changes.hpp"
 #include "cli/verbs.hpp"
 #include "instrument/spelling.hpp"
 
@@ -60,7 +61,7 @@ void add(Call& call, const HistogramOptions& options) {
     throw Error("there is a histogram '{}' already; `halvard histogram rebin` changes it",
                 options.name);
   }
-  set(call, options, json::object());
+  set(call, options, {{"if_version", 0}});
 }
 
 void rebin(Call& call, const HistogramOptions& options) {
@@ -70,6 +71,7 @@ void rebin(Call& call, const HistogramOptions& options) {
     throw Error("'{}' is of a region: give its --bank and --rectangle again", options.name);
   }
   if (old["axis"].is_object()) old["axis"].erase("unit");
+  old["if_version"] = old["id"];
   for (const char* key : {"id", "groups", "region_pixels"}) old.erase(key);
   set(call, options, old);
 }
@@ -80,7 +82,8 @@ void remove(Call& call, const HistogramOptions& options) {
 }
 
 void list(Call& call) {
-  const json histograms = call.api->get("/state")["histograms"];
+  const json state = call.api->get("/state");
+  const json& histograms = state["histograms"];
   std::vector<std::string> lines;
   for (const json& histogram : histograms) {
     const json& axis = histogram["axis"];
@@ -93,7 +96,9 @@ void list(Call& call) {
                           axis["high"].get<double>(), axis["unit"].get<std::string>());
     lines.push_back(fmt::format("{:<20} {}", histogram["name"].get<std::string>(), shape));
   }
-  call.print({{"histograms", histograms}}, fmt::to_string(fmt::join(lines, "\n")));
+  const PendingChanges pending = pending_changes(state, "histogram");
+  call.print({{"histograms", histograms}, {"pending", pending.list}},
+             fmt::format("{}{}", fmt::join(lines, "\n"), pending.lines));
 }
 
 void csv(Call& call, const HistogramOptions& options) {

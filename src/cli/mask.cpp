@@ -1,5 +1,6 @@
 #include "base/error.hpp"
 #include "base/parse_number.hpp"
+#include "cli/pending_changes.hpp"
 #include "cli/verbs.hpp"
 
 namespace halvard::cli {
@@ -36,9 +37,11 @@ void show(Call& call) {
   for (const json& range : state["mask"]) {
     pixels += " " + range[0].dump() + (range[0] == range[1] ? "" : "-" + range[1].dump());
   }
-  call.print({{"mask", state["mask"]}, {"veto_mask", state["veto_mask"]}},
-             fmt::format("masked pixels:{}\nveto mask: {:#x}", pixels.empty() ? " none" : pixels,
-                         state["veto_mask"].get<uint32_t>()));
+  const PendingChanges pending = pending_changes(state, "mask");
+  call.print(
+      {{"mask", state["mask"]}, {"veto_mask", state["veto_mask"]}, {"pending", pending.list}},
+      fmt::format("masked pixels:{}\nveto mask: {:#x}{}", pixels.empty() ? " none" : pixels,
+                  state["veto_mask"].get<uint32_t>(), pending.lines));
 }
 
 Action define(CLI::App& command) {

@@ -105,6 +105,9 @@ nlohmann::json Api::get(const std::string& path) {
 nlohmann::json Api::command(nlohmann::json body) {
   std::random_device entropy;
   if (!body.contains("id")) body["id"] = std::uniform_int_distribution<uint64_t>(1)(entropy);
+  const bool closes = body["command"] == "close_source" && !check_name(body.value("name", ""));
+  const std::string query = closes ? "?source=" + body["name"].get<std::string>() : "";
+  body["ticket"] = get("/ticket" + query)["ticket"];
   std::string text;
   try {
     text = body.dump();

@@ -23,8 +23,12 @@ const HistogramSpec* meant_in(const Settings& settings, const View& view) {
 }  // namespace
 
 Binnings::Binnings(log::Client& log, const Instrument& instrument, const Book& book,
-                   std::function<void()> on_ready)
-    : log_(log), instrument_(instrument), book_(book), on_ready_(std::move(on_ready)) {}
+                   const Orders& orders, std::function<void()> on_ready)
+    : log_(log),
+      instrument_(instrument),
+      book_(book),
+      orders_(orders),
+      on_ready_(std::move(on_ready)) {}
 
 void Binnings::note(const Commit& commit) {
   if (!commit.frame || commit.provisional) return;
@@ -57,13 +61,15 @@ void Binnings::learn(const Settings& settings, Pulse begin, Pulse end) {
 
 const HistogramSpec* Binnings::find(const View& view) {
   if (view.span.bounded() && view.span.from < book_.published) return find_in_range(view);
-  if (const HistogramSpec* spec = meant_in(newest(), view)) return spec;
+  const Settings& ordered = orders_.settings_or(newest());
+  if (const HistogramSpec* spec = meant_in(ordered, view)) return spec;
   if (!view.binning) {
     std::vector<std::string_view> names;
-    for (const HistogramSpec& spec : newest().histograms) names.emplace_back(spec.name);
+    for (const HistogramSpec& spec : ordered.histograms) names.emplace_back(spec.name);
     throw Refusal(Status::kNotFound, "there is no histogram '{}'; {}", view.histogram,
                   suggest(view.histogram, names));
   }
+  if (const HistogramSpec* spec = meant_in(newest(), view)) return spec;
   for (const Stretch& stretch : stretches_) {
     if (const HistogramSpec* spec = meant_in(stretch.settings, view)) return spec;
   }
@@ -74,6 +80,13 @@ const HistogramSpec* Binnings::find(const View& view) {
   }
   throw Refusal(Status::kNotFound, "no binning {} of '{}' is known here; ask for it in its run",
                 *view.binning, view.histogram);
+}
+
+const HistogramSpec* Binnings::not_yet_shown(const View& view) const {
+  const HistogramSpec* spec = meant_in(orders_.settings_or(newest()), view);
+  const bool shown =
+      spec == nullptr || std::ranges::count(newest().histograms, spec->id, &HistogramSpec::id) > 0;
+  return shown ? nullptr : spec;
 }
 
 const HistogramSpec* Binnings::find_in_range(const View& view) {

@@ -6,7 +6,7 @@
 #include <memory>
 
 #include "frames/book.hpp"
-#include "gateway/view.hpp"
+#include "gateway/question.hpp"
 #include "log/client.hpp"
 
 namespace halvard::gateway {
@@ -16,7 +16,7 @@ namespace halvard::gateway {
 class Binnings {
  public:
   /// `on_ready` is called when a look-up has ended.
-  Binnings(log::Client& log, const Instrument& instrument, const Book& book,
+  Binnings(log::Client& log, const Instrument& instrument, const Book& book, const Orders& orders,
            std::function<void()> on_ready);
 
   /// Call it with each commit, once the book has applied it.
@@ -27,6 +27,8 @@ class Binnings {
   const Settings& of_version(uint64_t version) const;
   /// Null means not yet. It lasts until the loop's next callback. Throws a `Refusal`.
   const HistogramSpec* find(const View& view);
+  /// The binning that the view means, if it has been ordered and no frame has had it yet.
+  const HistogramSpec* not_yet_shown(const View& view) const;
   /// Every version in force from `begin` until before `end`, oldest first. These pulses have been
   /// published. None means not yet. They last, and it throws, as for `find`.
   std::vector<const Settings*> in_force(Pulse begin, Pulse end);
@@ -54,6 +56,7 @@ class Binnings {
   log::Client& log_;
   const Instrument& instrument_;
   const Book& book_;
+  const Orders& orders_;
   std::function<void()> on_ready_;
   /// One for each version, in the order of learning.
   std::deque<Stretch> stretches_;

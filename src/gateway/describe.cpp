@@ -71,8 +71,8 @@ Json describe_gaps(const Instrument& instrument, const RunSummary& run) {
   for (const auto& [source, pulses] : run.gaps) {
     if (source >= instrument.sources.size()) continue;
     gaps.push_back({{"source", instrument.sources[source].name},
-                    {"first_pulse", pulses.begin.value},
-                    {"last_pulse", pulses.end.value - 1}});
+                    {"first_pulse", id_of(pulses.begin)},
+                    {"last_pulse", id_of(pulses.end - 1)}});
   }
   return gaps;
 }
@@ -94,7 +94,7 @@ Json describe_readings(const Frame& frame) {
     int64_t time_ns = reading.time_ns;
     const auto pulse = std::ranges::find(frame.window.pulses, reading.pulse, &PulseInfo::pulse);
     if (time_ns == 0 && pulse != frame.window.pulses.end()) time_ns = pulse->time_ns;
-    readings.push_back({{"pulse", reading.pulse.value},
+    readings.push_back({{"pulse", id_of(reading.pulse)},
                         {"name", reading.name},
                         {"value", value_of(reading)},
                         {"time_ns", time_ns}});
@@ -172,8 +172,9 @@ Json describe(const Instrument& instrument, const Frame& frame, bool provisional
   return {{"type", "frame"},
           {"seq", frame.seq},
           {"run", run_or_null(window.run)},
-          {"first_pulse", window.begin.value},
-          {"last_pulse", window.end.value - 1},
+          {"era", era_of(window.begin)},
+          {"first_pulse", id_of(window.begin)},
+          {"last_pulse", id_of(window.end - 1)},
           {"complete", frame.complete},
           {"correction", frame.correction},
           {"provisional", provisional},
@@ -251,15 +252,16 @@ Json describe(const Instrument& instrument, const RunSummary& run, Pulse publish
   Json histograms = Json::array();
   for (const HistogramSpan& span : run.histograms) {
     Json& histogram = histograms.emplace_back(describe(instrument, span.spec));
-    histogram["first_pulse"] = span.begin.value;
-    histogram["last_pulse"] = span.end.value - 1;
+    histogram["first_pulse"] = id_of(span.begin);
+    histogram["last_pulse"] = id_of(span.end - 1);
   }
   constexpr std::array kAudits{"pending", "equal", "different", "impossible"};
   return {{"id", plan.id},
           {"title", plan.title},
           {"state", state_of(run, published)},
-          {"first_pulse", plan.begin.value},
-          {"last_pulse", plan.end ? Json(plan.end->value - 1) : Json()},
+          {"era", era_of(plan.begin)},
+          {"first_pulse", id_of(plan.begin)},
+          {"last_pulse", plan.end ? Json(id_of(*plan.end - 1)) : Json()},
           {"start_ns", run.start_ns},
           {"end_ns", run.end_ns},
           {"started_by", plan.started_by},

@@ -17,10 +17,11 @@ struct Order {
     try {
       command = parse_command(instrument, parse_json(body));
       command.by = giver.name;
-      if (command.kind == Command::Kind::kCloseSource &&
-          !giver.may(Right::kAdminister, instrument.name)) {
-        throw Refusal(Status::kForbidden, "closing a source needs the right to administer {}",
-                      instrument.name);
+      if (overrides_sources(command) && !giver.may(Right::kAdminister, instrument.name)) {
+        throw Refusal(
+            Status::kForbidden, "{} needs the right to administer {}",
+            command.kind == Command::Kind::kCloseSource ? "closing a source" : "restarting timing",
+            instrument.name);
       }
     } catch (const Refusal& refusal) {
       refused = error_response(refusal.status(), refusal.what());
@@ -119,6 +120,20 @@ Work Desk::runs(const Request& request, Respond respond) {
   }
   return ask_({.page = page, .stale = fields.get("stale", false)},
               passing_json_to(std::move(respond)));
+}
+
+Work Desk::ticket(const Request& request, Respond respond) {
+  const Json query = query_as_json(request, {"source"});
+  const auto source = Fields(query, "the query", {"source"}).maybe<std::string>("source");
+  // Any command for the same stream will do.
+  const Command command{.kind = source ? Command::Kind::kCloseSource : Command::Kind::kStopRun,
+                        .name = source.value_or(""),
+                        .wants_ticket = true};
+  return std::make_shared<Pending>(
+      commands_->send(command, [respond = std::move(respond)](const CommandReply& reply) {
+        respond(reply.error.empty() ? json_response({{"ticket", reply.ticket.value}})
+                                    : response_to(reply));
+      }));
 }
 
 Work Desk::command(const std::string& body, const shell::Principal& giver, Respond respond) {

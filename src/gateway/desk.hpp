@@ -25,6 +25,8 @@ class Desk {
   /// One run, or all.
   Work run(RunId run, const Request& request, Respond respond);
   Work runs(const Request& request, Respond respond);
+  /// The caller has checked the right to steer.
+  Work ticket(const Request& request, Respond respond);
   /// The caller has checked that `giver` may steer.
   Work command(const std::string& body, const shell::Principal& giver, Respond respond);
 

@@ -119,6 +119,10 @@ class Gateway final : public Role, Site {
         return station.desk().run(*id, request, std::move(respond));
     }
     if (path.size() > 4) throw not_found(request);
+    if (what == "ticket") {
+      require(Right::kSteer, request.token, instrument);
+      return station.desk().ticket(request, std::move(respond));
+    }
     if (what == "runs") return station.desk().runs(request, std::move(respond));
     if (what == "frames") {
       const auto poll = [request](Env& env, Stage& stage, const Respond& finish) {
@@ -131,8 +135,14 @@ class Gateway final : public Role, Site {
                               [respond](const Bytes& json) { respond({.body = {json}}); });
     }
     if (what == "state") {
-      return station.describe(&Stage::state,
-                              [respond](const Json& state) { respond(json_response(state)); });
+      // The state says why the log is stuck, so it is given even if the log cannot confirm it.
+      const auto state = [](Env& /*env*/, Stage& stage, const Respond& finish) {
+        const auto give = [&stage, finish](const std::string& /*doubt*/) {
+          finish(json_response(stage.state()));
+        };
+        return stage.confirm(false, give, Stage::Awaited::kRuns);
+      };
+      return station.serve(state, std::move(respond));
     }
     if (!what.empty()) throw not_found(request);
     respond(json_response(description(instrument, identify(request.token))));

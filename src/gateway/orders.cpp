@@ -20,7 +20,7 @@ using Kind = Command::Kind;
 struct Form {
   std::string_view name;
   Kind kind;
-  std::array<std::string_view, 6> keys;
+  std::array<std::string_view, 7> keys;
 };
 
 constexpr std::array kForms{
@@ -28,11 +28,12 @@ constexpr std::array kForms{
     Form{"stop_run", Kind::kStopRun, {"run"}},
     Form{"set_histogram",
          Kind::kSetHistogram,
-         {"name", "axis", "groups_per_bank", "monitor", "region", "backfill"}},
-    Form{"remove_histogram", Kind::kRemoveHistogram, {"name"}},
-    Form{"set_mask", Kind::kSetMask, {"mask", "shapes"}},
-    Form{"set_veto_mask", Kind::kSetVetoMask, {"veto_mask"}},
+         {"name", "axis", "groups_per_bank", "monitor", "region", "backfill", "if_version"}},
+    Form{"remove_histogram", Kind::kRemoveHistogram, {"name", "if_version"}},
+    Form{"set_mask", Kind::kSetMask, {"mask", "shapes", "if_version"}},
+    Form{"set_veto_mask", Kind::kSetVetoMask, {"veto_mask", "if_version"}},
     Form{"close_source", Kind::kCloseSource, {"name"}},
+    Form{"restart_timing", Kind::kRestartTiming, {}},
 };
 
 const Form& form_of(const Json& json) {
@@ -117,14 +118,21 @@ std::vector<PixelRange> parse_mask(const Instrument& instrument, const Fields& f
 
 }  // namespace
 
+std::string_view command_name(Command::Kind kind) {
+  const auto* form = std::ranges::find(kForms, kind, &Form::kind);
+  return form == kForms.end() ? "unknown" : form->name;
+}
+
 Command parse_command(const Instrument& instrument, const Json& json) {
   const Form& form = form_of(json);
-  std::vector<std::string_view> keys{"command", "id", "at"};
+  std::vector<std::string_view> keys{"command", "id", "at", "ticket"};
   std::ranges::remove_copy(form.keys, std::back_inserter(keys), std::string_view());
   const Fields fields(json, form.name, keys);
 
   Command command{.kind = form.kind, .id = fields.get<uint64_t>("id", 0)};
   if (const auto at = fields.maybe<uint64_t>("at")) command.at = Pulse{*at};
+  if (const auto ticket = fields.maybe<uint64_t>("ticket")) command.ticket = Offset{*ticket};
+  command.if_version = fields.maybe<uint64_t>("if_version");
   switch (form.kind) {
     case Kind::kStartRun:
       command.name = fields.get<std::string>("title", "");
@@ -146,6 +154,8 @@ Command parse_command(const Instrument& instrument, const Json& json) {
     case Kind::kRemoveHistogram:
     case Kind::kCloseSource:
       command.name = fields.get<std::string>("name");
+      break;
+    case Kind::kRestartTiming:
       break;
   }
   return command;

@@ -18,6 +18,20 @@ struct RunPage {
   size_t limit = 100;
 };
 
+/// What the commands so far come to.
+struct Orders {
+  Ordered ordered;
+  /// Where the timing stream stood when this last changed.
+  Pulse at;
+  /// Null if they are not known.
+  std::shared_ptr<const Settings> settings;
+
+  /// The newer of its settings and of those that frames have shown.
+  const Settings& settings_or(const Settings& shown) const {
+    return settings && settings->version > shown.version ? *settings : shown;
+  }
+};
+
 struct Question {
   /// Without it, the question is about `run`, or else about `page`.
   std::optional<View> view;
@@ -31,6 +45,8 @@ struct Question {
   bool stale = false;
   /// Unless this is empty, only a finished run is answered for, and this is the cause of a refusal.
   std::string doubt;
+  /// The answer should include the runs that the timing stream has before this entry.
+  Offset runs_end;
 };
 
 struct Answer {
@@ -60,6 +76,8 @@ struct Standing {
   std::shared_ptr<const Settings> settings;
   size_t window_bytes = 0;
   size_t sum_bytes = 0;
+  /// As in the book.
+  Offset timing_next;
 };
 
 }  // namespace halvard::gateway

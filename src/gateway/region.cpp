@@ -29,7 +29,8 @@ Json RegionCounts::describe(uint64_t seq) const {
   for (const BinRun& run : runs_) pixels += run.end - run.begin;
   Json windows = Json::array();
   for (const Point& point : points_) {
-    windows.push_back({{"first_pulse", point.begin.value},
+    windows.push_back({{"era", era_of(point.begin)},
+                       {"first_pulse", id_of(point.begin)},
                        {"counts", point.counts},
                        {"complete", point.complete}});
   }

@@ -10,10 +10,11 @@ constexpr size_t kMaxJustRetired = 16;
 }  // namespace
 
 Runs::Runs(Env& env, log::Client& log, const Instrument& instrument, const Book& book,
-           std::function<void()> on_news)
+           const Orders& orders, std::function<void()> on_news)
     : env_(env),
       instrument_(instrument),
       book_(book),
+      orders_(orders),
       on_news_(std::move(on_news)),
       catalogue_(log, instrument, on_news_),
       starting_(catalogue_.catch_up([this] {
@@ -40,7 +41,8 @@ const RunSummary* Runs::current() const {
   const RunSummary* stopping = nullptr;
   for (const RunSummary& run : book_.runs | std::views::values) {
     if (run.totals_at) continue;
-    if (!run.plan.end || *run.plan.end > book_.published) return &run;
+    const bool succeeded = run.plan.id < orders_.ordered.last_run && run.plan.end;
+    if (!succeeded && run.plan.end.value_or(Pulse::max()) > book_.published) return &run;
     stopping = &run;
   }
   return stopping;
@@ -50,7 +52,8 @@ RunId Runs::newest() const {
   RunId newest = catalogue_.index().last().newest;
   if (!just_retired_.empty()) newest = std::max(newest, just_retired_.rbegin()->first);
   for (const auto& [id, run] : book_.runs) {
-    if (run.plan.begin < book_.published || run.totals_at) newest = std::max(newest, id);
+    const bool begun = run.plan.begin < book_.published || id <= orders_.ordered.last_run;
+    if (begun || run.totals_at) newest = std::max(newest, id);
   }
   return newest;
 }

@@ -5,6 +5,7 @@
 
 #include "catalogue/reader.hpp"
 #include "frames/book.hpp"
+#include "gateway/question.hpp"
 #include "instrument/instrument.hpp"
 #include "runtime/env.hpp"
 
@@ -15,14 +16,14 @@ class Runs {
  public:
   /// `on_news` is called whenever a `RunQuery` that was waiting may be able to go on.
   Runs(Env& env, log::Client& log, const Instrument& instrument, const Book& book,
-       std::function<void()> on_news);
+       const Orders& orders, std::function<void()> on_news);
 
   /// Remembers a run that leaves the book.
   void note(const Commit& commit);
 
   /// The run that is going on, or else planned, or else the newest that is stopping.
   const RunSummary* current() const;
-  /// The newest run that has begun, or `kNoRun`.
+  /// The newest run that has begun or begins at the next pulse, or `kNoRun`.
   RunId newest() const;
 
  private:
@@ -36,6 +37,7 @@ class Runs {
   Env& env_;
   const Instrument& instrument_;
   const Book& book_;
+  const Orders& orders_;
   std::function<void()> on_news_;
   catalogue::Reader catalogue_;
   /// A run may leave the book before the reader of the catalogue has it.

@@ -3,6 +3,7 @@
 #include <ranges>
 
 #include "gateway/describe.hpp"
+#include "gateway/orders.hpp"
 
 namespace halvard::gateway {
 namespace {
@@ -33,13 +34,28 @@ Stage::Stage(Env& env, log::Client& log, const Instrument& instrument, Ask ask, 
   beating_ = env_.after(kHeartbeat, [this] { beat(); });
 }
 
-std::shared_ptr<void> Stage::confirm(bool stale, std::function<void(std::string)> done) {
+void Stage::follow_orders(log::Client& log, std::function<void(const Orders&)> on_orders) {
+  orders_.emplace(log, instrument_, [this, on_orders = std::move(on_orders)] {
+    on_orders(orders());
+    if (informed_ && signature() != signature_) beat();
+  });
+}
+
+const Orders& Stage::orders() const {
+  static const Orders kNone;
+  return orders_ ? orders_->orders() : kNone;
+}
+
+std::shared_ptr<void> Stage::confirm(bool stale, std::function<void(std::string)> done,
+                                     Awaited awaited) {
   if (stale) {
     done({});
     return nullptr;
   }
   struct Race {
     std::shared_ptr<void> catching_up;
+    std::shared_ptr<void> ordering;
+    int unfinished = 1;
     Pending deadline;
   };
   const auto race = std::make_shared<Race>();
@@ -47,7 +63,14 @@ std::shared_ptr<void> Stage::confirm(bool stale, std::function<void(std::string)
     race = {};
     done(std::move(doubt));
   };
-  race->catching_up = feed_.catch_up([finish] { finish({}); });
+  const auto arrive = [&race = *race, finish] {
+    if (--race.unfinished == 0) finish({});
+  };
+  race->catching_up = feed_.catch_up(arrive);
+  if (orders_ && awaited != Awaited::kFrames) {
+    ++race->unfinished;
+    race->ordering = orders_->catch_up(awaited == Awaited::kRuns, arrive);
+  }
   race->deadline = env_.after(feed_.live() ? kLiveSurveyPatience : kSurveyPatience,
                               [this, finish] { finish(explain_doubt()); });
   return race;
@@ -68,13 +91,17 @@ std::shared_ptr<void> Stage::ask(Question question, std::function<void(Answer)> 
   };
   const auto steps = std::make_shared<Steps>();
   const bool stale = question.stale;
-  steps->confirming = confirm(stale, [this, &asking = steps->asking, question = std::move(question),
-                                      done = std::move(done)](std::string doubt) {
-    Question passed = question;
-    passed.seq = std::max(passed.seq, feed_.newest());
-    passed.doubt = std::move(doubt);
-    asking = ask_(std::move(passed), done);
-  });
+  steps->confirming = confirm(
+      stale,
+      [this, &asking = steps->asking, question = std::move(question),
+       done = std::move(done)](std::string doubt) {
+        Question passed = question;
+        passed.seq = std::max(passed.seq, feed_.newest());
+        passed.doubt = std::move(doubt);
+        if (!passed.stale) passed.runs_end = orders().ordered.runs_end;
+        asking = ask_(std::move(passed), done);
+      },
+      Awaited::kOrders);
   return steps;
 }
 
@@ -83,6 +110,7 @@ void Stage::set_standing(Standing standing) {
   if (!informed_) return;
   standing_ = std::move(standing);
   if (signature() != signature_) beat();
+  if (orders_) orders_->set_booked(standing_.timing_next);
 }
 
 bool Stage::bins_behind() const {
@@ -92,11 +120,13 @@ bool Stage::bins_behind() const {
 }
 
 std::string Stage::signature() const {
+  const Ordered& ordered = orders().ordered;
   const RunPlan plan = standing_.run ? standing_.run->plan : RunPlan();
-  return fmt::format("{} {} {} {} {} {} {} {} {}", informed_, bins_behind(), feed_.live(),
-                     standing_.settings->version, standing_.last_run, plan.id,
-                     plan.end.value_or(Pulse()), plan.end && *plan.end <= standing_.published,
-                     fmt::join(problems(), " "));
+  return fmt::format("{} {} {} {} {} {} {} {} {} {} {} {} {}", ordered.settings_version,
+                     ordered.mask_version, ordered.planned.size(), era_of(orders().at), informed_,
+                     bins_behind(), feed_.live(), standing_.settings->version, standing_.last_run,
+                     plan.id, plan.end.value_or(Pulse()),
+                     plan.end && *plan.end <= standing_.published, fmt::join(problems(), " "));
 }
 
 void Stage::on_frame() {
@@ -156,7 +186,14 @@ Json Stage::describe_run() const {
 
 Json Stage::state() {
   last_wanted_ = env_.now();
-  const Settings& settings = *standing_.settings;
+  const Settings& settings = orders().settings_or(*standing_.settings);
+  Json pending = Json::array();
+  for (const PlannedChange& change : orders().ordered.planned) {
+    pending.push_back({{"at", change.pulse_id},
+                       {"command", command_name(static_cast<Command::Kind>(change.kind))},
+                       {"name", change.name.empty() ? Json() : Json(change.name)},
+                       {"by", change.by}});
+  }
   Json histograms = Json::array();
   for (const HistogramSpec& spec : settings.histograms) {
     histograms.push_back(describe(instrument_, spec));
@@ -174,7 +211,10 @@ Json Stage::state() {
           {"last_run", run_or_null(standing_.last_run)},
           {"histograms", std::move(histograms)},
           {"mask", describe(settings.mask)},
-          {"veto_mask", settings.veto_mask}};
+          {"veto_mask", settings.veto_mask},
+          {"mask_version", orders().ordered.mask_version},
+          {"pending", std::move(pending)},
+          {"era", era_of(orders().at)}};
 }
 
 Json Stage::overview() {

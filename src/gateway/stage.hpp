@@ -6,6 +6,7 @@
 
 #include "gateway/feed.hpp"
 #include "gateway/gallery.hpp"
+#include "gateway/order_feed.hpp"
 #include "gateway/stall.hpp"
 
 namespace halvard::gateway {
@@ -24,8 +25,14 @@ class Stage {
     uint64_t edition = 0;
   };
 
+  /// What `confirm` waits for: each includes the one before.
+  enum class Awaited : uint8_t { kFrames, kOrders, kRuns };
+
   Stage(Env& env, log::Client& log, const Instrument& instrument, Ask ask, Diagnose diagnose);
 
+  /// From now on, answers include the commands that were answered before they were asked for.
+  /// `on_orders` must pass them to the studio, ahead of any later question.
+  void follow_orders(log::Client& log, std::function<void(const Orders&)> on_orders);
   /// Takes the studio's news.
   void set_standing(Standing standing);
 
@@ -34,7 +41,8 @@ class Stage {
   Gallery& gallery() { return gallery_; }
   /// Calls back once the feed has every frame that any gateway has shown by now, or else with the
   /// cause of its doubt. If `stale` will do, it calls back from inside this call.
-  std::shared_ptr<void> confirm(bool stale, std::function<void(std::string doubt)> done);
+  std::shared_ptr<void> confirm(bool stale, std::function<void(std::string doubt)> done,
+                                Awaited awaited = Awaited::kFrames);
   /// Asks the studio, after `confirm`.
   std::shared_ptr<void> ask(Question question, std::function<void(Answer)> done);
 
@@ -49,6 +57,7 @@ class Stage {
 
  private:
   std::string explain_doubt();
+  const Orders& orders() const;
   Json describe_run() const;
   void beat();
   void on_frame();
@@ -62,6 +71,7 @@ class Stage {
   Ask ask_;
   Diagnose diagnose_;
   Feed feed_;
+  std::optional<OrderFeed> orders_;
   Gallery gallery_;
   Standing standing_;
   /// Whether the studio has caught up, so that its news is not of long ago.

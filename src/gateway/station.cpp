@@ -43,7 +43,11 @@ class Station::Resident {
                 std::bind_front(&Resident::start_studio, this)),
         stage_(env, *log_, station.instrument_, std::bind_front(&Resident::ask, this),
                std::bind_front(&Resident::diagnose, this)),
-        audience_(make_audience(env, site, stage_)) {}
+        audience_(make_audience(env, site, stage_)) {
+    stage_.follow_orders(*log_, [this](const Orders& orders) {
+      thread_.send([this, orders] { backstage_->studio.set_orders(orders); });
+    });
+  }
 
   Env& env() { return env_; }
   Stage& stage() { return stage_; }

@@ -14,6 +14,8 @@ namespace {
 constexpr Duration kTick = 250ms;
 /// How long it paints before it lets the next frame in.
 constexpr Duration kPaintingTurn = 1ms;
+/// How long a question waits for the root to note a run that has been ordered.
+constexpr Duration kOrderedRunPatience = 1s;
 constexpr int kMaxCsvAtOnce = 2;
 constexpr size_t kMaxSharedBytes = 64 << 20;
 
@@ -32,8 +34,8 @@ Studio::Studio(Env& env, log::Client& log, blobs::Client& blobs, const Instrumen
       follower_(env, log, blobs, instrument,
                 {.on_applied = [this](const Commit& commit,
                                       const CommitBody& body) { on_applied(commit, body); }}),
-      runs_(env, log, instrument, follower_.book(), [this] { make_all_due(); }),
-      binnings_(log, instrument, follower_.book(), [this] { make_all_due(); }),
+      runs_(env, log, instrument, follower_.book(), orders_, [this] { make_all_due(); }),
+      binnings_(log, instrument, follower_.book(), orders_, [this] { make_all_due(); }),
       sums_(env, log, instrument, follower_, binnings_, window_bytes, [this] { make_all_due(); }) {
   ticking_ = env_.after(0ms, [this] { tick(); });
 }
@@ -73,12 +75,23 @@ void Studio::tell_standing() {
        .last_run = runs_.newest(),
        .settings = told_settings_,
        .window_bytes = sums_.window_bytes(),
-       .sum_bytes = sums_.sum_bytes()});
+       .sum_bytes = sums_.sum_bytes(),
+       .timing_next = book.timing_next});
+}
+
+void Studio::set_orders(Orders orders) {
+  orders_ = std::move(orders);
+  tell_standing();
+  make_all_due();
 }
 
 std::shared_ptr<void> Studio::ask(Question question, std::function<void(Answer)> done) {
+  if (question.view)
+    question.view->place_in_era(era_of(std::max(orders_.at, follower_.book().published)));
   const QuestionId id = ++last_id_;
-  make_due(id, open_[id] = {.question = std::move(question), .done = std::move(done)});
+  make_due(id,
+           open_[id] = {
+               .question = std::move(question), .done = std::move(done), .asked_at = env_.now()});
   return {this, [this, id](void* /*self*/) { open_.erase(id); }};
 }
 
@@ -115,6 +128,23 @@ void Studio::work() {
   if (!due_.empty()) working_ = env_.after(0ms, [this] { work(); });
 }
 
+// If the root is away for long, a list or an older run is still worth giving. The run before the
+// ordered one is never passed off as the newest.
+bool Studio::awaits_ordered_runs(Open& open) {
+  const Question& question = open.question;
+  const bool of_runs = !question.view || question.view->span.kind == Span::Kind::kRun;
+  if (!of_runs || follower_.book().timing_next >= question.runs_end) return false;
+  if (env_.now() - open.asked_at < kOrderedRunPatience) return true;
+  const RunId ordered = orders_.ordered.last_run;
+  const RunId named = question.view ? question.view->span.number : question.run.value_or(kNoRun);
+  if (runs_.newest() < ordered &&
+      (named == kNoRun ? question.view.has_value() : named > runs_.newest())) {
+    throw Refusal(Status::kUnavailable, "run {} has been ordered, but no root has taken it up yet",
+                  ordered);
+  }
+  return false;
+}
+
 std::optional<Answer> Studio::answer(QuestionId id, Open& open) {
   const uint64_t seq = follower_.book().next.value;
   const Question& question = open.question;
@@ -122,7 +152,7 @@ std::optional<Answer> Studio::answer(QuestionId id, Open& open) {
   if (!question.doubt.empty() && !open.runs->names_finished_run()) {
     throw Refusal(Status::kUnavailable, "{}", question.doubt);
   }
-  if (seq < question.seq) return std::nullopt;
+  if (seq < question.seq || awaits_ordered_runs(open)) return std::nullopt;
   if (!question.view) {
     const std::optional<Json> json = open.runs->describe();
     if (!json) return std::nullopt;
@@ -205,6 +235,11 @@ Bytes Studio::picture_of(const View& view, const Summed& summed) {
 }
 
 const Summed* Studio::sum_of_run(const View& view, const RunSummary& run) {
+  // A binning that was ordered during the run is the one meant, though no frame has had it yet.
+  const HistogramSpec* ordered = binnings_.not_yet_shown(view);
+  if (ordered != nullptr && run.plan.end.value_or(Pulse::max()) > orders_.at) {
+    return sums_.of_run({.spec = *ordered, .begin = orders_.at, .end = orders_.at}, run);
+  }
   for (const HistogramSpan& span : run.histograms | std::views::reverse) {
     if (span.spec.name == view.histogram && view.binning.value_or(span.spec.id) == span.spec.id) {
       return sums_.of_run(span, run);

@@ -21,6 +21,7 @@ class Studio {
   Studio(Env& env, log::Client& log, blobs::Client& blobs, const Instrument& instrument,
          size_t window_bytes, std::function<void(Standing)> on_standing);
 
+  void set_orders(Orders orders);
   /// As `Ask`. The handle must go before the studio does.
   std::shared_ptr<void> ask(Question question, std::function<void(Answer)> done);
 
@@ -29,6 +30,7 @@ class Studio {
   struct Open {
     Question question;
     std::function<void(Answer)> done;
+    Instant asked_at;
     bool due = false;
     std::unique_ptr<RunQuery> runs;
     Pending formatting;
@@ -40,6 +42,7 @@ class Studio {
   void make_due(QuestionId id, Open& open);
   void make_all_due();
   void work();
+  bool awaits_ordered_runs(Open& open);
   /// Nothing if the question has to wait. These throw a `Refusal`.
   std::optional<Answer> answer(QuestionId id, Open& open);
   std::optional<Answer> paint(QuestionId id, Open& open, const Summed& summed);
@@ -50,6 +53,7 @@ class Studio {
   Env& env_;
   const Instrument& instrument_;
   std::function<void(Standing)> on_standing_;
+  Orders orders_;
   Follower follower_;
   Runs runs_;
   Binnings binnings_;

@@ -11,7 +11,7 @@ std::string Extent::name() const {
   } else if (first_run != last_run) {
     text = fmt::format("runs-{}-{}-", first_run, last_run);
   }
-  text += empty() ? "no-pulses" : fmt::format("pulses-{}-{}", begin.value, end.value - 1);
+  text += empty() ? "no-pulses" : fmt::format("pulses-{}-{}", begin, end - 1);
   return complete ? text : text + "-partial";
 }
 

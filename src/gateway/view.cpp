@@ -4,6 +4,7 @@
 
 #include "gateway/limits.hpp"
 #include "instrument/spelling.hpp"
+#include "source/batch.hpp"
 
 namespace halvard::gateway {
 namespace {
@@ -47,11 +48,21 @@ uint32_t extent(const Fields& fields, const char* key) {
 
 }  // namespace
 
+void View::place_in_era(Era present) {
+  if (span.kind != Span::Kind::kRange) return;
+  const auto place = [&](Pulse id) {
+    return in_era(era.value_or(present), std::min(id, kPulseLimit));
+  };
+  span.from = place(span.from);
+  if (span.bounded()) span.to = place(span.to);
+}
+
 std::string View::key() const {
   std::string text = fmt::format("{} {} {} {} {} {} {} {} {} {} {} {} {} {} {}", histogram,
-                                 static_cast<int>(span.kind), span.number, span.from, span.to,
-                                 binning.value_or(kAll), bank.value_or(kAll), x, y, width, height,
-                                 columns, rows, coarse, mask);
+                                 static_cast<int>(span.kind), span.number, span.from.value,
+                                 span.to.value, binning.value_or(kAll), bank.value_or(kAll), x, y,
+                                 width, height, columns, rows, coarse, mask);
+  if (era) text += fmt::format(" era {}", *era);
   if (!region) return text;
   text += fmt::format(" {}", region->bank);
   for (const Shape::Corner& corner : region->corners) {
@@ -62,10 +73,11 @@ std::string View::key() const {
 
 View parse_view(const Instrument& instrument, const Json& json) {
   const Fields fields(json, "a view",
-                      {"histogram", "sum", "binning", "bank", "x", "y", "width", "height",
+                      {"histogram", "sum", "era", "binning", "bank", "x", "y", "width", "height",
                        "columns", "rows", "coarse", "region", "mask"});
   View view{.histogram = fields.get<std::string>("histogram"),
             .span = parse_span(instrument, fields.get<std::string>("sum", "window")),
+            .era = fields.maybe<Era>("era"),
             .binning = fields.maybe<HistogramId>("binning"),
             .x = fields.get<uint32_t>("x", 0),
             .y = fields.get<uint32_t>("y", 0),
@@ -78,6 +90,7 @@ View parse_view(const Instrument& instrument, const Json& json) {
   if (const auto cause = check_name(view.histogram)) {
     throw Refusal(Status::kBadRequest, "'histogram' is no name: {:.200}", *cause);
   }
+  if (view.era > kLastEra) throw Refusal(Status::kBadRequest, "'era' is at most {}", kLastEra);
   if (const auto bank = fields.maybe<std::string>("bank")) {
     view.bank = bank_named(instrument, *bank);
   }

@@ -40,6 +40,8 @@ struct View {
 
   std::string histogram;
   Span span;
+  /// Of a range's pulses, which are plain IDs until `place_in_era`.
+  std::optional<Era> era;
   std::optional<HistogramId> binning;
   std::optional<uint32_t> bank;
   uint32_t x = 0;
@@ -57,6 +59,8 @@ struct View {
   bool download = false;
   std::optional<Normalisation> csv;
 
+  /// Puts a range in its era, or else in `present`.
+  void place_in_era(Era present);
   /// Equal for live views that give the same pictures.
   std::string key() const;
 };

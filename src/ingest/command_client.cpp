@@ -19,37 +19,42 @@ constexpr Duration kGiveUp = 8s;
 /// any ingest that has not recorded it yet.
 class Attempt {
  public:
-  Attempt(Env& env, const std::vector<Address>& ingests, size_t first, const Command& command,
+  Attempt(Env& env, const std::vector<Address>& ingests, size_t first, Command command,
           std::function<void(size_t, CommandReply)> done)
       : env_(env),
         ingests_(ingests),
-        id_(command.id),
-        packet_(Packet::of(command)),
+        command_(std::move(command)),
+        needs_ticket_(!command_.ticket && !command_.wants_ticket),
         done_(std::move(done)),
         links_(ingests.size()),
         turn_(first) {
+    command_.wants_ticket = command_.wants_ticket || needs_ticket_;
     giving_up_ = env.after(kGiveUp, [this] {
       const std::string error =
           fmt::format("no ingest recorded the command in {} s{}; it may yet take effect",
                       to_seconds(kGiveUp), last_failure_.empty() ? "" : " (" + last_failure_ + ")");
-      finish(turn_, {.id = id_, .error = error, .in_doubt = true});
+      finish(turn_, {.id = command_.id, .error = error, .in_doubt = true});
     });
     ask_next();
   }
 
  private:
-  void ask_next() {
-    const size_t index = turn_++ % links_.size();
+  void await_answer() {
     asking_ = env_.after(wait_, [this] {
       wait_ = std::min(2 * wait_, kLongestWait);
       ask_next();
     });
+  }
+
+  void ask_next() {
+    const size_t index = turn_++ % links_.size();
+    await_answer();
     std::unique_ptr<Link>& link = links_[index];
     // A link that has been silent for a long time may be to a machine that has lost power.
     if (link && wait_ < kLongestWait) return;
     link = env_.dial(ingests_[index]);
     link->on_message = [this, index](const Message& message) {
-      (void)dispatch(message, [&](CommandReply reply) { finish(index, std::move(reply)); });
+      (void)dispatch(message, [&](CommandReply reply) { answered(index, std::move(reply)); });
     };
     link->on_close = [this, index](const std::string& reason) {
       last_failure_ = fmt::format("{}: {}", ingests_[index], reason);
@@ -57,7 +62,21 @@ class Attempt {
       asking_ = env_.after(all_tried ? kRedialPause : Duration{}, [this] { ask_next(); });
       links_[index].reset();
     };
-    link->send_packet(packet_);
+    link->send(command_);
+  }
+
+  void answered(size_t index, CommandReply reply) {
+    if (!needs_ticket_ || !reply.error.empty()) return finish(index, std::move(reply));
+    needs_ticket_ = command_.wants_ticket = false;
+    command_.ticket = reply.ticket;
+    // The other links' answers would be tickets too.
+    for (size_t other = 0; other < links_.size(); ++other) {
+      if (other != index) links_[other].reset();
+    }
+    turn_ = index + 1;
+    wait_ = kFirstWait;
+    await_answer();
+    links_[index]->send(command_);
   }
 
   void finish(size_t index, CommandReply reply) {
@@ -66,8 +85,8 @@ class Attempt {
 
   Env& env_;
   const std::vector<Address>& ingests_;
-  uint64_t id_;
-  Packet packet_;
+  Command command_;
+  bool needs_ticket_;
   /// It destroys the attempt.
   std::function<void(size_t, CommandReply)> done_;
   std::vector<std::unique_ptr<Link>> links_;
@@ -90,7 +109,7 @@ class Client final : public CommandClient {
     auto [handle, guarded] = Pending::guard(std::move(done));
     const uint64_t key = ++last_key_;
     attempts_[key] = std::make_unique<Attempt>(
-        env_, ingests_, preferred_, command,
+        env_, ingests_, preferred_, std::move(command),
         [this, key, guarded = std::move(guarded)](size_t index, CommandReply reply) {
           preferred_ = index;
           attempts_.erase(key);

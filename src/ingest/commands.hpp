@@ -25,10 +25,12 @@ struct Command {
     kSetVetoMask,
     /// An operator's order that signs a silent source off.
     kCloseSource,
+    /// Ends the era, with its runs and its sources' lives, so that any pulse ID may come next.
+    kRestartTiming,
   };
 
   Kind kind = Kind::kStartRun;
-  /// Random. A repeat of a recent id gets the first answer, and has no second effect.
+  /// Random. A repeat gets the first answer while that is remembered, and has no second effect.
   uint64_t id = 0;
   /// Who gave it.
   std::string by;
@@ -44,7 +46,15 @@ struct Command {
   bool backfill = false;
   std::vector<PixelRange> mask;
   uint32_t veto_mask = 0;
-  MSGPACK_DEFINE(kind, id, by, at, name, preset, run, histogram, backfill, mask, veto_mask)
+  /// Refuse it unless this is the masks' version, or the id of the histogram (0 for none).
+  std::optional<uint64_t> if_version;
+  /// Where its stream stood before it was first given. If an answer has been forgotten since, an
+  /// unknown id may be a repeat, and is refused.
+  std::optional<Offset> ticket;
+  /// It has no effect, and is answered with a ticket.
+  bool wants_ticket = false;
+  MSGPACK_DEFINE(kind, id, by, at, name, preset, run, histogram, backfill, mask, veto_mask,
+                 if_version, ticket, wants_ticket)
 };
 
 struct CommandReply {
@@ -58,14 +68,23 @@ struct CommandReply {
   Pulse at;
   RunId run = kNoRun;
   HistogramId histogram = 0;
-  MSGPACK_DEFINE(id, error, in_doubt, at, run, histogram)
+  /// The era of `at`.
+  Era era = 0;
+  Offset ticket;
+  MSGPACK_DEFINE(id, error, in_doubt, at, run, histogram, era, ticket)
 };
+
+/// Whether it needs the right to administer, and takes effect at once.
+inline bool overrides_sources(const Command& command) {
+  return command.kind == Command::Kind::kCloseSource ||
+         command.kind == Command::Kind::kRestartTiming;
+}
 
 /// Gets commands to whichever ingest can record them, trying for a few seconds.
 class CommandClient {
  public:
   virtual ~CommandClient() = default;
-  /// Gives the command an id if it has none.
+  /// Gives the command an id and a ticket if it has none.
   virtual Pending send(Command command, std::function<void(CommandReply)> done) = 0;
 };
 

@@ -30,7 +30,7 @@ class Ingest final : public Role {
         router_(env, other_ingests(instrument_, env.address()), streams_),
         context_{env, instrument_, router_, timing_} {
     for (SourceIndex source = 0; source < instrument_.sources.size(); ++source) {
-      streams_.push_back(std::make_unique<Stream>(env, *log_, instrument_, source));
+      streams_.push_back(std::make_unique<Stream>(env, *log_, instrument_, source, timing_));
     }
     log_->prepare_to_write();
     timing_reader_ = log_->read(
@@ -42,7 +42,7 @@ class Ingest final : public Role {
   Report report() const override {
     Report report{.name = env_.address()};
     for (const auto& stream : streams_) {
-      const Report& part = report.parts.emplace_back(stream->report(timing_.closed));
+      const Report& part = report.parts.emplace_back(stream->report());
       for (const std::string& problem : part.problems) {
         report.problems.push_back(fmt::format("{}: {}", part.name, problem));
       }
@@ -123,13 +123,13 @@ class Ingest final : public Role {
   }
 
   void take_command(Peer& peer, Command command) {
-    ++commands_;
+    if (!command.wants_ticket) ++commands_;
     Link& link = *peer.link;
     // The cluster's own processes pass on the name of whoever they act for.
     if (command.by.empty() || !link.peer_is_member()) {
       command.by = link.peer_name();
     }
-    auto cause = command.kind == Command::Kind::kCloseSource
+    auto cause = overrides_sources(command)
                      ? check_right(link, Right::kAdminister, "close a source of")
                      : check_right(link, Right::kSteer, "steer");
     if (!cause) cause = check_command(instrument_, command);
@@ -170,8 +170,10 @@ class Ingest final : public Role {
 
   void follow_timing(const log::Delivery& entry) {
     const std::optional<Record> record = decode<Record>(entry.head);
-    if (!record || (record->closed == timing_.closed && record->idle == timing_.idle)) return;
-    timing_ = {record->closed, record->idle};
+    if (!record) return;
+    const bool moved = record->closed != in_era(timing_.era, timing_.closed);
+    if (!moved && record->idle == timing_.idle) return;
+    timing_ = {Pulse{id_of(record->closed)}, era_of(record->closed), record->idle, env_.now()};
     for (auto& [id, peer] : peers_) {
       if (peer.intake) peer.intake->on_timing();
     }

@@ -5,12 +5,6 @@
 namespace halvard::ingest {
 namespace {
 
-// A pulse ID far ahead may be a jump that the timing stream has not told of yet, so it waits.
-// It is wild once timing has gone on without jumping, or after a longer time if timing stands
-// still.
-constexpr Duration kWildWait = 200ms;
-constexpr Duration kWildWaitWithoutTiming = 3s;
-constexpr Duration kAnnouncedJumpWait = 60s;
 constexpr Duration kHoldPoll = 20ms;
 /// A source that has left this much unread gets no more ticks.
 constexpr size_t kMaxTickBacklog = size_t{64} << 10;
@@ -46,6 +40,7 @@ void Intake::on_progress() {
 void Intake::confirm() {
   if (stream_.congested()) return;
   Scribe& scribe = *stream_.scribe();
+  if (era_is_over()) scribe.follow_restart(context_.timing.era);
   const uint64_t incumbent = scribe.state().session.id;
   if (incumbent != open_.session && !open_.established) {
     if (incumbent != 0 && incumbent != open_.replaces) {
@@ -77,7 +72,7 @@ void Intake::admit() {
   joining_ = std::make_unique<Router::Errand>(context_.router,
                                               Order{.join = Join{source_, state.signed_off + 1}},
                                               [this](const CommandReply& reply) {
-                                                stream_.scribe()->join(reply.at);
+                                                stream_.scribe()->join(reply.at, reply.era);
                                                 confirmed_by_ = stream_.scribe()->next();
                                                 phase_ = Phase::kConfirming;
                                               });
@@ -100,7 +95,17 @@ void Intake::take(source::Parcel parcel) {
   drain();
 }
 
+bool Intake::era_is_over() const {
+  return source_ != kTimingSource && stream_.scribe()->state().era < context_.timing.era;
+}
+
 void Intake::drain() {
+  if (era_is_over()) {
+    // The source learns what has happened when it opens again.
+    stream_.scribe()->follow_restart(context_.timing.era);
+    on_dropped();
+    return stream_.detach(*this);
+  }
   holding_.clear();
   while (!arrivals_.empty()) {
     Arrival& next = arrivals_.front();
@@ -119,22 +124,19 @@ void Intake::drain() {
 
 bool Intake::hold(Arrival& arrival) {
   const Batch& batch = arrival.parcel.batch;
-  const StreamState& state = stream_.scribe()->state();
-  const Pulse timing = context_.timing.closed;
-  const Pulse reach = reach_of(batch);
-  if (source_ != kTimingSource &&
-      reach > std::max(state.closed, timing) + allowed_lead(context_.instrument)) {
-    Duration limit = kWildWaitWithoutTiming;
-    if (timing > arrival.timing && timing > state.reach) limit = kWildWait;
-    if (batch.jump) limit = kAnnouncedJumpWait;
-    if (context_.env.now() - arrival.at >= limit) {
-      arrival.verdict->refusal =
-          fmt::format("pulse {} is wild: this source is at pulse {}, and timing at {}", reach - 1,
-                      state.closed, timing);
+  if (source_ != kTimingSource) {
+    const Lead lead = judge_lead(context_.instrument, stream_.scribe()->state(), batch,
+                                 context_.timing, {arrival.at, arrival.timing}, context_.env.now());
+    if (lead.refused) {
+      arrival.verdict->refusal = lead.cause;
       return false;
     }
-    holding_ = fmt::format("Pulse {} is waiting for the timing system to jump there.", reach - 1);
-  } else if (!batch.blocks.empty() && !stream_.has_room()) {
+    holding_ = lead.cause;
+    if (!holding_.empty() && !batch.jump && context_.env.now() - arrival.at > kTimingSilence) {
+      stream_.complain(holding_ + " If timing is right, this source's pulse counter runs fast.");
+    }
+  }
+  if (holding_.empty() && !batch.blocks.empty() && !stream_.has_room()) {
     holding_ = stream_.trouble();
   }
   return !holding_.empty();
@@ -149,7 +151,11 @@ void Intake::write(Arrival arrival) {
   } else {
     ++counts.refused_batches;
     counts.refused_events += verdict.index.events;
-    stream_.complain(fmt::format("A batch was refused: {}.", verdict.refusal));
+    const bool goes_back = source_ == kTimingSource && !arrival.parcel.batch.pulses.empty() &&
+                           reach_of(arrival.parcel.batch) < stream_.scribe()->state().closed;
+    stream_.complain(fmt::format(
+        "A batch was refused: {}.{}", verdict.refusal,
+        goes_back ? " If its pulse IDs have begun again, use `halvard timing restart`." : ""));
   }
   for (const PulseInfo& info : arrival.parcel.batch.pulses) {
     if (info.time_ns > context_.env.wall_ns() + kClockTolerance.count()) {
@@ -185,7 +191,7 @@ source::Pong Intake::pong() const {
 void Intake::on_timing() {
   if (phase_ != Phase::kSending) return;
   drain();
-  send_tick();
+  if (phase_ == Phase::kSending) send_tick();
 }
 
 void Intake::send_tick() {
@@ -193,7 +199,7 @@ void Intake::send_tick() {
   if (instrument.sources[source_].kind != SourceKind::kSensors ||
       link_.backlog_bytes() > kMaxTickBacklog)
     return;
-  const Pulse closed = context_.timing.closed;
+  const Pulse closed = context_.timing.closed_in(stream_.scribe()->state().era);
   const uint64_t left = instrument.window_pulses - closed.value % instrument.window_pulses;
   link_.send(source::Tick{closed, closed + (context_.timing.idle ? 0 : left),
                           static_cast<int64_t>(1e9 / instrument.pulse_hz)});

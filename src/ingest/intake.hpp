@@ -10,12 +10,6 @@
 
 namespace halvard::ingest {
 
-/// Where the timing stream stands, as read from the log.
-struct TimingView {
-  Pulse closed;
-  bool idle = true;
-};
-
 /// What all of an ingest's connections share.
 struct Context {
   Env& env;
@@ -62,6 +56,8 @@ class Intake final : public Stream::Guest {
 
   void confirm();
   void admit();
+  /// Whether timing has been restarted since the stream's era began.
+  bool era_is_over() const;
   void drain();
   /// Whether the parcel has to wait. If it has waited long enough, its verdict becomes a refusal.
   bool hold(Arrival& arrival);

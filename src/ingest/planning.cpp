@@ -18,6 +18,14 @@ CommandReply refuse(fmt::format_string<Args...> text, Args&&... args) {
   return {.error = fmt::format(text, std::forward<Args>(args)...)};
 }
 
+bool changes_masks(const Command& command) {
+  return command.kind == Kind::kSetMask || command.kind == Kind::kSetVetoMask;
+}
+
+const std::string& histogram_named_by(const Command& command) {
+  return command.kind == Kind::kSetHistogram ? command.histogram.name : command.name;
+}
+
 std::optional<std::string> check_preset(const Instrument& instrument, const Preset& preset) {
   for (const double amount : {preset.seconds, preset.charge_uah}) {
     if (!std::isfinite(amount) || amount < 0) return fmt::format("a preset cannot be {}", amount);
@@ -74,11 +82,32 @@ CommandReply stop_run(Pulse closed, const Command& command, TimingState& state, 
   return reply;
 }
 
+std::optional<std::string> check_version(const Settings& settings, const Command& command,
+                                         const TimingState& state) {
+  if (!command.if_version) return std::nullopt;
+  if (changes_masks(command)) {
+    if (command.if_version == state.mask_version) return std::nullopt;
+    return "the mask has been changed since this edit began; look at it again, and repeat the edit";
+  }
+  const std::string& name = histogram_named_by(command);
+  const auto found = std::ranges::find(settings.histograms, name, &HistogramSpec::name);
+  if (command.if_version == (found == settings.histograms.end() ? 0 : found->id)) return {};
+  return fmt::format(
+      "the histogram '{}' has been changed since this edit began; look at it again, and repeat the "
+      "edit",
+      name);
+}
+
 CommandReply plan_settings(const Instrument& instrument, Settings settings, Pulse closed,
                            Command command, TimingState& state) {
   const Pulse at = command.at.value_or(closed);
   command.at = at;
+  if (const auto cause = check_version(settings, command, state)) return refuse("{}", *cause);
+  if (const auto kept = binning_kept_by(command, settings, state); kept && at == closed) {
+    return {.at = state.forming.begin, .histogram = *kept};
+  }
   CommandReply reply{.at = at};
+  const bool sets_mask = changes_masks(command);
   const bool sets_histogram = command.kind == Kind::kSetHistogram;
   if (sets_histogram) reply.histogram = command.histogram.id = state.last_histogram + 1;
   std::vector<Command> planned = state.planned;
@@ -121,6 +150,7 @@ CommandReply plan_settings(const Instrument& instrument, Settings settings, Puls
                   kMaxPlanned, kMaxPlannedRanges);
   }
   state.planned = std::move(planned);
+  if (sets_mask) ++state.mask_version;
   state.last_histogram = std::max(state.last_histogram, reply.histogram);
   return reply;
 }
@@ -129,7 +159,7 @@ CommandReply plan_settings(const Instrument& instrument, Settings settings, Puls
 
 bool changes_settings(const Command& command) {
   return command.kind == Kind::kSetHistogram || command.kind == Kind::kRemoveHistogram ||
-         command.kind == Kind::kSetMask || command.kind == Kind::kSetVetoMask;
+         changes_masks(command);
 }
 
 std::optional<std::string> check_command(const Instrument& instrument, const Command& command) {
@@ -150,6 +180,9 @@ std::optional<std::string> check_command(const Instrument& instrument, const Com
     case Kind::kCloseSource:
       if (command.at) return "a source is closed at once, not at a stated pulse";
       return check_source_name(instrument, command.name);
+    case Kind::kRestartTiming:
+      if (command.at) return "timing is restarted at once, not at a stated pulse";
+      return std::nullopt;
     case Kind::kStopRun:
     case Kind::kRemoveHistogram:
     case Kind::kSetVetoMask:
@@ -164,6 +197,28 @@ std::optional<std::string> check_source_name(const Instrument& instrument, std::
   std::vector<std::string_view> names;
   for (const SourceSpec& source : instrument.sources) names.emplace_back(source.name);
   return fmt::format("{} has no source '{}'; {}", instrument.name, name, suggest(name, names));
+}
+
+void end_plans(Pulse closed, const std::string& by, TimingState& state, Record& record) {
+  for (const RunPlan& run : std::vector(state.runs)) {
+    if (run.end && *run.end <= closed) continue;
+    stop_run(closed, {.by = by, .run = run.id}, state, record);
+  }
+  for (Command& change : state.planned) change.at = std::min(*change.at, closed);
+}
+
+Ordered ordered_in(const TimingState& state, Pulse closed) {
+  const auto ahead = std::ranges::upper_bound(state.runs, closed, {}, &RunPlan::begin);
+  Ordered ordered{.settings_version = state.settings_version,
+                  .settings_at = state.settings_at,
+                  .mask_version = state.mask_version,
+                  .last_run = ahead == state.runs.end() ? state.last_run : ahead->id - 1,
+                  .runs_end = state.runs_end};
+  for (const Command& change : state.planned) {
+    ordered.planned.push_back({change.at->value, static_cast<uint8_t>(change.kind),
+                               histogram_named_by(change), change.by});
+  }
+  return ordered;
 }
 
 CommandReply plan(const Instrument& instrument, const std::optional<Settings>& settings,

@@ -25,6 +25,12 @@ bool changes_settings(const Command& command);
 [[nodiscard]] std::optional<std::string> check_source_name(const Instrument& instrument,
                                                            std::string_view name);
 
+/// Leaves nothing planned beyond `closed`: runs stop or are cancelled there, and changes of
+/// settings take effect there.
+void end_plans(Pulse closed, const std::string& by, TimingState& state, Record& record);
+
+Ordered ordered_in(const TimingState& state, Pulse closed);
+
 /// Puts a checked command into the plan, at a pulse from `closed` on, and notes changed runs in
 /// `record`. If it answers with an error, it has changed nothing.
 /// `settings` must be there for a command that changes them.

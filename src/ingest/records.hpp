@@ -146,6 +146,35 @@ struct Gaps {
   MSGPACK_DEFINE(not_live, late, left_out, omissions)
 };
 
+/// A change of settings that is ordered for a later pulse.
+struct PlannedChange {
+  uint64_t pulse_id = 0;
+  /// A `Command::Kind`.
+  uint8_t kind = 0;
+  /// The histogram's, if it is about one.
+  std::string name;
+  std::string by;
+  bool operator==(const PlannedChange&) const = default;
+  MSGPACK_DEFINE(pulse_id, kind, name, by)
+};
+
+/// What the commands so far come to, from the next pulse on. No frame may show it yet.
+struct Ordered {
+  uint64_t settings_version = 0;
+  /// As in a `Window`.
+  Offset settings_at;
+  /// How many changes of the pixel and veto masks have been ordered.
+  uint64_t mask_version = 0;
+  /// The newest run that is not planned for a later pulse.
+  RunId last_run = kNoRun;
+  /// One past the last entry that has `runs`.
+  Offset runs_end;
+  std::vector<PlannedChange> planned;
+  bool operator==(const Ordered&) const = default;
+  MSGPACK_DEFINE(settings_version, settings_at, mask_version, last_run, runs_end, planned)
+};
+
+/// A pulse that is added here must be added to `place_in_era` too.
 struct Record {
   uint32_t format = kRecordFormat;
   /// The watermark, in every record: no later entry tells about a pulse before this one.
@@ -176,8 +205,10 @@ struct Record {
   Gaps gaps;
   /// The pulse under which the rest of `gaps` is tallied: the watermark before.
   Pulse gaps_at;
+  /// In every record of the timing stream.
+  std::optional<Ordered> ordered;
   MSGPACK_DEFINE(format, closed, signed_off, pulse, events, readings, barrier, windows, runs,
-                 backfills, settings, idle, received_ns, gaps, gaps_at)
+                 backfills, settings, idle, received_ns, gaps, gaps_at, ordered)
 };
 
 }  // namespace halvard

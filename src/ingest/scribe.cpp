@@ -3,7 +3,9 @@
 #include <algorithm>
 #include <utility>
 
+#include "ingest/era.hpp"
 #include "ingest/planning.hpp"
+#include "ingest/saved_state.hpp"
 
 namespace halvard::ingest {
 namespace {
@@ -22,6 +24,7 @@ Scribe::Scribe(const Instrument& instrument, SourceIndex source, std::optional<S
       state_(state.value_or(StreamState{})),
       next_(next),
       outlet_(std::move(outlet)) {
+  unpack_refusals(state_.session);
   if (source != kTimingSource) return;
   if (!state) state_.timing = first_timing_state(instrument);
   state_.timing->joins.resize(instrument.sources.size());
@@ -52,7 +55,25 @@ void Scribe::begin_session(uint64_t id) {
   write({}, {});
 }
 
-void Scribe::join(Pulse from) {
+void Scribe::follow_restart(Era era) {
+  if (state_.joined && state_.era < era) sign_off("timing was restarted, so every source must connect afresh");
+  while (state_.era < era) {
+    state_.liveness.join({state_.closed, kPulseLimit});
+    state_.closed = kPulseLimit;
+    write({}, {.wakes = true});
+  }
+}
+
+void Scribe::begin_next_era() {
+  ++state_.era;
+  state_.liveness = {};
+  state_.closed = state_.reach = state_.recorded = {};
+  state_.open.clear();
+  if (state_.timing) state_.timing->forming = {};
+}
+
+void Scribe::join(Pulse from, Era era) {
+  follow_restart(era);
   state_.joined = true;
   state_.liveness.join({state_.closed, from});
   state_.closed = std::max(state_.closed, from);
@@ -138,7 +159,8 @@ void Scribe::restore_settings(Settings settings) {
 bool Scribe::can_obey(const Order& order) const {
   if (order.join || !missing_settings()) return true;
   // Pulses that wait for the settings have not been held against the run's preset yet.
-  return !changes_settings(order.command) && state_.timing->forming.end >= state_.closed;
+  return !changes_settings(order.command) && order.command.kind != Command::Kind::kRestartTiming &&
+         state_.timing->forming.end >= state_.closed;
 }
 
 CommandReply Scribe::obey(const Order& order) {
@@ -146,7 +168,7 @@ CommandReply Scribe::obey(const Order& order) {
     uint64_t& joins = state_.timing->joins[order.join->source];
     joins = std::max(joins, order.join->number);
     write({}, {.wakes = true});
-    return {.at = state_.timing->forming.begin};
+    return {.at = state_.timing->forming.begin, .era = state_.era};
   }
 
   const Command& command = order.command;
@@ -154,23 +176,50 @@ CommandReply Scribe::obey(const Order& order) {
                                        [](const Answer& answer) { return answer.reply.id; });
   CommandReply reply;
   Record record;
-  if (known != state_.answers.end()) {
+  if (command.wants_ticket) {
+    reply.ticket = next_;
+  } else if (known != state_.answers.end()) {
     reply = known->reply;
+  } else if (command.ticket && *command.ticket < state_.answers_from) {
+    reply.error = "this command is too old to be told from a repeat, so it has no effect now";
   } else {
-    if (command.kind == Command::Kind::kCloseSource) {
-      sign_off(fmt::format("{} ordered this source closed", command.by));
-      state_.closed_by = command.by;
-      reply.at = state_.closed;
-    } else {
-      reply =
-          plan(instrument_, timeline_->settings(), state_.closed, command, *state_.timing, record);
-    }
+    reply = carry_out(command, record);
     reply.id = command.id;
-    if (state_.answers.size() >= kMaxAnswers) state_.answers.erase(state_.answers.begin());
+    reply.era = state_.era;
     state_.answers.push_back({reply, next_});
   }
+  reply.id = command.id;
   write(std::move(record), {.wakes = true});
   return reply;
+}
+
+CommandReply Scribe::carry_out(const Command& command, Record& record) {
+  if (command.kind == Command::Kind::kCloseSource) {
+    sign_off(fmt::format("{} ordered this source closed", command.by));
+    state_.closed_by = command.by;
+    return {.at = state_.closed};
+  }
+  if (command.kind == Command::Kind::kRestartTiming) return restart_timing(command.by, record);
+  return plan(instrument_, timeline_->settings(), state_.closed, command, *state_.timing, record);
+}
+
+/// The rest of the era becomes a stretch that timing skipped. `append` then begins the next.
+CommandReply Scribe::restart_timing(const std::string& by, Record& record) {
+  if (state_.era >= kLastEra) {
+    return {.error = fmt::format("an instrument's timing can be restarted {} times", kLastEra)};
+  }
+  sign_off(fmt::format("{} restarted timing", by));
+  end_plans(state_.closed, by, *state_.timing, record);
+  return {.at = std::exchange(state_.closed, kPulseLimit)};
+}
+
+void Scribe::forget_answers() {
+  std::vector<Answer>& answers = state_.answers;
+  while (!answers.empty() &&
+         (answers.size() > kMaxAnswers || next_ - answers.front().given_at > kAnswerEntries)) {
+    state_.answers_from = answers.front().given_at + 1;
+    answers.erase(answers.begin());
+  }
 }
 
 void Scribe::write(Record record, log::Entry entry) {
@@ -210,12 +259,17 @@ void Scribe::append(Record record, log::Entry entry) {
   state_.open.erase(state_.open.begin(), first_from(state_.open, state_.closed));
   record.signed_off = state_.signed_off;
   record.received_ns = outlet_.wall_ns();
-  std::erase_if(state_.answers,
-                [&](const Answer& answer) { return next_ - answer.given_at > kAnswerEntries; });
+  forget_answers();
+  if (timeline_) {
+    if (!record.runs.empty()) state_.timing->runs_end = next_ + 1;
+    record.ordered = ordered_in(*state_.timing, state_.closed);
+  }
 
-  entry.reach = state_.reach;
+  entry.reach = in_era(state_.era, state_.reach);
+  place_in_era(record, state_.era);
+  if (state_.recorded == kPulseLimit) begin_next_era();
   entry.head = encode(record);
-  entry.state = encode(state_);
+  entry.state = encode_state(state_);
   ++next_;
   outlet_.append(std::move(entry));
 }

@@ -12,8 +12,8 @@
 
 namespace halvard::ingest {
 
-/// A repeat of a command is recognised while it is among this many, and for this many entries:
-/// about an hour of timing. Clocks play no part, since the next writer's may be far off.
+/// A command's answer is remembered while it is among this many, and for this many entries: about
+/// an hour of timing. After that, its ticket gets a repeat refused. Clocks play no part.
 inline constexpr size_t kMaxAnswers = 128;
 inline constexpr uint64_t kAnswerEntries = 200'000;
 
@@ -41,7 +41,9 @@ class Scribe {
   void probe();
   void begin_session(uint64_t id);
   /// Records that windows wait for the source from `from` on.
-  void join(Pulse from);
+  void join(Pulse from, Era era = 0);
+  /// Follows a restart of timing, which ends the source's life if it has joined.
+  void follow_restart(Era era);
   /// Saves or refuses the session's next parcel.
   void take(source::Parcel parcel, Verdict verdict);
 
@@ -53,6 +55,10 @@ class Scribe {
   CommandReply obey(const Order& order);
 
  private:
+  CommandReply carry_out(const Command& command, Record& record);
+  CommandReply restart_timing(const std::string& by, Record& record);
+  void forget_answers();
+  void begin_next_era();
   void note(Pulse pulse, uint64_t events, uint64_t items);
   void sign_off(std::string why);
   void write(Record record, log::Entry entry);

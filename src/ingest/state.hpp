@@ -43,9 +43,14 @@ struct TimingState {
   uint64_t run_ended_bins = 0;
   /// The last pulse that went into a window, unless the timing system has signed off since.
   std::optional<Pulse> last_pulse;
+  /// The binnings that were added during the first run without a backfill.
+  std::vector<HistogramId> run_partial_histograms;
+  /// As in `Ordered`.
+  uint64_t mask_version = 0;
+  Offset runs_end;
   MSGPACK_DEFINE(forming, declared, joins, idle, settings_version, settings_at, veto_mask, restate,
                  last_histogram, planned, runs, last_run, run_pulses, run_charge_uah,
-                 run_ended_bins, last_pulse)
+                 run_ended_bins, last_pulse, run_partial_histograms, mask_version, runs_end)
 };
 
 /// The source's latest life.
@@ -55,7 +60,9 @@ struct SessionState {
   source::Ack settled;
   /// Why it is over, if it is.
   std::string ended;
-  MSGPACK_DEFINE(id, settled, ended)
+  /// Only in the log: bit n is set if the parcel n before the last refused one was refused too.
+  std::vector<uint8_t> earlier_refusals;
+  MSGPACK_DEFINE(id, settled, ended, earlier_refusals)
 };
 
 struct OpenEntry {
@@ -94,11 +101,16 @@ struct StreamState {
   std::vector<Answer> answers;
   std::optional<TimingState> timing;
   Liveness liveness;
+  /// The era of every pulse ID in the state.
+  Era era = 0;
+  /// `answers` has every one that was given from this entry on.
+  Offset answers_from;
 
-  /// One past the last pulse that the source has closed or told about.
-  Pulse told_end() const { return open.empty() ? closed : open.back().saved.pulse + 1; }
+  /// One past the last pulse that the source has closed or told about. Closing `kPulseLimit`
+  /// would end the era.
+  Pulse told_end() const { return open.empty() ? closed : std::min(open.back().saved.pulse + 1, kPulseLimit - 1); }
   MSGPACK_DEFINE(format, session, cursor, closed, open, signed_off, joined, closed_by, reach,
-                 recorded, blocks, answers, timing, liveness)
+                 recorded, blocks, answers, timing, liveness, era, answers_from)
 };
 
 }  // namespace halvard::ingest

@@ -12,8 +12,9 @@ constexpr Duration kComplaintMemory = 30s;
 
 }  // namespace
 
-Stream::Stream(Env& env, log::Client& log, const Instrument& instrument, SourceIndex source)
-    : env_(env), log_(log), instrument_(instrument), source_(source) {}
+Stream::Stream(Env& env, log::Client& log, const Instrument& instrument, SourceIndex source,
+               const TimingView& timing)
+    : env_(env), log_(log), instrument_(instrument), source_(source), timing_(timing) {}
 
 bool Stream::congested() const {
   return (scribe_ && writer_->uncommitted_bytes() > kMaxUncommittedBytes) ||
@@ -109,10 +110,11 @@ void Stream::obey_queued() {
       ++queued;
       continue;
     }
+    const bool was_open = scribe_->state().session.ended.empty();
     CommandReply reply = scribe_->obey(order);
     obeyed_.push_back({scribe_->next(), std::move(reply), std::move(queued->done)});
     // The source learns what has happened when it opens again.
-    if (order.command.kind == Command::Kind::kCloseSource) drop_guest();
+    if (was_open && !scribe_->state().session.ended.empty()) drop_guest();
     queued = queued_.erase(queued);
   }
 }
@@ -148,7 +150,7 @@ void Stream::complain(std::string complaint) {
   counts_.complained_at = env_.now();
 }
 
-Report Stream::report(Pulse timing_closed) const {
+Report Stream::report() const {
   const auto number = [](uint64_t count) { return static_cast<double>(count); };
   Report report{.name = instrument_.sources[source_].name, .state = "absent"};
   report.metrics = {
@@ -163,6 +165,18 @@ Report Stream::report(Pulse timing_closed) const {
   if (guest_ != nullptr) report.state = scribe_ ? "connected" : "opening";
   if (guest_ != nullptr && scribe_) {
     const Pulse closed = scribe_->state().closed;
+    const Pulse timing_closed = timing_.closed_in(scribe_->state().era);
+    if (source_ != kTimingSource && timing_closed != Pulse{}) {
+      const uint64_t lead = std::max(timing_closed, closed) - timing_closed;
+      const double seconds = number(lead) / instrument_.pulse_hz;
+      report.metrics["source_watermark_lead_seconds"] = seconds;
+      if (lead > allowed_lead(instrument_)) {
+        report.problems.push_back(fmt::format(
+            "It is {:.0f} s ahead of timing. Unless timing is away, its pulse counter is wrong: "
+            "mend it, and use `halvard timing restart` so that it can send the present pulse.",
+            seconds));
+      }
+    }
     report.metrics["source_watermark"] = number(closed.value);
     report.metrics["source_watermark_lag_seconds"] =
         number(std::max(timing_closed, closed) - closed) / instrument_.pulse_hz;

@@ -6,6 +6,7 @@
 #include <memory>
 #include <optional>
 
+#include "ingest/lead.hpp"
 #include "ingest/scribe.hpp"
 #include "log/client.hpp"
 #include "runtime/role.hpp"
@@ -47,7 +48,8 @@ class Stream {
   /// Gets nothing if the stream was lost before the answer was safe.
   using Done = std::function<void(std::optional<CommandReply>)>;
 
-  Stream(Env& env, log::Client& log, const Instrument& instrument, SourceIndex source);
+  Stream(Env& env, log::Client& log, const Instrument& instrument, SourceIndex source,
+         const TimingView& timing);
 
   /// Whether it has a writer, open or opening. That writer may be stale without knowing it.
   bool held() const { return writer_ != nullptr; }
@@ -65,7 +67,7 @@ class Stream {
 
   StreamCounts& counts() { return counts_; }
   void complain(std::string complaint);
-  Report report(Pulse timing_closed) const;
+  Report report() const;
 
  private:
   struct Queued {
@@ -90,6 +92,7 @@ class Stream {
   log::Client& log_;
   const Instrument& instrument_;
   SourceIndex source_;
+  const TimingView& timing_;
   std::unique_ptr<log::Writer> writer_;
   std::unique_ptr<Scribe> scribe_;
   std::unique_ptr<log::Reader> settings_reader_;

@@ -13,6 +13,8 @@ namespace {
 constexpr double kPresetSlack = 1 - 1e-12;
 /// A small binning counts as this many bins, so that a run's list of them is bounded too.
 constexpr uint32_t kLeastEndedBins = 1U << 16;
+/// The run's summary keeps its region too, and must fit an entry.
+constexpr uint64_t kBinsPerRange = 16;
 
 bool reached(double amount, double preset) {
   return preset > 0 && amount >= preset * kPresetSlack;
@@ -51,6 +53,18 @@ std::optional<std::string> change_settings(Settings& settings, const Command& co
     settings.veto_mask = command.veto_mask;
   }
   return std::nullopt;
+}
+
+std::optional<HistogramId> binning_kept_by(const Command& command, const Settings& settings,
+                                           const TimingState& state) {
+  if (command.kind != Command::Kind::kSetHistogram) return std::nullopt;
+  HistogramSpec wanted = command.histogram;
+  const auto old = std::ranges::find(settings.histograms, wanted.name, &HistogramSpec::name);
+  if (old == settings.histograms.end()) return std::nullopt;
+  wanted.id = old->id;
+  const bool fills =
+      command.backfill && std::ranges::count(state.run_partial_histograms, old->id) > 0;
+  return wanted == *old && !fills ? std::optional(old->id) : std::nullopt;
 }
 
 bool Timeline::advance(Pulse closed, Offset offset, Record& record) {
@@ -135,6 +149,7 @@ void Timeline::cut(Record& record) {
     state_.run_pulses = 0;
     state_.run_charge_uah = 0;
     state_.run_ended_bins = 0;
+    state_.run_partial_histograms.clear();
   }
 }
 
@@ -156,17 +171,22 @@ void Timeline::apply_settings(Offset offset, Record& record) {
   const bool in_mid_run = run != nullptr && run->begin < at;
   const std::vector<HistogramSpec> before = settings_->histograms;
   while (settings_due()) {
-    const Command& command = state_.planned.front();
+    const Command command = std::move(state_.planned.front());
+    state_.planned.erase(state_.planned.begin());
+    if (binning_kept_by(command, *settings_, state_)) continue;
     // The whole plan was tried out when the command was accepted.
     HALVARD_CHECK(!change_settings(*settings_, command));
-    if (command.kind == Command::Kind::kSetHistogram && command.backfill && in_mid_run) {
+    if (command.kind != Command::Kind::kSetHistogram || !in_mid_run) continue;
+    if (command.backfill) {
       record.backfills.push_back({run->id, command.histogram, at});
+    } else {
+      state_.run_partial_histograms.push_back(command.histogram.id);
     }
-    state_.planned.erase(state_.planned.begin());
   }
   for (const HistogramSpec& old : before) {
     if (in_mid_run && std::ranges::count(settings_->histograms, old.id, &HistogramSpec::id) == 0) {
-      state_.run_ended_bins += std::max(shape_of(instrument_, old).size(), kLeastEndedBins);
+      state_.run_ended_bins += std::max<uint64_t>(
+          shape_of(instrument_, old).size() + kBinsPerRange * old.region.size(), kLeastEndedBins);
     }
   }
   settings_->version = ++state_.settings_version;

@@ -14,6 +14,10 @@ TimingState first_timing_state(const Instrument& instrument);
 [[nodiscard]] std::optional<std::string> change_settings(Settings& settings,
                                                          const Command& command);
 
+/// The id of the binning in `settings` that `command` would only order again, if there is one.
+std::optional<HistogramId> binning_kept_by(const Command& command, const Settings& settings,
+                                           const TimingState& state);
+
 /// Turns the timing system's closed pulses and the planned commands into windows.
 class Timeline {
  public:

@@ -63,8 +63,8 @@ void write_histogram(const Node& entry, const Instrument& instrument, const reco
            spec.groups_per_bank > 0 ? Shape{shape.groups, shape.bins} : Shape{shape.bins})
       .set("units", "counts");
   write_axes(data, instrument, spec);
-  data.add_scalar("first_pulse", span.begin.value);
-  data.add_scalar("end_pulse", span.end.value);
+  data.add_scalar("first_pulse", id_of(span.begin));
+  data.add_scalar("end_pulse", id_of(span.end));
   const std::optional<SourceIndex> monitor = instrument.find_source(spec.monitor);
   write_live(data, monitor ? span.exposure.of(*monitor) : span.exposure.whole());
   // scippnexus cannot load an NXdata that holds a group.

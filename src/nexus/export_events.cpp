@@ -126,7 +126,7 @@ class EventWriter {
     std::vector<uint64_t> ids;
     std::vector<uint64_t> times_ns;
     for (const Pulse pulse : group.pulses) {
-      ids.push_back(pulse.value);
+      ids.push_back(id_of(pulse));
       times_ns.push_back(std::max<int64_t>(time_of_pulse(history_.instrument(), run_, pulse), 0));
     }
     std::optional<Node> own_times;

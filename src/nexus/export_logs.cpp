@@ -31,7 +31,7 @@ void write_pulse_logs(const Node& logs, const recount::Run& run) {
   add(kVetoBitsLog, for_pulses<uint32_t>(run, &PulseInfo::veto_bits));
   add(kVetoedLog, for_pulses<int32_t>(run, &PulseInfo::vetoed));
   add(kPulseIdLog,
-      for_pulses<uint64_t>(run, [](const PulseInfo& pulse) { return pulse.pulse.value; }));
+      for_pulses<uint64_t>(run, [](const PulseInfo& pulse) { return id_of(pulse.pulse); }));
 }
 
 void write_sensor_logs(const Node& logs, recount::History& history, const recount::Run& run) {
@@ -84,6 +84,8 @@ int64_t time_of_pulse(const Instrument& instrument, const recount::Run& run, Pul
     known = next[-1];
     break;
   }
+  // IDs from before a restart of timing say nothing about time.
+  if (era_of(pulse) != era_of(known.pulse)) return known.time_ns;
   const auto periods = static_cast<double>(static_cast<int64_t>(pulse.value - known.pulse.value));
   return known.time_ns + std::llround(std::clamp(periods * 1e9 / instrument.pulse_hz, -1e18, 1e18));
 }

@@ -14,7 +14,7 @@ void write_not_live(const Node& group, const recount::Run& run, SourceIndex sour
   }
   std::vector<uint64_t> rows;
   for (const PulseRange& range : ranges)
-    rows.insert(rows.end(), {range.begin.value, range.end.value});
+    rows.insert(rows.end(), {id_of(range.begin), id_of(range.end)});
   group.add(kNotLive, rows, {ranges.size(), 2});
 }
 

@@ -81,7 +81,7 @@ Commit compose(const Instrument& instrument, const Book& book, const Window& win
 Commit compose_provisional(const Instrument& instrument, const Book& book, const Window& last) {
   const uint64_t length = instrument.window_pulses;
   Window guess{.begin = last.end,
-               .end = {(last.end.value / length + 1) * length},
+               .end = round_down(last.end, length) + length,
                .settings_version = last.settings_version};
   for (const auto& [id, run] : book.runs) {
     if (run.plan.begin <= guess.begin && guess.begin < run.plan.end.value_or(Pulse::max())) {

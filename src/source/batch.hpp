@@ -11,7 +11,7 @@
 namespace halvard {
 
 /// Pulse IDs are below this, so that JSON and JavaScript hold them exactly.
-inline constexpr Pulse kPulseLimit{uint64_t{1} << 53};
+inline constexpr Pulse kPulseLimit{uint64_t{1} << kPulseIdBits};
 inline constexpr size_t kMaxBatchEvents = size_t{4} << 20;
 inline constexpr size_t kMaxBatchBytes = size_t{48} << 20;
 /// The most readings, and the most timing pulses, in one batch.

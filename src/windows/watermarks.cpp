@@ -106,7 +106,7 @@ void Watermarks::guess() {
       if (!has_closed(window, source_, closed_, signed_off_)) set(window.begin);
     });
   });
-  set(std::max(available_, closed_ - closed_.value % context_.instrument.window_pulses));
+  set(std::max(available_, round_down(closed_, context_.instrument.window_pulses)));
 }
 
 void Watermarks::set(Pulse available) {

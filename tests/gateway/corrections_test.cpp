@@ -51,7 +51,8 @@ class CorrectionsTest : public testing::Test {
   /// Has a new gateway sum ten windows. Returns the bytes for each but the first.
   double cost_of_a_window(size_t parts) {
     const Follower follower(env_, *log_, *blobs_, toy(), {});
-    const Binnings binnings(*log_, toy(), follower.book(), [] {});
+    const Orders orders;
+    const Binnings binnings(*log_, toy(), follower.book(), orders, [] {});
     Sums sums(env_, *log_, toy(), follower, binnings, 1, [] {});
     world_.run_for(1s);
     double before = 0;

@@ -29,5 +29,26 @@ TEST(ANewTimingWriter, AnswersNoStopWhilePulsesThatMayEndTheRunWaitForItsSetting
   EXPECT_EQ(heir.obey(stop).error, "no run is going on");
 }
 
+TEST(UnheardRefusals, TakeLittleRoomInEachEntryAndSurviveATakeover) {
+  const Instrument instrument = sim::ingest_instrument();
+  Bytes saved;
+  const Scribe::Outlet outlet{[&](const log::Entry& entry) { saved = entry.state; },
+                              [] { return int64_t{0}; }};
+  Scribe old(instrument, 1, std::nullopt, Offset{}, outlet);
+  std::vector<uint64_t> refused;
+  for (uint64_t sequence = 1; sequence <= source::kMaxFlightParcels; ++sequence) {
+    if (sequence % 3 != 0) refused.push_back(sequence);
+    old.take({.sequence = sequence}, {.refusal = std::string(sequence % 3 != 0 ? 70 : 0, 'x')});
+    ASSERT_LT(saved.size(), 256);
+  }
+
+  const Scribe heir(instrument, 1, decode<StreamState>(saved), old.next(), outlet);
+  std::vector<uint64_t> known;
+  for (const source::Refusal& refusal : heir.state().session.settled.refusals) {
+    known.push_back(refusal.sequence);
+  }
+  EXPECT_EQ(known, refused);
+}
+
 }  // namespace
 }  // namespace halvard::ingest

@@ -251,7 +251,9 @@ class Storm {
     Command command{.kind = kKinds[world_.below(kKinds.size())],
                     .name = "right",
                     .preset = {.seconds = world_.below(2) * 0.3},
-                    .histogram = {.name = "extra"},
+                    .histogram = {.name = "extra",
+                                  .axis = Axis{.high = 16000,
+                                               .bins = static_cast<uint32_t>(1 + pending_.size())}},
                     .veto_mask = static_cast<uint32_t>(world_.below(8))};
     if (command.kind == Kind::kStartRun) command.name = std::to_string(pending_.size());
     if (command.kind != Kind::kCloseSource && world_.below(3) == 0) {

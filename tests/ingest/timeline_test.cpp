@@ -1,6 +1,7 @@
 #include <gmock/gmock.h>
 
 #include "ingest/rig.hpp"
+#include "instrument/validate.hpp"
 
 namespace halvard::sim {
 namespace {
@@ -113,14 +114,27 @@ TEST_F(Timeline, AStopCanBeBroughtForwardButNotPutOff) {
 
 TEST_F(Timeline, ARunKeepsOnlySoManyEarlierBinnings) {
   rig.command({.kind = Kind::kStartRun, .at = Pulse{6}});
-  const Command rebin{.kind = Kind::kSetHistogram, .histogram = spectrum(1U << 20)};
+  Command rebin{.kind = Kind::kSetHistogram, .histogram = spectrum(1U << 20)};
   for (uint64_t pulse = 6; pulse < 6 + 47; ++pulse) {
     rig.play(timing, pulse, pulse + 1);
     ASSERT_THAT(rig.command(rebin).error, IsEmpty());
+    ++rebin.histogram.axis->high;
   }
   EXPECT_THAT(rig.command(rebin).error, HasSubstr("run 1 keeps as many earlier binnings"));
   rig.command({.kind = Kind::kStopRun});
   EXPECT_THAT(rig.command(rebin).error, IsEmpty());
+}
+
+TEST_F(Timeline, TheRegionsOfARunsEarlierBinningsCountTowardsThatLimit) {
+  rig.command({.kind = Kind::kStartRun, .at = Pulse{6}});
+  Command redraw{.kind = Kind::kSetHistogram, .histogram = spectrum(1)};
+  redraw.histogram.region.assign(kMaxRanges, {1, 1});
+  uint64_t pulse = 6;
+  for (; pulse < 100 && rig.command(redraw).error.empty(); ++pulse) {
+    rig.play(timing, pulse, pulse + 1);
+    ++redraw.histogram.axis->high;
+  }
+  EXPECT_THAT(rig.command(redraw).error, HasSubstr("run 1 keeps as many earlier binnings"));
 }
 
 TEST_F(Timeline, BinningsPlannedAheadCountTowardsAnyRunThatMaySpanThem) {

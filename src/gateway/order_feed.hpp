@@ -1,0 +1,49 @@
+#pragma once
+
+#include <list>
+
+#include "gateway/question.hpp"
+#include "instrument/instrument.hpp"
+#include "log/tail.hpp"
+
+namespace halvard::gateway {
+
+/// What has been ordered, from the end of the timing stream. A command is there as soon as it is
+/// answered, while frames show it only later, and not at all while the instrument is idle.
+class OrderFeed {
+ public:
+  /// `on_change` is called when `orders` has changed.
+  OrderFeed(log::Client& log, const Instrument& instrument, std::function<void()> on_change);
+
+  const Orders& orders() const { return orders_; }
+  /// The frames' book has the runs of the timing stream's entries before `end`.
+  void set_booked(Offset end);
+  /// Calls `done` once `orders` has every command that was answered before this call, and with
+  /// `booked`, once the book has their runs too. The handle must go before the feed does.
+  std::shared_ptr<void> catch_up(bool booked, std::function<void()> done);
+
+ private:
+  struct Wait {
+    bool booked = false;
+    std::function<void()> done;
+    std::shared_ptr<void> catching_up;
+  };
+
+  void take(const log::Delivery& entry);
+  void adopt(std::optional<Settings> settings);
+  void end_waits();
+
+  log::Client& log_;
+  std::string stream_;
+  std::function<void()> on_change_;
+  Orders orders_;
+  /// It takes the place of `orders_` once its settings have been read.
+  Orders latest_;
+  std::unique_ptr<log::Reader> settings_reader_;
+  Offset booked_;
+  /// Those for which the tail has caught up.
+  std::list<std::weak_ptr<Wait>> waits_;
+  log::Tail tail_;
+};
+
+}  // namespace halvard::gateway

@@ -1,0 +1,106 @@
+// Commands that come late, twice, or from a stale view.
+
+#include <gmock/gmock.h>
+
+#include "ingest/rig.hpp"
+#include "ingest/scribe.hpp"
+
+namespace halvard::sim {
+namespace {
+
+using testing::HasSubstr;
+using Kind = Command::Kind;
+
+Command spectrum(uint32_t bins) {
+  return {.kind = Kind::kSetHistogram,
+          .histogram = {.name = "spectrum", .axis = Axis{.high = 16000, .bins = bins}}};
+}
+
+class Commands : public testing::Test {
+ protected:
+  Commands() { rig.play(timing, 6, 12); }
+
+  void forget_answers(const Command& filler) {
+    for (size_t count = 0; count < ingest::kMaxAnswers; ++count) rig.command(filler);
+  }
+  const Ordered& ordered() const { return rig.stream("timing").back().record.ordered.value(); }
+
+  IngestRig rig{4};
+  Life& timing = rig.connect("timing");
+};
+
+TEST_F(Commands, OfEveryKindHaveNoSecondEffectHoweverLateTheyAreRepeated) {
+  const std::vector<Command> kinds{{.kind = Kind::kStartRun},
+                                   {.kind = Kind::kStopRun},
+                                   spectrum(10),
+                                   {.kind = Kind::kRemoveHistogram, .name = "spectrum"},
+                                   {.kind = Kind::kSetMask},
+                                   {.kind = Kind::kSetVetoMask},
+                                   {.kind = Kind::kCloseSource, .name = "left"},
+                                   {.kind = Kind::kRestartTiming}};
+  uint64_t id = 0;
+  for (Command command : kinds) {
+    Command asking = command;
+    asking.wants_ticket = true;
+    command.id = ++id;
+    command.ticket = rig.command(asking).ticket;
+    EXPECT_EQ(rig.command(command).error, "") << id;
+    EXPECT_EQ(rig.command(command).error, "") << id;
+    forget_answers(command.kind == Kind::kCloseSource
+                       ? Command{.kind = Kind::kCloseSource, .name = "left"}
+                       : Command{.kind = Kind::kSetVetoMask});
+    EXPECT_THAT(rig.command(command).error, HasSubstr("too old")) << id;
+  }
+}
+
+TEST_F(Commands, ThatWaitAtAPausedIngestDoNotStopALaterRun) {
+  for (const Address& paused : rig.ingests) {
+    const RunId first = rig.command({.kind = Kind::kStartRun}).run;
+    rig.world.set_paused(paused, true);
+    EXPECT_EQ(rig.command({.kind = Kind::kStopRun}).run, first);
+    forget_answers({.kind = Kind::kSetVetoMask});
+    EXPECT_EQ(rig.command({.kind = Kind::kStartRun}).run, first + 1);
+    rig.world.set_paused(paused, false);
+    rig.world.run_for(3s);
+    EXPECT_EQ(rig.command({.kind = Kind::kStopRun}).run, first + 1);
+  }
+}
+
+TEST_F(Commands, ThatEditAStaleVersionAreRefused) {
+  const uint64_t seen = ordered().mask_version;
+  EXPECT_EQ(rig.command({.kind = Kind::kSetMask, .mask = {{1, 2}}, .if_version = seen}).error, "");
+  EXPECT_THAT(rig.command({.kind = Kind::kSetMask, .if_version = seen}).error,
+              HasSubstr("has been changed"));
+  EXPECT_EQ(ordered().mask_version, seen + 1);
+
+  Command edit = spectrum(10);
+  edit.if_version = 0;
+  const HistogramId added = rig.command(edit).histogram;
+  EXPECT_THAT(rig.command(edit).error, HasSubstr("has been changed"));
+  edit.if_version = added;
+  EXPECT_EQ(rig.command(edit).error, "");
+}
+
+TEST_F(Commands, ThatRebinToTheSameBinsKeepTheBinningUnlessTheyAddABackfill) {
+  rig.command({.kind = Kind::kStartRun});
+  rig.play(timing, 12, 18);
+  Command rebin = spectrum(10);
+  const HistogramId added = rig.command(rebin).histogram;
+  const uint64_t version = ordered().settings_version;
+  EXPECT_EQ(rig.command(rebin).histogram, added);
+  EXPECT_EQ(ordered().settings_version, version);
+  rebin.backfill = true;
+  EXPECT_EQ(rig.command(rebin).histogram, added + 1);
+  EXPECT_EQ(rig.command(rebin).histogram, added + 1);
+}
+
+TEST_F(Commands, ForALaterPulseAreListedUntilThen) {
+  rig.command({.kind = Kind::kSetMask, .at = Pulse{20}});
+  ASSERT_EQ(ordered().planned.size(), 1);
+  EXPECT_EQ(ordered().planned.front().pulse_id, 20);
+  rig.play(timing, 12, 24);
+  EXPECT_TRUE(ordered().planned.empty());
+}
+
+}  // namespace
+}  // namespace halvard::sim
