@@ -70,6 +70,12 @@ groups:
         annotations:
           summary: "Saving a batch of {{ $labels.instrument }} takes over 100 ms on average."
 
+      - alert: HalvardReplayStalled
+        expr: max by (instrument) (halvard_replay_stalled_seconds) > 60
+        labels: { severity: ticket }
+        annotations:
+          summary: "Audits and backfills of {{ $labels.instrument }} cannot read old events."
+
       - alert: HalvardSnapshotsOld
         expr: max by (instrument) (halvard_snapshot_age_seconds) > 120
         for: 1m

@@ -48,8 +48,7 @@ void Crew::place(uint64_t id, Job& job) {
     return member.folds.contains(id) || member.sums.contains(id);
   };
   const auto home = members_.find(job.home);
-  if (home != members_.end() && !has_it(home->second) &&
-      home->second.folds.size() < kMaxUnanswered) {
+  if (home != members_.end() && !has_it(home->second) && home->second.has_room()) {
     give(job.home, id, job);
   }
   // A sum may come to any node, so one that waited for its home worker could wait for ever.
@@ -62,7 +61,7 @@ void Crew::place(uint64_t id, Job& job) {
   // The same share keeps going to the same sibling, which can then take over its totals.
   auto sibling = std::next(members_.begin(), static_cast<ptrdiff_t>(job.home % members_.size()));
   for (size_t tried = 0; tried < members_.size(); ++tried) {
-    if (!sibling->second.late && sibling->second.folds.size() < kMaxUnanswered) {
+    if (!sibling->second.late && sibling->second.has_room()) {
       ++stand_in_tasks_;
       return give(sibling->first, id, job);
     }
@@ -82,6 +81,7 @@ void Crew::give(uint32_t index, uint64_t id, Job& job) {
       member.link->send(worker::UseSettings{*job.settings});
     }
     member.link->send(*task);
+    if (task->more) ++part_tasks_;
     member.folds.insert(id);
   } else {
     member.link->send(std::get<worker::SumTask>(job.task));
@@ -92,7 +92,7 @@ void Crew::give(uint32_t index, uint64_t id, Job& job) {
 
 void Crew::receive(uint32_t index, const Message& message) {
   Member& member = members_.at(index);
-  const bool was_blocked = member.late || member.folds.size() >= kMaxUnanswered;
+  const bool was_blocked = member.late || std::exchange(member.passed_over, false);
   const bool understood = dispatch(
       message, [&](worker::Result result) { accept(member, std::move(result)); },
       [&](Report report) { member.report = std::move(report); }, [](Working /*working*/) {});
@@ -126,6 +126,7 @@ void Crew::watch(uint32_t index) {
 
 void Crew::add_to(Report& report) const {
   report.metrics["stand_in_tasks_total"] = static_cast<double>(stand_in_tasks_);
+  report.metrics["window_parts_total"] = static_cast<double>(part_tasks_);
   for (const auto& [index, member] : members_) {
     Report& part = report.parts.emplace_back(member.report);
     if (member.late && env_.now() - member.active_at > 200ms) {

@@ -17,6 +17,8 @@ class Crew {
  public:
   /// A worker with this many unanswered tasks gets no more. It makes up its totals from the log.
   static constexpr size_t kMaxUnanswered = 64;
+  /// Nor does one that has left this much unread.
+  static constexpr size_t kMaxUnreadBytes = size_t{64} << 20;
 
   struct Job {
     std::variant<worker::Task, worker::SumTask> task;
@@ -42,6 +44,14 @@ class Crew {
 
  private:
   struct Member {
+    /// If not, the jobs are placed again when it next answers.
+    bool has_room() {
+      const bool full = folds.size() >= kMaxUnanswered ||
+                        (!folds.empty() && link->backlog_bytes() >= kMaxUnreadBytes);
+      passed_over = passed_over || full;
+      return !full;
+    }
+
     std::unique_ptr<Link> link;
     uint64_t settings_version = 0;
     std::set<uint64_t> folds;
@@ -49,6 +59,7 @@ class Crew {
     /// When it last answered, or was given work while it had none.
     Instant active_at;
     bool late = false;
+    bool passed_over = false;
     Pending deadline;
     Report report;
   };
@@ -72,6 +83,7 @@ class Crew {
   std::map<uint64_t, Job> jobs_;
   uint64_t next_id_ = 1;
   uint64_t stand_in_tasks_ = 0;
+  uint64_t part_tasks_ = 0;
 };
 
 }  // namespace halvard::tree

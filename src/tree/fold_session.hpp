@@ -21,7 +21,7 @@ class FoldSession : public Session {
               const Subscribe& subscription, std::function<void()> end);
   ~FoldSession() override;
 
-  Alive answer_probe() const override { return {.stuck = crew_.all_late()}; }
+  Alive answer_probe() const override { return {.stuck = crew_.all_late(), .parts = parts_}; }
 
  private:
   struct Unfinished {
@@ -35,6 +35,10 @@ class FoldSession : public Session {
   void start();
   void pump();
   void hand_out(WindowInput input);
+  void hand_out_part(WindowInput input);
+  /// Gives the crew a task for each share that the parent wants. `done` gets each result.
+  std::map<Share, Crew::Ticket> submit(WindowInput& input,
+                                       const std::function<void(Share, Counts)>& done);
   void finish(Delta piece);
 
   Context& context_;
@@ -45,6 +49,12 @@ class FoldSession : public Session {
   std::map<Pulse, Unfinished> unfinished_;
   size_t unfinished_bytes_ = 0;
   size_t unstarted_ = 0;
+  /// A large window's parts are folded one after another. These are the tasks of the one under way,
+  /// and each share's counts so far.
+  std::map<Share, Crew::Ticket> part_tickets_;
+  std::map<Share, Counts> earlier_;
+  uint64_t parts_ = 0;
+  /// When the last window was finished, or else reading began.
   Instant finished_at_;
   Outbox outbox_;
   bool has_read_ = false;

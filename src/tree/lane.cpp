@@ -69,7 +69,13 @@ void Lane::open(size_t child) {
     from.heard = true;
     const bool understood = dispatch(
         message, [&](Delta delta) { receive(child, std::move(delta)); },
-        [&](Alive alive) { from.stuck = alive.stuck; });
+        [&](Alive alive) {
+          from.stuck = alive.stuck;
+          if (std::exchange(from.parts, alive.parts) == alive.parts) return;
+          ++peers_.parts;
+          from.current_at = env_.now();
+          working_until_ = env_.now() + kBusyTime;
+        });
     if (!understood) lose(child);
   };
   feed.link->on_close = [this, child](const std::string& /*reason*/) { lose(child); };
@@ -192,6 +198,7 @@ void Lane::probe_after(Duration delay) {
 
 bool Lane::deserves_time() const {
   const Instant now = env_.now();
+  if (now < working_until_) return true;
   const Duration stalled = now - owed_since_.value_or(now);
   // A lane that was level a moment ago has only met a jump in the pulse IDs.
   const bool backlog = available_ - frontier_.lowest() > peers_.backlog_pulses &&

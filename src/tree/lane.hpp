@@ -46,6 +46,7 @@ class Lane {
     bool heard = false;
     /// From its last answer to a probe.
     bool stuck = false;
+    uint64_t parts = 0;
     /// For how many windows in a row it has kept up.
     uint32_t streak = 0;
   };
@@ -85,6 +86,8 @@ class Lane {
   /// The child that made that progress.
   size_t fastest_ = 0;
   Instant thrifty_until_;
+  /// A child is getting on with a large window, so it is not late before this.
+  Instant working_until_;
   Pending deadline_;
   Pending retry_;
   Pending review_;

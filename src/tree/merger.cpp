@@ -24,6 +24,7 @@ class MergeSession : public Session {
         }) {}
 
   bool cut_off() const override { return gatherer_.unanswered_for(kUnreachableAfter); }
+  Alive answer_probe() const override { return {.parts = peers_.parts}; }
   void add_to(Report& report) const override { gatherer_.add_to(report); }
 
  private:

@@ -62,7 +62,9 @@ struct Alive {
   static constexpr MessageType kType = 0x0507;
   /// All of this node's workers are late.
   bool stuck = false;
-  MSGPACK_DEFINE(stuck)
+  /// It changes with each part of a large window that is done, as no delta comes meanwhile.
+  uint64_t parts = 0;
+  MSGPACK_DEFINE(stuck, parts)
 };
 
 /// A sum may need a long replay. A child that has no answer yet says this.

@@ -33,7 +33,8 @@ class CrewSumSession : public Session {
 
 }  // namespace
 
-Node::Node(Env& env, const Instrument& instrument, const log::Roster& roster, uint32_t index)
+Node::Node(Env& env, const Instrument& instrument, const log::Roster& roster, uint32_t index,
+           size_t part_bytes)
     : context_(env, instrument, roster),
       index_(index),
       pace_(instrument.window_period()),
@@ -50,7 +51,9 @@ Node::Node(Env& env, const Instrument& instrument, const log::Roster& roster, ui
           }),
       lobby_(env, [this](std::unique_ptr<Link> link, const Message& first) {
         admit(std::move(link), first);
-      }) {}
+      }) {
+  context_.part_bytes = part_bytes;
+}
 
 void Node::admit(std::unique_ptr<Link> link, const Message& first) {
   const bool is_worker =

@@ -13,7 +13,8 @@ namespace halvard::tree {
 /// and sums their deltas.
 class Node : public Role {
  public:
-  Node(Env& env, const Instrument& instrument, const log::Roster& roster, uint32_t index);
+  Node(Env& env, const Instrument& instrument, const log::Roster& roster, uint32_t index,
+       size_t part_bytes = kWindowPartBytes);
   Report report() const override;
 
   /// A draining node refuses all work, so its parents move its shares to other nodes.

@@ -24,6 +24,8 @@ struct PeerGroup {
   uint64_t backlog_pulses = std::numeric_limits<uint64_t>::max();
   size_t lanes = 0;
   size_t owing = 0;
+  /// As in `Alive`, over all the lanes' children.
+  uint64_t parts = 0;
 };
 
 }  // namespace halvard::tree

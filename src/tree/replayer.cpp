@@ -59,6 +59,7 @@ bool Replayer::add(Link& worker, worker::Replay replay) {
       !in_order(replay.gaps) || wants_.size() >= kMaxWants) {
     return false;
   }
+  if (wants_.empty()) progress_at_ = context_.env.now();
   wants_.push_back({&worker, std::move(replay)});
   return true;
 }
@@ -127,9 +128,11 @@ void Replayer::step() {
     if (!input) break;
     send(*input);
     bytes += input->bytes;
+    pass_->moved_at = progress_at_ = context_.env.now();
+    step_sent_ = true;
+    if (input->more) break;
     pass_->position = input->window.end;
-    pass_->moved_at = context_.env.now();
-    pass_->delivered = step_sent_ = true;
+    pass_->delivered = true;
     ++windows_;
   }
   if (step_sent_) wake();
@@ -141,13 +144,14 @@ void Replayer::send(const WindowInput& input) {
   for (Want& want : wants_) {
     if (!want.in_pass || want.next() >= window.end) continue;
     const auto place = std::ranges::find(shares, want.replay.share.shares.front()) - shares.begin();
-    worker::ReplayTask task{want.replay.id, window.begin, window.end, {}, input.blocks[place]};
+    worker::ReplayTask task{want.replay.id,      window.begin, window.end, {},
+                            input.blocks[place], input.part,   input.more};
     if (std::exchange(want.settings_version, input.settings->version) != input.settings->version) {
       task.settings = *input.settings;
     }
     want.worker->send(task);
     ++want.unanswered;
-    worker::fill_first(want.replay.gaps, window.end);
+    if (!input.more) worker::fill_first(want.replay.gaps, window.end);
   }
   std::erase_if(wants_, [](const Want& want) { return want.replay.gaps.empty(); });
 }
@@ -198,6 +202,16 @@ void Replayer::rest() {
 
 void Replayer::add_to(Report& report) const {
   report.metrics["replayed_windows_total"] = static_cast<double>(windows_);
+  const Duration still = wants_.empty() ? Duration{} : context_.env.now() - progress_at_;
+  report.metrics["replay_stalled_seconds"] = to_seconds(still);
+  if (still > kLongestHold + 2 * kStallTime) {
+    const worker::Replay& first = wants_.front().replay;
+    report.problems.push_back(fmt::format(
+        "for {:.0f} s it has not been able to read {} again from pulse {}; audits and backfills "
+        "wait for the log or the archive",
+        to_seconds(still), context_.instrument.sources[first.share.source].name,
+        first.gaps.front().begin));
+  }
 }
 
 }  // namespace halvard::tree

@@ -68,6 +68,8 @@ class Replayer {
   Instant step_began_;
   bool step_sent_ = false;
   uint64_t windows_ = 0;
+  /// When it last sent anything, or was asked while it had nothing to do.
+  Instant progress_at_;
   Pending next_;
 };
 

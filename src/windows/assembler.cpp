@@ -1,5 +1,7 @@
 #include "windows/assembler.hpp"
 
+#include <ranges>
+#include <set>
 #include <utility>
 
 #include "base/planted.hpp"
@@ -7,13 +9,29 @@
 #include "windows/watermarks.hpp"
 
 namespace halvard {
+namespace {
+
+/// What it takes to hold or send anything at all, so that many tiny batches count too.
+constexpr size_t kItemOverheadBytes = 64;
+
+size_t held_bytes(const std::vector<Bytes>& parts) {
+  size_t bytes = 0;
+  for (const Bytes& part : parts) bytes += kItemOverheadBytes + part.size();
+  return bytes;
+}
+
+size_t held_bytes(const Reading& reading) {
+  return kItemOverheadBytes + reading.name.size();
+}
+
+}  // namespace
 
 Assembler::Assembler(Context& context, const ShareSet& shares, Pulse from,
                      std::function<void()> on_change, const AssemblerOptions& options)
-    : source_(shares.source),
-      has_events_(context.instrument.sources[source_].has_events()),
-      share_total_(shares.shares.size()),
-      window_pulses_(context.instrument.window_pulses),
+    : context_(context),
+      shares_(shares),
+      has_events_(context.instrument.sources[shares.source].has_events()),
+      on_gone_(options.on_gone),
       buffer_bytes_(options.buffer_bytes),
       from_(from),
       on_change_(std::move(on_change)),
@@ -24,13 +42,20 @@ Assembler::Assembler(Context& context, const ShareSet& shares, Pulse from,
             on_change_();
           },
           {}, options.on_gone) {
-  log::ReadOptions reading{.stream = context.instrument.stream_of(source_),
-                           .from = from,
-                           .slice = {shares.count, shares.shares},
-                           .lazy = true,
-                           .on_gone = options.on_gone};
-  if (options.resume) reading.from = options.resume->stream;
-  reader_ = read_records(*context.log, std::move(reading),
+  options.resume ? read(options.resume->stream) : read(from);
+}
+
+void Assembler::read(std::variant<Offset, Pulse> from) {
+  dropped_from_ = Pulse::max();
+  closed_ = {};
+  signed_off_ = 0;
+  paused_ = false;
+  reader_ = read_records(*context_.log,
+                         {.stream = context_.instrument.stream_of(shares_.source),
+                          .from = from,
+                          .slice = {shares_.count, shares_.shares},
+                          .lazy = true,
+                          .on_gone = on_gone_},
                          [this](Offset offset, Record record, std::vector<Bytes> parts) {
                            absorb(offset, std::move(record), std::move(parts));
                            throttle();
@@ -39,17 +64,26 @@ Assembler::Assembler(Context& context, const ShareSet& shares, Pulse from,
 }
 
 void Assembler::absorb(Offset offset, Record record, std::vector<Bytes> parts) {
-  if (record.events > 0 && record.pulse >= from_ && share_total_ > 0) {
-    for (const Bytes& part : parts) buffered_bytes_ += part.size();
-    pulses_[record.pulse].entries.push_back(std::move(parts));
+  const auto wanted = [this](Pulse pulse) { return from_ <= pulse && pulse < dropped_from_; };
+  const auto room_in = [this](Pulse pulse, size_t bytes) -> PulseData& {
+    PulseData& data = pulses_[pulse];
+    data.bytes += bytes;
+    buffered_bytes_ += bytes;
+    return data;
+  };
+  if (record.events > 0 && wanted(record.pulse) && !shares_.shares.empty()) {
+    PulseData& data = room_in(record.pulse, held_bytes(parts));
+    data.entries.push_back(std::move(parts));
   }
   for (Reading& reading : record.readings) {
-    if (reading.pulse >= from_) pulses_[reading.pulse].readings.push_back(std::move(reading));
+    if (!wanted(reading.pulse)) continue;
+    PulseData& data = room_in(reading.pulse, held_bytes(reading));
+    data.readings.push_back(std::move(reading));
   }
   for (const PulseRange& range : std::exchange(record.gaps.not_live, {})) {
     add_range(not_live_, {std::max(range.begin, from_), range.end});
   }
-  if (record.gaps.has_tallies() && record.gaps_at >= from_) {
+  if (record.gaps.has_tallies() && wanted(record.gaps_at)) {
     pulses_[record.gaps_at].gaps.add(record.gaps);
   }
   if (record.barrier && record.barrier->cut > from_) {
@@ -58,68 +92,152 @@ void Assembler::absorb(Offset offset, Record record, std::vector<Bytes> parts) {
   }
   closed_ = record.closed;
   signed_off_ = record.signed_off;
+  most_closed_ = std::max(most_closed_, closed_);
+  most_signed_off_ = std::max(most_signed_off_, signed_off_);
   received_ns_ = record.received_ns;
+  if (const TimedWindow* next = timing_.front()) drop_latest(next->window);
 }
 
 bool Assembler::has_closed(const Window& window) const {
-  return halvard::has_closed(window, source_, closed_, signed_off_);
+  return halvard::has_closed(window, shares_.source, closed_, signed_off_);
+}
+
+Pulse Assembler::settled_end(const Window& window) const {
+  return halvard::has_closed(window, shares_.source, most_closed_, most_signed_off_) ? window.end
+                                                                                     : most_closed_;
+}
+
+void Assembler::drop_latest(const Window& window) {
+  while (buffered_bytes_ > kMaxBufferedParts * context_.part_bytes &&
+         pulses_.rbegin()->first >= settled_end(window)) {
+    const auto latest = pulses_.extract(std::prev(pulses_.end()));
+    buffered_bytes_ -= latest.mapped().bytes;
+    dropped_from_ = latest.key();
+  }
+}
+
+/// Whether all before the dropped pulses has been read, and the first of them could now be used.
+bool Assembler::must_read_again(const Window& window) const {
+  return dropped_from_ < settled_end(window) && (closed_ >= dropped_from_ || has_closed(window));
+}
+
+bool Assembler::has_part(const Window& window) const {
+  if (must_read_again(window)) return true;
+  if (buffered_bytes_ < context_.part_bytes) return false;
+  const Pulse end = settled_end(window);
+  size_t bytes = 0;
+  for (auto next = pulses_.begin(); next != pulses_.end() && next->first < end; ++next) {
+    bytes += next->second.bytes;
+    if (bytes >= context_.part_bytes) return true;
+  }
+  return false;
 }
 
 std::optional<WindowInput> Assembler::take() {
-  if (timing_.front() == nullptr || !has_closed(timing_.front()->window)) return std::nullopt;
-  TimedWindow timed = timing_.pop();
-  WindowInput input{.window = std::move(timed.window),
-                    .settings = std::move(timed.settings),
-                    .ingested_ns = std::max(received_ns_, timed.received_ns)};
-  input.blocks.resize(share_total_);
-  input.gaps.not_live = take_not_live(input.window);
-  from_ = input.window.end;
-  while (!pulses_.empty() && pulses_.begin()->first < from_) {
-    move_pulse(pulses_.begin()->first, pulses_.begin()->second, input);
-    pulses_.erase(pulses_.begin());
+  const TimedWindow* next = timing_.front();
+  if (next == nullptr || !(has_closed(next->window) || has_part(next->window))) return std::nullopt;
+  WindowInput input{.window = next->window,
+                    .settings = next->settings,
+                    .ingested_ns = std::max(received_ns_, next->received_ns),
+                    .part = parts_++};
+  fill(input);
+  if (!input.more) {
+    finish(input);
+  } else if (pulses_.empty() && must_read_again(input.window)) {
+    from_ = dropped_from_;
+    read(from_);
   }
-  buffered_bytes_ -= input.bytes;
+  throttle();
+  // A part without shares holds nothing.
+  return input.more && shares_.shares.empty() ? std::nullopt : std::optional(std::move(input));
+}
+
+void Assembler::fill(WindowInput& input) {
+  input.blocks.resize(shares_.shares.size());
+  const Pulse end = settled_end(input.window);
+  const auto any_left = [&] { return !pulses_.empty() && pulses_.begin()->first < end; };
+  while (any_left() && input.bytes < context_.part_bytes) {
+    move_pulse(pulses_.begin()->first, pulses_.begin()->second, input);
+    if (pulses_.begin()->second.entries.empty()) pulses_.erase(pulses_.begin());
+  }
+  thin_readings();
+  input.more = any_left() || !has_closed(input.window) || dropped_from_ < input.window.end;
+}
+
+void Assembler::finish(WindowInput& input) {
+  const Offset window_at = timing_.pop().offset;
+  from_ = input.window.end;
+  parts_ = 0;
+  readings_seen_ = 0;
+  input.readings = std::exchange(readings_, {});
+  input.gaps = std::exchange(tallies_, {});
+  input.gaps.not_live = take_not_live(input.window);
   if (const auto barrier = barriers_.find(from_); barrier != barriers_.end()) {
-    input.barrier = ResumePoint{from_, barrier->second, timed.offset};
+    input.barrier = ResumePoint{from_, barrier->second, window_at};
   }
   barriers_.erase(barriers_.begin(), barriers_.upper_bound(from_));
-  throttle();
-  return input;
 }
 
 // Pulses beyond the watermark of a source that has signed off are listed by its next join, so the
 // answer is the same whether or not that has been read yet.
 PulseRanges Assembler::take_not_live(const Window& window) {
   PulseRanges not_live = take_before(not_live_, window.end);
-  add_range(not_live, {std::max(closed_, window.begin), window.end});
+  add_range(not_live, {std::max(most_closed_, window.begin), window.end});
   if (!window.records_gaps || !has_events_) not_live.clear();
   return not_live;
 }
 
 void Assembler::move_pulse(Pulse pulse, PulseData& data, WindowInput& input) {
-  const auto info = std::ranges::find(input.window.pulses, pulse, &PulseInfo::pulse);
-  const bool declared = info != input.window.pulses.end();
+  const Window& window = input.window;
+  const auto info = std::ranges::find(window.pulses, pulse, &PulseInfo::pulse);
+  const bool declared = info != window.pulses.end();
   const bool vetoed = declared && info->vetoed;
-  const bool undeclared = !declared && input.window.records_gaps;
-  const bool not_live = contains(input.gaps.not_live, pulse);
-  input.gaps.add(data.gaps);
-  for (std::vector<Bytes>& parts : data.entries) {
-    for (size_t share = 0; share < parts.size(); ++share) {
-      input.bytes += parts[share].size();
-      if (share < share_total_ && !parts[share].empty()) {
-        input.blocks[share].push_back({std::move(parts[share]), vetoed, undeclared, not_live});
-      }
+  const bool undeclared = !declared && window.records_gaps;
+  const bool not_live =
+      window.records_gaps && (pulse >= most_closed_ || contains(not_live_, pulse));
+  tallies_.add(std::exchange(data.gaps, {}));
+  size_t moved = 0;
+  auto entry = data.entries.begin();
+  for (; entry != data.entries.end() && input.bytes + moved < context_.part_bytes; ++entry) {
+    moved += held_bytes(*entry);
+    for (size_t share = 0; share < input.blocks.size(); ++share) {
+      Bytes& blocks = (*entry)[share];
+      if (blocks.empty()) continue;
+      input.blocks[share].push_back({std::move(blocks), vetoed, undeclared, not_live});
     }
   }
-  input.readings.insert(input.readings.end(), data.readings.begin(), data.readings.end());
+  data.entries.erase(data.entries.begin(), entry);
+  input.bytes += moved;
+  for (Reading& reading : std::exchange(data.readings, {})) {
+    moved += held_bytes(reading);
+    readings_.push_back(std::move(reading));
+    ++readings_seen_;
+  }
+  data.bytes -= moved;
+  buffered_bytes_ -= moved;
+}
+
+void Assembler::thin_readings() {
+  if (readings_.empty()) return;
+  std::ranges::stable_sort(readings_, {}, &Reading::pulse);
+  const auto sources = static_cast<size_t>(
+      std::ranges::count(context_.instrument.sources, SourceKind::kSensors, &SourceSpec::kind));
+  if (readings_seen_ * sources <= kMaxWindowReadings) return;
+  std::set<std::string> names;
+  std::vector<Reading> last;
+  for (Reading& reading : readings_ | std::views::reverse) {
+    if (names.insert(reading.name).second) last.push_back(std::move(reading));
+  }
+  readings_.assign(last.rbegin(), last.rend());
 }
 
 void Assembler::throttle() {
-  const bool full = buffered_bytes_ > buffer_bytes_ ||
-                    pulses_.size() + barriers_.size() + not_live_.size() > kMaxBufferedPulses;
-  const bool needed = timing_.front() != nullptr && !has_closed(timing_.front()->window);
+  const TimedWindow* next = timing_.front();
+  const bool full =
+      buffered_bytes_ > buffer_bytes_ || pulses_.size() + barriers_.size() + not_live_.size() > kMaxBufferedPulses;
+  const bool needed = next != nullptr && !has_closed(next->window) && !has_part(next->window);
   // A source's stream wakes its readers only at the usual ends of windows.
-  reader_->set_lazy(!needed || timing_.front()->window.end.value % window_pulses_ == 0);
+  reader_->set_lazy(!needed || id_of(next->window.end) % context_.instrument.window_pulses == 0);
   if (paused_ == (full && !needed)) return;
   paused_ = !paused_;
   reader_->set_paused(paused_);

@@ -21,7 +21,7 @@ struct UseSettings {
   MSGPACK_DEFINE(settings)
 };
 
-/// One share's events in one window.
+/// One share's events in one window, or in one part of a large one.
 struct Task {
   static constexpr MessageType kType = 0x0513;
   uint64_t id = 0;
@@ -32,7 +32,10 @@ struct Task {
   Pulse run_begin;
   std::optional<ResumePoint> barrier;
   std::vector<PulseBlocks> blocks;
-  MSGPACK_DEFINE(id, share, begin, end, run, run_begin, barrier, blocks)
+  /// The result of the part before, which this one's includes. So any worker can take any part.
+  std::optional<Counts> earlier;
+  bool more = false;
+  MSGPACK_DEFINE(id, share, begin, end, run, run_begin, barrier, blocks, earlier, more)
 };
 
 /// One share's part of a sum.
@@ -93,7 +96,10 @@ struct ReplayTask {
   /// Present if they are not those of this replay's last task.
   std::optional<Settings> settings;
   std::vector<PulseBlocks> blocks;
-  MSGPACK_DEFINE(id, begin, end, settings, blocks)
+  /// As in a `WindowInput`. A window may begin again at part 0.
+  uint32_t part = 0;
+  bool more = false;
+  MSGPACK_DEFINE(id, begin, end, settings, blocks, part, more)
 };
 
 /// The answer to each `ReplayTask`.

@@ -69,9 +69,17 @@ bool Rebuild::take(ReplayTask task) {
   const Gap& first = known_.gaps.front();
   if (task.begin != first.begin || task.end <= task.begin || task.end > first.end) return false;
   if (task.settings) settings_ = std::move(*task.settings);
-  const std::optional<Counts> counts =
-      workshop_.fold(request_.set.source, settings_, task.blocks, request_.histogram);
+  if (task.part == 0) earlier_.reset();
+  if (task.part != 0 && task.part != next_part_) return false;
+  std::optional<Counts> counts =
+      add_part(std::exchange(earlier_, {}),
+               workshop_.fold(request_.set.source, settings_, task.blocks, request_.histogram));
+  next_part_ = counts && task.more ? task.part + 1 : 0;
   if (!counts) return false;
+  if (task.more) {
+    earlier_ = std::move(counts);
+    return true;
+  }
   HALVARD_CHECK(known_.totals.add(*counts));
   fill_first(known_.gaps, task.end);
   if (known_.gaps.empty()) std::exchange(done_, {})(true);

@@ -36,6 +36,9 @@ class Rebuild {
   std::function<void(bool)> done_;
   std::optional<ResumePoint> resume_;
   Settings settings_;
+  /// The parts so far of the next window.
+  std::optional<Counts> earlier_;
+  uint32_t next_part_ = 0;
   Pending restoring_;
 };
 

@@ -54,10 +54,12 @@ void Worker::receive(const Message& message) {
 
 bool Worker::fold(Task task) {
   if (!tree::is_one_share(workshop_.instrument, task.share)) return false;
-  std::optional<Counts> delta = workshop_.fold(task.share.source, settings_, task.blocks);
+  std::optional<Counts> delta = add_part(std::exchange(task.earlier, {}),
+                                         workshop_.fold(task.share.source, settings_, task.blocks));
   if (!delta) return false;
   workshop_.node->send(Result{task.id, *delta});
   retry_delay_ = {};
+  if (task.more) return true;
   events_ += delta->tallies.saved;
   for (const HistogramCounts& histogram : delta->histograms) delta_bytes_ += histogram.bins.size();
   holdings_.add(std::move(task), std::move(*delta));

@@ -2,6 +2,8 @@
 
 #include <spdlog/spdlog.h>
 
+#include <array>
+
 namespace halvard::worker {
 namespace {
 
@@ -9,6 +11,11 @@ namespace {
 constexpr ptrdiff_t kMaxTablesPerSource = 2;
 
 }  // namespace
+
+std::optional<Counts> add_part(std::optional<Counts> earlier, std::optional<Counts> part) {
+  if (!earlier || !part) return part;
+  return merge(std::array{std::move(*earlier), std::move(*part)});
+}
 
 std::optional<Counts> Workshop::fold(SourceIndex source, const Settings& settings,
                                      std::span<const PulseBlocks> blocks,

@@ -12,6 +12,10 @@ namespace halvard::worker {
 
 class Rebuild;
 
+/// The sum of a window's parts so far, and of its next part. Nothing if that is nothing, or if
+/// either is malformed.
+std::optional<Counts> add_part(std::optional<Counts> earlier, std::optional<Counts> part);
+
 /// What all the work of one worker shares.
 class Workshop {
  public:

@@ -38,6 +38,7 @@ CASES = {
         },
         "0+200",
     ),
+    "ReplayStalled": ({"halvard_replay_stalled_seconds": "10"}, "10+60"),
     "SnapshotsOld": ({"halvard_snapshot_age_seconds": "15"}, "15+60"),
     "AuditFailed": ({"halvard_audits_failed_total": "0"}, "1"),
     "CopiesMissing": ({"halvard_log_missing_entries": "0", "halvard_log_members": "3"}, "2"),

@@ -32,7 +32,8 @@ struct Cluster::Viewer {
   Follower follower;
 };
 
-Cluster::Cluster(uint64_t seed, size_t pulse_count, const Adjust& adjust, size_t max_open_windows)
+Cluster::Cluster(uint64_t seed, size_t pulse_count, const Adjust& adjust, size_t max_open_windows,
+                 size_t part_bytes)
     : random_(seed),
       instrument_(adjusted(make_instrument(random_), adjust)),
       script_(make_script(instrument_, random_, pulse_count)),
@@ -48,7 +49,7 @@ Cluster::Cluster(uint64_t seed, size_t pulse_count, const Adjust& adjust, size_t
     });
   }
   add_archiver();
-  add_tree(max_open_windows);
+  add_tree(max_open_windows, part_bytes);
   add_sources();
   add_viewer("gateway-0");
   add_viewer("gateway-1");
@@ -86,9 +87,10 @@ void Cluster::lose_archive() {
   world_.restart("archiver-0");
 }
 
-void Cluster::add_tree(size_t max_open_windows) {
+void Cluster::add_tree(size_t max_open_windows, size_t part_bytes) {
   const ProcessCounts& counts = instrument_.processes;
-  for (uint32_t i = 0; i < counts.nodes; ++i) add_role<tree::Node>("node", node_name(i), i);
+  for (uint32_t i = 0; i < counts.nodes; ++i)
+    add_role<tree::Node>("node", node_name(i), i, part_bytes);
   for (uint32_t i = 0; i < counts.workers; ++i) {
     add_role<worker::Worker>("worker", worker_name(i), i);
   }
@@ -141,9 +143,31 @@ void Cluster::command(Command command) {
   if (command.kind == Command::Kind::kCloseSource) {
     receipts_[instrument_.find_source(command.name).value()].has_left = true;
   }
-  commanding_.push_back(commands_->send(command, [this, command](const CommandReply& reply) {
+  commanding_.push_back(commands_->send(command, [this, command](CommandReply reply) {
+    reply.at = in_era(reply.era, reply.at);
     if (reply.error.empty()) orders_.push_back({command, reply});
   }));
+}
+
+bool Cluster::first_era_is_saved() const {
+  for (SourceIndex source = 0; source < receipts_.size(); ++source) {
+    if (script_.batches[source].at(receipts_[source].saved).era == 0) return false;
+  }
+  return true;
+}
+
+void Cluster::restart_timing_in_time() {
+  if (std::ranges::all_of(receipts_, &Receipts::era)) {
+    for (Receipts& receipts : receipts_) receipts.playable = 1;
+    return;
+  }
+  // It is given over and over, and must still take effect once.
+  if (first_era_is_saved() && !restarting_.waiting()) {
+    restarting_ =
+        commands_->send({.kind = Command::Kind::kRestartTiming, .id = 1, .by = "operator"},
+                        [](const CommandReply& /*reply*/) {});
+  }
+  world_.after(50ms, [this] { restart_timing_in_time(); });
 }
 
 std::optional<Address> Cluster::leader() {

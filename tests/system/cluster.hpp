@@ -18,7 +18,8 @@ class Cluster {
 
   /// `adjust` may change the instrument that the seed draws.
   Cluster(uint64_t seed, size_t pulse_count, const Adjust& adjust = {},
-          size_t max_open_windows = root::Root::kMaxOpenWindows);
+          size_t max_open_windows = root::Root::kMaxOpenWindows,
+          size_t part_bytes = kWindowPartBytes);
 
   /// Changes what the roles expect, but not what the sources do.
   void expect_close_delay(Duration delay) { instrument_.close_delay = delay; }
@@ -26,6 +27,9 @@ class Cluster {
   [[nodiscard]] bool start();
   /// Sends a command, and notes the answer for the judge.
   void command(Command command);
+  /// For a script with a second era: restarts timing once the first is saved, and lets the sources
+  /// go on when all have joined again.
+  void restart_timing_in_time();
   /// Stops a run that is still open, and waits until everything is saved, complete and audited.
   /// Returns how long it took for every window to be complete, or nothing if that never happened.
   std::optional<Duration> finish(Duration limit);
@@ -66,11 +70,12 @@ class Cluster {
   void add_role(const std::string& role, const std::string& name, uint32_t index,
                 Options... options);
   void add_archiver();
-  void add_tree(size_t max_open_windows);
+  void add_tree(size_t max_open_windows, size_t part_bytes);
   void add_sources();
   void add_viewer(const Address& address);
   void show(Offset offset, const Commit& commit);
   bool is_complete();
+  bool first_era_is_saved() const;
 
   std::mt19937_64 random_;
   Instrument instrument_;
@@ -89,6 +94,7 @@ class Cluster {
   Env& operator_;
   std::unique_ptr<CommandClient> commands_;
   std::vector<Pending> commanding_;
+  Pending restarting_;
 };
 
 /// The first few seeds whose instrument has mergers, and stand-ins or none.

@@ -38,8 +38,10 @@ void Player::resume(const Standing& standing) {
         fmt::format("{} batches were acknowledged, but the log has {}", receipts_.saved, first_));
   }
   receipts_.joined = true;
+  if (first_ > 0 && closed_ < kFirstEraPulse && batches_.back().era > 0) receipts_.era = 1;
   // Opening joined it again, so it has to sign off again even if that was saved.
   if (first_ == batches_.size()) first_ = --next_;
+  receipts_.saved = std::max(receipts_.saved, first_);
   open_ = {closed_, standing.open.empty() ? closed_ : standing.open.back().pulse + 1};
   if (receipts_.has_left) note_absence();
   play();
@@ -60,7 +62,8 @@ void Player::note_absence() {
 }
 
 void Player::play() {
-  for (; start_ && next_ < batches_.size() && *start_ + batches_[next_].due <= env_.now();
+  const auto may_play = [this] { return start_ && batches_[next_].era <= receipts_.playable; };
+  for (; next_ < batches_.size() && may_play() && *start_ + batches_[next_].due <= env_.now();
        ++next_) {
     Batch batch = batches_[next_].batch;
     if (receipts_.has_left && has_data_before(batch, closed_)) {
@@ -74,8 +77,8 @@ void Player::play() {
     core_->send(std::move(batch));
   }
   if (next_ == batches_.size()) return;
-  playing_ =
-      env_.after(start_ ? *start_ + batches_[next_].due - env_.now() : 10ms, [this] { play(); });
+  playing_ = env_.after(may_play() ? *start_ + batches_[next_].due - env_.now() : 10ms,
+                        [this] { play(); });
 }
 
 void Player::take_a_break() {
@@ -95,6 +98,9 @@ void Player::settle(const Outcome& outcome) {
 
 void Player::fail(const std::string& reason) {
   if (receipts_.has_left && reason == "operator ordered this source closed") return return_later();
+  if (batches_.back().era > receipts_.era && reason.find("restarted") != std::string::npos) {
+    return return_later();
+  }
   receipts_.violations.push_back(reason);
 }
 

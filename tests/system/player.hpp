@@ -10,6 +10,9 @@ namespace halvard::system {
 /// What one source has been told, over all its lives.
 struct Receipts {
   bool joined = false;
+  /// The era that it last joined in, and the last in which it may play.
+  Era era = 0;
+  Era playable = 0;
   /// It has signed off early, or an operator has been asked to close it. Only then may it find
   /// pulses closed that it has not closed itself.
   bool has_left = false;

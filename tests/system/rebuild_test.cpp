@@ -47,6 +47,17 @@ class ARebuild : public testing::Test {
   sim::World& world = cluster.world();
 };
 
+TEST_F(ARebuild, IsNotHeldUpByCommandsThatCutWindowsShort) {
+  restart_workers();
+  for (uint32_t change = 1; change <= 24; ++change) {
+    cluster.command({.kind = Kind::kSetMask, .mask = {{1, change}}});
+    world.run_for(210ms);
+  }
+  EXPECT_GT(replayed(), 0);
+  EXPECT_FALSE(rebuilding());
+  finish();
+}
+
 TEST_F(ARebuild, ReadsTheLogOnceForAllOfANodesWorkers) {
   restart_workers();
   world.run_for(5s);

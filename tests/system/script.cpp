@@ -78,13 +78,14 @@ Instrument make_instrument(std::mt19937_64& random) {
   return instrument;
 }
 
-Script make_script(const Instrument& instrument, std::mt19937_64& random, size_t pulse_count) {
+Script make_script(const Instrument& instrument, std::mt19937_64& random, size_t pulse_count,
+                   Pulse first) {
   Script script;
   script.batches.resize(instrument.sources.size());
   const auto flight_pulses =
       static_cast<uint64_t>(to_seconds(instrument.close_delay) * instrument.pulse_hz);
   const size_t jump_at = random() % (2 * pulse_count);
-  Pulse pulse{9'100'000'000 + random() % 1000};
+  Pulse pulse = first + random() % 1000;
   for (size_t i = 0; i < pulse_count; ++i, ++pulse) {
     const bool jumps = i == 0 || i == jump_at;
     if (jumps) pulse = pulse + random() % 1'000'000;
@@ -108,6 +109,24 @@ Script make_script(const Instrument& instrument, std::mt19937_64& random, size_t
   return script;
 }
 
+void add_era(Script& script, const Instrument& instrument, uint64_t seed, size_t pulse_count) {
+  std::mt19937_64 random(~seed);
+  Script next = make_script(instrument, random, pulse_count, Pulse{1000});
+  for (auto& [pulse, truth] : next.pulses) {
+    for (Reading& reading : truth.readings) reading.pulse = in_era(1, reading.pulse);
+    script.pulses[in_era(1, pulse)] = std::move(truth);
+  }
+  for (SourceIndex source = 0; source < script.batches.size(); ++source) {
+    std::vector<TimedBatch>& batches = script.batches[source];
+    batches.back().batch.sign_off = false;
+    const Duration begun = batches.back().due;
+    for (TimedBatch& timed : next.batches[source]) {
+      timed.batch.cursor = encode(batches.size() + 1);
+      batches.push_back({begun + timed.due, std::move(timed.batch), 1});
+    }
+  }
+}
+
 void add_gaps(Script& script, const Instrument& instrument, uint64_t seed,
               std::map<std::string, uint64_t>& faults) {
   std::mt19937_64 random(seed);
@@ -125,7 +144,7 @@ void add_gaps(Script& script, const Instrument& instrument, uint64_t seed,
           std::ranges::find(batches, begin, [](const TimedBatch& one) { return one.batch.pulse; });
       first->batch.lost.push_back(gap);
     }
-    for (auto& [due, batch] : batches) {
+    for (auto& [due, batch, era] : batches) {
       if (batch.pulses.empty() || !gap.contains(batch.pulses.front().pulse)) continue;
       batch.pulses.clear();
       if (silent) batch.closed = {};

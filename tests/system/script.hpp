@@ -31,7 +31,11 @@ struct TimedBatch {
   /// From the start of the script.
   Duration due{};
   Batch batch;
+  Era era = 0;
 };
+
+/// Pulse IDs begin a little above this, and stay far below it after a restart of timing.
+inline constexpr Pulse kFirstEraPulse{9'100'000'000};
 
 /// What an instrument's sources will send. It has vetoed and empty pulses, unknown pixels, a jump
 /// in pulse IDs, and pulses that stay open while later ones are sent.
@@ -44,7 +48,10 @@ struct Script {
 /// Two banks of 64 pixels with ids from 1 and from 101, a monitor and a sensor.
 Instrument make_instrument(std::mt19937_64& random);
 /// The detectors close their pulses later by the instrument's `close_delay`.
-Script make_script(const Instrument& instrument, std::mt19937_64& random, size_t pulse_count);
+Script make_script(const Instrument& instrument, std::mt19937_64& random, size_t pulse_count,
+                   Pulse first = kFirstEraPulse);
+/// Has the script go on in the next era, at lower pulse IDs. No source signs off in between.
+void add_era(Script& script, const Instrument& instrument, uint64_t seed, size_t pulse_count);
 /// Makes the timing system leave some stretches undeclared while the other sources go on, and those
 /// declare some stretches lost. Counts each in `faults`.
 void add_gaps(Script& script, const Instrument& instrument, uint64_t seed,

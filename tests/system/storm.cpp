@@ -205,8 +205,12 @@ StormOutcome weather(uint64_t seed, Crowd crowd, bool trace) {
   StormOutcome outcome;
   const int stretch = crowd == Crowd::kLingering ? kLingeringStretch : 1;
   const bool meddling = crowd == Crowd::kMeddling || crowd == Crowd::kNarrow;
-  Cluster cluster(seed, kPulses * stretch, meddling ? vary(seed) : Cluster::Adjust());
+  const bool restarting = crowd == Crowd::kRestarting;
+  Cluster cluster(seed, restarting ? kPulses / 2 : kPulses * stretch,
+                  meddling ? vary(seed) : Cluster::Adjust(), root::Root::kMaxOpenWindows,
+                  restarting ? size_t{128} << (seed % 4) : kWindowPartBytes);
   if (meddling) add_gaps(cluster.script(), cluster.instrument(), seed, outcome.faults);
+  if (restarting) add_era(cluster.script(), cluster.instrument(), seed, kPulses / 2);
   if (seed % 3 == 0) {
     cluster.logs().always_rush();
     for (const Address& ingest : cluster.processes().at("ingest")) {
@@ -216,6 +220,7 @@ StormOutcome weather(uint64_t seed, Crowd crowd, bool trace) {
   }
   if (!cluster.start()) return {.violations = {"the cluster did not start"}};
   count_rushes(cluster, outcome);
+  if (restarting) cluster.restart_timing_in_time();
   if (meddling) meddle(cluster, kStormLength, outcome.faults);
   if (crowd == Crowd::kNarrow) narrow_ports(cluster, outcome);
   Storm storm(cluster, outcome, stretch, trace);
@@ -231,12 +236,14 @@ StormOutcome weather(uint64_t seed, Crowd crowd, bool trace) {
                                  cluster.tree_problems().front());
   }
   for (const auto& [at, frame] : cluster.arrivals()) {
+    if (era_of(frame.window.begin) > 0) outcome.faults["timing restart"] = 1;
     outcome.partial_frames += frame.complete ? 0 : 1;
     if (!trace) continue;
     fmt::print("{:8.3f} frame {} run {} {}..{} events {} missing {}\n",
                to_seconds(at - cluster.started_at()), frame.seq, frame.window.run,
                frame.window.begin, frame.window.end, frame.events(), fmt::join(frame.missing, " "));
   }
+  outcome.window_parts = cluster.metric("node", "window_parts_total");
   if (trace) cluster.print_reports();
   outcome.fingerprint = cluster.world().fingerprint();
   return outcome;

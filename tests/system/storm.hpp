@@ -14,6 +14,8 @@ struct StormOutcome {
   /// How often a writer went into a `log::Rush`.
   uint64_t rushes = 0;
   uint64_t partial_frames = 0;
+  /// Of large windows, since each node last started.
+  double window_parts = 0;
   uint64_t fingerprint = 0;
 };
 
@@ -26,6 +28,9 @@ enum class Crowd {
   kLingering,
   /// As meddling, with ports so narrow during the storm that the network saturates.
   kNarrow,
+  /// As plain, but timing restarts halfway at lower pulse IDs, and nodes take a few hundred bytes
+  /// for a large window, so that they fold most in parts and often have to read again.
+  kRestarting,
 };
 
 /// Runs a cluster for a few simulated seconds of overlapping faults and live commands, all drawn

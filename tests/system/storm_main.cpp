@@ -11,9 +11,12 @@ int main(int argc, char** argv) {
   if (option == "--meddling") crowd = Crowd::kMeddling;
   if (option == "--lingering") crowd = Crowd::kLingering;
   if (option == "--narrow") crowd = Crowd::kNarrow;
+  if (option == "--restarting") crowd = Crowd::kRestarting;
   if (crowd != Crowd::kPlain) --argc;
   if (argc < 2) {
-    fmt::print(stderr, "usage: storm_main FIRST [LAST] [--meddling | --lingering | --narrow]\n");
+    fmt::print(
+        stderr,
+        "usage: storm_main FIRST [LAST] [--meddling | --lingering | --narrow | --restarting]\n");
     return 2;
   }
   const bool trace = argc == 2;

@@ -81,6 +81,19 @@ TEST(Storm, KeepsEveryPromiseThoughTheNetworkSaturates) {
   EXPECT_GT(narrowed, 0U);
 }
 
+TEST(Storm, KeepsEveryPromiseThoughTimingRestartsAndWindowsAreHuge) {
+  spdlog::set_level(spdlog::level::off);
+  double parts = 0;
+  for (uint64_t seed = 0; seed < 24; ++seed) {
+    StormOutcome outcome = run_storm(seed, Crowd::kRestarting);
+    EXPECT_EQ(outcome.violations, std::vector<std::string>{})
+        << "run `storm_main " << seed << " --restarting`";
+    EXPECT_EQ(outcome.faults["timing restart"], 1U) << seed;
+    parts += outcome.window_parts;
+  }
+  EXPECT_GT(parts, 1000);
+}
+
 TEST(Storm, ASeedRepeatsItsRun) {
   EXPECT_EQ(run_storm(7).fingerprint, run_storm(7).fingerprint);
 }
