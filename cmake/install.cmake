@@ -38,7 +38,8 @@ install(DIRECTORY examples packaging/prometheus DESTINATION share/halvard
 install(DIRECTORY docs/ DESTINATION ${CMAKE_INSTALL_DOCDIR})
 install(FILES packaging/completion.bash DESTINATION share/bash-completion/completions
         RENAME halvard)
-install(FILES packaging/halvard.service DESTINATION lib/systemd/system)
+install(FILES packaging/halvard.service packaging/halvard-bridge@.service
+        DESTINATION lib/systemd/system)
 install(FILES packaging/sysusers.conf DESTINATION lib/sysusers.d RENAME halvard.conf)
 
 set(CPACK_GENERATOR DEB)

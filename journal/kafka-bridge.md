@@ -29,6 +29,8 @@ for disorder.
 
 ## Traps found while designing it
 
+[kafka-waiting](kafka-waiting.md) has since changed the rules on clocks, silence and held messages.
+
 - **A resume offset is not enough.** Reading again from the oldest open message looks sufficient. But a
   message refused as 11 s in the future is acceptable by the time of the restart, and would reach only
   the sources that were behind. The cursor lists exactly which messages are held, as run lengths.

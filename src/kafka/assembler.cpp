@@ -4,26 +4,13 @@
 
 #include <algorithm>
 #include <cmath>
-#include <limits>
 #include <utility>
 
 namespace halvard::kafka {
 namespace {
 
-/// The start of 1980. A time in seconds, milliseconds or microseconds falls before it.
-constexpr int64_t kEarliestNs = 315'532'800'000'000'000;
-constexpr Duration kMaxClockLead = 10s;
 /// Roughly what a held part, reading or boundary costs apart from its events.
 constexpr size_t kEntryBytes = 256;
-/// Of a run's name or job. It bounds the cursor.
-constexpr size_t kMaxRunText = 256;
-
-/// Cuts between two UTF-8 characters.
-std::string shortened(const std::string& text) {
-  size_t length = std::min(text.size(), kMaxRunText);
-  while (length > 0 && (static_cast<uint8_t>(text[length]) & 0xc0U) == 0x80U) --length;
-  return text.substr(0, length);
-}
 
 }  // namespace
 
@@ -31,20 +18,37 @@ Assembler::Assembler(const Instrument& instrument, const Config& config, Checkpo
     : instrument_(instrument),
       config_(config),
       period_ns_(std::llround(1e9 / instrument.pulse_hz)),
-      places_(std::move(checkpoint.places)),
-      progress_(std::move(checkpoint.progress)),
+      state_(std::move(checkpoint)),
+      held_(state_.places),
+      times_(progress_, period_ns_),
+      readings_(instrument, progress_, held_),
+      runs_(instrument, config, state_, held_),
       splitter_(instrument) {}
 
 std::optional<int64_t> Assembler::restore(const Record& record) {
+  if (held_.is_skipped(record.origin)) return std::nullopt;
   restoring_ = true;
-  const auto time = take(record, 0);
+  const auto time_ns = dispatch(record);
   restoring_ = false;
-  return time;
+  return time_ns;
 }
 
-std::optional<int64_t> Assembler::take(const Record& record, int64_t now_ns) {
-  now_ns_ = now_ns;
-  const TopicUse& use = use_of(record);
+std::optional<int64_t> Assembler::take(const Record& record) {
+  Place& place = state_.places[record.origin.partition];
+  place.last = {record.origin.offset, record.digest()};
+  place.written_ns = std::max(place.written_ns, record.written_ns);
+  if (record.written_ns < place.replaced_ns) return std::nullopt;
+  place.replaced_ns = 0;
+  const auto time_ns = dispatch(record);
+  if (!time_ns) return std::nullopt;
+  // The first message after a loss says where that ends.
+  if (place.lost_until_ns > *time_ns) place.lost_until_ns = *time_ns;
+  place.pulse_ns = *time_ns;
+  return time_ns;
+}
+
+std::optional<int64_t> Assembler::dispatch(const Record& record) {
+  const TopicUse& use = use_of(record.origin);
   const Decoded decoded = decoder_.decode(record.value);
   if (const auto* events = std::get_if<EventMessage>(&decoded)) {
     if (use.detectors || use.monitors) return take_events(record, *events);
@@ -52,16 +56,26 @@ std::optional<int64_t> Assembler::take(const Record& record, int64_t now_ns) {
     if (use.timing) return take_header(record, *header);
   } else if (const auto* reading = std::get_if<ReadingMessage>(&decoded)) {
     if (use.readings) return take_reading(record, *reading);
+  } else if (const auto* validity = std::get_if<ValidityMessage>(&decoded)) {
+    const std::string& sensor = name_of(validity->source);
+    if (use.readings && readings_.has(sensor)) readings_.take(record, sensor, *validity);
   } else if (const auto* run = std::get_if<RunMessage>(&decoded)) {
-    if (use.runs) take_run(record, *run);
+    if (use.runs) report(runs_.take(record, *run, restoring_));
+  } else if (const auto* binned = std::get_if<BinnedMessage>(&decoded)) {
+    if (!use.detectors && !use.monitors) return std::nullopt;
+    const auto monitor = find_monitor(instrument_, name_of(binned->source));
+    const auto cause = fmt::format("'{}' sends histograms (da00), not events", binned->source);
+    report(Incident{record.origin, "binned", cause, binned->time_ns, 0,
+                    use.monitors && monitor ? *monitor : source_of(record.origin)});
   } else if (const auto* malformed = std::get_if<Malformed>(&decoded)) {
-    report({record.origin, "malformed", malformed->cause});
+    const auto cause = "a message is malformed: " + malformed->cause;
+    report(Incident{record.origin, "malformed", cause, 0, 0, source_of(record.origin)});
   }
   return std::nullopt;
 }
 
 std::optional<int64_t> Assembler::take_events(const Record& record, const EventMessage& message) {
-  const TopicUse& use = use_of(record);
+  const TopicUse& use = use_of(record.origin);
   const auto monitor =
       use.monitors ? find_monitor(instrument_, name_of(message.source)) : std::nullopt;
   uint64_t events = 0;
@@ -71,41 +85,38 @@ std::optional<int64_t> Assembler::take_events(const Record& record, const EventM
     has_pixels = has_pixels && part.pixels.size() == part.tofs_ns.size();
   }
   if (!monitor && !(use.detectors && has_pixels)) {
-    const auto cause = fmt::format("'{}' is not a monitor{}", shortened(message.source),
+    const auto cause = fmt::format("'{}' is not a monitor{}", message.source,
                                    use.detectors ? ", and its events have no pixel" : "");
-    report({record.origin, "unknown_source", cause, 0, events});
+    const int64_t time_ns = message.parts.empty() ? 0 : message.parts.front().time_ns;
+    report(Incident{record.origin, "unknown_source", cause, time_ns, events, kTimingSource});
     return std::nullopt;
   }
+  const SourceIndex source = monitor ? *monitor : source_of(record.origin);
   std::optional<int64_t> latest;
-  for (const EventMessage::Part& part : message.parts) {
-    if (!plausible(record, part.time_ns, events)) return std::nullopt;
-    latest = std::max(latest.value_or(0), part.time_ns);
-  }
   for (size_t index = 0; index < message.parts.size(); ++index) {
     const auto& [time_ns, pixels, tofs_ns] = message.parts[index];
-    if (time_ns < progress_.closed_ns) {
-      if (tofs_ns.empty()) continue;
-      report({record.origin, "late", "its pulse was already closed", time_ns, tofs_ns.size()});
-      continue;
-    }
-    std::vector<Piece>& pieces = parts_[{time_ns, record.origin, index}].pieces;
+    if (!dated(record, time_ns, tofs_ns.size(), source)) continue;
+    latest = std::max(latest.value_or(0), time_ns);
+    if (time_ns < progress_.closed_ns && (restoring_ || tofs_ns.empty())) continue;
+    Part& part = parts_[{time_ns, record.origin, index}];
+    part.written_ns = record.written_ns;
     if (monitor) {
-      pack_pieces(*monitor, {}, tofs_ns, pieces);
+      pack_pieces(*monitor, {}, tofs_ns, part.pieces);
     } else {
-      splitter_.split(pixels, tofs_ns, pieces);
+      splitter_.split(pixels, tofs_ns, part.pieces);
     }
-    for (const Piece& piece : pieces) event_bytes_ += piece.blocks.size();
+    for (const Piece& piece : part.pieces) event_bytes_ += piece.blocks.size();
   }
   return latest;
 }
 
 std::optional<int64_t> Assembler::take_header(const Record& record, const PulseMessage& message) {
-  if (!plausible(record, message.time_ns, 0)) return std::nullopt;
+  if (!dated(record, message.time_ns, 0, kTimingSource)) return std::nullopt;
   if (message.time_ns < progress_.closed_ns) {
-    report({record.origin, "late", "its pulse was closed without this charge and these vetoes",
-            message.time_ns});
+    report(Incident{record.origin, "late", "a pulse's charge and vetoes came after it was closed",
+                    message.time_ns, 0, kTimingSource});
   } else {
-    parts_[{message.time_ns, record.origin, 0}].header = message;
+    parts_[{message.time_ns, record.origin, 0}] = {record.written_ns, message};
   }
   return message.time_ns;
 }
@@ -113,68 +124,36 @@ std::optional<int64_t> Assembler::take_header(const Record& record, const PulseM
 std::optional<int64_t> Assembler::take_reading(const Record& record,
                                                const ReadingMessage& message) {
   const std::string& sensor = name_of(message.source);
-  const int64_t time_ns = message.time_ns;
-  if (!find_sensor(instrument_, sensor) || !plausible(record, time_ns, 0)) return std::nullopt;
-  if (!std::isfinite(message.value)) {
-    report({record.origin, "malformed", "its value is not one finite number", time_ns});
-    return time_ns;
+  if (!readings_.has(sensor)) return std::nullopt;
+  const SourceIndex source = readings_.source_of(sensor);
+  if (!dated(record, message.time_ns, 0, source)) return std::nullopt;
+  if (message.value) {
+    report(readings_.take(record, sensor, message));
+  } else {
+    const auto cause = fmt::format("a reading of '{}' is not one number", sensor);
+    report(Incident{record.origin, "malformed", cause, message.time_ns, 0, source});
   }
-  const auto conflict = [&](Origin origin) {
-    report({origin, "conflict", fmt::format("'{}' has another value then", sensor), time_ns});
-  };
-  if (const auto last = progress_.readings.find(sensor); last != progress_.readings.end()) {
-    if (time_ns < last->second.time_ns) {
-      report({record.origin, "late", fmt::format("'{}' has a newer reading", sensor), time_ns});
-    } else if (time_ns == last->second.time_ns && message.value != last->second.value) {
-      conflict(record.origin);
-    }
-    if (time_ns <= last->second.time_ns) return time_ns;
-  }
-  HeldReading reading{record.origin, message.value};
-  HeldReading& held = readings_[sensor].try_emplace(time_ns, reading).first->second;
-  // The lower origin wins, whichever was read first.
-  if (reading.origin < held.origin) std::swap(reading, held);
-  if (reading.value != held.value) conflict(reading.origin);
-  return time_ns;
+  // On a topic with pulses, only those say how far it has come.
+  return use_of(record.origin).has_pulses() ? std::nullopt : std::optional(message.time_ns);
 }
 
-void Assembler::take_run(const Record& record, const RunMessage& message) {
-  const RunIdentity run{shortened(message.name), shortened(message.job)};
-  const int64_t stated = message.starts ? message.start_ns : message.stop_ns;
-  const int64_t time_ns = stated == 0 ? record.written_ns : stated;
-  if (time_ns < kEarliestNs || time_ns == std::numeric_limits<int64_t>::max()) {
-    report({record.origin, "bad_time", "it is not in milliseconds since 1970", time_ns});
-    return;
-  }
-  const auto hold = [&](int64_t at_ns, size_t index, Boundary boundary) {
-    if (restoring_ && at_ns <= progress_.closed_ns) return;
-    boundaries_[{at_ns, record.origin, index}] = std::move(boundary);
-  };
-  hold(time_ns, 0, {message.starts, false, run});
-  if (message.starts && message.stop_ns >= time_ns) hold(message.stop_ns, 1, {false, true, run});
+bool Assembler::dated(const Record& record, int64_t time_ns, uint64_t events, SourceIndex source) {
+  if (is_date(time_ns)) return true;
+  report(Incident{record.origin, "bad_time", "a message's time is not in nanoseconds since 1970",
+                  time_ns, events, source});
+  return false;
 }
 
-bool Assembler::plausible(const Record& record, int64_t time_ns, uint64_t events) {
-  if (restoring_) return true;
-  if (time_ns < kEarliestNs) {
-    report({record.origin, "bad_time", "it is not in nanoseconds since 1970", time_ns, events});
-    return false;
-  }
-  if (time_ns > now_ns_ + kMaxClockLead.count()) {
-    const auto lead = to_seconds(Duration(time_ns - now_ns_));
-    report({record.origin, "bad_time", fmt::format("it is {:.0f} s ahead of this clock", lead),
-            time_ns, events});
-    return false;
-  }
-  return true;
+void Assembler::report(std::optional<Incident> incident) {
+  if (incident && !restoring_) yield_.incidents.push_back(std::move(*incident));
 }
 
-void Assembler::report(Incident incident) {
-  if (!restoring_) yield_.incidents.push_back(std::move(incident));
+const TopicUse& Assembler::use_of(Origin origin) const {
+  return config_.topics.at(state_.places[origin.partition].partition.topic);
 }
 
-const TopicUse& Assembler::use_of(const Record& record) const {
-  return config_.topics.at(places_[record.origin.partition].partition.topic);
+SourceIndex Assembler::source_of(Origin origin) const {
+  return first_source_of(instrument_, use_of(origin));
 }
 
 const std::string& Assembler::name_of(const std::string& source) const {
@@ -183,25 +162,32 @@ const std::string& Assembler::name_of(const std::string& source) const {
 }
 
 size_t Assembler::held_bytes() const {
-  size_t entries = parts_.size() + boundaries_.size();
-  for (const auto& [sensor, held] : readings_) entries += held.size();
-  return event_bytes_ + (entries * kEntryBytes);
+  return event_bytes_ + ((parts_.size() + runs_.size() + readings_.size()) * kEntryBytes);
 }
 
-Checkpoint Assembler::checkpoint() const {
-  std::vector<std::vector<int64_t>> offsets(places_.size());
-  const auto note = [&](Origin origin) { offsets[origin.partition].push_back(origin.offset); };
-  for (const auto& [key, part] : parts_) note(std::get<Origin>(key));
-  for (const auto& [key, boundary] : boundaries_) note(std::get<Origin>(key));
-  for (const auto& [sensor, held] : readings_) {
-    for (const auto& [time_ns, reading] : held) note(reading.origin);
+std::vector<HeldTime> Assembler::held_times() const {
+  std::vector<HeldTime> times;
+  for (const auto& [key, part] : parts_) {
+    times.push_back({std::get<Origin>(key), std::get<0>(key), part.written_ns});
   }
-  Checkpoint checkpoint{places_, progress_};
-  for (size_t partition = 0; partition < places_.size(); ++partition) {
-    std::ranges::sort(offsets[partition]);
-    checkpoint.places[partition].set_held(offsets[partition]);
+  readings_.list(times);
+  runs_.list(times);
+  return times;
+}
+
+int64_t Assembler::held_until(size_t partition, int64_t limit_ns) const {
+  int64_t until_ns = 0;
+  for (const HeldTime& held : held_times()) {
+    if (held.origin.partition != partition || held.time_ns > limit_ns) continue;
+    until_ns = std::max(until_ns, held.time_ns);
   }
-  return checkpoint;
+  return until_ns;
+}
+
+Checkpoint Assembler::checkpoint() {
+  held_.update(held_times(), state_.places);
+  readings_.save(progress_);
+  return state_;
 }
 
 }  // namespace halvard::kafka

@@ -2,123 +2,89 @@
 
 #include <map>
 #include <optional>
-#include <span>
 #include <string>
 #include <tuple>
 #include <vector>
 
-#include "ingest/commands.hpp"
 #include "kafka/config.hpp"
-#include "kafka/cursor.hpp"
 #include "kafka/decode.hpp"
-#include "kafka/splitter.hpp"
+#include "kafka/pulse_times.hpp"
+#include "kafka/readings.hpp"
+#include "kafka/runs.hpp"
+#include "kafka/yield.hpp"
 
 namespace halvard::kafka {
-
-struct Record {
-  Origin origin;
-  /// Kafka's own timestamp.
-  int64_t written_ns = 0;
-  std::span<const uint8_t> value;
-};
-
-/// Something that the bridge could not pass on as it came.
-struct Incident {
-  Origin origin;
-  /// One of the kinds in docs/kafka.md.
-  std::string kind;
-  std::string cause;
-  int64_t time_ns = 0;
-  /// How many events were left out.
-  uint64_t events = 0;
-};
-
-struct ClosedPulse {
-  PulseInfo info;
-  std::vector<Piece> pieces;
-  std::vector<Reading> readings;
-};
-
-struct RunOrder {
-  Origin origin;
-  Command command;
-};
-
-/// What a step yields.
-struct Yield {
-  /// With consecutive IDs.
-  std::vector<ClosedPulse> pulses;
-  std::vector<RunOrder> orders;
-  std::vector<Incident> incidents;
-};
 
 /// Gathers Kafka's messages into pulses, and gives the pulses their IDs. It has no clock and does
 /// no I/O. What a step yields does not depend on how its partitions' messages are interleaved.
 class Assembler {
  public:
-  /// The checkpoint's held messages must then be given to `restore`, before the first step.
+  /// Each place's messages from its `first` up to its `next` must then be given to `restore`.
   Assembler(const Instrument& instrument, const Config& config, Checkpoint checkpoint);
+  Assembler(const Assembler&) = delete;
+  Assembler& operator=(const Assembler&) = delete;
+  ~Assembler() = default;
 
   /// Both return the latest time that the message tells of, if it has pulses or a reading.
   std::optional<int64_t> restore(const Record& record);
-  std::optional<int64_t> take(const Record& record, int64_t now_ns);
+  std::optional<int64_t> take(const Record& record);
   /// Ends a step, all of whose messages have been taken.
   Yield close(const Step& step);
 
   /// Only between steps.
-  Checkpoint checkpoint() const;
+  Checkpoint checkpoint();
   size_t held_bytes() const;
+  /// The time up to which a step must go, to be done with this partition's messages so far. Times
+  /// after `limit_ns` are not considered.
+  int64_t held_until(size_t partition, int64_t limit_ns) const;
 
  private:
   /// One message's part in a pulse.
   struct Part {
+    int64_t written_ns = 0;
     std::optional<PulseMessage> header;
     std::vector<Piece> pieces;
-  };
-  struct HeldReading {
-    Origin origin;
-    double value = 0;
-  };
-  struct Boundary {
-    bool starts = false;
-    /// A stop that came with its start, and that an earlier stop may overtake.
-    bool planned = false;
-    RunIdentity run;
   };
   /// A time, a message, and a position in that message.
   using Key = std::tuple<int64_t, Origin, size_t>;
 
+  std::optional<int64_t> dispatch(const Record& record);
   std::optional<int64_t> take_events(const Record& record, const EventMessage& message);
   std::optional<int64_t> take_header(const Record& record, const PulseMessage& message);
   std::optional<int64_t> take_reading(const Record& record, const ReadingMessage& message);
-  void take_run(const Record& record, const RunMessage& message);
-  bool plausible(const Record& record, int64_t time_ns, uint64_t events);
-  void report(Incident incident);
-  const TopicUse& use_of(const Record& record) const;
+  bool dated(const Record& record, int64_t time_ns, uint64_t events, SourceIndex source);
+  void report(std::optional<Incident> incident);
+  const TopicUse& use_of(Origin origin) const;
+  SourceIndex source_of(Origin origin) const;
   const std::string& name_of(const std::string& source) const;
+  std::vector<HeldTime> held_times() const;
 
-  std::optional<int64_t> next_pulse_time(int64_t horizon_ns) const;
-  void close_pulse(int64_t time_ns);
-  void pass_boundary();
-  void order(Command::Kind kind, const Key& key, const std::string& title);
-  void release_readings(int64_t before_ns, ClosedPulse& pulse);
-  void thin_readings(int64_t horizon_ns);
+  void add_to_numbered_pulses();
+  std::optional<int64_t> next_pulse_time(const Step& step) const;
+  ByKind<Pulse> open_after(const Step& step) const;
+  bool has_room(const Step& step, int64_t time_ns) const;
+  void number_pulse(const Step& step, int64_t time_ns);
+  void drop_wild_times(const Step& step);
+  void sum_up_omissions();
+  Part extract_part(std::map<Key, Part>::iterator entry);
 
   const Instrument& instrument_;
   const Config& config_;
   const int64_t period_ns_;
-  std::vector<Place> places_;
-  Progress progress_;
+  Checkpoint state_;
+  Progress& progress_ = state_.progress;
+  HeldMessages held_;
+  PulseTimes times_;
+  Readings readings_;
+  Runs runs_;
   Decoder decoder_;
   Splitter splitter_;
-  int64_t now_ns_ = 0;
   bool restoring_ = false;
 
   std::map<Key, Part> parts_;
-  std::map<Key, Boundary> boundaries_;
-  /// By sensor and time.
-  std::map<std::string, std::map<int64_t, HeldReading>> readings_;
   size_t event_bytes_ = 0;
+  /// When the newest message of this step's pulses was written.
+  int64_t numbered_written_ns_ = 0;
   Yield yield_;
 };
 

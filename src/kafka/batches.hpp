@@ -1,17 +1,19 @@
 #pragma once
 
-#include <span>
 #include <vector>
 
 #include "instrument/instrument.hpp"
-#include "kafka/assembler.hpp"
+#include "kafka/yield.hpp"
 #include "source/batch.hpp"
 
 namespace halvard::kafka {
 
-/// What one source must send for these pulses, which it also closes. Whatever an earlier life has
-/// saved, as `standing` tells, is left out.
+/// What a source other than timing must send for a step. Whatever an earlier life has saved of it,
+/// as `standing` tells, is left out.
 std::vector<Batch> batches_for(const Instrument& instrument, SourceIndex source,
-                               const Standing& standing, std::span<const ClosedPulse> pulses);
+                               const Standing& standing, const Step& step, const Yield& yield);
+
+/// What timing must send for the step's pulses from `begin` up to `end`.
+std::vector<Batch> timing_batches(const Yield& yield, Pulse begin, Pulse end);
 
 }  // namespace halvard::kafka

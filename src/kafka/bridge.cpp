@@ -1,27 +1,28 @@
 #include "kafka/bridge.hpp"
 
 #include <spdlog/spdlog.h>
-#include <nlohmann/json.hpp>
 
 #include <algorithm>
-#include <cstdio>
 #include <thread>
 
 #include "base/error.hpp"
 #include "base/wall_clock.hpp"
-#include "kafka/client.hpp"
+#include "kafka/assembler.hpp"
 #include "kafka/outlet.hpp"
 #include "kafka/pacer.hpp"
-#include "kafka/resume.hpp"
+#include "kafka/reports.hpp"
+#include "kafka/survey.hpp"
 
 namespace halvard::kafka {
 namespace {
 
 constexpr Duration kStepPeriod = 20ms;
 constexpr Duration kReadWait = 100ms;
-constexpr Duration kRetryWait = 200ms;
-constexpr Duration kPartitionCheckPeriod = 10s;
 constexpr Duration kSummaryPeriod = 60s;
+/// After this long away from Kafka, a topic may have been recreated and filled again unseen.
+constexpr Duration kLongAbsence = 2s;
+/// By default librdkafka's producers wait up to this long between attempts to reconnect.
+constexpr Duration kProducerBackoff = 10s;
 constexpr size_t kMaxStepBytes = size_t{64} << 20;
 constexpr size_t kMaxStepMessages = 20'000;
 /// Beyond the first, only the partition that keeps pulses open is read. The second is an error.
@@ -32,136 +33,132 @@ Instant now() {
   return std::chrono::steady_clock::now();
 }
 
-void print(const nlohmann::ordered_json& line) {
-  const std::string text = line.dump(-1, ' ', false, nlohmann::json::error_handler_t::replace);
-  // Reading on without the report would drop events silently.
-  if (std::puts(text.c_str()) < 0 || std::fflush(stdout) != 0) {
-    throw Error("the bridge's reports cannot be written to standard output");
-  }
-}
+/// What a bridge is started with.
+struct Handover {
+  bool skip_lost = false;
+  /// Whether an earlier bridge of this process has read the topics.
+  bool follows = false;
+  bool after_outage = false;
+};
 
-/// The bridge for one set of partitions.
+/// The bridge for as long as Kafka answers, and has the same partitions.
 class Bridge {
  public:
   Bridge(const cluster::Cluster& cluster, const Instrument& instrument, const Config& config,
-         bool skip_lost, const std::atomic<bool>& stop)
+         const Handover& handover, const std::atomic<bool>& stop)
       : config_(config),
         stop_(stop),
         consumer_(config.properties),
-        partitions_(insist([&] { return consumer_.partitions(config.topics); })),
         outlet_(cluster, instrument, config, stop),
-        cursor_(resume(instrument, config, extents(),
-                       {outlet_.saved_cursor(), outlet_.first_free(), skip_lost})),
+        cursor_(load_cursor(instrument, handover)),
         assembler_(instrument, config, cursor_.checkpoint),
-        pacer_(config, cursor_.checkpoint.places, now()) {}
+        pacer_(config, cursor_.checkpoint.places, now(),
+               now() + (handover.after_outage ? kProducerBackoff : Duration{})) {
+    for (const Place& place : cursor_.checkpoint.places) partitions_.push_back(place.partition);
+  }
 
-  /// Finishes what the last bridge began. Returns false if another source has since used later
-  /// pulses, so that a new bridge must take over.
+  /// Finishes what the last bridge began. Returns false if a partition went missing, or another
+  /// source has since used later pulses, so that a new bridge must take over.
   bool recover() {
     consumer_.start(cursor_.checkpoint.places);
-    for (size_t partition = 0; partition < partitions_.size(); ++partition) reread(partition);
-    if (cursor_.step) report(deliver(assembler_.close(*cursor_.step)));
+    for (size_t partition = 0; partition < partitions_.size(); ++partition) {
+      if (!reread(partition)) return false;
+    }
+    if (cursor_.step) {
+      deliver(assembler_.close(*cursor_.step));
+    } else {
+      outlet_.declare_unsent(cursor_.checkpoint.progress);
+    }
     settle();
     return cursor_.checkpoint.progress.next_pulse >= outlet_.first_free();
   }
 
-  /// Returns when told to stop, or when a topic has new partitions.
-  void follow() {
-    print({{"kind", "ready"},
-           {"partitions", partitions_.size()},
-           {"next_pulse", cursor_.checkpoint.progress.next_pulse.value}});
-    Instant check_at = now() + kPartitionCheckPeriod;
+  /// Returns when told to stop, or when a new bridge must take over.
+  Handover follow() {
+    Reports::ready(partitions_.size(), cursor_.checkpoint.progress.next_pulse);
     Instant summary_at = now() + kSummaryPeriod;
-    while (!stop_) {
-      const Instant began = now();
-      if (began >= check_at) {
-        check_at = began + kPartitionCheckPeriod;
-        if (consumer_.partitions(config_.topics).value_or(partitions_) != partitions_) break;
+    Instant asked_at = now();
+    bool answered = true;
+    bool was_stalled = false;
+    while (!stop_ && !consumer_.disturbed()) {
+      if (now() - asked_at > kLongAbsence && !find_replaced().empty()) break;
+      const Instant began = asked_at = now();
+      const int64_t now_ns = system_ns();
+      const auto ends = consumer_.ends(partitions_);
+      // This comes second, so it has every partition with a message from before those ends.
+      const auto layout = ends ? consumer_.layout(config_.topics, false) : std::nullopt;
+      answered = ends && layout;
+      if (!ends || !layout || layout->partitions != partitions_ ||
+          !std::ranges::equal(pacer_.positions(), *ends, std::less_equal())) {
+        break;
+      }
+      pacer_.set_ends(*ends);
+      pacer_.set_stalled(layout->stalled, began);
+      const bool stalled = std::ranges::count(layout->stalled, true) > 0;
+      if (!std::exchange(was_stalled, stalled) && stalled) {
+        spdlog::warn("A replica is down, so its partitions may be hiding messages.");
       }
       if (began >= summary_at) {
         summary_at = began + kSummaryPeriod;
-        summarise();
+        reports_.summarise(outlet_.saved_events());
       }
-      if (!step()) std::this_thread::sleep_until(began + kStepPeriod);
+      if (!step(began, now_ns)) std::this_thread::sleep_until(began + kStepPeriod);
     }
     settle();
-    if (stop_) outlet_.sign_off();
-    summarise();
+    Handover handover{.follows = true, .after_outage = !answered};
+    if (stop_) {
+      outlet_.sign_off(cursor_.checkpoint.progress);
+    } else {
+      if (!answered) spdlog::warn("Waiting for Kafka: {}.", consumer_.trouble());
+      handover.skip_lost = finish_replaced();
+      if (!answered) spdlog::info("Kafka answers again.");
+    }
+    reports_.summarise(outlet_.saved_events());
+    return handover;
   }
 
  private:
-  /// Asks until the brokers answer.
-  template <class Ask>
-  typename std::invoke_result_t<Ask>::value_type insist(const Ask& ask) {
-    for (bool warned = false; !stop_; warned = true) {
-      if (auto answer = ask()) return *answer;
-      if (!warned) spdlog::warn("Waiting for Kafka: {}.", consumer_.trouble());
-      std::this_thread::sleep_for(kRetryWait);
-    }
-    throw Interrupted{};
-  }
-
-  std::vector<Extent> extents() {
-    const auto beginnings = insist([&] { return consumer_.beginnings(partitions_); });
-    const auto ends = insist([&] { return consumer_.ends(partitions_); });
-    std::vector<Extent> found;
-    found.reserve(partitions_.size());
-    for (size_t index = 0; index < partitions_.size(); ++index) {
-      found.push_back({partitions_[index], beginnings[index], ends[index]});
-    }
-    return found;
+  Cursor load_cursor(const Instrument& instrument, const Handover& handover) {
+    const Cursor saved = read_cursor(instrument, outlet_.saved_cursor());
+    const auto extents = survey(config_, saved.checkpoint.places, !handover.follows, stop_);
+    return resume(instrument, config_, extents,
+                  {saved, outlet_.first_free(), handover.skip_lost, system_ns()});
   }
 
   /// Reads the checkpoint's held messages, and those of the step after it.
-  void reread(size_t partition) {
+  bool reread(size_t partition) {
     const Place& place = cursor_.checkpoint.places[partition];
-    const std::vector<int64_t> held = place.held_offsets();
     const int64_t end = cursor_.step ? cursor_.step->ends[partition] : place.next;
     for (int64_t next = place.first(); next < end;) {
       if (stop_) throw Interrupted{};
       auto message = consumer_.read(partition, kReadWait);
+      if (consumer_.disturbed()) return false;
       if (!message) continue;
       next = message->offset + (message->owner ? 1 : 0);
       if (message->offset >= end) {
         // Offsets have gaps, so this one belongs to a later step.
         overshoots_[partition] = std::move(*message);
-      } else if (message->owner && message->offset >= place.next && cursor_.step) {
-        take(partition, *message, cursor_.step->now_ns);
-      } else if (message->owner && std::ranges::binary_search(held, message->offset)) {
-        note(partition, assembler_.restore(record_of(partition, *message)));
+      } else if (message->owner) {
+        take(partition, *message, message->offset < place.next);
       }
     }
     pacer_.advance(partition, end);
+    return true;
   }
 
   /// Returns whether more messages are waiting.
-  bool step() {
-    const Instant began = now();
-    Step step{.now_ns = system_ns()};
-    const auto ends = consumer_.ends(partitions_);
-    if (!ends) {
-      if (!std::exchange(cut_off_, true))
-        spdlog::warn("Waiting for Kafka: {}.", consumer_.trouble());
-      std::this_thread::sleep_for(kRetryWait);
-      return false;
-    }
-    if (std::exchange(cut_off_, false)) {
-      spdlog::info("Kafka answers again.");
-      pacer_.note_outage(began);
-    }
-    pacer_.set_ends(*ends);
+  bool step(Instant began, int64_t now_ns) {
     cursor_.checkpoint = assembler_.checkpoint();
     const std::vector<int64_t> before = pacer_.positions();
-    const bool more = read(step.now_ns);
-    step.ends = pacer_.positions();
-    step.horizon_ns = pacer_.horizon(began, step.now_ns);
+    const bool more = read();
+    Step step = pacer_.step(began, now_ns);
+    // Brokers are not asked at one instant. By the next step, all have been asked since these
+    // pulses were read, so a run's start that was written before them has been seen.
+    const int64_t allowed_ns = std::exchange(last_horizon_ns_, step.horizon_ns);
+    step.horizon_ns = std::min(step.horizon_ns, allowed_ns);
     const Yield yield = assembler_.close(step);
-    if (step.ends == before && yield.pulses.empty() && yield.orders.empty() &&
-        yield.incidents.empty()) {
-      return false;
-    }
-    cursor_.step = std::move(step);
-    report(deliver(yield));
+    if (step.ends == before && yield.empty()) return false;
+    begin(std::move(step), yield);
     if (assembler_.held_bytes() > kMaxHeldBytes) {
       throw Error("open pulses hold over {} GiB: lower disorder_ms", kMaxHeldBytes >> 30U);
     }
@@ -169,7 +166,7 @@ class Bridge {
   }
 
   /// Takes one step's messages, and returns whether it stopped at a step's limit.
-  bool read(int64_t now_ns) {
+  bool read() {
     const bool crowded = assembler_.held_bytes() > kCrowdedBytes;
     size_t bytes = 0;
     for (size_t count = 0; count < kMaxStepMessages && bytes < kMaxStepBytes; ++count) {
@@ -179,45 +176,59 @@ class Bridge {
       const auto message =
           kept ? std::optional(std::move(kept.mapped())) : consumer_.read(*partition, kReadWait);
       if (!message) return false;
-      if (message->owner) take(*partition, *message, now_ns);
+      if (message->owner) take(*partition, *message, false);
       pacer_.advance(*partition, message->offset + (message->owner ? 1 : 0));
       bytes += message->value.size();
     }
     return true;
   }
 
-  static Record record_of(size_t partition, const Consumer::Message& message) {
-    return {{partition, message.offset}, message.written_ns, message.value};
+  void take(size_t partition, const Consumer::Message& message, bool held) {
+    const Record record{{partition, message.offset}, message.written_ns, message.value};
+    if (!held) reports_.count_message();
+    const auto time_ns = held ? assembler_.restore(record) : assembler_.take(record);
+    pacer_.note(partition, time_ns, message.written_ns, now(), system_ns());
   }
 
-  void take(size_t partition, const Consumer::Message& message, int64_t now_ns) {
-    ++messages_;
-    note(partition, assembler_.take(record_of(partition, message), now_ns));
+  /// The partitions that are gone, or that others have taken the place of.
+  std::vector<size_t> find_replaced() {
+    const std::vector<Place> places = assembler_.checkpoint().places;
+    const std::vector<Extent> extents = survey(config_, places, false, stop_);
+    std::vector<size_t> replaced;
+    for (size_t partition = 0; partition < places.size(); ++partition) {
+      const auto extent = std::ranges::find(extents, partitions_[partition], &Extent::partition);
+      if (extent == extents.end() || extent->replaces(places[partition].next)) {
+        replaced.push_back(partition);
+      }
+    }
+    return replaced;
   }
 
-  void note(size_t partition, std::optional<int64_t> time_ns) {
-    if (time_ns) pacer_.note_time(partition, *time_ns, now());
+  /// Saves what was read from replaced partitions, since no bridge can read it again. Its pulses
+  /// stay open for events. Returns whether there were any.
+  bool finish_replaced() {
+    const std::vector<size_t> replaced = find_replaced();
+    if (replaced.empty()) return false;
+    Step step{.ends = pacer_.positions(), .now_ns = system_ns(), .complete_ns = {0, 0}};
+    for (const size_t partition : replaced) {
+      step.horizon_ns = std::max(step.horizon_ns, assembler_.held_until(partition, step.now_ns));
+    }
+    begin(step, assembler_.close(step));
+    settle();
+    return true;
+  }
+
+  void begin(Step step, const Yield& yield) {
+    step.id = checksum(encode(step).span()) | 1U;
+    cursor_.step = std::move(step);
+    cursor_.orders_given = 0;
+    deliver(yield);
   }
 
   /// Incidents are told before their step is saved, so a crash may repeat one but not hide it.
-  std::vector<Incident> deliver(const Yield& yield) {
-    report(yield.incidents);
-    return outlet_.deliver(cursor_, yield);
-  }
-
-  void report(const std::vector<Incident>& incidents) {
-    for (const auto& [origin, kind, cause, time_ns, events] : incidents) {
-      const Partition& partition = partitions_[origin.partition];
-      print({{"kind", kind},
-             {"topic", partition.topic},
-             {"partition", partition.number},
-             {"offset", origin.offset},
-             {"time_ns", time_ns},
-             {"events", events},
-             {"cause", cause}});
-      ++incidents_;
-      left_out_ += events;
-    }
+  void deliver(const Yield& yield) {
+    reports_.tell(yield.incidents, partitions_);
+    reports_.tell(outlet_.deliver(cursor_, yield), partitions_);
   }
 
   /// Saves a cursor with no step to finish.
@@ -227,27 +238,17 @@ class Bridge {
     outlet_.save(cursor_);
   }
 
-  void summarise() const {
-    print({{"kind", "summary"},
-           {"messages", messages_},
-           {"saved_events", outlet_.saved_events()},
-           {"left_out_events", left_out_},
-           {"incidents", incidents_}});
-  }
-
   const Config& config_;
   const std::atomic<bool>& stop_;
   Consumer consumer_;
-  std::vector<Partition> partitions_;
   Outlet outlet_;
   Cursor cursor_;
   Assembler assembler_;
   Pacer pacer_;
+  std::vector<Partition> partitions_;
   std::map<size_t, Consumer::Message> overshoots_;
-  bool cut_off_ = false;
-  uint64_t messages_ = 0;
-  uint64_t left_out_ = 0;
-  uint64_t incidents_ = 0;
+  int64_t last_horizon_ns_ = 0;
+  Reports reports_;
 };
 
 }  // namespace
@@ -255,9 +256,9 @@ class Bridge {
 void run_bridge(const cluster::Cluster& cluster, const Instrument& instrument, const Config& config,
                 bool skip_lost, const std::atomic<bool>& stop) {
   try {
-    while (!stop) {
-      Bridge bridge(cluster, instrument, config, std::exchange(skip_lost, false), stop);
-      if (bridge.recover()) bridge.follow();
+    for (Handover handover{skip_lost}; !stop;) {
+      Bridge bridge(cluster, instrument, config, handover, stop);
+      if (bridge.recover()) handover = bridge.follow();
     }
   } catch (const Interrupted&) {
     spdlog::warn("Stopped while waiting. The next bridge goes on from what is saved.");

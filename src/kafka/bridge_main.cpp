@@ -2,10 +2,12 @@
 // do not load librdkafka.
 
 #include <csignal>
+#include <cstdlib>
 #include <future>
 
 #include "base/error.hpp"
 #include "kafka/bridge.hpp"
+#include "kafka/client.hpp"
 #include "shell/process_setup.hpp"
 
 namespace halvard::kafka {
@@ -29,6 +31,7 @@ void run(const std::vector<std::string>& words) {
   const Config config = load_config(words[2], instrument);
   const bool skip_lost = words.size() > 3 && words[3] == "--skip-lost";
   shell::start_logging("bridge");
+  check_scram(config.properties);
   shell::retain_freed_memory(shell::kUsualFreedMemory);
   for (const int signal : {SIGINT, SIGTERM}) {
     std::ignore = std::signal(signal, [](int) { stop = true; });
@@ -47,11 +50,13 @@ void run(const std::vector<std::string>& words) {
 }  // namespace halvard::kafka
 
 int main(int argc, char** argv) {
+  int status = 0;
   try {
     halvard::kafka::run({argv + 1, argv + argc});
-    return 0;
   } catch (const std::exception& error) {
     std::ignore = std::fprintf(stderr, "halvard: %s\n", error.what());
-    return 1;
+    status = 1;
   }
+  // librdkafka's threads may still be running, and must not see statics destroyed.
+  std::_Exit(status);
 }

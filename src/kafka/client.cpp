@@ -1,9 +1,11 @@
 #include "kafka/client.hpp"
 
 #include <spdlog/spdlog.h>
+#include <nlohmann/json.hpp>
 
 #include <algorithm>
 #include <array>
+#include <thread>
 
 #include "base/error.hpp"
 
@@ -45,27 +47,66 @@ Owned<rd_kafka_t> open(rd_kafka_type_t type, Owned<rd_kafka_conf_t> conf) {
   return {client, rd_kafka_destroy};
 }
 
+int note_down_brokers(rd_kafka_t* /*client*/, char* text, size_t size, void* opaque) {
+  auto& down = *static_cast<std::set<int32_t>*>(opaque);
+  down.clear();
+  const auto statistics = nlohmann::json::parse(text, text + size, nullptr, false);
+  if (!statistics.contains("brokers")) return 0;
+  for (const auto& broker : statistics["brokers"]) {
+    if (broker.value("state", "") != "UP") down.insert(broker.value("nodeid", -1));
+  }
+  return 0;
+}
+
+bool is_missing(rd_kafka_resp_err_t error) {
+  return error == RD_KAFKA_RESP_ERR_UNKNOWN_TOPIC_OR_PART ||
+         error == RD_KAFKA_RESP_ERR__UNKNOWN_TOPIC || error == RD_KAFKA_RESP_ERR__UNKNOWN_PARTITION;
+}
+
 }  // namespace
 
-Consumer::Consumer(const Properties& properties)
-    : client_(open(RD_KAFKA_CONSUMER,
-                   // librdkafka 2.0 stops fetching for a second once a queue is full, so a queue
-                   // must hold a second of its partition.
-                   configure({{"fetch.wait.max.ms", "10"},
-                              {"fetch.error.backoff.ms", "100"},
-                              {"max.partition.fetch.bytes", "8388608"},
-                              {"queued.max.messages.kbytes", "131072"},
-                              {"check.crcs", "true"}},
-                             properties,
-                             {{"auto.offset.reset", "error"},
-                              {"enable.auto.commit", "false"},
-                              {"enable.auto.offset.store", "false"},
-                              {"enable.partition.eof", "true"}}))) {}
-
-Consumer::~Consumer() {
-  for (const Partition& partition : started_) {
-    rd_kafka_consume_stop(topic(partition.topic), partition.number);
+void check_scram(const Properties& properties) {
+  constexpr int kFirstWithRightNonce = 0x020601ff;
+  const auto is_scram = [](const auto& property) {
+    return property.first.starts_with("sasl.mechanism") && property.second.starts_with("SCRAM");
+  };
+  if (rd_kafka_version() >= kFirstWithRightNonce || std::ranges::none_of(properties, is_scram)) {
+    return;
   }
+  spdlog::warn(
+      "Kafka 4 refuses the SCRAM of librdkafka {}. If it does, put the folder of librdkafka 2.6.1 "
+      "or later in LD_LIBRARY_PATH.",
+      rd_kafka_version_str());
+}
+
+Consumer::Consumer(const Properties& properties) : client_(nullptr, rd_kafka_destroy) {
+  // librdkafka 2.0 stops fetching for a second once a queue is full, so a queue must hold a second
+  // of its partition. It connects to followers too, so as to know when one is down.
+  auto conf = configure({{"fetch.wait.max.ms", "10"},
+                         {"fetch.error.backoff.ms", "100"},
+                         {"max.partition.fetch.bytes", "8388608"},
+                         {"queued.max.messages.kbytes", "131072"},
+                         {"check.crcs", "true"}},
+                        properties,
+                        {{"auto.offset.reset", "error"},
+                         {"enable.auto.commit", "false"},
+                         {"enable.auto.offset.store", "false"},
+                         {"enable.partition.eof", "true"},
+                         {"enable.sparse.connections", "false"},
+                         {"statistics.interval.ms", "250"}});
+  rd_kafka_conf_set_opaque(conf.get(), down_.get());
+  rd_kafka_conf_set_stats_cb(conf.get(), note_down_brokers);
+  client_ = open(RD_KAFKA_CONSUMER, std::move(conf));
+}
+
+/// librdkafka can wait for ever here once a topic has gone missing, so nothing waits for it.
+Consumer::~Consumer() {
+  std::thread([down = down_, client = std::move(client_), topics = std::move(topics_),
+               started = std::move(started_)]() mutable {
+    for (const auto& [name, number] : started) rd_kafka_consume_stop(topics.at(name).get(), number);
+    topics.clear();
+    client.reset();
+  }).detach();
 }
 
 rd_kafka_topic_t* Consumer::topic(const std::string& name) {
@@ -76,35 +117,43 @@ rd_kafka_topic_t* Consumer::topic(const std::string& name) {
   return made;
 }
 
-std::optional<std::vector<Partition>> Consumer::partitions(
-    const std::map<std::string, TopicUse>& topics) {
-  std::vector<Partition> found;
+std::optional<Consumer::Layout> Consumer::layout(const std::map<std::string, TopicUse>& topics,
+                                                 bool must_exist) {
+  // One request asks about every topic that has a handle.
+  for (const auto& [name, use] : topics) topic(name);
+  const rd_kafka_metadata_t* answer = nullptr;
+  const auto error = rd_kafka_metadata(client_.get(), 0, nullptr, &answer, kAnswerLimitMs);
+  const Owned<const rd_kafka_metadata_t> owner(answer, rd_kafka_metadata_destroy);
+  trouble_ = rd_kafka_err2str(error);
+  if (error != RD_KAFKA_RESP_ERR_NO_ERROR) return std::nullopt;
+  const std::span told(answer->topics, answer->topic_cnt);
+  Layout layout;
   for (const auto& [name, use] : topics) {
-    const rd_kafka_metadata_t* answer = nullptr;
-    auto error = rd_kafka_metadata(client_.get(), 0, topic(name), &answer, kAnswerLimitMs);
-    const Owned<const rd_kafka_metadata_t> owner(answer, rd_kafka_metadata_destroy);
-    if (error == RD_KAFKA_RESP_ERR_NO_ERROR) {
-      error = answer->topic_cnt == 1 ? answer->topics->err : RD_KAFKA_RESP_ERR__PARTIAL;
-    }
-    if (error == RD_KAFKA_RESP_ERR_UNKNOWN_TOPIC_OR_PART ||
-        error == RD_KAFKA_RESP_ERR_TOPIC_AUTHORIZATION_FAILED ||
-        error == RD_KAFKA_RESP_ERR_TOPIC_EXCEPTION) {
-      throw Error("the topic '{}' cannot be read: {}", name, rd_kafka_err2str(error));
-    }
-    if (error != RD_KAFKA_RESP_ERR_NO_ERROR) {
-      trouble_ = rd_kafka_err2str(error);
+    const auto found = std::ranges::find(told, name, &rd_kafka_metadata_topic_t::topic);
+    const auto fault = found == told.end() ? RD_KAFKA_RESP_ERR__PARTIAL : found->err;
+    if (fault != RD_KAFKA_RESP_ERR_NO_ERROR) {
+      trouble_ = fmt::format("the topic '{}' cannot be read: {}", name, rd_kafka_err2str(fault));
+      const bool refused = is_missing(fault) || fault == RD_KAFKA_RESP_ERR_TOPIC_EXCEPTION ||
+                           fault == RD_KAFKA_RESP_ERR_TOPIC_AUTHORIZATION_FAILED;
+      if (refused && must_exist) throw Error("{}", trouble_);
       return std::nullopt;
     }
-    for (int32_t number = 0; number < answer->topics->partition_cnt; ++number) {
-      found.push_back({name, number});
+    const std::span partitions(found->partitions, found->partition_cnt);
+    for (int32_t number = 0; number < found->partition_cnt; ++number) {
+      const auto one = std::ranges::find(partitions, number, &rd_kafka_metadata_partition_t::id);
+      layout.partitions.push_back({name, number});
+      layout.stalled.push_back(
+          one == partitions.end() ||
+          std::ranges::any_of(std::span(one->isrs, one->isr_cnt),
+                              [&](int32_t id) { return down_->contains(id); }));
     }
   }
-  return found;
+  return layout;
 }
 
 std::optional<std::vector<int64_t>> Consumer::offsets(const std::vector<Partition>& partitions,
                                                       int64_t which) {
-  // This also serves the errors that would otherwise pile up.
+  // This serves the statistics, and the errors that would otherwise pile up.
   rd_kafka_poll(client_.get(), 0);
   const Owned<rd_kafka_topic_partition_list_t> list(
       rd_kafka_topic_partition_list_new(static_cast<int>(partitions.size())),
@@ -152,6 +201,11 @@ std::optional<Consumer::Message> Consumer::read(size_t place, Duration limit) {
   if (!raw) return std::nullopt;
   Message message{.offset = raw->offset};
   if (raw->err == RD_KAFKA_RESP_ERR__PARTITION_EOF) return message;
+  if (is_missing(raw->err) || raw->err == RD_KAFKA_RESP_ERR__AUTO_OFFSET_RESET ||
+      raw->err == RD_KAFKA_RESP_ERR_OFFSET_OUT_OF_RANGE) {
+    disturbed_ = true;
+    return std::nullopt;
+  }
   if (raw->err != RD_KAFKA_RESP_ERR_NO_ERROR) {
     // librdkafka may skip the messages that an error is about, so reading on could lose them.
     throw Error("partition {} of '{}' cannot be read at offset {}: {}", number, name, raw->offset,
@@ -187,19 +241,18 @@ bool Producer::send(const std::string& topic, std::span<const uint8_t> value, in
   const bool full = error == RD_KAFKA_RESP_ERR__QUEUE_FULL;
   if (!full && error != RD_KAFKA_RESP_ERR_NO_ERROR) failure_ = error;
   rd_kafka_poll(client_.get(), full ? kFullQueueWaitMs : 0);
-  check();
   return !full;
 }
 
 bool Producer::flush(Duration limit) {
   const auto error = rd_kafka_flush(client_.get(), to_ms(limit));
-  check();
   return error == RD_KAFKA_RESP_ERR_NO_ERROR;
 }
 
-void Producer::check() const {
-  if (failure_ == RD_KAFKA_RESP_ERR_NO_ERROR) return;
-  throw Error("Kafka did not take a message: {}", rd_kafka_err2str(failure_));
+std::optional<std::string> Producer::take_failure() {
+  const auto failure = std::exchange(failure_, RD_KAFKA_RESP_ERR_NO_ERROR);
+  if (failure == RD_KAFKA_RESP_ERR_NO_ERROR) return std::nullopt;
+  return rd_kafka_err2str(failure);
 }
 
 }  // namespace halvard::kafka

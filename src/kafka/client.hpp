@@ -7,6 +7,7 @@
 #include <map>
 #include <memory>
 #include <optional>
+#include <set>
 #include <span>
 #include <string>
 #include <vector>
@@ -18,6 +19,9 @@ namespace halvard::kafka {
 
 template <class T>
 using Owned = std::unique_ptr<T, void (*)(T*)>;
+
+/// Warns if these ask for a way of signing in that this librdkafka gets wrong.
+void check_scram(const Properties& properties);
 
 /// Reads partitions at stated offsets, each from a queue of its own. It joins no consumer group, so
 /// no partition is ever taken from it or left unassigned.
@@ -37,28 +41,42 @@ class Consumer {
   Consumer(const Consumer&) = delete;
   Consumer& operator=(const Consumer&) = delete;
 
+  struct Layout {
+    /// Sorted.
+    std::vector<Partition> partitions;
+    /// For each, whether an in-sync replica is down. Its end then stands still until Kafka notices.
+    std::vector<bool> stalled;
+  };
+
   // These three return nothing if the brokers do not answer, and `trouble` then says why.
 
-  /// Sorted. Throws `Error` if a topic does not exist or may not be read.
-  std::optional<std::vector<Partition>> partitions(const std::map<std::string, TopicUse>& topics);
+  /// With `must_exist`, it throws `Error` if a topic does not exist or may not be read.
+  std::optional<Layout> layout(const std::map<std::string, TopicUse>& topics, bool must_exist);
   std::optional<std::vector<int64_t>> beginnings(const std::vector<Partition>& partitions);
   std::optional<std::vector<int64_t>> ends(const std::vector<Partition>& partitions);
   const std::string& trouble() const { return trouble_; }
 
   /// Starts to fetch each place from its first needed offset. Call it once.
   void start(const std::vector<Place>& places);
-  /// Returns nothing if `limit` comes first. Throws `Error` if the offset is no longer there.
+  bool started() const { return !started_.empty(); }
+  /// Returns nothing if `limit` comes first, or if the partition or the offset is no longer there.
+  /// Throws `Error` if it cannot be read for another reason.
   std::optional<Message> read(size_t place, Duration limit);
+  /// Whether one was no longer there, so that a new consumer must take over.
+  bool disturbed() const { return disturbed_; }
 
  private:
   std::optional<std::vector<int64_t>> offsets(const std::vector<Partition>& partitions,
                                               int64_t which);
   rd_kafka_topic_t* topic(const std::string& name);
 
+  /// The ids of the brokers that cannot be reached.
+  std::shared_ptr<std::set<int32_t>> down_ = std::make_shared<std::set<int32_t>>();
   Owned<rd_kafka_t> client_;
   std::map<std::string, Owned<rd_kafka_topic_t>> topics_;
   std::vector<Partition> started_;
   std::string trouble_;
+  bool disturbed_ = false;
 };
 
 /// Writes messages in order and without duplicates.
@@ -67,15 +85,16 @@ class Producer {
   explicit Producer(const Properties& properties);
 
   /// Returns false, having sent nothing, while the queue is full.
-  /// Throws `Error` if this message or an earlier one cannot be delivered.
   [[nodiscard]] bool send(const std::string& topic, std::span<const uint8_t> value,
                           int32_t partition = 0);
-  /// Returns whether everything was delivered within `limit`.
+  /// Returns whether nothing is still to be delivered after `limit`.
   [[nodiscard]] bool flush(Duration limit);
+  /// Why a message was not delivered, if one was not since the last call.
+  std::optional<std::string> take_failure();
+  /// Whether it can deliver nothing more.
+  bool broken() const { return rd_kafka_fatal_error(client_.get(), nullptr, 0) != 0; }
 
  private:
-  void check() const;
-
   /// The first failure to deliver.
   rd_kafka_resp_err_t failure_ = RD_KAFKA_RESP_ERR_NO_ERROR;
   Owned<rd_kafka_t> client_;

@@ -4,6 +4,7 @@
 
 #include "instrument/spelling.hpp"
 #include "instrument/strict_table.hpp"
+#include "kafka/readings.hpp"
 
 namespace halvard::kafka {
 namespace {
@@ -50,6 +51,14 @@ void read_names(const StrictTable& file, const Instrument& instrument, Config& c
   }
 }
 
+void check_sensors(const StrictTable& file, const Instrument& instrument) {
+  size_t sensors = 0;
+  for (const SourceSpec& source : instrument.sources) sensors += source.sensors.size();
+  if (sensors <= kMaxSensors) return;
+  file.fail("topics", fmt::format("a bridge takes readings for at most {} sensors, and {} has {}",
+                                  kMaxSensors, instrument.name, sensors));
+}
+
 /// Dotted keys, quoted or not, name librdkafka's properties.
 void read_properties(const toml::table& table, const std::string& prefix, Properties& properties) {
   for (const auto& [key, node] : table) {
@@ -70,20 +79,29 @@ void read_properties(const toml::table& table, const std::string& prefix, Proper
 
 }  // namespace
 
+bool TopicUse::feeds(SourceKind kind) const {
+  if (kind == SourceKind::kDetector) return detectors;
+  if (kind == SourceKind::kMonitor) return monitors;
+  return kind == SourceKind::kTiming ? timing || runs : readings;
+}
+
 bool Config::uses(bool TopicUse::*kind) const {
   return std::ranges::any_of(topics, [&](const auto& topic) { return topic.second.*kind; });
 }
 
 Config load_config(const std::filesystem::path& file, const Instrument& instrument) {
   const toml::table document = parse_toml_file(file);
-  const StrictTable top(document, {"brokers", "disorder_ms", "idle_ms", "from_beginning", "topics",
-                                   "names", "publish", "librdkafka"});
+  const StrictTable top(document, {"brokers", "disorder_ms", "idle_ms", "from_beginning",
+                                   "instrument_name", "topics", "names", "publish", "librdkafka"});
   Config config;
   config.disorder = milliseconds(top, "disorder_ms", kMaxDisorderMs, config.disorder);
   config.idle = milliseconds(top, "idle_ms", kMaxIdleMs, config.idle);
+  if (top.has("idle_ms")) config.partial_after = config.shared_idle = config.idle;
+  if (top.has("instrument_name")) config.instrument_name = top.text("instrument_name");
   config.from_beginning = top.flag("from_beginning", false);
   read_topics(top, config);
   read_names(top, instrument, config);
+  if (config.uses(&TopicUse::readings)) check_sensors(top, instrument);
   read_properties(top.table("librdkafka"), "", config.properties);
   config.properties["bootstrap.servers"] = top.text("brokers");
   if (top.has("publish")) {
@@ -97,12 +115,22 @@ Config load_config(const std::filesystem::path& file, const Instrument& instrume
   return config;
 }
 
-std::optional<SourceIndex> find_sensor(const Instrument& instrument, const std::string& name) {
+SourceIndex first_source_of(const Instrument& instrument, const TopicUse& use) {
   for (SourceIndex source = 0; source < instrument.sources.size(); ++source) {
-    const std::vector<Sensor>& sensors = instrument.sources[source].sensors;
-    if (std::ranges::find(sensors, name, &Sensor::name) != sensors.end()) return source;
+    if (source != kTimingSource && use.feeds(instrument.sources[source].kind)) return source;
   }
-  return std::nullopt;
+  return kTimingSource;
+}
+
+bool plays(const Config& config, SourceKind kind) {
+  const auto feeds = [&](const auto& topic) { return topic.second.feeds(kind); };
+  return kind == SourceKind::kTiming || std::ranges::any_of(config.topics, feeds);
+}
+
+SourceIndex first_played(const Instrument& instrument, const Config& config) {
+  return first_source_of(instrument, {.detectors = config.uses(&TopicUse::detectors),
+                                      .monitors = config.uses(&TopicUse::monitors),
+                                      .readings = config.uses(&TopicUse::readings)});
 }
 
 std::optional<SourceIndex> find_monitor(const Instrument& instrument, const std::string& name) {

@@ -2,15 +2,17 @@
 
 // What the bridge saves as the timing source's cursor.
 //
-// The bridge works in steps. A step reads each partition up to some offset, and then closes the
-// pulses up to some time. Those choices depend on clocks and on the network, so they are saved
-// before any of the step's events. What the step yields then follows from the cursor and Kafka's
-// messages alone, and a new bridge can finish it.
+// The bridge works in steps. A step reads each partition up to some offset, and then numbers and
+// closes the pulses up to some times. Those choices depend on clocks and on the network, so they
+// are saved before any of the step's events. What the step yields then follows from the cursor and
+// Kafka's messages alone, and a new bridge can finish it.
 
 #include <compare>
 #include <cstdint>
+#include <limits>
 #include <map>
 #include <optional>
+#include <set>
 #include <string>
 #include <vector>
 
@@ -18,7 +20,8 @@
 
 namespace halvard::kafka {
 
-inline constexpr uint32_t kCursorFormat = 1;
+inline constexpr uint32_t kCursorFormat = 2;
+inline constexpr int64_t kNeverNs = std::numeric_limits<int64_t>::max();
 
 struct Partition {
   std::string topic;
@@ -34,20 +37,41 @@ struct Origin {
   auto operator<=>(const Origin&) const = default;
 };
 
+/// Tells a partition from another of the same name.
+struct LastMessage {
+  int64_t offset = -1;
+  uint64_t checksum = 0;
+  MSGPACK_DEFINE(offset, checksum)
+};
+
 struct Place {
   Partition partition;
   /// The first offset that has not been read.
   int64_t next = 0;
-  /// The earlier messages that are not done with. Going back from `next`, these are the lengths of
-  /// stretches that are in turn done with and held.
+  /// The earlier messages that a new bridge reads again. Going back from `next`, these are the
+  /// lengths of stretches that are in turn skipped and read.
   std::vector<int64_t> held;
+  LastMessage last;
+  /// The latest of Kafka's timestamps so far.
+  int64_t written_ns = 0;
+  /// The time of the last pulse that it told of, or 0.
+  int64_t pulse_ns = 0;
+  /// If it has been replaced, messages written before this were read from its predecessor.
+  int64_t replaced_ns = 0;
+  /// If messages were lost, pulses before this time may lack them.
+  int64_t lost_until_ns = 0;
+  /// Whether some surely were. If not, only pulses with no message at all are in doubt.
+  bool surely_lost = false;
+  /// Whether that is still to be reported.
+  bool newly_lost = false;
 
-  /// `offsets` rise, and lie before `next`.
-  void set_held(const std::vector<int64_t>& offsets);
-  std::vector<int64_t> held_offsets() const;
+  /// Holds the offsets from `first` up to `next`, apart from `skipped`.
+  void hold(int64_t first, const std::set<int64_t>& skipped);
   /// The first offset that is still needed.
   int64_t first() const;
-  MSGPACK_DEFINE(partition, next, held)
+  std::set<int64_t> skipped() const;
+  MSGPACK_DEFINE(partition, next, held, last, written_ns, pulse_ns, replaced_ns, lost_until_ns,
+                 surely_lost, newly_lost)
 };
 
 struct LastReading {
@@ -56,24 +80,59 @@ struct LastReading {
   MSGPACK_DEFINE(time_ns, value)
 };
 
-struct RunIdentity {
-  std::string name;
-  std::string job;
-  MSGPACK_DEFINE(name, job)
+struct RunStop {
+  int64_t time_ns = kNeverNs;
+  int64_t written_ns = 0;
+  /// Whether the run's start gave it.
+  bool planned = true;
+  MSGPACK_DEFINE(time_ns, written_ns, planned)
 };
 
-/// How far pulses have been closed.
+/// A run as Kafka tells of it.
+struct Job {
+  std::string name;
+  std::string id;
+  int64_t start_ns = 0;
+  RunStop stop;
+  MSGPACK_DEFINE(name, id, start_ns, stop)
+};
+
+/// A pulse from which later ones are a whole number of periods away, until the next anchor.
+struct Anchor {
+  Pulse pulse;
+  int64_t time_ns = 0;
+  MSGPACK_DEFINE(pulse, time_ns)
+};
+
+/// One value for the detectors, and one for the monitors, which have partitions of their own.
+template <class T>
+struct ByKind {
+  T detectors{};
+  T monitors{};
+  bool operator==(const ByKind&) const = default;
+  MSGPACK_DEFINE(detectors, monitors)
+};
+
+/// How far pulses have been numbered and closed.
 struct Progress {
   Pulse next_pulse;
   /// The time of the pulse before it, or 0.
   int64_t last_pulse_ns = 0;
-  /// A pulse before this time is late. A run's start or stop up to this time has been ordered.
+  /// Pulses before this time are numbered. A run's start or stop up to it has been ordered.
   int64_t closed_ns = 0;
-  /// By sensor.
-  std::map<std::string, LastReading> readings;
+  /// What format 1 has in place of `sensors`.
+  std::map<std::string, LastReading> readings_by_name;
   /// The run that the bridge has started and not stopped.
-  std::optional<RunIdentity> run;
-  MSGPACK_DEFINE(next_pulse, last_pulse_ns, closed_ns, readings, run)
+  std::optional<Job> run;
+  /// As `Readings` packs them.
+  Bytes sensors;
+  std::vector<Anchor> anchors;
+  /// The first pulse that still takes events.
+  ByKind<Pulse> open;
+  /// Whether a run's start has ever named this instrument.
+  bool named = false;
+  MSGPACK_DEFINE(next_pulse, last_pulse_ns, closed_ns, readings_by_name, run, sensors, anchors,
+                 open, named)
 };
 
 /// The state between two steps.
@@ -86,11 +145,17 @@ struct Checkpoint {
 struct Step {
   /// For each place, the offset before which it reads.
   std::vector<int64_t> ends;
-  /// The bridge's clock, which tells which times are in the future.
+  /// The bridge's clock.
   int64_t now_ns = 0;
-  /// Pulses up to this time are closed.
+  /// Pulses up to this time are numbered.
   int64_t horizon_ns = 0;
-  MSGPACK_DEFINE(ends, now_ns, horizon_ns)
+  /// Those of them up to this time take no more events.
+  ByKind<int64_t> complete_ns{kNeverNs, kNeverNs};
+  /// Up to this time, readings get empty pulses where there are no others.
+  int64_t silent_ns = 0;
+  /// Tells it from other steps in the sources' own cursors. It is 0 in format 1.
+  uint64_t id = 1;
+  MSGPACK_DEFINE(ends, now_ns, horizon_ns, complete_ns, silent_ns, id)
 };
 
 struct Cursor {
@@ -100,7 +165,18 @@ struct Cursor {
   Checkpoint checkpoint;
   /// The step after the checkpoint, which may be unfinished.
   std::optional<Step> step;
-  MSGPACK_DEFINE(format, fingerprint, checkpoint, step)
+  /// How many of its orders have been answered.
+  size_t orders_given = 0;
+  /// The run that the last start began: nothing if it was refused, and `kNoRun` in format 1.
+  std::optional<RunId> started = kNoRun;
+  MSGPACK_DEFINE(format, fingerprint, checkpoint, step, orders_given, started)
+};
+
+/// The cursor of each other source: how much of a step it has saved.
+struct SourceCursor {
+  uint64_t step = 0;
+  size_t batches = 0;
+  MSGPACK_DEFINE(step, batches)
 };
 
 }  // namespace halvard::kafka

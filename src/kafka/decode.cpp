@@ -14,9 +14,11 @@ namespace {
 
 constexpr size_t kIdentifierAt = 4;
 constexpr size_t kIdentifierSize = 4;
+/// It bounds the cursor and the reports.
+constexpr size_t kMaxTextBytes = 256;
 
 std::string text_of(const flatbuffers::String* text) {
-  return text == nullptr ? "" : text->str();
+  return text == nullptr ? "" : shortened(text->str());
 }
 
 template <class T>
@@ -46,7 +48,7 @@ Decoded convert(const wire::Events& events) {
   if (!tofs.empty() && (firsts.empty() || firsts.front() != 0)) {
     return Malformed{fmt::format("not all of its {} events belong to a pulse", tofs.size())};
   }
-  EventMessage message{.source = events.source_name()->str()};
+  EventMessage message{.source = text_of(events.source_name())};
   for (size_t pulse = 0; pulse < firsts.size(); ++pulse) {
     const int64_t first = firsts[pulse];
     const int64_t end = pulse + 1 < firsts.size() ? firsts[pulse + 1] : std::ssize(tofs);
@@ -63,8 +65,8 @@ Decoded convert(const wire::Events& events) {
 }
 
 template <class... Tables>
-double number_of(const wire::LogValue& log) {
-  double number = std::numeric_limits<double>::quiet_NaN();
+std::optional<double> number_of(const wire::LogValue& log) {
+  std::optional<double> number;
   const auto read = [&](const auto* table) {
     if (table != nullptr) number = static_cast<double>(table->value());
   };
@@ -75,8 +77,23 @@ double number_of(const wire::LogValue& log) {
 Decoded convert(const wire::LogValue& log) {
   using namespace wire;
   return ReadingMessage{
-      log.source_name()->str(), log.time_ns(),
+      text_of(log.source_name()), log.time_ns(),
       number_of<Int8, UInt8, Int16, UInt16, Int32, UInt32, Int64, UInt64, Float32, Float64>(log)};
+}
+
+Decoded convert(const wire::Alarm& alarm) {
+  return ValidityMessage{text_of(alarm.source_name()), alarm.time_ns(), ValidityMessage::kAlarm,
+                         alarm.severity() < wire::Severity::Invalid};
+}
+
+Decoded convert(const wire::Connection& link) {
+  if (link.state() == wire::LinkState::Unknown) return OtherMessage{};
+  return ValidityMessage{text_of(link.source_name()), link.time_ns(), ValidityMessage::kConnection,
+                         link.state() == wire::LinkState::Connected};
+}
+
+Decoded convert(const wire::DataArray& array) {
+  return BinnedMessage{text_of(array.source_name()), array.time_ns()};
 }
 
 Decoded convert(const wire::PulseHeader& header) {
@@ -88,8 +105,13 @@ Decoded convert(const wire::PulseHeader& header) {
 }
 
 Decoded convert(const wire::RunStart& start) {
-  return RunMessage{true, from_milliseconds(start.start_ms()), from_milliseconds(start.stop_ms()),
-                    text_of(start.run_name()), text_of(start.job_id())};
+  return RunMessage{true,
+                    from_milliseconds(start.start_ms()),
+                    from_milliseconds(start.stop_ms()),
+                    text_of(start.run_name()),
+                    text_of(start.job_id()),
+                    text_of(start.instrument_name()),
+                    text_of(start.filename())};
 }
 
 Decoded convert(const wire::RunStop& stop) {
@@ -109,12 +131,21 @@ Decoded read(std::span<const uint8_t> value, std::vector<uint64_t>& aligned) {
 
 }  // namespace
 
+std::string shortened(const std::string& text) {
+  size_t length = std::min(text.size(), kMaxTextBytes);
+  while (length > 0 && (static_cast<uint8_t>(text[length]) & 0xc0U) == 0x80U) --length;
+  return text.substr(0, length);
+}
+
 Decoded Decoder::decode(std::span<const uint8_t> value) {
   if (value.size() < kIdentifierAt + kIdentifierSize) return OtherMessage{};
   const std::string_view identifier(reinterpret_cast<const char*>(&value[kIdentifierAt]),
                                     kIdentifierSize);
   if (identifier == "ev44") return read<wire::Events>(value, aligned_);
   if (identifier == "f144") return read<wire::LogValue>(value, aligned_);
+  if (identifier == "al00") return read<wire::Alarm>(value, aligned_);
+  if (identifier == "ep01") return read<wire::Connection>(value, aligned_);
+  if (identifier == "da00") return read<wire::DataArray>(value, aligned_);
   if (identifier == "pu00") return read<wire::PulseHeader>(value, aligned_);
   if (identifier == "pl72") return read<wire::RunStart>(value, aligned_);
   if (identifier == "6s4t") return read<wire::RunStop>(value, aligned_);

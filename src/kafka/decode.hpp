@@ -1,6 +1,7 @@
 #pragma once
 
 #include <cstdint>
+#include <optional>
 #include <span>
 #include <string>
 #include <variant>
@@ -22,11 +23,27 @@ struct EventMessage {
   std::vector<Part> parts;
 };
 
-/// An f144 message. The value is NaN if it is an array.
+/// An f144 message. It has no value if that is an array.
 struct ReadingMessage {
   std::string source;
   int64_t time_ns = 0;
-  double value = 0;
+  std::optional<double> value;
+};
+
+/// An al00 or ep01 message. It holds until the next for the same cause.
+struct ValidityMessage {
+  enum Cause : uint8_t { kAlarm = 1, kConnection = 2 };
+
+  std::string source;
+  int64_t time_ns = 0;
+  Cause cause = kAlarm;
+  bool valid = true;
+};
+
+/// A da00 message.
+struct BinnedMessage {
+  std::string source;
+  int64_t time_ns = 0;
 };
 
 /// A pu00 message.
@@ -43,6 +60,8 @@ struct RunMessage {
   int64_t stop_ns = 0;
   std::string name;
   std::string job;
+  std::string instrument;
+  std::string file;
 };
 
 /// A message of any other schema, or of none.
@@ -52,12 +71,15 @@ struct Malformed {
   std::string cause;
 };
 
-using Decoded =
-    std::variant<OtherMessage, Malformed, EventMessage, ReadingMessage, PulseMessage, RunMessage>;
+using Decoded = std::variant<OtherMessage, Malformed, EventMessage, ReadingMessage, ValidityMessage,
+                             BinnedMessage, PulseMessage, RunMessage>;
+
+/// Cuts it to 256 bytes, between two UTF-8 characters.
+std::string shortened(const std::string& text);
 
 class Decoder {
  public:
-  /// Safe on any input.
+  /// Safe on any input. Texts are `shortened`.
   Decoded decode(std::span<const uint8_t> value);
 
  private:

@@ -5,23 +5,19 @@
 #include "base/error.hpp"
 #include "ingest/ingest.hpp"
 #include "kafka/batches.hpp"
+#include "kafka/decode.hpp"
 
 namespace halvard::kafka {
 namespace {
 
 constexpr Duration kLongWait = 5s;
 
-bool plays(const Config& config, SourceKind kind) {
-  if (kind == SourceKind::kDetector) return config.uses(&TopicUse::detectors);
-  if (kind == SourceKind::kMonitor) return config.uses(&TopicUse::monitors);
-  return kind == SourceKind::kTiming || config.uses(&TopicUse::readings);
-}
-
 }  // namespace
 
 Outlet::Outlet(const cluster::Cluster& cluster, const Instrument& instrument, const Config& config,
                const std::atomic<bool>& stop)
     : instrument_(instrument),
+      notes_in_(first_played(instrument, config)),
       stop_(stop),
       env_("bridge", cluster.network()),
       commands_(make_command_client(env_, ingest_addresses(instrument))) {
@@ -32,7 +28,7 @@ Outlet::Outlet(const cluster::Cluster& cluster, const Instrument& instrument, co
     sources_[index] = std::make_unique<Source>(cluster, instrument.name, spec.name,
                                                Source::Options{.follow_timing = false});
     if (const std::string& by = sources_[index]->standing().closed_by; !by.empty()) {
-      spdlog::warn("{} closed {}. What it had not saved of the pulses before {} is left out.", by,
+      spdlog::warn("{} closed {}. What it had not saved of the pulses before {} is late.", by,
                    spec.name, sources_[index]->standing().closed);
     }
   }
@@ -50,48 +46,88 @@ Pulse Outlet::first_free() const {
 
 void Outlet::save(const Cursor& cursor) {
   flush_all();
-  Source& timing = *sources_.at(kTimingSource);
-  send(timing, {.cursor = encode(cursor)});
-  flush(timing);
+  send_timing({{.cursor = encode(cursor)}});
 }
 
-std::vector<Incident> Outlet::deliver(const Cursor& cursor, const Yield& yield) {
-  Source& timing = *sources_.at(kTimingSource);
-  std::vector<Batch> pulses =
-      batches_for(instrument_, kTimingSource, timing.standing(), yield.pulses);
-  // An order must come before its pulse is closed, so a step with closed pulses has given them all.
-  const bool begun =
-      !yield.pulses.empty() && yield.pulses.front().info.pulse < timing.standing().closed;
+std::vector<Incident> Outlet::deliver(Cursor& cursor, const Yield& yield) {
+  const Pulse first = yield.pulses.empty() ? Pulse{} : yield.pulses.front().info.pulse;
+  Pulse sent = sources_.at(kTimingSource)->standing().closed;
+  // Format 1 gave all of a step's orders before any of its pulses, and kept no count.
+  if (cursor.step->id == 0 && !yield.pulses.empty() && first < sent) {
+    cursor.orders_given = yield.orders.size();
+  }
+  flush_all();
   std::vector<Incident> refusals;
-  if (yield.orders.empty() && !pulses.empty()) {
-    flush_all();
-    pulses.front().cursor = encode(cursor);
-  } else {
-    save(cursor);
-  }
-  for (const auto& [origin, command] : begun ? std::vector<RunOrder>() : yield.orders) {
-    const CommandReply reply = give(command);
-    if (!reply.error.empty()) refusals.push_back({origin, "run", reply.error});
-  }
-  // One at a time, so that nothing follows a refused cursor.
-  for (Batch& batch : pulses) {
-    send(timing, std::move(batch));
-    flush(timing);
+  // Each order goes between the pulses, so that a backlog's runs are not all planned at once.
+  while (true) {
+    const bool ordering = cursor.orders_given < yield.orders.size();
+    const Pulse end = ordering ? *yield.orders[cursor.orders_given].command.at : Pulse::max();
+    std::vector<Batch> batches = timing_batches(yield, sent, end);
+    if (batches.empty()) batches.emplace_back();
+    batches.front().cursor = encode(cursor);
+    send_timing(std::move(batches));
+    if (!ordering) break;
+    sent = std::max(sent, end);
+    const auto& [origin, command] = yield.orders[cursor.orders_given];
+    const std::string refusal = give_next_order(cursor, command);
+    if (!refusal.empty()) refusals.push_back({origin, "run", refusal});
   }
   for (const auto& [index, source] : sources_) {
     if (index == kTimingSource) continue;
-    for (Batch& batch : batches_for(instrument_, index, source->standing(), yield.pulses)) {
+    for (Batch& batch : batches_for(instrument_, index, source->standing(), *cursor.step, yield)) {
       send(*source, std::move(batch));
     }
   }
   return refusals;
 }
 
-void Outlet::sign_off() {
+/// One at a time, so that nothing follows a refused cursor.
+void Outlet::send_timing(std::vector<Batch> batches) {
+  Source& timing = *sources_.at(kTimingSource);
+  for (Batch& batch : batches) {
+    send(timing, std::move(batch));
+    flush(timing);
+  }
+}
+
+/// A stop names the run that its start began, so it cannot end anyone else's.
+std::string Outlet::give_next_order(Cursor& cursor, Command command) {
+  ++cursor.orders_given;
+  if (command.kind == Command::Kind::kStopRun) {
+    if (!cursor.started) return "";
+    command.run = *cursor.started;
+    return give(command).error;
+  }
+  const CommandReply reply = give(command);
+  cursor.started = reply.error.empty() ? std::optional(reply.run) : std::nullopt;
+  if (!reply.error.empty() && notes_in_ != kTimingSource) {
+    const auto cause = fmt::format("Kafka's run '{}' did not start: {}", command.name, reply.error);
+    send(*sources_.at(notes_in_), {.omission = shortened(cause)});
+  }
+  return reply.error;
+}
+
+void Outlet::declare_unsent(const Progress& progress) {
+  for (const auto& [index, source] : sources_) {
+    const Pulse closed = source->standing().closed;
+    const Pulse open = open_for(instrument_.sources[index].kind, progress.open);
+    if (closed >= open || open == Pulse::max()) continue;
+    // A new source begins with a bare watermark, so that it is live before its first event.
+    Batch batch{.closed = open, .jump = true};
+    if (closed != Pulse{}) batch.lost = {{closed, open}};
+    send(*source, std::move(batch));
+  }
+}
+
+void Outlet::sign_off(const Progress& progress) {
   // Timing is last, so that no window that it cuts waits for the others.
-  for (auto source = sources_.rbegin(); source != sources_.rend(); ++source) {
-    send(*source->second, {.sign_off = true});
-    flush(*source->second);
+  for (auto entry = sources_.rbegin(); entry != sources_.rend(); ++entry) {
+    const auto& [index, source] = *entry;
+    if (open_for(instrument_.sources[index].kind, progress.open) < progress.next_pulse) {
+      continue;
+    }
+    send(*source, {.sign_off = true});
+    flush(*source);
   }
 }
 

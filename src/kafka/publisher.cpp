@@ -30,10 +30,10 @@ void check_histograms(const json& state, const Config& config) {
   }
 }
 
-/// The next frames, or nothing while no gateway answers.
-std::optional<json> frames_after(client::Api& api, uint64_t seq) {
+/// Nothing while no gateway answers.
+std::optional<json> try_get(client::Api& api, const std::string& path) {
   try {
-    return api.get(fmt::format("/frames?after={}&wait=1", seq));
+    return api.get(path);
   } catch (const Error& error) {
     spdlog::warn("Waiting for frames to publish: {}", error.what());
     std::this_thread::sleep_for(kPublishRetryWait);
@@ -56,31 +56,63 @@ std::vector<Bytes> messages_for(client::Api& api, const Instrument& instrument, 
   }
 }
 
+/// A message that Kafka refuses costs only itself. Each cause is told once.
+class Publisher {
+ public:
+  explicit Publisher(const Config& config) : config_(config) {}
+
+  void send(const Bytes& message, const std::atomic<bool>& stop) {
+    while (!producer_->send(config_.publish_topic, message.span()) && !stop) {
+    }
+    const auto failure = producer_->take_failure();
+    if (failure && told_.insert(*failure).second) {
+      spdlog::warn("Kafka did not take a frame for '{}', and may not take others: {}.",
+                   config_.publish_topic, *failure);
+    }
+    if (producer_->broken()) producer_.emplace(config_.properties);
+  }
+
+  void finish() {
+    if (!producer_->flush(kLastFlush)) spdlog::warn("Kafka did not take the last frames in time.");
+  }
+
+ private:
+  const Config& config_;
+  std::optional<Producer> producer_{std::in_place, config_.properties};
+  std::set<std::string> told_;
+};
+
 }  // namespace
 
 void run_publisher(const cluster::Cluster& cluster, const Instrument& instrument,
                    const Config& config, const std::atomic<bool>& stop) {
   client::Api api(client::access_to(cluster), instrument.name);
-  check_histograms(api.get("/state"), config);
-  Producer producer(config.properties);
-  uint64_t seq = api.get("/frames?last=0").at("seq");
+  Publisher publisher(config);
+  std::optional<json> state;
+  std::optional<json> last;
+  while (!state || !last) {
+    if (stop) return;
+    state = try_get(api, "/state");
+    last = try_get(api, "/frames?last=0");
+  }
+  check_histograms(*state, config);
+  uint64_t seq = last->at("seq");
   spdlog::info("Publishing frames to '{}'.", config.publish_topic);
   while (!stop) {
-    const auto answer = frames_after(api, seq);
+    const auto answer = try_get(api, fmt::format("/frames?after={}&wait=1", seq));
     if (!answer) continue;
     for (const json& frame : answer->at("frames")) {
       if (stop || !frame.at("complete") || frame.at("time_ns").is_null()) continue;
       for (const std::string& histogram : config.publish_histograms) {
         for (const Bytes& message : messages_for(api, instrument, frame, histogram)) {
-          while (!producer.send(config.publish_topic, message.span()) && !stop) {
-          }
+          publisher.send(message, stop);
         }
       }
     }
     seq = answer->at("seq");
     if (answer->at("frames").empty()) api.move_on();
   }
-  if (!producer.flush(kLastFlush)) spdlog::warn("Kafka did not take the last frames in time.");
+  publisher.finish();
 }
 
 }  // namespace halvard::kafka

@@ -43,65 +43,93 @@ void match_places(const Config& config, const std::vector<Extent>& extents, Curs
   if (cursor.step) cursor.step->ends = std::move(ends);
 }
 
-std::optional<std::string> find_loss(const std::vector<Extent>& extents, const Cursor& cursor) {
-  for (size_t index = 0; index < extents.size(); ++index) {
-    const auto& [partition, beginning, end] = extents[index];
-    const Place& place = cursor.checkpoint.places[index];
-    const int64_t read = cursor.step ? cursor.step->ends[index] : place.next;
-    if (place.first() < beginning || read > end) {
-      return fmt::format(
-          "partition {} of '{}' now runs from offset {} to {}, but the bridge is between {} and {}",
-          partition.number, partition.topic, beginning, end, place.first(), read);
-    }
+/// Where the bridge had read up to.
+int64_t read_end(const Cursor& cursor, size_t index) {
+  return cursor.step ? cursor.step->ends[index] : cursor.checkpoint.places[index].next;
+}
+
+std::optional<std::string> find_loss(const Extent& extent, const Cursor& cursor, size_t index) {
+  const auto& [name, number] = extent.partition;
+  const int64_t first = cursor.checkpoint.places[index].first();
+  if (extent.replaces(read_end(cursor, index))) {
+    return fmt::format("partition {} of '{}' was recreated or cut short after it was read", number,
+                       name);
   }
-  return std::nullopt;
+  if (first >= extent.beginning) return std::nullopt;
+  return fmt::format(
+      "partition {} of '{}' now runs from offset {} to {}, but the bridge is between {} and {}",
+      number, name, extent.beginning, extent.end, first, read_end(cursor, index));
+}
+
+void skip_loss(const Extent& extent, bool replaced, int64_t now_ns, Place& place) {
+  place.lost_until_ns = now_ns;
+  place.surely_lost = !replaced;
+  place.newly_lost = true;
+  place.last = {};
+  if (replaced) place.replaced_ns = place.written_ns;
+  const int64_t first = std::max(place.first(), extent.beginning);
+  const std::set<int64_t> skipped = place.skipped();
+  if (replaced || place.next < extent.beginning) place.next = extent.beginning;
+  place.hold(first, skipped);
 }
 
 /// The step cannot be repeated as it was, so its pulses count as closed. Whatever Kafka still has
-/// is read again, and is late if it belongs to them.
-void skip_loss(const Instrument& instrument, const std::vector<Extent>& extents, Cursor& cursor) {
-  if (cursor.step) {
-    int64_t& closed_ns = cursor.checkpoint.progress.closed_ns;
-    const auto period_ns = static_cast<int64_t>(1e9 / instrument.pulse_hz);
-    closed_ns = std::max(closed_ns, cursor.step->horizon_ns + period_ns);
-    cursor.checkpoint.progress.last_pulse_ns = 0;
-    cursor.step.reset();
-  }
-  for (size_t index = 0; index < extents.size(); ++index) {
-    const Extent& extent = extents[index];
-    Place& place = cursor.checkpoint.places[index];
-    std::vector<int64_t> held = place.held_offsets();
-    if (place.next < extent.beginning || place.next > extent.end) place.next = extent.beginning;
-    std::erase_if(held, [&](int64_t at) { return at < extent.beginning || at >= place.next; });
-    place.set_held(held);
-  }
+/// is read again, and is reported if it belongs to them.
+void give_up_step(const Instrument& instrument, const Step& step, Progress& progress) {
+  const auto period_ns = static_cast<int64_t>(1e9 / instrument.pulse_hz);
+  progress.closed_ns = std::max(progress.closed_ns, step.horizon_ns + period_ns);
+  progress.last_pulse_ns = 0;
+  progress.anchors.clear();
 }
 
 }  // namespace
 
-Cursor resume(const Instrument& instrument, const Config& config,
-              const std::vector<Extent>& extents, const Resumption& from) {
-  auto cursor = from.saved.empty() ? Cursor{} : decode<Cursor>(from.saved);
-  if (!cursor || cursor->format != kCursorFormat) {
-    throw Error("the cursor of {}'s timing source was not saved by this version of the bridge",
+Cursor read_cursor(const Instrument& instrument, const Bytes& saved) {
+  auto cursor = saved.empty() ? Cursor{} : decode<Cursor>(saved);
+  if (!cursor || cursor->format == 0 || cursor->format > kCursorFormat) {
+    throw Error("the cursor of {}'s timing source was saved by another program, or a later bridge",
                 instrument.name);
   }
+  if (std::exchange(cursor->format, kCursorFormat) == 1) {
+    Progress& progress = cursor->checkpoint.progress;
+    progress.open = {progress.next_pulse, progress.next_pulse};
+    if (progress.last_pulse_ns != 0) {
+      progress.anchors = {{progress.next_pulse - 1, progress.last_pulse_ns}};
+    }
+    if (cursor->step) cursor->step->id = 0;
+  }
+  return *cursor;
+}
+
+Cursor resume(const Instrument& instrument, const Config& config,
+              const std::vector<Extent>& extents, const Resumption& from) {
+  Cursor cursor = from.saved;
   const uint64_t present = fingerprint(instrument, config);
-  if (cursor->step && cursor->fingerprint != present) {
+  if (cursor.step && cursor.fingerprint != present) {
     throw Error(
         "the last bridge did not stop cleanly, and had other topics or names: start it as it was, "
         "stop it with SIGINT, and then change them");
   }
-  cursor->fingerprint = present;
-  match_places(config, extents, *cursor);
-  if (const auto loss = find_loss(extents, *cursor)) {
+  cursor.fingerprint = present;
+  match_places(config, extents, cursor);
+  Progress& progress = cursor.checkpoint.progress;
+  bool lost = false;
+  for (size_t index = 0; index < extents.size(); ++index) {
+    const auto loss = find_loss(extents[index], cursor, index);
+    if (!loss) continue;
     if (!from.skip_lost) throw Error("{}. To go on without what is lost, use --skip-lost", *loss);
     spdlog::warn("Going on without lost messages: {}.", *loss);
-    skip_loss(instrument, extents, *cursor);
+    skip_loss(extents[index], extents[index].replaces(read_end(cursor, index)), from.now_ns,
+              cursor.checkpoint.places[index]);
+    lost = true;
   }
-  Pulse& next = cursor->checkpoint.progress.next_pulse;
-  if (!cursor->step) next = std::max(next, from.first_free);
-  return *cursor;
+  if (lost && cursor.step) give_up_step(instrument, *std::exchange(cursor.step, {}), progress);
+  if (!cursor.step && progress.next_pulse < from.first_free) {
+    progress.next_pulse = from.first_free;
+    progress.open = {from.first_free, from.first_free};
+    progress.anchors.clear();
+  }
+  return cursor;
 }
 
 }  // namespace halvard::kafka

@@ -45,6 +45,7 @@ def test_the_debian_package_holds_a_working_copy(start_cluster, tmp_path):
     sh("dpkg-deb", "--extract", package, tmp_path / "root")
     prefix = tmp_path / "root/usr"
     assert (prefix / "lib/systemd/system/halvard.service").is_file()
+    assert (prefix / "lib/systemd/system/halvard-bridge@.service").is_file()
     assert (prefix / "share/bash-completion/completions/halvard").is_file()
     runs_the_main_job(start_cluster, prefix)
 

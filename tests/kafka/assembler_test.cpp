@@ -1,69 +1,8 @@
-#include "kafka/assembler.hpp"
-
-#include <gmock/gmock.h>
-#include <gtest/gtest.h>
-
-#include <cmath>
-
-#include "kafka/fixture.hpp"
-#include "kafka/messages.hpp"
+#include "kafka/rig.hpp"
+#include "source/batch.hpp"
 
 namespace halvard::kafka {
 namespace {
-
-using testing::ElementsAre;
-using testing::IsEmpty;
-using testing::Pair;
-
-int64_t at(double pulses) {
-  return kStartNs + std::llround(pulses * kPeriodNs);
-}
-
-class Rig {
- public:
-  explicit Rig(bool timing = false)
-      : config_(test_config(timing)),
-        assembler_(instrument_, config_, {test_places(), {.next_pulse = Pulse{1}}}) {}
-
-  void put(size_t lane, const Bytes& value) {
-    assembler_.take({{lane, ends_[lane]++}, at(5), value.span()}, kNowNs);
-  }
-  void event(size_t lane, int64_t time_ns) { put(lane, ev44("detector", {{time_ns, {1}, {5}}})); }
-  Yield close(int64_t horizon_ns) { return assembler_.close({ends_, kNowNs, horizon_ns}); }
-  const Assembler& assembler() const { return assembler_; }
-
- private:
-  Instrument instrument_ = test_instrument();
-  Config config_;
-  Assembler assembler_;
-  std::vector<int64_t> ends_ = std::vector<int64_t>(test_places().size());
-};
-
-std::vector<size_t> counts(const Yield& yield, SourceIndex source = 1) {
-  std::vector<size_t> found;
-  for (const ClosedPulse& pulse : yield.pulses) {
-    size_t& count = found.emplace_back();
-    for (const Piece& piece : pulse.pieces) count += piece.source == source ? piece.events : 0;
-  }
-  return found;
-}
-
-std::vector<std::pair<std::string, int64_t>> incidents(const Yield& yield) {
-  std::vector<std::pair<std::string, int64_t>> found;
-  found.reserve(yield.incidents.size());
-  for (const Incident& one : yield.incidents) found.emplace_back(one.kind, one.origin.offset);
-  return found;
-}
-
-std::vector<std::string> orders(const Yield& yield) {
-  std::vector<std::string> found;
-  for (const auto& [origin, command] : yield.orders) {
-    const bool starts = command.kind == Command::Kind::kStartRun;
-    found.push_back(
-        fmt::format("{} {}", starts ? command.name : "stop", command.at.value_or(Pulse{})));
-  }
-  return found;
-}
 
 TEST(Assembler, JoinsAPulseAcrossMessagesAndPartitionsAndSplitsItBySource) {
   Rig rig;
@@ -101,12 +40,13 @@ TEST(Assembler, TakesChargeAndVetoesOnceFromTheTimingTopic) {
   rig.put(kEventsB, pu00(at(0), 0.5, 4));
   rig.event(kEventsA, at(3));
   const Yield yield = rig.close(at(9));
-  ASSERT_THAT(counts(yield), ElementsAre(0, 1));
+  ASSERT_THAT(counts(yield), ElementsAre(0, 0, 0, 1));
+  EXPECT_EQ(std::ranges::count(yield.pulses, true, &NumberedPulse::declared), 1);
   EXPECT_EQ(yield.pulses[0].info, (PulseInfo{Pulse{1}, at(0), 0.5, 4}));
   EXPECT_THAT(incidents(yield), ElementsAre(Pair("no_timing", 1)));
 }
 
-TEST(Assembler, ReportsALateEventWithItsOffsetAndPutsItNowhere) {
+TEST(Assembler, ReportsALateEventWithItsOffsetAndKeepsItUnderItsOwnPulse) {
   Rig rig;
   rig.event(kEventsA, at(0));
   EXPECT_THAT(counts(rig.close(at(0))), ElementsAre(1));
@@ -115,6 +55,9 @@ TEST(Assembler, ReportsALateEventWithItsOffsetAndPutsItNowhere) {
   EXPECT_THAT(counts(yield), ElementsAre(1));
   ASSERT_THAT(incidents(yield), ElementsAre(Pair("late", 1)));
   EXPECT_EQ(yield.incidents[0].events, 2);
+  ASSERT_EQ(yield.additions.size(), 1);
+  EXPECT_EQ(yield.additions[0].pulse, Pulse{1});
+  EXPECT_TRUE(yield.additions[0].late);
 }
 
 TEST(Assembler, ReportsABadClockAndAWrongUnit) {
@@ -140,75 +83,65 @@ TEST(Assembler, ReportsEventsThatNoSourceCanTake) {
   EXPECT_THAT(incidents(rig.close(kNowNs)), ElementsAre(Pair("unknown_source", 0)));
 }
 
-TEST(Assembler, OrdersReadingsAndKeepsEachOnce) {
-  Rig rig;
-  rig.put(kMotion, f144("SIM:T.RBV", at(-900'000), 280));
-  rig.put(kMotion, f144("SIM:T.RBV", at(1.7), 282));
-  rig.put(kMotion, f144("SIM:T.RBV", at(1.2), 281));
-  rig.put(kMotion, f144("SIM:T.RBV", at(1.2), 999));
-  rig.put(kMotion, f144("another instrument's", at(1), 1));
-  const size_t bytes = rig.assembler().held_bytes();
-  for (int again = 0; again < 1000; ++again) rig.put(kMotion, f144("SIM:T.RBV", at(1.7), 282));
-  EXPECT_EQ(rig.assembler().held_bytes(), bytes);
-  for (const int pulse : {0, 1, 2}) rig.event(kEventsA, at(pulse));
-  const Yield yield = rig.close(at(1));
-  EXPECT_THAT(yield.pulses.at(0).readings,
-              ElementsAre(Reading{Pulse{1}, "temperature", 280, at(-900'000)}));
-  EXPECT_THAT(yield.pulses.at(1).readings,
-              ElementsAre(Reading{Pulse{2}, "temperature", 281, at(1.2)},
-                          Reading{Pulse{2}, "temperature", 282, at(1.7)}));
-  EXPECT_THAT(incidents(yield), ElementsAre(Pair("conflict", 3)));
-
-  rig.put(kMotion, f144("SIM:T.RBV", at(1.7), 282));
-  rig.put(kMotion, f144("SIM:T.RBV", at(1.5), 7));
-  const Yield later = rig.close(at(2));
-  EXPECT_THAT(later.pulses.at(0).readings, IsEmpty());
-  EXPECT_THAT(incidents(later), ElementsAre(Pair("late", 1006)));
-}
-
-TEST(Assembler, KeepsOnlyTheNewestReadingsWhileThereAreNoPulses) {
-  Rig rig;
-  for (int step = 0; step < 5000; ++step) {
-    rig.put(kMotion, f144("temperature", at(step), step));
-    ASSERT_THAT(rig.close(at(step)).pulses, IsEmpty());
+TEST(Assembler, CountsEverythingWhileItsOwnClockOrTheProducersIsSlow) {
+  for (const auto& [clock_lag, producer_lag] : {std::pair(150, 0), {0, 150}, {150, 150}}) {
+    Rig rig;
+    size_t counted = 0;
+    for (int pulse = 0; pulse < 400; ++pulse) {
+      rig.event(kEventsA, at(pulse), at(pulse - producer_lag));
+      const Yield yield =
+          rig.close({.now_ns = at(pulse - clock_lag), .horizon_ns = at(pulse - 200)});
+      ASSERT_THAT(incidents(yield), IsEmpty());
+      counted += yield.pulses.size();
+    }
+    EXPECT_EQ(counted + rig.close(at(400)).pulses.size(), 400);
   }
-  rig.event(kEventsA, at(5000));
-  const std::vector<Reading> readings = rig.close(at(5000)).pulses.at(0).readings;
-  EXPECT_LT(readings.size(), 100);
-  EXPECT_EQ(readings.back().value, 4999);
 }
 
-TEST(Assembler, CutsBackToBackRunsAtTheirTimesNotAtTheirArrival) {
+TEST(Assembler, HoldsAFutureTimeUntilTheStreamContradictsItAndThenForGood) {
   Rig rig;
-  rig.put(kRuns, pl72("first", kStartMs + 100));
-  rig.put(kRuns, run_stop("first", kStartMs + 350));
-  rig.put(kRuns, pl72("second", kStartMs + 350, kStartMs + 600));
-  rig.put(kRuns, run_stop("of another instrument", kStartMs + 400));
-  EXPECT_THAT(orders(rig.close(at(-1))), IsEmpty());
-  for (int pulse = 0; pulse < 8; ++pulse) rig.event(kEventsB, at(pulse));
-  const Yield yield = rig.close(at(9));
-  EXPECT_THAT(orders(yield), ElementsAre("first 2", "stop 5", "second 5", "stop 7"));
-  EXPECT_THAT(incidents(yield), ElementsAre(Pair("run", 3)));
+  rig.event(kEventsA, at(90'000), at(0));
+  EXPECT_THAT(incidents(rig.close(at(0))), IsEmpty());
+  rig.event(kEventsB, at(1), at(1));
+  const Yield yield = rig.close(at(1));
+  ASSERT_THAT(incidents(yield), ElementsAre(Pair("bad_time", 0)));
+  EXPECT_EQ(yield.omissions.at(0).events, 1);
+  rig.restart();
+  EXPECT_EQ(rig.assembler().held_bytes(), 0);
 }
 
-TEST(Assembler, StopsARunWhoseProducersAreSilent) {
+TEST(Assembler, AddsAHeldPartitionsEventsToTheirOwnPulsesWhileThoseAreOpen) {
   Rig rig;
-  rig.put(kRuns, pl72("run", kStartMs));
-  rig.event(kEventsA, at(0));
-  rig.put(kRuns, run_stop("run", 0));
-  const Yield yield = rig.close(kNowNs);
-  EXPECT_THAT(counts(yield), ElementsAre(1, 0, 0, 0, 0)) << "until Kafka's own timestamp";
-  EXPECT_THAT(orders(yield), ElementsAre("run 1", "stop 6"));
+  for (int pulse = 0; pulse < 300; ++pulse) rig.event(kEventsA, at(pulse * 1.01));
+  const Yield shown = rig.close({.horizon_ns = at(400), .complete_ns = {at(10), kNeverNs}});
+  EXPECT_EQ(shown.pulses.size(), 300);
+  EXPECT_EQ(shown.open, (ByKind<Pulse>{Pulse{11}, Pulse{301}}));
+  rig.restart();
+  for (int pulse = 0; pulse < 300; ++pulse) rig.event(kEventsB, at(pulse * 1.01) + 50);
+  const Yield added = rig.close(at(400));
+  ASSERT_EQ(added.additions.size(), 300);
+  for (uint64_t pulse = 0; pulse < 300; ++pulse) {
+    EXPECT_EQ(added.additions[pulse].pulse, Pulse{pulse + 1});
+    EXPECT_EQ(added.additions[pulse].late, pulse < 10);
+  }
+  EXPECT_EQ(added.open.detectors, Pulse{301});
 }
 
-TEST(Assembler, SaysSoWhenARunStartsLaterThanStated) {
+TEST(Assembler, NumbersNoMorePulsesThanASourceMayHaveOpen) {
   Rig rig;
-  rig.event(kEventsA, at(3));
-  EXPECT_THAT(counts(rig.close(at(3))), ElementsAre(1));
-  rig.put(kRuns, pl72("run", kStartMs));
-  const Yield yield = rig.close(at(3));
-  EXPECT_THAT(orders(yield), ElementsAre("run 2"));
-  EXPECT_THAT(incidents(yield), ElementsAre(Pair("late", 0)));
+  rig.events(0, 5000);
+  const Step step{.now_ns = kNowNs, .horizon_ns = kNowNs, .complete_ns = {at(0), kNeverNs}};
+  EXPECT_EQ(rig.close(step).pulses.size(), kMaxOpenPulses);
+  EXPECT_EQ(rig.close(kNowNs).pulses.size(), 5000 - kMaxOpenPulses);
+}
+
+TEST(Place, HoldsAStretchApartFromWhatIsSkipped) {
+  Place place{.next = 20};
+  place.hold(10, {3, 12, 13, 15, 19, 25});
+  EXPECT_EQ(place.first(), 10);
+  EXPECT_THAT(place.skipped(), ElementsAre(12, 13, 15, 19));
+  place.hold(21, {3});
+  EXPECT_EQ(place.first(), 20);
 }
 
 }  // namespace

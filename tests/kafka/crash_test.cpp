@@ -3,12 +3,14 @@
 
 #include <gmock/gmock.h>
 #include <gtest/gtest.h>
+#include <msgpack.hpp>
 
 #include <random>
 #include <set>
 
 #include "base/error.hpp"
 #include "events/blocks.hpp"
+#include "kafka/assembler.hpp"
 #include "kafka/batches.hpp"
 #include "kafka/fixture.hpp"
 #include "kafka/messages.hpp"
@@ -34,8 +36,12 @@ class Trial {
   /// The time of each event's pulse, as it was sent and as it was saved.
   std::map<int32_t, int64_t> sent;
   std::multimap<int32_t, int64_t> saved;
-  /// The events that were reported late.
-  std::set<int32_t> late;
+  /// How many were saved as late, and how many were added to a pulse that was still open.
+  size_t late = 0;
+  size_t added = 0;
+  /// The events that were reported as left out, and how many the sources were told of.
+  std::set<int32_t> left_out;
+  uint64_t told_left_out = 0;
   std::vector<int64_t> reading_times;
   std::map<uint64_t, Pulse> orders;
   int crashes = 0;
@@ -82,7 +88,8 @@ class Trial {
     for (const Place& place : test_places()) {
       extents.push_back({place.partition, 0, std::ssize(topics_[extents.size()])});
     }
-    return resume(instrument_, config_, extents, {standings_[kTimingSource].cursor, Pulse{1}});
+    return resume(instrument_, config_, extents,
+                  {read_cursor(instrument_, standings_[kTimingSource].cursor), Pulse{1}});
   }
 
   /// One life of the bridge. Returns false if it crashes.
@@ -91,7 +98,8 @@ class Trial {
     const std::vector<Standing> joined = standings_;
     Assembler assembler(instrument_, config_, cursor.checkpoint);
     for (size_t lane = 0; lane < topics_.size(); ++lane) {
-      for (const int64_t offset : cursor.checkpoint.places[lane].held_offsets()) {
+      const Place& place = cursor.checkpoint.places[lane];
+      for (int64_t offset = place.first(); offset < place.next; ++offset) {
         assembler.restore(record(lane, offset));
       }
     }
@@ -101,7 +109,7 @@ class Trial {
       const Yield yield = assembler.close(*cursor.step);
       if (below(8) == 0) return false;
       standings_[kTimingSource].cursor = encode(cursor);
-      if (!deliver(yield, joined)) return false;
+      if (!deliver(*cursor.step, yield, joined)) return false;
       if (cursor.step->horizon_ns == kNowNs) return true;
       cursor.checkpoint = assembler.checkpoint();
       cursor.step.reset();
@@ -119,6 +127,10 @@ class Trial {
         step.horizon_ns = std::min(step.horizon_ns, kStartNs + (pulse * kPeriodNs));
       }
     }
+    if (step.horizon_ns < kNowNs)
+      step.complete_ns.detectors = step.horizon_ns - (below(9) * kPeriodNs);
+    step.silent_ns = step.horizon_ns - (below(3) * kPeriodNs);
+    step.id = random_() | 1U;
     return step;
   }
 
@@ -128,23 +140,31 @@ class Trial {
     for (const Place& place : cursor.checkpoint.places) next.push_back(place.next);
     while (cursor.step && next != cursor.step->ends) {
       const size_t lane = below(next.size());
-      if (next[lane] < cursor.step->ends[lane]) assembler.take(record(lane, next[lane]++), kNowNs);
+      if (next[lane] < cursor.step->ends[lane]) assembler.take(record(lane, next[lane]++));
     }
   }
 
-  bool deliver(const Yield& yield, const std::vector<Standing>& joined) {
+  bool deliver(const Step& step, const Yield& yield, const std::vector<Standing>& joined) {
     for (const Incident& incident : yield.incidents) {
       for (const Burst& burst : topics_[incident.origin.partition][incident.origin.offset].bursts) {
-        if (incident.kind != "late" || burst.time_ns != incident.time_ns) continue;
-        late.insert(burst.tofs_ns.begin(), burst.tofs_ns.end());
+        if (!incident.omitted_from || burst.time_ns != incident.time_ns) continue;
+        left_out.insert(burst.tofs_ns.begin(), burst.tofs_ns.end());
       }
     }
     for (const auto& [origin, command] : yield.orders) {
       const Pulse at = command.at.value_or(Pulse{});
       EXPECT_EQ(orders.try_emplace(command.id, at).first->second, at);
     }
+    for (const NumberedPulse& pulse : yield.pulses) {
+      const int64_t time_ns = pulse.info.time_ns;
+      EXPECT_EQ(times_.try_emplace(pulse.info.pulse, time_ns).first->second, time_ns);
+    }
+    added += std::ranges::count(yield.additions, false, &Addition::late);
     for (SourceIndex source = 0; source < standings_.size(); ++source) {
-      for (const Batch& batch : batches_for(instrument_, source, joined[source], yield.pulses)) {
+      const std::vector<Batch> batches =
+          source == kTimingSource ? timing_batches(yield, joined[source].closed, Pulse::max())
+                                  : batches_for(instrument_, source, joined[source], step, yield);
+      for (const Batch& batch : batches) {
         if (below(25) == 0) {
           ++partly_saved_steps;
           return false;
@@ -157,15 +177,18 @@ class Trial {
 
   void save(Standing& standing, const Batch& batch) {
     for (const PulseInfo& info : batch.pulses) {
-      EXPECT_TRUE(times_.emplace(info.pulse, info.time_ns).second) << "declared twice";
+      EXPECT_TRUE(declared_.insert(info.pulse).second) << "declared twice";
     }
     std::vector<uint32_t> pixels;
     std::vector<int32_t> tofs_ns;
     EXPECT_TRUE(events::unpack(batch.blocks.span(), pixels, tofs_ns));
-    EXPECT_TRUE(tofs_ns.empty() || batch.pulse >= standing.closed);
+    EXPECT_TRUE(tofs_ns.empty() || batch.late == (batch.pulse < standing.closed));
+    late += batch.late ? tofs_ns.size() : 0;
+    told_left_out += batch.left_out;
     for (const int32_t event : tofs_ns) saved.emplace(event, times_.at(batch.pulse));
     for (const Reading& reading : batch.readings) reading_times.push_back(reading.time_ns);
-    standing.closed = batch.closed;
+    standing.closed = std::max(standing.closed, batch.closed);
+    if (batch.cursor) standing.cursor = *batch.cursor;
   }
 
   std::mt19937_64 random_;
@@ -174,36 +197,42 @@ class Trial {
   std::vector<std::vector<Sent>> topics_{test_places().size()};
   std::vector<Standing> standings_{instrument_.sources.size()};
   std::map<Pulse, int64_t> times_;
+  std::set<Pulse> declared_;
 };
 
 TEST(Crashes, EachEventIsSavedOnceInItsOwnPulseOrElseReported) {
   size_t late = 0;
+  size_t added = 0;
   int partly_saved_steps = 0;
   for (uint64_t seed = 0; seed < 300; ++seed) {
     SCOPED_TRACE(seed);
     Trial trial(seed);
     trial.run();
     std::multimap<int32_t, int64_t> expected(trial.sent.begin(), trial.sent.end());
-    for (const int32_t event : trial.late) expected.erase(event);
+    for (const int32_t event : trial.left_out) expected.erase(event);
+    ASSERT_EQ(trial.told_left_out, trial.left_out.size());
     ASSERT_EQ(trial.saved, expected);
     ASSERT_GT(trial.reading_times.size(), kPulses / 4);
     ASSERT_EQ(std::ranges::adjacent_find(trial.reading_times, std::greater_equal()),
               trial.reading_times.end());
     ASSERT_EQ(trial.orders.size(), 10) << "five runs start and stop";
-    late += trial.late.size();
+    late += trial.late;
+    added += trial.added;
     partly_saved_steps += trial.partly_saved_steps;
   }
   EXPECT_GT(late, 300);
+  EXPECT_GT(added, 300);
   EXPECT_GT(partly_saved_steps, 3000);
 }
 
 TEST(Crashes, APulseOfSeveralBatchesGoesOnAfterThoseThatWereSaved) {
-  ClosedPulse pulse{.info = {.pulse = Pulse{7}}};
+  NumberedPulse pulse{.info = {.pulse = Pulse{7}}};
   for (const char* name : {"a", "b", "c"}) {
     pulse.pieces.push_back({1, Bytes::copy_of(name), kMaxBatchEvents - 1});
   }
-  const Standing standing{.closed = Pulse{7}, .open = {{Pulse{7}, kMaxBatchEvents - 1}}};
-  const std::vector<Batch> batches = batches_for(test_instrument(), 1, standing, {&pulse, 1});
+  const Yield yield{.pulses = {pulse}, .open = {Pulse{8}, Pulse{8}}};
+  const Standing standing{.closed = Pulse{7}, .cursor = encode(SourceCursor{5, 1})};
+  const std::vector<Batch> batches = batches_for(test_instrument(), 1, standing, {.id = 5}, yield);
   ASSERT_EQ(batches.size(), 2);
   EXPECT_EQ(batches[0].blocks.text(), "b");
   EXPECT_EQ(batches[0].closed, Pulse{});
@@ -215,22 +244,56 @@ TEST(Resume, RefusesWhatCouldLoseOrRepeatEvents) {
   Config config = test_config(false);
   Cursor cursor = resume(instrument, config, {{{"events", 0}, 5, 50}}, {});
   ASSERT_EQ(cursor.checkpoint.places.at(0).next, 50);
-  cursor.checkpoint.places[0].set_held({40, 45});
+  cursor.checkpoint.places[0].hold(40, {41, 42, 43, 44});
   cursor.step = Step{{60}, kNowNs, kStartNs};
-  const Bytes saved = encode(cursor);
+  const Cursor saved = read_cursor(instrument, encode(cursor));
 
   const Cursor grown =
       resume(instrument, config, {{{"events", 0}, 5, 70}, {{"events", 1}, 0, 9}}, {saved});
   EXPECT_EQ(grown.checkpoint.places.at(1).next, 0) << "a new partition is read from its start";
   EXPECT_THROW(resume(instrument, config, {{{"events", 0}, 41, 70}}, {saved}), Error);
   EXPECT_THROW(resume(instrument, config, {{{"events", 0}, 0, 3}}, {saved}), Error);
-  EXPECT_THROW(resume(instrument, config, {}, {Bytes::copy_of("another's")}), Error);
+  EXPECT_THROW(resume(instrument, config, {{{"events", 0}, 0, 99, true}}, {saved}), Error);
+  EXPECT_THROW(read_cursor(instrument, Bytes::copy_of("another's")), Error);
 
   const Cursor skipped = resume(instrument, config, {{{"events", 0}, 41, 70}}, {saved, {}, true});
-  EXPECT_THAT(skipped.checkpoint.places.at(0).held_offsets(), testing::ElementsAre(45));
+  EXPECT_EQ(skipped.checkpoint.places.at(0).first(), 41);
+  EXPECT_THAT(skipped.checkpoint.places.at(0).skipped(), testing::ElementsAre(41, 42, 43, 44));
   EXPECT_GT(skipped.checkpoint.progress.closed_ns, kStartNs);
   config.names.clear();
   EXPECT_THROW(resume(instrument, config, {{{"events", 0}, 5, 70}}, {saved}), Error);
+}
+
+TEST(Resume, FinishesTheStepAndTheRunOfAFormat1Cursor) {
+  using Readings1 = std::map<std::string, std::pair<int64_t, double>>;
+  using Place1 = msgpack::type::tuple<Partition, int64_t, std::vector<int64_t>>;
+  const std::vector<Place1> places{{Partition{"events", 0}, 0, std::vector<int64_t>{}},
+                                   {Partition{"motion", 0}, 0, std::vector<int64_t>{}},
+                                   {Partition{"runs", 0}, 1, std::vector<int64_t>{0, 1}}};
+  const auto progress = msgpack::type::make_tuple(Pulse{8}, kStartNs, kStartNs + (kPeriodNs / 2),
+                                                  Readings1{{"temperature", {kStartNs, 80}}},
+                                                  std::pair<std::string, std::string>("a", "a"));
+  const auto step = msgpack::type::make_tuple(std::vector<int64_t>{2, 1, 1}, kNowNs, kNowNs);
+  const Instrument instrument = test_instrument();
+  const Cursor cursor = read_cursor(
+      instrument, encode(msgpack::type::make_tuple(1, 0, std::pair(places, progress), step)));
+  const Config config = test_config(true);
+  Assembler assembler(instrument, config, cursor.checkpoint);
+  assembler.restore({{2, 0}, 0, pl72("a", kStartMs, kStartMs + 900).span()});
+  assembler.take({{1, 0}, 0, f144("temperature", kStartNs, 80).span()});
+  for (const int64_t offset : {0, 1}) {
+    const int64_t time_ns = kStartNs + ((offset + 1) * 3 * kPeriodNs);
+    assembler.take({{0, offset}, 0, ev44("detector", {{time_ns, {1}, {5}}}).span()});
+  }
+  const Step repeated = cursor.step.value_or(Step{});
+  const Yield yield = assembler.close(repeated);
+  ASSERT_EQ(yield.pulses.size(), 2) << "it skipped no IDs";
+  EXPECT_TRUE(yield.pulses[0].readings.empty());
+  EXPECT_EQ(yield.orders.at(0).command.at, Pulse{10});
+  const auto batches = batches_for(instrument, 1, {.closed = Pulse{9}}, repeated, yield);
+  ASSERT_EQ(batches.size(), 1);
+  EXPECT_EQ(batches[0].pulse, Pulse{9});
+  EXPECT_FALSE(batches[0].late);
 }
 
 }  // namespace

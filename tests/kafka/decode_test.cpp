@@ -46,7 +46,7 @@ TEST_F(Recorded, F144HasItsKnownValue) {
 }
 
 TEST_F(Recorded, AnAlarmIsPassedOverButOlderEventsAreNot) {
-  EXPECT_TRUE(std::holds_alternative<OtherMessage>(decode("al00.bin")));
+  EXPECT_TRUE(std::get<ValidityMessage>(decode("al00.bin")).valid);
   EXPECT_THAT(std::get<Malformed>(decode("ev42.bin")).cause, HasSubstr("ev42"));
 }
 

@@ -15,13 +15,14 @@ BROKERS = 3
 class Kafka:
     """Three mock brokers on loopback, and a producer. Each partition keeps its last 5 MB."""
 
-    def __init__(self, topics):
+    def __init__(self, topics, copies=1):
         self._library = ctypes.CDLL("librdkafka.so.1")
         self._host = self._client({})
         self._mock = self._make("mock_cluster_new", self._host, BROKERS)
         self.brokers = ctypes.string_at(self._make("mock_cluster_bootstraps", self._mock)).decode()
         for topic, partitions in topics.items():
-            assert self._call("mock_topic_create", self._mock, topic.encode(), partitions, 1) == 0
+            shape = (topic.encode(), partitions, copies)
+            assert self._call("mock_topic_create", self._mock, *shape) == 0
         self._producer = self._client(
             {"bootstrap.servers": self.brokers, "enable.idempotence": "true"}
         )
@@ -55,10 +56,13 @@ class Kafka:
     def flush(self):
         assert self._call("flush", self._producer, 90_000) == 0
 
-    def set_brokers(self, state):
+    def set_brokers(self, state, brokers=range(1, BROKERS + 1)):
         """`state` is "up" or "down"."""
-        for broker in range(1, BROKERS + 1):
+        for broker in brokers:
             assert self._call(f"mock_broker_set_{state}", self._mock, broker) == 0
+
+    def set_topic_error(self, topic, code):
+        self._call("mock_topic_set_error", self._mock, topic.encode(), code)
 
     def set_leader(self, topic, partition, broker):
         """With -1, the partition has none."""
@@ -119,6 +123,18 @@ def ev44(source, times_ns, firsts, tofs_ns, pixels):
 def f144(source, time_ns, value):
     tag, kind = (5, "Int32") if isinstance(value, int) else (10, "Float64")
     return _message("f144", source, ("Int64", time_ns), ("Uint8", tag), [(kind, value)])
+
+
+def al00(source, time_ns, severity):
+    return _message("al00", source, ("Int64", time_ns), ("Int16", severity), "")
+
+
+def ep01(source, time_ns, state):
+    return _message("ep01", ("Int64", time_ns), ("Int16", state), source)
+
+
+def da00(source, time_ns):
+    return _message("da00", source, ("Int64", time_ns), np.array([], np.int32))
 
 
 def pu00(time_ns, charge_uah, veto_bits=0):

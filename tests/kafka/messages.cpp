@@ -41,6 +41,21 @@ Bytes f144(const std::string& source, int64_t time_ns, double value) {
       "f144");
 }
 
+Bytes al00(const std::string& source, int64_t time_ns, int severity) {
+  flatbuffers::FlatBufferBuilder builder;
+  return finish(builder,
+                wire::CreateAlarmDirect(builder, source.c_str(), time_ns,
+                                        static_cast<wire::Severity>(severity)),
+                "al00");
+}
+
+Bytes ep01(const std::string& source, int64_t time_ns, bool connected) {
+  flatbuffers::FlatBufferBuilder builder;
+  const auto state = connected ? wire::LinkState::Connected : wire::LinkState::Disconnected;
+  return finish(builder, wire::CreateConnectionDirect(builder, time_ns, state, source.c_str()),
+                "ep01");
+}
+
 Bytes pu00(int64_t time_ns, float charge_uah, uint32_t veto_bits) {
   flatbuffers::FlatBufferBuilder builder;
   return finish(
@@ -54,6 +69,16 @@ Bytes pl72(const std::string& name, uint64_t start_ms, uint64_t stop_ms) {
   return finish(
       builder,
       wire::CreateRunStartDirect(builder, start_ms, stop_ms, name.c_str(), "", "{}", name.c_str()),
+      "pl72");
+}
+
+Bytes pooled_pl72(const std::string& instrument, const std::string& job, uint64_t start_ms) {
+  constexpr uint64_t kTenYearsMs = 315'576'000'000;
+  flatbuffers::FlatBufferBuilder builder;
+  return finish(
+      builder,
+      wire::CreateRunStartDirect(builder, start_ms, start_ms + kTenYearsMs, "", instrument.c_str(),
+                                 "{}", job.c_str(), "", "", (job + ".nxs").c_str()),
       "pl72");
 }
 

@@ -18,8 +18,12 @@ struct Burst {
 
 Bytes ev44(const std::string& source, const std::vector<Burst>& pulses);
 Bytes f144(const std::string& source, int64_t time_ns, double value);
+Bytes al00(const std::string& source, int64_t time_ns, int severity);
+Bytes ep01(const std::string& source, int64_t time_ns, bool connected);
 Bytes pu00(int64_t time_ns, float charge_uah, uint32_t veto_bits = 0);
 Bytes pl72(const std::string& name, uint64_t start_ms, uint64_t stop_ms = 0);
+/// As ESS sends it to the topic of all instruments: with no run's name, and a stop ten years ahead.
+Bytes pooled_pl72(const std::string& instrument, const std::string& job, uint64_t start_ms);
 Bytes run_stop(const std::string& name, uint64_t stop_ms);
 
 }  // namespace halvard::kafka

@@ -11,14 +11,21 @@ class Pacing : public testing::Test {
  public:
   void pulses(size_t lane, int first, int last) {
     for (int pulse = first; pulse <= last; ++pulse) {
-      pacer.note_time(lane, kStartNs + (pulse * kPeriodNs), now);
+      const int64_t time_ns = kStartNs + (pulse * kPeriodNs);
+      pacer.note(lane, time_ns, std::min(time_ns, kStartNs + (700 * kPeriodNs)), now, now_ns);
     }
   }
-  /// The first pulse that stays open.
-  int64_t open() const { return (pacer.horizon(now, kNowNs) + 1 - kStartNs) / kPeriodNs; }
+  static int64_t after(int64_t time_ns) { return (time_ns + 1 - kStartNs) / kPeriodNs; }
+  /// The first pulse that is not shown yet, and the first that is not closed.
+  int64_t shown() const { return after(pacer.step(now, now_ns).horizon_ns); }
+  int64_t open() const {
+    const Step step = pacer.step(now, now_ns);
+    return after(std::min(step.horizon_ns, step.complete_ns.detectors));
+  }
 
   Instant now;
-  Pacer pacer{test_config(false), test_places(), now};
+  int64_t now_ns = kNowNs;
+  Pacer pacer{test_config(false), test_places(), now, now};
 };
 
 TEST_F(Pacing, WaitsForTheSlowestPartitionAndTheStatedDisorder) {
@@ -40,25 +47,74 @@ TEST_F(Pacing, OneMessageFarAheadMovesNothing) {
   EXPECT_EQ(open(), 21 - 3);
 }
 
-TEST_F(Pacing, GoesOnWithoutAnIdlePartitionButNotWithoutAnUnreadOne) {
-  now += 3s;
+TEST_F(Pacing, GoesOnWithoutAnUnusedPartitionButNotWithoutAnUnreadOne) {
+  now += 10s;
   pulses(kEventsA, 0, 50);
   EXPECT_EQ(open(), 49 - 3);
   pacer.set_ends({0, 0, 0, 1});
   EXPECT_LT(open(), 0);
   pacer.advance(kRuns, 1);
-  now += 3s;
-  EXPECT_EQ(open(), 10'000 - 3);
+  now += 10s;
+  EXPECT_EQ(open(), 50 + 100 - 3);
+}
+
+TEST_F(Pacing, ShowsPulsesWithoutAHeldPartitionButKeepsThemOpenForIt) {
+  pulses(kEventsA, 0, 20);
+  pulses(kEventsB, 0, 20);
+  now += 30s;
+  pulses(kEventsA, 21, 320);
+  EXPECT_EQ(shown(), 319 - 3);
+  EXPECT_EQ(open(), 19 - 3);
+  now += 14s;
+  EXPECT_EQ(open(), 19 - 3) << "although the others have since stopped too";
+  now += 1s;
+  EXPECT_GT(open(), 320);
+}
+
+TEST_F(Pacing, NumbersNothingWithoutAHeldPartitionOfTiming) {
+  pacer = Pacer(test_config(true), test_places(), now, now);
+  pulses(kEventsB, 0, 20);
+  now += 30s;
+  pulses(kEventsA, 0, 320);
+  EXPECT_EQ(shown(), 19 - 3);
+}
+
+TEST_F(Pacing, TakesNoSilenceForAnEndWhileAReplicaIsDown) {
+  for (const size_t stalled : {kEventsA, kRuns}) {
+    pacer = Pacer(test_config(false), test_places(), now, now);
+    pulses(kEventsA, 0, 20);
+    pulses(kEventsB, 0, 20);
+    std::vector<bool> lanes(test_places().size());
+    lanes[stalled] = true;
+    pacer.set_stalled(lanes, now);
+    now += 30s;
+    EXPECT_LE(shown(), 19 - 3);
+    pacer.set_stalled({false, false, false, false}, now);
+    now += 10s;
+    EXPECT_GT(open(), 20);
+  }
+}
+
+TEST_F(Pacing, ClosesTheSamePulsesWhateverItsOwnClockSays) {
+  for (const int64_t error : {-3600, 3600}) {
+    pacer = Pacer(test_config(false), test_places(), now, now);
+    now_ns = kStartNs + (error * 10 * kPeriodNs);
+    pulses(kEventsA, 0, 50);
+    pulses(kEventsB, 0, 50);
+    EXPECT_EQ(open(), 49 - 3);
+    now += 20s;
+    EXPECT_LE(open(), 50 + 200) << "a planned stop must not be passed early";
+  }
 }
 
 TEST_F(Pacing, GivesProducersTimeToComeBackAfterAnOutage) {
+  pacer = Pacer(test_config(false), test_places(), now, now + 10s);
   pulses(kEventsA, 0, 20);
   pulses(kEventsB, 0, 20);
-  now += 60s;
-  pacer.note_outage(now);
-  now += 9s;
+  EXPECT_LT(shown(), 0) << "a run's start may be on its way too";
+  now += 11s;
   pulses(kEventsA, 21, 700);
-  EXPECT_EQ(open(), 19 - 3);
+  EXPECT_EQ(shown(), 19 - 3);
 }
 
 }  // namespace

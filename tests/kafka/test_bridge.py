@@ -7,96 +7,10 @@ import numpy as np
 import pytest
 from harness import ROOT, wait_for
 
-from .facility import Kafka, ev44, f144, pl72, pu00, read_da00, run_stop
+from .beam import IDS, Beam, bridge_file, said, start, time_of
+from .facility import ev44, f144, pl72, read_da00, run_stop
 
 DATA = ROOT.parent / "shared" / "data"
-START_NS = 1_700_000_000 * 10**9
-PARTITIONS = 3
-# The pixel ids of small.toml, in the order of its image.
-IDS = np.concatenate([np.arange(1, 8193), np.arange(10001, 18193)])
-
-BRIDGE = """
-brokers = "{brokers}"
-{settings}
-[topics]
-detectors = ["events"]
-monitors = ["monitors"]
-timing = {timing}
-readings = ["motion"]
-runs = ["runs"]
-[names]
-"SIM:TEMP.RBV" = "temperature"
-t_julabo = "field"
-cbm1 = "monitor"
-"""
-
-
-@pytest.fixture
-def kafka():
-    kafka = Kafka({"events": PARTITIONS, "monitors": 1, "motion": 1, "runs": 1, "results": 1})
-    yield kafka
-    kafka.close()
-
-
-def time_of(pulse):
-    """Not quite 60 Hz."""
-    return START_NS + pulse * 16_666_250
-
-
-def bridge_file(cluster, kafka, settings="", timing=False, more=""):
-    file = cluster.directory / "bridge.toml"
-    topics = ["events"] if timing else []
-    file.write_text(BRIDGE.format(brokers=kafka.brokers, settings=settings, timing=topics) + more)
-    return file
-
-
-def said(bridge, kind):
-    return [line for line in bridge.records() if line["kind"] == kind]
-
-
-def start(cluster, file, *options):
-    bridge = cluster.spawn("bridge", "small", file, *options)
-    wait_for(lambda: said(bridge, "ready") or not bridge.running(), "the bridge to be ready")
-    assert bridge.running(), bridge.errors()
-    return bridge
-
-
-class Beam:
-    """Sends pulses in pieces, over all partitions, and keeps its own account of them."""
-
-    def __init__(self, kafka, timing=False):
-        self.kafka, self.timing = kafka, timing
-        self.random = np.random.default_rng(5)
-        self.pulses = []
-
-    def play(self, count):
-        for _ in range(count):
-            pulse = len(self.pulses)
-            pixels = self.random.choice(IDS, 0 if pulse % 7 == 3 else 300)
-            self.pulses.append(pixels)
-            if self.timing:
-                self.kafka.send("events", pu00(time_of(pulse), 0.25), pulse % PARTITIONS)
-            if len(pixels) == 0:
-                continue
-            for part, ids in enumerate(np.split(pixels, PARTITIONS)):
-                # Each producer has its own idea of the time, and one message names an older pulse.
-                times = [time_of(max(pulse - 2, 0)), time_of(pulse) + 40 * part]
-                self.kafka.send(
-                    "events", ev44("efu", times, [0, 0], ids * 0 + 5_000_000, ids), part
-                )
-            self.kafka.send("monitors", ev44("cbm1", [time_of(pulse)], [0], [2_000_000] * 4, []))
-        self.kafka.flush()
-
-    def check(self, cluster, run, first, end):
-        summary = cluster.audited_run(run)
-        assert summary["audit"] == "equal"
-        assert summary["exposure"]["pulses"] == end - first
-        pulses = self.pulses[first:end]
-        expected = np.bincount(np.concatenate(pulses), minlength=IDS[-1] + 1)[IDS]
-        assert np.array_equal(cluster.bins("image", f"run:{run}")[0], expected)
-        monitor = cluster.bins("monitor", f"run:{run}")[0]
-        assert monitor[119] == monitor.sum() == 4 * sum(len(pixels) > 0 for pixels in pulses)
-        return summary
 
 
 @pytest.mark.sanitized

@@ -1,0 +1,111 @@
+#include "kafka/rig.hpp"
+#include "source/batch.hpp"
+
+namespace halvard::kafka {
+namespace {
+
+constexpr int kMajor = 2;
+constexpr int kInvalidAlarm = 3;
+
+/// Each as its time in pulses, and its value.
+std::vector<std::string> readings(const Yield& yield) {
+  std::vector<std::string> found;
+  for (const NumberedPulse& pulse : yield.pulses) {
+    for (const Reading& one : pulse.readings) {
+      found.push_back(fmt::format("{} {}", (one.time_ns - kStartNs) / kPeriodNs,
+                                  one.valid ? fmt::to_string(one.value) : "invalid"));
+    }
+  }
+  return found;
+}
+
+TEST(Readings, OrdersReadingsAndKeepsEachOnce) {
+  Rig rig;
+  rig.put(kMotion, f144("SIM:T.RBV", at(-900'000), 280));
+  rig.put(kMotion, f144("SIM:T.RBV", at(1.7), 282));
+  rig.put(kMotion, f144("SIM:T.RBV", at(1.2), 281));
+  rig.put(kMotion, f144("SIM:T.RBV", at(1.2), 999));
+  rig.put(kMotion, f144("another instrument's", at(1), 1));
+  const size_t bytes = rig.assembler().held_bytes();
+  for (int again = 0; again < 1000; ++again) rig.put(kMotion, f144("SIM:T.RBV", at(1.7), 282));
+  EXPECT_EQ(rig.assembler().held_bytes(), bytes);
+  for (const int pulse : {0, 1, 2}) rig.event(kEventsA, at(pulse));
+  const Yield yield = rig.close(at(1));
+  EXPECT_THAT(yield.pulses.at(0).readings,
+              ElementsAre(Reading{Pulse{1}, "temperature", 280, at(-900'000)}));
+  EXPECT_THAT(yield.pulses.at(1).readings,
+              ElementsAre(Reading{Pulse{2}, "temperature", 281, at(1.2)},
+                          Reading{Pulse{2}, "temperature", 282, at(1.7)}));
+  EXPECT_THAT(incidents(yield), ElementsAre(Pair("conflict", 3)));
+
+  rig.put(kMotion, f144("SIM:T.RBV", at(1.7), 282));
+  rig.put(kMotion, f144("SIM:T.RBV", at(1.5), 7));
+  const Yield later = rig.close(at(2));
+  EXPECT_THAT(later.pulses.at(0).readings, IsEmpty());
+  EXPECT_THAT(incidents(later), ElementsAre(Pair("late", 1006)));
+}
+
+TEST(Readings, AllKeepTheirPulsesThroughALongBeamTrip) {
+  Rig rig;
+  rig.event(kEventsA, at(0));
+  uint64_t kept = 0;
+  for (int step = 0; step < 5450; ++step) {
+    if (step < 5000) rig.put(kMotion, f144("temperature", at(step + 0.1), step), at(step));
+    rig.put(kMotion, f144("another instrument's", at(step), step), at(step));
+    const Step closing{.now_ns = kNowNs, .horizon_ns = at(step), .silent_ns = at(step - 440)};
+    for (const NumberedPulse& pulse : rig.close(closing).pulses) {
+      ASSERT_EQ(pulse.readings.size(), 1);
+      ASSERT_EQ(pulse.readings[0].value, kept);
+      ASSERT_EQ(pulse.info.pulse, Pulse{++kept});
+    }
+    if (step % 500 != 0) continue;
+    ASSERT_LT(encode(rig.assembler().checkpoint()).size(), 500);
+    rig.restart();
+  }
+  EXPECT_EQ(kept, 5000);
+}
+
+TEST(Readings, AreNotValuesWhileAnAlarmSaysInvalid) {
+  Rig rig;
+  rig.events(0, 9);
+  rig.put(kMotion, f144("SIM:T.RBV", at(0), 80));
+  rig.put(kMotion, al00("SIM:T.RBV", at(0), kMajor));
+  rig.put(kMotion, f144("SIM:T.RBV", at(2), 0));
+  rig.put(kMotion, al00("SIM:T.RBV", at(2), kInvalidAlarm));
+  rig.put(kMotion, f144("SIM:T.RBV", at(4), 0.5));
+  rig.put(kMotion, al00("SIM:T.RBV", at(5), 0));
+  rig.put(kMotion, f144("SIM:T.RBV", at(5), 82));
+  rig.put(kMotion, f144("SIM:T.RBV", at(7), std::nan("")));
+  EXPECT_THAT(readings(rig.close(at(3))), ElementsAre("0 80", "2 invalid"));
+  rig.restart();
+  EXPECT_THAT(readings(rig.close(at(9))), ElementsAre("5 82", "7 invalid"));
+}
+
+TEST(Readings, AreNotValuesWhileTheSensorIsDisconnected) {
+  Rig rig;
+  rig.events(0, 9);
+  rig.put(kMotion, f144("SIM:T.RBV", at(0), 80));
+  rig.put(kMotion, ep01("SIM:T.RBV", at(2), false));
+  rig.put(kMotion, al00("SIM:T.RBV", at(3), 0));
+  rig.put(kMotion, ep01("SIM:T.RBV", at(6), true));
+  rig.put(kMotion, f144("SIM:T.RBV", at(0), 80));
+  EXPECT_THAT(readings(rig.close(at(9))), ElementsAre("0 80", "2 invalid", "6 80"));
+}
+
+TEST(Readings, OfTheMostSensorsFitInACursor) {
+  Instrument instrument = test_instrument();
+  std::vector<Sensor>& sensors = instrument.sources.back().sensors;
+  while (sensors.size() < kMaxSensors) sensors.push_back({fmt::format("{:x>64}", sensors.size())});
+  const Config config = test_config(false);
+  Assembler assembler(instrument, config, {test_places(), {.next_pulse = Pulse{1}}});
+  assembler.take({{kEventsA, 0}, at(0), ev44("detector", {{at(0), {1}, {5}}}).span()});
+  int64_t offset = 0;
+  for (const Sensor& sensor : sensors) {
+    assembler.take({{kMotion, offset++}, at(0), f144(sensor.name, at(0), 1.5).span()});
+  }
+  EXPECT_EQ(readings(assembler.close({{1, 0, offset, 0}, kNowNs, at(1)})).size(), kMaxSensors);
+  EXPECT_LT(encode(assembler.checkpoint()).size(), kMaxCursorBytes * 3 / 4);
+}
+
+}  // namespace
+}  // namespace halvard::kafka

@@ -1,0 +1,106 @@
+#include "kafka/rig.hpp"
+
+namespace halvard::kafka {
+namespace {
+
+std::vector<std::string> orders(const Yield& yield) {
+  std::vector<std::string> found;
+  for (const auto& [origin, command] : yield.orders) {
+    const bool starts = command.kind == Command::Kind::kStartRun;
+    found.push_back(
+        fmt::format("{} {}", starts ? command.name : "stop", command.at.value_or(Pulse{})));
+  }
+  return found;
+}
+
+TEST(Runs, CutsBackToBackRunsAtTheirTimesNotAtTheirArrival) {
+  Rig rig;
+  rig.put(kRuns, pl72("first", kStartMs + 100));
+  rig.put(kRuns, run_stop("first", kStartMs + 350));
+  rig.put(kRuns, pl72("second", kStartMs + 350, kStartMs + 600));
+  rig.put(kRuns, run_stop("of another instrument", kStartMs + 400));
+  EXPECT_THAT(orders(rig.close(at(-1))), IsEmpty());
+  for (int pulse = 0; pulse < 8; ++pulse) rig.event(kEventsB, at(pulse));
+  const Yield yield = rig.close(at(9));
+  EXPECT_THAT(orders(yield), ElementsAre("first 2", "stop 5", "second 5", "stop 7"));
+  EXPECT_THAT(incidents(yield), ElementsAre(Pair("run", 3)));
+}
+
+TEST(Runs, StopsARunWhoseProducersAreSilent) {
+  Rig rig;
+  rig.put(kRuns, pl72("run", kStartMs));
+  rig.event(kEventsA, at(0));
+  rig.put(kRuns, run_stop("run", 0));
+  const Yield yield = rig.close(kNowNs);
+  EXPECT_THAT(counts(yield), ElementsAre(1, 0, 0, 0, 0)) << "until Kafka's own timestamp";
+  EXPECT_THAT(orders(yield), ElementsAre("run 1", "stop 6"));
+}
+
+TEST(Runs, SaysSoWhenARunStartsLaterThanStated) {
+  Rig rig;
+  rig.event(kEventsA, at(3));
+  EXPECT_THAT(counts(rig.close(at(3))), ElementsAre(1));
+  rig.put(kRuns, pl72("run", kStartMs));
+  const Yield yield = rig.close(at(3));
+  EXPECT_THAT(orders(yield), ElementsAre("run 2"));
+  EXPECT_THAT(incidents(yield), ElementsAre(Pair("late", 0)));
+}
+
+TEST(Runs, AStopThatIsMovedInTimeTakesEffectWhereItWasLastPut) {
+  for (const bool live : {true, false}) {
+    Rig rig;
+    std::vector<std::string> given;
+    const auto close = [&](int pulse) {
+      std::ranges::move(orders(rig.close(at(pulse))), std::back_inserter(given));
+      rig.restart();
+    };
+    rig.events(0, 90);
+    rig.put(kRuns, pl72("a", kStartMs, kStartMs + 2000), at(0));
+    if (live) close(4);
+    rig.put(kRuns, run_stop("a", kStartMs + 3000), at(5));
+    if (live) close(24);
+    rig.put(kRuns, run_stop("a", kStartMs + 4000), at(25));
+    if (live) close(59);
+    rig.put(kRuns, run_stop("a", 0), at(60));
+    close(90);
+    EXPECT_THAT(given, ElementsAre("a 1", "stop 41")) << live;
+  }
+}
+
+TEST(Runs, APoolsOtherStartsCutNothingAndItsFarStopHoldsNoMessage) {
+  Rig rig;
+  rig.events(0, 30);
+  rig.put(kRuns, pooled_pl72("LOKI", "first of theirs", kStartMs));
+  rig.put(kRuns, pooled_pl72("TEST", "ours", kStartMs + 200));
+  rig.put(kRuns, pooled_pl72("DREAM", "theirs", kStartMs + 500));
+  rig.put(kRuns, run_stop("theirs", kStartMs + 999'000'000));
+  EXPECT_THAT(orders(rig.close(at(10))), ElementsAre("ours.nxs 3"));
+  EXPECT_EQ(rig.assembler().checkpoint().places[kRuns].first(), 4);
+  rig.restart();
+  rig.put(kRuns, run_stop("ours", kStartMs + 2000), at(20));
+  EXPECT_THAT(orders(rig.close(at(30))), ElementsAre("stop 21"));
+}
+
+TEST(Runs, GoByTheInstrumentsNameInKafkaIfTheFileGivesOne) {
+  Config config = test_config(false);
+  config.instrument_name = "loki";
+  Rig rig(false, config);
+  rig.events(0, 9);
+  rig.put(kRuns, pooled_pl72("LOKI", "ours", kStartMs));
+  rig.put(kRuns, pooled_pl72("test", "theirs", kStartMs + 200));
+  const Yield yield = rig.close(at(9));
+  EXPECT_THAT(orders(yield), ElementsAre("ours.nxs 1"));
+  EXPECT_THAT(incidents(yield), ElementsAre(Pair("other_instrument", 1)));
+}
+
+TEST(Runs, AStopThatOvertakesItsStartStillEndsIt) {
+  Rig rig;
+  rig.events(0, 9);
+  rig.put(kRuns, run_stop("a", kStartMs + 300), at(0));
+  rig.put(kRuns, pl72("a", kStartMs + 300), at(0));
+  EXPECT_THAT(orders(rig.close(at(1))), IsEmpty());
+  EXPECT_THAT(orders(rig.close(at(9))), ElementsAre("a 4", "stop 4"));
+}
+
+}  // namespace
+}  // namespace halvard::kafka

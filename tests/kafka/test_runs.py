@@ -1,0 +1,71 @@
+"""Kafka's runs among Halvard's own, and what their records show."""
+
+from harness import wait_for
+
+from .beam import Beam, bridge_file, plan, said, start, time_of
+from .facility import al00, da00, ep01, ev44, f144, pl72, run_stop
+
+
+def runs(cluster):
+    return cluster.api("runs")["runs"]
+
+
+def test_a_backlog_of_fifty_runs_is_played_whole(cluster, kafka):
+    beam = Beam(kafka)
+    for point in range(50):
+        plan(kafka, f"point {point}", 8 * point, 8 * point + 5)
+    beam.play(420)
+    start(cluster, bridge_file(cluster, kafka, "from_beginning = true\ndisorder_ms = 100"))
+    beam.check(cluster, 1, 0, 5)
+    wait_for(lambda: [run["state"] for run in runs(cluster)] == ["finished"] * 50, "every run")
+    assert {run["title"]: run["exposure"]["counts"] for run in runs(cluster)} == {
+        f"point {point}": sum(map(len, beam.pulses[8 * point : 8 * point + 5]))
+        for point in range(50)
+    }
+
+
+def test_an_old_stop_does_not_end_someone_elses_run(cluster, kafka):
+    file = bridge_file(cluster, kafka, "disorder_ms = 100")
+    bridge, beam = start(cluster, file), Beam(kafka)
+    kafka.send("runs", pl72("of kafka", time_of(0)))
+    beam.play(40)
+    wait_for(lambda: runs(cluster), "the run to begin")
+    cluster.run("run", "stop", "small", "--no-wait")
+    cluster.run("run", "start", "small", "--seconds", 2)
+    assert bridge.stop() == 0
+    bridge = start(cluster, file)
+    kafka.send("runs", run_stop("of kafka", time_of(60)))
+    # Nor does the stop of a run that could not start.
+    plan(kafka, "refused", 70, 80)
+    beam.play(200)
+    run = cluster.audited_run(2)
+    assert (run["stopped_by"], run["exposure"]["pulses"]) == ("preset", 120)
+    assert len(said(bridge, "run")) == 2
+
+
+def test_what_is_late_left_out_or_invalid_shows_in_the_runs_record(cluster, kafka):
+    bridge = start(cluster, bridge_file(cluster, kafka, "disorder_ms = 100\nidle_ms = 600000"))
+    beam, watch = Beam(kafka), cluster.watch("--after", 0)
+    plan(kafka, "run", 0, 100)
+    for pulse, value, severity in [(5, 80.0, 0), (10, 0.0, 3), (15, 82.0, 1)]:
+        kafka.send("motion", f144("SIM:TEMP.RBV", time_of(pulse), value))
+        kafka.send("motion", al00("SIM:TEMP.RBV", time_of(pulse), severity))
+    kafka.send("motion", ep01("SIM:TEMP.RBV", time_of(20), 3))
+    kafka.flush()
+    beam.play(50)
+    wait_for(lambda: any(f["last_pulse"] > 30 and f["complete"] for f in watch.records()), "frames")
+    kafka.send("events", ev44("efu", [time_of(4)], [0], [1, 2], [1, 2]))
+    kafka.send("events", ev44("efu", [time_of(50) // 1000], [0], [1, 2, 3], [1, 2, 3]))
+    kafka.send("monitors", da00("cbm1", time_of(50)))
+    kafka.flush()
+    wait_for(lambda: said(bridge, "binned") and said(bridge, "bad_time"), "the reports")
+    beam.play(70)
+
+    run = beam.check(cluster, 1, 0, 100)
+    bank = run["sources"]["bank1"]
+    assert (bank["late"], bank["left_out"], bank["pulses"], run["gaps"]) == (2, 3, 100, [])
+    assert "da00" in str(run["omissions"])
+    assert "da00" in cluster.run("status", check=False).stdout
+    readings = {r["pulse"]: r["value"] for frame in watch.records() for r in frame["readings"]}
+    assert readings == {6: 80, 11: None, 16: 82, 21: None}
+    cluster.run("recount", "small", "--run", 1)
