@@ -88,4 +88,13 @@ void ChainEditor::finish(bool changed) {
   std::exchange(done_, {})(changed);
 }
 
+Pending restore_chain(Env& env, const Chain& chain, const std::vector<MetaValue>& listed) {
+  const std::string key = chain_key(chain.stream);
+  const auto found = std::ranges::find(listed, key, &MetaValue::key);
+  const std::optional<View> stored = found == listed.end() ? View() : load_view(found->value);
+  if (!stored || !chain.newer_than(stored->chain)) return {};
+  return env.meta().swap(key, found == listed.end() ? 0 : found->revision,
+                         store_view({.chain = chain}), [](const SwapResult& /*result*/) {});
+}
+
 }  // namespace halvard::log

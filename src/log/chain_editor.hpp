@@ -49,4 +49,8 @@ class ChainEditor {
   Pending step_;
 };
 
+/// Gives `chain` back to etcd if `listed`, a recent listing of all chains, lacks it or has an older
+/// one. If the listing was only stale, the swap meets a conflict.
+Pending restore_chain(Env& env, const Chain& chain, const std::vector<MetaValue>& listed);
+
 }  // namespace halvard::log

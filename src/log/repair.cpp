@@ -50,7 +50,17 @@ void Repair::poll_etcd() {
                               for (const MetaValue& value : *values) {
                                 if (const auto view = load_view(value.value)) holder_.learn(*view);
                               }
+                              restore_chains(*values);
                             });
+}
+
+// A live writer seldom swaps, so an etcd that has lost its chain would otherwise stay without it.
+void Repair::restore_chains(const std::vector<MetaValue>& listed) {
+  restoring_.clear();
+  for (const auto& [name, stream] : holder_.streams()) {
+    const Chain& chain = stream.replica.view.chain;
+    if (chain.lists(env().address())) restoring_.push_back(restore_chain(env(), chain, listed));
+  }
 }
 
 // A node that the writer cannot reach, or has left, learns the commit point this way.

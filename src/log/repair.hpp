@@ -38,6 +38,7 @@ class Repair final : Peers::Listener {
 
   void tick();
   void poll_etcd();
+  void restore_chains(const std::vector<MetaValue>& listed);
   void share_views();
   void start_job();
   void ask_next();
@@ -64,6 +65,7 @@ class Repair final : Peers::Listener {
   uint64_t failed_polls_ = 0;
   Pending tick_;
   Pending poll_;
+  std::vector<Pending> restoring_;
   Pending step_;
   Pending scrub_;
 };

@@ -85,6 +85,7 @@ def test_runs_verdicts_and_revocations_outlive_an_old_and_an_empty_etcd(cluster)
             lambda: cluster.run("token", "list", check=False).stdout == "valid watch:small\n",
             "etcd to get the tokens back",
         )
+        wait_for(lambda: "small/bank1" in cluster.run("log", "list").stdout, "and the chains")
         cluster.check_run(run, cluster.generate(0.5))
         assert statuses_for(cluster, revoked) == {401}
         verdicts = [(one["id"], one["recount"]["equal"]) for one in listed(cluster)]

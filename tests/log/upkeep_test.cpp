@@ -106,6 +106,7 @@ TEST_F(UpkeepTest, AChainThatEtcdHasForgottenComesBackFromTheLogNodes) {
   write(open_writer("a"), 5);
   const Bytes old = stored_chain().value;
   write(open_writer("b"), 5);
+  for (const Address& node : logs.roster().logs) world.cut(node, "etcd");
   const Pending rollback = client.meta().swap(chain_key(kStream), stored_chain().revision, old,
                                               [](const SwapResult& /*result*/) {});
   world.run_for(5s);
@@ -113,6 +114,26 @@ TEST_F(UpkeepTest, AChainThatEtcdHasForgottenComesBackFromTheLogNodes) {
 
   EXPECT_EQ(open_writer("c").opened_at, Offset{10});
   EXPECT_EQ(chain().claimed, Epoch{3});
+}
+
+TEST_F(UpkeepTest, LogNodesGiveEtcdItsChainBackWithoutDisturbingTheWriter) {
+  write(open_writer("a"), 5);
+  const Bytes old = stored_chain().value;
+  TestWriter& writer = open_writer("b");
+  const Bytes present = stored_chain().value;
+  const Pending rollback = client.meta().swap(chain_key(kStream), stored_chain().revision, old,
+                                              [](const SwapResult& /*result*/) {});
+  time_until([&] { return !rollback.waiting(); });
+  ASSERT_EQ(chain().claimed, Epoch{1});
+  world.run_for(3s);
+  EXPECT_EQ(stored_chain().value.text(), present.text());
+
+  const int64_t revision = stored_chain().revision;
+  world.set_etcd_stale(true);
+  world.run_for(20s);
+  world.set_etcd_stale(false);
+  EXPECT_EQ(stored_chain().revision, revision);
+  write(writer, 5);
 }
 
 TEST_F(UpkeepTest, CommittedEntriesAppearThoughNoWriterEverReturns) {
