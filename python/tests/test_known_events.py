@@ -3,14 +3,13 @@
 import csv
 import io
 import json
-import os
-import subprocess
 from types import SimpleNamespace
 
 import halvard
 import numpy as np
 import pytest
-from harness.program import PATIENCE, PROGRAM, ROOT
+from harness.program import PATIENCE, PROGRAM
+from harness.with_scipp import run_with_scipp
 
 FACILITY = """
 [[instrument]]
@@ -233,11 +232,7 @@ print(json.dumps({
 
 
 def test_scipp_gets_units_coordinates_and_variances(known):
-    python = os.environ.get("HALVARD_CONDA_PYTHON")
-    if not python:
-        pytest.skip("HALVARD_CONDA_PYTHON names no Python with scipp")
-    env = known.cluster.env | {"PYTHONPATH": str(ROOT / "python" / "src")}
-    got = json.loads(subprocess.check_output([python, "-W", "error", "-c", SCIPP], env=env))
+    got = json.loads(run_with_scipp(known.cluster, SCIPP))
     pulses = range(RUN_BEGIN, RUN_END)
     counts = np.array([expected("d_spacing", bank, pulses) for bank in BANKS])
     coulomb = sum(charge_of(pulse) for pulse in pulses if pulse not in VETOED) * 3600e-6

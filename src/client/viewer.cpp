@@ -18,10 +18,13 @@ namespace {
 using Clock = std::chrono::steady_clock;
 using nlohmann::json;
 
+// "Changing gateway" in docs/api.md gives the rule and its times.
+
 /// Pictures move to the other gateway when theirs is this much later with a frame.
 constexpr Duration kLag = 60ms;
 /// Heartbeats come twice a second.
-constexpr Duration kSilence = 3s;
+constexpr Duration kSilence = 1500ms;
+constexpr Duration kGreeting = 4s;
 constexpr Duration kTick = 200ms;
 constexpr Duration kComplainAfter = 2s;
 
@@ -86,7 +89,8 @@ class TwoGatewayViewer final : public Viewer {
     if (slept || !reading_) last_heard_ = now;
     for (Line& line : lines_) {
       if (slept || !reading_) line.heard = now;
-      if (line.socket && now - line.heard > kSilence) drop(line, "it has gone silent");
+      const Duration limit = line.can_paint.has_value() ? kSilence : kGreeting;
+      if (line.socket && now - line.heard > limit) drop(line, "it has gone silent");
       if (!line.socket) connect(line);
     }
     if (now - last_heard_ > kComplainAfter && !std::exchange(complained_, true)) {

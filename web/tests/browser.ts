@@ -101,7 +101,7 @@ export class BankOnScreen {
   ) {}
 
   static async find(page: Page, size: [number, number]): Promise<BankOnScreen> {
-    await page.evaluate(async () => void (await document.fonts.ready));
+    await page.evaluate(async () => (await document.fonts.ready).status);
     return new BankOnScreen(panel(page, "Detector").locator("canvas[data-seq]"), size);
   }
 

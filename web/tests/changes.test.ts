@@ -61,7 +61,7 @@ test("an open page moves on to a new run, but a link that was copied from it doe
   await order("start_run", { at: 210 });
   await order("set_mask", { mask: [[131, 131]], at: 214 });
   const axis = { quantity: "tof", low: 0, high: 8000, bins: 2 };
-  await order("set_histogram", { name: "tof", axis, at: 216 });
+  await order("set_histogram", { name: "tof", axis, groups_per_bank: 1, at: 216 });
   await order("set_mask", { mask: [], at: 218 });
   await order("stop_run", { at: 230 });
   sources.play(210, 230);
@@ -181,4 +181,42 @@ test("a run that waits for a source says so, and so does each plot", async (t) =
   await sources.signOff();
   await shows(page.getByRole("heading", { level: 1 }), "No run in progress");
   await shows(coverageOf(page, "Monitors"), /80 counts.*390–399$/);
+});
+
+test("a bank that lost pulses says so, and is divided by what it was live for", async (t) => {
+  const page = await view(t, `per=charge&sum=run&spectrum=tof&${REGION}`);
+  await shows(panel(page, "Regions against time"), "A: 1 pixel");
+  sources = await KnownSources.join(cluster);
+  await order("start_run", { at: 400 });
+  await order("stop_run", { at: 420 });
+  sources.play(400, 404);
+  sources.lose("north", 404, 420);
+  sources.play(404, 420, (name) => name !== "north");
+  await sources.signOff();
+  await settled(cluster, 4);
+
+  await shows(page.getByRole("note"), "Run 4: north was live for 4 of 20 pulses.");
+  await shows(coverageOf(page), "Run 4 · 436 counts · 2 s · 10 µAh · with gaps");
+  await shows(page.getByLabel("Windows' state"), "not live: north");
+  await plotReads(panel(page, "Against a sensor"), 0.5, /^300: 200 ±/);
+  await plotReads(panel(page, "Spectrum"), 0.25, "2000: 8 ± 2");
+  await plotReads(panel(page, "Spectrum"), 0.75, "6000: 202 ± 10");
+  await page.getByLabel("Bank").selectOption("north");
+  await plotReads(panel(page, "Spectrum"), 0.75, /^6000: 200 ±/);
+  await (await BankOnScreen.find(page, [8, 4])).point(6.5, 0.5);
+  await shows(page.getByLabel("Pixel"), "400 counts = 200 counts / µAh");
+
+  await page.getByRole("link", { name: "Runs" }).click();
+  await shows(page.getByRole("row", { name: "Run 4" }), "north was live for 4 of 20 pulses.");
+});
+
+test("an open page follows a cluster that is restored from a copy, and says so", async (t) => {
+  const restore = await cluster.backUp();
+  const page = await view(t, "sum=run");
+  await playRun(5, 420, 480);
+  await shows(coverageOf(page), "Run 5 · 6,300 counts");
+  await restore();
+  await shows(page.getByRole("log"), "restored from a copy");
+  await playRun(5, 420, 424);
+  await shows(coverageOf(page), "Run 5 · 420 counts");
 });

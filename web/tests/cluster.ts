@@ -3,7 +3,7 @@
 import assert from "node:assert/strict";
 import { execFile, spawn, type ChildProcessByStdio } from "node:child_process";
 import { once } from "node:events";
-import { mkdtemp, readFile, rm, writeFile } from "node:fs/promises";
+import { mkdtemp, readFile, rename, rm, writeFile } from "node:fs/promises";
 import { tmpdir } from "node:os";
 import { join } from "node:path";
 import { createInterface } from "node:readline";
@@ -86,6 +86,20 @@ export class Cluster {
 
   async halt(): Promise<void> {
     await this.up?.stop();
+  }
+
+  /** Copies the stopped cluster's data, and returns the function that goes back to that copy. */
+  async backUp(): Promise<() => Promise<void>> {
+    const [data, copy] = [join(this.directory, "data"), join(this.directory, "copy")];
+    await this.halt();
+    await promisify(execFile)("cp", ["-a", data, copy]);
+    await this.resume();
+    return async () => {
+      await this.halt();
+      await rm(data, { recursive: true });
+      await rename(copy, data);
+      await this.resume();
+    };
   }
 
   async close(): Promise<void> {

@@ -101,6 +101,12 @@ export class KnownSources {
     }
   }
 
+  /** Has a source say that it lost the pulses from `first` until before `end`. */
+  lose(name: string, first: number, end: number): void {
+    const lost = [{ first_pulse: first, last_pulse: end - 1 }];
+    send(this.sources.get(name) ?? assert.fail(), { lost, closed: end });
+  }
+
   async signOff(chosen: (name: string) => boolean = () => true): Promise<void> {
     for (const [name, child] of this.sources) {
       if (!chosen(name)) continue;

@@ -3,7 +3,7 @@
 from ._errors import HalvardError, RefusedError, UnavailableError
 from ._histogram import Axis, Histogram
 from ._instrument import Instrument, connect
-from ._records import Exposure, Frame, Reading, Region, Run
+from ._records import Exposure, Frame, Reading, Region, Run, SourceTally
 from .source import Source, SourceError
 
 __all__ = [
@@ -19,6 +19,7 @@ __all__ = [
     "Run",
     "Source",
     "SourceError",
+    "SourceTally",
     "UnavailableError",
     "connect",
 ]

@@ -1,3 +1,9 @@
+import logging
+
+# For what a script should know, though its call succeeded.
+log = logging.getLogger("halvard")
+
+
 class HalvardError(Exception):
     """A failure whose text names the cause."""
 

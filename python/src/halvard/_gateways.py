@@ -17,9 +17,9 @@ from typing import Any
 
 from ._errors import HalvardError, RefusedError, UnavailableError
 
-# Seconds. Each round of the gateways waits twice as long, so that a paused gateway costs little
-# and a slow answer still comes.
+# Seconds. "Changing gateway" in docs/api.md gives the rule and its times.
 _FIRST_TRY = 0.5
+_BETWEEN_ROUNDS = 0.1
 
 
 class Gateways:
@@ -99,7 +99,7 @@ class Gateways:
             if time.monotonic() >= deadline:
                 raise UnavailableError(explanation or failure)
             limit = min(2 * limit, self._patience)
-            time.sleep(0.1)
+            time.sleep(_BETWEEN_ROUNDS)
 
     def _exchange(
         self, index: int, target: str, content: bytes | None, timeout: float

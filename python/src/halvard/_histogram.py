@@ -5,7 +5,7 @@ from __future__ import annotations
 import importlib
 import json
 import struct
-from collections.abc import Mapping
+from collections.abc import Callable, Mapping, Sequence
 from dataclasses import dataclass, field
 from typing import Any, Literal
 
@@ -20,6 +20,14 @@ Quantity = Literal["tof", "wavelength", "d_spacing", "q"]
 _UNITS = {"tof": "us", "wavelength": "angstrom", "d_spacing": "angstrom", "q": "1/angstrom"}
 # The names that scippneutron and its relatives give these coordinates.
 _SCIPP_NAMES = {"tof": "tof", "wavelength": "wavelength", "d_spacing": "dspacing", "q": "Q"}
+
+
+def _charge(divisor: Json) -> float:
+    return float(divisor["charge_uah"])
+
+
+def _counts_of(monitor: str) -> Callable[[Json], float]:
+    return lambda divisor: float(divisor["monitors"][monitor])
 
 
 @dataclass(frozen=True)
@@ -64,6 +72,8 @@ class Histogram:
     """While false, some events of the pulses that were asked for are still to come."""
     seq: int
     _banks: Mapping[str, Json] = field(repr=False)
+    _divisors: Sequence[Json] = field(repr=False)
+    """One for each bank, or one for all the counts."""
 
     @classmethod
     def from_picture(cls, picture: bytes, banks: Mapping[str, Json]) -> Histogram:
@@ -73,6 +83,10 @@ class Histogram:
         spec = header["histogram"]
         exposure = Exposure(**known_fields(Exposure, header["exposure"]))
         axis = Axis(**known_fields(Axis, spec["axis"])) if spec["axis"] else None
+        divisors = [header["exposure"]]
+        if own := header["divisors"]:
+            by_bank = axis is None or spec["groups_per_bank"] > 0
+            divisors = [own["banks"][bank] for bank in banks] if by_bank else [own["summed"]]
         return cls(
             **known_fields(cls, header | {"exposure": exposure}),
             name=spec["name"],
@@ -80,6 +94,7 @@ class Histogram:
             axis=axis,
             counts=cells.astype(np.int64).reshape((-1, axis.bins) if axis else (-1,)),
             _banks=banks,
+            _divisors=divisors,
         )
 
     @property
@@ -106,15 +121,31 @@ class Histogram:
         raise HalvardError(f"there is no bank '{name}'; there are {', '.join(self._banks)}")
 
     def normalised(self, monitor: str | None = None) -> NDArray[np.float64]:
-        """The counts for each uAh of proton charge, or for each count of `monitor`."""
+        """The counts for each uAh of proton charge, or for each count of `monitor`.
+
+        Each bank is divided by what it was live for, and is NaN if that is nothing.
+        """
         monitors = self.exposure.monitors
         if monitor is not None and monitor not in monitors:
             raise HalvardError(f"there is no monitor '{monitor}'; there are {list(monitors)}")
-        divisor = self.exposure.charge_uah if monitor is None else monitors[monitor]
-        if divisor <= 0:
+        divisor = self._divisor(_charge if monitor is None else _counts_of(monitor))
+        if not (divisor > 0).any():
             what = "proton charge" if monitor is None else "monitor counts"
             raise HalvardError(f"these pulses have no {what} to normalise by")
-        return np.asarray(self.counts / divisor, dtype=np.float64)
+        return np.asarray((self.counts.T / divisor).T, dtype=np.float64)
+
+    def _divisor(self, pick: Callable[[Json], float], bank: str | None = None) -> NDArray[Any]:
+        """One number if that does for all counts, or else one for each group or pixel."""
+        amounts = np.array([pick(one) for one in self._divisors], dtype=np.float64)
+        if amounts.any():
+            amounts[amounts == 0] = np.nan
+        if len(amounts) == 1:
+            return np.asarray(amounts[0])
+        if bank is not None:
+            return np.asarray(amounts[list(self._banks).index(bank)])
+        if self.axis is not None:
+            return np.repeat(amounts, len(self.counts) // len(amounts))
+        return np.repeat(amounts, [one["width"] * one["height"] for one in self._banks.values()])
 
     def to_scipp(self, bank: str | None = None) -> Any:
         """A `scipp.DataArray` of counts with Poisson variances, which needs scipp installed.
@@ -122,19 +153,19 @@ class Histogram:
         An image has the dimension `detector_number`, or with `bank` the dimensions `y` and `x`.
         Any other histogram has `group`, and its axis with bin edges. The exposure becomes the
         coordinates `proton_charge`, `duration` and `<monitor>_counts`. They are not aligned, so
-        arithmetic between two runs drops those that differ.
+        arithmetic between two runs drops those that differ. If some source was not live
+        throughout, they give what each group or pixel was live for.
         """
         try:
             sc: Any = importlib.import_module("scipp")
         except ImportError as error:
             raise HalvardError("to_scipp needs the package scipp") from error
         counts = self.counts if bank is None else self.bank(bank)
-        exposure = {
-            "proton_charge": sc.scalar(float(self.exposure.charge_uah), unit="uAh"),
-            "duration": sc.scalar(float(self.exposure.seconds), unit="s"),
+        exposure: dict[str, tuple[Callable[[Json], float], str]] = {
+            "proton_charge": (_charge, "uAh"),
+            "duration": (lambda divisor: divisor["seconds"], "s"),
+            **{f"{name}_counts": (_counts_of(name), "counts") for name in self.exposure.monitors},
         }
-        for monitor, count in self.exposure.monitors.items():
-            exposure[f"{monitor}_counts"] = sc.scalar(float(count), unit="counts")
         coords = {}
         if self.axis is not None:
             dims = ["group", _SCIPP_NAMES[self.axis.quantity]]
@@ -149,8 +180,14 @@ class Histogram:
                     coords[dim] = sc.arange(dim, size, unit=None)
         values = counts.astype(np.float64)
         data = sc.array(dims=dims, values=values, variances=values, unit="counts")
-        array = sc.DataArray(data, coords=coords | exposure, name=self.name)
-        for name in exposure:
+        array = sc.DataArray(data, coords=coords, name=self.name)
+        for name, (pick, unit) in exposure.items():
+            amounts = self._divisor(pick, bank)
+            array.coords[name] = (
+                sc.array(dims=dims[:1], values=amounts, unit=unit)
+                if amounts.ndim
+                else sc.scalar(float(amounts), unit=unit)
+            )
             array.coords.set_aligned(name, False)
         return array
 

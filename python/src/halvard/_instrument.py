@@ -9,6 +9,7 @@ from collections.abc import Iterable
 from dataclasses import asdict
 from typing import Any
 
+from ._errors import log
 from ._gateways import Gateways
 from ._histogram import Axis
 from ._records import Json, Region, Run
@@ -55,6 +56,8 @@ class Instrument(Viewer):
         """
         preset = _preset(seconds=seconds, charge_uah=charge_uah, counts=counts)
         reply = self._command("start_run", title=title, preset=preset | {"monitor": monitor}, at=at)
+        if absent := reply.get("absent"):
+            log.warning("run %d starts without %s", reply["run"], ", ".join(absent))
         return int(reply["run"])
 
     def stop_run(

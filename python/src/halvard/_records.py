@@ -32,7 +32,31 @@ class Exposure:
     charge_uah: float
     events: int
     """All saved events, of detectors and monitors, binned or not."""
+    counts: int
+    """The detectors' events that a preset goes by: not vetoed, masked or unknown."""
+    masked: int
+    unknown: int
+    undeclared: int
     monitors: Mapping[str, int]
+
+
+@dataclass(frozen=True)
+class SourceTally:
+    """A detector's or monitor's part in a run. The first four are what it was live for."""
+
+    pulses: int
+    good_pulses: int
+    seconds: float
+    charge_uah: float
+    events: int
+    counts: int
+    vetoed: int
+    masked: int
+    unknown: int
+    undeclared: int
+    not_live: int
+    late: int
+    left_out: int
 
 
 @dataclass(frozen=True)
@@ -61,9 +85,16 @@ class Frame:
     vetoed: int
     masked: int
     unknown: int
+    undeclared: int
+    not_live: int
+    late: int
+    left_out: int
+    absent: Sequence[str]
+    """The detectors and monitors that were not live for all of its pulses."""
     time_ns: int | None
     pulses: int
     good_pulses: int
+    seconds: float
     charge_uah: float
     monitors: Mapping[str, int]
     readings: Sequence[Reading]
@@ -98,15 +129,26 @@ class Run:
     started_by: str
     stopped_by: str
     exposure: Exposure
+    sources: Mapping[str, SourceTally]
+    gaps: Sequence[Json]
+    """Each `source` that was not live from a `first_pulse` to a `last_pulse`, timing too."""
+    omissions: Sequence[Json]
+    """Each `source` that left input out, with a `count` of times and the `latest` cause."""
     audit: Literal["pending", "equal", "different", "impossible"]
     recount: Json | None
     """The verdict of `halvard recount`, if there has been one."""
     histograms: Sequence[Json] = field(repr=False)
     """Each binning that it has had, with its `name`, `id`, `first_pulse` and `last_pulse`."""
+    deleted: Json | None = None
+    """Once its raw events have been deleted, `by` whom and at which `time_ns`."""
 
     @classmethod
     def from_json(cls, json: Json) -> Run:
         items = known_fields(cls, json)
+        items["sources"] = {
+            name: SourceTally(**known_fields(SourceTally, tally))
+            for name, tally in json["sources"].items()
+        }
         items["exposure"] = Exposure(**known_fields(Exposure, json["exposure"]))
         return cls(**items)
 

@@ -10,7 +10,7 @@ import urllib.parse
 from collections.abc import Iterator, Sequence
 from typing import Any
 
-from ._errors import HalvardError, RefusedError, UnavailableError
+from ._errors import HalvardError, RefusedError, UnavailableError, log
 from ._gateways import Gateways
 from ._histogram import Histogram
 from ._records import Frame, Json, Run
@@ -19,6 +19,7 @@ from ._windows import complete_in_order, first_steady
 # Seconds for which a gateway holds a request for frames. A paused one is noticed soon after.
 _POLL = 0.5
 _LEAST_TRYING = 2.0
+_RUNS_A_PAGE = 100
 
 
 def _timed_out(problems: Sequence[str]) -> TimeoutError:
@@ -92,7 +93,12 @@ class Viewer:
         return (self._with_bins(frame, histograms, timeout) for frame in complete)
 
     def _now(self, deadline: float) -> int:
-        return max(self._seen, int(json.loads(self._await("/frames", deadline, last=0))["seq"]))
+        return self._learn_newest(json.loads(self._await("/frames", deadline, last=0))["seq"])
+
+    def _learn_newest(self, seq: int) -> int:
+        """Takes the log's own word, which is lower than before only after a restore."""
+        self._seen = seq
+        return seq
 
     def _batches(
         self, after: int, timeout: float | None, deadline: float = math.inf
@@ -101,6 +107,11 @@ class Viewer:
         while True:
             left = min(quiet_until, deadline) - time.monotonic()
             answer = self._get("/frames", after=after, wait=round(max(0, min(_POLL, left)), 3))
+            if answer.get("rewound"):
+                log.warning(
+                    "%s was restored from a copy: its frames end at %d, not %d",
+                    *(self.name, self._learn_newest(answer["seq"]), after),
+                )
             after = answer["seq"]
             if answer["frames"]:
                 self._seen = max(self._seen, after)
@@ -119,6 +130,8 @@ class Viewer:
             # After a long pause in the loop, only the last few frames matter.
             after = max(after, self._now(deadline_after(timeout)) - 50)
             batch = next(self._batches(after, timeout))
+            if batch[0].seq <= after:
+                shown = -1
             after = batch[-1].seq
             real = [one for one in batch if not one.provisional and one.first_pulse >= shown]
             if real:
@@ -135,7 +148,7 @@ class Viewer:
                 _histogram_path(name),
                 deadline_after(timeout),
                 sum=span,
-                after=self._seen,
+                after=max(self._seen, frame.seq),
                 stale=True,
             )
             bins[name] = self._unpack(picture)
@@ -168,23 +181,33 @@ class Viewer:
         if len(spans) > 1:
             raise HalvardError("give only one of run, last, since and pulses")
         span = spans[0] if spans else "run"
-        query = {"sum": span, "binning": binning, "after": self._seen, "stale": stale}
-        return self._unpack(self._gateways.request(self._path + _histogram_path(name), query))
+        # Only a stale answer can be older than what this client has seen.
+        after = self._seen if stale else None
+        query = {"sum": span, "binning": binning, "after": after, "stale": stale}
+        histogram = self._unpack(self._gateways.request(self._path + _histogram_path(name), query))
+        if not stale and run is None:
+            self._learn_newest(histogram.seq)
+        return histogram
 
     def _unpack(self, picture: bytes) -> Histogram:
         histogram = Histogram.from_picture(picture, self._banks)
         self._seen = max(self._seen, histogram.seq)
         return histogram
 
-    def runs(self, *, stale: bool = False) -> list[Run]:
-        """Newest first."""
+    def runs(
+        self, *, limit: int | None = None, before: int | None = None, stale: bool = False
+    ) -> list[Run]:
+        """Newest first: all, or at most `limit`, of those with ids under `before`."""
         runs: list[Run] = []
-        older = None
-        while True:
-            page = self._get("/runs", before=older, stale=stale)
+        while limit is None or len(runs) < limit:
+            wanted = _RUNS_A_PAGE if limit is None else min(limit - len(runs), _RUNS_A_PAGE)
+            page = self._get("/runs", before=before, limit=wanted, stale=stale)
             runs += map(Run.from_json, page["runs"])
-            if (older := page["older"]) is None:
-                return runs
+            if page["lost"]:
+                log.warning("no archive has the records of runs %s", page["lost"])
+            if (before := page["older"]) is None:
+                break
+        return runs
 
     def run(self, run: int, *, stale: bool = False) -> Run:
         return Run.from_json(self._get(f"/runs/{run}", stale=stale))

@@ -14,7 +14,12 @@ def complete_in_order(frames: Iterator[Frame]) -> Iterator[Frame]:
     waiting: dict[int, Frame] = {}
     guessed = None
     next_pulse = None
+    seq = 0
     for frame in frames:
+        if frame.seq <= seq:
+            # The cluster was restored from a copy, so what was awaited will never come.
+            waiting, guessed, next_pulse = {}, None, None
+        seq = frame.seq
         if frame.provisional:
             guessed = frame.first_pulse
             continue

@@ -2,6 +2,7 @@ import { decodePacket, type Packet } from "./decode";
 import { instrumentPath, knownGateways, refusal, rejectToken, token } from "./http";
 import type { Frame, Message, State, View } from "./types";
 
+// "Changing gateway" in docs/api.md gives the rule and its times.
 const TICK_MS = 100;
 /** The views move to the spare gateway once it has been ahead for this long. */
 const BEHIND_MS = 250;
@@ -21,6 +22,8 @@ export type Connection = "connecting" | "connected" | "stale" | "disconnected";
 export interface FeedEvents {
   /** Frames begin after the present one, so earlier ones must be fetched. */
   onStart(): void;
+  /** The cluster was restored from a copy, so frames that were given may never have happened. */
+  onRewound(): void;
   /** In order of `seq`, each once. */
   onFrame(frame: Frame): void;
   onState(state: State): void;
@@ -192,11 +195,15 @@ export class Feed {
         link.greeted = this.everConnected = true;
         link.seq = message.seq;
         for (const [id, { view }] of this.watches) warm(link, id, view);
-        if (this.seq === null) {
-          this.seq = message.seq;
-          for (const watch of this.watches.values()) watch.seq = 0;
-          this.events.onStart();
-        }
+        if (this.seq === null) this.startAfter(message.seq);
+        this.review();
+        break;
+      case "rewound":
+        link.seq = message.seq;
+        link.behindSince = null;
+        for (const other of this.links) if (other !== link) this.drop(other);
+        this.events.onRewound();
+        this.startAfter(message.seq);
         this.review();
         break;
       case "frame":
@@ -214,6 +221,12 @@ export class Feed {
         else if (message.status === 403) refusal.value = message.error;
         break;
     }
+  }
+
+  private startAfter(seq: number): void {
+    this.seq = seq;
+    for (const watch of this.watches.values()) watch.seq = 0;
+    this.events.onStart();
   }
 
   private onFrame(link: Link, frame: Frame): void {

@@ -1,12 +1,15 @@
 import { signal } from "@preact/signals";
 import { notify } from "../model/notices";
-import type { Command, Pulse } from "./types";
+import type { Command, CommandReply } from "./types";
 
 const TOKEN_KEY = "halvard-token";
-const ANSWER_TIMEOUT_MS = 2000;
-/** A gateway tries for a few seconds to get a command saved, and a download may read the log. */
-export const SLOW_ANSWER_TIMEOUT_MS = 15000;
-const COMMAND_ROUNDS = 3;
+// "Changing gateway" in docs/api.md gives the rule and its times.
+const FIRST_TRY_MS = 500;
+const BETWEEN_ROUNDS_MS = 100;
+/** For a command or a download. */
+export const PATIENCE_MS = 60_000;
+/** For what is asked for again and again, so that the page soon says when that fails. */
+const POLL_PATIENCE_MS = 3000;
 
 /** Kept for this tab only, and out of the address, so that a shared link carries no rights. */
 export const token = signal(sessionStorage.getItem(TOKEN_KEY));
@@ -61,6 +64,9 @@ export class Refused extends Error {
   }
 }
 
+/** No gateway could answer for now. */
+class Unavailable extends Error {}
+
 export function describeError(error: unknown): string {
   return error instanceof Error ? error.message : String(error);
 }
@@ -70,51 +76,66 @@ interface Reply {
   headers: Headers;
 }
 
-/** Asks each gateway in turn until one answers. With a body, the request is a POST. */
-export async function request(path: string, timeoutMs: number, body?: string): Promise<Reply> {
-  const headers = new Headers();
+/** Gives up on a gateway whose answer has not begun after `limitMs`. */
+async function exchange(url: string, limitMs: number, body?: string): Promise<Reply> {
   const bearer = token.peek();
+  const headers = new Headers();
   if (bearer !== null) headers.set("Authorization", `Bearer ${bearer}`);
   if (body !== undefined) headers.set("Content-Type", "application/json");
-  let cause = "No gateway answers.";
-  for (const origin of gateways) {
-    try {
-      const method = body === undefined ? "GET" : "POST";
-      const abort = AbortSignal.timeout(timeoutMs);
-      const response = await fetch(origin + path, { method, headers, body, signal: abort });
-      if (response.ok) {
-        const content = await response.blob();
-        gateways = [origin, ...gateways.filter((other) => other !== origin)];
-        return { content, headers: response.headers };
-      }
-      cause = ((await response.json()) as { error: string }).error;
-      if (response.status === 401) rejectToken(bearer, cause);
-      if (response.status < 500) throw new Refused(response.status, cause);
-    } catch (error) {
-      if (error instanceof Refused) throw error;
-    }
+  const abort = new AbortController();
+  let timer = setTimeout(() => abort.abort(), limitMs);
+  try {
+    const method = body === undefined ? "GET" : "POST";
+    const response = await fetch(url, { method, headers, body, signal: abort.signal });
+    clearTimeout(timer);
+    // Only a file takes long to arrive.
+    const file = response.headers.has("Content-Disposition");
+    timer = setTimeout(() => abort.abort(), file ? PATIENCE_MS : limitMs);
+    if (response.ok) return { content: await response.blob(), headers: response.headers };
+    const { error } = (await response.json()) as { error: string };
+    if (response.status === 401) rejectToken(bearer, error);
+    throw response.status === 503 ? new Unavailable(error) : new Refused(response.status, error);
+  } finally {
+    clearTimeout(timer);
   }
-  throw new Error(cause);
 }
 
-export async function getJson<Answer>(path: string): Promise<Answer> {
-  return JSON.parse(await (await request(path, ANSWER_TIMEOUT_MS)).content.text()) as Answer;
+/** Asks each gateway in turn until one answers. With a body, the request is a POST. */
+export async function request(path: string, patienceMs: number, body?: string): Promise<Reply> {
+  const deadline = performance.now() + patienceMs;
+  let cause = "No gateway answers.";
+  for (let limitMs = FIRST_TRY_MS; ; limitMs = Math.min(2 * limitMs, patienceMs)) {
+    for (const origin of gateways) {
+      try {
+        const reply = await exchange(origin + path, limitMs, body);
+        gateways = [origin, ...gateways.filter((other) => other !== origin)];
+        return reply;
+      } catch (error) {
+        if (error instanceof Refused) throw error;
+        if (error instanceof Unavailable) cause = error.message;
+      }
+    }
+    if (performance.now() >= deadline) throw new Unavailable(cause);
+    await new Promise((resolve) => setTimeout(resolve, BETWEEN_ROUNDS_MS));
+  }
 }
 
-/** Gives a command, and returns the pulse at which it takes effect. Repeats have no effect. */
-export async function giveCommand(instrument: string, command: Command): Promise<Pulse> {
+export async function getJson<Answer>(
+  path: string,
+  patienceMs = POLL_PATIENCE_MS,
+  body?: string,
+): Promise<Answer> {
+  return JSON.parse(await (await request(path, patienceMs, body)).content.text()) as Answer;
+}
+
+/** Gives a command. However often it has to be sent, it takes effect once. */
+export async function giveCommand(instrument: string, command: Command): Promise<CommandReply> {
   const [random = 0n] = crypto.getRandomValues(new BigUint64Array(1));
   const body = JSON.stringify({ ...command, id: Number(random >> 12n) + 1 });
-  const path = `${instrumentPath(instrument)}/commands`;
-  for (let round = 1; ; round++) {
-    try {
-      const answer = await request(path, SLOW_ANSWER_TIMEOUT_MS, body);
-      return (JSON.parse(await answer.content.text()) as { at: Pulse }).at;
-    } catch (error) {
-      if (error instanceof Refused) throw error;
-      if (round === COMMAND_ROUNDS) {
-        throw new Error(`${describeError(error)} The command may still take effect.`);
-      }
-    }
+  try {
+    return await getJson(`${instrumentPath(instrument)}/commands`, PATIENCE_MS, body);
+  } catch (error) {
+    if (error instanceof Refused) throw error;
+    throw new Unavailable(`${describeError(error)} The command may still take effect.`);
   }
 }

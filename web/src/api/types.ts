@@ -57,13 +57,25 @@ export interface Description {
   sensors: Sensor[];
 }
 
-export interface Exposure {
-  pulses: number;
+/** What counts can be divided by. 0 means that there is nothing. */
+export interface Divisor {
   seconds: number;
   charge_uah: number;
-  events: number;
   monitors: Record<string, number>;
 }
+
+export interface Exposure extends Divisor {
+  pulses: number;
+  events: number;
+  /** The detectors' events that a preset goes by. */
+  counts: number;
+}
+
+/** A detector's or monitor's part in a run: the pulses that it was live for, and events. */
+export type SourceTally = Record<
+  "pulses" | "unknown" | "undeclared" | "not_live" | "late" | "left_out",
+  number
+>;
 
 export interface Preset {
   seconds?: number;
@@ -80,6 +92,10 @@ export interface Run {
   started_by: string;
   preset: Preset;
   exposure: Exposure;
+  sources: Record<string, SourceTally>;
+  gaps: { source: string; first_pulse: Pulse; last_pulse: Pulse }[];
+  omissions: { source: string; count: number; latest: string }[];
+  deleted?: { by: string; time_ns: number };
   histograms: Binning[];
   audit: "pending" | "equal" | "different" | "impossible";
   recount: { equal: boolean } | null;
@@ -109,8 +125,9 @@ export interface Frame {
   incomplete_sources: string[];
   events: number;
   run_events: number;
+  absent: string[];
   time_ns: number | null;
-  pulses: number;
+  seconds: number;
   charge_uah: number;
   monitors: Record<string, number>;
   readings: { name: string; value: number | null }[];
@@ -121,7 +138,7 @@ export type Message =
   | State
   | Frame
   | { type: "beat" }
-  | { type: "hello"; seq: number }
+  | { type: "hello" | "rewound"; seq: number }
   | { type: "error"; id: number | null; error: string; status?: number };
 
 export interface Overview {
@@ -198,6 +215,8 @@ export interface PictureHeader extends Extent {
   seq: number;
   histogram: Histogram;
   exposure: Exposure;
+  /** Null if every source was live throughout, so that the exposure is the divisor. */
+  divisors: { banks: Record<string, Divisor>; summed: Divisor } | null;
   dtype: "u8" | "u16" | "u32" | "u64" | "log8";
   total: number;
   low: number;
@@ -209,6 +228,12 @@ export interface RegionHeader {
   seq: number;
   pixels: number;
   windows: { first_pulse: Pulse; counts: number; complete: boolean }[];
+}
+
+export interface CommandReply {
+  at: Pulse;
+  /** For a run's start, the sources that are not sending. */
+  absent?: string[];
 }
 
 export type Command =

@@ -1,12 +1,12 @@
 import { useLayoutEffect, useMemo, useRef, useState } from "preact/hooks";
 import type { Picture } from "../api/decode";
-import type { Bank, Histogram, MaskHeader, Point, Shape, State, View } from "../api/types";
+import type { Bank, Histogram, MaskHeader, Point, Shape, State, Tile, View } from "../api/types";
 import { saveHistogram } from "../model/downloads";
 import { exact, measured, plural } from "../model/format";
 import { namesIn } from "../model/history";
 import { useMask, usePicture, useSize, type Loading, type Size } from "../model/hooks";
 import { notify } from "../model/notices";
-import { countsUnit, divisor } from "../model/physics";
+import { countsUnit, divisor, exposureOf, hasGaps } from "../model/physics";
 import { adjust, MAX_REGIONS, route } from "../model/route";
 import type { Session } from "../model/session";
 import { BinningMenu } from "../parts/binning-menu";
@@ -78,7 +78,7 @@ function ReadOut(props: { session: Session; view: View; bank: Bank; at: Point })
   const { per } = route.value;
   let value = "…";
   if (picture && tile?.bank === bank.name && tile.x === x && tile.y === y) {
-    const scale = divisor(per, picture.exposure);
+    const scale = divisor(per, exposureOf(picture, bank.name));
     value = `${exact(picture.total)} counts`;
     if (per && scale > 0) value += ` = ${measured(picture.total / scale, 6)} ${countsUnit(per)}`;
   }
@@ -87,6 +87,14 @@ function ReadOut(props: { session: Session; view: View; bank: Bank; at: Point })
       {bank.name} · x {x}, y {y} · id {pixelId(bank, at)} · <b>{value}</b>
     </output>
   );
+}
+
+function gapsOf(picture: Picture): Record<string, string> {
+  const { divisors, exposure } = picture;
+  const brief = Object.entries(divisors?.banks ?? {}).filter(([bank]) => hasGaps(picture, bank));
+  const words = (seconds: number) =>
+    seconds === 0 ? "not live" : `live ${measured(seconds)} of ${measured(exposure.seconds)} s`;
+  return Object.fromEntries(brief.map(([bank, { seconds }]) => [bank, words(seconds)]));
 }
 
 interface ImageProps {
@@ -103,9 +111,10 @@ function useImage({ session, panes, size, picture, mask, draft }: ImageProps) {
   const { per, colours, extremes, regions = [] } = route.value;
   const painter = useMemo(() => new Painter(), []);
   const painting = useMemo(() => {
-    const scale = picture ? divisor(per, picture.exposure) : 0;
+    if (!picture) return null;
+    const divisorOf = (tile: Tile) => divisor(per, exposureOf(picture, tile.bank));
     const colouring = { log: colours !== "linear", trim: !extremes };
-    return picture && scale > 0 ? painter.paint(picture, scale, colouring) : null;
+    return picture.tiles.some(divisorOf) ? painter.paint(picture, divisorOf, colouring) : null;
   }, [picture, per, colours, extremes]);
   const masked = useMemo(() => {
     const piecesOf = (bank: Bank) => ({
@@ -116,6 +125,7 @@ function useImage({ session, panes, size, picture, mask, draft }: ImageProps) {
   }, [session, mask]);
   const open = picture?.complete === false ? session.openWindows() : [];
   const partial = session.banksOf(namesIn(open, (slot) => slot.incompleteSources));
+  const gaps = picture ? gapsOf(picture) : {};
   const outlines: Outline[] = regions.map(({ shape, index }) => ({
     shape,
     label: regionName(index),
@@ -126,8 +136,9 @@ function useImage({ session, panes, size, picture, mask, draft }: ImageProps) {
   useLayoutEffect(() => {
     const context = prepare(canvas.current, size);
     const unit = `${countsUnit(per)} per pixel`;
-    if (context) drawScene(context, size, { panes, painting, unit, masked, partial, outlines });
-  }, [panes, painting, masked, JSON.stringify([partial, outlines])]);
+    if (context)
+      drawScene(context, size, { panes, painting, unit, masked, partial, gaps, outlines });
+  }, [panes, painting, masked, JSON.stringify([partial, gaps, outlines])]);
   return { canvas, blank: picture !== null && painting === null };
 }
 

@@ -13,13 +13,15 @@ function MonitorRates({ session }: { session: Session }) {
   return (
     <span class="muted rates">
       {session.description.monitors.map((name) => {
-        const rate = overall(recent ?? [], (slot) => ({
+        const live = recent?.filter((slot) => !slot.absent.includes(name));
+        const known = live && (live.length > 0 || recent?.length === 0);
+        const rate = overall(live ?? [], (slot) => ({
           amount: slot.monitors[name] ?? 0,
           over: slot.seconds,
         }));
         return (
           <span>
-            {name} <b>{recent ? steady(rate) : "–"}</b>/s
+            {name} <b>{known ? steady(rate) : "–"}</b>/s
           </span>
         );
       })}

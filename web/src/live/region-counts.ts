@@ -1,6 +1,6 @@
 import { useLayoutEffect, useMemo } from "preact/hooks";
 import type { Pulse, RegionHeader } from "../api/types";
-import { HISTORY_WINDOWS } from "../model/history";
+import { HISTORY_WINDOWS, type Slot } from "../model/history";
 import type { Region } from "../model/route";
 import type { Session } from "../model/session";
 
@@ -23,7 +23,13 @@ export class RegionCounts {
   }
 }
 
-export type CountedRegion = Region & { counts: RegionCounts };
+export type CountedRegion = Region & { counts: RegionCounts; source: string | undefined };
+
+/** Null if it is not known, or if the region's bank was not live for the whole window. */
+export function countIn({ counts, source }: CountedRegion, slot: Slot): number | null {
+  if (source !== undefined && slot.absent.includes(source)) return null;
+  return counts.byWindow.get(slot.first) ?? null;
+}
 
 /** Counts each region for as long as its shape is among `regions`. */
 export function useRegionCounts(session: Session, regions: Region[]): CountedRegion[] {
@@ -35,7 +41,8 @@ export function useRegionCounts(session: Session, regions: Region[]): CountedReg
   const counted = regions.map((region) => {
     const counts = kept.get(keyOf(region)) ?? new RegionCounts();
     kept.set(keyOf(region), counts);
-    return { ...region, counts };
+    const bank = session.description.banks.find(({ name }) => name === region.shape.bank);
+    return { ...region, counts, source: bank?.source };
   });
 
   useLayoutEffect(() => {

@@ -3,7 +3,7 @@ import { saveTable } from "../model/downloads";
 import { extentOf, fileWords } from "../model/extent";
 import { plural, withUnit } from "../model/format";
 import type { Slot } from "../model/history";
-import { countsUnit, divisor } from "../model/physics";
+import { countsUnit, divisor, monitorOf } from "../model/physics";
 import { adjust, route, type Region } from "../model/route";
 import { Grouping, type Measure } from "../model/series";
 import type { Session } from "../model/session";
@@ -13,7 +13,7 @@ import { Dialog, Menu, named, NEEDS_STEER, Switch } from "../parts/controls";
 import { Coverage, Empty, Panel, type Downloads } from "../parts/panel";
 import { Chart, type ChartProps } from "../plot/chart";
 import { regionName, seriesColour } from "../plot/theme";
-import type { CountedRegion } from "./region-counts";
+import { countIn, type CountedRegion } from "./region-counts";
 import { chosenSpectrum, SpectrumPlot, useSpectrum } from "./spectrum";
 import { spanSeconds } from "./trends";
 
@@ -28,11 +28,13 @@ function changeRegion(index: number, change: (region: Region) => Region[]): void
 }
 
 /** A region's counts over the time, charge or monitor counts of the same windows. */
-function rateOf({ counts }: CountedRegion): Measure {
+function rateOf(region: CountedRegion): Measure {
   const { per } = route.value;
+  const monitor = monitorOf(per);
   return (slot) => {
-    const amount = counts.byWindow.get(slot.first);
-    if (amount === undefined || slot.standing === "partial") return null;
+    const amount = countIn(region, slot);
+    if (amount === null || slot.standing === "partial") return null;
+    if (monitor !== undefined && slot.absent.includes(monitor)) return null;
     return { amount, over: per === undefined ? slot.seconds : divisor(per, slot) };
   };
 }
@@ -59,7 +61,7 @@ function saveCounts({ session, regions }: Props): void {
   const slots = counted(regions, session.slots);
   const rows = slots.map((slot) => [
     ...[slot.time, slot.first, slot.seconds, slot.charge_uah],
-    ...regions.map(({ counts }) => counts.byWindow.get(slot.first) ?? null),
+    ...regions.map((region) => countIn(region, slot)),
     ...[...slot.sensors, slot.last, slot.run],
     ...normalised.flatMap((region) => {
       const part = rateOf(region)(slot);

@@ -69,8 +69,7 @@ function StartDialog({ session, onClose }: { session: Session; onClose: () => vo
 /** How near a run is to the first of its presets that will stop it. */
 function progressOf({ preset, exposure }: Run): { part: number; goal: string } | undefined {
   const { seconds = 0, charge_uah = 0, counts = 0, monitor } = preset;
-  const inMonitors = Object.values(exposure.monitors).reduce((sum, count) => sum + count, 0);
-  const counted = monitor ? (exposure.monitors[monitor] ?? 0) : exposure.events - inMonitors;
+  const counted = monitor ? (exposure.monitors[monitor] ?? 0) : exposure.counts;
   return [
     { part: exposure.seconds / seconds, goal: duration(seconds) },
     { part: exposure.charge_uah / charge_uah, goal: `${measured(charge_uah)} µAh` },

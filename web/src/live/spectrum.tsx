@@ -1,6 +1,6 @@
-import { useMemo } from "preact/hooks";
+import { useLayoutEffect, useMemo, useState } from "preact/hooks";
 import type { Picture } from "../api/decode";
-import type { Axis, Histogram, View } from "../api/types";
+import type { Axis, Bank, Histogram, View } from "../api/types";
 import { saveHistogram } from "../model/downloads";
 import { withUnit } from "../model/format";
 import { usePicture, type Loading } from "../model/hooks";
@@ -28,16 +28,16 @@ export function ScaleSwitch(props: { value: Scale; onChange: (scale: Scale) => v
 }
 
 interface PlotProps {
-  loading: Loading<Picture>;
+  loading: Loading<Picture> & { banks: Bank[] };
   colour: string;
   log?: boolean;
   onZoom?: ChartProps["onZoom"];
 }
 
-export function SpectrumPlot({ loading: { value: picture, error }, ...look }: PlotProps) {
+export function SpectrumPlot({ loading: { value: picture, error, banks }, ...look }: PlotProps) {
   const { per } = route.value;
   const traces = useMemo(() => {
-    const curve = picture && toSpectrum(picture, per);
+    const curve = picture && toSpectrum(picture, banks, per);
     return curve ? [{ label: "", colour: look.colour, curve }] : [];
   }, [picture, per, look.colour]);
   const axis = picture?.histogram.axis;
@@ -59,11 +59,17 @@ export function SpectrumPlot({ loading: { value: picture, error }, ...look }: Pl
 
 /** Watches a histogram as one spectrum, and offers it for download at full resolution. */
 export function useSpectrum(session: Session, view: View | null) {
-  const { name } = session.description;
-  const whole = view && { ...view, ...session.viewOf(view.histogram), rows: 1 };
+  const { name, banks } = session.description;
+  // Banks that were live for different pulses must be divided before they are added.
+  const [unlike, setUnlike] = useState(false);
+  const rows = unlike && route.value.per !== undefined && !view?.bank ? banks.length : 1;
+  const whole = view && { ...view, ...session.viewOf(view.histogram), rows };
   const loading = usePicture(session, whole && { ...whole, columns: MAX_POINTS });
   let downloads: Downloads | undefined;
   const picture = loading.value;
+  useLayoutEffect(() => {
+    if (picture) setUnlike(picture.divisors !== null && picture.histogram.groups_per_bank > 0);
+  }, [picture]);
   if (whole && picture) {
     downloads = {
       name: [name, whole.histogram, ...(whole.bank === undefined ? [] : [whole.bank])],
@@ -71,7 +77,7 @@ export function useSpectrum(session: Session, view: View | null) {
       saveCsv: () => saveHistogram(name, whole, route.value.per),
     };
   }
-  return { loading, downloads };
+  return { loading: { ...loading, banks }, downloads };
 }
 
 /** The histogram of the spectrum panel: the one chosen, or else the first that has an axis. */

@@ -23,6 +23,10 @@ function whatWasMissing(session: Session, slots: Slot[]): string {
   return (list(missing) || "some counts") + affected;
 }
 
+function notLive(slot: Slot | undefined): string {
+  return slot?.absent.length ? ` · not live: ${list(slot.absent)}` : "";
+}
+
 function describeWindow(session: Session, slot: Slot): string {
   const when = slot.time === null ? "" : `${clock(slot.time)} · `;
   const state = {
@@ -30,7 +34,7 @@ function describeWindow(session: Session, slot: Slot): string {
     partial: `partial: missing ${whatWasMissing(session, [slot])}`,
     corrected: `corrected: waited for ${whatWasMissing(session, [slot])}`,
   }[slot.standing];
-  return `${when}pulses ${slot.first}–${slot.last} · ${exact(slot.events)} events · ${state}`;
+  return `${when}pulses ${slot.first}–${slot.last} · ${exact(slot.events)} events · ${state}${notLive(slot)}`;
 }
 
 function Summary({ session, shown }: { session: Session; shown: Slot[] }) {
@@ -84,6 +88,7 @@ export function Timeline({ session }: { session: Session }) {
         <h2>Windows</h2>
         <output aria-label="Windows' state">
           {pointed ? describeWindow(session, pointed) : <Summary session={session} shown={live} />}
+          {!pointed && <span class="warn">{notLive(live.at(-1))}</span>}
         </output>
         <span class="key">
           {STANDINGS.map((standing) => (

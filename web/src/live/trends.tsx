@@ -1,6 +1,7 @@
 import { saveTable } from "../model/downloads";
 import { extentOf, fileWords } from "../model/extent";
 import { measured, withUnit } from "../model/format";
+import type { Slot } from "../model/history";
 import { adjust, route } from "../model/route";
 import { eventRate, Grouping, sensorMean } from "../model/series";
 import type { Session } from "../model/session";
@@ -24,13 +25,15 @@ function saveWindows(session: Session): void {
   const heading = ["time_s", "first_pulse", "last_pulse", "state", "events", "charge_uah"];
   const rows = slots.map((slot) => [
     ...[slot.time, slot.first, slot.last, slot.standing, slot.events, slot.charge_uah],
-    ...monitors.map((monitor) => slot.monitors[monitor] ?? null),
-    ...[...slot.sensors, slot.run],
+    ...monitors.map((monitor) =>
+      slot.absent.includes(monitor) ? null : (slot.monitors[monitor] ?? null),
+    ),
+    ...[...slot.sensors, slot.run, slot.absent.join(" ")],
   ]);
   const names = [...monitors, ...sensors.map((sensor) => withUnit(sensor.name, sensor.unit))];
   saveTable(
     [name, "windows", fileWords(extentOf(slots))],
-    [[...heading, ...names, "run"], ...rows],
+    [[...heading, ...names, "run", "not_live"], ...rows],
   );
 }
 
@@ -43,7 +46,9 @@ function SensorChips({ session, shown }: { session: Session; shown: string[] }) 
   return (
     <div class="chips" role="group" aria-label="Sensors">
       {session.description.sensors.map(({ name, unit }, index) => {
-        const value = recent.findLast((slot) => slot.sensors[index] !== null)?.sensors[index];
+        // A partial window may only lack the value, but a complete one says that there is none.
+        const telling = (slot: Slot) => slot.sensors[index] !== null || slot.standing !== "partial";
+        const value = recent.findLast(telling)?.sensors[index];
         return (
           <button aria-pressed={shown.includes(name)} title={name} onClick={() => toggle(name)}>
             <span style={{ color: seriesColour(index) }}>{name}</span>

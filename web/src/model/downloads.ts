@@ -1,4 +1,4 @@
-import { describeError, instrumentPath, request, SLOW_ANSWER_TIMEOUT_MS } from "../api/http";
+import { describeError, instrumentPath, request, PATIENCE_MS } from "../api/http";
 import type { View } from "../api/types";
 import { FONT, THEME } from "../plot/theme";
 import { dismissErrors, notify } from "./notices";
@@ -10,7 +10,7 @@ function save(content: Blob, name: string): void {
   link.href = URL.createObjectURL(content);
   link.download = name;
   link.click();
-  setTimeout(() => URL.revokeObjectURL(link.href), SLOW_ANSWER_TIMEOUT_MS);
+  setTimeout(() => URL.revokeObjectURL(link.href), PATIENCE_MS);
   dismissErrors();
 }
 
@@ -26,7 +26,7 @@ export function saveHistogram(instrument: string, view: View, per?: string): voi
     if (typeof value === "string" || typeof value === "number") query.set(key, String(value));
   }
   const path = `${instrumentPath(instrument)}/histograms/${encodeURIComponent(histogram)}`;
-  request(`${path}?${query.toString()}`, SLOW_ANSWER_TIMEOUT_MS).then(
+  request(`${path}?${query.toString()}`, PATIENCE_MS).then(
     ({ content, headers }) =>
       save(content, /filename="(.*)"/.exec(headers.get("Content-Disposition") ?? "")?.[1] ?? ""),
     (error: unknown) => notify("bad", describeError(error)),

@@ -4,6 +4,7 @@ import type { Picture } from "../api/decode";
 import type { Extent } from "../api/types";
 import { exact, measured } from "./format";
 import type { Slot } from "./history";
+import { hasGaps } from "./physics";
 
 export function extentOf(slots: Slot[]): Extent {
   const runs = slots.flatMap(({ run }) => run ?? []);
@@ -44,10 +45,12 @@ export function describeExtent(extent: Extent, figures: string[] = []): string {
 
 /** Exactly what a picture adds up. */
 export function coverage(picture: Picture): string {
-  const { exposure, total } = picture;
+  const { exposure, total, tiles } = picture;
+  const gaps = tiles.some(({ bank }) => hasGaps(picture, bank));
   return describeExtent(picture, [
     `${exact(total)} counts`,
     `${measured(exposure.seconds)} s`,
     `${measured(exposure.charge_uah)} µAh`,
+    ...(gaps ? ["with gaps"] : []),
   ]);
 }

@@ -17,6 +17,8 @@ export interface Slot {
   /** What is missing, or what was until the window was corrected. */
   missing: readonly string[];
   incompleteSources: readonly string[];
+  /** The sources that were not live for all of its pulses. */
+  absent: readonly string[];
   events: number;
   seconds: number;
   charge_uah: number;
@@ -31,10 +33,7 @@ const NOTHING: readonly string[] = [];
 export class History {
   readonly slots: Slot[] = [];
 
-  constructor(
-    private readonly pulseHz: number,
-    private readonly sensorNames: readonly string[],
-  ) {}
+  constructor(private readonly sensorNames: readonly string[]) {}
 
   add(frame: Frame): void {
     const index = this.position(frame.first_pulse);
@@ -89,8 +88,9 @@ export class History {
       incompleteSources: frame.complete
         ? (known?.incompleteSources ?? NOTHING)
         : frame.incomplete_sources,
+      absent: frame.absent.length > 0 ? frame.absent : NOTHING,
       events: frame.events,
-      seconds: frame.pulses / this.pulseHz,
+      seconds: frame.seconds,
       charge_uah: frame.charge_uah,
       monitors: frame.monitors,
       sensors,

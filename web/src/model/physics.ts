@@ -1,5 +1,5 @@
 import type { Picture } from "../api/decode";
-import type { Axis, Exposure, Quantity } from "../api/types";
+import type { Axis, Bank, Divisor, Quantity } from "../api/types";
 
 export const QUANTITIES: Record<Quantity, { label: string; unit: string }> = {
   tof: { label: "Time of flight", unit: "µs" },
@@ -28,14 +28,27 @@ export function binsWithin(axis: Axis, range: [number, number]): { x: number; wi
 
 const MONITOR = "monitor:";
 
+/** The exposure of a picture's cells of one bank, or of those that sum several sources. */
+export function exposureOf({ divisors, exposure }: Picture, bank: string | null): Divisor {
+  return (bank === null ? divisors?.summed : divisors?.banks[bank]) ?? exposure;
+}
+
+/** Whether those cells' sources were live for only some of the picture's pulses. */
+export function hasGaps(picture: Picture, bank: string | null): boolean {
+  // Less than any pulse, and more than any rounding.
+  return exposureOf(picture, bank).seconds < picture.exposure.seconds - 1e-6;
+}
+
+/** The monitor that `per` names, if it names one. */
+export function monitorOf(per: string | undefined): string | undefined {
+  return per?.startsWith(MONITOR) ? per.slice(MONITOR.length) : undefined;
+}
+
 /**
  * What counts are divided by: 1 if `per` is undefined, and otherwise the charge or the monitor
  * counts of the exposure. It is 0 if there was no beam, and then nothing can be shown.
  */
-export function divisor(
-  per: string | undefined,
-  exposure: Pick<Exposure, "charge_uah" | "monitors">,
-): number {
+export function divisor(per: string | undefined, exposure: Divisor): number {
   if (per === undefined) return 1;
   if (per === "charge") return exposure.charge_uah;
   const counts = exposure.monitors[per.slice(MONITOR.length)];
@@ -54,22 +67,31 @@ export interface Curve {
 }
 
 /**
- * A picture of one row as values at the centres of its cells. A cell of several bins gives their
- * mean, so that the height does not depend on the zoom. Errors are those of counting.
+ * A picture of one row, or of a row for each of `banks`, as values at the centres of its cells. Each
+ * row is divided by its own exposure. A cell of several bins gives their mean, so that the height
+ * does not depend on the zoom. Errors are those of counting.
  */
-export function toSpectrum(picture: Picture, per: string | undefined): Curve | null {
+export function toSpectrum(picture: Picture, banks: Bank[], per: string | undefined): Curve | null {
   const { axis } = picture.histogram;
   const [tile] = picture.tiles;
-  const scale = divisor(per, picture.exposure);
-  if (!axis || !tile || scale === 0) return null;
+  if (!axis || !tile) return null;
+  const rows = tile.rows === 1 ? [tile.bank] : banks.map(({ name }) => name);
+  const scales = rows.map((bank) => divisor(per, exposureOf(picture, bank)));
+  if (!scales.some(Boolean)) return null;
   const curve: Curve = { x: [], y: [], errors: [] };
   for (let column = 0; column < tile.columns; column++) {
     const first = tile.x + column * tile.step_x;
     const bins = Math.min(tile.step_x, tile.x + tile.width - first);
-    const counts = picture.counts[tile.offset + column] ?? 0;
+    let [value, variance] = [0, 0];
+    scales.forEach((scale, row) => {
+      if (scale === 0) return;
+      const counts = picture.counts[tile.offset + row * tile.columns + column] ?? 0;
+      value += counts / scale;
+      variance += counts / scale ** 2;
+    });
     curve.x.push(edge(axis, first + bins / 2));
-    curve.y.push(counts / bins / scale);
-    curve.errors.push(Math.sqrt(counts) / bins / scale);
+    curve.y.push(value / bins);
+    curve.errors.push(Math.sqrt(variance) / bins);
   }
   return curve;
 }

@@ -2,6 +2,7 @@ import { batch, computed, signal } from "@preact/signals";
 import { Feed, type Connection } from "../api/feed";
 import { describeError, getJson, giveCommand, instrumentPath, Refused } from "../api/http";
 import type { Binning, Command, Description, Frame, State, View } from "../api/types";
+import { list } from "./format";
 import { History, type Slot } from "./history";
 import { notify } from "./notices";
 import { route } from "./route";
@@ -76,11 +77,22 @@ export class Session {
 
   constructor(readonly description: Description) {
     const sensors = description.sensors.map((sensor) => sensor.name);
-    this.history = new History(description.pulse_hz, sensors);
+    this.history = new History(sensors);
     this.rights.value = description.rights;
     this.shownRun = new ShownRun(description.name, this.state, this.sum);
     this.feed = new Feed(description.name, {
-      onStart: () => void this.fetchBacklog(),
+      onStart: () => {
+        // After a long outage the page cannot be told of a restore, so nothing may rest on old numbers.
+        this.runFrame.value = null;
+        void this.fetchBacklog();
+      },
+      onRewound: () => {
+        this.history.slots.length = 0;
+        notify(
+          "warn",
+          "The cluster was restored from a copy. Its newest frames and runs are gone.",
+        );
+      },
       onFrame: (frame) => this.add(frame),
       onState: (state) => (this.state.value = state),
       onConnection: (connection, gateway, spare) =>
@@ -169,8 +181,9 @@ export class Session {
   /** Gives a command, tells the viewer what came of it, and returns whether it was saved. */
   async command(command: Command, outcome: string): Promise<boolean> {
     try {
-      const pulse = await giveCommand(this.description.name, command);
-      notify("good", `${outcome} at pulse ${pulse}.`);
+      const { at, absent = [] } = await giveCommand(this.description.name, command);
+      if (absent.length > 0) notify("warn", `Not sending: ${list(absent)}.`);
+      notify("good", `${outcome} at pulse ${at}.`);
       return true;
     } catch (error) {
       notify(error instanceof Refused ? "bad" : "warn", describeError(error));

@@ -1,11 +1,12 @@
 import { useState } from "preact/hooks";
-import { describeError, getJson, instrumentPath } from "../api/http";
+import { describeError, getJson, instrumentPath, PATIENCE_MS } from "../api/http";
 import type { Run } from "../api/types";
 import { saveTable } from "../model/downloads";
-import { calendar, duration, exact, measured } from "../model/format";
+import { calendar, duration, exact, list, measured } from "../model/format";
 import { usePolled } from "../model/hooks";
 import { addressOf, route } from "../model/route";
 import type { Session } from "../model/session";
+import { deletionOf, shortfallsOf } from "../model/shortfalls";
 import { Badge } from "../parts/controls";
 import { Panel } from "../parts/panel";
 
@@ -14,6 +15,8 @@ const POLL_MS = 1000;
 interface PageOfRuns {
   runs: Run[];
   older: number | null;
+  /** The runs of this page whose records no archive has. */
+  lost: number[];
 }
 
 const pagePath = (instrument: string, before: number | null) =>
@@ -36,6 +39,10 @@ function RunRow({ run }: { run: Run }) {
       </td>
       <td class="wide">
         <bdi>{run.title}</bdi>
+        {shortfallsOf(run).map((sentence) => (
+          <p class="warn">{sentence}</p>
+        ))}
+        {run.deleted && <p class="muted">{deletionOf(run)}</p>}
       </td>
       <td>{run.start_ns ? calendar(run.start_ns / 1e9) : ""}</td>
       <td>{run.started_by}</td>
@@ -62,15 +69,29 @@ async function saveRuns(instrument: string): Promise<void> {
   const runs: Run[] = [];
   let before: number | null = null;
   do {
-    const page: PageOfRuns = await getJson(pagePath(instrument, before));
+    const page: PageOfRuns = await getJson(pagePath(instrument, before), PATIENCE_MS);
     runs.push(...page.runs);
     before = page.older;
   } while (before !== null);
-  const heading = ["run", "title", "state", "seconds", "events", "charge_uah", "audit", "recount"];
-  const rows = runs.map(({ id, title, state, exposure, audit, recount }) => [
-    ...[id, title, state, exposure.seconds, exposure.events, exposure.charge_uah, audit],
-    recount && (recount.equal ? "equal" : "different"),
-  ]);
+  const heading = [
+    "run",
+    "title",
+    "state",
+    "seconds",
+    "events",
+    "charge_uah",
+    "audit",
+    "recount",
+    "notes",
+  ];
+  const rows = runs.map((run) => {
+    const { id, title, state, exposure, audit, recount } = run;
+    return [
+      ...[id, title, state, exposure.seconds, exposure.events, exposure.charge_uah, audit],
+      recount && (recount.equal ? "equal" : "different"),
+      [...shortfallsOf(run), ...deletionOf(run)].join(" "),
+    ];
+  });
   saveTable([instrument, "runs"], [heading, ...rows]);
 }
 
@@ -111,7 +132,12 @@ export function RunsPage({ session }: { session: Session }) {
             <RunRow key={run.id} run={run} />
           ))}
         </table>
-        {value && runs.length === 0 && <p class="muted">No run has been started yet.</p>}
+        {value && value.lost.length > 0 && (
+          <p class="bad">No archive has the record of run {list(value.lost.map(String))}.</p>
+        )}
+        {value && runs.length + value.lost.length === 0 && (
+          <p class="muted">No run has been started yet.</p>
+        )}
         {trail.length > 0 && (
           <button onClick={() => setTrail(trail.slice(0, -1))}>Newer runs</button>
         )}

@@ -88,10 +88,11 @@ export interface Painting {
 export class Painter {
   private readonly sheets: { canvas: HTMLCanvasElement; image: ImageData }[] = [];
 
-  paint(picture: Picture, divisor: number, colouring: Colouring): Painting {
+  /** A tile whose divisor is 0 is left empty. */
+  paint(picture: Picture, divisorOf: (tile: Tile) => number, colouring: Colouring): Painting {
     const { log } = colouring;
-    const tiles = picture.tiles.filter((tile) => tile.columns > 0 && tile.rows > 0);
-    const allMeans = tiles.map((tile) => meansOf(picture, tile, divisor));
+    const tiles = picture.tiles.filter((tile) => tile.columns * tile.rows * divisorOf(tile) > 0);
+    const allMeans = tiles.map((tile) => meansOf(picture, tile, divisorOf(tile)));
     const scale = scaleOf(allMeans, colouring);
     const start = log ? Math.log(scale.low) : 0;
     const gain = (LEVELS - 1) / ((log ? Math.log(scale.high) : scale.high) - start);

@@ -24,6 +24,8 @@ export interface Scene {
   masked: Map<string, { throughout: Rectangle[]; partly: Rectangle[] }>;
   /** The banks of which something is missing. */
   partial: string[];
+  /** By bank, what to say of one that was not live for all of the pulses. */
+  gaps: Record<string, string>;
   outlines: Outline[];
 }
 
@@ -70,8 +72,11 @@ function drawPane(context: Context, pane: Pane, scene: Scene): void {
   context.save();
   context.textAlign = "left";
   context.textBaseline = "alphabetic";
-  context.fillStyle = partial ? THEME.warn : THEME.muted;
-  context.fillText(partial ? `${name} · partial` : name, left, top - 6, width);
+  const notes = [partial && "partial", Object.hasOwn(scene.gaps, name) && scene.gaps[name]].filter(
+    Boolean,
+  );
+  context.fillStyle = notes.length > 0 ? THEME.warn : THEME.muted;
+  context.fillText([name, ...notes].join(" · "), left, top - 6, width);
   context.lineWidth = partial ? 4 : 2;
   context.strokeStyle = partial ? THEME.warn : THEME.grid;
   context.strokeRect(...pane.box);

@@ -1,0 +1,126 @@
+"""A bank that is live for only part of a run, and a cluster that is restored from a copy."""
+
+import itertools
+import json
+import shutil
+import subprocess
+from concurrent.futures import ThreadPoolExecutor
+
+import halvard
+import numpy as np
+import pytest
+from harness import wait_for
+from harness.program import PATIENCE, PROGRAM
+from harness.with_scipp import run_with_scipp
+
+FACILITY = """
+[[instrument]]
+name = "gappy"
+pulse_hz = 10
+window_pulses = 2
+processes = { workers = 2, nodes = 1, mergers = 0 }
+bank = [
+  { name = "whole", width = 2, height = 1, first_id = 1 },
+  { name = "brief", width = 1, height = 1, first_id = 11 },
+  { name = "dead", width = 1, height = 1, first_id = 21 },
+]
+monitor = [{ name = "beam", flight_path = 9 }]
+histogram = [
+  { name = "image" },
+  { name = "banks", axis = "tof", range = [0, 1000], bins = 1, groups_per_bank = 1 },
+  { name = "all", axis = "tof", range = [0, 1000], bins = 1 },
+]
+"""
+
+
+def play_run(cluster, first):
+    """20 pulses of 0.5 uAh, each with 4 events in the monitor and 10 in a pixel of each live bank.
+
+    `brief` loses the last 15 of them, and `dead` never joins.
+    """
+    instrument = halvard.connect("gappy", cluster.client_file, patience=PATIENCE)
+    timing, whole, brief, beam = sources = [
+        halvard.Source("gappy", name, cluster.client_file, program=PROGRAM)
+        for name in ("timing", "whole", "brief", "beam")
+    ]
+    run = instrument.start_run(seconds=2, at=first)
+    for pulse in range(first, first + 20):
+        timing.send_pulse(pulse, None, 0.5)
+        timing.flush()
+        whole.send_events(pulse, [1] * 10 + [99], [5] * 11, True)
+        beam.send_events(pulse, None, [5] * 4, True)
+        if pulse < first + 5:
+            brief.send_events(pulse, [11] * 10, [5] * 10, True)
+    brief.declare_loss(first + 5, first + 19)
+    brief.close_through(first + 19)
+    for source in sources:
+        source.sign_off()
+    return instrument.wait_for_run(run, PATIENCE)
+
+
+@pytest.fixture(scope="module")
+def cluster(start_shared_cluster):
+    cluster = start_shared_cluster(text=FACILITY)
+    play_run(cluster, 100)
+    return cluster
+
+
+@pytest.fixture
+def gappy(cluster):
+    return halvard.connect("gappy", cluster.client_file, patience=PATIENCE)
+
+
+def test_a_run_and_its_frames_say_what_each_source_was_live_for(gappy):
+    run = gappy.run(1)
+    live = {name: (one.pulses, one.charge_uah) for name, one in run.sources.items()}
+    assert live == {"whole": (20, 10), "brief": (5, 2.5), "dead": (0, 0), "beam": (20, 10)}
+    assert (run.sources["whole"].unknown, run.exposure.counts) == (20, 250)
+    assert [(g["first_pulse"], g["last_pulse"]) for g in run.gaps if g["source"] == "brief"] == [
+        (105, 119)
+    ]
+    windows = itertools.islice(gappy.windows(after=0, timeout=PATIENCE), 10)
+    assert ["brief" in window.absent for window in windows] == [False] * 2 + [True] * 8
+
+
+def test_each_bank_is_divided_by_what_it_was_live_for(gappy):
+    image, banks, summed = (gappy.histogram(name, run=1) for name in ("image", "banks", "all"))
+    np.testing.assert_allclose(image.normalised(), [20, 0, 20, np.nan])
+    np.testing.assert_allclose(banks.normalised(), [[20], [20], [np.nan]])
+    np.testing.assert_allclose(banks.normalised("beam"), [[2.5], [2.5], [np.nan]])
+    np.testing.assert_allclose(summed.normalised(), [[40]])
+
+
+SCIPP = """
+import json, halvard
+gappy = halvard.connect("gappy")
+image, banks = (gappy.histogram(name, run=1) for name in ("image", "banks"))
+arrays = [image.to_scipp(), image.to_scipp("brief"), banks.to_scipp()]
+print(json.dumps([(one / one.coords["proton_charge"]).values.ravel().tolist() for one in arrays]))
+"""
+
+
+def test_scipp_gets_the_charge_of_each_bank(cluster):
+    image, brief, banks = json.loads(run_with_scipp(cluster, SCIPP))
+    np.testing.assert_allclose(image + brief + banks, [20, 0, 20, np.nan, 20, 20, 20, np.nan])
+
+
+def test_a_client_carries_on_after_a_restore_and_says_so(cluster, gappy, tmp_path, caplog):
+    cluster.stop()
+    subprocess.run(["cp", "-a", cluster.data, tmp_path / "copy"], check=True)
+    cluster.start()
+    windows = gappy.windows(timeout=PATIENCE)
+    play_run(cluster, 120)
+    play_run(cluster, 140)
+    assert [window.run for window in itertools.islice(windows, 20)] == [2] * 10 + [3] * 10
+    assert [run.id for run in gappy.runs(limit=1, before=3)] == [2]
+
+    cluster.stop()
+    shutil.rmtree(cluster.data)
+    shutil.move(tmp_path / "copy", cluster.data)
+    cluster.start()
+    assert gappy.histogram("image").run == 1
+    with ThreadPoolExecutor() as pool:
+        waiting = pool.submit(next, windows)
+        wait_for(lambda: "restored from a copy" in caplog.text, "the warning")
+        play_run(cluster, 120)
+        assert (waiting.result().first_pulse, waiting.result().run) == (120, 2)

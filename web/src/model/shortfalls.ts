@@ -1,0 +1,47 @@
+// What a run's record says that its counts lack, in sentences.
+
+import type { Run, SourceTally } from "../api/types";
+import { calendar, exact, list, plural } from "./format";
+
+const UNCOUNTED: [keyof SourceTally, string][] = [
+  ["unknown", "with unknown pixel ids"],
+  ["undeclared", "of undeclared pulses"],
+  ["not_live", "of pulses with a loss"],
+  ["late", "that came too late"],
+  ["left_out", "that were never sent"],
+];
+
+export function shortfallsOf({ sources, gaps, omissions, exposure }: Run): string[] {
+  const sentences: string[] = [];
+  const byPulses = new Map<number, string[]>();
+  for (const [name, { pulses }] of Object.entries(sources)) {
+    if (pulses < exposure.pulses) byPulses.set(pulses, [...(byPulses.get(pulses) ?? []), name]);
+  }
+  for (const [pulses, names] of byPulses) {
+    const were = names.length === 1 ? "was" : "were";
+    const part = `${exact(pulses)} of ${plural(exposure.pulses, "pulse")}`;
+    sentences.push(`${list(names)} ${were} live for ${part}.`);
+  }
+  const undeclared = gaps.filter(({ source }) => !(source in sources));
+  if (undeclared.length > 0) {
+    const ranges = undeclared.map(({ first_pulse, last_pulse }) => `${first_pulse}–${last_pulse}`);
+    sentences.push(`Timing did not declare pulses ${list(ranges)}.`);
+  }
+  for (const [kind, words] of UNCOUNTED) {
+    const names = Object.keys(sources).filter((name) => sources[name]?.[kind]);
+    const events = names.reduce((sum, name) => sum + (sources[name]?.[kind] ?? 0), 0);
+    if (events > 0)
+      sentences.push(`Not binned: ${plural(events, "event")} ${words} (${list(names)}).`);
+  }
+  for (const { source, count, latest } of omissions) {
+    sentences.push(
+      `${source} left input out ${count === 1 ? "once" : `${exact(count)} times`}: ${latest}`,
+    );
+  }
+  return sentences;
+}
+
+export function deletionOf({ deleted }: Run): string[] {
+  if (!deleted) return [];
+  return [`Its raw events were deleted by ${deleted.by} on ${calendar(deleted.time_ns / 1e9)}.`];
+}
