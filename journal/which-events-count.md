@@ -4,6 +4,8 @@ Replay took every group with an `event_time_offset` for a detector's, and nothin
 verdict on it. It had been tried on one real file. The first SNS file that we played gave 200,042 events for
 100,021, and a recount called that exact, as it was: the wrong events were saved faithfully.
 
+The changes are 1f64a67, 46dddb7, 9e36693, 8455b45 and 8b85320.
+
 ## Public files
 
 Each was drafted, played and exported. Every pixel of the image and every bin of time of flight was then

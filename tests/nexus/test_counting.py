@@ -332,6 +332,5 @@ def test_after_a_change_of_mask_an_export_has_the_events_that_were_counted(start
     events = np.bincount(run["a_events/event_id"], minlength=65)[1:]
     assert list(events * (mask == 0)) == run.image
     cluster.run("mask", "clear", "plain")
-    Played(cluster, file)
     assert Played(cluster, run.file).image == run.image
     assert Played(cluster, run.file, "--ignore-masks").image == image_of(...)

@@ -70,3 +70,18 @@ def test_an_export_and_its_replay_keep_what_each_source_was_live_for(start_clust
             if run == 1:
                 assert list(entry["late_events/b/event_id"]) == [6, 6]
                 assert list(entry["late_events/b/pulse_id"]) == [3]
+
+
+def test_after_a_restart_of_timing_an_export_has_the_timing_systems_ids(start_cluster, tmp_path):
+    cluster = start_cluster(text=INSTRUMENT)
+    for run in (1, 2):
+        play(cluster)
+        cluster.audited_run(run)
+        cluster.run("timing", "restart", "x")
+    cluster.run("export", "x", "--run", 2, "--output", tmp_path / "a.nxs")
+    with h5py.File(tmp_path / "a.nxs") as root:
+        entry, image = root["entry"], root["entry/image_histogram"]
+        assert list(entry["DASlogs/pulse_id/value"]) == sorted(set(range(40)) - set(UNDECLARED))
+        assert (image["first_pulse"][()], image["end_pulse"][()]) == (0, 40)
+        assert entry["sources/north/not_live_pulses"][()].tolist() == [[10, 20]]
+        assert tuple(entry["undeclared_events/b/pulse_id"]) == UNDECLARED
