@@ -43,6 +43,10 @@ The check now writes the present chains into the disk's notes, and drops the sna
 Asking etcd at every start would make a crashed log node wait for it. A disk's label therefore gets a
 random number at each start, with a copy under `run/`, which is cleared when the whole host starts.
 
+In the log's simulation, 10,000 seeds gave a node a clone's disk 29,532 times and a stranger's 14,507
+times, with no wrong answer, no stall and no own disk refused. With the check off, 141 of 200 seeds failed,
+77 of them with a wrong answer.
+
 Limits: the check reads the notes, which trail the entries by about a second, so it misses a clone that
 ran for less than that, or whose notes are destroyed. Segments from c06fc0c name no writer.
 

@@ -3,6 +3,8 @@
 #include <sys/resource.h>
 #include <unistd.h>
 
+#include "instrument/names.hpp"
+
 namespace halvard::gateway {
 namespace {
 
@@ -11,8 +13,9 @@ constexpr int kBackgroundNiceness = 5;
 }  // namespace
 
 SideThread::SideThread(shell::RealEnv& home, const cluster::Cluster& cluster, Priority priority,
-                       std::function<Handle(shell::RealEnv&)> set_up)
-    : env_(home.address(), cluster.network()),
+                       std::function<Handle(shell::RealEnv&)> set_up, std::string_view instrument)
+    : env_(instrument.empty() ? home.address() : address_in(instrument, home.address()),
+           cluster.network()),
       outward_(std::make_shared<Courier>(home, env_)),
       homeward_(std::make_shared<Courier>(env_, home)) {
   thread_ = std::thread([this, priority, set_up = std::move(set_up)] {

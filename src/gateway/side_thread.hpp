@@ -20,9 +20,10 @@ class SideThread {
   /// On a busy machine, what is `kBackground` gives way to the path of the frames.
   enum class Priority : uint8_t { kLive, kBackground };
 
-  /// `set_up` runs first on the new thread, and what it returns ends last there.
+  /// `set_up` runs first on the new thread, and what it returns ends last there. With an
+  /// `instrument`, peers refuse its links if they have another description of it.
   SideThread(shell::RealEnv& home, const cluster::Cluster& cluster, Priority priority,
-             std::function<Handle(shell::RealEnv&)> set_up);
+             std::function<Handle(shell::RealEnv&)> set_up, std::string_view instrument = {});
   ~SideThread();
   SideThread(const SideThread&) = delete;
   SideThread& operator=(const SideThread&) = delete;

@@ -97,12 +97,14 @@ class Station::Resident {
 Station::Station(shell::RealEnv& env, const cluster::Cluster& cluster, Site& site,
                  const Instrument& instrument)
     : instrument_(instrument),
-      thread_(env, cluster, SideThread::Priority::kLive,
-              [this, &cluster, &site](shell::RealEnv& side) {
-                const auto resident = std::make_shared<Resident>(side, cluster, site, *this);
-                resident_ = resident.get();
-                return resident;
-              }),
+      thread_(
+          env, cluster, SideThread::Priority::kLive,
+          [this, &cluster, &site](shell::RealEnv& side) {
+            const auto resident = std::make_shared<Resident>(side, cluster, site, *this);
+            resident_ = resident.get();
+            return resident;
+          },
+          instrument.name),
       desk_(env, instrument, std::bind_front(&Station::ask, this),
             cluster.facility.addresses("ingest", instrument.name)) {}
 

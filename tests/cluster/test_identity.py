@@ -5,6 +5,8 @@ import json
 import random
 import shutil
 import signal
+import urllib.error
+import urllib.request
 
 import pytest
 from harness import ROOT, halvard, wait_for
@@ -108,9 +110,10 @@ class Hosts:
         self.stem = f"127.{random.randrange(1, 255)}.{random.randrange(1, 255)}."
         self.ups = {}
 
-    def describe(self, stores, nodes=(9,)):
-        lists = dict.fromkeys(("etcd", "log", "archiver"), stores) | {"node": nodes}
-        lists |= dict.fromkeys(("gateway", "ingest", "root", "merger"), (9,))
+    def describe(self, stores, fronts=(9,)):
+        lists = dict.fromkeys(("etcd", "log", "archiver"), stores)
+        lists |= dict.fromkeys(("gateway", "node"), fronts)
+        lists |= dict.fromkeys(("ingest", "root", "merger"), (9,))
         lines = [f"{role} = {[f'{self.stem}{n}' for n in on]}\n" for role, on in lists.items()]
         head = '[cluster]\narchivers = 3\ncredentials = "credentials"\n[cluster.hosts]\n'
         self.cluster.config.write_text(head + "".join(lines) + SMALL)
@@ -186,7 +189,7 @@ def test_removing_and_inserting_hosts_moves_no_other_disk(hosts):
 
 def test_a_host_with_another_description_or_data_or_a_twin_is_kept_out(hosts):
     cluster = hosts.cluster
-    hosts.describe([1, 2, 3], nodes=[9, 4])
+    hosts.describe([1, 2, 3], fronts=[9, 4])
     edited = cluster.directory / "edited.toml"
     edited.write_text(cluster.config.read_text().replace("\ndistance = 1", "\ndistance = 1.1"))
     hosts.ups[4] = hosts.start(4, edited)
@@ -196,6 +199,12 @@ def test_a_host_with_another_description_or_data_or_a_twin_is_kept_out(hosts):
     ledger = cluster.generate(1)
     assert cluster.audited_run(1)["exposure"]["events"] == sum(line["events"] for line in ledger)
     cluster.run("recount", "small", "--run", 1)
+    request = urllib.request.Request(
+        cluster.client["gateways"][1] + "/api/instruments/small/runs/1",
+        headers={"Authorization": f"Bearer {cluster.client['token']}"},
+    )
+    with pytest.raises(urllib.error.HTTPError, match="503"):
+        urllib.request.build_opener(urllib.request.ProxyHandler({})).open(request)
 
     hosts.ups[4].stop()
     (hosts.data(4) / "instruments" / "small.toml").unlink()
