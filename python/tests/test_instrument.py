@@ -62,6 +62,26 @@ def test_counting_to_each_kind_of_preset(playing):
     assert instrument.runs()[1].id == by_monitor.id
 
 
+def test_a_polling_scan_never_reads_the_run_before(playing):
+    instrument = connect(playing)
+    for _ in range(4):
+        run = instrument.start_run()
+        while (image := instrument.histogram("image")).counts.sum() < 10_000:
+            assert image.run == run
+        assert image.run == run
+        instrument.stop_run(timeout=PATIENCE)
+
+
+def test_an_edit_of_an_old_mask_is_refused(playing):
+    instrument = connect(playing)
+    version = instrument.state()["mask_version"]
+    instrument.set_mask([7], if_version=version)
+    with pytest.raises(halvard.RefusedError, match="mask"):
+        instrument.set_mask([8], if_version=version)
+    assert instrument.state()["mask"] == [[7, 7]]
+    instrument.set_mask()
+
+
 def test_waiting_for_counts_and_stopping(playing):
     instrument = connect(playing)
     run = instrument.start_run("by hand")

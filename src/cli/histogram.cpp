@@ -23,6 +23,7 @@ struct HistogramOptions {
   std::vector<double> rectangle;
   bool backfill = false;
   std::optional<uint64_t> run;
+  std::optional<uint32_t> binning;
   std::optional<uint32_t> rows;
   std::string normalise;
   bool stale = false;
@@ -106,11 +107,12 @@ void csv(Call& call, const HistogramOptions& options) {
   for (const std::string& name : {options.name, by_monitor ? options.normalise : options.name}) {
     if (const auto cause = check_name(name)) throw Error("{}", *cause);
   }
-  const std::string text =
-      call.api->fetch(fmt::format("/histograms/{}?format=csv&sum=run{}{}&normalise={}{}&stale={}",
-                                  options.name, options.run ? fmt::format(":{}", *options.run) : "",
-                                  options.rows ? fmt::format("&rows={}", *options.rows) : "",
-                                  by_monitor ? "monitor:" : "", options.normalise, options.stale));
+  const std::string text = call.api->fetch(
+      fmt::format("/histograms/{}?format=csv&sum=run{}{}{}&normalise={}{}&stale={}", options.name,
+                  options.run ? fmt::format(":{}", *options.run) : "",
+                  options.binning ? fmt::format("&binning={}", *options.binning) : "",
+                  options.rows ? fmt::format("&rows={}", *options.rows) : "",
+                  by_monitor ? "monitor:" : "", options.normalise, options.stale));
   fmt::print("{}", text);
   if (std::fflush(stdout) != 0) throw Error("cannot write the CSV to the standard output");
 }
@@ -151,6 +153,8 @@ Action define(CLI::App& command) {
   add_binning_options(adding, *options);
   add_binning_options(rebinning, *options);
   saving.add_option("--run", options->run, "The run (default: the newest)")->check(whole_number());
+  saving.add_option("--binning", options->binning, "The id of one from before a rebin")
+      ->check(whole_number());
   saving.add_option("--rows", options->rows, "Sum the groups into this many")
       ->check(whole_number());
   saving.add_option("--normalise", options->normalise, "`charge`, or a monitor's name");

@@ -4,6 +4,7 @@
 import assert from "node:assert/strict";
 import { after, before, test, type TestContext } from "node:test";
 import type { Browser, Page } from "playwright-core";
+import type { State } from "../src/api/types";
 import {
   BankOnScreen,
   coverageOf,
@@ -219,4 +220,65 @@ test("an open page follows a cluster that is restored from a copy, and says so",
   await shows(page.getByRole("log"), "restored from a copy");
   await playRun(5, 420, 424);
   await shows(coverageOf(page), "Run 5 · 420 counts");
+});
+
+const steer = (t: TestContext, rest: string) =>
+  open(t, browser, `${cluster.signedIn}&instrument=known&${rest}`);
+
+async function editMask(page: Page, addition: string): Promise<void> {
+  await press(page, "Change the mask");
+  const ids = page.getByRole("textbox");
+  await ids.fill(`${await ids.inputValue()} ${addition}`);
+}
+
+test("while idle, Setup shows what is ordered, and no edit erases another", async (t) => {
+  const [ana, ben] = [await steer(t, "tab=setup"), await steer(t, "tab=setup")];
+  await editMask(ana, "101");
+  await press(ana, "Apply");
+  await shows(panel(ana, "Mask"), "1 masked: 101");
+  await shows(panel(ben, "Mask"), "1 masked: 101");
+  await editMask(ben, "105");
+  await editMask(ana, "103");
+  await press(ana, "Apply");
+  await shows(panel(ana, "Mask"), "2 masked: 101, 103");
+  await press(ben, "Apply");
+  await shows(ben.getByRole("dialog").getByRole("log").locator(".bad"), /mask/);
+  assert.deepEqual(
+    (await cluster.api<State>("instruments/known/state")).mask.flat(),
+    [101, 101, 103, 103],
+  );
+
+  await order("remove_histogram", { name: "q", at: 426 });
+  await shows(panel(ana, "Pending"), "The histogram q ends at pulse 426, as ordered by operator.");
+});
+
+test("a region's spectrum that is ordered while idle is ordered once", async (t) => {
+  const page = await steer(t, REGION);
+  await press(page, "Record its spectrum");
+  await page.getByLabel("Name").fill("patch");
+  await press(page.getByRole("dialog"), "Add");
+  await shows(panel(page, "Region"), "Its spectrum, patch, begins after these pulses.");
+  assert.equal(await page.getByRole("button", { name: "Record its spectrum" }).count(), 0);
+});
+
+test("windows stay in order, and a clear goes on, when pulse IDs begin again", async (t) => {
+  const page = await view(t, REGION);
+  await shows(page.getByLabel("Windows' state"), "All complete");
+  await press(page, "Clear my view");
+  await playRun(6, 424, 428);
+  await order("restart_timing", {});
+  await playRun(7, 424, 426);
+  await shows(coverageOf(page), "Runs 6–7 · 630 counts");
+  const { content } = await download(panel(page, "Regions against time"), "CSV");
+  const rows = content.toString().trim().split("\n").slice(-3);
+  // Each has its first pulse, its counts and its run.
+  assert.deepEqual(
+    rows.map((row) =>
+      row
+        .split(",")
+        .filter((_, column) => [1, 4, 8].includes(column))
+        .join(),
+    ),
+    ["424,200,6", "426,200,6", "424,200,7"],
+  );
 });

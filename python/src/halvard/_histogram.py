@@ -62,6 +62,7 @@ class Histogram:
     counts: NDArray[np.int64] = field(repr=False)
     """By group and bin; or for an image by pixel, bank after bank and row after row."""
     exposure: Exposure
+    era: int | None
     first_pulse: int | None
     last_pulse: int | None
     run: int | None
@@ -163,7 +164,7 @@ class Histogram:
         counts = self.counts if bank is None else self.bank(bank)
         exposure: dict[str, tuple[Callable[[Json], float], str]] = {
             "proton_charge": (_charge, "uAh"),
-            "duration": (lambda divisor: divisor["seconds"], "s"),
+            "duration": (lambda divisor: float(divisor["seconds"]), "s"),
             **{f"{name}_counts": (_counts_of(name), "counts") for name in self.exposure.monitors},
         }
         coords = {}

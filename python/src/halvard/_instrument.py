@@ -31,13 +31,15 @@ class Instrument(Viewer):
     """One instrument of a cluster.
 
     A command takes effect once, at the pulse `at` or else the next possible one, and returns when
-    it is saved. Those that change a setting return that pulse.
+    it is saved. Those that change a setting return that pulse. With `if_version` they are refused
+    if someone else's change came in between: give `state()["mask_version"]` for the two masks, and
+    for a histogram its id, or 0 if it must not exist.
     """
 
     def _command(self, command: str, **fields: Any) -> Json:
-        body = {"command": command, "id": 1 + secrets.randbits(63), **fields}
+        ticket = self._get("/ticket", source=fields["name"] if command == "close_source" else None)
+        body = {"command": command, "id": 1 + secrets.randbits(63), **ticket, **fields}
         reply: Json = json.loads(self._gateways.request(self._path + "/commands", body=body))
-        self._newest_run_started = max(self._newest_run_started, reply["run"] or 0)
         return reply
 
     def start_run(
@@ -94,6 +96,7 @@ class Instrument(Viewer):
         region: Region | None = None,
         backfill: bool = False,
         at: int | None = None,
+        if_version: int | None = None,
     ) -> int:
         """Adds a histogram, or rebins the one with this name. Without an axis it is an image.
 
@@ -108,14 +111,21 @@ class Instrument(Viewer):
             region=region and asdict(region),
             backfill=backfill,
             at=at,
+            if_version=if_version,
         )
         return int(reply["at"])
 
-    def remove_histogram(self, name: str, *, at: int | None = None) -> int:
-        return int(self._command("remove_histogram", name=name, at=at)["at"])
+    def remove_histogram(
+        self, name: str, *, at: int | None = None, if_version: int | None = None
+    ) -> int:
+        return int(self._command("remove_histogram", name=name, at=at, if_version=if_version)["at"])
 
     def set_mask(
-        self, pixels: Iterable[int | range | Region] = (), *, at: int | None = None
+        self,
+        pixels: Iterable[int | range | Region] = (),
+        *,
+        at: int | None = None,
+        if_version: int | None = None,
     ) -> int:
         """Masks exactly these pixel ids, ranges of ids and regions."""
         mask: list[tuple[int, int]] = []
@@ -129,15 +139,27 @@ class Instrument(Viewer):
                 mask += [(pixel, pixel) for pixel in item]
             elif item:
                 mask.append((item[0], item[-1]))
-        return int(self._command("set_mask", mask=_joined(mask), shapes=shapes, at=at)["at"])
+        return int(
+            self._command(
+                "set_mask", mask=_joined(mask), shapes=shapes, at=at, if_version=if_version
+            )["at"]
+        )
 
-    def set_veto_mask(self, bits: int, *, at: int | None = None) -> int:
+    def set_veto_mask(
+        self, bits: int, *, at: int | None = None, if_version: int | None = None
+    ) -> int:
         """Vetoes the pulses that have any of these veto bits."""
-        return int(self._command("set_veto_mask", veto_mask=bits, at=at)["at"])
+        return int(
+            self._command("set_veto_mask", veto_mask=bits, at=at, if_version=if_version)["at"]
+        )
 
     def close_source(self, source: str) -> None:
         """Signs a silent source off, giving up what it has not sent. It needs `administer`."""
         self._command("close_source", name=source)
+
+    def restart_timing(self) -> None:
+        """Lets the timing system begin again at any pulse ID. It needs `administer`."""
+        self._command("restart_timing")
 
 
 def _preset(**limits: float | None) -> dict[str, Any]:

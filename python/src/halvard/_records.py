@@ -69,10 +69,12 @@ class Reading:
 
 @dataclass(frozen=True)
 class Frame:
-    """One publication of one window. A later one with the same `first_pulse` replaces it."""
+    """One publication of one window. A later one with the same `start` replaces it."""
 
     seq: int
     run: int | None
+    era: int
+    """How often timing had been restarted. Pulse IDs may repeat in another era."""
     first_pulse: int
     last_pulse: int
     complete: bool
@@ -103,6 +105,11 @@ class Frame:
     histograms: Mapping[str, Histogram] = field(default_factory=dict, repr=False, compare=False)
     """Those that were asked for."""
 
+    @property
+    def start(self) -> tuple[int, int]:
+        """Its era and first pulse, which put windows in order."""
+        return self.era, self.first_pulse
+
     def __getitem__(self, histogram: str) -> Histogram:
         return self.histograms[histogram]
 
@@ -122,6 +129,7 @@ class Run:
     id: int
     title: str
     state: Literal["planned", "running", "stopping", "finished"]
+    era: int
     first_pulse: int
     last_pulse: int | None
     start_ns: int

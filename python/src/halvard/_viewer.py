@@ -10,7 +10,7 @@ import urllib.parse
 from collections.abc import Iterator, Sequence
 from typing import Any
 
-from ._errors import HalvardError, RefusedError, UnavailableError, log
+from ._errors import HalvardError, UnavailableError, log
 from ._gateways import Gateways
 from ._histogram import Histogram
 from ._records import Frame, Json, Run
@@ -47,7 +47,6 @@ class Viewer:
         self._path = "/api/instruments/" + urllib.parse.quote(name, safe="")
         # No answer is older than this frame, whichever gateway gives it.
         self._seen = 0
-        self._newest_run_started = 0
         self.description: Json = self._get("")
         """Its banks, sources, monitors and sensors, as in docs/api.md."""
         self._banks = {bank["name"]: bank for bank in self.description["banks"]}
@@ -125,18 +124,18 @@ class Viewer:
     def _newest(
         self, after: int, histograms: Sequence[str], timeout: float | None
     ) -> Iterator[Frame]:
-        shown = -1
+        shown = (0, 0)
         while True:
             # After a long pause in the loop, only the last few frames matter.
             after = max(after, self._now(deadline_after(timeout)) - 50)
             batch = next(self._batches(after, timeout))
             if batch[0].seq <= after:
-                shown = -1
+                shown = (0, 0)
             after = batch[-1].seq
-            real = [one for one in batch if not one.provisional and one.first_pulse >= shown]
+            real = [one for one in batch if not one.provisional and one.start >= shown]
             if real:
-                frame = max(real, key=lambda one: (one.first_pulse, one.seq))
-                shown = frame.first_pulse
+                frame = max(real, key=lambda one: (one.start, one.seq))
+                shown = frame.start
                 yield self._with_bins(frame, histograms, timeout)
 
     def _with_bins(self, frame: Frame, names: Sequence[str], timeout: float | None) -> Frame:
@@ -148,6 +147,7 @@ class Viewer:
                 _histogram_path(name),
                 deadline_after(timeout),
                 sum=span,
+                era=frame.era,
                 after=max(self._seen, frame.seq),
                 stale=True,
             )
@@ -164,6 +164,7 @@ class Viewer:
         last: int | None = None,
         since: int | None = None,
         pulses: tuple[int, int] | None = None,
+        era: int | None = None,
         binning: int | None = None,
         stale: bool = False,
     ) -> Histogram:
@@ -171,7 +172,8 @@ class Viewer:
 
         `run` is a run's id, and `last` a number of seconds up to 60. `since` takes the windows
         that begin at or after that pulse, and `pulses` those that begin from the first to the
-        last. `binning` picks an earlier binning of a rebinned histogram. `stale` accepts old
+        last, both in the present `era` unless one is given.
+        `binning` picks an earlier binning of a rebinned histogram. `stale` accepts old
         counts, as while the log is down.
         """
         given = {"run": run, "last": last, "since": since}
@@ -183,7 +185,7 @@ class Viewer:
         span = spans[0] if spans else "run"
         # Only a stale answer can be older than what this client has seen.
         after = self._seen if stale else None
-        query = {"sum": span, "binning": binning, "after": after, "stale": stale}
+        query = {"sum": span, "era": era, "binning": binning, "after": after, "stale": stale}
         histogram = self._unpack(self._gateways.request(self._path + _histogram_path(name), query))
         if not stale and run is None:
             self._learn_newest(histogram.seq)
@@ -221,14 +223,9 @@ class Viewer:
         """Waits until the run has finished, so that its totals are final and durable."""
         deadline = deadline_after(timeout)
         while True:
-            try:
-                found = self._await_run(run, deadline)
-                if found.state == "finished":
-                    return found
-            except RefusedError as refusal:
-                # The gateway may not have heard of a run that has only just been started.
-                if refusal.status != 404 or run > self._newest_run_started:
-                    raise
+            found = self._await_run(run, deadline)
+            if found.state == "finished":
+                return found
             if time.monotonic() >= deadline:
                 newest = self._get("/frames", last=1, stale=True)["frames"]
                 missing = ", ".join(newest[0]["missing"]) if newest else ""

@@ -11,27 +11,27 @@ from ._records import Frame
 
 def complete_in_order(frames: Iterator[Frame]) -> Iterator[Frame]:
     """The last frame of each window that is first published among `frames`, in order of pulse."""
-    waiting: dict[int, Frame] = {}
+    waiting: dict[tuple[int, int], Frame] = {}
     guessed = None
-    next_pulse = None
+    next_start = None
     seq = 0
     for frame in frames:
         if frame.seq <= seq:
             # The cluster was restored from a copy, so what was awaited will never come.
-            waiting, guessed, next_pulse = {}, None, None
+            waiting, guessed, next_start = {}, None, None
         seq = frame.seq
         if frame.provisional:
-            guessed = frame.first_pulse
+            guessed = frame.start
             continue
-        if next_pulse is None and (not frame.correction or frame.first_pulse == guessed):
-            next_pulse = frame.first_pulse
-        if next_pulse is None or frame.first_pulse < next_pulse:
+        if next_start is None and (not frame.correction or frame.start == guessed):
+            next_start = frame.start
+        if next_start is None or frame.start < next_start:
             continue
         # Windows are first published in order, which the dictionary keeps.
-        waiting[frame.first_pulse] = frame
+        waiting[frame.start] = frame
         while waiting and (oldest := next(iter(waiting.values()))).complete:
-            del waiting[oldest.first_pulse]
-            next_pulse = oldest.last_pulse + 1
+            del waiting[oldest.start]
+            next_start = (oldest.era, oldest.last_pulse + 1)
             yield oldest
 
 

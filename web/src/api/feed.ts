@@ -268,9 +268,9 @@ function deliver(id: number, watch: Watch): void {
  * A gateway keeps a sum of many windows only while someone watches it. So every gateway is asked
  * for one cell of it, and none has to read the log when it takes over.
  */
-function warm(link: Link, id: number, { histogram, sum, mask }: View, wanted = true): void {
+function warm(link: Link, id: number, { histogram, sum, era, mask }: View, wanted = true): void {
   if (!link.greeted || mask || !/^(since|last):/.test(sum ?? "")) return;
-  const view = wanted ? { histogram, sum, width: 1, height: 1 } : null;
+  const view = wanted ? { histogram, sum, era, width: 1, height: 1 } : null;
   send(link, { type: "view", id: id + SPARE_VIEW, view });
 }
 

@@ -131,9 +131,13 @@ export async function getJson<Answer>(
 /** Gives a command. However often it has to be sent, it takes effect once. */
 export async function giveCommand(instrument: string, command: Command): Promise<CommandReply> {
   const [random = 0n] = crypto.getRandomValues(new BigUint64Array(1));
-  const body = JSON.stringify({ ...command, id: Number(random >> 12n) + 1 });
+  const path = instrumentPath(instrument);
+  const query =
+    command.command === "close_source" ? `?source=${encodeURIComponent(command.name)}` : "";
+  const { ticket } = await getJson<{ ticket: number }>(`${path}/ticket${query}`, PATIENCE_MS);
+  const body = JSON.stringify({ ...command, ticket, id: Number(random >> 12n) + 1 });
   try {
-    return await getJson(`${instrumentPath(instrument)}/commands`, PATIENCE_MS, body);
+    return await getJson(`${path}/commands`, PATIENCE_MS, body);
   } catch (error) {
     if (error instanceof Refused) throw error;
     throw new Unavailable(`${describeError(error)} The command may still take effect.`);

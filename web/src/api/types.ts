@@ -111,12 +111,26 @@ export interface State {
   histograms: Histogram[];
   mask: IdRange[];
   veto_mask: number;
+  /** Of the mask and the vetoes together. */
+  mask_version: number;
+  /** The changes that are ordered for a later pulse. */
+  pending: PendingChange[];
+  /** How often the timing system has been restarted. Pulse IDs may repeat in another era. */
+  era: number;
+}
+
+export interface PendingChange {
+  at: Pulse;
+  command: "set_mask" | "set_veto_mask" | "set_histogram" | "remove_histogram";
+  name: string | null;
+  by: string;
 }
 
 export interface Frame {
   type: "frame";
   seq: number;
   run: number | null;
+  era: number;
   first_pulse: Pulse;
   last_pulse: Pulse;
   complete: boolean;
@@ -169,6 +183,7 @@ export interface Report {
 export interface View {
   histogram: string;
   sum?: string;
+  era?: number;
   binning?: number;
   bank?: string;
   x?: number;
@@ -227,7 +242,7 @@ export interface PictureHeader extends Extent {
 export interface RegionHeader {
   seq: number;
   pixels: number;
-  windows: { first_pulse: Pulse; counts: number; complete: boolean }[];
+  windows: { era: number; first_pulse: Pulse; counts: number; complete: boolean }[];
 }
 
 export interface CommandReply {
@@ -247,7 +262,9 @@ export type Command =
       monitor?: string;
       region?: Shape;
       backfill?: boolean;
+      if_version: number;
     }
-  | { command: "remove_histogram" | "close_source"; name: string }
-  | { command: "set_mask"; mask: IdRange[]; shapes?: Shape[] }
-  | { command: "set_veto_mask"; veto_mask: number };
+  | { command: "remove_histogram"; name: string; if_version?: number }
+  | { command: "close_source"; name: string }
+  | { command: "set_mask"; mask: IdRange[]; shapes?: Shape[]; if_version: number }
+  | { command: "set_veto_mask"; veto_mask: number; if_version: number };

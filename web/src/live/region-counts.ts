@@ -1,20 +1,24 @@
 import { useLayoutEffect, useMemo } from "preact/hooks";
-import type { Pulse, RegionHeader } from "../api/types";
+import type { RegionHeader } from "../api/types";
 import { HISTORY_WINDOWS, type Slot } from "../model/history";
 import type { Region } from "../model/route";
 import type { Session } from "../model/session";
 
 /** A region's counts in each complete window, for as long as the page remembers windows. */
 export class RegionCounts {
-  readonly byWindow = new Map<Pulse, number>();
+  private readonly byWindow = new Map<string, number>();
   pixels: number | null = null;
   error: string | null = null;
+
+  in({ era, first }: Slot): number | null {
+    return this.byWindow.get(`${era}:${first}`) ?? null;
+  }
 
   add({ pixels, windows }: RegionHeader): void {
     this.pixels = pixels;
     this.error = null;
-    for (const { first_pulse, counts, complete } of windows) {
-      if (complete) this.byWindow.set(first_pulse, counts);
+    for (const { era, first_pulse, counts, complete } of windows) {
+      if (complete) this.byWindow.set(`${era}:${first_pulse}`, counts);
     }
     for (const oldest of this.byWindow.keys()) {
       if (this.byWindow.size <= HISTORY_WINDOWS) break;
@@ -28,7 +32,7 @@ export type CountedRegion = Region & { counts: RegionCounts; source: string | un
 /** Null if it is not known, or if the region's bank was not live for the whole window. */
 export function countIn({ counts, source }: CountedRegion, slot: Slot): number | null {
   if (source !== undefined && slot.absent.includes(source)) return null;
-  return counts.byWindow.get(slot.first) ?? null;
+  return counts.in(slot);
 }
 
 /** Counts each region for as long as its shape is among `regions`. */

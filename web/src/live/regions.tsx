@@ -40,7 +40,7 @@ function rateOf(region: CountedRegion): Measure {
 }
 
 const counted = (regions: CountedRegion[], slots: Slot[]) =>
-  slots.filter((slot) => regions.some(({ counts }) => counts.byWindow.has(slot.first)));
+  slots.filter((slot) => regions.some(({ counts }) => counts.in(slot) !== null));
 
 function saveCounts({ session, regions }: Props): void {
   const { name, sensors } = session.description;
@@ -161,9 +161,12 @@ function RegionDialog(props: {
     return <HistogramDialog {...{ session, start, onSaved, onClose }} region={shape} />;
   }
   if (question === "mask") {
-    const mask = session.state.value?.mask ?? [];
+    const { mask = [], mask_version: if_version = 0 } = session.state.value ?? {};
     const apply = () =>
-      session.command({ command: "set_mask", mask, shapes: [shape] }, "The mask changes");
+      session.command(
+        { command: "set_mask", mask, shapes: [shape], if_version },
+        "The mask changes",
+      );
     return (
       <Dialog title={`Mask region ${letter}?`} action="Mask" onSubmit={apply} onClose={onClose}>
         <p>

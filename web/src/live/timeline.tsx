@@ -68,7 +68,7 @@ export function Timeline({ session }: { session: Session }) {
   const slotAt = (x: number) => shown[Math.floor((x - start) / PITCH)];
   const pointed = held ? slotAt(held.x) : undefined;
   const showAlone = (slot: Slot | undefined) => {
-    if (slot) adjust({ sum: `pulses:${slot.first}-${slot.last}` });
+    if (slot) adjust({ sum: `pulses:${slot.first}-${slot.last}`, era: slot.era });
   };
 
   useLayoutEffect(() => {

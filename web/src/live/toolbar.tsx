@@ -27,7 +27,11 @@ export function Toolbar({ session }: { session: Session }) {
     `monitor:${name}`,
     `Per ${name}`,
   ]);
-  const clear = () => adjust({ sum: `since:${(session.slots.at(-1)?.last ?? -1) + 1}` });
+  const clear = () => {
+    // A provisional frame only guesses at its pulses.
+    const { last = -1, era = 0 } = session.slots.findLast(({ time }) => time !== null) ?? {};
+    adjust({ sum: `since:${last + 1}`, era });
+  };
   const setSeconds = (input: HTMLInputElement) => {
     if (input.reportValidity()) adjust({ sum: `last:${input.valueAsNumber}` });
   };
@@ -38,7 +42,9 @@ export function Toolbar({ session }: { session: Session }) {
         label="Sum"
         options={sumOptions(sum, seconds)}
         value={sum}
-        onChange={(chosen) => adjust({ sum: chosen })}
+        onChange={(chosen) =>
+          adjust({ sum: chosen, era: chosen === sum ? route.value.era : undefined })
+        }
       />
       {sliding && (
         <input

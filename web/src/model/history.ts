@@ -9,6 +9,7 @@ export type Standing = "complete" | "partial" | "corrected";
 export interface Slot {
   seq: number;
   run: number | null;
+  era: number;
   first: Pulse;
   last: Pulse;
   /** In seconds since 1970, or null while the timing system is late. */
@@ -36,9 +37,9 @@ export class History {
   constructor(private readonly sensorNames: readonly string[]) {}
 
   add(frame: Frame): void {
-    const index = this.position(frame.first_pulse);
+    const index = this.position(frame);
     const found = this.slots[index];
-    const known = found?.first === frame.first_pulse ? found : undefined;
+    const known = found?.first === frame.first_pulse && found.era === frame.era ? found : undefined;
     if (known && known.seq >= frame.seq) {
       if (known.missing.length === 0 && known.standing === "corrected") {
         known.missing = frame.missing;
@@ -51,13 +52,14 @@ export class History {
     if (this.slots.length > HISTORY_WINDOWS) this.slots.shift();
   }
 
-  /** The index of the first slot that begins at or after `pulse`. */
-  private position(pulse: Pulse): number {
+  /** The index of the first slot that begins at or after the frame's window. */
+  private position({ era, first_pulse }: Frame): number {
     let low = 0;
     let high = this.slots.length;
     while (low < high) {
       const middle = (low + high) >> 1;
-      if ((this.slots[middle]?.first ?? pulse) < pulse) low = middle + 1;
+      const slot = this.slots[middle];
+      if (slot && (slot.era - era || slot.first - first_pulse) < 0) low = middle + 1;
       else high = middle;
     }
     return low;
@@ -80,6 +82,7 @@ export class History {
     return {
       seq: frame.seq,
       run: frame.run,
+      era: frame.era,
       first: frame.first_pulse,
       last: frame.last_pulse,
       time: frame.time_ns === null ? null : frame.time_ns / 1e9,

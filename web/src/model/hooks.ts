@@ -46,7 +46,7 @@ function useView<Value>(
   view: View | null,
   read: (packet: Packet) => Value | null,
 ): Loading<Value> {
-  const subject = JSON.stringify([view?.histogram, view?.sum, view?.binning]);
+  const subject = JSON.stringify([view?.histogram, view?.sum, view?.era, view?.binning]);
   const [result, setResult] = useState<Loading<Value> & { subject?: string }>(NOTHING_YET);
   useLayoutEffect(() => {
     if (view === null) return undefined;

@@ -24,6 +24,8 @@ const fields = {
   instrument: z.string(),
   tab: z.enum(["overview", "live", "runs", "setup", "health"]),
   sum: z.string().check(z.regex(/^(window|run|(last|run|since):\d+|pulses:\d+-\d+)$/)),
+  /** That of the pulses in `sum`. */
+  era: whole,
   /** The run that "Run totals" showed when the address was made. */
   run: whole,
   /** The earlier binnings that are shown in place of a run's newest. */

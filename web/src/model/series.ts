@@ -74,7 +74,7 @@ export class Grouping {
 
   /** Its windows, in order of pulse. */
   get slots(): Slot[] {
-    return this.groups.flat().sort((a, b) => a.first - b.first);
+    return this.groups.flat().sort((a, b) => a.era - b.era || a.first - b.first);
   }
 
   curve(measure: Measure): Curve {

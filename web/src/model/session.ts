@@ -163,7 +163,12 @@ export class Session {
 
   /** The whole of a histogram, in the sum and the binning that the viewer has chosen. */
   viewOf(histogram: string): View {
-    return { histogram, sum: this.sum.value, binning: this.earlierBinning(histogram)?.id };
+    return {
+      histogram,
+      sum: this.sum.value,
+      era: route.value.era,
+      binning: this.earlierBinning(histogram)?.id,
+    };
   }
 
   openWindows(): Slot[] {

@@ -1,7 +1,6 @@
 import { useMemo } from "preact/hooks";
 import type { Axis, Histogram, Quantity, Shape } from "../api/types";
 import { withUnit } from "../model/format";
-import { notify } from "../model/notices";
 import { QUANTITIES } from "../model/physics";
 import type { Session } from "../model/session";
 import { Dialog, Field, type Answers } from "../parts/controls";
@@ -105,16 +104,15 @@ export function HistogramDialog({ session, start, region, onSaved, onClose }: Pr
   }, []);
   const save = async (answers: Answers) => {
     const name = answers("name");
-    if (!rebinning && session.state.value?.histograms.some((other) => other.name === name)) {
-      notify("bad", `There is already a histogram named ${name}.`);
-      return false;
-    }
     const monitor = answers("monitor") || undefined;
     const groups_per_bank = monitor ? 0 : Number(answers("groups"));
     const backfill = answers("backfill") !== "";
     const spec = { name, axis: axisFrom(answers), groups_per_bank, monitor, region, backfill };
     const effect = `The histogram ${name} ${rebinning ? "is rebinned" : "starts"}`;
-    const saved = await session.command({ command: "set_histogram", ...spec }, effect);
+    const saved = await session.command(
+      { command: "set_histogram", ...spec, if_version: start.id ?? 0 },
+      effect,
+    );
     if (saved) onSaved?.(name);
     return saved;
   };

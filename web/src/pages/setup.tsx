@@ -1,5 +1,5 @@
 import { useMemo, useState } from "preact/hooks";
-import type { Histogram, IdRange, State } from "../api/types";
+import type { Histogram, IdRange, PendingChange, State } from "../api/types";
 import { exact, measured, plural } from "../model/format";
 import { notify } from "../model/notices";
 import { QUANTITIES } from "../model/physics";
@@ -29,15 +29,18 @@ function describeSource({ monitor, region_pixels, groups_per_bank }: Histogram):
 
 function Histograms({ session, state }: Props) {
   const [editing, setEditing] = useState<Partial<Histogram> | null>(null);
-  const [removing, setRemoving] = useState<string | null>(null);
+  const [removing, setRemoving] = useState<Histogram | null>(null);
   const disabled = !session.may("steer");
   const add = (
     <button class="apart" disabled={disabled} onClick={() => setEditing({})}>
       Add a histogram
     </button>
   );
-  const remove = (name: string) =>
-    session.command({ command: "remove_histogram", name }, `The histogram ${name} ends`);
+  const remove = ({ name, id }: Histogram) =>
+    session.command(
+      { command: "remove_histogram", name, if_version: id },
+      `The histogram ${name} ends`,
+    );
   return (
     <Panel title="Histograms" controls={add}>
       <table>
@@ -58,7 +61,7 @@ function Histograms({ session, state }: Props) {
                 </button>
               )}
               {histogram.axis && (
-                <button disabled={disabled} onClick={() => setRemoving(histogram.name)}>
+                <button disabled={disabled} onClick={() => setRemoving(histogram)}>
                   Remove
                 </button>
               )}
@@ -71,7 +74,7 @@ function Histograms({ session, state }: Props) {
       )}
       {removing !== null && (
         <Dialog
-          title={`Remove ${removing}?`}
+          title={`Remove ${removing.name}?`}
           action="Remove"
           onSubmit={() => remove(removing)}
           onClose={() => setRemoving(null)}
@@ -105,17 +108,21 @@ function parseRanges(text: string): IdRange[] | null {
 }
 
 function Mask({ session, state }: Props) {
-  const [editing, setEditing] = useState(false);
+  // An edit begins from one state, and is refused if someone else has changed that since.
+  const [editing, setEditing] = useState<State | null>(null);
   const pixels = useMemo(
     () => pixelsAmong(session.description.banks, state.mask),
     [session, state],
   );
-  const save = (answers: Answers) => {
+  const save = (answers: Answers, { mask_version: if_version }: State) => {
     const mask = parseRanges(answers("mask"));
-    return mask !== null && session.command({ command: "set_mask", mask }, "The mask changes");
+    return (
+      mask !== null &&
+      session.command({ command: "set_mask", mask, if_version }, "The mask changes")
+    );
   };
   const change = (
-    <button class="apart" disabled={!session.may("steer")} onClick={() => setEditing(true)}>
+    <button class="apart" disabled={!session.may("steer")} onClick={() => setEditing(state)}>
       Change the mask
     </button>
   );
@@ -131,11 +138,11 @@ function Mask({ session, state }: Props) {
         <Dialog
           title="Change the mask"
           action="Apply"
-          onSubmit={save}
-          onClose={() => setEditing(false)}
+          onSubmit={(answers) => save(answers, editing)}
+          onClose={() => setEditing(null)}
         >
           <Field label="Pixel ids and ranges, such as 5, 100-199">
-            <textarea name="mask" rows={6} defaultValue={formatRanges(state.mask)} />
+            <textarea name="mask" rows={6} defaultValue={formatRanges(editing.mask)} />
           </Field>
         </Dialog>
       )}
@@ -144,33 +151,59 @@ function Mask({ session, state }: Props) {
 }
 
 function Vetoes({ session, state }: Props) {
-  const [editing, setEditing] = useState(false);
-  const bits = `0x${state.veto_mask.toString(16)}`;
-  const save = (answers: Answers) =>
+  const [editing, setEditing] = useState<State | null>(null);
+  const bitsOf = ({ veto_mask }: State) => `0x${veto_mask.toString(16)}`;
+  const save = (answers: Answers, { mask_version: if_version }: State) =>
     session.command(
-      { command: "set_veto_mask", veto_mask: Number(answers("bits")) },
+      { command: "set_veto_mask", veto_mask: Number(answers("bits")), if_version },
       "The vetoes change",
     );
   const change = (
-    <button class="apart" disabled={!session.may("steer")} onClick={() => setEditing(true)}>
+    <button class="apart" disabled={!session.may("steer")} onClick={() => setEditing(state)}>
       Change the vetoes
     </button>
   );
   return (
     <Panel title="Vetoes" controls={change}>
-      <p>A pulse is left out if its veto bits overlap {bits}.</p>
+      <p>A pulse is left out if its veto bits overlap {bitsOf(state)}.</p>
       {editing && (
         <Dialog
           title="Change the vetoes"
           action="Apply"
-          onSubmit={save}
-          onClose={() => setEditing(false)}
+          onSubmit={(answers) => save(answers, editing)}
+          onClose={() => setEditing(null)}
         >
           <Field label="Veto bits, such as 0x3">
-            <input name="bits" required pattern="0x[0-9a-fA-F]{1,8}|\d{1,10}" defaultValue={bits} />
+            <input
+              name="bits"
+              required
+              pattern="0x[0-9a-fA-F]{1,8}|\d{1,10}"
+              defaultValue={bitsOf(editing)}
+            />
           </Field>
         </Dialog>
       )}
+    </Panel>
+  );
+}
+
+function describeChange({ at, command, name, by }: PendingChange): string {
+  const what = {
+    set_mask: "The mask changes",
+    set_veto_mask: "The vetoes change",
+    set_histogram: `The histogram ${name} is added or rebinned`,
+    remove_histogram: `The histogram ${name} ends`,
+  }[command];
+  return `${what} at pulse ${at}${by && `, as ordered by ${by}`}.`;
+}
+
+function Pending({ state }: { state: State }) {
+  if (state.pending.length === 0) return null;
+  return (
+    <Panel title="Pending">
+      {state.pending.map((change) => (
+        <p class="warn">{describeChange(change)}</p>
+      ))}
     </Panel>
   );
 }
@@ -181,6 +214,10 @@ export function SetupPage({ session }: { session: Session }) {
   return (
     <main class="sheet">
       {!session.may("steer") && <p class="muted">You can look, but not change. {NEEDS_STEER}</p>}
+      {!state.live && (
+        <p class="muted">No pulses are coming. These settings hold from the next one.</p>
+      )}
+      <Pending state={state} />
       <Histograms session={session} state={state} />
       <Mask session={session} state={state} />
       <Vetoes session={session} state={state} />
