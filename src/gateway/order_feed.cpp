@@ -23,8 +23,10 @@ void OrderFeed::take(const log::Delivery& entry) {
   const auto take_settings = [this](const log::Delivery& holder) {
     adopt(decode<Record>(holder.head).value_or(Record()).settings);
   };
-  settings_reader_ =
-      log_.read({.stream = stream_, .from = latest_.ordered.settings_at}, take_settings);
+  settings_reader_ = log_.read({.stream = stream_,
+                                .from = latest_.ordered.settings_at,
+                                .on_gone = [this](const std::string& /*sentence*/) { adopt({}); }},
+                               take_settings);
 }
 
 void OrderFeed::adopt(std::optional<Settings> settings) {

@@ -56,7 +56,8 @@ void Scribe::begin_session(uint64_t id) {
 }
 
 void Scribe::follow_restart(Era era) {
-  if (state_.joined && state_.era < era) sign_off("timing was restarted, so every source must connect afresh");
+  if (state_.joined && state_.era < era)
+    sign_off("timing was restarted, so every source must connect afresh");
   while (state_.era < era) {
     state_.liveness.join({state_.closed, kPulseLimit});
     state_.closed = kPulseLimit;
@@ -220,6 +221,9 @@ void Scribe::forget_answers() {
     state_.answers_from = answers.front().given_at + 1;
     answers.erase(answers.begin());
   }
+  if (answers.size() <= kAnswersWithCauses) return;
+  std::string& error = answers[answers.size() - kAnswersWithCauses - 1].reply.error;
+  if (!error.empty()) error = "it was refused before";
 }
 
 void Scribe::write(Record record, log::Entry entry) {

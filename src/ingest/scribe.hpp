@@ -16,6 +16,8 @@ namespace halvard::ingest {
 /// an hour of timing. After that, its ticket gets a repeat refused. Clocks play no part.
 inline constexpr size_t kMaxAnswers = 128;
 inline constexpr uint64_t kAnswerEntries = 200'000;
+/// Answers travel in every entry, so only this many of the latest keep the cause of a refusal.
+inline constexpr size_t kAnswersWithCauses = 8;
 
 /// Composes one stream's entries. Each change of state is written, with the state after it, as one
 /// entry; so whichever entries survive a takeover, the last of them is a sound place to go on from.

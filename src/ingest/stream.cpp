@@ -89,10 +89,15 @@ void Stream::opened(Offset next, const std::optional<log::Entry>& last) {
 }
 
 void Stream::read_settings(Offset at) {
-  const log::ReadOptions options{.stream = instrument_.stream_of(source_), .from = at};
+  const auto on_gone = [this](const std::string& sentence) {
+    damage_ = "Commands that change settings wait until the present ones can be read. " + sentence;
+  };
+  const log::ReadOptions options{
+      .stream = instrument_.stream_of(source_), .from = at, .on_gone = on_gone};
   settings_reader_ = log_.read(options, [this, at](const log::Delivery& entry) {
     std::optional<Record> record = decode<Record>(entry.head);
     if (record && record->settings) {
+      damage_.clear();
       scribe_->restore_settings(std::move(*record->settings));
       obey_queued();
     } else {

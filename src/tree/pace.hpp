@@ -22,6 +22,8 @@ class Pace {
   static constexpr Duration kLeastTolerance = 50ms;
   /// A window that is overdue by this much is no longer expected.
   static constexpr Duration kIdleAfter = 2s;
+  /// Windows that come fast for longer than this may always do so, as from a replayed file.
+  static constexpr Duration kLongestCatchingUp = 60s;
 
   explicit Pace(Duration period)
       : period_(period),
@@ -30,6 +32,7 @@ class Pace {
 
   /// A live window has been folded, `interval` after the one before it.
   void note_window(Instant now, Duration interval) {
+    if (!is_fast(now)) fast_since_ = now;
     due_at_ = now + period_;
     usual_interval_ += (std::min(interval, period_ + kIdleAfter) - usual_interval_) / 8;
     if (interval > period_ + tolerance_ || interval < period_ - tolerance_) upset_at_ = now;
@@ -37,7 +40,7 @@ class Pace {
 
   /// Whether windows come faster than real time, as while a backlog is worked off.
   bool catching_up(Instant now) const {
-    return usual_interval_ < period_ * 3 / 4 && now < due_at_ + kIdleAfter;
+    return is_fast(now) && now - fast_since_ < kLongestCatchingUp;
   }
 
   /// How long to rest after background work that took `worked`.
@@ -50,11 +53,16 @@ class Pace {
   }
 
  private:
+  bool is_fast(Instant now) const {
+    return usual_interval_ < period_ * 3 / 4 && now < due_at_ + kIdleAfter;
+  }
+
   Duration period_;
   Duration tolerance_;
   Duration usual_interval_;
   Instant due_at_;
   Instant upset_at_;
+  Instant fast_since_;
 };
 
 }  // namespace halvard::tree

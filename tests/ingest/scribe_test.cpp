@@ -29,6 +29,20 @@ TEST(ANewTimingWriter, AnswersNoStopWhilePulsesThatMayEndTheRunWaitForItsSetting
   EXPECT_EQ(heir.obey(stop).error, "no run is going on");
 }
 
+TEST(RefusedCommands, TakeLittleRoomInEachEntry) {
+  const Instrument instrument = sim::ingest_instrument();
+  Bytes saved;
+  Scribe scribe(instrument, kTimingSource, std::nullopt, Offset{},
+                {[&](const log::Entry& entry) { saved = entry.state; }, [] { return int64_t{0}; }});
+  Order order{.command = {.kind = Kind::kRemoveHistogram, .name = std::string(1000, 'x')}};
+  for (order.command.id = 1; order.command.id <= kMaxAnswers; ++order.command.id) {
+    ASSERT_GT(scribe.obey(order).error.size(), 1000);
+  }
+  EXPECT_LT(saved.size(), 16'000);
+  order.command.id = 1;
+  EXPECT_EQ(scribe.obey(order).error, "it was refused before");
+}
+
 TEST(UnheardRefusals, TakeLittleRoomInEachEntryAndSurviveATakeover) {
   const Instrument instrument = sim::ingest_instrument();
   Bytes saved;

@@ -77,6 +77,12 @@ void Player::play() {
     core_->send(std::move(batch));
   }
   if (next_ == batches_.size()) return;
+  if (batches_[next_].era > receipts_.era) {
+    // A readout goes on sending until it is told of the restart, and so notices a dead ingest.
+    core_->send({});
+    playing_ = env_.after(100ms, [this] { play(); });
+    return;
+  }
   playing_ = env_.after(may_play() ? *start_ + batches_[next_].due - env_.now() : 10ms,
                         [this] { play(); });
 }
@@ -92,7 +98,10 @@ void Player::take_a_break() {
 
 void Player::settle(const Outcome& outcome) {
   if (outcome.fate != Outcome::kSaved) return fail(outcome.reason);
-  if (first_ + outcome.number > next_) return return_later();
+  if (first_ + outcome.number > next_) {
+    const bool awaits_restart = next_ < batches_.size() && batches_[next_].era > receipts_.era;
+    return awaits_restart ? void() : return_later();
+  }
   receipts_.saved = first_ + outcome.number;
 }
 

@@ -44,5 +44,13 @@ TEST_F(APace, TellsABacklogFromASourceThatSendsInBursts) {
   EXPECT_FALSE(pace_.catching_up(now_ + 3s));
 }
 
+TEST_F(APace, StarvesNothingIfWindowsAlwaysComeFast) {
+  windows(500, 60ms);
+  EXPECT_TRUE(pace_.catching_up(now_));
+  windows(600, 60ms);
+  EXPECT_FALSE(pace_.catching_up(now_));
+  EXPECT_LE(rest_factor(), Pace::kMostRestFactor);
+}
+
 }  // namespace
 }  // namespace halvard::tree
