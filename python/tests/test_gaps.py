@@ -58,6 +58,10 @@ def play_run(cluster, first):
     return instrument.wait_for_run(run, PATIENCE)
 
 
+def next_pulse(instrument):
+    return instrument.runs(limit=1)[0].last_pulse + 1
+
+
 @pytest.fixture(scope="module")
 def cluster(start_shared_cluster):
     cluster = start_shared_cluster(text=FACILITY)
@@ -128,19 +132,21 @@ def test_a_client_carries_on_after_a_restore_and_says_so(cluster, gappy, tmp_pat
 
 def test_windows_go_on_when_pulse_ids_begin_again(cluster, gappy):
     windows = gappy.windows("image", timeout=PATIENCE)
-    old = play_run(cluster, 1000)
+    first = next_pulse(gappy)
+    old = play_run(cluster, first)
     gappy.restart_timing()
     new = play_run(cluster, 100)
     seen = [(w.era, w.first_pulse, w["image"].run) for w in itertools.islice(windows, 20)]
-    assert seen[:10] == [(0, pulse, old.id) for pulse in range(1000, 1020, 2)]
+    assert seen[:10] == [(0, pulse, old.id) for pulse in range(first, first + 20, 2)]
     assert seen[10:] == [(1, pulse, new.id) for pulse in range(100, 120, 2)]
     assert gappy.histogram("image", pulses=(100, 101), era=0).run == 1
 
 
 def test_a_runs_first_binning_stays_within_reach(cluster, gappy):
     (first,) = [one["id"] for one in gappy.state()["histograms"] if one["name"] == "all"]
-    gappy.set_histogram("all", halvard.Axis("tof", 0, 1000, 2), at=2004)
-    run = play_run(cluster, 2000)
+    begin = next_pulse(gappy)
+    gappy.set_histogram("all", halvard.Axis("tof", 0, 1000, 2), at=begin + 4)
+    run = play_run(cluster, begin)
     assert gappy.histogram("all", run=run.id, binning=first).counts.tolist() == [[80]]
     text = cluster.run("histogram", "csv", "gappy", "all", "--binning", first).stdout
     assert text.splitlines()[1].startswith("0,0,1000,80,")
