@@ -4,8 +4,8 @@
 
 The data goes to `$TMPDIR`. Timing is killed, and then the last bank, each for that many seconds,
 and neither sends what it missed. Meanwhile a log node returns with another cluster's disk. The run
-must be exact, and list both gaps. Each bank's counts for each uAh must be those of the stretch before
-the faults, within five standard deviations.
+must be exact, and list both gaps. Each bank's counts for each uAh must be those of the stretch
+before the faults, within five standard deviations.
 """
 
 import argparse
@@ -81,7 +81,9 @@ class Trial:
         found = {}
         for bank in self.banks:
             _, header = self.cluster.bins("image", span, bank=bank, columns=1, rows=1)
-            divisor = header["divisors"]["banks"][bank] if header["divisors"] else header["exposure"]
+            divisor = (
+                header["divisors"]["banks"][bank] if header["divisors"] else header["exposure"]
+            )
             charge = divisor["charge_uah"]
             found[bank] = (header["total"] / charge, header["total"] ** 0.5 / charge)
         return found
@@ -105,7 +107,9 @@ class Trial:
             expected, spread = calm[bank]
             deviations = (rate - expected) / (error**2 + spread**2) ** 0.5
             charge = record["sources"][self.banks[bank]]["charge_uah"]
-            print(f"{bank}: {charge:.3f} uAh, {rate / expected:.5f} of calm, {deviations:+.1f} sigma")
+            print(
+                f"{bank}: {charge:.3f} uAh, {rate / expected:.5f} of calm, {deviations:+.1f} sigma"
+            )
             assert abs(deviations) < 5
 
 

@@ -31,7 +31,8 @@ Exposure uneven() {
 
 TEST(Divisors, EachBankHasItsOwn) {
   EXPECT_THAT(divisors_for({.by_charge = true}, instrument(), kImage, uneven()), ElementsAre(8, 4));
-  EXPECT_THAT(divisors_for({.by_monitor = kMonitor}, instrument(), kImage, uneven()), ElementsAre(16, 8));
+  EXPECT_THAT(divisors_for({.by_monitor = kMonitor}, instrument(), kImage, uneven()),
+              ElementsAre(16, 8));
 }
 
 TEST(Divisors, ASumOverBanksGivesTheSumOfTheirRates) {

@@ -213,7 +213,8 @@ class Source:
         """Sends a sensor's reading, by default for the pulse under way. `None` is "not valid"."""
         reading = {
             "name": str(name),
-            **({"valid": False} if value is None else {"value": _finite("value", value)}),
+            "value": 0 if value is None else _finite("value", value),
+            "valid": value is not None,
             "pulse": _whole("pulse", pulse or 0),
             "time_ns": _whole("time_ns", time_ns or 0),
         }
