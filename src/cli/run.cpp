@@ -94,6 +94,11 @@ void start(Call& call, const RunOptions& options) {
     call.print(reply,
                fmt::format("run {} starts at pulse {}", reply["run"].dump(), reply["at"].dump()));
   }
+  if (const auto absent = reply.value("absent", std::vector<std::string>()); !absent.empty()) {
+    fmt::print(stderr,
+               "These sources are absent, and the run has nothing of them until they connect: {}\n",
+               fmt::join(absent, ", "));
+  }
   if (!options.wait) return;
   static_cast<void>(std::fflush(stdout));
   await_finish(call, reply["run"], options.timeout_seconds);

@@ -1,5 +1,6 @@
 #include "gateway/desk.hpp"
 
+#include "gateway/absent_sources.hpp"
 #include "gateway/describe.hpp"
 #include "gateway/orders.hpp"
 
@@ -29,13 +30,20 @@ struct Order {
   }
 };
 
-Response response_to(const CommandReply& reply) {
+/// A command's steps, which end if this is dropped.
+struct Steps {
+  Pending next;
+  Work finding_absent;
+};
+
+Response response_to(const CommandReply& reply, Json answer = Json::object()) {
   if (!reply.error.empty()) {
     return error_response(reply.in_doubt ? Status::kUnavailable : Status::kConflict, reply.error);
   }
-  return json_response({{"at", reply.at.value},
-                        {"run", run_or_null(reply.run)},
-                        {"histogram", reply.histogram != 0 ? Json(reply.histogram) : Json()}});
+  answer.update({{"at", reply.at.value},
+                 {"run", run_or_null(reply.run)},
+                 {"histogram", reply.histogram != 0 ? Json(reply.histogram) : Json()}});
+  return json_response(answer);
 }
 
 std::function<void(Answer)> passing_json_to(Respond respond) {
@@ -144,16 +152,26 @@ Work Desk::command(const std::string& body, const shell::Principal& giver, Respo
   }
   // A large mask takes tens of milliseconds to read, which no frame should wait for.
   const auto order = std::make_shared<Order>(Order{.body = body, .giver = giver});
-  const auto step = std::make_shared<Pending>();
-  auto read = [order, wanted = std::weak_ptr(step), instrument = instrument_] {
+  const auto steps = std::make_shared<Steps>();
+  auto read = [order, wanted = std::weak_ptr(steps), instrument = instrument_] {
     if (!wanted.expired()) order->read(*instrument);
   };
-  *step = env_.offload(std::move(read), [this, order, &next = *step, respond = std::move(respond)] {
-    if (order->refused) return respond(*order->refused);
-    next = commands_->send(order->command,
-                           [respond](const CommandReply& reply) { respond(response_to(reply)); });
-  });
-  return step;
+  auto answer = [this, order, &finding = steps->finding_absent,
+                 respond](const CommandReply& reply) {
+    if (order->command.kind != Command::Kind::kStartRun || !reply.error.empty()) {
+      return respond(response_to(reply));
+    }
+    finding = find_absent_sources(env_, cluster_, *instrument_,
+                                  [respond, reply](const std::vector<std::string>& absent) {
+                                    respond(response_to(reply, {{"absent", absent}}));
+                                  });
+  };
+  steps->next = env_.offload(
+      std::move(read), [this, order, &next = steps->next, respond = std::move(respond), answer] {
+        if (order->refused) return respond(*order->refused);
+        next = commands_->send(order->command, answer);
+      });
+  return steps;
 }
 
 }  // namespace halvard::gateway

@@ -3,11 +3,13 @@
 #include <map>
 #include <memory>
 
+#include "cluster/cluster.hpp"
 #include "gateway/http.hpp"
 #include "gateway/limits.hpp"
 #include "gateway/question.hpp"
 #include "ingest/commands.hpp"
 #include "shell/access.hpp"
+#include "shell/real_env.hpp"
 
 namespace halvard::gateway {
 
@@ -15,11 +17,14 @@ namespace halvard::gateway {
 /// commands. The caller has checked the right to watch. Every method may throw a `Refusal`.
 class Desk {
  public:
-  Desk(Env& env, const Instrument& instrument, Ask ask, std::vector<Address> ingests)
+  /// `cluster` outlives it.
+  Desk(shell::RealEnv& env, const cluster::Cluster& cluster, const Instrument& instrument, Ask ask)
       : env_(env),
+        cluster_(cluster),
         ask_(std::move(ask)),
         instrument_(std::make_shared<const Instrument>(instrument)),
-        commands_(make_command_client(env, std::move(ingests))) {}
+        commands_(make_command_client(env, cluster.facility.addresses("ingest", instrument.name))) {
+  }
 
   Work picture(const std::string& histogram, const Request& request, Respond respond);
   /// One run, or all.
@@ -39,7 +44,8 @@ class Desk {
   std::shared_ptr<void> take_ticket(Load share);
   Response download(const View& view, const Answer& answer);
 
-  Env& env_;
+  shell::RealEnv& env_;
+  const cluster::Cluster& cluster_;
   Ask ask_;
   /// For work in the background, which may outlive the desk.
   std::shared_ptr<const Instrument> instrument_;

@@ -105,8 +105,7 @@ Station::Station(shell::RealEnv& env, const cluster::Cluster& cluster, Site& sit
             return resident;
           },
           instrument.name),
-      desk_(env, instrument, std::bind_front(&Station::ask, this),
-            cluster.facility.addresses("ingest", instrument.name)) {}
+      desk_(env, cluster, instrument, std::bind_front(&Station::ask, this)) {}
 
 Report Station::report() const {
   const std::scoped_lock lock(metrics_mutex_);

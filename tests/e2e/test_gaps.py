@@ -128,7 +128,8 @@ def test_a_bank_that_misses_half_a_run_is_divided_by_half_its_charge(beam, how):
 def test_an_absent_bank_is_named_and_has_no_normalised_value(beam):
     bank = beam.connect("bank1")
     beam.connect("sample")
-    beam.cluster.run("run", "start", "small", "--at", beam.first, "--seconds", 2)
+    said = beam.cluster.run("run", "start", "small", "--at", beam.first, "--seconds", 2)
+    assert said.stderr.endswith("until they connect: bank2, monitor\n")
     run = beam.cluster.api("runs", limit=1)["runs"][0]["id"]
     beam.send(bank, "bank1", range(126))
     beam.declare(range(126))
