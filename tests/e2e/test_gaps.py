@@ -136,7 +136,9 @@ def test_an_absent_bank_is_named_and_has_no_normalised_value(beam):
 
     assert beam.record(run)["sources"]["bank2"]["charge_uah"] == 0
     assert beam.normalised(run) == {"bank1": 10}
-    assert beam.cluster.api("frames", last=1)["frames"][0]["absent"] == ["bank2", "monitor"]
+    frames = beam.cluster.api("frames", last=1000)["frames"]
+    ours = [frame["absent"] for frame in frames if frame["run"] == run and frame["complete"]]
+    assert ours == [["bank2", "monitor"]] * 20
     with pytest.raises(urllib.error.HTTPError, match="409"):
         beam.normalised(run, by="monitor:monitor")
 
@@ -222,7 +224,7 @@ def test_an_invalid_reading_is_no_value(beam):
     beam.declare(range(12))
 
     def frames():
-        last = cluster.api("frames", last=9)["frames"]
+        last = cluster.api("frames", last=1000)["frames"]
         return [frame for frame in last if frame["complete"] and frame["first_pulse"] >= beam.first]
 
     first, second = wait_for(lambda: len(found := frames()) == 2 and found, "both windows")
