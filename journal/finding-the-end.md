@@ -69,5 +69,7 @@ spare log nodes: the writer had left two nodes that could hear neither it nor et
 an answer from all nodes but one, so any two dead nodes in a facility would stop every download. We
 kept the gap, and the manual states it. Once clients remembered the chain, it was 3 surveys in 9.9 million.
 
+It has since been closed: see [the abandoned quorum](abandoned-quorum.md).
+
 The first test with real processes passed on the old binary too, because it asked after "ready". It now
 asks during the start, and fails on the old binary in 3 runs of 3.

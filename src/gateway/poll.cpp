@@ -7,6 +7,8 @@ constexpr size_t kMaxFramesAtOnce = 1000;
 constexpr double kMaxWaitSeconds = 10;
 /// Frames that exist are waited for this long, whatever the caller's `wait`.
 constexpr Duration kLogPatience = 2s;
+/// For the rest of a backlog, or for the log to say whether it has the caller's last frame.
+constexpr Duration kBriefWait = 100ms;
 
 Response frames_response(const std::vector<Bytes>& frames, uint64_t seq, bool rewound = false) {
   std::string text = R"({"frames":[)";
@@ -36,6 +38,7 @@ class Poll {
         respond_(std::move(respond)),
         cursor_(feed, after, [this] { collect(); }) {
     const bool behind = !feed.located() || after.value_or(feed.newest()) < feed.newest();
+    if (after > feed.newest()) wait = std::max(wait, kBriefWait);
     deadline_ = env.after(behind ? std::max(wait, kLogPatience) : wait, [this] { finish(); });
     collect();
   }
@@ -55,7 +58,7 @@ class Poll {
     }
     if (frames_.empty()) return;
     if (frames_.size() == kMaxFramesAtOnce || cursor_.position() >= feed_.newest()) return finish();
-    if (had_none) deadline_ = env_.after(100ms, [this] { finish(); });
+    if (had_none) deadline_ = env_.after(kBriefWait, [this] { finish(); });
   }
 
   void finish() {

@@ -143,6 +143,11 @@ def test_a_viewer_is_told_of_a_restore_and_carries_on(cluster):
     cluster.start()
     wait_for(lambda: "the history has changed" in viewer.errors(), "the viewer to be told")
     shown = viewer.records()
+    polled = wait_for(
+        lambda: (one := cluster.api("frames", after=shown[-1]["seq"])).get("rewound") and one,
+        "a poll to be told",
+    )
+    assert polled["seq"] < shown[-1]["seq"]
     last = cluster.generate(0.5)[-1]["pulse"]
     wait_for(lambda: viewer.records()[-1]["last_pulse"] >= last, "the new frames")
     numbers = [frame["seq"] for frame in viewer.records()[len(shown) :]]
