@@ -34,4 +34,11 @@ believed, since it may have been restored from a copy.
 committed. The simulation's exemption is gone: at c3b9352, 12,000 seeds made 1,189,131 surveys and none
 fell short. At the old rate that count alone would prove little, which is why the case is scripted.
 
-The extra read's cost on a cluster with over three log nodes was not measured.
+Medians on `examples/small.toml` in mid-run, on a busy machine, one run each. No request was refused.
+
+| log nodes | the live run's summary | the list of runs, which takes two surveys |
+| --- | --- | --- |
+| 3 | 9.5 ms | 9.4 ms |
+| 5 | 9.6 ms | 12.4 ms |
+| 5, one of them paused | 9.5 ms | 14.2 ms |
+| 5, all of etcd paused | 76 ms | 129 ms |

@@ -95,7 +95,7 @@ std::string Editor::trouble() const {
   if (jobs_.empty()) return {};
   if (search_) return fmt::format("No log node or archiver gives the earlier part of {}.", stream_);
   if (!writer_) return fmt::format("Another process keeps taking over stream {}.", stream_);
-  const std::string cause = writer_->trouble();
+  std::string cause = writer_->trouble();
   if (!cause.empty() || index_) return cause;
   return fmt::format("The last entry of {} is malformed, or from a newer release.", stream_);
 }

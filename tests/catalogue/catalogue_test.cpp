@@ -28,7 +28,8 @@ struct Gateway : Member {
   using Member::Member;
 
   Book book;
-  gateway::Runs runs{env, *log, toy(), book, [] {}};
+  gateway::Orders orders;
+  gateway::Runs runs{env, *log, toy(), book, orders, [] {}};
 };
 
 RunSummary summary_of(RunId run) {
@@ -81,7 +82,11 @@ class CatalogueTest : public testing::Test {
   Json ask(Gateway& gateway, const gateway::Question& question) {
     gateway::RunQuery query(gateway.runs, question);
     std::optional<Json> answer;
-    EXPECT_TRUE(world.run_until([&] { return answer || (answer = query.describe()); }, 60s));
+    const auto answered = [&] {
+      if (!answer) answer = query.describe();
+      return answer.has_value();
+    };
+    EXPECT_TRUE(world.run_until(answered, 60s));
     return answer.value_or(Json());
   }
   /// Pages through them all.
