@@ -11,9 +11,9 @@ void place_in_era(Record& record, Era era) {
   if (record.barrier) place(record.barrier->cut);
   place(record.gaps_at);
   for (PulseRange& range : record.gaps.not_live) {
- place(range.begin);
- place(range.end);
-}
+    place(range.begin);
+    place(range.end);
+  }
   for (Window& window : record.windows) {
     place(window.begin);
     place(window.end);

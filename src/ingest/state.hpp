@@ -108,7 +108,9 @@ struct StreamState {
 
   /// One past the last pulse that the source has closed or told about. Closing `kPulseLimit`
   /// would end the era.
-  Pulse told_end() const { return open.empty() ? closed : std::min(open.back().saved.pulse + 1, kPulseLimit - 1); }
+  Pulse told_end() const {
+    return open.empty() ? closed : std::min(open.back().saved.pulse + 1, kPulseLimit - 1);
+  }
   MSGPACK_DEFINE(format, session, cursor, closed, open, signed_off, joined, closed_by, reach,
                  recorded, blocks, answers, timing, liveness, era, answers_from)
 };

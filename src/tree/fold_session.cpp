@@ -77,10 +77,10 @@ void FoldSession::hand_out(WindowInput input) {
       unfinished_[begin] = {.bytes = input.bytes, .available_at = context_.env.now()};
   unfinished_bytes_ += input.bytes;
   ++unstarted_;
-  work.tickets =
-      submit(input, [this, stamps, begin, gaps = input.gaps, end = input.window.end](Share share, Counts counts) {
-        finish({begin, end, {share}, std::move(counts), stamps, gaps});
-      });
+  work.tickets = submit(input, [this, stamps, begin, gaps = input.gaps, end = input.window.end](
+                                   Share share, Counts counts) {
+    finish({begin, end, {share}, std::move(counts), stamps, gaps});
+  });
 }
 
 void FoldSession::finish(Delta piece) {

@@ -233,8 +233,8 @@ void Assembler::thin_readings() {
 
 void Assembler::throttle() {
   const TimedWindow* next = timing_.front();
-  const bool full =
-      buffered_bytes_ > buffer_bytes_ || pulses_.size() + barriers_.size() + not_live_.size() > kMaxBufferedPulses;
+  const bool full = buffered_bytes_ > buffer_bytes_ ||
+                    pulses_.size() + barriers_.size() + not_live_.size() > kMaxBufferedPulses;
   const bool needed = next != nullptr && !has_closed(next->window) && !has_part(next->window);
   // A source's stream wakes its readers only at the usual ends of windows.
   reader_->set_lazy(!needed || id_of(next->window.end) % context_.instrument.window_pulses == 0);

@@ -53,7 +53,10 @@ def test_a_window_larger_than_any_message_is_counted(start_cluster):
     dice, size, batches = np.random.default_rng(1), 4_000_000, 20
     pixels = dice.integers(0, 1024, size, np.uint32)
     times = dice.integers(-(2**31), 2**31, size, np.int32)
-    with Source("small", "bank1", **options) as bank, Source("small", "timing", **options) as timing:
+    with (
+        Source("small", "bank1", **options) as bank,
+        Source("small", "timing", **options) as timing,
+    ):
         order(cluster, "start_run", at=0, preset={"seconds": 0.1})
         # At least 3.5 bytes an event, with no pulse closed until the last.
         for batch in range(batches):
