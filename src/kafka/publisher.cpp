@@ -45,9 +45,10 @@ std::vector<Bytes> messages_for(client::Api& api, const Instrument& instrument, 
                                 const std::string& histogram) {
   const uint64_t first = frame.at("first_pulse");
   try {
-    const std::string picture = api.fetch(
-        fmt::format("/histograms/{}?sum=pulses:{}-{}&after={}&stale=true", histogram, first,
-                    frame.at("last_pulse").get<uint64_t>(), frame.at("seq").get<uint64_t>()));
+    const std::string picture =
+        api.fetch(fmt::format("/histograms/{}?sum=pulses:{}-{}&era={}&after={}&stale=true",
+                              histogram, first, frame.at("last_pulse").get<uint64_t>(),
+                              frame.at("era").get<Era>(), frame.at("seq").get<uint64_t>()));
     return to_data_arrays(instrument, picture, frame.at("time_ns"));
   } catch (const Error& error) {
     spdlog::warn("{} is not published for the window at pulse {}: {}", histogram, first,
