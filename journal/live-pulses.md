@@ -78,3 +78,12 @@ in frames and `status`, and in the next run if there is one, but not in its own.
 
 c06fc0c's totals binned undeclared pulses. A flag in each window says which rule holds, so those runs still
 recount as exact.
+
+## The check at full rate
+
+`tests/e2e/gaps_bench.py powder --rate 40M` at df85ef7, once, on 32 cores shared with other work. Timing was killed for
+10 s and then bank8 for 10 s, and log-1 returned with another cluster's disk. The run had 1,245,358,039 events, of which
+408,550,042 were undeclared. It was exact, and listed gaps of 10.02 and 10.03 s. bank8 had 4.465 of the 8.311 µAh. Each
+bank's counts for each µAh were within 0.06% and 1.8 standard deviations of those before the faults.
+
+903 seeds of `storm_main --meddling`, with timing gaps and declared losses, broke no promise.
