@@ -2,6 +2,7 @@
 
 #include <nlohmann/json.hpp>
 
+#include <algorithm>
 #include <cstring>
 #include <map>
 
@@ -75,6 +76,22 @@ void add_spectra(DataArray& array, const json& axis, int64_t groups,
             bin_edges(spec));
 }
 
+/// What the tile's counts are normalised by: one charge for all, or one for each group.
+std::vector<double> charges_of(const Instrument& instrument, const json& header, const json& tile) {
+  const auto charge_of = [](const json& divisor) { return divisor.at("charge_uah").get<double>(); };
+  const json divisors = header.value("divisors", json());
+  if (divisors.is_null()) return {charge_of(header.at("exposure"))};
+  const json& banks = divisors.at("banks");
+  if (!tile.at("bank").is_null()) return {charge_of(banks.at(tile.at("bank").get<std::string>()))};
+  const size_t groups = header.at("histogram").at("groups_per_bank");
+  if (groups == 0) return {charge_of(divisors.at("summed"))};
+  std::vector<double> charges;
+  for (const Bank& bank : instrument.banks) {
+    charges.insert(charges.end(), groups, charge_of(banks.at(bank.name)));
+  }
+  return charges;
+}
+
 }  // namespace
 
 std::vector<Bytes> to_data_arrays(const Instrument& instrument, std::string_view picture,
@@ -99,7 +116,12 @@ std::vector<Bytes> to_data_arrays(const Instrument& instrument, std::string_view
     array.add_scalar<int64_t>("start_time", "datetime64[ns]", time_ns);
     array.add_scalar<int64_t>("first_pulse", nullptr, header.at("first_pulse"));
     array.add_scalar<int64_t>("last_pulse", nullptr, header.at("last_pulse"));
-    array.add_scalar<double>("proton_charge", "uAh", header.at("exposure").at("charge_uah"));
+    const std::vector<double> charges = charges_of(instrument, header, tile);
+    if (std::ranges::min(charges) == std::ranges::max(charges)) {
+      array.add_scalar("proton_charge", "uAh", charges.front());
+    } else {
+      array.add("proton_charge", "uAh", {"group"}, {std::ssize(charges)}, charges);
+    }
     messages.push_back(array.finish(source, time_ns));
   }
   return messages;
