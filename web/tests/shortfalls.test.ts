@@ -1,0 +1,59 @@
+// The sentences for what a run's record says that it lacks.
+
+import assert from "node:assert/strict";
+import { test } from "node:test";
+import type { Run, SourceTally } from "../src/api/types";
+import { deletionOf, shortfallsOf } from "../src/model/shortfalls";
+
+const WHOLE: SourceTally = {
+  pulses: 120,
+  unknown: 0,
+  undeclared: 0,
+  not_live: 0,
+  late: 0,
+  left_out: 0,
+};
+const run = (fields: Partial<Run>) =>
+  ({
+    exposure: { pulses: 120 },
+    sources: { bank1: WHOLE },
+    gaps: [],
+    omissions: [],
+    ...fields,
+  }) as Run;
+
+test("a whole run has no notes", () => {
+  assert.deepEqual([...shortfallsOf(run({})), ...deletionOf(run({}))], []);
+});
+
+test("every kind of shortfall is named, with its sources and its size", () => {
+  const lacking = run({
+    sources: {
+      bank1: { ...WHOLE, unknown: 1000, undeclared: 5400, late: 1 },
+      bank2: { ...WHOLE, pulses: 60, unknown: 7, not_live: 3 },
+      monitor: { ...WHOLE, pulses: 60, left_out: 9 },
+    },
+    gaps: [
+      { source: "bank2", first_pulse: 60, last_pulse: 119 },
+      { source: "timing", first_pulse: 200, last_pulse: 739 },
+    ],
+    omissions: [{ source: "monitor", count: 2, latest: "A message could not be read." }],
+  });
+  assert.deepEqual(shortfallsOf(lacking), [
+    "bank2, monitor were live for 60 of 120 pulses.",
+    "Timing did not declare pulses 200–739.",
+    "Not binned: 1,007 events with unknown pixel ids (bank1, bank2).",
+    "Not binned: 5,400 events of undeclared pulses (bank1).",
+    "Not binned: 3 events of pulses with a loss (bank2).",
+    "Not binned: 1 event that came too late (bank1).",
+    "Not binned: 9 events that were never sent (monitor).",
+    "monitor left input out 2 times: A message could not be read.",
+  ]);
+});
+
+test("deleted raw events say who deleted them, and when", () => {
+  const time_ns = new Date(2027, 0, 6, 9, 30).getTime() * 1e6;
+  assert.deepEqual(deletionOf(run({ deleted: { by: "ana", time_ns } })), [
+    "Its raw events were deleted by ana on 2027-01-06 09:30:00.",
+  ]);
+});
