@@ -150,3 +150,8 @@ def test_a_runs_first_binning_stays_within_reach(cluster, gappy):
     assert gappy.histogram("all", run=run.id, binning=first).counts.tolist() == [[80]]
     text = cluster.run("histogram", "csv", "gappy", "all", "--binning", first).stdout
     assert text.splitlines()[1].startswith("0,0,1000,80,")
+
+
+def test_starting_a_run_names_the_absent_sources(cluster, gappy, caplog):
+    run = play_run(cluster, next_pulse(gappy))
+    assert caplog.messages == [f"run {run.id} starts without dead"]

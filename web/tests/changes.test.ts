@@ -282,3 +282,10 @@ test("windows stay in order, and a clear goes on, when pulse IDs begin again", a
     ["424,200,6", "426,200,6", "424,200,7"],
   );
 });
+
+test("starting a run names the sources that are not sending", async (t) => {
+  const page = await steer(t, "");
+  await press(page, "Start run");
+  await press(page.getByRole("dialog"), "Start");
+  await shows(page.getByRole("log").last(), /Not sending: .*north, south/);
+});
