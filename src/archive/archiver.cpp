@@ -1,13 +1,11 @@
 #include "archive/archiver.hpp"
 
 #include <algorithm>
+#include <set>
 
 #include "archive/file_service.hpp"
-#include "archive/keeper.hpp"
-#include "archive/legacies.hpp"
-#include "archive/reading_room.hpp"
-#include "archive/shredder.hpp"
-#include "log/chain.hpp"
+#include "archive/repair.hpp"
+#include "archive/served_store.hpp"
 #include "runtime/lobby.hpp"
 #include "store/faults.hpp"
 
@@ -17,72 +15,116 @@ namespace {
 constexpr Duration kTick = 1s;
 /// The streams are secured once a tick, in this many groups, so that the disk meets no burst.
 constexpr size_t kTurns = 10;
-constexpr Duration kChainCheck = 5s;
 constexpr size_t kMaxTicksKept = 600;
 /// More than a log node's reserve, so that on a shared disk the archive stops first.
 constexpr uint64_t kLeftToOthersBytes = uint64_t{2} << 30;
+/// What has no events may take this much of that.
+constexpr uint64_t kReserveBytes = uint64_t{512} << 20;
 /// The alarm comes when less than this part of the archive is free, or this little time is left.
 constexpr double kLowFraction = 0.2;
 constexpr double kLowSeconds = 120;
+
+bool is_within(const std::string& stream, const std::string& parent) {
+  return stream == parent || stream.starts_with(parent + "/");
+}
+
+bool has_events(const Instrument& instrument, const std::string& stream) {
+  for (SourceIndex source = 0; source < instrument.sources.size(); ++source) {
+    if (is_within(stream, instrument.stream_of(source))) {
+      return instrument.sources[source].has_events();
+    }
+  }
+  return false;
+}
 
 class Archiver : public Role {
  public:
   Archiver(Env& env, Options options)
       : env_(env),
         options_(std::move(options)),
-        vault_(open_vault(options_.file_system, options_.directory, options_.instruments,
-                          options_.streams, options_.chunk_limits)),
-        reading_room_(make_reading_room(env, vault_)),
-        port_(log::make_archive_port(env, *reading_room_, options_.roster)),
-        file_service_(env, vault_),
+        directory_(open_directory(options_.file_system, options_.directory, options_.roster.keepers,
+                                  env.address(), options_.chunk_limits)),
+        served_(make_served_store(env, directory_, std::bind_front(&Archiver::shown_end, this))),
+        port_(log::make_archive_port(env, *served_, options_.roster)),
+        file_service_(env, directory_),
         lobby_(env, std::bind_front(&Archiver::admit, this)),
-        legacies_(env, own_legacies()),
-        context_{env, *port_, vault_} {
-    set_room(vault_->files->free_bytes(vault_->directory));
-    for (const Instrument& instrument : options_.instruments) {
-      for (const std::string& stream : streams_of(instrument)) {
-        if (keeps(stream)) keepers_.try_emplace(stream, context_, instrument, stream);
-      }
-      shredders_.try_emplace(deletion_key(instrument.name), env, vault_, instrument);
-    }
-    check_chains();
+        context_{env, *port_, directory_} {
+    set_room(directory_->files->free_bytes(directory_->path));
+    for (const Instrument& instrument : options_.instruments) add_streams(instrument);
+    port_->on_other = std::bind_front(&Archiver::on_message, this);
+    port_->is_filling = [this](const std::string& stream) {
+      const auto keeper = keepers_.find(stream);
+      return keeper != keepers_.end() && keeper->second.filling();
+    };
     take_turn(0);
   }
 
   Report report() const override {
     Report report{.name = env_.address()};
-    const auto used = static_cast<double>(vault_->bytes());
     const auto room = static_cast<double>(context_.room_bytes);
     if (std::ranges::any_of(keepers_, [](const auto& keeper) { return keeper.second.starved(); })) {
       report.problems.emplace_back(
           "The archive is full. The log keeps new events until it is full too, and then sources "
           "are held back. Free space, or use `halvard archive delete`.");
-    } else if (room < kLowFraction * (used + room) || room < kLowSeconds * bytes_per_second_) {
+    } else if (context_.nearly_full || room < kLowSeconds * bytes_per_second_) {
       report.problems.push_back(fmt::format(
           "The archive is nearly full: {:.1f} GB left, filling at {:.1f} MB/s. Free space, or use "
           "`halvard archive delete`.",
           room / 1e9, bytes_per_second_ / 1e6));
     }
-    for (const auto& [stream, keeper] : keepers_)
-      keeper.add_problems(legacies_.end_elsewhere(stream), report.problems);
-    reading_room_->add_to(report);
-    report.metrics = {{"archive_used_bytes", used},
-                      {"archive_free_bytes", room},
-                      {"archive_written_bytes_total", static_cast<double>(context_.written_bytes)}};
+    report.metrics = {
+        {"archive_used_bytes", static_cast<double>(directory_->bytes())},
+        {"archive_free_bytes", room},
+        {"archive_written_bytes_total", static_cast<double>(context_.written_bytes)},
+        {"archive_repaired_entries_total", static_cast<double>(repair_.repaired_entries())},
+        {"archive_scrub_passes_total", static_cast<double>(scrubber_.passes())}};
+    for (const auto& [stream, keeper] : keepers_) keeper.add_to(report);
+    for (const auto& [instrument, deleter] : deleters_) {
+      const std::string failure = deleter.progress().failure;
+      if (failure.empty()) continue;
+      report.problems.push_back(
+          fmt::format("Deleting events of {} fails, and is tried again: {}.", instrument, failure));
+    }
+    if (has_set_aside_) {
+      report.problems.push_back(fmt::format(
+          "It held entries of another history than the log's, as after a restore. They are in {}. "
+          "Move that away or delete it.",
+          directory_->set_aside().string()));
+    }
     return report;
   }
 
  private:
-  bool keeps(const std::string& stream) const {
-    return std::ranges::count(options_.streams, stream) > 0;
+  void add_streams(const Instrument& instrument) {
+    std::vector<std::string> with_events;
+    for (const auto& [name, files] : directory_->streams) {
+      if (has_events(instrument, name)) with_events.push_back(name);
+    }
+    for (const auto& [name, files] : directory_->streams) {
+      if (!is_within(name, instrument.name)) continue;
+      Deleter& deleter =
+          deleters_.try_emplace(instrument.name, env_, directory_, instrument.name, with_events)
+              .first->second;
+      std::unique_ptr<Feed> feed = options_.make_feed ? options_.make_feed(name) : nullptr;
+      if (!feed) feed = make_log_feed(*port_, name);
+      keepers_.try_emplace(
+          name, Stream{context_, name, instrument, has_events(instrument, name), *files, deleter,
+                       std::move(feed),
+                       Partners(env_.address(), options_.roster.keepers.at(name), env_.now())});
+    }
   }
 
-  std::vector<Legacy> own_legacies() const {
-    std::vector<Legacy> own;
-    for (const auto& [stream, files] : vault_->streams) {
-      if (!keeps(stream)) own.push_back({stream, env_.address(), files->end()});
+  Offset shown_end(const std::string& stream) const {
+    const auto keeper = keepers_.find(stream);
+    return keeper == keepers_.end() ? Offset{} : keeper->second.check().shown_end();
+  }
+
+  /// As in `Holding`.
+  std::optional<uint64_t> deletions_to_share(const std::string& instrument) const {
+    for (const auto& [name, keeper] : keepers_) {
+      if (is_within(name, instrument) && !keeper.check().done()) return std::nullopt;
     }
-    return own;
+    return deleters_.at(instrument).digest();
   }
 
   void admit(std::unique_ptr<Link> link, const Message& first) {
@@ -93,26 +135,61 @@ class Archiver : public Role {
     std::function(accepted.on_message)(first);
   }
 
+  bool on_message(Link& link, const Message& message) {
+    const auto add = [this](const std::string& instrument, const std::vector<Deletion>& deletions) {
+      const auto deleter = deleters_.find(instrument);
+      if (deleter == deleters_.end()) return DeleteReply{.done = true};
+      deleter->second.add(deletions);
+      return deleter->second.progress();
+    };
+    return dispatch(
+        message, [this](Holding holding) { hear(std::move(holding)); },
+        [&](const KnownDeletions& known) { add(known.instrument, known.all); },
+        [&](const HoldingsRequest& request) { link.send(holdings_of(request.instrument)); },
+        [&](const DeleteRequest& order) { link.send(add(order.instrument, order.deletions)); });
+  }
+
+  HoldingsReply holdings_of(const std::string& instrument) const {
+    HoldingsReply reply;
+    for (const auto& [name, keeper] : keepers_) {
+      if (is_within(name, instrument)) reply.holdings.push_back(keeper.holding());
+    }
+    return reply;
+  }
+
+  void hear(Holding holding) {
+    const auto keeper = keepers_.find(holding.stream);
+    if (keeper == keepers_.end()) return;
+    Stream& stream = keeper->second.stream();
+    if (holding.deletions && holding.deletions != stream.deleter.digest()) {
+      owed_deletions_.emplace(holding.from, stream.instrument.name);
+    }
+    stream.partners.hear(std::move(holding), env_.now());
+  }
+
   void take_turn(size_t turn) {
     tick_ = env_.after(kTick / kTurns, [this, turn] { take_turn((turn + 1) % kTurns); });
     size_t place = 0;
-    for (auto& [stream, keeper] : keepers_) {
-      if (place++ % kTurns == turn) keeper.secure();
+    for (auto& [name, keeper] : keepers_) {
+      keeper.advance(place++ % kTurns == turn, deletions_to_share(keeper.stream().instrument.name));
     }
+    repair_.advance();
     if (turn + 1 == kTurns) tick();
   }
 
   void tick() {
     const auto written = context_.written_bytes - std::exchange(counted_, context_.written_bytes);
     bytes_per_second_ += (static_cast<double>(written) / to_seconds(kTick) - bytes_per_second_) / 8;
-    const Instant now = env_.now();
-    move_horizon(now);
-    for (auto& [stream, keeper] : keepers_) keeper.release(now);
+    move_horizon(env_.now());
     if (!measuring_.waiting()) measure();
-    if (!asking_.waiting()) ask_for_orders();
+    for (const auto& [archiver, instrument] : std::exchange(owed_deletions_, {})) {
+      if (!deletions_to_share(instrument)) continue;
+      port_->send(archiver,
+                  Packet::of(KnownDeletions{instrument, deleters_.at(instrument).deletions().all}));
+    }
   }
 
-  /// The log is left its share of recent entries, or none at all once it is full.
+  /// The log is left its share of recent entries.
   void move_horizon(Instant now) {
     const uint64_t kept = options_.kept_in_log_bytes;
     while (!ticks_.empty() && (context_.written_bytes - ticks_.front().second > kept ||
@@ -121,65 +198,50 @@ class Archiver : public Role {
       context_.horizon = ticks_.empty() ? now : ticks_.front().first;
     }
     ticks_.emplace_back(now, context_.written_bytes);
-    if (port_->log_is_full()) context_.horizon = now;
   }
 
   /// It runs behind the writes that were queued before it, and those queued since are not counted
   /// yet, so the limit can be passed by a second's writes.
   void measure() {
-    const auto free = std::make_shared<uint64_t>();
+    const auto found = std::make_shared<std::pair<uint64_t, bool>>();
     measuring_ = attempt(
-        env_, [vault = vault_, free] { *free = vault->files->free_bytes(vault->directory); },
-        [this, free](const std::string& /*failure*/) { set_room(*free); });
+        env_,
+        [directory = directory_, found] {
+          *found = {directory->files->free_bytes(directory->path),
+                    !directory->files->list(directory->set_aside()).empty()};
+        },
+        [this, found](const std::string& /*failure*/) {
+          set_room(found->first);
+          has_set_aside_ = found->second;
+        });
   }
 
   void set_room(uint64_t free_bytes) {
     const uint64_t limit = options_.limit_bytes > 0 ? options_.limit_bytes : UINT64_MAX;
+    const uint64_t used = directory_->bytes();
     context_.room_bytes = std::min(free_bytes - std::min(free_bytes, kLeftToOthersBytes),
-                                   limit - std::min(limit, vault_->bytes()));
-  }
-
-  void ask_for_orders() {
-    asking_ =
-        env_.meta().list(deletion_key(""), [this](std::optional<std::vector<MetaValue>> orders) {
-          for (const MetaValue& order : orders.value_or(std::vector<MetaValue>())) {
-            const auto shredder = shredders_.find(order.key);
-            if (shredder != shredders_.end()) shredder->second.consider(order);
-          }
-        });
-  }
-
-  /// Finds out whether the archive has lost what it once held, as when its disk is replaced.
-  void check_chains() {
-    checking_ = env_.meta().list(
-        std::string(log::kChainPrefix), [this](std::optional<std::vector<MetaValue>> chains) {
-          if (!chains) {
-            checking_ = env_.after(kTick / kTurns, [this] { check_chains(); });
-            return;
-          }
-          std::map<std::string, Offset> trimmed;
-          for (const MetaValue& stored : *chains) {
-            const std::optional<log::View> view = log::load_view(stored.value);
-            if (view) trimmed[view->chain.stream] = view->chain.kept_from();
-          }
-          for (auto& [stream, keeper] : keepers_) keeper.on_trimmed(trimmed[stream]);
-          legacies_.refresh(
-              [this] { checking_ = env_.after(kChainCheck, [this] { check_chains(); }); });
-        });
+                                   limit - std::min(limit, used));
+    context_.reserve_bytes = free_bytes - std::min(free_bytes, kLeftToOthersBytes - kReserveBytes);
+    context_.nearly_full = static_cast<double>(context_.room_bytes) <
+                           kLowFraction * static_cast<double>(used + context_.room_bytes);
   }
 
   Env& env_;
   Options options_;
-  std::shared_ptr<Vault> vault_;
-  std::unique_ptr<store::Store> reading_room_;
+  std::shared_ptr<Directory> directory_;
+  std::unique_ptr<store::Store> served_;
   std::unique_ptr<log::ArchivePort> port_;
   FileService file_service_;
   Lobby lobby_;
-  Legacies legacies_;
-  Keeper::Context context_;
-  /// By stream, and by etcd key.
-  std::map<std::string, Keeper> keepers_;
-  std::map<std::string, Shredder> shredders_;
+  Context context_;
+  /// By instrument, and by stream.
+  std::map<std::string, Deleter> deleters_;
+  Keepers keepers_;
+  Repair repair_{env_, keepers_};
+  Scrubber scrubber_{env_, directory_};
+  /// The archivers that know other deletions, and of which instrument.
+  std::set<std::pair<Address, std::string>> owed_deletions_;
+  bool has_set_aside_ = false;
 
   /// The times of the ticks since the horizon, and the bytes written by then.
   std::deque<std::pair<Instant, uint64_t>> ticks_;
@@ -187,8 +249,6 @@ class Archiver : public Role {
   double bytes_per_second_ = 0;
   Pending tick_;
   Pending measuring_;
-  Pending asking_;
-  Pending checking_;
 };
 
 }  // namespace

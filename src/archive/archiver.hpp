@@ -3,6 +3,7 @@
 #include <memory>
 #include <vector>
 
+#include "archive/feed.hpp"
 #include "archive/stream_files.hpp"
 #include "log/client.hpp"
 #include "runtime/role.hpp"
@@ -12,8 +13,8 @@ namespace halvard::archive {
 struct Options {
   Path directory;
   std::vector<Instrument> instruments;
-  /// Those of their streams that this archiver keeps. No other may keep them too.
-  std::vector<std::string> streams;
+  /// Its `keepers` name the streams to archive. Each name begins with its instrument's. A stream
+  /// has events if it is that of a source with events, or is named as that and a slash and more.
   log::Roster roster;
   /// The most that the archive may take. With 0, what its disk has.
   uint64_t limit_bytes = 0;
@@ -22,10 +23,13 @@ struct Options {
   StreamFiles::Limits chunk_limits;
   /// If null, the local one, with the switch of `store/faults.hpp`.
   std::shared_ptr<FileSystem> file_system;
+  /// For a stream that does not come from a chain in the log. It returns null for the others.
+  std::function<std::unique_ptr<Feed>(const std::string& stream)> make_feed;
 };
 
-/// The role that copies committed entries to the archive, lets the log trim them, and serves them
-/// to readers from then on. Throws `Error` if the directory cannot be used.
+/// The role that copies committed entries to the archive, lets the log trim those that two archives
+/// have, serves them to readers from then on, and makes lost copies again. Throws `Error` if the
+/// directory cannot be used.
 std::unique_ptr<Role> make_archiver(Env& env, Options options);
 
 }  // namespace halvard::archive

@@ -7,15 +7,15 @@
 namespace halvard::archive {
 namespace {
 
-FileReply answer(const Vault& vault, const FileRequest& request) {
+FileReply answer(const Directory& directory, const FileRequest& request) {
   const Path inner = request.path;
   if (inner.is_absolute() || std::ranges::count(inner, "..") > 0 ||
       request.path.find('\0') != std::string::npos) {
     throw Error("{:?} is outside the archive", request.path);
   }
-  const Path path = vault.directory / inner;
-  if (request.list) return {.names = vault.files->list(path)};
-  const std::unique_ptr<store::File> file = vault.files->open(path, FileSystem::Mode::kRead);
+  const Path path = directory.path / inner;
+  if (request.list) return {.names = directory.files->list(path)};
+  const std::unique_ptr<store::File> file = directory.files->open(path, FileSystem::Mode::kRead);
   FileReply reply{.size = file->size()};
   if (request.position < reply.size && request.bytes > 0) {
     reply.data = file->read(request.position, std::min(request.bytes, FileRequest::kMaxBytes));
@@ -52,8 +52,8 @@ void FileService::serve_next() {
   const auto reply = std::make_shared<FileReply>();
   serving_ = attempt(
       env_,
-      [vault = vault_, request = turn.lock()->request.value_or(FileRequest()), reply] {
-        *reply = answer(*vault, request);
+      [directory = directory_, request = turn.lock()->request.value_or(FileRequest()), reply] {
+        *reply = answer(*directory, request);
       },
       [this, turn, reply](const std::string& failure) {
         if (const std::shared_ptr<Session> session = turn.lock()) {

@@ -6,7 +6,7 @@
 #include <deque>
 #include <list>
 
-#include "archive/vault.hpp"
+#include "archive/directory.hpp"
 
 namespace halvard::archive {
 
@@ -37,7 +37,8 @@ struct FileReply {
 
 class FileService {
  public:
-  FileService(Env& env, std::shared_ptr<Vault> vault) : env_(env), vault_(std::move(vault)) {}
+  FileService(Env& env, std::shared_ptr<Directory> directory)
+      : env_(env), directory_(std::move(directory)) {}
 
   /// Takes a link whose first message is a `FileRequest`.
   void adopt(std::unique_ptr<Link> link, const Message& first);
@@ -51,7 +52,7 @@ class FileService {
   void serve_next();
 
   Env& env_;
-  std::shared_ptr<Vault> vault_;
+  std::shared_ptr<Directory> directory_;
   std::list<std::shared_ptr<Session>> sessions_;
   /// Each session is here once at most.
   std::deque<std::weak_ptr<Session>> turns_;

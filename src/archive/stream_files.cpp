@@ -1,65 +1,19 @@
 #include "archive/stream_files.hpp"
 
 #include <algorithm>
-#include <charconv>
-#include <set>
 #include <system_error>
-
-#include "base/check.hpp"
 
 namespace halvard::archive {
 namespace {
 
-using Mode = FileSystem::Mode;
-using store::Place;
-
-constexpr size_t kKeptTables = 8;
+constexpr size_t kKeptTables = 16;
+/// One for new entries, and the others for filling holes.
+constexpr size_t kMaxDrafts = 3;
 /// One write or read-back is about this large at most, so that a log node on the same disk never
 /// waits long.
 constexpr size_t kBatchBytes = size_t{2} << 20;
 /// On a crowded disk each request waits about as long whatever its size, so a backlog takes these.
 constexpr size_t kHurriedBatchBytes = size_t{12} << 20;
-
-std::string data_name(Offset begin) {
-  return fmt::format("{:015}.entries", begin);
-}
-
-std::string table_name(const Chunk& chunk) {
-  return fmt::format("{:015}-{}-{}-{}.table", chunk.offsets.begin, chunk.offsets.end,
-                     chunk.reach.value, chunk.bytes);
-}
-
-/// Takes as many numbers as a name has. The caller checks them by making the name again.
-Chunk parse_name(std::string_view name) {
-  Chunk chunk;
-  const char* next = name.data();
-  const char* const end = next + name.size();
-  for (uint64_t* number :
-       {&chunk.offsets.begin.value, &chunk.offsets.end.value, &chunk.reach.value, &chunk.bytes}) {
-    next = std::from_chars(next, end, *number).ptr;
-    if (next != end) ++next;
-  }
-  return chunk;
-}
-
-/// The places of consecutive entries from `from`, up to about `max_bytes`.
-std::span<const Place> select(std::span<const Place> table, Offset from, size_t max_bytes,
-                              Offset end = Offset::max()) {
-  const auto first = std::ranges::lower_bound(table, from, {}, &Place::offset);
-  auto last = first;
-  for (size_t bytes = 0; last != table.end() && last->offset == from && from < end;
-       ++last, ++from) {
-    bytes += last->length;
-    if (last != first && bytes > max_bytes) break;
-  }
-  return {first, last};
-}
-
-/// `more` begins no earlier than any of `ranges`.
-void extend(std::vector<OffsetRange>& ranges, OffsetRange more) {
-  if (ranges.empty() || ranges.back().end < more.begin) ranges.push_back(more);
-  ranges.back().end = std::max(ranges.back().end, more.end);
-}
 
 }  // namespace
 
@@ -73,149 +27,188 @@ std::vector<std::string> streams_of(const Instrument& instrument) {
   return streams;
 }
 
-StreamFiles::StreamFiles(std::shared_ptr<FileSystem> files, Path directory, Mode mode,
+StreamFiles::StreamFiles(std::shared_ptr<FileSystem> files, Path directory, FileSystem::Mode mode,
                          Limits limits)
-    : files_(std::move(files)), directory_(std::move(directory)), limits_(limits) {
-  if (mode == Mode::kWrite) files_->make_directory(directory_);
-  std::set<Offset> begins;
-  for (const std::string& name : files_->list(directory_)) {
-    const Chunk chunk = parse_name(name);
-    if (name == data_name(chunk.offsets.begin)) begins.insert(chunk.offsets.begin);
-    if (name == table_name(chunk)) chunks_[chunk.offsets.begin] = chunk;
-    if (mode == Mode::kWrite && name.ends_with(".new")) files_->remove(directory_ / name);
-  }
-  std::erase_if(chunks_, [&](const auto& item) { return !begins.contains(item.first); });
-  for (const Offset begin : begins) {
-    if (!chunks_.contains(begin)) recover(begin, mode);
-  }
-  for (const auto& [begin, chunk] : chunks_) bytes_ += chunk.bytes;
+    : files_(std::move(files), std::move(directory)),
+      writable_(mode == FileSystem::Mode::kWrite),
+      limits_(limits) {
+  const ChunkFiles::Listing listing = files_.list();
+  for (const Chunk& chunk : listing.finished) hold(chunk, chunk.offsets);
+  for (const Chunk& chunk : listing.unfinished) recover(chunk);
 }
 
-/// The chunk ends at its first missing entry, so that the archiver fetches the rest again. Entries
-/// behind the damage stay in the table, in case the log no longer has them.
-void StreamFiles::recover(Offset begin, Mode mode) {
-  const auto table = std::make_shared<const Table>(scan(begin));
-  if (table->empty()) {
-    if (mode == Mode::kWrite) files_->remove(data_path(begin));
+/// A chunk with damage inside gets no table, whose name would claim all of it.
+void StreamFiles::recover(Chunk chunk) {
+  last_number_ = std::max(last_number_, chunk.number);
+  SharedTable table;
+  try {
+    table = std::make_shared<const Table>(files_.scan(chunk));
+  } catch (const std::system_error&) {
+    // It is unreadable, or an archiver has just removed it. Either way it leaves a hole.
     return;
   }
-  const std::unique_ptr<store::File> file = files_->open(data_path(begin), mode);
-  const Chunk chunk{
-      {begin, begin + select(*table, begin, SIZE_MAX).size()}, table->front().reach, file->size()};
-  if (mode == Mode::kWrite) {
-    file->sync();
-    store::save_record(*files_, table_path(chunk), encode_rope(*table));
-    files_->sync_directory(directory_);
+  if (table->empty()) return writable_ ? files_.remove(chunk) : void();
+  log::Ranges intact;
+  for (const Row& row : *table) {
+    if (intact.empty() || intact.back().end != row.offset) intact.push_back({row.offset});
+    intact.back().end = row.end();
   }
-  chunks_[begin] = chunk;
-  if (tables_.size() < kKeptTables) tables_.emplace_back(begin, table);
-}
-
-Path StreamFiles::data_path(Offset begin) const {
-  return directory_ / data_name(begin);
-}
-
-Path StreamFiles::table_path(const Chunk& chunk) const {
-  return directory_ / table_name(chunk);
-}
-
-/// A chunk that is copied to another stream's directory, or renamed, fails its checksums.
-uint64_t StreamFiles::salt_of(Offset begin) const {
-  const Path name = directory_.parent_path().filename() / directory_.filename() / data_name(begin);
-  return checksum(Bytes::copy_of(name.string()).span());
-}
-
-std::optional<Chunk> StreamFiles::chunk_from(Offset offset) const {
-  const std::lock_guard lock(mutex_);
-  const auto found = chunks_.lower_bound(offset);
-  return found == chunks_.end() ? std::nullopt : std::optional(found->second);
-}
-
-std::optional<Chunk> StreamFiles::last_chunk() const {
-  return chunk_at(Offset::max());
-}
-
-std::vector<OffsetRange> StreamFiles::held() const {
-  const std::lock_guard lock(mutex_);
-  if (!held_) {
-    held_.emplace();
-    for (const auto& [begin, chunk] : chunks_) extend(*held_, chunk.offsets);
+  if (writable_) files_.sync(chunk);
+  remember(chunk, table);
+  for (const OffsetRange& offsets : intact) hold(chunk, offsets);
+  if (!writable_ || intact.front() != chunk.offsets || !index_.chunks().contains(chunk.key()))
+    return;
+  try {
+    files_.save_table(chunk, *table);
+  } catch (const std::system_error&) {
+    // The disk is full, and the archiver must start to delete anything.
+    return;
   }
-  return *held_;
+}
+
+void StreamFiles::hold(const Chunk& chunk, OffsetRange offsets) {
+  last_number_ = std::max(last_number_, chunk.number);
+  std::unique_lock lock(mutex_);
+  const std::vector<Chunk> unused = index_.add(chunk, offsets);
+  unsecured_ = log::without(unsecured_, {offsets});
+  lock.unlock();
+  for (const Chunk& old : unused) {
+    // An open one is noted again when it is next secured.
+    const auto is_it = [&](const Draft& draft) { return draft.chunk.key() == old.key(); };
+    if (writable_ && std::ranges::none_of(drafts_, is_it)) files_.remove(old);
+  }
+}
+
+log::Ranges StreamFiles::held() const {
+  const std::lock_guard lock(mutex_);
+  return index_.held();
+}
+
+log::Ranges StreamFiles::written() const {
+  const std::lock_guard lock(mutex_);
+  return log::in_either(index_.held(), unsecured_);
 }
 
 Offset StreamFiles::end() const {
   const std::lock_guard lock(mutex_);
-  return chunks_.empty() ? Offset{} : chunks_.rbegin()->second.offsets.end;
+  return index_.held().empty() ? Offset{} : index_.held().back().end;
 }
 
 uint64_t StreamFiles::bytes() const {
   const std::lock_guard lock(mutex_);
-  return bytes_;
+  return index_.bytes();
+}
+
+uint64_t StreamFiles::damaged() const {
+  const std::lock_guard lock(mutex_);
+  return damaged_;
+}
+
+std::optional<Extent> StreamFiles::extent_from(Offset offset) const {
+  const std::lock_guard lock(mutex_);
+  return index_.extent_from(offset);
 }
 
 std::optional<Chunk> StreamFiles::chunk_for(Pulse pulse) const {
   const std::lock_guard lock(mutex_);
-  if (chunks_.empty()) return std::nullopt;
-  auto chunk = std::prev(chunks_.end());
-  while (chunk != chunks_.begin() && chunk->second.reach > pulse) --chunk;
-  return chunk->second;
+  return index_.chunk_for(pulse);
 }
 
-StreamFiles::Table StreamFiles::scan(Offset begin) const {
-  Table table;
-  const std::unique_ptr<store::File> file = files_->open(data_path(begin), Mode::kRead);
-  store::scan_records(file->read(0, file->size()), salt_of(begin),
-                      [&](uint64_t position, const Bytes& payload) {
-                        if (const std::optional<log::Entry> entry = decode<log::Entry>(payload)) {
-                          table.push_back(store::place_of(*entry, position, {payload}));
-                        }
-                      });
-  return table;
-}
-
-std::shared_ptr<const StreamFiles::Table> StreamFiles::table_in_memory(Offset begin) const {
+std::pair<Pulse, Pulse> StreamFiles::reach_around(OffsetRange offsets) const {
   const std::lock_guard lock(mutex_);
-  if (open_table_ && open_table_->front().offset == begin) return open_table_;
-  for (const auto& [first, table] : tables_) {
-    if (first == begin) return table;
-  }
-  return nullptr;
+  const std::map<Chunk::Key, Chunk>& chunks = index_.chunks();
+  const auto after = chunks.lower_bound({offsets.end, 0});
+  std::pair reach{Pulse{}, after == chunks.end() ? Pulse::max() : after->second.reach};
+  const auto next = chunks.lower_bound({offsets.begin + 1, 0});
+  if (next == chunks.begin()) return reach;
+  const Chunk& before = std::prev(next)->second;
+  const bool past = before.offsets.end <= offsets.begin && before.last_reach != Pulse::max();
+  reach.first = past ? before.last_reach : before.reach;
+  if (before.offsets.end >= offsets.end) reach.second = std::min(reach.second, before.last_reach);
+  return reach;
 }
 
-std::shared_ptr<const StreamFiles::Table> StreamFiles::table_of(const Chunk& chunk) {
-  const Offset begin = chunk.offsets.begin;
-  if (std::shared_ptr<const Table> kept = table_in_memory(begin)) return kept;
-  std::optional<Table> loaded = store::load_value<Table>(*files_, table_path(chunk));
-  auto table = std::make_shared<const Table>(loaded ? std::move(*loaded) : scan(begin));
+StreamFiles::SharedTable StreamFiles::table_in_memory(const Chunk& chunk) const {
   const std::lock_guard lock(mutex_);
-  tables_.emplace_front(begin, table);
+  const auto kept = std::ranges::find(tables_, chunk.key(), &decltype(tables_)::value_type::first);
+  return kept == tables_.end() ? nullptr : kept->second;
+}
+
+void StreamFiles::remember(const Chunk& chunk, SharedTable table) {
+  const std::lock_guard lock(mutex_);
+  std::erase_if(tables_, [&](const auto& kept) { return kept.first == chunk.key(); });
+  tables_.emplace_front(chunk.key(), std::move(table));
   if (tables_.size() > kKeptTables) tables_.pop_back();
+}
+
+StreamFiles::SharedTable StreamFiles::table_of(const Chunk& chunk) {
+  if (SharedTable kept = table_in_memory(chunk)) return kept;
+  std::optional<Table> loaded = files_.load_table(chunk);
+  Chunk scanned = chunk;
+  auto table = std::make_shared<const Table>(loaded ? std::move(*loaded) : files_.scan(scanned));
+  remember(chunk, table);
   return table;
 }
 
-std::optional<Chunk> StreamFiles::chunk_at(Offset offset) const {
+void StreamFiles::give_up(OffsetRange offsets) {
+  if (!writable_) return;
   const std::lock_guard lock(mutex_);
-  const auto next = chunks_.upper_bound(offset);
-  return next == chunks_.begin() ? std::nullopt : std::optional(std::prev(next)->second);
+  index_.drop(offsets);
+  ++damaged_;
 }
 
 std::vector<log::Entry> StreamFiles::read(Offset from, size_t max_bytes, Offset end) {
-  const std::optional<Chunk> chunk = chunk_at(from);
-  if (!chunk) return {};
+  const std::optional<Extent> extent = extent_from(from);
+  if (!extent || from < extent->offsets.begin || from >= end) return {};
+  end = std::min(end, extent->offsets.end);
+  Offset bad_until = extent->offsets.end;
   try {
-    return read_places(chunk->offsets.begin, select(*table_of(*chunk), from, max_bytes, end));
-  } catch (const std::system_error&) {
-    return {};
+    const SharedTable table = table_of(extent->chunk);
+    const auto row = std::ranges::upper_bound(*table, from, {}, &Row::end);
+    if (row != table->end()) {
+      bad_until = std::min(bad_until, row->offset > from ? row->offset : row->end());
+    }
+    std::vector<log::Entry> entries =
+        files_.read(extent->chunk, select_rows(*table, {from, end}, max_bytes));
+    for (log::Entry& entry : entries) {
+      if (entry.deleted == 0) continue;
+      const Offset last = std::min(entry.end(), end);
+      entry.offset = std::max(entry.offset, from);
+      entry.deleted = last - entry.offset;
+    }
+    if (!entries.empty()) return entries;
+  } catch (const std::system_error& error) {
+    // A bad sector fails every entry that is read together with it.
+    if (max_bytes > 1) return read(from, 1, end);
+    if (error.code() != std::errc::io_error) bad_until = extent->offsets.end;
   }
+  give_up({from, bad_until});
+  return {};
+}
+
+std::vector<log::Entry> StreamFiles::read_all(OffsetRange offsets) {
+  std::vector<log::Entry> entries;
+  for (; offsets.begin < offsets.end; offsets.begin = entries.back().end()) {
+    std::vector<log::Entry> more = read(offsets.begin, kHurriedBatchBytes, offsets.end);
+    if (more.empty()) {
+      throw std::system_error(std::make_error_code(std::errc::io_error),
+                              fmt::format("entry {} is damaged", offsets.begin));
+    }
+    std::ranges::move(more, std::back_inserter(entries));
+  }
+  return entries;
 }
 
 std::optional<Offset> StreamFiles::last_within(Pulse pulse) {
   const std::optional<Chunk> chunk = chunk_for(pulse);
-  if (!chunk) return std::nullopt;
-  const std::shared_ptr<const Table> table = table_of(*chunk);
-  const auto beyond = std::ranges::upper_bound(*table, pulse, {}, &Place::reach);
-  return beyond == table->begin() ? std::nullopt : std::optional(std::prev(beyond)->offset);
+  if (!chunk || chunk->reach > pulse) return std::nullopt;
+  try {
+    const SharedTable table = table_of(*chunk);
+    const auto beyond = std::ranges::upper_bound(*table, pulse, {}, &Row::reach);
+    return beyond == table->begin() ? chunk->offsets.begin : std::prev(beyond)->offset;
+  } catch (const std::system_error&) {
+    return chunk->offsets.begin;
+  }
 }
 
 std::optional<Offset> StreamFiles::seek(Pulse pulse) const {
@@ -223,157 +216,128 @@ std::optional<Offset> StreamFiles::seek(Pulse pulse) const {
   if (!chunk) return std::nullopt;
   const auto [begin, end] = chunk->offsets;
   if (chunk->reach > pulse) return begin;
-  const std::shared_ptr<const Table> table = table_in_memory(begin);
+  if (chunk->last_reach <= pulse && end < this->end() && !log::contains(held(), end))
+    return end + 1;
+  const SharedTable table = table_in_memory(*chunk);
   if (!table) return begin + 1;
   // It stays within the chunk, so that a reader of a deleted run learns which entry is gone.
-  const auto beyond = std::ranges::upper_bound(*table, pulse, {}, &Place::reach);
+  const auto beyond = std::ranges::upper_bound(*table, pulse, {}, &Row::reach);
   const Offset exact = beyond == table->end() ? end : beyond->offset;
   return std::max(begin + 2, std::min(exact + 1, end)) - 1;
-}
-
-std::vector<log::Entry> StreamFiles::read_places(Offset begin,
-                                                 std::span<const Place> places) const {
-  std::vector<log::Entry> entries;
-  store::read_records(*files_->open(data_path(begin), Mode::kRead), salt_of(begin), places,
-                      [&](const Place& place, const Bytes& payload) {
-                        std::optional<log::Entry> entry = decode<log::Entry>(payload);
-                        if (!entry || entry->offset != place.offset) return false;
-                        entries.push_back(std::move(*entry));
-                        return true;
-                      });
-  return entries;
 }
 
 size_t StreamFiles::batch_bytes() const {
   return hurried_ ? kHurriedBatchBytes : kBatchBytes;
 }
 
-/// Writes the first few of `entries`, and takes them off.
-void StreamFiles::write_batch(Draft& draft, std::span<const log::Entry>& entries) const {
-  thread_local store::Batch batch;
-  batch.start(salt_of(draft.chunk.offsets.begin), draft.chunk.bytes);
-  do {
-    const Rope payload = encode_rope(entries.front());
-    draft.table.push_back(store::place_of(entries.front(), batch.add(payload), payload));
-    entries = entries.subspan(1);
-  } while (!entries.empty() && batch.end() - draft.chunk.bytes < batch_bytes() &&
-           draft.table.size() < limits_.entries);
-  batch.write_to(*draft.file);
-  draft.chunk.bytes = batch.end();
-}
-
-void StreamFiles::verify(Draft& draft) const {
-  const Offset begin = draft.chunk.offsets.begin;
-  draft.file->sync();
-  while (draft.secured < draft.table.size()) {
-    const std::span<const Place> places =
-        select(draft.table, draft.table[draft.secured].offset, batch_bytes());
-    const size_t goal = draft.secured + places.size();
-    store::read_records(*draft.file, salt_of(begin), places,
-                        [&](const Place&, const Bytes&) { return ++draft.secured > 0; });
-    if (draft.secured != goal) {
-      throw std::system_error(std::make_error_code(std::errc::io_error),
-                              data_path(begin).string() + " does not read back as it was written");
-    }
+// Nothing is written behind a failure.
+void StreamFiles::change_draft(const std::function<void(Draft&)>& work) {
+  try {
+    work(drafts_.front());
+  } catch (const std::system_error&) {
+    const Draft failed = std::move(drafts_.front());
+    drafts_.pop_front();
+    std::unique_lock lock(mutex_);
+    unsecured_ = log::without(unsecured_, {failed.chunk.offsets});
+    const bool unused = !index_.chunks().contains(failed.chunk.key());
+    lock.unlock();
+    if (unused) files_.remove(failed.chunk);
+    throw;
   }
-}
-
-StreamFiles::Draft StreamFiles::start_chunk(const log::Entry& first) {
-  finish_chunk();
-  const auto same = chunks_.find(first.offset);
-  if (same != chunks_.end()) remove(same->second);
-  files_->remove(data_path(first.offset));
-  Draft draft{files_->open(data_path(first.offset), Mode::kWrite),
-              {{first.offset, first.offset}, first.reach}};
-  files_->sync_directory(directory_);
-  return draft;
 }
 
 void StreamFiles::write(std::span<const log::Entry> entries) {
   while (!entries.empty()) {
-    HALVARD_CHECK(entries.front().offset >= written());
-    const bool goes_on = draft_.file && entries.front().offset == written();
-    Draft draft = goes_on ? std::exchange(draft_, {}) : start_chunk(entries.front());
-    write_batch(draft, entries);
-    draft.chunk.offsets.end = draft.table.back().offset + 1;
-    const bool full = draft.chunk.bytes >= limits_.bytes || draft.table.size() >= limits_.entries;
-    draft_ = std::move(draft);
-    if (full) finish_chunk();
+    const auto goes_on = std::ranges::find(drafts_, entries.front().offset,
+                                           [](const Draft& one) { return one.chunk.offsets.end; });
+    if (goes_on != drafts_.end()) {
+      drafts_.splice(drafts_.begin(), drafts_, goes_on);
+    } else {
+      if (drafts_.size() == kMaxDrafts) {
+        const Chunk::Key oldest = drafts_.back().chunk.key();
+        finish_drafts([&](const Chunk& chunk) { return chunk.key() == oldest; });
+      }
+      drafts_.push_front(files_.begin(entries.front(), ++last_number_));
+    }
+    change_draft([&](Draft& draft) {
+      const Offset before = draft.chunk.offsets.end;
+      files_.append(draft, entries, batch_bytes(), limits_.entries);
+      const std::lock_guard lock(mutex_);
+      unsecured_ = log::in_either(unsecured_, {{before, draft.chunk.offsets.end}});
+    });
+    const Draft& draft = drafts_.front();
+    if (draft.chunk.bytes >= limits_.bytes || draft.table.size() >= limits_.entries) {
+      finish_drafts([key = draft.chunk.key()](const Chunk& chunk) { return chunk.key() == key; });
+    }
   }
+}
+
+void StreamFiles::secure(Draft& draft) {
+  if (draft.secured == draft.table.size()) return;
+  const Offset from = draft.table[draft.secured].offset;
+  files_.verify(draft, batch_bytes());
+  remember(draft.chunk, std::make_shared<const Table>(draft.table));
+  hold(draft.chunk, {from, draft.chunk.offsets.end});
 }
 
 void StreamFiles::secure() {
-  if (draft_.secured == draft_.table.size()) return;
-  Draft draft = std::exchange(draft_, {});
-  verify(draft);
-  auto table = std::make_shared<const Table>(draft.table);
-  const std::lock_guard lock(mutex_);
-  Chunk& held = chunks_[draft.chunk.offsets.begin];
-  bytes_ += draft.chunk.bytes - held.bytes;
-  held = draft.chunk;
-  if (held_) extend(*held_, held.offsets);
-  open_table_ = std::move(table);
-  draft_ = std::move(draft);
-}
-
-Offset StreamFiles::written() const {
-  return draft_.file ? draft_.chunk.offsets.end : end();
-}
-
-void StreamFiles::finish_chunk() {
-  secure();
-  draft_ = {};
-  if (!open_table_) return;
-  store::save_record(*files_, table_path(chunks_.rbegin()->second), encode_rope(*open_table_));
-  const std::lock_guard lock(mutex_);
-  open_table_.reset();
-}
-
-void StreamFiles::remove(const Chunk& chunk) {
-  const Offset begin = chunk.offsets.begin;
-  files_->remove(table_path(chunk));
-  files_->remove(data_path(begin));
-  const std::lock_guard lock(mutex_);
-  bytes_ -= chunk.bytes;
-  chunks_.erase(begin);
-  held_.reset();
-  forget_table(begin);
-}
-
-void StreamFiles::rewrite(const Chunk& chunk, const std::function<bool(log::Entry&)>& edit) {
-  const Offset begin = chunk.offsets.begin;
-  const std::shared_ptr<const Table> old = table_of(chunk);
-  std::vector<log::Entry> entries = read_places(begin, *old);
-  if (entries.size() != old->size()) {
-    throw std::system_error(std::make_error_code(std::errc::io_error),
-                            data_path(begin).string() + " is damaged");
+  for (size_t left = drafts_.size(); left > 0; --left) {
+    drafts_.splice(drafts_.begin(), drafts_, std::prev(drafts_.end()));
+    change_draft([this](Draft& draft) { secure(draft); });
   }
-  bool changed = false;
-  for (log::Entry& entry : entries) changed = edit(entry) || changed;
-  if (!changed) return;
+  // Those whose holes are filled.
+  finish_drafts(
+      [all = held()](const Chunk& chunk) { return log::contains(all, chunk.offsets.end); });
+}
 
-  const Path fresh = data_path(begin) += ".new";
-  files_->remove(fresh);
-  Draft draft{files_->open(fresh, Mode::kWrite), {chunk.offsets, chunk.reach}};
-  for (std::span<const log::Entry> rest = entries; !rest.empty();) write_batch(draft, rest);
-  verify(draft);
-  const Chunk& edited = draft.chunk;
-  // Whichever file a crash leaves, it has no table, or its own.
-  files_->remove(table_path(chunk));
-  files_->sync_directory(directory_);
-  files_->rename(fresh, data_path(begin));
-  {
+void StreamFiles::finish_drafts(const std::function<bool(const Chunk&)>& chosen) {
+  for (auto draft = drafts_.begin(); draft != drafts_.end();) {
+    const auto one = draft++;
+    if (!chosen(one->chunk)) continue;
+    drafts_.splice(drafts_.begin(), drafts_, one);
+    change_draft([this](Draft& open) {
+      secure(open);
+      files_.save_table(open.chunk, open.table);
+    });
+    drafts_.pop_front();
+  }
+}
+
+void StreamFiles::replace(std::span<const log::Entry> entries) {
+  // An older draft must not take them, as its number may be too low.
+  finish_drafts([&](const Chunk& chunk) {
+    return chunk.offsets.end >= entries.front().offset &&
+           chunk.offsets.begin < entries.back().end();
+  });
+  const uint64_t before = last_number_;
+  write(entries);
+  finish_drafts([&](const Chunk& chunk) { return chunk.number > before; });
+}
+
+void StreamFiles::remove(const Extent& extent) {
+  finish_drafts([&](const Chunk& chunk) { return chunk.key() == extent.chunk.key(); });
+  std::unique_lock lock(mutex_);
+  index_.drop(extent.offsets);
+  const bool unused = index_.forget_if_unused(extent.chunk);
+  lock.unlock();
+  if (unused) files_.remove(extent.chunk);
+}
+
+void StreamFiles::set_aside(Offset from, const Path& directory) {
+  finish_drafts([](const Chunk&) { return true; });
+  // Only this thread changes the index.
+  for (const auto& [key, chunk] : std::map(index_.chunks())) {
+    if (chunk.offsets.end <= from) continue;
+    for (auto extent = extent_from(chunk.offsets.begin); extent && extent->offsets.begin < from;
+         extent = extent_from(extent->offsets.end)) {
+      if (extent->chunk.key() != key) continue;
+      replace(read_all({extent->offsets.begin, std::min(from, extent->offsets.end)}));
+    }
+    files_.move(chunk, directory);
     const std::lock_guard lock(mutex_);
-    bytes_ += edited.bytes - chunk.bytes;
-    chunks_[begin] = edited;
-    forget_table(begin);
+    index_.drop({from, Offset::max()});
+    index_.forget_if_unused(chunk);
   }
-  files_->sync_directory(directory_);
-  store::save_record(*files_, table_path(edited), encode_rope(draft.table));
-}
-
-void StreamFiles::forget_table(Offset begin) {
-  std::erase_if(tables_, [begin](const auto& table) { return table.first == begin; });
 }
 
 }  // namespace halvard::archive

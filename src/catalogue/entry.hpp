@@ -16,6 +16,9 @@ inline constexpr uint32_t kEntryFormat = 1;
 inline constexpr RunId kAllImported = ~RunId{0};
 /// The note with the verdict of `halvard recount`.
 inline constexpr const char* kRecountNote = "recount";
+/// Those that say who exported the run, and who had its raw events deleted.
+inline constexpr const char* kExportNote = "export";
+inline constexpr const char* kDeletedNote = "deleted";
 
 /// All that is kept about a finished run, apart from its bins.
 struct Record {

@@ -16,9 +16,14 @@ Operator::Operator(shell::RealEnv& env, log::Roster roster, const Instrument& in
       reader_(*log_, instrument, [] {}),
       editor_(env, *log_, instrument) {}
 
-Record Operator::find(RunId run) {
+RunId Operator::newest() {
   catch_up();
   await([this] { return reader_.index().complete(); });
+  return reader_.index().last().newest;
+}
+
+Record Operator::find(RunId run) {
+  newest();
   Search search(reader_.index(), run, 0, [] {});
   await([&search] { return search.poll() != nullptr; });
   refuse_lost(run, search.poll()->lost);

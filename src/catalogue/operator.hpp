@@ -14,6 +14,8 @@ class Operator {
 
   /// Empty if the run has no record yet.
   Record find(RunId run);
+  /// The highest run that has a summary.
+  RunId newest();
   /// Saves `json`, an object, in place of any earlier note of that name.
   void note(RunId run, const std::string& name, const std::string& json);
 

@@ -1,107 +1,132 @@
-#include <thread>
-
-#include "archive/marks.hpp"
+#include "archive/messages.hpp"
+#include "archive/stream_files.hpp"
 #include "base/error.hpp"
-#include "catalogue/operator.hpp"
+#include "cli/archive_delete.hpp"
 #include "cli/cluster_option.hpp"
-#include "cli/command.hpp"
-#include "cli/run_choice.hpp"
-#include "cli/user_name.hpp"
-#include "recount/run.hpp"
-#include "shell/ask_etcd.hpp"
+#include "cli/known_runs.hpp"
+#include "recount/ask_archivers.hpp"
+#include "recount/entries.hpp"
 
 namespace halvard::cli {
 namespace {
 
-/// A run that has just been stopped is in the catalogue once its totals are audited.
-constexpr Duration kCataloguePatience = 5s;
-constexpr Duration kQuietWait = 5s;
-constexpr Duration kPollDelay = 200ms;
-
-struct Options : RunChoice {
-  bool lead_in = false;
+/// How often the archivers that answer have a stream's entries.
+struct Copies {
+  log::Ranges once;
+  log::Ranges twice;
 };
 
-MetaValue must_get(shell::RealEnv& env, const std::string& key) {
-  const std::optional<MetaValue> value = shell::get_key(env, key);
-  if (!value) throw Error("etcd does not answer; deleting needs a running cluster");
-  return *value;
-}
-
-RunPlan finished_plan(shell::RealEnv& env, catalogue::Operator& runs, const std::string& instrument,
-                      RunId run) {
-  for (const Instant start = env.now(); env.now() - start < kCataloguePatience;) {
-    const auto summary = runs.find(run).summary;
-    if (summary && summary->plan.end) return summary->plan;
-    std::this_thread::sleep_for(kPollDelay);
-  }
-  throw Error("{} has no finished run {}", instrument, run);
-}
-
-/// Where the last run with any pulses before `plan` ended. A cancelled run has none, and may lie
-/// anywhere, even inside another.
-Pulse lead_in_begin(shell::RealEnv& env, catalogue::Operator& runs, const std::string& instrument,
-                    const RunPlan& plan) {
-  if (plan.end == plan.begin) return plan.begin;
-  for (RunId run = plan.id - 1; run != kNoRun; --run) {
-    const RunPlan earlier = finished_plan(env, runs, instrument, run);
-    if (earlier.end > earlier.begin) return earlier.end.value_or(plan.begin);
-  }
-  return {};
-}
-
-/// Waits until the instrument's latest order, if any, has been answered.
-MetaValue answered_order(shell::RealEnv& env, const std::string& key, int64_t after_revision) {
-  for (Instant tell_at = env.now() + kQuietWait;; std::this_thread::sleep_for(kPollDelay)) {
-    MetaValue value = must_get(env, key);
-    const auto order = decode<archive::Deletion>(value.value);
-    if (value.revision > after_revision && (!order || order->waiting.empty())) return value;
-    if (order && env.now() >= tell_at) {
-      fmt::print(stderr, "waiting for {} to delete run {}; Ctrl-C does not cancel that\n",
-                 fmt::join(order->waiting, ", "), order->run);
-      tell_at = Instant::max();
+std::map<std::string, Copies> count_copies(shell::RealEnv& env, const cluster::Cluster& cluster,
+                                           const Instrument& instrument) {
+  const std::vector<Address> archivers = cluster.facility.addresses("archiver");
+  std::map<Address, Bytes> replies =
+      recount::ask_archivers(env, archivers, Packet::of(archive::HoldingsRequest{instrument.name}));
+  if (replies.empty()) throw Error("no archiver answers");
+  std::map<std::string, Copies> streams;
+  for (const Address& archiver : archivers) {
+    const auto reply = decode<archive::HoldingsReply>(replies[archiver]);
+    if (!reply) fmt::print("{} does not answer, so its copies are not counted.\n", archiver);
+    for (const archive::Holding& holding : reply.value_or(archive::HoldingsReply()).holdings) {
+      Copies& copies = streams[holding.stream];
+      copies.twice = log::in_either(copies.twice, log::in_both(copies.once, holding.held));
+      copies.once = log::in_either(copies.once, holding.held);
     }
   }
+  return streams;
 }
 
-int delete_events(const cluster::Cluster& cluster, const Options& options) {
-  const Instrument& instrument = cluster.facility.instrument(options.instrument);
-  const std::string& name = instrument.name;
-  if (cluster.facility.archivers == 0) throw Error("this cluster has no archiver");
-  shell::RealEnv env("archive-delete", cluster.network());
-  catalogue::Operator runs(env, cluster.facility.roster(), instrument);
-  const RunPlan plan = finished_plan(env, runs, name, options.run);
-  // Events that reached an archive after the deletion would stay there.
-  recount::History archives(instrument,
-                            {.archives = recount::directories_of(cluster, instrument).archives});
-  const Pulse end = recount::load_run(archives, options.run).end();
-  const archive::Deletion order{options.run,
-                                options.lead_in ? lead_in_begin(env, runs, name, plan) : plan.begin,
-                                end, user_name(), recount::archivers_of(cluster, instrument)};
-  const std::string key = archive::deletion_key(name);
-  const MetaValue previous = answered_order(env, key, -1);
-  if (!shell::swap_key(env, previous, encode(order))) {
-    throw Error("etcd did not confirm the order; give it again");
+/// The pulses that the entries of a hole may have told about, by the entries on both sides.
+PulseRange pulses_of(recount::History& history, const std::string& stream,
+                     store::OffsetRange hole) {
+  const auto entry_at = [&](Offset offset) {
+    return history.read(stream, offset, offset + 1).front();
+  };
+  PulseRange pulses{{}, entry_at(hole.end).reach};
+  if (hole.begin == Offset{}) return pulses;
+  const log::Entry before = entry_at(hole.begin - 1);
+  pulses.begin = stream == history.instrument().frame_stream()
+                     ? before.reach
+                     : recount::head_of<Record>(before, stream).closed;
+  return pulses;
+}
+
+std::string runs_in(const std::vector<RunPlan>& plans, PulseRange pulses) {
+  std::vector<RunId> runs;
+  for (const RunPlan& plan : plans) {
+    if (plan.begin < pulses.end && plan.end.value_or(Pulse::max()) > pulses.begin) {
+      runs.push_back(plan.id);
+    }
   }
-  const auto answer = decode<archive::Deletion>(answered_order(env, key, previous.revision).value);
-  if (!answer || answer->run != options.run) {
-    throw Error("another order replaced the archiver's answer; give this one again");
+  return runs.empty() ? "no run" : fmt::format("run {}", fmt::join(runs, ", "));
+}
+
+int check_copies(const cluster::Cluster& cluster, const RunChoice& choice) {
+  const Instrument& instrument = cluster.facility.instrument(choice.instrument);
+  shell::RealEnv env("archive-check", cluster.network());
+  std::vector<std::pair<std::string, store::OffsetRange>> holes;
+  bool sound = true;
+  for (const auto& [stream, copies] : count_copies(env, cluster, instrument)) {
+    // Later entries are still in the log.
+    const auto before_last = [](const log::Ranges& ranges) {
+      return log::gaps(ranges, {Offset{}, ranges.empty() ? Offset{} : ranges.back().end});
+    };
+    for (const store::OffsetRange& hole : before_last(copies.once))
+      holes.emplace_back(stream, hole);
+    const log::Ranges single =
+        copies.twice.empty() ? copies.once : log::in_both(before_last(copies.twice), copies.once);
+    if (single.empty()) continue;
+    fmt::print("{} entries of {} are in only one archive.\n", log::size_of(single), stream);
+    sound = false;
   }
-  if (!answer->error.empty()) throw Error("the archiver could not do it: {}", answer->error);
-  fmt::print("deleted the raw events of run {} of {}, which freed {:.1f} MB; its totals remain\n",
-             options.run, name, static_cast<double>(answer->freed_bytes) / 1e6);
-  return 0;
+  if (holes.empty()) {
+    if (sound) fmt::print("Nothing of {} is missing from the archives.\n", instrument.name);
+    return sound ? 0 : 1;
+  }
+  recount::History history = choice.history(cluster);
+  for (const auto& [stream, hole] : holes) {
+    fmt::print("Entries {} to {} of {} are in no archive", hole.begin, hole.end - 1, stream);
+    if (stream != instrument.catalogue_stream()) {
+      const PulseRange pulses = pulses_of(history, stream, hole);
+      fmt::print(": pulses {} up to {}", pulses.begin, pulses.end);
+    }
+    fmt::print(".\n");
+  }
+  const std::vector<RunPlan> plans = KnownRuns(env, cluster, instrument).plans();
+  for (const auto& [stream, hole] : holes) {
+    if (stream == instrument.catalogue_stream()) continue;
+    fmt::print("{} is incomplete for {}.\n", stream,
+               runs_in(plans, pulses_of(history, stream, hole)));
+  }
+  return 1;
 }
 
 Action define(CLI::App& command) {
-  const auto options = std::make_shared<Options>();
+  const auto options = std::make_shared<DeleteOptions>();
   command.require_subcommand(1);
-  CLI::App& remove =
-      *command.add_subcommand("delete", "Delete a finished run's raw events for good");
-  options->define_run(remove);
-  remove.add_flag("--with-lead-in", options->lead_in,
-                  "Also delete the events between the previous run and this one");
-  return [options, load = cluster_option(remove)] { return delete_events(load(), *options); };
+
+  CLI::App& remove = *command.add_subcommand("delete", "Delete raw events for good");
+  remove.add_option("NAME", options->instrument, "The instrument")->required();
+  CLI::App& which = *remove.add_option_group("Which events")->require_option(1);
+  CLI::Option* const run =
+      which.add_option("--run", options->run, "Those of a run that has been stopped")
+          ->check(CLI::PositiveNumber)
+          ->type_name("ID");
+  which.add_flag("--outside-runs", options->outside_runs, "All so far that are in no run");
+  remove
+      .add_flag("--with-lead-in", options->lead_in,
+                "Also delete the events between the previous run and this one")
+      ->needs(run);
+  remove.add_flag("--yes", options->yes, "Do not ask");
+
+  CLI::App& check = *command.add_subcommand(
+      "check", "Say what has fewer than two copies, and which pulses and runs have lost all");
+  check.add_option("NAME", options->instrument, "The instrument")->required();
+
+  return
+      [options, &remove, for_delete = cluster_option(remove), for_check = cluster_option(check)] {
+        return remove.parsed() ? delete_events(for_delete(), *options)
+                               : check_copies(for_check(), *options);
+      };
 }
 
 const Subcommand kArchive("archive", "Look after the archive of raw events", define);

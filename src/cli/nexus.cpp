@@ -1,11 +1,14 @@
 // The commands that write and read NeXus files: export, replay and draft.
 
+#include <nlohmann/json.hpp>
+
 #include "base/error.hpp"
 #include "cli/cluster_option.hpp"
 #include "cli/command.hpp"
 #include "cli/interrupt.hpp"
 #include "cli/progress_bar.hpp"
 #include "cli/run_choice.hpp"
+#include "cli/user_name.hpp"
 #include "client/api.hpp"
 #include "nexus/draft.hpp"
 #include "nexus/export.hpp"
@@ -54,6 +57,7 @@ int export_run(const cluster::Cluster& cluster, const ExportOptions& options) {
     });
   }
   print_rate("wrote " + options.output, total, start);
+  if (!options.no_events) options.note(cluster, catalogue::kExportNote, {{"by", user_name()}});
   return 0;
 }
 

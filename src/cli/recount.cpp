@@ -5,7 +5,6 @@
 #include <algorithm>
 
 #include "base/error.hpp"
-#include "catalogue/operator.hpp"
 #include "cli/cluster_option.hpp"
 #include "cli/command.hpp"
 #include "cli/progress_bar.hpp"
@@ -23,23 +22,6 @@ recount::Sums count(recount::History& history, const recount::Run& run) {
   return recount::count_run(history, run, [&](uint64_t events) {
     bar.show(events, run.totals.tallies.saved, fmt::format("{} events recounted", events));
   });
-}
-
-/// The gateways show it. Without a running cluster there is nobody to tell.
-void record(const cluster::Cluster& cluster, const Options& options, nlohmann::json verdict) {
-  const auto stopped = [&](const cluster::Process& member) {
-    return member.host == cluster.host && !cluster.pid_of(member.address());
-  };
-  if (std::ranges::all_of(cluster.facility.processes("etcd"), stopped)) return;
-  shell::RealEnv env("recount", cluster.network());
-  verdict["time_ns"] = env.wall_ns();
-  try {
-    catalogue::Operator(env, cluster.facility.roster(),
-                        cluster.facility.instrument(options.instrument))
-        .note(options.run, catalogue::kRecountNote, verdict.dump());
-  } catch (const Error& error) {
-    fmt::print(stderr, "halvard: the verdict is not in the list of runs: {}\n", error.what());
-  }
 }
 
 void print(const Options& options, const recount::Verdict& verdict, double seconds) {
@@ -75,7 +57,7 @@ int recount_run(const cluster::Cluster& cluster, const Options& options) {
     print(options, verdict, seconds);
   }
   std::fflush(stdout);
-  record(cluster, options, json);
+  options.note(cluster, catalogue::kRecountNote, json);
   return verdict.equal() ? 0 : 1;
 }
 

@@ -1,5 +1,6 @@
 #include <fmt/chrono.h>
 
+#include <map>
 #include <set>
 #include <thread>
 
@@ -30,6 +31,21 @@ struct RunOptions {
   double timeout_seconds = 0;
 };
 
+/// The sources that are connected to an ingest, with what it says is wrong.
+std::map<std::string, std::string> connected_sources(Call& call) {
+  std::map<std::string, std::string> sources;
+  const json processes = call.api->get("/health")["processes"];
+  for (const json& process : processes) {
+    if (process["role"] != "ingest") continue;
+    for (const json& source : process["parts"]) {
+      if (source["state"] == "absent") continue;
+      std::string& words = sources[source["name"].get<std::string>()];
+      for (const json& problem : source["problems"]) words += " " + problem.get<std::string>();
+    }
+  }
+  return sources;
+}
+
 /// What holds back the windows of the newest frames, in words.
 std::string explain_delay(Call& call) {
   const json frames = call.api->get("/frames?last=1&stale=true")["frames"];
@@ -37,9 +53,17 @@ std::string explain_delay(Call& call) {
   if (!frames.empty()) missing = frames.back()["missing"].get<std::set<std::string>>();
   std::string words;
   const json sources = call.api->get("")["sources"];
+  const std::map<std::string, std::string> connected = connected_sources(call);
   for (const json& source : sources) {
     const auto name = source["name"].get<std::string>();
     if (missing.erase(name) == 0) continue;
+    if (connected.contains(name) && !connected.at(name).empty()) {
+      words += fmt::format(
+          "Source {} is connected and keeps what it has yet to send, so do not close it.{} "
+          "`halvard status` says what to do.\n",
+          name, connected.at(name));
+      continue;
+    }
     words += fmt::format(
         "Source {1} has not closed the run's last pulse. If it will not come back, give up what it "
         "has not sent:\n  halvard source close {0} {1}\n",

@@ -1,5 +1,8 @@
 #pragma once
 
+#include <nlohmann/json_fwd.hpp>
+
+#include "catalogue/entry.hpp"
 #include "cli/command.hpp"
 #include "cluster/cluster.hpp"
 #include "recount/history.hpp"
@@ -32,6 +35,10 @@ struct RunChoice {
     const Instrument& found = cluster.facility.instrument(instrument);
     return {found, recount::directories_of(cluster, found, archives)};
   }
+
+  /// Saves a note on the run for the gateways to show, with the time. Without a running cluster
+  /// there is nobody to tell.
+  void note(const cluster::Cluster& cluster, const char* name, nlohmann::json text) const;
 };
 
 }  // namespace halvard::cli

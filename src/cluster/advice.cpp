@@ -91,9 +91,9 @@ std::map<std::string, HostLoad> estimate_load(const Facility& facility, double e
         {.network_in = (1 + instrument.processes.roots) * deltas, .network_out = kCopies * deltas});
     spread("log", {},
            {.network_in = kCopies * both,
-            .network_out = events + followers * deltas + (facility.archivers > 0 ? both : 0),
+            .network_out = events + followers * deltas,
             .log_writes = kCopies * both});
-    spread("archiver", {}, {.network_in = both, .archive_writes = both});
+    spread("archiver", {}, {.archive_writes = log::kArchiveCopies * both});
     spread("gateway", {}, {.network_in = facility.gateways * deltas});
   }
   return loads;
@@ -133,8 +133,7 @@ std::vector<std::string> placement_warnings(const Facility& facility) {
 }
 
 std::string starter_file(const std::vector<std::string>& hosts) {
-  std::string text =
-      "[cluster]\nlogs = 3\narchivers = 1\ngateways = 2\nlog_limit_gb = 16 # for each log node\n";
+  std::string text = "[cluster]\nlogs = 3\ngateways = 2\nlog_limit_gb = 16 # for each log node\n";
   if (hosts.empty()) return text += kStarterInstrument;
   text +=
       "credentials = \"credentials\"\nfirst_port = 7000\n\n"
@@ -145,7 +144,7 @@ std::string starter_file(const std::vector<std::string>& hosts) {
   const auto storage = all.first(std::min<size_t>(3, all.size()));
   const auto others = all.size() >= 5 ? all.subspan(3) : all;
   for (const std::string_view role : kRoles) {
-    if (role == "worker") continue;
+    if (role == "worker" || role == "archiver") continue;
     text += fmt::format("{} = [\"{}\"]\n", role,
                         fmt::join(role == "etcd" || role == "log" ? storage : others, "\", \""));
   }

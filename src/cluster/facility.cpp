@@ -5,6 +5,7 @@
 #include <set>
 
 #include "base/error.hpp"
+#include "cluster/archive_plan.hpp"
 #include "instrument/names.hpp"
 #include "instrument/spelling.hpp"
 #include "log/placement.hpp"
@@ -88,6 +89,10 @@ Process Facility::place(std::string_view role, std::string_view instrument, uint
     index = node_of_worker(index, counts.workers, counts.nodes);
     role = "node";
   }
+  if (role == "archiver" && (index >= archivers_asked || !hosts.contains("archiver"))) {
+    index %= logs;
+    role = "log";
+  }
   auto list = hosts.find(address_in(instrument, role));
   if (list == hosts.end()) {
     list = hosts.find(std::string(role));
@@ -132,33 +137,8 @@ log::Roster Facility::roster() const {
     }
   }
   log::deal_seats(roster, std::move(busy));
-  roster.keepers = archive_plan();
+  plan_archive(*this, roster);
   return roster;
-}
-
-std::map<std::string, Address> Facility::archive_plan() const {
-  const std::vector<Address> keepers = addresses("archiver");
-  std::map<std::string, Address> plan;
-  size_t detectors = 0;
-  for (size_t index = 0; index < instruments.size() && !keepers.empty(); ++index) {
-    const Instrument& instrument = instruments[index];
-    plan[instrument.frame_stream()] = keepers[index % keepers.size()];
-    plan[instrument.catalogue_stream()] = plan[instrument.frame_stream()];
-    for (SourceIndex source = 0; source < instrument.sources.size(); ++source) {
-      const bool detector = instrument.sources[source].kind == SourceKind::kDetector;
-      plan[instrument.stream_of(source)] =
-          keepers[(detector ? detectors++ : index) % keepers.size()];
-    }
-  }
-  return plan;
-}
-
-std::vector<Address> Facility::archivers_of(std::string_view instrument) const {
-  std::set<Address> found;
-  for (const auto& [stream, archiver] : archive_plan()) {
-    if (stream.starts_with(std::string(instrument) + "/")) found.insert(archiver);
-  }
-  return {found.begin(), found.end()};
 }
 
 std::vector<std::string> Facility::host_names() const {

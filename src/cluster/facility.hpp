@@ -45,7 +45,10 @@ struct Facility {
   std::vector<Instrument> instruments;
   uint32_t etcds = 3;
   uint32_t logs = 3;
-  uint32_t archivers = 1;
+  uint32_t archivers = 3;
+  /// The file's own number. Only so many are dealt over its hosts for archivers, if it names any,
+  /// and the others run beside the log nodes.
+  uint32_t archivers_asked = 1;
   uint32_t gateways = 2;
   /// How much disk each log node may use.
   uint64_t log_limit_bytes = 16'000'000'000;
@@ -68,11 +71,6 @@ struct Facility {
   std::vector<Process> processes(std::string_view role, std::string_view instrument = {}) const;
   std::vector<Address> addresses(std::string_view role, std::string_view instrument = {}) const;
   log::Roster roster() const;
-  /// Which archiver keeps each stream. Detectors' streams are dealt out in turn, in the order of
-  /// the file, and so are the instruments for their other streams, which are small.
-  std::map<std::string, Address> archive_plan() const;
-  /// Those that keep any of an instrument's streams.
-  std::vector<Address> archivers_of(std::string_view instrument) const;
   /// Each host once.
   std::vector<std::string> host_names() const;
 

@@ -5,6 +5,7 @@
 
 #include "base/error.hpp"
 #include "base/parse_number.hpp"
+#include "cluster/archive_plan.hpp"
 #include "instrument/load.hpp"
 #include "instrument/names.hpp"
 #include "instrument/strict_table.hpp"
@@ -54,7 +55,7 @@ void check_placement(const StrictTable& cluster, const Facility& facility) {
     const auto placed = [&](const Instrument& instrument) {
       return facility.hosts.contains(address_in(instrument.name, role));
     };
-    if (!facility.hosts.contains(role) &&
+    if (role != "archiver" && !facility.hosts.contains(role) &&
         (i < kSharedRoles || !std::ranges::all_of(facility.instruments, placed))) {
       cluster.fail("hosts", fmt::format("[cluster.hosts] must say where '{}' runs", role));
     }
@@ -128,7 +129,8 @@ Facility load_facility(const toml::table& file) {
                              "hosts", "first_port", "credentials"});
   Facility facility;
   facility.logs = cluster.count("logs", 3, most_of("log"), facility.logs);
-  facility.archivers = cluster.count("archivers", 0, most_of("archiver"), facility.archivers);
+  facility.archivers_asked =
+      cluster.count("archivers", 0, most_of("archiver"), facility.archivers_asked);
   facility.gateways = cluster.count("gateways", 1, most_of("gateway"), facility.gateways);
   for (const auto& [key, bytes] : {std::pair{"log_limit_gb", &facility.log_limit_bytes},
                                    {"archive_limit_gb", &facility.archive_limit_bytes}}) {
@@ -148,6 +150,7 @@ Facility load_facility(const toml::table& file) {
   } else if (facility.first_port != 0) {
     cluster.fail("first_port", "'first_port' goes with [cluster.hosts]");
   }
+  facility.archivers = count_archivers(facility);
   return facility;
 }
 

@@ -39,6 +39,8 @@ Places places_of(const Facility& facility) {
     if (!facility.hosts.contains(role)) continue;
     std::vector<std::string>& hosts = places[role];
     for (const Process& process : facility.processes(role)) hosts.push_back(process.host);
+    // The others follow their log nodes.
+    if (role == std::string_view("archiver")) hosts.resize(facility.archivers_asked);
   }
   return places;
 }

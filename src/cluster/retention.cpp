@@ -9,16 +9,17 @@
 namespace halvard::cluster {
 
 uint64_t kept_in_log(const Facility& facility, const Address& archiver) {
-  const std::map<std::string, Address> keepers = facility.archive_plan();
+  const log::Roster roster = facility.roster();
   // Shares stand for bytes. The first one is for the streams that have none.
   uint64_t own_shares = 1;
-  uint64_t all_shares = facility.archivers;
+  uint64_t all_shares = 1;
   for (const Instrument& instrument : facility.instruments) {
     for (SourceIndex source = 0; source < instrument.sources.size(); ++source) {
       const uint32_t shares = instrument.sources[source].shares;
       all_shares += shares;
-      const Address& keeper = keepers.at(instrument.stream_of(source));
-      if (keeper == archiver) own_shares += shares;
+      const std::span keepers(roster.keepers.at(instrument.stream_of(source)));
+      if (std::ranges::count(keepers.first(log::kArchiveCopies), archiver) > 0)
+        own_shares += shares;
     }
   }
 

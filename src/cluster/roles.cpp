@@ -69,9 +69,6 @@ std::unique_ptr<Role> make_archiver(Env& env, const Cluster& cluster, const Proc
                            .instruments = facility.instruments,
                            .roster = facility.roster(),
                            .limit_bytes = facility.archive_limit_bytes};
-  for (const auto& [stream, archiver] : options.roster.keepers) {
-    if (archiver == process.address()) options.streams.push_back(stream);
-  }
   options.kept_in_log_bytes = kept_in_log(facility, process.address());
   return archive::make_archiver(env, std::move(options));
 }

@@ -3,8 +3,9 @@
 #include <algorithm>
 #include <list>
 
-#include "log/chain_editor.hpp"
+#include "log/fetching.hpp"
 #include "log/reader.hpp"
+#include "log/releaser.hpp"
 #include "log/session.hpp"
 
 namespace halvard::log {
@@ -13,9 +14,7 @@ namespace {
 class StorePort final : public ArchivePort, Library {
  public:
   StorePort(Env& env, store::Store& archive, Roster roster)
-      : archive_(archive), boot_(env.random() | 1), peers_(env, std::move(roster)) {
-    peers_.link_to_all();
-  }
+      : archive_(archive), boot_(env.random() | 1), peers_(env, std::move(roster)) {}
 
   std::unique_ptr<Reader> follow(const std::string& stream, Offset from,
                                  std::function<void(Entry)> on_entry) override {
@@ -24,16 +23,14 @@ class StorePort final : public ArchivePort, Library {
   }
 
   void release(const std::string& stream, Offset end) override {
-    ChainEditor& editor = editors_.try_emplace(stream, peers_.env(), stream).first->second;
-    editor.edit(
-        [end](Chain& chain) {
-          if (chain.segments.empty() || end <= chain.archived) return false;
-          chain.set_archived(end);
-          return true;
-        },
-        [this, &editor](bool changed) {
-          if (changed) peers_.broadcast(Learn{editor.view()});
-        });
+    releasers_.try_emplace(stream, peers_, stream).first->second.release(end);
+  }
+
+  std::optional<store::OffsetRange> in_log(const std::string& stream) const override {
+    const auto releaser = releasers_.find(stream);
+    if (releaser == releasers_.end() || !releaser->second.answered()) return std::nullopt;
+    const View& view = releaser->second.view();
+    return store::OffsetRange{view.kept_from(), view.committed};
   }
 
   bool log_is_full() override {
@@ -42,11 +39,35 @@ class StorePort final : public ArchivePort, Library {
     });
   }
 
+  Pending fetch_from_log(const std::string& stream, store::OffsetRange range,
+                         OnFetched done) override {
+    const Chain& chain = releasers_.at(stream).view().chain;
+    const Segment* const segment = chain.segment_at(range.begin);
+    if (segment == nullptr) return env().after({}, std::bind_front(done, std::nullopt));
+    range.end = std::min(range.end, chain.end_of(*segment));
+    return fetch(segment->nodes, {stream, segment->epoch}, range, std::move(done));
+  }
+
+  Pending fetch_from(const Address& archiver, const std::string& stream, store::OffsetRange range,
+                     OnFetched done) override {
+    return fetch({archiver}, archive_segment(stream), range, std::move(done));
+  }
+
+  void send(const Address& archiver, const Packet& packet) override {
+    Peer* const peer = peers_.find(archiver);
+    if (peer == nullptr) return;
+    partners_[archiver] = peers_.hold(*peer);
+    peer->send_packet(packet);
+  }
+
   void accept(std::unique_ptr<Link> link) override {
     const auto session =
         sessions_.emplace(sessions_.end(), static_cast<Library&>(*this), std::move(link));
     session->link().on_message = [this, session](const Message& message) {
-      if (!session->handle(message)) sessions_.erase(session);
+      const bool taken = is_log_message(message.type)
+                             ? session->handle(message)
+                             : on_other && on_other(session->link(), message);
+      if (!taken) sessions_.erase(session);
     };
     session->link().on_close = [this, session](const std::string& /*reason*/) {
       sessions_.erase(session);
@@ -54,10 +75,21 @@ class StorePort final : public ArchivePort, Library {
   }
 
  private:
+  Pending fetch(const std::vector<Address>& sources, store::SegmentId segment,
+                store::OffsetRange range, OnFetched done) {
+    std::erase_if(fetches_, [](const Fetching& fetching) { return fetching.over(); });
+    auto [handle, guarded] = Pending::guard(std::move(done));
+    fetches_.emplace_back(peers_, sources, std::move(segment), range, std::move(guarded));
+    return std::move(handle);
+  }
+
   Env& env() override { return peers_.env(); }
   store::Store& store() override { return archive_; }
   Pong status() const override { return {.boot = boot_}; }
   bool is_archive() const override { return true; }
+  bool filling(const std::string& stream) const override {
+    return is_filling && is_filling(stream);
+  }
 
   const Replica& replica(const std::string& stream) override {
     const store::SegmentId segment = archive_segment(stream);
@@ -71,8 +103,10 @@ class StorePort final : public ArchivePort, Library {
   store::Store& archive_;
   uint64_t boot_;
   Peers peers_;
+  std::map<Address, std::shared_ptr<void>> partners_;
   std::map<std::string, Replica> replicas_;
-  std::map<std::string, ChainEditor> editors_;
+  std::map<std::string, Releaser> releasers_;
+  std::list<Fetching> fetches_;
   std::list<Session> sessions_;
 };
 

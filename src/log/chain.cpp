@@ -16,6 +16,10 @@ struct Envelope {
   MSGPACK_DEFINE(format, sum, view)
 };
 
+Offset last_before(Offset end) {
+  return end == Offset{} ? end : end - 1;
+}
+
 }  // namespace
 
 bool Chain::newer_than(const Chain& other) const {
@@ -59,9 +63,13 @@ void Chain::extend(Segment next) {
 void Chain::set_archived(Offset end) {
   archived = std::max(archived, end);
   settled = std::max(settled, archived);
-  if (const Segment* first = segment_at(kept_from())) {
+  if (const Segment* first = segment_at(last_before(archived))) {
     segments.erase(segments.begin(), segments.begin() + (first - segments.data()));
   }
+}
+
+Offset View::kept_from() const {
+  return last_before(std::max(archived, chain.archived));
 }
 
 bool View::merge(const View& other) {
@@ -71,6 +79,7 @@ bool View::merge(const View& other) {
   const bool newer = other.chain.newer_than(chain);
   if (newer) chain = other.chain;
   committed = std::max({committed, other.committed, chain.settled});
+  archived = std::max({archived, other.archived, chain.archived});
   return newer;
 }
 

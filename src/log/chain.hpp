@@ -63,7 +63,7 @@ struct Chain {
   Offset settled;
   /// Any commit from `settled` on is by one of these.
   std::vector<Quorum> quorums;
-  /// The archive durably holds every entry before this.
+  /// As in `View`, which is told sooner.
   Offset archived;
   std::vector<Order> orders;
   MSGPACK_DEFINE(stream, version, claimed, owner, segments, settled, quorums, archived, orders)
@@ -79,8 +79,6 @@ struct Chain {
   const Segment* segment_at(Offset offset) const;
   /// `Offset::max()` for the open segment.
   Offset end_of(const Segment& segment) const;
-  /// The log nodes keep the last archived entry, so that a takeover needs no archiver.
-  Offset kept_from() const { return archived == Offset{} ? archived : archived - 1; }
 
   /// Seals the open segment where `next` begins.
   void extend(Segment next);
@@ -92,7 +90,12 @@ struct Chain {
 struct View {
   Chain chain;
   Offset committed;
-  MSGPACK_DEFINE(chain, committed)
+  /// The archives durably hold every entry before this.
+  Offset archived;
+  MSGPACK_DEFINE(chain, committed, archived)
+
+  /// The log nodes keep the last archived entry, so that a takeover needs no archiver.
+  Offset kept_from() const;
 
   /// Takes what is newer in `other`, and returns whether the chain changed. A chain whose
   /// segments are out of order is ignored.

@@ -16,6 +16,9 @@ namespace halvard::log {
 /// An entry and its neighbours in a batch must fit one message.
 inline constexpr size_t kMaxEntryBytes = kMaxMessageBytes - (size_t{16} << 20);
 
+/// The log gives up an entry only once this many archives have it.
+inline constexpr size_t kArchiveCopies = 2;
+
 /// The processes that hold the log.
 struct Roster {
   std::vector<Address> logs;
@@ -24,10 +27,13 @@ struct Roster {
   /// For the streams with most bytes, which three neighbours in `logs` hold them, as told by
   /// `deal_seats`. Any other stream is placed by a hash of its name.
   std::map<std::string, size_t, std::less<>> seats;
-  /// The archiver that follows each stream. Its oldest entries may lie with any other.
-  std::map<std::string, Address> keepers;
+  /// For each stream, its two keepers: the archivers where its entries belong. A third stands in
+  /// while one of them is away. Old entries may lie with any other until they have been moved.
+  std::map<std::string, std::vector<Address>> keepers;
   /// A writer that never gets below this much uncommitted has a backlog.
   size_t backlog_bytes = size_t{2} << 20;
+  /// For each archiver, the log node that it reads most cheaply.
+  std::map<Address, Address> beside;
 };
 
 struct WriterEvents {
@@ -66,9 +72,8 @@ struct ReadOptions {
   /// A lazy reader's entries are held back, for at most 100 ms, until one of them `wakes`. If it
   /// takes shares, they also come as soon as a good many bytes have piled up.
   bool lazy = false;
-  /// Called once, with a plain sentence, if the next entry has left the log and every archiver has
-  /// said that it lacks it, as after `halvard archive delete`. Without this, the sentence is
-  /// logged.
+  /// Called once, with a plain sentence, if the next entry has left the log, and was deleted or
+  /// every archiver has said that it lacks it. Without this, the sentence is logged.
   std::function<void(const std::string&)> on_gone;
 };
 

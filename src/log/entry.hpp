@@ -26,7 +26,11 @@ struct Entry {
   /// Of B blocks, share i of n has those from (B * i + phase mod n) / n to where the next share's
   /// begin.
   uint64_t phase = 0;
-  MSGPACK_DEFINE(offset, reach, wakes, head, state, body, block_ends, phase)
+  /// Only in an archive. If not 0, this stands for so many entries that were deleted on purpose.
+  uint64_t deleted = 0;
+  MSGPACK_DEFINE(offset, reach, wakes, head, state, body, block_ends, phase, deleted)
+
+  Offset end() const { return offset + std::max<uint64_t>(deleted, 1); }
 };
 
 /// Which part of each body a reader wants.

@@ -56,6 +56,7 @@ void Holder::learn(const View& view) {
   Replica& replica = stream.replica;
   const Offset committed = replica.view.committed;
   const Epoch epoch = replica.view.chain.open_epoch();
+  stream.unsaved = stream.unsaved || view.archived > replica.view.archived;
   if (!replica.view.merge(view) && replica.view.committed == committed) return;
   const Chain& chain = replica.view.chain;
   const bool member = !chain.quorums.empty() &&
@@ -149,9 +150,18 @@ Holdings Holder::fence(const Fence& request) {
           .found = stream.found};
 }
 
+void Holder::release(const std::string& name, Offset end) {
+  View view = open(name).replica.view;
+  view.archived = std::min(end, view.committed);
+  learn(view);
+}
+
+// The commit point is noted first. A node that forgot both it and the entries would tell a recovery
+// that they were never committed.
 void Holder::trim() {
+  save();
   for (const store::SegmentId& segment : store_.segments()) {
-    const Offset kept_from = replica(segment.stream).view.chain.kept_from();
+    const Offset kept_from = replica(segment.stream).view.kept_from();
     const Ranges held = store_.held(segment);
     if (!held.empty() && held.front().begin < kept_from) store_.trim(segment, kept_from);
   }

@@ -48,7 +48,8 @@ class Holder final : public Library {
   void copy(Copy request, Answer answer);
   void commit(const Commit& commit);
   Holdings fence(const Fence& request);
-  /// Gives up what the chains say is archived. Call it again and again: a late write, or a restart
+  void release(const std::string& name, Offset end);
+  /// Gives up what the views say is archived. Call it again and again: a late write, or a restart
   /// of the store, may bring such entries back.
   void trim();
 

@@ -149,6 +149,15 @@ struct Copy {
   MSGPACK_DEFINE(id, segment, entry)
 };
 
+/// An archiver lets the node trim the entries before `end`. `Described` answers it.
+struct Release {
+  static constexpr MessageType kType = 0x0128;
+  uint64_t id = 0;
+  std::string stream;
+  Offset end;
+  MSGPACK_DEFINE(id, stream, end)
+};
+
 // Reading. A reader subscribes at its stream's nodes: one serves it, and the others send notices.
 
 /// Replaces any earlier subscription with this id.
@@ -220,12 +229,14 @@ struct Stop {
 };
 
 enum class Lack : uint8_t {
-  /// A log node has a hole there, or an archive could not read what it holds.
+  /// A log node has a hole there, or an archive is still getting entries.
   kForNow,
   /// An archive ends before it.
   kNotReached,
   /// A log node has trimmed it, or an archive has gone on without it.
   kForGood,
+  /// An archive knows that it was deleted on purpose.
+  kDeleted,
 };
 
 /// The next entry is not here. The subscription goes on with notices only.

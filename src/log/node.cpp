@@ -86,7 +86,7 @@ class Node final : public Role {
     if (chain.recovering()) report.state = "recovering";
     report.metrics = {
         {"log_committed_entries", static_cast<double>(replica.view.committed.value)},
-        {"log_archived_entries", static_cast<double>(chain.archived.value)},
+        {"log_archived_entries", static_cast<double>(replica.view.archived.value)},
         {"log_epoch", static_cast<double>(chain.claimed.value)},
         {"log_segments", static_cast<double>(chain.segments.size())},
         {"log_members", static_cast<double>(members)},
@@ -143,6 +143,10 @@ class Node final : public Role {
         },
         [&](const Learn& news) { on_learn(number, news); },
         [&](const Describe& request) {
+          reply(number, Described{request.id, holder_.replica(request.stream).view});
+        },
+        [&](const Release& request) {
+          holder_.release(request.stream, request.end);
           reply(number, Described{request.id, holder_.replica(request.stream).view});
         },
         [&](const Fence& request) { reply(number, holder_.fence(request)); });

@@ -49,9 +49,16 @@ std::vector<Address> preferred_nodes(const Roster& roster, std::string_view stre
   return nodes;
 }
 
-size_t home_seat(const ReadOptions& options, bool archiver, const Address& reader) {
+size_t home_seat(const Roster& roster, const ReadOptions& options, bool archiver,
+                 const Address& reader) {
   const std::vector<Share>& shares = options.slice.shares;
-  if (archiver) return 0;
+  if (archiver) {
+    const auto beside = roster.beside.find(reader);
+    if (beside == roster.beside.end()) return 0;
+    const std::vector<Address> nodes = preferred_nodes(roster, options.stream);
+    const auto seat = static_cast<size_t>(std::ranges::find(nodes, beside->second) - nodes.begin());
+    return seat < kCopies ? seat : 0;
+  }
   if (shares.empty()) return spread(options.stream, spread(reader)) % kCopies;
   return 1 + shares.front().value / shares.size() % (kCopies - 1);
 }

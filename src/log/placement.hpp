@@ -19,9 +19,10 @@ void deal_seats(Roster& roster, std::vector<BusyStream> streams);
 /// All log nodes, in the order in which `stream` would like to use them.
 std::vector<Address> preferred_nodes(const Roster& roster, std::string_view stream);
 
-/// Which of its stream's first three nodes a reader in the process `reader` likes best. The
-/// archiver takes as many bytes as all the readers of shares, so it has one to itself.
-size_t home_seat(const ReadOptions& options, bool archiver, const Address& reader);
+/// Which of its stream's first three nodes a reader in the process `reader` likes best. An
+/// archiver likes the one beside it.
+size_t home_seat(const Roster& roster, const ReadOptions& options, bool archiver,
+                 const Address& reader);
 
 /// A number that is the same in every process and build, for spreading load by name.
 uint64_t spread(std::string_view name, uint64_t seed = 0);

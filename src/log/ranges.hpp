@@ -33,6 +33,29 @@ inline Ranges gaps(const Ranges& ranges, store::OffsetRange within) {
   return found;
 }
 
+inline Ranges without(const Ranges& ranges, const Ranges& others) {
+  Ranges left;
+  for (const store::OffsetRange& range : ranges) {
+    std::ranges::copy(gaps(others, range), std::back_inserter(left));
+  }
+  return left;
+}
+
+inline Ranges in_both(const Ranges& ranges, const Ranges& others) {
+  return without(ranges, without(ranges, others));
+}
+
+inline Ranges in_either(const Ranges& ranges, const Ranges& others) {
+  constexpr store::OffsetRange kAll{Offset{}, Offset::max()};
+  return gaps(without(gaps(ranges, kAll), others), kAll);
+}
+
+inline uint64_t size_of(const Ranges& ranges) {
+  uint64_t size = 0;
+  for (const store::OffsetRange& range : ranges) size += range.end - range.begin;
+  return size;
+}
+
 inline void insert(Ranges& ranges, Offset offset) {
   const auto range = std::ranges::lower_bound(ranges, offset, {}, &store::OffsetRange::end);
   if (range == ranges.end() || range->begin > offset + 1) {

@@ -234,9 +234,14 @@ class SwitchingReader final : public Reader, Peers::Listener {
   }
 
   void turn_away() {
+    // Another archiver would read its disk and send it all again, on a network that may be full.
+    // One that has gone silent loses its link sooner.
+    const bool keep_archiver =
+        serving_->peer->archiver() && env().now() - first_waiting_since_ < kLongestWait;
     serving_->tried = true;
-    serving_->peer->late_at = env().now();
-    Source* const other = candidate();
+    if (!keep_archiver) serving_->peer->late_at = env().now();
+    Source* other = candidate();
+    if (keep_archiver && other != nullptr && other->peer->archiver()) other = nullptr;
     const bool silent = serving_->peer->received_bytes() == bytes_before_wait_ &&
                         (!deserted_ || env().now() - waiting_since_ >= kLongSilence);
     if (other != nullptr && silent) {

@@ -91,9 +91,7 @@ Ranges Repair::holes(const std::string& stream) const {
 }
 
 uint64_t Repair::missing_entries(const std::string& stream) const {
-  uint64_t missing = 0;
-  for (const store::OffsetRange& hole : holes(stream)) missing += hole.end - hole.begin;
-  return missing;
+  return size_of(holes(stream));
 }
 
 void Repair::start_job() {
@@ -151,7 +149,7 @@ void Repair::on_reply(Peer& peer, Reply reply) {
     return;
   }
   const auto fits = [&](const Entry& entry) {
-    return well_formed(entry) && entry.offset < job_->range.end;
+    return well_formed(entry) && entry.deleted == 0 && entry.offset < job_->range.end;
   };
   if (!fetched->entries.empty() && std::ranges::all_of(fetched->entries, fits)) {
     store_all(*fetched);

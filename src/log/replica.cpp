@@ -73,7 +73,7 @@ Ranges Replica::holes(const store::Store& store, const Address& node, Offset end
   Ranges holes;
   for (const Segment& segment : chain.segments) {
     if (std::ranges::count(segment.nodes, node) == 0) continue;
-    const store::OffsetRange range{std::max(segment.begin, chain.kept_from()),
+    const store::OffsetRange range{std::max(segment.begin, view.kept_from()),
                                    std::min(chain.end_of(segment), end)};
     std::ranges::copy(gaps(store.held({chain.stream, segment.epoch}), range),
                       std::back_inserter(holes));

@@ -36,7 +36,7 @@ void keep_before(Offset end, std::vector<Entry>& entries) {
 }
 
 Lack lack_in_log(const store::Store& store, const Replica& replica, const Subscribe& request) {
-  const Offset kept_from = replica.view.chain.kept_from();
+  const Offset kept_from = replica.view.kept_from();
   if (!request.seek) return request.from < kept_from ? Lack::kForGood : Lack::kForNow;
   // Any hole may hide a pulse's place. It is trimmed only if the oldest entry kept is past it.
   const std::optional<store::SegmentId> oldest = replica.segment_at(kept_from);
@@ -203,10 +203,12 @@ bool Session::serve_next(Subscription& subscription) {
   subscription.read = (library_.store().*read)(
       {chain.stream, epoch}, range.begin, max_bytes,
       [this, &subscription, range, epoch](std::vector<Entry> entries) {
+        const bool deleted = !entries.empty() && entries.front().deleted > 0;
+        entries.erase(std::ranges::find_if(entries, &Entry::deleted), entries.end());
         keep_before(range.end, entries);
         subscription.replica->add_recent(range, epoch, kWholeReadBytes, entries);
         if (entries.empty()) {
-          send_missing(subscription);
+          send_missing(subscription, deleted ? std::optional(Lack::kDeleted) : std::nullopt);
         } else {
           send_batch(subscription, std::move(entries));
         }
@@ -235,12 +237,13 @@ void Session::send_batch(Subscription& subscription, std::vector<Entry> entries)
   link_->send(batch);
 }
 
-void Session::send_missing(Subscription& subscription) {
+void Session::send_missing(Subscription& subscription, std::optional<Lack> known) {
   Subscribe& request = subscription.request;
   const auto lack = library_.is_archive() ? lack_in_archive : lack_in_log;
+  if (!known && library_.filling(request.stream)) known = Lack::kForNow;
   link_->send(Missing{request.id, std::exchange(request.turn, 0),
                       request.seek ? std::nullopt : std::optional(request.from),
-                      lack(library_.store(), *subscription.replica, request)});
+                      known ? *known : lack(library_.store(), *subscription.replica, request)});
   subscription.due = ready_end(subscription);
 }
 

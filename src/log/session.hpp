@@ -23,6 +23,8 @@ class Library {
   virtual Pong status() const = 0;
   /// An archive keeps each stream under one epoch, and sends on a reader that reaches its end.
   virtual bool is_archive() const = 0;
+  /// Whether an archive may yet get old entries of the stream that it does not show now.
+  virtual bool filling(const std::string& /*stream*/) const { return false; }
   /// While a writer is in a `Rush`, archivers wait.
   virtual bool rushed() const { return false; }
 
@@ -80,7 +82,7 @@ class Session {
   void resume();
   bool serve_next(Subscription& subscription);
   void send_batch(Subscription& subscription, std::vector<Entry> entries);
-  void send_missing(Subscription& subscription);
+  void send_missing(Subscription& subscription, std::optional<Lack> known = {});
   void announce(const Subscription& subscription, size_t bytes);
   void notify(Subscription& subscription);
   bool fetch(const Fetch& request);

@@ -14,21 +14,24 @@ constexpr Duration kShunFor = 3s;
 constexpr size_t kTicksUntilStuck = 2;
 /// Long enough for a busy node to finish a handshake and answer.
 constexpr size_t kTicksPerScout = 4;
-/// Until then only the stream's own archiver is asked, since a handshake with each of many costs
+/// Until then only the stream's own archivers are asked, since a handshake with each of many costs
 /// more than the entries do.
 constexpr size_t kTicksUntilAllArchivers = 10;
 
 }  // namespace
 
 Sources::Sources(Peers& peers, uint64_t id, const ReadOptions& options, bool archiver)
-    : peers_(peers), id_(id), home_(home_seat(options, archiver, peers.env().address())) {
+    : peers_(peers),
+      id_(id),
+      home_(home_seat(peers.roster(), options, archiver, peers.env().address())) {
   for (const Address& node : preferred_nodes(peers.roster(), options.stream)) {
     preferred_.push_back(peers.find(node));
   }
   for (size_t seat = 0; seat < std::min(kCopies, preferred_.size()); ++seat) add(*preferred_[seat]);
-  const auto keeper = peers.roster().keepers.find(options.stream);
-  if (keeper != peers.roster().keepers.end() && keeper->second != peers.env().address()) {
-    keeper_ = peers.find(keeper->second);
+  const auto keepers = peers.roster().keepers.find(options.stream);
+  if (keepers == peers.roster().keepers.end()) return;
+  for (const Address& keeper : keepers->second) {
+    if (keeper != peers.env().address()) keepers_.push_back(peers.find(keeper));
   }
 }
 
@@ -55,9 +58,10 @@ bool Sources::other_archiver(const Peer& peer) const {
 }
 
 void Sources::add_archivers() {
-  const bool all = keeper_ == nullptr || keeper_lacks_ || stuck_ticks_ > kTicksUntilAllArchivers;
+  const bool all = lacking_.size() == keepers_.size() || stuck_ticks_ > kTicksUntilAllArchivers;
+  for (Peer* keeper : keepers_) add(*keeper);
   for (Peer& peer : peers_.all()) {
-    if (other_archiver(peer) && (all || &peer == keeper_)) add(peer);
+    if (all && other_archiver(peer)) add(peer);
   }
 }
 
@@ -93,7 +97,9 @@ Source* Sources::best(const std::function<bool(const Source&)>& fit) {
 void Sources::note_missing(Source& source, Lack lack) {
   source.tried = true;
   source.lacked_at = peers_.env().now();
-  if (source.peer == keeper_ && (lack == Lack::kForGood || trimmed_)) keeper_lacks_ = true;
+  if (std::ranges::count(keepers_, source.peer) > 0 && (lack == Lack::kForGood || trimmed_)) {
+    lacking_.insert(source.peer);
+  }
   if (!source.peer->archiver()) {
     trimmed_ = trimmed_ || lack == Lack::kForGood;
   } else if (trimmed_) {
@@ -105,13 +111,15 @@ bool Sources::gone() const {
   const auto saying = [&](Lack lack) { return std::ranges::count(sources_, lack, &Source::lack); };
   const auto archivers =
       std::ranges::count_if(peers_.all(), [&](const Peer& peer) { return other_archiver(peer); });
-  return saying(Lack::kForGood) > 0 &&
-         saying(Lack::kForGood) + saying(Lack::kNotReached) == archivers;
+  return saying(Lack::kDeleted) > 0 ||
+         (saying(Lack::kForGood) > 0 &&
+          saying(Lack::kForGood) + saying(Lack::kNotReached) == archivers);
 }
 
 void Sources::note_progress() {
   stuck_ticks_ = 0;
-  trimmed_ = keeper_lacks_ = false;
+  trimmed_ = false;
+  lacking_.clear();
   for (Source& source : sources_) source.lack = Lack::kForNow;
   forgive();
 }

@@ -4,6 +4,7 @@
 #include <list>
 #include <memory>
 #include <optional>
+#include <set>
 #include <vector>
 
 #include "log/peers.hpp"
@@ -46,8 +47,8 @@ class Sources {
   bool better(const Source& one, const Source& other) const;
   /// The best of those that are connected and `fit`, or null.
   Source* best(const std::function<bool(const Source&)>& fit);
-  /// Whether the log has trimmed the next entry, every archiver has since said that it lacks it,
-  /// and one has gone on without it.
+  /// Whether the log has trimmed the next entry, and an archiver has since said that it was
+  /// deleted, or all that they lack it and one that it has gone on without it.
   bool gone() const;
 
   void learn(Source& from, std::vector<Address> named);
@@ -67,12 +68,12 @@ class Sources {
   Peers& peers_;
   uint64_t id_;
   std::vector<Peer*> preferred_;
-  Peer* keeper_ = nullptr;
+  std::vector<Peer*> keepers_;
   size_t home_;
   std::list<Source> sources_;
   /// What has been said of the next entry.
   bool trimmed_ = false;
-  bool keeper_lacks_ = false;
+  std::set<const Peer*> lacking_;
   /// Ticks for which committed entries have not come, and ticks spent scouting.
   size_t stuck_ticks_ = 0;
   size_t scouting_ticks_ = 0;

@@ -1,30 +1,42 @@
 #include <algorithm>
 #include <functional>
 
-#include "archive/legacies.hpp"
+#include "archive/messages.hpp"
 #include "base/error.hpp"
 #include "cluster/own_disk.hpp"
+#include "recount/ask_archivers.hpp"
 #include "recount/history.hpp"
 #include "recount/remote_archive.hpp"
 #include "shell/real_env.hpp"
 
 namespace halvard::recount {
 
-std::vector<Address> archivers_of(const cluster::Cluster& cluster, const Instrument& instrument) {
-  std::vector<Address> found = cluster.facility.archivers_of(instrument.name);
-  if (found.size() == cluster.facility.archivers) return found;
+namespace {
+
+void add_remote(const cluster::Cluster& cluster, const Instrument& instrument,
+                const std::vector<Address>& archivers, Directories& directories) {
   shell::RealEnv env("recount", cluster.network());
-  const Pending asking =
-      env.meta().list(fmt::format("{}{}/", archive::kLegacyPrefix, instrument.name),
-                      [&](const std::optional<std::vector<MetaValue>>& listed) {
-                        if (!listed) return;
-                        for (const archive::Legacy& legacy : archive::legacies_in(*listed)) {
-                          if (std::ranges::count(found, legacy.archiver) == 0)
-                            found.push_back(legacy.archiver);
-                        }
-                      });
-  env.run_until([&] { return !asking.waiting(); });
-  return found;
+  const std::map<Address, Bytes> replies =
+      ask_archivers(env, archivers, Packet::of(archive::HoldingsRequest{instrument.name}));
+  for (const Address& archiver : archivers) {
+    const auto reply = replies.find(archiver);
+    const auto said =
+        reply == replies.end() ? std::nullopt : decode<archive::HoldingsReply>(reply->second);
+    if (!said) {
+      directories.silent.push_back(archiver);
+    } else if (!said->holdings.empty()) {
+      directories.archives.push_back({{}, remote_archive(cluster.network(), archiver)});
+    }
+  }
+}
+
+}  // namespace
+
+std::string Directories::silence() const {
+  if (silent.empty()) return {};
+  return fmt::format(
+      ". No answer came from {}: start them, or give each archiver's directory with --archive",
+      fmt::join(silent, ", "));
 }
 
 Directories directories_of(const cluster::Cluster& cluster, const Instrument& instrument,
@@ -43,21 +55,19 @@ Directories directories_of(const cluster::Cluster& cluster, const Instrument& in
   for (const Address& log : cluster.facility.addresses("log")) {
     if (is_here(log)) directories.logs.push_back({cluster.data_of(log)});
   }
-  bool any_elsewhere = false;
+  std::vector<Address> elsewhere;
   for (const cluster::Process& archiver : cluster.facility.processes("archiver")) {
     const Address address = archiver.address();
-    if (is_here(address)) directories.archives.push_back({cluster.data_of(address)});
-    any_elsewhere = any_elsewhere || archiver.host != cluster.host;
-  }
-  for (const Address& address :
-       any_elsewhere ? archivers_of(cluster, instrument) : std::vector<Address>()) {
-    const std::optional<cluster::Process> archiver = cluster.facility.find(address);
-    if (archiver && archiver->host != cluster.host && !is_here(address)) {
-      directories.archives.push_back({{}, remote_archive(cluster.network(), address)});
+    if (is_here(address)) {
+      directories.archives.push_back({cluster.data_of(address)});
+    } else if (archiver.host != cluster.host) {
+      elsewhere.push_back(address);
     }
   }
+  if (!elsewhere.empty()) add_remote(cluster, instrument, elsewhere, directories);
   if (directories.logs.empty() && directories.archives.empty()) {
-    throw Error("{} leads to no log node's or archiver's files", cluster.file.string());
+    throw Error("{} leads to no log node's or archiver's files{}", cluster.file.string(),
+                directories.silence());
   }
   return directories;
 }

@@ -1,5 +1,7 @@
 #include "recount/history.hpp"
 
+#include <spdlog/spdlog.h>
+
 #include <algorithm>
 #include <future>
 #include <system_error>
@@ -69,7 +71,13 @@ struct History::Listing {
                         }));
       }
     }
-    for (auto& [stream, files] : opening) archives.emplace(stream, files.get());
+    for (auto& [stream, files] : opening) {
+      try {
+        archives.emplace(stream, files.get());
+      } catch (const std::system_error& error) {
+        spdlog::warn("{}; the other archives may do", error.what());
+      }
+    }
   }
 
   std::vector<archive::StreamFiles*> archives_of(const std::string& stream) const {
@@ -85,7 +93,7 @@ struct History::Listing {
   std::vector<log::Entry> read_logs(const std::string& stream, Offset from, Offset end) const {
     const auto view = views.find(stream);
     if (view == views.end()) return {};
-    const auto& [chain, committed] = view->second;
+    const auto& [chain, committed, archived] = view->second;
     const log::Segment* const segment = chain.segment_at(from);
     if (segment == nullptr) return {};
     end = std::min({end, committed, chain.end_of(*segment)});
@@ -105,6 +113,7 @@ struct History::Listing {
   std::vector<log::Entry> read(const std::string& stream, Offset from, Offset end) const {
     for (archive::StreamFiles* archive : archives_of(stream)) {
       std::vector<log::Entry> entries = archive->read(from, kReadBytes, end);
+      entries.erase(std::ranges::find_if(entries, &log::Entry::deleted), entries.end());
       if (!entries.empty()) return entries;
     }
     return read_logs(stream, from, end);
@@ -114,7 +123,7 @@ struct History::Listing {
   Offset seek_logs(const std::string& stream, Pulse pulse) const {
     const auto view = views.find(stream);
     if (view == views.end()) return {};
-    const auto& [chain, committed] = view->second;
+    const auto& [chain, committed, archived] = view->second;
     Offset latest;
     for (const log::Segment& segment : chain.segments) {
       const Offset end = std::min(committed, chain.end_of(segment));
@@ -171,6 +180,24 @@ Offset History::archived(const std::string& stream) const {
   return end;
 }
 
+std::optional<std::string> History::disputed_stream() const {
+  const std::shared_ptr<Listing> seen = listing();
+  for (const std::string& stream : archive::streams_of(instrument_)) {
+    const std::vector<archive::StreamFiles*> copies = seen->archives_of(stream);
+    for (auto one = copies.begin(); one != copies.end(); ++one) {
+      for (auto other = copies.begin(); other != one; ++other) {
+        const log::Ranges both = log::in_both((*one)->held(), (*other)->held());
+        if (both.empty()) continue;
+        const std::vector<log::Entry> first = (*one)->read(both.back().end - 1, 1);
+        const std::vector<log::Entry> second = (*other)->read(both.back().end - 1, 1);
+        if (!first.empty() && !second.empty() && archive::differ(first[0], second[0]))
+          return stream;
+      }
+    }
+  }
+  return std::nullopt;
+}
+
 Offset History::seek(const std::string& stream, Pulse pulse) const {
   const std::shared_ptr<Listing> seen = listing();
   Offset latest = seen->seek_logs(stream, pulse);
@@ -189,8 +216,9 @@ std::vector<log::Entry> History::read(const std::string& stream, Offset from, Of
   if (const std::lock_guard lock(refreshing_); listing() == seen) refresh();
   entries = listing()->read(stream, from, end);
   if (entries.empty()) {
-    throw Error("entry {} of {} is missing or damaged in the archive and on this host's log nodes",
-                from, stream);
+    throw Error(
+        "entry {} of {} is missing or damaged in the archive and on this host's log nodes{}", from,
+        stream, directories_.silence());
   }
   return entries;
 }

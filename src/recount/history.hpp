@@ -24,15 +24,16 @@ struct Directory {
 struct Directories {
   std::vector<Directory> logs;
   std::vector<Directory> archives;
+  /// The archivers of other hosts that did not answer.
+  std::vector<std::string> silent;
+
+  /// What to add to an error that they may explain.
+  std::string silence() const;
 };
 
-/// Those that keep any of the instrument's streams, and if etcd answers, those that once did.
-std::vector<std::string> archivers_of(const cluster::Cluster& cluster,
-                                      const Instrument& instrument);
-
 /// The `given` archives alone, if there are any. Otherwise the cluster's directories on this host,
-/// and over the network those of the instrument's other archivers. Throws `Error` if there are
-/// none.
+/// and over the network those of the instrument's other archivers that answer. Throws `Error` if
+/// there are none.
 Directories directories_of(const cluster::Cluster& cluster, const Instrument& instrument,
                            const std::vector<store::Path>& given = {});
 
@@ -51,6 +52,8 @@ class History {
   /// How far the stream is known to be committed, and how far it is archived.
   Offset end(const std::string& stream) const;
   Offset archived(const std::string& stream) const;
+  /// A stream of which two archives hold different histories, if there is one.
+  std::optional<std::string> disputed_stream() const;
   /// An entry at or before the first whose reach passes `pulse`, or the stream's end.
   Offset seek(const std::string& stream, Pulse pulse) const;
   /// Consecutive entries from `from`: at least one, and none from `end` on. Throws `Error` if no

@@ -1,8 +1,10 @@
 #include "recount/run.hpp"
 
 #include <algorithm>
+#include <system_error>
 #include <thread>
 
+#include "archive/deletions.hpp"
 #include "archive/marks.hpp"
 #include "base/error.hpp"
 #include "recount/entries.hpp"
@@ -29,24 +31,31 @@ struct Unfinished : NotYet {
 
 NotYet cut_short(const History& history, const std::string& stream) {
   return NotYet(
-      "{} is missing or damaged from entry {} on, in the archive and on this host's log nodes",
-      stream, history.end(stream));
+      "{} is missing or damaged from entry {} on, in the archive and on this host's log nodes{}",
+      stream, history.end(stream), history.directories().silence());
 }
 
 void load_totals(History& history, RunId id, Run& run) {
   const std::string& instrument = history.instrument().name;
   const std::string stream = history.instrument().frame_stream();
-  Offset from = history.archived(stream);
+  std::optional<Offset> marked;
+  std::vector<archive::Deletion> deletions;
   for (const auto& [directory, files] : history.directories().archives) {
-    const store::Path mark = archive::finish_mark(directory, instrument, id);
-    if (std::ranges::count(files->list(mark.parent_path()), mark.filename().string()) > 0) {
-      from = store::load_value<Offset>(*files, mark).value_or(Offset{});
-    }
-    if (const auto deletion = store::load_value<archive::Deletion>(
-            *files, archive::deletion_mark(directory, instrument, id))) {
-      run.deleted_by = deletion->by;
+    try {
+      const store::Path mark = archive::finish_mark(directory, instrument, id);
+      if (std::ranges::count(files->list(mark.parent_path()), mark.filename().string()) > 0) {
+        marked = std::max(marked, {store::load_value<Offset>(*files, mark).value_or(Offset{})});
+      }
+      std::ranges::move(archive::load_deletions(*files, directory, instrument).all,
+                        std::back_inserter(deletions));
+    } catch (const std::system_error&) {
+      // Each mark is in another archive too.
+      continue;
     }
   }
+  const auto deletion = std::ranges::find(deletions, id, &archive::Deletion::run);
+  if (deletion != deletions.end()) run.deleted_by = deletion->by;
+  const Offset from = marked.value_or(history.archived(stream));
   const bool found = find_entry<Commit>(
       history, stream, {from, history.end(stream)}, [&](Commit& commit, const log::Entry& entry) {
         if (!commit.finished || commit.finished->plan.id != id) return false;
@@ -60,7 +69,9 @@ void load_totals(History& history, RunId id, Run& run) {
         run.totals = body->counts.front();
         return true;
       });
-  if (!found) throw Unfinished("{} has no finished run {}", instrument, id);
+  if (!found)
+    throw Unfinished("{} has no finished run {}{}", instrument, id,
+                     history.directories().silence());
 }
 
 void load_windows(History& history, Run& run) {
@@ -127,6 +138,12 @@ void find_not_live(History& history, Run& run, SourceIndex source) {
 }
 
 Run try_load(History& history, RunId id) {
+  if (const std::optional<std::string> stream = history.disputed_stream()) {
+    throw NotYet(
+        "two archives hold different histories of {}, as after a restore. Start their "
+        "archivers, or give only the right ones with --archive",
+        *stream);
+  }
   Run run;
   load_totals(history, id, run);
   load_windows(history, run);

@@ -1,10 +1,10 @@
 #include "recount/remote_archive.hpp"
 
+#include <atomic>
 #include <mutex>
 #include <system_error>
 
 #include "archive/file_service.hpp"
-#include "base/error.hpp"
 #include "shell/real_env.hpp"
 
 namespace halvard::recount {
@@ -43,6 +43,11 @@ class Line {
     }
   }
 
+  [[noreturn]] void fail(const std::string& cause) const {
+    throw std::system_error(std::make_error_code(std::errc::not_connected),
+                            fmt::format("{} does not answer ({})", archiver_, cause));
+  }
+
  private:
   void dial() {
     link_ = env_.dial(archiver_);
@@ -53,13 +58,6 @@ class Line {
       closed_because_ = reason;
       link_.reset();
     };
-  }
-
-  [[noreturn]] void fail(const std::string& cause) const {
-    throw Error(
-        "{} has some of the instrument's streams on another host, and does not answer ({}). Start "
-        "it, or give each archiver's directory with --archive",
-        archiver_, cause);
   }
 
   shell::RealEnv env_;
@@ -118,7 +116,14 @@ class RemoteArchive final : public store::FileSystem {
 
   FileReply ask(const FileRequest& request) {
     std::unique_ptr<Line> line = take_line();
-    FileReply reply = line->ask(request);
+    if (gone_) line->fail("it has gone away");
+    FileReply reply;
+    try {
+      reply = line->ask(request);
+    } catch (const std::system_error&) {
+      gone_ = true;
+      throw;
+    }
     {
       const std::lock_guard lock(mutex_);
       idle_.push_back(std::move(line));
@@ -140,6 +145,8 @@ class RemoteArchive final : public store::FileSystem {
 
   shell::Network network_;
   Address archiver_;
+  /// Once it is, no read waits for it again, and the other copy serves.
+  std::atomic<bool> gone_ = false;
   std::mutex mutex_;
   /// At most one for each thread that has asked.
   std::vector<std::unique_ptr<Line>> idle_;

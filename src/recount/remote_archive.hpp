@@ -5,8 +5,8 @@
 
 namespace halvard::recount {
 
-/// A running archiver's directory, for reading only. Its methods throw `Error` if the archiver
-/// stays away for longer than a restart takes.
+/// A running archiver's directory, for reading only. Its methods fail for good once the archiver
+/// has stayed away for longer than a restart takes.
 std::shared_ptr<store::FileSystem> remote_archive(shell::Network network, Address archiver);
 
 }  // namespace halvard::recount

@@ -68,6 +68,10 @@ void Janitor::retire(const JournalFile& file) {
     attempt([&] {
       const Path spare = (directory_ / file.name()).replace_extension(".spare");
       files_->remove(directory_ / file.table_name());
+      // The notes say why its entries are no longer here.
+      write_notes();
+      if (notes_unsynced_) files_->sync_directory(directory_);
+      notes_unsynced_ = false;
       files_->rename(directory_ / file.name(), spare);
       const std::lock_guard lock(mutex_);
       spares_.push_back({spare, now()});
@@ -139,6 +143,7 @@ void Janitor::write_notes() {
   lock.unlock();
   try {
     save_record(*files_, directory_ / kNotesFile, encoded);
+    notes_unsynced_ = true;
   } catch (const std::system_error&) {
     lock.lock();
     notes_changed_ = true;

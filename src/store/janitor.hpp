@@ -24,6 +24,7 @@ class Janitor {
   /// Only once the file is synced and will not be written again.
   void save_table(const JournalFile& file, Contents contents);
   void save_note(const std::string& key, Bytes value);
+  /// The file stays until the notes that were saved before this call are durable.
   void retire(const JournalFile& file);
   /// Blocks, and makes a durable file of the usual size with that name, from a spare if it can.
   std::unique_ptr<File> create(const JournalFile& file);
@@ -48,6 +49,8 @@ class Janitor {
   Path directory_;
   uint64_t file_bytes_;
   std::atomic<uint64_t> available_bytes_ = 0;
+  /// Whether a power cut could bring back older notes. Only `thread_` uses it.
+  bool notes_unsynced_ = true;
 
   std::mutex mutex_;
   std::condition_variable changed_;

@@ -64,7 +64,8 @@ class Store {
   virtual std::vector<OffsetRange> held(const SegmentId& segment) const = 0;
   /// The first held entry whose reach passes `pulse`.
   virtual std::optional<Offset> seek(const SegmentId& segment, Pulse pulse) const = 0;
-  /// Gives up the entries before `end`. After a restart some may be held again.
+  /// Gives up the entries before `end`. After a restart some may be held again, and all are if
+  /// a note that was set before this call has been lost.
   virtual void trim(const SegmentId& segment, Offset end) = 0;
 
   /// Notes are saved in the background, and the last save may be lost.

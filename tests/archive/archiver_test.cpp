@@ -1,17 +1,7 @@
-#include "archive/archiver.hpp"
-
-#include <gmock/gmock.h>
-#include <spdlog/spdlog.h>
-
 #include "archive/file_service.hpp"
 #include "archive/marks.hpp"
+#include "archive/site.hpp"
 #include "base/error.hpp"
-#include "log/log_nodes.hpp"
-#include "recount/recount.hpp"
-#include "recount/story.hpp"
-#include "store/faults.hpp"
-#include "store/memory_file_system.hpp"
-#include "store/wrapped_file_system.hpp"
 
 namespace halvard::archive {
 namespace {
@@ -20,210 +10,23 @@ using testing::Contains;
 using testing::HasSubstr;
 using testing::IsEmpty;
 
-const Address kArchiver = "archiver-0";
-const std::string kBank = "story/left";
-
-/// While `spoils` is set, it keeps one wrong bit of each write, and says nothing.
-class SpoilingDisk : public store::WrappedFileSystem {
- public:
-  SpoilingDisk(std::shared_ptr<FileSystem> inner, const bool& spoils)
-      : WrappedFileSystem(std::move(inner)), spoils_(spoils) {}
-
-  std::unique_ptr<store::File> open(const Path& path, Mode mode) override {
-    return std::make_unique<SpoilingFile>(WrappedFileSystem::open(path, mode), spoils_);
-  }
-
- private:
-  struct SpoilingFile : store::WrappedFile {
-    SpoilingFile(std::unique_ptr<File> inner, const bool& now)
-        : WrappedFile(std::move(inner)), spoils(now) {}
-
-    void write(uint64_t position, std::span<const uint8_t> blocks) override {
-      const std::shared_ptr<uint8_t> memory = store::allocate_blocks(blocks.size());
-      const std::span kept(memory.get(), blocks.size());
-      std::ranges::copy(blocks, kept.begin());
-      kept[store::kHeaderBytes] ^= spoils ? 1 : 0;
-      WrappedFile::write(position, kept);
-    }
-
-    const bool& spoils;
-  };
-
-  const bool& spoils_;
-};
-
-/// Three log nodes, an archiver, and a client that writes a story's streams.
-class Site {
- public:
-  explicit Site(uint64_t seed) : world(seed) {
-    spdlog::set_level(spdlog::level::off);
-    world.add(kArchiver, [this](Env& env) -> std::shared_ptr<Role> {
-      return make_archiver(
-          env, {.directory = "archive",
-                .instruments = {instrument},
-                .streams = streams_of(instrument),
-                .roster = logs.roster(),
-                .chunk_limits = {.entries = 25},
-                .file_system = store::with_faults(
-                    std::make_shared<SpoilingDisk>(disk, spoil_writes), [this] { return fault; })});
-    });
-    for (const std::string& stream : streams_of(instrument)) {
-      Feed& feed = feeds_[stream];
-      feed.writer = client_->write(stream, {[&feed](Offset, const auto&) { feed.open = true; },
-                                            [&feed](Offset end) { feed.committed = end; }, [] {}});
-    }
-  }
-
-  /// Writes what the story has gained, and waits until it is committed.
-  void commit() {
-    for (auto& [stream, feed] : feeds_) {
-      ASSERT_TRUE(world.run_until([&own = feed] { return own.open; }, 10s));
-      const std::vector<log::Entry>& entries = story.streams[stream];
-      while (feed.sent < entries.size()) feed.writer->append(entries[feed.sent++]);
-    }
-    for (auto& [stream, feed] : feeds_) {
-      ASSERT_TRUE(world.run_until([&own = feed] { return own.committed.value == own.sent; }, 10s));
-    }
-  }
-
-  size_t bank_entries_in_log() {
-    size_t count = 0;
-    for (const auto& [segment, entries] : logs.disk(0).contents.entries) {
-      if (segment.stream == kBank) count += entries.size();
-    }
-    return count;
-  }
-
-  /// Waits until the log has only the bank's last entry.
-  bool trimmed() {
-    return world.run_until([&] { return bank_entries_in_log() == 1; }, 30s);
-  }
-
-  std::vector<std::string> problems() { return world.find<Role>(kArchiver)->report().problems; }
-
-  /// Reads the bank to its end as a worker would, checks it, and returns the first offset, or
-  /// nothing if it never gets there.
-  std::optional<Offset> replay(std::variant<Offset, Pulse> from) {
-    const std::vector<log::Entry>& written = story.streams[kBank];
-    std::vector<Offset> seen;
-    const auto reader =
-        client_->read({kBank, from, {.whole = true}}, [&](const log::Delivery& entry) {
-          EXPECT_TRUE(entry.head == written.at(entry.offset.value).head);
-          EXPECT_TRUE(seen.empty() || entry.offset == seen.back() + 1);
-          if (std::holds_alternative<Offset>(from)) {
-            EXPECT_TRUE(Bytes::join(entry.parts) == written.at(entry.offset.value).body);
-          }
-          seen.push_back(entry.offset);
-        });
-    const auto at_end = [&] { return !seen.empty() && seen.back().value + 1 == written.size(); };
-    return world.run_until(at_end, 30s) ? std::optional(seen.front()) : std::nullopt;
-  }
-
-  /// Where a reader of the bank that asks for `pulse` begins.
-  Offset first_for(Pulse pulse) {
-    std::optional<Offset> first;
-    const auto reader = client_->read(
-        {kBank, pulse}, [&](const log::Delivery& entry) { first = first.value_or(entry.offset); });
-    EXPECT_TRUE(world.run_until([&] { return first.has_value(); }, 5s));
-    return first.value_or(Offset::max());
-  }
-
-  /// Reads the bank's heads with many readers at once, and returns whether all reach its end.
-  bool crowd(size_t size) {
-    size_t delivered = 0;
-    std::vector<std::unique_ptr<log::Reader>> readers;
-    while (readers.size() < size) {
-      readers.push_back(
-          client_->read({kBank, Offset{}}, [&](const log::Delivery&) { ++delivered; }));
-    }
-    return world.run_until([&] { return delivered == size * story.streams[kBank].size(); }, 5s);
-  }
-
-  /// From the archive alone, as a power cut would leave it.
-  bool recounts(RunId id) {
-    recount::History history(instrument, {.archives = {{"archive", disk->after_power_cut(0)}}});
-    const recount::Run run = load_run(history, id, Duration::zero());
-    const recount::Verdict verdict =
-        compare(instrument, run, count_run(history, run, [](uint64_t) {}));
-    return verdict.equal() && verdict.events == story.events.at(id);
-  }
-
-  void give(const Deletion& order) {
-    const Pending asking = env_.meta().swap(deletion_key("story"), latest_order().revision,
-                                            encode(order), [](const SwapResult&) {});
-    EXPECT_TRUE(world.run_until([&] { return !asking.waiting(); }, 5s));
-  }
-
-  Deletion answer() {
-    for (int second = 0; second < 60; ++second, world.run_for(1s)) {
-      const Deletion order = decode<Deletion>(latest_order().value).value();
-      if (order.waiting.empty()) return order;
-    }
-    return {.error = "no answer"};
-  }
-
-  Deletion order_to_delete(RunId id) {
-    recount::History history(instrument, {.archives = {{"archive", disk}}});
-    const recount::Run run = load_run(history, id, Duration::zero());
-    return {id, run.begin(), run.end(), "ada", {kArchiver}};
-  }
-
-  Pulse first_pulse_of(RunId id) { return order_to_delete(id).begin; }
-
-  void restart_with(std::shared_ptr<sim::MemoryFileSystem> other) {
-    world.kill(kArchiver);
-    disk = std::move(other);
-    world.restart(kArchiver);
-  }
-
-  Instrument instrument = recount::story_instrument();
-  recount::Story story{instrument, 200};
-  std::shared_ptr<sim::MemoryFileSystem> disk = std::make_shared<sim::MemoryFileSystem>();
-  store::DiskFault fault;
-  bool spoil_writes = false;
-  sim::World world;
-  sim::LogNodes logs{world, 3, {kArchiver}};
-
- private:
-  struct Feed {
-    std::unique_ptr<log::Writer> writer;
-    bool open = false;
-    size_t sent = 0;
-    Offset committed;
-  };
-
-  MetaValue latest_order() {
-    MetaValue value;
-    const Pending asking =
-        env_.meta().get(deletion_key("story"), [&](const auto& got) { value = got.value(); });
-    EXPECT_TRUE(world.run_until([&] { return !asking.waiting(); }, 5s));
-    return value;
-  }
-
-  Env& env_ = world.add_client("client");
-  std::unique_ptr<log::Client> client_ = log::make_client(env_, logs.roster());
-  std::map<std::string, Feed> feeds_;
-};
-
 class ArchiverTest : public testing::Test, public Site {
  protected:
-  ArchiverTest() : Site(1) {}
-
   /// While the fault lasts there is an alarm and nothing is trimmed. Afterwards nothing is missing.
   void ride_out(store::DiskFault trouble, const std::string& alarm) {
     story.run(5);
     commit();
     ASSERT_TRUE(trimmed());
-    fault = trouble;
+    faults.fill(trouble);
     world.run_for(2s);
     story.run(10);
     commit();
     world.run_for(20s);
     EXPECT_THAT(problems(), Contains(HasSubstr(alarm)));
     EXPECT_EQ(bank_entries_in_log(), 1 + 10 * 7);
-    fault = {};
+    faults = {};
     ASSERT_TRUE(trimmed());
-    EXPECT_THAT(problems(), IsEmpty());
+    EXPECT_TRUE(calm(3s));
     EXPECT_TRUE(recounts(1) && recounts(2));
     EXPECT_EQ(replay(Offset{}), Offset{});
   }
@@ -260,18 +63,22 @@ TEST_F(ArchiverTest, ACrowdOfReadersCostsTheDiskNoMoreThanOne) {
   story.run(30);
   commit();
   ASSERT_TRUE(trimmed());
-  const uint64_t before = disk->bytes_read();
+  const double passes = report(0).metrics["archive_scrub_passes_total"];
+  ASSERT_TRUE(world.run_until(
+      [&] { return report(0).metrics["archive_scrub_passes_total"] > passes; }, 10s));
+  const uint64_t before = disks[0]->bytes_read();
   EXPECT_TRUE(crowd(300));
-  EXPECT_LT(disk->bytes_read() - before, disk->total_bytes() / 2);
+  EXPECT_GT(disks[0]->bytes_read(), before);
+  EXPECT_LT(disks[0]->bytes_read() - before, disks[0]->total_bytes() / 2);
 }
 
 TEST_F(ArchiverTest, AFullLogIsRelievedAtOnceEvenByARestartedArchiver) {
   instrument.barrier_pulses = 6000;
-  restart_with(disk);
+  restart_all();
   story.run(10);
   commit();
   world.run_for(10s);
-  restart_with(disk);
+  restart_all();
   world.run_for(10s);
   EXPECT_EQ(bank_entries_in_log(), 10 * 7);
   logs.disk(1).space = store::Space::kReserve;
@@ -299,26 +106,23 @@ TEST_F(ArchiverTest, AWriteThatTheDiskSpoilsIsFetchedAgainBeforeTheLogTrims) {
   EXPECT_TRUE(recounts(1));
 }
 
-TEST_F(ArchiverTest, ADamagedEntryIsReportedAndNeverServed) {
-  story.run(10);
-  commit();
-  ASSERT_TRUE(trimmed());
-  const auto [file, position] = disk->locate(".entries", story.streams[kBank][30].body.text());
-  disk->flip_bit(file, position);
+TEST_F(ArchiverTest, AnEntryThatIsDamagedInBothArchivesIsReportedAndNeverServed) {
+  ASSERT_TRUE(archive_runs({10}));
+  damage(0, 30);
+  damage(1, 30);
   EXPECT_FALSE(replay(Offset{}));
-  EXPECT_THAT(problems(), Contains(HasSubstr("Entry 30 of story/left is damaged")));
+  EXPECT_THAT(problems(), Contains(HasSubstr("Entries 30 to 30 of story/left, from pulse")));
 }
 
-TEST_F(ArchiverTest, AnEmptyDiskIsReportedAndDoesNotStopTheLog) {
+TEST_F(ArchiverTest, TheLossOfBothArchivesIsReportedAndDoesNotStopTheLog) {
   story.run(5);
   story.idle(1);
   commit();
   ASSERT_TRUE(trimmed());
-  restart_with(std::make_shared<sim::MemoryFileSystem>());
-  story.run(5);
-  commit();
-  ASSERT_TRUE(trimmed());
-  EXPECT_THAT(problems(), Contains(HasSubstr("Entries 0 to 40 of story/left were archived once")));
+  restart_with(0, empty_disk());
+  restart_with(1, empty_disk());
+  ASSERT_TRUE(archive_runs({5}));
+  EXPECT_THAT(problems(), Contains(HasSubstr("Entries 0 to 40 of story/left, from pulse 0 to")));
   EXPECT_EQ(replay(Offset{41}), Offset{41});
 }
 
@@ -326,28 +130,25 @@ TEST_F(ArchiverTest, DeletesOneRunsEventsAndNothingElse) {
   for (const size_t windows : {9, 40, 1, 9}) story.run(windows);
   commit();
   ASSERT_TRUE(trimmed());
-  const std::vector<log::Entry>& bank = story.streams[kBank];
   for (const RunId run : {2, 3}) {
-    give(order_to_delete(run));
-    const Deletion done = answer();
-    EXPECT_EQ(done.error, "");
+    const DeleteReply done = give(order_to_delete(run));
+    EXPECT_TRUE(done.done);
+    world.run_for(3s);
     EXPECT_TRUE(run == 3 || done.freed_bytes > 40 * 6 * 200 * 3 * 2);
     EXPECT_THAT([&] { recounts(run); }, testing::ThrowsMessage<Error>(HasSubstr("deleted by ada")));
     EXPECT_TRUE(recounts(1) && recounts(4));
     EXPECT_LE(replay(first_pulse_of(run + 1)).value().value, 50 * 7);
   }
-  for (const log::Entry& entry : std::span(bank).subspan(9 * 7, 41 * 7)) {
-    if (entry.body.empty()) continue;
-    EXPECT_THROW(disk->locate("", entry.body.text()), std::logic_error) << entry.offset.value;
-  }
+  EXPECT_FALSE(has_events(0, 9 * 7, 41 * 7) || has_events(1, 9 * 7, 41 * 7));
+  EXPECT_TRUE(calm(0s));
 }
 
 TEST_F(ArchiverTest, AReaderOfADeletedRunIsToldSo) {
   for (const size_t windows : {9, 40, 9}) story.run(windows);
   commit();
   ASSERT_TRUE(trimmed());
-  give(order_to_delete(2));
-  ASSERT_EQ(answer().error, "");
+  ASSERT_TRUE(give(order_to_delete(2)).done);
+  world.kill(kArchivers[1]);
   const auto fate = [&](std::variant<Offset, Pulse> from) {
     std::string told;
     const auto client =
@@ -366,8 +167,8 @@ TEST_F(ArchiverTest, ShowsItsOwnFilesAndNoOthers) {
   story.run(5);
   commit();
   ASSERT_TRUE(trimmed());
-  save_mark(*disk, "elsewhere/secret", encode_rope(7));
-  const std::unique_ptr<Link> link = world.add_client("reader").dial(kArchiver);
+  save_mark(*disks[0], "elsewhere/secret", encode_rope(7));
+  const std::unique_ptr<Link> link = world.add_client("reader").dial(kArchivers[0]);
   std::optional<FileReply> reply;
   link->on_message = [&](const Message& message) { reply = decode<FileReply>(message.body); };
   const auto ask = [&](const FileRequest& request) {
@@ -388,22 +189,23 @@ TEST_F(ArchiverTest, ShowsItsOwnFilesAndNoOthers) {
 
 void strike(Site& site) {
   sim::World& world = site.world;
+  const size_t victim = world.below(3);
   switch (world.below(7)) {
     case 0:
-      return site.restart_with(site.disk->after_power_cut(world.random()()));
+      return site.restart_with(victim, site.disks.at(victim)->after_power_cut(world.random()()));
     case 1:
-      return site.restart_with(site.disk);
+      return site.restart_all();
     case 2:
-      return world.set_paused(kArchiver, true);
+      return world.set_paused(kArchivers[victim], true);
     case 3:
-      return world.cut(world.below(2) == 0 ? "etcd" : "log-0", kArchiver);
+      return world.cut(std::array{"etcd", "log-0", "archiver-1"}.at(world.below(3)), kArchivers[0]);
     case 4:
-      return world.kill(site.logs.address(world.below(3)));
+      return world.kill(site.logs.address(victim));
     case 5:
-      site.fault.fail_sync = true;
+      site.faults.at(victim).fail_sync = true;
       return;
     default:
-      site.fault.full = true;
+      site.faults.at(victim).full = true;
   }
 }
 
@@ -411,26 +213,30 @@ TEST(ArchiverStorm, LosesNothingWhateverStrikes) {
   for (uint64_t seed = 1; seed <= 20; ++seed) {
     SCOPED_TRACE(seed);
     Site site(seed);
-    site.story.run(30);
-    site.commit();
-    ASSERT_TRUE(site.trimmed());
+    ASSERT_TRUE(site.archive_runs({30}));
     const Deletion order = site.order_to_delete(1);
+    // One disk at a time is lost, and the faults go on during its repair.
+    const size_t unlucky = site.world.below(3);
     for (int round = 0; round < 12; ++round) {
       site.story.run(1 + site.world.below(6));
       site.commit();
-      if (round == 2) site.give(order);
+      ASSERT_TRUE(round != 2 || (site.give(order, 0).done && site.give(order, 1).done));
+      if (site.world.below(4) == 0) site.restart_with(unlucky, Site::empty_disk());
       site.world.run_for(site.world.between(0s, 2s));
       strike(site);
-      site.world.run_for(site.world.between(0s, 4s));
-      site.fault = {};
+      site.world.run_for(site.world.between(0s, round % 4 == 3 ? 25s : 4s));
+      site.faults = {};
       site.world.heal();
     }
     ASSERT_TRUE(site.trimmed());
-    EXPECT_EQ(site.answer().error, "");
-    // The disk is measured once a second, so an alarm may outlast its cause by that long.
-    EXPECT_TRUE(site.world.run_until([&] { return site.problems().empty(); }, 1100ms));
+    // One that has just woken has yet to hear what it missed.
+    site.world.run_for(2s);
+    EXPECT_TRUE(site.calm());
     for (RunId run = 2; run <= 13; ++run) ASSERT_TRUE(site.recounts(run)) << run;
     EXPECT_EQ(site.replay(Offset{30 * 7}), Offset{30 * 7});
+    for (size_t archiver = 0; archiver < 3; ++archiver) {
+      EXPECT_FALSE(site.has_events(archiver, 0, 30 * 7)) << archiver;
+    }
   }
 }
 

@@ -33,7 +33,7 @@ def spread(start_cluster):
         )
         for number in (1, 2, 3)
     ]
-    cluster.archives = [cluster.directory / f"host{n + 1}" / f"archiver-{n}" for n in (0, 1)]
+    cluster.archives = [cluster.directory / f"host{n + 1}" / f"archiver-{n}" for n in (0, 1, 2)]
     cluster.start("--host", f"{stem}4")
     cluster.process("root", state="leader")
     yield cluster
@@ -65,10 +65,6 @@ def test_a_spread_run_is_recounted_exported_and_deleted_from_any_host(spread, tm
     assert recounted(spread, 1) == first > 0
     assert recounted(spread, 1, "--cluster", spread.config) == first
     assert recounted(spread, 1, "--cluster", spread.directory / "host2" / "client.toml") == first
-    exported = spread.run("export", "small", "--run", 1, "--output", tmp_path / "run.nxs")
-    assert f"{first} events" in exported.stdout
-    kept = [{path.name for path in (one / "streams/small").iterdir()} for one in spread.archives]
-    assert "bank1" in kept[0] and "bank2" not in kept[0] and kept[1] == {"bank2"}
 
     def bank_bytes():
         return [
@@ -76,14 +72,24 @@ def test_a_spread_run_is_recounted_exported_and_deleted_from_any_host(spread, tm
             for one in spread.archives
         ]
 
+    # A machine with an archiver, a log node and an etcd member goes.
+    wait_for(lambda: spread.run("archive", "check", "small", check=False).returncode == 0, "copies")
     before = bank_bytes()
-    spread.run("archive", "delete", "small", "--run", 1, "--cluster", spread.config)
-    assert all(now < then / 2 for now, then in zip(bank_bytes(), before, strict=True))
-    assert "were deleted by" in refusal(spread, "recount", "small", "--run", 1)
-
-    assert recounted(spread, 2) == second
     spread.ups[1].stop()
-    assert "archiver-1 has some" in refusal(spread, "recount", "small", "--run", 2)
+    assert recounted(spread, 1) == first
+    exported = spread.run("export", "small", "--run", 1, "--output", tmp_path / "again.nxs")
+    assert f"{first} events" in exported.stdout
+    deleted = spread.run("archive", "delete", "small", "--run", 1, "--cluster", spread.config)
+    assert "archiver-1 will follow" in deleted.stderr
+    assert all(bank_bytes()[host] <= before[host] / 2 for host in (0, 2))
+    assert "were deleted by" in refusal(spread, "recount", "small", "--run", 1)
+    assert recounted(spread, 2) == second
+
+    for up in spread.ups:
+        up.stop()
+    assert "No answer came from archiver-0, archiver-1" in refusal(
+        spread, "recount", "small", "--run", 2
+    )
     mounts = [word for one in spread.archives for word in ("--archive", one)]
     assert recounted(spread, 2, *mounts) == second
 
@@ -94,7 +100,7 @@ def test_an_archiver_added_in_mid_run_takes_streams_over_and_nothing_is_missed(s
     generator = cluster.start_generator(3600, rate="500k")
 
     def chunks(archiver):
-        return sorted((cluster.data / archiver / "streams/small/bank2").glob("*.entries"))
+        return sorted((cluster.data / archiver).glob("streams/small/bank*/*.entries"))
 
     def archived():
         processes = cluster.api("health")["processes"]
@@ -103,14 +109,20 @@ def test_an_archiver_added_in_mid_run_takes_streams_over_and_nothing_is_missed(s
         return any(metrics["log_archived_entries"] > 1 for metrics in bank)
 
     wait_for(archived, "the log to trim")
-    cluster.config.write_text(cluster.config.read_text().replace("archivers = 1", "archivers = 2"))
+    cluster.config.write_text(cluster.config.read_text().replace("archivers = 1", "archivers = 6"))
     cluster.run("reload")
-    wait_for(lambda: chunks("archiver-1"), "the new archiver to keep bank2")
-    assert int(chunks("archiver-1")[0].stem) > 0
+    added = ("archiver-3", "archiver-4", "archiver-5")
+    wait_for(
+        lambda: any(one.name.startswith("0" * 15) for name in added for one in chunks(name)),
+        "a new archiver to get a bank from its start",
+    )
     cluster.wait_for_health()
     assert generator.stop() == 0
     cluster.check_run(1, generator.ledger())
 
-    before = sum(chunk.stat().st_size for chunk in chunks("archiver-0"))
-    cluster.run("archive", "delete", "small", "--run", 1)
-    assert sum(chunk.stat().st_size for chunk in chunks("archiver-0")) < before / 2
+    def bank_bytes():
+        return sum(one.stat().st_size for n in range(6) for one in chunks(f"archiver-{n}"))
+
+    before = bank_bytes()
+    cluster.run("archive", "delete", "small", "--run", 1, "--yes")
+    assert bank_bytes() < before / 2

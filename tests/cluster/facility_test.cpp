@@ -6,6 +6,7 @@
 #include "cluster/advice.hpp"
 #include "cluster/facility_file.hpp"
 #include "cluster/retention.hpp"
+#include "log/placement.hpp"
 
 namespace halvard::cluster {
 namespace {
@@ -58,45 +59,81 @@ double kept_by_a_log_node(const Facility& facility) {
   uint64_t bytes = 0;
   for (const Address& archiver : facility.addresses("archiver"))
     bytes += kept_in_log(facility, archiver);
-  return static_cast<double>(bytes) * 3 / facility.logs / 1e6;
+  return static_cast<double>(bytes) / log::kArchiveCopies * 3 / facility.logs / 1e6;
 }
 
 TEST(Facility, ALogNodeKeepsAQuarterOfItsLimitAndLessOnASharedMachine) {
   constexpr double kSmallAmount = 768 * 1.048576;
-  EXPECT_NEAR(kept_by_a_log_node(load(on_hosts() + instrument("a"))), 4000, 1);
-  Facility local = load("[cluster]\narchivers = 2\n" + instrument("a") + instrument("b"));
-  EXPECT_NEAR(kept_by_a_log_node(local), kSmallAmount, 1);
-  local.logs = 12;
+  const auto busy = [](const std::string& text) {
+    Facility facility = load(text);
+    for (Instrument& one : facility.instruments) one.sources[1].shares = 100'000;
+    return facility;
+  };
+  EXPECT_NEAR(kept_by_a_log_node(busy(on_hosts() + instrument("a"))), 4000, 1);
+  const std::string two = instrument("a") + instrument("b");
+  EXPECT_NEAR(kept_by_a_log_node(busy("[cluster]\narchivers = 2\n" + two)), kSmallAmount, 1);
+  Facility local = busy("[cluster]\nlogs = 12\n" + two);
   EXPECT_NEAR(kept_by_a_log_node(local), kSmallAmount * 3 / 12, 1);
   local.log_limit_bytes = 100'000'000;
   EXPECT_NEAR(kept_by_a_log_node(local), 25, 1);
 }
 
 TEST(Facility, ArchiversDivideWhatTheLogKeepsByTheSharesOfTheirStreams) {
-  Facility facility = load("[cluster]\narchivers = 3\n" + instrument("a") + instrument("b"));
+  Facility facility = load(instrument("a") + instrument("b"));
   facility.log_limit_bytes = 400'000'000;
-  for (Instrument& one : facility.instruments) {
-    for (auto& source : one.sources) {
-      if (source.kind == SourceKind::kDetector) source.shares = one.name == "a" ? 79 : 18;
-    }
-  }
-  EXPECT_EQ(kept_in_log(facility, "archiver-0"), 80'000'000);
-  EXPECT_EQ(kept_in_log(facility, "archiver-1"), 19'000'000);
-  EXPECT_EQ(kept_in_log(facility, "archiver-2"), 1'000'000);
+  facility.instruments[0].sources[1].shares = 81;
+  facility.instruments[1].sources[1].shares = 18;
+  const log::Roster roster = facility.roster();
+  EXPECT_EQ(kept_in_log(facility, "archiver-0"), 100'000'000);
+  const Address second = roster.keepers.at("a/b")[1];
+  EXPECT_EQ(kept_in_log(facility, second),
+            roster.keepers.at("b/b")[1] == second ? 100'000'000 : 82'000'000);
 }
 
-TEST(Facility, DealsDetectorsEvenlyToArchiversAndANewInstrumentMovesNone) {
-  Facility facility = load("[cluster]\narchivers = 3\n" + instrument("a") + instrument("ab"));
-  for (Instrument& one : facility.instruments) {
-    one.sources.push_back({.name = "second", .kind = SourceKind::kDetector});
+std::vector<std::string> archive_hosts(const Facility& facility, const std::string& stream) {
+  std::vector<std::string> hosts;
+  const log::Roster roster = facility.roster();
+  for (const Address& one : roster.keepers.at(stream)) hosts.push_back(facility.find(one)->host);
+  return hosts;
+}
+
+TEST(Facility, AFileWithOneArchiverKeepsItWhereItWasAndGainsOthers) {
+  const Facility facility = load(on_hosts() + instrument("a"));
+  EXPECT_EQ(facility.find("archiver-0")->host, "tape");
+  for (const auto& [stream, archivers] : facility.roster().keepers) {
+    EXPECT_THAT(archive_hosts(facility, stream),
+                testing::UnorderedElementsAre("tape", "store2", "store3"));
+    EXPECT_EQ(archivers.front(), "archiver-0");
   }
-  const std::map<std::string, Address> plan = facility.archive_plan();
-  EXPECT_THAT(facility.archivers_of("a"), ElementsAre("archiver-0", "archiver-1"));
-  EXPECT_EQ(plan.at("ab/b"), "archiver-2");
-  EXPECT_EQ(plan.at("ab/second"), "archiver-0");
-  EXPECT_EQ(plan.at("ab/frames"), "archiver-1");
-  facility.instruments.pop_back();
-  EXPECT_THAT(plan, testing::IsSupersetOf(facility.archive_plan()));
+}
+
+TEST(Facility, ArchiversThatShareOneHostGetPartnersOnOthers) {
+  std::string text = on_hosts() + instrument("a");
+  const Facility facility = load(text.replace(0, 9, "[cluster]\narchivers = 3"));
+  for (const auto& [stream, archivers] : facility.roster().keepers) {
+    EXPECT_THAT(archive_hosts(facility, stream), testing::SizeIs(3));
+    EXPECT_NE(archive_hosts(facility, stream)[0], archive_hosts(facility, stream)[1]);
+  }
+}
+
+TEST(Facility, CopiesLieOnTheStreamsOwnHostsAndOnFewPairsOfThem) {
+  std::string text = on_hosts();
+  text.replace(text.find("archiver"), 17, "");
+  text.replace(text.find("log = "), 18, "log = \"rack[01-12]\"");
+  text.replace(0, 9, "[cluster]\nlogs = 12");
+  for (char name = 'a'; name <= 'z'; ++name) text += instrument({name});
+  const Facility facility = load(text);
+  const log::Roster roster = facility.roster();
+  std::set<std::set<Address>> pairs;
+  for (const auto& [stream, archivers] : roster.keepers) {
+    std::vector<std::string> own;
+    for (const Address& node : log::preferred_nodes(roster, stream)) {
+      if (own.size() < 3) own.push_back(facility.find(node)->host);
+    }
+    EXPECT_THAT(archive_hosts(facility, stream), testing::UnorderedElementsAreArray(own));
+    pairs.insert({archivers[0], archivers[1]});
+  }
+  EXPECT_EQ(pairs.size(), 12);
 }
 
 TEST(Facility, ExpandsRangesOfHosts) {
@@ -160,7 +197,7 @@ TEST(Facility, ErrorsNameTheLineAndTheCause) {
   };
   EXPECT_THAT(edited("gateway =", "gatway ="),
               HasSubstr("f.toml:7: unknown key 'gatway'; did you mean 'gateway'?"));
-  EXPECT_THAT(edited("archiver = \"tape\"", ""), HasSubstr("must say where 'archiver' runs"));
+  EXPECT_THAT(edited("log = \"store[1-3]\"", ""), HasSubstr("must say where 'log' runs"));
   EXPECT_THAT(edited("[\"web\"]", "[]"), HasSubstr("f.toml:7: 'gateway' needs at least one host"));
   EXPECT_THAT(edited("[08-47]", "[47-08]"),
               HasSubstr("f.toml:11: 'rack[47-08]' needs a rising range"));

@@ -64,6 +64,7 @@ def test_a_run_several_times_the_log_stays_exact_while_the_archiver_is_killed(st
 def test_recount_needs_only_the_archive_and_no_cluster(cluster):
     ledger = cluster.generate(2)
     assert_exact(cluster, 1, ledger, "--archive", cluster.data / "archiver-0")
+    wait_for(lambda: cluster.run("archive", "check", "small", check=False).returncode == 0, "copies")
     assert cluster.audited_run(1)["recount"]["equal"]
     assert "no finished run 2" in refusal(cluster, "recount", "small", "--run", 2)
     cluster.stop()
@@ -71,16 +72,18 @@ def test_recount_needs_only_the_archive_and_no_cluster(cluster):
         shutil.rmtree(cluster.data / f"log-{node}")
     assert_exact(cluster, 1, ledger)
 
-    chunk = next((cluster.data / "archiver-0/streams/small/bank1").glob("*.entries"))
-    content = bytearray(chunk.read_bytes())
+    first, second = cluster.data.glob("archiver-*/streams/small/bank1/*.entries")
+    content = bytearray(first.read_bytes())
     for position in range(len(content) // 2, len(content) // 2 + 8192):
         content[position] ^= 1
-    chunk.write_bytes(content)
+    first.write_bytes(content)
+    assert_exact(cluster, 1, ledger)
+    second.unlink()
     assert "small/bank1 is missing or damaged" in refusal(cluster, "recount", "small", "--run", 1)
 
 
 def test_recount_needs_only_the_log_when_the_archiver_lags(cluster):
-    with cluster.paused(cluster.process("archiver")):
+    with cluster.paused(*cluster.status("archiver")):
         assert_exact(cluster, 1, cluster.generate(2))
 
 
@@ -94,8 +97,8 @@ def test_a_full_archive_ends_in_backpressure_and_deleting_a_run_relieves_it(star
     wait_for(lambda: "waiting" in generator.errors(), "the generator to be held back")
     assert len(generator.ledger()) < 8 * 60
 
-    assert "no finished run 2" in refusal(cluster, "archive", "delete", "small", "--run", 2)
-    cluster.run("archive", "delete", "small", "--run", 1)
+    assert "no finished run 3" in refusal(cluster, "archive", "delete", "small", "--run", 3, "--yes")
+    cluster.run("archive", "delete", "small", "--run", 1, "--yes")
     generator.wait()
     assert len(generator.ledger()) == 8 * 60
     assert_exact(cluster, 2, generator.ledger())
@@ -117,7 +120,7 @@ def test_a_lead_in_leaves_alone_the_run_during_which_another_was_cancelled(clust
     cluster.generate(0.5)
     assert cluster.audited_run(3)["audit"] == "equal"
 
-    cluster.run("archive", "delete", "small", "--run", 3, "--with-lead-in")
+    cluster.run("archive", "delete", "small", "--run", 3, "--with-lead-in", "--yes")
     assert_exact(cluster, 1, ledger, "--archive", cluster.data / "archiver-0")
 
 

@@ -49,11 +49,15 @@ def flip_bits(directory):
 
 
 def lean_on(experiment):
-    """Makes log-0 one of the only two, for writing and for a new root's and workers' reading."""
+    """Makes log-0 one of the only two, for writing and for a new root's and workers' reading.
+
+    The third stays paused until new pulses are in complete frames, which needs log-0.
+    """
     experiment.play(seconds=0.5)
-    with experiment.striking("log", "pause", seconds=2, only="log-1"):
+    with experiment.fault(), experiment.cluster.paused(experiment.cluster.process(name="log-1")):
         experiment.strike("node", "kill")
         experiment.strike("root", "kill")
+        experiment.play(seconds=1)
 
 
 @pytest.mark.parametrize("damage", [shutil.rmtree, tear, flip_bits], ids=["wipe", "tear", "flip"])

@@ -1,11 +1,13 @@
 """Data that the last release wrote, with a run under way."""
 
 import json
+import shutil
 
+from harness import wait_for
 from harness.released import EVENTS, unpack_release
 
 
-def test_it_opens_whole(start_cluster):
+def test_it_opens_whole_and_gains_its_second_copy(start_cluster):
     cluster = unpack_release(start_cluster).start()
     later = sum(pulse["events"] for pulse in cluster.generate(1, run=False))
     cluster.run("run", "stop", "small")
@@ -15,4 +17,13 @@ def test_it_opens_whole(start_cluster):
         verdict = json.loads(cluster.run("recount", "small", "--run", run, "--json").stdout)
         assert verdict["events"] == events
     assert cluster.audited_run(1)["exposure"]["events"] == EVENTS[1]
+    assert "were deleted by" in cluster.run("recount", "small", "--run", 1, check=False).stderr
+
+    cluster.wait_for_health()
+    wait_for(lambda: cluster.run("archive", "check", "small", check=False).returncode == 0, "copies")
+    cluster.stop()
+    for name in ("archiver-0", "log-0", "log-1", "log-2"):
+        shutil.rmtree(cluster.data / name)
+    verdict = json.loads(cluster.run("recount", "small", "--run", 2, "--json").stdout)
+    assert verdict["events"] == EVENTS[2]
     assert "were deleted by" in cluster.run("recount", "small", "--run", 1, check=False).stderr

@@ -21,6 +21,10 @@ class LogNodes {
   void always_rush() { roster_.backlog_bytes = 0; }
 
   const log::Roster& roster() const { return roster_; }
+  /// For the processes that start from now on.
+  void set_keepers(const std::string& stream, std::vector<Address> archivers) {
+    roster_.keepers[stream] = std::move(archivers);
+  }
   size_t size() const { return roster_.logs.size(); }
   const Address& address(size_t node) const { return roster_.logs[node]; }
   /// For slowing, filling, failing and damaging it.

@@ -137,6 +137,7 @@ std::optional<Offset> MemoryStore::seek(const store::SegmentId& segment, Pulse p
 void MemoryStore::trim(const store::SegmentId& segment, Offset end) {
   const auto found = disk_.contents.entries.find(segment);
   if (found == disk_.contents.entries.end() || found->second.begin()->first >= end) return;
+  disk_.contents.notes = notes_;
   auto& entries = found->second;
   entries.erase(entries.begin(), entries.lower_bound(end));
   std::erase_if(disk_.contents.damaged,

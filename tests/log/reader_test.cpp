@@ -189,7 +189,7 @@ TEST_F(ReaderTest, ReadersThatHaveGoneLeaveLittleQueuedOnANarrowLink) {
 TEST_F(ReaderTest, AsksOtherArchiversOnlyForWhatTheStreamsOwnLacks) {
   const Roster roster{.logs = {"trimmed-0", "trimmed-1", "trimmed-2"},
                       .archivers = {"old", "own"},
-                      .keepers = {{kStream, "own"}}};
+                      .keepers = {{kStream, {"own"}}}};
   std::multimap<Address, std::unique_ptr<Link>> links;
   Address holder;
   const auto serve = [&](const Address& name, Link& link, const Subscribe& request) {

@@ -44,7 +44,7 @@ class Simulation {
     for (const Address& reader : readers_) {
       add(reader, [this](Env& env) {
         Roster known = logs_.roster();
-        if (!known.archivers.empty()) known.keepers[subject_.stream] = pick(known.archivers);
+        if (!known.archivers.empty()) known.keepers[subject_.stream] = {pick(known.archivers)};
         return std::make_shared<ReadingActor>(env, known, subject_);
       });
     }

@@ -39,7 +39,7 @@ Cluster::Cluster(uint64_t seed, size_t pulse_count, const Adjust& adjust, size_t
       script_(make_script(instrument_, random_, pulse_count)),
       receipts_(instrument_.sources.size()),
       world_(seed),
-      logs_(world_, 3 + random_() % 2, {"archiver-0"}),
+      logs_(world_, 3 + random_() % 2, {"archiver-0", "archiver-1", "archiver-2"}),
       operator_(world_.add_client("operator")),
       commands_(make_command_client(operator_, ingest_addresses(instrument_))) {
   processes_["log"] = logs_.roster().logs;
@@ -48,7 +48,7 @@ Cluster::Cluster(uint64_t seed, size_t pulse_count, const Adjust& adjust, size_t
       return std::shared_ptr<Role>(make_ingest(env, instrument_, logs_.roster()));
     });
   }
-  add_archiver();
+  add_archivers();
   add_tree(max_open_windows, part_bytes);
   add_sources();
   add_viewer("gateway-0");
@@ -65,26 +65,37 @@ void Cluster::add_role(const std::string& role, const std::string& name, uint32_
              });
 }
 
-// Each life of the archiver finds its disk as a power cut would have left it. The log keeps so
-// little of what is archived that recoveries often have to read the archive.
-void Cluster::add_archiver() {
-  world_.add(processes_["archiver"].emplace_back("archiver-0"),
-             [this, kept = uint64_t{1} << (12 + random_() % 10)](Env& env) {
-               archive_disk_ = archive_disk_->after_power_cut(env.random());
-               return std::shared_ptr<Role>(
-                   archive::make_archiver(env, {.directory = "archive",
-                                                .instruments = {instrument_},
-                                                .streams = archive::streams_of(instrument_),
-                                                .roster = logs_.roster(),
-                                                .kept_in_log_bytes = kept,
-                                                .file_system = archive_disk_}));
-             });
+// Each life of an archiver finds its disk as a power cut would have left it. The log keeps so
+// little of what is archived that recoveries often have to read the archive. As by default, the
+// first archiver keeps every stream.
+void Cluster::add_archivers() {
+  const log::Roster& roster = logs_.roster();
+  std::vector<Address> order = processes_["archiver"] = roster.archivers;
+  for (const std::string& stream : archive::streams_of(instrument_)) {
+    logs_.set_keepers(stream, order);
+    std::swap(order[1], order[2]);
+  }
+  const uint64_t kept = uint64_t{1} << (12 + random_() % 10);
+  for (const Address& address : roster.archivers) {
+    archive_disks_[address] = std::make_shared<sim::MemoryFileSystem>();
+    world_.add(address, [this, roster, kept](Env& env) {
+      std::shared_ptr<sim::MemoryFileSystem>& disk = archive_disks_.at(env.address());
+      disk = disk->after_power_cut(env.random());
+      return std::shared_ptr<Role>(archive::make_archiver(env, {.directory = "archive",
+                                                                .instruments = {instrument_},
+                                                                .roster = roster,
+                                                                .kept_in_log_bytes = kept,
+                                                                .file_system = disk}));
+    });
+  }
 }
 
 void Cluster::lose_archive() {
-  world_.kill("archiver-0");
-  archive_disk_ = std::make_shared<sim::MemoryFileSystem>();
-  world_.restart("archiver-0");
+  for (auto& [address, disk] : archive_disks_) {
+    world_.kill(address);
+    disk = std::make_shared<sim::MemoryFileSystem>();
+    world_.restart(address);
+  }
 }
 
 void Cluster::add_tree(size_t max_open_windows, size_t part_bytes) {

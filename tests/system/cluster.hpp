@@ -54,7 +54,7 @@ class Cluster {
   /// The sum of a metric over the processes of a role, which must be alive.
   double metric(const std::string& role, const std::string& name);
   double roots_metric(const std::string& name) { return metric("root", name); }
-  /// The archiver returns with an empty disk.
+  /// Every archiver returns with an empty disk.
   void lose_archive();
   /// What the mergers and roots say is wrong.
   std::vector<std::string> tree_problems();
@@ -69,7 +69,7 @@ class Cluster {
   template <class RoleType, class... Options>
   void add_role(const std::string& role, const std::string& name, uint32_t index,
                 Options... options);
-  void add_archiver();
+  void add_archivers();
   void add_tree(size_t max_open_windows, size_t part_bytes);
   void add_sources();
   void add_viewer(const Address& address);
@@ -88,7 +88,7 @@ class Cluster {
   std::vector<std::string> violations_;
   std::map<std::string, std::vector<Address>> processes_;
   std::map<RunId, RunSummary> retired_;
-  std::shared_ptr<sim::MemoryFileSystem> archive_disk_ = std::make_shared<sim::MemoryFileSystem>();
+  std::map<Address, std::shared_ptr<sim::MemoryFileSystem>> archive_disks_;
   sim::World world_;
   sim::LogNodes logs_;
   Env& operator_;

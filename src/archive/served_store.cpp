@@ -1,4 +1,4 @@
-#include "archive/reading_room.hpp"
+#include "archive/served_store.hpp"
 
 #include <algorithm>
 #include <deque>
@@ -18,9 +18,10 @@ constexpr size_t kMaxKeptBytes = size_t{512} << 20;
 constexpr size_t kMaxKeptReads = 256;
 constexpr Duration kKeptFor = 10s;
 
-class ReadingRoom : public store::Store {
+class ServedStore : public store::Store {
  public:
-  ReadingRoom(Env& env, std::shared_ptr<Vault> vault) : env_(env), vault_(std::move(vault)) {}
+  ServedStore(Env& env, std::shared_ptr<Directory> directory, ShownEnd shown_end)
+      : env_(env), directory_(std::move(directory)), shown_end_(std::move(shown_end)) {}
 
   Pending read(const SegmentId& segment, Offset from, size_t max_bytes,
                std::function<void(std::vector<log::Entry>)> done) override {
@@ -32,13 +33,15 @@ class ReadingRoom : public store::Store {
 
   std::vector<SegmentId> segments() const override {
     std::vector<SegmentId> ids;
-    for (const auto& [stream, files] : vault_->streams) ids.push_back(log::archive_segment(stream));
+    for (const auto& [stream, files] : directory_->streams)
+      ids.push_back(log::archive_segment(stream));
     return ids;
   }
 
   std::vector<OffsetRange> held(const SegmentId& segment) const override {
     const StreamFiles* const files = find(segment);
-    return files != nullptr ? files->held() : std::vector<OffsetRange>();
+    if (files == nullptr) return {};
+    return log::without(files->held(), {{shown_end_(segment.stream), Offset::max()}});
   }
 
   /// It may answer with an earlier entry, if only the disk knows the exact one.
@@ -55,16 +58,8 @@ class ReadingRoom : public store::Store {
   const store::Notes& notes() const override { return notes_; }
   size_t unsynced_bytes() const override { return 0; }
   store::Space space() const override { return store::Space::kFull; }
-  uint64_t used_bytes() const override { return vault_->bytes(); }
+  uint64_t used_bytes() const override { return directory_->bytes(); }
   uint64_t free_bytes() const override { return 0; }
-
-  void add_to(Report& report) const override {
-    for (const auto& [stream, offset] : damaged_) {
-      report.problems.push_back(
-          fmt::format("Entry {} of {} is damaged in the archive. Restore its file from a backup.",
-                      offset, stream));
-    }
-  }
 
  private:
   struct Request {
@@ -115,17 +110,14 @@ class ReadingRoom : public store::Store {
 
   void load(Request request) {
     const auto entries = std::make_shared<std::vector<log::Entry>>();
-    const bool was_held = log::contains(held(request.segment), request.from);
     reading_ = env_.offload(
-        [vault = vault_, files = find(request.segment), from = request.from,
-         max_bytes = request.max_bytes, entries] {
-          if (files != nullptr) *entries = files->read(from, max_bytes);
+        [directory = directory_, files = find(request.segment), from = request.from,
+         end = shown_end_(request.segment.stream), max_bytes = request.max_bytes, entries] {
+          if (files != nullptr) *entries = files->read(from, max_bytes, end);
         },
-        [this, request, entries, was_held] {
-          if (!entries->empty()) {
+        [this, request, entries] {
+          if (!entries->empty() && std::ranges::none_of(*entries, &log::Entry::deleted)) {
             keep({request.segment.stream, *entries});
-          } else if (was_held && log::contains(held(request.segment), request.from)) {
-            damaged_[request.segment.stream] = request.from;
           }
           request.done(std::move(*entries));
           serve();
@@ -147,12 +139,13 @@ class ReadingRoom : public store::Store {
   static void refuse() { fail_invariant("readers do not change the archive", __FILE__, __LINE__); }
 
   StreamFiles* find(const SegmentId& segment) const {
-    const auto stream = vault_->streams.find(segment.stream);
-    return stream == vault_->streams.end() ? nullptr : stream->second.get();
+    const auto stream = directory_->streams.find(segment.stream);
+    return stream == directory_->streams.end() ? nullptr : stream->second.get();
   }
 
   Env& env_;
-  std::shared_ptr<Vault> vault_;
+  std::shared_ptr<Directory> directory_;
+  ShownEnd shown_end_;
   store::Notes notes_;
   /// At most one for each read that the log's sessions have under way.
   std::deque<Request> queue_;
@@ -162,14 +155,13 @@ class ReadingRoom : public store::Store {
   std::deque<Kept> kept_;
   size_t kept_bytes_ = 0;
   Pending forgetting_;
-  /// By stream, the latest entry that a reader wanted and could not have.
-  std::map<std::string, Offset> damaged_;
 };
 
 }  // namespace
 
-std::unique_ptr<store::Store> make_reading_room(Env& env, std::shared_ptr<Vault> vault) {
-  return std::make_unique<ReadingRoom>(env, std::move(vault));
+std::unique_ptr<store::Store> make_served_store(Env& env, std::shared_ptr<Directory> directory,
+                                                ShownEnd shown_end) {
+  return std::make_unique<ServedStore>(env, std::move(directory), std::move(shown_end));
 }
 
 }  // namespace halvard::archive

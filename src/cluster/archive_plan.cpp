@@ -1,0 +1,111 @@
+#include "cluster/archive_plan.hpp"
+
+#include <algorithm>
+#include <set>
+
+#include "archive/stream_files.hpp"
+#include "log/chain.hpp"
+#include "log/placement.hpp"
+
+namespace halvard::cluster {
+namespace {
+
+size_t count_hosts(const std::vector<Process>& processes) {
+  std::set<std::string> hosts;
+  for (const Process& process : processes) hosts.insert(process.host);
+  return hosts.size();
+}
+
+class Planner {
+ public:
+  Planner(const Facility& facility, const log::Roster& roster)
+      : roster_(roster),
+        logs_(facility.processes("log")),
+        archivers_(facility.processes("archiver")),
+        spread_(count_hosts(archivers_) > 1),
+        first_keeps_all_(facility.archivers_asked == 1 && logs_.size() == log::kCopies),
+        turns_(logs_.size()) {}
+
+  Address beside(const Process& archiver) const {
+    const Process& numbered = logs_[archiver.index % logs_.size()];
+    const auto local = std::ranges::find(logs_, archiver.host, &Process::host);
+    return (numbered.host == archiver.host || local == logs_.end() ? numbered : *local).address();
+  }
+
+  std::vector<Address> archivers_for(const std::string& stream) {
+    std::vector<const Process*> ranked;
+    if (first_keeps_all_) ranked.push_back(&archivers_.front());
+    for (const size_t log : seats_of(stream)) ranked.push_back(archiver_for(log));
+    for (const Process& archiver : archivers_) ranked.push_back(&archiver);
+
+    std::vector<Address> chosen;
+    std::set<std::string> taken;
+    for (const Process* archiver : ranked) {
+      if (chosen.size() > log::kArchiveCopies) continue;
+      if (taken.insert(spread_ ? archiver->host : archiver->name()).second) {
+        chosen.push_back(archiver->address());
+      }
+    }
+    return chosen;
+  }
+
+ private:
+  /// The first two are neighbours.
+  std::vector<size_t> seats_of(const std::string& stream) {
+    if (first_keeps_all_)
+      return streams_++ % 2 == 0 ? std::vector<size_t>{1, 2} : std::vector<size_t>{2, 1};
+    std::vector<size_t> seats;
+    for (const Address& node : log::preferred_nodes(roster_, stream)) {
+      if (seats.size() == log::kCopies) break;
+      seats.push_back(
+          static_cast<size_t>(std::ranges::find(roster_.logs, node) - roster_.logs.begin()));
+    }
+    if ((seats[0] + 1) % logs_.size() != seats[1]) std::swap(seats[1], seats[2]);
+    return seats;
+  }
+
+  /// Those beside one log node take turns.
+  const Process* archiver_for(size_t log) {
+    std::vector<const Process*> own;
+    for (const Process& archiver : archivers_) {
+      if (roster_.beside.at(archiver.address()) == roster_.logs[log]) own.push_back(&archiver);
+    }
+    return own.empty() ? &archivers_[log % archivers_.size()] : own[turns_[log]++ % own.size()];
+  }
+
+  const log::Roster& roster_;
+  std::vector<Process> logs_;
+  std::vector<Process> archivers_;
+  bool spread_;
+  /// With three log nodes each holds every stream, so any pair costs no network. A facility that
+  /// asks for one archiver then still has one directory with everything, to back up.
+  bool first_keeps_all_;
+  std::vector<size_t> turns_;
+  size_t streams_ = 0;
+};
+
+}  // namespace
+
+uint32_t count_archivers(const Facility& facility) {
+  if (facility.archivers_asked == 0) return 0;
+  Facility trial = facility;
+  trial.archivers = std::max(facility.archivers_asked, facility.logs);
+  const size_t wanted = std::min(log::kArchiveCopies, count_hosts(trial.processes("log")));
+  if (count_hosts(trial.processes("archiver")) < wanted) trial.archivers += facility.logs;
+  return std::min(trial.archivers, most_of("archiver"));
+}
+
+void plan_archive(const Facility& facility, log::Roster& roster) {
+  if (facility.archivers == 0) return;
+  Planner planner(facility, roster);
+  for (const Process& archiver : facility.processes("archiver")) {
+    roster.beside[archiver.address()] = planner.beside(archiver);
+  }
+  for (const Instrument& instrument : facility.instruments) {
+    for (const std::string& stream : archive::streams_of(instrument)) {
+      roster.keepers[stream] = planner.archivers_for(stream);
+    }
+  }
+}
+
+}  // namespace halvard::cluster

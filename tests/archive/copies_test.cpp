@@ -1,0 +1,231 @@
+// Each entry stays on two disks, and on no more.
+
+#include "archive/site.hpp"
+#include "base/error.hpp"
+
+namespace halvard::archive {
+namespace {
+
+using testing::Contains;
+using testing::HasSubstr;
+
+class CopiesTest : public testing::Test, public Site {
+ protected:
+  bool spare_empties(size_t spare = 2) {
+    return world.run_until([&] { return disks.at(spare)->find(".entries").empty(); }, 30s);
+  }
+
+  /// The least number of disks that any entry of the bank is on.
+  size_t fewest_copies() {
+    std::vector<size_t> copies(story.streams[kBank].size());
+    for (const Disk& disk : disks) {
+      StreamFiles files(disk->after_power_cut(0), stream_directory("archive", kBank),
+                        FileSystem::Mode::kRead, {});
+      for (size_t entry = 0; entry < copies.size(); ++entry) {
+        copies[entry] += files.read(Offset{entry}, 1).size();
+      }
+    }
+    for (size_t node = 0; node < logs.size(); ++node) {
+      for (const auto& [segment, entries] : logs.disk(node).contents.entries) {
+        if (segment.stream != kBank) continue;
+        for (const auto& [offset, entry] : entries) ++copies[offset.value];
+      }
+    }
+    return std::ranges::min(copies);
+  }
+};
+
+TEST_F(CopiesTest, TheLogKeepsWhatOnlyOneArchiveHas) {
+  world.kill(kArchivers[1]);
+  world.kill(kArchivers[2]);
+  story.run(10);
+  commit();
+  logs.disk(0).space = store::Space::kReserve;
+  world.run_for(60s);
+  EXPECT_TRUE(recounts(1, 0));
+  EXPECT_EQ(bank_entries_in_log(), 10 * 7);
+}
+
+TEST_F(CopiesTest, TheLogTrimsWithoutEtcd) {
+  ASSERT_TRUE(archive_runs({5}));
+  for (const Address& archiver : kArchivers) world.cut(archiver, "etcd");
+  for (const Address& node : logs.roster().logs) world.cut(node, "etcd");
+  restart_all();
+  EXPECT_TRUE(archive_runs({10}));
+}
+
+TEST_F(CopiesTest, EveryDiskIsLostInTurnWhileRunsGoOn) {
+  ASSERT_TRUE(archive_runs({20}));
+  RunId runs = 1;
+  for (size_t turn = 0; turn < 12; ++turn, ++runs) {
+    SCOPED_TRACE(turn);
+    story.run(10);
+    commit();
+    world.run_for(world.between(0s, 20s));
+    // Half the time it is a whole machine.
+    const size_t victim = turn % 3;
+    if (turn / 3 != 1) restart_with(victim, empty_disk());
+    if (turn / 3 != 0) logs.replace_disk(victim, {});
+    world.heal();
+    EXPECT_GE(fewest_copies(), 1);
+    world.run_for(2s);
+    ASSERT_TRUE(calm());
+    EXPECT_GE(fewest_copies(), 2);
+  }
+  ASSERT_TRUE(trimmed());
+  for (RunId run = 1; run <= runs; ++run) EXPECT_TRUE(recounts(run)) << run;
+  EXPECT_EQ(replay(Offset{}), Offset{});
+  EXPECT_TRUE(spare_empties());
+}
+
+TEST_F(CopiesTest, AnArchiverIsNotCleanUntilItHasItsCopyBack) {
+  ASSERT_TRUE(archive_runs({30}));
+  restart_with(0, empty_disk());
+  ASSERT_TRUE(world.run_until([&] { return problems().empty(); }, 30s));
+  EXPECT_TRUE(recounts(1, 0));
+}
+
+TEST_F(CopiesTest, AnOldDiskCatchesUp) {
+  ASSERT_TRUE(archive_runs({5}));
+  const Disk old = disks[1]->after_power_cut(0);
+  ASSERT_TRUE(archive_runs({30}));
+  restart_with(1, old);
+  EXPECT_TRUE(calm());
+  EXPECT_TRUE(recounts(1) && recounts(2));
+}
+
+TEST_F(CopiesTest, ScrubbingFindsWhatNobodyReads) {
+  ASSERT_TRUE(archive_runs({30}));
+  damage(0, 0);
+  damage(0, 30);
+  damage(1, 31);
+  damage(1, 30 * 7 - 2);
+  for (const Path& file : disks[0]->find(".entries")) {
+    if (file.string().find("left/000000000000100") != std::string::npos) disks[0]->remove(file);
+  }
+  EXPECT_THROW(recounts(1, 0), Error);
+  world.run_for(20s);
+  EXPECT_EQ(report(0).metrics["archive_repaired_entries_total"], 2 + 25);
+  EXPECT_TRUE(calm(0s));
+  EXPECT_TRUE(recounts(1));
+}
+
+TEST_F(CopiesTest, ASpareStandsInAndThenGivesItsCopiesUp) {
+  ASSERT_TRUE(archive_runs({20}));
+  EXPECT_TRUE(disks[2]->find(".entries").empty());
+  world.kill(kArchivers[0]);
+  ASSERT_TRUE(archive_runs({20}));
+  EXPECT_TRUE(recounts(1, 2) && recounts(2, 2));
+  EXPECT_EQ(replay(Offset{}), Offset{});
+  world.restart(kArchivers[0]);
+  EXPECT_TRUE(spare_empties());
+  EXPECT_TRUE(recounts(1) && recounts(2));
+}
+
+TEST_F(CopiesTest, ASpareStandsInForAFailingDisk) {
+  faults[1].fail_sync = true;
+  ASSERT_TRUE(archive_runs({20}));
+  EXPECT_TRUE(recounts(1, 0) && recounts(1, 2));
+}
+
+TEST_F(CopiesTest, CopiesMoveWhenAStreamGetsOtherKeepers) {
+  ASSERT_TRUE(archive_runs({20}));
+  ranking = {kArchivers[2], kArchivers[1]};
+  restart_all();
+  EXPECT_TRUE(spare_empties(0));
+  EXPECT_TRUE(recounts(1, 1) && recounts(1, 2));
+}
+
+TEST_F(CopiesTest, RepairBringsNoDeletedRunBack) {
+  ASSERT_TRUE(archive_runs({9, 40, 9}));
+  const Disk old = disks[1]->after_power_cut(0);
+  world.kill(kArchivers[1]);
+  ASSERT_TRUE(give(order_to_delete(2)).done);
+  for (const Disk& disk : {old, empty_disk()}) {
+    restart_with(1, disk);
+    world.run_for(5s);
+    EXPECT_TRUE(calm());
+    EXPECT_FALSE(has_events(0, 9 * 7, 40 * 7) || has_events(1, 9 * 7, 40 * 7));
+    EXPECT_TRUE(recounts(1) && recounts(3));
+  }
+}
+
+TEST_F(CopiesTest, DeletedEventsPassAFullArchiveAndLeaveNoTrace) {
+  ASSERT_TRUE(archive_runs({5}));
+  const Pulse end = order_to_delete(1).end;
+  limit_bytes = 1;
+  restart_all();
+  world.run_for(2s);
+  story.run(20);
+  commit();
+  world.run_for(20s);
+  EXPECT_THAT(problems(), Contains(HasSubstr("The archive is full")));
+  ASSERT_TRUE(give({2, end, Pulse::max(), "ada"}).done);
+  ASSERT_TRUE(trimmed());
+  EXPECT_FALSE(has_events(0, 5 * 7, 20 * 7) || has_events(1, 5 * 7, 20 * 7));
+}
+
+TEST_F(CopiesTest, DeletingFreesSpaceOnADiskThatTakesNoWrite) {
+  ASSERT_TRUE(archive_runs({9, 40, 9}));
+  const Deletion order = order_to_delete(2);
+  faults.fill({.full = true});
+  EXPECT_GT(give(order).freed_bytes, 20 * 6 * 200 * 3);
+  faults = {};
+  EXPECT_TRUE(give(order).done && calm());
+  EXPECT_FALSE(has_events(0, 9 * 7, 40 * 7));
+}
+
+TEST_F(CopiesTest, ABackupThatNeverRemovesFilesStaysGood) {
+  ASSERT_TRUE(archive_runs({9, 40, 9}));
+  const Disk backup = disks[0]->after_power_cut(0);
+  ASSERT_TRUE(give(order_to_delete(2)).done);
+  for (const Path& path : disks[0]->find("")) {
+    const auto file = disks[0]->open(path, FileSystem::Mode::kRead);
+    backup->remove(path);
+    const auto copy = backup->open(path, FileSystem::Mode::kWrite);
+    const std::shared_ptr<uint8_t> blocks = store::allocate_blocks(file->size());
+    std::ranges::copy(file->read(0, file->size()).span(), blocks.get());
+    copy->write(0, {blocks.get(), file->size()});
+    copy->sync();
+    backup->sync_directory(path.parent_path());
+  }
+  restart_with(0, backup);
+  EXPECT_TRUE(recounts(1, 0) && recounts(3, 0));
+  EXPECT_TRUE(calm());
+  EXPECT_FALSE(has_events(0, 9 * 7, 40 * 7));
+}
+
+/// The same story as the fixture's for `common` windows, and then another.
+Site::Disk archive_of_a_fork(size_t common) {
+  Site other;
+  if (common > 0) other.story.run(common);
+  other.story.idle(3);
+  other.story.run(30);
+  for (auto& [stream, entries] : other.story.streams) {
+    const size_t shared = common > 0 ? entries.size() * common / (common + 30) : 0;
+    for (log::Entry& entry : std::span(entries).subspan(shared))
+      entry.state = Bytes::copy_of("other");
+  }
+  other.commit();
+  EXPECT_TRUE(other.trimmed());
+  return other.disks[0]->after_power_cut(0);
+}
+
+TEST_F(CopiesTest, AnotherHistoryIsSetAsideAndNeverServed) {
+  ASSERT_TRUE(archive_runs({10}));
+  for (const size_t common : {10, 0}) {
+    SCOPED_TRACE(common);
+    restart_with(0, archive_of_a_fork(common));
+    world.run_for(3s);
+    EXPECT_EQ(replay(Offset{}), Offset{});
+    ASSERT_TRUE(archive_runs({5}));
+    EXPECT_TRUE(calm());
+    EXPECT_THAT(disks[0]->find(".entries"),
+                Contains(testing::Property(&Path::native, HasSubstr("set-aside"))));
+    EXPECT_TRUE(recounts(1) && recounts(2));
+    EXPECT_EQ(replay(Offset{}), Offset{});
+  }
+}
+
+}  // namespace
+}  // namespace halvard::archive

@@ -1,0 +1,170 @@
+"""Disks are lost, fill up or come from another history, with real processes."""
+
+import json
+import shutil
+import signal
+import time
+
+from harness import wait_for
+
+
+def quick(start_cluster, **limits):
+    """`examples/small.toml`, whose log trims within 3 s."""
+    keys = "".join(f"{key} = {value}\n" for key, value in limits.items())
+    edit = {
+        "[[instrument]]": f"[cluster]\n{keys}[[instrument]]",
+        "pulse_hz = 60": "pulse_hz = 60\nbarrier_pulses = 30",
+    }
+    return start_cluster("small", edit=edit)
+
+
+def events_in(ledger):
+    return sum(pulse["events"] for pulse in ledger)
+
+
+def recounted(cluster, run):
+    return json.loads(cluster.run("recount", "small", "--run", run, "--json").stdout)["events"]
+
+
+def lose_disks(cluster, *names):
+    victims = [cluster.process(name=name) for name in names]
+    with cluster.paused({"pid": cluster.up.pid}):
+        for victim in victims:
+            cluster.signal(victim, signal.SIGKILL)
+            cluster.wait_for_death(victim)
+            shutil.rmtree(cluster.data / victim["name"])
+
+
+def status(cluster):
+    return cluster.run("status", check=False).stdout
+
+
+def trimmed(cluster):
+    """The least number of entries that the log has given up of a bank or of the frames."""
+    logs = [one for one in cluster.api("health")["processes"] if one["role"] == "log"]
+    parts = [part for one in logs for part in one["parts"]]
+    busy = [part for part in parts if "bank" in part["name"] or "frames" in part["name"]]
+    return min((part["metrics"]["log_archived_entries"] for part in busy), default=0)
+
+
+def test_every_disk_is_lost_in_turn_under_load(start_cluster, tmp_path):
+    cluster = quick(start_cluster)
+    first = cluster.generate(1, rate="500k")
+    totals, _ = cluster.bins("image", "run:1")
+    generator = cluster.start_generator(3600, rate="500k")
+    wait_for(lambda: trimmed(cluster) > 20, "the log to trim the first run")
+    for name in (f"{role}-{n}" for n in range(3) for role in ("archiver", "log", "etcd")):
+        lose_disks(cluster, name)
+        cluster.wait_for_health()
+    assert generator.stop() == 0
+
+    cluster.check_run(2, generator.ledger())
+    for gateway in cluster.status("gateway"):
+        cluster.signal(gateway, signal.SIGKILL)
+    assert (cluster.bins("image", "run:1")[0] == totals).all()
+    for run, ledger in ((1, first), (2, generator.ledger())):
+        assert recounted(cluster, run) == events_in(ledger)
+        exported = cluster.run("export", "small", "--run", run, "--output", tmp_path / f"{run}.nxs")
+        assert f"{events_in(ledger)} events" in exported.stdout
+
+
+def test_events_that_no_root_has_counted_outlive_an_archive(start_cluster):
+    cluster = quick(start_cluster)
+    generator = cluster.start_generator(6)
+    wait_for(lambda: len(generator.ledger()) > 30, "some pulses")
+    with cluster.paused(*cluster.status("root")):
+        wait_for(lambda: len(generator.ledger()) == 360, "all pulses")
+        lose_disks(cluster, "archiver-0")
+    generator.wait()
+    cluster.check_run(1, generator.ledger())
+
+
+def test_the_loss_of_every_copy_is_named_and_the_instrument_carries_on(start_cluster):
+    cluster = quick(start_cluster)
+    cluster.generate(1)
+    cluster.generate(3, run=False)
+    wait_for(lambda: trimmed(cluster) > 20, "the log to trim the run")
+    for chunk in cluster.data.glob("archiver-*/streams/small/bank1/*.entries"):
+        chunk.unlink()
+    later = cluster.generate(1)
+    wait_for(lambda: "of small/bank1, from pulse" in status(cluster), "the loss to show")
+
+    def check():
+        return cluster.run("archive", "check", "small", check=False)
+
+    wait_for(lambda: "small/bank1 is incomplete for run 1.\n" in check().stdout, "the run's name")
+    assert check().returncode == 1
+    mounts = [word for one in cluster.data.glob("archiver-*") for word in ("--archive", one)]
+    assert "missing" in cluster.run("recount", "small", "--run", 1, *mounts, check=False).stderr
+    cluster.check_run(2, later)
+
+
+def test_saving_goes_on_without_etcd(start_cluster):
+    cluster = quick(start_cluster, log_limit_gb=0.03)
+    generator = cluster.start_generator(6, rate="4M", run=False)
+    wait_for(lambda: len(generator.ledger()) > 30, "some pulses")
+    with cluster.paused(*cluster.status("etcd")):
+        wait_for(lambda: len(generator.ledger()) == 360, "twice as much as the log holds")
+
+
+def test_the_run_that_fills_every_disk_is_stopped_and_deleted_and_loses_no_event(start_cluster):
+    cluster = quick(start_cluster, log_limit_gb=0.03, archive_limit_gb=0.04)
+    cluster.run("run", "start", "small")
+    generator = cluster.start_generator(8, rate="4M", run=False)
+
+    def stuck():
+        before = len(generator.ledger())
+        time.sleep(2)
+        return len(generator.ledger()) == before and "archive is full" in status(cluster)
+
+    wait_for(stuck, "the disks to fill")
+    advice = cluster.run("run", "stop", "small", "--timeout", 4, check=False).stderr
+    assert "disks are full" in advice
+    assert "source close small bank" not in advice
+
+    assert "--yes" in cluster.run("archive", "delete", "small", "--run", 1, check=False).stderr
+    assert "deleted" not in cluster.run("run", "list", "small").stdout
+    cluster.run("archive", "delete", "small", "--run", 1, "--yes")
+    assert "deleted" in cluster.run("run", "list", "small").stdout
+    run = cluster.audited_run(1)
+    assert run["audit"] == "equal"
+
+    def saved_all():
+        cluster.run("archive", "delete", "small", "--outside-runs", "--yes")
+        return len(generator.ledger()) == 8 * 60
+
+    wait_for(saved_all, "the events after the run")
+    inside = [one for one in generator.ledger() if one["pulse"] <= run["last_pulse"]]
+    assert run["exposure"]["events"] == events_in(inside)
+
+
+def test_events_outside_runs_are_deleted_and_no_others(cluster):
+    cluster.generate(1, run=False, rate="1M")
+    ledger = cluster.generate(0.5)
+    cluster.generate(1, run=False, rate="1M")
+    cluster.audited_run(1)
+    cluster.run("archive", "delete", "small", "--outside-runs", "--yes")
+    assert recounted(cluster, 1) == events_in(ledger)
+    chunks = cluster.data.glob("archiver-0/streams/small/bank*/*.entries")
+    assert sum(chunk.stat().st_size for chunk in chunks) < 1.5e6
+
+
+def test_an_archive_that_is_newer_than_a_restored_cluster_is_set_aside(cluster):
+    copy = cluster.directory / "copy"
+    first = cluster.generate(0.5)
+    cluster.audited_run(1)
+    cluster.stop()
+    shutil.copytree(cluster.data, copy, ignore=shutil.ignore_patterns("run", "archiver-0"))
+    cluster.start().generate(2, seed=2)
+    cluster.run("recount", "small", "--run", 2, "--archive", cluster.data / "archiver-0")
+    cluster.stop()
+    (cluster.data / "archiver-0").rename(copy / "archiver-0")
+    shutil.rmtree(cluster.data)
+    copy.rename(cluster.data)
+
+    later = cluster.start().generate(1, seed=3)
+    wait_for(lambda: "another history" in status(cluster), "the archiver to notice")
+    run = cluster.api("runs")["runs"][0]["id"]
+    cluster.check_run(run, later)
+    assert recounted(cluster, 1) == events_in(first)
+    assert list(cluster.data.glob("archiver-0/set-aside/*/streams/small/bank1/*.entries"))
