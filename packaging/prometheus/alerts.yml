@@ -113,6 +113,20 @@ groups:
         annotations:
           summary: "{{ $labels.process }} has under 15% of its space left."
 
+      - alert: HalvardArchiveLost
+        expr: max by (process) (halvard_archive_lost_entries > 0)
+        for: 1m
+        labels: { severity: page }
+        annotations:
+          summary: "{{ $labels.process }} lacks entries that no archiver that answers has."
+
+      - alert: HalvardArchiveCopyMissing
+        expr: max by (process) (halvard_archive_missing_entries > 0)
+        for: 5m
+        labels: { severity: ticket }
+        annotations:
+          summary: "{{ $labels.process }} lacks entries, which have only one copy meanwhile."
+
       - alert: HalvardArchiveFilling
         expr: max by (process) (predict_linear(halvard_archive_free_bytes[10m], 4 * 3600) <= 0)
         for: 5m

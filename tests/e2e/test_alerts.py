@@ -44,6 +44,8 @@ CASES = {
     "CopiesMissing": ({"halvard_log_missing_entries": "0", "halvard_log_members": "3"}, "2"),
     "DiskCorrupt": ({"halvard_disk_corrupt_total": "0"}, "1"),
     "LogDiskLow": ({"halvard_log_disk_used_bytes": "90", "halvard_log_disk_free_bytes": "90"}, "9"),
+    "ArchiveLost": ({"halvard_archive_lost_entries": "0"}, "1"),
+    "ArchiveCopyMissing": ({"halvard_archive_missing_entries": "0"}, "1"),
     "ArchiveFilling": ({"halvard_archive_free_bytes": "1000-1"}, "1000-10"),
     "RunNotCatalogued": ({"halvard_catalogue_wait_seconds": "2"}, "0+60"),
     "EtcdAlarm": ({"halvard_etcd_alarms": "0"}, "1"),
