@@ -45,7 +45,7 @@ TEST_F(Recorded, F144HasItsKnownValue) {
   EXPECT_EQ(reading.time_ns, 1666004422815024128);
 }
 
-TEST_F(Recorded, AnAlarmIsPassedOverButOlderEventsAreNot) {
+TEST_F(Recorded, AClearedAlarmIsValidAndOlderEventsAreRefused) {
   EXPECT_TRUE(std::get<ValidityMessage>(decode("al00.bin")).valid);
   EXPECT_THAT(std::get<Malformed>(decode("ev42.bin")).cause, HasSubstr("ev42"));
 }

@@ -7,7 +7,7 @@ import pytest
 from harness import wait_for
 
 from .beam import TOPICS, Beam, bridge_file, plan, said, start, time_of
-from .facility import Kafka, ev44
+from .facility import Kafka, ev44, read_da00
 
 UNKNOWN_TOPIC = 3
 
@@ -85,7 +85,8 @@ def test_a_recreated_topic_is_read_from_its_beginning_and_reported(cluster, kafk
 
 
 def test_pulses_that_kafka_deleted_unread_are_not_live(cluster, kafka):
-    file = bridge_file(cluster, kafka, "disorder_ms = 100\nidle_ms = 600000", timing=True)
+    more = '[publish]\ntopic = "results"\nhistograms = ["monitor", "image"]'
+    file = bridge_file(cluster, kafka, "disorder_ms = 100\nidle_ms = 600000", True, more)
     bridge, beam = start(cluster, file), Beam(kafka, timing=True)
     plan(kafka, "run", 0, 100)
     beam.play(30)
@@ -95,8 +96,9 @@ def test_pulses_that_kafka_deleted_unread_are_not_live(cluster, kafka):
     for _ in range(12):
         kafka.send("monitors", bytes(600_000))
         kafka.flush()
+    bridge = start(cluster, file, "--skip-lost")
+    wait_for(lambda: "Publishing" in bridge.errors(), "the publisher to start")
     beam.play(60)
-    start(cluster, file, "--skip-lost")
     run = cluster.audited_run(1)
     (gap,) = run["gaps"]
     assert (gap["source"], gap["last_pulse"]) == ("monitor", 60)
@@ -104,6 +106,15 @@ def test_pulses_that_kafka_deleted_unread_are_not_live(cluster, kafka):
     live = [beam.pulses[p] for p in range(100) if not gap["first_pulse"] <= p + 1 <= 60]
     assert run["sources"]["monitor"]["charge_uah"] == len(live) / 4
     assert run["sources"]["monitor"]["counts"] == 4 * sum(len(pixels) > 0 for pixels in live)
+
+    def published():
+        frames = map(read_da00, kafka.read("results"))
+        found = {(name, int(rest["first_pulse"][0])): rest for name, _, rest in frames}
+        return ("small/image/bank2", 48) in found and found
+
+    found = wait_for(published, "a window that the monitor lacks")
+    assert found["small/monitor", 48]["proton_charge"][0] == 0
+    assert found["small/image/bank2", 48]["proton_charge"][0] == 1.5
 
 
 def test_a_topic_that_is_unknown_for_a_while_costs_only_time(cluster, kafka):

@@ -69,3 +69,18 @@ def test_what_is_late_left_out_or_invalid_shows_in_the_runs_record(cluster, kafk
     readings = {r["pulse"]: r["value"] for frame in watch.records() for r in frame["readings"]}
     assert readings == {6: 80, 11: None, 16: 82, 21: None}
     cluster.run("recount", "small", "--run", 1)
+
+
+def test_a_new_bridge_goes_on_after_timing_is_restarted(cluster, kafka):
+    file = bridge_file(cluster, kafka, "disorder_ms = 100\nidle_ms = 600000")
+    bridge, beam = start(cluster, file), Beam(kafka)
+    plan(kafka, "before", 0, 30)
+    plan(kafka, "after", 70, 100)
+    beam.play(50)
+    beam.check(cluster, 1, 0, 30)
+    cluster.run("timing", "restart", "small")
+    beam.play(70)
+    wait_for(lambda: not bridge.running(), "the bridge to end")
+    start(cluster, file)
+    run = beam.check(cluster, 2, 70, 100)
+    assert (run["era"], run["gaps"]) == (1, [])
