@@ -87,6 +87,21 @@ checksum of each partition's last message, which is read again at each start, af
 away. Topic ids would be simpler, but librdkafka 2.0 has none. A partition that was only cut short looks the
 same, so messages older than the last that was read are skipped.
 
+## Measured
+
+At 6e9a881, with the default file and mock brokers, in real time.
+
+| run | result |
+| --- | --- |
+| One partition of three held for 9 s, and for 30 s | 5,040 of 5,040 events, and 8,400 of 8,400 |
+| The only partition held for 9 s, across the run's stop | 840 of 840 |
+| The bridge's clock 15 s slow for 2 s | 36,000 of 36,000 |
+| c06fc0c's bridge killed in mid-run, and its cluster upgraded | 1,680 of 1,680, and all 84 readings |
+| `measure_bridge.py --rate 40 --style efu`, once, at a load of about 25 | 0.74 cores, 443 MiB, and a median wait of 1,146 ms; it was 0.71, 399 and 1,106 |
+
+A wrong guess: dead followers were first taken from the brokers that librdkafka's statistics list as down.
+With 2.14 that saw none, apparently as a dead broker is not listed at all. Now a replica must be listed as up.
+
 ## What could not be tried
 
 Neither Debian nor conda-forge has a broker: Kafka, Redpanda and Tansu were looked for. The mocks never

@@ -47,13 +47,13 @@ Owned<rd_kafka_t> open(rd_kafka_type_t type, Owned<rd_kafka_conf_t> conf) {
   return {client, rd_kafka_destroy};
 }
 
-int note_down_brokers(rd_kafka_t* /*client*/, char* text, size_t size, void* opaque) {
-  auto& down = *static_cast<std::set<int32_t>*>(opaque);
-  down.clear();
+/// A broker that is down may not be listed at all.
+int note_reachable(rd_kafka_t* /*client*/, char* text, size_t size, void* opaque) {
   const auto statistics = nlohmann::json::parse(text, text + size, nullptr, false);
   if (!statistics.contains("brokers")) return 0;
+  std::set<int32_t>& up = static_cast<Reachable*>(opaque)->emplace();
   for (const auto& broker : statistics["brokers"]) {
-    if (broker.value("state", "") != "UP") down.insert(broker.value("nodeid", -1));
+    if (broker.value("state", "") == "UP") up.insert(broker.value("nodeid", -1));
   }
   return 0;
 }
@@ -94,14 +94,14 @@ Consumer::Consumer(const Properties& properties) : client_(nullptr, rd_kafka_des
                          {"enable.partition.eof", "true"},
                          {"enable.sparse.connections", "false"},
                          {"statistics.interval.ms", "250"}});
-  rd_kafka_conf_set_opaque(conf.get(), down_.get());
-  rd_kafka_conf_set_stats_cb(conf.get(), note_down_brokers);
+  rd_kafka_conf_set_opaque(conf.get(), reachable_.get());
+  rd_kafka_conf_set_stats_cb(conf.get(), note_reachable);
   client_ = open(RD_KAFKA_CONSUMER, std::move(conf));
 }
 
 /// librdkafka can wait for ever here once a topic has gone missing, so nothing waits for it.
 Consumer::~Consumer() {
-  std::thread([down = down_, client = std::move(client_), topics = std::move(topics_),
+  std::thread([reachable = reachable_, client = std::move(client_), topics = std::move(topics_),
                started = std::move(started_)]() mutable {
     for (const auto& [name, number] : started) rd_kafka_consume_stop(topics.at(name).get(), number);
     topics.clear();
@@ -144,8 +144,9 @@ std::optional<Consumer::Layout> Consumer::layout(const std::map<std::string, Top
       layout.partitions.push_back({name, number});
       layout.stalled.push_back(
           one == partitions.end() ||
-          std::ranges::any_of(std::span(one->isrs, one->isr_cnt),
-                              [&](int32_t id) { return down_->contains(id); }));
+          std::ranges::any_of(std::span(one->isrs, one->isr_cnt), [&](int32_t id) {
+            return *reachable_ && !(*reachable_)->contains(id);
+          }));
     }
   }
   return layout;

@@ -23,6 +23,9 @@ using Owned = std::unique_ptr<T, void (*)(T*)>;
 /// Warns if these ask for a way of signing in that this librdkafka gets wrong.
 void check_scram(const Properties& properties);
 
+/// The ids of the brokers that are connected, once that is known.
+using Reachable = std::optional<std::set<int32_t>>;
+
 /// Reads partitions at stated offsets, each from a queue of its own. It joins no consumer group, so
 /// no partition is ever taken from it or left unassigned.
 class Consumer {
@@ -70,8 +73,7 @@ class Consumer {
                                               int64_t which);
   rd_kafka_topic_t* topic(const std::string& name);
 
-  /// The ids of the brokers that cannot be reached.
-  std::shared_ptr<std::set<int32_t>> down_ = std::make_shared<std::set<int32_t>>();
+  std::shared_ptr<Reachable> reachable_ = std::make_shared<Reachable>();
   Owned<rd_kafka_t> client_;
   std::map<std::string, Owned<rd_kafka_topic_t>> topics_;
   std::vector<Partition> started_;
