@@ -70,6 +70,7 @@ Router::Router(const Instrument& instrument, const Recording& recording,
         spectra_.empty() ? "if they are spectrum numbers give --spectrum-map"
                          : "if it is described by spectrum number leave out --spectrum-map");
   }
+  mark_absent(instrument, recording, note);
 }
 
 void Router::route_loss(const Instrument& instrument, const Loss& loss) {

@@ -32,6 +32,13 @@ class Router {
     bool by_id = false;
   };
 
+  /// Makes the sources that the file has no group of events for not live.
+  void mark_absent(const Instrument& instrument, const Recording& recording, const Note& note);
+  /// Sets `present` for the sources that have any of `ids`, which are the file's.
+  void mark_owners(std::vector<uint32_t> ids, std::vector<bool>& present) const;
+  /// The same for those that the file says a detector's stream is for. Returns whether it says.
+  bool mark_stated(const Instrument& instrument, const Contents& contents,
+                   const EventStream& stream, std::vector<bool>& present) const;
   void route_loss(const Instrument& instrument, const Loss& loss);
   void map_spectra(std::vector<uint32_t>& ids) const;
   /// Adds the route of a detector's stream, and returns how many of its first `sample` ids are
