@@ -78,6 +78,8 @@ void slice(EventStream& stream, const Note& note) {
     const auto count = static_cast<uint64_t>(index[pulse + 1]) - first;
     if (count > 0) stream.slices.push_back({pulse, first, count});
   }
+  if (index.front() == 1)
+    field.fail("it begins at 1, so either it counts from 1 or some events are in no pulse");
   if (index.front() > 0) {
     note(fmt::format("{}: the first {} events are in no pulse, and are left out", field.path(),
                      index.front()));
