@@ -13,7 +13,7 @@
 #include "cluster/descriptions.hpp"
 #include "cluster/facility_file.hpp"
 #include "cluster/label.hpp"
-#include "instrument/load.hpp"
+#include "instrument/kept_tables.hpp"
 #include "instrument/strict_table.hpp"
 #include "shell/files.hpp"
 #include "shell/sockets.hpp"
@@ -123,14 +123,29 @@ void check_same_cluster(const Cluster& earlier, const Cluster& cluster) {
   }
 }
 
+HostRecords ask_other_hosts(const Cluster& cluster) {
+  std::vector<std::string> others = cluster.facility.host_names();
+  std::erase(others, cluster.host);
+  return ask_hosts(cluster, others);
+}
+
+/// Whether the cluster has recorded under this description. A host with an empty disk must ask.
+bool has_data(const Cluster& cluster, const toml::table& instrument) {
+  if (const std::optional<bool> same = keeps_same_banks(instrument, cluster.data)) return *same;
+  const std::string name = instrument["name"].value_or("");
+  const uint64_t digest = description_digest(instrument);
+  return std::ranges::any_of(ask_other_hosts(cluster), [&](const auto& answer) {
+    const auto& digests = answer.second.descriptions;
+    return digests.contains(name) && digests.at(name) == digest;
+  });
+}
+
 /// The record that this start carries on from: the directory's own, or else the other hosts'.
 HostRecord find_basis(const Cluster& cluster, const std::optional<Cluster>& earlier) {
   if (earlier) return record_of(*earlier);
   HostRecord founding{.cluster = first_identity(cluster.credentials),
                       .places = places_of(cluster.facility)};
-  std::vector<std::string> others = cluster.facility.host_names();
-  std::erase(others, cluster.host);
-  return prevailing(ask_hosts(cluster, others), cluster.facility).value_or(std::move(founding));
+  return prevailing(ask_other_hosts(cluster), cluster.facility).value_or(std::move(founding));
 }
 
 /// Writes the host's label and its `client.toml`, whose lists of hosts then say where each disk is.
@@ -151,11 +166,10 @@ Cluster put_in_force(Cluster cluster, toml::table description, const HostRecord&
 
 }  // namespace
 
-Cluster prepare_data_directory(const fs::path& facility_file, const fs::path& data,
-                               const std::string& host) {
+PreparedDirectory prepare_data_directory(const fs::path& facility_file, const fs::path& data,
+                                         const std::string& host) {
   toml::table description = parse_toml_file(facility_file);
   Cluster cluster{.file = data / kClientFile, .facility = load_facility(description), .data = data};
-  for (const Instrument& instrument : cluster.facility.instruments) check_pixel_files(instrument);
   std::optional<Cluster> earlier;
   if (fs::exists(cluster.file)) earlier = load_cluster(cluster.file);
   cluster.host = choose_host(cluster.facility, host, earlier ? earlier->host : "");
@@ -169,10 +183,15 @@ Cluster prepare_data_directory(const fs::path& facility_file, const fs::path& da
   shell::make_private_directory(cluster.address_directory());
 
   if (earlier) check_same_cluster(*earlier, cluster);
-  keep_pixel_files(description, data / "pixels");
+  std::vector<std::string> problems;
+  for (toml::node& instrument : *description["instrument"].as_array()) {
+    std::ranges::move(keep_pixel_tables(*instrument.as_table(), data / "pixels",
+                                        std::bind_front(has_data, std::cref(cluster))),
+                      std::back_inserter(problems));
+  }
   keep_descriptions(description, data);
   if (cluster.facility.first_port == 0) pick_ports(cluster, earlier.value_or(cluster).ports);
-  return put_in_force(cluster, std::move(description), find_basis(cluster, earlier));
+  return {put_in_force(cluster, std::move(description), find_basis(cluster, earlier)), problems};
 }
 
 Cluster adopt_places(const Cluster& cluster, const HostRecord& record) {

@@ -2,16 +2,24 @@
 
 #include <filesystem>
 #include <string>
+#include <vector>
 
 #include "cluster/host_record.hpp"
 
 namespace halvard::cluster {
 
+struct PreparedDirectory {
+  Cluster cluster;
+  /// What is wrong with pixel tables that are in use all the same.
+  std::vector<std::string> table_problems;
+};
+
 /// Checks a facility file against what the directory already holds, picks ports, and writes
 /// `client.toml`, from which every process of this host then starts. With an empty `host` it looks
 /// for this machine among the file's. Throws `Error` if the file cannot be used.
-Cluster prepare_data_directory(const std::filesystem::path& facility_file,
-                               const std::filesystem::path& data, const std::string& host);
+PreparedDirectory prepare_data_directory(const std::filesystem::path& facility_file,
+                                         const std::filesystem::path& data,
+                                         const std::string& host);
 
 /// Writes `client.toml` again, with the places of another host's record.
 Cluster adopt_places(const Cluster& cluster, const HostRecord& record);

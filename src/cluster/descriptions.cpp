@@ -49,6 +49,10 @@ std::map<std::string, std::string> fixed_part(toml::table table) {
   return texts;
 }
 
+fs::path kept_description(const toml::table& table, const fs::path& data) {
+  return data / "instruments" / (table["name"].value_or(std::string()) + ".toml");
+}
+
 std::string shares_of(const toml::table& table) {
   std::vector<std::string> shares;
   for (const SourceSpec& source : load_instrument(table).sources) {
@@ -86,7 +90,7 @@ void keep_descriptions(const toml::table& facility, const fs::path& data) {
   std::map<fs::path, std::string> added;
   for (const toml::node& node : *facility["instrument"].as_array()) {
     const toml::table& table = *node.as_table();
-    const fs::path file = data / "instruments" / (table["name"].value_or(std::string()) + ".toml");
+    const fs::path file = kept_description(table, data);
     if (fs::exists(file)) {
       check_same_instrument(parse_toml_file(file), table, data);
     } else {
@@ -96,13 +100,23 @@ void keep_descriptions(const toml::table& facility, const fs::path& data) {
   for (const auto& [file, text] : added) shell::write_private_file(file, text);
 }
 
+std::optional<bool> keeps_same_banks(const toml::table& instrument, const fs::path& data) {
+  const fs::path file = kept_description(instrument, data);
+  if (!fs::exists(file)) return std::nullopt;
+  return fixed_part(parse_toml_file(file))["bank"] == fixed_part(instrument)["bank"];
+}
+
+uint64_t description_digest(const toml::table& instrument) {
+  std::string text = shares_of(instrument);
+  for (const auto& [key, value] : fixed_part(instrument)) text += value;
+  return checksum(Bytes::copy_of(text).span());
+}
+
 std::map<std::string, uint64_t> description_digests(const toml::table& facility) {
   std::map<std::string, uint64_t> digests;
   for (const toml::node& node : *facility["instrument"].as_array()) {
     const toml::table& table = *node.as_table();
-    std::string text = shares_of(table);
-    for (const auto& [key, value] : fixed_part(table)) text += value;
-    digests[table["name"].value_or(std::string())] = checksum(Bytes::copy_of(text).span());
+    digests[table["name"].value_or(std::string())] = description_digest(table);
   }
   return digests;
 }

@@ -8,6 +8,7 @@
 #include <cstdint>
 #include <filesystem>
 #include <map>
+#include <optional>
 #include <string>
 
 namespace halvard::cluster {
@@ -16,7 +17,14 @@ namespace halvard::cluster {
 /// what is already kept there.
 void keep_descriptions(const toml::table& facility, const std::filesystem::path& data);
 
-/// For each instrument, a digest of the fixed part. Its pixel files must have been kept.
+/// Whether a data directory keeps this instrument with the same banks. Nothing if it does not keep
+/// the instrument at all.
+std::optional<bool> keeps_same_banks(const toml::table& instrument,
+                                     const std::filesystem::path& data);
+
+/// A digest of an instrument's fixed part. Its pixel files must have been kept.
+uint64_t description_digest(const toml::table& instrument);
+/// That of each instrument, by name.
 std::map<std::string, uint64_t> description_digests(const toml::table& facility);
 
 }  // namespace halvard::cluster

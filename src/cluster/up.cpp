@@ -62,15 +62,21 @@ void refuse_to_be_a_twin(const Cluster& cluster) {
 
 class Up {
  public:
-  Up(UpOptions options, Cluster cluster, std::function<void(const Cluster&)> on_ready)
-      : options_(std::move(options)), cluster_(std::move(cluster)), on_ready_(std::move(on_ready)) {
+  Up(UpOptions options, PreparedDirectory prepared, std::function<void(const Cluster&)> on_ready)
+      : options_(std::move(options)),
+        cluster_(std::move(prepared.cluster)),
+        table_problems_(std::move(prepared.table_problems)),
+        on_ready_(std::move(on_ready)) {
     for (const int signal : {SIGINT, SIGTERM}) env_.on_signal(signal, [this] { env_.stop(); });
     if (!is_ignored(SIGHUP)) env_.on_signal(SIGHUP, [this] { env_.stop(); });
     env_.answer_reports([this] { return report(); });
     env_.answer(ObservationRequest::kType, std::bind_front(&Up::observe_for, this));
     take_orders(env_, [this](const Order& order) {
       if (order.kind != Order::Kind::kReload) throw Error("that order is for a node");
-      cluster_ = prepare_data_directory(options_.facility_file, options_.data, cluster_.host);
+      PreparedDirectory again =
+          prepare_data_directory(options_.facility_file, options_.data, cluster_.host);
+      cluster_ = std::move(again.cluster);
+      table_problems_ = std::move(again.table_problems);
       spdlog::info("read {} again", options_.facility_file.string());
       apply();
     });
@@ -140,6 +146,7 @@ class Up {
     report.metrics[kEmptyEtcdMetric] = etcd_disks_are_empty(cluster_) ? 1 : 0;
     // These pass while a change goes from host to host, so they must not stop it.
     report.parts.push_back({.name = "hosts", .problems = agreement_.problems()});
+    report.parts.push_back({.name = "tables", .problems = table_problems_});
     return report;
   }
 
@@ -245,6 +252,7 @@ class Up {
 
   UpOptions options_;
   Cluster cluster_;
+  std::vector<std::string> table_problems_;
   std::function<void(const Cluster&)> on_ready_;
   shell::RealEnv env_{supervisor_address(cluster_.host), cluster_.network()};
   Supervisor supervisor_{env_, logs(), std::bind_front(&Up::probe, this)};
@@ -288,15 +296,16 @@ void run_up(UpOptions options, const std::function<void(const Cluster&)>& on_rea
     forget_disks_in_use(run);
   }
   const bool first = !fs::exists(options.data / kClientFile);
-  Cluster cluster = prepare_data_directory(options.facility_file, options.data, options.host);
-  refuse_to_be_a_twin(cluster);
+  PreparedDirectory prepared =
+      prepare_data_directory(options.facility_file, options.data, options.host);
+  refuse_to_be_a_twin(prepared.cluster);
   shell::make_private_directory(options.data / "logs");
 
   // The workers of a node that dies then become this process's children, and leave no zombies.
   ::prctl(PR_SET_CHILD_SUBREAPER, 1);
   std::exception_ptr failure;
   {
-    Up up(std::move(options), std::move(cluster), on_ready);
+    Up up(std::move(options), std::move(prepared), on_ready);
     try {
       up.run(fresh, first);
     } catch (const std::exception&) {

@@ -5,6 +5,7 @@
 #include <limits>
 #include <numbers>
 
+#include "instrument/kept_tables.hpp"
 #include "instrument/pixel_file.hpp"
 
 namespace halvard {
@@ -55,8 +56,10 @@ BankGeometry::BankGeometry(const Instrument& instrument, uint32_t bank)
     const double degrees = ramp(arc.first_degrees, arc.last_degrees, column, bank_->width);
     columns_.push_back(position_at(placement.distance_m, degrees));
   }
-  if (!placement.position_file.empty()) file_positions_ = read_position_file(instrument, bank);
-  if (!placement.difc_file.empty()) file_difc_ = read_difc_file(instrument, bank);
+  if (!placement.position_file.empty())
+    file_positions_ = read_position_file(instrument, bank, rules_of(placement.position_file));
+  if (!placement.difc_file.empty())
+    file_difc_ = read_difc_file(instrument, bank, rules_of(placement.difc_file));
 }
 
 Position BankGeometry::position_of(uint32_t position) const {

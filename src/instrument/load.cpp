@@ -2,8 +2,6 @@
 
 #include <algorithm>
 #include <cmath>
-#include <fstream>
-#include <sstream>
 
 #include "base/error.hpp"
 #include "instrument/geometry.hpp"
@@ -163,23 +161,6 @@ std::vector<Instrument> load_all(const toml::table& facility, std::string_view o
   return instruments;
 }
 
-void keep_pixel_file(toml::value<std::string>& name, const std::filesystem::path& folder) {
-  const toml::source_path_ptr& file = name.source().path;
-  const auto original = std::filesystem::path(file ? *file : "").parent_path() / name.get();
-  std::ostringstream content;
-  if (!(content << std::ifstream(original).rdbuf())) {
-    fail_at(name, fmt::format("cannot read {}", original.string()));
-  }
-  const auto copy = std::filesystem::absolute(
-      folder / fmt::format("pixels-{:016x}.csv", checksum(Bytes::copy_of(content.view()).span())));
-  std::error_code absent;
-  if (std::filesystem::file_size(copy, absent) != content.view().size()) {
-    std::filesystem::create_directories(folder);
-    std::filesystem::copy_file(original, copy, std::filesystem::copy_options::overwrite_existing);
-  }
-  name.get() = copy.string();
-}
-
 }  // namespace
 
 Instrument load_instrument(const toml::table& table) {
@@ -220,21 +201,7 @@ void check_pixel_files(const Instrument& instrument) {
   for (uint32_t bank = 0; bank < instrument.banks.size(); ++bank) {
     const BankGeometry geometry(instrument, bank);
   }
-  for (const HistogramSpec& spec : instrument.settings.histograms) {
-    if (const auto cause = check_reach(instrument, spec))
-      throw Error("{}: {}", instrument.name, *cause);
-  }
-}
-
-void keep_pixel_files(toml::table& facility, const std::filesystem::path& folder) {
-  for (size_t instrument = 0; facility["instrument"][instrument]; ++instrument) {
-    const auto banks = facility["instrument"][instrument]["bank"];
-    for (size_t bank = 0; banks[bank]; ++bank) {
-      for (const char* key : {"position_file", "difc_file"}) {
-        if (auto* name = banks[bank][key].as_string()) keep_pixel_file(*name, folder);
-      }
-    }
-  }
+  if (const auto cause = check_reach(instrument)) throw Error("{}", *cause);
 }
 
 }  // namespace halvard

@@ -22,12 +22,7 @@ std::vector<Instrument> load_instruments(const std::filesystem::path& path);
 Instrument parse_instrument(std::string_view text);
 
 /// Reads the pixel files in full, and throws `Error` if a row is wrong or missing.
-/// Call it once before a cluster starts, so that no worker is the first to find out.
 /// It also refuses an axis that the pixels cannot reach.
 void check_pixel_files(const Instrument& instrument);
-
-/// Copies the pixel files that a parsed facility file names into `folder`, under names taken from
-/// their content, and points the table at the copies. Editing an original then changes no bin.
-void keep_pixel_files(toml::table& facility, const std::filesystem::path& folder);
 
 }  // namespace halvard

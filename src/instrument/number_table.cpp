@@ -50,8 +50,8 @@ size_t unit_start(std::string_view heading) {
 
 }  // namespace
 
-NumberTable::NumberTable(std::filesystem::path path, const Names& key)
-    : path_(std::move(path)), file_(path_) {
+NumberTable::NumberTable(std::filesystem::path path, const Names& key, TableRules rules)
+    : path_(std::move(path)), rules_(rules), file_(path_) {
   if (!file_ || !std::filesystem::is_regular_file(path_)) {
     throw Error("cannot read {}", path_.string());
   }
@@ -74,7 +74,8 @@ void NumberTable::take_headings() {
   bool in_unit = false;
   for (const std::string_view cell : cells_) {
     // Between spaces, a unit in brackets belongs to the heading before it.
-    if (separator_ == ' ' && !headings_.empty() && (in_unit || unit_start(cell) == 0)) {
+    if (separator_ == ' ' && !is_version1() && !headings_.empty() &&
+        (in_unit || unit_start(cell) == 0)) {
       headings_.back().append(" ").append(cell);
     } else {
       headings_.emplace_back(cell);
@@ -175,7 +176,7 @@ bool NumberTable::next_row() {
     if (is_comment(trim(line_))) continue;
     split();
     if (cells_.empty() || std::ranges::equal(cells_, heading_cells_)) continue;
-    if (cells_.size() > headings_.size() || width_ < headings_.size()) {
+    if (cells_.size() > headings_.size() || (width_ < headings_.size() && !is_version1())) {
       fail(fmt::format("this row has {} values for {} headings: {}", cells_.size(),
                        headings_.size(), fmt::join(headings_, " | ")));
     }
@@ -201,8 +202,8 @@ void NumberTable::note_decimal_mark(std::string_view cell, bool is_large) {
   decimal_mark_ = cell[mark];
   const std::string_view whole = cell.substr(0, mark).substr(cell.starts_with('-') ? 1 : 0);
   // Where a semicolon cuts the cells, a point may well mark thousands.
-  const bool plain_point =
-      decimal_mark_ == '.' && separator_ != ';' && (!is_large || separator_ == ',');
+  const bool plain_point = decimal_mark_ == '.' &&
+                           (is_version1() || separator_ == ',' || (separator_ != ';' && !is_large));
   if (plain_point || cell.size() - mark != 4 || whole.size() > 3 || whole == "0") {
     decimal_mark_is_certain_ = true;
   } else if (doubtful_.empty()) {

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <cstdint>
 #include <filesystem>
 #include <fstream>
 #include <optional>
@@ -8,6 +9,10 @@
 #include <vector>
 
 namespace halvard {
+
+/// Version 1 let short rows pass, took a unit between spaces for a heading and every point for a
+/// decimal mark, and passed over the columns that it did not apply. Data was recorded that way.
+enum class TableRules : uint8_t { kVersion1, kCurrent };
 
 /// Reads a text table of numbers as spreadsheets and scripts save it: cut by commas, semicolons,
 /// tabs or spaces, with or without quotes, titles, comments, empty rows and decimal commas.
@@ -18,7 +23,10 @@ class NumberTable {
   using Names = std::vector<std::string_view>;
 
   /// Skips to the first row that has the heading `key`.
-  NumberTable(std::filesystem::path path, const Names& key);
+  NumberTable(std::filesystem::path path, const Names& key,
+              TableRules rules = TableRules::kCurrent);
+
+  bool is_version1() const { return rules_ == TableRules::kVersion1; }
 
   /// Throws if the heading appears twice, or states a unit in brackets that is not in `units`.
   std::optional<size_t> column(const Names& names, const Names& units = {});
@@ -43,6 +51,7 @@ class NumberTable {
   void note_decimal_mark(std::string_view cell, bool is_large);
 
   std::filesystem::path path_;
+  TableRules rules_;
   std::ifstream file_;
   size_t line_number_ = 0;
   std::string line_;

@@ -3,11 +3,9 @@
 #include <algorithm>
 #include <cmath>
 #include <limits>
-#include <numbers>
 
 #include "base/error.hpp"
 #include "instrument/geometry.hpp"
-#include "instrument/number_table.hpp"
 #include "instrument/pixels.hpp"
 
 namespace halvard {
@@ -17,13 +15,19 @@ NumberTable::Names id_headings() {
   return {"id", "pixel", "pixelid", "detid", "detectorid", "detectornumber"};
 }
 
+/// A column that version 1 did not look for.
+std::optional<size_t> later_column(NumberTable& table, const NumberTable::Names& names,
+                                   const NumberTable::Names& units = {}) {
+  return table.is_version1() ? std::nullopt : table.column(names, units);
+}
+
 template <class Value, class ReadRow>
 std::vector<Value> read_rows(NumberTable& table, const std::string& path,
                              const Instrument& instrument, uint32_t bank, ReadRow read_row) {
   const PixelMap pixels(instrument);
   const size_t id_column = table.column(id_headings()).value_or(0);
-  const std::optional<size_t> used =
-      table.column({"use", "used", "select", "selected", "enabled", "active", "good", "valid"});
+  const std::optional<size_t> used = later_column(
+      table, {"use", "used", "select", "selected", "enabled", "active", "good", "valid"});
   table.ignore({"index",    "number",         "name",  "comment", "comments", "date",     "bank",
                 "module",   "panel",          "tube",  "row",     "column",   "col",      "group",
                 "spectrum", "spectrumnumber", "dasid", "chi2",    "error",    "difcerror"});
@@ -44,7 +48,7 @@ std::vector<Value> read_rows(NumberTable& table, const std::string& path,
                       "remove the column",
                       id));
     }
-    table.refuse_unknown_values();
+    if (!table.is_version1()) table.refuse_unknown_values();
     values[place->position] = read_row();
   }
   const auto missing = std::find(seen.begin(), seen.end(), false);
@@ -59,14 +63,14 @@ std::vector<Value> read_rows(NumberTable& table, const std::string& path,
 
 }  // namespace
 
-std::vector<double> read_difc_file(const Instrument& instrument, uint32_t bank) {
+std::vector<double> read_difc_file(const Instrument& instrument, uint32_t bank, TableRules rules) {
   const std::string& path = instrument.banks[bank].placement.difc_file;
-  NumberTable table(path, id_headings());
+  NumberTable table(path, id_headings(), rules);
   // Of a unit such as "µs/Å" only the ASCII letters are compared.
   const auto difc = table.column({"difc"}, {"us/angstrom", "usangstrom", "usa", "us", "s", "sa"});
   if (!difc) table.fail("these headings lack 'difc'");
-  const std::array other_terms{table.column({"difa"}),
-                               table.column({"tzero", "t0", "zero", "tofzero", "timezero"})};
+  const std::array other_terms{table.column({"difa"}), table.column({"tzero", "t0"}),
+                               later_column(table, {"zero", "tofzero", "timezero"})};
   // A calibrated DIFC replaces the one that the place gives.
   table.ignore({"x", "y", "z", "l1", "l2", "distance", "twotheta", "2theta", "azimuth", "phi"});
   return read_rows<double>(table, path, instrument, bank, [&] {
@@ -79,9 +83,10 @@ std::vector<double> read_difc_file(const Instrument& instrument, uint32_t bank) 
   });
 }
 
-std::vector<Position> read_position_file(const Instrument& instrument, uint32_t bank) {
+std::vector<Position> read_position_file(const Instrument& instrument, uint32_t bank,
+                                         TableRules rules) {
   const std::string& path = instrument.banks[bank].placement.position_file;
-  NumberTable table(path, id_headings());
+  NumberTable table(path, id_headings(), rules);
   const NumberTable::Names metres{"m", "metre", "metres", "meter", "meters"};
   const Placement& placement = instrument.banks[bank].placement;
   if (placement.difc || !placement.difc_file.empty()) table.ignore({"difc"});
@@ -97,8 +102,9 @@ std::vector<Position> read_position_file(const Instrument& instrument, uint32_t 
   const auto l2 = table.column({"l2", "distance"}, metres);
   const NumberTable::Names in_degrees{"degrees", "degree", "deg"};
   const auto angle = table.column({"twotheta", "2theta"}, in_degrees);
-  const auto azimuth = table.column({"azimuth", "phi", "azimuthalangle"}, in_degrees);
-  if (x || y || z) table.fail("these headings have some of 'x', 'y' and 'z', but not all");
+  const auto azimuth = later_column(table, {"azimuth", "phi", "azimuthalangle"}, in_degrees);
+  if ((x || y || z) && !table.is_version1())
+    table.fail("these headings have some of 'x', 'y' and 'z', but not all");
   if (!l2 || !angle) table.fail("these headings need 'x', 'y' and 'z', or 'l2' and 'two_theta'");
   return read_rows<Position>(table, path, instrument, bank, [&] {
     const double distance_m = table.number(*l2);
@@ -106,8 +112,9 @@ std::vector<Position> read_position_file(const Instrument& instrument, uint32_t 
     if (distance_m <= 0) table.fail("l2 must be more than 0");
     if (std::abs(degrees) > 180) table.fail("two_theta must be from -180 to 180 degrees");
     const Position level = position_at(distance_m, degrees);
-    const double turn = azimuth ? table.number(*azimuth) * std::numbers::pi / 180 : 0;
-    return Position{level[0] * std::cos(turn), level[0] * std::sin(turn), level[2]};
+    if (!azimuth) return level;
+    const Position turn = position_at(level[0], std::remainder(table.number(*azimuth), 360));
+    return Position{turn[2], turn[0], level[2]};
   });
 }
 

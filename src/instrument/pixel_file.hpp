@@ -3,6 +3,7 @@
 #include <vector>
 
 #include "instrument/instrument.hpp"
+#include "instrument/number_table.hpp"
 
 namespace halvard {
 
@@ -11,8 +12,9 @@ namespace halvard {
 // a column that is not applied holds what might change the result.
 
 /// From the columns `id` and `difc`.
-std::vector<double> read_difc_file(const Instrument& instrument, uint32_t bank);
+std::vector<double> read_difc_file(const Instrument& instrument, uint32_t bank, TableRules rules);
 /// From the columns `id`, `x`, `y` and `z`, or `id`, `l2`, `two_theta` and perhaps `azimuth`.
-std::vector<Position> read_position_file(const Instrument& instrument, uint32_t bank);
+std::vector<Position> read_position_file(const Instrument& instrument, uint32_t bank,
+                                         TableRules rules);
 
 }  // namespace halvard

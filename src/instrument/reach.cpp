@@ -48,4 +48,12 @@ std::optional<std::string> check_reach(const Instrument& instrument, const Histo
       unit_of(axis.quantity));
 }
 
+std::optional<std::string> check_reach(const Instrument& instrument) {
+  for (const HistogramSpec& spec : instrument.settings.histograms) {
+    if (const auto cause = check_reach(instrument, spec))
+      return fmt::format("{}: {}", instrument.name, *cause);
+  }
+  return std::nullopt;
+}
+
 }  // namespace halvard

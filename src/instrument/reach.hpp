@@ -13,5 +13,7 @@ namespace halvard {
 /// read pixel files, and throws `Error` if one is wrong.
 [[nodiscard]] std::optional<std::string> check_reach(const Instrument& instrument,
                                                      const HistogramSpec& spec);
+/// The same for the histograms that the instrument starts with.
+[[nodiscard]] std::optional<std::string> check_reach(const Instrument& instrument);
 
 }  // namespace halvard

@@ -2,15 +2,17 @@
 
 import contextlib
 import json
+import os
 import random
 import shutil
 import signal
+import tarfile
 import urllib.error
 import urllib.request
 
 import pytest
 from harness import ROOT, halvard, wait_for
-from harness.released import unpack_release
+from harness.released import TABLES, unpack_release
 
 SMALL = (ROOT / "examples" / "small.toml").read_text()
 
@@ -231,3 +233,23 @@ def test_a_host_with_another_description_or_data_or_a_twin_is_kept_out(hosts):
     assert cluster.process(name="etcd-0", state="excluded")
     ledger = cluster.generate(1, seed=2)
     assert cluster.audited_run(2)["exposure"]["events"] == sum(line["events"] for line in ledger)
+
+
+def test_an_empty_host_joins_under_tables_that_only_the_release_accepted(hosts):
+    cluster = hosts.cluster
+    released = "[[instrument]]" + (TABLES / "facility.toml").read_text().split("[[instrument]]")[1]
+    hosts.describe([9], fronts=[9, 4])
+    cluster.config.write_text(cluster.config.read_text().replace(SMALL, released))
+    for table in TABLES.glob("*.csv"):
+        shutil.copy(table, cluster.directory)
+    with tarfile.open(TABLES / "data.tar.xz") as data:
+        (cluster.data / "instruments").mkdir(parents=True)
+        kept = "instruments/tables.toml"
+        (cluster.data / kept).write_bytes(data.extractfile(f"./{kept}").read())
+    cluster.start("--host", f"{hosts.stem}9")
+
+    hosts.ups[4] = hosts.start(4)
+    assert cluster.process(name="gateway-1", state="running")
+    kept = [sorted(os.listdir(data / "pixels")) for data in (cluster.data, hosts.data(4))]
+    assert kept[0] == kept[1]
+    assert "another description" not in cluster.run("status").stdout

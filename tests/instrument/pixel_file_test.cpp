@@ -5,6 +5,7 @@
 
 #include "base/error.hpp"
 #include "instrument/geometry.hpp"
+#include "instrument/kept_tables.hpp"
 #include "instrument/load.hpp"
 #include "instrument/strict_table.hpp"
 
@@ -38,6 +39,16 @@ class PixelFile : public ::testing::Test {
     return difc_of(load_instruments(write(key, table)).front());
   }
 
+  /// Returns the instrument with its kept table, and sets `problems_`.
+  Instrument keep(std::string_view key, std::string_view table, bool has_data) {
+    toml::table facility = parse_toml_file(write(key, table));
+    toml::table& description = *facility["instrument"][0].as_table();
+    problems_ = keep_pixel_tables(description, folder_ / "kept",
+                                  [&](const toml::table& /*kept*/) { return has_data; });
+    return load_instrument(description);
+  }
+
+  std::vector<std::string> problems_;
   std::filesystem::path folder_ =
       std::filesystem::temp_directory_path() / fmt::format("halvard-pixels-{}", getpid());
 };
@@ -51,8 +62,7 @@ TEST_F(PixelFile, ReadsAlikeHoweverItWasSaved) {
            "# detid difc difa tzero\n-1 0 0 0\n7.0e+00   1.5005e+03 0 0\n8 2000 0 0\n9 1 0 0\n",
            "difc\tpixel\t\n 1500.5 \t7\t\n# checked\n+2000\t8\t\n",
            "id  L2 (m)  DIFC [us / A]  group\n7 1.5 1500.5 1000\n8 1.5 2000 1000\n",
-           ",id,difc,zero,use,offset,by,note_run\n1,7,1500.5,0,1,0.0,Ada,41\n2,8,2000,0,yes,0,,"
-           "41\n",
+           ",id,difc,zero,use,offset,by,note_run\n1,7,1500.5,0,1,0.0,Ada,4\n2,8,2000,0,yes,0,,4\n",
        }) {
     EXPECT_THAT(difc_from("difc_file", table), ElementsAre(1500.5, 2000)) << table;
   }
@@ -106,10 +116,32 @@ TEST_F(PixelFile, WhatIsWrongOrAmbiguousIsNamed) {
 }
 
 TEST_F(PixelFile, AKeptCopyIgnoresLaterEdits) {
-  toml::table facility = parse_toml_file(write("difc_file", "id,difc\n7,1\n8,2\n"));
-  keep_pixel_files(facility, folder_ / "kept");
+  const Instrument kept = keep("difc_file", "id,difc\n7,1\n8,2\n", false);
   write("difc_file", "id,difc\n7,3\n8,4\n");
-  EXPECT_THAT(difc_of(load_instrument(*facility["instrument"][0].as_table())), ElementsAre(1, 2));
+  EXPECT_THAT(difc_of(kept), ElementsAre(1, 2));
+}
+
+TEST_F(PixelFile, OnlyRecordedDataKeepsTheReadingsOfVersion1) {
+  for (const char* table : {
+           "id,difc,offset\n7,1.5,3\n8,2,3\n",
+           "id,difc,group\n7,1.5\n8,2\n",
+           "id,difc,zero\n7,1.5,9\n8,2,9\n",
+           "id,difc,use\n7,1.5,0\n8,2,1\n",
+           "id;difc\n7;1.500\n8;2\n",
+           "id l2 (m) difc\n7 1 9 1.5\n8 1 9 2\n",
+       }) {
+    EXPECT_THAT(difc_of(keep("difc_file", table, true)), ElementsAre(1.5, 2)) << table;
+    EXPECT_THAT(problems_, ElementsAre(HasSubstr("pixels.csv:2: "))) << table;
+    EXPECT_THROW(keep("difc_file", table, false), Error) << table;
+  }
+}
+
+TEST_F(PixelFile, ATableThatVersion1ReadOtherwiseIsKeptApart) {
+  const char* table = "id,l2,two_theta,phi\n7,4,90,90\n8,4,90,0";
+  EXPECT_NEAR(BankGeometry(keep("position_file", table, false), 0).at(0).position[1], 4, 1e-9);
+  EXPECT_TRUE(problems_.empty());
+  EXPECT_EQ(BankGeometry(keep("position_file", table, true), 0).at(0).position[1], 0);
+  EXPECT_THAT(problems_, ElementsAre(HasSubstr("pixels.csv: an azimuth is not applied")));
 }
 
 }  // namespace

@@ -1,0 +1,35 @@
+"""Data that the last release binned by tables and axes that a new instrument may not have."""
+
+import json
+
+import h5py
+from harness.released import TABLES, unpack_release
+
+
+def test_tables_and_axes_that_are_now_refused_keep_their_values(start_cluster, tmp_path):
+    cluster = unpack_release(start_cluster, TABLES)
+    fresh = cluster.run("up", cluster.config, "--data", cluster.directory / "fresh", check=False)
+    assert "unknown_column.csv:2: the column 'offset'" in fresh.stderr
+
+    ledger = cluster.start().generate(0.5, rate="2k")
+    cluster.check_run(2, ledger)
+    cluster.run("reload")
+    for run in (1, 2):
+        cluster.run("recount", "tables", "--run", run)
+        cluster.run("export", "tables", "--run", run, "--output", tmp_path / f"{run}.nxs")
+        with h5py.File(tmp_path / f"{run}.nxs") as root:
+            for path, values in json.loads((TABLES / "exported.json").read_text()).items():
+                if run == 1 or path.startswith("instrument"):
+                    assert root["entry"][path][()].tolist() == values, path
+
+    status = cluster.run("status").stdout
+    for problem in (
+        "unknown_column.csv:2: the column 'offset' is not one that is applied",
+        "short_row.csv:2: this row has 2 values for 3 headings",
+        "zero.csv:2: DIFA and TZERO must be 0",
+        "point.csv:2: the point in '1.500' may mark",
+        "spaced_unit.csv: an azimuth is not applied, or a unit is taken for a heading",
+        "azimuth.csv: an azimuth is not applied",
+    ):
+        assert f"{cluster.directory}/{problem}" in status
+    assert "clean.csv" not in status
