@@ -30,6 +30,10 @@ That is five facilities, but only three with measured events. HFIR's files in ne
 we could reach, and over twenty other repositories held no event files. Mantid is not on conda-forge, so exports
 still follow only a reading of its loaders.
 
+A second search found no more. In ess-dmsc/generate-nexus-files, LoKI's `103418.nxs` and V20's chopper file have
+no events, and V20's one file with events was too large for the copy. Seven other repositories of ESS, ORNL and
+NIST listed no file that we could use, and searches for ANSTO, ILL, J-PARC, CSNS and FRM II gave only readers.
+
 What the real files taught, beyond the made-up cases:
 
 - Amor's `start_time` is local time with no zone, two hours after its pulses. Cutting at it would drop the
@@ -64,8 +68,7 @@ row, so its draft lists every id. For 1024 x 1024 pixels and 10 M events, one ru
 | rows follow the ids, image on its side | 0.02 s | 59 M events/s | 73 M events/s |
 | as seen from the sample (8.9 MB of draft) | 0.55 s | 30 M events/s | 18 M events/s |
 
-We chose the right picture. The cure is for a bank to keep its bins in order of id and be turned only for
-display.
+We chose the right picture, and then [won the speed back](id-order.md).
 
 ## Tables
 
@@ -75,3 +78,11 @@ had already missed `zero`. So an unknown column is refused by what it holds: a n
 Of 268 re-savings of four pixel tables, a spectrum map and a facility file, one was misread: `1.500` in a
 table cut by semicolons, as a DIFC of 1.5. It is now refused unless another number shows that the point marks
 decimals.
+
+## Sources with no group
+
+Replay closed every pulse for every source, so a bank or monitor that the file did not have got the whole
+charge and no counts. Judging by events alone is wrong the other way: a quiet bank in ISIS's one group was live.
+So the file's own statement comes first (the group's NXdetector, then its name, then being the only group), and
+the ids are scanned only while some source is still unaccounted for. Liveness is by source, so a source with
+several banks is live if the file has any of them.

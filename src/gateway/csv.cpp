@@ -48,7 +48,7 @@ std::string encode_csv(const Instrument& instrument, const HistogramSpec& spec, 
       const uint32_t y = tile.y + cell / tile.columns * tile.step_y;
       if (spec.axis) {
         const uint32_t end = std::min(x + tile.step_x, tile.x + tile.width);
-        fmt::format_to(out, "{},{},{}", tile.origin / tile.stride + y, edges[x], edges[end]);
+        fmt::format_to(out, "{},{},{}", tile.origin / tile.grid.width + y, edges[x], edges[end]);
       } else {
         fmt::format_to(out, "{},{},{}", bank, x, y);
       }

@@ -131,7 +131,9 @@ Json describe(const Instrument& instrument) {
                      {"width", bank.width},
                      {"height", bank.height},
                      {"source", nullptr},
-                     {"ids", describe(bank.ids)}});
+                     {"ids", describe(bank.ids)},
+                     {"id_order", bank.id_order.words()},
+                     {"alternating", bank.id_order.alternating}});
   }
   Json sources = Json::array();
   Json monitors = Json::array();

@@ -5,6 +5,7 @@
 #include <cmath>
 #include <cstring>
 #include <numeric>
+#include <utility>
 
 #include "gateway/describe.hpp"
 #include "gateway/divisors.hpp"
@@ -27,13 +28,13 @@ size_t cells_in(const std::vector<Tile>& tiles) {
   return tiles.empty() ? 0 : tiles.back().offset + size_t{tiles.back().columns} * tiles.back().rows;
 }
 
-/// Adds the part of a `tile.stride` by `height` matrix that the view wants, if there is any.
-void add_tile(Tile tile, uint32_t height, const View& view, std::vector<Tile>& tiles) {
-  if (view.x >= tile.stride || view.y >= height) return;
+/// Adds the part of `tile.grid` that the view wants, if there is any.
+void add_tile(Tile tile, const View& view, std::vector<Tile>& tiles) {
+  if (view.x >= tile.grid.width || view.y >= tile.grid.height) return;
   tile.x = view.x;
   tile.y = view.y;
-  tile.width = std::min(view.width, tile.stride - view.x);
-  tile.height = std::min(view.height, height - view.y);
+  tile.width = std::min(view.width, tile.grid.width - view.x);
+  tile.height = std::min(view.height, tile.grid.height - view.y);
   tile.step_x = divide_up(tile.width, view.columns);
   tile.step_y = divide_up(tile.height, view.rows);
   tile.columns = divide_up(tile.width, tile.step_x);
@@ -50,7 +51,7 @@ std::vector<Tile> tiles_of(const Instrument& instrument, const View& view,
     for (uint32_t index = 0; index < instrument.banks.size(); ++index) {
       const Bank& bank = instrument.banks[index];
       if (view.bank.value_or(index) == index) {
-        add_tile({.bank = index, .origin = origin, .stride = bank.width}, bank.height, view, tiles);
+        add_tile({.bank = index, .origin = origin, .grid = bank.grid()}, view, tiles);
       }
       origin += bank.width * bank.height;
     }
@@ -58,42 +59,66 @@ std::vector<Tile> tiles_of(const Instrument& instrument, const View& view,
   }
   const HistogramShape shape = shape_of(instrument, spec);
   if (!view.bank) {
-    add_tile({.stride = shape.bins}, shape.groups, view, tiles);
+    add_tile({.grid = {shape.bins, shape.groups}}, view, tiles);
     return tiles;
   }
   const uint32_t groups = spec.groups_per_bank;
   if (shape.groups != groups * instrument.banks.size()) {
     throw Refusal(Status::kBadRequest, "histogram '{}' is not grouped by bank", spec.name);
   }
-  add_tile({.bank = view.bank, .origin = *view.bank * groups * shape.bins, .stride = shape.bins},
-           groups, view, tiles);
+  add_tile(
+      {.bank = view.bank, .origin = *view.bank * groups * shape.bins, .grid = {shape.bins, groups}},
+      view, tiles);
   return tiles;
 }
 
 /// A step that is known when compiling makes the inner loop vanish.
 template <uint32_t kStep>
-void join_columns(const uint64_t* bins, uint32_t width, uint32_t any_step, uint64_t* cells) {
+void join_steps(const uint64_t* bins, uint32_t width, uint32_t any_step, uint64_t* cells) {
   const uint32_t step = kStep != 0 ? kStep : any_step;
   const uint32_t whole = width / step;
-  for (uint32_t column = 0; column < whole; ++column, bins += step) {
-    cells[column] = std::reduce(bins, bins + step);
+  for (uint32_t cell = 0; cell < whole; ++cell, bins += step) {
+    cells[cell] = std::reduce(bins, bins + step);
   }
   if (width % step != 0) cells[whole] = std::reduce(bins, bins + width % step);
 }
 
+/// A tile's part of one axis of its grid.
+struct TileSide {
+  uint32_t first = 0;
+  uint32_t size = 0;
+  uint32_t step = 0;
+  uint32_t cells = 0;
+};
+
+/// It goes by the grid's lines, since the bins of a line lie together.
 void reduce_tile(const Tile& tile, const DenseBins& bins, uint64_t* cells) {
-  auto* join = join_columns<0>;
-  if (tile.step_x == 1) join = join_columns<1>;
-  if (tile.step_x == 2) join = join_columns<2>;
-  if (tile.step_x == 3) join = join_columns<3>;
-  if (tile.step_x == 4) join = join_columns<4>;
-  std::vector<uint64_t> sums(tile.width);
-  for (uint32_t top = 0; top < tile.height; top += tile.step_y, cells += tile.columns) {
+  const IdOrder order = tile.grid.order;
+  TileSide along{tile.x, tile.width, tile.step_x, tile.columns};
+  TileSide across{tile.y, tile.height, tile.step_y, tile.rows};
+  if (order.by_column) std::swap(along, across);
+  auto* join = join_steps<0>;
+  if (along.step == 1) join = join_steps<1>;
+  if (along.step == 2) join = join_steps<2>;
+  if (along.step == 3) join = join_steps<3>;
+  if (along.step == 4) join = join_steps<4>;
+  std::vector<uint64_t> sums(along.size);
+  std::vector<uint64_t> column(order.by_column ? along.cells : 0);
+  for (uint32_t cell = 0; cell < across.cells; ++cell) {
     std::ranges::fill(sums, 0);
-    for (uint32_t row = top; row < std::min(top + tile.step_y, tile.height); ++row) {
-      bins.add_to(tile.origin + size_t{tile.y + row} * tile.stride + tile.x, sums);
+    const uint32_t first = cell * across.step;
+    // The sums are turned round to run as each line does, and at last to rise.
+    bool falling = false;
+    for (uint32_t step = first; step < std::min(first + across.step, across.size); ++step) {
+      const uint32_t line = across.first + step;
+      if (std::exchange(falling, tile.grid.falls(line)) != tile.grid.falls(line))
+        std::ranges::reverse(sums);
+      bins.add_to(tile.origin + tile.grid.first_position(line, along.first, along.size), sums);
     }
-    join(sums.data(), tile.width, tile.step_x, cells);
+    if (falling) std::ranges::reverse(sums);
+    join(sums.data(), along.size, along.step,
+         order.by_column ? column.data() : cells + size_t{cell} * tile.columns);
+    for (size_t row = 0; row < column.size(); ++row) cells[row * tile.columns + cell] = column[row];
   }
 }
 

@@ -12,9 +12,9 @@ namespace halvard::gateway {
 /// A rectangle of a histogram's bins, and the cells that it is reduced to.
 struct Tile {
   std::optional<uint32_t> bank;
-  /// The bin at (0, 0), and how many bins a whole row has.
+  /// The first bin of the whole that it is a part of, and how that is laid out.
   uint32_t origin = 0;
-  uint32_t stride = 0;
+  PixelGrid grid;
   uint32_t x = 0;
   uint32_t y = 0;
   uint32_t width = 0;

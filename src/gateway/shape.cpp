@@ -85,23 +85,29 @@ uint32_t first_bin_of(const Instrument& instrument, uint32_t bank) {
 }
 
 std::vector<BinRun> bins_in(const Instrument& instrument, const Shape& shape) {
-  const Bank& bank = instrument.banks[shape.bank];
+  const PixelGrid grid = instrument.banks[shape.bank].grid();
   const uint32_t first = first_bin_of(instrument, shape.bank);
-  const auto [lowest, highest] = std::ranges::minmax(shape.corners, {}, &Shape::Corner::y);
-  const uint32_t bottom = pixel_from(lowest.y, bank.height);
-  const uint32_t top = pixel_from(highest.y, bank.height);
+  // Here x runs along the grid's lines.
+  Shape outline = shape;
+  if (grid.order.by_column) {
+    for (Shape::Corner& corner : outline.corners) std::swap(corner.x, corner.y);
+  }
+  const auto [lowest, highest] = std::ranges::minmax(outline.corners, {}, &Shape::Corner::y);
+  const uint32_t bottom = pixel_from(lowest.y, grid.lines());
+  const uint32_t top = pixel_from(highest.y, grid.lines());
   check_pieces(top - bottom);
   std::vector<BinRun> runs;
-  for (uint32_t row = bottom; row < top; ++row) {
-    const std::vector<double> xs = crossings(shape, row + 0.5);
-    const uint32_t start = first + row * bank.width;
+  for (uint32_t line = bottom; line < top; ++line) {
+    const std::vector<double> xs = crossings(outline, line + 0.5);
     for (size_t index = 0; index + 1 < xs.size(); index += 2) {
-      const BinRun run{start + pixel_from(xs[index], bank.width),
-                       start + pixel_from(xs[index + 1], bank.width)};
-      if (run.begin < run.end) runs.push_back(run);
+      const uint32_t step = pixel_from(xs[index], grid.line_length());
+      const uint32_t count = pixel_from(xs[index + 1], grid.line_length()) - step;
+      const uint32_t begin = first + grid.first_position(line, step, count);
+      if (count > 0) runs.push_back({begin, begin + count});
     }
     check_pieces(runs.size());
   }
+  std::ranges::sort(runs, {}, &BinRun::begin);
   return runs;
 }
 

@@ -86,7 +86,7 @@ std::vector<double> pixel_weights(const Scene& scene, uint32_t bank) {
   const double share = noisy > 0 ? noisy / scene.share_of_bank(bank) : 0;
   scale_to(weights, 1 - share);
   weights[dice.next() % weights.size()] += share;
-  return weights;
+  return described.grid().by_position(weights);
 }
 
 std::vector<double> powder_weights(double reach, size_t steps) {

@@ -65,8 +65,7 @@ BankGeometry::BankGeometry(const Instrument& instrument, uint32_t bank)
 Position BankGeometry::position_of(uint32_t position) const {
   if (!file_positions_.empty()) return file_positions_[position];
   const Placement& placement = bank_->placement;
-  const uint32_t row = position / bank_->width;
-  const uint32_t column = position % bank_->width;
+  const auto [column, row] = bank_->grid().cell_of(position);
   Position place{kUnknown, kUnknown, kUnknown};
   if (placement.arc) {
     place = columns_[column];

@@ -25,7 +25,7 @@ class BankGeometry {
   /// Throws `Error` if the pixel file is wrong. `instrument` outlives this.
   BankGeometry(const Instrument& instrument, uint32_t bank);
 
-  /// `position` is row * width + column.
+  /// `position` is a place in the bank's list of ids.
   PixelGeometry at(uint32_t position) const;
 
  private:

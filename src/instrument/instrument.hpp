@@ -8,6 +8,7 @@
 #include <vector>
 
 #include "base/time.hpp"
+#include "instrument/pixel_grid.hpp"
 #include "instrument/settings.hpp"
 
 namespace halvard {
@@ -57,16 +58,18 @@ struct Placement {
   std::string difc_file;
 };
 
-/// A rectangle of pixels, row after row. Row 0 is at the bottom, and column 0 on the left.
+/// A rectangle of pixels. Row 0 is at the bottom, and column 0 on the left.
 struct Bank {
   std::string name;
   uint32_t width = 0;
   uint32_t height = 0;
-  /// The ids of its pixels in that order: width * height in all.
+  /// The ids of its pixels in `id_order`: width * height in all.
   std::vector<PixelRange> ids;
   Placement placement;
+  IdOrder id_order;
 
   uint32_t pixels() const { return width * height; }
+  PixelGrid grid() const { return {width, height, id_order}; }
 };
 
 enum class SourceKind : uint8_t { kTiming, kDetector, kMonitor, kSensors };

@@ -23,6 +23,19 @@ uint32_t id_in(const toml::node& node, std::string_view key) {
   return static_cast<uint32_t>(id->get());
 }
 
+IdOrder load_id_order(const StrictTable& table) {
+  const bool alternating = table.flag("alternating", false);
+  if (!table.has("id_order")) return {.alternating = alternating};
+  for (const IdOrder order : kIdOrders) {
+    if (order.alternating == alternating &&
+        std::ranges::equal(order.words(), table.texts("id_order")))
+      return order;
+  }
+  table.fail("id_order",
+             "'id_order' is the direction in which ids run, and then that to the next line: "
+             R"(one of "left" and "right", and one of "up" and "down")");
+}
+
 std::vector<PixelRange> load_ids(const StrictTable& table, const Bank& bank) {
   if (table.has("ids") == table.has("first_id")) {
     table.fail("ids", fmt::format("bank '{}' needs either 'first_id' or 'ids'", bank.name));
@@ -37,14 +50,16 @@ std::vector<PixelRange> load_ids(const StrictTable& table, const Bank& bank) {
                                   bank.width, bank.height, bank.pixels(), count));
   }
   const uint32_t first = table.count("first_id", 0, kMaxId);
-  const uint32_t stride = table.count("row_stride", bank.width, kMaxId, bank.width);
-  if (first + uint64_t{stride} * (bank.height - 1) + bank.width - 1 > kMaxId) {
+  const uint32_t lines = bank.grid().lines();
+  const uint32_t length = bank.grid().line_length();
+  const uint32_t stride = table.count("row_stride", length, kMaxId, length);
+  if (first + uint64_t{stride} * (lines - 1) + length - 1 > kMaxId) {
     table.fail("first_id", fmt::format("the ids of bank '{}' run past {}", bank.name, kMaxId));
   }
-  if (stride == bank.width) return {{first, first + bank.pixels() - 1}};
+  if (stride == length) return {{first, first + bank.pixels() - 1}};
   std::vector<PixelRange> ids;
-  for (uint32_t row = 0; row < bank.height; ++row) {
-    ids.push_back({first + row * stride, first + row * stride + bank.width - 1});
+  for (uint32_t line = 0; line < lines; ++line) {
+    ids.push_back({first + line * stride, first + line * stride + length - 1});
   }
   return ids;
 }
@@ -97,6 +112,7 @@ Bank load_bank(const StrictTable& table, const Instrument& instrument) {
                fmt::format("with this bank the instrument has {} pixels, and the limit is {}",
                            pixels, kMaxPixels));
   }
+  bank.id_order = load_id_order(table);
   bank.ids = load_ids(table, bank);
   bank.placement = load_placement(table);
   return bank;
@@ -154,9 +170,9 @@ void load_banks(const StrictTable& description, Instrument& instrument) {
   }
   for (const toml::table* entry : tables) {
     const StrictTable table(
-        *entry, {"name", "source", "width", "height", "first_id", "row_stride", "ids", "distance",
-                 "two_theta", "pixel_height", "first_pixel", "column_step", "row_step",
-                 "position_file", "difc", "difc_file"});
+        *entry, {"name", "source", "width", "height", "first_id", "row_stride", "ids", "id_order",
+                 "alternating", "distance", "two_theta", "pixel_height", "first_pixel",
+                 "column_step", "row_step", "position_file", "difc", "difc_file"});
     Bank bank = load_bank(table, instrument);
     const std::string name = table.name("source", bank.name);
     const SourceIndex known = instrument.find_source(name).value_or(kTimingSource);

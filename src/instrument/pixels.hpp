@@ -12,7 +12,7 @@ namespace halvard {
 /// How many pixels the instrument has, which is the size of its image.
 uint32_t pixel_count(const Instrument& instrument);
 
-/// A bank's ids by position, that is by row * width + column.
+/// A bank's ids by position.
 std::vector<uint32_t> pixel_ids(const Bank& bank);
 
 /// The same pixels as sorted ranges that neither overlap nor touch.
@@ -20,7 +20,7 @@ std::vector<PixelRange> normalise(std::vector<PixelRange> ranges);
 
 struct PixelPlace {
   uint32_t bank = 0;
-  /// Row * width + column.
+  /// Its place in its bank's list of ids.
   uint32_t position = 0;
   uint32_t image_bin = 0;
 };

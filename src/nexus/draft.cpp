@@ -57,10 +57,40 @@ std::string ranges_text(std::string_view key, const std::vector<PixelRange>& ran
   return text + "\n]\n";
 }
 
+/// `first_id`, and `row_stride` if it is needed. Nothing if they cannot give these ids.
+std::optional<std::string> even_ids_text(const std::vector<PixelRange>& ranges, uint32_t length) {
+  const uint32_t first = ranges[0].first;
+  if (ranges.size() == 1) return fmt::format("first_id = {}\n", first);
+  const uint64_t stride = ranges[1].first - first;
+  for (size_t line = 0; line < ranges.size(); ++line) {
+    const PixelRange range = ranges[line];
+    if (range.first != first + line * stride || range.last - range.first + 1 != length)
+      return std::nullopt;
+  }
+  return fmt::format("first_id = {}\nrow_stride = {}\n", first, stride);
+}
+
+/// In the order that has the fewest ranges, which is also the quickest to count by.
 std::string ids_text(const DraftBank& bank) {
-  const std::vector<PixelRange> ranges = ranges_of(bank.ids);
-  return ranges.size() == 1 ? fmt::format("first_id = {}\n", ranges[0].first)
-                            : ranges_text("ids", ranges);
+  PixelGrid best;
+  std::vector<PixelRange> fewest;
+  for (const IdOrder order : kIdOrders) {
+    const PixelGrid grid{bank.width, static_cast<uint32_t>(bank.ids.size() / bank.width), order};
+    std::vector<PixelRange> ranges = ranges_of(grid.by_position(bank.ids));
+    // Ranges that rise may be stated by a stride.
+    const auto cost = [](const std::vector<PixelRange>& list) {
+      return std::pair(list.size(), !std::ranges::is_sorted(list, {}, &PixelRange::first));
+    };
+    if (!fewest.empty() && cost(ranges) >= cost(fewest)) continue;
+    best = grid;
+    fewest = std::move(ranges);
+    if (fewest.size() == 1) break;
+  }
+  std::string text = even_ids_text(fewest, best.line_length()).value_or(ranges_text("ids", fewest));
+  if (const auto words = best.order.words(); words != IdOrder().words())
+    text += fmt::format("id_order = [\"{}\", \"{}\"]\n", words[0], words[1]);
+  if (best.order.alternating) text += "alternating = true\n";
+  return text;
 }
 
 /// As a TOML string.

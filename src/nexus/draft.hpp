@@ -18,7 +18,7 @@ void draft(const ReadOptions& options, const std::string& name, const std::files
 struct DraftBank {
   std::string name;
   uint32_t width = 0;
-  /// By position. The other two are empty if the file does not give them.
+  /// Row after row. The other two are empty if the file does not give them.
   std::vector<uint32_t> ids;
   std::vector<Position> places;
   std::vector<double> difc;

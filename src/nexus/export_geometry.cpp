@@ -51,8 +51,8 @@ void write_pixel_places(const Node& detector, const Instrument& instrument, uint
   const BankGeometry geometry(instrument, number);
   std::array<std::vector<double>, 3> offsets;
   std::vector<double> difc;
-  for (uint32_t position = 0; position < bank.pixels(); ++position) {
-    const PixelGeometry pixel = geometry.at(position);
+  for (uint32_t cell = 0; cell < bank.pixels(); ++cell) {
+    const PixelGeometry pixel = geometry.at(bank.grid().position_of(cell));
     const Position place = position_of(pixel, bank.placement.distance_m);
     for (size_t axis = 0; axis < place.size(); ++axis) offsets[axis].push_back(place[axis]);
     difc.push_back(pixel.difc);
@@ -104,9 +104,9 @@ std::vector<Node> write_geometry(const Node& entry, const Instrument& instrument
     const Bank& bank = instrument.banks[number];
     const Node& detector = detectors.emplace_back(add_named_group(group, bank.name, "NXdetector"));
     detector.add_text("local_name", bank.name);
-    detector.add("detector_number", pixel_ids(bank), {bank.height, bank.width});
+    detector.add("detector_number", bank.grid().by_row(pixel_ids(bank)), {bank.height, bank.width});
     if (!masks[number].empty())
-      detector.add("pixel_mask", masks[number], {bank.height, bank.width});
+      detector.add("pixel_mask", bank.grid().by_row(masks[number]), {bank.height, bank.width});
     write_pixel_places(detector, instrument, number);
   }
   return detectors;

@@ -5,7 +5,16 @@ import tomllib
 import numpy as np
 import pytest
 from harness import ROOT, halvard
-from harness.nexus_files import PULSES, add_events, draw_events, field, group, replace, write
+from harness.nexus_files import (
+    PULSES,
+    add_events,
+    draw_events,
+    field,
+    group,
+    ids_by_row,
+    replace,
+    write,
+)
 
 EVENTS = draw_events(1, 12)
 MINIMAL = ROOT.parent / "shared/data/minimal_example_with_geometry.nxs"
@@ -20,7 +29,7 @@ def draft(file, folder, *options):
 def test_a_public_file_gives_its_panel(tmp_path):
     instrument = draft(MINIMAL, tmp_path)
     (bank,) = instrument["bank"]
-    assert (instrument["name"], bank["ids"]) == ("minimal", [1, 0, 3, 2])
+    assert (instrument["name"], ids_by_row(bank).tolist()) == ("minimal", [[1, 0], [3, 2]])
     assert bank["first_pixel"] == pytest.approx([0.55, -0.55, 5])
     assert bank["row_step"] == pytest.approx([0, 1.1, 0])
 
@@ -48,7 +57,7 @@ def test_chains_units_and_column_order_give_the_right_places(tmp_path):
     instrument = draft(write(tmp_path / "a.nxs", EVENTS, add_geometry), tmp_path, "--name", "x")
     panel, tubes = instrument["bank"]
     assert (instrument["pulse_hz"], instrument["moderator_distance"]) == (20, 15)
-    assert (panel["name"], panel["width"], panel["ids"]) == ("bank_one", 3, [5, 3, 1, 6, 4, 2])
+    assert (panel["name"], ids_by_row(panel).tolist()) == ("bank_one", [[5, 3, 1], [6, 4, 2]])
     assert panel["first_pixel"] == pytest.approx([2, 0, -0.02])
     assert panel["column_step"] == pytest.approx([0, 0, 0.01])
     assert panel["row_step"] == pytest.approx([0, 0.005, 0])
@@ -107,6 +116,7 @@ def test_an_ambiguous_file_names_the_option_that_settles_it(tmp_path, change, op
     ("name", "values", "cause"),
     [
         ("event_index", np.arange(PULSES) * 10**6, "may be cut short"),
+        ("event_index", np.arange(PULSES) + 1, "some events are in no pulse"),
         ("event_id", np.zeros(0), "no event_id"),
         ("event_index", [0, 1], "2 entries for 30 pulse times"),
         ("event_id", [1, 2, 3], "3 ids for"),

@@ -40,6 +40,7 @@ def test_an_image_is_as_seen_from_the_sample_however_pixels_are_listed(tmp_path,
 
     (bank,) = drafted(tmp_path, relist)[0]["bank"]
     assert (bank["height"], bank["width"], bank["first_id"]) == (4, 16, 1)
+    assert "id_order" not in bank
 
 
 def test_a_detector_is_where_it_stood_when_the_run_began(tmp_path):

@@ -30,6 +30,17 @@ def _counts_of(monitor: str) -> Callable[[Json], float]:
     return lambda divisor: float(divisor["monitors"][monitor])
 
 
+def _ids_by_row(bank: Json) -> NDArray[Any]:
+    ids = np.concatenate([np.arange(first, last + 1) for first, last in bank["ids"]])
+    order = bank["id_order"]
+    upright = order[0] in ("up", "down")
+    lines = ids.reshape(bank["width" if upright else "height"], -1)
+    if bank["alternating"]:
+        lines[1::2] = lines[1::2, ::-1]
+    rows = lines.T if upright else lines
+    return rows[:: -1 if "down" in order else 1, :: -1 if "left" in order else 1].ravel()
+
+
 @dataclass(frozen=True)
 class Axis:
     quantity: Quantity
@@ -194,5 +205,4 @@ class Histogram:
 
     def _pixel_ids(self, bank: str | None) -> NDArray[np.int64]:
         banks = self._banks.values() if bank is None else [self._banks[bank]]
-        ranges = [np.arange(first, last + 1) for one in banks for first, last in one["ids"]]
-        return np.concatenate(ranges).astype(np.int64)
+        return np.asarray(np.concatenate([_ids_by_row(one) for one in banks]), dtype=np.int64)

@@ -85,3 +85,15 @@ def add_carriage(entry, seconds, metres):
     bank = add_panel(entry)
     del bank["place"]
     add_log(bank, "place", seconds, metres, units="m").attrs.update(ALONG_BEAM)
+
+
+def ids_by_row(bank):
+    """The ids of a bank that is described by `first_id`, from its bottom left."""
+    along, across = bank.get("id_order", ("right", "up"))
+    row, column = np.indices((bank["height"], bank["width"]))
+    steps = {"right": column, "left": column[:, ::-1], "up": row, "down": row[::-1]}
+    stride = bank.get("row_stride", steps[along].max() + 1)
+    step = steps[along]
+    if bank.get("alternating"):
+        step = np.where(steps[across] % 2, step.max() - step, step)
+    return bank["first_id"] + step + steps[across] * stride

@@ -39,7 +39,13 @@ export interface Bank {
   height: number;
   source: string;
   ids: IdRange[];
+  /** The direction in which `ids` run, and then that to the next line. */
+  id_order: [Direction, Direction];
+  /** Whether each line runs the other way from the one before. */
+  alternating: boolean;
 }
+
+export type Direction = "left" | "right" | "up" | "down";
 
 export interface Sensor {
   name: string;

@@ -128,8 +128,28 @@ export function layOut(banks: Bank[], size: Size, zoom?: Rectangle): Pane[] {
   );
 }
 
-export function pixelId(bank: Bank, [x, y]: Point): number | null {
-  let position = y * bank.width + x;
+/** A bank's ids run along lines, which are its rows or its columns. */
+function linesOf({ width, height, id_order: order, alternating }: Bank) {
+  const upright = order[0] === "up" || order[0] === "down";
+  /** Counts from the corner where the ids begin instead of the bottom left, or back. */
+  const mirrored = ([x, y, across, up]: Rectangle): Rectangle => [
+    order.includes("left") ? width - x - across : x,
+    order.includes("down") ? height - y - up : y,
+    across,
+    up,
+  ];
+  const length = upright ? height : width;
+  /** Turns a piece of a line that runs back. */
+  const stepOf = (line: number, step: number, count: number) =>
+    alternating && line % 2 === 1 ? length - step - count : step;
+  return { upright, length, mirrored, stepOf };
+}
+
+export function pixelId(bank: Bank, at: Point): number | null {
+  const { upright, length, mirrored, stepOf } = linesOf(bank);
+  const [x, y] = mirrored([...at, 1, 1]);
+  const [line, step] = upright ? [x, y] : [y, x];
+  let position = line * length + stepOf(line, step, 1);
   for (const [first, last] of bank.ids) {
     if (position <= last - first) return first + position;
     position -= last - first + 1;
@@ -140,21 +160,23 @@ export function pixelId(bank: Bank, [x, y]: Point): number | null {
 /** How many of these ids belong to a pixel. */
 export function pixelsAmong(banks: Bank[], ranges: IdRange[]): number {
   const pieces = banks.flatMap((bank) => maskedPieces(bank, ranges));
-  return pieces.reduce((sum, [, , length]) => sum + length, 0);
+  return pieces.reduce((sum, [, , across, up]) => sum + across * up, 0);
 }
 
-/** The bank's masked pixels, as pieces of rows. */
+/** The bank's masked pixels, as pieces of rows or of columns. */
 export function maskedPieces(bank: Bank, mask: IdRange[]): Rectangle[] {
+  const { upright, length, mirrored, stepOf } = linesOf(bank);
   const pieces: Rectangle[] = [];
   let start = 0;
   for (const [first, last] of bank.ids) {
     for (const [from, to] of mask) {
       const end = start + Math.min(to, last) - first + 1;
       for (let position = start + Math.max(from, first) - first; position < end;) {
-        const x = position % bank.width;
-        const length = Math.min(bank.width - x, end - position);
-        pieces.push([x, Math.floor(position / bank.width), length, 1]);
-        position += length;
+        const line = Math.floor(position / length);
+        const count = Math.min(length - (position % length), end - position);
+        const step = stepOf(line, position % length, count);
+        pieces.push(mirrored(upright ? [line, step, 1, count] : [step, line, count, 1]));
+        position += count;
       }
     }
     start += last - first + 1;
