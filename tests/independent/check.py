@@ -19,24 +19,27 @@ HERE = Path(__file__).resolve().parent
 sys.path.append(str(HERE.parents[1] / "python/src"))
 
 # ruff: noqa: E402
+import exposure
 import freshness
-import h5py
 import halvard
 import judge
 import network
 import numpy as np
 import raw_api
+import stored
 import tamper
 import viewers
+from beam import Beam
 from binning import Layout
+from eras import asking_for
 from faults import Faults
 from newcomers import Newcomers
-from sources import Beam
-from truth import Truth, fingerprint
+from truth import Truth
 
 from cluster import Cluster, wait_until
 
-LARGEST_EXPORT = 150_000_000  # events, of 8 bytes each
+# Batches go as pieces from about this many events a second for each detector.
+PIECES_RATE = 400_000
 
 
 def probe_the_machine(path):
@@ -53,24 +56,6 @@ def probe_the_machine(path):
             print(json.dumps([*sample, runnable / os.cpu_count()]), file=log)
 
 
-def exported_fingerprint(cluster, layout, run):
-    path = cluster.folder / "export.nxs"
-    done = cluster.run("export", layout.name, "--run", run, "--output", path)
-    if done.returncode:
-        return done.stderr
-    with h5py.File(path) as file:
-        entry, total = file["entry"], 0
-        groups = [entry[f"{bank['name']}_events"] for bank in layout.banks]
-        groups += [entry[name] for name in layout.monitors]
-        for group in groups + list(entry.get("rejected_events", {}).values()):
-            tofs, index = group["event_time_offset"][()], group["event_index"][()].astype(int)
-            pulses = np.repeat(entry["DASlogs/pulse_id/value"], np.diff([*index, len(tofs)]))
-            ids = group["event_id"][()] if "event_id" in group else 0 * tofs
-            total += fingerprint(pulses, ids, tofs)
-    path.unlink()
-    return total % 2**64
-
-
 def collect_runs(cluster, layout, record):
     def settled():
         runs = [run for run in cluster.runs(layout.name) if run["exposure"]["pulses"]]
@@ -82,24 +67,27 @@ def collect_runs(cluster, layout, record):
     for run in record["runs"]:
         done = cluster.run("recount", layout.name, "--run", run["id"])
         run["recounted"] = done.returncode and done.stdout + done.stderr
-        run["deleted"] = any(fault.get("deleted") == run["id"] for fault in record["faults"])
+        run["deleted"] = any(run["id"] in fault.get("deleted", []) for fault in record["faults"])
         if "batches" not in record:
             continue
-        if not run["deleted"] and run["exposure"]["events"] <= LARGEST_EXPORT:
-            run["exported"] = exported_fingerprint(cluster, layout, run["id"])
+        if not run["deleted"] and run["exposure"]["events"] <= stored.LARGEST_EXPORT:
+            run["exported"] = stored.export(cluster, layout, run)
         for part in run["histograms"]:
             try:
                 total = instrument.histogram(part["name"], run=run["id"], binning=part["id"])
-                record["pictures"].append(viewers.picture_of(total, "total", of=judge.span(part)))
+                picture = viewers.picture_of(total, "total", layout, of=judge.span(part))
+                record["pictures"].append(picture)
             except halvard.HalvardError as error:
                 record["errors"].append(f"run {run['id']}, {part['name']}: {error!r}")
 
 
 def recount_with_everything_stopped(cluster, layout, record):
+    """Each event must be on two disks, so every run recounts without any one archive."""
     runs = [run for run in record["runs"] if run["exposure"]["pulses"] and not run["deleted"]]
-    for run in runs[:2]:
+    for run in [] if cluster.network else runs[:2]:
         if (done := cluster.run("recount", layout.name, "--run", run["id"])).returncode:
             record["errors"].append(f"offline: {done.stdout}{done.stderr}")
+    record["errors"] += stored.failed_recounts(cluster, layout.name, runs, cluster.archives())
 
 
 def ask_fresh_gateways(cluster, layout, record, faults):
@@ -111,7 +99,7 @@ def ask_fresh_gateways(cluster, layout, record, faults):
     )
     for window in faults.draw.sample(list(windows), min(40, len(windows))):
         try:
-            old = instrument.histogram("d_spacing", pulses=window)
+            old = instrument.histogram("d_spacing", **asking_for(*window))
             record["pictures"].append(viewers.picture_of(old, "window", of=window))
         except halvard.HalvardError as error:
             record["errors"].append(f"window {window}: {error!r}")
@@ -128,7 +116,9 @@ def strike_for(seconds, faults, cards, record, newcomers):
         return all(complete.values())
 
     def fresh_deck():
-        return [tuple(card.split(":")) for card in reversed(cards)] or faults.deck()
+        groups = {"disks": faults.disk_cards, "gaps": faults.gap_cards}
+        chosen = [groups[c]() if c in groups else [tuple(c.split(":"))] for c in reversed(cards)]
+        return [card for group in chosen for card in group] or faults.deck()
 
     deck, deadline = fresh_deck(), seconds and time.time() + seconds
     while time.time() < deadline if seconds else deck:
@@ -166,7 +156,12 @@ def make_record(options, cluster, layout):
     wait_until(lambda: record["frames"], 30)
     operator = beam and viewers.Operator(cluster, layout, options.seed, record["frames"])
     time.sleep(4)
-    faults = Faults(cluster, layout, beam, audience.pid, options.seed, options.longest_pause)
+    metrics = [process.get("metrics", {}) for process in cluster.processes("--metrics")]
+    record["piece_bytes"] = sum(one.get("pieces_received_bytes_total", 0) for one in metrics)
+    if options.rate < PIECES_RATE * len(layout.detectors):
+        record["piece_bytes"] = None
+    players = beam, operator, audience.pid
+    faults = Faults(cluster, layout, *players, options.seed, options.longest_pause)
     strike_for(options.seconds, faults, options.faults, record, newcomers)
     if beam:
         record.update(operator.finish())
@@ -202,7 +197,7 @@ def is_sound(record, truth):
         print(sentence)
     print(*freshness.summary(record), sep="\n")
     sound = True
-    for check in judge.CHECKS + freshness.CHECKS:
+    for check in judge.CHECKS + exposure.CHECKS + freshness.CHECKS:
         if breaches := list(check(record, truth)):
             unlike = list({re.sub(r"[-\d.]", "", b): b for b in reversed(breaches)}.values())
             print(f"BROKEN {check.__name__}, {len(breaches)} times:", *unlike[:9], sep="\n  ")
@@ -216,9 +211,9 @@ def main():
     add("--seed", type=int, default=1)
     add("--seconds", type=float, help="how long to strike; by default each fault once")
     add("--config", type=Path, default=HERE / "odd.toml")
-    add("--rate", type=int, default=100_000, help="events a second")
+    add("--rate", type=int, default=1_000_000, help="events a second")
     add("--generate", action="store_true", help="play `halvard generate`, and judge by its ledger")
-    add("--faults", nargs="+", default=[], help="only these in turn, such as pause:root:60")
+    add("--faults", nargs="+", default=[], help="only these: pause:root:60, disks, gaps...")
     add("--spread", action="store_true", help="on many hosts, with links to cut; needs root")
     add("--set", nargs="+", default=[], metavar="KEY=VALUE", help="in the [cluster] table")
     add("--unjudged", action="store_true", help="only keep the record, for --record")
@@ -239,12 +234,13 @@ def main():
         settings = tomllib.loads("\n".join(options.set))
         cluster = Cluster(options.program, options.config, folder, options.spread, **settings)
         try:
+            if not options.faults or re.search("disks|foreign|cloned", str(options.faults)):
+                cluster.make_wrong_disks(layout.name, options.config)
             cluster.start()
             record = make_record(options, cluster, layout)
         finally:
             cluster.stop()
-        if not options.spread:
-            recount_with_everything_stopped(cluster, layout, record)
+        recount_with_everything_stopped(cluster, layout, record)
         (folder / "record.pickle").write_bytes(pickle.dumps(record))
     if options.unjudged:
         return 0

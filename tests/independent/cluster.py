@@ -11,6 +11,7 @@ import time
 import tomllib
 from pathlib import Path
 
+from eras import with_eras
 from network import Network
 
 
@@ -109,11 +110,35 @@ class Cluster:
             if not self.ready:
                 raise RuntimeError(f"halvard up did not become ready: see {self.errors.name}")
 
+    def play_a_run(self, name):
+        self.start()
+        self.run("generate", name, "--rate", "1M", "--seconds", 2, "--run").check_returncode()
+        time.sleep(2)  # for the archive
+        self.stop()
+
+    def make_wrong_disks(self, name, config):
+        """Leaves another cluster in `foreign`, and in `cloned` a copy that went its own way."""
+        (foreign := self.folder / "foreign").mkdir()
+        (cloned := self.folder / "cloned").mkdir()
+        Cluster(self.program, config, foreign, **self.settings).play_a_run(name)
+        self.start()
+        self.stop()
+        folders = [self.data_of(host) for host in self.hosts]
+        subprocess.run(["cp", "-a", *folders, cloned], check=True)
+        self.play_a_run(name)
+        for folder in folders:
+            aside = folder.rename(self.folder / "aside")
+            (cloned / folder.name).rename(folder)
+            aside.rename(cloned / folder.name)
+
     def processes(self, *options):
         return json.loads(self.run("status", "--json", *options).stdout)["processes"]
 
     def runs(self, name):
-        return json.loads(self.run("run", "list", name, "--json").stdout)["runs"]
+        return with_eras(json.loads(self.run("run", "list", name, "--json").stdout)["runs"])
+
+    def archives(self):
+        return sorted(path for host in self.hosts for path in self.data_of(host).glob("archiver-*"))
 
     def watch(self, name, frames, *options):
         """Appends each frame, with its time of arrival, to `frames`."""
@@ -121,7 +146,7 @@ class Cluster:
 
         def read():
             for line in child.stdout:
-                frames.append({**json.loads(line), "arrived": time.time()})
+                frames.append({**with_eras(json.loads(line)), "arrived": time.time()})
 
         in_background(read)
         return child

@@ -14,6 +14,8 @@ from cluster import all_are, in_background, send_signal, wait_until
 
 SLOW_SYNC_SECONDS = 0.3
 FILLING_RATE = 4e6
+STORES = "log", "archiver", "etcd"
+WRONG_DISKS = "foreign", "sibling", "cloned"
 # A log node keeps a quarter of its limit in reserve, and a sixteenth for its next two files.
 FULL_FROM = 2 / 3
 
@@ -50,6 +52,8 @@ class DiskFaults:
         return replace
 
     def disk(self, role, how):
+        if how in WRONG_DISKS:
+            return self.wrong_disk(role, how)
         pids = self.choose(role)
         spoil = self.prepare_disk(pids, how)
         send_signal(pids, signal.SIGSTOP)
@@ -60,11 +64,12 @@ class DiskFaults:
         """Only one disk may lack an entry at a time, so the runbook says to wait."""
         self.notes["end"] = time.time()
         time.sleep(2)
-        self.notes["unrepaired"] = not wait_until(self.is_repaired, 60)
+        repaired = wait_until(self.is_repaired, 60)
+        self.notes["unrepaired"] = not repaired and self.cluster.run("status").stdout
         return True
 
     def is_repaired(self):
-        stores = [p for p in self.cluster.processes("--metrics") if p["role"] in ("log", "etcd")]
+        stores = [p for p in self.cluster.processes("--metrics") if p["role"] in STORES]
         return not any(
             p["state"] != "running" or p["problems"] or p["metrics"].get("log_missing_entries")
             for p in ({"metrics": {}, **store} for store in stores)
@@ -84,8 +89,8 @@ class DiskFaults:
         return flipped > 0
 
     def tear(self, folder):
-        """Zeroes the last bytes that were written to a log node's journal, or to etcd's."""
-        files = [*folder.rglob("*.journal"), *folder.rglob("*.wal")]
+        """Zeroes the last bytes that were written to a journal or to an archive's chunk."""
+        files = [path for end in ("journal", "entries", "wal") for path in folder.rglob(f"*.{end}")]
         for path in sorted(files, key=lambda path: path.stat().st_mtime_ns, reverse=True):
             content = np.memmap(path, np.uint8) if path.stat().st_size else []
             if (used := np.flatnonzero(content)).size:
@@ -220,20 +225,12 @@ class DiskFaults:
 
     def delete_run(self):
         """Deletes an old run's events, while workers rebuild the present one."""
-        runs = wait_until(
-            lambda: [
-                r
-                for r in self.cluster.runs(self.name)
-                if r["audit"] == "equal" and r["exposure"]["events"]
-            ],
-            60,
-        )
+        runs = wait_until(self.finished_runs, 60)
         if not runs:
             return False
-        self.notes["deleted"] = runs[0]["id"]
         time.sleep(3)  # the archive has the whole run a second or two after it finishes
         killing = in_background(self.end, self.choose("worker", 1000))
         lead_in = ["--with-lead-in"] * self.draw.randrange(2)
-        fired = self.command("archive", "delete", self.name, "--run", runs[0]["id"], *lead_in)
+        fired = self.delete(runs[0]["id"], *lead_in)
         killing.join()
         return fired

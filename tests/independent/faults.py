@@ -7,7 +7,9 @@ import signal
 import time
 
 import halvard
-from disk_faults import DiskFaults
+from copy_faults import CopyFaults
+from disk_faults import STORES, WRONG_DISKS, DiskFaults
+from gap_faults import GapFaults
 from link_faults import LinkFaults
 from operations import Operations
 from source_faults import SourceFaults
@@ -22,18 +24,17 @@ SPOILT = "empty", "old", "damaged", "torn"
 SMALL_LOG_GB = 0.2
 
 
-class Faults(DiskFaults, LinkFaults, Operations, SourceFaults):
-    def __init__(self, cluster, layout, beam, viewers, seed, longest_pause):
+class Faults(CopyFaults, DiskFaults, GapFaults, LinkFaults, Operations, SourceFaults):
+    def __init__(self, cluster, layout, beam, operator, viewers, seed, longest_pause):
         self.cluster, self.beam, self.viewers = cluster, beam, viewers
         self.name, self.table = layout.name, layout.table
         self.draw, self.longest_pause = random.Random(seed + 2), longest_pause
-        self.notes = {}
+        self.notes, self.operator, self.deleted = {}, operator, set()
 
     def deck(self):
         """Every fault once, shuffled, as a method's name and its arguments."""
         cards = [(kind, role) for kind in ("kill", "pause", "slow") for role in ROLES]
-        cards += [("disk", role, how) for role in ("log", "etcd") for how in SPOILT]
-        cards += [("everything_and_a_disk", "log", how) for how in SPOILT]
+        cards += [("everything_and_a_disk", r, how) for r in ("log", "archiver") for how in SPOILT]
         cards += [("everything_and_a_disk", "etcd", how) for how in SPOILT if how != "old"]
         cards += [("crash_loop", role) for role in ("worker", self.draw.choice(HOSTED))]
         cards += [("kill_without", "etcd", r) for r in ("root", "ingest", "log", "gateway")]
@@ -60,9 +61,27 @@ class Faults(DiskFaults, LinkFaults, Operations, SourceFaults):
             plain += ["zombie_source", "zombie_source", "paused_source", "slow_source", "node_gone"]
             plain += ["silent_source", "killed_source", "killed_source", "bad_batches"]
             plain += ["wrong_clock", "pulse_jump", "overload", "closed_source"]
-        cards += [(name,) for name in plain]
+        cards += [(name,) for name in plain] + self.disk_cards() + self.gap_cards()
         self.draw.shuffle(cards)
         return cards
+
+    def disk_cards(self):
+        cards = [("every_disk", role, how) for role in STORES for how in SPOILT + WRONG_DISKS]
+        cards += [("etcd_lost", how) for how in ("empty", "old", "stopped")]
+        if self.beam:
+            cards += [("host_gone", "log"), ("host_gone", "archiver")]
+            if self.cluster.settings.get("log_limit_gb", 16) <= SMALL_LOG_GB:
+                cards += [("etcd_away",)]
+        self.draw.shuffle(cards)
+        return cards
+
+    def gap_cards(self):
+        cards = [("timing_gap", how) for how in ("silent", "closes", "fifth")]
+        cards += [("declared_loss",), ("bank_signs_off",), ("killed_mid_batch",)] * 2
+        cards += [("timing_restart", *victim) for victim in ([], ["root"], ["ingest"])]
+        cards += [("stale_commands", "gateway"), ("stale_commands", "ingest"), ("closed_source",)]
+        self.draw.shuffle(cards)
+        return cards if self.beam else []
 
     def link_cards(self):
         cards = [("cut", r, way) for r in (*HOSTED, "clients") for way in ("in", "out", "both")]

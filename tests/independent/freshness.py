@@ -88,11 +88,7 @@ def answers_are_fresh(record, _):
 def answers_are_exact(record, truth):
     """So that an answer cannot pass by naming a frame that it does not include."""
 
-    def in_image(tally):
-        monitors = sum(tally["monitor", name] for name in truth.layout.monitors)
-        return tally["events"] - tally["vetoed"] - tally["masked"] - tally["unknown"] - monitors
-
-    before = [0, *accumulate(in_image(truth.tallies[pulse]) for pulse in truth.pulses)]
+    before = [0, *accumulate(truth.tallies[pulse]["counts"] for pulse in truth.pulses)]
     for ask in record["asks"] if "batches" in record else []:
         if ask.get("first_pulse") is not None:
             true = before[bisect.bisect_right(truth.pulses, ask["last_pulse"])]

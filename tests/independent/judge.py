@@ -8,6 +8,7 @@ from itertools import pairwise
 import numpy as np
 
 TALLIES = "events", "vetoed", "masked", "unknown", "pulses", "good_pulses"
+TALLIES += "undeclared", "not_live", "counts"
 CORRECTION_SECONDS = 5
 QUIET_SECONDS = 0.25
 # The longest that a window may wait during a fault for which something stands in.
@@ -43,6 +44,8 @@ def tally_differences(stated, tally, with_bins):
 def faults_fired(record, _):
     if not record["faults"]:
         yield "there was no fault"
+    if record["piece_bytes"] == 0:
+        yield "no source that holds only a token sent a piece"
     for fault in record["faults"]:
         if not fault["fired"] or fault.get("failed") or fault.get("unrepaired"):
             yield f"did not fire, failed or was not repaired: {fault}"
@@ -57,6 +60,8 @@ def acknowledgements(record, _):
             yield f"a source failed, or its standing lacks an acknowledged batch: {life}"
     outages = [fault for fault in record["faults"] if "least_acknowledgement" in fault]
     for batch in record.get("batches", []):
+        if batch.get("outcome") == "given up":
+            continue
         if batch.get("outcome") == "refused" and any(
             batch["source"] in fault["victims"] and fault["start"] - 1 < batch["due"] < fault["end"]
             for fault in closings
@@ -82,7 +87,7 @@ def clients_succeed(record, _):
 
 def frames_are_exact(record, truth):
     in_force, before = {}, {}
-    for pulse in truth.pulses:
+    for pulse in sorted({*truth.pulses, *truth.readings}):
         before[pulse] = dict(in_force)
         in_force.update(truth.readings[pulse])
     for frame in real_frames(record):
@@ -222,7 +227,14 @@ def runs_are_exact(record, truth):
     for order in record.get("commands", []):
         if order["kind"] in ("start", "stop") and order["run"] in runs:
             first, last = span(runs[order["run"]])
-            if order["at"] != (first if order["kind"] == "start" else last + 1):
+            # A run begins at the first pulse that timing declares.
+            declared = next((p for p in truth.declared if order["at"] <= p <= last), None)
+            if order["kind"] == "stop":
+                is_right = order["at"] == last + 1
+            else:
+                is_right = order["at"] <= first and first in (declared, last + 1)
+                is_right &= declared in (first, None)
+            if not is_right:
                 yield f"{order} was answered, and the run is {first}-{last}"
     for number, run in runs.items():
         tally = truth.tally(*span(run))
@@ -237,8 +249,6 @@ def runs_are_exact(record, truth):
         totals = [frame["run_events"] for frame in record["frames"] if frame["run"] == number]
         if totals[-1:] != [tally["events"]]:
             yield f"run {number}: frames end at {totals[-1:]}, not {tally['events']}"
-        if "exported" in run and run["exported"] != truth.fingerprint(*span(run)):
-            yield f"run {number}: the export does not hold the events sent: {run['exported']}"
         for order in record.get("commands", []):
             if order["kind"] == "histogram" and order["value"]["backfill"]:
                 high = order["value"]["range"][1]

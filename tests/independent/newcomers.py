@@ -10,6 +10,7 @@ import struct
 import time
 import urllib.parse
 
+from eras import era_of, id_of, with_eras
 from raw_api import access_to
 
 KINDS = "totals", "list", "pulses", "run"
@@ -29,7 +30,7 @@ def claims_in(kind, body):
         return claims_of_run(json.loads(body))
     if kind == "list":
         return {"runs": [claims_of_run(run) for run in json.loads(body)["runs"]]}
-    header = json.loads(body[8 : 8 + struct.unpack_from("<I", body, 4)[0]])
+    header = with_eras(json.loads(body[8 : 8 + struct.unpack_from("<I", body, 4)[0]]))
     fields = "seq", "run", "first_pulse", "last_pulse", "complete", "total"
     return {"events": header["exposure"]["events"], **{field: header[field] for field in fields}}
 
@@ -73,7 +74,7 @@ class Newcomers:
         while True:
             after = f"&after={max(self.shown)}" if self.shown else ""
             status, body = await self.get(gateway, f"frames?wait=1{after}")
-            for frame in json.loads(body)["frames"] if status == 200 else []:
+            for frame in with_eras(json.loads(body)["frames"]) if status == 200 else []:
                 if frame["seq"] not in self.shown and not frame["provisional"]:
                     self.run = frame["run"] or self.run
                     self.starts += [frame["first_pulse"]] * (not frame["correction"])
@@ -85,7 +86,9 @@ class Newcomers:
             # Mostly the newest windows, which a gateway that is behind would lack.
             back = random.randrange(100) if random.random() < 0.1 else 0
             starts = sorted(self.starts[: max(1, len(self.starts) - back)][-4:])
-            of, path = (starts[0], starts[-1]), f"{ONE_CELL}pulses:{starts[0]}-{starts[-1]}"
+            era = era_of(starts[-1])
+            of = next(start for start in starts if era_of(start) == era), starts[-1]
+            path = f"{ONE_CELL}pulses:{id_of(of[0])}-{id_of(of[1])}&era={era}"
         elif kind == "run" and self.run:
             of, path = self.run, f"runs/{self.run}"
         elif kind == "list":

@@ -12,6 +12,7 @@ import urllib.request
 
 import numpy as np
 import websockets
+from eras import era_of, id_of, with_eras
 
 CELL_TYPES = {"u8": "<u1", "u16": "<u2", "u32": "<u4", "u64": "<u8"}
 
@@ -49,7 +50,7 @@ def history_at_each_gateway(cluster, name, last_seq):
                 print(f"{address}: {error}")
                 time.sleep(1)
                 continue
-            frames += answer["frames"]
+            frames += with_eras(answer["frames"])
             seq = answer["seq"]
     return histories
 
@@ -63,10 +64,13 @@ class LiveViews:
 
     def choose_views(self):
         starts = [frame["first_pulse"] for frame in self.seen["summaries"][-200:]] or [0]
-        sums = ["window", "run", f"since:{random.choice(starts)}"]
+        since = random.choice(starts)
+        sums = ["window", "run", f"since:{id_of(since)}"]
         sums += [f"last:{seconds}" for seconds in (1, 3, random.randint(4, 60))]
         names = "image", "d_spacing"
         views = [{"histogram": random.choice(names), "sum": s} for s in random.sample(sums, 3)]
+        for view in (view for view in views if view["sum"].startswith("since")):
+            view["era"] = era_of(since)
         bank = random.choice(self.layout.banks)
         x, y = random.randrange(bank["width"]), random.randrange(bank["height"])
         sides = [random.randint(1, bank["width"] - x), random.randint(1, bank["height"] - y)]
@@ -81,6 +85,11 @@ class LiveViews:
         if counts.sum() != header["total"] or counts.max() != header["high"]:
             self.seen["viewer_errors"].append(f"a header does not describe its cells: {header}")
         name, kind = header["histogram"]["name"], f"live {view['sum']}"
+        own = header["divisors"]["banks"] if header["divisors"] else {}
+        header["charges"] = {
+            bank["name"]: own.get(bank["name"], header["exposure"])["charge_uah"]
+            for bank in self.layout.banks
+        }
         self.seen["pictures"].append({**header, "name": name, "kind": kind, **compact(counts)})
 
     async def visit(self, socket, token):
@@ -99,12 +108,12 @@ class LiveViews:
             data = await asyncio.wait_for(socket.recv(), 1.5)
             if isinstance(data, bytes):
                 number, length = struct.unpack_from("<II", data)
-                header = json.loads(data[8 : 8 + length])
+                header = with_eras(json.loads(data[8 : 8 + length]))
                 if header["seq"] < resume.get("after", 0):
                     self.seen["viewer_errors"].append(f"a picture is older than {resume}: {header}")
                 self.keep(views[number], header, data[8 + length :])
                 pending.append(asyncio.create_task(acknowledge(number)))
-            elif (message := json.loads(data))["type"] == "frame":
+            elif (message := with_eras(json.loads(data)))["type"] == "frame":
                 self.after = message["seq"]
                 fields = "seq", "first_pulse", "complete", "events", "run_events"
                 self.seen["resumed"].append({field: message[field] for field in fields})

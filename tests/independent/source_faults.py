@@ -29,9 +29,13 @@ class SourceFaults:
     def closed_source(self):
         """An operator signs a silent source off. It returns, and its backlog is refused."""
         sender = self.any_sender(self.draw.choice(list(self.beam.layout.detectors)))
+        sender.never_empty = True
+        self.pass_open_pulses()
         sender.silent = True
         time.sleep(1)
-        fired = self.command("source", "close", self.name, sender.name)
+        fired = wait_until(sender.is_settled, 30)
+        sender.batches[sender.taken]["closed_before"] = True
+        fired = self.command("source", "close", self.name, sender.name) and fired
         time.sleep(1)
         sender.silent, count = False, len(sender.batches)
 
@@ -40,7 +44,8 @@ class SourceFaults:
             saved = [batch for batch in sender.batches[count:] if batch.get("outcome") == "saved"]
             return any(batch["count"] and "closed" in batch["head"] for batch in saved)
 
-        return fired and wait_until(is_back, 30)
+        fired, sender.never_empty = wait_until(is_back, 30) and fired, False
+        return fired
 
     def killed_source(self):
         """With a backlog in flight, and at times with its ingest gone as well."""

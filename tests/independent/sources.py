@@ -3,21 +3,18 @@
 import contextlib
 import fcntl
 import json
-import math
 import multiprocessing
-import random
 import subprocess
 import threading
 import time
 from itertools import takewhile
 
 import numpy as np
+from eras import id_of, without_eras
 
 from cluster import in_background, wait_until
 
-# Above this rate the batches come from a pool, since numpy cannot draw them in real time.
-POOLED_RATE = 5e6
-POOL_SIZE = 16
+TOKEN_FILE = "sources.toml"
 
 
 def reshape(draw, ids, tofs):
@@ -99,6 +96,11 @@ class Sender:
         self.cluster, self.layout, self.name = cluster, layout, name
         self.batches, self.lives, self.pool = [], [], {}
         self.silent = self.ended = self.abandoned = False
+        # Without `connects` it starts no life, and while it is `away` the beam gives it nothing.
+        self.connects, self.away = True, False
+        # docs/sources.md does not say what a batch of no events does to a source's live pulses.
+        self.never_empty = False
+        self.first_of_era = self.taken = 0
         self.generation, self.news = 0, threading.Event()
         self.drawer = Drawer(layout) if name in (*layout.detectors, *layout.monitors) else None
         self.start_again()
@@ -113,14 +115,41 @@ class Sender:
         open_ones = list(takewhile(lambda batch: "outcome" not in batch, reversed(self.batches)))
         return time.time() - open_ones[-1]["due"] if open_ones else 0
 
+    def leave(self):
+        self.connects, self.away = False, True
+        self.add({"sign_off": True})
+
+    def is_settled(self):
+        """All that it will send for now has an outcome."""
+        sent = self.batches[self.first_of_era : self.taken if self.silent else None]
+        return not sent or "outcome" in sent[-1]
+
+    def begin_era(self):
+        """Gives up its backlog, and connects afresh."""
+        self.generation += 1
+        self.child.kill()
+        self.child.wait()
+        for batch in self.batches[self.taken :]:
+            batch["outcome"] = "given up"
+        self.first_of_era, self.silent = len(self.batches), False
+        self.start_again()
+
     def keep_sending(self, generation):
         while generation == self.generation and not (self.abandoned or self.signed_off()):
+            if not self.connects and "outcome" in self.batches[-1]:
+                time.sleep(0.02)
+                continue
             arguments = "send", self.layout.name, self.name, "--own-watermarks", "--wait", 120
+            if len(self.lives) % 3 < 2:  # the third life is a member of the cluster
+                arguments += "--cluster", self.cluster.folder / TOKEN_FILE
             self.child = self.cluster.spawn(*arguments, stdin=subprocess.PIPE, bufsize=0)
             with contextlib.suppress(OSError):
                 fcntl.fcntl(self.child.stdin, fcntl.F_SETPIPE_SZ, 1 << 20)
             self.live(self.child, generation)
             time.sleep(0.05)
+
+    def goes_on(self):
+        return not self.ended and (self.connects or "sign_off" not in self.batches[-1]["head"])
 
     def signed_off(self):
         return self.ended and "outcome" in self.batches[-1]
@@ -131,12 +160,16 @@ class Sender:
         if standing.get("type") != "ready":
             return
         saved = [n for n, batch in enumerate(self.batches) if batch.get("outcome") == "saved"]
-        cursor = int(standing["cursor"] or -1)
+        cursor = max(int(standing["cursor"] or -1), self.first_of_era - 1)
         life = {"source": self.name, "cursor": cursor, "last_saved": max(saved, default=-1)}
         self.lives.append(life)
         heir = len(self.lives)
         for batch in self.batches[: cursor + 1]:
             batch.setdefault("outcome", "refused" if batch["bad"] else "saved")
+        # Other events take the place of those not saved, so that none of the old may be counted.
+        for batch in self.batches[cursor + 1 : self.taken]:
+            if "seed" in batch and not self.pool and batch.get("outcome") != "saved":
+                batch["seed"] += 1
         writer = in_background(self.write, child, cursor + 1)
         for line in lines:
             if generation != self.generation:
@@ -158,10 +191,10 @@ class Sender:
         unpooled = [b for b in batches if "count" in b and kind_of(b) not in self.pool]
         drawn = iter(self.drawer.bodies_of(unpooled) if unpooled else [])
         for number, batch in zip(numbers, batches, strict=True):
-            head, body = {**batch["head"], "cursor": str(number)}, b""
+            head, body = {**without_eras(batch["head"]), "cursor": str(number)}, b""
             if "count" in batch:
                 pixels = self.name not in self.layout.monitors
-                head.update(pulse=batch["pulse"], events=batch["count"], pixels=pixels)
+                head.update(pulse=id_of(batch["pulse"]), events=batch["count"], pixels=pixels)
                 body = self.pool[kind_of(batch)] if kind_of(batch) in self.pool else next(drawn)
             yield json.dumps(head).encode() + b"\n", body
 
@@ -169,12 +202,13 @@ class Sender:
         """Encodes while it is silent too, so that a backlog goes as fast as it is taken."""
         backlog = []
         with contextlib.suppress(BrokenPipeError), child.stdin as pipe:
-            while child.poll() is None and not (self.ended and number == len(self.batches)):
+            while child.poll() is None and (number < len(self.batches) or self.goes_on()):
                 backlog += self.encode(range(number + len(backlog), len(self.batches)))
                 if self.silent or not backlog:
                     self.news.wait(0.05)
                     self.news.clear()
                     continue
+                self.taken = max(self.taken, number + len(backlog))
                 for batch in self.batches[number : number + len(backlog)]:
                     batch.setdefault("sent", time.time())
                 for rest in (memoryview(part) for parts in backlog for part in parts):
@@ -184,87 +218,9 @@ class Sender:
 
     def add(self, head, bad=False, **events):
         batch = {"source": self.name, "head": head, "bad": bad, "due": time.time(), **events}
+        if "count" in batch and (self.never_empty or len(self.batches) == self.first_of_era):
+            batch["count"] = max(batch["count"], 1)
+        if len(self.batches) == self.first_of_era:
+            batch["closed_before"] = True
         self.batches.append(batch)
         self.news.set()
-
-
-class Beam:
-    """Makes each pulse's batches in real time. A pulse's events come over its whole flight."""
-
-    def __init__(self, cluster, layout, seed, rate):
-        self.layout, self.rate, self.draw = layout, rate, random.Random(seed)
-        names = [*layout.detectors, *layout.monitors, *layout.sensors, "timing"]
-        self.senders = {name: Sender(cluster, layout, name) for name in names}
-        self.pulses, self.next_pulse = [], self.draw.randrange(10**3, 2**52)
-        self.open_pulses = max(1, math.ceil(layout.flight_ns * layout.hz / 1e9))
-        self.clock_error_ns, self.strength, self.jump_by, self.ending = 0, 1, 0, False
-        self.jumped_at = 0
-        for source in [*layout.detectors, *layout.monitors] if rate > POOLED_RATE else []:
-            for batch in (self.fresh_events(source) for _ in range(POOL_SIZE)):
-                batch["source"] = source
-                self.senders[source].pool[kind_of(batch)] = body_of(layout, batch)
-        if not wait_until(lambda: all(sender.lives for sender in self.senders.values()), 60):
-            raise RuntimeError("the sources could not connect")
-        self.thread = in_background(self.play)
-
-    def play(self):
-        start = time.time()
-        while not self.ending:
-            time.sleep(max(0, start + len(self.pulses) / self.layout.hz - time.time()))
-            if self.jump_by:
-                self.next_pulse += self.jump_by
-                self.jump_by, self.jumped_at = 0, len(self.pulses)
-            self.pulses.append(self.next_pulse)
-            self.tick(self.next_pulse, len(self.pulses) - self.jumped_at <= self.open_pulses + 1)
-            self.next_pulse += 1
-        for sender in self.senders.values():
-            sender.add({"closed": self.next_pulse})
-            sender.add({"sign_off": True})
-            sender.ended = True
-
-    def tick(self, pulse, jump):
-        draw, now = self.draw, time.time_ns() + self.clock_error_ns
-        veto_bits = draw.choice([0] * 25 + [1, 2, 4])
-        declared = dict(pulse=pulse, time_ns=now, charge_uah=draw.random(), veto_bits=veto_bits)  # noqa: C408
-        self.senders["timing"].add({"pulses": [declared], "closed": pulse + 1, "jump": jump})
-        for source, sensors in self.layout.sensors.items():
-            readings = [
-                {"name": name, "value": draw.uniform(-9, 999), "pulse": pulse, "time_ns": now}
-                for name in sensors
-                if draw.random() < 0.2
-            ]
-            self.senders[source].add({"readings": readings, "closed": pulse + 1, "jump": jump})
-        for source in [*self.layout.detectors, *self.layout.monitors]:
-            for age in range(min(self.open_pulses, len(self.pulses))):
-                of, head = self.pulses[-1 - age], {"jump": jump}
-                if age == self.open_pulses - 1:
-                    head["closed"] = of + 1
-                self.senders[source].add(head, pulse=of, **self.next_events(source))
-
-    def fresh_events(self, source):
-        mean = self.rate * self.strength / self.layout.hz / self.open_pulses
-        share = 0.01 if source in self.layout.monitors else 1 / len(self.layout.detectors)
-        edge = self.draw.choice([2, 255, 511, 512, 513, 1024, 4097])
-        count = self.draw.randint(0, int(3 * mean * share))
-        count = self.draw.choice([0, 1, 256, 257, edge, *[count] * 10])
-        return {"count": count, "seed": self.draw.getrandbits(60)}
-
-    def next_events(self, source):
-        if not (pool := self.senders[source].pool):
-            return self.fresh_events(source)
-        _, seed, count = self.draw.choice(list(pool))
-        return {"count": count, "seed": seed}
-
-    def send_bad_batches(self, source):
-        """Events for a pulse that is closed, and for a wild one. Both must be refused."""
-        for pulse in self.pulses[-self.open_pulses - 3], self.pulses[-1] + 10**12:
-            self.senders[source].add({}, bad=True, pulse=pulse, count=99, seed=1)
-
-    def finish(self):
-        self.ending = True
-        wait_until(lambda: all(sender.signed_off() for sender in self.senders.values()), 90)
-        for sender in self.senders.values():
-            sender.abandoned = True
-        batches = [batch for sender in self.senders.values() for batch in sender.batches]
-        lives = [life for sender in self.senders.values() for life in sender.lives]
-        return {"batches": batches, "lives": lives, "is_pooled": self.rate > POOLED_RATE}

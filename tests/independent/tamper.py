@@ -2,6 +2,7 @@
 
 import copy
 
+import exposure
 import freshness
 import judge
 from truth import Truth
@@ -47,7 +48,25 @@ def a_viewer_misses_a_frame(record):
 
 def the_export_differs(record):
     exported = [run for run in record["runs"] if "exported" in run]
-    max(exported, key=lambda run: run["exposure"]["events"])["exported"] += 1
+    max(exported, key=lambda run: run["exposure"]["events"])["exported"]["fingerprint"] += 1
+
+
+def a_bank_has_a_pulse_too_many(record):
+    run = max(record["runs"], key=lambda run: run["exposure"]["events"])
+    next(iter(run["sources"].values()))["pulses"] += 1
+
+
+def a_bank_is_divided_by_more_charge(record):
+    charges = middle([p for p in record["pictures"] if p.get("charges")], kind="total")["charges"]
+    charges[min(charges)] += 0.001
+
+
+def a_live_bank_is_absent(record):
+    middle(record["frames"], complete=True)["absent"].append("left")
+
+
+def a_late_event_appears(record):
+    middle(record["frames"], complete=True)["late"] += 1
 
 
 def a_correction_is_late(record):
@@ -131,7 +150,11 @@ TAMPERINGS = {
     a_window_never_completes: judge.every_pulse_once,
     a_frame_comes_twice: judge.nothing_goes_backward,
     a_viewer_misses_a_frame: judge.viewers_agree,
-    the_export_differs: judge.runs_are_exact,
+    the_export_differs: exposure.exports_are_exact,
+    a_bank_has_a_pulse_too_many: exposure.runs_show_their_gaps,
+    a_bank_is_divided_by_more_charge: exposure.banks_are_divided_by_their_own_charge,
+    a_live_bank_is_absent: exposure.absences_are_named,
+    a_late_event_appears: exposure.late_events_are_tallied,
     a_correction_is_late: judge.frames_are_timely,
     a_fault_never_fired: judge.faults_fired,
 }

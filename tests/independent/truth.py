@@ -3,10 +3,11 @@
 import bisect
 import functools
 from collections import Counter, defaultdict
-from itertools import chain
+from itertools import chain, pairwise
 
 import numpy as np
 from binning import expand
+from liveness import stretches_not_live
 from sources import events_of, kind_of
 
 # Long sums are put together from stretches of this many pulses, which are summed once.
@@ -34,6 +35,7 @@ class Truth:
         self.sift = functools.cache(self.sift)
         self.kept_bins = functools.lru_cache(2000)(self.bins_of_parts)
         self.is_pooled = record.get("is_pooled")
+        self.tally = functools.cache(self.tally)
         self.kept_stretch = functools.lru_cache(1000)(self.stretch)
         self.tallies, self.readings = defaultdict(Counter), defaultdict(list)
         self.kept, self.due = defaultdict(list), defaultdict(float)
@@ -42,12 +44,27 @@ class Truth:
             self.readings[line["pulse"]] = [(r["name"], r["value"]) for r in line["readings"]]
             self.due[line["pulse"]] = line["time_ns"] / 1e9 + 1 / layout.hz
         saved = [batch for batch in record.get("batches", []) if batch.get("outcome") == "saved"]
+        self.counting = [*layout.detectors, *layout.monitors]
+        self.not_live = {
+            source: stretches_not_live(b for b in record.get("batches", []) if b["source"] == source)
+            for source in self.counting
+        }
         for batch in saved:
             self.add_head(batch["head"], batch["due"])
         for batch in saved:
-            if "count" in batch:
+            if "count" in batch and not batch["head"].get("late"):
                 self.add_events(batch)
-        self.pulses = sorted(pulse for pulse, tally in self.tallies.items() if tally["pulses"])
+        self.pulses = sorted(p for p, t in self.tallies.items() if t["pulses"] or t["events"])
+        self.declared = [pulse for pulse in self.pulses if self.tallies[pulse]["pulses"]]
+        self.long_gaps = [
+            pulse
+            for before, after in pairwise(self.declared)
+            if after - before > layout.hz + 1
+            for pulse in self.between(before + 1, after - 1)
+        ]
+
+    def is_live(self, source, pulse):
+        return not any(first <= pulse < end for first, end in self.not_live[source])
 
     def setting(self, kind, pulse, first_value, name=None):
         orders = self.orders[kind, name]
@@ -67,7 +84,10 @@ class Truth:
             pulse, first_bits = declared["pulse"], self.layout.table.get("veto_mask", 2**32 - 1)
             good = not declared["veto_bits"] & self.setting("veto_mask", pulse, first_bits)
             charge = good * declared["charge_uah"]
-            self.tallies[pulse].update(pulses=1, good_pulses=int(good), charge_uah=charge)
+            exposure = {"pulses": 1, "good_pulses": int(good), "charge_uah": charge}
+            self.tallies[pulse].update(exposure)
+            for source in (source for source in self.counting if self.is_live(source, pulse)):
+                self.tallies[pulse].update({(source, k): v for k, v in exposure.items()})
 
     def events_of_kind(self, kind):
         return events_of(self.layout, dict(zip(("source", "seed", "count"), kind, strict=True)))
@@ -84,19 +104,30 @@ class Truth:
 
     def add_events(self, batch):
         source, pulse, tally = batch["source"], batch["pulse"], self.tallies[batch["pulse"]]
-        tally["events"] += batch["count"]
+
+        def count(field, events=batch["count"]):
+            tally.update({field: events, (source, field): events})
+
+        count("events")
         self.kinds[pulse].append(kind_of(batch))
+        if not tally["pulses"]:
+            return count("undeclared")
         if not tally["good_pulses"]:
-            tally["vetoed"] += batch["count"]
-            return
+            return count("vetoed")
+        if not self.is_live(source, pulse):
+            return count("not_live")
         mask = self.setting("mask", pulse, self.first_mask)
         if id(mask) not in self.masks:
             self.masks[id(mask)] = np.isin(self.layout.ids, expand(mask))
         unknown, masked, rows, _ = self.sift(kind_of(batch), id(mask))
-        tally.update(unknown=unknown, masked=masked)
+        count("unknown", unknown)
+        count("masked", masked)
         if rows is None:
-            tally["monitor", source] += batch["count"]
+            tally.update({("monitor", source): batch["count"], (source, "counts"): batch["count"]})
+        else:
+            count("counts", len(rows))
         self.kept[pulse, source if rows is None else None].append((kind_of(batch), id(mask)))
+        return None
 
     def fingerprint(self, first, last):
         total = 0

@@ -4,9 +4,12 @@ import asyncio
 import dataclasses
 import json
 import random
+import threading
 import time
 
 import halvard
+import numpy as np
+from eras import asking_for, era_of, id_of, in_era, with_eras
 from raw_api import LiveViews, compact
 
 from cluster import in_background, wait_until
@@ -14,10 +17,21 @@ from cluster import in_background, wait_until
 PATIENCE = 300
 
 
-def picture_of(histogram, kind, **more):
-    fields = "name", "binning", "first_pulse", "last_pulse", "complete", "run", "seq"
+def charges_of(image, layout):
+    """What Python divides each bank of an image by, for the banks that have counts."""
+    if not image.counts.any():
+        return {}
+    rates = np.bincount(layout.bank, image.normalised())
+    counts = np.bincount(layout.bank, image.counts)
+    return {bank["name"]: counts[n] / rates[n] for n, bank in enumerate(layout.banks) if counts[n]}
+
+
+def picture_of(histogram, kind, layout=None, **more):
+    if layout and histogram.name == "image":
+        more["charges"] = charges_of(histogram, layout)
+    fields = "era", "name", "binning", "first_pulse", "last_pulse", "complete", "run", "seq"
     return {
-        **{field: getattr(histogram, field) for field in fields},
+        **with_eras({field: getattr(histogram, field) for field in fields}),
         "kind": kind,
         "axis": histogram.axis and dataclasses.asdict(histogram.axis),
         "exposure": dataclasses.asdict(histogram.exposure),
@@ -34,14 +48,14 @@ def view(cluster, layout, with_bins, pipe):
     def summaries(instrument):
         for frame in instrument.summaries():
             fields = "seq", "first_pulse", "last_pulse", "complete", "events", "run_events"
-            fields += ("provisional",)
-            seen["summaries"].append({field: getattr(frame, field) for field in fields})
+            fields += "provisional", "era"
+            seen["summaries"].append(with_eras({field: getattr(frame, field) for field in fields}))
 
     def windows(instrument):
         for frame in instrument.windows(*names):
-            of = frame.first_pulse, frame.last_pulse
+            of = in_era(frame.era, frame.first_pulse), in_era(frame.era, frame.last_pulse)
             seen["pictures"] += [picture_of(frame[name], "window", of=of) for name in names]
-            reached[0] = frame.last_pulse
+            reached[0] = of[1]
 
     def newest(instrument):
         for frame in instrument.frames("image"):
@@ -59,10 +73,12 @@ def view(cluster, layout, with_bins, pipe):
         while True:
             time.sleep(1.5)
             if starts := [f["first_pulse"] for f in seen["summaries"] if not f["provisional"]]:
-                first, last = sorted(random.choices(starts, k=2))
-                for span, begin in ({"pulses": (first, last)}, first), ({"since": last}, last):
+                era = era_of(random.choice(starts))
+                first, last = sorted(random.choices([s for s in starts if era_of(s) == era], k=2))
+                since = {"since": id_of(last), "era": era}
+                for span, begin in (asking_for(first, last), first), (since, last):
                     old = instrument.histogram("image", **span)
-                    seen["pictures"].append(picture_of(old, "old", must_cover=(begin, last)))
+                    seen["pictures"].append(picture_of(old, "old", layout, must_cover=(begin, last)))
 
     def guarded(viewer):
         instrument = halvard.connect(layout.name, cluster.client_file, patience=PATIENCE)
@@ -90,6 +106,7 @@ class Operator:
         self.cluster, self.layout, self.draw = cluster, layout, random.Random(seed + 1)
         self.instrument = halvard.connect(layout.name, cluster.client_file, patience=PATIENCE)
         self.commands, self.ending, self.frames, self.run_until = [], False, frames, 0
+        self.turn, self.era = threading.Lock(), 0  # a fault may give orders in its place
         self.thread = in_background(self.work)
 
     def work(self):
@@ -97,7 +114,8 @@ class Operator:
         while not wait_until(lambda: self.ending, self.draw.uniform(0.2, 4)):
             orders = self.next_run, self.next_run, self.mask, self.veto, self.rebin, self.backfill
             try:
-                self.draw.choice(orders)()
+                with self.turn:
+                    self.draw.choice(orders)()
             except halvard.HalvardError as error:
                 self.commands.append({"kind": "error", "error": repr(error)})
         self.order_run("stop", "--no-wait")
@@ -106,27 +124,35 @@ class Operator:
         for _ in range(20):
             done = self.cluster.run("run", verb, self.layout.name, "--json", *options)
             if done.returncode == 0:
-                self.commands.append({"kind": verb, **json.loads(done.stdout)})
+                self.commands.append({"kind": verb, **with_eras(json.loads(done.stdout), self.era)})
                 return
             self.commands.append({"kind": "retry", "error": f"run {verb}: {done.stderr}"})
 
     def next_run(self):
         """Some runs last long enough for a rebuild to need snapshots and the archive."""
         if time.time() > self.run_until:
-            self.order_run("stop", "--no-wait")
-            self.order_run("start")
+            self.change_run()
             self.run_until = time.time() + self.draw.choice([0, 0, 0, 15, 45])
+
+    def change_run(self):
+        self.order_run("stop", "--no-wait")
+        self.order_run("start")
+
+    def note(self, kind, value, at):
+        self.commands.append({"kind": kind, "value": value, "at": in_era(self.era, at)})
 
     def set_at_some_pulse(self, kind, setter, value):
         """Half of the orders are for a pulse that is still to come, and must take effect there."""
-        at = self.draw.choice([None, self.frames[-1]["last_pulse"] + self.draw.randint(30, 300)])
+        now = id_of(self.frames[-1]["last_pulse"])
+        at = self.draw.choice([None, now + self.draw.randint(30, 300)])
+        at = at if self.frames[-1]["era"] == self.era else None
         try:
             answer = setter(value, at=at)
         except halvard.RefusedError:
             if at is None:
                 raise
             return  # that pulse has passed
-        self.commands.append({"kind": kind, "value": value, "at": at or answer})
+        self.note(kind, value, at or answer)
 
     def mask(self):
         ids = sorted({int(self.draw.choice(self.layout.ids)) for _ in range(40)})
@@ -134,6 +160,10 @@ class Operator:
 
     def veto(self):
         self.set_at_some_pulse("veto_mask", self.instrument.set_veto_mask, self.draw.randrange(8))
+
+    def veto_now(self):
+        bits = self.draw.randrange(8)
+        self.note("veto_mask", bits, self.instrument.set_veto_mask(bits))
 
     def rebin(self, name="d_spacing", backfill=False):
         quantity = self.draw.choice(["d_spacing", "wavelength", "q"])
@@ -143,7 +173,7 @@ class Operator:
         at = self.instrument.set_histogram(name, axis, groups_per_bank=groups, backfill=backfill)
         value = {"axis": quantity, "range": [low, high], "bins": bins, "groups_per_bank": groups}
         value.update(name=name, logarithmic=axis.logarithmic, backfill=backfill)
-        self.commands.append({"kind": "histogram", "value": value, "at": at})
+        self.note("histogram", value, at)
 
     def backfill(self):
         self.rebin("extra", backfill=True)
