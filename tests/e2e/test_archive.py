@@ -124,6 +124,14 @@ def test_a_lead_in_leaves_alone_the_run_during_which_another_was_cancelled(clust
     assert_exact(cluster, 1, ledger, "--archive", cluster.data / "archiver-0")
 
 
+def test_a_run_that_is_going_on_is_not_deleted(cluster):
+    cluster.run("run", "start", "small")
+    ledger = cluster.generate(1, run=False)
+    assert "Stop it first" in refusal(cluster, "archive", "delete", "small", "--run", 1, "--yes")
+    cluster.run("run", "stop", "small")
+    assert_exact(cluster, 1, ledger)
+
+
 def test_two_hundred_short_runs_back_to_back_are_each_exact(cluster):
     pulse = cluster.generate(1, run=False)[-1]["pulse"] + 1
     runs = {}
