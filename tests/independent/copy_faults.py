@@ -12,6 +12,8 @@ from disk_faults import FILLING_RATE
 
 from cluster import all_are, send_signal, wait_until
 
+REPAIRED = "archive_repaired_entries_total"
+
 
 def copy(folder, to):
     subprocess.run(["cp", "-a", folder, to], check=True)
@@ -26,8 +28,8 @@ class CopyFaults:
     def refresh(self):
         self.known = [process for process in self.cluster.processes() if process["pid"]]
 
-    def status_of(self, name):
-        return next(process for process in self.cluster.processes() if process["name"] == name)
+    def status_of(self, name, *options):
+        return next(p for p in self.cluster.processes(*options) if p["name"] == name)
 
     def every_disk(self, role, how):
         """One after another, with only the repair between. An old run must then recount."""
@@ -37,10 +39,23 @@ class CopyFaults:
             self.known = [p for p in self.known if p["role"] != role or p["name"] == name]
             self.notes["victims"] = []
             fired &= bool(self.disk(role, how))
+            if (role, how) == ("archiver", "damaged"):
+                fired &= self.await_scrub(name) and self.await_repair()
             if self.notes["unrepaired"]:
                 return fired
         self.notes["victims"] = names
         return fired and all(self.recounts(run) for run in self.finished_runs()[-1:])
+
+    def await_scrub(self, name):
+        """Until then a clean status says nothing of damage. Returns whether it found some."""
+
+        def metrics_after_a_pass():
+            time.sleep(0.2)
+            metrics = self.status_of(name, "--metrics").get("metrics", {})
+            return metrics.get("archive_scrub_passes_total") and metrics
+
+        metrics = wait_until(metrics_after_a_pass, 180)
+        return bool(metrics and (metrics["archive_damaged_total"] or metrics[REPAIRED]))
 
     def finished_runs(self):
         """Those that have events, newest first."""
@@ -52,7 +67,8 @@ class CopyFaults:
         return self.command("recount", self.name, "--run", run["id"], *options)
 
     def wrong_disk(self, role, how):
-        """It is `foreign`, a `sibling`'s, or `cloned`: of this cluster, with another history."""
+        """It is `foreign`, a `sibling`'s, or `cloned`: of this cluster, with another history.
+        A log disk that is `long-cloned` may be too old to compare, and pass for an old copy."""
         pids = self.choose(role)
         name = self.notes["victims"][0]
         folder = self.folder_of(name)
@@ -62,7 +78,7 @@ class CopyFaults:
             there = self.cluster.data_of(self.cluster.host_of(sibling)) / other
             self.hold([sibling["pid"]], 0, lambda: copy(there, spare))
         else:
-            found = sorted((self.cluster.folder / how).glob(f"*/{role}-?"))
+            found = sorted((self.cluster.folder / how.removeprefix("long-")).glob(f"*/{role}-?"))
             copy(next((one for one in found if one.name == name), found[0]), spare)
         send_signal(pids, signal.SIGSTOP)
         fired = all_are(pids, "T")
@@ -77,6 +93,8 @@ class CopyFaults:
             status = self.status_of(name)
             return status["state"] == "excluded" or "another history" in str(status["problems"])
 
+        if how == "long-cloned" and not wait_until(is_named, 3):
+            return self.await_repair() and fired
         if not wait_until(is_named, 20):
             self.notes["failed"] = f"the status does not name it: {self.status_of(name)}"
         time.sleep(1)
@@ -91,6 +109,10 @@ class CopyFaults:
     def host_gone(self, role="log"):
         """Recount, export and deletion without one host's processes and files. On one machine, a
         host is the log node, archiver and etcd member of one number."""
+        for _ in range(2 - len(self.finished_runs())):
+            time.sleep(1)
+            with self.operator.turn:
+                self.operator.change_run()
         runs = wait_until(lambda: (runs := self.finished_runs())[1:] and runs, 90)
         if not runs:
             return False

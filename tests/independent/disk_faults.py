@@ -15,7 +15,7 @@ from cluster import all_are, in_background, send_signal, wait_until
 SLOW_SYNC_SECONDS = 0.3
 FILLING_RATE = 4e6
 STORES = "log", "archiver", "etcd"
-WRONG_DISKS = "foreign", "sibling", "cloned"
+WRONG_DISKS = "foreign", "sibling", "cloned", "long-cloned"
 # A log node keeps a quarter of its limit in reserve, and a sixteenth for its next two files.
 FULL_FROM = 2 / 3
 

@@ -23,10 +23,13 @@ def with_eras(item, era=0):
     if not isinstance(item, dict):
         return item
     era = era if item.get("era") is None else item["era"]
-    return {
+    lifted = {
         key: in_era(era, value) if key in PULSE_KEYS and value is not None else with_eras(value, era)
         for key, value in item.items()
     }
+    if item.get("last_era") is not None:
+        lifted["last_pulse"] = in_era(item["last_era"], item["last_pulse"])
+    return lifted
 
 
 def without_eras(item):

@@ -34,7 +34,8 @@ class Faults(CopyFaults, DiskFaults, GapFaults, LinkFaults, Operations, SourceFa
     def deck(self):
         """Every fault once, shuffled, as a method's name and its arguments."""
         cards = [(kind, role) for kind in ("kill", "pause", "slow") for role in ROLES]
-        cards += [("everything_and_a_disk", r, how) for r in ("log", "archiver") for how in SPOILT]
+        cards += [("everything_and_a_disk", "log", how) for how in SPOILT]
+        cards += [("everything_and_a_disk", "archiver", h) for h in SPOILT if h != "damaged"]
         cards += [("everything_and_a_disk", "etcd", how) for how in SPOILT if how != "old"]
         cards += [("crash_loop", role) for role in ("worker", self.draw.choice(HOSTED))]
         cards += [("kill_without", "etcd", r) for r in ("root", "ingest", "log", "gateway")]
@@ -62,26 +63,31 @@ class Faults(CopyFaults, DiskFaults, GapFaults, LinkFaults, Operations, SourceFa
             plain += ["silent_source", "killed_source", "killed_source", "bad_batches"]
             plain += ["wrong_clock", "pulse_jump", "overload", "closed_source"]
         cards += [(name,) for name in plain] + self.disk_cards() + self.gap_cards()
+        return self.shuffled(cards)
+
+    def shuffled(self, cards):
+        """The last is played first. A cloned log disk is known for one only until every stream has
+        a new writer, and a scrub of the archives soon takes minutes."""
         self.draw.shuffle(cards)
-        return cards
+        early = {("every_disk", "archiver", "damaged"): 1, ("every_disk", "log", "cloned"): 2}
+        return sorted(cards, key=lambda card: early.get(card, 0))
 
     def disk_cards(self):
-        cards = [("every_disk", role, how) for role in STORES for how in SPOILT + WRONG_DISKS]
+        cards = [("every_disk", role, how) for role in STORES for how in SPOILT + WRONG_DISKS[:3]]
+        cards += [("every_disk", "log", "long-cloned")]
         cards += [("etcd_lost", how) for how in ("empty", "old", "stopped")]
         if self.beam:
             cards += [("host_gone", "log"), ("host_gone", "archiver")]
             if self.cluster.settings.get("log_limit_gb", 16) <= SMALL_LOG_GB:
                 cards += [("etcd_away",)]
-        self.draw.shuffle(cards)
-        return cards
+        return self.shuffled(cards)
 
     def gap_cards(self):
         cards = [("timing_gap", how) for how in ("silent", "closes", "fifth")]
         cards += [("declared_loss",), ("bank_signs_off",), ("killed_mid_batch",)] * 2
         cards += [("timing_restart", *victim) for victim in ([], ["root"], ["ingest"])]
         cards += [("stale_commands", "gateway"), ("stale_commands", "ingest"), ("closed_source",)]
-        self.draw.shuffle(cards)
-        return cards if self.beam else []
+        return self.shuffled(cards) if self.beam else []
 
     def link_cards(self):
         cards = [("cut", r, way) for r in (*HOSTED, "clients") for way in ("in", "out", "both")]

@@ -39,7 +39,8 @@ def export(cluster, layout, run, *options):
         for name in names:
             bank = entry["instrument"][name]
             facts["charges"][name] = float(bank["proton_charge"][()])
-            masked = bank["detector_number"][()][bank["pixel_mask"][()] != 0]
+            ids = bank["detector_number"][()]
+            masked = ids[bank["pixel_mask"][()] != 0] if "pixel_mask" in bank else []
             facts["counts"] += int((~np.isin(entry[f"{name}_events/event_id"], masked)).sum())
     path.unlink()
     return facts

@@ -29,9 +29,9 @@ def charges_of(image, layout):
 def picture_of(histogram, kind, layout=None, **more):
     if layout and histogram.name == "image":
         more["charges"] = charges_of(histogram, layout)
-    fields = "era", "name", "binning", "first_pulse", "last_pulse", "complete", "run", "seq"
+    fields = "era", "last_era", "name", "binning", "first_pulse", "last_pulse", "complete", "run", "seq"
     return {
-        **with_eras({field: getattr(histogram, field) for field in fields}),
+        **with_eras({field: getattr(histogram, field, None) for field in fields}),
         "kind": kind,
         "axis": histogram.axis and dataclasses.asdict(histogram.axis),
         "exposure": dataclasses.asdict(histogram.exposure),
