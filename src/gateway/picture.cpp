@@ -227,6 +227,7 @@ Bytes encode_picture(const Instrument& instrument, const Summed& summed, const C
                     {"first_run", run_or_null(extent.first_run)},
                     {"last_run", run_or_null(extent.last_run)},
                     {"era", empty ? Json() : Json(era_of(extent.begin))},
+                    {"last_era", empty ? Json() : Json(era_of(extent.end - 1))},
                     {"first_pulse", empty ? Json() : Json(id_of(extent.begin))},
                     {"last_pulse", empty ? Json() : Json(id_of(extent.end - 1))},
                     {"complete", extent.complete},

@@ -36,6 +36,8 @@ def test_runs_keep_their_own_pulse_ids_across_a_restart_of_timing(cluster, tmp_p
         assert (header["era"], header["first_pulse"], header["last_pulse"]) == (era, first, last)
         assert header["exposure"]["events"] == sum(line["events"] for line in ledger)
     assert cluster.bins("image", "since:12")[1]["first_pulse"] == 12
+    _, across = cluster.bins("image", f"since:{before[0]['pulse']}", era=0)
+    assert (across["era"], across["last_era"], across["last_pulse"]) == (0, 1, after[-1]["pulse"])
     assert cluster.api("state")["era"] == 1
 
     cluster.run("export", "small", "--run", 2, "--output", tmp_path / "run.nxs")

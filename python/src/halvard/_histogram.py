@@ -74,6 +74,8 @@ class Histogram:
     """By group and bin; or for an image by pixel, bank after bank and row after row."""
     exposure: Exposure
     era: int | None
+    last_era: int | None
+    """That of the last pulse, which differs from `era` in a sum across a restart of timing."""
     first_pulse: int | None
     last_pulse: int | None
     run: int | None
