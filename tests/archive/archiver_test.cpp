@@ -220,7 +220,11 @@ TEST(ArchiverStorm, LosesNothingWhateverStrikes) {
     for (int round = 0; round < 12; ++round) {
       site.story.run(1 + site.world.below(6));
       site.commit();
-      ASSERT_TRUE(round != 2 || (site.give(order, 0).done && site.give(order, 1).done));
+      // Half of the orders are not waited for, so that faults strike a deletion under way.
+      for (size_t keeper = 0; round == 2 && keeper < 2; ++keeper) {
+        const bool waits = seed % 2 == 0;
+        ASSERT_TRUE(site.give(order, keeper, waits ? 300 : 1).done || !waits);
+      }
       if (site.world.below(4) == 0) site.restart_with(unlucky, Site::empty_disk());
       site.world.run_for(site.world.between(0s, 2s));
       strike(site);

@@ -178,13 +178,13 @@ class Site {
   bool recounts(RunId id) { return recounts(id, 0) && recounts(id, 1); }
 
   /// Gives one archiver the order, and waits until it is done.
-  DeleteReply give(const Deletion& order, size_t archiver = 0) {
+  DeleteReply give(const Deletion& order, size_t archiver = 0, int turns = 300) {
     const std::unique_ptr<Link> link = env_.dial(kArchivers.at(archiver));
     DeleteReply reply;
     link->on_message = [&](const Message& message) {
       reply = decode<DeleteReply>(message.body).value();
     };
-    for (int turn = 0; turn < 300 && !reply.done; ++turn, world.run_for(100ms)) {
+    for (int turn = 0; turn < turns && !reply.done; ++turn, world.run_for(100ms)) {
       link->send(DeleteRequest{"story", {order}});
     }
     return reply;
