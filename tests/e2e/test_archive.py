@@ -64,7 +64,9 @@ def test_a_run_several_times_the_log_stays_exact_while_the_archiver_is_killed(st
 def test_recount_needs_only_the_archive_and_no_cluster(cluster):
     ledger = cluster.generate(2)
     assert_exact(cluster, 1, ledger, "--archive", cluster.data / "archiver-0")
-    wait_for(lambda: cluster.run("archive", "check", "small", check=False).returncode == 0, "copies")
+    wait_for(
+        lambda: cluster.run("archive", "check", "small", check=False).returncode == 0, "copies"
+    )
     assert cluster.audited_run(1)["recount"]["equal"]
     assert "no finished run 2" in refusal(cluster, "recount", "small", "--run", 2)
     cluster.stop()
@@ -97,7 +99,9 @@ def test_a_full_archive_ends_in_backpressure_and_deleting_a_run_relieves_it(star
     wait_for(lambda: "waiting" in generator.errors(), "the generator to be held back")
     assert len(generator.ledger()) < 8 * 60
 
-    assert "no finished run 3" in refusal(cluster, "archive", "delete", "small", "--run", 3, "--yes")
+    assert "no finished run 3" in refusal(
+        cluster, "archive", "delete", "small", "--run", 3, "--yes"
+    )
     cluster.run("archive", "delete", "small", "--run", 1, "--yes")
     generator.wait()
     assert len(generator.ledger()) == 8 * 60

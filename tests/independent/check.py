@@ -158,7 +158,7 @@ def make_record(options, cluster, layout):
     time.sleep(4)
     metrics = [process.get("metrics", {}) for process in cluster.processes("--metrics")]
     record["piece_bytes"] = sum(one.get("pieces_received_bytes_total", 0) for one in metrics)
-    if options.rate < PIECES_RATE * len(layout.detectors) or os.environ.get("NOPIECES"):
+    if options.rate < PIECES_RATE * len(layout.detectors):
         record["piece_bytes"] = None
     players = beam, operator, audience.pid
     faults = Faults(cluster, layout, *players, options.seed, options.longest_pause)

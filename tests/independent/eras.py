@@ -24,7 +24,9 @@ def with_eras(item, era=0):
         return item
     era = era if item.get("era") is None else item["era"]
     lifted = {
-        key: in_era(era, value) if key in PULSE_KEYS and value is not None else with_eras(value, era)
+        key: in_era(era, value)
+        if key in PULSE_KEYS and value is not None
+        else with_eras(value, era)
         for key, value in item.items()
     }
     if item.get("last_era") is not None:

@@ -62,7 +62,9 @@ class GapFaults:
                 fired = self.command("timing", "restart", self.name) and fired
                 if killing:
                     killing.join()
-                fired = beam.begin_era(self.draw.choice([beam.pulses[-150:][0], 1, 10**12])) and fired
+                fired = (
+                    beam.begin_era(self.draw.choice([beam.pulses[-150:][0], 1, 10**12])) and fired
+                )
                 self.operator.era += 1
                 self.operator.order_run("start")
         return fired

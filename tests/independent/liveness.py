@@ -19,7 +19,9 @@ def stretches_not_live(batches):
                 stretches.append(join := [since, batch["pulse"]])
                 since = None
             join[1] = min(join[1], batch["pulse"])  # of several open pulses, the earliest
-        stretches += [(lost["first_pulse"], lost["last_pulse"] + 1) for lost in head.get("lost", [])]
+        stretches += [
+            (lost["first_pulse"], lost["last_pulse"] + 1) for lost in head.get("lost", [])
+        ]
         closed = max(closed, head.get("closed", 0))
         if head.get("sign_off") and since is None:
             since = max(closed, reach)

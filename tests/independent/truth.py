@@ -46,7 +46,9 @@ class Truth:
         saved = [batch for batch in record.get("batches", []) if batch.get("outcome") == "saved"]
         self.counting = [*layout.detectors, *layout.monitors]
         self.not_live = {
-            source: stretches_not_live(b for b in record.get("batches", []) if b["source"] == source)
+            source: stretches_not_live(
+                b for b in record.get("batches", []) if b["source"] == source
+            )
             for source in self.counting
         }
         for batch in saved:

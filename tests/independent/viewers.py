@@ -29,7 +29,17 @@ def charges_of(image, layout):
 def picture_of(histogram, kind, layout=None, **more):
     if layout and histogram.name == "image":
         more["charges"] = charges_of(histogram, layout)
-    fields = "era", "last_era", "name", "binning", "first_pulse", "last_pulse", "complete", "run", "seq"
+    fields = (
+        "era",
+        "last_era",
+        "name",
+        "binning",
+        "first_pulse",
+        "last_pulse",
+        "complete",
+        "run",
+        "seq",
+    )
     return {
         **with_eras({field: getattr(histogram, field, None) for field in fields}),
         "kind": kind,
@@ -78,7 +88,9 @@ def view(cluster, layout, with_bins, pipe):
                 since = {"since": id_of(last), "era": era}
                 for span, begin in (asking_for(first, last), first), (since, last):
                     old = instrument.histogram("image", **span)
-                    seen["pictures"].append(picture_of(old, "old", layout, must_cover=(begin, last)))
+                    seen["pictures"].append(
+                        picture_of(old, "old", layout, must_cover=(begin, last))
+                    )
 
     def guarded(viewer):
         instrument = halvard.connect(layout.name, cluster.client_file, patience=PATIENCE)
