@@ -17,3 +17,20 @@ angle, instead of slices across all of them.
 Tubes are often wired in pairs, so that every other one runs down. Those had a range for half their pixels, so
 `alternating` is a part of the order. A draft tries all 16 orders and takes the one with the fewest ranges.
 Any other numbering still lists its ids, at the old speed.
+
+## Figures
+
+`tests/nexus/id_order_bench.py`, before and after 3f4411a: 1024 x 1024 pixels and 10 M events. The fold is on one
+core, with a delta for each source. Replay and recount are whole commands, start included, as medians of five.
+The machine had a load of 20 to 45 on 32 cores, and the ranges are over all runs. Rates are M events/s.
+
+| layout | runs | draft | fold | replay | recount |
+| --- | --- | --- | --- | --- | --- |
+| rows, before | 1 | 614 bytes | 140 to 210 | 40 | 14 |
+| tubes, before | 1 | 8.9 MB | 54 to 55 | 8 | 6 |
+| rows, after | 3 | 614 bytes | 158 to 283 | 39 to 58 | 15 to 34 |
+| tubes, after | 3 | 641 bytes | 168 to 281 | 30 to 44 | 14 to 21 |
+| alternating tubes, after | 1 | 660 bytes | 179 to 257 | 39 | 17 |
+
+The same code now handles each event in all three layouts. The ranges overlap, but the load was too uneven to
+rule out a small difference.

@@ -14,7 +14,7 @@ be edited once it has data, so the changelog's advice to mend the file first cou
 | A key in the kept description | Its absence would mean old in `client.toml` and new in a facility file, and a host with an empty disk has neither. |
 | Read by the old rules whenever the new refuse | It keeps the misreadings for new tables, and misses the two silent cases. |
 
-We chose to let a copy's name say its rules, and to change no stored byte. `up` reads each table both ways. If
+In 5d2c38e we chose to let a copy's name say its rules, and to change no stored byte. `up` reads each table both ways. If
 the values are equal it takes the old name, so all hosts agree whichever version first saw it. If not, the old
 name is taken only where the directory already keeps those banks, or another host reports that digest. The
 second is for a host whose disk is replaced: without it, such a cluster could never get a new host.
