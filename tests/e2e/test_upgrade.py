@@ -20,7 +20,9 @@ def test_it_opens_whole_and_gains_its_second_copy(start_cluster):
     assert "were deleted by" in cluster.run("recount", "small", "--run", 1, check=False).stderr
 
     cluster.wait_for_health()
-    wait_for(lambda: cluster.run("archive", "check", "small", check=False).returncode == 0, "copies")
+    wait_for(
+        lambda: cluster.run("archive", "check", "small", check=False).returncode == 0, "copies"
+    )
     cluster.stop()
     for name in ("archiver-0", "log-0", "log-1", "log-2"):
         shutil.rmtree(cluster.data / name)
