@@ -34,6 +34,7 @@ from binning import Layout
 from eras import asking_for
 from faults import Faults
 from newcomers import Newcomers
+from outside import OutsideCluster, OutsideFaults
 from truth import Truth
 
 from cluster import Cluster, wait_until
@@ -92,7 +93,8 @@ def recount_with_everything_stopped(cluster, layout, record):
 
 def ask_fresh_gateways(cluster, layout, record, faults):
     """Gateways that have seen none of it must give old windows in the binning of their time."""
-    record["faults"].append(faults.strike(("whole_role", "gateway")))
+    if cluster.ups:
+        record["faults"].append(faults.strike(("whole_role", "gateway")))
     instrument, windows = (
         halvard.connect(layout.name, cluster.client_file),
         judge.first_complete(record),
@@ -161,8 +163,13 @@ def make_record(options, cluster, layout):
     if options.rate < PIECES_RATE * len(layout.detectors):
         record["piece_bytes"] = None
     players = beam, operator, audience.pid
-    faults = Faults(cluster, layout, *players, options.seed, options.longest_pause)
-    strike_for(options.seconds, faults, options.faults, record, newcomers)
+    kind = OutsideFaults if options.outside else Faults
+    faults = kind(cluster, layout, *players, options.seed, options.longest_pause)
+    if options.outside:
+        print(f"strike the cluster for the next {options.seconds:.0f} s", flush=True)
+        strike_for(None, faults, [f"outside:{options.seconds}"], record, newcomers)
+    else:
+        strike_for(options.seconds, faults, options.faults, record, newcomers)
     if beam:
         record.update(operator.finish())
         time.sleep(2)
@@ -183,6 +190,24 @@ def make_record(options, cluster, layout):
     record["last_seq"] = record["frames"][-1]["seq"]
     record["histories"] = raw_api.history_at_each_gateway(cluster, layout.name, record["last_seq"])
     record["machine"] = [json.loads(line) for line in probe.read_text().splitlines()]
+    return record
+
+
+def record_in(folder, options, layout):
+    if options.outside:
+        cluster = OutsideCluster(options.program, options.outside, folder)
+    else:
+        settings = tomllib.loads("\n".join(options.set))
+        cluster = Cluster(options.program, options.config, folder, options.spread, **settings)
+    try:
+        if cluster.hosts and re.search("disks|foreign|cloned", str(options.faults or "disks")):
+            cluster.make_wrong_disks(layout.name, options.config)
+        cluster.start()
+        record = make_record(options, cluster, layout)
+    finally:
+        cluster.stop()
+    if not options.outside:
+        recount_with_everything_stopped(cluster, layout, record)
     return record
 
 
@@ -215,6 +240,7 @@ def main():
     add("--generate", action="store_true", help="play `halvard generate`, and judge by its ledger")
     add("--faults", nargs="+", default=[], help="only these: pause:root:60, disks, gaps...")
     add("--spread", action="store_true", help="on many hosts, with links to cut; needs root")
+    add("--outside", type=Path, metavar="CLIENT.TOML", help="a cluster that you run and strike")
     add("--set", nargs="+", default=[], metavar="KEY=VALUE", help="in the [cluster] table")
     add("--unjudged", action="store_true", help="only keep the record, for --record")
     add("--longest-pause", type=float, default=7)
@@ -222,6 +248,8 @@ def main():
     add("--record", type=Path, help="judge this record of an earlier failure again")
     add("--tamper", action="store_true", help="also show that a spoilt record is caught")
     options = parser.parse_args()
+    if options.outside and not options.seconds:
+        parser.error("--outside needs --seconds")
     if options.spread:
         network.leave_the_machines_network()
     signal.signal(signal.SIGTERM, lambda *_: sys.exit(1))  # so that the cluster is stopped
@@ -231,16 +259,7 @@ def main():
     else:
         folder = Path(tempfile.mkdtemp(prefix=f"{layout.name}-{options.seed}-"))
         print(f"working in {folder}, which is kept if the check fails", flush=True)
-        settings = tomllib.loads("\n".join(options.set))
-        cluster = Cluster(options.program, options.config, folder, options.spread, **settings)
-        try:
-            if not options.faults or re.search("disks|foreign|cloned", str(options.faults)):
-                cluster.make_wrong_disks(layout.name, options.config)
-            cluster.start()
-            record = make_record(options, cluster, layout)
-        finally:
-            cluster.stop()
-        recount_with_everything_stopped(cluster, layout, record)
+        record = record_in(folder, options, layout)
         (folder / "record.pickle").write_bytes(pickle.dumps(record))
     if options.unjudged:
         return 0

@@ -76,7 +76,7 @@ class GapFaults:
             self.operator.change_run()
             for _ in range(135):
                 self.operator.veto_now()
-                time.sleep(0.02)
+                time.sleep(0.05)  # the limit is 20 a second
 
         with self.operator.turn:
             return all(self.hold([pid], 0, give_orders) for pid in self.choose(role, 2))
