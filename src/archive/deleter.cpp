@@ -40,7 +40,8 @@ struct Walk {
         hole ? OffsetRange{*cursor, extent->offsets.begin} : extent->offsets;
     cursor = offsets.end;
 
-    const Pulse reach = files->reach_around(offsets).second;
+    // Only what follows can show that a hole is inside, so a chunk is judged by that too.
+    const Pulse reach = files->reach_around({offsets.end, offsets.end}).second;
     const bool inside = closed >= order.begin && reach <= order.end && offsets.end < files->end();
     if (inside && !hole) files->remove(*extent);
     if (inside && writes) {
