@@ -21,7 +21,7 @@ constexpr Duration kSharedBusyTime = 2s;
 /// A lane that has been behind for the first of these is short of something that every further feed
 /// takes more of. It keeps only one for the second, and then tries the others again.
 constexpr Duration kLongBehind = 1s;
-constexpr Duration kThriftTime = 4s;
+constexpr Duration kThriftTime = 10s;
 
 Duration backed_off(Duration delay, uint32_t attempts) {
   const uint32_t doublings = attempts - std::min(attempts, kPromptAttempts);
@@ -229,8 +229,7 @@ void Lane::overdue() {
 
 void Lane::thin_out() {
   const Instant now = env_.now();
-  const bool crawling =
-      owed_since_ && now - behind_since_ > kLongBehind && now - progress_at_ < kReviewInterval;
+  const bool crawling = owed_since_ && now - behind_since_ > kLongBehind;
   // A home that has not been left behind is kept, since the plan spreads the load evenly.
   const size_t kept = feeds_.contains(0) && !feeds_.at(0).asked_at ? 0 : fastest_;
   if (!crawling || feeds_.size() < 2 || !feeds_.contains(kept)) return;
