@@ -1,0 +1,215 @@
+/*
+ * A frame's summary commits first, and its bins follow in the frame stream (src/root).
+ *
+ * Two roots take the two streams over TERMS times in all, each stream by itself and in any order.
+ * A leader publishes any part of a run's CELLS, which stand for the shares of its windows, and then
+ * finishes the run. A root may lose its memory at any step, and any step may be delayed for ever.
+ * With OLD, the frame stream has an entry from before there was a summary stream.
+ *
+ * A stream is what log.pml shows it to be: opening it fences its last writer, keeps what that
+ * committed, and keeps any prefix of the rest.
+ *
+ * Each BUG_ switch breaks one rule. model/check expects the checker to find a wrong answer for each.
+ */
+
+#define ALL ((1 << CELLS) - 1)
+#define FINISH (1 << CELLS) /* a commit is a set of cells, or this with the run's totals */
+#define SIZE (CELLS + 2)
+#define NOBODY 2
+#define CLOSED 255
+#define MAX(a, b) ((a) > (b) -> (a) : (b))
+
+/* Both streams are indexed by a commit's place in the frame stream. */
+typedef Stream {
+  byte commit[SIZE];
+  byte written, committed;
+  byte owner = NOBODY;
+}
+Stream summaries, frames;
+byte saved_bins[SIZE];
+
+typedef Root {
+  byte summaries_end = CLOSED, frames_end = CLOSED; /* as its writers were told */
+  bool leading, finished;
+  byte commit[SIZE], bins[SIZE]; /* `bins` is 0 where they must be folded again */
+  byte next, published, written, saved; /* how far its commits have come, at each step */
+  byte counted, totals; /* the cells in the appender's book, and in the follower's totals */
+}
+Root roots[2];
+byte terms;
+
+byte events = ALL; /* the cells whose events have not been deleted */
+byte shown[SIZE], newest_shown, counted_once;
+byte asked_after, awaited = CLOSED; /* one request for a fresh picture */
+hidden byte i;
+
+#define R roots[r]
+
+/* A viewer may see a commit as soon as either stream has it. */
+inline display(at, what) {
+  if
+  :: at < newest_shown -> assert(shown[at] == what)
+  :: else ->
+    assert(at == newest_shown);
+    newest_shown++;
+    shown[at] = what;
+    if
+    :: what & FINISH -> assert(what == (FINISH | ALL))
+    :: else -> assert(!(counted_once & what)); counted_once = counted_once | what
+    fi
+  fi
+}
+
+inline commit_summary() {
+  display(summaries.committed, summaries.commit[summaries.committed]);
+  summaries.committed++
+}
+
+inline commit_frame() {
+  display(frames.committed, frames.commit[frames.committed]);
+  assert(saved_bins[frames.committed] == frames.commit[frames.committed]);
+  frames.committed++
+}
+
+inline drop_uncommitted(stream) {
+  for (i : stream.committed .. SIZE - 1) { stream.commit[i] = 0 }
+  stream.written = stream.committed
+}
+
+inline forget() {
+  for (i : 0 .. SIZE - 1) { R.commit[i] = 0; R.bins[i] = 0 }
+  R.summaries_end = CLOSED; R.frames_end = CLOSED;
+  R.leading = false; R.finished = false;
+  R.next = 0; R.published = 0; R.written = 0; R.saved = 0; R.counted = 0; R.totals = 0;
+  if :: summaries.owner == r -> summaries.owner = NOBODY :: else fi;
+  if :: frames.owner == r -> frames.owner = NOBODY :: else fi
+}
+
+inline lead() {
+  R.leading = true;
+  R.saved = R.frames_end;
+  R.written = R.saved;
+#if defined(BUG_UNSAVED_SUMMARIES_IGNORED)
+  R.next = R.frames_end;
+#elif defined(BUG_OLD_FRAMES_IGNORED)
+  R.next = R.summaries_end;
+#else
+  R.next = MAX(R.summaries_end, R.frames_end);
+#endif
+  for (i : 0 .. R.next - 1) {
+    R.commit[i] = (i < R.saved -> frames.commit[i] : summaries.commit[i]);
+    R.counted = R.counted | (R.commit[i] & ALL);
+    R.finished = R.finished || (R.commit[i] & FINISH);
+    if
+    :: i < R.saved -> R.totals = R.totals | (R.commit[i] & ALL)
+    :: i >= R.saved && (R.commit[i] & FINISH) -> R.bins[i] = R.commit[i] /* in the summary */
+    :: else
+    fi
+  }
+  R.published = R.next
+}
+
+inline append(what) {
+  R.commit[R.next] = what;
+  R.bins[R.next] = what;
+  R.counted = R.counted | (what & ALL);
+  if
+  :: summaries.owner == r ->
+    if :: summaries.written == summaries.committed -> summaries.committed = R.next :: else fi;
+    summaries.commit[R.next] = what;
+    summaries.written = R.next + 1
+  :: else
+  fi;
+  R.next++
+}
+
+#ifdef BUG_BINS_SAVED_BEFORE_COMMIT
+#define MAY_SAVE (R.written < R.next)
+#else
+#define MAY_SAVE (R.written < R.published)
+#endif
+#ifdef BUG_RUN_FINISHED_BEFORE_ITS_BINS
+#define RUN_IS_WHOLE (R.counted == ALL)
+#else
+#define RUN_IS_WHOLE (R.totals == ALL)
+#endif
+#ifdef BUG_WHOLE_WINDOW_FOLDED_AGAIN
+#define FOLDED_AGAIN (R.commit[R.written] | (R.commit[R.written] & 3 -> 3 : 0))
+#else
+#define FOLDED_AGAIN R.commit[R.written]
+#endif
+#define MAY_PUBLISH(cells) (R.leading && (cells) <= ALL && !(R.counted & (cells)))
+
+proctype root(byte r) {
+  do
+  :: atomic { terms < TERMS -> terms++; forget(); R.summaries_end = CLOSED - 1; R.frames_end = CLOSED - 1 }
+  :: atomic { R.summaries_end == CLOSED - 1 ->
+      do :: summaries.committed < summaries.written -> commit_summary() :: break od;
+      drop_uncommitted(summaries);
+      summaries.owner = r;
+      R.summaries_end = summaries.committed }
+  :: atomic { R.frames_end == CLOSED - 1 ->
+      do :: frames.committed < frames.written -> commit_frame() :: break od;
+      drop_uncommitted(frames);
+      frames.owner = r;
+      R.frames_end = frames.committed }
+  :: d_step { !R.leading && R.summaries_end <= SIZE && R.frames_end <= SIZE -> lead() }
+  :: d_step { MAY_PUBLISH(1) -> append(1) }
+  :: d_step { MAY_PUBLISH(2) -> append(2) }
+  :: d_step { MAY_PUBLISH(3) -> append(3) }
+  :: d_step { MAY_PUBLISH(4) -> append(4) }
+  :: d_step { R.leading && !R.finished && RUN_IS_WHOLE -> R.finished = true; append(FINISH | R.totals) }
+  :: d_step { R.leading && summaries.owner == r && R.published < summaries.committed -> R.published++ }
+  :: d_step { R.leading && R.written < R.next && R.bins[R.written] == 0 ->
+      /* Only a root that has been replaced may find the events gone. */
+      assert(frames.committed > R.written || (events & R.commit[R.written]) == R.commit[R.written]);
+      R.bins[R.written] = FOLDED_AGAIN }
+  :: d_step { R.leading && MAY_SAVE && R.bins[R.written] != 0 ->
+      if
+      :: frames.owner == r ->
+        frames.commit[frames.written] = R.commit[R.written];
+        saved_bins[frames.written] = R.bins[R.written];
+        frames.written++
+      :: else
+      fi;
+      R.written++ }
+  :: d_step { R.leading && frames.owner == r && R.saved < frames.committed ->
+      R.totals = R.totals | (R.bins[R.saved] & ALL);
+      R.saved++ }
+  od
+}
+
+#ifdef BUG_EVENTS_DELETED_BY_SUMMARIES
+#define DELETABLE summaries
+#else
+#define DELETABLE frames
+#endif
+#ifdef BUG_PICTURE_AWAITS_ONLY_FRAME_STREAM
+#define NEWEST frames.committed
+#else
+#define NEWEST MAX(summaries.committed, frames.committed)
+#endif
+
+init {
+  atomic {
+#ifdef OLD
+    frames.commit[0] = 1; saved_bins[0] = 1; frames.written = 1;
+    commit_frame();
+#endif
+    run root(0);
+    run root(1)
+  }
+  do
+  :: d_step { summaries.committed < summaries.written -> commit_summary() }
+  :: d_step { frames.committed < frames.written -> commit_frame() }
+  :: d_step { DELETABLE.committed > 0 -> events = events & ~DELETABLE.commit[DELETABLE.committed - 1] }
+  :: d_step { awaited == CLOSED -> asked_after = newest_shown; awaited = NEWEST }
+  :: d_step { awaited <= frames.committed ->
+      assert(frames.committed >= asked_after);
+      asked_after = 0; awaited = CLOSED }
+#ifdef WITNESS
+  /* The search does reach a run that is finished and saved after every takeover. */
+  :: d_step { terms == TERMS && frames.committed > CELLS -> assert(false) }
+#endif
+  od
+}
