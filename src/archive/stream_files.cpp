@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <system_error>
 
+#include "frames/summary_stream.hpp"
+
 namespace halvard::archive {
 namespace {
 
@@ -24,6 +26,7 @@ std::vector<std::string> streams_of(const Instrument& instrument) {
   }
   streams.push_back(instrument.frame_stream());
   streams.push_back(instrument.catalogue_stream());
+  streams.push_back(summary_stream(instrument));
   return streams;
 }
 

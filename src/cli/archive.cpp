@@ -4,6 +4,7 @@
 #include "cli/archive_delete.hpp"
 #include "cli/cluster_option.hpp"
 #include "cli/known_runs.hpp"
+#include "frames/summary_stream.hpp"
 #include "recount/ask_archivers.hpp"
 #include "recount/entries.hpp"
 
@@ -33,6 +34,11 @@ std::map<std::string, Copies> count_copies(shell::RealEnv& env, const cluster::C
     }
   }
   return streams;
+}
+
+/// The frame stream has all that old summaries had.
+bool holds_runs_data(const Instrument& instrument, const std::string& stream) {
+  return stream != instrument.catalogue_stream() && stream != summary_stream(instrument);
 }
 
 /// The pulses that the entries of a hole may have told about, by the entries on both sides.
@@ -85,7 +91,7 @@ int check_copies(const cluster::Cluster& cluster, const RunChoice& choice) {
   recount::History history = choice.history(cluster);
   for (const auto& [stream, hole] : holes) {
     fmt::print("Entries {} to {} of {} are in no archive", hole.begin, hole.end - 1, stream);
-    if (stream != instrument.catalogue_stream()) {
+    if (holds_runs_data(instrument, stream)) {
       const PulseRange pulses = pulses_of(history, stream, hole);
       fmt::print(": pulses {} up to {}", pulses.begin, pulses.end);
     }
@@ -93,7 +99,7 @@ int check_copies(const cluster::Cluster& cluster, const RunChoice& choice) {
   }
   const std::vector<RunPlan> plans = KnownRuns(env, cluster, instrument).plans();
   for (const auto& [stream, hole] : holes) {
-    if (stream == instrument.catalogue_stream()) continue;
+    if (!holds_runs_data(instrument, stream)) continue;
     fmt::print("{} is incomplete for {}.\n", stream,
                runs_in(plans, pulses_of(history, stream, hole)));
   }

@@ -38,7 +38,8 @@ void Follower::restore(uint64_t at_most) {
   restoring_ = blobs_.get(blob_name(instrument_), at_most, [this](std::optional<blobs::Blob> blob) {
     if (!blob || blob->version == 0) return follow();
     found_checkpoint_ = true;
-    if (reader_ && blob->version < book_.next.value + kLookAgainAfter) return;
+    const bool following = reader_ || !reading_;
+    if (following && blob->version < book_.next.value + kLookAgainAfter) return;
     std::optional<Checkpoint> saved = decode<Checkpoint>(blob->data);
     std::map<RunId, Totals> totals;
     const bool usable = saved && saved->format <= kCheckpointFormat &&
@@ -54,13 +55,18 @@ void Follower::restore(uint64_t at_most) {
   });
 }
 
+void Follower::set_reading(bool reading) {
+  if (std::exchange(reading_, reading) != reading) reading ? follow() : reader_.reset();
+}
+
 void Follower::follow() {
-  if (reader_) return;
+  if (reader_ || !reading_) return;
   reader_ = log_.read({instrument_.frame_stream(), book_.next, {.whole = true}},
                       [this](const log::Delivery& entry) { apply(entry); });
 }
 
 void Follower::apply(const log::Delivery& entry) {
+  if (entry.offset != book_.next) return;
   const auto stop = [&] {
     spdlog::error("cannot read entry {} of {}: it is malformed, or from a newer release",
                   entry.offset, instrument_.frame_stream());

@@ -37,10 +37,15 @@ class Follower {
   /// Saves the present state in the background, unless a save is under way.
   void checkpoint();
 
+  /// The stream's writer need not read its own entries back. It turns reading off, and applies each
+  /// one as it commits.
+  void set_reading(bool reading);
+  /// Ignores any but the next entry.
+  void apply(const log::Delivery& entry);
+
  private:
   void restore(uint64_t at_most);
   void follow();
-  void apply(const log::Delivery& entry);
 
   Env& env_;
   log::Client& log_;
@@ -50,6 +55,7 @@ class Follower {
   Book book_;
   std::map<RunId, Totals> totals_;
   std::unique_ptr<log::Reader> reader_;
+  bool reading_ = true;
   bool found_checkpoint_ = false;
   Pending restoring_;
   Pending saving_;

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "frames/summary_stream.hpp"
 #include "gateway/describe.hpp"
 
 namespace halvard::gateway {
@@ -18,9 +19,34 @@ Feed::Feed(Env& env, log::Client& log, const Instrument& instrument, std::functi
       log_(log),
       instrument_(instrument),
       on_frame_(std::move(on_frame)),
-      tail_(log, instrument.frame_stream(),
-            [this](const log::Delivery& entry) { on_entry(entry); }),
+      summaries_(log, summary_stream(instrument),
+                 [this](const log::Delivery& entry) {
+                   has_summaries_ = true;
+                   if (auto head = decode<SummaryHead>(entry.head))
+                     on_commit(head->at, head->commit);
+                 }),
+      frames_(log, instrument.frame_stream(),
+              [this](const log::Delivery& entry) {
+                newest_saved_ = entry.offset.value + 1;
+                on_commit(entry.offset, entry.head);
+              }),
       locating_(catch_up([this] { locate(); })) {}
+
+std::shared_ptr<void> Feed::catch_up(std::function<void()> done) {
+  if (located_ && has_summaries_) return summaries_.catch_up(std::move(done));
+  struct Both {
+    std::shared_ptr<void> summaries;
+    std::shared_ptr<void> frames;
+    int unfinished = 2;
+  };
+  const auto both = std::make_shared<Both>();
+  const auto arrive = [&unfinished = both->unfinished, done = std::move(done)] {
+    if (--unfinished == 0) done();
+  };
+  both->summaries = summaries_.catch_up(arrive);
+  both->frames = frames_.catch_up(arrive);
+  return both;
+}
 
 Duration Feed::patience() const {
   return std::max<Duration>(1s, 3 * instrument_.window_period());
@@ -30,9 +56,8 @@ bool Feed::live() const {
   return last_live_ && env_.now() - *last_live_ < patience();
 }
 
-Feed::Summary Feed::summarise(const log::Delivery& entry,
-                              const std::optional<Commit>& commit) const {
-  Summary summary{.seq = entry.offset.value + 1, .arrived = env_.now()};
+Feed::Summary Feed::summarise(Offset at, const std::optional<Commit>& commit) const {
+  Summary summary{.seq = at.value + 1, .arrived = env_.now()};
   if (!commit || !commit->frame || commit->hidden) return summary;
   const Frame& frame = *commit->frame;
   const Exposure exposure = exposure_of(frame);
@@ -46,10 +71,14 @@ Feed::Summary Feed::summarise(const log::Delivery& entry,
   return summary;
 }
 
-void Feed::on_entry(const log::Delivery& entry) {
-  const std::optional<Commit> commit = decode<Commit>(entry.head);
-  Summary summary = summarise(entry, commit);
-  if (std::exchange(newest_, summary.seq) == 0) held_after_ = entry.offset.value;
+void Feed::on_commit(Offset at, const Bytes& encoded) {
+  if (at.value < newest_) return;
+  const std::optional<Commit> commit = decode<Commit>(encoded);
+  Summary summary = summarise(at, commit);
+  if (std::exchange(newest_, summary.seq) != at.value) {
+    held_after_ = at.value;
+    recent_.clear();
+  }
   if (commit && commit->frame && !summary.json.empty()) {
     if (commit->provisional) {
       pulses_overdue_ = true;
@@ -69,7 +98,7 @@ void Feed::on_entry(const log::Delivery& entry) {
 }
 
 void Feed::locate() {
-  located_ = newest_;
+  located_ = newest_saved_;
   for (Cursor* cursor : cursors_) cursor->position_ = cursor->position_.value_or(newest_);
   wake_all();
 }
@@ -138,15 +167,16 @@ void Feed::Cursor::read_old() {
   if (reader_ && old_.empty()) reader_->set_paused(false);
   if (reader_ || feed_.old_readers_ >= kMaxOldReaders) return;
   ++feed_.old_readers_;
-  reader_ = feed_.log_.read({.stream = feed_.instrument_.frame_stream(),
-                             .from = Offset{*position_},
-                             .on_gone = [this](const std::string& cause) { gone_ = cause; }},
-                            [this](const log::Delivery& entry) {
-                              old_.push_back(feed_.summarise(entry, decode<Commit>(entry.head)));
-                              if (old_.size() >= kMaxOldBuffered) reader_->set_paused(true);
-                              const auto on_more = on_more_;
-                              on_more();
-                            });
+  reader_ =
+      feed_.log_.read({.stream = feed_.instrument_.frame_stream(),
+                       .from = Offset{*position_},
+                       .on_gone = [this](const std::string& cause) { gone_ = cause; }},
+                      [this](const log::Delivery& entry) {
+                        old_.push_back(feed_.summarise(entry.offset, decode<Commit>(entry.head)));
+                        if (old_.size() >= kMaxOldBuffered) reader_->set_paused(true);
+                        const auto on_more = on_more_;
+                        on_more();
+                      });
 }
 
 }  // namespace halvard::gateway

@@ -14,8 +14,8 @@
 
 namespace halvard::gateway {
 
-/// An instrument's frames without their bins, each turned into JSON once. It reads only the heads
-/// of the frame stream, so a summary never waits for bins to cross the network.
+/// An instrument's frames without their bins, each turned into JSON once. New ones come from the
+/// summary stream, so none waits for bins to cross the network, and old ones from the frame stream.
 class Feed {
  public:
   /// How many summaries stay in memory. A cursor that is further back reads the log.
@@ -73,13 +73,13 @@ class Feed {
   Feed(Env& env, log::Client& log, const Instrument& instrument, std::function<void()> on_frame);
 
   /// As `Tail::catch_up`.
-  std::shared_ptr<void> catch_up(std::function<void()> done) {
-    return tail_.catch_up(std::move(done));
-  }
-  /// What `newest` was when it first caught up. Until then it may be any old number.
+  std::shared_ptr<void> catch_up(std::function<void()> done);
+  /// What `newest_saved` was when it first caught up. Until then it may be any old number.
   std::optional<uint64_t> located() const { return located_; }
   /// The number of the newest commit.
   uint64_t newest() const { return newest_; }
+  /// That of the newest one whose bins are in the frame stream.
+  uint64_t newest_saved() const { return newest_saved_; }
   /// Whether a new window has come within `patience`.
   bool live() const;
   Duration patience() const;
@@ -89,8 +89,8 @@ class Feed {
   void wake_all();
 
  private:
-  Summary summarise(const log::Delivery& entry, const std::optional<Commit>& commit) const;
-  void on_entry(const log::Delivery& entry);
+  Summary summarise(Offset at, const std::optional<Commit>& commit) const;
+  void on_commit(Offset at, const Bytes& encoded);
   void locate();
 
   Env& env_;
@@ -101,6 +101,9 @@ class Feed {
   std::deque<Summary> recent_;
   uint64_t held_after_ = 0;
   uint64_t newest_ = 0;
+  uint64_t newest_saved_ = 0;
+  /// Until then, the frame stream may be ahead: it can be older than the summary stream.
+  bool has_summaries_ = false;
   std::optional<uint64_t> located_;
   std::optional<Instant> last_live_;
   /// The end of the newest real window.
@@ -108,7 +111,8 @@ class Feed {
   bool pulses_overdue_ = false;
   std::set<Cursor*> cursors_;
   size_t old_readers_ = 0;
-  log::Tail tail_;
+  log::Tail summaries_;
+  log::Tail frames_;
   std::shared_ptr<void> locating_;
 };
 

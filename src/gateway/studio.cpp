@@ -14,8 +14,8 @@ namespace {
 constexpr Duration kTick = 250ms;
 /// How long it paints before it lets the next frame in.
 constexpr Duration kPaintingTurn = 1ms;
-/// How long a question waits for the root to note a run that has been ordered.
-constexpr Duration kOrderedRunPatience = 1s;
+/// How long a question waits for a root that may be away, if it can be answered without.
+constexpr Duration kRootPatience = 1s;
 constexpr int kMaxCsvAtOnce = 2;
 constexpr size_t kMaxSharedBytes = 64 << 20;
 
@@ -128,13 +128,19 @@ void Studio::work() {
   if (!due_.empty()) working_ = env_.after(0ms, [this] { work(); });
 }
 
+// The newest frame's bins may wait for a root to return, and a finished run does not need them.
+bool Studio::awaits_frames(Open& open) {
+  return follower_.book().next.value < open.question.seq &&
+         (env_.now() - open.asked_at < kRootPatience || !open.runs->names_finished_run());
+}
+
 // If the root is away for long, a list or an older run is still worth giving. The run before the
 // ordered one is never passed off as the newest.
 bool Studio::awaits_ordered_runs(Open& open) {
   const Question& question = open.question;
   const bool of_runs = !question.view || question.view->span.kind == Span::Kind::kRun;
   if (!of_runs || follower_.book().timing_next >= question.runs_end) return false;
-  if (env_.now() - open.asked_at < kOrderedRunPatience) return true;
+  if (env_.now() - open.asked_at < kRootPatience) return true;
   const RunId ordered = orders_.ordered.last_run;
   const RunId named = question.view ? question.view->span.number : question.run.value_or(kNoRun);
   if (runs_.newest() < ordered &&
@@ -152,7 +158,7 @@ std::optional<Answer> Studio::answer(QuestionId id, Open& open) {
   if (!question.doubt.empty() && !open.runs->names_finished_run()) {
     throw Refusal(Status::kUnavailable, "{}", question.doubt);
   }
-  if (seq < question.seq || awaits_ordered_runs(open)) return std::nullopt;
+  if (awaits_frames(open) || awaits_ordered_runs(open)) return std::nullopt;
   if (!question.view) {
     const std::optional<Json> json = open.runs->describe();
     if (!json) return std::nullopt;

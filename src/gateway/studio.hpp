@@ -42,6 +42,7 @@ class Studio {
   void make_due(QuestionId id, Open& open);
   void make_all_due();
   void work();
+  bool awaits_frames(Open& open);
   bool awaits_ordered_runs(Open& open);
   /// Nothing if the question has to wait. These throw a `Refusal`.
   std::optional<Answer> answer(QuestionId id, Open& open);

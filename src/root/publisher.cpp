@@ -144,7 +144,7 @@ void Publisher::take_commands(Offset offset, const Record& record) {
 }
 
 bool Publisher::has_room() const {
-  return appender_.uncommitted_bytes() < kMaxWaitingBytes / 2;
+  return appender_.unsaved_bytes() < kMaxWaitingBytes / 2;
 }
 
 bool Publisher::is_complete(Pulse end) const {
@@ -190,7 +190,7 @@ void Publisher::advance() {
       advance();
     });
   }
-  const bool full = gathered_bytes_ + appender_.uncommitted_bytes() > kMaxWaitingBytes;
+  const bool full = gathered_bytes_ + appender_.unsaved_bytes() > kMaxWaitingBytes;
   for (SourceIndex source = 0; source < sources_.size(); ++source) {
     // A source that is behind the frames may be what makes room, so it goes on if the log keeps up.
     if (const auto& events = sources_[source].events) {
@@ -272,7 +272,7 @@ void Publisher::publish_provisional() {
   if (!followed_ || followed_->end != appender_.book().published || now < timing_due_) return;
   const bool prompt = ++provisional_frames_ < kPromptProvisionalFrames;
   timing_due_ = now + (prompt ? context_.instrument.window_period() : 1s);
-  if (appender_.uncommitted_bytes() > 0) return;
+  if (appender_.has_uncommitted() || !has_room()) return;
   ++frames_;
   ++partial_frames_;
   appender_.append(compose_provisional(context_.instrument, appender_.book(), *followed_));

@@ -16,7 +16,7 @@ namespace halvard::root {
 /// published in order, and each share's windows are committed in order.
 class Publisher {
  public:
-  /// Gathering pauses while this much waits to be appended or committed.
+  /// Gathering pauses while this much waits to be appended or saved.
   static constexpr size_t kMaxWaitingBytes = size_t{96} << 20;
   /// With more windows than this gathered in part, beyond those that are still in flight, the
   /// oldest goes out as it is, unless what it lacks is catching up.
@@ -34,6 +34,9 @@ class Publisher {
   bool cut_off() const;
   /// Whether new windows wait because too many are incomplete.
   bool at_limit() const { return appender_.book().open.size() >= max_open_windows_; }
+  /// False while new frames wait for the log to save earlier ones.
+  bool has_room() const;
+  bool has_published() const { return frames_ > 0; }
   void add_to(Report& report) const;
 
  private:
@@ -49,7 +52,6 @@ class Publisher {
   void gather(SourceIndex source, tree::Delta delta, std::vector<Reading> readings = {});
   void take_readings();
   void take_commands(Offset offset, const Record& record);
-  bool has_room() const;
   bool is_complete(Pulse end) const;
   Instant deadline(const TimedWindow& next) const;
   bool is_crowded(const Window& next) const;

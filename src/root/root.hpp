@@ -8,8 +8,9 @@
 
 namespace halvard::root {
 
-/// Follows the frame stream, and writes it while it leads. A standby has the leader's whole state
-/// from that stream, so taking over is only fencing it and subscribing at its frontier.
+/// Follows the summary and frame streams, and writes both while it leads. A standby has the
+/// leader's whole state from them, but for the bins of its last frames. So taking over is fencing
+/// both, subscribing at the summaries' frontier, and having those bins folded again meanwhile.
 class Root : public Role {
  public:
   /// Past this many links from standbys, the oldest is closed.
@@ -22,12 +23,15 @@ class Root : public Role {
   Report report() const override;
 
  private:
+  struct Stream {
+    std::unique_ptr<log::Writer> writer;
+    /// Once the writer is open, the offset of its first append.
+    std::optional<Offset> opened_at;
+  };
   struct Term {
-    Term(Context& context, log::Writer& writer, const Follower& follower, size_t max_open_windows)
-        : appender(writer, follower.book()),
-          publisher(context, appender, max_open_windows),
-          steward(context, appender, follower) {}
+    Term(Root& root, const std::vector<Summary>& unsaved);
 
+    FrameSaver saver;
     Appender appender;
     Publisher publisher;
     RunSteward steward;
@@ -36,27 +40,38 @@ class Root : public Role {
   void stand_by();
   void take_over();
   void lead_if_ready();
+  void on_summary(const SummaryHead& head);
   void applied(bool run_retired);
+  void saw_commit(Pulse published);
   void admit(std::unique_ptr<Link> link, const Message& first);
   void note_flow();
+  /// Whether frames wait for something that would hold any root back.
+  bool is_held_back() const;
   void beat();
 
   Context context_;
+  /// Bins have links of their own, so that nothing waits behind them.
+  std::unique_ptr<log::Client> bins_log_;
   uint32_t index_;
   size_t max_open_windows_;
   std::unique_ptr<blobs::Client> blobs_;
   Follower follower_;
+  RecentSummaries recent_;
+  /// The frame stream's offset after the newest summary that is known.
+  Offset summarised_;
+  Pulse published_;
   Offset checkpoint_at_;
   Duration reluctance_{};
   Instant tried_at_;
   uint64_t takeovers_ = 0;
   Relapse slow_log_;
   std::unique_ptr<Lookout> lookout_;
-  std::unique_ptr<log::Writer> writer_;
-  /// Once the writer is open, the offset that the follower must reach before the term starts.
-  std::optional<Offset> opened_at_;
-  /// When the log last had nothing of ours to commit, or committed something.
+  Stream summaries_;
+  Stream frames_;
+  /// When the summary stream last had nothing of ours to commit, or committed something.
   Instant flowing_at_;
+  /// The same for the frame stream.
+  Instant saving_at_;
   /// How long the log has lately kept this root waiting.
   Duration log_delay_{};
   bool struggling_ = false;

@@ -2,6 +2,7 @@
 
 #include <spdlog/spdlog.h>
 
+#include "base/planted.hpp"
 #include "ingest/ingest.hpp"
 #include "root/inspector.hpp"
 
@@ -94,8 +95,9 @@ void RunSteward::commit_backfill(const Backfill& order, tree::SumReply sum) {
   }
 }
 
+// The totals hold only what is in the frame stream, so a run ends by that stream's book.
 void RunSteward::finish() {
-  const Book& saved = follower_.book();
+  const Book& saved = planted(Bug::kRunFinishedBeforeItsBins) ? appender_.book() : follower_.book();
   for (const auto& [id, run] : saved.runs) {
     const auto ahead = appender_.book().runs.find(id);
     const auto fills = [id = id](const Backfill& order) { return order.run == id; };

@@ -1,7 +1,7 @@
 // Usage: crowd_main INSTRUMENT VIEWERS SECONDS, while the cluster of $HALVARD_CLUSTER is in a run.
 // Each viewer asks for its own sizes, zoom and region, over one of 31 sums, and a tenth are stuck.
 // It prints the others' waits, and what the gateways cost. With 0 viewers, one takes only
-// summaries.
+// summaries. Beside them, a script fetches each window's image as soon as it has the frame.
 
 #include <boost/asio/io_context.hpp>
 #include <nlohmann/json.hpp>
@@ -94,6 +94,23 @@ void print_spread(const char* what, std::vector<double> values) {
              values[values.size() / 2], values[values.size() * 99 / 100], values.back());
 }
 
+void fetch_each_picture(const std::stop_token& stop, client::Api& api) {
+  std::vector<double> from_frame_ms;
+  std::vector<double> from_close_ms;
+  for (uint64_t seq = api.get("/frames?last=1")["seq"]; !stop.stop_requested();) {
+    const json answer = api.get(fmt::format("/frames?after={}&wait=1", seq));
+    seq = answer["seq"];
+    if (answer["frames"].empty() || answer["frames"].back()["complete"] != true) continue;
+    const int64_t seen_ns = wall_ns();
+    api.fetch("/histograms/image?sum=window&columns=128&rows=128");
+    from_frame_ms.push_back(static_cast<double>(wall_ns() - seen_ns) / 1e6);
+    const int64_t close_ns = number_at(answer["frames"].back().dump(), R"("close_ns":)");
+    from_close_ms.push_back(static_cast<double>(wall_ns() - close_ns) / 1e6);
+  }
+  print_spread("frame to fetched picture, ms", from_frame_ms);
+  print_spread("close to fetched picture, ms", from_close_ms);
+}
+
 void report(const std::deque<Member>& crowd, int64_t began_ns, double seconds) {
   std::map<std::string, std::vector<double>> figures;
   for (const Member& member : crowd) {
@@ -132,7 +149,11 @@ void measure(const std::string& name, size_t viewers, double seconds) {
   for (const Address& gateway : cluster.facility.addresses("gateway")) {
     before[gateway] = cluster::observe(cluster, gateway);
   }
-  std::this_thread::sleep_for(seconds * 1s);
+  {
+    client::Api api(access, name);
+    const std::jthread script(fetch_each_picture, std::ref(api));
+    std::this_thread::sleep_for(seconds * 1s);
+  }
   for (auto& [gateway, earlier] : before) {
     auto now = cluster::observe(cluster, gateway).metrics;
     fmt::print("{}: {:.3f} cores, {:.0f} MB\n", gateway,

@@ -53,7 +53,9 @@ class HandFedGateway final : log::Client, Site {
 
   /// The gateway takes the stream to have ended before its first fresh frame.
   void feed(uint64_t first, uint64_t last, bool fresh = true) {
-    if (fresh && on_bound_) std::exchange(on_bound_, {})(Offset{});
+    if (fresh) {
+      for (const auto& [stream, on_bound] : std::exchange(on_bounds_, {})) on_bound(Offset{});
+    }
     for (uint64_t seq = first; seq <= last; ++seq) {
       on_entry_({.offset = {seq - 1}, .head = encode(frame_commit(seq, seq, true))});
     }
@@ -80,13 +82,13 @@ class HandFedGateway final : log::Client, Site {
       options.on_gone("lost");
       return std::make_unique<IdleReader>();
     }
-    on_entry_ = std::move(on_entry);
+    if (options.stream == toy().frame_stream()) on_entry_ = std::move(on_entry);
     return nullptr;
   }
 
-  std::shared_ptr<void> survey(const std::string& /*stream*/,
+  std::shared_ptr<void> survey(const std::string& stream,
                                std::function<void(Offset)> on_bound) override {
-    on_bound_ = std::move(on_bound);
+    on_bounds_[stream] = std::move(on_bound);
     return nullptr;
   }
 
@@ -110,7 +112,7 @@ class HandFedGateway final : log::Client, Site {
   uint16_t port_;
   size_t subscriptions_ = 0;
   std::function<void(log::Delivery)> on_entry_;
-  std::function<void(Offset)> on_bound_;
+  std::map<std::string, std::function<void(Offset)>> on_bounds_;
   Stage stage_;
   std::unique_ptr<Audience> audience_;
   std::unique_ptr<Server> server_;

@@ -4,6 +4,7 @@
 
 #include <numeric>
 
+#include "frames/summary_stream.hpp"
 #include "gateway/studio.hpp"
 #include "gateway/toy.hpp"
 #include "gateway/viewer.hpp"
@@ -203,6 +204,37 @@ TEST_F(StageTest, AfterAFullStopNothingIsAnsweredUntilTheNewestFrameIsFound) {
   world_.run_for(1s);
   ASSERT_EQ(screen.pictures.size(), 1);
   EXPECT_EQ(screen.pictures.front()["total"], 15);
+}
+
+TEST_F(StageTest, AFrameIsShownBeforeItsBinsAndOnlyAFreshPictureWaitsForThem) {
+  publish(4);
+  append({.provisional = true, .retired = RunSummary{.plan = {.id = 3}, .totals_at = Offset{}}});
+  const Screen screen(start_gateway(), 5);
+  bool open = false;
+  const auto summaries =
+      log_->write(summary_stream(toy()), {[&open](Offset, const auto&) { open = true; }});
+  ASSERT_TRUE(world_.run_until([&open] { return open; }, 5s));
+  const SummaryHead head{Offset{5}, Pulse{36}, encode(frame_commit(6, 5, true))};
+  summaries->append({.reach = head.published, .wakes = true, .head = encode(head)});
+  world_.run_for(20ms);
+  EXPECT_EQ(screen.frames, from_to(6, 6));
+  EXPECT_EQ(download(gateway_->stage, true).seq, 5);
+
+  // This gateway has never seen the frame's number in the frame stream.
+  SimulatedGateway other(world_.add_client("gateway-1"), logs_.roster(), 1 << 30);
+  std::optional<Answer> answer;
+  const auto asking = other.stage.ask({.view = parse_view(toy(), Json::parse(kSinceEver))},
+                                      [&answer](Answer given) { answer = given; });
+  std::optional<Status> of_run;
+  const auto asking_run =
+      other.stage.ask({.run = 3}, [&of_run](const Answer& given) { of_run = given.status; });
+  world_.run_for(3s);
+  EXPECT_FALSE(answer);
+  EXPECT_EQ(of_run, Status::kOk);
+  publish(2);
+  ASSERT_TRUE(answer);
+  EXPECT_EQ(split_picture(answer->body).first["total"], 5);
+  EXPECT_EQ(screen.frames, from_to(6, 7));
 }
 
 TEST_F(StageTest, AGatewayThatIsCutOffGivesAnOldAnswerOnlyIfThatWillDo) {

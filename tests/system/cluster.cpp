@@ -1,8 +1,10 @@
 #include "system/cluster.hpp"
 
 #include "archive/archiver.hpp"
+#include "frames/summary_stream.hpp"
 #include "ingest/ingest.hpp"
 #include "instrument/names.hpp"
+#include "log/tail.hpp"
 #include "tree/merger.hpp"
 #include "tree/node.hpp"
 #include "worker/worker.hpp"
@@ -23,13 +25,17 @@ struct Cluster::Viewer {
       : log(log::make_client(env, cluster.logs_.roster())),
         blobs(blobs::make_client(env, cluster.logs_.roster().logs)),
         follower(env, *log, *blobs, cluster.instrument_,
-                 {.on_commit = [this, &cluster](const Commit& commit, const CommitBody& /*body*/) {
-                   cluster.show(follower.book().next, commit);
-                 }}) {}
+                 {.on_commit =
+                      [this, &cluster](const Commit& commit, const CommitBody& /*body*/) {
+                        cluster.show(follower.book().next, commit);
+                      }}),
+        summaries(*log, summary_stream(cluster.instrument_),
+                  [&cluster](const log::Delivery& entry) { cluster.show_summary(entry); }) {}
 
   std::unique_ptr<log::Client> log;
   std::unique_ptr<blobs::Client> blobs;
   Follower follower;
+  log::Tail summaries;
 };
 
 Cluster::Cluster(uint64_t seed, size_t pulse_count, const Adjust& adjust, size_t max_open_windows,
@@ -139,6 +145,12 @@ void Cluster::show(Offset offset, const Commit& commit) {
   }
   if (commit.retired) retired_[commit.retired->plan.id] = *commit.retired;
   if (is_new && commit.frame && !commit.hidden) arrivals_.emplace_back(world_.now(), *commit.frame);
+}
+
+Offset Cluster::show_summary(const log::Delivery& entry) {
+  const SummaryHead head = decode<SummaryHead>(entry.head).value();
+  show(head.at, decode<Commit>(head.commit).value());
+  return head.at;
 }
 
 bool Cluster::start() {
@@ -274,8 +286,19 @@ std::vector<std::string> Cluster::verdict() {
                           decode<CommitBody>(Bytes::join(entry.parts)).value()});
         show(entry.offset, stream.back().commit);
       });
-  if (shown_.empty() ||
-      !world_.run_until([&] { return stream.size() > shown_.rbegin()->first.value; }, 20s)) {
+  std::optional<Offset> summarised;
+  const auto summaries =
+      client->read({summary_stream(instrument_), Offset{}}, [&](const log::Delivery& entry) {
+        const Offset at = show_summary(entry);
+        if (std::exchange(summarised, at + 1).value_or(at) != at) {
+          violations_.push_back(fmt::format("the summary of commit {} is out of order", at));
+        }
+      });
+  const auto both_read = [&] {
+    const Offset last = shown_.rbegin()->first;
+    return stream.size() > last.value && summarised > last;
+  };
+  if (shown_.empty() || !world_.run_until(both_read, 20s)) {
     violations_.emplace_back("commits that viewers saw cannot be read again");
   }
   std::vector<std::string> all = violations_;

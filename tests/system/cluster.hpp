@@ -35,7 +35,7 @@ class Cluster {
   std::optional<Duration> finish(Duration limit);
   /// Waits until the first viewer's book satisfies `holds`.
   [[nodiscard]] bool await_book(const std::function<bool(const Book&)>& holds, Duration limit);
-  /// Reads the frame stream afresh, and returns every broken promise.
+  /// Reads the summary and frame streams afresh, and returns every broken promise.
   std::vector<std::string> verdict();
 
   const Instrument& instrument() const { return instrument_; }
@@ -74,6 +74,8 @@ class Cluster {
   void add_sources();
   void add_viewer(const Address& address);
   void show(Offset offset, const Commit& commit);
+  /// Returns the commit's offset in the frame stream.
+  Offset show_summary(const log::Delivery& entry);
   bool is_complete();
   bool first_era_is_saved() const;
 

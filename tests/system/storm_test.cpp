@@ -112,6 +112,18 @@ bool is_caught(Bug bug, std::string_view symptom) {
   return caught;
 }
 
+TEST(PlantedBug, ARootThatIgnoresUnsavedSummariesIsCaught) {
+  EXPECT_TRUE(is_caught(Bug::kUnsavedSummariesIgnored, "two different commits"));
+}
+
+TEST(PlantedBug, BinsThatAreNotFoldedAgainAreCaught) {
+  EXPECT_TRUE(is_caught(Bug::kBinsNotFoldedAgain, "is complete with the wrong bins"));
+}
+
+TEST(PlantedBug, ARunFinishedBeforeItsBinsAreSavedIsCaught) {
+  EXPECT_TRUE(is_caught(Bug::kRunFinishedBeforeItsBins, "has the wrong bins"));
+}
+
 TEST(PlantedBug, ADeltaAddedTwiceIsCaught) {
   EXPECT_TRUE(is_caught(Bug::kDeltaAddedTwice, "has too many events"));
 }

@@ -1,0 +1,51 @@
+#pragma once
+
+#include <deque>
+
+#include "frames/follower.hpp"
+#include "root/refolder.hpp"
+
+namespace halvard::root {
+
+/// The leading root's end of the frame stream. It appends each commit with its bins, in order, once
+/// its summary has committed. So any root that writes an entry there writes the same counts.
+class FrameSaver {
+ public:
+  /// `writer` and `follower` are at the stream's end, and `unsaved` are the summaries that follow.
+  /// The follower is given each entry that is saved.
+  FrameSaver(Context& context, log::Writer& writer, Follower& follower,
+             const std::vector<Summary>& unsaved);
+
+  /// Takes the next commit. An empty body is one that is being folded again.
+  void add(Summary whole);
+  /// The summaries of all commits before `end` have committed.
+  void on_published(Offset end);
+  /// The writer has committed every entry before `end`.
+  void on_saved(Offset end);
+
+  /// Of the commits that are not saved yet.
+  size_t bytes() const { return bytes_; }
+  /// None of them has a larger body.
+  size_t largest_bytes() const { return std::min(largest_bytes_, bytes_); }
+  void add_to(Report& report) const;
+
+ private:
+  void set_body(Summary& summary, Bytes body);
+  void write();
+
+  Context& context_;
+  log::Writer& writer_;
+  Follower& follower_;
+  /// The publisher bounds their bytes.
+  std::deque<Summary> unsaved_;
+  /// How many of them the writer has.
+  size_t written_ = 0;
+  Offset published_;
+  size_t bytes_ = 0;
+  size_t largest_bytes_ = 0;
+  uint64_t refolded_ = 0;
+  Refolder refolder_;
+  Pending writing_;
+};
+
+}  // namespace halvard::root
