@@ -20,6 +20,7 @@ class Patience {
   }
 
   Duration value() const { return std::min(least_ + 2 * usual_, most_); }
+  Duration most() const { return most_; }
 
  private:
   Duration least_;
