@@ -15,8 +15,8 @@ target_compile_definitions(halvard_source INTERFACE MSGPACK_NO_BOOST)
 install(TARGETS halvard_source EXPORT halvard
         INCLUDES DESTINATION ${CMAKE_INSTALL_INCLUDEDIR} ${CMAKE_INSTALL_INCLUDEDIR}/halvard)
 
-foreach(header base/bytes base/codec base/error base/ids base/time ingest/records
-               instrument/settings runtime/env runtime/link runtime/message runtime/meta_store
+foreach(header base/bytes base/codec base/error base/ids base/pulse_ranges base/time ingest/records
+               instrument/settings pieces/listing runtime/env runtime/link runtime/message runtime/meta_store
                runtime/pending source/batch source/core source/source)
   get_filename_component(folder ${header} DIRECTORY)
   install(FILES src/${header}.hpp DESTINATION ${CMAKE_INSTALL_INCLUDEDIR}/halvard/${folder})

@@ -6,6 +6,7 @@
 #include "archive/file_service.hpp"
 #include "archive/repair.hpp"
 #include "archive/served_store.hpp"
+#include "archive/stripe_service.hpp"
 #include "runtime/lobby.hpp"
 #include "store/faults.hpp"
 
@@ -46,6 +47,7 @@ class Archiver : public Role {
                                   env.address(), options_.chunk_limits)),
         served_(make_served_store(env, directory_, std::bind_front(&Archiver::shown_end, this))),
         port_(log::make_archive_port(env, *served_, options_.roster)),
+        stripes_(env, options_.roster, *port_, *served_),
         file_service_(env, directory_),
         lobby_(env, std::bind_front(&Archiver::admit, this)),
         context_{env, *port_, directory_} {
@@ -105,7 +107,7 @@ class Archiver : public Role {
       Deleter& deleter =
           deleters_.try_emplace(instrument.name, env_, directory_, instrument.name, with_events)
               .first->second;
-      std::unique_ptr<Feed> feed = options_.make_feed ? options_.make_feed(name) : nullptr;
+      std::unique_ptr<Feed> feed = stripes_.make_feed(name);
       if (!feed) feed = make_log_feed(*port_, name);
       keepers_.try_emplace(
           name, Stream{context_, name, instrument, has_events(instrument, name), *files, deleter,
@@ -129,6 +131,7 @@ class Archiver : public Role {
 
   void admit(std::unique_ptr<Link> link, const Message& first) {
     if (first.type == FileRequest::kType) return file_service_.adopt(std::move(link), first);
+    if (pieces::is_piece_message(first.type)) return stripes_.adopt(std::move(link), first);
     const Link& accepted = *link;
     port_->accept(std::move(link));
     // A copy, since it may destroy the link.
@@ -231,6 +234,7 @@ class Archiver : public Role {
   std::shared_ptr<Directory> directory_;
   std::unique_ptr<store::Store> served_;
   std::unique_ptr<log::ArchivePort> port_;
+  StripeService stripes_;
   FileService file_service_;
   Lobby lobby_;
   Context context_;

@@ -23,8 +23,6 @@ struct Options {
   StreamFiles::Limits chunk_limits;
   /// If null, the local one, with the switch of `store/faults.hpp`.
   std::shared_ptr<FileSystem> file_system;
-  /// For a stream that does not come from a chain in the log. It returns null for the others.
-  std::function<std::unique_ptr<Feed>(const std::string& stream)> make_feed;
 };
 
 /// The role that copies committed entries to the archive, lets the log trim those that two archives

@@ -16,6 +16,11 @@ enum class Bug {
   kDeltaAddedTwice,
   kPublishBeforeCommit,
   kReplayFromWrongOffset,
+  kListedWithOneReceipt,
+  kReceiptBeforeSync,
+  kUnlistedDropped,
+  kPieceByNumber,
+  kNoHedge,
 };
 
 /// Only test programs assign to this; the `halvard` program has no way to.

@@ -156,8 +156,9 @@ class DeleteCommand {
 
   void require_a_keeper_of_each(const std::set<Address>& present,
                                 const std::string& outcome) const {
-    for (const std::string& stream : archive::streams_of(instrument_)) {
-      const auto keepers = std::span(roster_.keepers.at(stream)).first(log::kArchiveCopies);
+    for (const auto& [stream, archivers] : roster_.keepers) {
+      if (!stream.starts_with(instrument_.name + "/")) continue;
+      const auto keepers = std::span(archivers).first(log::kArchiveCopies);
       if (std::ranges::none_of(keepers,
                                [&](const Address& one) { return present.contains(one); })) {
         throw Error("neither {} answers for {}; {}", fmt::join(keepers, " nor "), stream, outcome);

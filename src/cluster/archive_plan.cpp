@@ -6,6 +6,7 @@
 #include "archive/stream_files.hpp"
 #include "log/chain.hpp"
 #include "log/placement.hpp"
+#include "pieces/names.hpp"
 
 namespace halvard::cluster {
 namespace {
@@ -33,9 +34,24 @@ class Planner {
   }
 
   std::vector<Address> archivers_for(const std::string& stream) {
+    std::vector<size_t> seats = seats_of(log::preferred_nodes(roster_, stream));
+    if ((seats[0] + 1) % logs_.size() != seats[1]) std::swap(seats[1], seats[2]);
+    return archivers_at(std::move(seats));
+  }
+
+  std::vector<Address> archivers_for(const pieces::Stripe& stripe) {
+    return archivers_at(seats_of(stripe.keepers));
+  }
+
+ private:
+  /// The first two `seats` are neighbours.
+  std::vector<Address> archivers_at(std::vector<size_t> seats) {
+    if (first_keeps_all_) {
+      seats = streams_++ % 2 == 0 ? std::vector<size_t>{1, 2} : std::vector<size_t>{2, 1};
+    }
     std::vector<const Process*> ranked;
     if (first_keeps_all_) ranked.push_back(&archivers_.front());
-    for (const size_t log : seats_of(stream)) ranked.push_back(archiver_for(log));
+    for (const size_t log : seats) ranked.push_back(archiver_for(log));
     for (const Process& archiver : archivers_) ranked.push_back(&archiver);
 
     std::vector<Address> chosen;
@@ -49,18 +65,13 @@ class Planner {
     return chosen;
   }
 
- private:
-  /// The first two are neighbours.
-  std::vector<size_t> seats_of(const std::string& stream) {
-    if (first_keeps_all_)
-      return streams_++ % 2 == 0 ? std::vector<size_t>{1, 2} : std::vector<size_t>{2, 1};
+  std::vector<size_t> seats_of(const std::vector<Address>& nodes) const {
     std::vector<size_t> seats;
-    for (const Address& node : log::preferred_nodes(roster_, stream)) {
+    for (const Address& node : nodes) {
       if (seats.size() == log::kCopies) break;
       seats.push_back(
           static_cast<size_t>(std::ranges::find(roster_.logs, node) - roster_.logs.begin()));
     }
-    if ((seats[0] + 1) % logs_.size() != seats[1]) std::swap(seats[1], seats[2]);
     return seats;
   }
 
@@ -104,6 +115,12 @@ void plan_archive(const Facility& facility, log::Roster& roster) {
   for (const Instrument& instrument : facility.instruments) {
     for (const std::string& stream : archive::streams_of(instrument)) {
       roster.keepers[stream] = planner.archivers_for(stream);
+    }
+  }
+  for (const auto& [stream, layout] : roster.layouts) {
+    for (uint32_t stripe = 0; stripe < layout.stripes.size(); ++stripe) {
+      roster.keepers[pieces::stripe_stream(stream, stripe)] =
+          planner.archivers_for(layout.stripes[stripe]);
     }
   }
 }

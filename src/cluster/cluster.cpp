@@ -80,6 +80,15 @@ shell::LinkIdentity Cluster::identify(const Address& from, const Address& to) co
   return {identity, description == descriptions.end() ? 0 : description->second};
 }
 
+log::Roster Cluster::roster() const {
+  log::Roster roster = facility.roster();
+  for (const Process& log : facility.processes("log")) {
+    if (log.host == host) roster.near.push_back(log.address());
+  }
+  roster.secret = credentials.token;
+  return roster;
+}
+
 std::optional<shell::Route> Cluster::route(const Address& address) const {
   const bool fixed = facility.first_port != 0;
   shell::Route route;
@@ -89,7 +98,7 @@ std::optional<shell::Route> Cluster::route(const Address& address) const {
     route.host = process->host;
     if (fixed) {
       route.port = facility.port_of(*process);
-    } else if (process->role == "ingest" && ports.contains(address)) {
+    } else if (process->role != "gateway" && ports.contains(address)) {
       route.port = ports.at(address);
     }
     if (process->role == "etcd") {

@@ -83,7 +83,7 @@ void pick_ports(Cluster& cluster, const std::map<Address, uint16_t>& earlier) {
   std::set<uint16_t> taken;
   for (const auto& [address, port] : earlier) taken.insert(port);
   for (const Process& process : cluster.facility.processes()) {
-    if (process.role != "gateway" && process.role != "ingest") continue;
+    if (process.role != "gateway" && process.role != "ingest" && process.role != "log") continue;
     const Address address = process.address();
     uint16_t port = earlier.contains(address) ? earlier.at(address) : 0;
     const bool available = port != 0 && reserve(port) && is_free(port);

@@ -9,6 +9,7 @@
 #include "instrument/names.hpp"
 #include "instrument/spelling.hpp"
 #include "log/placement.hpp"
+#include "pieces/plan.hpp"
 
 namespace halvard::cluster {
 namespace {
@@ -137,6 +138,16 @@ log::Roster Facility::roster() const {
     }
   }
   log::deal_seats(roster, std::move(busy));
+  const std::vector<Process> log_nodes = processes("log");
+  for (size_t turn = 0; turn < instruments.size(); ++turn) {
+    std::vector<std::optional<size_t>> beside;
+    for (const Process& node : processes("node", instruments[turn].name)) {
+      const auto local = std::ranges::find(log_nodes, node.host, &Process::host);
+      const bool one = std::ranges::count(log_nodes, node.host, &Process::host) == 1;
+      beside.push_back(one ? std::optional<size_t>(local->index) : std::nullopt);
+    }
+    pieces::plan_stripes(roster, instruments[turn], beside, turn);
+  }
   plan_archive(*this, roster);
   return roster;
 }

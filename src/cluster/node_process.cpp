@@ -24,8 +24,7 @@ class NodeProcess final : public Role {
   NodeProcess(shell::RealEnv& env, const Cluster& cluster, const Process& own)
       : cluster_(cluster),
         own_(own),
-        node_(env, cluster.facility.instrument(own.instrument), cluster.facility.roster(),
-              own.index),
+        node_(env, cluster.facility.instrument(own.instrument), cluster.roster(), own.index),
         supervisor_(env, {}, [this](const Process& worker, const std::function<void(bool)>& done) {
           const Report report = node_.report();
           const auto part = std::ranges::find(report.parts, worker.name(), &Report::name);

@@ -4,6 +4,7 @@
 #include <set>
 
 #include "log/chain.hpp"
+#include "pieces/names.hpp"
 #include "store/disk_store.hpp"
 
 namespace halvard::cluster {
@@ -17,9 +18,17 @@ uint64_t kept_in_log(const Facility& facility, const Address& archiver) {
     for (SourceIndex source = 0; source < instrument.sources.size(); ++source) {
       const uint32_t shares = instrument.sources[source].shares;
       all_shares += shares;
-      const std::span keepers(roster.keepers.at(instrument.stream_of(source)));
-      if (std::ranges::count(keepers.first(log::kArchiveCopies), archiver) > 0)
-        own_shares += shares;
+      const std::string stream = instrument.stream_of(source);
+      const auto layout = roster.layouts.find(stream);
+      if (layout == roster.layouts.end()) continue;
+      const std::vector<pieces::Stripe>& stripes = layout->second.stripes;
+      for (uint32_t stripe = 0; stripe < stripes.size(); ++stripe) {
+        const std::span keepers(roster.keepers.at(pieces::stripe_stream(stream, stripe)));
+        if (std::ranges::count(keepers.first(log::kArchiveCopies), archiver) == 0) continue;
+        const Share end =
+            stripe + 1 < stripes.size() ? stripes[stripe + 1].first_share : Share{shares};
+        own_shares += end - stripes[stripe].first_share;
+      }
     }
   }
 

@@ -21,6 +21,7 @@
 #include "gateway/gateway.hpp"
 #include "ingest/ingest.hpp"
 #include "log/node.hpp"
+#include "pieces/server.hpp"
 #include "root/root.hpp"
 #include "shell/process_setup.hpp"
 #include "store/disk_store.hpp"
@@ -39,16 +40,25 @@ class LogProcess final : public Role {
   LogProcess(shell::RealEnv& env, const Cluster& cluster)
       : store_(open_store(env, cluster)),
         blobs_(env, blobs::open_disk_shelf(cluster.data_of(env.address()) / "blobs")),
-        node_(log::make_node(env, *store_, cluster.facility.roster(),
-                             std::bind_front(&blobs::Server::adopt, &blobs_))) {}
+        pieces_(env, *store_, cluster.roster()),
+        node_(log::make_node(env, *store_, cluster.roster(),
+                             std::bind_front(&LogProcess::adopt, this))) {
+    env.access();
+  }
 
   Report report() const override {
     Report report = node_->report();
     blobs_.add_to(report);
+    pieces_.add_to(report);
     return report;
   }
 
  private:
+  void adopt(std::unique_ptr<Link> link, const Message& first) {
+    if (pieces::is_piece_message(first.type)) return pieces_.adopt(std::move(link), first);
+    blobs_.adopt(std::move(link), first);
+  }
+
   static std::unique_ptr<store::Store> open_store(shell::RealEnv& env, const Cluster& cluster) {
     store::DiskOptions options{.directory = cluster.data_of(env.address()),
                                .limit_bytes = cluster.facility.log_limit_bytes};
@@ -60,6 +70,7 @@ class LogProcess final : public Role {
 
   std::unique_ptr<store::Store> store_;
   blobs::Server blobs_;
+  pieces::Server pieces_;
   std::unique_ptr<Role> node_;
 };
 
@@ -67,7 +78,7 @@ std::unique_ptr<Role> make_archiver(Env& env, const Cluster& cluster, const Proc
   const Facility& facility = cluster.facility;
   archive::Options options{.directory = cluster.data_of(env.address()),
                            .instruments = facility.instruments,
-                           .roster = facility.roster(),
+                           .roster = cluster.roster(),
                            .limit_bytes = facility.archive_limit_bytes};
   options.kept_in_log_bytes = kept_in_log(facility, process.address());
   return archive::make_archiver(env, std::move(options));
@@ -91,7 +102,7 @@ std::unique_ptr<Role> make_role(shell::RealEnv& env, const Cluster& cluster,
   if (role == "node") return make_node_process(env, cluster, process);
 
   const Instrument& instrument = cluster.facility.instrument(process.instrument);
-  const log::Roster roster = cluster.facility.roster();
+  const log::Roster roster = cluster.roster();
   if (role == "ingest") {
     env.access();
     return make_ingest(env, instrument, roster);

@@ -12,13 +12,13 @@ namespace {
 using Cause = std::optional<std::string>;
 
 Cause check_kind(const SourceSpec& spec, const Batch& batch) {
-  if (!batch.blocks.empty() && !spec.has_events()) {
+  if (batch.has_events() && !spec.has_events()) {
     return fmt::format("'{}' is not a detector or a monitor, so it cannot send events", spec.name);
   }
   if ((!batch.lost.empty() || batch.left_out > 0) && !spec.has_events()) {
     return fmt::format("'{}' is not a detector or a monitor, so it cannot lose events", spec.name);
   }
-  if (!batch.blocks.empty() && batch.without_ids && spec.kind == SourceKind::kDetector) {
+  if (batch.has_events() && batch.without_ids && spec.kind == SourceKind::kDetector) {
     return fmt::format("'{}' is a detector, so its events need pixel ids", spec.name);
   }
   if (!batch.omission.empty() && spec.kind == SourceKind::kTiming) {
@@ -74,7 +74,7 @@ Cause check_losses(const StreamState& state, const Batch& batch) {
 
 Cause check_pulses(const StreamState& state, const Batch& batch) {
   std::map<Pulse, uint64_t> items;
-  if (!batch.blocks.empty() && !is_late(state, batch)) items[batch.pulse];
+  if (batch.has_events() && !is_late(state, batch)) items[batch.pulse];
   for (const Reading& reading : batch.readings) ++items[reading.pulse];
   for (const PulseInfo& info : batch.pulses) ++items[info.pulse];
 
@@ -123,15 +123,21 @@ Verdict judge(const Instrument& instrument, SourceIndex source, const StreamStat
               const Batch& batch) {
   Verdict verdict;
   Cause cause;
-  if (!batch.blocks.empty()) {
+  if (!batch.manifest.pieces.empty()) {
+    for (const pieces::Stored& piece : batch.manifest.pieces) verdict.index.events += piece.events;
+    if (!batch.blocks.empty() || batch.late || verdict.index.events == 0) {
+      cause = fmt::format("the events of pulse {} cannot go as pieces", batch.pulse);
+    }
+  } else if (!batch.blocks.empty()) {
     if (auto index = events::index_blocks(batch.blocks.span())) verdict.index = std::move(*index);
     if (batch.checksum != checksum_of(batch)) {
       cause = fmt::format("the events of pulse {} do not match their checksum", batch.pulse);
     } else if (verdict.index.ends.empty()) {
       cause = fmt::format("the events of pulse {} are not whole blocks", batch.pulse);
-    } else if (verdict.index.events > kMaxBatchEvents) {
-      cause = fmt::format("a batch holds at most {} events", kMaxBatchEvents);
     }
+  }
+  if (verdict.index.events > kMaxBatchEvents) {
+    cause = fmt::format("a batch holds at most {} events", kMaxBatchEvents);
   }
   if (!state.session.ended.empty()) cause = state.session.ended;
   if (!cause) cause = check_size(batch);
@@ -150,7 +156,7 @@ bool is_late(const StreamState& state, const Batch& batch) {
 
 Pulse reach_of(const Batch& batch) {
   Pulse reach = batch.closed;
-  if (!batch.blocks.empty()) reach = std::max(reach, batch.pulse + 1);
+  if (batch.has_events()) reach = std::max(reach, batch.pulse + 1);
   for (const Reading& reading : batch.readings) reach = std::max(reach, reading.pulse + 1);
   for (const PulseInfo& info : batch.pulses) reach = std::max(reach, info.pulse + 1);
   for (const PulseRange& lost : batch.lost) reach = std::max(reach, lost.end);

@@ -14,7 +14,10 @@ inline constexpr uint64_t kMaxPulseReadings = uint64_t{1} << 16;
 struct Verdict {
   /// Why the batch is refused. Empty if it may be saved.
   std::string refusal;
+  /// Of pieces, it has only the number of events.
   events::BlockIndex index;
+  /// For pieces, what their receipts have shown.
+  pieces::Listing listing;
 };
 
 /// Judges a batch by its stream's state alone. For a source other than the timing system, the

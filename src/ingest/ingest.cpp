@@ -26,9 +26,10 @@ class Ingest final : public Role {
   Ingest(Env& env, Instrument instrument, log::Roster roster)
       : env_(env),
         instrument_(std::move(instrument)),
-        log_(log::make_client(env, std::move(roster))),
+        roster_(std::move(roster)),
+        log_(log::make_client(env, roster_)),
         router_(env, other_ingests(instrument_, env.address()), streams_),
-        context_{env, instrument_, router_, timing_} {
+        context_{env, instrument_, roster_, router_, timing_} {
     for (SourceIndex source = 0; source < instrument_.sources.size(); ++source) {
       streams_.push_back(std::make_unique<Stream>(env, *log_, instrument_, source, timing_));
     }
@@ -181,6 +182,7 @@ class Ingest final : public Role {
 
   Env& env_;
   Instrument instrument_;
+  log::Roster roster_;
   std::unique_ptr<log::Client> log_;
   std::vector<std::unique_ptr<Stream>> streams_;
   Router router_;

@@ -2,6 +2,8 @@
 
 #include <utility>
 
+#include "pieces/receipts.hpp"
+
 namespace halvard::ingest {
 namespace {
 
@@ -65,7 +67,7 @@ void Intake::admit() {
   if (state.joined || !state.session.ended.empty()) {
     phase_ = Phase::kSending;
     last_sequence_ = state.session.settled.through;
-    link_.send(source::Welcome{state.session.settled, scribe.standing(), state.session.ended});
+    welcome();
     return send_tick();
   }
   phase_ = Phase::kJoining;
@@ -76,6 +78,19 @@ void Intake::admit() {
                                                 confirmed_by_ = stream_.scribe()->next();
                                                 phase_ = Phase::kConfirming;
                                               });
+}
+
+void Intake::welcome() {
+  const StreamState& state = stream_.scribe()->state();
+  source::Welcome welcome{state.session.settled, stream_.scribe()->standing(), state.session.ended,
+                          context_.instrument.stream_of(source_)};
+  const auto layout = context_.roster.layouts.find(welcome.stream);
+  if (layout != context_.roster.layouts.end() &&
+      stream_.counts().life_without_pieces != state.life) {
+    welcome.life = state.life;
+    welcome.layout = layout->second;
+  }
+  link_.send(welcome);
 }
 
 void Intake::take(source::Parcel parcel) {
@@ -109,10 +124,7 @@ void Intake::drain() {
   holding_.clear();
   while (!arrivals_.empty()) {
     Arrival& next = arrivals_.front();
-    if (!next.verdict) {
-      next.verdict =
-          judge(context_.instrument, source_, stream_.scribe()->state(), next.parcel.batch);
-    }
+    if (!next.verdict && !judge_arrival(next)) return;
     if (next.verdict->refusal.empty() && hold(next)) {
       if (!retrying_.waiting()) retrying_ = context_.env.after(kHoldPoll, [this] { drain(); });
       return;
@@ -120,6 +132,27 @@ void Intake::drain() {
     write(std::move(next));
     arrivals_.pop_front();
   }
+}
+
+bool Intake::judge_arrival(Arrival& arrival) {
+  const StreamState& state = stream_.scribe()->state();
+  const Batch& batch = arrival.parcel.batch;
+  std::optional<pieces::Listing> listing =
+      pieces::list(batch.manifest, context_.instrument.stream_of(source_),
+                   {state.life, arrival.parcel.sequence}, context_.roster);
+  if (!listing) {
+    // The events are sound for all we know, so they are asked for whole instead of being refused.
+    stream_.complain(
+        "Its pieces came without the receipts of two log nodes, so it now sends whole batches, "
+        "which is slower. See that every host has the same operator token.");
+    stream_.counts().life_without_pieces = state.life;
+    on_dropped();
+    stream_.detach(*this);
+    return false;
+  }
+  arrival.verdict = judge(context_.instrument, source_, state, batch);
+  arrival.verdict->listing = std::move(*listing);
+  return true;
 }
 
 bool Intake::hold(Arrival& arrival) {
@@ -136,7 +169,7 @@ bool Intake::hold(Arrival& arrival) {
       stream_.complain(holding_ + " If timing is right, this source's pulse counter runs fast.");
     }
   }
-  if (holding_.empty() && !batch.blocks.empty() && !stream_.has_room()) {
+  if (holding_.empty() && batch.has_events() && !stream_.has_room()) {
     holding_ = stream_.trouble();
   }
   return !holding_.empty();

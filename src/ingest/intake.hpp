@@ -14,6 +14,7 @@ namespace halvard::ingest {
 struct Context {
   Env& env;
   const Instrument& instrument;
+  const log::Roster& roster;
   Router& router;
   const TimingView& timing;
 };
@@ -58,7 +59,10 @@ class Intake final : public Stream::Guest {
   void admit();
   /// Whether timing has been restarted since the stream's era began.
   bool era_is_over() const;
+  void welcome();
   void drain();
+  /// Returns false if the connection has been dropped.
+  bool judge_arrival(Arrival& arrival);
   /// Whether the parcel has to wait. If it has waited long enough, its verdict becomes a refusal.
   bool hold(Arrival& arrival);
   void write(Arrival arrival);

@@ -45,7 +45,7 @@ Lead judge_lead(const Instrument& instrument, const StreamState& state, const Ba
   }
   // A source that was level with timing cannot have events of a pulse that is yet to come.
   const Pulse present = timing + static_cast<uint64_t>(to_seconds(still) * instrument.pulse_hz);
-  const bool leaps = !batch.blocks.empty() && !batch.jump && state.reach <= timing + kUsualSkew &&
+  const bool leaps = batch.has_events() && !batch.jump && state.reach <= timing + kUsualSkew &&
                      batch.pulse > std::max(present, state.reach) + kUsualSkew;
   return leaps ? wait_or_refuse(std::min(waited, still) >= kTimingSilence) : Lead{};
 }

@@ -23,7 +23,7 @@ void Liveness::take(const Batch& batch, PulseRange closing) {
 }
 
 void Liveness::find_start(const Batch& batch, PulseRange closing) {
-  if (!batch.blocks.empty() && batch.pulse >= closing.begin) {
+  if (batch.has_events() && batch.pulse >= closing.begin) {
     first_ = std::min(batch.pulse, first_.value_or(batch.pulse));
   }
   if (closing.empty()) return;

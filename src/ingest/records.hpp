@@ -9,10 +9,11 @@
 
 #include "base/pulse_ranges.hpp"
 #include "instrument/settings.hpp"
+#include "pieces/listing.hpp"
 
 namespace halvard {
 
-inline constexpr uint32_t kRecordFormat = 1;
+inline constexpr uint32_t kRecordFormat = 2;
 
 struct PulseInfo {
   Pulse pulse;
@@ -207,8 +208,10 @@ struct Record {
   Pulse gaps_at;
   /// In every record of the timing stream.
   std::optional<Ordered> ordered;
+  /// If it has pieces, they hold the events, and the body is empty.
+  pieces::Listing listing;
   MSGPACK_DEFINE(format, closed, signed_off, pulse, events, readings, barrier, windows, runs,
-                 backfills, settings, idle, received_ns, gaps, gaps_at, ordered)
+                 backfills, settings, idle, received_ns, gaps, gaps_at, ordered, listing)
 };
 
 }  // namespace halvard

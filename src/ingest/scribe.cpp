@@ -49,6 +49,9 @@ void Scribe::probe() {
 
 void Scribe::begin_session(uint64_t id) {
   state_.session = {.id = id};
+  // The clock only keeps a cluster that is restored from a copy from using a number twice.
+  const auto clock_us = static_cast<uint64_t>(std::max<int64_t>(outlet_.wall_ns(), 0)) / 1000;
+  if (has_events_) state_.life = std::max(state_.life + 1, clock_us);
   if (state_.cursor.empty()) state_.liveness.restart(state_.closed, state_.told_end());
   // No window waits for the timing system, so it needs no join.
   state_.joined = state_.joined || timeline_;
@@ -100,9 +103,10 @@ void Scribe::take(source::Parcel parcel, Verdict verdict) {
   if (is_late(state_, batch)) {
     record.pulse = batch.pulse;
     record.gaps.late = verdict.index.events;
-  } else if (!batch.blocks.empty()) {
+  } else if (batch.has_events()) {
     record.pulse = batch.pulse;
     record.events = verdict.index.events;
+    record.listing = std::move(verdict.listing);
     note(batch.pulse, record.events, 0);
   }
   for (const Reading& reading : batch.readings) note(reading.pulse, 0, 1);
@@ -126,6 +130,8 @@ void Scribe::take(source::Parcel parcel, Verdict verdict) {
                             .body = std::move(batch.blocks),
                             .block_ends = std::move(verdict.index.ends),
                             .phase = phase});
+  // Only a record without pieces can say that the life is over.
+  if (batch.sign_off && !batch.manifest.pieces.empty()) write({}, {});
 }
 
 void Scribe::note(Pulse pulse, uint64_t events, uint64_t items) {
@@ -234,6 +240,17 @@ void Scribe::write(Record record, log::Entry entry) {
   append(std::move(record), std::move(entry));
 }
 
+void Scribe::complete_listing(pieces::Listing& listing, Pulse reach) {
+  std::vector<uint64_t>& counts = state_.pieces_listed;
+  counts.resize(std::max(counts.size(), listing.pieces.size()));
+  for (size_t stripe = 0; stripe < listing.pieces.size(); ++stripe) ++counts[stripe];
+  listing.counts = counts;
+  const bool over = state_.life == 0 || (!state_.session.ended.empty() && listing.pieces.empty());
+  listing.mark = over ? pieces::Mark::end_of(state_.life)
+                      : pieces::Mark{state_.life, state_.session.settled.through};
+  if (!listing.pieces.empty()) listing.reach = reach;
+}
+
 void Scribe::append(Record record, log::Entry entry) {
   const auto passes = [&](uint64_t interval) {
     return record.closed.value / interval > state_.recorded.value / interval;
@@ -272,6 +289,8 @@ void Scribe::append(Record record, log::Entry entry) {
   entry.reach = in_era(state_.era, state_.reach);
   place_in_era(record, state_.era);
   if (state_.recorded == kPulseLimit) begin_next_era();
+  if (has_events_) complete_listing(record.listing, entry.reach);
+  state_.format = kStateFormat;
   entry.head = encode(record);
   entry.state = encode_state(state_);
   ++next_;

@@ -64,6 +64,7 @@ class Scribe {
   void note(Pulse pulse, uint64_t events, uint64_t items);
   void sign_off(std::string why);
   void write(Record record, log::Entry entry);
+  void complete_listing(pieces::Listing& listing, Pulse reach);
   void append(Record record, log::Entry entry);
 
   const Instrument& instrument_;

@@ -14,7 +14,7 @@
 
 namespace halvard::ingest {
 
-inline constexpr uint32_t kStateFormat = 1;
+inline constexpr uint32_t kStateFormat = 2;
 
 struct TimingState {
   /// The closed pulses that are in no window yet. Only `begin`, `end` and `pulses` are filled in.
@@ -105,6 +105,9 @@ struct StreamState {
   Era era = 0;
   /// `answers` has every one that was given from this entry on.
   Offset answers_from;
+  /// As in `pieces::Listing`: the latest life's number, and the pieces so far.
+  uint64_t life = 0;
+  std::vector<uint64_t> pieces_listed;
 
   /// One past the last pulse that the source has closed or told about. Closing `kPulseLimit`
   /// would end the era.
@@ -112,7 +115,8 @@ struct StreamState {
     return open.empty() ? closed : std::min(open.back().saved.pulse + 1, kPulseLimit - 1);
   }
   MSGPACK_DEFINE(format, session, cursor, closed, open, signed_off, joined, closed_by, reach,
-                 recorded, blocks, answers, timing, liveness, era, answers_from)
+                 recorded, blocks, answers, timing, liveness, era, answers_from, life,
+                 pieces_listed)
 };
 
 }  // namespace halvard::ingest

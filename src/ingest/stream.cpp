@@ -69,7 +69,7 @@ void Stream::opened(Offset next, const std::optional<log::Entry>& last) {
   std::optional<StreamState> state;
   if (last) {
     state = decode<StreamState>(last->state);
-    if (!state || state->format != kStateFormat ||
+    if (!state || state->format > kStateFormat ||
         state->timing.has_value() != (source_ == kTimingSource)) {
       damage_ = fmt::format("The last entry of {} is in a format that this version cannot read.",
                             instrument_.stream_of(source_));

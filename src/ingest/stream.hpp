@@ -30,6 +30,8 @@ struct StreamCounts {
   /// The latest thing that the source did wrong.
   std::string complaint;
   Instant complained_at;
+  /// A life whose receipts did not hold.
+  uint64_t life_without_pieces = 0;
 };
 
 /// This ingest's hold on one source's stream: the log writer, if it has one, and who waits on it.

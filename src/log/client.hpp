@@ -9,6 +9,7 @@
 #include <vector>
 
 #include "log/entry.hpp"
+#include "pieces/layout.hpp"
 #include "runtime/env.hpp"
 
 namespace halvard::log {
@@ -34,6 +35,12 @@ struct Roster {
   size_t backlog_bytes = size_t{2} << 20;
   /// For each archiver, the log node that it reads most cheaply.
   std::map<Address, Address> beside;
+  /// For each stream of events, how its batches go as pieces. `keepers` has their stripes too.
+  std::map<std::string, pieces::Layout, std::less<>> layouts;
+  /// The log nodes on this process's machine.
+  std::vector<Address> near;
+  /// What log nodes sign receipts with.
+  std::string secret;
 };
 
 struct WriterEvents {
@@ -75,6 +82,8 @@ struct ReadOptions {
   /// Called once, with a plain sentence, if the next entry has left the log, and was deleted or
   /// every archiver has said that it lacks it. Without this, the sentence is logged.
   std::function<void(const std::string&)> on_gone;
+  /// Its entries come a little after those of the readers that a frame waits for.
+  bool background = false;
 };
 
 /// Delivers a stream's committed entries in order, each once, from whichever replica or archiver

@@ -4,6 +4,7 @@
 
 #include "base/planted.hpp"
 #include "log/slicing.hpp"
+#include "pieces/names.hpp"
 
 namespace halvard::log {
 namespace {
@@ -31,6 +32,7 @@ Holder::Holder(Env& env, store::Store& store, std::function<void(const View&)> o
     replica.nodes = view.chain.nodes();
   }
   for (const store::SegmentId& segment : store_.segments()) {
+    if (pieces::is_stripe(segment.stream)) continue;
     Epoch& found = open(segment.stream).found;
     found = std::max(found, segment.epoch);
   }
@@ -161,6 +163,7 @@ void Holder::release(const std::string& name, Offset end) {
 void Holder::trim() {
   save();
   for (const store::SegmentId& segment : store_.segments()) {
+    if (pieces::is_stripe(segment.stream)) continue;
     const Offset kept_from = replica(segment.stream).view.kept_from();
     const Ranges held = store_.held(segment);
     if (!held.empty() && held.front().begin < kept_from) store_.trim(segment, kept_from);

@@ -70,8 +70,8 @@ class SwitchingReader final : public Reader, Peers::Listener {
 
  private:
   static constexpr bool kVerbatim = std::is_same_v<Item, Entry>;
-  static constexpr uint16_t kDelayMs = kVerbatim ? kArchiverDelayMs : 0;
 
+  bool in_background() const { return kVerbatim || options_.background; }
   /// While seeking, any committed entry is one that is waited for.
   Offset next() const { return next_.value_or(Offset{}); }
   bool behind() const { return next() < committed_; }
@@ -301,7 +301,7 @@ class SwitchingReader final : public Reader, Peers::Listener {
             .stream = options_.stream,
             .lazy = options_.lazy,
             .verbatim = kVerbatim,
-            .delay_ms = static_cast<uint16_t>(kDelayMs + delay_ms)};
+            .delay_ms = static_cast<uint16_t>((in_background() ? kArchiverDelayMs : 0) + delay_ms)};
   }
 
   ReadOptions options_;
@@ -325,7 +325,7 @@ class SwitchingReader final : public Reader, Peers::Listener {
   bool gone_reported_ = false;
   Pending resume_;
 
-  Patience patience_{kVerbatim ? kLeastArchiverPatience : kLeastPatience, kMostPatience};
+  Patience patience_{in_background() ? kLeastArchiverPatience : kLeastPatience, kMostPatience};
   int strikes_ = 0;
   Offset awaited_;
   uint64_t lag_before_wait_ = 0;

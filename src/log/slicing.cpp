@@ -10,15 +10,21 @@ constexpr size_t kOverheadBytes = 256;
 
 Bytes blocks_of(const Entry& entry, Share share, uint64_t share_count) {
   const std::vector<uint32_t>& ends = entry.block_ends;
-  const auto start = [&](uint64_t of) {
-    const size_t block = (ends.size() * of + entry.phase % share_count) / share_count;
-    return block == 0 ? 0 : ends[block - 1];
-  };
-  const uint32_t size = start(uint64_t{share.value} + 1) - start(share.value);
-  return size == 0 ? Bytes() : entry.body.slice(start(share.value), size);
+  return blocks_between(entry.body, ends, first_block(ends.size(), entry.phase, share, share_count),
+                        first_block(ends.size(), entry.phase, share + 1, share_count));
 }
 
 }  // namespace
+
+uint32_t first_block(uint64_t blocks, uint64_t phase, Share share, uint64_t share_count) {
+  return static_cast<uint32_t>((blocks * share.value + phase % share_count) / share_count);
+}
+
+Bytes blocks_between(const Bytes& body, std::span<const uint32_t> block_ends, uint32_t begin,
+                     uint32_t end) {
+  const auto start = [&](uint32_t block) { return block == 0 ? 0 : block_ends[block - 1]; };
+  return start(end) == start(begin) ? Bytes() : body.slice(start(begin), start(end) - start(begin));
+}
 
 bool well_formed(const Entry& entry) {
   return entry.offset != Offset::max() && std::ranges::is_sorted(entry.block_ends) &&

@@ -14,7 +14,7 @@ namespace halvard::recount {
 template <class Head>
 Head head_of(const log::Entry& entry, const std::string& stream) {
   std::optional<Head> head = decode<Head>(entry.head);
-  if (!head || head->format != Head().format) {
+  if (!head || head->format > Head().format) {
     throw Error("entry {} of {} has a format that this program cannot read", entry.offset, stream);
   }
   return std::move(*head);

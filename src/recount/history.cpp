@@ -3,12 +3,15 @@
 #include <spdlog/spdlog.h>
 
 #include <algorithm>
+#include <deque>
 #include <future>
 #include <system_error>
+#include <thread>
 
 #include "archive/stream_files.hpp"
 #include "base/error.hpp"
 #include "log/chain.hpp"
+#include "pieces/names.hpp"
 #include "store/catalog.hpp"
 
 namespace halvard::recount {
@@ -17,6 +20,9 @@ namespace {
 using store::FileSystem;
 
 constexpr size_t kReadBytes = size_t{4} << 20;
+/// Pieces on other hosts' log nodes reach the archive within about a second of being listed.
+constexpr int kArchivingTries = 12;
+constexpr Duration kArchivingPause = 250ms;
 
 struct LogNode {
   Directory directory;
@@ -43,14 +49,31 @@ LogNode list_log_node(const Directory& place) {
   return node;
 }
 
+std::shared_ptr<archive::StreamFiles> list_stream(const Directory& place,
+                                                  const std::string& stream) {
+  try {
+    return std::make_shared<archive::StreamFiles>(
+        place.files, archive::stream_directory(place.path, stream), FileSystem::Mode::kRead,
+        archive::StreamFiles::Limits());
+  } catch (const std::system_error& error) {
+    spdlog::warn("{}; the other archives may do", error.what());
+    return nullptr;
+  }
+}
+
 }  // namespace
 
 struct History::Listing {
   std::vector<LogNode> logs;
   std::map<std::string, log::View> views;
-  std::multimap<std::string, std::unique_ptr<archive::StreamFiles>> archives;
+  std::vector<Directory> places;
+  /// By stream, its files in each of `places`. A stripe's are listed when they are first needed.
+  using Opening = std::shared_future<std::shared_ptr<archive::StreamFiles>>;
+  mutable std::map<std::string, std::vector<Opening>> archives;
+  mutable std::mutex opening;
 
-  Listing(const Instrument& instrument, const Directories& directories) {
+  Listing(const Instrument& instrument, const Directories& directories)
+      : places(directories.archives) {
     std::vector<std::future<LogNode>> nodes;
     for (const Directory& directory : directories.logs) {
       nodes.push_back(std::async(std::launch::async, list_log_node, directory));
@@ -61,31 +84,38 @@ struct History::Listing {
       }
     }
     // The archives come last, so that they hold whatever the log nodes had trimmed.
-    std::multimap<std::string, std::future<std::unique_ptr<archive::StreamFiles>>> opening;
-    for (const Directory& directory : directories.archives) {
-      for (const std::string& stream : archive::streams_of(instrument)) {
-        opening.emplace(stream, std::async(std::launch::async, [&, directory, stream] {
-                          return std::make_unique<archive::StreamFiles>(
-                              directory.files, archive::stream_directory(directory.path, stream),
-                              FileSystem::Mode::kRead, archive::StreamFiles::Limits());
-                        }));
-      }
+    for (const std::string& stream : archive::streams_of(instrument)) open(stream);
+    for (const std::string& stream : archive::streams_of(instrument)) archives_of(stream);
+  }
+
+  const std::vector<Opening>& open(const std::string& stream) const {
+    const std::lock_guard lock(opening);
+    const auto [found, is_new] = archives.try_emplace(stream);
+    for (const Directory& directory : is_new ? std::span(places) : std::span<const Directory>()) {
+      found->second.push_back(std::async(std::launch::async, list_stream, directory, stream));
     }
-    for (auto& [stream, files] : opening) {
-      try {
-        archives.emplace(stream, files.get());
-      } catch (const std::system_error& error) {
-        spdlog::warn("{}; the other archives may do", error.what());
-      }
-    }
+    return found->second;
   }
 
   std::vector<archive::StreamFiles*> archives_of(const std::string& stream) const {
     std::vector<archive::StreamFiles*> found;
-    for (auto [item, end] = archives.equal_range(stream); item != end; ++item) {
-      found.push_back(item->second.get());
+    for (const Opening& files : std::vector(open(stream))) {
+      if (files.get()) found.push_back(files.get().get());
     }
     return found;
+  }
+
+  std::vector<log::Entry> read_journals(const store::SegmentId& id, Offset from, Offset end) const {
+    for (const LogNode& node : logs) {
+      std::vector<store::Place> found = node.catalog.places(id, from, kReadBytes);
+      std::erase_if(found, [end](const store::Place& place) { return place.offset >= end; });
+      if (found.empty()) continue;
+      const store::JournalFile& file = node.catalog.file_of(*node.catalog.find(id, from));
+      std::vector<log::Entry> entries =
+          store::read_entries(*node.directory.files, node.directory.path, file, id, found);
+      if (!entries.empty()) return entries;
+    }
+    return {};
   }
 
   /// A log node's entry counts only under the epoch that the chain gives its offset, and only
@@ -96,18 +126,8 @@ struct History::Listing {
     const auto& [chain, committed, archived] = view->second;
     const log::Segment* const segment = chain.segment_at(from);
     if (segment == nullptr) return {};
-    end = std::min({end, committed, chain.end_of(*segment)});
-    const store::SegmentId id{stream, segment->epoch};
-    for (const LogNode& node : logs) {
-      std::vector<store::Place> places = node.catalog.places(id, from, kReadBytes);
-      std::erase_if(places, [end](const store::Place& place) { return place.offset >= end; });
-      if (places.empty()) continue;
-      const store::JournalFile& file = node.catalog.file_of(*node.catalog.find(id, from));
-      std::vector<log::Entry> entries =
-          store::read_entries(*node.directory.files, node.directory.path, file, id, places);
-      if (!entries.empty()) return entries;
-    }
-    return {};
+    return read_journals({stream, segment->epoch}, from,
+                         std::min({end, committed, chain.end_of(*segment)}));
   }
 
   std::vector<log::Entry> read(const std::string& stream, Offset from, Offset end) const {
@@ -221,6 +241,61 @@ std::vector<log::Entry> History::read(const std::string& stream, Offset from, Of
         stream, directories_.silence());
   }
   return entries;
+}
+
+std::vector<log::Entry> History::read_stripe(const std::string& stream,
+                                             const pieces::Listing& first, uint32_t stripe,
+                                             Offset end) {
+  const std::string name = pieces::stripe_stream(stream, stripe);
+  const Offset number = first.number(stripe);
+  const Offset sequence{first.mark.sequence};
+  for (int tries = 0;; ++tries) {
+    const std::shared_ptr<Listing> seen = listing();
+    std::vector<log::Entry> entries = seen->read(name, number, end);
+    if (entries.empty())
+      entries = seen->read_journals({name, Epoch{first.mark.life}}, sequence, sequence + 1);
+    if (!entries.empty()) return entries;
+    if (tries > (number < archived(name) ? 0 : kArchivingTries)) {
+      throw Error(
+          "entry {} of {} is missing or damaged in the archive and on this host's log nodes{}",
+          number, name, directories_.silence());
+    }
+    if (tries > 0) std::this_thread::sleep_for(kArchivingPause);
+    if (const std::lock_guard lock(refreshing_); listing() == seen) refresh();
+  }
+}
+
+std::vector<Bytes> History::read_pieces(const std::string& stream,
+                                        std::span<const pieces::Listing> listings) {
+  std::map<uint32_t, std::deque<log::Entry>> ahead;
+  std::map<uint32_t, Offset> ends;
+  for (const pieces::Listing& listing : listings) {
+    for (uint32_t stripe = 0; stripe < listing.pieces.size(); ++stripe)
+      ends[stripe] = listing.end(stripe);
+  }
+  std::vector<Bytes> all;
+  for (const pieces::Listing& listing : listings) {
+    std::vector<Bytes> parts;
+    for (uint32_t stripe = 0; stripe < listing.pieces.size(); ++stripe) {
+      std::deque<log::Entry>& entries = ahead[stripe];
+      while (!entries.empty() && entries.front().offset < listing.number(stripe))
+        entries.pop_front();
+      if (entries.empty()) {
+        std::ranges::move(read_stripe(stream, listing, stripe, ends[stripe]),
+                          std::back_inserter(entries));
+      }
+      if (checksum(entries.front().body.span()) != listing.pieces[stripe].hash) {
+        throw Error(
+            "entry {} of {} is not the piece that was saved: its events are deleted or of another "
+            "history",
+            listing.number(stripe), pieces::stripe_stream(stream, stripe));
+      }
+      parts.push_back(std::move(entries.front().body));
+      entries.pop_front();
+    }
+    all.push_back(Bytes::join(parts));
+  }
+  return all;
 }
 
 }  // namespace halvard::recount

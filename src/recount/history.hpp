@@ -2,11 +2,13 @@
 
 #include <memory>
 #include <mutex>
+#include <span>
 #include <string>
 #include <vector>
 
 #include "instrument/instrument.hpp"
 #include "log/entry.hpp"
+#include "pieces/listing.hpp"
 #include "store/file_system.hpp"
 
 namespace halvard::cluster {
@@ -59,9 +61,16 @@ class History {
   /// Consecutive entries from `from`: at least one, and none from `end` on. Throws `Error` if no
   /// directory has an intact copy of the first.
   std::vector<log::Entry> read(const std::string& stream, Offset from, Offset end);
+  /// The blocks of the pieces that each of a source's records lists, end to end. They are empty for
+  /// a record without pieces. Throws `Error` if no directory has an intact copy of one.
+  std::vector<Bytes> read_pieces(const std::string& stream,
+                                 std::span<const pieces::Listing> listings);
 
  private:
   struct Listing;
+
+  std::vector<log::Entry> read_stripe(const std::string& stream, const pieces::Listing& first,
+                                      uint32_t stripe, Offset end);
 
   void list(const Directories& directories);
   std::shared_ptr<Listing> listing() const;

@@ -36,23 +36,32 @@ std::vector<Piece> pieces_of(const Run& run, SourceIndex source) {
 void read_piece(History& history, const Run& run, const Piece& piece, const Visit& visit,
                 const Visit& on_gaps) {
   const auto outside = [&](Pulse pulse) { return pulse < run.begin() || pulse >= run.end(); };
-  const auto take = [&](Record& record, const log::Entry& entry) {
+  const std::string stream = history.instrument().stream_of(piece.source);
+  std::vector<std::pair<Record, Bytes>> records;
+  std::vector<pieces::Listing> listings;
+  find_entry<Record>(
+      history, stream, {piece.begin, piece.end}, [&](Record& record, const log::Entry& entry) {
+        listings.push_back(visit && !outside(record.pulse) ? record.listing : pieces::Listing());
+        records.emplace_back(std::move(record), entry.body);
+        return false;
+      });
+  const std::vector<Bytes> listed = history.read_pieces(stream, listings);
+  for (size_t index = 0; index < records.size(); ++index) {
+    auto& [record, body] = records[index];
+    if (!listed[index].empty()) body = listed[index];
     const bool late = record.gaps.late > 0;
     if (on_gaps && !record.gaps.empty()) {
       if (outside(record.gaps_at)) record.gaps.late = record.gaps.left_out = 0;
       for (PulseRange& range : record.gaps.not_live) range = run.recorded_part(range);
-      on_gaps(record, record.gaps.late > 0 ? entry.body : Bytes());
+      on_gaps(record, record.gaps.late > 0 ? body : Bytes());
     }
     std::erase_if(record.readings, [&](const Reading& reading) { return outside(reading.pulse); });
-    const Bytes blocks = late || outside(record.pulse) ? Bytes() : entry.body;
+    const Bytes blocks = late || outside(record.pulse) ? Bytes() : body;
     if (outside(record.pulse)) record.events = 0;
     if (visit && (record.events > 0 || !blocks.empty() || !record.readings.empty())) {
       visit(record, blocks);
     }
-    return false;
-  };
-  find_entry<Record>(history, history.instrument().stream_of(piece.source),
-                     {piece.begin, piece.end}, take);
+  }
 }
 
 void read_late(History& history, const Run& run, SourceIndex source,

@@ -43,7 +43,8 @@ size_t weight_of(const Batch& batch) {
   constexpr size_t kOverhead = 256;
   constexpr size_t kItemBytes = 64;
   size_t weight =
-      kOverhead + batch.blocks.size() + kItemBytes * (batch.pulses.size() + batch.lost.size());
+      kOverhead + batch.blocks.size() +
+      kItemBytes * (batch.pulses.size() + batch.lost.size() + batch.manifest.pieces.size());
   for (const Reading& reading : batch.readings) weight += kItemBytes + reading.name.size();
   return weight + batch.omission.size() + (batch.cursor ? batch.cursor->size() : 0);
 }

@@ -53,8 +53,12 @@ struct Batch {
   bool late = false;
   /// The events came with no pixel ids, as only a monitor's may. `event_batch` sets it.
   bool without_ids = false;
+  /// The library's own. On the way to ingest, it takes the place of blocks that went as pieces.
+  pieces::Manifest manifest;
   MSGPACK_DEFINE(pulse, blocks, checksum, readings, pulses, closed, jump, cursor, sign_off, lost,
-                 left_out, late, without_ids, omission)
+                 left_out, late, without_ids, omission, manifest)
+
+  bool has_events() const { return !blocks.empty() || !manifest.pieces.empty(); }
 };
 
 /// Sorts and packs events, so their order is not kept. `pixels` is as long as `tofs_ns`, or empty

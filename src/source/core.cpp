@@ -6,6 +6,7 @@
 #include <utility>
 
 #include "events/blocks.hpp"
+#include "pieces/sender.hpp"
 #include "source/flight_limit.hpp"
 #include "source/line.hpp"
 #include "source/protocol.hpp"
@@ -45,7 +46,10 @@ class Core final : public SourceCore {
 
   void abandon(const std::string& reason) override { end(reason, highest_sent_); }
 
-  std::string trouble() const override { return line_ ? line_->trouble() : ""; }
+  std::string trouble() const override {
+    const std::string own = line_ ? line_->trouble() : "";
+    return own.empty() && sender_ ? sender_->trouble() : own;
+  }
   uint64_t switches() const override { return line_ ? line_->switches() : final_switches_; }
 
  private:
@@ -57,6 +61,8 @@ class Core final : public SourceCore {
     /// The batch is too large to send, so an empty one keeps its place.
     std::optional<Outcome> refused;
     Instant sent_at;
+    /// Of its parcel, which is light if its events went as pieces.
+    size_t sent_weight = 0;
   };
 
   static Outcome outcome_of(uint64_t number, const Batch& batch, Outcome::Fate fate,
@@ -70,6 +76,7 @@ class Core final : public SourceCore {
     if (auto cause = check_size(batch)) {
       refused = outcome_of(number, std::exchange(batch, {}), Outcome::kRefused, *cause);
     }
+    batch.manifest = {};
     if (established_) stamp(batch);
     const size_t weight = weight_of(batch);
     buffered_bytes_ += weight;
@@ -84,7 +91,7 @@ class Core final : public SourceCore {
   void open() {
     if (ended_) return;
     attached_ = false;
-    line_->expect(0, buffered_bytes_);
+    line_->expect(0, inline_bytes());
     send_open(std::nullopt);
   }
 
@@ -126,6 +133,14 @@ class Core final : public SourceCore {
     if (!welcome.ended.empty()) return fail(welcome.ended, 0);
     attached_ = true;
     closed_ = std::max(closed_, welcome.standing.closed);
+    if (welcome.life == 0 || welcome.layout.stripes.empty()) {
+      sender_.reset();
+    } else if (sender_) {
+      sender_->set_layout(welcome.layout);
+    } else {
+      offered_ = settled_;
+      sender_.emplace(env_, welcome.stream, welcome.life, welcome.layout, [this] { transmit(); });
+    }
     if (!std::exchange(established_, true)) {
       for (Waiting& waiting : waiting_) stamp(waiting.batch);
       if (events_.on_ready) events_.on_ready(welcome.standing);
@@ -163,27 +178,65 @@ class Core final : public SourceCore {
     waiting_.pop_front();
     ++settled_;
     buffered_bytes_ -= done.weight;
+    if (sender_) sender_->forget_through(settled_);
     if (in_flight_ > 0) {
-      flight_limit_.observe(env_.now(), env_.now() - done.sent_at, done.weight, in_flight_bytes_);
+      flight_limit_.observe(env_.now(), env_.now() - done.sent_at, done.sent_weight,
+                            in_flight_bytes_);
       --in_flight_;
-      in_flight_bytes_ -= done.weight;
+      in_flight_bytes_ -= done.sent_weight;
     }
     if (done.number == 0 || !events_.on_outcome) return;
     events_.on_outcome(done.refused ? *done.refused
                                     : outcome_of(done.number, done.batch, fate, reason));
   }
 
+  /// What an ingest has to be sent before all is saved.
+  size_t inline_bytes() const { return buffered_bytes_ - (sender_ ? sender_->bytes() : 0); }
+
+  /// Pieces need no ingest, so they also go while it changes.
+  void offer_pieces() {
+    if (!sender_ || ended_) return;
+    offered_ = std::max(offered_, settled_);
+    while (offered_ - settled_ < std::min(waiting_.size(), kMaxFlightParcels) &&
+           sender_->has_room()) {
+      const Batch& batch = waiting_[offered_++ - settled_].batch;
+      // A damaged batch goes inline, for ingest to refuse.
+      if (!batch.blocks.empty() && !batch.late && batch.checksum == checksum_of(batch)) {
+        sender_->offer(offered_, batch.blocks);
+      }
+    }
+  }
+
+  /// Nothing while its pieces are on their way.
+  std::optional<Parcel> parcel_for(uint64_t sequence, const Batch& batch) const {
+    using Progress = pieces::Sender::Progress;
+    const Progress progress = sender_ ? sender_->progress(sequence) : Progress::kInline;
+    if (progress == Progress::kWaiting) return std::nullopt;
+    Parcel parcel{sequence, settled_, batch};
+    if (progress == Progress::kStored) {
+      parcel.batch.blocks = {};
+      parcel.batch.manifest = sender_->manifest(sequence);
+    }
+    return parcel;
+  }
+
   void transmit() {
+    offer_pieces();
     if (!attached_) return;
     while (in_flight_ < std::min(waiting_.size(), kMaxFlightParcels) &&
            in_flight_bytes_ < flight_limit_.bytes()) {
-      Waiting& next = waiting_[in_flight_++];
+      Waiting& next = waiting_[in_flight_];
+      const uint64_t sequence = settled_ + in_flight_ + 1;
+      const std::optional<Parcel> parcel = parcel_for(sequence, next.batch);
+      if (!parcel || (sender_ && sequence > offered_)) break;
+      ++in_flight_;
       next.sent_at = env_.now();
-      in_flight_bytes_ += next.weight;
-      highest_sent_ = settled_ + in_flight_;
-      line_->send(Parcel{highest_sent_, settled_, next.batch});
+      next.sent_weight = weight_of(parcel->batch);
+      in_flight_bytes_ += next.sent_weight;
+      highest_sent_ = sequence;
+      line_->send(*parcel);
     }
-    if (!waiting_.empty()) line_->expect(waiting_.front().weight, buffered_bytes_);
+    if (in_flight_ > 0) line_->expect(waiting_.front().sent_weight, inline_bytes());
   }
 
   /// Parcels up to `in_doubt_through` may be in the log.
@@ -193,7 +246,10 @@ class Core final : public SourceCore {
       ended_ = reason;
       final_switches_ = line_->switches();
       // The line may be making this call.
-      hanging_up_ = env_.after({}, [this] { line_.reset(); });
+      hanging_up_ = env_.after({}, [this] {
+        line_.reset();
+        sender_.reset();
+      });
     }
     timer_.cancel();
     while (!waiting_.empty()) {
@@ -268,6 +324,9 @@ class Core final : public SourceCore {
   size_t in_flight_ = 0;
   size_t in_flight_bytes_ = 0;
   FlightLimit flight_limit_;
+  std::optional<pieces::Sender> sender_;
+  /// The last batch that it has been shown.
+  uint64_t offered_ = 0;
 
   Tick tick_;
   Instant ticked_at_;

@@ -12,6 +12,7 @@
 #include <string>
 #include <vector>
 
+#include "pieces/layout.hpp"
 #include "runtime/message.hpp"
 #include "source/batch.hpp"
 
@@ -74,7 +75,12 @@ struct Welcome {
   Standing standing;
   /// If not empty, this life is over, and this is why.
   std::string ended;
-  MSGPACK_DEFINE(settled, standing, ended)
+  /// For sending batches as pieces: the source's stream, this life's number in it, and how to cut
+  /// them. With a life of 0, all go inline.
+  std::string stream;
+  uint64_t life = 0;
+  pieces::Layout layout;
+  MSGPACK_DEFINE(settled, standing, ended, stream, life, layout)
 };
 
 struct Parcel {

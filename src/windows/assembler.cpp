@@ -5,7 +5,6 @@
 #include <utility>
 
 #include "base/planted.hpp"
-#include "windows/record_reader.hpp"
 #include "windows/watermarks.hpp"
 
 namespace halvard {
@@ -14,9 +13,9 @@ namespace {
 /// What it takes to hold or send anything at all, so that many tiny batches count too.
 constexpr size_t kItemOverheadBytes = 64;
 
-size_t held_bytes(const std::vector<Bytes>& parts) {
-  size_t bytes = 0;
-  for (const Bytes& part : parts) bytes += kItemOverheadBytes + part.size();
+size_t held_bytes(const EventReader::Parts& parts) {
+  size_t bytes = kItemOverheadBytes * parts.size();
+  for (const Bytes& blocks : parts | std::views::join) bytes += blocks.size();
   return bytes;
 }
 
@@ -50,20 +49,21 @@ void Assembler::read(std::variant<Offset, Pulse> from) {
   closed_ = {};
   signed_off_ = 0;
   paused_ = false;
-  reader_ = read_records(*context_.log,
-                         {.stream = context_.instrument.stream_of(shares_.source),
-                          .from = from,
-                          .slice = {shares_.count, shares_.shares},
-                          .lazy = true,
-                          .on_gone = on_gone_},
-                         [this](Offset offset, Record record, std::vector<Bytes> parts) {
-                           absorb(offset, std::move(record), std::move(parts));
-                           throttle();
-                           on_change_();
-                         });
+  log::ReadOptions options{.stream = context_.instrument.stream_of(shares_.source),
+                           .from = from,
+                           .slice = {shares_.count, shares_.shares},
+                           .lazy = true,
+                           .on_gone = on_gone_};
+  reader_ =
+      std::make_unique<EventReader>(context_, std::move(options), from_,
+                                    [this](Offset offset, Record record, EventReader::Parts parts) {
+                                      absorb(offset, std::move(record), std::move(parts));
+                                      throttle();
+                                      on_change_();
+                                    });
 }
 
-void Assembler::absorb(Offset offset, Record record, std::vector<Bytes> parts) {
+void Assembler::absorb(Offset offset, Record record, EventReader::Parts parts) {
   const auto wanted = [this](Pulse pulse) { return from_ <= pulse && pulse < dropped_from_; };
   const auto room_in = [this](Pulse pulse, size_t bytes) -> PulseData& {
     PulseData& data = pulses_[pulse];
@@ -201,9 +201,9 @@ void Assembler::move_pulse(Pulse pulse, PulseData& data, WindowInput& input) {
   for (; entry != data.entries.end() && input.bytes + moved < context_.part_bytes; ++entry) {
     moved += held_bytes(*entry);
     for (size_t share = 0; share < input.blocks.size(); ++share) {
-      Bytes& blocks = (*entry)[share];
-      if (blocks.empty()) continue;
-      input.blocks[share].push_back({std::move(blocks), vetoed, undeclared, not_live});
+      for (Bytes& blocks : (*entry)[share]) {
+        input.blocks[share].push_back({std::move(blocks), vetoed, undeclared, not_live});
+      }
     }
   }
   data.entries.erase(data.entries.begin(), entry);

@@ -3,6 +3,7 @@
 #include <map>
 
 #include "fold/folder.hpp"
+#include "windows/event_reader.hpp"
 #include "windows/share_set.hpp"
 #include "windows/timing_feed.hpp"
 
@@ -64,8 +65,7 @@ class Assembler {
 
  private:
   struct PulseData {
-    /// For each entry, its part for each share.
-    std::vector<std::vector<Bytes>> entries;
+    std::vector<EventReader::Parts> entries;
     std::vector<Reading> readings;
     /// Only its tallies.
     Gaps gaps;
@@ -73,7 +73,7 @@ class Assembler {
   };
 
   void read(std::variant<Offset, Pulse> from);
-  void absorb(Offset offset, Record record, std::vector<Bytes> parts);
+  void absorb(Offset offset, Record record, EventReader::Parts parts);
   bool has_closed(const Window& window) const;
   /// Whether the source was live is known for the window's pulses before this.
   Pulse settled_end(const Window& window) const;

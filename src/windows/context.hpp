@@ -5,6 +5,7 @@
 
 #include "instrument/instrument.hpp"
 #include "log/client.hpp"
+#include "pieces/fetcher.hpp"
 
 namespace halvard {
 
@@ -16,11 +17,15 @@ inline constexpr size_t kWindowPartBytes = size_t{16} << 20;
 /// What every part of a process that reads one instrument's log shares.
 struct Context {
   Context(Env& process, const Instrument& described, const log::Roster& roster)
-      : env(process), instrument(described), log(log::make_client(process, roster)) {}
+      : env(process),
+        instrument(described),
+        log(log::make_client(process, roster)),
+        pieces(process, roster) {}
 
   Env& env;
   const Instrument& instrument;
   std::unique_ptr<log::Client> log;
+  pieces::Fetcher pieces;
   size_t part_bytes = kWindowPartBytes;
   /// A few versions of the settings, so that a new reader seldom has to fetch them.
   std::map<uint64_t, std::shared_ptr<const Settings>> settings;

@@ -68,7 +68,7 @@ def test_a_spread_run_is_recounted_exported_and_deleted_from_any_host(spread, tm
 
     def bank_bytes():
         return [
-            sum(chunk.stat().st_size for chunk in one.glob("streams/small/bank*/*.entries"))
+            sum(chunk.stat().st_size for chunk in one.glob("streams/small/bank*/stripe-*/*.entries"))
             for one in spread.archives
         ]
 
@@ -100,7 +100,7 @@ def test_an_archiver_added_in_mid_run_takes_streams_over_and_nothing_is_missed(s
     generator = cluster.start_generator(3600, rate="500k")
 
     def chunks(archiver):
-        return sorted((cluster.data / archiver).glob("streams/small/bank*/*.entries"))
+        return sorted((cluster.data / archiver).glob("streams/small/bank*/stripe-*/*.entries"))
 
     def archived():
         processes = cluster.api("health")["processes"]

@@ -7,6 +7,7 @@
 #include "cluster/facility_file.hpp"
 #include "cluster/retention.hpp"
 #include "log/placement.hpp"
+#include "pieces/names.hpp"
 
 namespace halvard::cluster {
 namespace {
@@ -85,9 +86,13 @@ TEST(Facility, ArchiversDivideWhatTheLogKeepsByTheSharesOfTheirStreams) {
   facility.instruments[1].sources[1].shares = 18;
   const log::Roster roster = facility.roster();
   EXPECT_EQ(kept_in_log(facility, "archiver-0"), 100'000'000);
-  const Address second = roster.keepers.at("a/b")[1];
-  EXPECT_EQ(kept_in_log(facility, second),
-            roster.keepers.at("b/b")[1] == second ? 100'000'000 : 82'000'000);
+  // Each source has three stripes, of 27 and of 6 shares.
+  std::map<Address, uint64_t> expected{{"archiver-1", 1'000'000}, {"archiver-2", 1'000'000}};
+  for (uint32_t stripe = 0; stripe < 3; ++stripe) {
+    expected[roster.keepers.at(pieces::stripe_stream("a/b", stripe))[1]] += 27'000'000;
+    expected[roster.keepers.at(pieces::stripe_stream("b/b", stripe))[1]] += 6'000'000;
+  }
+  for (const auto& [archiver, bytes] : expected) EXPECT_EQ(kept_in_log(facility, archiver), bytes);
 }
 
 std::vector<std::string> archive_hosts(const Facility& facility, const std::string& stream) {
@@ -127,7 +132,10 @@ TEST(Facility, CopiesLieOnTheStreamsOwnHostsAndOnFewPairsOfThem) {
   std::set<std::set<Address>> pairs;
   for (const auto& [stream, archivers] : roster.keepers) {
     std::vector<std::string> own;
-    for (const Address& node : log::preferred_nodes(roster, stream)) {
+    const auto layout = roster.layouts.find(pieces::listing_stream(stream));
+    for (const Address& node : pieces::is_stripe(stream)
+                                   ? layout->second.stripes[pieces::stripe_of(stream)].keepers
+                                   : log::preferred_nodes(roster, stream)) {
       if (own.size() < 3) own.push_back(facility.find(node)->host);
     }
     EXPECT_THAT(archive_hosts(facility, stream), testing::UnorderedElementsAreArray(own));

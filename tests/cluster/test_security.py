@@ -139,7 +139,7 @@ def test_secrets_are_private_and_stay_out_of_logs(shared):
     assert token_in(file) not in said
 
 
-def test_only_ingests_and_gateways_have_ports_and_only_on_loopback(shared):
+def test_only_what_clients_talk_to_has_ports_and_only_on_loopback(shared):
     roles = {one["pid"]: one["role"] for one in shared.status()}
     listening = {
         (roles.get(process.pid), port.laddr.ip)
@@ -147,7 +147,7 @@ def test_only_ingests_and_gateways_have_ports_and_only_on_loopback(shared):
         for port in process.connections("inet")
         if port.status == "LISTEN"
     }
-    assert listening == {("ingest", "127.0.0.1"), ("gateway", "127.0.0.1")}
+    assert listening == {(role, "127.0.0.1") for role in ("ingest", "log", "gateway")}
 
 
 @pytest.mark.skipif(os.geteuid() != 0, reason="acting as another user needs root")
@@ -203,7 +203,7 @@ def test_on_several_hosts_every_role_takes_only_members(hosts):
     for address, number, port in [
         (f"up-{hosts.address(1)}", 1, 7000),
         ("log-0", 1, 7100),
-        ("archiver-0", 4, 7050),
+        ("archiver-0", 1, 7050),
         ("gateway-0", 4, 7030),
         ("first/ingest-0", 4, 7400),
         ("first/root-0", 4, 7416),
@@ -228,7 +228,7 @@ def test_a_run_on_several_hosts_is_exact_while_a_host_is_replaced(hosts):
     generator = hosts.start_generator(600, "--cluster", hosts.config)
     wait_for(generator.ledger, "the first acknowledged pulse")
     lost = hosts.status(host=hosts.address(2))
-    assert {one["role"] for one in lost} == {"etcd", "log"}
+    assert {one["role"] for one in lost} == {"etcd", "log", "archiver"}
     hosts.ups[2].stop(signal.SIGKILL)
     for process in lost:
         hosts.signal(process, signal.SIGKILL)
@@ -241,7 +241,7 @@ def test_a_run_on_several_hosts_is_exact_while_a_host_is_replaced(hosts):
     wait_for(lambda: (hosts.directory / "host6" / "run" / "up").exists(), "the new host")
     hosts.run("reload", "--all", "--cluster", hosts.config)
     wait_for(lambda: "Nothing is wrong" in hosts.run("status").stdout, "a healthy cluster")
-    assert {one["role"] for one in hosts.status(host=hosts.address(6))} == {"etcd", "log"}
+    assert {one["role"] for one in hosts.status(host=hosts.address(6))} == {"etcd", "log", "archiver"}
 
     assert generator.stop() == 0
     sent = sum(pulse["events"] for pulse in generator.ledger())

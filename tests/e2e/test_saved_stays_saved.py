@@ -50,6 +50,7 @@ def trimmed(cluster):
 def test_every_disk_is_lost_in_turn_under_load(start_cluster, tmp_path):
     cluster = quick(start_cluster)
     first = cluster.generate(1, rate="500k")
+    cluster.audited_run(1)
     totals, _ = cluster.bins("image", "run:1")
     generator = cluster.start_generator(3600, rate="500k")
     wait_for(lambda: trimmed(cluster) > 20, "the log to trim the first run")

@@ -4,6 +4,7 @@
 #include "instrument/names.hpp"
 #include "log/continuity.hpp"
 #include "log/node.hpp"
+#include "pieces/server.hpp"
 #include "store/no_disk.hpp"
 
 namespace halvard::sim {
@@ -27,7 +28,13 @@ struct LogNodes::Process {
   void start(std::unique_ptr<store::Store> opened) {
     store = std::move(opened);
     blobs.emplace(env, storage->shelf);
-    node = log::make_node(env, *store, roster, std::bind_front(&blobs::Server::adopt, &*blobs));
+    pieces.emplace(env, *store, roster);
+    node = log::make_node(env, *store, roster,
+                          [this](std::unique_ptr<Link> link, const Message& first) {
+                            if (pieces::is_piece_message(first.type))
+                              return pieces->adopt(std::move(link), first);
+                            blobs->adopt(std::move(link), first);
+                          });
   }
 
   Env& env;
@@ -36,12 +43,16 @@ struct LogNodes::Process {
   std::optional<log::ContinuityCheck> check;
   std::unique_ptr<store::Store> store;
   std::optional<blobs::Server> blobs;
+  std::optional<pieces::Server> pieces;
   std::unique_ptr<Role> node;
 };
 
-LogNodes::LogNodes(World& world, size_t count, std::vector<Address> archivers) : world_(world) {
+LogNodes::LogNodes(World& world, size_t count, std::vector<Address> archivers,
+                   const std::function<void(log::Roster&)>& plan)
+    : world_(world) {
   roster_.archivers = std::move(archivers);
   for (uint32_t node = 0; node < count; ++node) roster_.logs.push_back(process_name("log", node));
+  if (plan) plan(roster_);
   for (const Address& address : roster_.logs) {
     const auto storage = storage_.emplace_back(std::make_shared<Storage>());
     world.add(address, [storage, roster = roster_](Env& env) {
@@ -51,8 +62,11 @@ LogNodes::LogNodes(World& world, size_t count, std::vector<Address> archivers) :
 }
 
 Report LogNodes::report(size_t node) {
-  const std::unique_ptr<Role>& role = world_.find<Process>(address(node))->node;
-  return role ? role->report() : Report();
+  const Process& process = *world_.find<Process>(address(node));
+  if (!process.node) return {};
+  Report report = process.node->report();
+  process.pieces->add_to(report);
+  return report;
 }
 
 void LogNodes::check_disks() {

@@ -15,16 +15,14 @@ namespace halvard::sim {
 /// Kill, pause and cut them through the world. The two may be destroyed in either order.
 class LogNodes {
  public:
-  explicit LogNodes(World& world, size_t count = 3, std::vector<Address> archivers = {});
+  /// `plan` may add to the roster before any node starts.
+  explicit LogNodes(World& world, size_t count = 3, std::vector<Address> archivers = {},
+                    const std::function<void(log::Roster&)>& plan = {});
 
   /// Writers that start from now on are in a `Rush` for as long as one may last.
   void always_rush() { roster_.backlog_bytes = 0; }
 
   const log::Roster& roster() const { return roster_; }
-  /// For the processes that start from now on.
-  void set_keepers(const std::string& stream, std::vector<Address> archivers) {
-    roster_.keepers[stream] = std::move(archivers);
-  }
   size_t size() const { return roster_.logs.size(); }
   const Address& address(size_t node) const { return roster_.logs[node]; }
   /// For slowing, filling, failing and damaging it.

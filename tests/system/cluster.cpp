@@ -5,6 +5,8 @@
 #include "ingest/ingest.hpp"
 #include "instrument/names.hpp"
 #include "log/tail.hpp"
+#include "pieces/names.hpp"
+#include "pieces/plan.hpp"
 #include "tree/merger.hpp"
 #include "tree/node.hpp"
 #include "worker/worker.hpp"
@@ -15,6 +17,24 @@ namespace {
 Instrument adjusted(Instrument instrument, const Cluster::Adjust& adjust) {
   if (adjust) adjust(instrument);
   return instrument;
+}
+
+/// Every batch of events that has a few blocks goes as pieces.
+void plan(log::Roster& roster, const Instrument& instrument) {
+  roster.secret = "secret";
+  pieces::plan_stripes(roster, instrument, {}, 0);
+  std::vector<std::string> streams = archive::streams_of(instrument);
+  for (auto& [stream, layout] : roster.layouts) {
+    layout.least_piece_bytes = 64;
+    for (uint32_t stripe = 0; stripe < layout.stripes.size(); ++stripe) {
+      streams.push_back(pieces::stripe_stream(stream, stripe));
+    }
+  }
+  std::vector<Address> order = roster.archivers;
+  for (const std::string& stream : streams) {
+    roster.keepers[stream] = order;
+    std::swap(order[1], order[2]);
+  }
 }
 
 }  // namespace
@@ -45,7 +65,8 @@ Cluster::Cluster(uint64_t seed, size_t pulse_count, const Adjust& adjust, size_t
       script_(make_script(instrument_, random_, pulse_count)),
       receipts_(instrument_.sources.size()),
       world_(seed),
-      logs_(world_, 3 + random_() % 2, {"archiver-0", "archiver-1", "archiver-2"}),
+      logs_(world_, 3 + random_() % 2, {"archiver-0", "archiver-1", "archiver-2"},
+            [this](log::Roster& roster) { plan(roster, instrument_); }),
       operator_(world_.add_client("operator")),
       commands_(make_command_client(operator_, ingest_addresses(instrument_))) {
   processes_["log"] = logs_.roster().logs;
@@ -76,11 +97,7 @@ void Cluster::add_role(const std::string& role, const std::string& name, uint32_
 // first archiver keeps every stream.
 void Cluster::add_archivers() {
   const log::Roster& roster = logs_.roster();
-  std::vector<Address> order = processes_["archiver"] = roster.archivers;
-  for (const std::string& stream : archive::streams_of(instrument_)) {
-    logs_.set_keepers(stream, order);
-    std::swap(order[1], order[2]);
-  }
+  processes_["archiver"] = roster.archivers;
   const uint64_t kept = uint64_t{1} << (12 + random_() % 10);
   for (const Address& address : roster.archivers) {
     archive_disks_[address] = std::make_shared<sim::MemoryFileSystem>();

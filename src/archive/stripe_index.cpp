@@ -1,0 +1,74 @@
+#include "archive/stripe_index.hpp"
+
+#include "windows/record_reader.hpp"
+
+namespace halvard::archive {
+
+StripeIndex::StripeIndex(log::Client& log, std::string stream, uint32_t stripe,
+                         std::function<void()> on_piece)
+    : log_(log), stream_(std::move(stream)), stripe_(stripe), on_piece_(std::move(on_piece)) {}
+
+void StripeIndex::start(Offset records) {
+  if (reader_) return;
+  records_ = records;
+  read_from(records - std::min<uint64_t>(records.value, 1));
+  if (records > Offset{}) return;
+  ready_ = true;
+  raise({pieces::Mark::end_of(0), {}, pieces::Mark::end_of(0)});
+}
+
+void StripeIndex::read_from(Offset offset) {
+  read_.reset();
+  next_ = offset;
+  const auto on_gone = [this](const std::string& /*sentence*/) {
+    lost_before_ = std::max(lost_before_, next_ + 1);
+    search_on();
+  };
+  reader_ = read_records(
+      log_,
+      {.stream = stream_, .from = offset, .lazy = true, .on_gone = on_gone, .background = true},
+      [this](Offset at, const Record& record, const auto& /*parts*/) { take(at, record); });
+}
+
+// It steps back twice as far each time, and so reads at most twice what it needs.
+void StripeIndex::search_on() {
+  const Offset late = std::max(too_late_.value_or(records_), lost_before_);
+  const uint64_t room = late - lost_before_;
+  const uint64_t step = std::max<uint64_t>(records_ - std::min(late, records_), 64);
+  read_from(late - std::min(step, lost_before_ == Offset{} ? room : (room + 1) / 2));
+}
+
+void StripeIndex::take(Offset offset, const Record& record) {
+  const pieces::Listing& listing = record.listing;
+  const Offset number = listing.number(stripe_);
+  if (number > end() && offset > lost_before_) {
+    too_late_ = offset;
+    return search_on();
+  }
+  // The records that listed these are lost, so they can never be counted.
+  if (number > end() && pieces_.empty()) raise({.end = number});
+  while (number > end()) pieces_.push_back({.gone = true});
+  read_ = listing.mark;
+  next_ = offset + 1;
+  ready_ = ready_ || offset + 1 >= records_ || pieces_.size() >= kMaxPieces;
+  const bool is_next = stripe_ < listing.pieces.size() && number == end();
+  if (is_next) {
+    pieces_.push_back({listing.mark, listing.pieces[stripe_], record.pulse, record.closed,
+                       listing.reach, record.received_ns});
+  }
+  raise({.settled = listing.mark});
+  if (is_next) on_piece_();
+}
+
+void StripeIndex::raise(const pieces::Release& known) {
+  for (; !pieces_.empty() && (release_.end < known.end || pieces_.front().gone); ++release_.end) {
+    pieces_.pop_front();
+  }
+  release_.raise(known);
+  if (!read_) return;
+  const pieces::Mark next = pieces_.empty() ? *read_ : pieces_.front().mark;
+  release_.raise({.through = {next.life, next.sequence - (pieces_.empty() ? 0 : 1)}});
+  reader_->set_paused(ready_ && pieces_.size() >= kMaxPieces);
+}
+
+}  // namespace halvard::archive

@@ -1,0 +1,40 @@
+#pragma once
+
+#include <cstdint>
+#include <string>
+#include <vector>
+
+#include "base/codec.hpp"
+
+namespace halvard::pieces {
+
+/// A piece is sent to this many hosts, and may be listed once this many have synced it.
+inline constexpr size_t kCopies = 3;
+inline constexpr size_t kQuorum = 2;
+inline constexpr size_t kMaxStripes = 512;
+
+/// A run of one source's shares, whose events travel together.
+struct Stripe {
+  /// It ends where the next begins.
+  Share first_share;
+  /// The log nodes that its pieces should go to. The first is beside the node that folds them.
+  std::vector<std::string> keepers;
+  bool operator==(const Stripe&) const = default;
+  MSGPACK_DEFINE(first_share, keepers)
+};
+
+/// How one source cuts its batches, and where it sends the pieces. This only spreads the load:
+/// each record says how its own batch was cut, and where the pieces went.
+struct Layout {
+  uint32_t shares = 0;
+  /// With none, every batch goes inline.
+  std::vector<Stripe> stripes;
+  /// Every log node that the source may use: the keepers, and some spares.
+  std::vector<std::string> hosts;
+  /// A batch with less than this for each stripe goes inline.
+  uint64_t least_piece_bytes = 4096;
+  bool operator==(const Layout&) const = default;
+  MSGPACK_DEFINE(shares, stripes, hosts, least_piece_bytes)
+};
+
+}  // namespace halvard::pieces

@@ -1,0 +1,154 @@
+#pragma once
+
+// The protocol of pieces. A source watches its stream at each of its hosts, and puts each piece at
+// one of them, which passes it on to two more. Each sends the source a receipt, and the source
+// shows ingest two for each piece. Readers fetch the pieces that a committed record lists.
+
+#include <algorithm>
+#include <cstdint>
+#include <map>
+#include <string>
+#include <vector>
+
+#include "pieces/listing.hpp"
+#include "runtime/message.hpp"
+
+namespace halvard::pieces {
+
+/// Sources' messages are those from 0x0320, and the cluster's own those from 0x0700.
+constexpr bool is_piece_message(MessageType type) {
+  return (type >= 0x0320 && type < 0x0340) || type >> 8 == 7;
+}
+
+/// Names a piece. No two pieces with different events have the same name.
+struct Name {
+  std::string stream;
+  Mark mark;
+  uint32_t stripe = 0;
+  /// The checksum of its blocks.
+  uint64_t hash = 0;
+  bool operator==(const Name&) const = default;
+  MSGPACK_DEFINE(stream, mark, stripe, hash)
+};
+
+/// All that a host vouches for with a receipt.
+struct Label {
+  Name name;
+  uint32_t blocks = 0;
+  uint64_t events = 0;
+  bool operator==(const Label&) const = default;
+  MSGPACK_DEFINE(name, blocks, events)
+};
+
+/// Asks for the receipts of one life's batches from `first` on, those already made included.
+struct Watch {
+  static constexpr MessageType kType = 0x0320;
+
+  std::string stream;
+  Mark first;
+  /// The source has no receipt from this host for this batch or any later one.
+  uint64_t unsent = 0;
+  MSGPACK_DEFINE(stream, first, unsent)
+};
+
+struct Put {
+  static constexpr MessageType kType = 0x0321;
+
+  Label label;
+  /// The hosts to pass it on to.
+  std::vector<std::string> others;
+  Bytes blocks;
+  MSGPACK_DEFINE(label, others, blocks)
+};
+
+struct Receipt {
+  static constexpr MessageType kType = 0x0322;
+
+  uint64_t sequence = 0;
+  uint32_t stripe = 0;
+  /// The host's signature on the label, made once it has synced the piece. 0 if it refuses it.
+  uint64_t signature = 0;
+  MSGPACK_DEFINE(sequence, stripe, signature)
+};
+
+/// From a host, when a link opens, and then now and again for as long as bytes come on it.
+struct Alive {
+  static constexpr MessageType kType = 0x0323;
+  MSGPACK_DEFINE()
+};
+
+/// The first message on a link that has no `Watch`.
+struct Greet {
+  static constexpr MessageType kType = 0x0701;
+  MSGPACK_DEFINE()
+};
+
+/// The blocks from `begin` up to, but not including, `end`.
+struct BlockRange {
+  uint32_t begin = 0;
+  uint32_t end = 0;
+  MSGPACK_DEFINE(begin, end)
+};
+
+struct Fetch {
+  static constexpr MessageType kType = 0x0702;
+
+  uint64_t id = 0;
+  Name name;
+  /// In rising order, and counted from the piece's first block.
+  std::vector<BlockRange> ranges;
+  /// As in `Listing`. An archiver goes by this.
+  Offset number;
+  /// Only archiving frees a log node's disk, so its reads wait for no others.
+  bool to_archive = false;
+  MSGPACK_DEFINE(id, name, ranges, number, to_archive)
+};
+
+enum class Lack : uint8_t {
+  kAbsent,
+  /// An archiver that is still checking or filling its copy.
+  kUnsure,
+  kDeleted,
+};
+
+struct Fetched {
+  static constexpr MessageType kType = 0x0703;
+
+  uint64_t id = 0;
+  /// One for each range, or none if the host lacks the piece.
+  std::vector<Bytes> parts;
+  Lack lack = Lack::kAbsent;
+  MSGPACK_DEFINE(id, parts, lack)
+};
+
+/// How far one stripe has left the log nodes' care. Each part only rises, and stays true.
+struct Release {
+  /// Each piece up to this batch is in two archives, or will never be listed.
+  Mark through;
+  /// The same, as an offset in the archive.
+  Offset end;
+  /// The source's stream has settled its batches up to this one.
+  Mark settled;
+  bool operator==(const Release&) const = default;
+  MSGPACK_DEFINE(through, end, settled)
+
+  void raise(const Release& other) {
+    *this = {std::max(through, other.through), std::max(end, other.end),
+             std::max(settled, other.settled)};
+  }
+};
+
+/// A log node tells an archiver what it knows of some stripes, and is answered in kind for those
+/// that the archiver follows. An archiver may ask a log node likewise.
+struct Releases {
+  static constexpr MessageType kType = 0x0704;
+
+  std::map<std::string, Release> stripes;
+  /// From a log node that is short of room.
+  bool full = false;
+  MSGPACK_DEFINE(stripes, full)
+};
+
+}  // namespace halvard::pieces
+
+MSGPACK_ADD_ENUM(halvard::pieces::Lack)

@@ -1,0 +1,31 @@
+#pragma once
+
+#include <optional>
+#include <span>
+
+#include "instrument/instrument.hpp"
+#include "log/client.hpp"
+
+namespace halvard::pieces {
+
+/// An instrument's detectors have about one stripe for each log node, and at most this many.
+inline constexpr size_t kStripesPerInstrument = 40;
+
+/// The first share of each of a source's stripes. A stripe is the shares of one or more whole
+/// nodes, if there are enough. Their number never falls, since neither log nodes nor shares do.
+std::vector<Share> stripe_starts(const Instrument& instrument, SourceIndex source, size_t logs);
+
+/// The node that is home to a share.
+uint32_t home_node(const Instrument& instrument, SourceIndex source, Share share);
+
+/// Adds the layout of each of an instrument's streams of events to `roster`. Without archivers
+/// there are no stripes. `beside` has, for each node, the place in `roster.logs` of a log node on
+/// its machine, if that is known. `turn` differs between instruments, and spreads them over the log
+/// nodes.
+void plan_stripes(log::Roster& roster, const Instrument& instrument,
+                  std::span<const std::optional<size_t>> beside, size_t turn);
+
+/// Those that keep a stripe, and then the one that stands in for them.
+const std::vector<Address>& archivers_of(const log::Roster& roster, const std::string& stripe);
+
+}  // namespace halvard::pieces

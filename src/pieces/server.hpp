@@ -1,0 +1,48 @@
+#pragma once
+
+#include <map>
+
+#include "log/client.hpp"
+#include "pieces/callers.hpp"
+#include "pieces/journal.hpp"
+#include "pieces/links.hpp"
+#include "pieces/trimmer.hpp"
+#include "runtime/role.hpp"
+
+namespace halvard::pieces {
+
+/// A log node's side of the protocol: it checks, passes on and syncs pieces, signs receipts for
+/// them, and serves them to readers. It knows only the streams whose pieces come to it.
+class Server {
+ public:
+  Server(Env& env, store::Store& store, log::Roster roster);
+
+  /// Takes a link whose first message `is_piece_message`.
+  void adopt(std::unique_ptr<Link> link, const Message& first) {
+    callers_.adopt(std::move(link), first);
+  }
+  void add_to(Report& report) const;
+
+ private:
+  bool handle(Callers::Id id, Link& link, const Message& message);
+  bool may_send(const Link& link, const std::string& stream) const;
+  void watch(Callers::Id id, Link& link, const Watch& request);
+  bool put(Put request);
+  void send_receipt(const Label& label, bool synced);
+  Receipt receipt_for(const Label& label, bool synced) const;
+  Pending fetch(Link& link, Fetch request);
+
+  Env& env_;
+  log::Roster roster_;
+  Journal journal_;
+  Trimmer trimmer_;
+  Callers callers_;
+  Links others_;
+  /// By stream, the links that watch it, and for which life.
+  std::map<std::string, std::map<Callers::Id, uint64_t>> watchers_;
+  uint64_t refused_ = 0;
+  uint64_t not_passed_on_ = 0;
+  uint64_t bytes_served_ = 0;
+};
+
+}  // namespace halvard::pieces

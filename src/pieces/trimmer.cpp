@@ -1,0 +1,99 @@
+#include "pieces/trimmer.hpp"
+
+#include <algorithm>
+
+#include "base/planted.hpp"
+#include "pieces/names.hpp"
+#include "pieces/plan.hpp"
+#include "pieces/timing.hpp"
+
+namespace halvard::pieces {
+namespace {
+
+constexpr const char* kReleasesNote = "pieces/released";
+
+}  // namespace
+
+Trimmer::Trimmer(Env& env, const log::Roster& roster, store::Store& store, Journal& journal)
+    : env_(env),
+      roster_(roster),
+      store_(store),
+      journal_(journal),
+      archivers_(env, {.on_message = [this](const Address&, const Message& message) {
+                   return dispatch(message, [this](const Releases& answer) {
+                     for (const auto& [stripe, release] : answer.stripes) {
+                       take(stripe, release);
+                     }
+                   });
+                 }}) {
+  if (const auto note = store.notes().find(kReleasesNote); note != store.notes().end()) {
+    known_ = decode<decltype(known_)>(note->second).value_or(known_);
+  }
+  for (const auto& [stream, layout] : roster.layouts) {
+    if (std::ranges::count(layout.hosts, env.address()) == 0) continue;
+    for (uint32_t stripe = 0; stripe < layout.stripes.size(); ++stripe) {
+      const std::string name = stripe_stream(stream, stripe);
+      doubts_[stream].stripes.insert(name);
+      if (std::ranges::count(layout.stripes[stripe].keepers, env.address()) != 0) known_[name];
+    }
+  }
+  asking_ = env.after({}, [this] { ask(); });
+}
+
+void Trimmer::expect(const std::string& stream, Mark last) {
+  const auto doubt = doubts_.find(stream);
+  if (doubt != doubts_.end() && !doubt->second.last) doubt->second.last = last;
+}
+
+Releases Trimmer::known(const Releases& asked) const {
+  Releases answer;
+  for (const auto& [stripe, release] : asked.stripes) {
+    if (const auto found = known_.find(stripe); found != known_.end())
+      answer.stripes.insert(*found);
+  }
+  return answer;
+}
+
+void Trimmer::ask() {
+  asking_ = env_.after(kReviewInterval, [this] { ask(); });
+  if (std::exchange(unsaved_, false)) store_.set_note(kReleasesNote, encode(known_));
+  std::map<std::string, Release> stripes = known_;
+  for (const std::string& stripe : journal_.stripes()) stripes[stripe];
+  for (const auto& [stream, doubt] : doubts_) {
+    for (const std::string& stripe : doubt.stripes) stripes[stripe];
+  }
+  std::map<Address, Releases> requests;
+  for (const auto& [stripe, release] : stripes) {
+    for (const Address& archiver : archivers_of(roster_, stripe)) {
+      requests[archiver].stripes[stripe] = release;
+    }
+  }
+  for (auto& [archiver, request] : requests) {
+    request.full = store_.space() != store::Space::kPlenty;
+    if (archivers_.backlog_bytes(archiver) == 0) archivers_.send(archiver, Packet::of(request));
+  }
+}
+
+void Trimmer::take(const std::string& stripe, const Release& release) {
+  const std::string stream(listing_stream(stripe));
+  journal_.settle(stream, release.settled);
+  journal_.release(stripe, planted(Bug::kUnlistedDropped) ? Mark::end_of(release.settled.life)
+                                                          : release.through);
+  if (const auto known = known_.find(stripe); known != known_.end()) {
+    unsaved_ = unsaved_ || release.end > known->second.end;
+    known->second.raise(release);
+  }
+
+  const auto found = doubts_.find(stream);
+  if (found == doubts_.end()) return;
+  Doubt& doubt = found->second;
+  if (!doubt.last && release.settled.ends_life()) doubt.last = release.settled;
+  if (doubt.last && release.through >= *doubt.last) doubt.stripes.erase(stripe);
+  if (doubt.stripes.empty()) doubts_.erase(found);
+}
+
+void Trimmer::add_to(Report& report) const {
+  report.metrics["pieces_unconfirmed_streams"] = static_cast<double>(doubts_.size());
+}
+
+}  // namespace halvard::pieces
