@@ -29,6 +29,7 @@ TEST(Examples, TheFacilityHasTwelveFullSizeInstruments) {
     }
     EXPECT_EQ(shares, 200) << instrument.name;
     EXPECT_EQ(instrument.processes.nodes, 40) << instrument.name;
+    EXPECT_EQ(instrument.pulse_hz, 60) << instrument.name;
   }
 }
 
@@ -37,6 +38,7 @@ TEST(Examples, TheOthersAreWhatTheirNamesSay) {
   EXPECT_GT(pixel_count(load_instruments("examples/awkward/megapixel.toml").front()), 5'000'000);
   EXPECT_EQ(load_instruments("examples/awkward/unequal.toml").front().banks.size(), 17);
   EXPECT_GT(load_instruments("examples/awkward/long_flight.toml").front().close_delay, 60ms);
+  EXPECT_EQ(load_instruments("examples/awkward/rates.toml").at(1).pulse_hz, 14);
 }
 
 }  // namespace
