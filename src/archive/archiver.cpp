@@ -7,6 +7,7 @@
 #include "archive/repair.hpp"
 #include "archive/served_store.hpp"
 #include "archive/stripe_service.hpp"
+#include "log/roster_watch.hpp"
 #include "runtime/lobby.hpp"
 #include "store/faults.hpp"
 
@@ -60,6 +61,17 @@ class Archiver : public Role {
     };
     take_turn(0);
   }
+
+  /// Whether it would keep the same streams with the same partners under that roster.
+  bool fits(const log::Roster& roster) const {
+    return std::ranges::all_of(roster.keepers, [&](const auto& item) {
+      const auto& [stream, archivers] = item;
+      return keepers_.contains(stream) ? archivers == options_.roster.keepers.at(stream)
+                                       : std::ranges::count(archivers, env_.address()) == 0;
+    });
+  }
+
+  std::weak_ptr<Directory> directory() const { return directory_; }
 
   Report report() const override {
     Report report{.name = env_.address()};
@@ -255,11 +267,45 @@ class Archiver : public Role {
   Pending measuring_;
 };
 
+/// Opens the directory afresh when hosts have come or gone, if that changes its streams.
+class ArchiverProcess final : public Role {
+ public:
+  ArchiverProcess(Env& env, Options options)
+      : env_(env), options_(std::move(options)), archiver_(std::in_place, env, options_) {}
+
+  Report report() const override {
+    return archiver_ ? archiver_->report() : Report{.name = env_.address(), .state = "starting"};
+  }
+
+ private:
+  void follow_roster() {
+    if (!archiver_ || archiver_->fits(options_.roster)) return;
+    const std::weak_ptr<Directory> directory = archiver_->directory();
+    archiver_.reset();
+    env_.listen([](std::unique_ptr<Link> /*link*/) {});
+    open_after(directory);
+  }
+
+  /// Work in the background may still have it locked.
+  void open_after(const std::weak_ptr<Directory>& directory) {
+    opening_ = env_.after(kTick / kTurns, [this, directory] {
+      if (!directory.expired()) return open_after(directory);
+      archiver_.emplace(env_, options_);
+    });
+  }
+
+  Env& env_;
+  Options options_;
+  std::optional<Archiver> archiver_;
+  log::RosterWatch roster_watch_{env_, options_.roster, [this] { follow_roster(); }};
+  Pending opening_;
+};
+
 }  // namespace
 
 std::unique_ptr<Role> make_archiver(Env& env, Options options) {
   if (!options.file_system) options.file_system = store::file_system_for(options.directory);
-  return std::make_unique<Archiver>(env, std::move(options));
+  return std::make_unique<ArchiverProcess>(env, std::move(options));
 }
 
 }  // namespace halvard::archive

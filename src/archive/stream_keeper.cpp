@@ -135,6 +135,10 @@ void StreamKeeper::add_to(Report& report) const {
     problems.push_back(
         fmt::format("The archive's disk has stalled. The log keeps {} meanwhile.", name));
   }
+  const Partners& partners = stream_.partners;
+  const bool leaves = !partners.on_duty() &&
+                      log::without(stream_.files.held(), partners.held_by_both_keepers()).empty();
+  report.metrics["archive_streams_needed"] += leaves ? 0 : 1;
   report.metrics["archive_damaged_total"] += static_cast<double>(stream_.files.damaged());
   if (stream_.has_events && stream_.deleter.busy()) return;
 

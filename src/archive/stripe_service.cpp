@@ -32,7 +32,9 @@ void StripeService::ask_about_leftovers() {
   asking_ = env_.after(pieces::kReviewInterval, [this] { ask_about_leftovers(); });
   const log::Roster& roster = fetcher_.roster();
   for (const auto& [stripe, feed] : feeds_) {
-    if (std::ranges::count(pieces::archivers_of(roster, stripe), env_.address()) != 0) continue;
+    // It has none once its instrument has left the facility file.
+    const std::vector<Address>& archivers = pieces::archivers_of(roster, stripe);
+    if (archivers.empty() || std::ranges::count(archivers, env_.address()) != 0) continue;
     const pieces::Layout& layout = roster.layouts.find(pieces::listing_stream(stripe))->second;
     for (const Address& keeper : layout.stripes.at(pieces::stripe_of(stripe)).keepers) {
       log_nodes_.send(keeper, Packet::of(pieces::Releases{{{stripe, {}}}}));

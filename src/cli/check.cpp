@@ -1,7 +1,10 @@
 #include <fmt/format.h>
 
+#include <algorithm>
+
 #include "cli/command.hpp"
 #include "cluster/advice.hpp"
+#include "cluster/load_estimate.hpp"
 #include "instrument/load.hpp"
 
 namespace halvard::cli {
@@ -19,15 +22,34 @@ void print_load(const cluster::Facility& facility, double rate) {
              rate / 1e6);
   fmt::print("{:20} {:>9} {:>10} {:>10} {:>10} {:>15}\n", "host", "processes", "in Gbit/s",
              "out Gbit/s", "log MB/s", "archive GB/day");
-  double log_writes = 0;
+  const std::vector<cluster::Process> logs = facility.processes("log");
+  double most_writes = 0;
   for (const auto& [host, load] : cluster::estimate_load(facility, rate)) {
     fmt::print("{:20} {:9} {:10.2f} {:10.2f} {:10.1f} {:15.0f}\n", host, load.processes,
                load.network_in * 8e-9, load.network_out * 8e-9, load.log_writes / 1e6,
                load.archive_writes * kSecondsPerDay / 1e9);
-    log_writes += load.log_writes;
+    const auto local = std::ranges::count(logs, host, &cluster::Process::host);
+    if (local > 0)
+      most_writes = std::max(most_writes, load.log_writes / static_cast<double>(local));
   }
-  fmt::print("If the archive stops, the log nodes fill in {:.0f} s.\n",
-             static_cast<double>(facility.log_limit_bytes) * facility.logs / log_writes);
+  fmt::print("If the archive stops, the first log node fills in {:.0f} s.\n",
+             static_cast<double>(facility.log_limit_bytes) / most_writes);
+}
+
+void print_source_ports(const cluster::Facility& facility) {
+  const auto ports = [&](std::string_view role, std::string_view instrument = {}) {
+    std::vector<cluster::Process> processes = facility.processes(role, instrument);
+    processes.resize(std::min<size_t>(processes.size(), cluster::ports_of(role)));
+    return fmt::format("{} to {}", facility.port_of(processes.front()),
+                       facility.port_of(processes.back()));
+  };
+  std::vector<std::string> ingests;
+  ingests.reserve(facility.instruments.size());
+  for (const Instrument& instrument : facility.instruments) {
+    ingests.push_back(fmt::format("{} for {}", ports("ingest", instrument.name), instrument.name));
+  }
+  fmt::print("Sources must reach their ingests: {}.\n", fmt::join(ingests, ", "));
+  fmt::print("For speed, they must reach the log nodes too: {}.\n", ports("log"));
 }
 
 int check(const Options& options) {
@@ -40,6 +62,7 @@ int check(const Options& options) {
     fmt::print(
         "The hosts must reach each other on TCP ports {} to {}.\n", facility.first_port,
         facility.first_port + (facility.instruments.size() + 1) * cluster::kPortsPerBlock - 1);
+    print_source_ports(facility);
   }
   for (const std::string& warning : cluster::placement_warnings(facility)) {
     fmt::print("warning: {}\n", warning);

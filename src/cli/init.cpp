@@ -18,11 +18,8 @@ struct Options {
 };
 
 void write_starter(const Options& options) {
-  std::vector<std::string> hosts;
-  for (const std::string& pattern : options.hosts) {
-    std::ranges::move(cluster::expand_hosts(pattern), std::back_inserter(hosts));
-  }
-  if (!(std::ofstream(options.file) << cluster::starter_file(hosts) << std::flush)) {
+  for (const std::string& pattern : options.hosts) cluster::expand_hosts(pattern);
+  if (!(std::ofstream(options.file) << cluster::starter_file(options.hosts) << std::flush)) {
     throw Error("cannot write {}: {}", options.file.string(), shell::last_error());
   }
   fmt::print("wrote {}\n", options.file.string());

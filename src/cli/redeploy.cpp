@@ -1,7 +1,9 @@
 #include <fmt/core.h>
 
+#include "base/error.hpp"
 #include "cli/cluster_option.hpp"
 #include "cli/command.hpp"
+#include "cluster/host_drain.hpp"
 #include "cluster/rollout.hpp"
 
 namespace halvard::cli {
@@ -33,24 +35,46 @@ const Subcommand kRedeploy("redeploy", "Replace an instrument's workers, a few a
 struct Drain {
   std::string instrument;
   std::vector<std::string> nodes;
+  std::string host;
   bool undo = false;
 };
 
+void drain_host(shell::RealEnv& env, const cluster::Cluster& cluster, const Drain& drain) {
+  cluster::drain_host(env, cluster, drain.host, !drain.undo);
+  if (drain.undo) return fmt::print("restored {}\n", drain.host);
+  cluster::await_drained(env, cluster, drain.host, [](const std::string& reason) {
+    fmt::print("waiting: {}\n", reason);
+    std::fflush(stdout);
+  });
+  fmt::print("drained {}; it can be taken out of the facility file\n", drain.host);
+}
+
 Action define_drain(CLI::App& command) {
   auto drain = std::make_shared<Drain>();
-  command.add_option("instrument", drain->instrument, "The instrument's name")->required();
-  command.add_option("nodes", drain->nodes, "Such as node-07")->required();
+  CLI::Option* instrument =
+      command.add_option("instrument", drain->instrument, "The instrument's name");
+  instrument->needs(command.add_option("nodes", drain->nodes, "Such as node-07"));
+  command.add_option("--host", drain->host, "Instead, a whole host, with its data")
+      ->excludes(instrument);
   command.add_flag("--undo", drain->undo, "Give them their work back");
   return [drain, load = cluster_option(command)] {
+    if (drain->host.empty() && drain->nodes.empty()) {
+      throw Error("name an instrument and its nodes, or give --host");
+    }
     const cluster::Cluster cluster = load();
     shell::RealEnv env("drain", cluster.network());
+    if (!drain->host.empty()) {
+      drain_host(env, cluster, *drain);
+      return 0;
+    }
     cluster::drain(env, cluster, drain->instrument, drain->nodes, !drain->undo);
     fmt::print("{} {}\n", drain->undo ? "restored" : "drained", fmt::join(drain->nodes, ", "));
     return 0;
   };
 }
 
-const Subcommand kDrain("drain", "Move nodes' work to the instrument's other nodes", define_drain);
+const Subcommand kDrain("drain", "Move the work of some nodes, or of a host, to the others",
+                        define_drain);
 
 }  // namespace
 }  // namespace halvard::cli

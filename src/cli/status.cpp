@@ -29,6 +29,8 @@ Json to_json(const Finding& finding, const cluster::Facility& facility, bool met
              {"host", process.host},
              {"problems", finding.report.problems}};
   if (process.role == "worker") entry["node"] = cluster::node_of(facility, process).name();
+  if (process.role == "up")
+    entry["drained"] = std::ranges::count(facility.drained, process.host) > 0;
   if (metrics) entry["metrics"] = finding.report.metrics;
   return entry;
 }
@@ -129,6 +131,9 @@ int show_status(const cluster::Cluster& cluster, const Options& options) {
     print_json(survey, cluster.facility, options.metrics);
   } else {
     print_counts(survey.processes);
+    if (!cluster.facility.drained.empty()) {
+      fmt::print("\nDrained: {}\n", fmt::join(cluster.facility.drained, ", "));
+    }
     print_problems(survey);
   }
   return 0;

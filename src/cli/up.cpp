@@ -72,12 +72,17 @@ Action define_reload(CLI::App& command) {
   return [all, load = cluster_option(command)] {
     const cluster::Cluster cluster = load();
     shell::RealEnv env("reload", cluster.network());
-    for (const std::string& host :
-         *all || cluster.host.empty() ? cluster.facility.host_names() : std::vector{cluster.host}) {
+    const auto reload = [&env](const std::string& host) {
       cluster::reload_host(env, host, [&host](size_t left) {
         fmt::print("{}: {} processes left to replace\n", host, left);
         std::fflush(stdout);
       });
+    };
+    // Its own host goes first, whose file then says which others there are now.
+    if (!cluster.host.empty()) reload(cluster.host);
+    if (!*all && !cluster.host.empty()) return 0;
+    for (const std::string& host : load().facility.host_names()) {
+      if (host != cluster.host) reload(host);
     }
     return 0;
   };

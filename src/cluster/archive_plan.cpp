@@ -25,18 +25,26 @@ class Planner {
         archivers_(facility.processes("archiver")),
         spread_(count_hosts(archivers_) > 1),
         first_keeps_all_(facility.archivers_asked == 1 && logs_.size() == log::kCopies),
-        turns_(logs_.size()) {}
+        turns_(logs_.size()),
+        beside_(logs_.size()) {
+    for (const Process& archiver : archivers_)
+      beside_[log_beside(archiver).index].push_back(&archiver);
+  }
 
-  Address beside(const Process& archiver) const {
+  const Process& log_beside(const Process& archiver) const {
     const Process& numbered = logs_[archiver.index % logs_.size()];
+    if (numbered.host == archiver.host) return numbered;
+    for (const size_t log : log::ring_of(roster_)) {
+      if (logs_[log].host == archiver.host) return logs_[log];
+    }
     const auto local = std::ranges::find(logs_, archiver.host, &Process::host);
-    return (numbered.host == archiver.host || local == logs_.end() ? numbered : *local).address();
+    return local == logs_.end() ? numbered : *local;
   }
 
   std::vector<Address> archivers_for(const std::string& stream) {
-    std::vector<size_t> seats = seats_of(log::preferred_nodes(roster_, stream));
-    if ((seats[0] + 1) % logs_.size() != seats[1]) std::swap(seats[1], seats[2]);
-    return archivers_at(std::move(seats));
+    auto seats = log::first_nodes(roster_, stream);
+    if (log::copies_from(roster_, seats[0])[1] != seats[1]) std::swap(seats[1], seats[2]);
+    return archivers_at({seats.begin(), seats.end()});
   }
 
   std::vector<Address> archivers_for(const pieces::Stripe& stripe) {
@@ -65,22 +73,18 @@ class Planner {
     return chosen;
   }
 
-  std::vector<size_t> seats_of(const std::vector<Address>& nodes) const {
+  static std::vector<size_t> seats_of(const std::vector<Address>& nodes) {
     std::vector<size_t> seats;
+    seats.reserve(nodes.size());
     for (const Address& node : nodes) {
-      if (seats.size() == log::kCopies) break;
-      seats.push_back(
-          static_cast<size_t>(std::ranges::find(roster_.logs, node) - roster_.logs.begin()));
+      seats.push_back(log::number_of(node).value_or(0));
     }
     return seats;
   }
 
   /// Those beside one log node take turns.
   const Process* archiver_for(size_t log) {
-    std::vector<const Process*> own;
-    for (const Process& archiver : archivers_) {
-      if (roster_.beside.at(archiver.address()) == roster_.logs[log]) own.push_back(&archiver);
-    }
+    const std::vector<const Process*>& own = beside_[log];
     return own.empty() ? &archivers_[log % archivers_.size()] : own[turns_[log]++ % own.size()];
   }
 
@@ -91,7 +95,9 @@ class Planner {
   /// With three log nodes each holds every stream, so any pair costs no network. A facility that
   /// asks for one archiver then still has one directory with everything, to back up.
   bool first_keeps_all_;
+  /// By log node.
   std::vector<size_t> turns_;
+  std::vector<std::vector<const Process*>> beside_;
   size_t streams_ = 0;
 };
 
@@ -103,14 +109,14 @@ uint32_t count_archivers(const Facility& facility) {
   trial.archivers = std::max(facility.archivers_asked, facility.logs);
   const size_t wanted = std::min(log::kArchiveCopies, count_hosts(trial.processes("log")));
   if (count_hosts(trial.processes("archiver")) < wanted) trial.archivers += facility.logs;
-  return std::min(trial.archivers, most_of("archiver"));
+  return std::min(trial.archivers, std::max(facility.archivers_asked, ports_of("archiver")));
 }
 
 void plan_archive(const Facility& facility, log::Roster& roster) {
   if (facility.archivers == 0) return;
   Planner planner(facility, roster);
   for (const Process& archiver : facility.processes("archiver")) {
-    roster.beside[archiver.address()] = planner.beside(archiver);
+    roster.beside[archiver.address()] = planner.log_beside(archiver).address();
   }
   for (const Instrument& instrument : facility.instruments) {
     for (const std::string& stream : archive::streams_of(instrument)) {

@@ -6,6 +6,7 @@
 #include "cluster/descriptions.hpp"
 #include "cluster/facility_file.hpp"
 #include "cluster/label.hpp"
+#include "cluster/places.hpp"
 #include "instrument/strict_table.hpp"
 #include "shell/files.hpp"
 
@@ -49,6 +50,20 @@ toml::table client_table(const Cluster& cluster) {
   return client;
 }
 
+/// A table by role gets lists with one entry for each process that has a disk.
+void write_places(const Facility& facility, toml::table& description) {
+  toml::table places;
+  for (const auto& [key, placed] : places_of(facility)) {
+    toml::array hosts;
+    for (const std::string& host : facility.pool.empty() ? facility.hosts.at(key) : placed) {
+      hosts.push_back(host);
+    }
+    (facility.pool.empty() ? *description["cluster"]["hosts"].as_table() : places)
+        .insert_or_assign(key, std::move(hosts));
+  }
+  if (!places.empty()) description["client"].as_table()->insert("places", std::move(places));
+}
+
 /// Reads what a host's data directory adds to its `client.toml`.
 void read_data_directory(const toml::table& table, Cluster& cluster) {
   std::error_code absent;
@@ -81,8 +96,9 @@ Cluster read_client_file(const toml::table& table, const std::filesystem::path& 
     cluster.credentials = load_credentials(cluster.facility.credentials, kOperator);
     return cluster;
   }
-  const StrictTable client(*found, {"format", "token", "authority", "gateways", "ingests",
-                                    "sockets", "ports", "certificate", "key", "data", "host"});
+  const StrictTable client(
+      *found, {"format", "token", "authority", "gateways", "ingests", "sockets", "ports",
+               "certificate", "key", "data", "host", "places"});
   client.integer("format", kFormat, kFormat);
   cluster.credentials = {client.text("authority"), client.text("certificate", ""),
                          client.text("key", ""), client.text("token", "")};
@@ -97,6 +113,7 @@ Cluster read_client_file(const toml::table& table, const std::filesystem::path& 
 
 void write_client_file(const Cluster& cluster, toml::table description) {
   description.insert_or_assign("client", client_table(cluster));
+  write_places(cluster.facility, description);
   shell::write_private_file(
       cluster.file, "# Written by halvard. It holds a secret token.\n\n" + to_toml(description));
 }

@@ -1,7 +1,5 @@
 #include "cluster/cluster.hpp"
 
-#include <spdlog/spdlog.h>
-
 #include <algorithm>
 #include <cstdlib>
 #include <memory>
@@ -9,8 +7,10 @@
 
 #include "base/error.hpp"
 #include "cluster/client_file.hpp"
+#include "cluster/cluster_file.hpp"
 #include "cluster/host_record.hpp"
 #include "cluster/presence.hpp"
+#include "cluster/source_routes.hpp"
 #include "instrument/strict_table.hpp"
 
 namespace halvard::cluster {
@@ -21,40 +21,65 @@ namespace fs = std::filesystem;
 /// Routes by the file as it is now, so that a process finds a peer that has moved to another host.
 class Router {
  public:
-  explicit Router(Cluster cluster) : cluster_(std::move(cluster)) {}
+  explicit Router(const Cluster& cluster) : file_(cluster) {}
 
   std::optional<shell::Route> route(const Address& address) {
+    const std::shared_ptr<const Cluster> cluster = file_.current();
+    if (!cluster->host.empty() || cluster->facility.first_port == 0) return cluster->route(address);
     const std::scoped_lock lock(mutex_);
-    return current().route(address);
+    return source_routes_.route(*cluster, address);
   }
 
   shell::LinkIdentity identify(const Address& from, const Address& to) {
-    const std::scoped_lock lock(mutex_);
-    return current().identify(from, to);
+    return file_.current()->identify(from, to);
   }
 
  private:
-  const Cluster& current() {
-    std::error_code missing;
-    const fs::file_time_type written = fs::last_write_time(cluster_.file, missing);
-    if (!missing && written != std::exchange(cluster_.written, written)) {
-      try {
-        cluster_ = load_cluster(cluster_.file);
-      } catch (const Error& error) {
-        spdlog::warn("keeping the earlier routes: {}", error.what());
-      }
+  ClusterFile file_;
+  std::mutex mutex_;
+  SourceRoutes source_routes_;
+};
+
+/// It is planned once for each change of the file, however many copies follow it.
+class LatestRoster {
+ public:
+  explicit LatestRoster(const Cluster& cluster) : file_(cluster) {}
+
+  /// Nothing if it is still the one with that number.
+  static std::optional<log::Roster> after(const std::shared_ptr<LatestRoster>& self,
+                                          uint64_t known) {
+    const std::scoped_lock lock(self->mutex_);
+    if (const auto cluster = self->file_.current();
+        cluster != std::exchange(self->planned_, cluster)) {
+      self->roster_ = plan(*cluster);
+      ++self->number_;
     }
-    return cluster_;
+    if (known == self->number_) return std::nullopt;
+    log::Roster roster = self->roster_;
+    roster.newer = std::bind_front(&LatestRoster::after, self, self->number_);
+    return roster;
+  }
+
+ private:
+  static log::Roster plan(const Cluster& cluster) {
+    log::Roster roster = cluster.facility.roster();
+    for (const Process& log : cluster.facility.processes("log")) {
+      if (log.host == cluster.host) roster.near.push_back(log.address());
+    }
+    roster.secret = cluster.credentials.token;
+    return roster;
   }
 
   std::mutex mutex_;
-  Cluster cluster_;
+  ClusterFile file_;
+  std::shared_ptr<const Cluster> planned_;
+  log::Roster roster_;
+  uint64_t number_ = 0;
 };
 
 /// A facility file alone does not say which cluster runs it, or where the disks have come to be.
 void learn_from_hosts(Cluster& cluster) {
-  const std::optional<HostRecord> record =
-      prevailing(ask_hosts(cluster, cluster.facility.host_names()), cluster.facility);
+  const std::optional<HostRecord> record = prevailing(ask_other_hosts(cluster), cluster.facility);
   if (!record) return;
   cluster.identity = record->cluster;
   keep_places(cluster.facility, record->places);
@@ -81,12 +106,7 @@ shell::LinkIdentity Cluster::identify(const Address& from, const Address& to) co
 }
 
 log::Roster Cluster::roster() const {
-  log::Roster roster = facility.roster();
-  for (const Process& log : facility.processes("log")) {
-    if (log.host == host) roster.near.push_back(log.address());
-  }
-  roster.secret = credentials.token;
-  return roster;
+  return LatestRoster::after(std::make_shared<LatestRoster>(*this), 0).value_or(log::Roster());
 }
 
 std::optional<shell::Route> Cluster::route(const Address& address) const {

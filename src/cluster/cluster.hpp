@@ -31,7 +31,7 @@ struct Cluster {
 
   /// For `shell::RealEnv`. Its routes follow later changes to the file.
   shell::Network network() const;
-  /// The facility's, with what only a process on this host knows.
+  /// The facility's, with what only a process on this host knows. It follows the file too.
   log::Roster roster() const;
   std::optional<shell::Route> route(const Address& address) const;
   shell::LinkIdentity identify(const Address& from, const Address& to) const;

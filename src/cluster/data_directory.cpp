@@ -114,19 +114,14 @@ void check_same_cluster(const Cluster& earlier, const Cluster& cluster) {
                     moved.in2->name, moved.in1->name));
   }
   if (earlier.host != cluster.host) refuse("it belongs to the host " + earlier.host);
-  if (cluster.facility.logs < earlier.facility.logs ||
-      cluster.facility.archivers < earlier.facility.archivers) {
+  Facility placed = cluster.facility;
+  keep_places(placed, places_of(earlier.facility));
+  if (placed.logs < earlier.facility.logs || placed.archivers < earlier.facility.archivers) {
     refuse(
         fmt::format("saved events may be on any of its {} log nodes and {} archivers, so there "
                     "cannot be fewer",
                     earlier.facility.logs, earlier.facility.archivers));
   }
-}
-
-HostRecords ask_other_hosts(const Cluster& cluster) {
-  std::vector<std::string> others = cluster.facility.host_names();
-  std::erase(others, cluster.host);
-  return ask_hosts(cluster, others);
 }
 
 /// Whether the cluster has recorded under this description. A host with an empty disk must ask.
@@ -148,15 +143,10 @@ HostRecord find_basis(const Cluster& cluster, const std::optional<Cluster>& earl
   return prevailing(ask_other_hosts(cluster), cluster.facility).value_or(std::move(founding));
 }
 
-/// Writes the host's label and its `client.toml`, whose lists of hosts then say where each disk is.
+/// Writes the host's label and its `client.toml`, which then says where each process is.
 Cluster put_in_force(Cluster cluster, toml::table description, const HostRecord& basis) {
   keep_places(cluster.facility, basis.places);
   const Places places = places_of(cluster.facility);
-  for (const auto& [role, placed] : places) {
-    toml::array hosts;
-    for (const std::string& host : cluster.facility.hosts.at(role)) hosts.push_back(host);
-    description["cluster"]["hosts"].as_table()->insert_or_assign(role, std::move(hosts));
-  }
   // The label comes first, since processes read it again when the file changes.
   write_label(cluster.data,
               {basis.cluster, cluster.host, basis.changes + (places == basis.places ? 0 : 1)});

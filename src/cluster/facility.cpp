@@ -5,11 +5,9 @@
 #include <set>
 
 #include "base/error.hpp"
-#include "cluster/archive_plan.hpp"
+#include "cluster/roster_plan.hpp"
 #include "instrument/names.hpp"
 #include "instrument/spelling.hpp"
-#include "log/placement.hpp"
-#include "pieces/plan.hpp"
 
 namespace halvard::cluster {
 namespace {
@@ -18,7 +16,7 @@ struct Layout {
   std::string_view role;
   /// Within its block. `halvard up` has the very first port.
   uint32_t first_port;
-  uint32_t most;
+  uint32_t ports;
   /// How far along a shared list of hosts each further instrument starts.
   uint32_t stride;
 };
@@ -31,6 +29,7 @@ constexpr std::array<Layout, 8> kLayouts{{{"etcd", 1, 3, 0},
                                           {"root", 16, 4, 2},
                                           {"merger", 20, 80, 8},
                                           {"node", 100, 300, 40}}};
+constexpr uint32_t kMaxLogs = 2000;
 constexpr uint32_t kFirstEtcdPeerPort = 4;
 constexpr uint32_t kFirstWebPort = 10;
 
@@ -44,8 +43,25 @@ uint32_t position_of(const Facility& facility, std::string_view instrument) {
 
 }  // namespace
 
+uint32_t ports_of(std::string_view role) {
+  return layout_of(role).ports;
+}
+
 uint32_t most_of(std::string_view role) {
-  return layout_of(role).most;
+  return role == "log" || role == "archiver" ? kMaxLogs : ports_of(role);
+}
+
+void check_ports(const Facility& facility) {
+  std::map<std::pair<std::string, uint16_t>, Address> users;
+  for (const char* role : {"log", "archiver"}) {
+    for (const Process& process : facility.processes(role)) {
+      const auto [user, is_new] =
+          users.try_emplace({process.host, facility.port_of(process)}, process.address());
+      if (is_new) continue;
+      throw Error("{} and {} would both have port {} of {}", user->second, process.address(),
+                  facility.port_of(process), process.host);
+    }
+  }
 }
 
 std::string Process::name() const {
@@ -129,30 +145,11 @@ std::vector<Address> Facility::addresses(std::string_view role, std::string_view
 }
 
 log::Roster Facility::roster() const {
-  log::Roster roster{addresses("log"), addresses("archiver")};
-  std::vector<log::BusyStream> busy;
-  for (const Instrument& instrument : instruments) {
-    for (SourceIndex source = 0; source < instrument.sources.size(); ++source) {
-      if (instrument.sources[source].kind != SourceKind::kDetector) continue;
-      busy.push_back({instrument.stream_of(source), instrument.sources[source].shares});
-    }
-  }
-  log::deal_seats(roster, std::move(busy));
-  const std::vector<Process> log_nodes = processes("log");
-  for (size_t turn = 0; turn < instruments.size(); ++turn) {
-    std::vector<std::optional<size_t>> beside;
-    for (const Process& node : processes("node", instruments[turn].name)) {
-      const auto local = std::ranges::find(log_nodes, node.host, &Process::host);
-      const bool one = std::ranges::count(log_nodes, node.host, &Process::host) == 1;
-      beside.push_back(one ? std::optional<size_t>(local->index) : std::nullopt);
-    }
-    pieces::plan_stripes(roster, instruments[turn], beside, turn);
-  }
-  plan_archive(*this, roster);
-  return roster;
+  return plan_roster(*this);
 }
 
 std::vector<std::string> Facility::host_names() const {
+  if (!pool.empty()) return pool;
   std::set<std::string> names;
   for (const auto& [role, list] : hosts) names.insert(list.begin(), list.end());
   if (names.empty()) names.emplace(kLocalHost);
@@ -177,7 +174,8 @@ uint16_t Facility::port_of(const Process& process) const {
   const uint32_t block =
       process.instrument.empty() ? 0 : 1 + position_of(*this, process.instrument);
   return static_cast<uint16_t>(first_port + block * kPortsPerBlock +
-                               layout_of(process.role).first_port + process.index);
+                               layout_of(process.role).first_port +
+                               process.index % ports_of(process.role));
 }
 
 uint16_t Facility::second_port_of(const Process& process) const {

@@ -40,6 +40,9 @@ inline constexpr uint32_t kPortsPerBlock = 400;
 /// The one host of a facility file that names none.
 inline constexpr std::string_view kLocalHost = "127.0.0.1";
 
+/// By `role` or `instrument/role`, the host of each process, in order of their numbers.
+using Places = std::map<std::string, std::vector<std::string>>;
+
 /// A checked facility file: the instruments, and what runs where.
 struct Facility {
   std::vector<Instrument> instruments;
@@ -57,6 +60,14 @@ struct Facility {
 
   /// The hosts over which a role's processes are dealt, by `role` or by `instrument/role`.
   std::map<std::string, std::vector<std::string>> hosts;
+  /// The file's hosts, sorted, if it gives them as one list. Then `hosts` has every process's own.
+  std::vector<std::string> pool;
+  /// Those of `pool` that are given no work.
+  std::vector<std::string> drained;
+  /// The log nodes that take new data, in the order of their ring. If empty, all do.
+  std::vector<Address> ring;
+  /// By host.
+  std::map<std::string, std::string> racks;
   /// Each process has a fixed port from here up. It is 0 if no hosts are named: then processes use
   /// Unix sockets, and free ports are picked for the gateways and ingests.
   uint16_t first_port = 0;
@@ -74,6 +85,11 @@ struct Facility {
   /// Each host once.
   std::vector<std::string> host_names() const;
 
+  /// If the file names no racks, each host is one.
+  const std::string& rack_of(const std::string& host) const {
+    return racks.empty() ? host : racks.at(host);
+  }
+
   /// Nothing if no process has this address.
   std::optional<Process> find(std::string_view address) const;
   /// The port for links, where ports are fixed. Appending instruments or processes moves none.
@@ -86,8 +102,12 @@ struct Facility {
   Process place(std::string_view role, std::string_view instrument, uint32_t index) const;
 };
 
-/// The most processes of a role that the fixed ports have room for.
+/// How many ports a role has. Log nodes and archivers past that many use the same ports again.
+uint32_t ports_of(std::string_view role);
+/// The most processes of a role.
 uint32_t most_of(std::string_view role);
+/// Throws `Error` if two processes of one host would have the same port.
+void check_ports(const Facility& facility);
 
 /// Throws an `Error` with the file, the line and the cause.
 Facility load_facility(const std::filesystem::path& file);

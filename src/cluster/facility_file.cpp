@@ -6,6 +6,7 @@
 #include "base/error.hpp"
 #include "base/parse_number.hpp"
 #include "cluster/archive_plan.hpp"
+#include "cluster/placement.hpp"
 #include "instrument/load.hpp"
 #include "instrument/names.hpp"
 #include "instrument/strict_table.hpp"
@@ -17,6 +18,8 @@ namespace {
 constexpr uint32_t kDefaultFirstPort = 7000;
 constexpr size_t kMaxHostsInRange = 4096;
 constexpr size_t kMaxHostLength = 64;
+/// A gateway follows every instrument, and has a share of their viewers.
+constexpr uint32_t kInstrumentsPerGateway = 3;
 constexpr double kLeastLimitGb = 0.03;
 /// Every role but the workers, which run where their node does.
 constexpr std::span<const std::string_view> kPlacedRoles(kRoles.data(), kRoles.size() - 1);
@@ -30,27 +33,84 @@ std::string checked_host(std::string name) {
   return name;
 }
 
+/// `key` of `table` is a pattern, or a list of them.
+std::vector<std::string> load_host_list(const toml::table& table, const StrictTable& strict,
+                                        std::string_view key) {
+  std::vector<std::string> list;
+  for (const std::string& pattern :
+       table[key].is_string() ? std::vector{strict.text(key)} : strict.texts(key)) {
+    try {
+      std::ranges::move(expand_hosts(pattern), std::back_inserter(list));
+    } catch (const Error& error) {
+      strict.fail(key, error.what());
+    }
+  }
+  if (list.empty()) strict.fail(key, fmt::format("'{}' needs at least one host", key));
+  return list;
+}
+
+StrictTable with_any_keys(const toml::table& table) {
+  std::vector<std::string_view> keys;
+  for (const auto& [key, value] : table) keys.push_back(key.str());
+  return {table, keys};
+}
+
 void load_hosts(const toml::table& table, std::span<const std::string_view> roles,
                 std::string_view instrument, Facility& facility) {
   const StrictTable hosts(table, {roles.begin(), roles.end()});
   for (const std::string_view role : roles) {
     if (!hosts.has(role)) continue;
-    std::vector<std::string>& list =
-        facility.hosts[instrument.empty() ? std::string(role) : address_in(instrument, role)];
-    for (const std::string& pattern :
-         table[role].is_string() ? std::vector{hosts.text(role)} : hosts.texts(role)) {
-      try {
-        std::ranges::move(expand_hosts(pattern), std::back_inserter(list));
-      } catch (const Error& error) {
-        hosts.fail(role, error.what());
-      }
-    }
-    if (list.empty()) hosts.fail(role, fmt::format("'{}' needs at least one host", role));
+    facility.hosts[instrument.empty() ? std::string(role) : address_in(instrument, role)] =
+        load_host_list(table, hosts, role);
   }
 }
 
+void load_pool(const toml::table& table, const StrictTable& cluster, Facility& facility) {
+  facility.pool = load_host_list(table, cluster, "hosts");
+  std::ranges::sort(facility.pool);
+  if (const auto twice = std::ranges::adjacent_find(facility.pool); twice != facility.pool.end()) {
+    cluster.fail("hosts", fmt::format("'{}' is listed twice", *twice));
+  }
+  if (facility.pool.size() > most_of("log")) {
+    cluster.fail("hosts", fmt::format("a cluster has at most {} hosts", most_of("log")));
+  }
+  for (const char* key : {"logs", "archivers"}) {
+    if (!cluster.has(key)) continue;
+    cluster.fail(key, fmt::format("each of the 'hosts' has a log node and an archiver, so leave "
+                                  "'{}' out",
+                                  key));
+  }
+}
+
+/// A rack may name hosts that have left.
+void load_racks(const StrictTable& cluster, Facility& facility) {
+  const toml::table& table = cluster.table("racks");
+  const StrictTable racks = with_any_keys(table);
+  for (const auto& [rack, value] : table) {
+    for (const std::string& host : load_host_list(table, racks, rack.str())) {
+      const auto [placed, is_new] = facility.racks.emplace(host, rack.str());
+      if (is_new) continue;
+      racks.fail(rack.str(), fmt::format("'{}' is already in the rack '{}'", host, placed->second));
+    }
+  }
+  for (const std::string& host : facility.host_names()) {
+    if (table.empty() || facility.racks.contains(host)) continue;
+    cluster.fail("racks", fmt::format("'{}' is in no rack", host));
+  }
+}
+
+/// A `client.toml` says where the processes have come to be.
+Places load_places(const toml::table& file, const Facility& facility) {
+  const toml::table* stored = file["client"]["places"].as_table();
+  if (stored == nullptr) return next_places(facility, {});
+  const StrictTable table = with_any_keys(*stored);
+  Places places;
+  for (const auto& [key, value] : *stored) places[std::string(key.str())] = table.texts(key.str());
+  return places;
+}
+
 void check_placement(const StrictTable& cluster, const Facility& facility) {
-  for (size_t i = 0; i < kPlacedRoles.size(); ++i) {
+  for (size_t i = 0; i < kPlacedRoles.size() && facility.pool.empty(); ++i) {
     const std::string role(kPlacedRoles[i]);
     const auto placed = [&](const Instrument& instrument) {
       return facility.hosts.contains(address_in(instrument.name, role));
@@ -92,6 +152,10 @@ void add_instrument(const toml::table& table, Facility& facility) {
     }
   }
   if (const toml::node* hosts = table.get("hosts")) {
+    if (!facility.pool.empty()) {
+      fail_at(*hosts,
+              "an instrument has its own 'hosts' only beside a [cluster.hosts] table of roles");
+    }
     if (!hosts->is_table()) fail_at(*hosts, "'hosts' must be a table of roles");
     load_hosts(*hosts->as_table(), kPlacedRoles.subspan(kSharedRoles), instrument.name, facility);
   }
@@ -126,31 +190,47 @@ Facility load_facility(const toml::table& file) {
   const StrictTable top(file, {"cluster", "instrument", "client"});
   const StrictTable cluster(top.table("cluster"),
                             {"logs", "archivers", "gateways", "log_limit_gb", "archive_limit_gb",
-                             "hosts", "first_port", "credentials"});
+                             "hosts", "racks", "first_port", "credentials"});
   Facility facility;
   facility.logs = cluster.count("logs", 3, most_of("log"), facility.logs);
   facility.archivers_asked =
       cluster.count("archivers", 0, most_of("archiver"), facility.archivers_asked);
-  facility.gateways = cluster.count("gateways", 1, most_of("gateway"), facility.gateways);
   for (const auto& [key, bytes] : {std::pair{"log_limit_gb", &facility.log_limit_bytes},
                                    {"archive_limit_gb", &facility.archive_limit_bytes}}) {
     if (cluster.has(key))
       *bytes = static_cast<uint64_t>(1e9 * cluster.number(key, kLeastLimitGb, 1e9));
   }
   if (cluster.has("credentials")) facility.credentials = cluster.path("credentials");
-  load_hosts(cluster.table("hosts"), kPlacedRoles, {}, facility);
+  if (cluster.has("hosts") && !file["cluster"]["hosts"].is_table()) {
+    load_pool(top.table("cluster"), cluster, facility);
+  } else {
+    load_hosts(cluster.table("hosts"), kPlacedRoles, {}, facility);
+  }
 
   for (const toml::table* table : top.tables("instrument")) add_instrument(*table, facility);
   if (facility.instruments.empty()) top.fail("instrument", "the file has no [[instrument]]");
 
+  if (!facility.pool.empty()) {
+    const auto wanted = static_cast<uint32_t>(facility.instruments.size()) / kInstrumentsPerGateway;
+    facility.gateways = std::clamp(wanted, facility.gateways, most_of("gateway"));
+  }
+  facility.gateways = cluster.count("gateways", 1, most_of("gateway"), facility.gateways);
+
+  const bool named = !facility.hosts.empty() || !facility.pool.empty();
   facility.first_port = static_cast<uint16_t>(
-      cluster.count("first_port", 1024, 65535, facility.hosts.empty() ? 0 : kDefaultFirstPort));
-  if (!facility.hosts.empty()) {
+      cluster.count("first_port", 1024, 65535, named ? kDefaultFirstPort : 0));
+  if (named) {
     check_placement(top.has("cluster") ? cluster : top, facility);
   } else if (facility.first_port != 0) {
-    cluster.fail("first_port", "'first_port' goes with [cluster.hosts]");
+    cluster.fail("first_port", "'first_port' goes with 'hosts'");
   }
-  facility.archivers = count_archivers(facility);
+  load_racks(cluster, facility);
+  if (facility.pool.empty()) {
+    facility.archivers = count_archivers(facility);
+    if (named) check_ports(facility);
+  } else {
+    put_places(facility, load_places(file, facility));
+  }
   return facility;
 }
 

@@ -9,20 +9,34 @@ namespace halvard::cluster {
 HostAgreement::HostAgreement(shell::RealEnv& env, const Cluster& cluster,
                              std::function<void(const HostRecord&)> adopt)
     : env_(env), cluster_(cluster), adopt_(std::move(adopt)) {
-  env_.answer(HostRecordRequest::kType,
-              [this](const Message& /*request*/) { return Packet::of(record_of(cluster_)); });
+  env_.answer(HostRecordRequest::kType, [this](const Message& message) {
+    const auto request = decode<HostRecordRequest>(message.body).value_or(HostRecordRequest());
+    if (!request.changed_host.empty()) {
+      asking_back_ = start_asking_hosts(env_, {request.changed_host}, kHostAnswerLimit,
+                                        std::bind_front(&HostAgreement::hear, this));
+    }
+    return Packet::of(record_of(cluster_));
+  });
 }
 
 void HostAgreement::compare() {
-  std::vector<std::string> hosts = cluster_.facility.host_names();
-  std::erase(hosts, cluster_.host);
-  if (rounds_++ > 0 && !hosts.empty()) {
-    const std::string next = hosts[rounds_ % hosts.size()];
-    std::erase_if(
-        hosts, [&](const std::string& host) { return host != next && !differing_.contains(host); });
+  std::vector<std::string> hosts = other_hosts(cluster_);
+  if (unasked_.empty()) unasked_ = hosts;
+  if (!std::exchange(first_, false)) {
+    std::erase_if(hosts, [&](const std::string& host) { return !differing_.contains(host); });
+  }
+  hosts.resize(std::min(hosts.size(), kHostsAskedAtOnce));
+  if (!unasked_.empty()) {
+    if (std::ranges::count(hosts, unasked_.back()) == 0) hosts.push_back(unasked_.back());
+    unasked_.pop_back();
   }
   asking_ = start_asking_hosts(env_, hosts, kHostAnswerLimit,
-                               [this](const HostRecords& records) { hear(records); });
+                               std::bind_front(&HostAgreement::hear, this));
+}
+
+void HostAgreement::announce_change() {
+  announcing_ = start_asking_hosts(env_, other_hosts(cluster_), kHostAnswerLimit,
+                                   [](const HostRecords& /*earlier*/) {}, {cluster_.host});
 }
 
 void HostAgreement::hear(const HostRecords& records) {
@@ -52,7 +66,7 @@ std::string HostAgreement::difference(const HostRecord& own, const HostRecord& o
         name);
   }
   if (own.places == other.places) return {};
-  return "other hosts for the log nodes, archivers or etcd. Give every host the same facility "
+  return "other hosts for some processes. Give every host the same facility "
          "file, and run `halvard reload --all`";
 }
 

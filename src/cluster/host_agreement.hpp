@@ -12,8 +12,10 @@ class HostAgreement {
   HostAgreement(shell::RealEnv& env, const Cluster& cluster,
                 std::function<void(const HostRecord&)> adopt);
 
-  /// Asks every host the first time. After that it asks those that differ, and one more in turn.
+  /// Asks a few hosts the first time. After that it asks a few that differ, and one more in turn.
   void compare();
+  /// Has every host ask this one at once.
+  void announce_change();
   std::vector<std::string> problems() const;
 
  private:
@@ -24,9 +26,13 @@ class HostAgreement {
   shell::RealEnv& env_;
   const Cluster& cluster_;
   std::function<void(const HostRecord&)> adopt_;
-  size_t rounds_ = 0;
+  bool first_ = true;
+  /// Those whose turn has not come yet.
+  std::vector<std::string> unasked_;
   HostRecords differing_;
   std::shared_ptr<void> asking_;
+  std::shared_ptr<void> asking_back_;
+  std::shared_ptr<void> announcing_;
 };
 
 }  // namespace halvard::cluster

@@ -1,6 +1,7 @@
 #include "cluster/host_record.hpp"
 
 #include <algorithm>
+#include <random>
 #include <ranges>
 
 #include "cluster/label.hpp"
@@ -34,7 +35,8 @@ std::optional<HostRecord> prevailing(const HostRecords& records, const Facility&
 }
 
 std::shared_ptr<void> start_asking_hosts(shell::RealEnv& env, const std::vector<std::string>& hosts,
-                                         Duration limit, std::function<void(HostRecords)> done) {
+                                         Duration limit, std::function<void(HostRecords)> done,
+                                         const HostRecordRequest& request) {
   struct Asking {
     std::map<std::string, std::unique_ptr<Link>> waiting;
     HostRecords answers;
@@ -58,7 +60,7 @@ std::shared_ptr<void> start_asking_hosts(shell::RealEnv& env, const std::vector<
       (void)dispatch(message, [&](HostRecord record) { state.answers[host] = std::move(record); });
       leave({});
     };
-    link.send(HostRecordRequest{});
+    link.send(request);
     // An `up` that has no record answers only this.
     link.send(ReportRequest{});
   }
@@ -75,6 +77,22 @@ HostRecords ask_hosts(Cluster cluster, const std::vector<std::string>& hosts, Du
       env, hosts, limit, [&answers](HostRecords found) { answers = std::move(found); });
   env.run_until([&] { return answers.has_value(); });
   return std::move(answers).value_or(HostRecords());
+}
+
+std::vector<std::string> other_hosts(const Cluster& cluster) {
+  std::vector<std::string> hosts = cluster.facility.host_names();
+  std::erase(hosts, cluster.host);
+  std::ranges::shuffle(hosts, std::random_device());
+  return hosts;
+}
+
+HostRecords ask_other_hosts(const Cluster& cluster) {
+  const std::vector<std::string> all = other_hosts(cluster);
+  std::vector<std::string> few = all;
+  few.resize(std::min(few.size(), kHostsAskedAtOnce));
+  HostRecords records = ask_hosts(cluster, few);
+  if (2 * records.size() < few.size() && few != all) records = ask_hosts(cluster, all);
+  return records;
 }
 
 }  // namespace halvard::cluster

@@ -16,7 +16,9 @@ namespace halvard::cluster {
 /// To a host's `halvard up`.
 struct HostRecordRequest {
   static constexpr MessageType kType = 0x0605;
-  MSGPACK_DEFINE()
+  /// If set, that host has new places, and is to be asked for them.
+  std::string changed_host;
+  MSGPACK_DEFINE(changed_host)
 };
 
 struct HostRecord {
@@ -30,6 +32,8 @@ struct HostRecord {
 };
 
 inline constexpr Duration kHostAnswerLimit = 1s;
+/// Were every host to ask every other, handshakes would grow with the square of the cluster.
+inline constexpr size_t kHostsAskedAtOnce = 8;
 
 /// By host.
 using HostRecords = std::map<std::string, HostRecord>;
@@ -48,10 +52,17 @@ std::optional<HostRecord> prevailing(const HostRecords& records, const Facility&
 [[nodiscard]] std::shared_ptr<void> start_asking_hosts(shell::RealEnv& env,
                                                        const std::vector<std::string>& hosts,
                                                        Duration limit,
-                                                       std::function<void(HostRecords)> done);
+                                                       std::function<void(HostRecords)> done,
+                                                       const HostRecordRequest& request = {});
 
 /// The same, waiting for the answers. It goes through the network even to the cluster's own host.
 HostRecords ask_hosts(Cluster cluster, const std::vector<std::string>& hosts,
                       Duration limit = kHostAnswerLimit);
+
+/// The facility's other hosts, in random order.
+std::vector<std::string> other_hosts(const Cluster& cluster);
+
+/// Asks a few of them, and then all if too few of those answer.
+HostRecords ask_other_hosts(const Cluster& cluster);
 
 }  // namespace halvard::cluster

@@ -19,13 +19,17 @@ struct Order {
     kReplaceWorker,
     kDrain,
     kUndrain,
+    /// To any `halvard up`, which tells the others.
+    kDrainHost,
+    kUndrainHost,
   };
 
   Kind kind = Kind::kReload;
   Address worker;
   /// If not empty, the path on the node's host of the program that its workers run from now on.
   std::string program;
-  MSGPACK_DEFINE(kind, worker, program)
+  std::string host;
+  MSGPACK_DEFINE(kind, worker, program, host)
 };
 
 struct OrderReply {

@@ -140,7 +140,7 @@ class DiskAdmission {
   /// After a power loss, no stream opens until each of its nodes has said what it holds.
   void answer_as_empty() {
     env_.answer_reports([this] { return Report{.state = kExcludedState, .problems = {problem_}}; });
-    node_ = log::make_node(env_, no_disk_, cluster_.facility.roster(), {});
+    node_ = log::make_node(env_, no_disk_, cluster_.roster(), {});
   }
 
   const Cluster& cluster_;

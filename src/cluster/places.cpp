@@ -2,6 +2,8 @@
 
 #include <optional>
 
+#include "cluster/placement.hpp"
+
 namespace halvard::cluster {
 namespace {
 
@@ -35,6 +37,12 @@ std::vector<std::string> deal_hosts(const std::vector<std::string>& listed,
 
 Places places_of(const Facility& facility) {
   Places places;
+  if (!facility.pool.empty()) {
+    places = facility.hosts;
+    places[kRing] = facility.ring;
+    places[kDrained] = facility.drained;
+    return places;
+  }
   for (const char* role : kRolesWithDisks) {
     if (!facility.hosts.contains(role)) continue;
     std::vector<std::string>& hosts = places[role];
@@ -46,6 +54,7 @@ Places places_of(const Facility& facility) {
 }
 
 void keep_places(Facility& facility, const Places& before) {
+  if (!facility.pool.empty()) return put_places(facility, next_places(facility, before));
   for (const auto& [role, hosts] : places_of(facility)) {
     std::vector<std::string> placed = before.contains(role) ? before.at(role) : hosts;
     placed.resize(hosts.size());

@@ -14,16 +14,13 @@ namespace halvard::cluster {
 
 inline constexpr std::array<const char*, 3> kRolesWithDisks{"etcd", "log", "archiver"};
 
-/// By role, the host of each process that has a disk, in order of their numbers.
-using Places = std::map<std::string, std::vector<std::string>>;
-
-/// Empty if the facility names no hosts.
+/// Those of the roles with disks, or all if the hosts are one list. Empty if it names no hosts.
 Places places_of(const Facility& facility);
 
-/// Leaves processes where they were `before`, and gives each of the others the listed host that has
-/// the fewest of its role. It rewrites those roles' lists of hosts, to have one entry for each
-/// process and then the spare hosts. Every host that starts from the same places ends with the
-/// same.
+/// If the hosts are one list, this takes `next_places`. Otherwise it leaves processes where they
+/// were `before`, and gives each of the others the listed host that has the fewest of its role. It
+/// rewrites those roles' lists of hosts, to have one entry for each process and then the spare
+/// hosts. Every host that starts from the same places ends with the same.
 void keep_places(Facility& facility, const Places& before);
 
 /// Whether `keep_places` would move nothing.

@@ -17,8 +17,7 @@ std::string identity_of(const fs::path& file) {
 
 Recipes::Recipes(const Cluster& cluster, const fs::path& program)
     : cluster_(cluster),
-      common_(fmt::format("{} {} {} {} {}", identity_of(program), cluster.facility.logs,
-                          cluster.facility.archivers, cluster.facility.archivers_asked,
+      common_(fmt::format("{} {}", identity_of(program),
                           checksum(Bytes::copy_of(cluster.credentials.token).span()))) {
   for (const Instrument& instrument : cluster.facility.instruments) {
     const ProcessCounts& counts = instrument.processes;

@@ -3,7 +3,7 @@
 #include <algorithm>
 #include <set>
 
-#include "log/chain.hpp"
+#include "log/placement.hpp"
 #include "pieces/names.hpp"
 #include "store/disk_store.hpp"
 
@@ -34,10 +34,12 @@ uint64_t kept_in_log(const Facility& facility, const Address& archiver) {
 
   // Log nodes that share a machine share its disk, which is quickest while they keep little.
   std::set<std::string> hosts;
-  for (const Process& log : facility.processes("log")) hosts.insert(log.host);
-  uint64_t kept_by_all = facility.log_limit_bytes / 4 * facility.logs;
-  if (hosts.size() < facility.logs) {
-    const uint64_t amounts = std::min<uint64_t>(facility.logs, log::kCopies * hosts.size());
+  const std::vector<Process> logs = facility.processes("log");
+  const std::vector<size_t> ring = log::ring_of(roster);
+  for (const size_t log : ring) hosts.insert(logs[log].host);
+  uint64_t kept_by_all = facility.log_limit_bytes / 4 * ring.size();
+  if (hosts.size() < ring.size()) {
+    const uint64_t amounts = std::min<uint64_t>(ring.size(), log::kCopies * hosts.size());
     kept_by_all = std::min(kept_by_all, store::kRecentBytes * amounts);
   }
   return kept_by_all / log::kCopies * own_shares / all_shares;

@@ -17,6 +17,7 @@
 #include "cluster/presence.hpp"
 #include "cluster/recipes.hpp"
 #include "cluster/retention.hpp"
+#include "cluster/source_routes.hpp"
 #include "cluster/spawn.hpp"
 #include "gateway/gateway.hpp"
 #include "ingest/ingest.hpp"
@@ -147,6 +148,7 @@ void serve(const Cluster& cluster, const Address& address) {
   if (cluster.facility.first_port != 0) env.tls_client_context();
   const std::unique_ptr<Role> role = make_role(env, cluster, *process);
   if (!worker) env.answer_reports([&role] { return role->report(); });
+  if (cluster.facility.first_port != 0 && answers_routes(*process)) answer_routes(env, cluster);
   Pending orphan_check;
   end_if_orphaned(env, claim, orphan_check);
   std::optional<DiskWatch> disk_watch;

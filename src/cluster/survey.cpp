@@ -16,9 +16,12 @@ namespace {
 
 class Surveyor : public std::enable_shared_from_this<Surveyor> {
  public:
-  Surveyor(shell::RealEnv& env, const Cluster& cluster, std::vector<Process> processes,
+  Surveyor(shell::RealEnv& env, Cluster cluster, std::vector<Process> processes,
            std::function<void(Survey)> done)
-      : env_(env), cluster_(cluster), processes_(std::move(processes)), done_(std::move(done)) {}
+      : env_(env),
+        cluster_(std::move(cluster)),
+        processes_(std::move(processes)),
+        done_(std::move(done)) {}
 
   void start(Duration limit) {
     for (const auto& [address, process] : with_nodes_of_workers()) {
@@ -181,7 +184,7 @@ class Surveyor : public std::enable_shared_from_this<Surveyor> {
   }
 
   shell::RealEnv& env_;
-  const Cluster& cluster_;
+  Cluster cluster_;
   std::vector<Process> processes_;
   std::function<void(Survey)> done_;
   /// The processes on each.

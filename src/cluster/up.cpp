@@ -14,6 +14,7 @@
 #include "cluster/facility_file.hpp"
 #include "cluster/hindrance.hpp"
 #include "cluster/host_agreement.hpp"
+#include "cluster/host_drain.hpp"
 #include "cluster/orders.hpp"
 #include "cluster/own_disk.hpp"
 #include "cluster/presence.hpp"
@@ -71,15 +72,7 @@ class Up {
     if (!is_ignored(SIGHUP)) env_.on_signal(SIGHUP, [this] { env_.stop(); });
     env_.answer_reports([this] { return report(); });
     env_.answer(ObservationRequest::kType, std::bind_front(&Up::observe_for, this));
-    take_orders(env_, [this](const Order& order) {
-      if (order.kind != Order::Kind::kReload) throw Error("that order is for a node");
-      PreparedDirectory again =
-          prepare_data_directory(options_.facility_file, options_.data, cluster_.host);
-      cluster_ = std::move(again.cluster);
-      table_problems_ = std::move(again.table_problems);
-      spdlog::info("read {} again", options_.facility_file.string());
-      apply();
-    });
+    take_orders(env_, std::bind_front(&Up::obey, this));
   }
 
   void run(bool fresh, bool first) {
@@ -103,8 +96,25 @@ class Up {
     end_strays();
   }
 
+  void obey(const Order& order) {
+    const bool draining = order.kind == Order::Kind::kDrainHost;
+    if (order.kind == Order::Kind::kReload) {
+      PreparedDirectory again =
+          prepare_data_directory(options_.facility_file, options_.data, cluster_.host);
+      cluster_ = std::move(again.cluster);
+      table_problems_ = std::move(again.table_problems);
+      spdlog::info("read {} again", options_.facility_file.string());
+    } else if (draining || order.kind == Order::Kind::kUndrainHost) {
+      cluster_ = adopt_places(cluster_, record_with_drained(cluster_, order.host, draining));
+      agreement_.announce_change();
+    } else {
+      throw Error("that order is for a node");
+    }
+    apply();
+  }
+
   void adopt(const HostRecord& record) {
-    spdlog::info("taking the places of the disks from a host that has seen more changes");
+    spdlog::info("taking the places of the processes from a host that has seen more changes");
     try {
       cluster_ = adopt_places(cluster_, record);
     } catch (const Error& error) {

@@ -42,7 +42,7 @@ Json describe_health(const cluster::Facility& facility, const Survey& survey) {
 }  // namespace
 
 Health::Health(shell::RealEnv& home, const cluster::Cluster& cluster)
-    : cluster_(cluster),
+    : file_(cluster),
       thread_(home, cluster, SideThread::Priority::kBackground, [this](shell::RealEnv& env) {
         auto subjects = std::make_shared<Subjects>();
         env_ = &env;
@@ -58,10 +58,11 @@ Health::Handle Health::survey(const std::string& subject,
     return nullptr;
   }
   if (known.waiting.empty()) {
-    std::vector<Process> processes = cluster_.facility.processes();
+    const auto cluster = file_.current();
+    std::vector<Process> processes = cluster->facility.processes();
     std::erase_if(processes, std::not_fn(chosen));
     known.surveying =
-        start_survey(*env_, cluster_, processes, kPatience, [this, &known](Survey now) {
+        start_survey(*env_, *cluster, processes, kPatience, [this, &known](Survey now) {
           known.survey = std::move(now);
           known.finished = env_->now();
           for (const auto& caller : std::exchange(known.waiting, {})) {
@@ -80,7 +81,7 @@ Health::Handle Health::describe(const std::string& instrument, std::function<voi
   };
   const auto start = [this, instrument, chosen](const std::function<void(Bytes)>& finish) {
     return survey("health " + instrument, chosen, [this, finish](const Survey& found) {
-      finish(Bytes::copy_of(to_text(describe_health(cluster_.facility, found))));
+      finish(Bytes::copy_of(to_text(describe_health(file_.current()->facility, found))));
     });
   };
   return thread_.call<Bytes>(start, std::move(done));

@@ -6,6 +6,7 @@
 #include <string>
 #include <vector>
 
+#include "cluster/cluster_file.hpp"
 #include "cluster/survey.hpp"
 #include "gateway/side_thread.hpp"
 
@@ -38,7 +39,7 @@ class Health {
   Handle survey(const std::string& subject,
                 const std::function<bool(const cluster::Process&)>& chosen, Surveyed done);
 
-  const cluster::Cluster& cluster_;
+  cluster::ClusterFile file_;
   /// These two belong to the side thread.
   shell::RealEnv* env_ = nullptr;
   Subjects* subjects_ = nullptr;

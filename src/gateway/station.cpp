@@ -13,13 +13,13 @@ constexpr size_t kMostWindowBytes = size_t{768} << 20;
 
 /// What lives on the studio's thread.
 struct Backstage {
-  Backstage(shell::RealEnv& side, const cluster::Facility& facility, const Instrument& instrument,
+  Backstage(shell::RealEnv& side, const cluster::Cluster& cluster, const Instrument& instrument,
             std::function<void(Standing)> on_standing)
       : env(side),
-        log(log::make_client(env, facility.roster())),
-        blobs(blobs::make_client(env, facility.addresses("log"))),
+        log(log::make_client(env, cluster.roster())),
+        blobs(blobs::make_client(env, cluster.facility.addresses("log"))),
         studio(env, *log, *blobs, instrument,
-               std::clamp(kWindowBytes / facility.instruments.size(), kLeastWindowBytes,
+               std::clamp(kWindowBytes / cluster.facility.instruments.size(), kLeastWindowBytes,
                           kMostWindowBytes),
                std::move(on_standing)) {}
 
@@ -38,7 +38,7 @@ class Station::Resident {
       : env_(env),
         cluster_(cluster),
         station_(station),
-        log_(log::make_client(env, cluster.facility.roster())),
+        log_(log::make_client(env, cluster.roster())),
         thread_(env, cluster, SideThread::Priority::kBackground,
                 std::bind_front(&Resident::start_studio, this)),
         stage_(env, *log_, station.instrument_, std::bind_front(&Resident::ask, this),
@@ -63,7 +63,7 @@ class Station::Resident {
       });
     };
     const auto backstage =
-        std::make_shared<Backstage>(side, cluster_.facility, station_.instrument_, on_standing);
+        std::make_shared<Backstage>(side, cluster_, station_.instrument_, on_standing);
     backstage_ = backstage.get();
     return backstage;
   }
@@ -77,7 +77,7 @@ class Station::Resident {
 
   Work diagnose(std::function<void(cluster::Survey)> done) {
     const auto start = [this](auto finish) {
-      return survey_frame_path(backstage_->env, cluster_, station_.instrument_.name,
+      return survey_frame_path(backstage_->env, *file_.current(), station_.instrument_.name,
                                std::move(finish));
     };
     return thread_.call<cluster::Survey>(start, std::move(done));
@@ -85,6 +85,7 @@ class Station::Resident {
 
   Env& env_;
   const cluster::Cluster& cluster_;
+  cluster::ClusterFile file_{cluster_};
   Station& station_;
   std::unique_ptr<log::Client> log_;
   /// Only for the studio's thread.

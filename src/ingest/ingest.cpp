@@ -6,6 +6,7 @@
 #include "ingest/intake.hpp"
 #include "ingest/planning.hpp"
 #include "instrument/names.hpp"
+#include "log/roster_watch.hpp"
 
 namespace halvard {
 namespace ingest {
@@ -32,8 +33,8 @@ class Ingest final : public Role {
         context_{env, instrument_, roster_, router_, timing_} {
     for (SourceIndex source = 0; source < instrument_.sources.size(); ++source) {
       streams_.push_back(std::make_unique<Stream>(env, *log_, instrument_, source, timing_));
+      log_->prepare_to_write(instrument_.stream_of(source));
     }
-    log_->prepare_to_write();
     timing_reader_ = log_->read(
         {.stream = instrument_.stream_of(kTimingSource), .from = Pulse::max(), .lazy = true},
         [this](const log::Delivery& entry) { follow_timing(entry); });
@@ -60,6 +61,12 @@ class Ingest final : public Role {
     std::map<uint64_t, std::unique_ptr<Router::Errand>> commands;
     std::map<uint64_t, Pending> forwards;
   };
+
+  void follow_roster() {
+    for (auto& [id, peer] : peers_) {
+      if (peer.intake) peer.intake->on_roster_change();
+    }
+  }
 
   void accept(std::unique_ptr<Link> link) {
     const uint64_t id = ++last_peer_;
@@ -183,6 +190,7 @@ class Ingest final : public Role {
   Env& env_;
   Instrument instrument_;
   log::Roster roster_;
+  log::RosterWatch roster_watch_{env_, roster_, [this] { follow_roster(); }};
   std::unique_ptr<log::Client> log_;
   std::vector<std::unique_ptr<Stream>> streams_;
   Router router_;

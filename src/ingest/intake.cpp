@@ -88,9 +88,19 @@ void Intake::welcome() {
   if (layout != context_.roster.layouts.end() &&
       stream_.counts().life_without_pieces != state.life) {
     welcome.life = state.life;
-    welcome.layout = layout->second;
+    layout_ = welcome.layout = layout->second;
   }
   link_.send(welcome);
+}
+
+void Intake::on_roster_change() {
+  const auto layout = context_.roster.layouts.find(context_.instrument.stream_of(source_));
+  if (phase_ != Phase::kSending || !layout_ || layout == context_.roster.layouts.end() ||
+      layout->second == *layout_) {
+    return;
+  }
+  on_dropped();
+  stream_.detach(*this);
 }
 
 void Intake::take(source::Parcel parcel) {

@@ -33,6 +33,8 @@ class Intake final : public Stream::Guest {
   void take(source::Parcel parcel);
   source::Pong pong() const;
   void on_timing();
+  /// A source whose stripes have changed is made to open again, and so learns of them.
+  void on_roster_change();
 
   void on_progress() override;
   void on_dropped() override;
@@ -89,6 +91,8 @@ class Intake final : public Stream::Guest {
   size_t unacknowledged_bytes_ = 0;
   /// Why the first arrival is waiting.
   std::string holding_;
+  /// The one that the source was given.
+  std::optional<pieces::Layout> layout_;
   Pending retrying_;
 };
 

@@ -11,10 +11,9 @@ class LinkedClient final : public Client {
  public:
   LinkedClient(Env& env, Roster roster) : peers_(env, std::move(roster)) {}
 
-  void prepare_to_write() override { peers_.link_to_all(); }
+  void prepare_to_write(const std::string& stream) override { peers_.prepare_to_write(stream); }
 
   std::unique_ptr<Writer> write(const std::string& stream, WriterEvents events) override {
-    prepare_to_write();
     return make_writer(peers_, stream, std::move(events));
   }
 

@@ -25,7 +25,7 @@ struct Roster {
   std::vector<Address> logs;
   /// They serve what the log nodes have trimmed.
   std::vector<Address> archivers;
-  /// For the streams with most bytes, which three neighbours in `logs` hold them, as told by
+  /// For the streams with most bytes, which three neighbours in `ring` hold them, as told by
   /// `deal_seats`. Any other stream is placed by a hash of its name.
   std::map<std::string, size_t, std::less<>> seats;
   /// For each stream, its two keepers: the archivers where its entries belong. A third stands in
@@ -41,6 +41,13 @@ struct Roster {
   std::vector<Address> near;
   /// What log nodes sign receipts with.
   std::string secret;
+  /// The places in `logs` of those that take new data. Copies lie on neighbours in this ring. If it
+  /// is empty, all do, in order.
+  std::vector<size_t> ring;
+  /// For each log node, a number that those of one rack share. May be empty.
+  std::vector<size_t> racks;
+  /// If set, gives the roster that has replaced this one, if any has. See `RosterWatch`.
+  std::function<std::optional<Roster>()> newer;
 };
 
 struct WriterEvents {
@@ -105,9 +112,9 @@ class Client {
  public:
   virtual ~Client() = default;
 
-  /// Links to every log node now, so that a later takeover need not. A client that only reads
-  /// links to the nodes of its streams alone.
-  virtual void prepare_to_write() {}
+  /// Links to the stream's log nodes and their spares now, so that a later takeover need not. A
+  /// client that only reads links to no spares.
+  virtual void prepare_to_write(const std::string& /*stream*/) {}
   virtual std::unique_ptr<Writer> write(const std::string& stream, WriterEvents events) = 0;
   virtual std::unique_ptr<Reader> read(ReadOptions options,
                                        std::function<void(Delivery)> on_entry) = 0;

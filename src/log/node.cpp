@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 #include <spdlog/spdlog.h>
 
+#include <algorithm>
 #include <map>
 
 #include "base/planted.hpp"
@@ -26,16 +27,19 @@ class Node final : public Role {
         orphans_(peers_, holder_),
         lobby_(env, [this](std::unique_ptr<Link> link, const Message& first) {
           admit(std::move(link), first);
-        }) {
-    peers_.link_to_all();
-  }
+        }) {}
 
   Report report() const override {
     Report report{.name = env_.address()};
     uint64_t missing = 0;
+    uint64_t placed = 0;
     for (const auto& [name, stream] : holder_.streams()) {
       if (stream.replica.view.chain.version == 0) continue;
       report.parts.push_back(report_on(stream.replica));
+      placed +=
+          std::ranges::any_of(stream.replica.view.chain.segments, [&](const Segment& segment) {
+            return std::ranges::count(segment.nodes, env_.address()) > 0;
+          });
       missing += repair_.missing_entries(name);
     }
 
@@ -48,6 +52,7 @@ class Node final : public Role {
     add("log_received_bytes_total", holder_.bytes_stored());
     add("log_sent_bytes_total", holder_.bytes_served);
     add("log_readers", holder_.followers());
+    add("log_streams_placed", placed);
     add("log_missing_entries", missing);
     add("log_repaired_entries_total", repair_.repaired_entries());
 

@@ -51,7 +51,7 @@ void Orphans::check(const View& view) {
   watch.committed = view.committed;
   const bool stuck = !moved && unfinished(view);
   watch.quiet_ticks = std::exchange(watch.confirmed, false) && stuck ? watch.quiet_ticks + 1 : 0;
-  if (stuck) peers().broadcast(Describe{id(), view.chain.stream});
+  if (stuck) peers().broadcast(view.chain, Describe{id(), view.chain.stream});
 
   if (watch.writer) {
     const bool claimed = view.chain.owner != watch.replaced_owner;

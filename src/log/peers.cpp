@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "base/check.hpp"
+#include "log/placement.hpp"
 
 namespace halvard::log {
 namespace {
@@ -19,6 +20,8 @@ constexpr Duration kMostSilenceLimit = 48s;
 constexpr Duration kMostOpeningLimit = 12s;
 /// A working link outlasts its last use by this long, since a reader that stood in once may again.
 constexpr Duration kUnwantedLimit = 60s;
+/// Longer than anyone waits to pin a peer again.
+constexpr Duration kPinnedFor = 4 * kAliveSilence;
 constexpr Duration kLeastRedialDelay = 10ms;
 constexpr Duration kMostRedialDelay = 200ms;
 
@@ -37,15 +40,65 @@ Peers::Listener::~Listener() {
   peers_.listeners_.erase(id_);
 }
 
-Peers::Peers(Env& env, Roster roster) : env_(env), roster_(std::move(roster)) {
-  for (const Address& log : roster_.logs) peers_.emplace_back(log, peers_.size(), false);
-  for (const Address& other : roster_.archivers) peers_.emplace_back(other, peers_.size(), true);
+Peers::Peers(Env& env, Roster roster)
+    : env_(env), roster_(std::move(roster)), roster_watch_(env, roster_, [this] {
+        ++roster_changes_;
+        preferred_.clear();
+        add_peers();
+      }) {
+  add_peers();
   tick_ = env_.after(kPeerTick, [this] { tick(); });
 }
 
+void Peers::add_peers() {
+  for (const bool archiver : {false, true}) {
+    for (const Address& address : archiver ? roster_.archivers : roster_.logs) {
+      Peer*& peer = by_address_[address];
+      if (peer == nullptr) peer = &peers_.emplace_back(address, peers_.size(), archiver);
+    }
+  }
+}
+
 Peer* Peers::find(const Address& address) {
-  const auto found = std::ranges::find(peers_, address, &Peer::address);
-  return found == peers_.end() ? nullptr : &*found;
+  const auto found = by_address_.find(address);
+  return found == by_address_.end() ? nullptr : found->second;
+}
+
+std::vector<Address> Peers::preferred(const std::string& stream) {
+  std::vector<const Peer*>& order = preferred_[stream];
+  if (order.empty()) {
+    for (const Address& node : preferred_nodes(roster_, stream)) order.push_back(find(node));
+  }
+  std::vector<Address> first;
+  size_t hopeful = 0;
+  for (const Peer* peer : order) {
+    if (first.size() >= kFollowers && hopeful > kCopies) break;
+    first.push_back(peer->address());
+    if (peer->silence() < kAliveSilence) ++hopeful;
+  }
+  return first;
+}
+
+std::vector<Peer*> Peers::followers(const Chain& chain) {
+  std::vector<Address> nodes = chain.nodes();
+  std::ranges::copy(preferred(chain.stream), std::back_inserter(nodes));
+  std::vector<Peer*> found;
+  for (const Address& node : nodes) {
+    Peer* const peer = find(node);
+    if (peer != nullptr && std::ranges::count(found, peer) == 0) found.push_back(peer);
+  }
+  std::ranges::sort(found, {}, &Peer::index);
+  return found;
+}
+
+std::vector<Peer*> Peers::archivers(const std::string& stream) {
+  const auto keepers = roster_.keepers.find(stream);
+  std::vector<Peer*> found;
+  for (const Address& address :
+       keepers == roster_.keepers.end() ? roster_.archivers : keepers->second) {
+    if (address != env_.address()) found.push_back(find(address));
+  }
+  return found;
 }
 
 std::shared_ptr<void> Peers::hold(Peer& peer) {
@@ -54,12 +107,16 @@ std::shared_ptr<void> Peers::hold(Peer& peer) {
   return {nullptr, [&peer](void* /*nothing*/) { --peer.holds_; }};
 }
 
-void Peers::pin(bool archivers) {
-  for (Peer& peer : peers_) {
-    if (peer.archiver() != archivers || (archivers && peer.address() == env_.address())) continue;
-    peer.pinned_ = true;
-    if (!peer.dialled_) dial(peer);
+std::vector<Peer*> Peers::pin(std::vector<Peer*> peers) {
+  for (Peer* peer : peers) {
+    peer->pinned_for_ = kPinnedFor;
+    if (!peer->dialled_) dial(*peer);
   }
+  return peers;
+}
+
+void Peers::prepare_to_write(const std::string& stream) {
+  pin(followers({.stream = *prepared_.insert(stream).first}));
 }
 
 void Peers::dial(Peer& peer) {
@@ -120,9 +177,11 @@ void Peers::tell_listeners(const std::function<void(Listener&)>& tell) {
 void Peers::tick() {
   tick_ = env_.after(kPeerTick, [this] { tick(); });
   ++ticks_;
+  for (const std::string& stream : prepared_) prepare_to_write(stream);
   for (Peer& peer : peers_) {
     if (!peer.dialled_) continue;
-    const bool wanted = peer.pinned_ || peer.holds_ > 0;
+    peer.pinned_for_ -= std::min(peer.pinned_for_, kPeerTick);
+    const bool wanted = peer.pinned_for_ > Duration{} || peer.holds_ > 0;
     peer.unwanted_for_ = wanted ? Duration{} : peer.unwanted_for_ + kPeerTick;
     if (wanted || (peer.connected_ && peer.unwanted_for_ < kUnwantedLimit)) {
       look_after(peer);
@@ -145,7 +204,8 @@ void Peers::look_after(Peer& peer) {
   if (!peer.link_) return;
   const Duration longest = peer.connected_ ? kMostSilenceLimit : kMostOpeningLimit;
   // Only writers need the news in a pong. For a reader, any message shows that the link works.
-  const bool ping_due = peer.pinned_ ? ticks_ % 2 == 0 : peer.link_silence_ > Duration{};
+  const bool ping_due =
+      peer.pinned_for_ > Duration{} ? ticks_ % 2 == 0 : peer.link_silence_ > Duration{};
   if (peer.link_silence_ >= std::min(peer.silence_limit_, longest)) {
     peer.silence_limit_ = std::max(peer.silence_limit_, std::min(2 * peer.silence_limit_, longest));
     drop(peer);

@@ -3,11 +3,17 @@
 #include <deque>
 #include <map>
 #include <memory>
+#include <set>
 
 #include "log/client.hpp"
 #include "log/messages.hpp"
+#include "log/roster_watch.hpp"
 
 namespace halvard::log {
+
+/// So many log nodes follow a stream: its own three, and spares. No others hear of it unless its
+/// chain names them, so that links and messages grow with the streams, and not with the cluster.
+inline constexpr size_t kFollowers = 8;
 
 /// A log node or an archiver, as a client sees it.
 class Peer {
@@ -53,7 +59,7 @@ class Peer {
   bool connected_ = false;
   bool dialled_ = false;
   /// The link is kept while either of these is set, and for a while after.
-  bool pinned_ = false;
+  Duration pinned_for_{};
   size_t holds_ = 0;
   Duration unwanted_for_{};
   bool heard_ = false;
@@ -96,27 +102,35 @@ class Peers {
 
   Env& env() const { return env_; }
   const Roster& roster() const { return roster_; }
-  /// The log nodes, and then the archivers.
+  /// The log nodes, then the archivers, and then those that have joined since.
   std::deque<Peer>& all() { return peers_; }
   /// Null if the roster has no such process.
   Peer* find(const Address& address);
   /// Links to the peer, for as long as the result lives.
   std::shared_ptr<void> hold(Peer& peer);
-  /// These link for good: to every log node, and to every archiver.
-  void link_to_all() { pin(false); }
-  void dial_archivers() { pin(true); }
+  /// Counts changes of the roster.
+  uint64_t roster_changes() const { return roster_changes_; }
 
-  /// Sends to every connected log node.
+  /// The first `kFollowers` of `preferred_nodes`, and more if those that are silent leave no spare.
+  std::vector<Address> preferred(const std::string& stream);
+  /// Those, and the nodes that the chain names, in the order of `all`.
+  std::vector<Peer*> followers(const Chain& chain);
+  /// Those that keep a stream, or all if the roster names none.
+  std::vector<Peer*> archivers(const std::string& stream);
+  /// Links to each and pings it, for a few seconds from now. Returns them.
+  std::vector<Peer*> pin(std::vector<Peer*> peers);
+  /// Keeps the stream's preferred nodes pinned for good.
+  void prepare_to_write(const std::string& stream);
+
+  /// Sends to each of the chain's followers that is connected.
   template <class T>
-  void broadcast(const T& message) {
+  void broadcast(const Chain& chain, const T& message) {
     const Packet packet = Packet::of(message);
-    for (Peer& peer : peers_) {
-      if (!peer.archiver()) peer.send_packet(packet);
-    }
+    for (Peer* peer : followers(chain)) peer->send_packet(packet);
   }
 
  private:
-  void pin(bool archivers);
+  void add_peers();
   void dial(Peer& peer);
   void drop(Peer& peer);
   void on_message(Peer& peer, const Message& message);
@@ -127,7 +141,13 @@ class Peers {
 
   Env& env_;
   Roster roster_;
+  RosterWatch roster_watch_;
+  uint64_t roster_changes_ = 0;
   std::deque<Peer> peers_;
+  std::map<Address, Peer*> by_address_;
+  /// By stream.
+  std::map<std::string, std::vector<const Peer*>> preferred_;
+  std::set<std::string> prepared_;
   std::map<uint64_t, Listener*> listeners_;
   uint64_t ticks_ = 0;
   Pending tick_;

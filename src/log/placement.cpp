@@ -1,7 +1,12 @@
 #include "log/placement.hpp"
 
 #include <algorithm>
+#include <numeric>
+#include <span>
+#include <tuple>
 
+#include "base/parse_number.hpp"
+#include "instrument/names.hpp"
 #include "log/chain.hpp"
 
 namespace halvard::log {
@@ -35,17 +40,68 @@ void deal_seats(Roster& roster, std::vector<BusyStream> streams) {
   }
 }
 
-std::vector<Address> preferred_nodes(const Roster& roster, std::string_view stream) {
-  std::vector<Address> nodes = roster.logs;
-  if (nodes.size() < kCopies) return nodes;
+std::optional<uint16_t> number_of(std::string_view node) {
+  const auto number = parse_number<uint16_t>(node.substr(node.find('-') + 1));
+  return number && node == process_name("log", *number) ? number : std::nullopt;
+}
+
+std::vector<size_t> ring_of(const Roster& roster) {
+  if (!roster.ring.empty()) return roster.ring;
+  std::vector<size_t> ring(roster.logs.size());
+  std::iota(ring.begin(), ring.end(), 0);
+  return ring;
+}
+
+bool is_retired(const Roster& roster, const Address& node) {
+  if (roster.ring.empty() || roster.ring.size() == roster.logs.size()) return false;
+  return std::ranges::none_of(roster.ring, [&](size_t log) { return roster.logs[log] == node; });
+}
+
+std::array<size_t, kCopies> copies_from(const Roster& roster, size_t first, bool forward,
+                                        size_t third_step) {
+  std::vector<size_t> ring = ring_of(roster);
+  if (!forward) std::ranges::reverse(ring);
+  std::ranges::rotate(ring, std::ranges::find(ring, first));
+  std::array<size_t, kCopies> copies{first};
+  for (size_t copy = 1; copy < kCopies; ++copy) {
+    const std::span chosen = std::span(copies).first(copy);
+    const auto rack = [&](size_t log) { return roster.racks.empty() ? log : roster.racks[log]; };
+    const auto cost = [&](size_t log) {
+      return std::pair(std::ranges::count(chosen, log),
+                       std::ranges::count(chosen, rack(log), rack));
+    };
+    std::ranges::rotate(ring,
+                        ring.begin() + static_cast<ptrdiff_t>(copy == 1 ? 1 : third_step - 1));
+    copies[copy] = std::ranges::min(ring, {}, cost);
+  }
+  return copies;
+}
+
+std::array<size_t, kCopies> first_nodes(const Roster& roster, std::string_view stream) {
+  const std::vector<size_t> ring = ring_of(roster);
   const auto dealt = roster.seats.find(stream);
   const uint64_t seat = dealt == roster.seats.end() ? spread(stream) : dealt->second;
-  std::ranges::rotate(nodes, nodes.begin() + static_cast<ptrdiff_t>(seat % nodes.size()));
-  const auto first = static_cast<ptrdiff_t>(seat / nodes.size() % kCopies);
-  std::rotate(nodes.begin(), nodes.begin() + first, nodes.begin() + kCopies);
+  std::array<size_t, kCopies> first = copies_from(roster, ring[seat % ring.size()]);
+  std::ranges::rotate(first, first.begin() + static_cast<ptrdiff_t>(seat / ring.size() % kCopies));
+  return first;
+}
+
+std::vector<Address> preferred_nodes(const Roster& roster, std::string_view stream) {
+  if (roster.logs.size() < kCopies) return roster.logs;
   // The spares come in an order of the stream's own, so a lost node's load falls on all others.
-  std::ranges::sort(nodes.begin() + kCopies, nodes.end(), {},
-                    [&](const Address& node) { return spread(node, spread(stream)); });
+  enum Rank : uint8_t { kFirst, kSpare, kOutsideRing };
+  std::vector<std::tuple<Rank, uint64_t, size_t>> order;
+  for (const Address& node : roster.logs) {
+    order.emplace_back(kOutsideRing, spread(node, spread(stream)), order.size());
+  }
+  for (const size_t log : ring_of(roster)) std::get<Rank>(order[log]) = kSpare;
+  for (uint64_t copy = 0; const size_t log : first_nodes(roster, stream)) {
+    order[log] = {kFirst, copy++, log};
+  }
+  std::ranges::sort(order);
+  std::vector<Address> nodes;
+  nodes.reserve(order.size());
+  for (const auto& [rank, key, log] : order) nodes.push_back(roster.logs[log]);
   return nodes;
 }
 

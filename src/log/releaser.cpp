@@ -1,7 +1,5 @@
 #include "log/releaser.hpp"
 
-#include "log/placement.hpp"
-
 namespace halvard::log {
 namespace {
 
@@ -11,7 +9,7 @@ constexpr Duration kRecordEvery = 10s;
 
 Releaser::Releaser(Peers& peers, const std::string& stream)
     : Listener(peers, peers.env().random()), editor_(peers.env(), stream) {
-  const std::vector<Address> preferred = preferred_nodes(peers.roster(), stream);
+  const std::vector<Address> preferred = peers.preferred(stream);
   for (const Address& node : std::span(preferred).first(std::min(kCopies, preferred.size()))) {
     link_to(node);
   }
@@ -57,7 +55,7 @@ void Releaser::record() {
       },
       [this](bool changed) {
         for (const Address& node : view().chain.nodes()) link_to(node);
-        if (changed) peers().broadcast(Learn{view()});
+        if (changed) peers().broadcast(view().chain, Learn{view()});
       });
 }
 

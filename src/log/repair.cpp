@@ -12,6 +12,8 @@ namespace {
 
 constexpr Duration kRepairTick = 500ms;
 constexpr uint64_t kTicksPerPoll = 4;
+/// More log nodes than this each ask etcd less often, so that its load stays the same.
+constexpr size_t kPollingNodes = 16;
 constexpr Duration kLeastJobPatience = 250ms;
 constexpr Duration kMostJobPatience = 30s;
 constexpr size_t kScrubBytesPerTick = size_t{1} << 20;
@@ -25,12 +27,15 @@ constexpr Duration kLostAfter = 30s;
 Repair::Repair(Peers& peers, Holder& holder)
     : Listener(peers, peers.env().random()), holder_(holder), job_patience_(kLeastJobPatience) {
   poll_etcd();
+  link_to_followers();
   tick_ = env().after(kRepairTick, [this] { tick(); });
 }
 
 void Repair::tick() {
   tick_ = env().after(kRepairTick, [this] { tick(); });
-  if (++ticks_ % kTicksPerPoll == 0 || failed_polls_ > 0) poll_etcd();
+  const size_t nodes = std::max(peers().roster().logs.size(), kPollingNodes);
+  if (++ticks_ % (kTicksPerPoll * nodes / kPollingNodes) == 0 || failed_polls_ > 0) poll_etcd();
+  link_to_followers();
   share_views();
   holder_.trim();
   if (!scrub_.waiting()) scrub(kScrubBytesPerTick);
@@ -41,6 +46,17 @@ void Repair::tick() {
   }
 }
 
+bool Repair::follows(const Chain& chain, const Address& node) const {
+  return std::ranges::count(peers().followers(chain), node, &Peer::address) > 0;
+}
+
+void Repair::link_to_followers() {
+  for (const auto& [name, stream] : holder_.streams()) {
+    const Chain& chain = stream.replica.view.chain;
+    if (follows(chain, env().address())) peers().pin(peers().followers(chain));
+  }
+}
+
 void Repair::poll_etcd() {
   if (poll_.waiting()) return;
   poll_ = env().meta().list(std::string(kChainPrefix),
@@ -48,7 +64,10 @@ void Repair::poll_etcd() {
                               failed_polls_ = values ? 0 : failed_polls_ + 1;
                               if (!values) return;
                               for (const MetaValue& value : *values) {
-                                if (const auto view = load_view(value.value)) holder_.learn(*view);
+                                const auto view = load_view(value.value);
+                                if (view && (holder_.streams().contains(view->chain.stream) ||
+                                             follows(view->chain, env().address())))
+                                  holder_.learn(*view);
                               }
                               restore_chains(*values);
                             });
@@ -80,7 +99,8 @@ void Repair::on_link_change(Peer& peer) {
   if (job_ && job_->asked == &peer) ask_next();
   if (peer.archiver()) return;
   for (const auto& [name, stream] : holder_.streams()) {
-    if (stream.replica.view.chain.version != 0) peer.send(Learn{stream.replica.view});
+    const View& view = stream.replica.view;
+    if (view.chain.version != 0 && follows(view.chain, peer.address())) peer.send(Learn{view});
   }
 }
 
@@ -127,7 +147,7 @@ void Repair::start_job() {
 void Repair::ask_next() {
   std::erase_if(job_->sources, [](const Peer* peer) { return !peer->connected(); });
   if (job_->sources.empty()) {
-    peers().dial_archivers();
+    peers().pin(peers().archivers(job_->segment.stream));
     cursor_ = {job_->segment.stream, job_->range.end};
     job_.reset();
     step_ = env().after({}, [this] { start_job(); });
@@ -200,14 +220,14 @@ void Repair::replace_lost_nodes() {
   if (peers().roster().logs.size() < kCopies || (editor_ && editor_->busy())) return;
   for (const auto& [name, stream] : holder_.streams()) {
     Chain trial = stream.replica.view.chain;
-    if (!replace_lost_nodes(trial)) continue;
-    spdlog::info("stream {} gets new copies in place of a lost log node's", name);
+    if (!follows(trial, env().address()) || !replace_lost_nodes(trial)) continue;
+    spdlog::info("stream {} gets new copies in place of a lost or drained log node's", name);
     editor_.emplace(env(), name);
     editor_->learn(stream.replica.view);
     editor_->edit([this](Chain& chain) { return replace_lost_nodes(chain); },
                   [this](bool /*changed*/) {
                     holder_.learn(editor_->view());
-                    peers().broadcast(Learn{editor_->view()});
+                    peers().broadcast(editor_->chain(), Learn{editor_->view()});
                   });
     return;
   }
@@ -220,13 +240,16 @@ bool Repair::replace_lost_nodes(Chain& chain) {
     return (peer != nullptr ? peer->silence() : kRepairTick * static_cast<int64_t>(ticks_)) >=
            kLostAfter;
   };
+  const auto retired = [&](const Address& node) { return is_retired(peers().roster(), node); };
   bool changed = false;
   for (Segment& segment : chain.segments) {
-    const auto gone = std::ranges::find_if(segment.nodes, lost);
+    auto gone = std::ranges::find_if(segment.nodes, lost);
+    if (gone == segment.nodes.end()) gone = std::ranges::find_if(segment.nodes, retired);
     if (gone == segment.nodes.end()) continue;
     // A node that is itself cut off from the others must not judge them.
     if (std::ranges::count_if(segment.nodes, lost) > 1 && peers().find(*gone) != nullptr) continue;
-    for (const Address& spare : preferred_nodes(peers().roster(), chain.stream)) {
+    for (const Address& spare : peers().preferred(chain.stream)) {
+      if (retired(spare)) break;
       if (!peers().find(spare)->alive() || std::ranges::count(segment.nodes, spare) != 0) continue;
       *gone = spare;
       std::ranges::sort(segment.nodes);

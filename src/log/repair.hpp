@@ -37,6 +37,8 @@ class Repair final : Peers::Listener {
   void on_link_change(Peer& peer) override;
 
   void tick();
+  bool follows(const Chain& chain, const Address& node) const;
+  void link_to_followers();
   void poll_etcd();
   void restore_chains(const std::vector<MetaValue>& listed);
   void share_views();

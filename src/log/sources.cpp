@@ -23,16 +23,26 @@ constexpr size_t kTicksUntilAllArchivers = 10;
 Sources::Sources(Peers& peers, uint64_t id, const ReadOptions& options, bool archiver)
     : peers_(peers),
       id_(id),
+      stream_(options.stream),
       home_(home_seat(peers.roster(), options, archiver, peers.env().address())) {
-  for (const Address& node : preferred_nodes(peers.roster(), options.stream)) {
-    preferred_.push_back(peers.find(node));
+  follow_roster();
+}
+
+void Sources::follow_roster() {
+  roster_changes_ = peers_.roster_changes();
+  preferred_.clear();
+  for (const Address& node : preferred_nodes(peers_.roster(), stream_)) {
+    preferred_.push_back(peers_.find(node));
   }
+  for (Source& source : sources_) source.rank = rank_of(*source.peer);
   for (size_t seat = 0; seat < std::min(kCopies, preferred_.size()); ++seat) add(*preferred_[seat]);
-  const auto keepers = peers.roster().keepers.find(options.stream);
-  if (keepers == peers.roster().keepers.end()) return;
-  for (const Address& keeper : keepers->second) {
-    if (keeper != peers.env().address()) keepers_.push_back(peers.find(keeper));
-  }
+  if (peers_.roster().keepers.contains(stream_)) keepers_ = peers_.archivers(stream_);
+  lacking_.clear();
+}
+
+size_t Sources::rank_of(const Peer& peer) const {
+  const auto seat = static_cast<size_t>(std::ranges::find(preferred_, &peer) - preferred_.begin());
+  return seat < kCopies ? (seat + kCopies - home_) % kCopies : seat;
 }
 
 Sources::~Sources() {
@@ -46,11 +56,11 @@ Source* Sources::find(const Peer& peer) {
 
 void Sources::add(Peer& peer) {
   if (find(peer) != nullptr) return;
-  const auto seat = static_cast<size_t>(std::ranges::find(preferred_, &peer) - preferred_.begin());
+  const size_t rank = rank_of(peer);
   sources_.push_back({.peer = &peer,
                       .link = peers_.hold(peer),
-                      .rank = seat < kCopies ? (seat + kCopies - home_) % kCopies : seat,
-                      .member = seat < kCopies && !peer.archiver()});
+                      .rank = rank,
+                      .member = rank < kCopies && !peer.archiver()});
 }
 
 bool Sources::other_archiver(const Peer& peer) const {
@@ -135,6 +145,7 @@ bool Sources::named(const Peer& peer) const {
 }
 
 void Sources::review(const Source* serving, bool waiting) {
+  if (roster_changes_ != peers_.roster_changes()) follow_roster();
   std::set<const Peer*> wanted;
   size_t answering = 0;
   for (const Source& source : sources_) {

@@ -61,12 +61,16 @@ class Sources {
   void review(const Source* serving, bool waiting);
 
  private:
+  void follow_roster();
+  size_t rank_of(const Peer& peer) const;
   void add(Peer& peer);
   bool other_archiver(const Peer& peer) const;
   bool named(const Peer& peer) const;
 
   Peers& peers_;
   uint64_t id_;
+  std::string stream_;
+  uint64_t roster_changes_ = 0;
   std::vector<Peer*> preferred_;
   std::vector<Peer*> keepers_;
   size_t home_;

@@ -23,7 +23,12 @@ void Takeover::enter(Phase phase) {
   phase_ = phase;
   patience_ = kLeastStepPatience;
   retry_ = peers_.env().after(patience_, [this] { ask_again(); });
-  for (Peer& peer : peers_.all()) ask(peer);
+  ask_all();
+}
+
+void Takeover::ask_all() {
+  for (Peer* peer : peers_.pin(peers_.followers(chain()))) ask(*peer);
+  for (Peer* peer : peers_.archivers(chain().stream)) ask(*peer);
 }
 
 void Takeover::ask(Peer& peer) {
@@ -51,14 +56,14 @@ void Takeover::ask_again() {
   retry_ = peers_.env().after(patience_, [this] { ask_again(); });
   copying_until_ = {};
   if (phase_ == Phase::kFetchingLast) {
-    peers_.dial_archivers();
-    peers_.broadcast(Describe{owner_, chain().stream});
+    peers_.pin(peers_.archivers(chain().stream));
+    peers_.broadcast(chain(), Describe{owner_, chain().stream});
   }
-  for (Peer& peer : peers_.all()) ask(peer);
+  ask_all();
 }
 
 void Takeover::on_link_change(Peer& peer) {
-  ask(peer);
+  if (peer.archiver() || std::ranges::count(peers_.followers(chain()), &peer) > 0) ask(peer);
 }
 
 void Takeover::on_reply(Peer& peer, Reply reply) {

@@ -31,6 +31,7 @@ class Takeover {
   enum class Phase { kAsking, kClaiming, kFindingEnd, kFetchingLast };
 
   void enter(Phase phase);
+  void ask_all();
   void ask(Peer& peer);
   void ask_again();
   void claim();

@@ -3,10 +3,10 @@
 #include <fmt/format.h>
 #include <spdlog/spdlog.h>
 
+#include <algorithm>
 #include "base/check.hpp"
 #include "base/error.hpp"
 #include "log/membership.hpp"
-#include "log/placement.hpp"
 #include "log/replicator.hpp"
 #include "log/slicing.hpp"
 #include "log/takeover.hpp"
@@ -29,7 +29,6 @@ class ChainWriter final : public Writer, Peers::Listener {
   ChainWriter(Peers& peers, const std::string& stream, WriterEvents events)
       : Listener(peers, peers.env().random() | 1),
         events_(std::move(events)),
-        preferred_(preferred_nodes(peers.roster(), stream)),
         editor_(peers.env(), stream) {
     takeover_.emplace(peers, editor_, id(), [this](std::optional<Takeover::Result> result) {
       takeover_.reset();
@@ -73,6 +72,7 @@ class ChainWriter final : public Writer, Peers::Listener {
 
  private:
   const Chain& chain() const { return editor_.chain(); }
+  std::vector<Address> preferred() const { return peers().preferred(chain().stream); }
   View view() const { return {chain(), replicator_->committed()}; }
 
   void on_reply(Peer& peer, Reply reply) override {
@@ -96,7 +96,7 @@ class ChainWriter final : public Writer, Peers::Listener {
       takeover_->on_link_change(peer);
       return;
     }
-    if (replicator_ && !peer.archiver()) {
+    if (replicator_ && std::ranges::count(peers().followers(chain()), &peer) > 0) {
       peer.send(Learn{view(), id()});
       replicator_->on_link_change(peer);
     }
@@ -105,12 +105,12 @@ class ChainWriter final : public Writer, Peers::Listener {
 
   void tick() {
     tick_ = env().after(kTick, [this] { tick(); });
-    ++ticks_;
+    if (++ticks_ % kTicksPerSignOfLife == 0) peers().pin(peers().followers(chain()));
     if (replicator_) replicator_->tick();
     // The log nodes take over a stream that is unfinished and whose owner is silent.
     const bool unfinished = !replicator_ || replicator_->uncommitted_bytes() > 0;
     if (unfinished && ticks_ % kTicksPerSignOfLife == 0 && chain().owner == id()) {
-      peers().broadcast(Learn{editor_.view(), id()});
+      peers().broadcast(chain(), Learn{editor_.view(), id()});
     }
     if (!takeover_) review();
   }
@@ -118,7 +118,7 @@ class ChainWriter final : public Writer, Peers::Listener {
   /// Starts a swap, if the chain does not list just the quorum that is wanted.
   void review() {
     if (editor_.busy()) return;
-    const Quorum best = best_quorum(peers(), preferred_);
+    const Quorum best = best_quorum(peers(), preferred());
     if (!replicator_ && best.empty()) return;
     if (replicator_ && chain().quorums.size() == 1 &&
         (best.empty() || best == replicator_->quorum())) {
@@ -131,7 +131,7 @@ class ChainWriter final : public Writer, Peers::Listener {
 
   bool seal(Chain& chain) const {
     if (chain.owner != id() || chain.settled > recovered_->end) return false;
-    chain.extend({chain.claimed, recovered_->end, nodes_for(wanted_, preferred_), id()});
+    chain.extend({chain.claimed, recovered_->end, nodes_for(wanted_, preferred()), id()});
     chain.settled = recovered_->end;
     chain.quorums = {wanted_};
     return true;
@@ -158,7 +158,7 @@ class ChainWriter final : public Writer, Peers::Listener {
       replicator_.emplace(peers(), id(), store::SegmentId{chain().stream, chain().claimed},
                           recovered_->end);
     }
-    peers().broadcast(Learn{view(), id()});
+    peers().broadcast(chain(), Learn{view(), id()});
     if (wanted_ != replicator_->quorum()) {
       active_since_ = replicator_->committed();
       replicator_->use(wanted_);
@@ -179,7 +179,6 @@ class ChainWriter final : public Writer, Peers::Listener {
   }
 
   WriterEvents events_;
-  std::vector<Address> preferred_;
   ChainEditor editor_;
   std::optional<Takeover> takeover_;
   std::optional<Takeover::Result> recovered_;

@@ -5,7 +5,7 @@
 #include <optional>
 #include <set>
 
-#include "log/client.hpp"
+#include "log/roster_watch.hpp"
 #include "pieces/links.hpp"
 #include "pieces/messages.hpp"
 #include "runtime/hedge.hpp"
@@ -67,6 +67,7 @@ class Fetcher {
 
   Env& env_;
   log::Roster roster_;
+  log::RosterWatch roster_watch_{env_, roster_};
   std::map<uint64_t, Job> jobs_;
   /// By stripe, the last piece that came from an archive.
   std::map<std::string, Offset> archived_;

@@ -1,8 +1,10 @@
 #include "pieces/plan.hpp"
 
 #include <algorithm>
+#include <ranges>
 
 #include "instrument/names.hpp"
+#include "log/placement.hpp"
 #include "tree/plan.hpp"
 
 namespace halvard::pieces {
@@ -11,15 +13,19 @@ namespace {
 /// With so many to choose from, a source finds three quick hosts though several are slow.
 constexpr size_t kLeastHosts = 8;
 
-// The first two keep the archive's copies. They are neighbours in the list, so that of all pairs of
-// machines only a few share anything for good. The third keeps a piece for seconds, and may be any.
-std::vector<Address> keepers_from(size_t home, std::span<const Address> logs, size_t turn,
-                                  size_t node) {
-  const size_t count = logs.size();
-  const auto at = [&](size_t step) {
-    return logs[(home + (turn % 2 == 0 ? step : count - step)) % count];
-  };
-  return {at(0), at(1), at(2 + (5 * turn + node) % (count - 2))};
+/// The third keeper is one of this many. So a log node passes pieces to few others, and a host that
+/// joins changes few stripes.
+constexpr size_t kThirdKeepers = 8;
+
+// The first two keep the archive's copies. They are neighbours in the ring, so that of all pairs of
+// machines only a few share anything for good. The third keeps a piece for seconds.
+std::vector<Address> keepers_from(size_t home, const log::Roster& roster, size_t turn) {
+  const size_t choices = std::min(kThirdKeepers, log::ring_of(roster).size() - 2);
+  std::vector<Address> keepers;
+  for (const size_t log : log::copies_from(roster, home, turn % 2 == 0, 2 + turn / 2 % choices)) {
+    keepers.push_back(roster.logs[log]);
+  }
+  return keepers;
 }
 
 template <class T>
@@ -29,6 +35,14 @@ void add_once(std::vector<T>& list, const T& item) {
 
 }  // namespace
 
+uint32_t detector_shares(const Instrument& instrument) {
+  uint32_t shares = 0;
+  for (const SourceSpec& source : instrument.sources) {
+    if (source.kind == SourceKind::kDetector) shares += source.shares;
+  }
+  return shares;
+}
+
 uint32_t home_node(const Instrument& instrument, SourceIndex source, Share share) {
   const uint32_t worker =
       tree::home_worker(instrument, source, instrument.sources[source].shares, share);
@@ -37,11 +51,7 @@ uint32_t home_node(const Instrument& instrument, SourceIndex source, Share share
 
 std::vector<Share> stripe_starts(const Instrument& instrument, SourceIndex source, size_t logs) {
   const SourceSpec& spec = instrument.sources[source];
-  size_t detector_shares = 0;
-  for (const SourceSpec& other : instrument.sources) {
-    if (other.kind == SourceKind::kDetector) detector_shares += other.shares;
-  }
-  const size_t among = std::max<size_t>(detector_shares, spec.shares);
+  const size_t among = std::max(detector_shares(instrument), spec.shares);
   const size_t fair = (spec.shares * std::min(logs, kStripesPerInstrument) + among - 1) / among;
   const size_t count = std::min<size_t>(fair, spec.shares);
 
@@ -52,12 +62,18 @@ std::vector<Share> stripe_starts(const Instrument& instrument, SourceIndex sourc
       units.push_back(share);
     }
   }
-  std::vector<Share> starts;
-  for (size_t stripe = 0; stripe < count; ++stripe) {
-    starts.push_back(units.size() >= count
-                         ? units[stripe * units.size() / count]
-                         : Share{static_cast<uint32_t>(stripe * spec.shares / count)});
+  // With more stripes than nodes, the widest are halved. So none lies across two nodes.
+  while (units.size() < count) {
+    const auto width = [&](size_t unit) {
+      return (unit + 1 < units.size() ? units[unit + 1].value : spec.shares) - units[unit].value;
+    };
+    const size_t widest = std::ranges::max(std::views::iota(size_t{0}, units.size()), {}, width);
+    units.insert(units.begin() + static_cast<ptrdiff_t>(widest + 1),
+                 units[widest] + width(widest) / 2);
   }
+  std::vector<Share> starts(count);
+  for (size_t stripe = 0; stripe < count; ++stripe)
+    starts[stripe] = units[stripe * units.size() / count];
   return starts;
 }
 
@@ -65,6 +81,7 @@ void plan_stripes(log::Roster& roster, const Instrument& instrument,
                   std::span<const std::optional<size_t>> beside, size_t turn) {
   const std::vector<Address>& logs = roster.logs;
   if (logs.size() < kCopies || roster.archivers.empty()) return;
+  const std::vector<size_t> ring = log::ring_of(roster);
   size_t dealt = turn;
   for (SourceIndex source = 0; source < instrument.sources.size(); ++source) {
     if (!instrument.sources[source].has_events()) continue;
@@ -73,13 +90,15 @@ void plan_stripes(log::Roster& roster, const Instrument& instrument,
     size_t home = 0;
     for (const Share share : stripe_starts(instrument, source, logs.size())) {
       const uint32_t node = home_node(instrument, source, share);
-      home = (node < beside.size() ? beside[node] : std::nullopt).value_or(dealt++ % logs.size());
-      const Stripe stripe{share, keepers_from(home, logs, turn, node)};
+      home = (node < beside.size() ? beside[node] : std::nullopt)
+                 .value_or(ring[dealt++ % ring.size()]);
+      const Stripe stripe{share, keepers_from(home, roster, turn)};
       for (const Address& keeper : stripe.keepers) add_once(layout.hosts, keeper);
       layout.stripes.push_back(stripe);
     }
-    for (size_t step = 0; step < logs.size() && layout.hosts.size() < kLeastHosts; ++step) {
-      add_once(layout.hosts, logs[(home + step) % logs.size()]);
+    const auto seat = static_cast<size_t>(std::ranges::find(ring, home) - ring.begin());
+    for (size_t step = 0; step < ring.size() && layout.hosts.size() < kLeastHosts; ++step) {
+      add_once(layout.hosts, logs[ring[(seat + step) % ring.size()]]);
     }
   }
 }

@@ -15,6 +15,8 @@ inline constexpr size_t kStripesPerInstrument = 40;
 /// nodes, if there are enough. Their number never falls, since neither log nodes nor shares do.
 std::vector<Share> stripe_starts(const Instrument& instrument, SourceIndex source, size_t logs);
 
+uint32_t detector_shares(const Instrument& instrument);
+
 /// The node that is home to a share.
 uint32_t home_node(const Instrument& instrument, SourceIndex source, Share share);
 

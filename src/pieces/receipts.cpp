@@ -9,6 +9,7 @@
 
 #include "base/check.hpp"
 #include "base/planted.hpp"
+#include "log/placement.hpp"
 #include "pieces/layout.hpp"
 
 namespace halvard::pieces {
@@ -34,12 +35,10 @@ std::optional<Listing> list(const Manifest& manifest, const std::string& stream,
     Listed& listed = listing.pieces.emplace_back(Listed{piece.hash, piece.blocks});
     size_t receipts = planted(Bug::kListedWithOneReceipt) ? 1 : 0;
     for (const Copy& copy : piece.copies) {
-      const auto host = std::ranges::find(roster.logs, copy.host);
-      const auto number = static_cast<uint16_t>(host - roster.logs.begin());
-      if (host == roster.logs.end() || std::ranges::count(listed.keepers, number) != 0) {
-        return std::nullopt;
-      }
-      listed.keepers.push_back(number);
+      // By its name, since this process may not have heard of a host that has just joined.
+      const std::optional<uint16_t> number = log::number_of(copy.host);
+      if (!number || std::ranges::count(listed.keepers, *number) != 0) return std::nullopt;
+      listed.keepers.push_back(*number);
       if (receipts < kQuorum && copy.signature == sign(roster.secret, copy.host, label)) ++receipts;
     }
     if (receipts < kQuorum) return std::nullopt;

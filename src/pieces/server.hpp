@@ -2,7 +2,7 @@
 
 #include <map>
 
-#include "log/client.hpp"
+#include "log/roster_watch.hpp"
 #include "pieces/callers.hpp"
 #include "pieces/journal.hpp"
 #include "pieces/links.hpp"
@@ -36,6 +36,7 @@ class Server {
   log::Roster roster_;
   Journal journal_;
   Trimmer trimmer_;
+  log::RosterWatch roster_watch_{env_, roster_, [this] { trimmer_.note_own_stripes(); }};
   Callers callers_;
   Links others_;
   /// By stream, the links that watch it, and for which life.

@@ -32,12 +32,20 @@ Trimmer::Trimmer(Env& env, const log::Roster& roster, store::Store& store, Journ
   for (const auto& [stream, layout] : roster.layouts) {
     if (std::ranges::count(layout.hosts, env.address()) == 0) continue;
     for (uint32_t stripe = 0; stripe < layout.stripes.size(); ++stripe) {
-      const std::string name = stripe_stream(stream, stripe);
-      doubts_[stream].stripes.insert(name);
-      if (std::ranges::count(layout.stripes[stripe].keepers, env.address()) != 0) known_[name];
+      doubts_[stream].stripes.insert(stripe_stream(stream, stripe));
     }
   }
+  note_own_stripes();
   asking_ = env.after({}, [this] { ask(); });
+}
+
+void Trimmer::note_own_stripes() {
+  for (const auto& [stream, layout] : roster_.layouts) {
+    for (uint32_t stripe = 0; stripe < layout.stripes.size(); ++stripe) {
+      if (std::ranges::count(layout.stripes[stripe].keepers, env_.address()) == 0) continue;
+      known_[stripe_stream(stream, stripe)];
+    }
+  }
 }
 
 void Trimmer::expect(const std::string& stream, Mark last) {
@@ -93,6 +101,10 @@ void Trimmer::take(const std::string& stripe, const Release& release) {
 }
 
 void Trimmer::add_to(Report& report) const {
+  report.metrics["pieces_held_stripes"] = static_cast<double>(
+      std::ranges::count_if(store_.segments(), [this](const store::SegmentId& segment) {
+        return is_stripe(segment.stream) && !store_.held(segment).empty();
+      }));
   report.metrics["pieces_unconfirmed_streams"] = static_cast<double>(doubts_.size());
 }
 

@@ -26,6 +26,8 @@ class Trimmer {
   void expect(const std::string& stream, Mark last);
   /// For those of the stripes that are its own.
   Releases known(const Releases& asked) const;
+  /// For when the roster has changed.
+  void note_own_stripes();
   void add_to(Report& report) const;
 
  private:

@@ -47,8 +47,8 @@ Root::Root(Env& env, const Instrument& instrument, const log::Roster& roster, ui
       lobby_(env, [this](std::unique_ptr<Link> link, const Message& first) {
         admit(std::move(link), first);
       }) {
-  context_.log->prepare_to_write();
-  bins_log_->prepare_to_write();
+  context_.log->prepare_to_write(summary_stream(instrument));
+  bins_log_->prepare_to_write(instrument.frame_stream());
   stand_by();
 }
 

@@ -11,7 +11,7 @@ uint32_t home_at(const Instrument& instrument, Level level, const ShareSet& set,
   const ProcessCounts& counts = instrument.processes;
   const uint32_t node = node_of_worker(home_worker(instrument, set.source, set.count, share),
                                        counts.workers, counts.nodes);
-  return level == Level::kNodes ? node : node * counts.mergers / counts.nodes;
+  return level == Level::kNodes ? node : merger_of_node(counts, node);
 }
 
 /// First a child that has the same source, and so its tables at hand. Then children far away, which

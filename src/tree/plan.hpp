@@ -21,6 +21,10 @@ enum class Level { kNodes, kMergers };
 /// load, so processes that disagree about it still count exactly.
 uint32_t home_worker(const Instrument& instrument, SourceIndex source, uint32_t count, Share share);
 
+inline uint32_t merger_of_node(const ProcessCounts& counts, uint32_t node) {
+  return node * counts.mergers / counts.nodes;
+}
+
 /// Splits `set` by its homes among the processes of `level`.
 std::vector<Route> routes(const Instrument& instrument, const ShareSet& set, Level level);
 

@@ -86,11 +86,14 @@ TEST(Facility, ArchiversDivideWhatTheLogKeepsByTheSharesOfTheirStreams) {
   facility.instruments[1].sources[1].shares = 18;
   const log::Roster roster = facility.roster();
   EXPECT_EQ(kept_in_log(facility, "archiver-0"), 100'000'000);
-  // Each source has three stripes, of 27 and of 6 shares.
+  // Each source has three stripes: one node's shares, and each half of the other's.
   std::map<Address, uint64_t> expected{{"archiver-1", 1'000'000}, {"archiver-2", 1'000'000}};
-  for (uint32_t stripe = 0; stripe < 3; ++stripe) {
-    expected[roster.keepers.at(pieces::stripe_stream("a/b", stripe))[1]] += 27'000'000;
-    expected[roster.keepers.at(pieces::stripe_stream("b/b", stripe))[1]] += 6'000'000;
+  for (const auto& [stream, widths] :
+       {std::pair("a/b", std::array{20, 21, 40}), {"b/b", {4, 5, 9}}}) {
+    for (uint32_t stripe = 0; stripe < 3; ++stripe) {
+      expected[roster.keepers.at(pieces::stripe_stream(stream, stripe))[1]] +=
+          widths.at(stripe) * 1'000'000;
+    }
   }
   for (const auto& [archiver, bytes] : expected) EXPECT_EQ(kept_in_log(facility, archiver), bytes);
 }
@@ -219,10 +222,28 @@ TEST(Facility, ErrorsNameTheLineAndTheCause) {
   EXPECT_THAT(error_in(""), HasSubstr("no [[instrument]]"));
 }
 
+TEST(Facility, ErrorsInOneListOfHostsNameTheLineAndTheCause) {
+  const auto with = [](const std::string& keys, const std::string& more = "") {
+    return error_in("[cluster]\ncredentials = 'c'\n" + keys + "\n" + instrument("a", more));
+  };
+  EXPECT_THAT(with("hosts = ['h[1-3]', 'h2']"), HasSubstr("f.toml:3: 'h2' is listed twice"));
+  EXPECT_THAT(with("hosts = []"), HasSubstr("needs at least one host"));
+  EXPECT_THAT(with("hosts = 'h[1-2001]'"), HasSubstr("at most 2000 hosts"));
+  EXPECT_THAT(with("hosts = 'h1'\nlogs = 4"), HasSubstr("f.toml:4: each of the 'hosts' has a log"));
+  EXPECT_THAT(with("hosts = 'h1'", "hosts = { node = 'h1' }"),
+              HasSubstr("a [cluster.hosts] table"));
+  EXPECT_THAT(with("hosts = 'h[1-3]'\nracks = { a = 'h[1-2]' }"), HasSubstr("'h3' is in no rack"));
+  EXPECT_THAT(with("hosts = 'h[1-3]'\nracks = { a = 'h[1-2]', b = 'h[2-3]' }"),
+              HasSubstr("'h2' is already in the rack 'a'"));
+  std::string text = on_hosts() + instrument("a");
+  EXPECT_THAT(error_in(text.replace(0, 9, "[cluster]\nlogs = 301")),
+              HasSubstr("log-0 and log-300 would both have port 7100 of store1"));
+}
+
 TEST(Facility, StarterFilesLoad) {
   EXPECT_THAT(load(starter_file({})).host_names(), ElementsAre(kLocalHost));
-  EXPECT_THAT(placement_warnings(load(starter_file(expand_hosts("h[1-5]")))), IsEmpty());
-  EXPECT_THAT(placement_warnings(load(starter_file(expand_hosts("h[1-2]")))),
+  EXPECT_THAT(placement_warnings(load(starter_file({"h[1-5]"}))), IsEmpty());
+  EXPECT_THAT(placement_warnings(load(starter_file({"h1", "h2"}))),
               testing::Contains(HasSubstr("h1 has 2 log processes")));
 }
 

@@ -1,9 +1,6 @@
 """Disks and hosts that are not this cluster's, and lists of hosts that change."""
 
-import contextlib
-import json
 import os
-import random
 import shutil
 import signal
 import tarfile
@@ -11,10 +8,9 @@ import urllib.error
 import urllib.request
 
 import pytest
-from harness import ROOT, halvard, wait_for
+from harness import halvard, wait_for
+from harness.hosts import SMALL
 from harness.released import TABLES, unpack_release
-
-SMALL = (ROOT / "examples" / "small.toml").read_text()
 
 
 def contents(directory):
@@ -104,57 +100,8 @@ def test_released_data_gains_an_identity_that_outlasts_its_credentials(start_clu
     assert identities() == {identity}
 
 
-class Hosts:
-    """Hosts that are all this machine's loopback. The cluster's `data` is that of host 9."""
-
-    def __init__(self, cluster):
-        self.cluster = cluster
-        self.stem = f"127.{random.randrange(1, 255)}.{random.randrange(1, 255)}."
-        self.ups = {}
-
-    def describe(self, stores, fronts=(9,)):
-        lists = dict.fromkeys(("etcd", "log", "archiver"), stores)
-        lists |= dict.fromkeys(("gateway", "node"), fronts)
-        lists |= dict.fromkeys(("ingest", "root", "merger"), (9,))
-        lines = [f"{role} = {[f'{self.stem}{n}' for n in on]}\n" for role, on in lists.items()]
-        head = '[cluster]\narchivers = 3\ncredentials = "credentials"\n[cluster.hosts]\n'
-        self.cluster.config.write_text(head + "".join(lines) + SMALL)
-        halvard("init", self.cluster.config)
-
-    def data(self, number):
-        return self.cluster.directory / f"host{number}"
-
-    def start(self, number, config=None, data=None):
-        options = ("--data", data or self.data(number), "--host", f"{self.stem}{number}")
-        return self.cluster.spawn("up", config or self.cluster.config, *options)
-
-    def start_all(self, *numbers):
-        self.ups |= {number: self.start(number) for number in numbers}
-        self.cluster.start("--host", f"{self.stem}9").process("root", state="leader")
-
-    def says(self, words):
-        wait_for(lambda: words in self.cluster.run("status").stdout, f"status to say {words!r}")
-
-    def places(self, *options):
-        shown = json.loads(self.cluster.run("status", "--json", *options).stdout)["processes"]
-        return {
-            one["name"]: (int(one["host"].removeprefix(self.stem)), one["pid"])
-            for one in shown
-            if one["role"] in ("etcd", "log", "archiver")
-        }
-
-
-@pytest.fixture
-def hosts(start_cluster):
-    hosts = Hosts(start_cluster(up=False))
-    yield hosts
-    for up in hosts.ups.values():
-        with contextlib.suppress(ProcessLookupError):
-            up.stop()
-
-
-def test_removing_and_inserting_hosts_moves_no_other_disk(hosts):
-    cluster = hosts.cluster
+def test_removing_and_inserting_hosts_moves_no_other_disk(loopback_hosts):
+    hosts, cluster = loopback_hosts, loopback_hosts.cluster
     hosts.describe([1, 2, 3])
     hosts.start_all(1, 2, 3)
     generator = cluster.start_generator(600)
@@ -189,8 +136,8 @@ def test_removing_and_inserting_hosts_moves_no_other_disk(hosts):
     cluster.check_run(1, generator.ledger())
 
 
-def test_a_host_with_another_description_or_data_or_a_twin_is_kept_out(hosts):
-    cluster = hosts.cluster
+def test_a_host_with_another_description_or_data_or_a_twin_is_kept_out(loopback_hosts):
+    hosts, cluster = loopback_hosts, loopback_hosts.cluster
     hosts.describe([1, 2, 3], fronts=[9, 4])
     edited = cluster.directory / "edited.toml"
     edited.write_text(cluster.config.read_text().replace("\ndistance = 1", "\ndistance = 1.1"))
@@ -235,8 +182,8 @@ def test_a_host_with_another_description_or_data_or_a_twin_is_kept_out(hosts):
     assert cluster.audited_run(2)["exposure"]["events"] == sum(line["events"] for line in ledger)
 
 
-def test_an_empty_host_joins_under_tables_that_only_the_release_accepted(hosts):
-    cluster = hosts.cluster
+def test_an_empty_host_joins_under_tables_that_only_the_release_accepted(loopback_hosts):
+    hosts, cluster = loopback_hosts, loopback_hosts.cluster
     released = "[[instrument]]" + (TABLES / "facility.toml").read_text().split("[[instrument]]")[1]
     hosts.describe([9], fronts=[9, 4])
     cluster.config.write_text(cluster.config.read_text().replace(SMALL, released))

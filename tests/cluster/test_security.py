@@ -200,26 +200,27 @@ def hosts(start_cluster):
 
 def test_on_several_hosts_every_role_takes_only_members(hosts):
     token = token_in(make_token(hosts, "admin", "--administer", "*"))
-    for address, number, port in [
-        (f"up-{hosts.address(1)}", 1, 7000),
-        ("log-0", 1, 7100),
-        ("archiver-0", 1, 7050),
-        ("gateway-0", 4, 7030),
-        ("first/ingest-0", 4, 7400),
-        ("first/root-0", 4, 7416),
-        ("first/merger-0", 4, 7420),
-        ("first/node-00", 4, 7500),
+    placed = {one["name"]: one["host"] for one in hosts.status()}
+    for address, port in [
+        (f"up-{hosts.address(1)}", 7000),
+        ("log-0", 7100),
+        ("archiver-0", 7050),
+        ("gateway-0", 7030),
+        ("first/ingest-0", 7400),
+        ("first/root-0", 7416),
+        ("first/merger-0", 7420),
+        ("first/node-00", 7500),
     ]:
-        host = hosts.address(number)
+        host = hosts.address(1) if port == 7000 else placed[address.removeprefix("first/")]
         assert ask_for_report(connect(hosts, host, port, member=True), address, "")[0] == 2
         for shown in ("", "guess", token):
             assert ask_for_report(connect(hosts, host, port), address, shown)[0] == 4, address
 
     for port in (7001, 7004):
-        with connect(hosts, hosts.address(1), port, member=True) as etcd:
+        with connect(hosts, placed["etcd-0"], port, member=True) as etcd:
             etcd.sendall(b"GET /version HTTP/1.0\r\n\r\n")
             assert b"200 OK" in etcd.recv(4096)
-        with pytest.raises(OSError), connect(hosts, hosts.address(1), port) as etcd:
+        with pytest.raises(OSError), connect(hosts, placed["etcd-0"], port) as etcd:
             etcd.sendall(b"GET /version HTTP/1.0\r\n\r\n")
             etcd.recv(4096)
 
@@ -227,21 +228,26 @@ def test_on_several_hosts_every_role_takes_only_members(hosts):
 def test_a_run_on_several_hosts_is_exact_while_a_host_is_replaced(hosts):
     generator = hosts.start_generator(600, "--cluster", hosts.config)
     wait_for(generator.ledger, "the first acknowledged pulse")
-    lost = hosts.status(host=hosts.address(2))
-    assert {one["role"] for one in lost} == {"etcd", "log", "archiver"}
-    hosts.ups[2].stop(signal.SIGKILL)
-    for process in lost:
+    number = next(n for n in hosts.ups if hosts.status("etcd", host=hosts.address(n)))
+    victim = hosts.address(number)
+    lost = hosts.status(host=victim)
+    hosts.ups[number].stop(signal.SIGKILL)
+    # Nodes go first, so that none starts a worker again.
+    for process in sorted(lost, key=lambda one: one["role"] != "node"):
         hosts.signal(process, signal.SIGKILL)
-    assert f"`halvard up` on {hosts.address(2)} is out of reach" in hosts.run("status").stdout
+    assert f"`halvard up` on {victim} is out of reach" in hosts.run("status").stdout
 
+    listed = [hosts.address(n) for n in range(1, 7) if n != number]
     text = hosts.config.read_text()
-    hosts.config.write_text(text.replace(f'"{hosts.address(2)}"', f'"{hosts.address(6)}"'))
+    hosts.config.write_text(text.replace(f'"{hosts.address("[1-5]")}"', str(listed)))
     halvard("init", hosts.config)
     hosts.ups[6] = hosts.start_host(6)
     wait_for(lambda: (hosts.directory / "host6" / "run" / "up").exists(), "the new host")
     hosts.run("reload", "--all", "--cluster", hosts.config)
     wait_for(lambda: "Nothing is wrong" in hosts.run("status").stdout, "a healthy cluster")
-    assert {one["role"] for one in hosts.status(host=hosts.address(6))} == {"etcd", "log", "archiver"}
+    disks = {one["name"] for one in lost if one["role"] in ("log", "archiver")}
+    assert disks <= {one["name"] for one in hosts.status(host=hosts.address(6))}
+    assert len(hosts.status("etcd", state="running")) == 3
 
     assert generator.stop() == 0
     sent = sum(pulse["events"] for pulse in generator.ledger())

@@ -29,6 +29,7 @@ class EtcdClient : public MetaStore {
             if (!key.starts_with(prefix)) continue;
             if (MetaValue seen = read(world, key); seen.revision != 0) values.push_back(seen);
           }
+          world.counts.values_listed += values.size();
           return values;
         },
         std::move(done));

@@ -46,6 +46,7 @@ class Connection : public std::enable_shared_from_this<Connection> {
   void push(size_t side, Item::Kind kind, Message message = {}, Duration extra = {}) {
     End& end = ends.at(side);
     if (end.closed) return;
+    ++world_.counts.messages;
     Instant due = world_.now + extra + world_.latency();
     if (end.process != nullptr) due += world_.between({}, end.process->slowness);
     if (!end.inbound.empty()) due = std::max(due, end.inbound.back().due);
@@ -217,6 +218,7 @@ void Connection::deliver(size_t side, const Item& item) {
 }
 
 std::unique_ptr<Link> dial(World::State& world, Process& from, const Address& to) {
+  ++world.counts.dials;
   const auto found = world.processes.find(to);
   auto connection = std::make_shared<Connection>(
       world, &from, found == world.processes.end() ? nullptr : &found->second);

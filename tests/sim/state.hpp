@@ -61,6 +61,7 @@ struct World::State {
   std::mt19937_64 random;
   Instant now{1000s};
   uint64_t fingerprint = 0;
+  Counts counts;
   Duration least_latency = 50us;
   Duration most_latency = 500us;
   std::set<std::pair<Address, Address>> cuts;

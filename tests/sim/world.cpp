@@ -225,6 +225,10 @@ bool World::run_until(const std::function<bool()>& done, Duration limit) {
   return true;
 }
 
+World::Counts World::counts() const {
+  return state_->counts;
+}
+
 uint64_t World::fingerprint() const {
   return state_->fingerprint;
 }

@@ -70,6 +70,14 @@ class World {
   /// A hash of every delivery so far. Two runs of one seed must agree on it.
   uint64_t fingerprint() const;
 
+  /// What all processes have done so far.
+  struct Counts {
+    uint64_t dials = 0;
+    uint64_t messages = 0;
+    uint64_t values_listed = 0;
+  };
+  Counts counts() const;
+
   struct State;
 
  private:

@@ -4,6 +4,7 @@ import pytest
 
 from .cluster import Cluster
 from .experiment import Experiment
+from .hosts import Hosts
 from .program import PROGRAM, ROOT
 
 
@@ -65,3 +66,12 @@ def start_experiment(start_cluster):
 def experiment(start_experiment):
     """`examples/small.toml` in mid-run, with a barrier every second. End with `finish()`."""
     return start_experiment(edit={"pulse_hz = 60": "pulse_hz = 60\nbarrier_pulses = 60"})
+
+
+@pytest.fixture
+def loopback_hosts(start_cluster):
+    hosts = Hosts(start_cluster(up=False))
+    yield hosts
+    for up in hosts.ups.values():
+        with contextlib.suppress(ProcessLookupError):
+            up.stop()

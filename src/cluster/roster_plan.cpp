@@ -1,0 +1,77 @@
+#include "cluster/roster_plan.hpp"
+
+#include "archive/stream_files.hpp"
+#include "cluster/archive_plan.hpp"
+#include "log/placement.hpp"
+#include "pieces/plan.hpp"
+
+namespace halvard::cluster {
+namespace {
+
+/// Returns each host's members of the ring.
+std::map<std::string, std::vector<size_t>> add_ring(const Facility& facility, log::Roster& roster) {
+  const std::vector<Process> logs = facility.processes("log");
+  std::map<std::string, size_t> racks;
+  for (const Process& log : logs) {
+    roster.racks.push_back(racks.emplace(facility.rack_of(log.host), racks.size()).first->second);
+  }
+  for (const Address& name : facility.ring) {
+    roster.ring.push_back(log::number_of(name).value_or(0));
+  }
+  std::map<std::string, std::vector<size_t>> on_host;
+  for (const size_t log : log::ring_of(roster)) on_host[logs[log].host].push_back(log);
+  return on_host;
+}
+
+void deal_seats(const Facility& facility, log::Roster& roster) {
+  std::vector<log::BusyStream> busy;
+  for (const Instrument& instrument : facility.instruments) {
+    for (SourceIndex source = 0; source < instrument.sources.size(); ++source) {
+      if (instrument.sources[source].kind != SourceKind::kDetector) continue;
+      busy.push_back({instrument.stream_of(source), instrument.sources[source].shares});
+    }
+  }
+  log::deal_seats(roster, std::move(busy));
+}
+
+/// A stream of events sits with its first stripe, the frames with the last root, and the small
+/// streams, which a frame waits for, with the first. Those are spread evenly, and mostly stay when
+/// hosts come and go, so the stream's archive does.
+void seat_by_places(const Facility& facility,
+                    const std::map<std::string, std::vector<size_t>>& on_host,
+                    log::Roster& roster) {
+  for (const Instrument& instrument : facility.instruments) {
+    const std::vector<Process> roots = facility.processes("root", instrument.name);
+    for (const std::string& stream : archive::streams_of(instrument)) {
+      const std::string& host =
+          stream == instrument.frame_stream() ? roots.back().host : roots.front().host;
+      const auto layout = roster.layouts.find(stream);
+      const size_t log =
+          layout == roster.layouts.end()
+              ? on_host.at(host).front()
+              : log::number_of(layout->second.stripes.front().keepers.front()).value_or(0);
+      const auto seat = std::ranges::find(roster.ring, log);
+      roster.seats[stream] = static_cast<size_t>(seat - roster.ring.begin());
+    }
+  }
+}
+
+}  // namespace
+
+log::Roster plan_roster(const Facility& facility) {
+  log::Roster roster{facility.addresses("log"), facility.addresses("archiver")};
+  auto on_host = add_ring(facility, roster);
+  for (size_t turn = 0; const Instrument& instrument : facility.instruments) {
+    std::vector<std::optional<size_t>> beside;
+    for (const Process& node : facility.processes("node", instrument.name)) {
+      const std::vector<size_t>& local = on_host[node.host];
+      beside.push_back(local.size() == 1 ? std::optional(local.front()) : std::nullopt);
+    }
+    pieces::plan_stripes(roster, instrument, beside, turn++);
+  }
+  facility.pool.empty() ? deal_seats(facility, roster) : seat_by_places(facility, on_host, roster);
+  plan_archive(facility, roster);
+  return roster;
+}
+
+}  // namespace halvard::cluster

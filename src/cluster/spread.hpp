@@ -1,0 +1,41 @@
+#pragma once
+
+// Spreads processes over hosts, and moves few of those that already have one.
+
+#include <cstddef>
+#include <optional>
+#include <span>
+#include <vector>
+
+namespace halvard::cluster {
+
+/// A host that may be given processes.
+struct HostRoom {
+  size_t rack = 0;
+  /// The weight of what it has been given.
+  size_t load = 0;
+  /// It is used only where two of a family would otherwise share a host.
+  bool avoided = false;
+};
+
+/// Processes that run on one host.
+struct Unit {
+  /// Those of one family go to different hosts. Families are numbered from 0.
+  size_t family = 0;
+  size_t weight = 1;
+  /// Its place among the hosts.
+  std::optional<size_t> host;
+};
+
+struct SpreadRules {
+  /// Whether a family also goes to different racks.
+  bool racks = true;
+  /// Whether a unit that has a host may be given a better one.
+  bool moves = true;
+};
+
+/// Gives every unit a host, and adds the units' weights to the hosts' loads. A second call with the
+/// same hosts would change no unit.
+void spread_units(std::span<Unit> units, std::span<HostRoom> hosts, SpreadRules rules);
+
+}  // namespace halvard::cluster

@@ -1,0 +1,269 @@
+#include "cluster/placement.hpp"
+
+#include <gmock/gmock.h>
+
+#include <random>
+#include <ranges>
+#include <set>
+
+#include "cluster/advice.hpp"
+#include "cluster/facility_file.hpp"
+#include "cluster/load_estimate.hpp"
+#include "cluster/places.hpp"
+#include "instrument/names.hpp"
+#include "log/placement.hpp"
+#include "pieces/names.hpp"
+#include "pieces/plan.hpp"
+
+namespace halvard::cluster {
+namespace {
+
+using testing::ElementsAre;
+using testing::IsEmpty;
+
+std::string described(size_t number, uint32_t workers, size_t banks) {
+  std::string text = fmt::format(
+      "[[instrument]]\nname = 'i{}'\npulse_hz = 60\nhistogram = [{{ name = 'image' }}]\n"
+      "processes = {{ workers = {}, nodes = {}, mergers = {} }}\n",
+      number, workers, workers / 5, workers / 25);
+  for (size_t bank = 0; bank < banks; ++bank) {
+    text +=
+        fmt::format("[[instrument.bank]]\nname = 'b{}'\nwidth = 64\nheight = 64\nfirst_id = {}\n",
+                    bank, bank * 4096);
+  }
+  return text;
+}
+
+/// Twelve of full size, the last with one source.
+std::string twelve() {
+  std::string text;
+  for (size_t number = 0; number < 12; ++number)
+    text += described(number, 200, number < 11 ? 8 : 1);
+  return text;
+}
+
+Facility on(const std::string& hosts, const std::string& instruments = twelve(),
+            const Places& before = {}) {
+  Facility facility = load_facility(
+      toml::parse(fmt::format("[cluster]\ncredentials = 'c'\nhosts = {}\n{}", hosts, instruments)));
+  keep_places(facility, before);
+  return facility;
+}
+
+std::string host_at(const Facility& facility, const Address& address) {
+  return facility.find(address).value_or(Process()).host;
+}
+
+/// For each stream and stripe, the hosts of its two archives.
+std::map<std::string, std::set<std::string>> archives_of(const Facility& facility) {
+  std::map<std::string, std::set<std::string>> archives;
+  for (const auto& [stream, keepers] : facility.roster().keepers) {
+    archives[stream] = {host_at(facility, keepers[0]), host_at(facility, keepers[1])};
+  }
+  return archives;
+}
+
+/// What part of all archive copies is on a host where it was not.
+double moved_archives(const Facility& before, const Facility& after) {
+  const auto were = archives_of(before);
+  size_t moved = 0;
+  for (const auto& [stream, hosts] : archives_of(after)) {
+    for (const std::string& host : hosts) {
+      moved += were.contains(stream) && !were.at(stream).contains(host) ? 1 : 0;
+    }
+  }
+  return static_cast<double>(moved) / static_cast<double>(2 * were.size());
+}
+
+/// What must hold for any facility with three hosts or more. Its racks are as good as hosts.
+void expect_sound(const Facility& facility) {
+  EXPECT_TRUE(places_fit(facility, places_of(facility)));
+  const log::Roster roster = facility.roster();
+  const auto racks_among = [&](std::span<const Address> addresses) {
+    std::set<std::string> racks;
+    for (const Address& address : addresses.first(3)) {
+      EXPECT_EQ(std::ranges::count(facility.drained, host_at(facility, address)), 0);
+      racks.insert(facility.rack_of(host_at(facility, address)));
+    }
+    return racks.size();
+  };
+  EXPECT_EQ(racks_among(facility.addresses("etcd")), 3);
+  for (const auto& [stream, keepers] : roster.keepers) {
+    EXPECT_EQ(racks_among(keepers), 3) << stream;
+    if (pieces::is_stripe(stream)) continue;
+    EXPECT_EQ(racks_among(log::preferred_nodes(roster, stream)), 3);
+  }
+  for (const Instrument& instrument : facility.instruments) {
+    for (SourceIndex source = 1; source < instrument.sources.size(); ++source) {
+      const pieces::Layout& layout = roster.layouts.at(instrument.stream_of(source));
+      for (Share share; share.value < layout.shares; ++share) {
+        const auto& stripe =
+            *--std::ranges::upper_bound(layout.stripes, share, {}, &pieces::Stripe::first_share);
+        EXPECT_EQ(racks_among(stripe.keepers), 3);
+        const uint32_t node = pieces::home_node(instrument, source, share);
+        EXPECT_EQ(host_at(facility, stripe.keepers[0]),
+                  host_at(facility, address_in(instrument.name, node_name(node))));
+      }
+    }
+  }
+  std::set<std::pair<std::string, uint16_t>> ports;
+  for (const Process& process : facility.processes()) {
+    if (process.role == "worker") continue;
+    EXPECT_TRUE(ports.emplace(process.host, facility.port_of(process)).second) << process.address();
+    EXPECT_EQ(std::ranges::count(facility.pool, process.host), 1);
+  }
+}
+
+std::map<std::string, size_t> per_host(const Facility& facility, std::string_view role) {
+  std::map<std::string, size_t> counts;
+  for (const Process& process : facility.processes()) counts[process.host] += process.role == role;
+  return counts;
+}
+
+size_t most_on_a_host(const Facility& facility, std::string_view role) {
+  return std::ranges::max(per_host(facility, role) | std::views::values);
+}
+
+TEST(Placement, OneListOfHostsPlacesEveryRole) {
+  const Facility facility = on("'rack[01-48]'");
+  expect_sound(facility);
+  EXPECT_THAT(placement_warnings(facility), IsEmpty());
+  EXPECT_EQ(std::tuple(facility.logs, facility.archivers, facility.gateways),
+            std::tuple(48, 48, 4));
+  for (const char* role : {"log", "archiver", "etcd", "gateway", "root", "ingest"}) {
+    EXPECT_EQ(most_on_a_host(facility, role), 1) << role;
+  }
+  EXPECT_LE(most_on_a_host(facility, "node"), 12);
+  EXPECT_LE(most_on_a_host(facility, "merger"), 3);
+  for (const Instrument& instrument : facility.instruments) {
+    const auto hosts = [&](const char* role) {
+      return facility.hosts.at(address_in(instrument.name, role));
+    };
+    const std::vector<std::string> nodes = hosts("node");
+    EXPECT_EQ(std::set(nodes.begin(), nodes.end()).size(), 40);
+    EXPECT_EQ(hosts("ingest"), hosts("root"));
+    for (size_t node = 0; const std::string& merger : hosts("merger")) {
+      EXPECT_THAT(std::span(nodes).subspan(std::exchange(node, node + 5), 5),
+                  testing::Contains(merger));
+    }
+  }
+}
+
+TEST(Placement, IsSoundFromThreeHostsToHundreds) {
+  for (const int hosts : {3, 4, 5, 7, 16, 24, 39, 41, 480}) {
+    SCOPED_TRACE(hosts);
+    const Facility facility = on(fmt::format("'h[1-{}]'", hosts));
+    expect_sound(facility);
+    EXPECT_LE(most_on_a_host(facility, "node"), 480.0 / hosts * 1.25 + 1);
+  }
+  EXPECT_EQ(on("'h1'").logs, 3);
+  EXPECT_THAT(places_of(on("'h[1-2]'")).at("log"), ElementsAre("h1", "h2", "h1"));
+}
+
+TEST(Placement, UnevenInstrumentsLeaveNoHostHot) {
+  std::string instruments = described(0, 800, 8) + described(1, 400, 1);
+  for (size_t number = 2; number < 12; ++number) instruments += described(number, 25, 5);
+  const Facility facility = on("'h[1-24]'", instruments);
+  expect_sound(facility);
+  EXPECT_LE(most_on_a_host(facility, "worker"), 1450.0 / 24 * 1.2);
+}
+
+TEST(Placement, CopiesLieInDifferentRacksAndStillEvenly) {
+  const std::string racks = "\nracks = { a = 'h[01-16]', b = 'h[17-32]', c = 'h[33-48]' }";
+  const Facility without = on("'h[01-48]'");
+  for (const Places& before : {Places(), places_of(without)}) {
+    Facility facility = on("'h[01-48]'" + racks, twelve(), before);
+    std::map<std::string, size_t> copies;
+    for (const auto& [stream, hosts] : archives_of(facility)) {
+      EXPECT_NE(facility.rack_of(*hosts.begin()), facility.rack_of(*hosts.rbegin()));
+      for (const std::string& host : hosts) copies[host] += pieces::is_stripe(stream) ? 1 : 0;
+    }
+    EXPECT_LE(std::ranges::max(copies | std::views::values), 26);
+    if (before.empty()) expect_sound(facility);
+  }
+}
+
+TEST(Placement, WarningsNameWhatOneRackOrHostWouldStop) {
+  const auto warnings = [](const std::string& hosts) { return placement_warnings(on(hosts)); };
+  EXPECT_THAT(warnings("'h[1-6]'\nracks = { a = 'h[1-2]', b = 'h[3-4]', c = 'h[5-6]' }"),
+              IsEmpty());
+  EXPECT_THAT(warnings("'h[1-6]'\nracks = { a = 'h[1-3]', b = 'h[4-6]' }"),
+              testing::Contains(testing::ContainsRegex("the rack . has 2 log processes")));
+  EXPECT_THAT(warnings("'h[1-4]'"), ElementsAre(testing::HasSubstr("more hosts would keep")));
+}
+
+TEST(Placement, TheEstimateHasThreeLogCopiesAndTwoArchivesAndNoHotHost) {
+  constexpr double kEventBytes = 12 * 40e6 * 4;
+  HostLoad all;
+  double most = 0;
+  for (const auto& [host, load] : estimate_load(on("'h[01-48]'"), 40e6)) {
+    all.network_in += load.network_in;
+    all.network_out += load.network_out;
+    all.log_writes += load.log_writes;
+    all.archive_writes += load.archive_writes;
+    most = std::max(most, load.log_writes);
+  }
+  EXPECT_NEAR(all.network_in / kEventBytes, 3, 0.05);
+  EXPECT_NEAR(all.network_out / kEventBytes, 2, 0.05);
+  EXPECT_NEAR(all.log_writes / kEventBytes, 3, 0.05);
+  EXPECT_NEAR(all.archive_writes / kEventBytes, 2, 0.05);
+  EXPECT_LT(most, 1.15 * all.log_writes / 48);
+}
+
+TEST(Placement, FewArchivesMoveWhenHostsComeAndGo) {
+  const Facility before = on("'h[01-48]'");
+  const auto after = [&](const std::string& hosts) {
+    const Facility facility = on(hosts, twelve(), places_of(before));
+    expect_sound(facility);
+    for (const Process& was : before.processes()) {
+      if (!was.instrument.empty() || std::ranges::count(facility.pool, was.host) == 0) continue;
+      EXPECT_EQ(host_at(facility, was.address()), was.host) << was.address();
+    }
+    return moved_archives(before, facility);
+  };
+  EXPECT_EQ(after("['h[25-48]', 'h[01-24]']"), 0);
+  EXPECT_LT(after("'h[00-48]'"), 2.0 / 49);
+  EXPECT_LT(after("'h[01-60]'"), 1.3 * 12 / 60);
+  EXPECT_LT(after("['h[01-39]', 'h[41-48]']"), 2.5 / 48);
+  EXPECT_LT(after("['h[01-39]', 'h[41-49]']"), 1.5 / 48);
+  const Facility few = on("'h[01-20]'");
+  EXPECT_LT(moved_archives(few, on("'h[01-21]'", twelve(), places_of(few))), 2.5 / 21);
+}
+
+TEST(Placement, NoDiskLeavesAListedHostWhateverComesAndGoes) {
+  const std::string instruments = described(0, 50, 2) + described(1, 25, 1);
+  std::mt19937 random(1);
+  Facility facility = on("'h[1-3]'", instruments);
+  for (int step = 0; step < 150; ++step) {
+    SCOPED_TRACE(step);
+    Places before = places_of(facility);
+    std::set<std::string> hosts(facility.pool.begin(), facility.pool.end());
+    const std::string host = fmt::format("h{}", random() % 12);
+    const bool spare = hosts.size() > 3 + facility.drained.size();
+    if (!hosts.insert(host).second && spare) {
+      random() % 2 == 0 ? void(hosts.erase(host)) : before[kDrained].push_back(host);
+    }
+    if (step % 7 == 0) before[kDrained].clear();
+    facility = on(fmt::format("['{}']", fmt::join(hosts, "', '")), instruments, before);
+    expect_sound(facility);
+    for (const char* role : {"log", "archiver"}) {
+      for (size_t number = 0; const std::string& was : before[role]) {
+        const std::string& is = facility.hosts.at(role).at(number++);
+        EXPECT_TRUE(is == was || !hosts.contains(was));
+      }
+    }
+  }
+}
+
+TEST(Placement, ATableByRoleBecomesOneListAndItsDisksStay) {
+  const Places before{
+      {"etcd", {"h4", "h5", "h6"}}, {"log", {"h3", "h2", "h1"}}, {"archiver", {"h6"}}};
+  const Facility facility = on("'h[1-6]'", described(0, 50, 2), before);
+  expect_sound(facility);
+  EXPECT_THAT(facility.hosts.at("log"), ElementsAre("h3", "h2", "h1", "h4", "h5", "h6"));
+  EXPECT_THAT(facility.hosts.at("archiver"), ElementsAre("h6", "h2", "h1", "h4", "h5", "h6", "h3"));
+  EXPECT_EQ(facility.hosts.at("etcd"), before.at("etcd"));
+}
+
+}  // namespace
+}  // namespace halvard::cluster

@@ -1,0 +1,74 @@
+"""One list of hosts, which are added, drained and lost in the middle of a run."""
+
+import json
+import shutil
+
+from harness import wait_for
+
+
+def processes(cluster):
+    return {one["name"]: (one["host"], one["pid"]) for one in cluster.status()}
+
+
+def assert_only_the_moved_restarted(before, after):
+    moved = {name for name in before if after[name][0] != before[name][0]}
+    restarted = {name for name in before if after[name][1] != before[name][1]}
+    # Each gateway knows the others' addresses.
+    gateways = {"gateway-0", "gateway-1"}
+    assert restarted == (moved | gateways if moved & gateways else moved)
+    return moved
+
+
+def test_hosts_are_added_drained_and_lost_while_a_source_with_a_token_sends(loopback_hosts):
+    hosts, cluster = loopback_hosts, loopback_hosts.cluster
+    hosts.describe_as_one_list([9, 1, 2])
+    hosts.start_all(1, 2)
+    hosts.says("Nothing is wrong")
+    assert "too few hosts" in cluster.run("drain", "--host", f"{hosts.stem}1", check=False).stderr
+    token = cluster.directory / "readout.toml"
+    rights = ("--send", "small", "--steer", "small", "--watch", "small")
+    cluster.run("token", "create", "readout", *rights, "--output", token)
+    generator = cluster.start_generator(600, "--cluster", token, rate="1M")
+
+    def settle():
+        hosts.says("Nothing is wrong")
+        pulses = len(generator.ledger())
+        wait_for(lambda: len(generator.ledger()) > pulses + 60, "another second of pulses")
+        return processes(cluster)
+
+    def change(numbers, *new):
+        hosts.describe_as_one_list(numbers)
+        hosts.ups |= {number: hosts.start(number) for number in new}
+        wait_for(lambda: all(hosts.ups[number].lines for number in new), "the new hosts")
+        cluster.run("reload", "--all")
+        return settle()
+
+    three = settle()
+    six = change([3, 4, 5, 9, 1, 2], 3, 4, 5)
+    moved = assert_only_the_moved_restarted(three, six)
+    assert {"ingest-0", "ingest-1"} <= moved
+    assert not any(name.startswith(("log", "archiver", "etcd", "gateway")) for name in moved)
+    wait_for(
+        lambda: all(
+            one["metrics"]["pieces_received_bytes_total"] > 0
+            for one in cluster.status("log", metrics=True)
+        ),
+        "pieces to reach the new hosts",
+    )
+
+    assert "can be taken out" in cluster.run("drain", "--host", f"{hosts.stem}1").stdout
+    drained = settle()
+    assert_only_the_moved_restarted(six, drained)
+    left = {name.split("-")[0] for name, (host, _) in drained.items() if host == f"{hosts.stem}1"}
+    assert left == {"log", "archiver"}
+    shown = json.loads(cluster.run("status", "--json").stdout)["hosts"]
+    assert [one["host"] for one in shown if one["drained"]] == [f"{hosts.stem}1"]
+
+    # Nothing depends on the drained host any more, so another may be lost with it.
+    for number in (1, 2):
+        hosts.ups[number].stop()
+        shutil.rmtree(hosts.data(number))
+    assert_only_the_moved_restarted(drained, change([3, 4, 5, 9]))
+    assert generator.stop() == 0
+    cluster.check_run(1, generator.ledger())
+    cluster.run("archive", "check", "small")

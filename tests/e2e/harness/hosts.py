@@ -1,0 +1,51 @@
+import json
+import random
+
+from .program import ROOT, halvard, wait_for
+
+SMALL = (ROOT / "examples" / "small.toml").read_text()
+
+
+class Hosts:
+    """Hosts that are all this machine's loopback. The cluster's `data` is that of host 9."""
+
+    def __init__(self, cluster):
+        self.cluster = cluster
+        self.stem = f"127.{random.randrange(1, 255)}.{random.randrange(1, 255)}."
+        self.ups = {}
+
+    def describe(self, stores, fronts=(9,)):
+        lists = dict.fromkeys(("etcd", "log", "archiver"), stores)
+        lists |= dict.fromkeys(("gateway", "node"), fronts)
+        lists |= dict.fromkeys(("ingest", "root", "merger"), (9,))
+        lines = [f"{role} = {[f'{self.stem}{n}' for n in on]}\n" for role, on in lists.items()]
+        self._write("archivers = 3\n[cluster.hosts]\n" + "".join(lines))
+
+    def describe_as_one_list(self, numbers):
+        self._write(f"hosts = {[f'{self.stem}{number}' for number in numbers]}\n")
+
+    def _write(self, keys):
+        self.cluster.config.write_text(f'[cluster]\ncredentials = "credentials"\n{keys}{SMALL}')
+        halvard("init", self.cluster.config)
+
+    def data(self, number):
+        return self.cluster.directory / f"host{number}"
+
+    def start(self, number, config=None, data=None):
+        options = ("--data", data or self.data(number), "--host", f"{self.stem}{number}")
+        return self.cluster.spawn("up", config or self.cluster.config, *options)
+
+    def start_all(self, *numbers):
+        self.ups |= {number: self.start(number) for number in numbers}
+        self.cluster.start("--host", f"{self.stem}9").process("root", state="leader")
+
+    def says(self, words):
+        wait_for(lambda: words in self.cluster.run("status").stdout, f"status to say {words!r}")
+
+    def places(self, *options):
+        shown = json.loads(self.cluster.run("status", "--json", *options).stdout)["processes"]
+        return {
+            one["name"]: (int(one["host"].removeprefix(self.stem)), one["pid"])
+            for one in shown
+            if one["role"] in ("etcd", "log", "archiver")
+        }
