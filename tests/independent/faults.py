@@ -33,6 +33,10 @@ class Faults(CopyFaults, DiskFaults, GapFaults, LinkFaults, Operations, SourceFa
 
     def deck(self):
         """Every fault once, shuffled, as a method's name and its arguments."""
+        links = self.link_cards() if self.cluster.network else []
+        return self.shuffled(self.process_cards() + links + self.disk_cards() + self.gap_cards())
+
+    def process_cards(self):
         cards = [(kind, role) for kind in ("kill", "pause", "slow") for role in ROLES]
         cards += [("everything_and_a_disk", "log", how) for how in SPOILT]
         cards += [("everything_and_a_disk", "archiver", h) for h in SPOILT if h != "damaged"]
@@ -55,14 +59,13 @@ class Faults(CopyFaults, DiskFaults, GapFaults, LinkFaults, Operations, SourceFa
             cards += [("full_log", role) for role in ("worker", "root", "ingest", "log")]
         if self.cluster.settings["logs"] >= 5:
             cards += [("log_nodes_leave", "2"), ("log_nodes_leave", "3"), ("frames_move_away",)]
-        cards += (
-            self.link_cards() if self.cluster.network else [("grow", "logs"), ("grow", "nodes")]
-        )
+        if not self.cluster.network:
+            cards += [("grow", "logs"), ("grow", "nodes")]
         if self.beam:
             plain += ["zombie_source", "zombie_source", "paused_source", "slow_source", "node_gone"]
             plain += ["silent_source", "killed_source", "killed_source", "bad_batches"]
             plain += ["wrong_clock", "pulse_jump", "overload", "closed_source"]
-        cards += [(name,) for name in plain] + self.disk_cards() + self.gap_cards()
+        cards += [(name,) for name in plain]
         return self.shuffled(cards)
 
     def shuffled(self, cards):
@@ -96,12 +99,9 @@ class Faults(CopyFaults, DiskFaults, GapFaults, LinkFaults, Operations, SourceFa
         cards += [("cut_from", "merger", "node"), ("cut_from", "ingest", "clients")]
         cards += [("flaky", r, harm) for r in HOSTED for harm in ("reset", "lossy")]
         cards += [("lost_host", role) for role in HOSTED]
-        return [
-            *cards,
-            ("cut_quorum",),
-            ("gateway_keeps_one_log_node",),
-            *[("split",), ("tangle",)] * 2,
-        ]
+        cards += [("cut_quorum",), ("gateway_keeps_one_log_node",), *[("split",), ("tangle",)] * 2]
+        cards += [("sources_lose_log_nodes", count) for count in ("1", "2", "99")]
+        return self.shuffled(cards)
 
     def strike(self, card):
         self.notes = {"name": " ".join(card), "victims": []}

@@ -64,6 +64,13 @@ class LinkFaults:
         self.notes.update(ridden_out=True, gateways_respond=True)
         return self.harm(both_ways([host], self.draw.sample(logs, len(logs) - 1)), 8)
 
+    def sources_lose_log_nodes(self, count):
+        """As behind a firewall that lets sources reach only the ingests and gateways."""
+        logs = self.hosts_of("log")
+        self.notes["victims"] = self.draw.sample(logs, min(int(count), len(logs)))
+        self.notes["ridden_out"] = True
+        return self.harm(both_ways([CLIENTS], self.notes["victims"]), 5)
+
     def flaky(self, role, harm):
         host = self.host_with(role)
         return self.harm(both_ways([host], self.others(host)), 3, harm)
