@@ -225,7 +225,9 @@ std::optional<Offset> StreamFiles::seek(Pulse pulse) const {
   if (!table) return begin + 1;
   // It stays within the chunk, so that a reader of a deleted run learns which entry is gone.
   const auto beyond = std::ranges::upper_bound(*table, pulse, {}, &Row::reach);
-  const Offset exact = beyond == table->end() ? end : beyond->offset;
+  // A scanned table has no rows for damaged entries, which another chunk may hold.
+  const Offset exact = beyond == table->begin() ? begin : std::prev(beyond)->end();
+  if (exact < end && !log::contains(held(), exact)) return exact + 1;
   return std::max(begin + 2, std::min(exact + 1, end)) - 1;
 }
 

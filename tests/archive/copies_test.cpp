@@ -110,6 +110,21 @@ TEST_F(CopiesTest, ScrubbingFindsWhatNobodyReads) {
   EXPECT_TRUE(recounts(1));
 }
 
+TEST_F(CopiesTest, AReaderFromAPulseGetsAnEntryThatWasRepaired) {
+  ASSERT_TRUE(archive_runs({30}));
+  const std::vector<log::Entry>& bank = story.streams[kBank];
+  size_t entry = 30;
+  while (bank[entry].body.empty() || bank[entry].reach == bank[entry - 1].reach) ++entry;
+  damage(0, entry);
+  // Without its table, the chunk is scanned, and then has no row for that entry.
+  for (const Path& table : disks[0]->find(".table")) disks[0]->remove(table);
+  restart_with(0, disks[0]);
+  world.run_for(20s);
+  ASSERT_TRUE(calm(0s));
+  StreamFiles files(disks[0], stream_directory("archive", kBank), FileSystem::Mode::kRead, {});
+  EXPECT_LE(files.seek(bank[entry - 1].reach).value().value, entry);
+}
+
 TEST_F(CopiesTest, ASpareStandsInAndThenGivesItsCopiesUp) {
   ASSERT_TRUE(archive_runs({20}));
   EXPECT_TRUE(disks[2]->find(".entries").empty());
