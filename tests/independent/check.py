@@ -239,7 +239,12 @@ def main():
     add("--config", type=Path, default=HERE / "odd.toml")
     add("--rate", type=int, default=1_000_000, help="events a second")
     add("--generate", action="store_true", help="play `halvard generate`, and judge by its ledger")
-    add("--faults", nargs="+", default=[], help="only these: pause:root:60, or disks, gaps, links, processes")
+    add(
+        "--faults",
+        nargs="+",
+        default=[],
+        help="only these: pause:root:60, or disks, gaps, links, processes",
+    )
     add("--spread", action="store_true", help="on many hosts, with links to cut; needs root")
     add("--outside", type=Path, metavar="CLIENT.TOML", help="a cluster that you run and strike")
     add("--set", nargs="+", default=[], metavar="KEY=VALUE", help="in the [cluster] table")
