@@ -56,6 +56,10 @@ Records name log nodes by number, and a recovery needs an answer from each membe
 Draining is the same step out of the ring, taken while the disk is still there. So it needed no mover of its
 own: archivers already copy a stream to its keepers, and log nodes replace a lost member of a segment.
 
+An etcd member that moves starts empty, so only one may move at a time. A first version let the placement
+itself part two members that shared a host. That was no fixed point, could not help three on one host, and
+did not ask whether the others worked. It is now an order, which `reload --all` gives while all three work.
+
 A lost host is declared by the operator. Spares cover for it meanwhile, and a timeout would move terabytes
 for a reboot.
 

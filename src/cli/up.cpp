@@ -8,6 +8,7 @@
 #include "cli/cluster_option.hpp"
 #include "cli/command.hpp"
 #include "cluster/client_file.hpp"
+#include "cluster/host_drain.hpp"
 #include "cluster/presence.hpp"
 #include "cluster/rollout.hpp"
 #include "cluster/spawn.hpp"
@@ -84,6 +85,7 @@ Action define_reload(CLI::App& command) {
     for (const std::string& host : load().facility.host_names()) {
       if (host != cluster.host) reload(host);
     }
+    cluster::part_etcd(env, cluster);
     return 0;
   };
 }

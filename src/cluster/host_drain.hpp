@@ -6,14 +6,19 @@
 #include <functional>
 
 #include "cluster/host_record.hpp"
+#include "cluster/orders.hpp"
 
 namespace halvard::cluster {
 
-/// The next record of the host whose `client.toml` this is. Throws `Error` if `host` cannot be
-/// drained.
-HostRecord record_with_drained(const Cluster& cluster, const std::string& host, bool draining);
+/// The next record of the host whose `client.toml` this is, after an order that changes places.
+/// Throws `Error` if it cannot be obeyed.
+HostRecord record_after(const Cluster& cluster, const Order& order);
 
-/// Gives the order to a host that answers.
+/// Moves etcd members that share a host or rack apart, as far as they can be: one at a time, and
+/// only while all three work.
+void part_etcd(shell::RealEnv& env, const Cluster& cluster);
+
+/// It first sees to it that etcd can do without the host.
 void drain_host(shell::RealEnv& env, const Cluster& cluster, const std::string& host,
                 bool draining);
 

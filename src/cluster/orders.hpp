@@ -22,6 +22,7 @@ struct Order {
     /// To any `halvard up`, which tells the others.
     kDrainHost,
     kUndrainHost,
+    kPartEtcd,
   };
 
   Kind kind = Kind::kReload;

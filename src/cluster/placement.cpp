@@ -6,6 +6,7 @@
 #include <set>
 
 #include "cluster/disk_placement.hpp"
+#include "cluster/places.hpp"
 #include "cluster/spread.hpp"
 #include "instrument/names.hpp"
 #include "log/placement.hpp"
@@ -66,8 +67,8 @@ class Placer {
   }
 
   Places place() && {
-    place_etcd();
-    place_shared("gateway", facility_.gateways, kGatewayWeight, /*moves=*/false);
+    place_shared("etcd", facility_.etcds, kEtcdWeight);
+    place_shared("gateway", facility_.gateways, kGatewayWeight);
     place_roots();
     place_nodes();
     place_mergers();
@@ -84,23 +85,13 @@ class Placer {
 
   const std::string& name_of(const Unit& unit) const { return names_[unit.host.value_or(0)]; }
 
-  void place_shared(const std::string& role, size_t count, size_t weight, bool moves) {
+  void place_shared(const std::string& role, size_t count, size_t weight) {
     std::vector<Unit> units;
     for (size_t index = 0; index < count; ++index) {
       units.push_back({.weight = weight * workers_, .host = host_before(role, index)});
     }
-    spread_units(units, rooms_, {.moves = moves});
+    spread_units(units, rooms_, {.moves = false});
     for (const Unit& unit : units) next_[role].push_back(name_of(unit));
-  }
-
-  /// A member that moves starts empty, so one moves by choice only if the other two stay.
-  void place_etcd() {
-    std::set<std::optional<size_t>> hosts;
-    for (size_t index = 0; index < facility_.etcds; ++index) {
-      hosts.insert(host_before("etcd", index));
-    }
-    place_shared("etcd", facility_.etcds, kEtcdWeight,
-                 hosts.size() == facility_.etcds - 1 && !hosts.contains(std::nullopt));
   }
 
   /// With their ingests, and away from etcd: then few faults cost a takeover, and no takeover
@@ -227,6 +218,21 @@ class Placer {
 
 Places next_places(const Facility& facility, const Places& before) {
   return Placer(facility, before).place();
+}
+
+std::optional<Places> with_etcd_parted(const Facility& facility) {
+  const auto breadth = [&](const std::vector<std::string>& hosts) {
+    std::set<std::string> racks;
+    for (const std::string& host : hosts) racks.insert(facility.rack_of(host));
+    return std::pair(std::set(hosts.begin(), hosts.end()).size(), racks.size());
+  };
+  for (size_t member = facility.etcds; member > 0 && !facility.pool.empty(); --member) {
+    Places places = places_of(facility);
+    places["etcd"][member - 1].clear();
+    places = next_places(facility, places);
+    if (breadth(places["etcd"]) > breadth(facility.hosts.at("etcd"))) return places;
+  }
+  return std::nullopt;
 }
 
 void put_places(Facility& facility, Places places) {

@@ -15,6 +15,10 @@ inline constexpr const char* kDrained = "drained";
 /// nothing does if they came from the same facility.
 Places next_places(const Facility& facility, const Places& before);
 
+/// The places after one etcd member has left a host or rack that it shares, if one can. A member
+/// that moves starts empty, so `next_places` never moves one by choice.
+std::optional<Places> with_etcd_parted(const Facility& facility);
+
 /// Makes them the facility's.
 void put_places(Facility& facility, Places places);
 

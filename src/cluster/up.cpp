@@ -97,18 +97,15 @@ class Up {
   }
 
   void obey(const Order& order) {
-    const bool draining = order.kind == Order::Kind::kDrainHost;
     if (order.kind == Order::Kind::kReload) {
       PreparedDirectory again =
           prepare_data_directory(options_.facility_file, options_.data, cluster_.host);
       cluster_ = std::move(again.cluster);
       table_problems_ = std::move(again.table_problems);
       spdlog::info("read {} again", options_.facility_file.string());
-    } else if (draining || order.kind == Order::Kind::kUndrainHost) {
-      cluster_ = adopt_places(cluster_, record_with_drained(cluster_, order.host, draining));
-      agreement_.announce_change();
     } else {
-      throw Error("that order is for a node");
+      cluster_ = adopt_places(cluster_, record_after(cluster_, order));
+      agreement_.announce_change();
     }
     apply();
   }

@@ -47,6 +47,8 @@ Facility on(const std::string& hosts, const std::string& instruments = twelve(),
   Facility facility = load_facility(
       toml::parse(fmt::format("[cluster]\ncredentials = 'c'\nhosts = {}\n{}", hosts, instruments)));
   keep_places(facility, before);
+  EXPECT_TRUE(places_fit(facility, places_of(facility)));
+  while (const auto parted = with_etcd_parted(facility)) put_places(facility, *parted);
   return facility;
 }
 
@@ -253,6 +255,18 @@ TEST(Placement, NoDiskLeavesAListedHostWhateverComesAndGoes) {
       }
     }
   }
+}
+
+TEST(Placement, AClusterFromOneHostSpreadsOutAndEtcdOneMemberAtATime) {
+  const std::string instruments = described(0, 50, 2);
+  Facility facility = on("'h[1-4]'", instruments);
+  keep_places(facility, places_of(on("'h1'", instruments)));
+  for (const int left : {3, 2, 1}) {
+    EXPECT_EQ(std::ranges::count(facility.hosts.at("etcd"), "h1"), left);
+    EXPECT_TRUE(places_fit(facility, places_of(facility)));
+    put_places(facility, with_etcd_parted(facility).value_or(places_of(facility)));
+  }
+  expect_sound(facility);
 }
 
 TEST(Placement, ATableByRoleBecomesOneListAndItsDisksStay) {

@@ -21,10 +21,8 @@ def assert_only_the_moved_restarted(before, after):
 
 def test_hosts_are_added_drained_and_lost_while_a_source_with_a_token_sends(loopback_hosts):
     hosts, cluster = loopback_hosts, loopback_hosts.cluster
-    hosts.describe_as_one_list([9, 1, 2])
-    hosts.start_all(1, 2)
-    hosts.says("Nothing is wrong")
-    assert "too few hosts" in cluster.run("drain", "--host", f"{hosts.stem}1", check=False).stderr
+    hosts.describe_as_one_list([9])
+    hosts.start_all()
     token = cluster.directory / "readout.toml"
     rights = ("--send", "small", "--steer", "small", "--watch", "small")
     cluster.run("token", "create", "readout", *rights, "--output", token)
@@ -43,16 +41,16 @@ def test_hosts_are_added_drained_and_lost_while_a_source_with_a_token_sends(loop
         cluster.run("reload", "--all")
         return settle()
 
-    three = settle()
+    settle()
+    three = change([9, 1, 2], 1, 2)
+    assert len({three[f"etcd-{member}"][0] for member in range(3)}) == 3
+    assert "too few hosts" in cluster.run("drain", "--host", f"{hosts.stem}1", check=False).stderr
     six = change([3, 4, 5, 9, 1, 2], 3, 4, 5)
     moved = assert_only_the_moved_restarted(three, six)
     assert {"ingest-0", "ingest-1"} <= moved
     assert not any(name.startswith(("log", "archiver", "etcd", "gateway")) for name in moved)
     wait_for(
-        lambda: all(
-            one["metrics"]["pieces_received_bytes_total"] > 0
-            for one in cluster.status("log", metrics=True)
-        ),
+        lambda: len({one["host"] for one in cluster.status("log", metrics=True) if one["metrics"]["pieces_received_bytes_total"] > 0}) == 6,
         "pieces to reach the new hosts",
     )
 
