@@ -144,7 +144,7 @@ void add_stair(const Header& header, const Places& places, Block& block) {
   }
 }
 
-void unpack_block(const Header& header, const uint8_t* columns, Block& block) {
+void unpack_columns(const Header& header, const uint8_t* columns, Block& block) {
   const size_t rows = header.rows();
   const bool has_stair = header.layout == Layout::kStair;
   HWY_ALIGN Places places;
@@ -168,6 +168,11 @@ void unpack_block(const Header& header, const uint8_t* columns, Block& block) {
                                                                                     block);
 }
 
+void unpack_block(const Header& header, const uint8_t* from, Block& block) {
+  unpack_columns(header, from + header.columns_at(), block);
+  if (header.ticked) turn_into_times(load_bytes<TickScale>(from + sizeof(Header)), block.tofs_ns);
+}
+
 }  // namespace
 }  // namespace halvard::events::HWY_NAMESPACE
 HWY_AFTER_NAMESPACE();
@@ -189,7 +194,7 @@ HWY_INLINE std::optional<Header> header_of(std::span<const uint8_t> blocks) {
 Bytes pack(std::span<const uint32_t> pixels, std::span<const int32_t> tofs_ns) {
   HALVARD_CHECK(pixels.empty() || pixels.size() == tofs_ns.size());
   if (tofs_ns.empty()) return {};
-  Packer packer(tofs_ns.size());
+  Packer packer(tofs_ns.size(), find_clock(tofs_ns));
   Block block;
   for (size_t first = 0; first < tofs_ns.size(); first += kBlockEvents) {
     block.events = std::min(kBlockEvents, tofs_ns.size() - first);
@@ -220,7 +225,7 @@ std::optional<BlockIndex> index_blocks(std::span<const uint8_t> blocks) {
 bool unpack_next(std::span<const uint8_t>& blocks, Block& block) {
   const std::optional<Header> header = header_of(blocks);
   if (!header) return false;
-  HWY_DYNAMIC_DISPATCH(unpack_block)(*header, blocks.data() + sizeof(Header), block);
+  HWY_DYNAMIC_DISPATCH(unpack_block)(*header, blocks.data(), block);
   const size_t bytes = header->bytes();
   const Stair stair = header->stair();
   const auto bits = blocks.first(bytes).last(stair.words * sizeof(uint32_t));

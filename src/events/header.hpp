@@ -1,12 +1,15 @@
 #pragma once
 
-// A block is a `Header`, a column of pixel ids, a column of times of flight and perhaps a stair.
+// A block is a `Header`, perhaps a `TickScale`, a column of pixel ids, a column of times of flight
+// and perhaps a stair.
 // A column holds offsets from a base, in rows of 8 lanes. Each lane is a stream of 32-bit words,
 // filled from the low bit, and the lanes' words alternate, so that one vector shift unpacks a row.
 
 #include <bit>
 #include <cstddef>
 #include <cstdint>
+
+#include "events/ticks.hpp"
 
 namespace halvard::events {
 
@@ -15,7 +18,7 @@ static_assert(std::endian::native == std::endian::little);
 inline constexpr size_t kLanes = 8;
 inline constexpr size_t kRowBytes = kLanes * sizeof(uint32_t);
 
-/// The high half of this byte is the format's version.
+/// Bits 4 to 6 are the format's version.
 enum class Layout : uint8_t {
   kTimes = 0x10,
   /// Each time is stored as its step from the one a row before, which is shorter if they are in
@@ -38,7 +41,9 @@ struct Stair {
 };
 
 struct Header {
-  Layout layout = Layout::kTimes;
+  Layout layout : 7 = Layout::kTimes;
+  /// A `TickScale` follows, and what the rest of the block calls times are counts of ticks.
+  bool ticked : 1 = false;
   uint8_t last_event = 0;
   uint8_t pixel_bits = 0;
   uint8_t tof_bits = 0;
@@ -50,8 +55,9 @@ struct Header {
   size_t rows() const { return last_event / kLanes + 1; }
   Stair stair() const { return layout == Layout::kStair ? std::bit_cast<Stair>(extra) : Stair(); }
   size_t column_bytes(size_t bits) const { return (rows() * bits + 31) / 32 * kRowBytes; }
+  size_t columns_at() const { return sizeof(Header) + (ticked ? sizeof(TickScale) : 0); }
   size_t bytes() const {
-    return sizeof(Header) + column_bytes(pixel_bits) + column_bytes(tof_bits) +
+    return columns_at() + column_bytes(pixel_bits) + column_bytes(tof_bits) +
            stair().words * sizeof(uint32_t);
   }
   bool sound() const {

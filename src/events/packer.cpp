@@ -170,9 +170,19 @@ void pack_stair(const Block& block, const Header& header, uint8_t* out) {
   }
 }
 
+/// Replaces the times with their counts, if a scale gives them all back.
+std::optional<TickScale> take_out_ticks(const TickClock clock, Block& block) {
+  HWY_ALIGN std::array<int32_t, kBlockEvents> counts;
+  clock.count(block.tofs_ns, counts.data());
+  const std::optional<TickScale> scale = clock.fit(block.tofs_ns, counts.data());
+  if (scale) block.tofs_ns = counts;
+  return scale;
+}
+
 /// Returns the end of the block.
-uint8_t* pack_block(const Block& block, uint8_t* out) {
-  Header header{.last_event = static_cast<uint8_t>(block.events - 1)};
+uint8_t* pack_block(Block& block, const std::optional<TickClock>& clock, uint8_t* out) {
+  const std::optional<TickScale> scale = clock ? take_out_ticks(*clock, block) : std::nullopt;
+  Header header{.ticked = scale.has_value(), .last_event = static_cast<uint8_t>(block.events - 1)};
   const size_t rows = header.rows();
   const Range pixels = range_of(block.pixels.data(), rows);
   const Range tofs = range_of(block.tofs_ns.data(), rows);
@@ -193,6 +203,7 @@ uint8_t* pack_block(const Block& block, uint8_t* out) {
     header = stair;
 
   out = store_bytes(out, header);
+  if (scale) out = store_bytes(out, *scale);
   pack_column(block.pixels.data(), rows, {header.pixel_base, header.pixel_bits}, out);
   out += header.column_bytes(header.pixel_bits);
   pack_column(header.layout == Layout::kSteps ? steps.data() : times, rows,
@@ -213,15 +224,17 @@ namespace {
 
 HWY_EXPORT(pack_block);
 
-uint8_t* write_block(const Block& block, uint8_t* out) {
-  return HWY_DYNAMIC_DISPATCH(pack_block)(block, out);
+uint8_t* write_block(Block& block, const std::optional<TickClock>& clock, uint8_t* out) {
+  return HWY_DYNAMIC_DISPATCH(pack_block)(block, clock, out);
 }
 
 }  // namespace
 }  // namespace packer
 
-Packer::Packer(size_t events)
-    : buffer_((events / kBlockEvents + 1) * (sizeof(Header) + sizeof(uint32_t)) +
+Packer::Packer(size_t events, std::optional<TickClock> clock)
+    : clock_(clock),
+      buffer_((events / kBlockEvents + 1) *
+                  (sizeof(Header) + sizeof(TickScale) + sizeof(uint32_t)) +
               (events / kLanes + 1) * 2 * kRowBytes),
       end_(buffer_.begin()) {}
 
@@ -232,7 +245,7 @@ void Packer::add(Block& block) {
   };
   pad(block.pixels);
   pad(block.tofs_ns);
-  end_ = packer::write_block(block, end_);
+  end_ = packer::write_block(block, clock_, end_);
 }
 
 }  // namespace halvard::events

@@ -39,6 +39,8 @@ struct Events {
   const uint32_t* pixels = nullptr;
   const int32_t* tofs_ns = nullptr;
   size_t size = 0;
+  /// The times as they will be stored, since it is those that a stair needs in order.
+  const int32_t* stored_times = tofs_ns;
 };
 
 /// A pixel, and above it a time, so that one store moves both.
@@ -50,6 +52,7 @@ struct Scratch {
   std::vector<uint32_t> buckets;
   std::vector<uint32_t> pixels;
   std::vector<int32_t> tofs_ns;
+  std::vector<int32_t> counts;
   std::vector<std::span<Pair>> crowded;
 };
 
@@ -95,7 +98,7 @@ HWY_INLINE void for_each_bucket(Events events, Slabs pixels, Slabs times, Visit 
     const auto pixel = hn::Sub(hn::ShiftRightSame(hn::LoadU(tag, events.pixels + at), pixels.shift),
                                hn::Set(tag, pixels.first));
     if (times.count == 1) return pixel;
-    const auto time = hn::ShiftRightSame(hn::LoadU(Times(), events.tofs_ns + at), times.shift);
+    const auto time = hn::ShiftRightSame(hn::LoadU(Times(), events.stored_times + at), times.shift);
     return hn::Add(hn::Mul(pixel, hn::Set(tag, times.count)),
                    hn::Sub(hn::BitCast(tag, time), hn::Set(tag, times.first)));
   };
@@ -156,10 +159,20 @@ void find_starts(std::span<uint32_t> buckets, std::span<Pair> out, Scratch& scra
 }
 
 /// Deals at least `kFewEvents` into buckets in `out`.
-void deal(Events events, Pair* out, Scratch& scratch) {
+void deal(Events events, const std::optional<TickClock> clock, Pair* out, Scratch& scratch) {
   const size_t most = events.size > kCachedEvents ? events.size / kPartEvents : events.size * 5 / 4;
   const Slabs pixels(events.pixels, events.size, most);
-  const Slabs times(events.tofs_ns, events.size, pixels.shift == 0 ? most / pixels.count : 1);
+  const size_t most_times = pixels.shift == 0 ? most / pixels.count : 1;
+  if (clock && most_times > 1) {
+    int32_t* const counts = room_for(events.size, scratch.counts);
+    for (size_t done = 0; done < events.size; done += kFewEvents) {
+      // Stretches of a constant length are compiled to vector code.
+      const size_t first = std::min(done, events.size - kFewEvents);
+      clock->count({events.tofs_ns + first, kFewEvents}, counts + first);
+    }
+    events.stored_times = counts;
+  }
+  const Slabs times(events.stored_times, events.size, most_times);
   scratch.buckets.assign(hwy::RoundUpTo(size_t{pixels.count} * times.count, kBucketsAtOnce), 0);
   uint32_t* const next = scratch.buckets.data();
   for_each_bucket(events, pixels, times, [next](size_t, uint32_t bucket) { ++next[bucket]; });
@@ -175,14 +188,16 @@ Bytes sort_then_pack(const uint32_t* pixels, const int32_t* tofs_ns, size_t size
   thread_local Scratch scratch;
   Pair* const pairs = room_for(size, scratch.pairs);
   scratch.crowded.clear();
-  for (deal({pixels, tofs_ns, size}, pairs, scratch); !scratch.crowded.empty();) {
+  const std::optional<TickClock> clock = find_clock({tofs_ns, size});
+  for (deal({pixels, tofs_ns, size}, clock, pairs, scratch); !scratch.crowded.empty();) {
     const std::span<Pair> bucket = scratch.crowded.back();
     scratch.crowded.pop_back();
     split(bucket.data(), bucket.size(), room_for(bucket.size(), scratch.pixels),
           room_for(bucket.size(), scratch.tofs_ns));
-    deal({scratch.pixels.data(), scratch.tofs_ns.data(), bucket.size()}, bucket.data(), scratch);
+    deal({scratch.pixels.data(), scratch.tofs_ns.data(), bucket.size()}, clock, bucket.data(),
+         scratch);
   }
-  Packer packer(size);
+  Packer packer(size, clock);
   Block block;
   for (size_t first = 0; first < size; first += kBlockEvents) {
     block.events = std::min(kBlockEvents, size - first);

@@ -1,6 +1,7 @@
 #include "events/blocks.hpp"
 
 #include <algorithm>
+#include <cmath>
 #include <random>
 
 #include "events/sorting.hpp"
@@ -21,7 +22,9 @@ PulseEvents naive_unpack(std::span<const uint8_t> blocks) {
   PulseEvents events;
   while (!blocks.empty()) {
     const size_t count = blocks[1] + 1U;
-    size_t at = 16;
+    const int layout = blocks[0] & 0x7f;
+    const bool ticked = blocks[0] >= 0x80;
+    size_t at = ticked ? 32 : 16;
     const auto column = [&](size_t bits, uint32_t base) {
       std::vector<uint32_t> values(count, base);
       for (size_t event = 0; event < count; ++event) {
@@ -36,7 +39,7 @@ PulseEvents naive_unpack(std::span<const uint8_t> blocks) {
     };
     std::vector<uint32_t> pixels = column(blocks[2], word_at(blocks, 4));
     std::vector<uint32_t> times = column(blocks[3], word_at(blocks, 8));
-    if (blocks[0] == 0x12) {
+    if (layout == 0x12) {
       uint32_t height = word_at(blocks, 12) >> 16;
       for (size_t event = 0, bit = 0; event < count; ++event, ++bit) {
         for (; bit < blocks[12] * 32U && (blocks[at + bit / 8] >> bit % 8 & 1) == 0; ++bit)
@@ -48,8 +51,14 @@ PulseEvents naive_unpack(std::span<const uint8_t> blocks) {
     }
     events.pixels.insert(events.pixels.end(), pixels.begin(), pixels.end());
     for (size_t event = 0; event < count; ++event) {
-      if (blocks[0] == 0x11) times[event] += event < 8 ? word_at(blocks, 12) : times[event - 8];
-      events.tofs_ns.push_back(static_cast<int32_t>(times[event]));
+      if (layout == 0x11) times[event] += event < 8 ? word_at(blocks, 12) : times[event - 8];
+      auto time = static_cast<int32_t>(times[event]);
+      if (ticked) {
+        const uint64_t start = word_at(blocks, 16) | uint64_t{word_at(blocks, 20)} << 32;
+        const uint64_t period = word_at(blocks, 24) | uint64_t{word_at(blocks, 28)} << 32;
+        time = static_cast<int32_t>((start + static_cast<uint64_t>(time) * period) >> 32);
+      }
+      events.tofs_ns.push_back(time);
     }
     blocks = blocks.subspan(at);
   }
@@ -140,6 +149,59 @@ TEST(Sorting, TakesLittleMoreThanTheLeastBytesWhateverTheShape) {
   events.tofs_ns[9] = 0;
   EXPECT_LT(expect_sorting_keeps(events), 1.5) << "a monitor";
   EXPECT_LT(expect_sorting_keeps(random_events(210'000, 16, 24, false)), 3.3) << "a large batch";
+}
+
+/// Times of up to 67 ms, as a readout makes them: the event's and the pulse's are each cut to ns.
+PulseEvents ticked_events(size_t count, double period_ns, uint64_t pulse_tick) {
+  PulseEvents events = random_events(count, 15, 26, false);
+  const auto ns_of = [&](uint64_t tick) {
+    return static_cast<int64_t>(static_cast<double>(tick) * period_ns);
+  };
+  for (int32_t& tof : events.tofs_ns) {
+    const auto ticks = static_cast<uint64_t>((tof & 0x3ffffff) / period_ns);
+    tof = static_cast<int32_t>(ns_of(pulse_tick + ticks) - ns_of(pulse_tick) - 5003);
+  }
+  return events;
+}
+
+TEST(Ticks, AreTakenOutWithoutLoss) {
+  for (const double period_ns : {2.0, 25.0, 100.0, 1e9 / 88'052'500, 1e9 / 88'052'499}) {
+    for (const uint64_t pulse_tick : {0, 12'345'678, 81'763'035}) {
+      SCOPED_TRACE(fmt::format("{} ns from tick {}", period_ns, pulse_tick));
+      PulseEvents events = ticked_events(20'000, period_ns, pulse_tick);
+      PulseEvents unticked = ticked_events(20'000, 1, pulse_tick);
+      const auto expect_saving = [&](const char* shape) {
+        EXPECT_LT(expect_sorting_keeps(events),
+                  expect_sorting_keeps(unticked) - std::floor(std::log2(period_ns)) / 8 + 0.11)
+            << shape;
+      };
+      expect_round_trip(events);
+      expect_saving("a bank");
+      events.tofs_ns[9] += 1;
+      events.tofs_ns[10] += 5;
+      expect_saving("two times between ticks");
+      events.pixels.clear();
+      unticked.pixels.clear();
+      expect_saving("a monitor");
+    }
+  }
+}
+
+TEST(Ticks, KeepTimesOfAnySize) {
+  for (const int64_t period : {2LL, 3LL, 100LL, 65'537LL, 1LL << 30, 1LL << 31, (1LL << 32) - 1}) {
+    PulseEvents events = random_events(700, 3, 32, false);
+    for (int32_t& tof : events.tofs_ns)
+      tof = static_cast<int32_t>(INT32_MIN + (tof & 1) * (UINT32_MAX / period * period));
+    expect_round_trip(events);
+    events = random_events(700, 3, 32, false);
+    for (int32_t& tof : events.tofs_ns) tof = static_cast<int32_t>(tof / period * period);
+    expect_round_trip(events);
+    expect_sorting_keeps(events);
+  }
+  PulseEvents events = ticked_events(700, 1e9 / 88'052'500, 7);
+  events.tofs_ns[1] = INT32_MIN;
+  events.tofs_ns[699] = INT32_MAX;
+  expect_round_trip(events);
 }
 
 TEST(Blocks, AnyBitsAreAStair) {
