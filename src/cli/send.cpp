@@ -24,18 +24,29 @@ struct Arguments {
   uint32_t wait_seconds = 30;
 };
 
-/// Any thread may call it. If nobody is listening any more, what is buffered is still worth saving.
-void say(const std::string& line) {
+// Any thread may call these. If nobody listens any more, what is buffered is still worth saving.
+
+void write_line(const std::string& line) {
   (void)std::fputs(line.c_str(), stdout);
+}
+
+void flush_lines() {
   (void)std::fflush(stdout);
+}
+
+void say(const std::string& line) {
+  write_line(line);
+  flush_lines();
 }
 
 void relay(const cluster::Cluster& cluster, const Arguments& arguments) {
   const std::chrono::seconds wait(arguments.wait_seconds);
-  Source source(cluster, arguments.instrument, arguments.source,
-                {.follow_timing = !arguments.own_watermarks,
-                 .connect_limit = wait,
-                 .on_outcome = [](const Outcome& outcome) { say(source::outcome_line(outcome)); }});
+  Source source(
+      cluster, arguments.instrument, arguments.source,
+      {.follow_timing = !arguments.own_watermarks,
+       .connect_limit = wait,
+       .on_outcome = [](const Outcome& outcome) { write_line(source::outcome_line(outcome)); },
+       .after_outcomes = flush_lines});
   say(source::ready_line(source.standing()));
 
   source::BatchReader reader(std::cin);

@@ -8,6 +8,7 @@
 #include "events/blocks.hpp"
 #include "pieces/sender.hpp"
 #include "source/flight_limit.hpp"
+#include "source/joiner.hpp"
 #include "source/line.hpp"
 #include "source/protocol.hpp"
 
@@ -36,11 +37,19 @@ class Core final : public SourceCore {
         Line::Events{[this] { open(); }, [this](const Message& message) { receive(message); }});
   }
 
-  bool has_room() const override { return buffered_bytes_ < options_.buffer_bytes; }
+  bool has_room() const override {
+    return buffered_bytes_ + joiner_.weight() < options_.buffer_bytes;
+  }
 
+  /// Small batches are joined only while an earlier one is unanswered, so that needs no timer.
   uint64_t send(Batch batch) override {
+    bool joined = joiner_.add(batch);
+    const bool released = !joined && release_joined();
+    if (released) joined = joiner_.add(batch);
     const uint64_t number = ++last_number_;
-    enqueue(number, std::move(batch));
+    if (!joined) push(number, std::move(batch));
+    if (joined && (joiner_.finished() || waiting_.empty())) joined = !release_joined();
+    if (!joined || released) proceed();
     return number;
   }
 
@@ -54,38 +63,55 @@ class Core final : public SourceCore {
 
  private:
   struct Waiting {
-    /// 0 for a watermark of the library's own.
+    /// Of the first batch in it, or 0 for a watermark of the library's own.
     uint64_t number = 0;
     Batch batch;
     size_t weight = 0;
-    /// The batch is too large to send, so an empty one keeps its place.
-    std::optional<Outcome> refused;
+    /// For each of the batches that were joined into it.
+    std::vector<uint64_t> events;
+    Pulse pulse;
+    /// Why the batch is too large to send. An empty one keeps its place.
+    std::optional<std::string> too_large;
     Instant sent_at;
     /// Of its parcel, which is light if its events went as pieces.
     size_t sent_weight = 0;
   };
 
-  static Outcome outcome_of(uint64_t number, const Batch& batch, Outcome::Fate fate,
-                            std::string reason) {
-    const auto index = events::index_blocks(batch.blocks.span());
-    return {number, fate, std::move(reason), batch.pulse, index ? index->events : 0};
-  }
-
-  void enqueue(uint64_t number, Batch batch) {
-    std::optional<Outcome> refused;
-    if (auto cause = check_size(batch)) {
-      refused = outcome_of(number, std::exchange(batch, {}), Outcome::kRefused, *cause);
+  void push(uint64_t number, Batch batch, std::vector<uint64_t> events = {}) {
+    if (events.empty()) {
+      events = {events::index_blocks(batch.blocks.span()).value_or(events::BlockIndex{}).events};
     }
+    const Pulse pulse = batch.pulse;
+    std::optional<std::string> too_large = check_size(batch);
+    if (too_large) batch = {};
     batch.manifest = {};
     if (established_) stamp(batch);
     const size_t weight = weight_of(batch);
     buffered_bytes_ += weight;
-    waiting_.push_back({number, std::move(batch), weight, std::move(refused)});
+    waiting_.push_back(
+        {number, std::move(batch), weight, std::move(events), pulse, std::move(too_large)});
+  }
+
+  /// Returns whether there were any batches, which are the latest.
+  bool release_joined() {
+    if (joiner_.empty()) return false;
+    auto [batch, events] = joiner_.take();
+    const uint64_t first = last_number_ + 1 - events.size();
+    push(first, std::move(batch), std::move(events));
+    return true;
+  }
+
+  void proceed() {
     if (ended_) {
       timer_ = env_.after({}, [this] { end(*ended_, 0); });
     } else {
       transmit();
     }
+  }
+
+  void send_watermark(Pulse closed) {
+    push(0, Batch{.closed = closed});
+    proceed();
   }
 
   void open() {
@@ -186,8 +212,20 @@ class Core final : public SourceCore {
       in_flight_bytes_ -= done.sent_weight;
     }
     if (done.number == 0 || !events_.on_outcome) return;
-    events_.on_outcome(done.refused ? *done.refused
-                                    : outcome_of(done.number, done.batch, fate, reason));
+    for (uint64_t number = done.number; const uint64_t events : done.events) {
+      untold_.push_back({number++, done.too_large ? Outcome::kRefused : fate,
+                         done.too_large.value_or(reason), done.pulse, events});
+    }
+    tell_outcomes();
+  }
+
+  /// Keeps their order even if a callback abandons the source.
+  void tell_outcomes() {
+    while (!untold_.empty()) {
+      const Outcome outcome = std::move(untold_.front());
+      untold_.pop_front();
+      events_.on_outcome(outcome);
+    }
   }
 
   /// What an ingest has to be sent before all is saved.
@@ -221,6 +259,7 @@ class Core final : public SourceCore {
   }
 
   void transmit() {
+    if (waiting_.empty()) release_joined();
     offer_pieces();
     if (!attached_) return;
     while (in_flight_ < std::min(waiting_.size(), kMaxFlightParcels) &&
@@ -252,7 +291,8 @@ class Core final : public SourceCore {
       });
     }
     timer_.cancel();
-    while (!waiting_.empty()) {
+    tell_outcomes();
+    while (!waiting_.empty() || release_joined()) {
       pop(settled_ < in_doubt_through ? Outcome::kInDoubt : Outcome::kRefused, *ended_);
     }
   }
@@ -280,7 +320,7 @@ class Core final : public SourceCore {
   void nudge_after(Duration delay) {
     timer_ = env_.after(delay, [this] {
       closed_ = std::max(closed_, tick_.closed);
-      if (waiting_.empty()) enqueue(0, Batch{.closed = closed_});
+      if (waiting_.empty()) send_watermark(closed_);
       nudge_after(kNudgeInterval);
     });
   }
@@ -288,7 +328,7 @@ class Core final : public SourceCore {
   void close_before(Pulse pulse) {
     if (pulse <= closed_ || waiting_.size() >= kMaxFlightParcels) return;
     closed_ = pulse;
-    enqueue(0, Batch{.closed = pulse});
+    send_watermark(pulse);
   }
 
   void stamp(Batch& batch) const {
@@ -317,6 +357,9 @@ class Core final : public SourceCore {
   /// The first has the sequence number after `settled_`, and the first `in_flight_` are on the
   /// link.
   std::deque<Waiting> waiting_;
+  /// The batches after those.
+  Joiner joiner_;
+  std::deque<Outcome> untold_;
   uint64_t settled_ = 0;
   uint64_t highest_sent_ = 0;
   uint64_t last_number_ = 0;

@@ -25,11 +25,11 @@ class Fields {
     }
   }
 
-  bool has(const char* key) const { return object_.contains(key); }
+  bool has(std::string_view key) const { return object_.contains(key); }
 
   /// Without a fallback, the key is required.
   template <class T>
-  T get(const char* key, std::optional<T> fallback = {}) const {
+  T get(std::string_view key, std::optional<T> fallback = {}) const {
     if (!has(key) && fallback) return *fallback;
     if (!has(key)) throw Error("'{}' is missing", key);
     const json& value = object_[key];
@@ -48,7 +48,7 @@ class Fields {
     return value.get<T>();
   }
 
-  const json& list(const char* key) const {
+  const json& list(std::string_view key) const {
     static const json none = json::array();
     if (has(key) && !object_[key].is_array()) throw Error("'{}' must be a list", key);
     return has(key) ? object_[key] : none;
@@ -90,8 +90,12 @@ void read_array(std::istream& input, std::vector<T>& array, size_t count) {
   if (!input) throw Error("the input ends in the middle of its events");
 }
 
+std::string text_of(const nlohmann::ordered_json& value) {
+  return value.dump(-1, ' ', false, json::error_handler_t::replace);
+}
+
 std::string line_of(const nlohmann::ordered_json& object) {
-  return object.dump(-1, ' ', false, json::error_handler_t::replace) + "\n";
+  return text_of(object) + "\n";
 }
 
 }  // namespace
@@ -114,8 +118,10 @@ std::optional<Batch> BatchReader::read() {
   }
   const json object =
       json::parse(line_.data(), line_.data() + input_.gcount() - (input_.eof() ? 0 : 1));
-  const Fields fields(object, {"pulse", "events", "pixels", "readings", "pulses", "closed", "jump",
-                               "cursor", "sign_off", "lost", "left_out", "omission", "late"});
+  static const std::vector<std::string_view> keys{
+      "pulse",  "events",   "pixels", "readings", "pulses",   "closed", "jump",
+      "cursor", "sign_off", "lost",   "left_out", "omission", "late"};
+  const Fields fields(object, keys);
   Batch batch;
   if (const auto events = fields.get<uint64_t>("events", 0); events > 0) {
     if (events > kMaxBatchEvents) throw Error("a batch holds at most {} events", kMaxBatchEvents);
@@ -153,10 +159,11 @@ std::string ready_line(const Standing& standing) {
 
 std::string outcome_line(const Outcome& outcome) {
   constexpr std::array kFates{"saved", "refused", "in_doubt"};
-  nlohmann::ordered_json line{
-      {"type", kFates.at(outcome.fate)}, {"batch", outcome.number}, {"events", outcome.events}};
-  if (outcome.fate != Outcome::kSaved) line["reason"] = outcome.reason;
-  return line_of(line);
+  const std::string reason =
+      outcome.fate == Outcome::kSaved ? "" : R"(,"reason":)" + text_of(outcome.reason);
+  // Building a JSON object would cost more than all else that a small batch needs.
+  return fmt::format("{{\"type\":\"{}\",\"batch\":{},\"events\":{}{}}}\n", kFates.at(outcome.fate),
+                     outcome.number, outcome.events, reason);
 }
 
 std::string failure_line(const std::string& reason) {

@@ -54,6 +54,13 @@ struct Source::State {
     }
   }
 
+  void hand_over() {
+    Lock lock(mutex);
+    std::vector<Batch> batches = std::exchange(sent, {});
+    lock.unlock();
+    for (Batch& batch : batches) core->send(std::move(batch));
+  }
+
   void on_ready(const Standing& given) {
     const Lock lock(mutex);
     standing = given;
@@ -62,6 +69,12 @@ struct Source::State {
 
   void on_outcome(const Outcome& outcome) {
     if (options.on_outcome) options.on_outcome(outcome);
+    if (options.after_outcomes && !std::exchange(among_outcomes, true)) {
+      env.post([this] {
+        among_outcomes = false;
+        options.after_outcomes();
+      });
+    }
     const Lock lock(mutex);
     buffered_bytes -= weights.front();
     weights.pop_front();
@@ -108,6 +121,8 @@ struct Source::State {
   std::optional<std::string> untold_loss;
   /// Of each batch without an outcome, whether or not the source's thread has it yet.
   std::deque<size_t> weights;
+  /// Those that the thread does not have yet. It is woken once for all of them.
+  std::vector<Batch> sent;
   size_t buffered_bytes = 0;
   uint64_t last_number = 0;
   SourceTotals totals;
@@ -116,6 +131,7 @@ struct Source::State {
   shell::RealEnv env;
   std::unique_ptr<SourceCore> core;
   bool stopping = false;
+  bool among_outcomes = false;
   std::thread thread;
 };
 
@@ -156,9 +172,8 @@ uint64_t Source::try_send(Batch& batch, Duration limit) {
   };
   if (!state.wait(lock, limit, has_room)) return 0;
   state.buffered_bytes += state.weights.emplace_back(weight_of(batch));
-  // Posting under the lock keeps the core's numbers in step with these.
-  state.env.post(
-      [&state, batch = std::move(batch)]() mutable { state.core->send(std::move(batch)); });
+  if (state.sent.empty()) state.env.post([&state] { state.hand_over(); });
+  state.sent.push_back(std::move(batch));
   return ++state.last_number;
 }
 

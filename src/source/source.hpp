@@ -38,6 +38,8 @@ class Source {
     /// Called on the source's thread, once for each batch, in order. It must not wait on the
     /// source. Without it, a batch that is not saved makes the next call that sends or waits throw.
     std::function<void(const Outcome&)> on_outcome;
+    /// Called on the same thread after the outcomes that came together, as for flushing a report.
+    std::function<void()> after_outcomes;
   };
 
   /// Joins as the source `name` of `instrument`. `cluster_file` is a `client.toml`.

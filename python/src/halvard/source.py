@@ -7,6 +7,8 @@ switching between ingests, and the guarantees are the same.
 from __future__ import annotations
 
 import contextlib
+import io
+import itertools
 import json
 import math
 import operator
@@ -30,6 +32,9 @@ __all__ = ["OpenPulse", "Outcome", "Source", "SourceError", "Standing"]
 
 MAX_BATCH_EVENTS = 4 << 20
 MAX_CURSOR_BYTES = 64 << 10
+_PIXEL_TYPE = np.dtype("<u4")
+_TOF_TYPE = np.dtype("<i4")
+_tells_of_saving = operator.methodcaller("startswith", b'{"type":"saved"')
 
 
 class SourceError(HalvardError):
@@ -78,7 +83,7 @@ def _finite(name: str, value: float) -> float:
     return float(value)
 
 
-def _column(name: str, values: ArrayLike, dtype: str) -> NDArray[Any]:
+def _column(name: str, values: ArrayLike, dtype: np.dtype[Any]) -> NDArray[Any]:
     """`values` as `dtype`, unless that would change one of them."""
     array = np.asarray(values)
     if array.ndim != 1:
@@ -86,7 +91,7 @@ def _column(name: str, values: ArrayLike, dtype: str) -> NDArray[Any]:
     if array.size and array.dtype != dtype:
         if array.dtype.kind not in "iu":
             raise TypeError(f"{name} must be integers, not {array.dtype}")
-        limits = np.iinfo(np.dtype(dtype))
+        limits = np.iinfo(dtype)
         if int(array.min()) < limits.min or int(array.max()) > limits.max:
             raise ValueError(f"{name} must be from {limits.min} to {limits.max}")
     return np.ascontiguousarray(array, dtype=dtype)
@@ -133,11 +138,12 @@ class Source:
             start_new_session=True,
         )
         self._input = cast(IO[bytes], self._process.stdin)
-        self._output = cast(IO[bytes], self._process.stdout)
+        self._output = cast(io.BufferedReader, self._process.stdout)
         self._timeout = timeout
         self._on_outcome = on_outcome
         self._sending = threading.RLock()
-        self._changed = threading.Condition()
+        self._lock = threading.RLock()
+        self._changed = threading.Condition(self._lock)
         self._unsettled: deque[int] = deque()
         self._settled = 0
         self._untold: BaseException | None = None
@@ -166,21 +172,27 @@ class Source:
         closed are saved and tallied as late, instead of being refused.
         """
         pulse = _whole("pulse", pulse)
-        columns = [_column("tofs_ns", tofs_ns, "<i4")]
+        columns = [_column("tofs_ns", tofs_ns, _TOF_TYPE)]
         count = len(columns[0])
         if pixels is not None:
-            columns.insert(0, _column("pixels", pixels, "<u4"))
+            columns.insert(0, _column("pixels", pixels, _PIXEL_TYPE))
             if len(columns[0]) != count:
                 raise ValueError(f"there are {len(columns[0])} pixels but {count} times of flight")
+        # Written by hand, since `json.dumps` would be a third of the cost of a small batch.
+        start = b'{"pulse":%d%b%b,"events":' % (
+            pulse,
+            b',"pixels":false' if pixels is None else b"",
+            b',"late":true' if late else b"",
+        )
         ending = self._ending(pulse if last else None, cursor)
+        end = b"," + json.dumps(ending).encode()[1:] if ending else b"}"
         with self._sending:
-            for first in range(0, max(count, 1), MAX_BATCH_EVENTS):
-                parts = [column[first : first + MAX_BATCH_EVENTS] for column in columns]
-                header = {"pulse": pulse, "events": len(parts[0]), "pixels": pixels is not None}
-                header |= {"late": True} if late else {}
-                final = first + MAX_BATCH_EVENTS >= count
-                number = self._send(header | ending if final else header, *parts)
-        return number
+            while count > MAX_BATCH_EVENTS:
+                parts = [column[:MAX_BATCH_EVENTS] for column in columns]
+                self._write([b"%b%d}\n" % (start, MAX_BATCH_EVENTS), *parts], MAX_BATCH_EVENTS)
+                columns = [column[MAX_BATCH_EVENTS:] for column in columns]
+                count -= MAX_BATCH_EVENTS
+            return self._write([b"%b%d%b\n" % (start, count, end), *columns], count)
 
     def send_pulse(
         self,
@@ -302,18 +314,20 @@ class Source:
             ending["cursor"] = cursor
         return ending
 
-    def _send(self, header: dict[str, Any], *columns: NDArray[Any], tell: bool = True) -> int:
-        line = json.dumps(header).encode() + b"\n"
+    def _send(self, header: dict[str, Any], tell: bool = True) -> int:
+        return self._write([json.dumps(header).encode() + b"\n"], 0, tell)
+
+    def _write(self, parts: list[Any], events: int, tell: bool = True) -> int:
         with self._sending:
-            with self._changed:
+            with self._lock:
                 if tell:
                     self._raise_untold()
                 if self._ended is not None or self._input.closed:
                     raise SourceError(self._ended or "the source is closed")
-                self._unsettled.append(header.get("events", 0))
+                self._unsettled.append(events)
                 number = self._settled + len(self._unsettled)
             try:
-                self._input.writelines([line, *(column.data for column in columns)])
+                self._input.writelines(parts)
                 self._input.flush()
             except BaseException as error:
                 # Part of a batch has gone out, so nothing can follow it.
@@ -332,17 +346,34 @@ class Source:
 
     def _listen(self) -> None:
         reason = None
+        unfinished = b""
         with self._output:
-            for line in (json.loads(text) for text in self._output if text.endswith(b"\n")):
-                if line["type"] == "failed":
-                    reason = line["reason"]
-                else:
-                    self._settle(line["type"], line.get("reason", ""))
+            while chunk := self._output.read1():
+                *lines, unfinished = (unfinished + chunk).split(b"\n")
+                for saved, run in itertools.groupby(lines, _tells_of_saving):
+                    if saved:
+                        self._settle_saved(len(list(run)))
+                        continue
+                    for line in map(json.loads, run):
+                        if line["type"] == "failed":
+                            reason = line["reason"]
+                        else:
+                            self._settle(line["type"], line["reason"])
         exit_reason = self._exit_reason()
         with self._changed:
             self._ended = reason or exit_reason
         while self._unsettled:
             self._settle("in_doubt", self._ended)
+
+    def _settle_saved(self, batches: int) -> None:
+        if self._on_outcome is not None:
+            for _ in range(batches):
+                self._settle("saved", "")
+            return
+        with self._changed:
+            self.saved_events += sum(self._unsettled.popleft() for _ in range(batches))
+            self._settled += batches
+            self._changed.notify_all()
 
     def _settle(self, fate: Literal["saved", "refused", "in_doubt"], reason: str) -> None:
         outcome = Outcome(self._settled + 1, fate, self._unsettled[0], reason)
