@@ -183,6 +183,12 @@ namespace {
 
 HWY_EXPORT(unpack_block);
 
+/// Clearing a new block would cost as much as packing a small batch.
+Block& scratch_block() {
+  thread_local Block block;
+  return block;
+}
+
 HWY_INLINE std::optional<Header> header_of(std::span<const uint8_t> blocks) {
   if (blocks.size() < sizeof(Header)) return std::nullopt;
   const auto header = load_bytes<Header>(blocks.data());
@@ -195,10 +201,14 @@ Bytes pack(std::span<const uint32_t> pixels, std::span<const int32_t> tofs_ns) {
   HALVARD_CHECK(pixels.empty() || pixels.size() == tofs_ns.size());
   if (tofs_ns.empty()) return {};
   Packer packer(tofs_ns.size(), find_clock(tofs_ns));
-  Block block;
+  Block& block = scratch_block();
   for (size_t first = 0; first < tofs_ns.size(); first += kBlockEvents) {
     block.events = std::min(kBlockEvents, tofs_ns.size() - first);
-    if (!pixels.empty()) std::copy_n(&pixels[first], block.events, block.pixels.begin());
+    if (pixels.empty()) {
+      std::fill_n(block.pixels.begin(), block.events, 0);
+    } else {
+      std::copy_n(&pixels[first], block.events, block.pixels.begin());
+    }
     std::copy_n(&tofs_ns[first], block.events, block.tofs_ns.begin());
     packer.add(block);
   }
@@ -243,7 +253,7 @@ bool unpack_next(std::span<const uint8_t>& blocks, Block& block) {
 
 bool unpack(std::span<const uint8_t> blocks, std::vector<uint32_t>& pixels,
             std::vector<int32_t>& tofs_ns) {
-  Block block;
+  Block& block = scratch_block();
   while (!blocks.empty()) {
     if (!unpack_next(blocks, block)) return false;
     pixels.insert(pixels.end(), block.pixels.begin(), block.pixels.begin() + block.events);

@@ -240,8 +240,10 @@ Packer::Packer(size_t events, std::optional<TickClock> clock)
 
 void Packer::add(Block& block) {
   // Repeating the last event changes neither a range nor an order.
-  const auto pad = [events = block.events](auto& values) {
-    std::fill(values.begin() + events, values.end(), values[events - 1]);
+  // Without a clock, nothing reads further than one row after the last.
+  const size_t end = clock_ ? kBlockEvents : std::min(kBlockEvents, block.events + 2 * kLanes);
+  const auto pad = [events = block.events, end](auto& values) {
+    std::fill(values.begin() + events, values.begin() + end, values[events - 1]);
   };
   pad(block.pixels);
   pad(block.tofs_ns);

@@ -16,8 +16,6 @@ from halvard.source import Source
 from harness.cluster import Cluster
 from harness.program import ROOT
 
-
-
 PULSE_EVENTS = 2_000_000
 PULSES = 10
 
@@ -38,10 +36,15 @@ def main(packet: int) -> None:
     try:
         cluster.start()
         words = [ROOT / "build/tests/packets_main", cluster.client_file, "powder", "bank1"]
-        print("C++   ", subprocess.check_output([*words, str(packet), str(PULSES)], text=True), end="")
+        print(
+            "C++   ", subprocess.check_output([*words, str(packet), str(PULSES)], text=True), end=""
+        )
 
         piped = b"".join(
-            json.dumps({"pulse": pulse, "events": len(ids)}).encode() + b"\n" + ids.tobytes() + tofs.tobytes()
+            json.dumps({"pulse": pulse, "events": len(ids)}).encode()
+            + b"\n"
+            + ids.tobytes()
+            + tofs.tobytes()
             for pulse in range(PULSES)
             for ids, tofs in packets
         )
@@ -49,7 +52,9 @@ def main(packet: int) -> None:
         start = time.monotonic()
         with path.open("rb") as file:
             words = [cluster.program, "send", "powder", "bank2"]
-            subprocess.run(words, stdin=file, stdout=subprocess.DEVNULL, env=cluster.env, check=True)
+            subprocess.run(
+                words, stdin=file, stdout=subprocess.DEVNULL, env=cluster.env, check=True
+            )
         report("pipe", start)
 
         with Source("powder", "bank3", cluster.client_file, program=cluster.program) as source:
