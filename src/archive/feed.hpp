@@ -21,6 +21,8 @@ class Feed {
   /// Two archives durably hold every entry before `end`. Each archiver that has to do with the
   /// stream calls it at its start and then at least once a second, and the highest counts.
   virtual void release(Offset end) = 0;
+  /// Two archives hold every entry before `end` just now. They may be released only later.
+  virtual void set_secured(Offset /*end*/) {}
   /// Whether it is short of room, so that all that can be released should be.
   virtual bool full() = 0;
 };

@@ -30,6 +30,7 @@ void StreamKeeper::advance(bool secure, std::optional<uint64_t> deletions) {
     on_duty ? follower_.follow(kept->begin) : follower_.stop();
     if (secure && on_duty) marks_.push_back({now, stream_.files.end()});
     if (on_duty) released_ = std::max(released_, releasable(kept->begin));
+    if (!on_duty) stream_.feed->set_secured({});
     if (!on_duty && !dropping_.waiting()) drop_surplus();
   }
   // The answer also brings what the check waits for.
@@ -47,6 +48,7 @@ Offset StreamKeeper::releasable(Offset kept_from) {
     aged_ = std::max(aged_, marks_.front().end);
   }
   const Offset safe = log::run_end(stream_.partners.held_twice(stream_.files.held()), kept_from);
+  stream_.feed->set_secured(safe);
   return stream_.feed->full() ? safe : std::min(safe, aged_);
 }
 

@@ -1,5 +1,6 @@
 #include "archive/stripe_feed.hpp"
 
+#include "base/planted.hpp"
 #include "events/blocks.hpp"
 #include "pieces/timing.hpp"
 
@@ -129,7 +130,7 @@ pieces::Fetcher::Ticket StripeFeed::fetch_piece(
 }
 
 void StripeFeed::release(Offset end) {
-  index_.raise({.end = end});
+  index_.raise({.end = planted(Bug::kReleasedUnarchived) ? index_.end() : end});
   if (index_.ready()) return;
   // This releases nothing, and asks where the source's stream ends.
   port_.release(stream_, {});

@@ -22,10 +22,12 @@ class StripeFeed final : public Feed {
                                       std::function<void(log::Entry)> on_entry) override;
   Pending fetch(store::OffsetRange range, log::OnFetched done) override;
   void release(Offset end) override;
+  void set_secured(Offset end) override { secured_ = end; }
   bool full() override;
 
   /// Takes what a log node knows, and returns what that may go by.
   pieces::Release exchange(const pieces::Release& known, bool full);
+  pieces::Progress progress() const { return index_.progress(secured_); }
 
  private:
   class Reader;
@@ -41,6 +43,7 @@ class StripeFeed final : public Feed {
   std::string stream_;
   uint32_t stripe_;
   StripeIndex index_;
+  Offset secured_;
   bool heard_ = false;
   Instant full_until_;
   Reader* reader_ = nullptr;

@@ -60,14 +60,25 @@ void StripeIndex::take(Offset offset, const Record& record) {
   if (is_next) on_piece_();
 }
 
+pieces::Mark StripeIndex::mark_before(Offset number) const {
+  while (number < end() && pieces_[number - begin()].gone) ++number;
+  if (number >= end()) return *read_;
+  const pieces::Mark next = pieces_[number - begin()].mark;
+  return {next.life, next.sequence - 1};
+}
+
+pieces::Progress StripeIndex::progress(Offset secured) const {
+  if (!read_) return {.secured = release_.through};
+  return {next_, std::max(release_.through, mark_before(std::max(secured, begin())))};
+}
+
 void StripeIndex::raise(const pieces::Release& known) {
   for (; !pieces_.empty() && (release_.end < known.end || pieces_.front().gone); ++release_.end) {
     pieces_.pop_front();
   }
   release_.raise(known);
   if (!read_) return;
-  const pieces::Mark next = pieces_.empty() ? *read_ : pieces_.front().mark;
-  release_.raise({.through = {next.life, next.sequence - (pieces_.empty() ? 0 : 1)}});
+  release_.raise({.through = mark_before(begin())});
   reader_->set_paused(ready_ && pieces_.size() >= kMaxPieces);
 }
 

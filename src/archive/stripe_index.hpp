@@ -43,11 +43,15 @@ class StripeIndex {
   /// Two archives hold the pieces before `known.end`.
   void raise(const pieces::Release& known);
   const pieces::Release& release() const { return release_; }
+  /// Two archives hold the pieces before `secured`.
+  pieces::Progress progress(Offset secured) const;
 
  private:
   void read_from(Offset offset);
   void take(Offset offset, const Record& record);
   void search_on();
+  /// The last batch before that of piece `number`, as far as it has read.
+  pieces::Mark mark_before(Offset number) const;
 
   log::Client& log_;
   std::string stream_;

@@ -46,7 +46,9 @@ pieces::Releases StripeService::exchange(const pieces::Releases& known) {
   pieces::Releases answer;
   for (const auto& [stripe, release] : known.stripes) {
     const auto feed = feeds_.find(stripe);
-    if (feed != feeds_.end()) answer.stripes[stripe] = feed->second->exchange(release, known.full);
+    if (feed == feeds_.end()) continue;
+    answer.stripes[stripe] = feed->second->exchange(release, known.full);
+    answer.progress[stripe] = feed->second->progress();
   }
   return answer;
 }

@@ -21,6 +21,9 @@ enum class Bug {
   kUnlistedDropped,
   kPieceByNumber,
   kNoHedge,
+  kReleasedUnarchived,
+  kLaggingArchiverTrusted,
+  kReplacedSourceTrusted,
 };
 
 /// Only test programs assign to this; the `halvard` program has no way to.

@@ -120,8 +120,10 @@ void Fetcher::ask_next(uint64_t id, Job& job) {
 
 void Fetcher::start_over(uint64_t id, Job& job) {
   // Asked in any other order, it may have moved from the keepers to the archives in between.
-  const bool gone =
-      !std::exchange(job.archives_first, false) && job.asked.empty() && job.unsure.empty();
+  // A keeper that this process has not heard of yet has not been asked at all.
+  const bool gone = !std::exchange(job.archives_first, false) && job.asked.empty() &&
+                    job.unsure.empty() &&
+                    keepers_in_order(job).size() == job.request.keepers.size();
   job.lacking.clear();
   job.unsure.clear();
   ask_next(id, job);

@@ -7,6 +7,7 @@
 #include "events/blocks.hpp"
 #include "pieces/names.hpp"
 #include "pieces/sender.hpp"
+#include "source/batch.hpp"
 
 namespace halvard::pieces {
 namespace {
@@ -21,7 +22,8 @@ constexpr size_t kLeastWeight = 4096;
 std::optional<log::Entry> entry_of(const Label& label, Bytes blocks) {
   std::optional<events::BlockIndex> index = events::index_blocks(blocks.span());
   if (!index || index->ends.size() != label.blocks || index->events != label.events ||
-      checksum(blocks.span()) != label.name.hash || label.name.mark.ends_life()) {
+      checksum(blocks.span()) != label.name.hash || blocks.size() > kMaxBatchBytes ||
+      label.name.mark.life == 0 || label.name.mark.ends_life()) {
     return std::nullopt;
   }
   return log::Entry{.offset = {label.name.mark.sequence},
@@ -112,8 +114,9 @@ void Journal::finish(const Name& name, bool synced, const Saved& saved) {
 
 Pending Journal::read(const Name& name, bool to_archive,
                       std::function<void(const log::Entry*)> done) {
-  if (const Unsettled* piece = find(name); piece != nullptr && piece->entry) {
-    done(is_piece(*piece->entry, name) ? &*piece->entry : nullptr);
+  if (const Unsettled* piece = find(name);
+      piece != nullptr && piece->entry && is_piece(*piece->entry, name)) {
+    done(&*piece->entry);
     return {};
   }
   const auto read = to_archive ? &store::Store::read_to_archive : &store::Store::read;

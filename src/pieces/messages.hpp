@@ -138,6 +138,15 @@ struct Release {
   }
 };
 
+/// How far an archiver has got with one stripe just now.
+struct Progress {
+  /// It has read so many of the source's records.
+  Offset records;
+  /// As `Release::through`, but without the wait that keeps pieces at hand for replays.
+  Mark secured;
+  MSGPACK_DEFINE(records, secured)
+};
+
 /// A log node tells an archiver what it knows of some stripes, and is answered in kind for those
 /// that the archiver follows. An archiver may ask a log node likewise.
 struct Releases {
@@ -146,7 +155,9 @@ struct Releases {
   std::map<std::string, Release> stripes;
   /// From a log node that is short of room.
   bool full = false;
-  MSGPACK_DEFINE(stripes, full)
+  /// From an archiver, for each of the stripes.
+  std::map<std::string, Progress> progress;
+  MSGPACK_DEFINE(stripes, full, progress)
 };
 
 }  // namespace halvard::pieces

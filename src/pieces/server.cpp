@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "pieces/cutting.hpp"
+#include "pieces/plan.hpp"
 #include "pieces/receipts.hpp"
 
 namespace halvard::pieces {
@@ -18,7 +19,8 @@ Server::Server(Env& env, store::Store& store, log::Roster roster)
     : env_(env),
       roster_(std::move(roster)),
       journal_(store),
-      trimmer_(env, roster_, store, journal_),
+      restart_(env, roster_),
+      trimmer_(env, roster_, store, journal_, restart_),
       callers_(env, std::bind_front(&Server::handle, this)),
       others_(env, {}) {}
 
@@ -51,7 +53,7 @@ void Server::watch(Callers::Id id, Link& link, const Watch& request) {
   std::erase_if(watchers,
                 [this](const auto& item) { return callers_.find(item.first) == nullptr; });
   watchers[id] = request.first.life;
-  trimmer_.expect(request.stream, {request.first.life, request.unsent - 1});
+  restart_.hear_source(request.stream, {request.first.life, request.unsent - 1});
   for (const Label& label : journal_.unsettled(request.stream, request.first)) {
     link.send(receipt_for(label, true));
   }
@@ -71,7 +73,8 @@ bool Server::put(Put request) {
   };
   if (label.name.stripe >= kMaxStripes || request.others.size() >= kCopies) return false;
   std::optional<log::Entry> entry = entry_of(label, request.blocks);
-  if (!entry) {
+  // Only an archiver can release a piece.
+  if (!entry || archivers_of(roster_, segment_of(label.name).stream).empty()) {
     send_receipt(label, false);
     return true;
   }
@@ -122,6 +125,7 @@ void Server::add_to(Report& report) const {
   add("pieces_refused_total", refused_);
   add("pieces_not_passed_on_total", not_passed_on_);
   trimmer_.add_to(report);
+  restart_.add_to(report);
 }
 
 }  // namespace halvard::pieces

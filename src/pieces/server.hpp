@@ -35,8 +35,12 @@ class Server {
   Env& env_;
   log::Roster roster_;
   Journal journal_;
+  RestartCheck restart_;
   Trimmer trimmer_;
-  log::RosterWatch roster_watch_{env_, roster_, [this] { trimmer_.note_own_stripes(); }};
+  log::RosterWatch roster_watch_{env_, roster_, [this] {
+                                   trimmer_.note_own_stripes();
+                                   restart_.forget_removed_streams();
+                                 }};
   Callers callers_;
   Links others_;
   /// By stream, the links that watch it, and for which life.

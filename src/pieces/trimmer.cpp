@@ -14,26 +14,19 @@ constexpr const char* kReleasesNote = "pieces/released";
 
 }  // namespace
 
-Trimmer::Trimmer(Env& env, const log::Roster& roster, store::Store& store, Journal& journal)
+Trimmer::Trimmer(Env& env, const log::Roster& roster, store::Store& store, Journal& journal,
+                 RestartCheck& restart)
     : env_(env),
       roster_(roster),
       store_(store),
       journal_(journal),
-      archivers_(env, {.on_message = [this](const Address&, const Message& message) {
-                   return dispatch(message, [this](const Releases& answer) {
-                     for (const auto& [stripe, release] : answer.stripes) {
-                       take(stripe, release);
-                     }
-                   });
+      restart_(restart),
+      archivers_(env, {.on_message = [this](const Address& archiver, const Message& message) {
+                   return dispatch(message,
+                                   [&](const Releases& answer) { take(archiver, answer); });
                  }}) {
   if (const auto note = store.notes().find(kReleasesNote); note != store.notes().end()) {
     known_ = decode<decltype(known_)>(note->second).value_or(known_);
-  }
-  for (const auto& [stream, layout] : roster.layouts) {
-    if (std::ranges::count(layout.hosts, env.address()) == 0) continue;
-    for (uint32_t stripe = 0; stripe < layout.stripes.size(); ++stripe) {
-      doubts_[stream].stripes.insert(stripe_stream(stream, stripe));
-    }
   }
   note_own_stripes();
   asking_ = env.after({}, [this] { ask(); });
@@ -46,11 +39,6 @@ void Trimmer::note_own_stripes() {
       known_[stripe_stream(stream, stripe)];
     }
   }
-}
-
-void Trimmer::expect(const std::string& stream, Mark last) {
-  const auto doubt = doubts_.find(stream);
-  if (doubt != doubts_.end() && !doubt->second.last) doubt->second.last = last;
 }
 
 Releases Trimmer::known(const Releases& asked) const {
@@ -67,9 +55,7 @@ void Trimmer::ask() {
   if (std::exchange(unsaved_, false)) store_.set_note(kReleasesNote, encode(known_));
   std::map<std::string, Release> stripes = known_;
   for (const std::string& stripe : journal_.stripes()) stripes[stripe];
-  for (const auto& [stream, doubt] : doubts_) {
-    for (const std::string& stripe : doubt.stripes) stripes[stripe];
-  }
+  for (const std::string& stripe : restart_.stripes()) stripes[stripe];
   std::map<Address, Releases> requests;
   for (const auto& [stripe, release] : stripes) {
     for (const Address& archiver : archivers_of(roster_, stripe)) {
@@ -82,22 +68,19 @@ void Trimmer::ask() {
   }
 }
 
-void Trimmer::take(const std::string& stripe, const Release& release) {
-  const std::string stream(listing_stream(stripe));
-  journal_.settle(stream, release.settled);
-  journal_.release(stripe, planted(Bug::kUnlistedDropped) ? Mark::end_of(release.settled.life)
-                                                          : release.through);
-  if (const auto known = known_.find(stripe); known != known_.end()) {
-    unsaved_ = unsaved_ || release.end > known->second.end;
-    known->second.raise(release);
+void Trimmer::take(const Address& archiver, const Releases& answer) {
+  for (const auto& [stripe, release] : answer.stripes) {
+    journal_.settle(std::string(listing_stream(stripe)), release.settled);
+    journal_.release(stripe, planted(Bug::kUnlistedDropped) ? Mark::end_of(release.settled.life)
+                                                            : release.through);
+    if (const auto known = known_.find(stripe); known != known_.end()) {
+      unsaved_ = unsaved_ || release.end > known->second.end;
+      known->second.raise(release);
+    }
+    if (const auto progress = answer.progress.find(stripe); progress != answer.progress.end()) {
+      restart_.hear_archiver(archiver, stripe, release.settled, progress->second);
+    }
   }
-
-  const auto found = doubts_.find(stream);
-  if (found == doubts_.end()) return;
-  Doubt& doubt = found->second;
-  if (!doubt.last && release.settled.ends_life()) doubt.last = release.settled;
-  if (doubt.last && release.through >= *doubt.last) doubt.stripes.erase(stripe);
-  if (doubt.stripes.empty()) doubts_.erase(found);
 }
 
 void Trimmer::add_to(Report& report) const {
@@ -105,7 +88,6 @@ void Trimmer::add_to(Report& report) const {
       std::ranges::count_if(store_.segments(), [this](const store::SegmentId& segment) {
         return is_stripe(segment.stream) && !store_.held(segment).empty();
       }));
-  report.metrics["pieces_unconfirmed_streams"] = static_cast<double>(doubts_.size());
 }
 
 }  // namespace halvard::pieces

@@ -1,0 +1,166 @@
+#include "pieces/simulation.hpp"
+
+#include <gtest/gtest.h>
+#include <spdlog/spdlog.h>
+
+#include "base/planted.hpp"
+#include "pieces/links.hpp"
+#include "pieces/site.hpp"
+
+namespace halvard::pieces {
+namespace {
+
+class PieceSimulation : public testing::Test {
+ protected:
+  PieceSimulation() { spdlog::set_level(spdlog::level::off); }
+  ~PieceSimulation() override { planted_bug = Bug::kNone; }
+};
+
+TEST_F(PieceSimulation, EveryAcknowledgedEventKeepsItsCopiesAndIsCountedOnce) {
+  std::map<std::string, uint64_t> seen;
+  for (uint64_t seed = 0; seed < 16; ++seed) {
+    const SimulationOutcome outcome = simulate(seed);
+    EXPECT_EQ(outcome.violations, std::vector<std::string>{})
+        << "run `pieces_seeds_main " << seed << "`";
+    for (const auto& [kind, count] : outcome.seen) seen[kind] += count;
+  }
+  for (const char* kind : {"source dies",
+                           "replaced source wakes",
+                           "source reaches no log node",
+                           "disks are slow",
+                           "reader restarts",
+                           "ingest restarts",
+                           "host loses power",
+                           "host is cut off one way",
+                           "host is paused",
+                           "host is slow",
+                           "disks are empty",
+                           "disks are old",
+                           "pieces are damaged",
+                           "repair",
+                           "refusal",
+                           "batch as pieces",
+                           "batch inline",
+                           "hedge",
+                           "piece rerouted",
+                           "read from an archive"}) {
+    EXPECT_GT(seen[kind], 0U) << "never happened: " << kind;
+  }
+}
+
+TEST_F(PieceSimulation, CatchesEachBugThatCostsACopy) {
+  for (const Bug bug : {Bug::kListedWithOneReceipt, Bug::kReceiptBeforeSync, Bug::kUnlistedDropped,
+                        Bug::kReleasedUnarchived}) {
+    planted_bug = bug;
+    bool caught = false;
+    for (uint64_t seed = 0; seed < 40 && !caught; ++seed) {
+      const std::vector<std::string> violations = simulate(seed).violations;
+      caught = !violations.empty() && violations.front().starts_with("acknowledged events are on");
+    }
+    EXPECT_TRUE(caught) << "bug " << static_cast<int>(bug);
+  }
+}
+
+/// Whether batches are still saved while the source cannot reach one host, before it gives the link
+/// up.
+bool goes_around_a_silent_host() {
+  Site site(1, 6, 100);
+  site.world().run_for(1s);
+  const size_t before = site.acknowledged();
+  site.world().cut(site.source(), site.layout().stripes[0].keepers[0]);
+  return site.world().run_until([&] { return site.acknowledged() > before + 10; },
+                                Links::kSilenceLimit / 2);
+}
+
+TEST_F(PieceSimulation, ALatePieceIsSentElsewhere) {
+  EXPECT_TRUE(goes_around_a_silent_host());
+  planted_bug = Bug::kNoHedge;
+  EXPECT_FALSE(goes_around_a_silent_host());
+}
+
+bool is_unconfirmed(Site& site) {
+  Report report = site.logs().report(0);
+  EXPECT_TRUE(report.metrics["pieces_unconfirmed_streams"] == 0 || !report.problems.empty());
+  return report.metrics["pieces_unconfirmed_streams"] > 0;
+}
+
+void lose_log_disk(Site& site) {
+  site.logs().replace_disk(0);
+  site.world().restart(site.logs().address(0));
+}
+
+/// The source has receipts from the lost disk, and can show them to nobody yet.
+bool waits_for_the_present_life() {
+  Site site(1, 6, 400);
+  sim::World& world = site.world();
+  world.run_for(1s);
+  const Address replaced = site.source();
+  for (const char* ingest : {"sim/ingest-0", "sim/ingest-1"}) world.cut(replaced, ingest);
+  world.set_paused(replaced, true);
+  site.replace_source();
+  world.run_for(1s);
+  for (const char* ingest : {"sim/ingest-0", "sim/ingest-1"}) world.cut(site.source(), ingest);
+  world.run_for(300ms);
+  world.set_paused(site.source(), true);
+  lose_log_disk(site);
+  for (const char* ingest : {"sim/ingest-0", "sim/ingest-1"}) world.cut(ingest, replaced);
+  world.set_paused(replaced, false);
+  world.run_for(8s);
+  const bool waited = is_unconfirmed(site);
+  world.heal();
+  EXPECT_TRUE(world.run_until([&] { return !is_unconfirmed(site); }, 8s));
+  return waited;
+}
+
+TEST_F(PieceSimulation, AReplacedSourceCannotEndARepair) {
+  EXPECT_TRUE(waits_for_the_present_life());
+  planted_bug = Bug::kReplacedSourceTrusted;
+  EXPECT_FALSE(waits_for_the_present_life());
+}
+
+/// The archivers last saw the source's life end. A new life has had pieces listed since.
+bool waits_for_a_lagging_archiver() {
+  Site site(1, 6, 20);
+  sim::World& world = site.world();
+  EXPECT_TRUE(world.run_until([&] { return site.acknowledged() == 20; }, 5s));
+  world.run_for(5s);
+  const log::Roster& roster = site.logs().roster();
+  for (const Address& archiver : roster.archivers) {
+    for (size_t node = 1; node < roster.logs.size(); ++node) world.cut(roster.logs[node], archiver);
+  }
+  world.kill(roster.logs[0]);
+  const uint64_t before = site.seen()["batch as pieces"];
+  site.replace_source();
+  world.run_for(3s);
+  EXPECT_GT(site.seen()["batch as pieces"], before);
+  // Its own copy of the stream would bring the archivers up to date.
+  site.logs().disk(0).space = store::Space::kFull;
+  lose_log_disk(site);
+  world.run_for(2s);
+  const bool waited = is_unconfirmed(site);
+  site.logs().disk(0).space = store::Space::kPlenty;
+  world.heal();
+  EXPECT_TRUE(world.run_until([&] { return !is_unconfirmed(site); }, 15s));
+  return waited;
+}
+
+TEST_F(PieceSimulation, ALaggingArchiverCannotEndARepair) {
+  EXPECT_TRUE(waits_for_a_lagging_archiver());
+  planted_bug = Bug::kLaggingArchiverTrusted;
+  EXPECT_FALSE(waits_for_a_lagging_archiver());
+}
+
+TEST_F(PieceSimulation, ARepairEndsThoughTheSourceNeverReachesTheHost) {
+  Site site(1, 6, 700);
+  site.world().run_for(1s);
+  site.world().cut(site.source(), site.logs().address(0));
+  lose_log_disk(site);
+  site.world().run_for(5s);
+  EXPECT_TRUE(is_unconfirmed(site));
+  site.world().run_for(26s);
+  EXPECT_LT(site.acknowledged(), 700U);
+  EXPECT_FALSE(is_unconfirmed(site));
+}
+
+}  // namespace
+}  // namespace halvard::pieces

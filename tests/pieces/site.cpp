@@ -1,0 +1,321 @@
+#include "pieces/site.hpp"
+
+#include "archive/archiver.hpp"
+#include "archive/directory.hpp"
+#include "events/blocks.hpp"
+#include "ingest/ingest.hpp"
+#include "instrument/load.hpp"
+#include "instrument/names.hpp"
+#include "log/slicing.hpp"
+#include "pieces/names.hpp"
+#include "pieces/plan.hpp"
+#include "source/core.hpp"
+#include "source/protocol.hpp"
+#include "windows/event_reader.hpp"
+
+namespace halvard::pieces {
+namespace {
+
+constexpr std::string_view kOneBank = R"(
+[[instrument]]
+name = "sim"
+pulse_hz = 20
+window_pulses = 2
+barrier_pulses = 10
+moderator_distance = 8
+processes = { workers = 12, nodes = 6, mergers = 0 }
+bank = [{ name = "bank", width = 64, height = 64, first_id = 1, distance = 1, two_theta = [40, 80] }]
+histogram = [{ name = "image" }]
+)";
+constexpr SourceIndex kDetector = 1;
+
+std::vector<Address> archivers_for(size_t hosts) {
+  std::vector<Address> archivers;
+  for (uint32_t host = 0; host < hosts; ++host) archivers.push_back(process_name("archiver", host));
+  return archivers;
+}
+
+/// A stripe is archived on the hosts of its keepers.
+void plan_site(log::Roster& roster, const Instrument& instrument) {
+  roster.secret = "secret";
+  plan_stripes(roster, instrument, {}, 0);
+  const std::string stream = instrument.stream_of(kDetector);
+  Layout& layout = roster.layouts.at(stream);
+  layout.least_piece_bytes = 1;
+  for (uint32_t stripe = 0; stripe < layout.stripes.size(); ++stripe) {
+    for (const Address& keeper : layout.stripes[stripe].keepers) {
+      roster.keepers[stripe_stream(stream, stripe)].push_back(
+          roster.archivers.at(std::ranges::find(roster.logs, keeper) - roster.logs.begin()));
+    }
+  }
+  roster.keepers[stream] = {roster.archivers.end() - kCopies, roster.archivers.end()};
+}
+
+std::vector<uint64_t> checksums_of(const Bytes& blocks) {
+  std::vector<uint64_t> checksums;
+  const std::vector<uint32_t> ends = events::index_blocks(blocks.span()).value().ends;
+  for (uint32_t block = 0; block < ends.size(); ++block) {
+    checksums.push_back(checksum(log::blocks_between(blocks, ends, block, block + 1).span()));
+  }
+  return checksums;
+}
+
+}  // namespace
+
+/// One process of a source. It plays from the cursor that the log gives it.
+class Site::Player {
+ public:
+  Player(Env& env, Site& site, SourceIndex source)
+      : env_(env),
+        site_(site),
+        source_(source),
+        batches_(source == kDetector ? site.events_ : site.timing_) {
+    open();
+  }
+
+ private:
+  void open() {
+    const Instrument& instrument = site_.instrument_;
+    core_ = make_source_core(
+        env_, {.name = instrument.sources[source_].name, .ingests = ingest_addresses(instrument)},
+        {.on_ready = [this](const Standing& standing) { resume(standing); },
+         .on_outcome =
+             [this](const Outcome& outcome) {
+               if (source_ != kDetector) return;
+               if (outcome.fate == Outcome::kSaved)
+                 site_.saved_.insert(first_ + outcome.number - 1);
+               if (outcome.reason.ends_with("holds no pulse")) ++site_.seen_["refusal"];
+             },
+         .on_failed =
+             [this](const std::string& /*reason*/) {
+               timer_.cancel();
+               if (env_.address() == site_.source_)
+                 timer_ = env_.after(kPeriod, [this] { open(); });
+             }});
+  }
+
+  void resume(const Standing& standing) {
+    // Opening joined it again, so it signs off again.
+    first_ = next_ = std::min(decode<size_t>(standing.cursor).value_or(0), batches_.size() - 1);
+    play();
+  }
+
+  void play() {
+    while (next_ < batches_.size() && site_.start_ + kPeriod * next_ <= env_.now()) {
+      core_->send(batches_[next_++]);
+    }
+    if (next_ < batches_.size()) timer_ = env_.after(kPeriod, [this] { play(); });
+  }
+
+  Env& env_;
+  Site& site_;
+  SourceIndex source_;
+  const std::vector<Batch>& batches_;
+  size_t first_ = 0;
+  size_t next_ = 0;
+  std::unique_ptr<SourceCore> core_;
+  Pending timer_;
+};
+
+/// Each life reads all the detector's shares from the start, as nodes and replays do.
+struct Site::Reader {
+  Reader(Env& env, Site& site) : context(env, site.instrument_, site.logs_.roster()) {
+    site.counted_.clear();
+    log::ReadOptions options{
+        .stream = site.stream_,
+        .from = Offset{},
+        .slice = {.share_count = site.layout().shares},
+        .on_gone = [&site](const std::string& sentence) { site.violations_.push_back(sentence); }};
+    for (Share share; share.value < site.layout().shares; ++share) {
+      options.slice.shares.push_back(share);
+    }
+    reader.emplace(
+        context, options, Pulse{},
+        [&site](Offset /*offset*/, const Record& record, const EventReader::Parts& parts) {
+          for (const std::vector<Bytes>& runs : parts) {
+            for (const Bytes& run : runs) count(site, record.pulse, run);
+          }
+        });
+  }
+
+  static void count(Site& site, Pulse pulse, const Bytes& blocks) {
+    for (const uint64_t block : checksums_of(blocks)) {
+      const auto batch = site.batch_of_.find(block);
+      if (batch == site.batch_of_.end() || site.events_[batch->second].pulse != pulse) {
+        site.violations_.push_back(fmt::format("pulse {} has events that are not its own", pulse));
+      } else if (!site.counted_.insert(block).second) {
+        site.violations_.push_back(fmt::format("events of pulse {} are counted twice", pulse));
+      }
+    }
+  }
+
+  Context context;
+  std::optional<EventReader> reader;
+};
+
+Site::Site(uint64_t seed, size_t hosts, size_t batches)
+    : instrument_(parse_instrument(kOneBank)),
+      stream_(instrument_.stream_of(kDetector)),
+      world_(seed),
+      logs_(world_, hosts, archivers_for(hosts),
+            [this](log::Roster& roster) { plan_site(roster, instrument_); }),
+      start_(world_.now() + 1s) {
+  write_script(batches);
+  add_archivers();
+  for (const Address& address : ingest_addresses(instrument_)) {
+    world_.add(address, [this](Env& env) {
+      return std::shared_ptr<Role>(make_ingest(env, instrument_, logs_.roster()));
+    });
+  }
+  world_.add("timing",
+             [this](Env& env) { return std::make_shared<Player>(env, *this, kTimingSource); });
+  world_.add(kReader, [this](Env& env) { return std::make_shared<Reader>(env, *this); });
+  replace_source();
+  world_.run_for(start_ - world_.now());
+}
+
+void Site::write_script(size_t batches) {
+  std::vector<uint32_t> pixels(8);
+  std::vector<int32_t> tofs(pixels.size());
+  for (size_t index = 0; index < batches; ++index) {
+    const Pulse pulse{1000 + index};
+    const bool last = index + 1 == batches;
+    Batch batch{.pulse = pulse, .closed = pulse + 1, .cursor = encode(index + 1), .sign_off = last};
+    timing_.emplace_back(batch).pulses = {{pulse, static_cast<int64_t>(index), 0.25}};
+    const bool refused = !last && world_.below(16) == 0;
+    if (refused) batch.lost = {{pulse, pulse}};
+    std::vector<Bytes> blocks(1 + world_.below(16));
+    for (Bytes& block : blocks) {
+      for (uint32_t& pixel : pixels) pixel = static_cast<uint32_t>(1 + world_.below(4096));
+      for (int32_t& tof : tofs) tof = static_cast<int32_t>(world_.below(16'000'000));
+      block = events::pack(pixels, tofs);
+      if (!refused) batch_of_[checksum(block.span())] = index;
+    }
+    batch.blocks = Bytes::join(blocks);
+    batch.checksum = checksum_of(batch);
+    events_.push_back(std::move(batch));
+  }
+}
+
+void Site::add_archivers() {
+  for (size_t host = 0; host < logs_.size(); ++host) {
+    archives_.push_back(std::make_shared<sim::MemoryFileSystem>());
+    const Address& address = logs_.roster().archivers[host];
+    world_.add(address, [this, host](Env& env) {
+      archives_[host] = archives_[host]->after_power_cut(env.random());
+      return std::shared_ptr<Role>(archive::make_archiver(env, {.directory = "archive",
+                                                                .instruments = {instrument_},
+                                                                .roster = logs_.roster(),
+                                                                .file_system = archives_[host]}));
+    });
+    world_.tamper(address, [this](const Message& message) {
+      std::ignore = dispatch(message, [this](const Fetched& answer) {
+        if (!answer.parts.empty()) ++seen_["read from an archive"];
+      });
+    });
+  }
+}
+
+std::vector<Address> Site::processes_on(size_t host) const {
+  return {logs_.address(host), logs_.roster().archivers[host]};
+}
+
+void Site::replace_source() {
+  source_ = fmt::format("source-{}", seen_["source"]++);
+  world_.add(source_, [this](Env& env) { return std::make_shared<Player>(env, *this, kDetector); });
+  world_.tamper(source_, std::bind_front(&Site::observe_source, this));
+}
+
+void Site::observe_source(const Message& message) {
+  std::ignore = dispatch(
+      message,
+      [this](const Put& put) {
+        const Name& name = put.label.name;
+        const auto [first, is_new] = sent_.try_emplace({name.mark, name.stripe}, world_.now());
+        // Otherwise the loss of a link may be why it is sent again.
+        const auto is_alive = [this](const Address& host) {
+          return world_.find<void>(host) != nullptr;
+        };
+        if (!is_new && world_.now() - first->second < 100ms &&
+            std::ranges::all_of(layout().hosts, is_alive))
+          ++seen_["hedge"];
+        for (const Address& host : put.others) {
+          if (std::ranges::count(layout().stripes[name.stripe].keepers, host) == 0) {
+            ++seen_["piece rerouted"];
+          }
+        }
+      },
+      [this](const source::Parcel& parcel) {
+        ++seen_[parcel.batch.blocks.empty() ? "batch as pieces" : "batch inline"];
+      });
+}
+
+Site::Disks Site::copy_disks(size_t host) {
+  return {logs_.disk(host).contents, archives_[host]->after_power_cut(0)};
+}
+
+void Site::replace_disks(size_t host, Disks disks) {
+  logs_.replace_disk(host, std::move(disks.log));
+  world_.kill(logs_.roster().archivers[host], true);
+  archives_[host] = std::move(disks.archive);
+}
+
+std::set<uint64_t> Site::blocks_on(size_t host) {
+  std::set<uint64_t> blocks;
+  const auto add = [&](const log::Entry& entry) {
+    for (const uint64_t block : checksums_of(entry.body)) blocks.insert(block);
+  };
+  const sim::Disk& disk = logs_.disk(host);
+  for (const auto& [segment, entries] : disk.contents.entries) {
+    for (const auto& [offset, entry] : entries) {
+      if (segment.stream.starts_with(stream_) && disk.holds(segment, offset)) add(entry);
+    }
+  }
+  const log::Roster& roster = logs_.roster();
+  const auto directory = archive::open_directory(archives_[host]->after_power_cut(0), "archive",
+                                                 roster.keepers, roster.archivers[host], {});
+  for (const auto& [name, files] : directory->streams) {
+    for (const store::OffsetRange& range : files->held()) {
+      for (Offset next = range.begin; next < range.end;) {
+        const std::vector<log::Entry> entries = files->read(next, size_t{1} << 20);
+        std::ranges::for_each(entries, add);
+        next = entries.empty() ? next + 1 : entries.back().end();
+      }
+    }
+  }
+  return blocks;
+}
+
+size_t Site::fewest_copies() {
+  std::map<uint64_t, size_t> copies;
+  for (size_t host = 0; host < logs_.size(); ++host) {
+    for (const uint64_t block : blocks_on(host)) ++copies[block];
+  }
+  size_t fewest = logs_.size();
+  for (const auto& [block, batch] : batch_of_) {
+    if (batch < acknowledged()) fewest = std::min(fewest, copies[block]);
+  }
+  return fewest;
+}
+
+bool Site::is_clean() {
+  for (size_t host = 0; host < logs_.size(); ++host) {
+    const Role* const archiver = world_.find<Role>(logs_.roster().archivers[host]);
+    if (archiver == nullptr || world_.find<void>(logs_.address(host)) == nullptr ||
+        !logs_.report(host).problems.empty() || !archiver->report().problems.empty()) {
+      return false;
+    }
+  }
+  return true;
+}
+
+bool Site::journals_are_empty() {
+  for (size_t host = 0; host < logs_.size(); ++host) {
+    for (const auto& [segment, entries] : logs_.disk(host).contents.entries) {
+      if (is_stripe(segment.stream)) return false;
+    }
+  }
+  return true;
+}
+
+}  // namespace halvard::pieces
