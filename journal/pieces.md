@@ -39,7 +39,7 @@ watermark.
 gets a piece listed with one copy. Recording each boot in each stream would take 4,600 orders when 48 hosts start, and a
 takeover of every idle stream. Having the host copy unsettled pieces from its peers fails if the other copy is still on its
 way. So the source, which holds the receipts, tells the host how far it had sent when it connects again, and the host is
-repaired when that much is released.
+repaired when that much is released. That alone was unsound: [pieces-proof.md](pieces-proof.md) has the mended rule.
 
 ## Inline as the last resort
 
