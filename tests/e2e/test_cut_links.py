@@ -44,8 +44,8 @@ def network():
 
 
 @pytest.fixture
-def experiment(network, start_cluster):
-    """`examples/small.toml` in mid-run on 11 hosts, with its sources and viewers on another."""
+def spread(network, start_cluster):
+    """`examples/small.toml` on 11 hosts, with its sources and viewers on another."""
     text = PLACEMENT + (ROOT / "examples" / "small.toml").read_text()
     cluster = start_cluster(text=text, up=False)
     halvard("init", cluster.config)
@@ -59,8 +59,12 @@ def experiment(network, start_cluster):
             cluster.start("--host", WEBS[0])
         stack.enter_context(network.inside(CLIENTS))
         cluster.process("root", state="leader")
-        experiment = Experiment(cluster)
-        stack.callback(experiment.close)
+        yield cluster
+
+
+@pytest.fixture
+def experiment(spread):
+    with contextlib.closing(Experiment(spread)) as experiment:
         yield experiment.start()
 
 
@@ -129,3 +133,11 @@ def test_the_sources_and_viewers_are_cut_off_from_everything(experiment, network
     with experiment.fault(), network.cut([(CLIENTS, "all"), ("all", CLIENTS)]):
         time.sleep(4)
     experiment.finish()
+
+
+def test_a_source_that_reaches_no_log_node_saves_everything_inline(spread, network):
+    with network.cut([(CLIENTS, store) for store in STORES]):
+        ledger = spread.generate(1, rate="4M")
+    spread.check_run(1, ledger)
+    logs = spread.status("log", metrics=True)
+    assert [one["metrics"]["pieces_received_bytes_total"] for one in logs] == [0, 0, 0]

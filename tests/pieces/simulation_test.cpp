@@ -4,6 +4,7 @@
 #include <spdlog/spdlog.h>
 
 #include "base/planted.hpp"
+#include "ingest/commands.hpp"
 #include "pieces/links.hpp"
 #include "pieces/site.hpp"
 
@@ -78,6 +79,10 @@ TEST_F(PieceSimulation, ALatePieceIsSentElsewhere) {
   EXPECT_FALSE(goes_around_a_silent_host());
 }
 
+std::vector<Address> ingests() {
+  return {"sim/ingest-0", "sim/ingest-1"};
+}
+
 bool is_unconfirmed(Site& site) {
   Report report = site.logs().report(0);
   EXPECT_TRUE(report.metrics["pieces_unconfirmed_streams"] == 0 || !report.problems.empty());
@@ -95,15 +100,15 @@ bool waits_for_the_present_life() {
   sim::World& world = site.world();
   world.run_for(1s);
   const Address replaced = site.source();
-  for (const char* ingest : {"sim/ingest-0", "sim/ingest-1"}) world.cut(replaced, ingest);
+  for (const Address& ingest : ingests()) world.cut(replaced, ingest);
   world.set_paused(replaced, true);
   site.replace_source();
   world.run_for(1s);
-  for (const char* ingest : {"sim/ingest-0", "sim/ingest-1"}) world.cut(site.source(), ingest);
+  for (const Address& ingest : ingests()) world.cut(site.source(), ingest);
   world.run_for(300ms);
   world.set_paused(site.source(), true);
   lose_log_disk(site);
-  for (const char* ingest : {"sim/ingest-0", "sim/ingest-1"}) world.cut(ingest, replaced);
+  for (const Address& ingest : ingests()) world.cut(ingest, replaced);
   world.set_paused(replaced, false);
   world.run_for(8s);
   const bool waited = is_unconfirmed(site);
@@ -120,19 +125,24 @@ TEST_F(PieceSimulation, AReplacedSourceCannotEndARepair) {
 
 /// The archivers last saw the source's life end. A new life has had pieces listed since.
 bool waits_for_a_lagging_archiver() {
-  Site site(1, 6, 20);
+  Site site(1, 6, 1000);
   sim::World& world = site.world();
-  EXPECT_TRUE(world.run_until([&] { return site.acknowledged() == 20; }, 5s));
+  world.run_for(1s);
+  world.kill(site.source());
+  const auto commands = make_command_client(world.add_client("operator"), ingests());
+  const Pending closing =
+      commands->send({.kind = Command::Kind::kCloseSource, .name = "bank"},
+                     [](const CommandReply& reply) { EXPECT_EQ(reply.error, ""); });
   world.run_for(5s);
   const log::Roster& roster = site.logs().roster();
   for (const Address& archiver : roster.archivers) {
     for (size_t node = 1; node < roster.logs.size(); ++node) world.cut(roster.logs[node], archiver);
   }
   world.kill(roster.logs[0]);
-  const uint64_t before = site.seen()["batch as pieces"];
+  const size_t before = site.acknowledged();
   site.replace_source();
   world.run_for(3s);
-  EXPECT_GT(site.seen()["batch as pieces"], before);
+  EXPECT_GT(site.acknowledged(), before);
   // Its own copy of the stream would bring the archivers up to date.
   site.logs().disk(0).space = store::Space::kFull;
   lose_log_disk(site);

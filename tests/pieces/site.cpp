@@ -95,8 +95,8 @@ class Site::Player {
   }
 
   void resume(const Standing& standing) {
-    // Opening joined it again, so it signs off again.
-    first_ = next_ = std::min(decode<size_t>(standing.cursor).value_or(0), batches_.size() - 1);
+    first_ = next_ = decode<size_t>(standing.cursor).value_or(0);
+    if (source_ == kDetector && first_ > 0) site_.saved_.insert(first_ - 1);
     play();
   }
 
