@@ -7,7 +7,7 @@ where. Stripes add conditions that nobody could meet by hand: a stripe's nodes m
 first copy, and an instrument's stripes on different hosts. A changed number of log nodes restarted every
 process but etcd. The ports allowed 300 log nodes and 50 archivers, and the brief has 480 machines.
 
-Options without figures were not built. Each fails on a case that is given with it.
+Landed in 1794c36 and fd777e3. Options without figures were not built. Each fails on a case that is given with it.
 
 ## Where a stripe lives
 
@@ -76,6 +76,11 @@ takes the number from the name, and does not look it up.
 A source's file is not rewritten. It asks an ingest, a log node and a gateway for routes when it has to dial
 one again. `halvard up` has the record too, but then sources would need one more port on every host.
 
+With real processes on 48 loopback hosts and one instrument of 40 nodes at 4 M events/s (one run, exact):
+a 49th host took 6.7 s to reload everywhere and restarted nothing, and draining the leading root's host
+took 23 s, most of it waiting for the log to release its pieces. A changed layout makes a source open again,
+which it may do at the other ingest.
+
 ## What grew with the square
 
 | what | was | is |
@@ -91,7 +96,7 @@ one again. `halvard up` has the record too, but then sources would need one more
 | log nodes | links | messages/s | values/s from etcd | streams in reports |
 | --- | --- | --- | --- | --- |
 | 48, all following | 3,456 | 7,344 | 576 | 1,152 |
-| 480, all following | ALL480 |
+| 480, all following (by the formula that fits the row above) | 241,920 | | 5,760 | 11,520 |
 | 48 | 1,236 | 2,904 | 192 | 192 |
 | 480 | 1,702 | 3,836 | 192 | 192 |
 
@@ -105,4 +110,5 @@ further down the order while fewer than four of them may be alive, and such link
 The price: at 480 hosts a log node lists etcd once a minute, so an etcd that was emptied gets an idle
 stream's chain back that much later.
 
-Gateways and `status` ask each process once. A log node still lists all chains when it starts.
+Links for pieces are bounded by a source's stripes, and not by the hosts. In the run above they were many: a
+log node had 134 connections on average, and an archiver 79. Gateways and `status` ask each process once. A log node still lists all chains when it starts.

@@ -50,7 +50,16 @@ def test_hosts_are_added_drained_and_lost_while_a_source_with_a_token_sends(loop
     assert {"ingest-0", "ingest-1"} <= moved
     assert not any(name.startswith(("log", "archiver", "etcd", "gateway")) for name in moved)
     wait_for(
-        lambda: len({one["host"] for one in cluster.status("log", metrics=True) if one["metrics"]["pieces_received_bytes_total"] > 0}) == 6,
+        lambda: (
+            len(
+                {
+                    one["host"]
+                    for one in cluster.status("log", metrics=True)
+                    if one["metrics"]["pieces_received_bytes_total"] > 0
+                }
+            )
+            == 6
+        ),
         "pieces to reach the new hosts",
     )
 
