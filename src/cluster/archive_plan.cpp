@@ -122,11 +122,13 @@ void plan_archive(const Facility& facility, log::Roster& roster) {
     for (const std::string& stream : archive::streams_of(instrument)) {
       roster.keepers[stream] = planner.archivers_for(stream);
     }
-  }
-  for (const auto& [stream, layout] : roster.layouts) {
-    for (uint32_t stripe = 0; stripe < layout.stripes.size(); ++stripe) {
-      roster.keepers[pieces::stripe_stream(stream, stripe)] =
-          planner.archivers_for(layout.stripes[stripe]);
+    // Archivers take turns, so a later instrument must come after all of this one.
+    for (const auto& [stream, layout] : roster.layouts) {
+      if (!stream.starts_with(instrument.name + "/")) continue;
+      for (uint32_t stripe = 0; stripe < layout.stripes.size(); ++stripe) {
+        roster.keepers[pieces::stripe_stream(stream, stripe)] =
+            planner.archivers_for(layout.stripes[stripe]);
+      }
     }
   }
 }

@@ -147,6 +147,15 @@ TEST(Facility, CopiesLieOnTheStreamsOwnHostsAndOnFewPairsOfThem) {
   EXPECT_EQ(pairs.size(), 12);
 }
 
+TEST(Facility, ANewInstrumentMovesNoStreamToOtherArchivers) {
+  for (const char* cluster : {"", "[cluster]\narchivers = 3\n", "[cluster]\nlogs = 7\n"}) {
+    const std::string before = cluster + instrument("a") + instrument("b");
+    EXPECT_THAT(load(before + instrument("ab")).roster().keepers,
+                testing::IsSupersetOf(load(before).roster().keepers))
+        << cluster;
+  }
+}
+
 TEST(Facility, ExpandsRangesOfHosts) {
   EXPECT_THAT(expand_hosts("rack[08-10].hall"),
               ElementsAre("rack08.hall", "rack09.hall", "rack10.hall"));
