@@ -492,6 +492,77 @@ Seed 1002 struck for only 740 s, which ended before its long pause of a gateway.
 
 `interface.py` passed its 49 steps.
 
+## The seventh check: two copies, live pulses, eras and pieces
+
+The check knew only the release's promises. It gained every disk lost in turn in seven ways, a host gone during a
+recount, export and deletion, the loss of etcd, a full archive, gaps in timing, lost banks, restarts of timing, late
+commands, and sources that hold only a token and die in mid-batch.
+
+- **Two copies, from outside.** At the end every run is recounted without each archive in turn.
+- **A restarted source sends other events** in place of those after its cursor. With the same events, a piece of
+  the dead life that was counted in place of the new one would pass.
+- **Live pulses come from the batches alone.** The simulation's judge takes a frame's word for a source that
+  was away, so only this check can see a wrong edge of a gap.
+- **Eras go above the pulse IDs as answers are read,** so the judge stayed as it was.
+
+The model changed in four places, each by the changelog. Events of undeclared pulses, and of pulses that their source
+was not live for, are in no bin. A run begins at the first declared pulse. Exports have `masked_events` and
+`undeclared_events`. Deleting needs `--yes`.
+
+### Runs
+
+All were on one 32-core machine that was shared, up to six at once. A late first frame came with 1.7 to 3.7 threads
+for each core, and mostly with syncs of 0.1 to 0.3 s. The limits were left as they are.
+
+| commit | seeds | what | faults | events | result |
+| --- | --- | --- | --- | --- | --- |
+| 41a22db | 706, 707 | disks; 707 spread | 38 | 212 M | exact; finding 2 |
+| 41a22db, c6e5012 | 708, 711, 712 | a full archive; struck from outside; gaps, with 25 tamperings caught | 26 | 223 M | passed |
+| a draft of pieces | 720, 721, 723 | gaps; disks; a full archive | 36 | 350 M | passed |
+| a draft of pieces | 722 | middling, spread | 6 | 262 M | **wrong answer 3** |
+| a draft of pieces | 724 | links | 30 | 141 M | exact; **late (4)** |
+| 8021116 | 725 | processes | 17 | 148 M | exact; **missed promise 4** (4) |
+| 8021116 | 730 to 733 | gaps; disks; growth; processes | 45 | 361 M | exact; each had a first frame 0.3 to 0.6 s late |
+| 6661109 | 741 to 743, 745, 746 | all groups, at 5 to 8 threads a core | 41 | 579 M | exact; late throughout, and two gave up waiting after 30 s |
+| 6661109 | 752 | links, and everything killed | 8 | 38 M | exact; **late (4)** |
+| 6661109 | 744 | spread, at 5 to 8 threads a core | 6 | 191 M | exact; late, and `host_gone` did not fire, as no two runs were audited in 90 s |
+| 6661109 | 751 | disks | 12 | 125 M | passed |
+| a7784f8 | 761, 762 | gaps and empty disks; hosts gone, spread | 16 | 80 M | exact; each had a first frame about 0.4 s late |
+
+`interface.py` passed its 49 steps at 2d30cc3 and a7784f8. No run had a quiet machine, so none shows that the 250 ms hold with pieces.
+
+Seed 705 found finding 1 and the check's mistake about joins. Seeds 701 to 704, 709 and 710 ended unjudged on its other
+mistakes, and a first 725 on finding 5.
+
+### Findings
+
+1. **A sum across a restart of timing named one era,** so its last pulse could lie before its first. It now has `last_era`.
+2. **A very old clone's log disk is overwritten, not set aside.** Once every stream has had a new writer, nothing is left to
+   compare it with. That is by design, and every count was right. The manual now says so. A recent clone must still be named.
+3. **A wrong answer, fixed in 7f71097.** After a damaged entry had been repaired, an archive's search by pulse skipped it,
+   since a scanned table has no row for it. A restarted gateway said that one of 40 old windows did not exist, and a longer
+   sum would have lacked it. `archive check` and every recount passed. The kept data answered rightly with the fix.
+4. **Pieces that their first log node cannot pass on wait for the hedge's budget.** One log node cut from the other two
+   held windows for 7.4 and 7.3 s in a cut of 4 s. After a restart of everything, one source took 6.3 s to catch up. Sources
+   whose packets to two log nodes were dropped waited 3.1 s. The cause is from reading, and this was open at a7784f8.
+5. **After a log node was added, the status never came clean** in the draft of pieces. 8021116 did not show it.
+
+The check's own mistakes: it took a rejoining source to be live from its first batch's pulse, not the earliest open one; it
+took `pixel_mask` for required; and it gave more than 20 commands a second.
+
+### Tests that were changed
+
+| test | verdict |
+| --- | --- |
+| `test_a_full_archive...` | **Looser:** it came to refuse a run that does not exist, and nothing tested one that is going on. A new test does. |
+| `ArchiverStorm` | **Looser:** its deletion was over before any fault. Half the seeds now strike one under way. It allows 32 s for a clean status where it gave 1.1 s, which repair needs. |
+| `DealsDetectorsEvenly...` | **Looser:** with it went the claim that a new instrument moves no keeper. Restored, it failed: by default every stripe's second copy moved. That is mended. |
+| `tests/system` judge and player | Stricter on charge and lengths. For a source that is away it takes the frame's word on live pulses. |
+| `timeline_test`, `sum_test`, Kafka's assembler and pacer, the temperature example, the revoked token's page | Other values, as strict: the old ones were the faults that the changelog lists. |
+| `ARunKeepsOnly...`, the ingest storm, `ACataloguedRun`, `NoListOfRuns...`, `AGatewayThatIsBehind...`, the archive's damage tests, the ports | Other set-ups for the same claims. |
+| `Csv.RefusesToDivideByNothing`, four of Kafka's | Moved. |
+| `lean_on`, the log's surveys, `test_gateway`, Kafka's crashes, `numbers.test.ts` | Stricter. |
+
 ## The SANS2D test
 
 `tests/nexus` names the run's two banks by their first detector id, where the known answers say
