@@ -107,3 +107,26 @@ def test_what_cannot_be_acknowledged_is_reported_on_closing(cluster, connect):
         with pytest.raises(SourceError, match="batch 1 was not saved"):
             bank.close()
     assert (bank.saved_events, bank.lost_events) == (0, 2)
+
+
+def test_small_packets_with_a_tick_are_counted_exactly_around_a_refused_one(cluster, connect):
+    random = np.random.default_rng(2)
+    pixels = random.integers(1, 8193, (3, 500, 100))
+    tofs_ns = (random.integers(0, 1_400_000, pixels.shape) * (1e9 / 88_052_500)).astype(np.int32)
+    outcomes = []
+    cluster.run("run", "start", "small", "--at", 600)
+    with connect("bank1", on_outcome=outcomes.append) as bank, connect("timing") as timing:
+        for pulse in range(3):
+            timing.send_pulse(600 + pulse)
+            for packet in range(500):
+                if (pulse, packet) == (1, 250):
+                    refused = bank.send_events(601, None, [1, 2, 3])
+                columns = pixels[pulse, packet], tofs_ns[pulse, packet]
+                bank.send_events(600 + pulse, *columns, last=packet == 499)
+    cluster.run("run", "stop", "small")
+
+    assert [one.batch for one in outcomes] == list(range(1, 1503))
+    assert [(one.batch, one.events) for one in outcomes if one.fate != "saved"] == [(refused, 3)]
+    assert cluster.audited_run(1)["exposure"]["events"] == bank.saved_events == pixels.size
+    image = np.bincount(pixels.ravel() - 1, minlength=2 * 8192)
+    assert np.array_equal(cluster.bins("image", "run:1")[0], image)
