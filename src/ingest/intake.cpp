@@ -168,14 +168,17 @@ bool Intake::judge_arrival(Arrival& arrival) {
 bool Intake::hold(Arrival& arrival) {
   const Batch& batch = arrival.parcel.batch;
   if (source_ != kTimingSource) {
-    const Lead lead = judge_lead(context_.instrument, stream_.scribe()->state(), batch,
-                                 context_.timing, {arrival.at, arrival.timing}, context_.env.now());
+    const StreamState& state = stream_.scribe()->state();
+    const Instant now = context_.env.now();
+    if (!pace_ || pace_->at < context_.timing.moved_at) pace_ = {now, state.closed};
+    const Lead lead = judge_lead(context_.instrument, state, batch, context_.timing,
+                                 {arrival.at, arrival.timing}, *pace_, now);
     if (lead.refused) {
       arrival.verdict->refusal = lead.cause;
       return false;
     }
     holding_ = lead.cause;
-    if (!holding_.empty() && !batch.jump && context_.env.now() - arrival.at > kTimingSilence) {
+    if (!holding_.empty() && !batch.jump && now - arrival.at > kTimingSilence) {
       stream_.complain(holding_ + " If timing is right, this source's pulse counter runs fast.");
     }
   }

@@ -91,6 +91,7 @@ class Intake final : public Stream::Guest {
   size_t unacknowledged_bytes_ = 0;
   /// Why the first arrival is waiting.
   std::string holding_;
+  std::optional<PaceStart> pace_;
   /// The one that the source was given.
   std::optional<pieces::Layout> layout_;
   Pending retrying_;

@@ -32,6 +32,12 @@ struct ArrivalTime {
   Pulse timing;
 };
 
+/// When a connection's first batch since timing last moved was judged, and the source's watermark.
+struct PaceStart {
+  Instant at;
+  Pulse closed;
+};
+
 struct Lead {
   /// Why the batch must wait, or is refused. Empty if it may be saved now.
   std::string cause;
@@ -40,6 +46,6 @@ struct Lead {
 
 /// Holds a batch of any source but the timing system against the timing stream.
 Lead judge_lead(const Instrument& instrument, const StreamState& state, const Batch& batch,
-                const TimingView& view, ArrivalTime arrival, Instant now);
+                const TimingView& view, ArrivalTime arrival, PaceStart pace, Instant now);
 
 }  // namespace halvard::ingest

@@ -102,6 +102,24 @@ TEST_F(PulseIds, OfACounterThatRunsFastWaitForTimingAndAreReported) {
   for (const Outcome& outcome : left.outcomes) EXPECT_EQ(outcome.fate, Outcome::kSaved);
 }
 
+class PulseIdsWithoutTiming : public PulseIds, public testing::WithParamInterface<bool> {};
+
+TEST_P(PulseIdsWithoutTiming, OfACounterThatRunsFastKeepToTheClock) {
+  if (GetParam()) rig.send(timing, {.sign_off = true});
+  rig.world.run_for(4s);
+  for (uint64_t pulse = 1050; pulse < 20'000; pulse += 50) {
+    left.core->send(tagged_batch(pulse, 1, 1, pulse + 1));
+  }
+  rig.world.run_for(16s);
+  // 20 s have passed, and it may be 10 s ahead.
+  const uint64_t closed = rig.stream("left").back().record.closed.value;
+  EXPECT_THAT(closed, testing::AllOf(testing::Gt(1006 + 29 * 60), testing::Lt(1006 + 31 * 60)));
+  EXPECT_THAT(problems("left"), Contains(HasSubstr("counter runs fast")));
+  for (const Outcome& outcome : left.outcomes) EXPECT_EQ(outcome.fate, Outcome::kSaved);
+}
+
+INSTANTIATE_TEST_SUITE_P(SilentOrSignedOff, PulseIdsWithoutTiming, testing::Bool());
+
 TEST_F(PulseIds, OfASparseSourceAreSavedWhileTimingIsAwayForLong) {
   for (uint64_t pulse = 1300; pulse < 4000; pulse += 300) {
     rig.world.run_for(5s);
