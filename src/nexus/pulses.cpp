@@ -80,6 +80,7 @@ void slice(EventStream& stream, const Note& note) {
   }
   if (index.front() == 1)
     field.fail("it begins at 1, so either it counts from 1 or some events are in no pulse");
+  stream.before_pulses = static_cast<uint64_t>(index.front());
   if (index.front() > 0) {
     note(fmt::format("{}: the first {} events are in no pulse, and are left out", field.path(),
                      index.front()));

@@ -61,6 +61,8 @@ struct EventStream {
   double offset_unit_ns = 1;
   /// In order of pulse. Empty ones are left out.
   std::vector<Slice> slices;
+  /// How many of its first events are in no pulse.
+  uint64_t before_pulses = 0;
   std::optional<uint32_t> only_id;
   /// Its `event_time_zero`, in the file's order, with any wild time mended.
   std::vector<int64_t> times_ns;

@@ -70,7 +70,20 @@ Router::Router(const Instrument& instrument, const Recording& recording,
         spectra_.empty() ? "if they are spectrum numbers give --spectrum-map"
                          : "if it is described by spectrum number leave out --spectrum-map");
   }
+  for (size_t stream = 0; stream < routes_.size(); ++stream) {
+    if (plays(stream)) tally_before_pulses(stream, recording.streams[stream]);
+  }
   mark_absent(instrument, recording, note);
+}
+
+void Router::tally_before_pulses(size_t index, const EventStream& stream) {
+  for (uint64_t first = 0; first < stream.before_pulses; first += EventStream::kMaxRead) {
+    std::vector<EventList> by_source(gaps_.size());
+    const uint64_t count = std::min(EventStream::kMaxRead, stream.before_pulses - first);
+    deal(index, stream.read(first, count), by_source);
+    for (SourceIndex source = 0; source < gaps_.size(); ++source)
+      gaps_[source].left_out += by_source[source].tofs_ns.size();
+  }
 }
 
 void Router::route_loss(const Instrument& instrument, const Loss& loss) {

@@ -40,6 +40,8 @@ class Router {
   bool mark_stated(const Instrument& instrument, const Contents& contents,
                    const EventStream& stream, std::vector<bool>& present) const;
   void route_loss(const Instrument& instrument, const Loss& loss);
+  /// Tallies a stream's events that are in no pulse as left out, with the sources they are for.
+  void tally_before_pulses(size_t index, const EventStream& stream);
   void map_spectra(std::vector<uint32_t>& ids) const;
   /// Adds the route of a detector's stream, and returns how many of its first `sample` ids are
   /// known.

@@ -237,6 +237,7 @@ def test_events_before_the_first_index_are_in_no_pulse(play):
     run = play(spoil)
     assert run.image == image_of(slice(3, None))
     assert "the first 3 events are in no pulse" in run.said
+    assert run.record["sources"]["a"]["left_out"] == run["sources/a/left_out"] == 3
 
 
 def marked(log):
