@@ -132,6 +132,24 @@ def test_a_hold_is_not_met_by_a_silent_sensors_old_value(playing):
         assert wait(hold=0.1, on_change=True, timeout=PATIENCE).in_force["temperature"] == 4.2
 
 
+def test_a_restarted_sensors_first_reading_follows_its_last(cluster):
+    instrument = connect(cluster)
+    name = instrument.description["sensors"][0]["source"]
+    join = functools.partial(halvard.Source, "small", cluster=cluster.client_file, program=PROGRAM)
+    with join("timing") as timing:
+        timing.close_through(5)
+        timing.send_pulse(6)
+        timing.flush()
+        with join(name, follow_timing=False) as controller:
+            controller.send_reading("temperature", 200, pulse=11)
+        with join(name) as controller:
+            controller.send_reading("temperature", 4.2)
+        for pulse in range(7, 24):
+            timing.send_pulse(pulse)
+    windows = instrument.windows(after=0, timeout=PATIENCE)
+    assert next(one for one in windows if one.last_pulse == 23).in_force["temperature"] == 4.2
+
+
 def test_mistakes_are_named(playing, tmp_path):
     instrument = connect(playing)
     with pytest.raises(halvard.RefusedError, match="did you mean 'small'"):

@@ -159,6 +159,7 @@ class Core final : public SourceCore {
     if (!welcome.ended.empty()) return fail(welcome.ended, 0);
     attached_ = true;
     closed_ = std::max(closed_, welcome.standing.closed);
+    for (const auto& open : welcome.standing.open) stamped_ = std::max(stamped_, open.pulse);
     if (welcome.life == 0 || welcome.layout.stripes.empty()) {
       sender_.reset();
     } else if (sender_) {
@@ -331,14 +332,15 @@ class Core final : public SourceCore {
     send_watermark(pulse);
   }
 
-  void stamp(Batch& batch) const {
+  /// A guess at the pulse begins again with each tick, but no reading may go before an older one.
+  void stamp(Batch& batch) {
     if (!options_.follow_timing) return;
     Pulse now = tick_.closed;
     if (tick_.period_ns > 0) {
       now = std::min(now + (env_.now() - ticked_at_).count() / tick_.period_ns, tick_.next);
     }
     for (Reading& reading : batch.readings) {
-      if (reading.pulse == Pulse{}) reading.pulse = std::max(now, closed_);
+      if (reading.pulse == Pulse{}) reading.pulse = stamped_ = std::max({now, closed_, stamped_});
     }
   }
 
@@ -375,6 +377,8 @@ class Core final : public SourceCore {
   Instant ticked_at_;
   /// As far as following the timing system has closed.
   Pulse closed_;
+  /// The latest pulse that a reading was given, or that an earlier life left open.
+  Pulse stamped_;
   Pending timer_;
   Pending hanging_up_;
 };
