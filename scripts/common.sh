@@ -89,9 +89,11 @@ configure() {
 
 # configure_release [CMAKE OPTION...]: with few cores, the first build matters more than the next.
 configure_release() {
-  local unity=()
+  local unity=() rdkafka
   if [ ! -e build/CMakeCache.txt ] && [ "$cores" -lt 16 ]; then unity=(-DHALVARD_UNITY=ON); fi
-  configure build -DCMAKE_BUILD_TYPE=Release "${unity[@]}" "$@"
+  rdkafka=$(conda_prefix 'librdkafka>=2.6.1,<3') ||
+    say "Using the system's librdkafka. If it is older than 2.6.1, the bridge will refuse SCRAM."
+  configure build -DCMAKE_BUILD_TYPE=Release -DHALVARD_RDKAFKA="$rdkafka" "${unity[@]}" "$@"
 }
 
 # compile FOLDER [TARGET...]: a compiler can take 2 GiB, so memory limits the jobs too.

@@ -73,9 +73,9 @@ void check_scram(const Properties& properties) {
   if (rd_kafka_version() >= kFirstWithRightNonce || std::ranges::none_of(properties, is_scram)) {
     return;
   }
-  spdlog::warn(
-      "Kafka 4 refuses the SCRAM of librdkafka {}. If it does, put the folder of librdkafka 2.6.1 "
-      "or later in LD_LIBRARY_PATH.",
+  throw Error(
+      "SCRAM needs librdkafka 2.6.1 or later, since Kafka 4 refuses that of this build's {}. Build "
+      "with scripts/build where micromamba is installed, or use another sasl.mechanism",
       rd_kafka_version_str());
 }
 

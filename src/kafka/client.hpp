@@ -20,7 +20,7 @@ namespace halvard::kafka {
 template <class T>
 using Owned = std::unique_ptr<T, void (*)(T*)>;
 
-/// Warns if these ask for a way of signing in that this librdkafka gets wrong.
+/// Throws `Error` if these ask for a way of signing in that this librdkafka gets wrong.
 void check_scram(const Properties& properties);
 
 /// The ids of the brokers that are connected, once that is known.

@@ -1,7 +1,9 @@
 """The bridge between librdkafka's mock cluster and a real Halvard cluster."""
 
+import re
 import signal
 import time
+from pathlib import Path
 
 import numpy as np
 import pytest
@@ -212,3 +214,18 @@ def test_a_wrong_file_is_refused_with_its_line(cluster, kafka):
     ]:
         refused = cluster.run("bridge", "small", bridge_file(cluster, kafka, **change), check=False)
         assert (refused.returncode, cause in refused.stderr) == (1, True), refused.stderr
+
+
+def test_scram_is_refused_only_with_a_librdkafka_that_gets_it_wrong(cluster, kafka):
+    sasl = {"security.protocol": "SASL_PLAINTEXT", "sasl.mechanism": "SCRAM-SHA-256"}
+    sasl |= {"sasl.username": "ana", "sasl.password": "secret", "debug": "security"}
+    more = "[librdkafka]\n" + "\n".join(f'{key} = "{value}"' for key, value in sasl.items())
+    bridge = cluster.spawn("bridge", "small", bridge_file(cluster, kafka, more=more))
+    said = r"SCRAM needs librdkafka 2\.6\.1 .* build's ([\d.]*\d)|Selected provider SCRAM"
+    found = wait_for(lambda: re.search(said, bridge.errors()), "the bridge to choose")
+    cache = (Path(cluster.program).parent / "CMakeCache.txt").read_text()
+    if re.search(r"HALVARD_RDKAFKA:PATH=.", cache):
+        assert not found[1]
+    else:
+        system = re.search(r"rdkafka_VERSION:INTERNAL=(.*)", cache)[1]
+        assert found[1] == (system if tuple(map(int, system.split("."))) < (2, 6, 1) else None)
