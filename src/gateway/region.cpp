@@ -1,6 +1,7 @@
 #include "gateway/region.hpp"
 
 #include <algorithm>
+#include <ranges>
 
 namespace halvard::gateway {
 
@@ -10,10 +11,13 @@ void RegionCounts::update(std::span<const std::shared_ptr<const Delta>> window) 
   if (std::ranges::none_of(window, has_image)) return;
 
   Point point{.begin = newest.begin, .complete = newest.complete};
-  const auto before = std::ranges::find(points_, newest.begin, &Point::begin);
-  if (before != points_.end()) {
+  const auto before = newest.begin > latest_ ? points_.rend()
+                                             : std::ranges::find(points_.rbegin(), points_.rend(),
+                                                                 newest.begin, &Point::begin);
+  latest_ = std::max(latest_, newest.begin);
+  if (before != points_.rend()) {
     point.counts = before->counts;
-    points_.erase(before);
+    points_.erase(std::next(before).base());
     window = window.last(1);
   }
   for (const auto& delta : window) {
@@ -24,11 +28,12 @@ void RegionCounts::update(std::span<const std::shared_ptr<const Delta>> window) 
   changed_ = std::max(changed_, newest.seq);
 }
 
-Json RegionCounts::describe(uint64_t seq) const {
+Json RegionCounts::describe(uint64_t seq, size_t listed) const {
   uint64_t pixels = 0;
   for (const BinRun& run : runs_) pixels += run.end - run.begin;
   Json windows = Json::array();
-  for (const Point& point : points_) {
+  const auto skipped = static_cast<ptrdiff_t>(points_.size() - std::min(listed, points_.size()));
+  for (const Point& point : points_ | std::views::drop(skipped)) {
     windows.push_back({{"era", era_of(point.begin)},
                        {"first_pulse", id_of(point.begin)},
                        {"counts", point.counts},

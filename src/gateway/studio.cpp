@@ -176,7 +176,7 @@ std::optional<Answer> Studio::answer(QuestionId id, Open& open) {
     const RegionCounts& counts = sums_.of_region(*spec, view);
     const uint64_t version = version_of({spec->id, counts.changed()});
     if (version == open.question.known_version) return std::nullopt;
-    return Answer{.body = encode_picture(counts.describe(seq)), .version = version};
+    return Answer{.body = encode_picture(counts.describe(seq, view.windows)), .version = version};
   }
   const Summed* summed = sums_.of_windows(*spec, view.span);
   return summed != nullptr ? paint(id, open, *summed) : std::nullopt;

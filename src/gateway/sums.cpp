@@ -237,7 +237,7 @@ const Summed* Sums::of_run(const HistogramSpan& histogram, const RunSummary& run
 
 const RegionCounts& Sums::of_region(const HistogramSpec& image, const View& view) {
   notice_restore(book_.next);
-  auto key = std::pair(image.id, view.key());
+  auto key = std::pair(image.id, View{.region = view.region}.key());
   auto found = regions_.find(key);
   if (found == regions_.end()) {
     if (image.axis) throw Refusal(Status::kBadRequest, "'{}' is not an image", image.name);

@@ -64,7 +64,7 @@ std::string View::key() const {
                                  width, height, columns, rows, coarse, mask);
   if (era) text += fmt::format(" era {}", *era);
   if (!region) return text;
-  text += fmt::format(" {}", region->bank);
+  text += fmt::format(" {} {}", windows, region->bank);
   for (const Shape::Corner& corner : region->corners) {
     text += fmt::format(" {},{}", corner.x, corner.y);
   }
@@ -74,7 +74,7 @@ std::string View::key() const {
 View parse_view(const Instrument& instrument, const Json& json) {
   const Fields fields(json, "a view",
                       {"histogram", "sum", "era", "binning", "bank", "x", "y", "width", "height",
-                       "columns", "rows", "coarse", "region", "mask"});
+                       "columns", "rows", "coarse", "region", "mask", "windows"});
   View view{.histogram = fields.get<std::string>("histogram"),
             .span = parse_span(instrument, fields.get<std::string>("sum", "window")),
             .era = fields.maybe<Era>("era"),
@@ -94,6 +94,7 @@ View parse_view(const Instrument& instrument, const Json& json) {
   if (const auto bank = fields.maybe<std::string>("bank")) {
     view.bank = bank_named(instrument, *bank);
   }
+  view.windows = fields.get("windows", view.windows);
   if (const Json* region = fields.find("region")) view.region = parse_shape(instrument, *region);
   return view;
 }

@@ -54,6 +54,8 @@ struct View {
   std::optional<Shape> region;
   /// Wants the pixels that were masked during the sum, and not its cells.
   bool mask = false;
+  /// How many of a region's windows to list.
+  uint32_t windows = 50;
 
   /// A download may be as large as the histogram.
   bool download = false;

@@ -149,8 +149,9 @@ TEST(Region, CountsEachWindowThroughCorrections) {
     windows[delta->begin].push_back(delta);
     region.update(windows[delta->begin]);
   }
-  const Json points = region.describe(0)["windows"];
-  ASSERT_EQ(points.size(), RegionCounts::kWindows);
+  const Json points = region.describe(0, RegionCounts::kWindows)["windows"];
+  ASSERT_EQ(points.size(), windows.size());
+  EXPECT_EQ(region.describe(0, 50)["windows"], Json(points.end() - 50, points.end()));
   for (const Json& point : points) {
     const uint64_t window = point["first_pulse"].get<uint64_t>() / 6;
     const std::vector<uint64_t> bins = story.bins(window, window + 1);

@@ -107,7 +107,7 @@ test("every binning of a run can be shown, linked to and downloaded", async (t) 
   assert.match(content.toString(), /,1000,2000,24,/);
 });
 
-test("a region keeps its counts while the tab is hidden, and on signing in", async (t) => {
+test("a region keeps its counts while the tab is hidden or frozen, and on signing in", async (t) => {
   const page = await view(t, REGION);
   await shows(panel(page, "Regions against time"), "A: 1 pixel");
   // A hidden tab gets no animation frames.
@@ -124,7 +124,14 @@ test("a region keeps its counts while the tab is hidden, and on signing in", asy
     const pulses = [...text.matchAll(/"first_pulse":(\d+),"counts":\d+,"complete":true/g)];
     received = Math.max(received, ...pulses.map(([, pulse]) => Number(pulse)));
   });
-  // A gateway remembers 50 windows of a region, and these are 80.
+  const frozen = await view(t, REGION);
+  await shows(panel(frozen, "Regions against time"), "A: 1 pixel");
+  const scripts = await frozen.context().newCDPSession(frozen);
+  await scripts.send("Debugger.enable");
+  const paused = new Promise((done) => scripts.once("Debugger.paused", done));
+  await scripts.send("Debugger.pause");
+  await paused;
+  // A region's picture lists 50 windows, and these are 80.
   sources = await KnownSources.join(cluster);
   for (let first = 230; first < 390; first += 20) {
     sources.play(first, first + 20);
@@ -138,13 +145,15 @@ test("a region keeps its counts while the tab is hidden, and on signing in", asy
   await page.getByLabel("Token").fill(cluster.token);
   await press(page.getByRole("dialog"), "Sign in");
   await page.getByRole("button", { name: "Start run", disabled: false }).waitFor();
-  const { content } = await download(panel(page, "Regions against time"), "CSV");
-  const rows = content.toString().trim().split("\n").slice(-80);
-  assert.deepEqual(
-    rows.map((row) => row.split(",").slice(1, 5).join()),
-    rows.map((_, index) => `${230 + 2 * index},0.2,1,200`),
-  );
-  assert.equal(rows.length, 80);
+  await scripts.send("Debugger.resume");
+  const all = Array.from({ length: 80 }, (_, index) => `${230 + 2 * index},0.2,1,200`);
+  const saved = async (from: typeof page) => {
+    const { content } = await download(panel(from, "Regions against time"), "CSV");
+    const rows = content.toString().trim().split("\n").slice(-80);
+    return rows.map((row) => row.split(",").slice(1, 5).join());
+  };
+  assert.deepEqual(await saved(page), all);
+  await eventually(async () => assert.deepEqual(await saved(frozen), all));
 });
 
 test("when the timing source falls silent, nothing looks live", async (t) => {
@@ -288,4 +297,11 @@ test("starting a run names the sources that are not sending", async (t) => {
   await press(page, "Start run");
   await press(page.getByRole("dialog"), "Start");
   await shows(page.getByRole("log").last(), /Not sending: .*north, south/);
+});
+
+test("a run says who deleted its raw events", async (t) => {
+  const page = await view(t, "tab=runs");
+  await cluster.run("archive", "delete", "known", "--run", "1", "--yes");
+  const row = page.getByRole("row", { name: "Run 1" });
+  await shows(row, /Its raw events were deleted by \S+ on \d{4}-\d\d-\d\d \d\d:/);
 });

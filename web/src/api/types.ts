@@ -200,6 +200,7 @@ export interface View {
   rows?: number;
   coarse?: boolean;
   region?: Shape;
+  windows?: number;
   mask?: boolean;
 }
 
@@ -237,7 +238,7 @@ export interface PictureHeader extends Extent {
   histogram: Histogram;
   exposure: Exposure;
   /** Null if every source was live throughout, so that the exposure is the divisor. */
-  divisors: { banks: Record<string, Divisor>; summed: Divisor } | null;
+  divisors: { banks: Record<string, Divisor>; summed: Divisor; refusal: string | null } | null;
   dtype: "u8" | "u16" | "u32" | "u64" | "log8";
   total: number;
   low: number;

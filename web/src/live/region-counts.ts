@@ -4,6 +4,9 @@ import { HISTORY_WINDOWS, type Slot } from "../model/history";
 import type { Region } from "../model/route";
 import type { Session } from "../model/session";
 
+/** How many windows a region's picture lists: those that changed last, in that order. */
+const LISTED = 50;
+
 /** A region's counts in each complete window, for as long as the page remembers windows. */
 export class RegionCounts {
   private readonly byWindow = new Map<string, number>();
@@ -35,6 +38,41 @@ export function countIn({ counts, source }: CountedRegion, slot: Slot): number |
   return counts.in(slot);
 }
 
+/** Keeps a region's counts up to date. Returns the function that stops that. */
+function follow(session: Session, histogram: string, { shape, counts }: CountedRegion): () => void {
+  const watch = (windows: number, then: (header: RegionHeader) => void) =>
+    session.feed.watch(
+      { histogram, region: shape, windows },
+      {
+        onPacket: ({ header }) => {
+          if (!("windows" in header)) return;
+          counts.add(header);
+          then(header);
+          session.redraw();
+        },
+        onError: (error) => {
+          counts.error = error;
+          session.redraw();
+        },
+      },
+    );
+  let before: string[] | undefined;
+  let endFilling: (() => void) | undefined;
+  const end = watch(LISTED, ({ windows }) => {
+    const listed = windows.map((window) => JSON.stringify(window));
+    // Unless two pictures overlap, some window may have changed that neither lists.
+    if (before && listed.length === LISTED && !before.includes(listed[0] ?? "")) {
+      endFilling?.();
+      endFilling = watch(HISTORY_WINDOWS, () => endFilling?.());
+    }
+    before = listed;
+  });
+  return () => {
+    end();
+    endFilling?.();
+  };
+}
+
 /** Counts each region for as long as its shape is among `regions`. */
 export function useRegionCounts(session: Session, regions: Region[]): CountedRegion[] {
   const kept = useMemo(() => new Map<string, RegionCounts>(), [session]);
@@ -51,21 +89,7 @@ export function useRegionCounts(session: Session, regions: Region[]): CountedReg
 
   useLayoutEffect(() => {
     if (image === undefined) return undefined;
-    const ends = counted.map(({ shape, counts }) =>
-      session.feed.watch(
-        { histogram: image, region: shape },
-        {
-          onPacket: ({ header }) => {
-            if ("windows" in header) counts.add(header);
-            session.redraw();
-          },
-          onError: (error) => {
-            counts.error = error;
-            session.redraw();
-          },
-        },
-      ),
-    );
+    const ends = counted.map((region) => follow(session, image, region));
     return () => ends.forEach((end) => end());
   }, [session, image, keys.join()]);
   return counted;
