@@ -64,15 +64,27 @@ with no charge, and is not listed as a gap; its events still show as `undeclared
 
 ## Sums over banks
 
-No one divisor is right for every bin of a histogram that adds banks with different charges. The one served makes
-its total the sum of the banks' rates. A monitor's counts are scaled by the ratio of live charges: counting them
+No one divisor is right for every bin of a histogram that adds banks with different charges. The first one served made
+its total the sum of the banks' rates, and left the shape wrong with no sign. Now such a sum is refused by name. Keeping
+every spectrum by bank would make it right, but multiplies its bins by the number of banks in every delta; a user who
+wants that sets `groups_per_bank`. A tolerance, such as 0.1% of the charge, was left out as one more rule to explain.
+A monitor's counts are scaled by the ratio of live charges: counting them
 over each bank's own pulses would need every monitor's tally for every pulse.
 
 ## Late events
 
-They are outside `saved`, so no window's count ever holds another's events. They are tallied in the run during
-which they arrive, since a finished run's record is final. So a tail that comes after its run has finished shows
-in frames and `status`, and in the next run if there is one, but not in its own.
+They are outside `saved`, so no window's count ever holds another's events. At first they were tallied in the run during
+which they arrived, since a finished run's record was final. That charged a run's tail to the next run.
+
+Now a window lists its late events by pulse. The book gives them to an unfinished run at once, and keeps the rest until
+the root has added them to the catalogue's records, going back from the newest run. Each tally remembers the windows
+that its events came in. That makes a second writing by another root harmless, and tells an export where to look.
+
+| option | why not |
+| --- | --- |
+| Ingest stamps each late batch with its run | It knows only the runs that are not over. |
+| An export scans the stream from the run's end | It grows with the age of the run, and the record stays wrong. |
+| A note beside the summary | A run that is not finished has no notes, so there would be two tallies to add. |
 
 ## Stored runs
 

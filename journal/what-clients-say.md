@@ -48,11 +48,11 @@ reading still counts.
 
 ## Adding banks with different exposures
 
-The gateway's one divisor for a sum of banks makes the total right, but not each bin. With one bank live
+The gateway's first divisor for a sum of banks made the total right, but not each bin. With one bank live
 for 4 of 20 pulses, two bins read 7.71 and 202.29 for a true 8 and 202. Where a histogram is kept by bank,
 the page now asks for a row for each bank and divides before it adds. That multiplies the spectrum's bytes
 by the number of banks, so it is done only while a normalised sum has gaps. A histogram with one group for
-all banks cannot be taken apart, and keeps the common divisor.
+all banks cannot be taken apart, and is not normalised (see live-pulses.md).
 
 ## Links under Run totals
 

@@ -91,7 +91,11 @@ def test_each_bank_is_divided_by_what_it_was_live_for(gappy):
     np.testing.assert_allclose(image.normalised(), [20, 0, 20, np.nan])
     np.testing.assert_allclose(banks.normalised(), [[20], [20], [np.nan]])
     np.testing.assert_allclose(banks.normalised("beam"), [[2.5], [2.5], [np.nan]])
-    np.testing.assert_allclose(summed.normalised(), [[40]])
+    assert summed.counts.tolist() == [[250]]
+    with pytest.raises(halvard.HalvardError, match=r"'all' cannot .*whole for 20, brief for 5"):
+        summed.normalised()
+    while_both_lived = gappy.histogram("all", pulses=(100, 103))
+    np.testing.assert_allclose(while_both_lived.normalised(), [[40]])
 
 
 SCIPP = """

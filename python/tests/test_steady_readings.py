@@ -7,20 +7,25 @@ import pytest
 from halvard._windows import first_steady
 
 
-def windows(readings, firsts):
+def windows(readings, firsts, unlisted):
     """The sensor's old value is 300."""
     in_force = 300
     for first in firsts:
         own = [halvard.Reading(p, "t", v, 0) for p, v in readings.items() if 0 <= p - first < 6]
         yield SimpleNamespace(
-            first_pulse=first, last_pulse=first + 5, readings=own, in_force={"t": in_force}
+            first_pulse=first,
+            last_pulse=first + 5,
+            readings=own,
+            unlisted_readings=int(first == unlisted),
+            in_force={"t": in_force},
         )
         in_force = own[-1].value if own else in_force
 
 
-def steady_at(readings, silence_is_steady=False, firsts=range(0, 120, 6)):
+def steady_at(readings, silence_is_steady=False, firsts=range(0, 120, 6), unlisted=None):
+    frames = windows(readings, firsts, unlisted)
     try:
-        window = first_steady(windows(readings, firsts), "t", (299, 301), 12, silence_is_steady)
+        window = first_steady(frames, "t", (299, 301), 12, silence_is_steady)
     except halvard.HalvardError:
         return None
     return window.first_pulse
@@ -49,3 +54,7 @@ def test_a_sensor_that_is_sent_on_change_is_steady_while_silent():
 
 def test_a_leap_in_pulse_ids_is_no_time_held():
     assert steady_at({2: 300, 6001: 300}, firsts=[0, 6000]) is None
+
+
+def test_readings_that_a_frame_does_not_list_may_have_been_anything():
+    assert steady_at({2: 300, 8: 300, 14: 300, 20: 300}, unlisted=6) == 18

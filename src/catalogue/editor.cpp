@@ -25,6 +25,11 @@ Pending Editor::note_imported(RunId before, std::function<void(RunId)> done) {
              [done = std::move(done)](const Entry& entry) { done(entry.imported_before); });
 }
 
+Pending Editor::find_newest(std::function<void(RunId)> done) {
+  return add({std::nullopt, [](Entry& /*entry*/, bool /*lost*/) { return false; }},
+             [done = std::move(done)](const Entry& entry) { done(entry.newest); });
+}
+
 Pending Editor::add(Job job, std::function<void(const Entry&)> done) {
   auto guarded = Pending::guard(std::move(done));
   job.done = std::move(guarded.second);

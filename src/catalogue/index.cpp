@@ -29,6 +29,11 @@ RunId first_run_on(Branch branch, RunId run) {
 
 }  // namespace
 
+std::optional<Offset> next_toward(const Entry& entry, RunId run) {
+  const auto next = entry.branches.find(branch_at(place_of_difference(entry.run, run), run));
+  return next == entry.branches.end() ? std::nullopt : std::optional(next->second);
+}
+
 std::shared_ptr<const Entry> Index::add(Offset offset, const Bytes& head) {
   if (const auto known = cache_.find(offset); known != cache_.end()) return known->second.entry;
   std::optional<Entry> decoded = decode<Entry>(head);
@@ -97,15 +102,14 @@ void Search::visit(const Entry& entry) {
     over_ = true;
     return;
   }
-  const Branch own = branch_at(place, run_);
   if (place < settled_from_) {
-    found_.branches.erase(own);
+    found_.branches.erase(branch_at(place, run_));
     found_.branches[branch_at(place, entry.run)] = at_;
     settled_from_ = place;
   }
-  const auto next = entry.branches.find(own);
-  over_ = next == entry.branches.end();
-  if (!over_) at_ = next->second;
+  const std::optional<Offset> next = next_toward(entry, run_);
+  over_ = !next;
+  if (next) at_ = *next;
 }
 
 void Search::read(size_t earlier) {

@@ -9,6 +9,9 @@
 
 namespace halvard::catalogue {
 
+/// The entry to read next when looking for another run than the entry's own, if it has a record.
+std::optional<Offset> next_toward(const Entry& entry, RunId run);
+
 /// What a process knows of a catalogue: its last entry, and those that it has read lately.
 class Index {
  public:

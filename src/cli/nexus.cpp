@@ -44,7 +44,7 @@ struct ExportOptions : RunChoice {
 
 int export_run(const cluster::Cluster& cluster, const ExportOptions& options) {
   recount::History history = options.history(cluster);
-  const recount::Run run = recount::load_run(history, options.run);
+  const recount::Run run = options.load(cluster, history);
   const std::atomic<bool>& interrupted = catch_interrupts();
   const uint64_t total = options.no_events ? 0 : run.totals.tallies.saved;
   const Instant start = std::chrono::steady_clock::now();

@@ -39,7 +39,7 @@ void print(const Options& options, const recount::Verdict& verdict, double secon
 
 int recount_run(const cluster::Cluster& cluster, const Options& options) {
   recount::History history = options.history(cluster);
-  const recount::Run run = recount::load_run(history, options.run);
+  const recount::Run run = options.load(cluster, history);
   const Instant start = std::chrono::steady_clock::now();
   const recount::Verdict verdict = recount::compare(history.instrument(), run, count(history, run));
   const double seconds = to_seconds(std::chrono::steady_clock::now() - start);

@@ -150,7 +150,8 @@ void page_through(Call& call, const RunOptions& options,
   }
 }
 
-constexpr const char* kRow = "{:>5}  {:<8}  {:<19}  {:>9}  {:>14}  {:<9}  {:<8}  {:<7}  {}\n";
+constexpr const char* kRow =
+    "{:>5}  {:<8}  {:<19}  {:>9}  {:>14}  {:>8}  {:<9}  {:<8}  {:<7}  {}\n";
 
 void print_row(const json& run) {
   const auto start = static_cast<std::time_t>(run["start_ns"].get<int64_t>() / 1'000'000'000);
@@ -158,11 +159,13 @@ void print_row(const json& run) {
   if (run["recount"].is_object()) {
     recount = run["recount"].value("equal", false) ? "equal" : "DIFFERENT";
   }
+  uint64_t late = 0;
+  for (const json& source : run["sources"]) late += source.value("late", uint64_t{0});
   // As JSON, a title cannot send the terminal control codes.
   fmt::print(kRow, run["id"].dump(), run["state"].get<std::string>(),
              start != 0 ? fmt::format("{:%F %T}", fmt::gmtime(start)) : "-",
              fmt::format("{:.1f}", run["exposure"]["seconds"].get<double>()),
-             run["exposure"]["events"].dump(), recount, run.contains("export") ? "yes" : "no",
+             run["exposure"]["events"].dump(), late, recount, run.contains("export") ? "yes" : "no",
              run.contains("deleted") ? "deleted" : "kept", run["title"].dump());
 }
 
@@ -177,8 +180,8 @@ void list(Call& call, const RunOptions& options) {
       return;
     }
     if (!std::exchange(headed, true)) {
-      fmt::print(kRow, "run", "state", "start (UTC)", "seconds", "events", "recount", "exported",
-                 "raw", "title");
+      fmt::print(kRow, "run", "state", "start (UTC)", "seconds", "events", "late", "recount",
+                 "exported", "raw", "title");
     }
     std::ranges::for_each(page["runs"], print_row);
     if (!page["lost"].empty())

@@ -4,22 +4,51 @@
 
 #include "base/error.hpp"
 #include "catalogue/operator.hpp"
+#include "recount/late.hpp"
 
 namespace halvard::cli {
+namespace {
 
-void RunChoice::note(const cluster::Cluster& cluster, const char* name, nlohmann::json text) const {
+/// Does nothing without a running cluster. If that does not answer, it prints `otherwise`.
+void use_catalogue(const cluster::Cluster& cluster, const std::string& instrument,
+                   const char* otherwise,
+                   const std::function<void(catalogue::Operator&, Env&)>& use) {
   const auto stopped = [&](const cluster::Process& member) {
     return member.host == cluster.host && !cluster.pid_of(member.address());
   };
   if (std::ranges::all_of(cluster.facility.processes("etcd"), stopped)) return;
   shell::RealEnv env("note", cluster.network());
-  text["time_ns"] = env.wall_ns();
   try {
-    catalogue::Operator(env, cluster.facility.roster(), cluster.facility.instrument(instrument))
-        .note(run, name, text.dump(-1, ' ', false, nlohmann::json::error_handler_t::replace));
+    catalogue::Operator runs(env, cluster.facility.roster(),
+                             cluster.facility.instrument(instrument));
+    use(runs, env);
   } catch (const Error& error) {
-    fmt::print(stderr, "halvard: the list of runs will not show this: {}\n", error.what());
+    fmt::print(stderr, "halvard: {}: {}\n", otherwise, error.what());
   }
+}
+
+}  // namespace
+
+recount::Run RunChoice::load(const cluster::Cluster& cluster, recount::History& history) const {
+  recount::Run loaded = recount::load_run(history, run);
+  recount::update_late(history, loaded);
+  // The catalogue's files trail the cluster.
+  if (archives.empty())
+    use_catalogue(cluster, instrument, "late events of the last seconds may be missing",
+                  [&](catalogue::Operator& runs, Env& /*env*/) {
+                    recount::update_late(runs.find(run), loaded);
+                  });
+  if (!loaded.deleted_by) recount::await_late(history, loaded);
+  return loaded;
+}
+
+void RunChoice::note(const cluster::Cluster& cluster, const char* name, nlohmann::json text) const {
+  use_catalogue(cluster, instrument, "the list of runs will not show this",
+                [&](catalogue::Operator& runs, Env& env) {
+                  text["time_ns"] = env.wall_ns();
+                  runs.note(run, name,
+                            text.dump(-1, ' ', false, nlohmann::json::error_handler_t::replace));
+                });
 }
 
 }  // namespace halvard::cli

@@ -5,7 +5,7 @@
 #include "catalogue/entry.hpp"
 #include "cli/command.hpp"
 #include "cluster/cluster.hpp"
-#include "recount/history.hpp"
+#include "recount/run.hpp"
 
 namespace halvard::cli {
 
@@ -35,6 +35,9 @@ struct RunChoice {
     const Instrument& found = cluster.facility.instrument(instrument);
     return {found, recount::directories_of(cluster, found, archives)};
   }
+
+  /// The run, with all the late events that are tallied by now.
+  recount::Run load(const cluster::Cluster& cluster, recount::History& history) const;
 
   /// Saves a note on the run for the gateways to show, with the time. Without a running cluster
   /// there is nobody to tell.

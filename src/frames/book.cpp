@@ -1,6 +1,7 @@
 #include "frames/book.hpp"
 
 #include <algorithm>
+#include <ranges>
 
 #include "frames/run_gaps.hpp"
 
@@ -71,6 +72,20 @@ void advance(Book& book, const Coverage& cover, Pulse end) {
   }
 }
 
+/// Late events go to the runs of their own pulses, whichever run they came in.
+void tally_late(Book& book, const Frame& frame, SourceIndex source) {
+  const auto gaps = frame.gaps.find(source);
+  if (gaps == frame.gaps.end()) return;
+  LateEvents late{
+      book.next - 1, source, {frame.window.begin, frame.window.end}, gaps->second.late_by_pulse};
+  for (RunSummary& run : book.runs | std::views::values) {
+    if (run.totals_at || !late.add_to(run)) continue;
+    late.by_pulse.erase(late.by_pulse.lower_bound(run.plan.begin),
+                        late.by_pulse.lower_bound(run.plan.end.value_or(Pulse::max())));
+  }
+  if (!late.by_pulse.empty()) book.late.push_back(std::move(late));
+}
+
 void apply_frame(Book& book, const Commit& commit, const Frame& frame) {
   const Window& window = frame.window;
   const bool first = window.end > book.published;
@@ -81,6 +96,7 @@ void apply_frame(Book& book, const Commit& commit, const Frame& frame) {
   for (const Coverage& cover : commit.covers) advance(book, cover, window.end);
   const std::vector<SourceIndex> heard = newly_heard(frame, book.open.find(window.begin));
   book.open.update(frame);
+  for (const SourceIndex source : heard) tally_late(book, frame, source);
   if (window.run == kNoRun) return;
   RunSummary& run = book.runs[window.run];
   if (first) extend(run, window, book.settings);
@@ -117,6 +133,7 @@ void Book::apply(const Commit& commit) {
   if (commit.backfilled) apply_backfill(*this, *commit.backfilled);
   if (commit.abandoned) std::erase(backfills, *commit.abandoned);
   if (commit.finished) runs[commit.finished->plan.id] = *commit.finished;
+  std::erase_if(late, [&](const LateEvents& one) { return one.at < commit.late_catalogued; });
   if (commit.retired) runs.erase(commit.retired->plan.id);
 }
 

@@ -5,6 +5,7 @@
 #include <vector>
 
 #include "fold/totals.hpp"
+#include "frames/late_events.hpp"
 #include "frames/open_windows.hpp"
 
 namespace halvard {
@@ -31,13 +32,15 @@ struct Book {
   Offset timing_next;
   /// The entry of the timing stream that holds the newest published window.
   Offset window_at;
+  /// Those that may be of finished runs, until they are in the catalogue.
+  std::vector<LateEvents> late;
 
   void apply(const Commit& commit);
   /// Every window before this pulse is complete.
   Pulse complete_before() const { return open.empty() ? published : open.oldest().window.begin; }
 
   MSGPACK_DEFINE(next, frontier, published, open, guessed, settings, runs, backfills, readings,
-                 timing_next, window_at)
+                 timing_next, window_at, late)
 };
 
 }  // namespace halvard

@@ -110,6 +110,14 @@ struct RunGap {
 /// A run lists at most this many gaps of a source: its latest, and the longest of the others.
 inline constexpr ptrdiff_t kMaxListedGaps = 16;
 
+/// One source's events of a run's pulses that were saved after those had closed.
+struct LateTally {
+  uint64_t events = 0;
+  /// They cover the windows during which the events came, which may be long after the run.
+  PulseRanges came_in;
+  MSGPACK_DEFINE(events, came_in)
+};
+
 struct RunSummary {
   RunPlan plan;
   /// The times of its first and last pulses so far.
@@ -123,7 +131,14 @@ struct RunSummary {
   /// In order of source, and then of pulse.
   std::vector<RunGap> gaps;
   std::map<SourceIndex, Omissions> omissions;
-  MSGPACK_DEFINE(plan, start_ns, end_ns, exposure, histograms, totals_at, audit, gaps, omissions)
+  /// The one part that can still grow once the run is finished, and then only in the catalogue.
+  std::map<SourceIndex, LateTally> late;
+
+  uint64_t late_of(SourceIndex source) const {
+    return late.contains(source) ? late.at(source).events : 0;
+  }
+  MSGPACK_DEFINE(plan, start_ns, end_ns, exposure, histograms, totals_at, audit, gaps, omissions,
+                 late)
 };
 
 struct Commit {
@@ -153,8 +168,10 @@ struct Commit {
   Offset window_at;
   /// This backfill is dropped, since its events are gone.
   std::optional<Backfill> abandoned;
+  /// The late events of the commits before this offset are in the catalogue, and leave the book.
+  Offset late_catalogued;
   MSGPACK_DEFINE(format, frame, covers, provisional, hidden, settings, runs, backfills, timing_next,
-                 backfilled, finished, retired, window_at, abandoned)
+                 backfilled, finished, retired, window_at, abandoned, late_catalogued)
 };
 
 struct CommitBody {

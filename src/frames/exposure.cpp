@@ -17,7 +17,6 @@ Live& Live::operator+=(const Live& more) {
   good_pulses += more.good_pulses;
   charge_uah += more.charge_uah;
   skipped += more.skipped;
-  late += more.late;
   left_out += more.left_out;
   return *this;
 }
@@ -56,7 +55,7 @@ Exposure exposure_of(const Frame& frame) {
   }
   for (const auto& [source, gaps] : frame.gaps) {
     if (source >= live.size()) continue;
-    live[source] = {.late = gaps.late, .left_out = gaps.left_out};
+    live[source] = {.left_out = gaps.left_out};
     for (const PulseInfo& pulse : frame.window.pulses) {
       if (!contains(gaps.not_live, pulse.pulse)) live[source].add(pulse);
     }

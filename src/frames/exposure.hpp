@@ -10,7 +10,7 @@
 
 namespace halvard {
 
-/// The declared pulses that one source was live for, and its events that no window holds.
+/// The declared pulses that one source was live for, and its events that were not saved.
 struct Live {
   uint64_t pulses = 0;
   uint64_t good_pulses = 0;
@@ -19,14 +19,13 @@ struct Live {
   /// As in `PulseInfo`.
   uint64_t skipped = 0;
   /// As in `Gaps`.
-  uint64_t late = 0;
   uint64_t left_out = 0;
 
   void add(const PulseInfo& pulse);
   Live& operator+=(const Live& more);
   double seconds(double pulse_hz) const { return static_cast<double>(pulses + skipped) / pulse_hz; }
   bool operator==(const Live&) const = default;
-  MSGPACK_DEFINE(pulses, good_pulses, charge_uah, skipped, late, left_out)
+  MSGPACK_DEFINE(pulses, good_pulses, charge_uah, skipped, left_out)
 };
 
 /// Exactly the pulses that a sum covers. A source's counts are normalised by `of(source)`.

@@ -43,7 +43,8 @@ Json absent_from(const Instrument& instrument, const Frame& frame, const Exposur
   return absent;
 }
 
-Json describe_sources(const Instrument& instrument, const Exposure& exposure) {
+Json describe_sources(const Instrument& instrument, const RunSummary& run) {
+  const Exposure& exposure = run.exposure;
   Json sources = Json::object();
   for (SourceIndex source = 0; source < instrument.sources.size(); ++source) {
     if (!instrument.sources[source].has_events()) continue;
@@ -60,7 +61,7 @@ Json describe_sources(const Instrument& instrument, const Exposure& exposure) {
                                                 {"unknown", tallies.unknown},
                                                 {"undeclared", tallies.undeclared},
                                                 {"not_live", tallies.not_live},
-                                                {"late", live.late},
+                                                {"late", run.late_of(source)},
                                                 {"left_out", live.left_out}};
   }
   return sources;
@@ -162,8 +163,8 @@ Json describe(const Instrument& instrument, const Frame& frame, bool provisional
   const Window& window = frame.window;
   const Exposure exposure = exposure_of(frame);
   const Tallies all = sum_of(frame.tallies);
-  Live uncounted;
-  for (const Live& source : exposure.live) uncounted += source;
+  Gaps uncounted;
+  for (const auto& [source, gaps] : frame.gaps) uncounted.add(gaps);
   Json incomplete = Json::array();
   for (const SourceIndex source : frame.incomplete_sources) {
     if (source < instrument.sources.size()) incomplete.push_back(instrument.sources[source].name);
@@ -200,6 +201,7 @@ Json describe(const Instrument& instrument, const Frame& frame, bool provisional
           {"charge_uah", exposure.charge_uah},
           {"monitors", monitor_counts(instrument, frame.tallies)},
           {"readings", describe_readings(frame)},
+          {"unlisted_readings", uncounted.unlisted},
           {"in_force", std::move(in_force)},
           {"stamps",
            {{"ingested_ns", frame.stamps.ingested_ns},
@@ -274,7 +276,7 @@ Json describe(const Instrument& instrument, const RunSummary& run, Pulse publish
             {"counts", plan.preset.counts},
             {"monitor", plan.preset.monitor}}},
           {"exposure", describe(instrument, run.exposure)},
-          {"sources", describe_sources(instrument, run.exposure)},
+          {"sources", describe_sources(instrument, run)},
           {"gaps", describe_gaps(instrument, run)},
           {"omissions", describe_omissions(instrument, run)},
           {"histograms", std::move(histograms)},

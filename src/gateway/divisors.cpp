@@ -1,9 +1,11 @@
 #include "gateway/divisors.hpp"
 
+#include <fmt/ranges.h>
+
 #include <algorithm>
 
+#include "frames/summed_sources.hpp"
 #include "gateway/refusal.hpp"
-#include "instrument/validate.hpp"
 
 namespace halvard::gateway {
 namespace {
@@ -25,24 +27,6 @@ Divisor divisor_of(const Instrument& instrument, const Exposure& exposure, doubl
   return divisor;
 }
 
-/// The amount that makes the sum of the sources' counts the sum of their rates.
-template <class Amount>
-double common_amount(const std::vector<SourceIndex>& sources, const Exposure& exposure,
-                     Amount amount_of) {
-  double most = 0;
-  for (const SourceIndex source : sources) most = std::max(most, amount_of(exposure.of(source)));
-  double counts = 0;
-  double scaled = 0;
-  for (const SourceIndex source : sources) {
-    const double amount = amount_of(exposure.of(source));
-    if (amount <= 0) continue;
-    const auto own = static_cast<double>(exposure.tallies_of(source).counted());
-    counts += own;
-    scaled += own * (most / amount);
-  }
-  return scaled > 0 ? most * (counts / scaled) : most;
-}
-
 Json describe(const Instrument& instrument, const Divisor& divisor) {
   Json monitors = Json::object();
   for (const auto& [source, counts] : divisor.monitors) {
@@ -59,21 +43,29 @@ Divisors divisors_of(const Instrument& instrument, const HistogramSpec& spec,
                      const Exposure& exposure) {
   const auto seconds = [&](const Live& live) { return live.seconds(instrument.pulse_hz); };
   const auto beam = [&](const Live& live) { return beam_of(live, exposure); };
-  const std::vector<uint32_t> covered = banks_of(instrument, spec);
   Divisors divisors{std::vector<Divisor>(instrument.banks.size())};
-  std::vector<SourceIndex> summed;
   for (SourceIndex source = 0; source < instrument.sources.size(); ++source) {
-    const SourceSpec& from = instrument.sources[source];
     const Live live = exposure.of(source);
-    bool adds = from.name == spec.monitor;
-    for (const uint32_t bank : from.banks) {
+    for (const uint32_t bank : instrument.sources[source].banks) {
       divisors.banks[bank] = divisor_of(instrument, exposure, seconds(live), beam(live));
-      adds = adds || std::ranges::binary_search(covered, bank);
     }
-    if (adds) summed.push_back(source);
   }
-  divisors.summed = divisor_of(instrument, exposure, common_amount(summed, exposure, seconds),
-                               common_amount(summed, exposure, beam));
+  const std::vector<SourceIndex> summed = sources_of(instrument, spec);
+  const std::optional<double> common = common_amount(summed, exposure, beam);
+  divisors.summed =
+      divisor_of(instrument, exposure, common_amount(summed, exposure, seconds).value_or(0),
+                 common.value_or(0));
+  if (!common && spec.axis && spec.groups_per_bank == 0) {
+    std::vector<std::string> lives;
+    for (const SourceIndex source : summed) {
+      lives.push_back(fmt::format("{} for {}", instrument.sources[source].name,
+                                  exposure.of(source).good_pulses));
+    }
+    divisors.refusal = fmt::format(
+        "'{}' cannot be normalised, because it adds banks that were live for different good pulses "
+        "({}); use a histogram with groups for each bank",
+        spec.name, fmt::join(lives, ", "));
+  }
   return divisors;
 }
 
@@ -90,7 +82,9 @@ Json describe_divisors(const Instrument& instrument, const HistogramSpec& spec,
   for (size_t bank = 0; bank < instrument.banks.size(); ++bank) {
     banks[instrument.banks[bank].name] = describe(instrument, divisors.banks[bank]);
   }
-  return {{"banks", std::move(banks)}, {"summed", describe(instrument, divisors.summed)}};
+  return {{"banks", std::move(banks)},
+          {"summed", describe(instrument, divisors.summed)},
+          {"refusal", divisors.refusal.empty() ? Json() : Json(divisors.refusal)}};
 }
 
 std::vector<double> divisors_for(const Normalisation& normalisation, const Instrument& instrument,
@@ -98,6 +92,7 @@ std::vector<double> divisors_for(const Normalisation& normalisation, const Instr
   std::vector<double> amounts;
   if (!normalisation.by_charge && !normalisation.by_monitor) return amounts;
   Divisors divisors = divisors_of(instrument, spec, exposure);
+  if (!divisors.refusal.empty()) throw Refusal(Status::kConflict, "{}", divisors.refusal);
   if (spec.axis && spec.groups_per_bank == 0) divisors.banks = {divisors.summed};
   for (Divisor& divisor : divisors.banks) {
     amounts.push_back(normalisation.by_charge ? divisor.charge_uah

@@ -19,8 +19,10 @@ struct Divisor {
 struct Divisors {
   /// For each bank's pixels or groups.
   std::vector<Divisor> banks;
-  /// For a histogram that is not divided by bank. It makes the total the sum of the sources' rates.
+  /// For a sum over banks. It is 0 if they differ in it, since no one number is then right.
   Divisor summed;
+  /// Why the histogram cannot be normalised at all, if it is such a sum.
+  std::string refusal;
 };
 
 Divisors divisors_of(const Instrument& instrument, const HistogramSpec& spec,
@@ -31,7 +33,7 @@ Json describe_divisors(const Instrument& instrument, const HistogramSpec& spec,
                        const Exposure& exposure);
 
 /// For each bank if the histogram is divided by bank, or else just one. Empty without a
-/// normalisation. Throws a `Refusal` if all are 0.
+/// normalisation. Throws a `Refusal` if all are 0, or none is right.
 std::vector<double> divisors_for(const Normalisation& normalisation, const Instrument& instrument,
                                  const HistogramSpec& spec, const Exposure& exposure);
 

@@ -86,7 +86,11 @@ const RunSummary* RunQuery::summary() {
 }
 
 Json RunQuery::describe(const RunSummary& run, const catalogue::Record& record) const {
-  Json json = gateway::describe(runs_.instrument_, run, runs_.book_.published);
+  // Only the catalogue has the late events that came after the run finished.
+  const bool same = record.summary && record.summary->totals_at == run.totals_at;
+  RunSummary shown = run;
+  if (same) shown.late = record.summary->late;
+  Json json = gateway::describe(runs_.instrument_, shown, runs_.book_.published);
   for (const auto& [name, text] : record.notes) {
     if (Json note = Json::parse(text, nullptr, false); note.is_object())
       json[name] = std::move(note);

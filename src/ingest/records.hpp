@@ -3,6 +3,7 @@
 // What ingest writes at the head of each entry of a source's stream. The body is event blocks.
 
 #include <cstdint>
+#include <map>
 #include <optional>
 #include <string>
 #include <vector>
@@ -134,17 +135,26 @@ struct Gaps {
   /// Events that were not saved: the source says that it dropped them, or they were refused.
   uint64_t left_out = 0;
   Omissions omissions;
+  // Only a window has these two.
+  /// `late`, by the pulse that they are of.
+  std::map<Pulse, uint64_t> late_by_pulse;
+  /// Readings that are saved, but too many for a frame to list.
+  uint64_t unlisted = 0;
 
-  bool has_tallies() const { return late > 0 || left_out > 0 || omissions.count > 0; }
+  bool has_tallies() const {
+    return late > 0 || left_out > 0 || omissions.count > 0 || unlisted > 0;
+  }
   bool empty() const { return not_live.empty() && !has_tallies(); }
   void add(const Gaps& later) {
     for (const PulseRange& range : later.not_live) add_range(not_live, range);
     late += later.late;
     left_out += later.left_out;
     omissions.add(later.omissions);
+    for (const auto& [pulse, events] : later.late_by_pulse) late_by_pulse[pulse] += events;
+    unlisted += later.unlisted;
   }
   bool operator==(const Gaps&) const = default;
-  MSGPACK_DEFINE(not_live, late, left_out, omissions)
+  MSGPACK_DEFINE(not_live, late, left_out, omissions, late_by_pulse, unlisted)
 };
 
 /// A change of settings that is ordered for a later pulse.

@@ -84,6 +84,7 @@ std::vector<double> charges_of(const Instrument& instrument, const json& header,
   const json& banks = divisors.at("banks");
   if (!tile.at("bank").is_null()) return {charge_of(banks.at(tile.at("bank").get<std::string>()))};
   const size_t groups = header.at("histogram").at("groups_per_bank");
+  if (!divisors.at("refusal").is_null()) return {std::numeric_limits<double>::quiet_NaN()};
   if (groups == 0) return {charge_of(divisors.at("summed"))};
   std::vector<double> charges;
   for (const Bank& bank : instrument.banks) {
@@ -117,7 +118,7 @@ std::vector<Bytes> to_data_arrays(const Instrument& instrument, std::string_view
     array.add_scalar<int64_t>("first_pulse", nullptr, header.at("first_pulse"));
     array.add_scalar<int64_t>("last_pulse", nullptr, header.at("last_pulse"));
     const std::vector<double> charges = charges_of(instrument, header, tile);
-    if (std::ranges::min(charges) == std::ranges::max(charges)) {
+    if (charges.size() == 1 || std::ranges::min(charges) == std::ranges::max(charges)) {
       array.add_scalar("proton_charge", "uAh", charges.front());
     } else {
       array.add("proton_charge", "uAh", {"group"}, {std::ssize(charges)}, charges);

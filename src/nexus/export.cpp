@@ -5,10 +5,12 @@
 
 #include <algorithm>
 #include <future>
+#include <limits>
 #include <numeric>
 
 #include "base/error.hpp"
 #include "fold/bins.hpp"
+#include "frames/summed_sources.hpp"
 #include "instrument/histogram.hpp"
 #include "instrument/pixels.hpp"
 #include "nexus/layout.hpp"
@@ -66,7 +68,15 @@ void write_histogram(const Node& entry, const Instrument& instrument, const reco
   data.add_scalar("first_pulse", id_of(span.begin));
   data.add_scalar("end_pulse", id_of(span.end));
   const std::optional<SourceIndex> monitor = instrument.find_source(spec.monitor);
-  write_live(data, monitor ? span.exposure.of(*monitor) : span.exposure.whole());
+  Live live = monitor ? span.exposure.of(*monitor) : span.exposure.whole();
+  const std::optional<double> charge = common_amount(
+      sources_of(instrument, spec), span.exposure, [](const Live& one) { return one.charge_uah; });
+  live.charge_uah = charge.value_or(std::numeric_limits<double>::quiet_NaN());
+  write_live(data, live);
+  if (!charge) {
+    data.child("proton_charge")
+        .set("note", "its banks were live for different charges; see bank_exposures");
+  }
   // scippnexus cannot load an NXdata that holds a group.
   if (!monitor) {
     write_bank_exposures(entry.child(kBankExposures).add_group(data.name(), "NXcollection"),

@@ -1,3 +1,5 @@
+#include <spdlog/spdlog.h>
+
 #include <algorithm>
 
 #include "base/error.hpp"
@@ -7,6 +9,7 @@
 #include "nexus/export.hpp"
 #include "nexus/id_ranges.hpp"
 #include "nexus/layout.hpp"
+#include "recount/late.hpp"
 
 namespace halvard::nexus {
 namespace {
@@ -101,11 +104,12 @@ class EventWriter {
       throw Error("source '{}' has {} events in the log, but {} in the run's totals", name,
                   events_ - before, expected);
     }
-    if (run_.summary.exposure.of(source).late > 0) {
-      read_late(history_, run_, source, [&](Pulse pulse, const Bytes& blocks) {
-        unpack(pulse, blocks,
-               [&](Ids ids, Times tofs_ns) { add(apart.late, pulse, ids, tofs_ns); });
-      });
+    const uint64_t gone = read_late(history_, run_, source, [&](Pulse pulse, const Bytes& blocks) {
+      unpack(pulse, blocks, [&](Ids ids, Times tofs_ns) { add(apart.late, pulse, ids, tofs_ns); });
+    });
+    if (gone > 0) {
+      spdlog::warn("{} late events of {} were deleted with the pulses during which they came", gone,
+                   name);
     }
     for (auto& [bank, group] : groups_) group.finish(times_ns_, times_);
     for (EventGroup* group : {&apart.rejected, &apart.masked}) {

@@ -60,7 +60,7 @@ void write_sources(const Node& entry, const std::vector<Node>& detectors,
     const Live live = exposure.of(source);
     write_live(group, live);
     write_tallies(group, exposure.tallies_of(source));
-    group.add_scalar("late", live.late);
+    group.add_scalar("late", run.summary.late_of(source));
     group.add_scalar("left_out", live.left_out);
     std::vector<uint32_t> first_ids;
     for (const uint32_t bank : spec.banks) {

@@ -68,7 +68,6 @@ class Comparison {
     check("pulses of " + whose, recounted.pulses, committed.pulses);
     check("good pulses of " + whose, recounted.good_pulses, committed.good_pulses);
     check("skipped pulses of " + whose, recounted.skipped, committed.skipped);
-    check("late events of " + whose, recounted.late, committed.late);
     check("events left out of " + whose, recounted.left_out, committed.left_out);
     if (!(std::abs(recounted.charge_uah - committed.charge_uah) <=
           kChargeTolerance * std::abs(recounted.charge_uah))) {
@@ -88,7 +87,7 @@ class Comparison {
       Live live = away == sums_.not_live.end() ? whole : pulses_in(span, away->second);
       if (const auto found = sums_.uncounted.find(source); found != sums_.uncounted.end()) {
         for (const auto& [at, gaps] : found->second) {
-          if (span.contains(at)) live += {.late = gaps.late, .left_out = gaps.left_out};
+          if (span.contains(at)) live += {.left_out = gaps.left_out};
         }
       }
       check_live(name, live, committed.of(source));

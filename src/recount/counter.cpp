@@ -72,8 +72,8 @@ void add_tallies(std::vector<Tallies>& sums, const std::vector<Tallies>& more) {
 
 void Sums::add_gaps(SourceIndex source, Pulse at, const Gaps& gaps) {
   for (const PulseRange& range : gaps.not_live) add_range(not_live[source], range);
-  if (gaps.late == 0 && gaps.left_out == 0) return;
-  uncounted[source][at].add({.late = gaps.late, .left_out = gaps.left_out});
+  if (gaps.left_out == 0) return;
+  uncounted[source][at].add({.left_out = gaps.left_out});
 }
 
 void Sums::add(const Sums& more) {

@@ -11,6 +11,10 @@
 
 namespace halvard::recount {
 
+inline constexpr Duration kRetryDelay = 200ms;
+/// The files trail the cluster by a second or two, and by more on a busy machine.
+inline constexpr Duration kFilesTrailBy = 5s;
+
 template <class Head>
 Head head_of(const log::Entry& entry, const std::string& stream) {
   std::optional<Head> head = decode<Head>(entry.head);

@@ -13,9 +13,6 @@
 namespace halvard::recount {
 namespace {
 
-constexpr Duration kRetryDelay = 200ms;
-/// The files trail the cluster by a second or two, and by more on a busy machine.
-constexpr Duration kFilesTrailBy = 5s;
 /// How far back from the timing stream's end a stop is looked for.
 constexpr uint64_t kRecentEntries = 4096;
 
@@ -55,6 +52,7 @@ void load_totals(History& history, RunId id, Run& run) {
   }
   const auto deletion = std::ranges::find(deletions, id, &archive::Deletion::run);
   if (deletion != deletions.end()) run.deleted_by = deletion->by;
+  for (const archive::Deletion& one : deletions) add_range(run.deleted, {one.begin, one.end});
   const Offset from = marked.value_or(history.archived(stream));
   const bool found = find_entry<Commit>(
       history, stream, {from, history.end(stream)}, [&](Commit& commit, const log::Entry& entry) {

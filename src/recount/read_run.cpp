@@ -51,9 +51,9 @@ void read_piece(History& history, const Run& run, const Piece& piece, const Visi
     if (!listed[index].empty()) body = listed[index];
     const bool late = record.gaps.late > 0;
     if (on_gaps && !record.gaps.empty()) {
-      if (outside(record.gaps_at)) record.gaps.late = record.gaps.left_out = 0;
+      if (outside(record.gaps_at)) record.gaps.left_out = 0;
       for (PulseRange& range : record.gaps.not_live) range = run.recorded_part(range);
-      on_gaps(record, record.gaps.late > 0 ? body : Bytes());
+      on_gaps(record, {});
     }
     std::erase_if(record.readings, [&](const Reading& reading) { return outside(reading.pulse); });
     const Bytes blocks = late || outside(record.pulse) ? Bytes() : body;
@@ -61,16 +61,6 @@ void read_piece(History& history, const Run& run, const Piece& piece, const Visi
     if (visit && (record.events > 0 || !blocks.empty() || !record.readings.empty())) {
       visit(record, blocks);
     }
-  }
-}
-
-void read_late(History& history, const Run& run, SourceIndex source,
-               const std::function<void(Pulse pulse, const Bytes& blocks)>& visit) {
-  if (run.summary.exposure.of(source).late == 0) return;
-  for (const Piece& piece : pieces_of(run, source)) {
-    read_piece(history, run, piece, {}, [&](const Record& record, const Bytes& blocks) {
-      if (!blocks.empty()) visit(record.pulse, blocks);
-    });
   }
 }
 

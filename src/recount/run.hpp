@@ -34,6 +34,8 @@ struct Run {
   std::vector<PulseRanges> not_live;
   /// Who had its raw events deleted. If set, only sensors can be read.
   std::optional<std::string> deleted_by;
+  /// All of the instrument's pulses whose raw events were deleted.
+  PulseRanges deleted;
 
   Pulse begin() const { return summary.plan.begin; }
   Pulse end() const { return *summary.plan.end; }
@@ -64,15 +66,11 @@ using Visit = std::function<void(const Record& record, const Bytes& blocks)>;
 
 /// Visits the entries that have events or readings of the run, in the order saved, which need not
 /// be that of their pulses. What belongs to other pulses is left out of `record` and `blocks`.
-/// `on_gaps` gets those that tell of gaps, with any late events as `blocks`.
+/// `on_gaps` gets those that tell of gaps, without their blocks.
 void read_piece(History& history, const Run& run, const Piece& piece, const Visit& visit,
                 const Visit& on_gaps = {});
 /// The same for all of a source's pieces, on this thread, while others read ahead.
 void read_source(History& history, const Run& run, SourceIndex source, const Visit& visit);
-
-/// Visits the late events that were saved during the run, with the pulse that they are of.
-void read_late(History& history, const Run& run, SourceIndex source,
-               const std::function<void(Pulse pulse, const Bytes& blocks)>& visit);
 
 /// Each sensor's last reading before the run.
 std::vector<Reading> readings_before(History& history, const Run& run);

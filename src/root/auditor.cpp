@@ -58,6 +58,18 @@ void Auditor::advance() {
         });
     return;
   }
+  if (!saving_late_ && importer_.finished()) save_late();
+}
+
+// Each finished run of the book has been retired by now, so the catalogue has it.
+void Auditor::save_late() {
+  const std::vector<LateEvents>& late = follower_.book().late;
+  const std::vector<LateEvents>& unsaved = appender_.book().late;
+  if (late.empty() || unsaved.empty() || unsaved.front().at > late.back().at) return;
+  saving_late_.emplace(editor_, late, [this, end = late.back().at + 1] {
+    appender_.append({.late_catalogued = end});
+    saving_late_.reset();
+  });
 }
 
 void Auditor::audit(const RunSummary& run) {
@@ -80,6 +92,8 @@ void Auditor::audit(const RunSummary& run) {
 void Auditor::save(const RunSummary& run) {
   progressed_at_ = context_.env.now();
   const auto set_summary = [run](catalogue::Record& record, bool /*lost*/) {
+    // Another root may have saved it meanwhile, and added late events.
+    if (record.summary && record.summary->totals_at == run.totals_at) return false;
     record.summary = run;
     return true;
   };

@@ -1,6 +1,7 @@
 #pragma once
 
 #include "catalogue/importer.hpp"
+#include "catalogue/late_writer.hpp"
 #include "frames/follower.hpp"
 #include "root/appender.hpp"
 #include "runtime/role.hpp"
@@ -15,7 +16,8 @@ std::unique_ptr<tree::SumQuery> sum_all_shares(
     std::function<void(std::optional<tree::SumReply>)> done);
 
 /// Takes each finished run in turn: compares its totals with the workers' own, saves it in the
-/// catalogue with the verdict, and then retires it from the book.
+/// catalogue with the verdict, and then retires it from the book. Late events that come after
+/// that are added to its record.
 class Auditor {
  public:
   Auditor(Context& context, Appender& appender, const Follower& follower);
@@ -28,6 +30,7 @@ class Auditor {
   void audit(const RunSummary& run);
   void save(const RunSummary& run);
   void retire(const RunSummary& run);
+  void save_late();
 
   Context& context_;
   Appender& appender_;
@@ -39,6 +42,7 @@ class Auditor {
   Instant progressed_at_;
   std::unique_ptr<tree::SumQuery> summing_;
   Pending step_;
+  std::optional<catalogue::LateWriter> saving_late_;
   uint64_t audits_failed_ = 0;
 };
 

@@ -111,6 +111,7 @@ void RunSteward::finish() {
         [counts, totals = follower_.copy_of_totals(id)] { *counts = totals.to_counts(); },
         [this, counts, summary = run]() mutable {
           summary.totals_at = appender_.book().next;
+          summary.late = appender_.book().runs.at(summary.plan.id).late;
           appender_.append({.finished = summary}, {{std::move(*counts)}});
           advance();
         });

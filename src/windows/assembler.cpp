@@ -84,6 +84,7 @@ void Assembler::absorb(Offset offset, Record record, EventReader::Parts parts) {
     add_range(not_live_, {std::max(range.begin, from_), range.end});
   }
   if (record.gaps.has_tallies() && wanted(record.gaps_at)) {
+    if (record.gaps.late > 0) record.gaps.late_by_pulse = {{record.pulse, record.gaps.late}};
     pulses_[record.gaps_at].gaps.add(record.gaps);
   }
   if (record.barrier && record.barrier->cut > from_) {
@@ -168,9 +169,9 @@ void Assembler::finish(WindowInput& input) {
   const Offset window_at = timing_.pop().offset;
   from_ = input.window.end;
   parts_ = 0;
-  readings_seen_ = 0;
   input.readings = std::exchange(readings_, {});
   input.gaps = std::exchange(tallies_, {});
+  input.gaps.unlisted = std::exchange(readings_seen_, 0) - input.readings.size();
   input.gaps.not_live = take_not_live(input.window);
   if (const auto barrier = barriers_.find(from_); barrier != barriers_.end()) {
     input.barrier = ResumePoint{from_, barrier->second, window_at};

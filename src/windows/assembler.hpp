@@ -53,7 +53,7 @@ class Assembler {
   /// many parts of other pulses, the latest are dropped, and read again when they can be used.
   static constexpr size_t kMaxBufferedParts = 16;
   /// Of a window with more readings than its source's part of this, only each sensor's last comes
-  /// out, so that a frame fits an entry.
+  /// out, so that a frame fits an entry. The rest are tallied in `Gaps::unlisted`.
   static constexpr size_t kMaxWindowReadings = size_t{1} << 18;
 
   /// Starts at the window that begins at `from`. With no shares, only heads are read.

@@ -6,6 +6,7 @@ import itertools
 import json
 import urllib.error
 
+import h5py
 import pytest
 from halvard.source import Source, SourceError
 from harness import wait_for
@@ -230,6 +231,27 @@ def test_an_invalid_reading_is_no_value(beam):
     first, second = wait_for(lambda: len(found := frames()) == 2 and found, "both windows")
     assert [reading["value"] for reading in first["readings"]] == [2.5, None]
     assert second["in_force"] == {"field": None}
+
+
+def test_a_frame_counts_the_readings_that_it_cannot_list_and_the_export_has_them(beam, tmp_path):
+    cluster, run = beam.cluster, beam.start_at_first(seconds=0.1)
+    with Source("small", "sample", cluster.client_file, False, program=cluster.program) as sample:
+        for batch in range(66):
+            reading = {"name": "field", "value": batch, "pulse": beam.first + batch // 11}
+            sample._send({"readings": [reading] * 4000})
+    beam.declare(range(12))
+    beam.record(run)
+
+    frames = cluster.api("frames", last=10)["frames"]
+    (frame,) = (one for one in frames if one["complete"] and one["run"] == run)
+    assert ([one["value"] for one in frame["readings"]], frame["unlisted_readings"]) == (
+        [65],
+        263_999,
+    )
+    cluster.run("export", "small", "--run", run, "--output", tmp_path / "a.nxs")
+    with h5py.File(tmp_path / "a.nxs") as root:
+        values = root["entry/DASlogs/field/value"][-264_000:]
+    assert values.tolist() == [batch for batch in range(66) for _ in range(4000)]
 
 
 def test_an_axis_beyond_the_times_of_flight_is_refused(cluster):

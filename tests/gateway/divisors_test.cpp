@@ -9,7 +9,6 @@
 namespace halvard::gateway {
 namespace {
 
-using testing::DoubleEq;
 using testing::ElementsAre;
 
 constexpr SourceIndex kMonitor = 3;
@@ -35,9 +34,18 @@ TEST(Divisors, EachBankHasItsOwn) {
               ElementsAre(16, 8));
 }
 
-TEST(Divisors, ASumOverBanksGivesTheSumOfTheirRates) {
-  EXPECT_THAT(divisors_for({.by_charge = true}, instrument(), kSummed, uneven()),
-              ElementsAre(DoubleEq(200.0 / (10 + 30))));
+TEST(Divisors, ASumOverBanksWithDifferentChargesIsRefusedByName) {
+  EXPECT_THAT([] { divisors_for({.by_charge = true}, instrument(), kSummed, uneven()); },
+              testing::ThrowsMessage<Refusal>(testing::HasSubstr("left for 8, right for 4")));
+  EXPECT_EQ(divisors_of(instrument(), kSummed, uneven()).summed.charge_uah, 0);
+}
+
+TEST(Divisors, ASumOverBanksHasTheChargeOfAllThatHadAny) {
+  for (const Live& left : {Live{4, 4, 4}, Live{}}) {
+    Exposure even = uneven();
+    even.live[1] = left;
+    EXPECT_THAT(divisors_for({.by_charge = true}, instrument(), kSummed, even), ElementsAre(4));
+  }
 }
 
 TEST(Divisors, AMonitorsHistogramHasTheMonitorsCharge) {

@@ -43,7 +43,7 @@ TEST(DataArrays, CarryTheChargeThatTheirBanksWereLiveFor) {
   EXPECT_THAT(charges_of({}), ElementsAre(ElementsAre(8), ElementsAre(4)));
   EXPECT_THAT(charges_of({.axis = axis, .groups_per_bank = 2}),
               ElementsAre(ElementsAre(8, 8, 4, 4)));
-  EXPECT_THAT(charges_of({.axis = axis}), ElementsAre(ElementsAre(4)));
+  EXPECT_THAT(charges_of({.axis = axis}), ElementsAre(ElementsAre(testing::IsNan())));
 }
 
 }  // namespace

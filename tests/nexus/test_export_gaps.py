@@ -56,6 +56,7 @@ def test_an_export_and_its_replay_keep_what_each_source_was_live_for(start_clust
                 assert entry[f"instrument/{bank}/proton_charge"][()] == pulses
                 assert entry[f"bank_exposures/image_histogram/{bank}/good_frames"][()] == pulses
             assert list(entry["image_histogram/counts"]) == [81, 0, 0, 0, 111, 0, 0, 0]
+            assert np.isnan(entry["image_histogram/proton_charge"][()])
             assert entry["sources_/event_time_offset"].size == 111
             assert (entry["sources/north/not_live_pulses"] - first).tolist() == [[10, 20]]
             assert entry["rejected_events/north/event_id"].size == 30

@@ -77,6 +77,7 @@ TEST_F(AnAssembler, GivesOnlyEachSensorsLastOfMoreReadingsThanAFrameCanHold) {
   ASSERT_EQ(taken_.size(), 1);
   EXPECT_EQ(taken_.front().readings,
             (std::vector<Reading>{{{0}, "field", 2}, {{5}, "temperature", 7}}));
+  EXPECT_EQ(taken_.front().gaps.unlisted, Assembler::kMaxWindowReadings / 5 * 6 - 2);
 }
 
 }  // namespace

@@ -88,6 +88,8 @@ class Histogram:
     _banks: Mapping[str, Json] = field(repr=False)
     _divisors: Sequence[Json] = field(repr=False)
     """One for each bank, or one for all the counts."""
+    _refusal: str | None = field(repr=False)
+    """Why no divisor is right."""
 
     @classmethod
     def from_picture(cls, picture: bytes, banks: Mapping[str, Json]) -> Histogram:
@@ -109,6 +111,7 @@ class Histogram:
             counts=cells.astype(np.int64).reshape((-1, axis.bins) if axis else (-1,)),
             _banks=banks,
             _divisors=divisors,
+            _refusal=own["refusal"] if own else None,
         )
 
     @property
@@ -137,8 +140,11 @@ class Histogram:
     def normalised(self, monitor: str | None = None) -> NDArray[np.float64]:
         """The counts for each uAh of proton charge, or for each count of `monitor`.
 
-        Each bank is divided by what it was live for, and is NaN if that is nothing.
+        Each bank is divided by what it was live for, and is NaN if that is nothing. A sum over
+        banks that were live for different charges is refused.
         """
+        if self._refusal:
+            raise HalvardError(self._refusal)
         monitors = self.exposure.monitors
         if monitor is not None and monitor not in monitors:
             raise HalvardError(f"there is no monitor '{monitor}'; there are {list(monitors)}")
@@ -151,7 +157,7 @@ class Histogram:
     def _divisor(self, pick: Callable[[Json], float], bank: str | None = None) -> NDArray[Any]:
         """One number if that does for all counts, or else one for each group or pixel."""
         amounts = np.array([pick(one) for one in self._divisors], dtype=np.float64)
-        if amounts.any():
+        if amounts.any() or self._refusal:
             amounts[amounts == 0] = np.nan
         if len(amounts) == 1:
             return np.asarray(amounts[0])

@@ -100,6 +100,8 @@ class Frame:
     charge_uah: float
     monitors: Mapping[str, int]
     readings: Sequence[Reading]
+    unlisted_readings: int
+    """How many more it has than a frame can list. They are in its run's export."""
     in_force: Mapping[str, float]
     """Each sensor's last reading before the window."""
     histograms: Mapping[str, Histogram] = field(default_factory=dict, repr=False, compare=False)

@@ -53,6 +53,9 @@ def first_steady(
             if one.name == sensor
         ]
         end = passed + window.last_pulse + 1 - window.first_pulse
+        if window.unlisted_readings and seen:
+            # Any of those before the last may have been outside the band.
+            seen = [(passed, math.nan), seen[-1]]
         if silence_is_steady:
             seen.insert(0, (passed, window.in_force.get(sensor, math.nan)))
             seen.append((end, seen[-1][1]))

@@ -43,7 +43,7 @@ export function SpectrumPlot({ loading: { value: picture, error, banks }, ...loo
   const axis = picture?.histogram.axis;
   const tile = picture?.tiles[0];
   if (!axis || !tile) return <Empty>{error}</Empty>;
-  if (traces.length === 0) return <Empty>{NO_EXPOSURE}</Empty>;
+  if (traces.length === 0) return <Empty>{picture.divisors?.refusal ?? NO_EXPOSURE}</Empty>;
   const { label, unit } = QUANTITIES[axis.quantity];
   const range: [number, number] = [edge(axis, tile.x), edge(axis, tile.x + tile.width)];
   return (
