@@ -1,22 +1,42 @@
 """A facility's side of the bridge: librdkafka's mock cluster, and messages built slot by slot."""
 
 import ctypes
+import re
 import struct
 import subprocess
+from pathlib import Path
 
 import flatbuffers
 import numpy as np
 from flatbuffers import number_types
+from harness.program import PROGRAM
 
 POINTER = ctypes.c_void_p
 BROKERS = 3
+
+
+def build_setting(name):
+    """What CMake has for the program under test, or nothing if that is an installed one."""
+    cache = Path(PROGRAM).with_name("CMakeCache.txt")
+    found = cache.exists() and re.search(rf"^{name}:\w+=(.*)", cache.read_text(), re.MULTILINE)
+    return found[1] if found else ""
+
+
+def load_librdkafka():
+    """The bridge's own, since later clients cannot read the offsets that 2.0's mock lists."""
+    prefix = build_setting("HALVARD_RDKAFKA")
+    if not prefix:
+        return ctypes.CDLL("librdkafka.so.1")
+    # The prefix's own libcurl needs a newer OpenSSL than the one that Python has loaded.
+    ctypes.CDLL("libcurl.so.4")
+    return ctypes.CDLL(f"{prefix}/lib/librdkafka.so.1")
 
 
 class Kafka:
     """Three mock brokers on loopback, and a producer. Each partition keeps its last 5 MB."""
 
     def __init__(self, topics, copies=1):
-        self._library = ctypes.CDLL("librdkafka.so.1")
+        self._library = load_librdkafka()
         self._host = self._client({})
         self._mock = self._make("mock_cluster_new", self._host, BROKERS)
         self.brokers = ctypes.string_at(self._make("mock_cluster_bootstraps", self._mock)).decode()

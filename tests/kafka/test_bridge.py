@@ -3,14 +3,13 @@
 import re
 import signal
 import time
-from pathlib import Path
 
 import numpy as np
 import pytest
 from harness import ROOT, wait_for
 
 from .beam import IDS, Beam, bridge_file, said, start, time_of
-from .facility import ev44, f144, pl72, read_da00, run_stop
+from .facility import build_setting, ev44, f144, pl72, read_da00, run_stop
 
 DATA = ROOT.parent / "shared" / "data"
 
@@ -223,9 +222,8 @@ def test_scram_is_refused_only_with_a_librdkafka_that_gets_it_wrong(cluster, kaf
     bridge = cluster.spawn("bridge", "small", bridge_file(cluster, kafka, more=more))
     said = r"SCRAM needs librdkafka 2\.6\.1 .* build's ([\d.]*\d)|Selected provider SCRAM"
     found = wait_for(lambda: re.search(said, bridge.errors()), "the bridge to choose")
-    cache = (Path(cluster.program).parent / "CMakeCache.txt").read_text()
-    if re.search(r"HALVARD_RDKAFKA:PATH=.", cache):
+    if build_setting("HALVARD_RDKAFKA"):
         assert not found[1]
     else:
-        system = re.search(r"rdkafka_VERSION:INTERNAL=(.*)", cache)[1]
+        system = build_setting("rdkafka_VERSION")
         assert found[1] == (system if tuple(map(int, system.split("."))) < (2, 6, 1) else None)
