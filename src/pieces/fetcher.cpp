@@ -49,8 +49,9 @@ Fetcher::Ticket Fetcher::fetch(Request request) {
   Job& job = jobs_[id];
   job.request = std::move(request);
   if (const auto last = archived_.find(stripe_of(job)); last != archived_.end()) {
-    job.archives_first =
-        !job.request.keepers_only && job.request.fetch.number < last->second + kArchivedAhead;
+    const auto [reader_from, number] = last->second;
+    job.archives_first = !job.request.keepers_only && job.request.reader_from == reader_from &&
+                         job.request.fetch.number < number + kArchivedAhead;
   }
   const auto moved_since = [this, id, &job](Instant since) {
     return std::ranges::any_of(
@@ -138,7 +139,7 @@ void Fetcher::take(const Address& host, Fetched answer) {
   if (answer.parts.size() == job.request.fetch.ranges.size()) {
     job.hedge->finish();
     if (std::ranges::count(roster_.archivers, host) != 0) {
-      archived_[stripe_of(job)] = job.request.fetch.number;
+      archived_[stripe_of(job)] = {job.request.reader_from, job.request.fetch.number};
     } else if (job.archives_first) {
       archived_.erase(stripe_of(job));
     }

@@ -29,6 +29,8 @@ class Fetcher {
     std::function<void(bool deleted)> on_gone;
     /// No archiver is asked.
     bool keepers_only = false;
+    /// Where its reader began. A replay that needs the archives must not send live readers there.
+    Pulse reader_from;
   };
 
   /// Dropping it withdraws the request.
@@ -69,8 +71,8 @@ class Fetcher {
   log::Roster roster_;
   log::RosterWatch roster_watch_{env_, roster_};
   std::map<uint64_t, Job> jobs_;
-  /// By stripe, the last piece that came from an archive.
-  std::map<std::string, Offset> archived_;
+  /// By stripe, the last piece that came from an archive, after its `reader_from`.
+  std::map<std::string, std::pair<Pulse, Offset>> archived_;
   uint64_t last_id_ = 0;
   Patience usual_;
   HedgeBudget budget_;

@@ -63,7 +63,8 @@ void EventReader::fetch(Waiting& waiting) {
                                deleted ? "were deleted" : "are on no log node, and in no archive");
                if (!options_.on_gone) return spdlog::error("{}", sentence);
                options_.on_gone(sentence);
-             }});
+             },
+         .reader_from = from_});
   }
 }
 
