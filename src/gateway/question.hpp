@@ -47,6 +47,8 @@ struct Question {
   std::string doubt;
   /// The answer should include the runs that the timing stream has before this entry.
   Offset runs_end;
+  /// Someone waits for this one answer, so it goes before the live views, which can skip a picture.
+  bool requested = false;
 };
 
 struct Answer {

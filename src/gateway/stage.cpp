@@ -97,6 +97,7 @@ std::shared_ptr<void> Stage::ask(Question question, std::function<void(Answer)> 
        done = std::move(done)](std::string doubt) {
         Question passed = question;
         passed.seq = std::max(passed.seq, passed.stale ? feed_.newest_saved() : feed_.newest());
+        passed.requested = true;
         passed.doubt = std::move(doubt);
         if (!passed.stale) passed.runs_end = orders().ordered.runs_end;
         asking = ask_(std::move(passed), done);

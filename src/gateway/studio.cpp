@@ -97,7 +97,7 @@ std::shared_ptr<void> Studio::ask(Question question, std::function<void(Answer)>
 
 void Studio::make_due(QuestionId id, Open& open) {
   if (open.formatting.waiting() || std::exchange(open.due, true)) return;
-  due_.push_back(id);
+  (open.question.requested ? due_requests_ : due_views_).push_back(id);
   if (!working_.waiting()) working_ = env_.after(0ms, [this] { work(); });
 }
 
@@ -107,9 +107,13 @@ void Studio::make_all_due() {
 
 void Studio::work() {
   const Instant end = env_.now() + kPaintingTurn;
-  while (!due_.empty() && env_.now() < end) {
-    const QuestionId id = due_.front();
-    due_.pop_front();
+  // Each turn paints a live view too, so that requests never starve them.
+  for (bool view_had_turn = false; env_.now() < end || !view_had_turn;) {
+    view_had_turn = view_had_turn || due_requests_.empty() || env_.now() >= end;
+    std::deque<QuestionId>& due = view_had_turn ? due_views_ : due_requests_;
+    if (due.empty()) break;
+    const QuestionId id = due.front();
+    due.pop_front();
     const auto found = open_.find(id);
     if (found == open_.end()) continue;
     Open& open = found->second;
@@ -125,7 +129,8 @@ void Studio::work() {
     reply->seq = follower_.book().next.value;
     open_.extract(found).mapped().done(std::move(*reply));
   }
-  if (!due_.empty()) working_ = env_.after(0ms, [this] { work(); });
+  if (due_requests_.empty() && due_views_.empty()) return;
+  working_ = env_.after(0ms, [this] { work(); });
 }
 
 // The newest frame's bins may wait for a root to return, and a finished run does not need them.

@@ -62,7 +62,8 @@ class Studio {
   std::shared_ptr<const Settings> told_settings_;
   QuestionId last_id_ = 0;
   std::map<QuestionId, Open> open_;
-  std::deque<QuestionId> due_;
+  std::deque<QuestionId> due_requests_;
+  std::deque<QuestionId> due_views_;
   Cells cells_;
   /// The pictures since the last commit. Views of different sizes often come to the same tiles.
   std::map<std::tuple<HistogramId, Span, bool, std::vector<Tile>>, Bytes> pictures_;
