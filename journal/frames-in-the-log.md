@@ -42,3 +42,5 @@ For the same reason, the timing stream's writer cuts the windows and records the
 every reader derive windows from pulses, watermarks and commands. A jump in pulse IDs made that depend
 on which watermarks a reader had seen together, and on where it had started reading. A recorded window
 cannot be disagreed about, and a reader needs one small message a window instead of six.
+
+Between machines, waiting for the bins proved too dear: see [summary-before-bins.md](summary-before-bins.md).
