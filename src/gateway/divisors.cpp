@@ -27,7 +27,7 @@ Divisor divisor_of(const Instrument& instrument, const Exposure& exposure, doubl
   return divisor;
 }
 
-Json describe(const Instrument& instrument, const Divisor& divisor) {
+Json describe_divisor(const Instrument& instrument, const Divisor& divisor) {
   Json monitors = Json::object();
   for (const auto& [source, counts] : divisor.monitors) {
     monitors[instrument.sources[source].name] = counts;
@@ -80,10 +80,10 @@ Json describe_divisors(const Instrument& instrument, const HistogramSpec& spec,
   const Divisors divisors = divisors_of(instrument, spec, exposure);
   Json banks = Json::object();
   for (size_t bank = 0; bank < instrument.banks.size(); ++bank) {
-    banks[instrument.banks[bank].name] = describe(instrument, divisors.banks[bank]);
+    banks[instrument.banks[bank].name] = describe_divisor(instrument, divisors.banks[bank]);
   }
   return {{"banks", std::move(banks)},
-          {"summed", describe(instrument, divisors.summed)},
+          {"summed", describe_divisor(instrument, divisors.summed)},
           {"refusal", divisors.refusal.empty() ? Json() : Json(divisors.refusal)}};
 }
 
