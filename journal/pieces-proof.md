@@ -1,0 +1,64 @@
+# Trying to break pieces
+
+Pieces differ from the first checked design in three ways: receipts are signed and go by way of the source, a keeper drops
+only by a release mark, and no boot is recorded. So the first model no longer proved anything about the code. It was
+rewritten, and a simulation was added that counts copies on the disks.
+
+## Faults found
+
+All are mended in c9d9337. Reading found them; the first four are broken variants of the model.
+
+| fault | effect | mend |
+| --- | --- | --- |
+| A reader skipped keepers that its roster lacked, and called the piece gone. | An archiver that had not heard of new hosts released the piece unarchived, and its keepers dropped it. | A piece is not gone until every listed keeper has been asked. |
+| A restarted host believed the first source that spoke, which may be a replaced life. | It was called repaired while the present life held receipts of the lost disk. | Only the life that the log has counts. |
+| It believed an archiver that said "the life has ended", which may be an old life. | The same. | It surveys the log first, and waits for the archiver to have read that far. |
+| One archiver's word was enough, and that may rest on what the other held before its disk was lost. | The same, with both disks of a host lost. | Both must confirm. |
+| A source that never reached the host never ended the repair. | It would have been a complaint for ever. | A source runs at most 512 batches ahead, which bounds its receipts. |
+| `status` said nothing during the repair. | An operator could take a second disk too soon. | It is a problem in the log node's report. |
+| A host took pieces of stripes that no archiver keeps. | A token's holder could fill the journal without limit. | They are refused, as are life 0 and pieces larger than a batch. |
+| While a restarted host compared a piece with an earlier one of its number, it denied having the earlier one. | A false "absent". | It reads the disk. |
+
+## What ends a repair
+
+- **The release mark,** as at first. It waits 12.5 s so that replays find pieces on log nodes, and every restart would
+  show as a problem for that long.
+- **Asking archivers to release at once,** as a full disk does. With a host failing every 5 s, every replay would read archives.
+- **A second mark, "in two archives now".** Chosen. It is never stored or merged, since it may fall.
+
+Calling a host repaired when all that is *listed so far* is archived was rejected: a paused source can return with two
+receipts of disks that have both been lost since, and be told that its batch is saved. The price is that a source that died
+without signing off keeps a restarted host unconfirmed until it returns or is closed.
+
+## The model
+
+The first rewrite passed no search in 60 s. Three steps that only remove help made it small: a piece gets no third receipt,
+none is stored once it is settled, and hosts drop at once. Frames and early folding left the model, as the code folds
+nothing before its record commits.
+
+| switches | states | in |
+| --- | --- | --- |
+| 2 lives, 2 batches, 1 lost host | 6,334,082 | `model/check` |
+| The same, `PROGRESS` | 1,171,718 | `model/check` |
+| 1 batch, 2 lost hosts, `TWIN` | 1,522,194 | `model/check` |
+| 2 batches, both in flight | 8,814,479 | `--large` |
+| 2 batches, 2 lost hosts | 17,275,720 | `--large` |
+| 3 lives, 1 batch, 2 lost hosts | 4,645,239 | `--large` |
+
+Eighteen broken variants and the witness fail. The part in `model/check` takes 47 s on one core.
+
+## The simulation
+
+Every block of events is unique, so the judge needs no names from the protocol: every 200 ms, and when `status` first turns
+clean, it finds each acknowledged block on the hosts' synced disks. Eight bugs are planted in the real code. Random storms
+catch the four that cost a copy. The other four (no hedge, pieces by number, a replaced source, a lagging archiver) each have
+a scenario. Two of the first 600 seeds failed, both from the test's own source sending its last batch twice.
+
+## Left open
+
+- Pieces that a token's holder sends for a life far in the future are never settled. They fill that source's 1 GiB on a host,
+  after which its batches go inline, and each restart of the host allows 1 GiB more.
+- An archiver goes by its partner's last word for up to 10 s. If the partner's archive alone is lost and it cannot be heard, a
+  piece may be released with one copy, and the partner complains only when it hears of the release.
+- Log nodes restored from copies of different times may remember a release beyond the restored stream's end. New pieces would
+  then be taken for archived. All log nodes must be restored from one moment.
