@@ -54,8 +54,20 @@ clean, it finds each acknowledged block on the hosts' synced disks. Eight bugs a
 catch the four that cost a copy. The other four (no hedge, pieces by number, a replaced source, a lagging archiver) each have
 a scenario. Two of the first 600 seeds failed, both from the test's own source sending its last batch twice.
 
+Then 1,200 further seeds passed.
+
+## The whole system's storms
+
+Of 4,800 seeds (2,000 plain, 1,000 meddling, 1,000 restarting, 800 narrow) none miscounted, but five took 6 to 8 s to
+complete their windows after healing. In the two that could be traced, a relay had signed without passing a piece on, and the
+source's hedge waited 2 s, several times in a row. `Patience` limits what one delay can add, but the hundreds of pieces that
+one outage held up each added theirs, and took the wait from 20 ms to its limit at once. Now a delay counts as at most twice the
+wait that its own work began with. All five pass, as do 1,000 plain and 300 narrow seeds of the same ranges. A change of timing
+redraws a storm, so at this rate of failure that is weak evidence; the unit test shows the mechanism.
+
 ## Left open
 
+- A relay does not tell the source when it has not passed a piece on. The source learns it only by its hedge.
 - Pieces that a token's holder sends for a life far in the future are never settled. They fill that source's 1 GiB on a host,
   after which its batches go inline, and each restart of the host allows 1 GiB more.
 - An archiver goes by its partner's last word for up to 10 s. If the partner's archive alone is lost and it cannot be heard, a

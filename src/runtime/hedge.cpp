@@ -17,13 +17,19 @@ bool HedgeBudget::spend(Instant now) {
 }
 
 Hedge::Hedge(Env& env, Patience& usual, HedgeBudget& budget, Work work)
-    : env_(env), usual_(usual), budget_(budget), work_(std::move(work)), began_at_(env.now()) {
+    : env_(env),
+      usual_(usual),
+      budget_(budget),
+      work_(std::move(work)),
+      began_at_(env.now()),
+      first_wait_(usual.value()) {
   budget_.earn();
   wait();
 }
 
 void Hedge::finish() {
-  if (deadline_.waiting()) usual_.observe(env_.now() - began_at_);
+  // Bounded by the wait when it began, so that the work held up by one outage does not compound.
+  if (deadline_.waiting()) usual_.observe(std::min(env_.now() - began_at_, 2 * first_wait_));
   deadline_.cancel();
 }
 

@@ -61,6 +61,7 @@ class Hedge {
   HedgeBudget& budget_;
   Work work_;
   Instant began_at_;
+  Duration first_wait_;
   uint32_t duplicates_ = 0;
   Pending deadline_;
 };

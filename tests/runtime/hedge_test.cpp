@@ -2,6 +2,8 @@
 
 #include <gtest/gtest.h>
 
+#include <list>
+
 #include "runtime/peer_delays.hpp"
 #include "sim/world.hpp"
 
@@ -33,6 +35,15 @@ TEST_F(Hedging, TheWaitDoublesUpToItsLimitUntilTheWorkIsDone) {
   world.run_for(1s);
   EXPECT_EQ(asked, 5);
   EXPECT_GT(usual.value(), 10ms);
+}
+
+TEST_F(Hedging, OneOutageRaisesTheWaitOnlyOnceHoweverMuchWorkItHeldUp) {
+  Patience patience(10ms, 2s);
+  std::list<Hedge> hedges;
+  for (int count = 0; count < 100; ++count) hedges.emplace_back(env, patience, budget, work());
+  world.run_for(3s);
+  for (Hedge& hedge : hedges) hedge.finish();
+  EXPECT_LE(patience.value(), 50ms);
 }
 
 TEST_F(Hedging, WorkInAMovingQueueIsNotLate) {
