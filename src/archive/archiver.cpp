@@ -167,7 +167,9 @@ class Archiver : public Role {
   HoldingsReply holdings_of(const std::string& instrument) const {
     HoldingsReply reply;
     for (const auto& [name, keeper] : keepers_) {
-      if (is_within(name, instrument)) reply.holdings.push_back(keeper.holding());
+      if (!is_within(name, instrument)) continue;
+      reply.holdings.emplace_back(keeper.holding()).written_off =
+          deleters_.at(instrument).deletions().written_off(name);
     }
     return reply;
   }

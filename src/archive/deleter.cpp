@@ -132,6 +132,7 @@ void Deleter::start() {
   const auto job = std::make_shared<Job>(Job{directory_, instrument_, deletions_});
   for (const bool writes : {false, true}) {
     for (const Deletion& order : deletions_.pending) {
+      if (order.begin == order.end) continue;
       for (const std::string& stream : streams_) {
         job->walks.push_back({directory_->streams.at(stream).get(), order, writes});
       }

@@ -22,10 +22,19 @@ bool Deletions::add(const Deletion& deletion) {
 
 uint64_t Deletions::digest() const {
   uint64_t sum = 0;
-  for (const Deletion& one : all) {
-    sum = checksum(encode(Deletion{one.run, one.begin, one.end}).span(), sum);
+  for (Deletion one : all) {
+    one.by.clear();
+    sum = checksum(encode(one).span(), sum);
   }
   return sum;
+}
+
+log::Ranges Deletions::written_off(const std::string& stream) const {
+  log::Ranges entries;
+  for (const Deletion& one : all) {
+    if (one.stream == stream) entries = log::in_either(entries, {one.entries});
+  }
+  return entries;
 }
 
 bool Deletions::strip(log::Entry& entry) const {

@@ -7,10 +7,12 @@
 #include <vector>
 
 #include "archive/chunk.hpp"
+#include "log/ranges.hpp"
 
 namespace halvard::archive {
 
-/// An order to delete the raw events of pulses that have been counted.
+/// An order to delete the raw events of pulses that have been counted, or to do without entries
+/// that are lost.
 struct Deletion {
   /// The run that they belong to, if any.
   RunId run = kNoRun;
@@ -18,9 +20,12 @@ struct Deletion {
   /// One past the last.
   Pulse end;
   std::string by;
-  MSGPACK_DEFINE(run, begin, end, by)
+  /// If it names a stream, it covers no pulses, and writes these entries off.
+  std::string stream;
+  OffsetRange entries;
+  MSGPACK_DEFINE(run, begin, end, by, stream, entries)
 
-  auto key() const { return std::tuple(end, begin, run); }
+  auto key() const { return std::tuple(end, begin, run, stream, entries.begin, entries.end); }
 };
 
 /// In the order of their keys, each once.
@@ -34,6 +39,7 @@ struct Deletions {
   bool add(const Deletion& deletion);
   /// The same number in every archive that knows the same deletions.
   uint64_t digest() const;
+  log::Ranges written_off(const std::string& stream) const;
   /// Takes the events out of an entry of a source, if they are deleted. Returns whether it did.
   bool strip(log::Entry& entry) const;
 };

@@ -22,7 +22,11 @@ struct Holding {
   bool working = false;
   /// The digest of the instrument's deletions, once it is known to have the log's own history.
   std::optional<uint64_t> deletions;
-  MSGPACK_DEFINE(from, stream, held, keeps, working, deletions)
+  /// The entries before this have left the log, so only an archive can have them.
+  Offset released;
+  /// Only for an operator.
+  log::Ranges written_off;
+  MSGPACK_DEFINE(from, stream, held, keeps, working, deletions, released, written_off)
 };
 
 /// Answers a `Holding` with another digest.

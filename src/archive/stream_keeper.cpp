@@ -58,7 +58,8 @@ Holding StreamKeeper::holding() const {
           .held = log::without(stream_.files.held(), {{check_.shown_end(), Offset::max()}}),
           .keeps = stream_.partners.is_keeper(),
           .working = check_.done() && stream_.feed->kept() && follower_.failure().empty() &&
-                     !follower_.stalled()};
+                     !follower_.stalled(),
+          .released = stream_.feed->kept().value_or(OffsetRange()).begin};
 }
 
 void StreamKeeper::announce(bool always, std::optional<uint64_t> deletions) {
@@ -144,7 +145,9 @@ void StreamKeeper::add_to(Report& report) const {
   report.metrics["archive_damaged_total"] += static_cast<double>(stream_.files.damaged());
   if (stream_.has_events && stream_.deleter.busy()) return;
 
-  const log::Ranges holes = missing(stream_.files.held());
+  const log::Ranges written_off =
+      log::without(stream_.deleter.deletions().written_off(name), obtainable());
+  const log::Ranges holes = log::without(missing(stream_.files.held()), written_off);
   const log::Ranges lost =
       stream_.partners.heard_all() ? log::without(holes, obtainable()) : log::Ranges();
   report.metrics["archive_missing_entries"] += static_cast<double>(log::size_of(holes));
@@ -156,8 +159,10 @@ void StreamKeeper::add_to(Report& report) const {
   for (const OffsetRange& range : std::span(lost).first(std::min(lost.size(), kMaxLossesNamed))) {
     const auto [first, last] = stream_.files.reach_around(range);
     problems.push_back(fmt::format(
-        "Entries {} to {} of {}, from pulse {}{}, are in no archive that answers. `halvard archive "
-        "check {}` names the runs.",
+        "Entries {0} to {1} of {2}, from pulse {3}{4}, are in no archive that answers. `halvard "
+        "archive "
+        "check {5}` names the runs. If no copy can be restored, `halvard archive write-off {5}` "
+        "goes on without them.",
         range.begin, range.end - 1, name, first,
         last == Pulse::max() ? " on" : fmt::format(" to {}", last), stream_.instrument.name));
   }

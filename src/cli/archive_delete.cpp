@@ -2,13 +2,13 @@
 
 #include <unistd.h>
 
-#include <iostream>
 #include <nlohmann/json.hpp>
 #include <set>
 
 #include "archive/messages.hpp"
 #include "archive/stream_files.hpp"
 #include "base/error.hpp"
+#include "cli/confirm.hpp"
 #include "cli/known_runs.hpp"
 #include "cli/user_name.hpp"
 #include "recount/ask_archivers.hpp"
@@ -24,14 +24,6 @@ constexpr Duration kAuditPatience = 5s;
 constexpr Duration kBacklogPatience = 30s;
 constexpr Duration kFailurePatience = 20s;
 constexpr Duration kProgressPoll = 200ms;
-
-void confirm(const std::string& question) {
-  fmt::print(stderr, "{} This cannot be undone. Type yes to go on: ", question);
-  std::string answer;
-  if (!std::getline(std::cin, answer) || answer != "yes") {
-    throw Error("nothing was deleted. To delete without being asked, add --yes");
-  }
-}
 
 class DeleteCommand {
  public:
@@ -54,7 +46,8 @@ class DeleteCommand {
     const bool exported = runs_.catalogue().find(run).notes.contains(catalogue::kExportNote);
     if (!options_.yes && (!exported || ::isatty(STDIN_FILENO) != 0)) {
       confirm(fmt::format("Delete the raw events of run {} of {}, which {} been exported?", run,
-                          instrument_.name, exported ? "has" : "has never"));
+                          instrument_.name, exported ? "has" : "has never"),
+              "deleted");
     }
     const Pulse begin = options_.lead_in ? lead_in_begin(plan) : plan.begin;
     // A run that has filled the disks can finish only once its own first events have gone.
@@ -87,7 +80,8 @@ class DeleteCommand {
     }
     add_until(counted);
     if (!options_.yes) {
-      confirm(fmt::format("Delete the raw events of {} that are in no run?", instrument_.name));
+      confirm(fmt::format("Delete the raw events of {} that are in no run?", instrument_.name),
+              "deleted");
     }
     carry_out(stretches);
     fmt::print("deleted the raw events of {} that are in no run, which freed {:.1f} MB\n",

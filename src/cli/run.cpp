@@ -161,12 +161,13 @@ void print_row(const json& run) {
   }
   uint64_t late = 0;
   for (const json& source : run["sources"]) late += source.value("late", uint64_t{0});
+  const char* const kept = run["lost"].empty() ? "kept" : "LOST";
   // As JSON, a title cannot send the terminal control codes.
   fmt::print(kRow, run["id"].dump(), run["state"].get<std::string>(),
              start != 0 ? fmt::format("{:%F %T}", fmt::gmtime(start)) : "-",
              fmt::format("{:.1f}", run["exposure"]["seconds"].get<double>()),
              run["exposure"]["events"].dump(), late, recount, run.contains("export") ? "yes" : "no",
-             run.contains("deleted") ? "deleted" : "kept", run["title"].dump());
+             run.contains("deleted") ? "deleted" : kept, run["title"].dump());
 }
 
 void list(Call& call, const RunOptions& options) {

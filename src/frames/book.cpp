@@ -103,6 +103,8 @@ void apply_frame(Book& book, const Commit& commit, const Frame& frame) {
   const Exposure added = added_by(commit, frame, first, heard);
   run.exposure += added;
   for (const SourceIndex source : heard) list_gaps(run, frame, source);
+  for (const SourceIndex source : frame.lost)
+    add_range(run.lost[source], {window.begin, window.end});
   for (HistogramSpan& span : run.histograms) {
     if (window.begin < span.end)
       (window.begin < span.begin ? span.earlier : span.exposure) += added;
@@ -135,6 +137,14 @@ void Book::apply(const Commit& commit) {
   if (commit.finished) runs[commit.finished->plan.id] = *commit.finished;
   std::erase_if(late, [&](const LateEvents& one) { return one.at < commit.late_catalogued; });
   if (commit.retired) runs.erase(commit.retired->plan.id);
+  if (commit.write_off) write_offs.push_back(*commit.write_off);
+  std::erase_if(write_offs, [this](const WriteOff& order) { return has_passed(order); });
+}
+
+bool Book::has_passed(const WriteOff& order) const {
+  const bool counted = order.source < frontier.size() && !frontier[order.source].empty();
+  return (counted ? std::ranges::min(frontier[order.source]) : complete_before()) >=
+         order.pulses.end;
 }
 
 }  // namespace halvard

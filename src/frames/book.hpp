@@ -34,13 +34,17 @@ struct Book {
   Offset window_at;
   /// Those that may be of finished runs, until they are in the catalogue.
   std::vector<LateEvents> late;
+  /// Those that the frontier has not passed.
+  std::vector<WriteOff> write_offs;
 
   void apply(const Commit& commit);
-  /// Every window before this pulse is complete.
+  /// Whether every share of the source has passed these pulses.
+  bool has_passed(const WriteOff& order) const;
+  /// Every window before this pulse has had its last frame.
   Pulse complete_before() const { return open.empty() ? published : open.oldest().window.begin; }
 
   MSGPACK_DEFINE(next, frontier, published, open, guessed, settings, runs, backfills, readings,
-                 timing_next, window_at, late)
+                 timing_next, window_at, late, write_offs)
 };
 
 }  // namespace halvard

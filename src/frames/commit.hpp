@@ -59,14 +59,19 @@ struct Frame {
   std::vector<SourceIndex> unheard;
   /// Of the others, those that have any.
   std::map<SourceIndex, Gaps> gaps;
+  /// The sources of which some shares are written off. With any, the window is never complete.
+  std::vector<SourceIndex> lost;
+  /// It lacks only those, so no correction follows.
+  bool given_up = false;
 
+  bool is_last() const { return complete || given_up; }
   uint64_t events() const {
     uint64_t sum = 0;
     for (const Tallies& source : tallies) sum += source.saved;
     return sum;
   }
   MSGPACK_DEFINE(seq, window, complete, correction, missing, incomplete_sources, tallies, readings,
-                 in_force, run_events, stamps, unheard, gaps)
+                 in_force, run_events, stamps, unheard, gaps, lost, given_up)
 };
 
 /// Some shares of one source, whose frontier moves past a frame's window. A sensor source counts
@@ -79,7 +84,19 @@ struct Coverage {
   /// What they add to the window.
   Tallies tallies;
   std::vector<Reading> readings;
-  MSGPACK_DEFINE(source, shares, share_count, tallies, readings)
+  /// They are written off, and add nothing.
+  bool lost = false;
+  MSGPACK_DEFINE(source, shares, share_count, tallies, readings, lost)
+};
+
+/// An operator's order to go on without whatever has not been counted of a source in the windows of
+/// these pulses, since every copy of some of it is lost.
+struct WriteOff {
+  SourceIndex source = 0;
+  PulseRange pulses;
+  std::string by;
+  bool operator==(const WriteOff&) const = default;
+  MSGPACK_DEFINE(source, pulses, by)
 };
 
 /// The stretch of a run that one binning covers.
@@ -133,12 +150,14 @@ struct RunSummary {
   std::map<SourceIndex, Omissions> omissions;
   /// The one part that can still grow once the run is finished, and then only in the catalogue.
   std::map<SourceIndex, LateTally> late;
+  /// By source, the windows of which its totals lack saved events or readings.
+  std::map<SourceIndex, PulseRanges> lost;
 
   uint64_t late_of(SourceIndex source) const {
     return late.contains(source) ? late.at(source).events : 0;
   }
   MSGPACK_DEFINE(plan, start_ns, end_ns, exposure, histograms, totals_at, audit, gaps, omissions,
-                 late)
+                 late, lost)
 };
 
 struct Commit {
@@ -170,8 +189,9 @@ struct Commit {
   std::optional<Backfill> abandoned;
   /// The late events of the commits before this offset are in the catalogue, and leave the book.
   Offset late_catalogued;
+  std::optional<WriteOff> write_off;
   MSGPACK_DEFINE(format, frame, covers, provisional, hidden, settings, runs, backfills, timing_next,
-                 backfilled, finished, retired, window_at, abandoned, late_catalogued)
+                 backfilled, finished, retired, window_at, abandoned, late_catalogued, write_off)
 };
 
 struct CommitBody {

@@ -8,8 +8,9 @@
 
 namespace halvard {
 
-/// The last frame of each published window that is not complete, oldest first. There may be hours
-/// of them, and a root copies them for each checkpoint and takeover, so copies share the frames.
+/// The last frame of each published window that may yet be corrected, oldest first. There may be
+/// hours of them, and a root copies them for each checkpoint and takeover, so copies share the
+/// frames.
 class OpenWindows {
  public:
   bool empty() const { return frames_.empty(); }
@@ -32,7 +33,7 @@ class OpenWindows {
   void update(const Frame& frame) {
     auto place = std::ranges::lower_bound(frames_, frame.window.begin, {}, begin_of);
     const bool open = place != frames_.end() && begin_of(*place) == frame.window.begin;
-    if (frame.complete) {
+    if (frame.is_last()) {
       if (open) frames_.erase(place);
       return;
     }

@@ -67,9 +67,17 @@ Json describe_sources(const Instrument& instrument, const RunSummary& run) {
   return sources;
 }
 
-Json describe_gaps(const Instrument& instrument, const RunSummary& run) {
+std::vector<RunGap> lost_in(const RunSummary& run) {
+  std::vector<RunGap> lost;
+  for (const auto& [source, ranges] : run.lost) {
+    for (const PulseRange& pulses : ranges) lost.push_back({source, pulses});
+  }
+  return lost;
+}
+
+Json describe_gaps(const Instrument& instrument, const std::vector<RunGap>& stretches) {
   Json gaps = Json::array();
-  for (const auto& [source, pulses] : run.gaps) {
+  for (const auto& [source, pulses] : stretches) {
     if (source >= instrument.sources.size()) continue;
     gaps.push_back({{"source", instrument.sources[source].name},
                     {"first_pulse", id_of(pulses.begin)},
@@ -277,7 +285,8 @@ Json describe(const Instrument& instrument, const RunSummary& run, Pulse publish
             {"monitor", plan.preset.monitor}}},
           {"exposure", describe(instrument, run.exposure)},
           {"sources", describe_sources(instrument, run)},
-          {"gaps", describe_gaps(instrument, run)},
+          {"gaps", describe_gaps(instrument, run.gaps)},
+          {"lost", describe_gaps(instrument, lost_in(run))},
           {"omissions", describe_omissions(instrument, run)},
           {"histograms", std::move(histograms)},
           {"audit", kAudits.at(static_cast<size_t>(run.audit))},

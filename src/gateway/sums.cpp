@@ -215,7 +215,8 @@ const Summed* Sums::of_run(const HistogramSpan& histogram, const RunSummary& run
 
   summed.spec = histogram.spec;
   summed.changed = changed;
-  summed.extent = {histogram.begin, histogram.end, id, !book_.open.any_of(id), histogram.exposure};
+  const bool complete = !book_.open.any_of(id) && run.lost.empty();
+  summed.extent = {histogram.begin, histogram.end, id, complete, histogram.exposure};
   if (const Totals* totals = follower_.totals(id)) {
     if (!in_step) summed.bins.assign(*totals, summed.spec.id);
     held.seq = book_.next.value;

@@ -47,7 +47,8 @@ struct Slice {
 struct Delivery {
   Offset offset;
   Bytes head;
-  /// For each share of the slice, in order, its blocks end to end; or the whole body alone.
+  /// For each share of the slice, in order, its blocks end to end; or the whole body alone. An
+  /// entry without a body has nothing for shares.
   std::vector<Bytes> parts;
   MSGPACK_DEFINE(offset, head, parts)
 };

@@ -43,6 +43,7 @@ Delivery cut(const Entry& entry, const Slice& slice) {
     delivery.parts.push_back(entry.body);
     return delivery;
   }
+  if (entry.body.empty()) return delivery;
   delivery.parts.reserve(slice.shares.size());
   for (const Share share : slice.shares) {
     delivery.parts.push_back(blocks_of(entry, share, slice.share_count));

@@ -165,6 +165,7 @@ void export_run(recount::History& history, const recount::Run& run, const fs::pa
     throw Error("the raw events of run {} were deleted by {}; --no-events exports the rest",
                 run.summary.plan.id, *run.deleted_by);
   }
+  if (with_events) recount::refuse_if_lost(history.instrument(), run);
   const fs::path partial = fmt::format("{}.{}.partial", file.string(), ::getpid());
   try {
     WriteBehind behind(partial);

@@ -6,16 +6,20 @@
 namespace halvard::nexus {
 namespace {
 
+void write_pulses(const Node& group, const char* name, const PulseRanges& ranges) {
+  std::vector<uint64_t> rows;
+  for (const PulseRange& range : ranges)
+    rows.insert(rows.end(), {id_of(range.begin), id_of(range.end)});
+  group.add(name, rows, {ranges.size(), 2});
+}
+
 void write_not_live(const Node& group, const recount::Run& run, SourceIndex source) {
   PulseRanges ranges = source < run.not_live.size() ? run.not_live[source] : PulseRanges();
   // Those are missing once the events are deleted.
   for (const RunGap& gap : run.summary.gaps) {
     if (gap.source == source) add_range(ranges, gap.pulses);
   }
-  std::vector<uint64_t> rows;
-  for (const PulseRange& range : ranges)
-    rows.insert(rows.end(), {id_of(range.begin), id_of(range.end)});
-  group.add(kNotLive, rows, {ranges.size(), 2});
+  write_pulses(group, kNotLive, ranges);
 }
 
 }  // namespace
@@ -55,6 +59,8 @@ void write_sources(const Node& entry, const std::vector<Node>& detectors,
       group.add_scalar("omissions", said->second.count);
       group.add_text("last_omission", said->second.latest);
     }
+    if (run.summary.lost.contains(source))
+      write_pulses(group, "lost_pulses", run.summary.lost.at(source));
     if (spec.kind != SourceKind::kSensors) write_not_live(group, run, source);
     if (!spec.has_events()) continue;
     const Live live = exposure.of(source);

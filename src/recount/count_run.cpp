@@ -17,6 +17,7 @@ constexpr uint64_t kExtraThreads = 2;
 
 Sums count_run(History& history, const Run& run, const std::function<void(uint64_t)>& progress) {
   const Instrument& instrument = history.instrument();
+  refuse_if_lost(instrument, run);
   std::vector<Piece> pieces;
   for (SourceIndex source = 0; source < instrument.sources.size(); ++source) {
     if (!instrument.sources[source].has_events()) continue;

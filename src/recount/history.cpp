@@ -243,6 +243,15 @@ std::vector<log::Entry> History::read(const std::string& stream, Offset from, Of
   return entries;
 }
 
+std::optional<log::Entry> History::find(const std::string& stream, Offset offset) const {
+  const std::shared_ptr<Listing> seen = listing();
+  std::vector<log::Entry> entries = seen->read_logs(stream, offset, offset + 1);
+  for (archive::StreamFiles* archive : seen->archives_of(stream)) {
+    if (entries.empty()) entries = archive->read(offset, 1);
+  }
+  return entries.empty() ? std::nullopt : std::optional(std::move(entries.front()));
+}
+
 std::vector<log::Entry> History::read_stripe(const std::string& stream,
                                              const pieces::Listing& first, uint32_t stripe,
                                              Offset end) {

@@ -61,6 +61,8 @@ class History {
   /// Consecutive entries from `from`: at least one, and none from `end` on. Throws `Error` if no
   /// directory has an intact copy of the first.
   std::vector<log::Entry> read(const std::string& stream, Offset from, Offset end);
+  /// The entry, or that which stands for it if it was deleted. It looks no further than it has.
+  std::optional<log::Entry> find(const std::string& stream, Offset offset) const;
   /// The blocks of the pieces that each of a source's records lists, end to end. They are empty for
   /// a record without pieces. Throws `Error` if no directory has an intact copy of one.
   std::vector<Bytes> read_pieces(const std::string& stream,

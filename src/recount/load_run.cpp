@@ -150,6 +150,7 @@ Run try_load(History& history, RunId id) {
   run.not_live.resize(sources.size());
   for (SourceIndex source = kTimingSource + 1; source < sources.size(); ++source) {
     if (run.windows.empty() || (run.deleted_by && sources[source].has_events())) continue;
+    if (run.summary.lost.contains(source)) continue;
     find_entries(history, run, source);
     if (sources[source].has_events()) find_not_live(history, run, source);
   }
@@ -193,6 +194,19 @@ PulseRange Run::recorded_part(PulseRange pulses) const {
   const auto first = std::ranges::lower_bound(windows, true, {}, &Window::records_gaps);
   return {std::max(pulses.begin, first == windows.end() ? end() : first->begin),
           std::min(pulses.end, end())};
+}
+
+void refuse_if_lost(const Instrument& instrument, const Run& run) {
+  std::vector<std::string> losses;
+  for (const auto& [source, ranges] : run.summary.lost) {
+    for (const PulseRange& pulses : ranges) {
+      losses.push_back(fmt::format("{} in pulses {} to {}", instrument.sources.at(source).name,
+                                   pulses.begin, pulses.end - 1));
+    }
+  }
+  if (losses.empty()) return;
+  throw Error("run {} is not complete: it has lost data of {}. Only its totals can be exported",
+              run.summary.plan.id, fmt::join(losses, ", "));
 }
 
 Run load_run(History& history, RunId id, Duration patience) {

@@ -90,7 +90,7 @@ std::vector<Reading> readings_before(History& history, const Run& run) {
   find_entry<Commit>(history, stream, from_pulse(history, stream, run.begin()),
                      [&](Commit& commit, const log::Entry&) {
                        const std::optional<Frame>& frame = commit.frame;
-                       if (!frame || !frame->complete || frame->window.begin != run.begin()) {
+                       if (!frame || !frame->is_last() || frame->window.begin != run.begin()) {
                          return commit.finished && commit.finished->plan.id == run.summary.plan.id;
                        }
                        readings = frame->in_force;

@@ -27,7 +27,8 @@ struct Run {
   /// By version, those of every window.
   std::map<uint64_t, Settings> settings;
 
-  /// By source, the entries that may tell of the run. Empty for sources whose events are deleted.
+  /// By source, the entries that may tell of the run. Empty for sources whose events are deleted
+  /// or written off.
   std::vector<store::OffsetRange> entries;
   /// By source, the run's pulses that it was not live for. They are looked for in full only where
   /// the totals say that there are any, and the source's events are not deleted.
@@ -51,6 +52,9 @@ struct Run {
 
 /// Waits up to `patience` for a run that has been stopped to finish and reach the disks.
 Run load_run(History& history, RunId id, Duration patience = 30s);
+
+/// Throws if some of the run was written off before it was counted, and names the pulses.
+void refuse_if_lost(const Instrument& instrument, const Run& run);
 
 /// A stretch of a source's stream. Pieces can be read at once, on different threads.
 struct Piece {

@@ -73,6 +73,11 @@ void Auditor::save_late() {
 }
 
 void Auditor::audit(const RunSummary& run) {
+  if (!run.lost.empty()) {
+    RunSummary verdict = run;
+    verdict.audit = Audit::kImpossible;
+    return save(verdict);
+  }
   const tree::SumRequest request{{}, run.plan.id, run.plan.begin, run.plan.end.value_or(Pulse{})};
   summing_ = sum_all_shares(context_, request, [this, run](std::optional<tree::SumReply> sum) {
     auto verdict = std::make_shared<RunSummary>(run);

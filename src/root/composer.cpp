@@ -46,7 +46,14 @@ void name_missing(const Instrument& instrument, const std::vector<Progress>& pro
     }
   }
   for (const uint32_t worker : workers) frame.missing.push_back(worker_name(worker));
-  frame.complete = frame.incomplete_sources.empty();
+  const bool awaits_nothing = frame.incomplete_sources.empty();
+  frame.complete = awaits_nothing && frame.lost.empty();
+  frame.given_up = awaits_nothing && !frame.complete;
+  for (const SourceIndex source : frame.lost) {
+    if (std::ranges::count(frame.incomplete_sources, source) > 0) continue;
+    frame.incomplete_sources.push_back(source);
+    frame.missing.push_back(instrument.sources[source].name);
+  }
 }
 
 }  // namespace
@@ -63,6 +70,9 @@ Commit compose(const Instrument& instrument, const Book& book, const Window& win
   for (const Coverage& cover : gathered.covers) {
     frame.tallies[cover.source] += cover.tallies;
     std::erase(frame.unheard, cover.source);
+    if (cover.lost && std::ranges::count(frame.lost, cover.source) == 0) {
+      frame.lost.push_back(cover.source);
+    }
     if (window.run != kNoRun) frame.run_events += cover.tallies.saved;
     frame.readings.insert(frame.readings.end(), cover.readings.begin(), cover.readings.end());
     if (cover.source < book.readings.size()) {

@@ -42,11 +42,11 @@ Publisher::Publisher(Context& context, Appender& appender, size_t max_open_windo
           [this](Offset offset, const Record& record) { take_commands(offset, record); }) {
   peers_.accepts = [this](const tree::Delta& delta) { return accepts(delta); };
   for (SourceIndex source = kTimingSource + 1; source < sources_.size(); ++source) {
-    subscribe(source);
+    resume(source);
   }
 }
 
-void Publisher::subscribe(SourceIndex source) {
+void Publisher::resume(SourceIndex source) {
   const Book& book = appender_.book();
   const uint32_t shares = context_.instrument.sources[source].shares;
   std::vector<Pulse>& frontier = progress_[source].frontier;
@@ -55,8 +55,13 @@ void Publisher::subscribe(SourceIndex source) {
   // The stream can be cut into a new number of shares only where all the old ones stand level.
   const Pulse lowest = std::ranges::min(frontier);
   if (lowest == std::ranges::max(frontier)) frontier.assign(std::max(shares, 1U), lowest);
-  progress_[source].closed = lowest;
-  if (shares == 0) {
+  subscribe(source);
+}
+
+void Publisher::subscribe(SourceIndex source) {
+  const std::vector<Pulse>& frontier = progress_[source].frontier;
+  const Pulse lowest = progress_[source].closed = std::ranges::min(frontier);
+  if (context_.instrument.sources[source].shares == 0) {
     sources_[source].sensors =
         std::make_unique<Assembler>(context_, ShareSet{source}, lowest, [this] { advance(); });
     return;
@@ -68,6 +73,47 @@ void Publisher::subscribe(SourceIndex source) {
         gather(source, std::move(delta));
         advance();
       });
+}
+
+void Publisher::write_off(const WriteOff& order) {
+  const Book& book = appender_.book();
+  if (order.source == kTimingSource || order.source >= sources_.size() || book.has_passed(order) ||
+      std::ranges::count(book.write_offs, order) > 0) {
+    return;
+  }
+  spdlog::warn("{} has written off pulses {} up to {} of {}", order.by, order.pulses.begin,
+               order.pulses.end, context_.instrument.sources[order.source].name);
+  appender_.append({.write_off = order});
+  advance();
+}
+
+const Window* Publisher::next_written_off(const WriteOff& order) const {
+  const Frame* next =
+      appender_.book().open.find(std::ranges::min(progress_[order.source].frontier));
+  const bool covered = next != nullptr && next->window.end > order.pulses.begin &&
+                       next->window.begin < order.pulses.end;
+  return covered ? &next->window : nullptr;
+}
+
+void Publisher::skip_written_off() {
+  for (const WriteOff& order : appender_.book().write_offs) {
+    if (next_written_off(order) == nullptr) continue;
+    const std::vector<Pulse>& frontier = progress_[order.source].frontier;
+    while (const Window* window = next_written_off(order)) {
+      tree::Delta nothing{window->begin, window->end};
+      for (Share share; share.value < frontier.size(); ++share) {
+        if (frontier[share.value] < window->end) nothing.shares.push_back(share);
+      }
+      // What has been counted stays, and its charge with it.
+      if (nothing.shares.size() == frontier.size() && sources_[order.source].events) {
+        nothing.gaps.not_live = {{window->begin, window->end}};
+      }
+      gather(order.source, std::move(nothing));
+      gathered_[window->begin].covers.back().lost = true;
+    }
+    subscribe(order.source);
+  }
+  advance();
 }
 
 bool Publisher::accepts(const tree::Delta& delta) {
@@ -199,6 +245,11 @@ void Publisher::advance() {
     }
   }
   arm_timer();
+  const auto is_due = [this](const WriteOff& order) { return next_written_off(order) != nullptr; };
+  // It replaces subscriptions, one of which may be calling.
+  if (!skipping_.waiting() && std::ranges::any_of(book.write_offs, is_due)) {
+    skipping_ = context_.env.after({}, [this] { skip_written_off(); });
+  }
 }
 
 // Publishing ahead of a source that is catching up would cost a correction for each such source in

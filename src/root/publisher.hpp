@@ -29,6 +29,8 @@ class Publisher {
 
   /// Publishes whatever is due. Call it when the log has committed something.
   void advance();
+  /// Records the order, and carries it out once the source's shares have come to its pulses.
+  void write_off(const WriteOff& order);
   /// Whether the log has had events for a while, and no child answers. Where children answer but
   /// are late, another root would only make them start again.
   bool cut_off() const;
@@ -47,7 +49,11 @@ class Publisher {
     Instant hurrying_until;
   };
 
+  void resume(SourceIndex source);
   void subscribe(SourceIndex source);
+  /// The source's next window, if it has been published and the order covers it.
+  const Window* next_written_off(const WriteOff& order) const;
+  void skip_written_off();
   bool accepts(const tree::Delta& delta);
   void gather(SourceIndex source, tree::Delta delta, std::vector<Reading> readings = {});
   void take_readings();
@@ -87,6 +93,7 @@ class Publisher {
   Instant timer_due_;
   Pending correcting_;
   Pending next_turn_;
+  Pending skipping_;
   TimingFeed timing_;
 };
 

@@ -38,7 +38,7 @@ void Refolder::start() {
     wanted.body = {};
     wanted.shares_lacking = 0;
     for (const Coverage& cover : wanted.commit.covers) {
-      if (!context_.instrument.sources.at(cover.source).has_events()) continue;
+      if (cover.lost || !context_.instrument.sources.at(cover.source).has_events()) continue;
       wanted.shares_lacking += cover.shares.size();
       for (const Share share : cover.shares) {
         commits_of_share[{cover.source, cover.share_count, {share}}].push_back(at);

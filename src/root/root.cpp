@@ -4,6 +4,7 @@
 
 #include "base/planted.hpp"
 #include "instrument/names.hpp"
+#include "root/write_off.hpp"
 
 namespace halvard::root {
 namespace {
@@ -154,7 +155,10 @@ void Root::applied(bool run_retired) {
 }
 
 void Root::admit(std::unique_ptr<Link> link, const Message& first) {
-  if (!dispatch(first, [](Watch /*watch*/) {})) return;
+  const auto write_off = [this](const WriteOffRequest& request) {
+    if (term_) term_->publisher.write_off(request.order);
+  };
+  if (dispatch(first, write_off) || !dispatch(first, [](Watch /*watch*/) {})) return;
   if (watchers_.size() >= kMaxWatchers) watchers_.erase(watchers_.begin());
   const uint64_t id = next_watcher_++;
   link->on_message = [this, id](const Message& /*unexpected*/) { watchers_.erase(id); };

@@ -42,6 +42,11 @@ Lane::Lane(Env& env, Route route, const Subscribe& from, PeerGroup& peers, bool 
   open(0);
 }
 
+Lane::~Lane() {
+  --peers_.lanes;
+  if (owed_since_) --peers_.owing;
+}
+
 void Lane::set_available(Pulse end) {
   available_ = end;
   watch(false);

@@ -18,9 +18,12 @@ class Lane {
   /// The home and this many stand-ins are subscribed at most.
   static constexpr size_t kMaxStandIns = 2;
 
-  /// The lane belongs to `peers` for as long as either is used.
+  /// `peers` outlives it.
   Lane(Env& env, Route route, const Subscribe& from, PeerGroup& peers, bool stand_in,
        std::function<void(Delta)> on_delta);
+  ~Lane();
+  Lane(const Lane&) = delete;
+  Lane& operator=(const Lane&) = delete;
 
   /// The log holds every window before `end`.
   void set_available(Pulse end);

@@ -1,5 +1,7 @@
 #include "windows/assembler.hpp"
 
+#include <spdlog/spdlog.h>
+
 #include <ranges>
 #include <set>
 #include <utility>
@@ -63,6 +65,14 @@ void Assembler::read(std::variant<Offset, Pulse> from) {
                                     });
 }
 
+void Assembler::note_deleted(Pulse pulse) {
+  if (pulse >= deleted_from_) return;
+  deleted_from_ = pulse;
+  const std::string sentence = fmt::format("Events of pulse {} of stream {} were deleted.", pulse,
+                                           context_.instrument.stream_of(shares_.source));
+  on_gone_ ? on_gone_(sentence) : spdlog::error("{}", sentence);
+}
+
 void Assembler::absorb(Offset offset, Record record, EventReader::Parts parts) {
   const auto wanted = [this](Pulse pulse) { return from_ <= pulse && pulse < dropped_from_; };
   const auto room_in = [this](Pulse pulse, size_t bytes) -> PulseData& {
@@ -72,6 +82,7 @@ void Assembler::absorb(Offset offset, Record record, EventReader::Parts parts) {
     return data;
   };
   if (record.events > 0 && wanted(record.pulse) && !shares_.shares.empty()) {
+    if (parts.empty()) note_deleted(record.pulse);
     PulseData& data = room_in(record.pulse, held_bytes(parts));
     data.entries.push_back(std::move(parts));
   }
@@ -137,6 +148,7 @@ bool Assembler::has_part(const Window& window) const {
 std::optional<WindowInput> Assembler::take() {
   const TimedWindow* next = timing_.front();
   if (next == nullptr || !(has_closed(next->window) || has_part(next->window))) return std::nullopt;
+  if (deleted_from_ < next->window.end) return std::nullopt;
   WindowInput input{.window = next->window,
                     .settings = next->settings,
                     .ingested_ns = std::max(received_ns_, next->received_ns),

@@ -73,6 +73,7 @@ class Assembler {
   };
 
   void read(std::variant<Offset, Pulse> from);
+  void note_deleted(Pulse pulse);
   void absorb(Offset offset, Record record, EventReader::Parts parts);
   bool has_closed(const Window& window) const;
   /// Whether the source was live is known for the window's pulses before this.
@@ -98,6 +99,8 @@ class Assembler {
   size_t buffered_bytes_ = 0;
   /// Nothing from this pulse on is kept.
   Pulse dropped_from_ = Pulse::max();
+  /// The first pulse whose events were deleted. Its window never comes out.
+  Pulse deleted_from_ = Pulse::max();
   /// Of the next window's parts so far.
   uint32_t parts_ = 0;
   Gaps tallies_;

@@ -28,6 +28,7 @@ void EventReader::take(Offset offset, Record record, std::vector<Bytes> parts) {
   waiting.events = waiting.record.events * slice.shares.size() / slice.share_count;
   waiting_events_ += waiting.events;
   if (waiting.record.listing.pieces.empty()) {
+    waiting.deleted = waiting.record.events > 0 && parts.empty();
     for (size_t part = 0; part < std::min(parts.size(), slice.shares.size()); ++part) {
       waiting.runs[0].emplace_back(part, std::move(parts[part]));
     }
@@ -57,10 +58,15 @@ void EventReader::fetch(Waiting& waiting) {
                deliver();
              },
          .on_gone =
-             [this, pulse = record.pulse](bool deleted) {
-               const std::string sentence =
-                   fmt::format("Events of pulse {} of stream {} {}.", pulse, options_.stream,
-                               deleted ? "were deleted" : "are on no log node, and in no archive");
+             [this, &waiting](bool deleted) {
+               if (deleted) {
+                 waiting.deleted = true;
+                 waiting.fetching.clear();
+                 return deliver();
+               }
+               const std::string sentence = fmt::format(
+                   "Events of pulse {} of stream {} are on no log node, and in no archive.",
+                   waiting.record.pulse, options_.stream);
                if (!options_.on_gone) return spdlog::error("{}", sentence);
                options_.on_gone(sentence);
              },
@@ -81,6 +87,7 @@ void EventReader::deliver() {
         if (!blocks.empty()) parts[part].push_back(std::move(blocks));
       }
     }
+    if (next.deleted) parts.clear();
     const auto on_record = on_record_;
     on_record(next.offset, std::move(next.record), std::move(parts));
     if (alive.expired()) return;

@@ -18,7 +18,7 @@ class EventReader final : public log::Reader {
   static constexpr size_t kMaxRecords = 256;
   static constexpr uint64_t kMaxEvents = uint64_t{1} << 19;
 
-  /// For each share, its blocks in one or more runs.
+  /// For each share, its blocks in one or more runs. Empty if the record's events were deleted.
   using Parts = std::vector<std::vector<Bytes>>;
 
   /// Events of pulses before `from` are left out. `on_record` may destroy the reader.
@@ -34,6 +34,7 @@ class EventReader final : public log::Reader {
     Record record;
     /// About how many of its events are for this reader.
     uint64_t events = 0;
+    bool deleted = false;
     /// By stripe, each run of blocks with its share's place.
     std::map<uint32_t, std::vector<std::pair<size_t, Bytes>>> runs;
     std::map<uint32_t, pieces::Fetcher::Ticket> fetching;

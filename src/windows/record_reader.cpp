@@ -13,7 +13,7 @@ std::unique_ptr<log::Reader> read_records(
     if (*broken) return;
     std::optional<Record> record = decode<Record>(entry.head);
     if (!record || record->format > kRecordFormat ||
-        (record->events > 0 && entry.parts.size() < share_count)) {
+        (!entry.parts.empty() && entry.parts.size() < share_count)) {
       *broken = true;
       spdlog::error("cannot read entry {} of {}: it is malformed, or from a newer release",
                     entry.offset, stream);

@@ -61,8 +61,9 @@ def test_a_run_several_times_the_log_stays_exact_while_the_archiver_is_killed(st
 
 
 @pytest.mark.sanitized
-def test_recount_needs_only_the_archive_and_no_cluster(cluster):
-    ledger = cluster.generate(2)
+@pytest.mark.parametrize("stream", ["small/bank1", "small/bank1/stripe-01"])
+def test_recount_needs_only_the_archive_and_no_cluster(cluster, stream):
+    ledger = cluster.generate(2, rate="1M")
     assert_exact(cluster, 1, ledger, "--archive", cluster.data / "archiver-0")
     wait_for(
         lambda: cluster.run("archive", "check", "small", check=False).returncode == 0, "copies"
@@ -74,14 +75,14 @@ def test_recount_needs_only_the_archive_and_no_cluster(cluster):
         shutil.rmtree(cluster.data / f"log-{node}")
     assert_exact(cluster, 1, ledger)
 
-    first, second = cluster.data.glob("archiver-*/streams/small/bank1/*.entries")
+    first, second = cluster.data.glob(f"archiver-*/streams/{stream}/*.entries")
     content = bytearray(first.read_bytes())
     for position in range(len(content) // 2, len(content) // 2 + 8192):
         content[position] ^= 1
     first.write_bytes(content)
     assert_exact(cluster, 1, ledger)
     second.unlink()
-    assert "small/bank1 is missing or damaged" in refusal(cluster, "recount", "small", "--run", 1)
+    assert f"{stream} is missing or damaged" in refusal(cluster, "recount", "small", "--run", 1)
 
 
 def test_recount_needs_only_the_log_when_the_archiver_lags(cluster):

@@ -5,6 +5,7 @@ import shutil
 import signal
 import time
 
+import pytest
 from harness import wait_for
 
 
@@ -80,24 +81,100 @@ def test_events_that_no_root_has_counted_outlive_an_archive(start_cluster):
     cluster.check_run(1, generator.ledger())
 
 
-def test_the_loss_of_every_copy_is_named_and_the_instrument_carries_on(start_cluster):
+def chunks_of(cluster, stream):
+    return sorted(cluster.data.glob(f"archiver-*/streams/small/{stream}/*.entries"))
+
+
+def check(cluster):
+    return cluster.run("archive", "check", "small", check=False)
+
+
+def test_a_damaged_stripe_is_found_and_copied_again(start_cluster):
     cluster = quick(start_cluster)
-    cluster.generate(1)
+    ledger = cluster.generate(1, rate="1M")
+    cluster.generate(3, run=False)
+    wait_for(lambda: trimmed(cluster) > 20 and check(cluster).returncode == 0, "two copies")
+    first, second = chunks_of(cluster, "bank1/stripe-01")
+    with first.open("r+b") as chunk:
+        chunk.seek(first.stat().st_size // 2)
+        chunk.write(b"\xff" * 8192)
+
+    def repaired():
+        archivers = cluster.status("archiver", metrics=True)
+        return any(one["metrics"]["archive_repaired_entries_total"] > 0 for one in archivers)
+
+    wait_for(repaired, "the scrubber to find it")
+    cluster.wait_for_health()
+    cluster.stop()
+    second.unlink()
+    mounts = [word for one in cluster.data.glob("archiver-*") for word in ("--archive", one)]
+    assert f"{events_in(ledger)} events" in cluster.run("recount", "small", "--run", 1, *mounts).stdout
+
+
+@pytest.mark.parametrize("stream", ["bank1", "bank1/stripe-01"])
+def test_the_loss_of_every_copy_is_named_and_the_instrument_carries_on(start_cluster, stream):
+    cluster = quick(start_cluster)
+    cluster.generate(1, rate="1M")
     cluster.generate(3, run=False)
     wait_for(lambda: trimmed(cluster) > 20, "the log to trim the run")
-    for chunk in cluster.data.glob("archiver-*/streams/small/bank1/*.entries"):
+    for chunk in chunks_of(cluster, stream):
         chunk.unlink()
     later = cluster.generate(1)
-    wait_for(lambda: "of small/bank1, from pulse" in status(cluster), "the loss to show")
+    wait_for(lambda: f"of small/{stream}, from pulse" in status(cluster), "the loss to show")
 
-    def check():
-        return cluster.run("archive", "check", "small", check=False)
-
-    wait_for(lambda: "small/bank1 is incomplete for run 1.\n" in check().stdout, "the run's name")
-    assert check().returncode == 1
+    named = "small/bank1 is incomplete for run 1.\n"
+    wait_for(lambda: named in check(cluster).stdout, "the run's name")
+    assert check(cluster).returncode == 1
     mounts = [word for one in cluster.data.glob("archiver-*") for word in ("--archive", one)]
     assert "missing" in cluster.run("recount", "small", "--run", 1, *mounts, check=False).stderr
     cluster.check_run(2, later)
+
+
+@pytest.mark.parametrize("streams", ["bank1", "bank1/stripe-01", "bank1/**"])
+def test_uncounted_events_that_lose_every_copy_are_written_off(start_cluster, tmp_path, streams):
+    cluster = quick(start_cluster, log_limit_gb=0.03)
+    first = cluster.generate(0.5, rate="1M")
+    cluster.audited_run(1)
+    generator = cluster.start_generator(3600, rate="1M")
+    wait_for(lambda: len(generator.ledger()) > 30, "some pulses")
+    with cluster.paused(*cluster.status("root"), *cluster.status("merger"), *cluster.status("node")):
+        uncounted = len(generator.ledger())
+        wait_for(lambda: len(generator.ledger()) > uncounted + 480, "the log to be trimmed")
+        for chunk in chunks_of(cluster, streams):
+            chunk.unlink()
+        wait_for(lambda: "archive write-off small" in status(cluster), "the loss to show")
+    assert generator.stop() == 0
+    assert "archive write-off small" in check(cluster).stdout
+    assert "--yes" in cluster.run("archive", "write-off", "small", check=False).stderr
+    assert cluster.api("runs/2")["state"] == "stopping"
+
+    def written_off():
+        cluster.run("archive", "write-off", "small", "--yes")
+        return cluster.api("runs/2")["state"] == "finished"
+
+    wait_for(written_off, "the run to finish")
+    run = cluster.audited_run(2)
+    assert run["audit"] == "impossible"
+    assert {lost["source"] for lost in run["lost"]} == {"bank1"}
+    lost = {p for one in run["lost"] for p in range(one["first_pulse"], one["last_pulse"] + 1)}
+    kept = [one for one in generator.ledger() if one["pulse"] not in lost]
+    assert events_in(kept) <= run["exposure"]["events"] < events_in(generator.ledger())
+    assert len(kept) > 30
+    for frame in cluster.api("frames", last=1000)["frames"]:
+        assert not (frame["complete"] and frame["first_pulse"] in lost)
+    assert not cluster.bins("image", "run:2")[1]["complete"]
+    assert "LOST" in cluster.run("run", "list", "small").stdout
+    assert "is not complete" in cluster.run("recount", "small", "--run", 2, check=False).stderr
+    cluster.run("export", "small", "--run", 2, "--no-events", "--output", tmp_path / "2.nxs")
+    assert cluster.api("runs/1")["exposure"]["events"] == events_in(first)
+
+    for role in ("archiver", "root"):
+        for process in cluster.status(role):
+            cluster.signal(process, signal.SIGKILL)
+    cluster.check_run(3, cluster.generate(1, rate="1M"))
+    cluster.wait_for_health()
+    assert "small/bank1 is incomplete for run 1, 2." in check(cluster).stdout
+    wait_for(lambda: check(cluster).returncode == 0, "two copies of the rest")
 
 
 def test_saving_goes_on_without_etcd(start_cluster):
@@ -146,7 +223,7 @@ def test_events_outside_runs_are_deleted_and_no_others(cluster):
     cluster.audited_run(1)
     cluster.run("archive", "delete", "small", "--outside-runs", "--yes")
     assert recounted(cluster, 1) == events_in(ledger)
-    chunks = cluster.data.glob("archiver-0/streams/small/bank*/*.entries")
+    chunks = cluster.data.glob("archiver-0/streams/small/bank*/**/*.entries")
     assert sum(chunk.stat().st_size for chunk in chunks) < 1.5e6
 
 
@@ -156,16 +233,18 @@ def test_an_archive_that_is_newer_than_a_restored_cluster_is_set_aside(cluster):
     cluster.audited_run(1)
     cluster.stop()
     shutil.copytree(cluster.data, copy, ignore=shutil.ignore_patterns("run", "archiver-0"))
-    cluster.start().generate(2, seed=2)
+    cluster.start().generate(2, seed=2, rate="1M")
     cluster.run("recount", "small", "--run", 2, "--archive", cluster.data / "archiver-0")
     cluster.stop()
     (cluster.data / "archiver-0").rename(copy / "archiver-0")
     shutil.rmtree(cluster.data)
     copy.rename(cluster.data)
 
-    later = cluster.start().generate(1, seed=3)
+    later = cluster.start().generate(1, seed=3, rate="1M")
     wait_for(lambda: "another history" in status(cluster), "the archiver to notice")
     run = cluster.api("runs")["runs"][0]["id"]
     cluster.check_run(run, later)
     assert recounted(cluster, 1) == events_in(first)
-    assert list(cluster.data.glob("archiver-0/set-aside/*/streams/small/bank1/*.entries"))
+    for stream in ("bank1", "bank1/stripe-01"):
+        aside = f"archiver-0/set-aside/*/streams/small/{stream}/*.entries"
+        wait_for(lambda aside=aside: list(cluster.data.glob(aside)), f"{stream} to be set aside")

@@ -56,7 +56,7 @@ void History::saw(const Delivery& delivery, const Slice& slice, const std::strin
   const Entry& entry = made_.at(number_of(delivery.head)).entry;
   std::vector<Bytes> expected;
   if (slice.whole) expected.push_back(entry.body);
-  for (const Share share : slice.shares) {
+  for (const Share share : entry.body.empty() ? std::vector<Share>() : slice.shares) {
     std::string part;
     uint32_t begin = 0;
     for (size_t block = 0; block < entry.block_ends.size(); begin = entry.block_ends[block++]) {

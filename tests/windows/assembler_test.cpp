@@ -42,6 +42,18 @@ class AnAssembler : public testing::Test {
   std::vector<WindowInput> taken_;
 };
 
+TEST_F(AnAssembler, GivesNoWindowWhoseEventsWereDeleted) {
+  assemble(ShareSet::all(1, 1));
+  log_->readers.back()({.head = encode(Record{.closed = {6}, .pulse = {5}, .events = 1})});
+  EXPECT_TRUE(taken_.empty());
+}
+
+TEST_F(AnAssembler, GivesAWindowThatIsClosedByALaterPulsesDeletedEvents) {
+  assemble(ShareSet::all(1, 1));
+  log_->readers.back()({.head = encode(Record{.closed = {6}, .pulse = {6}, .events = 1})});
+  EXPECT_EQ(taken_.size(), 1);
+}
+
 TEST_F(AnAssembler, ReadsAgainTheOpenPulsesThatItCannotHoldAndGivesEachEntryOnce) {
   context_.part_bytes = 200;
   assemble(ShareSet::all(1, 1));
