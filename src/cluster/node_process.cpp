@@ -25,10 +25,10 @@ class NodeProcess final : public Role {
       : cluster_(cluster),
         own_(own),
         node_(env, cluster.facility.instrument(own.instrument), cluster.roster(), own.index),
-        supervisor_(env, {}, [this](const Process& worker, const std::function<void(bool)>& done) {
+        supervisor_(env, {}, [this](const Process& worker, const auto& done) {
           const Report report = node_.report();
           const auto part = std::ranges::find(report.parts, worker.name(), &Report::name);
-          done(part != report.parts.end() && part->state == "running");
+          done(Supervisor::Condition{part != report.parts.end() && part->state == "running"});
         }) {
     if (fs::exists(drain_marker())) node_.set_draining(true);
     std::vector<Process> workers = cluster.facility.processes("worker", own.instrument);

@@ -16,8 +16,12 @@ namespace halvard::cluster {
 /// depend on it. Those that it finds running it adopts, and they outlive it.
 class Supervisor {
  public:
-  /// Says, now or later, whether a process is at work and has nothing to complain of.
-  using Probe = std::function<void(const Process&, std::function<void(bool)>)>;
+  struct Condition {
+    bool at_work = false;
+    std::vector<std::string> problems;
+  };
+  /// Says, now or later, how a process is.
+  using Probe = std::function<void(const Process&, std::function<void(Condition)>)>;
 
   /// Each process writes to a file of its own in `logs`, or if that is empty to this one's output.
   Supervisor(shell::RealEnv& env, std::filesystem::path logs, Probe probe);
@@ -54,6 +58,7 @@ class Supervisor {
   void start(Child& child);
   void on_exit(Child& child);
   void roll();
+  void ask_condition(const Process& process, std::function<void(Condition)> done);
   void await_settled(const Process& process, Instant give_up);
 
   shell::RealEnv& env_;
@@ -65,6 +70,8 @@ class Supervisor {
   std::map<Address, Child> children_;
   std::deque<Address> outdated_;
   bool rolling_ = false;
+  /// Those of the process that is being replaced. They are not its replacement's doing.
+  std::vector<std::string> earlier_problems_;
   Pending roll_step_;
   uint64_t restarts_ = 0;
 };

@@ -136,13 +136,13 @@ class Up {
       strays_ = env_.after(1s, [this] { end_strays(); });
   }
 
-  void probe(const Process& process, const std::function<void(bool)>& done) {
+  void probe(const Process& process, const std::function<void(Supervisor::Condition)>& done) {
     probe_ = start_survey(env_, cluster_, {process}, kSurveyLimit, [done](const Survey& found) {
       const Finding& finding = found.processes.front();
       const auto left = finding.report.metrics.find("replacements_left");
-      done(finding.answered && finding.report.state != "starting" &&
-           finding.report.problems.empty() &&
-           (left == finding.report.metrics.end() || left->second == 0));
+      done({finding.answered && finding.report.state != "starting" &&
+                (left == finding.report.metrics.end() || left->second == 0),
+            finding.report.problems});
     });
   }
 
