@@ -99,8 +99,9 @@ class Losses {
     archive::DeleteRequest request{instrument_.name};
     for (const Loss& loss : losses_) {
       if (loss.written_off) continue;
-      request.deletions.push_back(
-          {.by = user_name(), .stream = loss.stream, .entries = loss.entries});
+      // By this pulse it is forgotten if an earlier history is restored.
+      const Pulse at = loss.pulses.value_or(recount::LostPulses()).closed;
+      request.deletions.push_back({kNoRun, at, at, user_name(), loss.stream, loss.entries});
     }
     const auto is_done = [](const auto& reply) {
       return decode<archive::DeleteReply>(reply.second).value_or(archive::DeleteReply()).done;
@@ -129,7 +130,7 @@ class Losses {
         copies.once = log::in_either(copies.once, holding.held);
         copies.released = std::max(copies.released, holding.released);
         copies.written_off = log::in_either(copies.written_off, holding.written_off);
-        if (holding.working) copies.sure.insert(archiver);
+        if (holding.deletions) copies.sure.insert(archiver);
       }
     }
   }

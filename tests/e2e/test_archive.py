@@ -111,6 +111,21 @@ def test_a_full_archive_ends_in_backpressure_and_deleting_a_run_relieves_it(star
     assert (cluster.bins("image", "run:1")[0] == totals).all()
 
 
+def test_raising_the_limit_of_a_full_log_lets_events_in_again(start_cluster):
+    cluster = limited(start_cluster, log_limit_gb=0.03)
+
+    def held_back():
+        return "events are held back" in cluster.run("status", check=False).stdout
+
+    with cluster.paused(*cluster.status("archiver")):
+        generator = cluster.start_generator(4, rate="4M")
+        wait_for(held_back, "the log to fill")
+        cluster.config.write_text(cluster.config.read_text().replace("= 0.03", "= 1"))
+        cluster.run("reload")
+        generator.wait()
+    cluster.check_run(1, generator.ledger())
+
+
 def test_a_lead_in_leaves_alone_the_run_during_which_another_was_cancelled(cluster):
     first = cluster.generate(0.5, run=False)[-1]["pulse"] + 1
 

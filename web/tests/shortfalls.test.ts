@@ -18,12 +18,18 @@ const run = (fields: Partial<Run>) =>
     exposure: { pulses: 120 },
     sources: { bank1: WHOLE },
     gaps: [],
+    lost: [],
     omissions: [],
     ...fields,
   }) as Run;
 
 test("a whole run has no notes", () => {
   assert.deepEqual([...shortfallsOf(run({})), ...deletionOf(run({}))], []);
+});
+
+test("pulses that were written off are named", () => {
+  const lost = [{ source: "bank1", first_pulse: 6, last_pulse: 11 }];
+  assert.deepEqual(shortfallsOf(run({ lost })), ["Saved data of bank1 is lost in pulses 6–11."]);
 });
 
 test("every kind of shortfall is named, with its sources and its size", () => {

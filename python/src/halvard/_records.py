@@ -142,6 +142,8 @@ class Run:
     sources: Mapping[str, SourceTally]
     gaps: Sequence[Json]
     """Each `source` that was not live from a `first_pulse` to a `last_pulse`, timing too."""
+    lost: Sequence[Json]
+    """The same for stretches whose saved data lost every copy before it was counted."""
     omissions: Sequence[Json]
     """Each `source` that left input out, with a `count` of times and the `latest` cause."""
     audit: Literal["pending", "equal", "different", "impossible"]

@@ -100,6 +100,7 @@ export interface Run {
   exposure: Exposure;
   sources: Record<string, SourceTally>;
   gaps: { source: string; first_pulse: Pulse; last_pulse: Pulse }[];
+  lost: Run["gaps"];
   omissions: { source: string; count: number; latest: string }[];
   deleted?: { by: string; time_ns: number };
   histograms: Binning[];

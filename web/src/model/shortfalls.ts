@@ -11,8 +11,11 @@ const UNCOUNTED: [keyof SourceTally, string][] = [
   ["left_out", "that were never sent"],
 ];
 
-export function shortfallsOf({ sources, gaps, omissions, exposure }: Run): string[] {
-  const sentences: string[] = [];
+export function shortfallsOf({ sources, gaps, lost, omissions, exposure }: Run): string[] {
+  const sentences = lost.map(
+    ({ source, first_pulse, last_pulse }) =>
+      `Saved data of ${source} is lost in pulses ${first_pulse}–${last_pulse}.`,
+  );
   const byPulses = new Map<number, string[]>();
   for (const [name, { pulses }] of Object.entries(sources)) {
     if (pulses < exposure.pulses) byPulses.set(pulses, [...(byPulses.get(pulses) ?? []), name]);
