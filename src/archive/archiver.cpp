@@ -8,6 +8,7 @@
 #include "archive/served_store.hpp"
 #include "archive/stripe_service.hpp"
 #include "log/roster_watch.hpp"
+#include "recount/count_service.hpp"
 #include "runtime/lobby.hpp"
 #include "store/faults.hpp"
 
@@ -50,6 +51,7 @@ class Archiver : public Role {
         port_(log::make_archive_port(env, *served_, options_.roster)),
         stripes_(env, options_.roster, *port_, *served_),
         file_service_(env, directory_),
+        count_service_(env, directory_, options_.instruments),
         lobby_(env, std::bind_front(&Archiver::admit, this)),
         context_{env, *port_, directory_} {
     set_room(directory_->files->free_bytes(directory_->path));
@@ -91,6 +93,7 @@ class Archiver : public Role {
         {"archive_free_bytes", room},
         {"archive_written_bytes_total", static_cast<double>(context_.written_bytes)},
         {"archive_repaired_entries_total", static_cast<double>(repair_.repaired_entries())},
+        {"archive_recounted_events_total", static_cast<double>(count_service_.counted_events())},
         {"archive_scrub_passes_total", static_cast<double>(scrubber_.passes())}};
     for (const auto& [stream, keeper] : keepers_) keeper.add_to(report);
     for (const auto& [instrument, deleter] : deleters_) {
@@ -143,6 +146,8 @@ class Archiver : public Role {
 
   void admit(std::unique_ptr<Link> link, const Message& first) {
     if (first.type == FileRequest::kType) return file_service_.adopt(std::move(link), first);
+    if (first.type == recount::CountRules::kType)
+      return count_service_.adopt(std::move(link), first);
     if (pieces::is_piece_message(first.type)) return stripes_.adopt(std::move(link), first);
     const Link& accepted = *link;
     port_->accept(std::move(link));
@@ -168,8 +173,10 @@ class Archiver : public Role {
     HoldingsReply reply;
     for (const auto& [name, keeper] : keepers_) {
       if (!is_within(name, instrument)) continue;
-      reply.holdings.emplace_back(keeper.holding()).written_off =
-          deleters_.at(instrument).deletions().written_off(name);
+      const Deleter& deleter = deleters_.at(instrument);
+      Holding& holding = reply.holdings.emplace_back(keeper.holding());
+      holding.written_off = deleter.deletions().written_off(name);
+      if (keeper.check().done()) holding.deletions = deleter.digest();
     }
     return reply;
   }
@@ -250,6 +257,7 @@ class Archiver : public Role {
   std::unique_ptr<log::ArchivePort> port_;
   StripeService stripes_;
   FileService file_service_;
+  recount::CountService count_service_;
   Lobby lobby_;
   Context context_;
   /// By instrument, and by stream.

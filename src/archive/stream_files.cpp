@@ -40,6 +40,14 @@ StreamFiles::StreamFiles(std::shared_ptr<FileSystem> files, Path directory, File
   for (const Chunk& chunk : listing.unfinished) recover(chunk);
 }
 
+std::unique_ptr<StreamFiles> StreamFiles::reader() const {
+  std::unique_ptr<StreamFiles> copy(new StreamFiles(files_));
+  const std::lock_guard lock(mutex_);
+  copy->index_ = index_;
+  copy->tables_ = tables_;
+  return copy;
+}
+
 /// A chunk with damage inside gets no table, whose name would claim all of it.
 void StreamFiles::recover(Chunk chunk) {
   last_number_ = std::max(last_number_, chunk.number);

@@ -46,6 +46,9 @@ class StreamFiles {
   StreamFiles(std::shared_ptr<FileSystem> files, Path directory, FileSystem::Mode mode,
               Limits limits);
 
+  /// The same files as with `kRead`, as they are now. It does not touch the disk.
+  std::unique_ptr<StreamFiles> reader() const;
+
   /// What is secured, and not known to be damaged. Deleted entries count.
   log::Ranges held() const;
   /// The same, with what waits to be secured.
@@ -90,6 +93,7 @@ class StreamFiles {
  private:
   using SharedTable = std::shared_ptr<const Table>;
 
+  explicit StreamFiles(ChunkFiles files) : files_(std::move(files)), writable_(false) {}
   void recover(Chunk chunk);
   void hold(const Chunk& chunk, OffsetRange offsets);
   SharedTable table_in_memory(const Chunk& chunk) const;

@@ -12,6 +12,7 @@ namespace {
 
 constexpr uint32_t kNoGroup = UINT32_MAX;
 constexpr size_t kLargeBankPixels = 65536;
+constexpr size_t kKeptMasks = 128;
 
 double axis_value(Quantity quantity, int32_t tof_ns, double flight_path_m, double difc) {
   const double time_us = tof_ns / 1000.0;
@@ -91,8 +92,8 @@ void Sums::add(const Sums& more) {
   }
 }
 
-Counter::Counter(const Instrument& instrument, const Run& run)
-    : instrument_(instrument), run_(run) {
+Counter::Counter(const Instrument& instrument, Rules rules)
+    : instrument_(instrument), rules_(std::move(rules)) {
   std::vector<std::vector<IdRange>> ids_by_bank;
   uint32_t pixel_count = 0;
   for (uint32_t bank = 0; bank < instrument.banks.size(); ++bank) {
@@ -113,8 +114,28 @@ Counter::Counter(const Instrument& instrument, const Run& run)
     }
     std::ranges::sort(ranges, {}, [](const IdRange& range) { return range.ids.first; });
   }
-  for (const auto& [version, settings] : run.settings) masked_[version] = pixels_in(settings.mask);
-  for (const HistogramSpan& span : run.summary.histograms) binnings_.push_back(make_binning(span));
+  for (const HistogramSpan& span : rules_.histograms) binnings_.push_back(make_binning(span));
+}
+
+uint64_t Counter::geometry_hash() const {
+  uint64_t hash =
+      checksum({reinterpret_cast<const uint8_t*>(pixels_.data()), pixels_.size() * sizeof(Pixel)});
+  const auto add = [&hash](const auto&... values) {
+    hash = checksum(encode(msgpack::type::make_define_array(values...)).span(), hash);
+  };
+  for (const auto& bank : instrument_.banks) add(bank.ids);
+  for (const SourceSpec& source : instrument_.sources) {
+    add(source.name, static_cast<int>(source.kind), source.banks, source.flight_path_m);
+  }
+  return hash;
+}
+
+std::shared_ptr<const std::vector<uint8_t>> Counter::masked_under(uint64_t version) const {
+  const std::lock_guard lock(masking_);
+  if (const auto kept = masked_.find(version); kept != masked_.end()) return kept->second;
+  if (masked_.size() == kKeptMasks) masked_.clear();
+  auto masked = std::make_shared<const std::vector<uint8_t>>(pixels_in(rules_.masks.at(version)));
+  return masked_[version] = std::move(masked);
 }
 
 /// A large bank may have a table that takes a second to read, so each gets a thread.
@@ -220,18 +241,17 @@ void Counter::sift(SourceIndex source, const std::vector<uint8_t>& masked, event
   block.events = kept;
 }
 
-void Counter::count(SourceIndex source, const Record& record, const Bytes& blocks,
-                    Sums& sums) const {
-  const bool binned = run_.is_binned(source, record.pulse);
+uint64_t Counter::count(SourceIndex source, const PulseFacts& facts, const Bytes& blocks,
+                        Sums& sums) const {
   uint64_t Tallies::*apart = &Tallies::not_live;
-  if (run_.undeclared(record.pulse)) apart = &Tallies::undeclared;
-  if (run_.vetoed(record.pulse)) apart = &Tallies::vetoed;
-  const bool monitor = instrument_.sources[source].kind == SourceKind::kMonitor;
-  const std::vector<uint8_t>& masked = masked_.at(run_.window_of(record.pulse).settings_version);
+  if (facts.undeclared) apart = &Tallies::undeclared;
+  if (facts.vetoed) apart = &Tallies::vetoed;
+  const bool monitor = instrument_.sources.at(source).kind == SourceKind::kMonitor;
+  const auto masked = masked_under(facts.settings_version);
   std::vector<size_t> spanning;
   for (size_t index = 0; index < binnings_.size(); ++index) {
     const HistogramSpan& span = *binnings_[index].span;
-    if (record.pulse >= span.begin && record.pulse < span.end) spanning.push_back(index);
+    if (facts.pulse >= span.begin && facts.pulse < span.end) spanning.push_back(index);
   }
 
   Tallies tallies;
@@ -239,20 +259,21 @@ void Counter::count(SourceIndex source, const Record& record, const Bytes& block
   std::span<const uint8_t> rest = blocks.span();
   while (events::unpack_next(rest, block)) {
     tallies.saved += block.events;
-    if (!binned) {
+    if (!facts.binned) {
       tallies.*apart += block.events;
       continue;
     }
-    if (!monitor) sift(source, masked, block, tallies);
+    if (!monitor) sift(source, *masked, block, tallies);
     for (const size_t index : spanning)
       fill(binnings_[index], source, block, sums.histograms[index]);
   }
-  if (!rest.empty() || tallies.saved != record.events) {
-    throw Error("an entry of {} does not hold the {} events of pulse {} that it announces",
-                instrument_.stream_of(source), record.events, record.pulse);
+  if (!rest.empty()) {
+    throw Error("the events of pulse {} of {} are malformed", facts.pulse,
+                instrument_.stream_of(source));
   }
   sums.tallies[source] += tallies;
   for (const size_t index : spanning) sums.histograms[index].tallies[source] += tallies;
+  return tallies.saved;
 }
 
 void Counter::fill(const Binning& binning, SourceIndex source, const events::Block& block,

@@ -4,10 +4,12 @@
 // on purpose: a mistake would have to be made twice to go unseen.
 
 #include <map>
+#include <mutex>
 #include <vector>
 
 #include "events/blocks.hpp"
-#include "recount/run.hpp"
+#include "frames/commit.hpp"
+#include "instrument/instrument.hpp"
 
 namespace halvard::recount {
 
@@ -22,7 +24,7 @@ struct Histogram {
 struct Sums {
   /// By source.
   std::vector<Tallies> tallies;
-  /// In the order of the run's spans.
+  /// In the order of the rules'.
   std::vector<Histogram> histograms;
   /// By source, and by the pulse that they are tallied under.
   std::map<SourceIndex, std::map<Pulse, Gaps>> uncounted;
@@ -33,16 +35,39 @@ struct Sums {
   void add(const Sums& more);
 };
 
-/// What the rule needs to know of one run. Any number of threads may count with it.
+/// What to count a run into. The histograms need not be those that it was recorded with.
+struct Rules {
+  /// Only their `spec`, `begin` and `end` matter.
+  std::vector<HistogramSpan> histograms;
+  /// By version of the settings.
+  std::map<uint64_t, std::vector<PixelRange>> masks;
+  MSGPACK_DEFINE(histograms, masks)
+};
+
+/// What the timing stream and a source's own say about its events of one pulse.
+struct PulseFacts {
+  Pulse pulse;
+  uint64_t settings_version = 0;
+  bool vetoed = false;
+  bool undeclared = false;
+  bool binned = false;
+  MSGPACK_DEFINE(pulse, settings_version, vetoed, undeclared, binned)
+};
+
+/// Any number of threads may count with it.
 class Counter {
  public:
-  /// Both outlive it.
-  Counter(const Instrument& instrument, const Run& run);
+  /// `instrument` outlives it.
+  Counter(const Instrument& instrument, Rules rules);
 
+  const Rules& rules() const { return rules_; }
+  /// Differs between descriptions of the instrument that would count differently.
+  uint64_t geometry_hash() const;
   Sums zero() const;
   uint64_t bin_count() const;
-  /// Throws `Error` if the blocks are not the events that the record announces.
-  void count(SourceIndex source, const Record& record, const Bytes& blocks, Sums& sums) const;
+  /// Returns how many events there were. Throws `Error` if the blocks are malformed.
+  uint64_t count(SourceIndex source, const PulseFacts& facts, const Bytes& blocks,
+                 Sums& sums) const;
 
  private:
   /// Pixels are numbered as in the image: bank after bank, by position.
@@ -66,6 +91,7 @@ class Counter {
 
   void place_pixels();
   std::vector<uint8_t> pixels_in(const std::vector<PixelRange>& ranges) const;
+  std::shared_ptr<const std::vector<uint8_t>> masked_under(uint64_t version) const;
   Binning make_binning(const HistogramSpan& span) const;
   void sift(SourceIndex source, const std::vector<uint8_t>& masked, events::Block& block,
             Tallies& tallies) const;
@@ -73,12 +99,13 @@ class Counter {
             Histogram& histogram) const;
 
   const Instrument& instrument_;
-  const Run& run_;
+  Rules rules_;
   std::vector<Pixel> pixels_;
   /// By source, in order of id.
   std::vector<std::vector<IdRange>> ids_;
-  /// By version of the settings, and pixel.
-  std::map<uint64_t, std::vector<uint8_t>> masked_;
+  /// By version of the settings, and pixel: a few, since a run may have very many.
+  mutable std::map<uint64_t, std::shared_ptr<const std::vector<uint8_t>>> masked_;
+  mutable std::mutex masking_;
   std::vector<Binning> binnings_;
 };
 

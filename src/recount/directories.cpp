@@ -13,19 +13,35 @@ namespace halvard::recount {
 
 namespace {
 
-void add_remote(const cluster::Cluster& cluster, const Instrument& instrument,
-                const std::vector<Address>& archivers, Directories& directories) {
+RunningArchiver running_archiver(const Address& address, const archive::HoldingsReply& reply) {
+  RunningArchiver running{address};
+  for (const archive::Holding& holding : reply.holdings) {
+    running.streams[holding.stream] =
+        holding.keeps ? log::in_either(holding.held, {{holding.released, Offset::max()}})
+                      : holding.held;
+  }
+  return running;
+}
+
+/// The files of those that run `here` are read directly.
+void add_running(const cluster::Cluster& cluster, const Instrument& instrument,
+                 std::vector<Address> archivers, const std::vector<Address>& here,
+                 Directories& directories) {
+  archivers.insert(archivers.end(), here.begin(), here.end());
+  directories.network = std::make_shared<shell::Network>(cluster.network());
   shell::RealEnv env("recount", cluster.network());
-  const std::map<Address, Bytes> replies =
+  std::map<Address, Bytes> replies =
       ask_archivers(env, archivers, Packet::of(archive::HoldingsRequest{instrument.name}));
   for (const Address& archiver : archivers) {
-    const auto reply = replies.find(archiver);
-    const auto said =
-        reply == replies.end() ? std::nullopt : decode<archive::HoldingsReply>(reply->second);
+    const auto said = decode<archive::HoldingsReply>(replies[archiver]);
+    if (said) directories.running.push_back(running_archiver(archiver, *said));
+    if (std::ranges::count(here, archiver) > 0) continue;
     if (!said) {
       directories.silent.push_back(archiver);
     } else if (!said->holdings.empty()) {
-      directories.archives.push_back({{}, remote_archive(cluster.network(), archiver)});
+      Directory remote{{}, remote_archive(cluster.network(), archiver)};
+      for (const archive::Holding& holding : said->holdings) remote.streams.insert(holding.stream);
+      directories.archives.push_back(std::move(remote));
     }
   }
 }
@@ -55,16 +71,18 @@ Directories directories_of(const cluster::Cluster& cluster, const Instrument& in
   for (const Address& log : cluster.facility.addresses("log")) {
     if (is_here(log)) directories.logs.push_back({cluster.data_of(log)});
   }
+  std::vector<Address> here;
   std::vector<Address> elsewhere;
   for (const cluster::Process& archiver : cluster.facility.processes("archiver")) {
     const Address address = archiver.address();
     if (is_here(address)) {
       directories.archives.push_back({cluster.data_of(address)});
+      if (cluster.pid_of(address)) here.push_back(address);
     } else if (archiver.host != cluster.host) {
       elsewhere.push_back(address);
     }
   }
-  if (!elsewhere.empty()) add_remote(cluster, instrument, elsewhere, directories);
+  if (!elsewhere.empty()) add_running(cluster, instrument, elsewhere, here, directories);
   if (directories.logs.empty() && directories.archives.empty()) {
     throw Error("{} leads to no log node's or archiver's files{}", cluster.file.string(),
                 directories.silence());

@@ -1,7 +1,5 @@
 #include "recount/history.hpp"
 
-#include <spdlog/spdlog.h>
-
 #include <algorithm>
 #include <deque>
 #include <future>
@@ -56,18 +54,26 @@ std::shared_ptr<archive::StreamFiles> list_stream(const Directory& place,
         place.files, archive::stream_directory(place.path, stream), FileSystem::Mode::kRead,
         archive::StreamFiles::Limits());
   } catch (const std::system_error& error) {
-    spdlog::warn("{}; the other archives may do", error.what());
+    fmt::print(stderr, "{}; the other archives may do\n", error.what());
     return nullptr;
   }
 }
 
 }  // namespace
 
+void refuse_piece(const std::string& stripe, Offset number) {
+  throw Error(
+      "entry {} of {} is not the piece that was saved: its events are deleted or of another "
+      "history",
+      number, stripe);
+}
+
 struct History::Listing {
   std::vector<LogNode> logs;
   std::map<std::string, log::View> views;
   std::vector<Directory> places;
-  /// By stream, its files in each of `places`. A stripe's are listed when they are first needed.
+  /// By stream, its files in each of `places`. Listing reads the newest chunk, so each copy of a
+  /// stripe is listed only when it is first needed.
   using Opening = std::shared_future<std::shared_ptr<archive::StreamFiles>>;
   mutable std::map<std::string, std::vector<Opening>> archives;
   mutable std::mutex opening;
@@ -92,7 +98,9 @@ struct History::Listing {
     const std::lock_guard lock(opening);
     const auto [found, is_new] = archives.try_emplace(stream);
     for (const Directory& directory : is_new ? std::span(places) : std::span<const Directory>()) {
-      found->second.push_back(std::async(std::launch::async, list_stream, directory, stream));
+      if (!directory.streams.empty() && !directory.streams.contains(stream)) continue;
+      const auto when = pieces::is_stripe(stream) ? std::launch::deferred : std::launch::async;
+      found->second.push_back(std::async(when, list_stream, directory, stream));
     }
     return found->second;
   }
@@ -131,8 +139,9 @@ struct History::Listing {
   }
 
   std::vector<log::Entry> read(const std::string& stream, Offset from, Offset end) const {
-    for (archive::StreamFiles* archive : archives_of(stream)) {
-      std::vector<log::Entry> entries = archive->read(from, kReadBytes, end);
+    for (const Opening& files : std::vector(open(stream))) {
+      if (!files.get()) continue;
+      std::vector<log::Entry> entries = files.get()->read(from, kReadBytes, end);
       entries.erase(std::ranges::find_if(entries, &log::Entry::deleted), entries.end());
       if (!entries.empty()) return entries;
     }
@@ -252,22 +261,20 @@ std::optional<log::Entry> History::find(const std::string& stream, Offset offset
   return entries.empty() ? std::nullopt : std::optional(std::move(entries.front()));
 }
 
-std::vector<log::Entry> History::read_stripe(const std::string& stream,
-                                             const pieces::Listing& first, uint32_t stripe,
-                                             Offset end) {
-  const std::string name = pieces::stripe_stream(stream, stripe);
-  const Offset number = first.number(stripe);
-  const Offset sequence{first.mark.sequence};
+std::vector<log::Entry> History::read_stripe(const std::string& stripe, pieces::Mark mark,
+                                             store::OffsetRange numbers) {
+  const auto [number, end] = numbers;
+  const Offset sequence{mark.sequence};
   for (int tries = 0;; ++tries) {
     const std::shared_ptr<Listing> seen = listing();
-    std::vector<log::Entry> entries = seen->read(name, number, end);
+    std::vector<log::Entry> entries = seen->read(stripe, number, end);
     if (entries.empty())
-      entries = seen->read_journals({name, Epoch{first.mark.life}}, sequence, sequence + 1);
+      entries = seen->read_journals({stripe, Epoch{mark.life}}, sequence, sequence + 1);
     if (!entries.empty()) return entries;
-    if (tries > (number < archived(name) ? 0 : kArchivingTries)) {
+    if (tries > (number < archived(stripe) ? 0 : kArchivingTries)) {
       throw Error(
           "entry {} of {} is missing or damaged in the archive and on this host's log nodes{}",
-          number, name, directories_.silence());
+          number, stripe, directories_.silence());
     }
     if (tries > 0) std::this_thread::sleep_for(kArchivingPause);
     if (const std::lock_guard lock(refreshing_); listing() == seen) refresh();
@@ -290,15 +297,12 @@ std::vector<Bytes> History::read_pieces(const std::string& stream,
       while (!entries.empty() && entries.front().offset < listing.number(stripe))
         entries.pop_front();
       if (entries.empty()) {
-        std::ranges::move(read_stripe(stream, listing, stripe, ends[stripe]),
+        std::ranges::move(read_stripe(pieces::stripe_stream(stream, stripe), listing.mark,
+                                      {listing.number(stripe), ends[stripe]}),
                           std::back_inserter(entries));
       }
-      if (checksum(entries.front().body.span()) != listing.pieces[stripe].hash) {
-        throw Error(
-            "entry {} of {} is not the piece that was saved: its events are deleted or of another "
-            "history",
-            listing.number(stripe), pieces::stripe_stream(stream, stripe));
-      }
+      if (checksum(entries.front().body.span()) != listing.pieces[stripe].hash)
+        refuse_piece(pieces::stripe_stream(stream, stripe), listing.number(stripe));
       parts.push_back(std::move(entries.front().body));
       entries.pop_front();
     }

@@ -1,13 +1,16 @@
 #pragma once
 
+#include <map>
 #include <memory>
 #include <mutex>
+#include <set>
 #include <span>
 #include <string>
 #include <vector>
 
 #include "instrument/instrument.hpp"
 #include "log/entry.hpp"
+#include "log/ranges.hpp"
 #include "pieces/listing.hpp"
 #include "store/file_system.hpp"
 
@@ -15,11 +18,24 @@ namespace halvard::cluster {
 struct Cluster;
 }
 
+namespace halvard::shell {
+struct Network;
+}
+
 namespace halvard::recount {
 
 struct Directory {
   store::Path path;
   std::shared_ptr<store::FileSystem> files = store::local_file_system();
+  /// If there are any, it has no other streams.
+  std::set<std::string> streams;
+};
+
+/// An archiver that can be asked to count.
+struct RunningArchiver {
+  std::string address;
+  /// By stream, the entries that it has or is about to have.
+  std::map<std::string, log::Ranges> streams;
 };
 
 /// Where to look. Any of them may be missing or damaged, as long as one has each entry.
@@ -28,6 +44,9 @@ struct Directories {
   std::vector<Directory> archives;
   /// The archivers of other hosts that did not answer.
   std::vector<std::string> silent;
+  /// None, unless some are on other hosts.
+  std::vector<RunningArchiver> running;
+  std::shared_ptr<const shell::Network> network;
 
   /// What to add to an error that they may explain.
   std::string silence() const;
@@ -38,6 +57,9 @@ struct Directories {
 /// there are none.
 Directories directories_of(const cluster::Cluster& cluster, const Instrument& instrument,
                            const std::vector<store::Path>& given = {});
+
+/// For a stripe's entry whose checksum is not the one that its record lists.
+[[noreturn]] void refuse_piece(const std::string& stripe, Offset number);
 
 /// An instrument's committed entries, read straight from the files of log nodes and archivers,
 /// which may be running or not. It changes nothing. Any number of threads may use it at once.
@@ -67,12 +89,12 @@ class History {
   /// a record without pieces. Throws `Error` if no directory has an intact copy of one.
   std::vector<Bytes> read_pieces(const std::string& stream,
                                  std::span<const pieces::Listing> listings);
+  /// As `read`, from the piece of the batch `mark`. It does not check them against their records.
+  std::vector<log::Entry> read_stripe(const std::string& stripe, pieces::Mark mark,
+                                      store::OffsetRange numbers);
 
  private:
   struct Listing;
-
-  std::vector<log::Entry> read_stripe(const std::string& stream, const pieces::Listing& first,
-                                      uint32_t stripe, Offset end);
 
   void list(const Directories& directories);
   std::shared_ptr<Listing> listing() const;

@@ -37,7 +37,7 @@ void load_totals(History& history, RunId id, Run& run) {
   const std::string stream = history.instrument().frame_stream();
   std::optional<Offset> marked;
   std::vector<archive::Deletion> deletions;
-  for (const auto& [directory, files] : history.directories().archives) {
+  for (const auto& [directory, files, streams] : history.directories().archives) {
     try {
       const store::Path mark = archive::finish_mark(directory, instrument, id);
       if (std::ranges::count(files->list(mark.parent_path()), mark.filename().string()) > 0) {
@@ -130,7 +130,7 @@ void find_not_live(History& history, Run& run, SourceIndex source) {
   const Exposure& exposure = run.summary.exposure;
   if (exposure.of(source).pulses == exposure.pulses) return;
   const auto [begin, end] = run.entries[source];
-  read_piece(history, run, {source, begin, end}, {}, [&](const Record& record, const Bytes&) {
+  read_stretch(history, run, {source, begin, end}, {}, [&](const Record& record, const Bytes&) {
     for (const PulseRange& range : record.gaps.not_live) add_range(run.not_live[source], range);
   });
 }

@@ -8,47 +8,35 @@
 namespace halvard::recount {
 namespace {
 
-/// A piece is a few large reads from the disk, however many events its source has in a pulse.
-constexpr double kPieceEvents = 2e6;
-constexpr double kMaxPieceEntries = 1024;
-constexpr size_t kPiecesAhead = 4;
+constexpr double kMaxStretchEntries = 1024;
+constexpr size_t kStretchesAhead = 4;
 
 }  // namespace
 
-std::vector<Piece> pieces_of(const Run& run, SourceIndex source) {
-  std::vector<Piece> pieces;
+std::vector<Stretch> stretches_of(const Run& run, SourceIndex source, double events) {
+  std::vector<Stretch> stretches;
   const auto [begin, end] = run.entries.at(source);
   const std::vector<Tallies>& tallies = run.summary.exposure.tallies;
-  const uint64_t events = source < tallies.size() ? tallies[source].saved : 0;
-  if (run.deleted_by && begin == end && events > 0) {
+  const uint64_t saved = source < tallies.size() ? tallies[source].saved : 0;
+  if (run.deleted_by && begin == end && saved > 0) {
     throw Error("the raw events of run {} were deleted by {}", run.summary.plan.id,
                 *run.deleted_by);
   }
   const auto entries = static_cast<uint64_t>(
-      std::clamp(kPieceEvents * static_cast<double>(end - begin) / static_cast<double>(events + 1),
-                 1.0, kMaxPieceEntries));
+      std::clamp(events * static_cast<double>(end - begin) / static_cast<double>(saved + 1), 1.0,
+                 kMaxStretchEntries));
   for (Offset offset = begin; offset < end; offset = offset + entries) {
-    pieces.push_back({source, offset, std::min(offset + entries, end)});
+    stretches.push_back({source, offset, std::min(offset + entries, end)});
   }
-  return pieces;
+  return stretches;
 }
 
-void read_piece(History& history, const Run& run, const Piece& piece, const Visit& visit,
-                const Visit& on_gaps) {
+void read_stretch(History& history, const Run& run, const Stretch& stretch, const Visit& visit,
+                  const Visit& on_gaps) {
   const auto outside = [&](Pulse pulse) { return pulse < run.begin() || pulse >= run.end(); };
-  const std::string stream = history.instrument().stream_of(piece.source);
-  std::vector<std::pair<Record, Bytes>> records;
-  std::vector<pieces::Listing> listings;
-  find_entry<Record>(
-      history, stream, {piece.begin, piece.end}, [&](Record& record, const log::Entry& entry) {
-        listings.push_back(visit && !outside(record.pulse) ? record.listing : pieces::Listing());
-        records.emplace_back(std::move(record), entry.body);
-        return false;
-      });
-  const std::vector<Bytes> listed = history.read_pieces(stream, listings);
-  for (size_t index = 0; index < records.size(); ++index) {
-    auto& [record, body] = records[index];
-    if (!listed[index].empty()) body = listed[index];
+  const std::string stream = history.instrument().stream_of(stretch.source);
+  const auto take = [&](Record& record, const log::Entry& entry) {
+    const Bytes& body = entry.body;
     const bool late = record.gaps.late > 0;
     if (on_gaps && !record.gaps.empty()) {
       if (outside(record.gaps_at)) record.gaps.left_out = 0;
@@ -57,26 +45,39 @@ void read_piece(History& history, const Run& run, const Piece& piece, const Visi
     }
     std::erase_if(record.readings, [&](const Reading& reading) { return outside(reading.pulse); });
     const Bytes blocks = late || outside(record.pulse) ? Bytes() : body;
-    if (outside(record.pulse)) record.events = 0;
+    if (outside(record.pulse)) {
+      record.events = 0;
+      record.listing.pieces.clear();
+    }
     if (visit && (record.events > 0 || !blocks.empty() || !record.readings.empty())) {
       visit(record, blocks);
     }
-  }
+    return false;
+  };
+  find_entry<Record>(history, stream, {stretch.begin, stretch.end}, take);
 }
 
 void read_source(History& history, const Run& run, SourceIndex source, const Visit& visit) {
   using Entries = std::vector<std::pair<Record, Bytes>>;
-  const auto load = [&](const Piece& piece) {
+  const auto load = [&](const Stretch& stretch) {
     Entries entries;
-    read_piece(history, run, piece, [&](const Record& record, const Bytes& blocks) {
+    std::vector<pieces::Listing> listings;
+    read_stretch(history, run, stretch, [&](const Record& record, const Bytes& blocks) {
       entries.emplace_back(record, blocks);
+      listings.push_back(record.listing);
     });
+    std::vector<Bytes> listed =
+        history.read_pieces(history.instrument().stream_of(source), listings);
+    for (size_t index = 0; index < entries.size(); ++index) {
+      if (!listed[index].empty()) entries[index].second = std::move(listed[index]);
+    }
     return entries;
   };
-  const std::vector<Piece> pieces = pieces_of(run, source);
+  const std::vector<Stretch> stretches = stretches_of(run, source);
   std::deque<std::future<Entries>> loading;
-  for (auto next = pieces.begin(); next != pieces.end() || !loading.empty(); loading.pop_front()) {
-    while (next != pieces.end() && loading.size() < kPiecesAhead) {
+  for (auto next = stretches.begin(); next != stretches.end() || !loading.empty();
+       loading.pop_front()) {
+    while (next != stretches.end() && loading.size() < kStretchesAhead) {
       loading.push_back(std::async(std::launch::async, load, *next++));
     }
     for (const auto& [record, blocks] : loading.front().get()) visit(record, blocks);

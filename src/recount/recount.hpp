@@ -4,12 +4,22 @@
 #include <vector>
 
 #include "recount/counter.hpp"
+#include "recount/run.hpp"
 
 namespace halvard::recount {
 
-/// Counts the run's raw events on all cores. `progress` is told the events so far about ten times a
-/// second, on the caller's thread. Throws `Error` if any of them cannot be read.
-Sums count_run(History& history, const Run& run, const std::function<void(uint64_t)>& progress);
+/// It is told the events so far about ten times a second, on the caller's thread.
+using Progress = std::function<void(uint64_t)>;
+
+/// Counts the run's raw events into any histograms. If archivers run on other hosts, those that
+/// hold the pieces count them, and this machine's cores count the rest. Throws `Error` if any
+/// events cannot be read.
+Sums count_run(History& history, const Run& run, std::vector<HistogramSpan> histograms,
+               const Progress& progress);
+/// Into those that it was recorded with.
+inline Sums count_run(History& history, const Run& run, const Progress& progress) {
+  return count_run(history, run, run.summary.histograms, progress);
+}
 
 struct Verdict {
   uint64_t events = 0;

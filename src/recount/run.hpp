@@ -56,24 +56,27 @@ Run load_run(History& history, RunId id, Duration patience = 30s);
 /// Throws if some of the run was written off before it was counted, and names the pulses.
 void refuse_if_lost(const Instrument& instrument, const Run& run);
 
-/// A stretch of a source's stream. Pieces can be read at once, on different threads.
-struct Piece {
+/// Part of a source's stream. Several can be read at once, on different threads.
+struct Stretch {
   SourceIndex source = 0;
   Offset begin;
   Offset end;
 };
 
-/// The pieces, in order, that hold all that a detector, monitor or sensor source gave to the run.
-std::vector<Piece> pieces_of(const Run& run, SourceIndex source);
+/// The stretches, in order, that hold all that a detector, monitor or sensor source gave to the
+/// run. Each has about so many `events`, which by default are a few large reads from a disk.
+std::vector<Stretch> stretches_of(const Run& run, SourceIndex source, double events = 2e6);
 
 using Visit = std::function<void(const Record& record, const Bytes& blocks)>;
 
 /// Visits the entries that have events or readings of the run, in the order saved, which need not
 /// be that of their pulses. What belongs to other pulses is left out of `record` and `blocks`.
-/// `on_gaps` gets those that tell of gaps, without their blocks.
-void read_piece(History& history, const Run& run, const Piece& piece, const Visit& visit,
-                const Visit& on_gaps = {});
-/// The same for all of a source's pieces, on this thread, while others read ahead.
+/// The pieces that a record lists are not read. `on_gaps` gets those that tell of gaps, without
+/// their blocks.
+void read_stretch(History& history, const Run& run, const Stretch& stretch, const Visit& visit,
+                  const Visit& on_gaps = {});
+/// The same for all of a source's stretches, with their pieces as `blocks`, on this thread, while
+/// others read ahead.
 void read_source(History& history, const Run& run, SourceIndex source, const Visit& visit);
 
 /// Each sensor's last reading before the run.

@@ -94,6 +94,44 @@ def test_a_spread_run_is_recounted_exported_and_deleted_from_any_host(spread, tm
     assert recounted(spread, 2, *mounts) == second
 
 
+def test_archivers_count_their_own_pieces_and_any_one_can_be_done_without(spread):
+    events = sum(pulse["events"] for pulse in spread.generate(2, rate="2M"))
+    spread.generate(2, run=False, rate="1k")
+    wait_for(lambda: spread.run("archive", "check", "small", check=False).returncode == 0, "copies")
+
+    def counted_by_archivers(*options):
+        def so_far():
+            archivers = spread.status("archiver", metrics=True)
+            return sum(one["metrics"]["archive_recounted_events_total"] for one in archivers)
+
+        before = so_far()
+        assert recounted(spread, 1, *options) == events
+        return so_far() - before
+
+    # Only the monitor's small batches are not pieces.
+    assert counted_by_archivers() > 0.9 * events
+
+    # They must not count under a geometry other than that of whoever asks.
+    moved = spread.client_file.with_name("moved.toml")
+    text = spread.client_file.read_text()
+    assert text.count("moderator_distance = 8") == 1
+    moved.write_text(text.replace("moderator_distance = 8", "moderator_distance = 9"))
+    result = spread.run("recount", "small", "--run", 1, "--cluster", moved, check=False)
+    assert "another description" in result.stderr
+    assert "DIFFERENT" in result.stdout
+
+    with spread.paused(spread.process("archiver", name="archiver-1")):
+        assert recounted(spread, 1) == events
+
+    # Each copy lacks a part that the other has.
+    chunks = [one for archive in spread.archives for one in archive.glob("streams/small/bank1/stripe-00/*.entries")]
+    for chunk, fifths in zip(chunks, (1, 3), strict=True):
+        with chunk.open("r+b") as file:
+            file.seek(chunk.stat().st_size * fifths // 5)
+            file.write(b"\xff" * 8192)
+    assert counted_by_archivers() > 0.9 * events
+
+
 def test_an_archiver_added_in_mid_run_takes_streams_over_and_nothing_is_missed(start_cluster):
     limits = "[cluster]\narchivers = 1\nlog_limit_gb = 0.03\n[[instrument]]"
     cluster = start_cluster(edit={"[[instrument]]": limits})

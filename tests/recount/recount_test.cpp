@@ -167,9 +167,9 @@ TEST_F(RecountTest, GivesOnlyTheRunsReadings) {
   History files = history();
   const recount::Run run = load_run(files, 1);
   std::vector<uint64_t> pulses;
-  for (const Piece& piece :
-       pieces_of(run, static_cast<SourceIndex>(instrument.sources.size() - 1))) {
-    read_piece(files, run, piece, [&](const Record& record, const Bytes&) {
+  for (const Stretch& stretch :
+       stretches_of(run, static_cast<SourceIndex>(instrument.sources.size() - 1))) {
+    read_stretch(files, run, stretch, [&](const Record& record, const Bytes&) {
       for (const Reading& reading : record.readings) pulses.push_back(reading.pulse - run.begin());
     });
   }

@@ -1,0 +1,126 @@
+#include "recount/count_service.hpp"
+
+#include <linux/ioprio.h>
+#include <sys/resource.h>
+#include <sys/syscall.h>
+#include <unistd.h>
+
+#include "base/error.hpp"
+
+namespace halvard::recount {
+namespace {
+
+constexpr uint64_t kMaxServedSumsBytes = uint64_t{512} << 20;
+constexpr size_t kServedReadBytes = size_t{4} << 20;
+/// What a bin that is not empty takes of a reply, at most.
+constexpr size_t kReplyBinBytes = 14;
+constexpr Duration kLookAgainAfter = 2ms;
+
+/// The threads that this one starts take after it.
+void give_way() {
+  constexpr int kNicest = 19;
+  ::setpriority(PRIO_PROCESS, static_cast<id_t>(::gettid()), kNicest);
+  ::syscall(SYS_ioprio_set, IOPRIO_WHO_PROCESS, 0,
+            IOPRIO_PRIO_VALUE(IOPRIO_CLASS_BE, IOPRIO_BE_NR - 1));
+}
+
+}  // namespace
+
+/// What a session's counting needs. Only the counting thread touches any but `unwanted`.
+struct CountService::Work {
+  Work(const Instrument& described, CountRules given)
+      : instrument(described), rules(std::move(given)) {}
+
+  const Instrument& instrument;
+  CountRules rules;
+  std::optional<Counter> counter;
+  bool unlike = false;
+  std::atomic<bool> unwanted = false;
+
+  CountReply count(const archive::Directory& directory, const PieceList& list) {
+    if (!counter) {
+      counter.emplace(instrument, std::move(rules.rules));
+      unlike = counter->geometry_hash() != rules.geometry_hash;
+    }
+    if (unlike) throw Error("it has another description of {}", instrument.name);
+    const std::unique_ptr<archive::StreamFiles> files = directory.streams.at(list.stripe)->reader();
+    ParallelCount parallel(*counter, kMaxServedSumsBytes, [this] {
+      if (unwanted) throw Error("nobody waits for it");
+    });
+    const std::vector<PieceList> lacking = parallel.count(
+        {list}, [&](const std::string& /*stripe*/, const ListedPiece& first, Offset end) {
+          std::vector<log::Entry> entries = files->read(first.number, kServedReadBytes, end);
+          entries.erase(std::ranges::find_if(entries, &log::Entry::deleted), entries.end());
+          return entries;
+        });
+    CountReply reply = reply_with(parallel.total(), list.source);
+    size_t bins = 0;
+    for (const SparseHistogram& histogram : reply.histograms) bins += histogram.steps.size();
+    if (bins * kReplyBinBytes > kMaxMessageBytes / 2)
+      throw Error("its counts do not fit a message");
+    for (const PieceList& part : lacking) {
+      reply.uncounted.insert(reply.uncounted.end(), part.pieces.begin(), part.pieces.end());
+    }
+    return reply;
+  }
+};
+
+CountService::~CountService() {
+  while (!sessions_.empty()) close(sessions_.begin());
+}
+
+void CountService::adopt(std::unique_ptr<Link> link, const Message& first) {
+  CountRules rules;
+  if (!dispatch(first, [&](CountRules given) { rules = std::move(given); })) return;
+  const auto instrument = std::ranges::find(instruments_, rules.instrument, &Instrument::name);
+  if (instrument == instruments_.end() || sessions_.size() == kMaxSessions) return;
+  const auto session = sessions_.insert(
+      sessions_.begin(), {std::move(link), std::make_shared<Work>(*instrument, std::move(rules))});
+  session->link->on_close = [this, session](const std::string& /*reason*/) { close(session); };
+  session->link->on_message = [this, session](const Message& message) {
+    const auto take = [&](CountRequest request) {
+      session->requests.push_back(std::move(request));
+    };
+    if (session->requests.size() == CountRequest::kMaxOpen || !dispatch(message, take))
+      return close(session);
+    if (!counting_.valid()) start_next();
+  };
+}
+
+void CountService::close(std::list<Session>::iterator session) {
+  session->work->unwanted = true;
+  sessions_.erase(session);
+}
+
+void CountService::start_next() {
+  const auto session =
+      std::ranges::find_if(sessions_, [](const Session& one) { return !one.requests.empty(); });
+  if (session == sessions_.end()) return;
+  sessions_.splice(sessions_.end(), sessions_, session);
+  counting_ = std::async(std::launch::async, [directory = directory_, work = session->work,
+                                              list = std::move(session->requests.front().list)] {
+    give_way();
+    try {
+      return work->count(*directory, list);
+    } catch (const std::exception& error) {
+      return CountReply{.failure = error.what()};
+    }
+  });
+  await(session->work);
+}
+
+void CountService::await(const std::shared_ptr<Work>& work) {
+  awaiting_ = env_.after(kLookAgainAfter, [this, work] {
+    if (counting_.wait_for(0s) != std::future_status::ready) return await(work);
+    const CountReply reply = counting_.get();
+    counted_events_ += reply.tallies.saved;
+    const auto session = std::ranges::find(sessions_, work, &Session::work);
+    if (session != sessions_.end()) {
+      session->requests.pop_front();
+      session->link->send(reply);
+    }
+    start_next();
+  });
+}
+
+}  // namespace halvard::recount

@@ -1,0 +1,62 @@
+#pragma once
+
+#include <deque>
+#include <list>
+
+#include "recount/history.hpp"
+#include "recount/messages.hpp"
+#include "runtime/env.hpp"
+
+namespace halvard::recount {
+
+/// Deals pieces out to the archivers that hold them, and adds each piece's counts once. An archiver
+/// with nothing else to do repeats another's open request, so none that is slow or gone is waited
+/// for.
+class RemoteCount {
+ public:
+  /// An archiver that owes a reply for this long is done without.
+  static constexpr Duration kPatience = 60s;
+
+  /// `env` and `sums` outlive it.
+  RemoteCount(Env& env, const std::vector<RunningArchiver>& archivers, const CountRules& rules,
+              Sums& sums);
+
+  void add(const std::vector<PieceList>& lists);
+  bool done() const { return jobs_.empty(); }
+  /// The pieces that no archiver has counted, or will.
+  std::vector<PieceList> take_uncounted() { return std::exchange(uncounted_, {}); }
+  uint64_t events() const { return events_; }
+
+ private:
+  struct Job {
+    PieceList list;
+    /// Who has said that it lacks these pieces, and how many owe a reply.
+    std::set<Address> lacking;
+    size_t owed = 0;
+  };
+  struct Archiver {
+    RunningArchiver running;
+    std::unique_ptr<Link> link;
+    /// The jobs that it owes replies for, in order. Another may have done them since.
+    std::deque<uint64_t> open;
+    Pending patience;
+  };
+
+  static bool may_take(const Archiver& archiver, const Job& job);
+  void deal();
+  void ask(Archiver& archiver, uint64_t id, Job& job);
+  void await_reply(Archiver& archiver);
+  void take(Archiver& archiver, CountReply reply);
+  void give_up(Archiver& archiver, const std::string& cause);
+
+  Env& env_;
+  Packet rules_;
+  Sums& sums_;
+  std::list<Archiver> archivers_;
+  std::map<uint64_t, Job> jobs_;
+  uint64_t last_job_ = 0;
+  std::vector<PieceList> uncounted_;
+  uint64_t events_ = 0;
+};
+
+}  // namespace halvard::recount
