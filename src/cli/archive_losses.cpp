@@ -201,8 +201,7 @@ class Losses {
     std::map<Address, std::unique_ptr<Link>> links;
     repeat("the roots", [&] {
       if (is_recorded(order)) return true;
-      for (const cluster::Process& root : cluster_.facility.processes("root")) {
-        if (root.instrument != instrument_.name) continue;
+      for (const cluster::Process& root : cluster_.facility.processes("root", instrument_.name)) {
         std::unique_ptr<Link>& link = links[root.address()] = env_.dial(root.address());
         link->on_message = [](const Message& /*unexpected*/) {};
         link->on_close = [](const std::string& /*reason*/) {};

@@ -23,13 +23,8 @@ constexpr Duration kMostBackOff = 2s;
 constexpr uint32_t kCrashLoopExits = 3;
 
 constexpr Duration kProbePause = 250ms;
-/// A replacement that still has a new problem after this long no longer holds up the next.
+/// A replacement that still complains after this long no longer holds up the next.
 constexpr Duration kSettleLimit = 20s;
-
-std::string without_figures(std::string problem) {
-  std::erase_if(problem, [](char letter) { return letter >= '0' && letter <= '9'; });
-  return problem;
-}
 
 }  // namespace
 
@@ -123,7 +118,7 @@ void Supervisor::roll() {
   const Process process = children_.at(outdated_.front()).process;
   ask_condition(process, [this, process](Condition before) {
     if (std::erase(outdated_, process.address()) == 0) return roll();
-    earlier_problems_ = std::move(before.problems);
+    complained_ = before.complains;
     spdlog::info("replacing {}, whose program or settings have changed", process.address());
     replace(process.address());
     await_settled(process, env_.now() + kSettleLimit);
@@ -146,10 +141,7 @@ void Supervisor::await_settled(const Process& process, Instant give_up) {
       return await_settled(process, env_.now() + kSettleLimit);
     }
     ask_condition(process, [=, this](const Condition& now) {
-      const auto is_old = [this](const std::string& problem) {
-        return std::ranges::count(earlier_problems_, without_figures(problem), without_figures) > 0;
-      };
-      const bool settled = now.at_work && std::ranges::all_of(now.problems, is_old);
+      const bool settled = now.at_work && (complained_ || !now.complains);
       if (settled || env_.now() > give_up) return roll();
       await_settled(process, give_up);
     });

@@ -18,7 +18,7 @@ class Supervisor {
  public:
   struct Condition {
     bool at_work = false;
-    std::vector<std::string> problems;
+    bool complains = false;
   };
   /// Says, now or later, how a process is.
   using Probe = std::function<void(const Process&, std::function<void(Condition)>)>;
@@ -70,8 +70,9 @@ class Supervisor {
   std::map<Address, Child> children_;
   std::deque<Address> outdated_;
   bool rolling_ = false;
-  /// Those of the process that is being replaced. They are not its replacement's doing.
-  std::vector<std::string> earlier_problems_;
+  /// Whether the process that is being replaced did. Its problems then lie elsewhere, and the next
+  /// replacement may be their cure.
+  bool complained_ = false;
   Pending roll_step_;
   uint64_t restarts_ = 0;
 };

@@ -139,10 +139,13 @@ class Up {
   void probe(const Process& process, const std::function<void(Supervisor::Condition)>& done) {
     probe_ = start_survey(env_, cluster_, {process}, kSurveyLimit, [done](const Survey& found) {
       const Finding& finding = found.processes.front();
-      const auto left = finding.report.metrics.find("replacements_left");
-      done({finding.answered && finding.report.state != "starting" &&
-                (left == finding.report.metrics.end() || left->second == 0),
-            finding.report.problems});
+      const Report& report = finding.report;
+      const auto none = [&report](const char* metric) {
+        return !report.metrics.contains(metric) || report.metrics.at(metric) == 0;
+      };
+      done({finding.answered && report.state != "starting" && none("replacements_left") &&
+                none("log_missing_entries"),
+            !report.problems.empty()});
     });
   }
 

@@ -1,7 +1,6 @@
 #include "recount/history.hpp"
 
 #include <algorithm>
-#include <deque>
 #include <future>
 #include <system_error>
 #include <thread>
@@ -283,31 +282,36 @@ std::vector<log::Entry> History::read_stripe(const std::string& stripe, pieces::
 
 std::vector<Bytes> History::read_pieces(const std::string& stream,
                                         std::span<const pieces::Listing> listings) {
-  std::map<uint32_t, std::deque<log::Entry>> ahead;
+  std::vector<std::vector<Bytes>> parts;
   std::map<uint32_t, Offset> ends;
   for (const pieces::Listing& listing : listings) {
+    parts.emplace_back(listing.pieces.size());
     for (uint32_t stripe = 0; stripe < listing.pieces.size(); ++stripe)
       ends[stripe] = listing.end(stripe);
   }
-  std::vector<Bytes> all;
-  for (const pieces::Listing& listing : listings) {
-    std::vector<Bytes> parts;
-    for (uint32_t stripe = 0; stripe < listing.pieces.size(); ++stripe) {
-      std::deque<log::Entry>& entries = ahead[stripe];
-      while (!entries.empty() && entries.front().offset < listing.number(stripe))
-        entries.pop_front();
-      if (entries.empty()) {
-        std::ranges::move(read_stripe(pieces::stripe_stream(stream, stripe), listing.mark,
-                                      {listing.number(stripe), ends[stripe]}),
-                          std::back_inserter(entries));
+  const auto read_one = [&](uint32_t stripe, Offset end) {
+    const std::string name = pieces::stripe_stream(stream, stripe);
+    std::vector<log::Entry> entries;
+    Offset first;
+    for (size_t index = 0; index < listings.size(); ++index) {
+      const pieces::Listing& listing = listings[index];
+      if (stripe >= listing.pieces.size()) continue;
+      const Offset number = listing.number(stripe);
+      if (number - first >= entries.size()) {
+        entries = read_stripe(name, listing.mark, {number, end});
+        first = number;
       }
-      if (checksum(entries.front().body.span()) != listing.pieces[stripe].hash)
-        refuse_piece(pieces::stripe_stream(stream, stripe), listing.number(stripe));
-      parts.push_back(std::move(entries.front().body));
-      entries.pop_front();
+      const Bytes& blocks = parts[index][stripe] = entries[number - first].body;
+      if (checksum(blocks.span()) != listing.pieces[stripe].hash) refuse_piece(name, number);
     }
-    all.push_back(Bytes::join(parts));
-  }
+  };
+  // Each stripe may be on another disk or host.
+  std::vector<std::future<void>> reading;
+  for (const auto& [stripe, end] : ends)
+    reading.push_back(std::async(std::launch::async, read_one, stripe, end));
+  for (std::future<void>& one : reading) one.get();
+  std::vector<Bytes> all;
+  for (const std::vector<Bytes>& own : parts) all.push_back(Bytes::join(own));
   return all;
 }
 
