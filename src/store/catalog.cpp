@@ -13,7 +13,7 @@ Place place_of(Offset offset, const Slot& slot) {
 }  // namespace
 
 void Catalog::hold(const SegmentId& segment, const JournalFile& file, const Place& place) {
-  if (unfinished_ != file.number) finish_file();
+  if (unfinished_ != file.number) finish_file(file_bytes_);
   unfinished_ = file.number;
   FileUse& use = files_.try_emplace(file.number, FileUse{file}).first->second;
   grow(use, round_up(uint64_t{place.position} + place.length, kBlockBytes));
@@ -23,17 +23,17 @@ void Catalog::hold(const SegmentId& segment, const JournalFile& file, const Plac
   if (const std::optional<Slot> old = segments_[segment].put(place.offset, slot)) release(*old);
 }
 
-void Catalog::hold_all(const JournalFile& file, const Contents& contents) {
+void Catalog::hold_all(const JournalFile& file, const Contents& contents, uint64_t bytes) {
   for (const auto& [segment, places] : contents) {
     for (const Place& place : places) hold(segment, file, place);
   }
-  finish_file();
+  finish_file(bytes);
 }
 
-void Catalog::finish_file() {
+void Catalog::finish_file(uint64_t bytes) {
   const std::optional<uint32_t> number = std::exchange(unfinished_, std::nullopt);
   if (!number) return;
-  grow(files_.at(*number), file_bytes_);
+  grow(files_.at(*number), bytes);
   drop_if_empty(*number);
 }
 

@@ -22,8 +22,8 @@ class Catalog {
 
   /// Files come oldest first. A second copy of an entry replaces the first.
   void hold(const SegmentId& segment, const JournalFile& file, const Place& place);
-  /// Adds a file that will not be written again.
-  void hold_all(const JournalFile& file, const Contents& contents);
+  /// Adds a file that will not be written again. It may be from a time when files had another size.
+  void hold_all(const JournalFile& file, const Contents& contents, uint64_t bytes = 0);
   void trim(const SegmentId& segment, Offset end);
   /// The entry must be held.
   void erase(const SegmentId& segment, Offset offset);
@@ -53,7 +53,7 @@ class Catalog {
     uint64_t live_bytes = 0;
   };
 
-  void finish_file();
+  void finish_file(uint64_t bytes);
   void grow(FileUse& use, uint64_t size);
   void release(const Slot& slot);
   void drop_if_empty(uint32_t number);

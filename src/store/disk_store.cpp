@@ -176,8 +176,10 @@ class DiskStore : public Store {
 
   void adopt(const JournalFile& file, std::future<Survey>& future) {
     Survey survey;
+    uint64_t bytes = 0;
     try {
       survey = future.get();
+      bytes = files_.open(options_.directory / file.name(), FileSystem::Mode::kRead)->size();
     } catch (const std::system_error& error) {
       spdlog::error("{}; the file is left alone, and other log nodes hold its entries",
                     error.what());
@@ -194,7 +196,7 @@ class DiskStore : public Store {
     }
     if (survey.contents.empty()) return janitor_.retire(file);
     if (survey.scan) janitor_.save_table(file, survey.contents);
-    catalog_.hold_all(file, survey.contents);
+    catalog_.hold_all(file, survey.contents, bytes);
   }
 
   void finish(std::vector<Write>& writes, Duration took, const std::string& failure) {

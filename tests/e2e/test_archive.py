@@ -123,6 +123,8 @@ def test_raising_the_limit_of_a_full_log_lets_events_in_again(start_cluster):
         cluster.config.write_text(cluster.config.read_text().replace("= 0.03", "= 1"))
         cluster.run("reload")
         generator.wait()
+        for log in cluster.status("log", metrics=True):
+            assert log["metrics"]["log_disk_used_bytes"] <= size_of(cluster.data / log["name"])
     cluster.check_run(1, generator.ledger())
 
 
