@@ -144,6 +144,9 @@ def test_uncounted_events_that_lose_every_copy_are_written_off(start_cluster, tm
             chunk.unlink()
         wait_for(lambda: "archive write-off small" in status(cluster), "the loss to show")
     assert generator.stop() == 0
+    # The first run's part of the loss is found only by scrubbing.
+    named = "small/bank1 is incomplete for run 1, 2."
+    wait_for(lambda: named in check(cluster).stdout, "all of the loss to be found")
     assert "archive write-off small" in check(cluster).stdout
     assert "--yes" in cluster.run("archive", "write-off", "small", check=False).stderr
     assert cluster.api("runs/2")["state"] != "finished"
@@ -173,7 +176,7 @@ def test_uncounted_events_that_lose_every_copy_are_written_off(start_cluster, tm
             cluster.signal(process, signal.SIGKILL)
     cluster.check_run(3, cluster.generate(1, rate="1M"))
     cluster.wait_for_health()
-    assert "small/bank1 is incomplete for run 1, 2." in check(cluster).stdout
+    assert named in check(cluster).stdout
     wait_for(lambda: check(cluster).returncode == 0, "two copies of the rest")
 
 
