@@ -55,7 +55,7 @@ have had 7,200 feeds following records, where 1,440 do.
 
 ## What went wrong on the way
 
-All of these were found by the existing simulation, with pieces switched on in every storm.
+All but the last two were found by the existing tests, with pieces switched on in every storm.
 
 | symptom | cause | change |
 | --- | --- | --- |
@@ -65,6 +65,8 @@ All of these were found by the existing simulation, with pieces switched on in e
 | After both archivers restarted, a stripe was never readable again (3 of 240 storms). | Each waited to compare its last entry with the feed's, and the feed waited for the archivers, which would not answer before they had compared. | That fetch asks only the keepers. |
 | A rebuild of 150 windows took over 5 s. | One disk read for each archived piece, after three keepers had said no. Looking further ahead and asking the archive first did not cure it alone. | The archive reads 1 MiB ahead. |
 | An archiver that was no longer a stripe's keeper never became ready. | Log nodes speak only to the present keepers. | It asks them. |
+| A log node that was cut off from the other two stopped all saving, and after a full restart one source took 6 s. Found by the independent check. | It answered the source promptly, so it stayed the relay, and each of its pieces waited for the budget. | Such a piece is no duplicate, and its relay is not used for 2 s. Counting it as slow was not enough: with most hosts cut off from the source one way, none is slow against the median. |
+| A source whose packets to two log nodes were dropped waited 3 s. Found likewise. | It went inline only once the links were given up. | Half a second of silence is enough. |
 
 Looking 256 records ahead made the narrow case worse, since a reader that is dropped cannot take its requests back. A reader
 now starts at 16, and goes one further with each record.

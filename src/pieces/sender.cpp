@@ -105,10 +105,16 @@ void Sender::hedge(Piece& piece) {
       return delays_.moved_since(host, piece.label.name.mark.sequence, since);
     });
   };
-  const auto send_again = [this, &piece] {
-    if (!planted(Bug::kNoHedge)) send(piece, delays_.slow(layout_.hosts));
+  // A host that has synced the piece, and has not got it to the others, may never.
+  const auto stranded = [&piece] {
+    return !piece.route.empty() && piece.attempts.at(piece.route.front()).signature != 0;
   };
-  piece.hedge.emplace(env_, usual_, budget_, Hedge::Work{moved_since, send_again});
+  const auto send_again = [this, &piece] {
+    if (!piece.route.empty()) missed_at_[piece.route.front()] = env_.now();
+    if (!planted(Bug::kNoHedge)) send(piece, delays_.slow(layout_.hosts));
+    on_change_();
+  };
+  piece.hedge.emplace(env_, usual_, budget_, Hedge::Work{moved_since, send_again, stranded});
 }
 
 std::vector<Address> Sender::candidates(const Piece& piece) const {
@@ -151,8 +157,27 @@ std::vector<Address> Sender::choose_route(const Piece& piece, const std::set<Add
   return route;
 }
 
+// A host may answer promptly for what others pass on to it, and yet be cut off from the source or
+// from them. Only the fate of the pieces that it was to pass on shows that.
+void Sender::choose_relay(const Piece& piece, std::vector<Address>& route) const {
+  const auto sound = [this](const Address& host) {
+    const auto missed = missed_at_.find(host);
+    return missed == missed_at_.end() || env_.now() - missed->second > kMostPatience;
+  };
+  if (const auto own = std::ranges::find_if(route, sound); own != route.end()) {
+    std::rotate(route.begin(), own, own + 1);
+  } else if (!route.empty()) {
+    const std::vector<Address> others = candidates(piece);
+    const auto other = std::ranges::find_if(others, sound);
+    if (other == others.end()) return;
+    route.pop_back();
+    route.insert(route.begin(), *other);
+  }
+}
+
 void Sender::send(Piece& piece, const std::set<Address>& slow) {
   std::vector<Address> route = choose_route(piece, slow);
+  choose_relay(piece, route);
   const auto relay = std::ranges::find_if(
       route, [&](const Address& host) { return links_.backlog_bytes(host) < kMaxQueuedBytes; });
   if (relay == route.end()) return;
@@ -200,7 +225,10 @@ void Sender::on_link_change(const Address& host) {
     for (Piece& piece : cut.pieces) {
       const bool unsent = piece.route.size() + piece.receipts() < kQuorum;
       const bool lost = !piece.route.empty() && piece.route.front() == host;
-      if (!piece.stored() && (up ? unsent : lost)) send(piece, slow);
+      if (piece.stored()) continue;
+      if (up ? unsent : lost) send(piece, slow);
+      // The waits that grew while the host was away say nothing of it now.
+      if (up) hedge(piece);
     }
   }
   on_change_();
@@ -212,8 +240,11 @@ Sender::Progress Sender::progress(uint64_t sequence) const {
   const auto& pieces = cut->second.pieces;
   const auto waiting = std::ranges::find_if_not(pieces, &Piece::stored);
   if (waiting == pieces.end()) return Progress::kStored;
-  const bool possible = waiting->receipts() + candidates(*waiting).size() >= kQuorum;
-  return possible ? Progress::kWaiting : Progress::kInline;
+  const auto answering =
+      static_cast<size_t>(std::ranges::count_if(candidates(*waiting), [this](const Address& host) {
+        return delays_.silence(host) < Links::kAliveInterval;
+      }));
+  return waiting->receipts() + answering >= kQuorum ? Progress::kWaiting : Progress::kInline;
 }
 
 Manifest Sender::manifest(uint64_t sequence) const {

@@ -37,7 +37,7 @@ class Sender {
   bool has_room() const;
   /// Sends the pieces of a batch, unless it is small or malformed. Sequence numbers rise.
   void offer(uint64_t sequence, const Bytes& blocks);
-  /// A batch is inline too while fewer than two hosts can take one of its pieces.
+  /// A batch is inline too while fewer than two hosts that answer could take one of its pieces.
   Progress progress(uint64_t sequence) const;
   /// Only for a batch that is stored.
   Manifest manifest(uint64_t sequence) const;
@@ -81,6 +81,7 @@ class Sender {
   /// The hosts that could still give a receipt for the piece, in order of preference.
   std::vector<Address> candidates(const Piece& piece) const;
   std::vector<Address> choose_route(const Piece& piece, const std::set<Address>& slow);
+  void choose_relay(const Piece& piece, std::vector<Address>& route) const;
   void send(Piece& piece, const std::set<Address>& slow);
   void hedge(Piece& piece);
   void take(const Address& host, const Receipt& receipt);
@@ -104,6 +105,8 @@ class Sender {
   PeerDelays delays_;
   /// When each slow host was last given a piece, to see whether it still is.
   std::map<Address, Instant> tried_at_;
+  /// When a piece that each host was to pass on was last late.
+  std::map<Address, Instant> missed_at_;
   Links links_;
 };
 

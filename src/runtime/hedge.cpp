@@ -36,7 +36,9 @@ void Hedge::finish() {
 void Hedge::wait() {
   deadline_ =
       env_.after(doubled(usual_.value(), duplicates_, usual_.most()), [this, since = env_.now()] {
-        const bool allowed = !work_.moved_since(since) && budget_.spend(env_.now());
+        const bool allowed =
+            !work_.moved_since(since) &&
+            ((work_.unattended && work_.unattended()) || budget_.spend(env_.now()));
         if (allowed) ++duplicates_;
         wait();
         if (allowed) work_.ask_another();

@@ -43,6 +43,8 @@ class Hedge {
     std::function<bool(Instant)> moved_since;
     /// It must not destroy the hedge.
     std::function<void()> ask_another;
+    /// If set and true, no peer is known to be at work on it, so asking one costs no budget.
+    std::function<bool()> unattended;
   };
 
   /// The first peer has just been asked. `usual` and `budget` outlive this.

@@ -35,6 +35,12 @@ bool PeerDelays::moved_since(const Address& peer, uint64_t request, Instant sinc
          found->second.newest_answer < request;
 }
 
+Duration PeerDelays::silence(const Address& peer) const {
+  const auto found = peers_.find(peer);
+  if (found == peers_.end() || found->second.owed.empty()) return {};
+  return env_.now() - std::max(found->second.owed.front().second, found->second.answered_at);
+}
+
 std::set<Address> PeerDelays::slow(std::span<const Address> peers) const {
   if (peers.empty()) return {};
   std::vector<Duration> delays;
