@@ -111,6 +111,7 @@ struct StepOptions {
   std::string records;
   size_t viewers = 150;
   uint32_t warm_up_seconds = 3;
+  bool no_recount = false;
   bool json = false;
 };
 
@@ -152,11 +153,15 @@ Action define_judge(CLI::App& command) {
   auto options = step_options(command);
   command.add_option("NAME", options->instrument, "The instrument")->required();
   command.add_option("--warm-up", options->warm_up_seconds, "Seconds that are reported apart");
+  command.add_flag("--no-recount", options->no_recount, "Judge without the cluster");
   command.add_flag("--json", options->json, "Print the figures as JSON");
   return [options] {
     const cluster::Cluster cluster = options->load();
-    return show(bench::judge_and_recount(cluster, cluster.facility.instrument(options->instrument),
-                                         options->records, options->warm_up_seconds * 1s),
+    const Instrument& instrument = cluster.facility.instrument(options->instrument);
+    const Duration warm_up = options->warm_up_seconds * 1s;
+    return show(options->no_recount
+                    ? bench::judge(bench::load_records(options->records), instrument, warm_up)
+                    : bench::judge_and_recount(cluster, instrument, options->records, warm_up),
                 options->json);
   };
 }

@@ -1,0 +1,87 @@
+"""Many instruments at full rate, on separate machines. See docs/benchmarking.md."""
+
+import argparse
+import shlex
+import subprocess
+import sys
+from pathlib import Path
+
+from launch import launch
+from machine import Machine
+from report import report
+from setup import Failure, Machines, build_probe, expand, prepare
+
+
+def events_per_second(text: str) -> float:
+    return float(text.replace("M", "e6").replace("k", "e3"))
+
+
+def add_load_options(command: argparse.ArgumentParser) -> None:
+    add = command.add_argument
+    add("--data", type=Path, required=True, help="a directory on each machine's disk")
+    add("--results", type=Path, required=True, help="where the result files go")
+    add("--seconds", type=int, default=90)
+    add("--rate", type=events_per_second, default="40M", help="of each instrument")
+    add("--viewers", type=int, default=13, help="of each instrument")
+    add("--pause", type=int, metavar="SEED", help="pause one host for 2 s in every 5")
+    add("--traffic", type=shlex.split, default="", help="more options for `halvard generate`")
+    add("--recount", action="store_true", help="count each run again from the archive")
+    add("--linger", type=int, default=30, help="seconds after the load, for audits and recounts")
+
+
+def parse() -> argparse.Namespace:
+    parser = argparse.ArgumentParser(prog="facility_test", description=__doc__)
+    parser.add_argument(
+        "--halvard", default="halvard", help="the program, if it is not on the PATH"
+    )
+    commands = parser.add_subparsers(dest="command", required=True)
+
+    def command(name: str, summary: str) -> argparse.ArgumentParser:
+        added = commands.add_parser(name, help=summary, description=summary)
+        added.add_argument("directory", type=Path, help="the test's directory")
+        return added
+
+    add = command("prepare", "Make the directory that every machine needs").add_argument
+    add("--hosts", type=expand, required=True, help="the cluster's machines, such as rack[01-48]")
+    add("--clients", type=expand, required=True, help="one more machine for each instrument")
+    add("--processes", help="of each instrument, such as 'workers=80, nodes=16, mergers=0'")
+    add("--no-probe", action="store_true", help="do not compile the probe")
+
+    run = command("run", "Run the test and the probe in turn on all machines, and report")
+    run.add_argument("--launcher", default="ssh", help="is given a name and a shell command")
+    run.add_argument("--runs", type=int, default=3)
+    run.add_argument("--lead", type=int, default=30, help="seconds for the cluster to start")
+    add_load_options(run)
+
+    machine = command("machine", "Play this machine's part in one run")
+    add = machine.add_argument
+    add("--place", type=int, required=True, help="from 0, among the hosts and then the clients")
+    add("--start", type=int, required=True, help="when the load begins, in seconds since 1970")
+    add("--probe", nargs="*", metavar="OPTION=VALUE", help="run the probe instead")
+    add_load_options(machine)
+
+    gathered = command("report", "Report on gathered result files")
+    gathered.add_argument("results", type=Path, nargs="+", help="directories that hold them")
+    return parser.parse_args()
+
+
+def main(options: argparse.Namespace) -> bool:
+    if options.command == "prepare":
+        machines = Machines(options.hosts, options.clients)
+        prepare(options.directory, machines, options.processes, options.halvard)
+        if not options.no_probe:
+            build_probe(options.directory)
+    elif options.command == "machine":
+        Machine(options).run()
+    elif options.command == "run":
+        launch(options)
+        return report(options.directory, [options.results], options.halvard)
+    else:
+        return report(options.directory, options.results, options.halvard)
+    return True
+
+
+try:
+    sys.exit(0 if main(parse()) else 1)
+except (Failure, OSError, subprocess.CalledProcessError) as failure:
+    sys.exit(f"facility_test: {failure}")

@@ -1,0 +1,184 @@
+"""One machine's part in one run, of the product or of the probe."""
+
+import contextlib
+import json
+import os
+import random
+import shutil
+import signal
+import subprocess
+import sys
+import tarfile
+import threading
+import time
+from argparse import Namespace
+from collections import defaultdict
+from collections.abc import Iterator
+from pathlib import Path
+
+import host_load
+from setup import Failure, Machines
+
+PAUSE_SECONDS = 2
+# Not a whole number of windows, so that pauses begin at every phase of one.
+PAUSE_EVERY_SECONDS = 5.017
+# The probe's sizes at this rate: the bytes of a pulse, and of a window's bins.
+PROBE_RATE, PROBE_PULSE_BYTES = 40e6, 2_070_000
+
+
+def sleep_until(moment: float) -> None:
+    time.sleep(max(moment - time.time(), 0))
+
+
+def with_descendants(pid: int) -> list[int]:
+    children = defaultdict(list)
+    for stat in Path("/proc").glob("[0-9]*/stat"):
+        with contextlib.suppress(OSError):
+            children[int(stat.read_text().rpartition(")")[2].split()[1])].append(stat.parent.name)
+    family = [pid]
+    for member in family:
+        family.extend(map(int, children[member]))
+    return family
+
+
+def signal_all(pids: list[int], number: int) -> None:
+    for pid in pids:
+        with contextlib.suppress(ProcessLookupError):
+            os.kill(pid, number)
+
+
+class Machine:
+    def __init__(self, options: Namespace) -> None:
+        self.options = options
+        self.machines = Machines.load(options.directory)
+        if not 0 <= options.place < len(self.machines.names):
+            raise Failure(f"--place must be from 0 to {len(self.machines.names) - 1}")
+        self.name = self.machines.names[options.place]
+        self.is_host = options.place < len(self.machines.hosts)
+        self.facility = options.directory / "facility.toml"
+        self.end = options.start + options.seconds
+        # A host that lost power finds these again.
+        run = f"{options.start}-{options.place}"
+        self.data = options.data / f"halvard-{run}"
+        self.records = options.results / run
+        self.children = contextlib.ExitStack()
+
+    def run(self) -> None:
+        """Leaves `records` as one archive, even if it fails or is told to end."""
+        self.records.mkdir(parents=True, exist_ok=True)
+        self.data.mkdir(parents=True, exist_ok=True)
+        about = ("place", "start", "seconds", "probe", "rate", "recount")
+        about_run = {key: getattr(self.options, key) for key in about}
+        (self.records / "run.json").write_text(json.dumps(about_run))
+        signal.signal(signal.SIGTERM, lambda *_: sys.exit())
+        load = (self.name, self.records / "load.jsonl")
+        threading.Thread(target=host_load.record, args=load, daemon=True).start()
+        try:
+            with self.children:
+                if self.options.probe is not None:
+                    self.run_probe()
+                elif self.is_host:
+                    self.run_host()
+                else:
+                    self.run_client()
+        finally:
+            signal.signal(signal.SIGTERM, signal.SIG_IGN)
+            self.pack()
+
+    def pack(self) -> None:
+        with tarfile.open(f"{self.records}.tar.xz", "w:xz") as archive:
+            archive.add(self.records, ".")
+            if (self.data / "logs").exists():
+                archive.add(self.data / "logs", "logs")
+        shutil.rmtree(self.records)
+        shutil.rmtree(self.data)
+
+    def start(self, log: str, *command: object) -> subprocess.Popen[bytes]:
+        with (self.records / log).open("ab") as output:
+            child = subprocess.Popen(list(map(str, command)), stdout=output, stderr=output)
+        self.children.enter_context(child)
+        self.children.callback(child.terminate)
+        return child
+
+    def halvard(self, log: str, *words: object) -> subprocess.Popen[bytes]:
+        return self.start(log, self.options.halvard, *words)
+
+    def until_ready(self, child: subprocess.Popen[bytes], log: str) -> None:
+        while "ready" not in (printed := (self.records / log).read_text()).split():
+            if child.poll() is not None or time.time() > self.end:
+                raise Failure(f"{self.name} did not get ready:\n{printed[-2000:]}")
+            time.sleep(0.1)
+
+    def own_pauses(self) -> Iterator[float]:
+        victims = random.Random(self.options.pause)
+        moment = self.options.start + PAUSE_EVERY_SECONDS / 2
+        while self.options.pause is not None and moment < self.end - PAUSE_SECONDS:
+            if victims.choice(self.machines.hosts) == self.name and moment > time.time():
+                yield moment
+            moment += PAUSE_EVERY_SECONDS
+
+    def take_pauses(self, child: subprocess.Popen[bytes]) -> None:
+        for moment in self.own_pauses() if self.is_host else ():
+            sleep_until(moment - 0.5)
+            pids = with_descendants(child.pid)
+            sleep_until(moment)
+            try:
+                signal_all(pids, signal.SIGSTOP)
+                sleep_until(moment + PAUSE_SECONDS)
+            finally:
+                signal_all(pids, signal.SIGCONT)
+            with (self.records / "pauses").open("a") as pauses:
+                print(moment, file=pauses)
+
+    def run_probe(self) -> None:
+        options = self.options
+        probe = self.start(
+            "probe.json",
+            options.directory.resolve() / "probe",
+            f"me={options.place}",
+            f"start={options.start}",
+            f"seconds={options.seconds}",
+            f"hosts={len(self.machines.hosts)}",
+            f"stripes={min(len(self.machines.hosts), 40)}",
+            f"bytes={round(PROBE_PULSE_BYTES * options.rate / PROBE_RATE)}",
+            f"dir={self.data}",
+            *options.probe,
+            *self.machines.names,
+        )
+        self.take_pauses(probe)
+        if probe.wait() != 0:
+            raise Failure(f"the probe failed: {(self.records / 'probe.json').read_text()}")
+
+    def run_host(self) -> None:
+        (self.records / "up.log").unlink(missing_ok=True)
+        up = self.halvard("up.log", "up", self.facility, "--data", self.data, "--host", self.name)
+        self.until_ready(up, "up.log")
+        cluster = f"--cluster={self.data / 'client.toml'}"
+        self.halvard("meter.log", "bench", "meter", "--records", self.records, cluster)
+        self.take_pauses(up)
+        sleep_until(self.end + self.options.linger)
+
+    def run_client(self) -> None:
+        options = self.options
+        instrument = self.machines.instruments[options.place - len(self.machines.hosts)]
+        common = (instrument, f"--cluster={self.facility}")
+        view = ("bench", "view", *common, "--viewers", options.viewers, "--records", self.records)
+        viewers = self.halvard("viewers.log", *view)
+        self.until_ready(viewers, "viewers.log")
+        generator = self.halvard(
+            "generator.log",
+            *("generate", *common, "--run", "--ledger", self.records / "ledger.jsonl"),
+            *("--rate", options.rate, "--seconds", options.seconds, "--seed", options.place),
+            *("--start-at", options.start, "--first-pulse", 6_000_000, *options.traffic),
+        )
+        try:
+            for child in (generator, viewers):
+                child.wait(self.end + options.linger - time.time())
+            if options.recount:
+                began = time.time()
+                recount = self.halvard("recount.log", "recount", *common, "--run", 1)
+                code = recount.wait(self.end + options.linger - began)
+                outcome = {"equal": code == 0, "seconds": time.time() - began}
+                (self.records / "recount.json").write_text(json.dumps(outcome))
+        except subprocess.TimeoutExpired as late:
+            raise Failure(f"`halvard {late.cmd[1]}` of {instrument} outlasted --linger") from None

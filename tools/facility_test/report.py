@@ -1,0 +1,201 @@
+"""Judges the runs whose result files have been gathered, and sets them side by side."""
+
+import json
+import statistics
+import subprocess
+import tarfile
+import tempfile
+from collections import defaultdict
+from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
+from typing import Any
+
+import host_load
+from setup import Failure, Machines
+
+WHOLE = "window close to complete frame"
+# The probe has only this stage and the whole.
+SAVING = "source to ingest"
+Spread = dict[str, float]
+
+
+def spread_of(figures: dict[str, Any] | list[float]) -> Spread:
+    values = figures.values() if isinstance(figures, dict) else figures
+    numbers = (float("inf") if value == "infinite" else value for value in values)
+    return dict(zip(("p50", "p99", "max"), numbers, strict=True))
+
+
+def read_json(file: Path) -> Any:
+    return json.loads(file.read_text())
+
+
+class Run:
+    def __init__(self, directory: Path, folders: dict[int, Path], halvard: str) -> None:
+        self.facility = directory / "facility.toml"
+        self.halvard = halvard
+        machines = Machines.load(directory)
+        if absent := [name for place, name in enumerate(machines.names) if place not in folders]:
+            raise Failure(f"a run has no result file from {', '.join(absent)}")
+        self.hosts = {name: folders[place] for place, name in enumerate(machines.hosts)}
+        self.clients = {
+            name: folders[place]
+            for place, name in enumerate(machines.instruments, len(machines.hosts))
+        }
+        self.about = read_json(folders[0] / "run.json")
+        self.is_probe = self.about["probe"] is not None
+        span = (self.about["start"], self.about["start"] + self.about["seconds"])
+        self.loads = {
+            folder: host_load.load(folder / "load.jsonl", *span) for folder in folders.values()
+        }
+        if brief := [machines.names[p] for p, f in folders.items() if len(self.loads[f]) < 2]:
+            raise Failure(f"{', '.join(brief)} took no part in the run at {span[0]}")
+        self.faults = sorted(self.find_faults())
+        self.problems: list[str] = []
+        self.verdicts: dict[str, Any] = {}
+        # For each instrument and stage.
+        self.waits: dict[str, dict[str, Spread]] = {}
+        if self.is_probe:
+            self.read_probe()
+        else:
+            self.judge()
+
+    def find_faults(self) -> list[tuple[float, str]]:
+        """The test's own pauses, or else what something else did to the hosts."""
+        pauses = [
+            (float(moment), name)
+            for name, folder in self.hosts.items()
+            if (folder / "pauses").exists()
+            for moment in (folder / "pauses").read_text().split()
+        ]
+        return pauses or [
+            (moment, name)
+            for name, folder in self.hosts.items()
+            for moment in host_load.outages(self.loads[folder])
+        ]
+
+    def read_probe(self) -> None:
+        for name, folder in self.clients.items():
+            figures = read_json(folder / "probe.json")
+            self.waits[name] = {
+                WHOLE: spread_of(figures["wait"]),
+                SAVING: spread_of(figures["save"]),
+            }
+
+    def judge(self) -> None:
+        first = next(iter(self.clients.values()))
+        for name, folder in self.hosts.items():
+            for usage in folder.glob("usage*.jsonl"):
+                usage.rename(first / f"usage-{name}-{usage.name}")
+        with ThreadPoolExecutor(4) as pool:
+            list(pool.map(self.judge_instrument, self.clients))
+
+    def judge_instrument(self, name: str) -> None:
+        folder = self.clients[name]
+        with (folder / "faults.jsonl").open("w") as faults:
+            for moment, host in self.faults:
+                fault = {"time_ns": int(moment * 1e9), "kind": "out", "role": "host", "name": host}
+                print(json.dumps(fault), file=faults)
+        command = [self.halvard, "bench", "judge", name, f"--cluster={self.facility}"]
+        command += [f"--records={folder}", "--warm-up=0", "--no-recount", "--json"]
+        judged = subprocess.run(command, capture_output=True, text=True, check=False)
+        if not judged.stdout:
+            self.problems.append(f"{name}: {judged.stderr.strip()}")
+            self.waits[name] = {WHOLE: spread_of([float("inf")] * 3)}
+            return
+        verdict = self.verdicts[name] = json.loads(judged.stdout)
+        self.problems += [f"{name}: {problem}" for problem in verdict["problems"][:3]]
+        stages = {WHOLE: verdict["wait_ms"], **verdict["stages_ms"]}
+        self.waits[name] = {stage: spread_of(each) for stage, each in stages.items() if each}
+        recount = folder / "recount.json"
+        if self.about["recount"] and not (recount.exists() and read_json(recount)["equal"]):
+            self.problems.append(f"{name}: the recount failed or differs")
+
+    def stage(self, stage: str, figure: str) -> list[float]:
+        return [waits[stage][figure] for waits in self.waits.values() if stage in waits]
+
+    def rates(self, folders: dict[str, Path], figure: str) -> list[float]:
+        loads = (self.loads[folder] for folder in folders.values())
+        return [host_load.rate(load[0], load[-1], figure) for load in loads]
+
+    def text(self) -> str:
+        about = self.about
+        kind = " ".join(["probe", *about["probe"]]) if self.is_probe else "Halvard"
+        rates = [verdict["events_per_s"] for verdict in self.verdicts.values()]
+        events = sum(rates) or about["rate"] * len(self.clients)
+        sent = sum(self.rates(self.hosts, "sent_bytes") + self.rates(self.clients, "sent_bytes"))
+        cores = self.rates(self.hosts, "busy_seconds")
+        lines = [
+            f"{kind}, at {about['start']}: {events / 1e6:.0f} M events/s on {len(self.hosts)} hosts"
+            f" for {about['seconds']} s, with {len(self.faults)} faults",
+            f"  {sent / events:.1f} bytes an event on the network; {sum(cores):.0f} cores on the"
+            f" hosts, {max(cores):.1f} on the busiest, and"
+            f" {max(self.rates(self.clients, 'busy_seconds')):.1f} on the busiest client",
+        ]
+        for figure in ("p50", "p99", "max"):
+            row = (self.waits[name][WHOLE][figure] for name in self.clients)
+            lines.append(f"  {figure} by instrument:" + "".join(f" {ms:5.0f}" for ms in row))
+        if not self.is_probe:
+            lines += self.details()
+        return "\n".join(lines)
+
+    def details(self) -> list[str]:
+        verdicts = list(self.verdicts.values())
+        lines = []
+        roles = {role: cost for each in verdicts for role, cost in each.get("roles", {}).items()}
+        lines.append("  cores: " + ", ".join(f"{r} {c['cores']:.1f}" for r, c in roles.items()))
+        hops = {hop: rate for each in verdicts for hop, rate in each.get("mb_per_s", {}).items()}
+        lines.append("  MB/s: " + ", ".join(f"{h} {r:.0f}" for h, r in hops.items() if r >= 5))
+        costs = []
+        for index, (_, host) in enumerate(self.faults if verdicts else []):
+            waits = (str(each["faults"][index]["wait_ms"]) for each in verdicts)
+            costs.append(f"{host} {max(float(wait.removesuffix('inite')) for wait in waits):.0f}")
+        if costs:
+            lines.append("  longest wait after each fault: " + ", ".join(costs))
+        if self.problems:
+            return lines + [f"  NOT EXACT: {problem}" for problem in self.problems]
+        lines.append("  Every frame equals the ledger, and the workers' audits agree.")
+        if self.about["recount"]:
+            seconds = max(read_json(f / "recount.json")["seconds"] for f in self.clients.values())
+            lines.append(f"  The recounts are equal in every bin, and took {seconds:.0f} s.")
+        return lines
+
+
+def comparison(runs: list[Run]) -> str:
+    groups = {
+        "Halvard": [run for run in runs if not run.is_probe],
+        "probe": [run for run in runs if run.is_probe],
+    }
+    stages = dict.fromkeys(s for run in runs for waits in run.waits.values() for s in waits)
+    lines = [
+        "ms: the median instrument's p50, and the worst one's p99, in the median and the worst run",
+        " " * 32 + "".join(f"{name:>10} p50    p99  worst" for name in groups),
+    ]
+    for stage in stages:
+        line = f"{stage if stage == WHOLE else '  ' + stage:32}"
+        for group in groups.values():
+            timed = [run for run in group if run.stage(stage, "p50")]
+            usual = [statistics.median(run.stage(stage, "p50")) for run in timed]
+            worst = [max(run.stage(stage, "p99")) for run in timed]
+            figures = (
+                (statistics.median(usual), statistics.median(worst), max(worst)) if timed else ()
+            )
+            line += (" " * 7 + "".join(f"{ms:7.0f}" for ms in figures)).ljust(28)
+        lines.append(line.rstrip())
+    return "\n".join(lines)
+
+
+def report(directory: Path, results: list[Path], halvard: str) -> bool:
+    """Prints the figures, and says whether every count was right."""
+    with tempfile.TemporaryDirectory() as scratch:
+        folders: dict[int, dict[int, Path]] = defaultdict(dict)
+        for file in (file for place in results for file in place.rglob("*-*.tar.xz")):
+            folder = Path(scratch, file.name)
+            with tarfile.open(file) as archive:
+                archive.extractall(folder)
+            about = read_json(folder / "run.json")
+            folders[about["start"]][about["place"]] = folder
+        if not folders:
+            raise Failure("there are no result files in " + ", ".join(map(str, results)))
+        runs = [Run(directory, folders[start], halvard) for start in sorted(folders)]
+        print(*(run.text() for run in runs), comparison(runs), sep="\n\n")
+        return not any(run.problems for run in runs)
