@@ -25,6 +25,7 @@
 #include "pieces/server.hpp"
 #include "root/root.hpp"
 #include "shell/process_setup.hpp"
+#include "shell/warm_heap.hpp"
 #include "store/disk_store.hpp"
 #include "tree/merger.hpp"
 #include "worker/worker.hpp"
@@ -126,6 +127,10 @@ void serve(const Cluster& cluster, const Address& address) {
   const bool has_disk = std::ranges::count(kRolesWithDisks, process->role) > 0;
   if (process->role == "log" || process->role == "archiver") shell::share_one_heap();
   if (has_disk) await_own_disk(cluster, *process);
+  std::jthread warming;
+  if (process->role == "log" && cluster.exposed() && cluster.roster().near.size() == 1) {
+    warming = shell::warm_heap(store::default_cache_bytes());
+  }
 
   if (process->role == "etcd") {
     shell::RealEnv env(address, cluster.network());
