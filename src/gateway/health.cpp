@@ -1,9 +1,13 @@
 #include "gateway/health.hpp"
 
 #include <algorithm>
+#include <set>
 
+#include "frames/summary_stream.hpp"
 #include "gateway/describe.hpp"
 #include "gateway/metrics.hpp"
+#include "log/chain.hpp"
+#include "log/placement.hpp"
 
 namespace halvard::gateway {
 namespace {
@@ -100,10 +104,20 @@ Health::Handle Health::metrics(std::vector<std::string> instruments,
 
 Health::Handle survey_frame_path(shell::RealEnv& env, const cluster::Cluster& cluster,
                                  const std::string& instrument, std::function<void(Survey)> done) {
+  // Each log node that is asked shakes hands, so those that cannot stop frames are left alone.
+  const Instrument& described = cluster.facility.instrument(instrument);
+  const log::Roster roster = cluster.facility.roster();
+  std::set<Address> logs;
+  for (const std::string& stream :
+       {described.stream_of(kTimingSource), summary_stream(described), described.frame_stream()}) {
+    std::vector<Address> nodes = log::preferred_nodes(roster, stream);
+    nodes.resize(std::min(nodes.size(), log::kCopies));
+    logs.insert(nodes.begin(), nodes.end());
+  }
   std::vector<Process> processes = cluster.facility.processes();
-  std::erase_if(processes, [&instrument](const Process& process) {
-    const std::string& role = process.role;
-    return process.instrument == instrument ? role != "root" && role != "ingest" : role != "log";
+  std::erase_if(processes, [&](const Process& process) {
+    if (process.instrument != instrument) return !logs.contains(process.address());
+    return process.role != "root" && process.role != "ingest";
   });
   return start_survey(env, cluster, std::move(processes), kPatience, std::move(done));
 }
