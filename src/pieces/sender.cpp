@@ -146,12 +146,15 @@ std::vector<Address> Sender::choose_route(const Piece& piece, const std::set<Add
   }
   route.resize(std::min(route.size(), kCopies - std::min(piece.receipts(), kCopies)));
   if (route.size() < kCopies || !piece.attempts.empty()) return route;
-  // The last copy is seldom waited for, so it can show whether a slow host still is.
-  for (const Address& host : slow) {
+  // The last copy is seldom waited for, so a slow keeper gets its own while it keeps up. Its node
+  // and its archiver then need not fetch it. One that is behind gets one now and then.
+  for (const Address& host : piece.keepers) {
+    if (!links_.up(host) || std::ranges::count(route, host) != 0) continue;
     Instant& tried_at = tried_at_[host];
-    if (env_.now() - tried_at < kReviewInterval || !links_.up(host)) continue;
+    if (delays_.owing_for(host) > usual_.value() && env_.now() - tried_at < kReviewInterval)
+      continue;
     tried_at = env_.now();
-    if (std::ranges::count(route, host) == 0) route.back() = host;
+    route.back() = host;
     break;
   }
   return route;
@@ -182,7 +185,7 @@ void Sender::send(Piece& piece, const std::set<Address>& slow) {
       route, [&](const Address& host) { return links_.backlog_bytes(host) < kMaxQueuedBytes; });
   if (relay == route.end()) return;
   std::rotate(route.begin(), relay, relay + 1);
-  for (const Address& host : route) ++piece.attempts[host].sent;
+  for (const Address& host : route) piece.attempts.try_emplace(host);
   ++piece.attempts[route.front()].relayed;
   delays_.asked(route.front(), piece.label.name.mark.sequence);
   links_.send(route.front(),
@@ -197,7 +200,10 @@ void Sender::take(const Address& host, const Receipt& receipt) {
   Piece& piece = cut->second.pieces[receipt.stripe];
   // The others are not to blame for the time that the first took to pass it on.
   if (!piece.route.empty() && piece.route.front() == host && receipt.signature != 0) {
-    for (const Address& other : piece.route) delays_.asked(other, receipt.sequence);
+    for (const Address& other : piece.route) {
+      delays_.asked(other, receipt.sequence);
+      ++piece.attempts[other].sent;
+    }
   }
   Attempt& attempt = piece.attempts[host];
   if (attempt.signature != 0) return;

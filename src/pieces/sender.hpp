@@ -55,6 +55,7 @@ class Sender {
   struct Attempt {
     uint64_t signature = 0;
     bool refused = false;
+    /// How often it was on the route of a host that had the piece.
     uint32_t sent = 0;
     /// How often it was the one to pass the piece on.
     uint32_t relayed = 0;

@@ -61,13 +61,16 @@ Duration PeerDelays::peak(const History& history) const {
   return std::chrono::duration_cast<Duration>(history.peak * std::exp2(-halvings));
 }
 
+Duration PeerDelays::owing_for(const Address& peer) const {
+  const auto found = peers_.find(peer);
+  if (found == peers_.end() || found->second.owed.empty()) return {};
+  return env_.now() - found->second.owed.front().second;
+}
+
 Duration PeerDelays::delay(const Address& peer) const {
   const auto found = peers_.find(peer);
   if (found == peers_.end()) return {};
-  const History& history = found->second;
-  const Duration owed =
-      history.owed.empty() ? Duration{} : env_.now() - history.owed.front().second;
-  return std::max(peak(history), std::min(owed, kLongest));
+  return std::max(peak(found->second), std::min(owing_for(peer), kLongest));
 }
 
 void PeerDelays::observe(History& history, Duration delay) const {

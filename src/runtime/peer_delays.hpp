@@ -33,6 +33,8 @@ class PeerDelays {
   bool moved_since(const Address& peer, uint64_t request, Instant since) const;
   /// For how long it has owed an answer without giving any.
   Duration silence(const Address& peer) const;
+  /// The age of its oldest unanswered request, or zero.
+  Duration owing_for(const Address& peer) const;
   /// Those of `peers` whose delay is over twice the median's.
   std::set<Address> slow(std::span<const Address> peers) const;
 
