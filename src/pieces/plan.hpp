@@ -9,7 +9,7 @@
 namespace halvard::pieces {
 
 /// An instrument's detectors have about one stripe for each log node, and at most this many.
-inline constexpr size_t kStripesPerInstrument = 40;
+inline constexpr size_t kStripesPerInstrument = 16;
 
 /// The first share of each of a source's stripes. A stripe is the shares of one or more whole
 /// nodes, if there are enough. Their number never falls, since neither log nodes nor shares do.

@@ -22,8 +22,9 @@ std::vector<uint32_t> order_of_trying(uint32_t home, uint32_t first, uint32_t la
   const auto add = [&](uint32_t child) {
     if (std::ranges::find(order, child % total) == order.end()) order.push_back(child % total);
   };
-  const uint32_t same_source = last - first + 1;
-  add(first + (home - first + (same_source + 1) / 2) % same_source);
+  // Those that are as far from the two ends are in different stripes.
+  const uint32_t opposite = last - (home - first);
+  add(opposite == home ? first : opposite);
   add(home + total / 2 + total % 2 + (total > 4 ? 1 : 0));
   add(home + total / 3);
   for (uint32_t step = 1; step < total; ++step) add(home + step);
