@@ -32,16 +32,14 @@ uint64_t kept_in_log(const Facility& facility, const Address& archiver) {
     }
   }
 
-  // Log nodes that share a machine share its disk, which is quickest while they keep little.
+  // A disk is quickest while the log keeps little on it, and log nodes may share one.
   std::set<std::string> hosts;
   const std::vector<Process> logs = facility.processes("log");
   const std::vector<size_t> ring = log::ring_of(roster);
   for (const size_t log : ring) hosts.insert(logs[log].host);
-  uint64_t kept_by_all = facility.log_limit_bytes / 4 * ring.size();
-  if (hosts.size() < ring.size()) {
-    const uint64_t amounts = std::min<uint64_t>(ring.size(), log::kCopies * hosts.size());
-    kept_by_all = std::min(kept_by_all, store::kRecentBytes * amounts);
-  }
+  const uint64_t amounts = std::min<uint64_t>(ring.size(), log::kCopies * hosts.size());
+  const uint64_t kept_by_all =
+      std::min(facility.log_limit_bytes / 4 * ring.size(), store::kRecentBytes * amounts);
   return kept_by_all / log::kCopies * own_shares / all_shares;
 }
 
