@@ -11,6 +11,9 @@ namespace {
 
 /// A few windows' pieces.
 constexpr double kFetchHedges = 32;
+/// An archiver fetches from afar mostly because its host is slow. With so few under way it takes
+/// what the network has to spare, and builds no queue in front of live windows.
+constexpr size_t kMaxArchiveFetchesAfar = 4;
 /// A reader that has had to go to the archives goes there first for so many further pieces.
 constexpr uint64_t kArchivedAhead = 256;
 
@@ -54,8 +57,9 @@ Fetcher::Ticket Fetcher::fetch(Request request) {
                          job.request.fetch.number < number + kArchivedAhead;
   }
   const auto moved_since = [this, id, &job](Instant since) {
-    return std::ranges::any_of(
-        job.asked, [&](const Address& host) { return delays_.moved_since(host, id, since); });
+    return queued_.contains(id) || std::ranges::any_of(job.asked, [&](const Address& host) {
+             return delays_.moved_since(host, id, since);
+           });
   };
   job.hedge.emplace(env_, usual_, budget_, Hedge::Work{moved_since, [this, id, &job] {
                                                          // So that a link that has died in silence
@@ -65,7 +69,10 @@ Fetcher::Ticket Fetcher::fetch(Request request) {
                                                          ask_next(id, job);
                                                        }});
   ask_next(id, job);
-  return {nullptr, [this, id](void* /*nothing*/) { jobs_.erase(id); }};
+  return {nullptr, [this, id](void* /*nothing*/) {
+            jobs_.erase(id);
+            end_turn(id);
+          }};
 }
 
 // A stripe's first keeper serves the readers beside it. A reader from afar is standing in for one
@@ -110,12 +117,32 @@ std::optional<Address> Fetcher::next_host(Job& job) const {
 void Fetcher::ask_next(uint64_t id, Job& job) {
   if (job.again.waiting()) return;
   if (const std::optional<Address> host = next_host(job)) {
+    if (!take_turn(id, job, *host)) return;
     job.asked.insert(*host);
     job.unsure.erase(*host);
     delays_.asked(*host, id);
     links_.send(*host, Packet::of(job.request.fetch));
   } else if (job.asked.empty() || !job.lacking.empty()) {
     job.again = env_.after(kReviewInterval, [this, id, &job] { start_over(id, job); });
+    end_turn(id);
+  }
+}
+
+bool Fetcher::take_turn(uint64_t id, const Job& job, const Address& host) {
+  const std::vector<Address>& near = roster_.near;
+  if (!job.request.fetch.to_archive || near.empty() || std::ranges::count(near, host) != 0)
+    return true;
+  if (afar_.size() < kMaxArchiveFetchesAfar) afar_.insert(id);
+  if (!afar_.contains(id)) queued_.insert(id);
+  return afar_.contains(id);
+}
+
+void Fetcher::end_turn(uint64_t id) {
+  queued_.erase(id);
+  if (afar_.erase(id) == 0) return;
+  while (afar_.size() < kMaxArchiveFetchesAfar && !queued_.empty()) {
+    const uint64_t next = queued_.extract(queued_.begin()).value();
+    ask_next(next, jobs_.at(next));
   }
 }
 
@@ -145,6 +172,7 @@ void Fetcher::take(const Address& host, Fetched answer) {
     }
     const auto on_parts = std::move(job.request.on_parts);
     jobs_.erase(found);
+    end_turn(answer.id);
     return on_parts(std::move(answer.parts));
   }
   job.asked.erase(host);

@@ -63,6 +63,9 @@ class Fetcher {
   std::vector<Address> keepers_in_order(const Job& job) const;
   std::optional<Address> next_host(Job& job) const;
   void ask_next(uint64_t id, Job& job);
+  /// Whether it may ask the host now. If not, it is queued.
+  bool take_turn(uint64_t id, const Job& job, const Address& host);
+  void end_turn(uint64_t id);
   void start_over(uint64_t id, Job& job);
   void take(const Address& host, Fetched answer);
   void on_link_change(const Address& host);
@@ -73,6 +76,9 @@ class Fetcher {
   std::map<uint64_t, Job> jobs_;
   /// By stripe, the last piece that came from an archive, after its `reader_from`.
   std::map<std::string, std::pair<Pulse, Offset>> archived_;
+  /// An archiver's jobs that are asking other machines, and those that wait to.
+  std::set<uint64_t> afar_;
+  std::set<uint64_t> queued_;
   uint64_t last_id_ = 0;
   Patience usual_;
   HedgeBudget budget_;
