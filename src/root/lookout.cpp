@@ -5,7 +5,8 @@
 namespace halvard::root {
 namespace {
 
-/// How long a frame may be overdue from a leader that is silent, and from one that is not.
+/// How long a frame may be overdue from a leader that is silent, beyond twice what frames usually
+/// take, and from one that is not.
 constexpr Duration kSilentGrace = 25ms;
 constexpr Duration kTalkingGrace = 300ms;
 /// With no frame due, there is no hurry.
@@ -36,6 +37,7 @@ Lookout::Lookout(Context& context, uint32_t index, Reluctance reluctance, Relaps
       prompt_since_(context.env.now()),
       take_over_(std::move(take_over)),
       patience_(45ms, 1s),
+      silent_grace_(kSilentGrace, kTalkingGrace),
       // When all start together, the first root goes first.
       heard_at_(context.env.now() + index * 50ms),
       commit_at_(context.env.now()),
@@ -119,7 +121,9 @@ void Lookout::saw_commit(Pulse published) {
                 context_.instrument.window_period() / kBusyCommits;
   commit_at_ = now;
   published_ = published;
-  while (!owed_.empty() && owed_.front().first <= published) owed_.pop_front();
+  for (; !owed_.empty() && owed_.front().first <= published; owed_.pop_front()) {
+    silent_grace_.observe(std::max(now - owed_.front().second, Duration{}));
+  }
   arm();
 }
 
@@ -128,7 +132,8 @@ Instant Lookout::deadline() const {
   std::optional<Instant> failing = struggling_since_;
   if (!owed_.empty()) {
     const Instant stalled_at = std::max(owed_.front().second, commit_at_);
-    silent = std::min(silent, std::max(heard_at_ + patience_.value(), stalled_at + kSilentGrace));
+    silent = std::min(silent,
+                      std::max(heard_at_ + patience_.value(), stalled_at + silent_grace_.value()));
     const Instant overdue = std::max(stalled_at, excused_at_) + kTalkingGrace + patience_.value();
     failing = std::min(overdue, failing.value_or(overdue));
   }

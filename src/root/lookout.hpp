@@ -74,6 +74,7 @@ class Lookout {
   Instant prompt_since_;
   std::function<void()> take_over_;
   Patience patience_;
+  Patience silent_grace_;
   std::deque<Peer> peers_;
   Instant heard_at_;
   Instant commit_at_;
