@@ -22,7 +22,7 @@ from setup import Failure, Machines
 PAUSE_SECONDS = 2
 # Not a whole number of windows, so that pauses begin at every phase of one.
 PAUSE_EVERY_SECONDS = 5.017
-# The probe's sizes at this rate: the bytes of a pulse, and of a window's bins.
+# The bytes of one pulse at this rate.
 PROBE_RATE, PROBE_PULSE_BYTES = 40e6, 2_070_000
 
 
@@ -139,7 +139,6 @@ class Machine:
             f"start={options.start}",
             f"seconds={options.seconds}",
             f"hosts={len(self.machines.hosts)}",
-            f"stripes={min(len(self.machines.hosts), 40)}",
             f"bytes={round(PROBE_PULSE_BYTES * options.rate / PROBE_RATE)}",
             f"dir={self.data}",
             *options.probe,
