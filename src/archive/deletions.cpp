@@ -10,6 +10,12 @@ namespace {
 
 constexpr const char* kDeletionsFile = "deletions";
 
+/// The first release's, without the fields that followed these.
+struct ReleasedDeletion {
+  Deletion order;
+  MSGPACK_DEFINE(order.run, order.begin, order.end, order.by)
+};
+
 }  // namespace
 
 bool Deletions::add(const Deletion& deletion) {
@@ -57,7 +63,9 @@ Deletions load_deletions(FileSystem& files, const Path& archive, const std::stri
   Deletions deletions;
   for (const std::string& name : files.list(directory)) {
     if (!name.ends_with(".deleted")) continue;
-    if (const auto one = store::load_value<Deletion>(files, directory / name)) deletions.add(*one);
+    if (const auto one = store::load_value<ReleasedDeletion>(files, directory / name)) {
+      deletions.add(one->order);
+    }
   }
   return deletions;
 }
