@@ -40,4 +40,19 @@ and the pieces that it could not count.
 Each source's sum must equal the events that its records announce. The histograms are part of the request, so a run
 can be counted into new axes the same way.
 
+`tests/e2e/recount_bench.py` timed whole commands on a run of 400 M events, alternating with c06fc0c. The 32 cores
+were shared with other work, at a load of 30 to 50, so the ranges are wide. The code is that of 5074975, or just before.
 
+| measure | c06fc0c | now |
+| --- | --- | --- |
+| Recount on one host, median of 9 | 1.33 s (0.95 to 1.94) | 1.02 s (0.72 to 1.29) |
+| Export on one host, median of 6 | 2.5 s (2.2 to 3.3) | 2.9 s (2.8 to 3.4) |
+| Recount with 6 hosts on loopback, 3 times | | 1.7 to 2.3 s: 1.4 core-s in the command, and 12.6 to 13.6 in the archivers |
+
+That is about 31 M events for each core-second of an archiver, so 8 cores should count well over 100 M a second. Separate
+machines have not been measured.
+
+Export is about a sixth slower, with 0.5 core-s more. A piece is hashed and joined, and in so short a run every
+stripe's one chunk is still open, and is read once to be listed. Reading the stripes side by side gained nothing
+measurable on one host, and stays for the round trips between hosts. Opening the next source's stripes early gained
+nothing either (3.3 to 4.2 s beside 3.2 to 3.4 for c06fc0c), and was dropped.

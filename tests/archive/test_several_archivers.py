@@ -68,7 +68,9 @@ def test_a_spread_run_is_recounted_exported_and_deleted_from_any_host(spread, tm
 
     def bank_bytes():
         return [
-            sum(chunk.stat().st_size for chunk in one.glob("streams/small/bank*/stripe-*/*.entries"))
+            sum(
+                chunk.stat().st_size for chunk in one.glob("streams/small/bank*/stripe-*/*.entries")
+            )
             for one in spread.archives
         ]
 
@@ -124,7 +126,11 @@ def test_archivers_count_their_own_pieces_and_any_one_can_be_done_without(spread
         assert recounted(spread, 1) == events
 
     # Each copy lacks a part that the other has.
-    chunks = [one for archive in spread.archives for one in archive.glob("streams/small/bank1/stripe-00/*.entries")]
+    chunks = [
+        one
+        for archive in spread.archives
+        for one in archive.glob("streams/small/bank1/stripe-00/*.entries")
+    ]
     for chunk, fifths in zip(chunks, (1, 3), strict=True):
         with chunk.open("r+b") as file:
             file.seek(chunk.stat().st_size * fifths // 5)

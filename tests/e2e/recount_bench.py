@@ -1,4 +1,4 @@
-"""Times recount and export of one run of `examples/powder.toml`, on one host or several on loopback.
+"""Times recount and export of a run of `examples/powder.toml`, on hosts that are all this machine.
 
 Usage: recount_bench.py PROGRAM HOSTS SECONDS
 """

@@ -108,7 +108,9 @@ def test_a_damaged_stripe_is_found_and_copied_again(start_cluster):
     cluster.stop()
     second.unlink()
     mounts = [word for one in cluster.data.glob("archiver-*") for word in ("--archive", one)]
-    assert f"{events_in(ledger)} events" in cluster.run("recount", "small", "--run", 1, *mounts).stdout
+    assert (
+        f"{events_in(ledger)} events" in cluster.run("recount", "small", "--run", 1, *mounts).stdout
+    )
 
 
 @pytest.mark.parametrize("stream", ["bank1", "bank1/stripe-01"])
@@ -137,7 +139,9 @@ def test_uncounted_events_that_lose_every_copy_are_written_off(start_cluster, tm
     cluster.audited_run(1)
     generator = cluster.start_generator(3600, rate="1M")
     wait_for(lambda: len(generator.ledger()) > 30, "some pulses")
-    with cluster.paused(*cluster.status("root"), *cluster.status("merger"), *cluster.status("node")):
+    with cluster.paused(
+        *cluster.status("root"), *cluster.status("merger"), *cluster.status("node")
+    ):
         uncounted = len(generator.ledger())
         wait_for(lambda: len(generator.ledger()) > uncounted + 480, "the log to be trimmed")
         for chunk in chunks_of(cluster, streams):
