@@ -13,7 +13,7 @@ namespace {
 /// A log node that has been given a stream counts what it lacks of it within this time.
 constexpr Duration kDrainPause = 2s;
 
-constexpr Duration kEtcdLimit = 60s;
+constexpr Duration kEtcdMoveLimit = 60s;
 
 /// Asks those of the processes that have disks, by the places of the moment.
 Survey survey_disks(const Cluster& now) {
@@ -37,7 +37,7 @@ void await_etcd(shell::RealEnv& env, const Cluster& cluster, const std::string& 
       return is_idle_member(finding) && finding.process.host != excused;
     });
     if (idle == found.processes.end()) return;
-    if (env.now() - started < kEtcdLimit) continue;
+    if (env.now() - started < kEtcdMoveLimit) continue;
     throw Error("{} on {} is not at work, so no other member of etcd can be moved",
                 idle->report.name, idle->process.host);
   }
