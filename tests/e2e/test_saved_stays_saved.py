@@ -150,7 +150,14 @@ def test_uncounted_events_that_lose_every_copy_are_written_off(start_cluster, tm
     assert generator.stop() == 0
     # The first run's part of the loss is found only by scrubbing.
     named = "small/bank1 is incomplete for run 1, 2."
-    wait_for(lambda: named in check(cluster).stdout, "all of the loss to be found")
+    harmed = ["bank1", "bank1/stripe-00", "bank1/stripe-01"] if "*" in streams else [streams]
+
+    def all_found():
+        said = check(cluster).stdout
+        firsts = [line for line in said.splitlines() if line.startswith("Entries 0 to ")]
+        return named in said and all(f"of small/{one} are" in " ".join(firsts) for one in harmed)
+
+    wait_for(all_found, "all of the loss to be found")
     assert "archive write-off small" in check(cluster).stdout
     assert "--yes" in cluster.run("archive", "write-off", "small", check=False).stderr
     assert cluster.api("runs/2")["state"] != "finished"
