@@ -191,6 +191,7 @@ void Sender::send(Piece& piece, const std::set<Address>& slow) {
   links_.send(route.front(),
               Packet::of(Put{piece.label, {route.begin() + 1, route.end()}, piece.blocks}));
   piece.route = std::move(route);
+  piece.sent_at = env_.now();
 }
 
 void Sender::take(const Address& host, const Receipt& receipt) {
@@ -213,6 +214,8 @@ void Sender::take(const Address& host, const Receipt& receipt) {
   if (was_stored) return;
   if (piece.stored()) {
     piece.hedge->finish();
+    // A relay whose own sending is slow still answers promptly, and only the others look late.
+    if (!piece.route.empty()) delays_.passed_on(piece.route.front(), env_.now() - piece.sent_at);
     leave_flight(piece);
   }
   if (piece.stored() || attempt.refused) on_change_();

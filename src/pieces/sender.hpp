@@ -67,6 +67,7 @@ class Sender {
     std::map<Address, Attempt> attempts;
     /// Where it was last sent. The first passes it on.
     std::vector<Address> route;
+    Instant sent_at;
     std::optional<Hedge> hedge;
 
     size_t receipts() const;

@@ -26,6 +26,8 @@ class PeerDelays {
   /// Requests are numbered in rising order, and an answer stands for all the earlier ones.
   void asked(const Address& peer, uint64_t request);
   void answered(const Address& peer, uint64_t request);
+  /// Work that it was to pass on to others took this long.
+  void passed_on(const Address& peer, Duration delay) { observe(peers_[peer], delay); }
   /// It has refused, or its link has gone.
   void failed(const Address& peer);
 

@@ -82,6 +82,17 @@ class Delays : public testing::Test {
   const std::vector<Address> peers{"a", "b", "c"};
 };
 
+TEST_F(Delays, APeerThatAnswersPromptlyIsSlowIfWhatItPassesOnIsLate) {
+  for (const Address& peer : peers) delays.asked(peer, 1);
+  world.run_for(1ms);
+  EXPECT_EQ(delays.owing_for("b"), 1ms);
+  for (const Address& peer : peers) delays.answered(peer, 1);
+  EXPECT_EQ(delays.owing_for("b"), Duration{});
+  delays.passed_on("a", 5ms);
+  delays.passed_on("b", 80ms);
+  EXPECT_EQ(slow(), std::set<Address>{"b"});
+}
+
 TEST_F(Delays, APeerIsSlowWhileItOwesAnAnswerAndIsForgivenLater) {
   for (const Address& peer : peers) delays.asked(peer, 1);
   world.run_for(1ms);
