@@ -76,6 +76,12 @@ A standby took over when a frame was 25 ms overdue and a heartbeat 45 ms late. H
 wait behind 2 MB of bins. There were 12 to 58 takeovers in 9 s without a fault. Each starts 40 subscriptions afresh, and the
 stalls of 2 to 3 s that we looked at had roots changing. The 25 ms now grows with what frames usually take. A run of 90 s with 19 faults then had 24.
 
+## A relay that was slow to send
+
+In two runs of 90 s one source fell 15 s behind. In the one that we traced, its relay was a gateway's host. That answered
+promptly, so the hosts behind it were blamed and replaced in turn, and the hedge saw a moving queue. A relay's delay now runs until
+a second host has the piece (f71fc58). The runs since have not shown it, but they are too few to prove that.
+
 ## Disks
 
 Log nodes with a machine each kept 4 GB, which does not fit beside an archive on 8 GB. They now keep 768 MiB, but took 1.4 to
@@ -88,4 +94,4 @@ Log nodes with a machine each kept 4 GB, which does not fit beside an archive on
    A log reader also waits 28 ms or more before it leaves a slow log node; it could read small streams from two.
 3. A replaced merger or root often costs 0.5 to 1 s. `tree::Brake` may be why.
 4. Bins cross the network eight times, and each gateway's host takes in 85 MB/s more. Those four hosts were always among the slow.
-5. A slow host keeps its roots and ingests, so its instruments were the worst in most runs.
+5. A slow host keeps its roots and ingests. Two instruments that we looked at were the worst of their runs for that reason.
