@@ -23,6 +23,11 @@ using namespace source;
 constexpr Duration kTickOverdue = 25ms;
 constexpr Duration kNudgeInterval = 1s;
 
+// Every reader asks for each piece by itself, but gets inline batches by the hundred. So while more
+// than so many batches wait, one must be so many times the least piece to go as pieces.
+constexpr size_t kBacklogBatches = 64;
+constexpr size_t kBacklogLeastPieces = 16;
+
 class Core final : public SourceCore {
  public:
   Core(Env& env, SourceOptions options, SourceEvents events)
@@ -160,6 +165,7 @@ class Core final : public SourceCore {
     attached_ = true;
     closed_ = std::max(closed_, welcome.standing.closed);
     for (const auto& open : welcome.standing.open) stamped_ = std::max(stamped_, open.pulse);
+    least_piece_bytes_ = welcome.layout.least_piece_bytes;
     if (welcome.life == 0 || welcome.layout.stripes.empty()) {
       sender_.reset();
     } else if (sender_) {
@@ -236,11 +242,14 @@ class Core final : public SourceCore {
   void offer_pieces() {
     if (!sender_ || ended_) return;
     offered_ = std::max(offered_, settled_);
+    const size_t least_bytes =
+        waiting_.size() > kBacklogBatches ? kBacklogLeastPieces * least_piece_bytes_ : 0;
     while (offered_ - settled_ < std::min(waiting_.size(), kMaxFlightParcels) &&
            sender_->has_room()) {
       const Batch& batch = waiting_[offered_++ - settled_].batch;
       // A damaged batch goes inline, for ingest to refuse.
-      if (!batch.blocks.empty() && !batch.late && batch.checksum == checksum_of(batch)) {
+      if (batch.blocks.size() > least_bytes && !batch.late &&
+          batch.checksum == checksum_of(batch)) {
         sender_->offer(offered_, batch.blocks);
       }
     }
@@ -372,6 +381,7 @@ class Core final : public SourceCore {
   std::optional<pieces::Sender> sender_;
   /// The last batch that it has been shown.
   uint64_t offered_ = 0;
+  uint64_t least_piece_bytes_ = 0;
 
   Tick tick_;
   Instant ticked_at_;

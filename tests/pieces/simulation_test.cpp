@@ -79,6 +79,24 @@ TEST_F(PieceSimulation, ALatePieceIsSentElsewhere) {
   EXPECT_FALSE(goes_around_a_silent_host());
 }
 
+/// How the same 300 batches of 1 to 16 small blocks travel, if the source begins with a silence.
+std::map<std::string, uint64_t> seen_after(Duration silence) {
+  Site site(1, 6, 300, 32);
+  site.world().set_paused(site.source(), true);
+  site.world().run_for(silence);
+  site.world().set_paused(site.source(), false);
+  EXPECT_TRUE(site.world().run_until([&] { return site.is_counted(); }, 30s));
+  EXPECT_EQ(site.violations(), std::vector<std::string>{});
+  return site.seen();
+}
+
+TEST_F(PieceSimulation, OfABacklogOnlyTheLargerBatchesGoAsPieces) {
+  auto live = seen_after(0s);
+  auto backlog = seen_after(15s);
+  EXPECT_GT(backlog["batch inline"], live["batch inline"] + 30);
+  EXPECT_GT(backlog["batch as pieces"], 100U);
+}
+
 std::vector<Address> ingests() {
   return {"sim/ingest-0", "sim/ingest-1"};
 }

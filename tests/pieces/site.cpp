@@ -36,12 +36,12 @@ std::vector<Address> archivers_for(size_t hosts) {
 }
 
 /// A stripe is archived on the hosts of its keepers.
-void plan_site(log::Roster& roster, const Instrument& instrument) {
+void plan_site(log::Roster& roster, const Instrument& instrument, uint64_t least_piece_bytes) {
   roster.secret = "secret";
   plan_stripes(roster, instrument, {}, 0);
   const std::string stream = instrument.stream_of(kDetector);
   Layout& layout = roster.layouts.at(stream);
-  layout.least_piece_bytes = 1;
+  layout.least_piece_bytes = least_piece_bytes;
   for (uint32_t stripe = 0; stripe < layout.stripes.size(); ++stripe) {
     for (const Address& keeper : layout.stripes[stripe].keepers) {
       roster.keepers[stripe_stream(stream, stripe)].push_back(
@@ -153,12 +153,12 @@ struct Site::Reader {
   std::optional<EventReader> reader;
 };
 
-Site::Site(uint64_t seed, size_t hosts, size_t batches)
+Site::Site(uint64_t seed, size_t hosts, size_t batches, uint64_t least_piece_bytes)
     : instrument_(parse_instrument(kOneBank)),
       stream_(instrument_.stream_of(kDetector)),
       world_(seed),
       logs_(world_, hosts, archivers_for(hosts),
-            [this](log::Roster& roster) { plan_site(roster, instrument_); }),
+            [&](log::Roster& roster) { plan_site(roster, instrument_, least_piece_bytes); }),
       start_(world_.now() + 1s) {
   write_script(batches);
   add_archivers();

@@ -24,7 +24,7 @@ class Site {
   };
 
   /// The detector sends a batch each period. Ingest refuses one in 16.
-  Site(uint64_t seed, size_t hosts, size_t batches);
+  Site(uint64_t seed, size_t hosts, size_t batches, uint64_t least_piece_bytes = 1);
 
   sim::World& world() { return world_; }
   sim::LogNodes& logs() { return logs_; }
