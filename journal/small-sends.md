@@ -53,7 +53,7 @@ wrong. `recovery_bench.py`, seconds until every batch was saved, with one run ea
 | 30 s | 0.4 M/s | in memory | 2.8 | | 4.5 |
 
 Neither the disk nor the number of events matters much. Each entry costs the generator 80 to 170 µs, and
-each log node 40 to 110. It is also slower than in c06fc0c, for a cause that was not found. With so few
+each log node 40 to 110. It is also slower than in c06fc0c, for a cause that was [found later](backlog-of-pieces.md). With so few
 nodes a batch of 7 kB may go as a piece, but the lower rate is below that size and is slower too.
 
 A record has one `pulse`, which windows, the fold, recount, export, deletion and piece listings all rely
