@@ -71,4 +71,5 @@ All but the last two were found by the existing tests, with pieces switched on i
 Looking 256 records ahead made the narrow case worse, since a reader that is dropped cannot take its requests back. A reader
 now starts at 16, and goes one further with each record.
 
-The figures on separate machines are in [scaling.md](scaling.md) and in the manual's page of that name.
+What a second reader found is in [pieces-proof.md](pieces-proof.md), and the figures on separate machines are in
+[facility-test.md](facility-test.md). The rule for repair above was unsound as first written, and the former says how.
