@@ -93,10 +93,23 @@ def late_events_are_tallied(record, _):
         yield f"frames have {stated} events left out, and sources declared {declared}"
 
 
+def late_events_go_with_their_run(record, truth):
+    saved = [batch for batch in record.get("batches", []) if batch.get("outcome") == "saved"]
+    late = [batch for batch in saved if batch["head"].get("late")]
+    for run in record["runs"] if "batches" in record else []:
+        first, last = span(run)
+        for source in truth.counting if truth.between(first, last) else []:
+            own = (b for b in late if b["source"] == source and first <= b["pulse"] <= last)
+            true = sum(batch["count"] for batch in own)
+            if (stated := run["sources"][source]["late"]) != true:
+                yield f"run {run['id']}: {source} has {stated} late events, not {true}"
+
+
 CHECKS = (
     absences_are_named,
     runs_show_their_gaps,
     banks_are_divided_by_their_own_charge,
     exports_are_exact,
     late_events_are_tallied,
+    late_events_go_with_their_run,
 )
