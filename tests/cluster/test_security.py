@@ -231,6 +231,7 @@ def test_a_run_on_several_hosts_is_exact_while_a_host_is_replaced(hosts):
     number = next(n for n in hosts.ups if hosts.status("etcd", host=hosts.address(n)))
     victim = hosts.address(number)
     lost = hosts.status(host=victim)
+    assert {one["role"] for one in lost} >= {"etcd", "log", "archiver"}
     hosts.ups[number].stop(signal.SIGKILL)
     # Nodes go first, so that none starts a worker again.
     for process in sorted(lost, key=lambda one: one["role"] != "node"):
