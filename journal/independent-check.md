@@ -563,6 +563,41 @@ took `pixel_mask` for required; and it gave more than 20 commands a second.
 | `Csv.RefusesToDivideByNothing`, four of Kafka's | Moved. |
 | `lean_on`, the log's surveys, `test_gateway`, Kafka's crashes, `numbers.test.ts` | Stricter. |
 
+## The eighth check: the same promises on f3078a2
+
+The seventh check left finding 4 open, and no run of it had shown the 250 ms with pieces. Six new seeds ran once each on
+f3078a2, with `--rate 800000 --longest-pause 4`. They ran together, beside the sanitizer tests, at a load of 20 to 53 on 32 cores.
+
+| seed | what | faults | events | median wait | result |
+| --- | --- | --- | --- | --- | --- |
+| 801 | disks for 150 s, with a log of 0.2 GB | 13 | 195 M | 19 ms | passed |
+| 802 | spread: a log node cut from its peers, sources cut from two log nodes, links for 100 s | 23 | 95 M | 33 ms | passed |
+| 803 | everything killed, also with an old disk; processes for 100 s | 18 | 103 M | 27 ms | passed |
+| 804 | spread: a host gone, every log and archive disk emptied, a source killed in mid-batch | 5 | 46 M | 43 ms | passed |
+| 805 | gaps | 16 | 65 M | 37 ms | passed |
+| 806 | a full archive, and a root killed | 3 | 91 M | 84 ms | passed |
+
+- **Finding 4 did not come back.** The longest wait during a single failure was 0.55 s, when sources lost two log nodes. It had been
+  3.1 s. After neither the cut log node nor any of three full restarts did a window wait 5 s.
+- **The 250 ms held in all six,** in the few seconds before the first fault, which is all that the check judges. That is at 0.8 M events/s.
+- **Not covered:** the time limits cut the decks of 801 to 803 short, and `--tamper` and `interface.py` were not run.
+
+The model needed no change. It divides only images, bank by bank, so it neither uses nor checks the refusal of a sum over unequal
+banks. It had compared only the total of late events, so it could not see which run they went to. It now compares each source's in each run.
+
+| changed test | verdict |
+| --- | --- |
+| `placement_test` | **Looser, and the old bounds were right.** With 16 stripes the busiest host may write 1.35 times the mean, not 1.15, and have 1.25 times the workers, not 1.2. Of 480 hosts one may have 3 nodes, not 2. An instrument uses exactly 16 hosts, not 40. It is the price of [a choice](facility-test.md), so only the product can restore them. |
+| `test_security` | **Looser:** it no longer required that the lost host had a log node and an archiver, so its check that they moved could be empty. Restored. etcd's new member may now be on any host. |
+| `divisors_test`, `data_array_test`, Python's `test_gaps` | As strict. The old divisor gave a sum over unequal banks a wrong shape. They now require the refusal or NaN, and still pin a sum over equal banks. |
+| `facility_test` | As strict, with the product's new values: 768 MiB kept, and uneven stripes. |
+| `sum_test` | Stricter: every window is compared, and the last 50 too. |
+| `tests/log/history.cpp` | As strict. An entry without a body must have no parts, as `Delivery` now says. |
+| `HandFedGateway` | No assertion changed. It feeds only the frame stream, so these tests never see a summary that comes before its bins. |
+| `test_archive`, `test_saved_stays_saved` | Stricter: stripes are harmed too. Setting an archive aside is now waited for, where it had to be done already. |
+| The two orientation tests of `test_draft.py` | As strict: the same ids in the same places, worked out from `id_order` by the test. |
+| `AKeptCopyIgnoresLaterEdits`, `test_identity`, `test_cut_links`, the Kafka mock, `changes.test.ts`, `recount_test`, `blocks_test` | The same claims or more, with other set-ups or names. |
+
 ## The SANS2D test
 
 `tests/nexus` names the run's two banks by their first detector id, where the known answers say
