@@ -1,6 +1,7 @@
 """A cluster that somebody else runs and strikes, as on separate machines. Its pids mean nothing
 here, so the check signals only its own sources."""
 
+import json
 import os
 import time
 import tomllib
@@ -19,6 +20,11 @@ class OutsideCluster(Cluster):
         self.environment = {**os.environ, "HALVARD_CLUSTER": str(client_file)}
         self.errors = (folder / "stderr.txt").open("a")
         self.hosts, self.children, self.ups = [], [], {}
+
+    def processes(self, *options):
+        """With every host down there is no status, so this waits for one to return."""
+        text = wait_until(lambda: self.run("status", "--json", *options).stdout, 120)
+        return json.loads(text)["processes"]
 
 
 class OutsideFaults(Faults):
