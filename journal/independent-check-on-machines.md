@@ -31,7 +31,7 @@ stopped was not traced. Its last window was from 9 s before the first host was d
 
 There were 369 M events, 16 runs and 8,073 frames, and the two detectors had 65 lives. Every run was audited `equal`,
 recounted and exported at the end. The four exports made with a host gone had the same hashes as those at the end.
-The judge's later comparisons with the sources' record had not finished when this was written.
+The judge's other comparisons with the sources' record found nothing.
 
 A fourth host was then destroyed, and the other six recounted and exported all runs at once. Within the 35 s allowed,
 15 of 16 recounts and 13 exports succeeded. None failed, and the unfinished ones were all on one host, which had eight to do.
