@@ -26,8 +26,9 @@ sources play on purpose. With a host gone, each recount or export took 4 to 6 s 
 ## Result
 
 **It failed `every_pulse_once`, for one viewer,** and was not run again. Python's `windows()`, with four histograms, had
-given only the first 4,701 of 17,476 pulses 90 s after the beam ended. It raised no error. Whether it was slow or had
-stopped was not traced. Its last window was from 9 s before the first host was destroyed.
+given only the first 4,701 of 17,476 pulses 90 s after the beam ended. It raised no error. The record shows that it was slow:
+its pictures' sequence numbers rise steadily throughout, and it got 1,608 windows, about 300 of them after the last frame. That
+is about four windows a second, where ten or more came. Why an old window's picture takes so long was not traced.
 
 There were 369 M events, 16 runs and 8,073 frames, and the two detectors had 65 lives. Every run was audited `equal`,
 recounted and exported at the end. The four exports made with a host gone had the same hashes as those at the end.
