@@ -43,7 +43,6 @@ class Fetcher {
   /// The callbacks are never called from inside this call, and may drop any ticket.
   [[nodiscard]] Ticket fetch(Request request);
   const log::Roster& roster() const { return roster_; }
-  uint64_t hedges() const { return budget_.spent(); }
 
  private:
   struct Job {

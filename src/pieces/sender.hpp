@@ -48,7 +48,6 @@ class Sender {
   size_t bytes() const { return bytes_; }
   /// Which hosts the oldest batch has long been waiting for, as a plain sentence, or nothing.
   std::string trouble() const;
-  uint64_t hedges() const { return budget_.spent(); }
 
  private:
   /// What one host has to do with one piece.
