@@ -110,7 +110,7 @@ def test_the_last_releases_runs_no_longer_need_etcd(start_cluster):
 def test_a_run_whose_summary_is_megabytes_is_audited_and_listed(start_cluster):
     cluster = start_cluster(text=TALL_BANK)
     cluster.start_generator(600, rate="10k", run=False)
-    wait_for(lambda: cluster.api("frames", last=1)["frames"], "frames")
+    wait_for(cluster.frames, "frames")
     cluster.run("run", "start", "small")
     for left in range(45):
         order = {
@@ -120,7 +120,7 @@ def test_a_run_whose_summary_is_megabytes_is_audited_and_listed(start_cluster):
             "region": {"bank": "b", "rectangle": [left, 0, 20, 4000]},
         }
         at = cluster.api("commands", order)["at"]
-        wait_for(lambda at=at: cluster.api("frames", last=1)["frames"][0]["last_pulse"] >= at, "it")
+        wait_for(lambda at=at: cluster.frames()[-1]["last_pulse"] >= at, "its window")
     cluster.run("run", "stop", "small")
     cluster.run("run", "start", "small", "--seconds", 0.2)
     assert [cluster.audited_run(run)["audit"] for run in (1, 2)] == ["equal", "equal"]

@@ -137,7 +137,7 @@ def test_an_absent_bank_is_named_and_has_no_normalised_value(beam):
 
     assert beam.record(run)["sources"]["bank2"]["charge_uah"] == 0
     assert beam.normalised(run) == {"bank1": 10}
-    frames = beam.cluster.api("frames", last=1000)["frames"]
+    frames = beam.cluster.frames()
     ours = [frame["absent"] for frame in frames if frame["run"] == run and frame["complete"]]
     assert ours == [["bank2", "monitor"]] * 20
     with pytest.raises(urllib.error.HTTPError, match="409"):
@@ -225,8 +225,7 @@ def test_an_invalid_reading_is_no_value(beam):
     beam.declare(range(12))
 
     def frames():
-        last = cluster.api("frames", last=1000)["frames"]
-        return [frame for frame in last if frame["complete"] and frame["first_pulse"] >= beam.first]
+        return [f for f in cluster.frames() if f["complete"] and f["first_pulse"] >= beam.first]
 
     first, second = wait_for(lambda: len(found := frames()) == 2 and found, "both windows")
     assert [reading["value"] for reading in first["readings"]] == [2.5, None]
@@ -242,8 +241,7 @@ def test_a_frame_counts_the_readings_that_it_cannot_list_and_the_export_has_them
     beam.declare(range(12))
     beam.record(run)
 
-    frames = cluster.api("frames", last=10)["frames"]
-    (frame,) = (one for one in frames if one["complete"] and one["run"] == run)
+    (frame,) = (one for one in cluster.frames() if one["complete"] and one["run"] == run)
     assert ([one["value"] for one in frame["readings"]], frame["unlisted_readings"]) == (
         [65],
         263_999,

@@ -223,6 +223,15 @@ class Cluster:
     def api(self, path, body=None, **query):
         return json.loads(self.fetch(path, body, **query))
 
+    def frames(self, **query):
+        """A gateway's frames of real windows, oldest first.
+
+        While timing is silent, provisional frames follow them at the rate of windows. So which
+        frames are among the last few depends on how soon a test asks.
+        """
+        held = self.api("frames", last=1_000_000, **query)["frames"]
+        return [frame for frame in held if not frame["provisional"]]
+
     def bins(self, histogram, span, **query):
         """Every bin of a histogram, summed over a span such as `run:1`, and the header."""
         picture = self.fetch(f"histograms/{histogram}", sum=span, **query)
