@@ -64,7 +64,8 @@ class EtcdClient : public MetaStore {
   template <class Result>
   Pending call(std::function<Result(World::State&)> operation, std::function<void(Result)> done) {
     auto [handle, answer] = Pending::guard(std::move(done));
-    const bool arrives = world_.etcd_up && !world_.is_cut(process_.address, "etcd");
+    const bool arrives = world_.etcd_up && !world_.is_cut(process_.address, "etcd") &&
+                         (process_.host == nullptr || !process_.host->cut_off);
     if (arrives && !world_.is_cut("etcd", process_.address)) {
       auto result = std::make_shared<Result>();
       const Duration there = world_.latency() + 1ms;

@@ -12,6 +12,12 @@ constexpr size_t kSocketBufferBytes = size_t{256} << 10;
 constexpr Duration kKeepAlive = 10s;
 /// Links take turns on a limited wire with so many bytes.
 constexpr size_t kTurnBytes = size_t{16} << 10;
+/// Between hosts: the largest packet, what a link may have on its way, and what TCP and TLS take to
+/// open one.
+constexpr uint64_t kPacketBytes = 60'000;
+constexpr uint64_t kWindowBytes = uint64_t{512} << 10;
+constexpr Duration kHandshake = 8ms;
+constexpr Duration kWithinHost = 50us;
 
 }  // namespace
 
@@ -24,6 +30,8 @@ class Connection : public std::enable_shared_from_this<Connection> {
     Instant due;
     /// What has yet to pass a limited wire.
     size_t unsent_bytes = 0;
+    /// Between hosts, it has come once so many of the link's bytes have.
+    uint64_t ends_at = 0;
   };
 
   struct End {
@@ -36,6 +44,10 @@ class Connection : public std::enable_shared_from_this<Connection> {
     size_t inbound_bytes = 0;
     bool on_the_wire = false;
     uint64_t received_bytes = 0;
+    /// Between hosts: how many weighted bytes have reached each step of their way to this end.
+    uint64_t pushed = 0;
+    uint64_t launched = 0;
+    uint64_t arrived = 0;
   };
 
   Connection(World::State& world, Process* from, Process* to) : world_(world) {
@@ -47,6 +59,7 @@ class Connection : public std::enable_shared_from_this<Connection> {
     End& end = ends.at(side);
     if (end.closed) return;
     ++world_.counts.messages;
+    if (has_hosts()) return push_on_hosts(side, {kind, std::move(message), world_.now + extra});
     Instant due = world_.now + extra + world_.latency();
     if (end.process != nullptr) due += world_.between({}, end.process->slowness);
     if (!end.inbound.empty()) due = std::max(due, end.inbound.back().due);
@@ -90,11 +103,57 @@ class Connection : public std::enable_shared_from_this<Connection> {
     ends.at(side).inbound_bytes = 0;
   }
 
+  bool has_hosts() const {
+    return std::ranges::all_of(ends, [](const End& end) {
+      return end.process != nullptr && end.process->host != nullptr;
+    });
+  }
+
+  Host& host_at(size_t side) const { return *ends.at(side).process->host; }
+
+  bool hosts_are_parted() const {
+    return has_hosts() && &host_at(0) != &host_at(1) && (host_at(0).cut_off || host_at(1).cut_off);
+  }
+
+  void push_on_hosts(size_t side, Item item) {
+    End& end = ends.at(side);
+    Host& from = host_at(1 - side);
+    item.due += kWithinHost;
+    if (&from != &host_at(side)) {
+      if (item.kind == Item::kOpen) item.due += kHandshake;
+      const size_t bytes = from.weight_of(item.message.body.size());
+      ++from.sent[item.message.type].messages;
+      from.sent[item.message.type].bytes += bytes;
+      item.ends_at = end.pushed += bytes;
+    }
+    end.inbound_bytes += item.message.body.size();
+    pump_at(end.inbound.emplace_back(std::move(item)).due, side);
+  }
+
+  /// Sends packets through both hosts' queues, as far as the link's window allows.
+  void launch(size_t side) {
+    End& end = ends.at(side);
+    while (end.launched < end.pushed && end.launched - end.arrived < kWindowBytes &&
+           !hosts_are_parted()) {
+      const uint64_t bytes = std::min(end.pushed - end.launched, kPacketBytes);
+      end.launched += bytes;
+      const auto arrive = [self = shared_from_this(), side, bytes] {
+        self->ends.at(side).arrived += bytes;
+        self->pump(side);
+      };
+      world_.at(host_at(1 - side).carry(world_.now, bytes) + world_.latency(),
+                [this, side, bytes, arrive] {
+                  world_.at(host_at(side).carry(world_.now, bytes), arrive);
+                });
+    }
+  }
+
   bool held(size_t side) const {
     const End& end = ends.at(side);
     const Process* sender = ends.at(1 - side).process;
     if (end.process == nullptr) return false;
     return end.process->paused || end.process->died_silently || !end.reading ||
+           hosts_are_parted() ||
            (sender != nullptr && world_.is_cut(sender->address, end.process->address));
   }
 
@@ -127,8 +186,9 @@ class Connection : public std::enable_shared_from_this<Connection> {
 
   void pump(size_t side) {
     End& end = ends.at(side);
+    launch(side);
     while (!end.inbound.empty() && end.inbound.front().due <= world_.now && !held(side) &&
-           !end.on_the_wire) {
+           !end.on_the_wire && end.inbound.front().ends_at <= end.arrived) {
       if (end.inbound.front().unsent_bytes > 0) return transmit(side);
       const Item item = std::move(end.inbound.front());
       end.inbound.pop_front();

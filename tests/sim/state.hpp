@@ -24,6 +24,7 @@ struct Wire {
 struct Process {
   Address address;
   World::Boot boot;
+  Host* host = nullptr;
   /// Rises at each death, so that what was meant for an earlier life is dropped.
   uint64_t life = 0;
   bool paused = false;
@@ -71,6 +72,7 @@ struct World::State {
   /// What each key held before each change.
   std::map<std::string, std::vector<MetaValue>> etcd_past;
   std::map<std::string, MetaValue> etcd;
+  std::map<Address, Host*> hosts;
   std::map<Address, Process> processes;
   std::list<std::weak_ptr<Connection>> connections;
   std::multimap<Instant, std::function<void()>> agenda;

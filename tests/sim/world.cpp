@@ -12,12 +12,12 @@ class SimEnv : public Env {
       : world_(world),
         process_(process),
         etcd_(make_etcd_client(world, process)),
-        clock_error_(world.between(-3600s, 3600s)) {}
+        clock_error_(process.host != nullptr ? Duration{} : world.between(-3600s, 3600s)) {}
 
   const Address& address() const override { return process_.address; }
   Instant now() const override { return world_.now; }
   int64_t wall_ns() const override {
-    return (world_.now.time_since_epoch() + 1'800'000'000s + clock_error_).count();
+    return (world_.now.time_since_epoch() + World::kWallOffset + clock_error_).count();
   }
   uint64_t random() override { return world_.random(); }
 
@@ -56,7 +56,7 @@ class SimEnv : public Env {
   World::State& world_;
   Process& process_;
   std::unique_ptr<MetaStore> etcd_;
-  /// Every process's wall clock is wrong, by its own amount.
+  /// The wall clock of a process without a host is wrong, by its own amount.
   Duration clock_error_;
   Instant background_free_;
   std::shared_ptr<std::deque<std::function<void()>>> background_ =
@@ -85,9 +85,19 @@ World::~World() {
   while (!state_->agenda.empty()) std::exchange(state_->agenda, {}).clear();
 }
 
+void World::place(const Address& address, Host& host) {
+  state_->hosts[address] = &host;
+}
+
+void World::set_cut_off(Host& host, bool cut_off) {
+  host.cut_off = cut_off;
+  if (!cut_off) retry_connections(*state_);
+}
+
 void World::add(const Address& address, Boot boot) {
   HALVARD_CHECK(!state_->processes.contains(address));
-  state_->processes[address] = {.address = address, .boot = std::move(boot)};
+  state_->processes[address] = {
+      .address = address, .boot = std::move(boot), .host = state_->hosts[address]};
   restart(address);
 }
 

@@ -8,6 +8,7 @@
 
 #include "runtime/env.hpp"
 #include "runtime/role.hpp"
+#include "sim/host.hpp"
 
 namespace halvard::sim {
 
@@ -17,9 +18,15 @@ class World {
   /// Starts a process. The process lasts as long as the object that this returns.
   using Boot = std::function<std::shared_ptr<void>(Env&)>;
 
+  /// What a right wall clock adds to `now`.
+  static constexpr Duration kWallOffset = 1'800'000'000s;
+
   explicit World(uint64_t seed);
   ~World();
 
+  /// Says where a process that is yet to be added runs. `host` outlives the world.
+  void place(const Address& address, Host& host);
+  void set_cut_off(Host& host, bool cut_off);
   /// Adds a process and starts it.
   void add(const Address& address, Boot boot);
   /// Adds a process that runs nothing, for a test to act through.

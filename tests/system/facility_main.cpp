@@ -1,0 +1,153 @@
+// The facility test in simulated time, for comparing designs. Its figures are not the machines'.
+
+#include <fmt/ranges.h>
+#include <spdlog/spdlog.h>
+
+#include <CLI/CLI.hpp>
+
+#include "system/facility.hpp"
+#include "system/host_load.hpp"
+
+namespace halvard::system {
+namespace {
+
+using Fault = SimulatedFacility::Fault;
+constexpr Duration kFaultEvery = 5017ms;
+constexpr Duration kFaultLength = 2s;
+
+struct Arguments {
+  SimulatedFacility::Options facility;
+  size_t seconds = 30;
+  size_t slow_hosts = 3;
+  bool slow_leader = false;
+  bool strike_leader = false;
+  std::vector<std::string> faults{"pause", "cut", "power"};
+  bool verbose = false;
+};
+
+double milliseconds(int64_t nanoseconds) {
+  return static_cast<double>(nanoseconds) / 1e6;
+}
+
+std::array<int64_t, 6> moments_of(const SimulatedFacility::Arrival& arrival) {
+  const Stamps& stamps = arrival.frame.stamps;
+  std::array moments{arrival.closed_ns, stamps.ingested_ns, stamps.read_ns,
+                     stamps.folded_ns,  stamps.gathered_ns, arrival.arrived_ns};
+  for (size_t i = 1; i < moments.size(); ++i) moments[i] = std::max(moments[i], moments[i - 1]);
+  return moments;
+}
+
+void print_waits(const SimulatedFacility& facility, bool verbose) {
+  const std::array names{"ingest", "read", "fold", "gather", "commit", "WHOLE"};
+  std::array<std::vector<double>, names.size()> waits;
+  for (const auto& [begin, arrival] : facility.arrivals()) {
+    const auto moments = moments_of(arrival);
+    std::vector<double> own;
+    for (size_t i = 1; i < moments.size(); ++i)
+      own.push_back(milliseconds(moments[i] - moments[i - 1]));
+    own.push_back(milliseconds(moments.back() - moments.front()));
+    for (size_t i = 0; i < own.size(); ++i) waits.at(i).push_back(own[i]);
+    if (verbose && own.back() > 100) {
+      fmt::print("window {}: {:.0f}\n", waits.back().size(), fmt::join(own, " "));
+    }
+  }
+  for (size_t i = 0; i < names.size(); ++i) {
+    std::vector<double>& sorted = waits.at(i);
+    std::ranges::sort(sorted);
+    fmt::print("  {:<8} p50 {:5.0f}  p90 {:5.0f}  p99 {:5.0f}  max {:5.0f} ms\n", names.at(i),
+               sorted[sorted.size() / 2], sorted[sorted.size() * 9 / 10],
+               sorted[sorted.size() * 99 / 100], sorted.back());
+  }
+}
+
+void print_traffic(SimulatedFacility& facility, const Arguments& arguments) {
+  std::map<MessageType, sim::Host::Traffic> by_type;
+  sim::Host::Traffic all;
+  for (const auto& [name, host] : facility.hosts()) {
+    for (const auto& [type, traffic] : host.sent) {
+      for (sim::Host::Traffic* sum : {&by_type[type], &all}) {
+        sum->messages += traffic.messages;
+        sum->bytes += traffic.bytes;
+      }
+    }
+  }
+  const size_t seconds = arguments.seconds;
+  fmt::print("  hosts sent {} messages and {} MB a second\n", all.messages / seconds,
+             all.bytes / seconds / 1'000'000);
+  if (!arguments.verbose) return;
+  for (const auto& [type, traffic] : by_type) {
+    fmt::print("    type {:#06x}: {:6} messages, {:7} kB\n", type, traffic.messages / seconds,
+               traffic.bytes / seconds / 1000);
+  }
+  for (const char* role : {"ingest", "node", "root"}) {
+    for (const auto& [name, value] : facility.metrics(role)) {
+      if (value != 0) fmt::print("    {} {} {:.0f}\n", role, name, value);
+    }
+  }
+}
+
+void strike(SimulatedFacility& facility, const Arguments& arguments, size_t window) {
+  sim::World& world = facility.world();
+  const std::vector<std::string>& hosts = facility.plan().pool;
+  std::string host = hosts[world.below(hosts.size())];
+  if (arguments.strike_leader) host = facility.leader_host().value_or(host);
+  const std::string& kind = arguments.faults[world.below(arguments.faults.size())];
+  if (arguments.verbose) {
+    fmt::print("window {}: {} of {}\n", window, kind, fmt::join(facility.processes_on(host), " "));
+  }
+  const std::map<std::string, Fault> kinds{
+      {"pause", Fault::kPause}, {"cut", Fault::kCut}, {"power", Fault::kPowerLoss}};
+  facility.strike(host, kinds.at(kind), kFaultLength);
+}
+
+bool run(Arguments arguments) {
+  arguments.facility.pulses = arguments.seconds * 60;
+  SimulatedFacility facility(arguments.facility);
+  sim::World& world = facility.world();
+  if (!facility.start()) {
+    fmt::print("seed {} did not start\n", arguments.facility.seed);
+    return false;
+  }
+  for (auto& [name, host] : facility.hosts()) host.sent.clear();
+  HostLoad load(world, facility.hosts(), arguments.slow_hosts);
+  if (arguments.slow_leader) load.slow_down(facility.leader_host().value());
+  const Duration length = 1s * arguments.seconds;
+  for (Duration at = kFaultEvery / 2; at + kFaultLength < length && arguments.faults[0] != "none";
+       at += kFaultEvery) {
+    world.after(at, [&, at] { strike(facility, arguments, static_cast<size_t>(at / 100ms)); });
+  }
+  const bool finished = facility.finish(length + 30s);
+  fmt::print("seed {}: {} windows, {} miscounted{}\n", arguments.facility.seed,
+             facility.arrivals().size(), facility.miscounted(), finished ? "" : ", STALLED");
+  if (!facility.arrivals().empty()) print_waits(facility, arguments.verbose);
+  print_traffic(facility, arguments);
+  return finished && facility.miscounted() == 0;
+}
+
+}  // namespace
+}  // namespace halvard::system
+
+int main(int argc, char** argv) {  // NOLINT(bugprone-exception-escape)
+  halvard::system::Arguments arguments;
+  std::vector<uint64_t> seeds{0};
+  CLI::App app("One instrument of the facility test, simulated.");
+  app.add_option("seeds", seeds, "Each also picks the instrument; 11 has one source");
+  app.add_option("--seconds", arguments.seconds);
+  app.add_option("--hosts", arguments.facility.hosts);
+  app.add_option("--processes", arguments.facility.processes, "Such as 'workers = 40, nodes = 40'");
+  app.add_option("--faults", arguments.faults, "One of them strikes a host for 2 s, every 5 s")
+      ->delimiter(',')
+      ->check(CLI::IsMember({"pause", "cut", "power", "none"}));
+  app.add_option("--slow-hosts", arguments.slow_hosts);
+  app.add_flag("--slow-leader", arguments.slow_leader, "The first leading root's host is slow");
+  app.add_flag("--strike-leader", arguments.strike_leader, "Faults hit the leading root's host");
+  app.add_flag("-v", arguments.verbose, "Faults, late windows, messages by type, and metrics");
+  CLI11_PARSE(app, argc, argv);
+  spdlog::set_level(spdlog::level::off);
+  bool passed = true;
+  for (const uint64_t seed : seeds) {
+    arguments.facility.seed = seed;
+    passed = halvard::system::run(arguments) && passed;
+  }
+  return passed ? 0 : 1;
+}

@@ -1,0 +1,38 @@
+#include "system/host_load.hpp"
+
+namespace halvard::system {
+namespace {
+
+constexpr Duration kPulsePeriod{16'666'667};
+constexpr uint64_t kPulsesPerDraw = 900;
+constexpr size_t kBurstsPerPulse = 12;
+constexpr size_t kBurstBytes = 280'000;
+/// Other instruments pass over a host whose queue is longer.
+constexpr Duration kLongestQueue = 30ms;
+
+}  // namespace
+
+HostLoad::HostLoad(sim::World& world, std::map<std::string, sim::Host>& hosts, size_t slow)
+    : world_(world), hosts_(hosts), slow_count_(slow) {
+  pulse();
+}
+
+void HostLoad::pulse() {
+  if (pulses_++ % kPulsesPerDraw == 0) slow_.clear();
+  while (slow_.size() < slow_count_) {
+    slow_.insert(
+        std::next(hosts_.begin(), static_cast<ptrdiff_t>(world_.below(hosts_.size())))->first);
+  }
+  for (auto& [name, host] : hosts_) {
+    host.bytes_per_second = sim::Host().bytes_per_second / (is_slow(name) ? 3 : 1);
+    if (is_slow(name) && world_.below(30) == 0) host.stall(world_.now(), world_.between({}, 100ms));
+    for (size_t burst = 0; burst < kBurstsPerPulse; ++burst) {
+      world_.after(world_.between({}, kPulsePeriod * 3 / 4), [this, &busy = host] {
+        if (busy.free_at - world_.now() < kLongestQueue) busy.carry(world_.now(), kBurstBytes);
+      });
+    }
+  }
+  world_.after(kPulsePeriod, [this] { pulse(); });
+}
+
+}  // namespace halvard::system
