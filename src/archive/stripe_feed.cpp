@@ -126,7 +126,8 @@ pieces::Fetcher::Ticket StripeFeed::fetch_piece(
                          .keepers = piece.listed.keepers,
                          .on_parts = on_parts,
                          .on_gone = on_gone,
-                         .keepers_only = keepers_only});
+                         .keepers_only = keepers_only,
+                         .background = true});
 }
 
 void StripeFeed::release(Offset end) {

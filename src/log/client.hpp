@@ -31,8 +31,6 @@ struct Roster {
   /// For each stream, its two keepers: the archivers where its entries belong. A third stands in
   /// while one of them is away. Old entries may lie with any other until they have been moved.
   std::map<std::string, std::vector<Address>> keepers;
-  /// A writer that never gets below this much uncommitted has a backlog.
-  size_t backlog_bytes = size_t{2} << 20;
   /// For each archiver, the log node that it reads most cheaply.
   std::map<Address, Address> beside;
   /// For each stream of events, how its batches go as pieces. `keepers` has their stripes too.

@@ -13,8 +13,6 @@ namespace {
 constexpr size_t kMaxUnsyncedBytes = size_t{1} << 30;
 constexpr Duration kMaxLazyDelay = 100ms;
 constexpr Duration kSaveDelay = 250ms;
-/// A rush is over when no commit has told of it for this long.
-constexpr Duration kRushEcho = 300ms;
 
 bool writer_is_current(const Chain& chain, const Append& request) {
   if (planted(Bug::kMissingFence)) return true;
@@ -46,11 +44,6 @@ Holder::Stream& Holder::open(const std::string& stream) {
 
 Pong Holder::status() const {
   return {.boot = boot_, .room = store_.space() == store::Space::kPlenty, .failed = failed_};
-}
-
-// Only the archive frees the disk, so it is never put off once half is used.
-bool Holder::rushed() const {
-  return rush_.waiting() && status().room && store_.used_bytes() < store_.free_bytes();
 }
 
 void Holder::learn(const View& view) {
@@ -132,11 +125,6 @@ void Holder::commit(const Commit& commit) {
   View& view = stream.replica.view;
   if (commit.segment.epoch > view.chain.open_epoch()) return;
   view.committed = std::max(view.committed, commit.end);
-  if (commit.rushed) {
-    rush_ = env_.after(kRushEcho, [this] {
-      for (const auto& [name, each] : streams_) advance(name);
-    });
-  }
   publish(stream, commit.wakes, 1ms * commit.held_ms);
 }
 

@@ -37,7 +37,6 @@ class Holder final : public Library {
   const Replica& replica(const std::string& stream) override { return open(stream).replica; }
   Pong status() const override;
   bool is_archive() const override { return false; }
-  bool rushed() const override;
 
   const std::map<std::string, Stream>& streams() const { return streams_; }
   uint64_t bytes_stored() const { return bytes_stored_; }
@@ -66,7 +65,6 @@ class Holder final : public Library {
   uint64_t bytes_stored_ = 0;
   std::map<std::string, Stream> streams_;
   Pending save_;
-  Pending rush_;
   /// The store's callbacks cannot be cancelled, and may come after this is gone.
   std::shared_ptr<void> life_ = std::make_shared<bool>();
 };

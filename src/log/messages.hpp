@@ -76,9 +76,7 @@ struct Commit {
   bool wakes = false;
   /// How long it waited in vain for an entry to travel with. Lazy readers wait that much less.
   uint16_t held_ms = 0;
-  /// The writer is in a `Rush`.
-  bool rushed = false;
-  MSGPACK_DEFINE(segment, end, wakes, held_ms, rushed)
+  MSGPACK_DEFINE(segment, end, wakes, held_ms)
 };
 
 // Taking over and repairing.

@@ -17,8 +17,8 @@ constexpr size_t kPollingNodes = 16;
 constexpr Duration kLeastJobPatience = 250ms;
 constexpr Duration kMostJobPatience = 30s;
 constexpr size_t kScrubBytesPerTick = size_t{1} << 20;
-/// Repair waits while the disk is this far behind its writers.
-constexpr size_t kBusyDiskBytes = size_t{32} << 20;
+/// Repair gives way while the disk is this far behind its writers.
+constexpr size_t kBusyDiskBytes = size_t{2} << 20;
 /// A log node that is silent for this long loses its place in old segments, if there is a spare.
 constexpr Duration kLostAfter = 30s;
 
@@ -40,9 +40,9 @@ void Repair::tick() {
   holder_.trim();
   if (!scrub_.waiting()) scrub(kScrubBytesPerTick);
   replace_lost_nodes();
-  if (!job_ && !step_.waiting() && copies_unsynced_ == 0) {
+  if (!step_) {
     cursor_ = {};
-    start_job();
+    request_step();
   }
 }
 
@@ -114,9 +114,15 @@ uint64_t Repair::missing_entries(const std::string& stream) const {
   return size_of(holes(stream));
 }
 
-void Repair::start_job() {
-  if (!holder_.status().room || holder_.status().failed) return;
-  if (holder_.rushed() || holder_.store().unsynced_bytes() > kBusyDiskBytes) return;
+void Repair::request_step() {
+  if (holder_.store().unsynced_bytes() > kBusyDiskBytes) credit_.give_way();
+  step_ = credit_.request([this] {
+    if (!start_job()) step_.reset();
+  });
+}
+
+bool Repair::start_job() {
+  if (!holder_.status().room || holder_.status().failed) return false;
   for (auto ripe = ripe_.lower_bound(cursor_.first); ripe != ripe_.end(); ++ripe) {
     const std::string& name = ripe->first;
     const Replica& replica = holder_.replica(name);
@@ -139,9 +145,10 @@ void Repair::start_job() {
       });
       job_began_ = env().now();
       ask_next();
-      return;
+      return true;
     }
   }
+  return false;
 }
 
 void Repair::ask_next() {
@@ -150,13 +157,13 @@ void Repair::ask_next() {
     peers().pin(peers().archivers(job_->segment.stream));
     cursor_ = {job_->segment.stream, job_->range.end};
     job_.reset();
-    step_ = env().after({}, [this] { start_job(); });
-    return;
+    next_source_.cancel();
+    return request_step();
   }
   job_->asked = job_->sources.back();
   job_->sources.pop_back();
   job_->asked->send(Fetch{id(), job_->segment, job_->range, true});
-  step_ = env().after(job_patience_, [this] {
+  next_source_ = env().after(job_patience_, [this] {
     if (job_->asked->alive()) job_patience_ = std::min(2 * job_patience_, kMostJobPatience);
     ask_next();
   });
@@ -178,18 +185,16 @@ void Repair::on_reply(Peer& peer, Reply reply) {
   }
 }
 
-// It then rests for as long as it worked, which leaves the disk and the network to live traffic.
 void Repair::store_all(const Fetched& fetched) {
   job_.reset();
-  step_.cancel();
+  next_source_.cancel();
   job_patience_ = std::clamp(4 * (env().now() - job_began_), kLeastJobPatience, kMostJobPatience);
   cursor_ = {fetched.segment.stream, fetched.entries.back().offset + 1};
   copies_unsynced_ = fetched.entries.size();
   for (const Entry& entry : fetched.entries) {
     holder_.copy({id(), fetched.segment, entry}, [this](const Stored& stored) {
       repaired_entries_ += stored.synced ? 1 : 0;
-      if (--copies_unsynced_ > 0) return;
-      step_ = env().after(std::min(env().now() - job_began_, kRepairTick), [this] { start_job(); });
+      if (--copies_unsynced_ == 0) request_step();
     });
   }
 }

@@ -8,6 +8,7 @@
 #include "log/chain_editor.hpp"
 #include "log/holder.hpp"
 #include "log/peers.hpp"
+#include "runtime/background_credit.hpp"
 
 namespace halvard::log {
 
@@ -42,7 +43,9 @@ class Repair final : Peers::Listener {
   void poll_etcd();
   void restore_chains(const std::vector<MetaValue>& listed);
   void share_views();
-  void start_job();
+  void request_step();
+  /// Returns false if there is nothing to fetch.
+  bool start_job();
   void ask_next();
   void store_all(const Fetched& fetched);
   void scrub(size_t budget_bytes);
@@ -68,7 +71,11 @@ class Repair final : Peers::Listener {
   Pending tick_;
   Pending poll_;
   std::vector<Pending> restoring_;
-  Pending step_;
+  /// A step may be megabytes, so it rests for at least as long as it worked.
+  BackgroundCredit credit_{env(), 0.5, 0.5};
+  /// One job, until its copies are synced.
+  BackgroundCredit::Step step_;
+  Pending next_source_;
   Pending scrub_;
 };
 

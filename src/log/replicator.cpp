@@ -5,7 +5,6 @@
 #include <algorithm>
 
 #include "base/check.hpp"
-#include "log/placement.hpp"
 #include "log/ranges.hpp"
 #include "log/slicing.hpp"
 
@@ -27,8 +26,7 @@ Replicator::Replicator(Peers& peers, uint64_t owner, store::SegmentId segment, O
       owner_(owner),
       segment_(std::move(segment)),
       committed_(next),
-      announced_(next),
-      rush_(peers.roster().backlog_bytes) {}
+      announced_(next) {}
 
 void Replicator::use(const Quorum& quorum) {
   std::vector<Replica> replicas;
@@ -40,7 +38,6 @@ void Replicator::use(const Quorum& quorum) {
   }
   quorum_ = quorum;
   replicas_ = std::move(replicas);
-  rested_ = nullptr;
   for (Replica& replica : replicas_) send_to(replica);
 }
 
@@ -70,11 +67,9 @@ void Replicator::announce(uint16_t held_ms) {
 void Replicator::send_to(Replica& replica, uint16_t held_ms) {
   if (!replica.reachable()) return;
   if (replica.commit_sent < announced_ && replica.in_flight_bytes < kMaxInFlightBytes) {
-    replica.peer->send(
-        Commit{segment_, announced_, replica.commit_sent < woken_, held_ms, rush_.on()});
+    replica.peer->send(Commit{segment_, announced_, replica.commit_sent < woken_, held_ms});
     replica.commit_sent = announced_;
   }
-  if (replica.peer == rested_) return;
   replica.next_to_send = std::max(replica.next_to_send, committed_);
   // A node's reserve is not spent on events while the other two can commit them.
   const bool spared = !replica.peer->status().room && has_room() && !stalled();
@@ -111,7 +106,6 @@ bool Replicator::on_stored(const Peer& peer, const Stored& stored) {
     uncommitted_.pop_front();
     ticks_without_commit_ = 0;
   }
-  rush_.note(uncommitted_bytes_);
   for (Replica& replica : replicas_) {
     std::erase_if(replica.synced, [&](const auto& range) { return range.end <= committed_; });
   }
@@ -131,33 +125,15 @@ void Replicator::on_link_change(const Peer& peer) {
   const auto replica = std::ranges::find(replicas_, &peer, &Replica::peer);
   if (replica == replicas_.end()) return;
   *replica = {.member = replica->member, .peer = replica->peer, .synced = replica->synced};
-  rested_ = nullptr;
   for (Replica& each : replicas_) send_to(each);
 }
 
 void Replicator::tick() {
   ticks_without_commit_ = uncommitted_.empty() ? 0 : ticks_without_commit_ + 1;
-  rush_.tick(uncommitted_bytes_, stalled());
-  rested_ = choose_rested();
-  lead_ = committed_;
   for (Replica& replica : replicas_) {
-    if (!replica.synced.empty()) lead_ = std::max(lead_, replica.synced.back().end);
     replica.next_to_send = committed_;
     send_to(replica);
   }
-}
-
-// Readers of shares use the stream's second and third nodes, so it is the first that can be spared.
-// That lasts only while the other two keep pace with each other.
-const Peer* Replicator::choose_rested() const {
-  if (!rush_.on() || stalled()) return nullptr;
-  const Peer* const first = peers_.find(preferred_nodes(peers_.roster(), segment_.stream).front());
-  const auto keeps_pace = [&](const Replica& replica) {
-    return replica.peer != first && replica.reachable() && replica.peer->status().room &&
-           (replica.in_flight.empty() || replica.in_flight.begin()->first >= lead_);
-  };
-  const auto others = std::ranges::count_if(replicas_, keeps_pace);
-  return std::cmp_greater_equal(others, kSyncsToCommit) ? first : nullptr;
 }
 
 bool Replicator::stalled() const {

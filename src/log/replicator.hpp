@@ -5,13 +5,11 @@
 #include <vector>
 
 #include "log/peers.hpp"
-#include "log/rush.hpp"
 
 namespace halvard::log {
 
 /// A live writer's entries on their way to a quorum. It keeps an entry only until that commits: a
-/// member that is too far behind by then never gets it, and repairs the hole from its peers. So
-/// does the member that a `Rush` spares.
+/// member that is too far behind by then never gets it, and repairs the hole from its peers.
 class Replicator {
  public:
   Replicator(Peers& peers, uint64_t owner, store::SegmentId segment, Offset next);
@@ -51,7 +49,6 @@ class Replicator {
   void send_to(Replica& replica, uint16_t held_ms = 0);
   void announce(uint16_t held_ms);
   bool stalled() const;
-  const Peer* choose_rested() const;
 
   Peers& peers_;
   uint64_t owner_;
@@ -71,11 +68,6 @@ class Replicator {
   bool brisk_ = false;
   Pending announcement_;
   uint32_t ticks_without_commit_ = 0;
-  Rush rush_;
-  /// The member that is sent nothing just now, if any.
-  const Peer* rested_ = nullptr;
-  /// How far any member had synced at the last tick.
-  Offset lead_;
 };
 
 }  // namespace halvard::log

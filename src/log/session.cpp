@@ -118,7 +118,6 @@ bool Session::subscribe(Subscribe request) {
 
 Offset Session::ready_end(const Subscription& subscription) const {
   const Subscribe& request = subscription.request;
-  if (request.verbatim && library_.rushed()) return subscription.due;
   const Replica& replica = *subscription.replica;
   const bool piled = request.turn != 0 && !request.slice.shares.empty() &&
                      replica.received_bytes - subscription.due_at_bytes >= kMaxPiledBytes;

@@ -25,8 +25,6 @@ class Library {
   virtual bool is_archive() const = 0;
   /// Whether an archive may yet get old entries of the stream that it does not show now.
   virtual bool filling(const std::string& /*stream*/) const { return false; }
-  /// While a writer is in a `Rush`, archivers wait.
-  virtual bool rushed() const { return false; }
 
   /// Has `advance` call `callback` for as long as the result lives.
   std::shared_ptr<void> follow(const std::string& stream, std::function<void()> callback);

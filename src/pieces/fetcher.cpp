@@ -11,9 +11,9 @@ namespace {
 
 /// A few windows' pieces.
 constexpr double kFetchHedges = 32;
-/// An archiver fetches from afar mostly because its host is slow. With so few under way it takes
-/// what the network has to spare, and builds no queue in front of live windows.
-constexpr size_t kMaxArchiveFetchesAfar = 4;
+/// The most background fetches under way, through this machine's port and within the machine.
+constexpr double kMostFarFetches = 16;
+constexpr double kMostNearFetches = 64;
 /// A reader that has had to go to the archives goes there first for so many further pieces.
 constexpr uint64_t kArchivedAhead = 256;
 
@@ -26,6 +26,8 @@ std::string Fetcher::stripe_of(const Job& job) {
 Fetcher::Fetcher(Env& env, log::Roster roster)
     : env_(env),
       roster_(std::move(roster)),
+      near_credit_(env, kMostNearFetches, kMostNearFetches),
+      far_credit_(env, 1, kMostFarFetches),
       usual_(kLeastPatience, kMostPatience),
       budget_(kFetchHedges),
       delays_(env, kLeastPatience),
@@ -57,7 +59,7 @@ Fetcher::Ticket Fetcher::fetch(Request request) {
                          job.request.fetch.number < number + kArchivedAhead;
   }
   const auto moved_since = [this, id, &job](Instant since) {
-    return queued_.contains(id) || std::ranges::any_of(job.asked, [&](const Address& host) {
+    return job.queued || std::ranges::any_of(job.asked, [&](const Address& host) {
              return delays_.moved_since(host, id, since);
            });
   };
@@ -69,10 +71,7 @@ Fetcher::Ticket Fetcher::fetch(Request request) {
                                                          ask_next(id, job);
                                                        }});
   ask_next(id, job);
-  return {nullptr, [this, id](void* /*nothing*/) {
-            jobs_.erase(id);
-            end_turn(id);
-          }};
+  return {nullptr, [this, id](void* /*nothing*/) { jobs_.erase(id); }};
 }
 
 // A stripe's first keeper serves the readers beside it. A reader from afar is standing in for one
@@ -115,35 +114,33 @@ std::optional<Address> Fetcher::next_host(Job& job) const {
 }
 
 void Fetcher::ask_next(uint64_t id, Job& job) {
-  if (job.again.waiting()) return;
+  if (job.again.waiting() || job.queued) return;
   if (const std::optional<Address> host = next_host(job)) {
-    if (!take_turn(id, job, *host)) return;
+    if (!has_credit(id, job, *host)) return;
     job.asked.insert(*host);
     job.unsure.erase(*host);
     delays_.asked(*host, id);
     links_.send(*host, Packet::of(job.request.fetch));
   } else if (job.asked.empty() || !job.lacking.empty()) {
     job.again = env_.after(kReviewInterval, [this, id, &job] { start_over(id, job); });
-    end_turn(id);
+    job.step.reset();
   }
 }
 
-bool Fetcher::take_turn(uint64_t id, const Job& job, const Address& host) {
-  const std::vector<Address>& near = roster_.near;
-  if (!job.request.fetch.to_archive || near.empty() || std::ranges::count(near, host) != 0)
-    return true;
-  if (afar_.size() < kMaxArchiveFetchesAfar) afar_.insert(id);
-  if (!afar_.contains(id)) queued_.insert(id);
-  return afar_.contains(id);
-}
-
-void Fetcher::end_turn(uint64_t id) {
-  queued_.erase(id);
-  if (afar_.erase(id) == 0) return;
-  while (afar_.size() < kMaxArchiveFetchesAfar && !queued_.empty()) {
-    const uint64_t next = queued_.extract(queued_.begin()).value();
-    ask_next(next, jobs_.at(next));
+bool Fetcher::has_credit(uint64_t id, Job& job, const Address& host) {
+  if (!job.request.background) return true;
+  // A machine without a log node takes in no live pieces, and all its fetches come from afar.
+  const bool far = !roster_.near.empty() && std::ranges::count(roster_.near, host) == 0;
+  BackgroundCredit& credit = far ? far_credit_ : near_credit_;
+  if (!job.step || job.credit != &credit) {
+    job.credit = &credit;
+    job.queued = true;
+    job.step = credit.request([this, id, &job] {
+      job.queued = false;
+      ask_next(id, job);
+    });
   }
+  return !job.queued;
 }
 
 void Fetcher::start_over(uint64_t id, Job& job) {
@@ -163,6 +160,7 @@ void Fetcher::take(const Address& host, Fetched answer) {
   const auto found = jobs_.find(answer.id);
   if (found == jobs_.end()) return;
   Job& job = found->second;
+  if (answer.busy && job.credit != nullptr) job.credit->give_way();
   if (answer.parts.size() == job.request.fetch.ranges.size()) {
     job.hedge->finish();
     if (std::ranges::count(roster_.archivers, host) != 0) {
@@ -172,7 +170,6 @@ void Fetcher::take(const Address& host, Fetched answer) {
     }
     const auto on_parts = std::move(job.request.on_parts);
     jobs_.erase(found);
-    end_turn(answer.id);
     return on_parts(std::move(answer.parts));
   }
   job.asked.erase(host);

@@ -8,6 +8,7 @@
 #include "log/roster_watch.hpp"
 #include "pieces/links.hpp"
 #include "pieces/messages.hpp"
+#include "runtime/background_credit.hpp"
 #include "runtime/hedge.hpp"
 #include "runtime/peer_delays.hpp"
 
@@ -31,6 +32,8 @@ class Fetcher {
     bool keepers_only = false;
     /// Where its reader began. A replay that needs the archives must not send live readers there.
     Pulse reader_from;
+    /// No live window waits for it, so it takes only what is spare.
+    bool background = false;
   };
 
   /// Dropping it withdraws the request.
@@ -56,6 +59,10 @@ class Fetcher {
     bool archives_first = false;
     std::optional<Hedge> hedge;
     Pending again;
+    /// In the background, it asks only while it has a step of the right credit.
+    BackgroundCredit::Step step;
+    BackgroundCredit* credit = nullptr;
+    bool queued = false;
   };
 
   static std::string stripe_of(const Job& job);
@@ -63,8 +70,7 @@ class Fetcher {
   std::optional<Address> next_host(Job& job) const;
   void ask_next(uint64_t id, Job& job);
   /// Whether it may ask the host now. If not, it is queued.
-  bool take_turn(uint64_t id, const Job& job, const Address& host);
-  void end_turn(uint64_t id);
+  bool has_credit(uint64_t id, Job& job, const Address& host);
   void start_over(uint64_t id, Job& job);
   void take(const Address& host, Fetched answer);
   void on_link_change(const Address& host);
@@ -72,12 +78,12 @@ class Fetcher {
   Env& env_;
   log::Roster roster_;
   log::RosterWatch roster_watch_{env_, roster_};
+  /// For hosts on this machine and on others.
+  BackgroundCredit near_credit_;
+  BackgroundCredit far_credit_;
   std::map<uint64_t, Job> jobs_;
   /// By stripe, the last piece that came from an archive, after its `reader_from`.
   std::map<std::string, std::pair<Pulse, Offset>> archived_;
-  /// An archiver's jobs that are asking other machines, and those that wait to.
-  std::set<uint64_t> afar_;
-  std::set<uint64_t> queued_;
   uint64_t last_id_ = 0;
   Patience usual_;
   HedgeBudget budget_;

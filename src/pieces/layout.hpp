@@ -33,8 +33,10 @@ struct Layout {
   std::vector<std::string> hosts;
   /// A batch with less than this for each stripe goes inline.
   uint64_t least_piece_bytes = 4096;
+  /// With more batches than this waiting, a source has a backlog, and sends only `kQuorum` copies.
+  uint64_t backlog_batches = 64;
   bool operator==(const Layout&) const = default;
-  MSGPACK_DEFINE(shares, stripes, hosts, least_piece_bytes)
+  MSGPACK_DEFINE(shares, stripes, hosts, least_piece_bytes, backlog_batches)
 };
 
 }  // namespace halvard::pieces

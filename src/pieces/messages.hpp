@@ -58,7 +58,9 @@ struct Put {
   /// The hosts to pass it on to.
   std::vector<std::string> others;
   Bytes blocks;
-  MSGPACK_DEFINE(label, others, blocks)
+  /// Its source is working off a backlog, so background work should give way.
+  bool backlog = false;
+  MSGPACK_DEFINE(label, others, blocks, backlog)
 };
 
 struct Receipt {
@@ -118,7 +120,9 @@ struct Fetched {
   /// One for each range, or none if the host lacks the piece.
   std::vector<Bytes> parts;
   Lack lack = Lack::kAbsent;
-  MSGPACK_DEFINE(id, parts, lack)
+  /// The host is taking in a backlog, and has room to keep it for now.
+  bool busy = false;
+  MSGPACK_DEFINE(id, parts, lack, busy)
 };
 
 /// How far one stripe has left the log nodes' care. Each part only rises, and stays true.

@@ -65,7 +65,7 @@ bool Sender::has_room() const {
          bytes_ < kMaxUnsettledBytes / 4;
 }
 
-void Sender::offer(uint64_t sequence, const Bytes& blocks) {
+void Sender::offer(uint64_t sequence, const Bytes& blocks, size_t waiting) {
   const std::vector<Stripe>& stripes = layout_.stripes;
   if (stripes.empty() || blocks.size() < stripes.size() * layout_.least_piece_bytes) return;
   const std::optional<events::BlockIndex> index = events::index_blocks(blocks.span());
@@ -93,6 +93,7 @@ void Sender::offer(uint64_t sequence, const Bytes& blocks) {
     piece.label = {{stream_, {life_, sequence}, stripe, checksum(piece.blocks.span())},
                    end - begin,
                    events::index_blocks(piece.blocks.span()).value_or(events::BlockIndex{}).events};
+    piece.backlog = waiting > layout_.backlog_batches;
     piece.keepers = stripes[stripe].keepers;
     send(piece, slow);
     hedge(piece);
@@ -144,7 +145,8 @@ std::vector<Address> Sender::choose_route(const Piece& piece, const std::set<Add
       return std::tuple(attempt.relayed, slow.contains(host), attempt.sent);
     });
   }
-  route.resize(std::min(route.size(), kCopies - std::min(piece.receipts(), kCopies)));
+  const size_t copies = piece.backlog && piece.attempts.empty() ? kQuorum : kCopies;
+  route.resize(std::min(route.size(), copies - std::min(piece.receipts(), copies)));
   if (route.size() < kCopies || !piece.attempts.empty()) return route;
   // The last copy is seldom waited for, so a slow keeper gets its own while it keeps up. Its node
   // and its archiver then need not fetch it. One that is behind gets one now and then.
@@ -188,8 +190,9 @@ void Sender::send(Piece& piece, const std::set<Address>& slow) {
   for (const Address& host : route) piece.attempts.try_emplace(host);
   ++piece.attempts[route.front()].relayed;
   delays_.asked(route.front(), piece.label.name.mark.sequence);
-  links_.send(route.front(),
-              Packet::of(Put{piece.label, {route.begin() + 1, route.end()}, piece.blocks}));
+  links_.send(
+      route.front(),
+      Packet::of(Put{piece.label, {route.begin() + 1, route.end()}, piece.blocks, piece.backlog}));
   piece.route = std::move(route);
   piece.sent_at = env_.now();
 }

@@ -36,7 +36,8 @@ class Sender {
   void set_layout(Layout layout);
   bool has_room() const;
   /// Sends the pieces of a batch, unless it is small or malformed. Sequence numbers rise.
-  void offer(uint64_t sequence, const Bytes& blocks);
+  /// `waiting` is how many batches the source has yet to get saved.
+  void offer(uint64_t sequence, const Bytes& blocks, size_t waiting = 1);
   /// A batch is inline too while fewer than two hosts that answer could take one of its pieces.
   Progress progress(uint64_t sequence) const;
   /// Only for a batch that is stored.
@@ -62,6 +63,7 @@ class Sender {
   struct Piece {
     Label label;
     Bytes blocks;
+    bool backlog = false;
     std::vector<Address> keepers;
     std::map<Address, Attempt> attempts;
     /// Where it was last sent. The first passes it on.

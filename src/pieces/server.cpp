@@ -5,6 +5,7 @@
 #include "pieces/cutting.hpp"
 #include "pieces/plan.hpp"
 #include "pieces/receipts.hpp"
+#include "pieces/timing.hpp"
 
 namespace halvard::pieces {
 namespace {
@@ -17,6 +18,7 @@ constexpr size_t kMaxRelayBacklogBytes = size_t{8} << 20;
 
 Server::Server(Env& env, store::Store& store, log::Roster roster)
     : env_(env),
+      store_(store),
       roster_(std::move(roster)),
       journal_(store),
       restart_(env, roster_),
@@ -78,10 +80,11 @@ bool Server::put(Put request) {
     send_receipt(label, false);
     return true;
   }
+  if (request.backlog) busy_until_ = env_.now() + kReviewInterval;
   journal_.put(label, std::move(*entry),
                [this, label](bool synced) { send_receipt(label, synced); });
   if (request.others.empty()) return true;
-  const Packet onward = Packet::of(Put{label, {}, std::move(request.blocks)});
+  const Packet onward = Packet::of(Put{label, {}, std::move(request.blocks), request.backlog});
   for (const Address& host : request.others) {
     if (is_peer(host) && others_.up(host) && others_.backlog_bytes(host) < kMaxRelayBacklogBytes) {
       others_.send(host, onward);
@@ -109,7 +112,11 @@ Pending Server::fetch(Link& link, Fetch request) {
   return journal_.read(
       request.name, request.to_archive,
       [this, &link, id = request.id, ranges = std::move(request.ranges)](const log::Entry* entry) {
-        Fetched answer{id};
+        // Only the archive frees the disk, so it does not give way once half is used.
+        Fetched answer{.id = id,
+                       .busy = env_.now() < busy_until_ &&
+                               store_.space() == store::Space::kPlenty &&
+                               store_.used_bytes() < store_.free_bytes()};
         if (entry != nullptr) answer.parts = cut_ranges(*entry, ranges);
         for (const Bytes& part : answer.parts) bytes_served_ += part.size();
         link.send(answer);

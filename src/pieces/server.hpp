@@ -33,6 +33,7 @@ class Server {
   Pending fetch(Link& link, Fetch request);
 
   Env& env_;
+  store::Store& store_;
   log::Roster roster_;
   Journal journal_;
   RestartCheck restart_;
@@ -45,6 +46,8 @@ class Server {
   Links others_;
   /// By stream, the links that watch it, and for which life.
   std::map<std::string, std::map<Callers::Id, uint64_t>> watchers_;
+  /// Until then, it counts as taking in a backlog.
+  Instant busy_until_;
   uint64_t refused_ = 0;
   uint64_t not_passed_on_ = 0;
   uint64_t bytes_served_ = 0;

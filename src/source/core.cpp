@@ -250,7 +250,7 @@ class Core final : public SourceCore {
       // A damaged batch goes inline, for ingest to refuse.
       if (batch.blocks.size() > least_bytes && !batch.late &&
           batch.checksum == checksum_of(batch)) {
-        sender_->offer(offered_, batch.blocks);
+        sender_->offer(offered_, batch.blocks, waiting_.size());
       }
     }
   }

@@ -4,11 +4,11 @@
 
 namespace halvard::tree {
 
-FoldSession::FoldSession(Context& context, Crew& crew, Pace& pace, Brake& brake, Link& parent,
-                         const Subscribe& subscription, std::function<void()> end)
+FoldSession::FoldSession(Context& context, Crew& crew, Replayer& replayer, Brake& brake,
+                         Link& parent, const Subscribe& subscription, std::function<void()> end)
     : context_(context),
       crew_(crew),
-      pace_(pace),
+      replayer_(replayer),
       brake_(brake),
       subscription_(subscription),
       outbox_(context.env, parent, subscription, kNodeHold, std::move(end), [this] { pump(); }) {
@@ -94,7 +94,7 @@ void FoldSession::finish(Delta piece) {
     // Commands cut windows short, and the extra ends say nothing about the rhythm.
     if (id_of(piece.end) % context_.instrument.window_pulses == 0) {
       const Instant now = context_.env.now();
-      pace_.note_window(now, now - std::exchange(finished_at_, now));
+      replayer_.note_live_window(now - std::exchange(finished_at_, now));
     }
   }
   piece.stamps.folded_ns = context_.env.wall_ns();

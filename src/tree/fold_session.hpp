@@ -17,7 +17,7 @@ class FoldSession : public Session {
   static constexpr size_t kMaxUnfinished = 1024;
   static constexpr size_t kMaxUnfinishedBytes = size_t{64} << 20;
 
-  FoldSession(Context& context, Crew& crew, Pace& pace, Brake& brake, Link& parent,
+  FoldSession(Context& context, Crew& crew, Replayer& replayer, Brake& brake, Link& parent,
               const Subscribe& subscription, std::function<void()> end);
   ~FoldSession() override;
 
@@ -43,7 +43,7 @@ class FoldSession : public Session {
 
   Context& context_;
   Crew& crew_;
-  Pace& pace_;
+  Replayer& replayer_;
   Brake& brake_;
   Subscribe subscription_;
   std::map<Pulse, Unfinished> unfinished_;

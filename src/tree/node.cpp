@@ -37,13 +37,12 @@ Node::Node(Env& env, const Instrument& instrument, const log::Roster& roster, ui
            size_t part_bytes)
     : context_(env, instrument, roster),
       index_(index),
-      pace_(instrument.window_period()),
-      replayer_(context_, pace_),
+      replayer_(context_),
       crew_(env, replayer_, instrument.stand_in, [this] { sessions_.end_all(); }),
       sessions_(
           instrument,
           [this](Link& parent, const Subscribe& subscription, std::function<void()> end) {
-            return std::make_unique<FoldSession>(context_, crew_, pace_, brake_, parent,
+            return std::make_unique<FoldSession>(context_, crew_, replayer_, brake_, parent,
                                                  subscription, std::move(end));
           },
           [this](Link& parent, const SumRequest& request) {

@@ -26,7 +26,6 @@ class Node : public Role {
   Context context_;
   uint32_t index_;
   bool draining_ = false;
-  Pace pace_;
   Brake brake_;
   Replayer replayer_;
   Crew crew_;

@@ -11,8 +11,6 @@ namespace {
 
 /// Workers that failed together ask within about this time of each other.
 constexpr Duration kGatherTime = 100ms;
-/// Beginning a pass reads megabytes, so it waits this long at most for live windows to catch up.
-constexpr Duration kLongestHold = 10s;
 /// A step ends at either of these, so that a live task never waits long behind it.
 constexpr size_t kStepBytes = size_t{256} << 10;
 constexpr size_t kStepWindows = 32;
@@ -69,21 +67,30 @@ void Replayer::forget(const Link& worker) {
   wake();
 }
 
-void Replayer::wake() {
-  if (next_.waiting() || awaits_answers()) return;
-  if (step_sent_) {
-    rest();
-  } else if (pass_) {
-    next_ = context_.env.after({}, [this] { step(); });
-  } else if (!wants_.empty()) {
-    gather(context_.env.now());
-  }
+void Replayer::note_live_window(Duration interval) {
+  const Duration period = context_.instrument.window_period();
+  if (std::chrono::abs(interval - period) > period / 2) credit_.give_way();
+  usual_interval_ += (std::min(interval, kStallTime) - usual_interval_) / 8;
+  catching_up_ = usual_interval_ < period * 3 / 4;
 }
 
+void Replayer::wake() {
+  if (next_.waiting() || awaits_answers()) return;
+  if (std::exchange(step_sent_, false)) step_.reset();
+  if (step_ || (!pass_ && wants_.empty())) return;
+  step_ = credit_.request([this] {
+    if (pass_) return step();
+    step_.reset();
+    gather(context_.env.now());
+  });
+}
+
+// Beginning a pass reads megabytes, so it waits a while for live windows to catch up.
 void Replayer::gather(Instant since) {
   next_ = context_.env.after(kGatherTime, [this, since] {
-    const Instant now = context_.env.now();
-    pace_.catching_up(now) && now - since < kLongestHold ? gather(since) : begin_pass();
+    const bool waits =
+        std::exchange(catching_up_, false) && context_.env.now() - since < kStallTime;
+    waits ? gather(since) : begin_pass();
   });
 }
 
@@ -107,11 +114,12 @@ void Replayer::begin_pass() {
   Pass& pass = *pass_;
   pass.set = oldest->replay.share.with({shares.begin(), shares.end()});
   pass.position = earliest->next();
-  pass.moved_at = step_began_ = context_.env.now();
+  pass.moved_at = context_.env.now();
   pass.review = context_.env.after(kTurnTime, [this] { review(); });
   AssemblerOptions options{
       .buffer_bytes = kStepBytes,
-      .on_gone = [&pass](const std::string& sentence) { pass.gone = sentence; }};
+      .on_gone = [&pass](const std::string& sentence) { pass.gone = sentence; },
+      .background = true};
   if (const auto& resume = earliest->replay.resume; resume && resume->cut == pass.position) {
     options.resume = resume;
   }
@@ -135,7 +143,7 @@ void Replayer::step() {
     pass_->delivered = true;
     ++windows_;
   }
-  if (step_sent_) wake();
+  step_sent_ ? wake() : step_.reset();
 }
 
 void Replayer::send(const WindowInput& input) {
@@ -188,23 +196,16 @@ void Replayer::end_pass() {
   // The sort is stable, so those that have had their turn go last and the others keep their order.
   wants_.sort([](const Want& one, const Want& other) { return !one.in_pass && other.in_pass; });
   for (Want& want : wants_) want.in_pass = false;
-  rest();
-}
-
-void Replayer::rest() {
-  const Instant now = context_.env.now();
   step_sent_ = false;
-  next_ = context_.env.after(pace_.rest(now, now - step_began_), [this] {
-    step_began_ = context_.env.now();
-    pass_ ? step() : wake();
-  });
+  step_.reset();
+  wake();
 }
 
 void Replayer::add_to(Report& report) const {
   report.metrics["replayed_windows_total"] = static_cast<double>(windows_);
   const Duration still = wants_.empty() ? Duration{} : context_.env.now() - progress_at_;
   report.metrics["replay_stalled_seconds"] = to_seconds(still);
-  if (still > kLongestHold + 2 * kStallTime) {
+  if (still > 3 * kStallTime) {
     const worker::Replay& first = wants_.front().replay;
     report.problems.push_back(fmt::format(
         "for {:.0f} s it has not been able to read {} again from pulse {}; audits and backfills "

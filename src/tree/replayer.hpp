@@ -2,21 +2,24 @@
 
 #include <list>
 
-#include "tree/pace.hpp"
+#include "runtime/background_credit.hpp"
 #include "worker/messages.hpp"
 
 namespace halvard::tree {
 
 /// Reads old windows for a node's workers, behind the live ones. A log node reads whole entries to
 /// serve any share of them, so workers that miss about the same windows are served in one pass over
-/// the log. There is one pass at a time, in small steps, with the rests that `Pace` asks for.
+/// the log. There is one pass at a time, in small steps, as the credit allows.
 class Replayer {
  public:
   /// A request past this many is refused as invalid.
   static constexpr size_t kMaxWants = 16384;
 
-  Replayer(Context& context, const Pace& pace) : context_(context), pace_(pace) {}
+  explicit Replayer(Context& context) : context_(context) {}
 
+  /// A live window has been folded, `interval` after the one before it. They come one period apart
+  /// unless something on their way is short of cores, disk or network, or is catching up.
+  void note_live_window(Duration interval);
   /// Returns false if `message` is not a valid one about replays.
   [[nodiscard]] bool handle(Link& worker, const Message& message);
   /// Call it before the link is destroyed.
@@ -57,15 +60,17 @@ class Replayer {
   bool wanted_before(Pulse pulse) const;
   void review();
   void end_pass();
-  void rest();
 
   Context& context_;
-  const Pace& pace_;
+  BackgroundCredit credit_{context_.env, 1, 1};
+  /// Between live windows, and whether the last of them came faster than real time.
+  Duration usual_interval_ = context_.instrument.window_period();
+  bool catching_up_ = false;
   /// The first has waited longest for a pass.
   std::list<Want> wants_;
   std::unique_ptr<Pass> pass_;
-  /// When the step under way began, and whether it has sent its windows.
-  Instant step_began_;
+  /// It lasts until the workers have answered the windows that it sent.
+  BackgroundCredit::Step step_;
   bool step_sent_ = false;
   uint64_t windows_ = 0;
   /// When it last sent anything, or was asked while it had nothing to do.

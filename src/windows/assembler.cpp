@@ -33,6 +33,7 @@ Assembler::Assembler(Context& context, const ShareSet& shares, Pulse from,
       shares_(shares),
       has_events_(context.instrument.sources[shares.source].has_events()),
       on_gone_(options.on_gone),
+      background_(options.background),
       buffer_bytes_(options.buffer_bytes),
       from_(from),
       on_change_(std::move(on_change)),
@@ -56,13 +57,14 @@ void Assembler::read(std::variant<Offset, Pulse> from) {
                            .slice = {shares_.count, shares_.shares},
                            .lazy = true,
                            .on_gone = on_gone_};
-  reader_ =
-      std::make_unique<EventReader>(context_, std::move(options), from_,
-                                    [this](Offset offset, Record record, EventReader::Parts parts) {
-                                      absorb(offset, std::move(record), std::move(parts));
-                                      throttle();
-                                      on_change_();
-                                    });
+  reader_ = std::make_unique<EventReader>(
+      context_, std::move(options), from_,
+      [this](Offset offset, Record record, EventReader::Parts parts) {
+        absorb(offset, std::move(record), std::move(parts));
+        throttle();
+        on_change_();
+      },
+      background_);
 }
 
 void Assembler::note_deleted(Pulse pulse) {

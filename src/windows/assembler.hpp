@@ -41,6 +41,8 @@ struct AssemblerOptions {
   size_t buffer_bytes = size_t{8} << 20;
   /// As in `log::ReadOptions`, but for each of the streams. It must not destroy the assembler.
   std::function<void(const std::string&)> on_gone;
+  /// As in `pieces::Fetcher::Request`.
+  bool background = false;
 };
 
 /// Aligns a source's stream with the timing stream. A window comes out once a record of the source
@@ -92,6 +94,7 @@ class Assembler {
   ShareSet shares_;
   bool has_events_;
   std::function<void(const std::string&)> on_gone_;
+  bool background_;
   size_t buffer_bytes_;
   Pulse from_;
   std::function<void()> on_change_;

@@ -7,10 +7,11 @@
 namespace halvard {
 
 EventReader::EventReader(Context& context, log::ReadOptions options, Pulse from,
-                         std::function<void(Offset, Record, Parts)> on_record)
+                         std::function<void(Offset, Record, Parts)> on_record, bool background)
     : context_(context),
       options_(std::move(options)),
       from_(from),
+      background_(background),
       on_record_(std::move(on_record)),
       records_(read_records(*context.log, options_, std::bind_front(&EventReader::take, this))) {
   context.pieces.prepare(options_.stream, options_.slice);
@@ -70,7 +71,8 @@ void EventReader::fetch(Waiting& waiting) {
                if (!options_.on_gone) return spdlog::error("{}", sentence);
                options_.on_gone(sentence);
              },
-         .reader_from = from_});
+         .reader_from = from_,
+         .background = background_});
   }
 }
 

@@ -23,7 +23,7 @@ class EventReader final : public log::Reader {
 
   /// Events of pulses before `from` are left out. `on_record` may destroy the reader.
   EventReader(Context& context, log::ReadOptions options, Pulse from,
-              std::function<void(Offset, Record, Parts)> on_record);
+              std::function<void(Offset, Record, Parts)> on_record, bool background = false);
 
   void set_paused(bool paused) override;
   void set_lazy(bool lazy) override { records_->set_lazy(lazy); }
@@ -47,6 +47,7 @@ class EventReader final : public log::Reader {
   Context& context_;
   log::ReadOptions options_;
   Pulse from_;
+  bool background_;
   std::function<void(Offset, Record, Parts)> on_record_;
   std::deque<Waiting> waiting_;
   size_t records_ahead_ = kFirstRecords;

@@ -19,8 +19,10 @@ class LogNodes {
   explicit LogNodes(World& world, size_t count = 3, std::vector<Address> archivers = {},
                     const std::function<void(log::Roster&)>& plan = {});
 
-  /// Writers that start from now on are in a `Rush` for as long as one may last.
-  void always_rush() { roster_.backlog_bytes = 0; }
+  /// Ingests that start from now on have their sources send every piece as part of a backlog.
+  void always_backlog() {
+    for (auto& [stream, layout] : roster_.layouts) layout.backlog_batches = 0;
+  }
 
   const log::Roster& roster() const { return roster_; }
   size_t size() const { return roster_.logs.size(); }

@@ -27,18 +27,12 @@ class Simulation {
         world_(seed),
         logs_(world_, world_.below(3) == 0 ? 4 + world_.below(seed < kFirstWideSeed ? 2 : 5) : 3,
               draw_archivers()) {
-    if (seed % 2 == 1) logs_.always_rush();
     if (mixes_up()) logs_.check_disks();
     const Roster& roster = logs_.roster();
     everyone_ = roster.logs;
     for (const Address& writer : writers_) {
       add(writer, [this](Env& env) {
         return std::make_shared<WritingActor>(env, logs_.roster(), subject_);
-      });
-      world_.tamper(writer, [this](const Message& message) {
-        std::ignore = dispatch(message, [this](const Commit& commit) {
-          if (commit.rushed) outcome_.counts["rush"] = 1;
-        });
       });
     }
     for (const Address& reader : readers_) {

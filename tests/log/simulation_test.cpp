@@ -40,7 +40,7 @@ TEST_F(LogSimulation, KeepsItsPromisesThroughEveryKindOfFault) {
                       "etcd down",     "etcd stale",     "empty disk",       "old disk",
                       "damaged entry", "failed sync",    "full disk",        "slow disk",
                       "abandoned",     "new archiver",   "operator's order", "takeovers",
-                      "rush",          "surveys"};
+                      "surveys"};
   const auto fired_enough = [&](const char* kind) { return totals[kind] >= kSeeds / 15; };
   // Any change to the protocol changes what the seeds draw, so a rare kind may need more of them.
   for (uint64_t seed = 1;

@@ -3,7 +3,7 @@
 #include <set>
 
 #include "instrument/names.hpp"
-#include "log/messages.hpp"
+#include "pieces/messages.hpp"
 #include "system/cluster.hpp"
 #include "system/meddling.hpp"
 
@@ -185,19 +185,13 @@ void narrow_ports(Cluster& cluster, StormOutcome& outcome) {
   }
 }
 
-/// Counts the rushes that the ingests' writers tell the log nodes of.
-void count_rushes(Cluster& cluster, StormOutcome& outcome) {
-  for (const Address& ingest : cluster.processes().at("ingest")) {
-    cluster.world().tamper(
-        ingest, [&outcome, rushing = std::set<std::string>()](const Message& message) mutable {
-          std::ignore = dispatch(message, [&](const log::Commit& commit) {
-            if (!commit.rushed) {
-              rushing.erase(commit.segment.stream);
-            } else if (rushing.insert(commit.segment.stream).second) {
-              ++outcome.rushes;
-            }
-          });
-        });
+/// Counts the answers with which log nodes tell background work to give way to a backlog.
+void count_giving_way(Cluster& cluster, StormOutcome& outcome) {
+  for (const Address& node : cluster.logs().roster().logs) {
+    cluster.world().tamper(node, [&outcome](const Message& message) {
+      std::ignore = dispatch(
+          message, [&](const pieces::Fetched& answer) { outcome.gave_way += answer.busy ? 1 : 0; });
+    });
   }
 }
 
@@ -212,14 +206,14 @@ StormOutcome weather(uint64_t seed, Crowd crowd, bool trace) {
   if (meddling) add_gaps(cluster.script(), cluster.instrument(), seed, outcome.faults);
   if (restarting) add_era(cluster.script(), cluster.instrument(), seed, kPulses / 2);
   if (seed % 3 == 0) {
-    cluster.logs().always_rush();
+    cluster.logs().always_backlog();
     for (const Address& ingest : cluster.processes().at("ingest")) {
       cluster.world().kill(ingest);
       cluster.world().restart(ingest);
     }
   }
   if (!cluster.start()) return {.violations = {"the cluster did not start"}};
-  count_rushes(cluster, outcome);
+  count_giving_way(cluster, outcome);
   if (restarting) cluster.restart_timing_in_time();
   if (meddling) meddle(cluster, kStormLength, outcome.faults);
   if (crowd == Crowd::kNarrow) narrow_ports(cluster, outcome);

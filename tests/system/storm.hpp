@@ -11,8 +11,8 @@ struct StormOutcome {
   std::vector<std::string> violations;
   /// How often each kind of fault hit each role.
   std::map<std::string, uint64_t> faults;
-  /// How often a writer went into a `log::Rush`.
-  uint64_t rushes = 0;
+  /// How often a log node told background work to give way to a backlog.
+  uint64_t gave_way = 0;
   uint64_t partial_frames = 0;
   /// Of large windows, since each node last started.
   double window_parts = 0;

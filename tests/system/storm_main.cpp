@@ -25,11 +25,11 @@ int main(int argc, char** argv) {
   const uint64_t last = trace ? first : std::stoull(argv[2]);
   uint64_t failed = 0;
   uint64_t faults = 0;
-  uint64_t rushes = 0;
+  uint64_t gave_way = 0;
   for (uint64_t seed = first; seed <= last; ++seed) {
     const halvard::system::StormOutcome outcome = halvard::system::run_storm(seed, crowd, trace);
     for (const auto& [kind, count] : outcome.faults) faults += count;
-    rushes += outcome.rushes;
+    gave_way += outcome.gave_way;
     if (outcome.violations.empty()) continue;
     ++failed;
     for (size_t i = 0; i < (trace ? outcome.violations.size() : 1); ++i) {
@@ -37,7 +37,7 @@ int main(int argc, char** argv) {
     }
     std::fflush(stdout);
   }
-  fmt::print("{} seeds, {} faults, {} rushes, {} failed\n", last - first + 1, faults, rushes,
-             failed);
+  fmt::print("{} seeds, {} faults, {} times given way, {} failed\n", last - first + 1, faults,
+             gave_way, failed);
   return failed == 0 ? 0 : 1;
 }

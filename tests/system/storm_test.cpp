@@ -16,13 +16,13 @@ TEST_P(Storms, KeepEveryPromise) {
   constexpr uint64_t kSeeds = 40;
   spdlog::set_level(spdlog::level::off);
   std::map<std::string, uint64_t> faults;
-  uint64_t rushes = 0;
+  uint64_t gave_way = 0;
   uint64_t partial_frames = 0;
   for (uint64_t seed = GetParam() * kSeeds; seed < (GetParam() + 1) * kSeeds; ++seed) {
     const StormOutcome outcome = run_storm(seed);
     EXPECT_EQ(outcome.violations, std::vector<std::string>{}) << "run `storm_main " << seed << "`";
     for (const auto& [kind, count] : outcome.faults) faults[kind] += count;
-    rushes += outcome.rushes;
+    gave_way += outcome.gave_way;
     partial_frames += outcome.partial_frames;
   }
   // These two are drawn too seldom to hit every role in each batch.
@@ -41,7 +41,7 @@ TEST_P(Storms, KeepEveryPromise) {
   for (const char* kind : {"wipe log", "fill disk", "slow disk", "stop etcd", "power all"}) {
     EXPECT_GT(faults[kind], 0U) << kind << " never fired";
   }
-  EXPECT_GT(rushes, 0U) << "no writer was ever in a rush";
+  EXPECT_GT(gave_way, 0U) << "background work never gave way to a backlog";
   EXPECT_GT(partial_frames, 0U);
 }
 
