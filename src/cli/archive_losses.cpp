@@ -11,6 +11,7 @@
 #include "pieces/names.hpp"
 #include "recount/ask_archivers.hpp"
 #include "recount/lost_pulses.hpp"
+#include "recount/lost_timing.hpp"
 #include "root/write_off.hpp"
 
 namespace halvard::cli {
@@ -95,7 +96,7 @@ class Losses {
   }
 
   void write_off() {
-    for (const WriteOff& order : orders()) tell_roots(order);
+    tell_roots(orders());
     archive::DeleteRequest request{instrument_.name};
     for (const Loss& loss : losses_) {
       if (loss.written_off) continue;
@@ -142,13 +143,13 @@ class Losses {
       }
     }
     if (losses_.empty()) return;
-    recount::History history = choice.history(cluster_);
-    history.refresh();
+    history_.emplace(instrument_, recount::directories_of(cluster_, instrument_, choice.archives));
+    history_->refresh();
     for (Loss& loss : losses_) {
       // The frame stream has all that old summaries had.
       if (loss.stream != instrument_.catalogue_stream() &&
           loss.stream != summary_stream(instrument_))
-        loss.pulses = recount::lost_pulses(history, loss.stream, loss.entries);
+        loss.pulses = recount::lost_pulses(*history_, loss.stream, loss.entries);
     }
   }
 
@@ -179,16 +180,21 @@ class Losses {
   std::vector<WriteOff> orders() {
     std::vector<WriteOff> found;
     for (const Loss& loss : losses_) {
+      if (loss.stream == instrument_.stream_of(kTimingSource)) {
+        std::ranges::copy(
+            recount::orders_for_lost_timing(*history_, loss.entries, runs().newest(), user_name()),
+            std::back_inserter(found));
+      }
       for (SourceIndex source = kTimingSource + 1; source < instrument_.sources.size(); ++source) {
         if (instrument_.stream_of(source) != loss.owner()) continue;
         const auto [told, closed] = loss.pulses.value();
         const bool unbounded = told.end == Pulse::max();
         if (unbounded && loss.written_off) continue;
-        const WriteOff order{
-            source, {closed, unbounded ? runs().book().published : told.end}, user_name()};
-        if (!is_recorded(order)) found.push_back(order);
+        found.push_back(
+            {source, {closed, unbounded ? runs().book().published : told.end}, user_name()});
       }
     }
+    std::erase_if(found, [this](const WriteOff& order) { return is_recorded(order); });
     return found;
   }
 
@@ -197,17 +203,19 @@ class Losses {
     return book.has_passed(order) || std::ranges::count(book.write_offs, order) > 0;
   }
 
-  void tell_roots(const WriteOff& order) {
-    std::map<Address, std::unique_ptr<Link>> links;
+  /// All at once, since the frame stream may show none of them until the root has had each.
+  void tell_roots(std::vector<WriteOff> orders) {
+    std::vector<std::unique_ptr<Link>> links;
     repeat("the roots", [&] {
-      if (is_recorded(order)) return true;
+      std::erase_if(orders, [this](const WriteOff& order) { return is_recorded(order); });
+      links.clear();
       for (const cluster::Process& root : cluster_.facility.processes("root", instrument_.name)) {
-        std::unique_ptr<Link>& link = links[root.address()] = env_.dial(root.address());
-        link->on_message = [](const Message& /*unexpected*/) {};
-        link->on_close = [](const std::string& /*reason*/) {};
-        link->send(root::WriteOffRequest{order});
+        Link& link = *links.emplace_back(env_.dial(root.address()));
+        link.on_message = [](const Message& /*unexpected*/) {};
+        link.on_close = [](const std::string& /*reason*/) {};
+        link.send(root::WriteOffRequest{orders});
       }
-      return false;
+      return orders.empty();
     });
   }
 
@@ -223,6 +231,7 @@ class Losses {
   shell::RealEnv env_;
   std::map<std::string, Copies> streams_;
   std::vector<Loss> losses_;
+  std::optional<recount::History> history_;
   std::optional<KnownRuns> runs_;
 };
 

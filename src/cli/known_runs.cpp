@@ -33,10 +33,13 @@ RunPlan KnownRuns::plan_of(RunId run) {
   return summary->plan;
 }
 
+RunId KnownRuns::newest() {
+  return std::max(book().runs.empty() ? kNoRun : book().runs.rbegin()->first, catalogue_.newest());
+}
+
 std::vector<RunPlan> KnownRuns::plans() {
-  const RunId in_book = book().runs.empty() ? kNoRun : book().runs.rbegin()->first;
   std::vector<RunPlan> plans;
-  for (RunId run = 1, last = std::max(in_book, catalogue_.newest()); run <= last; ++run) {
+  for (RunId run = 1, last = newest(); run <= last; ++run) {
     if (RunPlan plan = plan_of(run); plan.end != plan.begin) plans.push_back(std::move(plan));
   }
   return plans;

@@ -19,6 +19,7 @@ class KnownRuns {
   std::vector<RunPlan> plans();
   /// Throws if the run is unknown.
   RunPlan plan_of(RunId run);
+  RunId newest();
 
  private:
   const Instrument& instrument_;

@@ -4,6 +4,7 @@
 #include <ranges>
 
 #include "frames/run_gaps.hpp"
+#include "instrument/instrument.hpp"
 
 namespace halvard {
 namespace {
@@ -86,13 +87,20 @@ void tally_late(Book& book, const Frame& frame, SourceIndex source) {
   if (!late.by_pulse.empty()) book.late.push_back(std::move(late));
 }
 
+/// The window stands for lost ones, which may have been of any run.
+void note_lost_timing(Book& book, const Window& window) {
+  for (RunSummary& run : book.runs | std::views::values) {
+    const PulseRange lost{std::max(window.begin, run.plan.begin),
+                          std::min(window.end, run.plan.end.value_or(Pulse::max()))};
+    if (lost.begin < lost.end) add_range(run.lost[kTimingSource], lost);
+  }
+}
+
 void apply_frame(Book& book, const Commit& commit, const Frame& frame) {
   const Window& window = frame.window;
   const bool first = window.end > book.published;
-  if (first) {
-    book.published = window.end;
-    book.window_at = commit.window_at;
-  }
+  if (first) book.published = window.end;
+  if (first && std::ranges::count(frame.lost, kTimingSource) > 0) note_lost_timing(book, window);
   for (const Coverage& cover : commit.covers) advance(book, cover, window.end);
   const std::vector<SourceIndex> heard = newly_heard(frame, book.open.find(window.begin));
   book.open.update(frame);
@@ -127,6 +135,7 @@ void apply_backfill(Book& book, const Backfill& backfill) {
 void Book::apply(const Commit& commit) {
   ++next;
   timing_next = std::max(timing_next, commit.timing_next);
+  window_at = std::max(window_at, commit.window_at);
   for (const RunPlan& plan : commit.runs) runs[plan.id].plan = plan;
   backfills.insert(backfills.end(), commit.backfills.begin(), commit.backfills.end());
   if (commit.settings) settings = *commit.settings;
@@ -142,6 +151,7 @@ void Book::apply(const Commit& commit) {
 }
 
 bool Book::has_passed(const WriteOff& order) const {
+  if (order.source == kTimingSource) return window_at >= order.resume_at;
   const bool counted = order.source < frontier.size() && !frontier[order.source].empty();
   return (counted ? std::ranges::min(frontier[order.source]) : complete_before()) >=
          order.pulses.end;

@@ -30,7 +30,7 @@ struct Book {
   /// By source, each sensor's last reading before the frontier.
   std::vector<std::map<std::string, Reading>> readings;
   Offset timing_next;
-  /// The entry of the timing stream that holds the newest published window.
+  /// The entry of the timing stream that holds the newest published window, or follows a write-off.
   Offset window_at;
   /// Those that may be of finished runs, until they are in the catalogue.
   std::vector<LateEvents> late;

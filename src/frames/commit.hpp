@@ -95,8 +95,12 @@ struct WriteOff {
   SourceIndex source = 0;
   PulseRange pulses;
   std::string by;
+  /// Only for the timing system: the entry after which its stream is read on, and the runs as they
+  /// stand there. Those that have ended are the ones of which every record is lost.
+  Offset resume_at;
+  std::vector<RunPlan> runs;
   bool operator==(const WriteOff&) const = default;
-  MSGPACK_DEFINE(source, pulses, by)
+  MSGPACK_DEFINE(source, pulses, by, resume_at, runs)
 };
 
 /// The stretch of a run that one binning covers.

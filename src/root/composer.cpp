@@ -46,17 +46,20 @@ void name_missing(const Instrument& instrument, const std::vector<Progress>& pro
     }
   }
   for (const uint32_t worker : workers) frame.missing.push_back(worker_name(worker));
-  const bool awaits_nothing = frame.incomplete_sources.empty();
-  frame.complete = awaits_nothing && frame.lost.empty();
-  frame.given_up = awaits_nothing && !frame.complete;
-  for (const SourceIndex source : frame.lost) {
-    if (std::ranges::count(frame.incomplete_sources, source) > 0) continue;
-    frame.incomplete_sources.push_back(source);
-    frame.missing.push_back(instrument.sources[source].name);
-  }
+  frame.complete = frame.incomplete_sources.empty();
+  for (const SourceIndex source : std::exchange(frame.lost, {}))
+    mark_lost(instrument, frame, source);
 }
 
 }  // namespace
+
+void mark_lost(const Instrument& instrument, Frame& frame, SourceIndex source) {
+  if (std::exchange(frame.complete, false)) frame.given_up = true;
+  if (std::ranges::count(frame.lost, source) == 0) frame.lost.push_back(source);
+  if (std::ranges::count(frame.incomplete_sources, source) > 0) return;
+  frame.incomplete_sources.push_back(source);
+  frame.missing.push_back(instrument.sources[source].name);
+}
 
 Commit compose(const Instrument& instrument, const Book& book, const Window& window,
                const Gathered& gathered, const std::vector<Progress>& progress) {
@@ -70,9 +73,7 @@ Commit compose(const Instrument& instrument, const Book& book, const Window& win
   for (const Coverage& cover : gathered.covers) {
     frame.tallies[cover.source] += cover.tallies;
     std::erase(frame.unheard, cover.source);
-    if (cover.lost && std::ranges::count(frame.lost, cover.source) == 0) {
-      frame.lost.push_back(cover.source);
-    }
+    if (cover.lost) frame.lost.push_back(cover.source);
     if (window.run != kNoRun) frame.run_events += cover.tallies.saved;
     frame.readings.insert(frame.readings.end(), cover.readings.begin(), cover.readings.end());
     if (cover.source < book.readings.size()) {
@@ -84,7 +85,7 @@ Commit compose(const Instrument& instrument, const Book& book, const Window& win
   std::ranges::stable_sort(frame.readings, {}, &Reading::pulse);
   name_missing(instrument, progress, frame);
   const bool hidden = window.pulses.empty() && frame.events() == 0 && frame.readings.empty() &&
-                      book.guessed != window.begin;
+                      frame.lost.empty() && book.guessed != window.begin;
   return {.frame = std::move(frame), .covers = gathered.covers, .hidden = hidden};
 }
 

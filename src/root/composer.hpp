@@ -27,6 +27,9 @@ struct Progress {
 Commit compose(const Instrument& instrument, const Book& book, const Window& window,
                const Gathered& gathered, const std::vector<Progress>& progress);
 
+/// Makes the frame say that some of the source is written off.
+void mark_lost(const Instrument& instrument, Frame& frame, SourceIndex source);
+
 /// A frame that says that the timing system is late with the window after `last`.
 Commit compose_provisional(const Instrument& instrument, const Book& book, const Window& last);
 

@@ -22,6 +22,9 @@ class FrameSaver {
   void on_published(Offset end);
   /// The writer has committed every entry before `end`.
   void on_saved(Offset end);
+  /// Gives up bins that cannot be folded again. Unlike their summaries, the saved frames of those
+  /// windows name the source as lost, and are never complete.
+  void write_off(const WriteOff& order) { refolder_.write_off(order); }
 
   /// Of the commits that are not saved yet.
   size_t bytes() const { return bytes_; }
@@ -30,6 +33,8 @@ class FrameSaver {
   void add_to(Report& report) const;
 
  private:
+  void on_refolded(Offset at, const CommitBody& body, const std::vector<SourceIndex>& lost);
+  void mark_lost_bins(Summary& summary);
   void set_body(Summary& summary, Bytes body);
   void write();
 
@@ -44,6 +49,8 @@ class FrameSaver {
   size_t bytes_ = 0;
   size_t largest_bytes_ = 0;
   uint64_t refolded_ = 0;
+  /// By window, until its last frame is written, the sources whose bins were given up.
+  std::map<Pulse, std::vector<SourceIndex>> lost_;
   Refolder refolder_;
   Pending writing_;
 };

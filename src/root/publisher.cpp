@@ -2,6 +2,8 @@
 
 #include <spdlog/spdlog.h>
 
+#include "root/write_off.hpp"
+
 namespace halvard::root {
 namespace {
 
@@ -77,14 +79,26 @@ void Publisher::subscribe(SourceIndex source) {
 
 void Publisher::write_off(const WriteOff& order) {
   const Book& book = appender_.book();
-  if (order.source == kTimingSource || order.source >= sources_.size() || book.has_passed(order) ||
-      std::ranges::count(book.write_offs, order) > 0) {
+  const bool of_timing = order.source == kTimingSource;
+  if (order.source >= sources_.size() || book.has_passed(order) ||
+      std::ranges::count(book.write_offs, order) > 0 ||
+      (of_timing && (book.published < order.pulses.begin || timing_.front() != nullptr))) {
     return;
   }
   spdlog::warn("{} has written off pulses {} up to {} of {}", order.by, order.pulses.begin,
                order.pulses.end, context_.instrument.sources[order.source].name);
-  appender_.append({.write_off = order});
+  of_timing ? skip_timing(order) : appender_.append({.write_off = order});
   advance();
+}
+
+// Nodes may have counted windows that this root cannot read, so it starts again from its book.
+void Publisher::skip_timing(const WriteOff& order) {
+  const Book& book = appender_.book();
+  appender_.append(compose_without_timing(context_.instrument, book, order));
+  gathered_.clear();
+  gathered_bytes_ = 0;
+  timing_.restart(book.published, book.window_at);
+  for (SourceIndex source = kTimingSource + 1; source < sources_.size(); ++source) resume(source);
 }
 
 const Window* Publisher::next_written_off(const WriteOff& order) const {

@@ -29,7 +29,8 @@ class Publisher {
 
   /// Publishes whatever is due. Call it when the log has committed something.
   void advance();
-  /// Records the order, and carries it out once the source's shares have come to its pulses.
+  /// Records the order, and carries it out once the source's shares have come to its pulses. One
+  /// for the timing system is ignored until every window before them is published.
   void write_off(const WriteOff& order);
   /// Whether the log has had events for a while, and no child answers. Where children answer but
   /// are late, another root would only make them start again.
@@ -54,6 +55,7 @@ class Publisher {
   /// The source's next window, if it has been published and the order covers it.
   const Window* next_written_off(const WriteOff& order) const;
   void skip_written_off();
+  void skip_timing(const WriteOff& order);
   bool accepts(const tree::Delta& delta);
   void gather(SourceIndex source, tree::Delta delta, std::vector<Reading> readings = {});
   void take_readings();

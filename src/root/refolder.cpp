@@ -18,7 +18,7 @@ bool has_published_tallies(const Commit& commit, const CommitBody& body) {
 }  // namespace
 
 Refolder::Refolder(Context& context, const Book& book, const std::vector<Summary>& unsaved,
-                   std::function<void(Offset, const CommitBody&)> done)
+                   Done done)
     : context_(context),
       inspector_(context.instrument, book),
       done_(std::move(done)),
@@ -32,18 +32,40 @@ Refolder::Refolder(Context& context, const Book& book, const std::vector<Summary
 }
 
 void Refolder::start() {
-  groups_.clear();
-  std::map<ShareSet, std::vector<Offset>> commits_of_share;
   for (auto& [at, wanted] : wanted_) {
-    wanted.body = {};
-    wanted.shares_lacking = 0;
+    wanted = {std::move(wanted.commit)};
     for (const Coverage& cover : wanted.commit.covers) {
       if (cover.lost || !context_.instrument.sources.at(cover.source).has_events()) continue;
-      wanted.shares_lacking += cover.shares.size();
       for (const Share share : cover.shares) {
-        commits_of_share[{cover.source, cover.share_count, {share}}].push_back(at);
+        wanted.lacking.insert({cover.source, cover.share_count, {share}});
       }
     }
+  }
+  subscribe_to_lacking();
+}
+
+void Refolder::write_off(const WriteOff& order) {
+  const auto is_lost = [&](const ShareSet& share) { return share.source == order.source; };
+  std::vector<Offset> harmed;
+  for (auto& [at, wanted] : wanted_) {
+    const Window& window = wanted.commit.frame->window;
+    if (window.end <= order.pulses.begin || window.begin >= order.pulses.end ||
+        std::erase_if(wanted.lacking, is_lost) == 0) {
+      continue;
+    }
+    wanted.lost.push_back(order.source);
+    harmed.push_back(at);
+  }
+  if (harmed.empty()) return;
+  subscribe_to_lacking();
+  for (const Offset at : harmed) finish_if_whole(at);
+}
+
+void Refolder::subscribe_to_lacking() {
+  groups_.clear();
+  std::map<ShareSet, std::vector<Offset>> commits_of_share;
+  for (const auto& [at, wanted] : wanted_) {
+    for (const ShareSet& share : wanted.lacking) commits_of_share[share].push_back(at);
   }
   std::map<std::pair<ShareSet, std::vector<Offset>>, std::vector<Share>> groups;
   for (const auto& [one, commits] : commits_of_share) {
@@ -53,7 +75,7 @@ void Refolder::start() {
 }
 
 void Refolder::subscribe(const ShareSet& set, const std::vector<Offset>& commits) {
-  Group& group = groups_.emplace_back(tree::top_level(context_.instrument));
+  Group& group = groups_.emplace_back(tree::top_level(context_.instrument), set);
   for (const Offset at : commits) group.commits[wanted_.at(at).commit.frame->window.begin] = at;
   group.shares_lacking = commits.size() * set.shares.size();
   group.peers.accepts = [this, &group](const tree::Delta& delta) {
@@ -75,19 +97,24 @@ void Refolder::take(Group& group, tree::Delta delta) {
       groups_.remove_if([](const Group& one) { return one.shares_lacking == 0; });
     });
   }
-  auto& [commit, body, shares_lacking] = found->second;
+  Wanted& wanted = found->second;
   if (planted(Bug::kBinsNotFoldedAgain)) delta.counts.histograms.clear();
-  body.counts.push_back(std::move(delta.counts));
-  shares_lacking -= delta.shares.size();
-  if (shares_lacking > 0) return;
-  if (!has_published_tallies(commit, body)) {
+  wanted.body.counts.push_back(std::move(delta.counts));
+  for (const Share share : delta.shares) wanted.lacking.erase(group.set.with({share}));
+  finish_if_whole(found->first);
+}
+
+void Refolder::finish_if_whole(Offset at) {
+  const auto& [commit, body, lacking, lost] = wanted_.at(at);
+  if (!lacking.empty()) return;
+  if (lost.empty() && !has_published_tallies(commit, body)) {
     spdlog::error("frame {} was folded again with other tallies; it is asked for once more",
                   commit.frame->seq);
     restarting_ = context_.env.after(tree::Working::kPatience, [this] { start(); });
     return;
   }
-  done_(found->first, body);
-  wanted_.erase(found);
+  done_(at, body, lost);
+  wanted_.erase(at);
 }
 
 void Refolder::add_to(Report& report) const {

@@ -11,6 +11,7 @@ namespace {
 
 /// Commits between checkpoints. It is more while many open windows make a checkpoint large.
 constexpr uint64_t kCheckpointInterval = 50;
+constexpr Duration kIdleCheckpointAfter = 1s;
 /// A root that cannot commit for this long, beyond twice the log's recent delay, lets the standby
 /// try. A log that is slow for one root is mostly slow for all, and a takeover only adds to it.
 constexpr Duration kStruggleAfter = 300ms;
@@ -152,11 +153,17 @@ void Root::applied(bool run_retired) {
     checkpoint_at_ = book.next;
     follower_.checkpoint();
   }
+  // The log gives the last commits up too, and a start should not need an archive for them.
+  term_->idle = context_.env.after(kIdleCheckpointAfter, [this] { follower_.checkpoint(); });
 }
 
 void Root::admit(std::unique_ptr<Link> link, const Message& first) {
   const auto write_off = [this](const WriteOffRequest& request) {
-    if (term_) term_->publisher.write_off(request.order);
+    if (!term_) return;
+    for (const WriteOff& order : request.orders) {
+      term_->saver.write_off(order);
+      term_->publisher.write_off(order);
+    }
   };
   if (dispatch(first, write_off) || !dispatch(first, [](Watch /*watch*/) {})) return;
   if (watchers_.size() >= kMaxWatchers) watchers_.erase(watchers_.begin());

@@ -35,6 +35,7 @@ class Root : public Role {
     Appender appender;
     Publisher publisher;
     RunSteward steward;
+    Pending idle;
   };
 
   void stand_by();

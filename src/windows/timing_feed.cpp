@@ -14,14 +14,20 @@ TimingFeed::TimingFeed(Context& context, Pulse from, std::optional<Offset> start
                        std::function<void(Offset, const Record&)> on_record,
                        std::function<void(const std::string&)> on_gone)
     : context_(context),
-      from_(from),
       on_change_(std::move(on_change)),
       on_record_(std::move(on_record)),
       on_gone_(std::move(on_gone)) {
-  log::ReadOptions options{context.instrument.stream_of(kTimingSource), from, {}, true, on_gone_};
+  restart(from, start);
+}
+
+void TimingFeed::restart(Pulse from, std::optional<Offset> start) {
+  from_ = from;
+  queue_.clear();
+  settings_reader_.reset();
+  log::ReadOptions options{context_.instrument.stream_of(kTimingSource), from, {}, true, on_gone_};
   if (start) options.from = *start;
   reader_ = read_records(
-      *context.log, std::move(options),
+      *context_.log, std::move(options),
       [this](Offset offset, const Record& record, const auto& /*parts*/) { take(offset, record); });
 }
 

@@ -30,6 +30,8 @@ class TimingFeed {
              std::function<void(Offset, const Record&)> on_record = {},
              std::function<void(const std::string&)> on_gone = {});
 
+  /// Forgets the windows that it has, and begins again.
+  void restart(Pulse from, std::optional<Offset> start);
   /// The next window, or null if it is not known yet.
   const TimedWindow* front() const;
   TimedWindow pop();

@@ -139,11 +139,17 @@ def test_uncounted_events_that_lose_every_copy_are_written_off(start_cluster, tm
     cluster.audited_run(1)
     generator = cluster.start_generator(3600, rate="1M")
     wait_for(lambda: len(generator.ledger()) > 30, "some pulses")
-    with cluster.paused(
-        *cluster.status("root"), *cluster.status("merger"), *cluster.status("node")
-    ):
+    victims = [*cluster.status("root"), *cluster.status("merger"), *cluster.status("node")]
+    if "*" in streams:
+        # Some frame is then likely to have been shown without its bins being saved.
+        cluster.spawn(
+            "chaos", "--roles=log", "--kinds=slow-disk", "--every=0.01", "--for=3", "--count=3"
+        )
+        time.sleep(2)
+    with cluster.paused(*victims):
         uncounted = len(generator.ledger())
         wait_for(lambda: len(generator.ledger()) > uncounted + 480, "the log to be trimmed")
+        shown_before = cluster.api("frames", last=1, stale="true")["frames"][-1]["seq"]
         for chunk in chunks_of(cluster, streams):
             chunk.unlink()
         wait_for(lambda: "archive write-off small" in status(cluster), "the loss to show")
@@ -160,11 +166,11 @@ def test_uncounted_events_that_lose_every_copy_are_written_off(start_cluster, tm
     wait_for(all_found, "all of the loss to be found")
     assert "archive write-off small" in check(cluster).stdout
     assert "--yes" in cluster.run("archive", "write-off", "small", check=False).stderr
-    assert cluster.api("runs/2")["state"] != "finished"
+    assert cluster.api("runs/2", stale="true")["state"] != "finished"
 
     def written_off():
         cluster.run("archive", "write-off", "small", "--yes")
-        return cluster.api("runs/2")["state"] == "finished"
+        return cluster.api("runs/2", stale="true")["state"] == "finished"
 
     wait_for(written_off, "the run to finish")
     run = cluster.audited_run(2)
@@ -175,7 +181,8 @@ def test_uncounted_events_that_lose_every_copy_are_written_off(start_cluster, tm
     assert events_in(kept) <= run["exposure"]["events"] < events_in(generator.ledger())
     assert len(kept) > 30
     for frame in cluster.api("frames", last=1000)["frames"]:
-        assert not (frame["complete"] and frame["first_pulse"] in lost)
+        if frame["seq"] > shown_before:
+            assert not (frame["complete"] and frame["first_pulse"] in lost)
     assert not cluster.bins("image", "run:2")[1]["complete"]
     assert "LOST" in cluster.run("run", "list", "small").stdout
     assert "is not complete" in cluster.run("recount", "small", "--run", 2, check=False).stderr
@@ -189,6 +196,38 @@ def test_uncounted_events_that_lose_every_copy_are_written_off(start_cluster, tm
     cluster.wait_for_health()
     assert named in check(cluster).stdout
     wait_for(lambda: check(cluster).returncode == 0, "two copies of the rest")
+
+
+def test_uncounted_timing_that_loses_every_copy_is_written_off(start_cluster):
+    cluster = quick(start_cluster)
+    generator = cluster.start_generator(3600)
+    wait_for(lambda: len(generator.ledger()) > 30, "some pulses")
+    roots = cluster.status("root")
+    with cluster.paused(*roots):
+        uncounted = len(generator.ledger())
+        wait_for(lambda: len(generator.ledger()) > uncounted + 360, "the log to be trimmed")
+        for chunk in chunks_of(cluster, "timing"):
+            chunk.unlink()
+        wait_for(lambda: "archive write-off small" in status(cluster), "the loss to show")
+        # Their sockets hold the lost entries.
+        for root in roots:
+            cluster.signal(root, signal.SIGKILL)
+    assert generator.stop() == 0
+
+    def written_off():
+        cluster.run("archive", "write-off", "small", "--yes")
+        return cluster.api("runs/1", stale="true")["state"] == "finished"
+
+    wait_for(written_off, "the run to finish")
+    run = cluster.audited_run(1)
+    assert run["audit"] == "impossible"
+    assert "timing" in {lost["source"] for lost in run["lost"]}
+    lost = {p for one in run["lost"] for p in range(one["first_pulse"], one["last_pulse"] + 1)}
+    kept = [one for one in generator.ledger() if one["pulse"] not in lost]
+    assert events_in(kept) <= run["exposure"]["events"] < events_in(generator.ledger())
+    for span in ("run:1", f"pulses:{run['first_pulse']}-{run['last_pulse']}"):
+        assert not cluster.bins("image", span)[1]["complete"]
+    cluster.check_run(2, cluster.generate(1))
 
 
 def test_saving_goes_on_without_etcd(start_cluster):

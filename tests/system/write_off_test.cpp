@@ -1,0 +1,174 @@
+// Every copy of something is lost, and the instrument carries on.
+
+#include <gmock/gmock.h>
+#include <spdlog/spdlog.h>
+
+#include "log/messages.hpp"
+#include "recount/lost_timing.hpp"
+#include "root/write_off.hpp"
+#include "system/cluster.hpp"
+
+namespace halvard::system {
+namespace {
+
+using Kind = Command::Kind;
+
+class EveryCopyLost : public testing::TestWithParam<std::vector<std::string>> {
+ protected:
+  void SetUp() override {
+    spdlog::set_level(spdlog::level::off);
+    ASSERT_TRUE(cluster.start());
+    cluster.command({.kind = Kind::kStartRun});
+    world.run_for(1s);
+  }
+
+  void kill(const std::string& role) {
+    for (const Address& address : cluster.processes().at(role)) world.kill(address);
+  }
+
+  void next_run() {
+    cluster.command({.kind = Kind::kStopRun});
+    world.run_for(300ms);
+    cluster.command({.kind = Kind::kStartRun, .name = "next"});
+    world.run_for(300ms);
+  }
+
+  /// Once the log has given up what is older than a few seconds.
+  void lose_the_sources_archives() {
+    world.run_for(6s);
+    kill("archiver");
+    for (const auto& [address, disk] : cluster.archive_disks()) {
+      for (SourceIndex source = 0; source < cluster.instrument().sources.size(); ++source) {
+        for (const store::Path& file : disk->find("")) {
+          if (file.string().find(cluster.instrument().stream_of(source)) == std::string::npos)
+            continue;
+          disk->remove(file);
+          disk->sync_directory(file.parent_path());
+        }
+      }
+    }
+    world.heal();
+    world.run_for(3s);
+  }
+
+  /// What `halvard archive write-off` would order, for timing and all that it takes with it.
+  std::vector<WriteOff> orders() {
+    recount::Directories directories;
+    for (const auto& [address, disk] : cluster.archive_disks()) {
+      directories.archives.push_back({"archive", disk->after_power_cut(0)});
+    }
+    const recount::History history(cluster.instrument(), directories);
+    const std::string stream = cluster.instrument().stream_of(kTimingSource);
+    Offset end;
+    while (end < history.end(stream) && !history.find(stream, end)) ++end;
+    EXPECT_GT(end, Offset{});
+    std::vector<WriteOff> all = recount::orders_for_lost_timing(history, {{}, end}, 1, "ada");
+    // The sources' own streams were trimmed at other moments.
+    for (WriteOff& order : all) {
+      if (order.source != kTimingSource) order.pulses.end = order.pulses.end + 120;
+    }
+    return all;
+  }
+
+  void give(const std::vector<WriteOff>& all) {
+    const auto passed = [&](const Book& book) {
+      return std::ranges::all_of(all, [&](const WriteOff& one) { return book.has_passed(one); });
+    };
+    ASSERT_FALSE(cluster.await_book(passed, 2s)) << "nothing was stuck";
+    for (int tries = 0; tries < 20; ++tries) {
+      const std::unique_ptr<Link> link = operator_env.dial(cluster.leader().value());
+      link->send(root::WriteOffRequest{all});
+      if (cluster.await_book(passed, 500ms)) return;
+    }
+    FAIL() << "the orders were not carried out";
+  }
+
+  void expect_a_later_run_whole() {
+    next_run();
+    ASSERT_TRUE(cluster.finish(30s));
+    const RunSummary& last = cluster.retired().rbegin()->second;
+    EXPECT_EQ(last.audit, Audit::kEqual);
+    EXPECT_TRUE(last.lost.empty());
+    EXPECT_GT(last.exposure.pulses, 60U);
+  }
+
+  Cluster cluster{seeds_with(true, 1).front(), size_t{60} * 26,
+                  [](Instrument& instrument) { instrument.barrier_pulses = 30; }};
+  sim::World& world = cluster.world();
+  Env& operator_env = world.add_client("ada");
+};
+
+TEST_P(EveryCopyLost, OfUncountedTimingIsWrittenOffWithTheRunsInIt) {
+  for (const std::string& role : GetParam()) kill(role);
+  next_run();
+  cluster.command({.kind = Kind::kSetMask, .mask = {{1, 3}}});
+  next_run();
+  lose_the_sources_archives();
+  give(orders());
+  expect_a_later_run_whole();
+
+  ASSERT_EQ(cluster.retired().size(), 4U);
+  for (const RunId id : {1, 2, 3}) {
+    const RunSummary& run = cluster.retired().at(id);
+    EXPECT_EQ(run.audit, Audit::kImpossible) << id;
+    EXPECT_FALSE(run.lost.empty()) << id;
+    EXPECT_EQ(run.lost.contains(kTimingSource), GetParam().front() == "root") << id;
+  }
+  EXPECT_EQ(cluster.retired().at(3).plan.title, "next");
+}
+
+INSTANTIATE_TEST_SUITE_P(WhileDown, EveryCopyLost,
+                         testing::Values(std::vector<std::string>{"root"},
+                                         std::vector<std::string>{"root", "node", "worker"},
+                                         std::vector<std::string>{"node"}));
+
+TEST_F(EveryCopyLost, OfEventsWhoseBinsWereNeverSavedIsWrittenOff) {
+  const Address leader = cluster.leader().value();
+  kill("root");
+  bool losing = true;
+  world.tamper(leader, [&](Message& message) {
+    if (!losing || message.type != log::Append::kType) return;
+    if (decode<log::Append>(message.body)->segment.stream == cluster.instrument().frame_stream()) {
+      message = {log::Ping::kType, encode(log::Ping())};
+    }
+  });
+  world.restart(leader);
+  world.run_for(2s);
+  const Frame shown = cluster.arrivals().back().second;
+  ASSERT_TRUE(shown.complete);
+  kill("root");
+  losing = false;
+  lose_the_sources_archives();
+  give(orders());
+  expect_a_later_run_whole();
+
+  const RunSummary& run = cluster.retired().at(1);
+  EXPECT_EQ(run.audit, Audit::kImpossible);
+  EXPECT_TRUE(contains(run.lost.at(1), shown.window.begin));
+  const auto client = log::make_client(operator_env, cluster.logs().roster());
+  std::optional<Frame> saved;
+  const auto reader = client->read({cluster.instrument().frame_stream(), Offset{shown.seq - 1}},
+                                   [&](const log::Delivery& entry) {
+                                     if (!saved) saved = decode<Commit>(entry.head)->frame;
+                                   });
+  ASSERT_TRUE(world.run_until([&] { return saved.has_value(); }, 5s));
+  EXPECT_TRUE(saved->given_up && !saved->complete);
+}
+
+TEST_F(EveryCopyLost, OfTheLastFramesBeforeAPauseIsMadeUpForByACheckpoint) {
+  cluster.command({.kind = Kind::kCloseSource, .name = "timing"});
+  kill("source");
+  world.run_for(6s);
+  Offset end;
+  ASSERT_TRUE(
+      cluster.await_book([&](const Book& book) { return (end = book.next) > Offset{}; }, 1s));
+  kill("root");
+  world.run_for(6s);
+  kill("gateway");
+  cluster.lose_archive();
+  world.heal();
+  EXPECT_TRUE(cluster.await_book([&](const Book& book) { return book.next >= end; }, 5s));
+}
+
+}  // namespace
+}  // namespace halvard::system
