@@ -7,7 +7,6 @@
 namespace halvard::archive {
 namespace {
 
-constexpr Duration kLongestRepairRest = 1s;
 /// The scrubber reads this much, and rests this long: 10 MiB a second, or 0.9 TB a day.
 constexpr size_t kScrubBytes = size_t{1} << 20;
 constexpr Duration kScrubRest = 100ms;
@@ -18,12 +17,21 @@ constexpr size_t kLeastReadBytes = size_t{64} << 10;
 }  // namespace
 
 void Repair::advance() {
-  if (step_.waiting()) return;
+  if (work_.waiting() || std::exchange(requested_, true)) return;
+  step_.reset();
+  step_ = credit_.request([this] {
+    requested_ = false;
+    if (!start_any()) step_.reset();
+  });
+}
+
+bool Repair::start_any() {
   auto next = keepers_.upper_bound(last_stream_);
   for (size_t left = keepers_.size(); left > 0; --left, ++next) {
     if (next == keepers_.end()) next = keepers_.begin();
-    if (start(next->second)) return;
+    if (start(next->second)) return true;
   }
+  return false;
 }
 
 bool Repair::start(StreamKeeper& keeper) {
@@ -37,23 +45,18 @@ bool Repair::start(StreamKeeper& keeper) {
   cursor = {};
   if (holes.empty()) return false;
   last_stream_ = stream.name;
-  began_ = env_.now();
   cursor = holes.front().end;
-  stream.fetch(holes.front(), step_, [this, &stream, &cursor](auto entries) {
+  stream.fetch(holes.front(), work_, [this, &stream, &cursor](auto entries) {
     if (!entries || entries->empty() || !stream.admit(*entries)) return;
     cursor = entries->back().end();
     const uint64_t count = cursor - entries->front().offset;
-    step_ = stream.write(std::move(*entries), false, [this, count](const std::string& failure) {
+    work_ = stream.write(std::move(*entries), false, [this, count](const std::string& failure) {
       if (!failure.empty()) return;
       repaired_entries_ += count;
-      rest();
+      advance();
     });
   });
   return true;
-}
-
-void Repair::rest() {
-  step_ = env_.after(std::min(env_.now() - began_, kLongestRepairRest), [this] { advance(); });
 }
 
 struct Scrubber::Cursor {

@@ -1,6 +1,7 @@
 #pragma once
 
 #include "archive/stream_keeper.hpp"
+#include "runtime/background_credit.hpp"
 
 namespace halvard::archive {
 
@@ -10,24 +11,26 @@ using Keepers = std::map<std::string, StreamKeeper>;
 /// as it works, which leaves the disk and the network to live traffic.
 class Repair {
  public:
-  Repair(Env& env, Keepers& keepers) : env_(env), keepers_(keepers) {}
+  Repair(Env& env, Keepers& keepers) : keepers_(keepers), credit_(env, 0.5, 0.5) {}
 
   /// Starts if it is idle and there is work.
   void advance();
   uint64_t repaired_entries() const { return repaired_entries_; }
 
  private:
+  bool start_any();
   bool start(StreamKeeper& keeper);
-  void rest();
 
-  Env& env_;
   Keepers& keepers_;
   std::string last_stream_;
   /// Where to look next in each stream, so that a hole that cannot be filled holds up no other.
   std::map<std::string, Offset> cursors_;
-  Instant began_;
   uint64_t repaired_entries_ = 0;
-  Pending step_;
+  BackgroundCredit credit_;
+  /// A fetch and its write. While `requested_`, it has not started.
+  BackgroundCredit::Step step_;
+  bool requested_ = false;
+  Pending work_;
 };
 
 /// Reads all that an archive holds, again and again. What fails to read leaves a hole for `Repair`.

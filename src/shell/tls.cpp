@@ -19,8 +19,10 @@ namespace {
 namespace ssl = boost::asio::ssl;
 
 constexpr size_t kRecordBytes = SSL3_RT_MAX_PLAIN_LENGTH;
-/// How much is encrypted for one system call, or read ahead by one. It stays in the cache.
-constexpr size_t kBatchBytes = size_t{128} << 10;
+/// How much one system call reads ahead. It stays in the cache.
+constexpr size_t kReadAheadBytes = size_t{128} << 10;
+/// How much is encrypted for one. A piece at full rate fits, and so leaves no short packet over.
+constexpr size_t kBatchBytes = size_t{256} << 10;
 
 }  // namespace
 
@@ -83,7 +85,7 @@ TlsSession::TlsSession(ssl::context& context, int socket, Side side)
   // Messages carry their own lengths, so a cut is noticed without TLS's closing alert.
   SSL_set_options(ssl_, SSL_OP_IGNORE_UNEXPECTED_EOF | SSL_OP_NO_RENEGOTIATION);
   SSL_set_read_ahead(ssl_, 1);
-  SSL_set_default_read_buffer_len(ssl_, kBatchBytes);
+  SSL_set_default_read_buffer_len(ssl_, kReadAheadBytes);
   if (side == Side::kClient) {
     SSL_set_connect_state(ssl_);
   } else {

@@ -3,9 +3,6 @@
 namespace halvard::store {
 namespace {
 
-/// A file is thin once less than one part in this many of it is still held.
-constexpr uint64_t kThinRatio = 32;
-
 Place place_of(Offset offset, const Slot& slot) {
   return {offset, slot.reach, slot.position, slot.length};
 }
@@ -18,6 +15,7 @@ void Catalog::hold(const SegmentId& segment, const JournalFile& file, const Plac
   FileUse& use = files_.try_emplace(file.number, FileUse{file}).first->second;
   grow(use, round_up(uint64_t{place.position} + place.length, kBlockBytes));
   use.live_bytes += place.length;
+  live_bytes_ += place.length;
   ++entries_;
   const Slot slot = slot_of(file, place);
   if (const std::optional<Slot> old = segments_[segment].put(place.offset, slot)) release(*old);
@@ -68,9 +66,11 @@ std::vector<Place> Catalog::places(const SegmentId& segment, Offset from, size_t
   return places;
 }
 
-std::optional<JournalFile> Catalog::thin_file() const {
+std::optional<JournalFile> Catalog::oldest_file_under(double part) const {
   for (const auto& [number, use] : files_) {
-    if (number != unfinished_ && use.live_bytes < use.size / kThinRatio) return use.name;
+    if (number != unfinished_ &&
+        static_cast<double>(use.live_bytes) < part * static_cast<double>(use.size))
+      return use.name;
   }
   return std::nullopt;
 }
@@ -91,6 +91,7 @@ void Catalog::grow(FileUse& use, uint64_t size) {
 
 void Catalog::release(const Slot& slot) {
   --entries_;
+  live_bytes_ -= slot.length;
   files_.at(slot.file).live_bytes -= slot.length;
   if (slot.file != unfinished_) drop_if_empty(slot.file);
 }

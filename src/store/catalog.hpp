@@ -39,12 +39,14 @@ class Catalog {
   /// held, and then up to `max_bytes` or `kMaxReadEntries`.
   std::vector<Place> places(const SegmentId& segment, Offset from, size_t max_bytes) const;
 
-  /// The oldest finished file that is kept for only a few entries.
-  std::optional<JournalFile> thin_file() const;
+  /// The oldest finished file of which less than this part is held.
+  std::optional<JournalFile> oldest_file_under(double part) const;
   Contents contents_of(const JournalFile& file) const;
 
   size_t entries() const { return entries_; }
   uint64_t used_bytes() const { return used_bytes_; }
+  /// The part of that which holds no entry any more.
+  uint64_t unused_bytes() const { return used_bytes_ - live_bytes_; }
 
  private:
   struct FileUse {
@@ -65,6 +67,7 @@ class Catalog {
   std::optional<uint32_t> unfinished_;
   size_t entries_ = 0;
   uint64_t used_bytes_ = 0;
+  uint64_t live_bytes_ = 0;
 };
 
 }  // namespace halvard::store

@@ -9,6 +9,7 @@
 #include "base/error.hpp"
 #include "log/slicing.hpp"
 #include "store/catalog.hpp"
+#include "store/compactor.hpp"
 #include "store/faults.hpp"
 #include "store/journal_reader.hpp"
 #include "store/journal_writer.hpp"
@@ -26,8 +27,6 @@ constexpr uint64_t kLeftToOthersBytes = 256 * kMiB;
 /// A read waits this long at most for the writes to pause, so a busy disk serves them first.
 constexpr Duration kReadsGiveWayFor = 25ms;
 constexpr size_t kSurveyThreads = 8;
-/// A thin file is usually about to be trimmed away. Its entries are moved if it lasts this long.
-constexpr Duration kThinPatience = 2s;
 /// Longer than an archiver leaves entries in the log at the usual barrier interval.
 constexpr Duration kUntrimmedAlarm = 30s;
 
@@ -48,7 +47,11 @@ class DiskStore : public Store {
                  }),
         janitor_(options_.file_system, options_.directory, file_bytes_),
         reader_(options_, catalog_, std::bind_front(&DiskStore::later, this),
-                [this] { writer_->wait_until_idle(kReadsGiveWayFor); }) {
+                [this] { writer_->wait_until_idle(kReadsGiveWayFor); }),
+        compactor_(catalog_, reader_, std::min(kRecentBytes / 2, options_.limit_bytes / 8),
+                   [this](StoredEntry stored, Slot from) {
+                     submit({std::move(stored)}, {{}, from});
+                   }) {
     const uint32_t last = recover();
     writer_.emplace(janitor_, last + 1, file_bytes_,
                     [this](std::vector<Write> writes, Duration took, const std::string& failure) {
@@ -142,7 +145,8 @@ class DiskStore : public Store {
 
   void submit(Write write, Turn turn) {
     unsynced_bytes_ += log::weight(write.stored.entry);
-    turns_.push_back(std::move(turn));
+    write.id = ++last_write_;
+    turns_.emplace(write.id, std::move(turn));
     writer_->submit(std::move(write));
   }
 
@@ -207,15 +211,14 @@ class DiskStore : public Store {
     for (Write& write : writes) {
       auto& [segment, entry] = write.stored;
       const Offset offset = entry.offset;
-      const Turn turn = std::move(turns_.front());
-      turns_.pop_front();
+      const Turn turn = std::move(turns_.extract(write.id).mapped());
       unsynced_bytes_ -= log::weight(entry);
       const bool synced = write.status == WriteStatus::kSynced;
       if (turn.moved_from) {
         if (synced && catalog_.lies_at(segment, offset, *turn.moved_from)) {
           catalog_.hold(segment, write.file, write.place);
         }
-        --moving_;
+        compactor_.finish();
         continue;
       }
       if (synced) {
@@ -232,28 +235,8 @@ class DiskStore : public Store {
     if (options_.on_failure) options_.on_failure(failure);
   }
 
-  /// Writes the last entries of a thin file again, so that an idle stream cannot pin it.
   void compact() {
-    const Instant now = std::chrono::steady_clock::now();
-    const bool pressed = space() != Space::kPlenty;
-    if (moving_ > 0 || !failure_.empty() || (!pressed && now < next_compaction_)) return;
-    const std::optional<JournalFile> file = catalog_.thin_file();
-    if (!file || (!pressed && file->number > seen_thin_)) {
-      seen_thin_ = file ? file->number : 0;
-      next_compaction_ = now + kThinPatience;
-      return;
-    }
-    for (const auto& [segment, places] : catalog_.contents_of(*file)) move(segment, *file, places);
-  }
-
-  void move(const SegmentId& segment, const JournalFile& file, const std::vector<Place>& places) {
-    ++moving_;
-    reader_.load(segment, places, [=, this](std::vector<log::Entry> entries) {
-      moving_ += entries.size() - 1;
-      for (size_t entry = 0; entry < entries.size(); ++entry) {
-        submit({{segment, std::move(entries[entry])}}, {{}, slot_of(file, places[entry])});
-      }
-    });
+    if (failure_.empty()) compactor_.advance(space() != Space::kPlenty);
   }
 
   DiskOptions options_;
@@ -265,12 +248,10 @@ class DiskStore : public Store {
 
   Notes notes_;
   size_t unsynced_bytes_ = 0;
-  std::deque<Turn> turns_;
+  /// By the id of their write.
+  std::map<uint64_t, Turn> turns_;
+  uint64_t last_write_ = 0;
   Catalog catalog_;
-  /// The reads and writes of the compaction under way.
-  size_t moving_ = 0;
-  uint32_t seen_thin_ = 0;
-  Instant next_compaction_;
   Instant freed_at_ = std::chrono::steady_clock::now();
   std::string failure_;
   std::map<std::string, double> counters_{{"disk_corrupt_total", 0}, {"disk_torn_tails_total", 0}};
@@ -279,6 +260,7 @@ class DiskStore : public Store {
   Janitor janitor_;
   std::optional<JournalWriter> writer_;
   JournalReader reader_;
+  Compactor compactor_;
 };
 
 }  // namespace

@@ -11,6 +11,8 @@ namespace {
 constexpr Duration kRound = 100ms;
 /// A spare that no write has needed for this long is deleted.
 constexpr Duration kSpareLife = 30s;
+/// So is what a backlog leaves beyond this, since an archive on the same disk needs that room.
+constexpr uint64_t kMostSpareBytes = uint64_t{1} << 30;
 
 Instant now() {
   return std::chrono::steady_clock::now();
@@ -153,7 +155,8 @@ void Janitor::write_notes() {
 
 void Janitor::shed_spare() {
   std::unique_lock lock(mutex_);
-  if (spares_.empty() || now() - spares_.front().since < kSpareLife) return;
+  const bool too_many = spares_.size() * file_bytes_ > kMostSpareBytes;
+  if (spares_.empty() || (!too_many && now() - spares_.front().since < kSpareLife)) return;
   const Path path = spares_.front().path;
   spares_.pop_front();
   lock.unlock();

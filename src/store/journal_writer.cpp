@@ -6,7 +6,7 @@
 namespace halvard::store {
 namespace {
 
-/// A batch is written once it is this large, so that a backlog is acknowledged as it drains.
+/// A batch is about this large at most, so that a backlog is acknowledged as it drains.
 constexpr size_t kMaxBatchBytes = size_t{6} << 20;
 
 uint64_t random_salt() {
@@ -39,7 +39,7 @@ JournalWriter::~JournalWriter() {
 void JournalWriter::submit(Write write) {
   {
     const std::lock_guard lock(mutex_);
-    queue_.push_back(std::move(write));
+    queue_.push(std::move(write));
   }
   changed_.notify_one();
 }
@@ -59,7 +59,7 @@ void JournalWriter::work() {
       changed_.wait(lock, [this] { return stopping_ || !queue_.empty(); });
       if (stopping_) return;
       busy_ = true;
-      writes.swap(queue_);
+      writes = queue_.take(kMaxBatchBytes);
     }
     for (Write& write : writes) place(std::move(write));
     writes.clear();
@@ -76,14 +76,12 @@ void JournalWriter::place(Write write) {
       if (length > file_bytes_) file_->reserve(round_up(length, kBlockBytes));
       write.file = name_;
       write.place = place_of(write.stored.entry, batch_.add(payload), payload);
-      batch_bytes_ += length;
     } catch (const std::system_error& error) {
       write.status = WriteStatus::kFull;
       if (!means_full(error)) failure_ = error.what();
     }
   }
   batched_.push_back(std::move(write));
-  if (batch_bytes_ >= kMaxBatchBytes) flush();
 }
 
 void JournalWriter::flush() {
@@ -102,7 +100,6 @@ void JournalWriter::flush() {
     if (write.status == WriteStatus::kSynced)
       contents_[write.stored.segment].push_back(write.place);
   }
-  batch_bytes_ = 0;
   finished_(std::exchange(batched_, {}), std::chrono::steady_clock::now() - start, failure_);
 }
 

@@ -3,21 +3,12 @@
 #include <future>
 
 #include "store/janitor.hpp"
+#include "store/write_queue.hpp"
 
 namespace halvard::store {
 
-/// One append on its way to the disk and back.
-struct Write {
-  StoredEntry stored;
-  /// Whatever is not `kSynced` on the way in is only passed on, to keep its turn.
-  WriteStatus status = WriteStatus::kSynced;
-
-  // Filled in for those that are synced.
-  JournalFile file;
-  Place place;
-};
-
-/// Writes and syncs appends on its own thread. All that arrive during one sync share the next.
+/// Writes and syncs appends on its own thread. All that arrive during one sync share the next, if
+/// they fit.
 class JournalWriter {
  public:
   /// Called on that thread, in order. `failure` is empty until a write or sync has failed.
@@ -52,13 +43,12 @@ class JournalWriter {
   std::future<std::unique_ptr<File>> next_file_;
   Contents contents_;
   Batch batch_;
-  size_t batch_bytes_ = 0;
   std::vector<Write> batched_;
   std::string failure_;
 
   std::mutex mutex_;
   std::condition_variable changed_;
-  std::vector<Write> queue_;
+  WriteQueue queue_;
   std::condition_variable rested_;
   bool busy_ = false;
   bool stopping_ = false;

@@ -43,8 +43,8 @@ class Store {
  public:
   virtual ~Store() = default;
 
-  /// Entries may come in any order, and again. Appends finish in the order of calling, and share
-  /// syncs. The caller bounds `unsynced_bytes`.
+  /// Entries may come in any order, and again. A stream's appends finish in the order of calling,
+  /// and all share syncs. The caller bounds `unsynced_bytes`.
   virtual void append(const SegmentId& segment, log::Entry entry,
                       std::function<void(WriteStatus)> done) = 0;
   /// Consecutive entries from `from`: at least one, and then up to about `max_bytes`. Recent ones

@@ -227,6 +227,21 @@ TEST_F(StoreTest, IdleStreamsDoNotPinTrimmedFiles) {
   }
 }
 
+TEST_F(StoreTest, AStreamThatIsNotTrimmedDoesNotKeepTheOthersBytes) {
+  // It has about a ninth of each file, and in all the files are the limit.
+  const SegmentId lagging{"lagging", Epoch{1}};
+  constexpr uint64_t kRounds = 28;
+  for (uint64_t round = 0; round < kRounds; ++round) {
+    ASSERT_EQ(append(lagging, round, round + 1, kLarge), WriteStatus::kSynced);
+    ASSERT_EQ(append(kBank, 8 * round, 8 * round + 8, kLarge), WriteStatus::kSynced);
+    store->trim(kBank, Offset{8 * round + 8});
+    const uint64_t most = 2 * (round + 1) * kLarge + options.limit_bytes / 8;
+    ASSERT_TRUE(mailbox.run_until([&] { return store->used_bytes() <= most; })) << round;
+  }
+  open();
+  expect_entries(lagging, 0, kRounds, kLarge);
+}
+
 TEST_F(StoreTest, NotesSurviveARestart) {
   store->set_note("chain", Bytes::copy_of("first"));
   store->set_note("chain", Bytes::copy_of("second"));
