@@ -4,10 +4,10 @@
 
 #include "gateway/describe.hpp"
 #include "gateway/health.hpp"
+#include "gateway/instrument_service.hpp"
 #include "gateway/page.hpp"
 #include "gateway/poll.hpp"
 #include "gateway/server.hpp"
-#include "gateway/station.hpp"
 #include "instrument/spelling.hpp"
 
 namespace halvard::gateway {
@@ -25,8 +25,8 @@ class Gateway final : public Role, Site {
         health_(env, cluster),
         page_(page_directories(), urls_) {
     for (const Instrument& instrument : cluster.facility.instruments) {
-      stations_.push_back(
-          std::make_unique<Station>(env, cluster, static_cast<Site&>(*this), instrument));
+      services_.push_back(
+          std::make_unique<InstrumentService>(env, cluster, static_cast<Site&>(*this), instrument));
     }
     const cluster::Process self = cluster.facility.processes("gateway").at(index);
     name_ = self.name();
@@ -40,7 +40,7 @@ class Gateway final : public Role, Site {
                               {"gateway_requests_total", traffic.requests.load()},
                               {"gateway_refused_total", traffic.refused.load()},
                               {"sent_to_viewer_bytes_total", traffic.sent_bytes.load()}}};
-    for (const auto& station : stations_) report.parts.push_back(station->report());
+    for (const auto& service : services_) report.parts.push_back(service->report());
     return report;
   }
 
@@ -66,13 +66,13 @@ class Gateway final : public Role, Site {
                   wanted, instrument.name);
   }
 
-  Station& station_for(const Request& request) {
+  InstrumentService& service_for(const Request& request) {
     const std::vector<std::string>& path = request.path;
     if (path.size() < 3 || path[0] != "api" || path[1] != "instruments") throw not_found(request);
     std::vector<std::string_view> names;
-    for (const auto& station : stations_) {
-      names.emplace_back(station->instrument().name);
-      if (names.back() == path[2]) return *station;
+    for (const auto& service : services_) {
+      names.emplace_back(service->instrument().name);
+      if (names.back() == path[2]) return *service;
     }
     const std::string name = path[2].substr(0, kMaxNameLength);
     throw Refusal(Status::kNotFound, "there is no instrument '{}'{}", name,
@@ -84,9 +84,9 @@ class Gateway final : public Role, Site {
             fmt::to_string(fmt::join(request.path, "/"))};
   }
 
-  std::function<void(std::shared_ptr<Upgrade>)> door_for(const Request& request) override {
+  std::function<void(std::shared_ptr<Upgrade>)> admitter_for(const Request& request) override {
     if (request.path.size() != 4 || request.path[3] != "live") throw not_found(request);
-    return std::bind_front(&Station::admit, &station_for(request));
+    return std::bind_front(&InstrumentService::admit, &service_for(request));
   }
 
   Work handle(const Request& request, Respond respond) override {
@@ -103,32 +103,32 @@ class Gateway final : public Role, Site {
     if (path.size() == 2 && path[1] == "cluster") {
       return overview(identify(request.token), respond);
     }
-    return read(station_for(request), request, std::move(respond));
+    return read(service_for(request), request, std::move(respond));
   }
 
-  Work read(Station& station, const Request& request, Respond respond) {
-    const Instrument& instrument = station.instrument();
+  Work read(InstrumentService& service, const Request& request, Respond respond) {
+    const Instrument& instrument = service.instrument();
     require(Right::kWatch, request.token, instrument);
     const std::vector<std::string>& path = request.path;
     const std::string what = path.size() > 3 ? path[3] : "";
     if (path.size() == 5 && what == "histograms") {
-      return station.desk().picture(path[4], request, std::move(respond));
+      return service.requests().picture(path[4], request, std::move(respond));
     }
     if (path.size() == 5 && what == "runs") {
       if (const auto id = parse_number<RunId>(path[4]))
-        return station.desk().run(*id, request, std::move(respond));
+        return service.requests().run(*id, request, std::move(respond));
     }
     if (path.size() > 4) throw not_found(request);
     if (what == "ticket") {
       require(Right::kSteer, request.token, instrument);
-      return station.desk().ticket(request, std::move(respond));
+      return service.requests().ticket(request, std::move(respond));
     }
-    if (what == "runs") return station.desk().runs(request, std::move(respond));
+    if (what == "runs") return service.requests().runs(request, std::move(respond));
     if (what == "frames") {
-      const auto poll = [request](Env& env, Stage& stage, const Respond& finish) {
-        return poll_frames(env, stage, request, finish);
+      const auto poll = [request](Env& env, LiveState& live, const Respond& finish) {
+        return poll_frames(env, live, request, finish);
       };
-      return station.serve(poll, std::move(respond));
+      return service.serve(poll, std::move(respond));
     }
     if (what == "health") {
       return health_.describe(instrument.name,
@@ -136,13 +136,13 @@ class Gateway final : public Role, Site {
     }
     if (what == "state") {
       // The state says why the log is stuck, so it is given even if the log cannot confirm it.
-      const auto state = [](Env& /*env*/, Stage& stage, const Respond& finish) {
-        const auto give = [&stage, finish](const std::string& /*doubt*/) {
-          finish(json_response(stage.state()));
+      const auto state = [](Env& /*env*/, LiveState& live, const Respond& finish) {
+        const auto give = [&live, finish](const std::string& /*doubt*/) {
+          finish(json_response(live.state()));
         };
-        return stage.confirm(false, give, Stage::Awaited::kRuns);
+        return live.confirm(false, give, LiveState::Awaited::kRuns);
       };
-      return station.serve(state, std::move(respond));
+      return service.serve(state, std::move(respond));
     }
     if (!what.empty()) throw not_found(request);
     respond(json_response(description(instrument, identify(request.token))));
@@ -166,8 +166,8 @@ class Gateway final : public Role, Site {
              {"user", principal.name.empty() ? Json() : Json(principal.name)},
              {"instruments", Json::array()}});
     const auto asking = std::make_shared<std::vector<Work>>();
-    for (const auto& station : stations_) {
-      if (!principal.may(Right::kWatch, station->instrument().name)) continue;
+    for (const auto& service : services_) {
+      if (!principal.may(Right::kWatch, service->instrument().name)) continue;
       answer->at("instruments").push_back(nullptr);
       const auto fill_in = [answer, respond, index = asking->size()](Json overview) {
         Json& all = answer->at("instruments");
@@ -176,25 +176,25 @@ class Gateway final : public Role, Site {
           respond(json_response(*answer));
         }
       };
-      asking->push_back(station->describe(&Stage::overview, fill_in));
+      asking->push_back(service->describe(&LiveState::overview, fill_in));
     }
     if (asking->empty()) respond(json_response(*answer));
     return asking;
   }
 
   Work command(const Request& request, Respond respond) {
-    Station& station = station_for(request);
+    InstrumentService& service = service_for(request);
     if (request.method != "POST") throw Refusal(Status::kWrongMethod, "a command needs POST");
-    const Instrument& instrument = station.instrument();
+    const Instrument& instrument = service.instrument();
     require(Right::kSteer, request.token, instrument);
-    return station.desk().command(request.body, identify(request.token), std::move(respond));
+    return service.requests().command(request.body, identify(request.token), std::move(respond));
   }
 
   Work metrics(const Request& request, Respond respond) {
     const shell::Principal principal = identify(request.token);
     std::vector<std::string> instruments;
-    for (const auto& station : stations_) {
-      const std::string& name = station->instrument().name;
+    for (const auto& service : services_) {
+      const std::string& name = service->instrument().name;
       if (principal.may(Right::kWatch, name)) instruments.push_back(name);
     }
     if (instruments.empty()) throw Refusal(Status::kForbidden, "metrics need the right to watch");
@@ -210,7 +210,7 @@ class Gateway final : public Role, Site {
   bool exposed_;
   Health health_;
   Page page_;
-  std::vector<std::unique_ptr<Station>> stations_;
+  std::vector<std::unique_ptr<InstrumentService>> services_;
   std::unique_ptr<Server> server_;
 };
 

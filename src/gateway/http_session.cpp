@@ -26,8 +26,8 @@ std::string token_of(const HttpRequest& message) {
 
 class HttpSession final : public Session {
  public:
-  HttpSession(Hall& hall, const SiteCheck& check, client::Stream stream)
-      : Session(hall), check_(check), stream_(std::move(stream)) {}
+  HttpSession(SessionGroup& group, const SiteCheck& check, client::Stream stream)
+      : Session(group), check_(check), stream_(std::move(stream)) {}
 
   void start() {
     close_after(kRequestTime);
@@ -67,7 +67,7 @@ class HttpSession final : public Session {
   void read_body() {
     if (parser_->is_done()) return serve();
     const bool large = parser_->content_length().value_or(kMaxBodyBytes) > kMaxAnonymousBodyBytes;
-    if (large && !hall().site.is_valid(token_of(parser_->get()))) {
+    if (large && !group().site.is_valid(token_of(parser_->get()))) {
       return send(error_response(Status::kUnauthorised, "a body this large needs a valid token"));
     }
     http::async_read(stream_, buffer_, *parser_, parsed([this] { serve(); }));
@@ -103,7 +103,7 @@ class HttpSession final : public Session {
     const std::string origin(message[http::field::origin]);
     check_.check(std::string(message[http::field::host]), origin);
     origin_ = origin;
-    if (!requests_.take(hall().env.now())) {
+    if (!requests_.take(group().env.now())) {
       throw Refusal(Status::kTooManyRequests, "over {} requests a second", kRequestsPerSecond);
     }
     keep_alive_ = message.keep_alive();
@@ -119,7 +119,7 @@ class HttpSession final : public Session {
                                {"Access-Control-Max-Age", "600"}}});
     }
     if (!boost::beast::websocket::is_upgrade(message)) return await(request);
-    const auto door = hall().site.door_for(request);
+    const auto door = group().site.admitter_for(request);
     door(std::make_shared<Upgrade>(Upgrade{std::move(stream_).loosen(), std::move(message),
                                            request.token, count_connection(traffic())}));
     close();
@@ -130,9 +130,9 @@ class HttpSession final : public Session {
     auto [handle, respond] =
         Pending::guard(std::function([this](Response response) { send(std::move(response)); }));
     answering_ = std::move(handle);
-    work_ = hall().site.handle(request, std::move(respond));
+    work_ = group().site.handle(request, std::move(respond));
     if (!answering_.waiting()) return;
-    overdue_ = hall().env.after(kAnswerTime, [this] {
+    overdue_ = group().env.after(kAnswerTime, [this] {
       send(error_response(Status::kUnavailable, "the frames for this did not come from the log"));
     });
     // A caller that hangs up frees what its request holds.
@@ -210,9 +210,9 @@ class HttpSession final : public Session {
 
 }  // namespace
 
-void start_http_session(Hall& hall, const SiteCheck& check, client::Stream stream) {
-  const auto session = std::make_shared<HttpSession>(hall, check, std::move(stream));
-  hall.sessions.insert(session);
+void start_http_session(SessionGroup& group, const SiteCheck& check, client::Stream stream) {
+  const auto session = std::make_shared<HttpSession>(group, check, std::move(stream));
+  group.sessions.insert(session);
   session->start();
 }
 

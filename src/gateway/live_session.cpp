@@ -17,8 +17,8 @@ constexpr Duration kCheckInterval = 1s;
 
 class LiveSession final : public Session {
  public:
-  LiveSession(Hall& hall, client::Stream stream, std::string token, Stage& stage)
-      : Session(hall), socket_(std::move(stream)), token_(std::move(token)), stage_(stage) {
+  LiveSession(SessionGroup& group, client::Stream stream, std::string token, LiveState& live)
+      : Session(group), socket_(std::move(stream)), token_(std::move(token)), live_(live) {
     socket_.read_message_max(kMaxSocketMessageBytes);
     socket_.auto_fragment(false);
     ++traffic().viewers;
@@ -51,7 +51,7 @@ class LiveSession final : public Session {
     try {
       if (free_messages_ > 0) {
         --free_messages_;
-      } else if (!messages_.take(hall().env.now())) {
+      } else if (!messages_.take(group().env.now())) {
         throw Refusal(Status::kTooManyRequests, "over {} messages a second", kRequestsPerSecond);
       }
       const Json message = parse_json(text);
@@ -68,10 +68,10 @@ class LiveSession final : public Session {
     }
     const Fields fields(message, "subscribe", {"type", "token", "after", "bytes_per_s"});
     token_ = fields.get("token", token_);
-    hall().site.require(Right::kWatch, token_, stage_.instrument());
+    group().site.require(Right::kWatch, token_, live_.instrument());
     const double bytes_per_s = fields.get("bytes_per_s", kPictureBytesPerSecond);
     if (bytes_per_s <= 0) throw Refusal(Status::kBadRequest, "'bytes_per_s' must be above 0");
-    viewer_.emplace(hall().env, stage_, fields.maybe<uint64_t>("after"), bytes_per_s,
+    viewer_.emplace(group().env, live_, fields.maybe<uint64_t>("after"), bytes_per_s,
                     [this] { pump(); });
     stay_open();
   }
@@ -79,7 +79,7 @@ class LiveSession final : public Session {
   /// The viewer is kept until the connection closes, because this may run inside its callback.
   void end(const Refusal& refusal) {
     ending_ = true;
-    last_words_ = Outgoing{error_message(std::nullopt, refusal.status(), refusal.what())};
+    last_message_ = Outgoing{error_message(std::nullopt, refusal.status(), refusal.what())};
     ++traffic().refused;
     close_after(1s);
   }
@@ -88,7 +88,7 @@ class LiveSession final : public Session {
     checked_ = now;
     if (sending_ && now - sending_since_ > kStuckTime) return close_after(0s);
     try {
-      hall().site.require(Right::kWatch, token_, stage_.instrument());
+      group().site.require(Right::kWatch, token_, live_.instrument());
       if (viewer_) viewer_->check();
     } catch (const Refusal& refusal) {
       end(refusal);
@@ -96,10 +96,10 @@ class LiveSession final : public Session {
   }
 
   void pump() {
-    const Instant now = hall().env.now();
+    const Instant now = group().env.now();
     if (!ending_ && now - checked_ > kCheckInterval) check(now);
     if (sending_) return;
-    sending_ = ending_ ? std::exchange(last_words_, std::nullopt) : viewer_->next();
+    sending_ = ending_ ? std::exchange(last_message_, std::nullopt) : viewer_->next();
     if (!sending_) return;
     sending_since_ = now;
     const std::optional<uint32_t>& view = sending_->picture_of;
@@ -113,13 +113,13 @@ class LiveSession final : public Session {
 
   void on_sent() {
     sending_.reset();
-    if (!ending_ || last_words_) return pump();
+    if (!ending_ || last_message_) return pump();
     socket_.async_close(websocket::close_code::policy_error, then([this] { close(); }));
   }
 
   websocket::stream<client::Stream, false> socket_;
   std::string token_;
-  Stage& stage_;
+  LiveState& live_;
   boost::beast::flat_buffer inbox_;
   Allowance messages_{kRequestsPerSecond, kRequestsPerSecond};
   /// One for each picture's acknowledgement.
@@ -129,32 +129,33 @@ class LiveSession final : public Session {
   Instant sending_since_;
   Instant checked_;
   bool ending_ = false;
-  std::optional<Outgoing> last_words_;
+  std::optional<Outgoing> last_message_;
 };
 
-class LiveAudience final : public Audience {
+class LiveSockets final : public ViewerSockets {
  public:
-  LiveAudience(shell::RealEnv& env, Site& site, Stage& stage)
-      : io_(env.io()), stage_(stage), hall_{.env = env, .site = site} {}
+  LiveSockets(shell::RealEnv& env, Site& site, LiveState& live)
+      : io_(env.io()), live_(live), group_{.env = env, .site = site} {}
 
   void admit(Upgrade& upgrade) override {
     const auto session = std::make_shared<LiveSession>(
-        hall_, client::Stream(io_, std::move(upgrade.stream)), upgrade.token, stage_);
+        group_, client::Stream(io_, std::move(upgrade.stream)), upgrade.token, live_);
     upgrade.counted.reset();
-    hall_.sessions.insert(session);
+    group_.sessions.insert(session);
     session->start(upgrade.request);
   }
 
  private:
   asio::io_context& io_;
-  Stage& stage_;
-  Hall hall_;
+  LiveState& live_;
+  SessionGroup group_;
 };
 
 }  // namespace
 
-std::unique_ptr<Audience> make_audience(shell::RealEnv& env, Site& site, Stage& stage) {
-  return std::make_unique<LiveAudience>(env, site, stage);
+std::unique_ptr<ViewerSockets> make_viewer_sockets(shell::RealEnv& env, Site& site,
+                                                   LiveState& live) {
+  return std::make_unique<LiveSockets>(env, site, live);
 }
 
 }  // namespace halvard::gateway

@@ -83,8 +83,8 @@ class Poll {
 
 }  // namespace
 
-Work poll_frames(Env& env, Stage& stage, const Request& request, const Respond& respond) {
-  Feed& feed = stage.feed();
+Work poll_frames(Env& env, LiveState& live, const Request& request, const Respond& respond) {
+  Feed& feed = live.feed();
   const Json query = query_as_json(request, {});
   const Fields fields(query, "the query", {"last", "stale", "after", "wait"});
   if (const auto last = fields.maybe<size_t>("last")) {
@@ -92,7 +92,7 @@ Work poll_frames(Env& env, Stage& stage, const Request& request, const Respond& 
       respond(doubt.empty() ? last_frames(feed, count)
                             : error_response(Status::kUnavailable, doubt));
     };
-    return stage.confirm(fields.get("stale", false), done);
+    return live.confirm(fields.get("stale", false), done);
   }
   const double wait = std::clamp(fields.get("wait", 0.0), 0.0, kMaxWaitSeconds);
   return std::make_shared<Poll>(env, feed, fields.maybe<uint64_t>("after"),

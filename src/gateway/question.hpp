@@ -1,6 +1,6 @@
 #pragma once
 
-// What passes between the thread that serves viewers and an instrument's studio.
+// What passes between the thread that serves viewers and an instrument's query engine.
 
 #include <functional>
 #include <memory>
@@ -66,8 +66,8 @@ struct Answer {
 /// Calls back once with the answer, unless the handle is dropped first.
 using Ask = std::function<std::shared_ptr<void>(Question, std::function<void(Answer)>)>;
 
-/// What a studio knows of its instrument just now.
-struct Standing {
+/// What a query engine knows of its instrument just now.
+struct EngineStatus {
   uint64_t seq = 0;
   Pulse published;
   /// How many windows are partial, and what the oldest of them lacks.

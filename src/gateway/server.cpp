@@ -19,7 +19,7 @@ class Listener final : public Server {
  public:
   Listener(shell::RealEnv& env, const shell::Route& route, bool secure, SiteCheck check, Site& site)
       : check_(std::move(check)),
-        hall_{.env = env, .site = site},
+        group_{.env = env, .site = site},
         tls_(secure ? &env.https_server_context() : nullptr),
         acceptor_(env.io()) {
     try {
@@ -39,7 +39,7 @@ class Listener final : public Server {
         Pending::guard(std::function([this](error_code error, tcp::socket* socket) {
           if (error) {
             // Out of descriptors, most likely.
-            accepting_ = hall_.env.after(100ms, [this] { accept(); });
+            accepting_ = group_.env.after(100ms, [this] { accept(); });
             return;
           }
           admit(std::move(*socket));
@@ -54,10 +54,10 @@ class Listener final : public Server {
   void admit(tcp::socket socket) {
     // After a pause thousands may be queued, and a handshake with each would hold up the live ones.
     if (tls_ != nullptr && hung_up(socket.native_handle())) return;
-    if (hall_.site.traffic.connections < kMaxConnections) {
-      return start_http_session(hall_, check_, client::Stream(std::move(socket), tls_));
+    if (group_.site.traffic.connections < kMaxConnections) {
+      return start_http_session(group_, check_, client::Stream(std::move(socket), tls_));
     }
-    ++hall_.site.traffic.refused;
+    ++group_.site.traffic.refused;
     if (tls_ != nullptr) return;
     const std::string answer = fmt::format(
         "HTTP/1.1 503 Service Unavailable\r\nConnection: close\r\n\r\n"
@@ -70,7 +70,7 @@ class Listener final : public Server {
   }
 
   SiteCheck check_;
-  Hall hall_;
+  SessionGroup group_;
   asio::ssl::context* tls_;
   tcp::acceptor acceptor_;
   Pending accepting_;

@@ -6,7 +6,7 @@
 #include <string>
 
 #include "gateway/http.hpp"
-#include "gateway/stage.hpp"
+#include "gateway/live_state.hpp"
 #include "shell/real_env.hpp"
 
 namespace halvard::gateway {
@@ -29,10 +29,10 @@ class Site {
   virtual ~Site() = default;
 
   virtual Work handle(const Request& request, Respond respond) = 0;
-  /// The way to the audience that a WebSocket opened with this request belongs to.
-  virtual std::function<void(std::shared_ptr<Upgrade>)> door_for(const Request& request) = 0;
+  /// What takes over a WebSocket that is opened with this request.
+  virtual std::function<void(std::shared_ptr<Upgrade>)> admitter_for(const Request& request) = 0;
   virtual bool is_valid(const std::string& token) = 0;
-  /// Called on the audiences' threads too.
+  /// Called on the WebSockets' threads too.
   virtual void require(Right right, const std::string& token, const Instrument& instrument) = 0;
 
   Traffic traffic;
@@ -48,13 +48,14 @@ class Server {
 std::unique_ptr<Server> make_server(shell::RealEnv& env, const shell::Route& route, bool secure,
                                     SiteCheck check, Site& site);
 
-/// The WebSockets of one stage's viewers, on that stage's thread. Destroying it ends them.
-class Audience {
+/// The WebSockets of one instrument, on its live state's thread. Destroying it ends them.
+class ViewerSockets {
  public:
-  virtual ~Audience() = default;
+  virtual ~ViewerSockets() = default;
   virtual void admit(Upgrade& upgrade) = 0;
 };
 
-std::unique_ptr<Audience> make_audience(shell::RealEnv& env, Site& site, Stage& stage);
+std::unique_ptr<ViewerSockets> make_viewer_sockets(shell::RealEnv& env, Site& site,
+                                                   LiveState& live);
 
 }  // namespace halvard::gateway

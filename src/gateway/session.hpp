@@ -14,9 +14,9 @@ namespace halvard::gateway {
 
 class Session;
 
-/// What the connections of one server or audience share. Destroying it closes them.
-struct Hall {
-  ~Hall();
+/// What the connections of one thread share. Destroying it closes them.
+struct SessionGroup {
+  ~SessionGroup();
 
   Env& env;
   Site& site;
@@ -34,7 +34,8 @@ inline std::shared_ptr<void> count_connection(Traffic& traffic) {
 /// has gone, so every handler first looks at `closed`.
 class Session : public std::enable_shared_from_this<Session> {
  public:
-  explicit Session(Hall& hall) : hall_(hall), counted_(count_connection(hall.site.traffic)) {}
+  explicit Session(SessionGroup& group)
+      : group_(group), counted_(count_connection(group.site.traffic)) {}
   virtual ~Session() = default;
 
   void close() {
@@ -44,33 +45,33 @@ class Session : public std::enable_shared_from_this<Session> {
     resting_.cancel();
     release();
     counted_.reset();
-    hall_.sessions.erase(self);
+    group_.sessions.erase(self);
   }
 
  protected:
   /// Closes the socket, and lets go of everything that belongs to the server.
   virtual void release() = 0;
 
-  Hall& hall() { return hall_; }
-  Traffic& traffic() { return hall_.site.traffic; }
+  SessionGroup& group() { return group_; }
+  Traffic& traffic() { return group_.site.traffic; }
   bool closed() const { return closed_; }
   void close_after(Duration delay) {
-    deadline_ = hall_.env.after(delay, [this] { close(); });
+    deadline_ = group_.env.after(delay, [this] { close(); });
   }
   void stay_open() { deadline_.cancel(); }
 
   /// Runs `work`, which a caller asked for, and notes what it cost.
   void metered(const std::function<void()>& work) {
-    const Instant began = hall_.env.now();
+    const Instant began = group_.env.now();
     work();
-    const Instant now = hall_.env.now();
-    rested_ = now + hall_.pacer.charge(began, now);
+    const Instant now = group_.env.now();
+    rested_ = now + group_.pacer.charge(began, now);
   }
   /// Calls `next` when it is this connection's turn again.
   void after_rest(const std::function<void()>& next) {
-    const Duration rest = rested_ - hall_.env.now();
+    const Duration rest = rested_ - group_.env.now();
     if (rest <= Duration()) return next();
-    resting_ = hall_.env.after(rest, next);
+    resting_ = group_.env.after(rest, next);
   }
 
   /// A completion handler that closes on an error, and otherwise calls `next` if still open.
@@ -83,7 +84,7 @@ class Session : public std::enable_shared_from_this<Session> {
   }
 
  private:
-  Hall& hall_;
+  SessionGroup& group_;
   std::shared_ptr<void> counted_;
   bool closed_ = false;
   Pending deadline_;
@@ -91,7 +92,7 @@ class Session : public std::enable_shared_from_this<Session> {
   Pending resting_;
 };
 
-inline Hall::~Hall() {
+inline SessionGroup::~SessionGroup() {
   while (!sessions.empty()) (*sessions.begin())->close();
 }
 
@@ -105,7 +106,7 @@ struct Upgrade {
   std::shared_ptr<void> counted;
 };
 
-void start_http_session(Hall& hall, const SiteCheck& check, client::Stream stream);
+void start_http_session(SessionGroup& group, const SiteCheck& check, client::Stream stream);
 
 /// Whether the peer has closed its end, though some of its bytes may be unread.
 bool hung_up(int socket);

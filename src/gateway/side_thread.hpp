@@ -6,7 +6,7 @@
 #include <thread>
 
 #include "cluster/cluster.hpp"
-#include "gateway/courier.hpp"
+#include "gateway/callback_queue.hpp"
 #include "shell/real_env.hpp"
 
 namespace halvard::gateway {
@@ -57,8 +57,8 @@ class SideThread {
  private:
   uint64_t calls_ = 0;
   shell::RealEnv env_;
-  std::shared_ptr<Courier> outward_;
-  std::shared_ptr<Courier> homeward_;
+  std::shared_ptr<CallbackQueue> outward_;
+  std::shared_ptr<CallbackQueue> homeward_;
   /// Only for the side thread.
   std::map<uint64_t, Handle> running_;
   std::thread thread_;

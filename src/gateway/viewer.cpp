@@ -21,12 +21,12 @@ Bytes error_message(std::optional<uint32_t> view, Status status, std::string_vie
       .body;
 }
 
-Viewer::Viewer(Env& env, Stage& stage, std::optional<uint64_t> after, double picture_bytes_per_s,
+Viewer::Viewer(Env& env, LiveState& live, std::optional<uint64_t> after, double picture_bytes_per_s,
                std::function<void()> on_more)
     : env_(env),
-      stage_(stage),
+      live_(live),
       on_more_(std::move(on_more)),
-      cursor_(stage.feed(), after, [this] { on_more_(); }),
+      cursor_(live.feed(), after, [this] { on_more_(); }),
       picture_bytes_(picture_bytes_per_s, picture_bytes_per_s / 2) {}
 
 void Viewer::receive(const Json& message) {
@@ -58,7 +58,7 @@ void Viewer::set_view(uint32_t id, const Json* json) {
   if (views_.size() >= kMaxViewsPerViewer) {
     throw Refusal(Status::kTooManyRequests, "a viewer may have {} views", kMaxViewsPerViewer);
   }
-  views_.emplace(id, Watched{.view = parse_view(stage_.instrument(), *json)});
+  views_.emplace(id, Watched{.view = parse_view(live_.instrument(), *json)});
 }
 
 std::optional<Outgoing> Viewer::next() {
@@ -69,27 +69,28 @@ std::optional<Outgoing> Viewer::next() {
     return text_message({{"type", "rewound"}, {"seq", cursor_.position().value_or(0)}});
   // A first state goes before any backlog of frames, and later ones after it.
   if (beat_ == 0) {
-    if (auto bulletin = next_bulletin()) return bulletin;
+    if (auto state_message = next_state()) return state_message;
   }
   if (auto frame = cursor_.take()) return Outgoing{.body = std::move(*frame)};
-  if (auto bulletin = next_bulletin()) return bulletin;
+  if (auto state_message = next_state()) return state_message;
   if (errors_.empty()) return next_picture();
   Outgoing error{.body = std::move(errors_.front())};
   errors_.pop_front();
   return error;
 }
 
-std::optional<Outgoing> Viewer::next_bulletin() {
-  const Stage::Bulletin& bulletin = stage_.bulletin();
-  if (std::exchange(beat_, bulletin.beat) == bulletin.beat) return std::nullopt;
-  const bool changed = std::exchange(edition_, bulletin.edition) != bulletin.edition;
-  if (changed || bulletin.json.size() <= kMaxRepeatedStateBytes) return Outgoing{bulletin.json};
+std::optional<Outgoing> Viewer::next_state() {
+  const LiveState::StateMessage& state_message = live_.state_message();
+  if (std::exchange(beat_, state_message.beat) == state_message.beat) return std::nullopt;
+  const bool changed = std::exchange(version_, state_message.version) != state_message.version;
+  if (changed || state_message.json.size() <= kMaxRepeatedStateBytes)
+    return Outgoing{state_message.json};
   return text_message({{"type", "beat"}});
 }
 
 std::optional<Outgoing> Viewer::next_picture() {
   // A gateway that is behind what the viewer has seen elsewhere shows it nothing.
-  const Feed& feed = stage_.feed();
+  const Feed& feed = live_.feed();
   if (!feed.located() || cursor_.position().value_or(0) > feed.newest()) return std::nullopt;
   auto view = views_.upper_bound(last_view_);
   for (size_t tried = 0; tried < views_.size(); ++tried, ++view) {
@@ -110,21 +111,21 @@ std::optional<Outgoing> Viewer::next_picture() {
 
 std::optional<Outgoing> Viewer::picture_of(uint32_t id, Watched& watched) {
   if (watched.unacknowledged >= kPicturesAhead) return std::nullopt;
-  const uint64_t newest = stage_.feed().newest();
+  const uint64_t newest = live_.feed().newest();
   if (auto view = std::exchange(watched.view, std::nullopt)) {
-    watched.seat =
-        std::make_unique<Gallery::Seat>(stage_.gallery(), std::move(*view), newest, on_more_);
+    watched.subscription = std::make_unique<SharedViews::Subscription>(
+        live_.shared_views(), std::move(*view), newest, on_more_);
   }
-  const Answer* answer = watched.seat->peek(newest);
+  const Answer* answer = watched.subscription->peek(newest);
   if (answer == nullptr || answer->seq > cursor_.position().value_or(0)) return std::nullopt;
   if (answer->status != Status::kOk) {
-    watched.seat->pop();
+    watched.subscription->pop();
     return Outgoing{error_message(id, answer->status, answer->body.text())};
   }
   if (!picture_bytes_.take(env_.now(), static_cast<double>(answer->body.size()))) {
     return std::nullopt;
   }
-  watched.seat->pop();
+  watched.subscription->pop();
   ++watched.unacknowledged;
   return Outgoing{answer->body, id};
 }

@@ -7,7 +7,7 @@
 #include <optional>
 
 #include "gateway/limits.hpp"
-#include "gateway/stage.hpp"
+#include "gateway/live_state.hpp"
 
 namespace halvard::gateway {
 
@@ -26,7 +26,7 @@ Bytes error_message(std::optional<uint32_t> view, Status status, std::string_vie
 class Viewer {
  public:
   /// `on_more` says that `next` may have something. It must not destroy the viewer.
-  Viewer(Env& env, Stage& stage, std::optional<uint64_t> after, double picture_bytes_per_s,
+  Viewer(Env& env, LiveState& live, std::optional<uint64_t> after, double picture_bytes_per_s,
          std::function<void()> on_more);
 
   /// These two throw a `Refusal` if the connection should end.
@@ -36,24 +36,24 @@ class Viewer {
 
  private:
   struct Watched {
-    /// Until it has a seat.
+    /// Until it has a subscription.
     std::optional<View> view;
-    std::unique_ptr<Gallery::Seat> seat;
+    std::unique_ptr<SharedViews::Subscription> subscription;
     uint32_t unacknowledged = 0;
   };
 
   void set_view(uint32_t id, const Json* json);
-  std::optional<Outgoing> next_bulletin();
+  std::optional<Outgoing> next_state();
   std::optional<Outgoing> next_picture();
   std::optional<Outgoing> picture_of(uint32_t id, Watched& watched);
 
   Env& env_;
-  Stage& stage_;
+  LiveState& live_;
   std::function<void()> on_more_;
   Feed::Cursor cursor_;
   bool greeted_ = false;
   uint64_t beat_ = 0;
-  uint64_t edition_ = 0;
+  uint64_t version_ = 0;
   std::map<uint32_t, Watched> views_;
   /// Views take turns, starting after this one.
   uint32_t last_view_ = 0;

@@ -37,9 +37,9 @@ class HandFedGateway final : log::Client, Site {
         port_(tcp::acceptor(env.io(), {boost::asio::ip::make_address(host), 0})
                   .local_endpoint()
                   .port()),
-        stage_(env, *this, toy(), std::bind_front(&HandFedGateway::paint, this),
-               [](const auto& /*done*/) { return nullptr; }),
-        audience_(make_audience(env, *this, stage_)),
+        live_(env, *this, toy(), std::bind_front(&HandFedGateway::paint, this),
+              [](const auto& /*done*/) { return nullptr; }),
+        sockets_(make_viewer_sockets(env, *this, live_)),
         server_(make_server(env, {.host = host, .port = port_}, true, SiteCheck({url()}), *this)) {}
 
   std::string url() const { return fmt::format("https://{}:{}", host_, port_); }
@@ -48,7 +48,7 @@ class HandFedGateway final : log::Client, Site {
 
   /// Until this is called, the gateway says that its bins are behind.
   void catch_up(uint64_t seq) {
-    stage_.set_standing({.seq = seq, .settings = std::make_shared<Settings>(toy().settings)});
+    live_.set_status({.seq = seq, .settings = std::make_shared<Settings>(toy().settings)});
   }
 
   /// The gateway takes the stream to have ended before its first fresh frame.
@@ -97,9 +97,9 @@ class HandFedGateway final : log::Client, Site {
     respond(json_response(request.path));
     return nullptr;
   }
-  std::function<void(std::shared_ptr<Upgrade>)> door_for(const Request& /*request*/) override {
+  std::function<void(std::shared_ptr<Upgrade>)> admitter_for(const Request& /*request*/) override {
     ++subscriptions_;
-    return [this](const std::shared_ptr<Upgrade>& upgrade) { audience_->admit(*upgrade); };
+    return [this](const std::shared_ptr<Upgrade>& upgrade) { sockets_->admit(*upgrade); };
   }
   bool is_valid(const std::string& token) override { return token == "secret"; }
   void require(Right /*right*/, const std::string& token,
@@ -113,8 +113,8 @@ class HandFedGateway final : log::Client, Site {
   size_t subscriptions_ = 0;
   std::function<void(log::Delivery)> on_entry_;
   std::map<std::string, std::function<void(Offset)>> on_bounds_;
-  Stage stage_;
-  std::unique_ptr<Audience> audience_;
+  LiveState live_;
+  std::unique_ptr<ViewerSockets> sockets_;
   std::unique_ptr<Server> server_;
 };
 

@@ -5,51 +5,51 @@
 #include <vector>
 
 #include "gateway/feed.hpp"
-#include "gateway/gallery.hpp"
 #include "gateway/order_feed.hpp"
+#include "gateway/shared_views.hpp"
 #include "gateway/stall.hpp"
 
 namespace halvard::gateway {
 
 /// All that viewers see of one instrument, on the thread that serves its WebSockets.
-class Stage {
+class LiveState {
  public:
   /// Surveys the processes that could be why no frames come.
   using Diagnose = std::function<std::shared_ptr<void>(std::function<void(cluster::Survey)>)>;
 
   /// The state as sent to viewers. `beat` rises with every heartbeat, and `edition` whenever more
   /// has changed than the running totals.
-  struct Bulletin {
+  struct StateMessage {
     Bytes json;
     uint64_t beat = 0;
-    uint64_t edition = 0;
+    uint64_t version = 0;
   };
 
   /// What `confirm` waits for: each includes the one before.
   enum class Awaited : uint8_t { kFrames, kOrders, kRuns };
 
-  Stage(Env& env, log::Client& log, const Instrument& instrument, Ask ask, Diagnose diagnose);
+  LiveState(Env& env, log::Client& log, const Instrument& instrument, Ask ask, Diagnose diagnose);
 
   /// From now on, answers include the commands that were answered before they were asked for.
-  /// `on_orders` must pass them to the studio, ahead of any later question.
+  /// `on_orders` must pass them to the query engine, ahead of any later question.
   void follow_orders(log::Client& log, std::function<void(const Orders&)> on_orders);
-  /// Takes the studio's news.
-  void set_standing(Standing standing);
+  /// Takes the query engine's news.
+  void set_status(EngineStatus status);
 
   const Instrument& instrument() const { return instrument_; }
   Feed& feed() { return feed_; }
-  Gallery& gallery() { return gallery_; }
+  SharedViews& shared_views() { return shared_views_; }
   /// Calls back once the feed has every frame that any gateway has shown by now, or else with the
   /// cause of its doubt. If `stale` will do, it calls back from inside this call.
   std::shared_ptr<void> confirm(bool stale, std::function<void(std::string doubt)> done,
                                 Awaited awaited = Awaited::kFrames);
-  /// Asks the studio, after `confirm`.
+  /// Asks the query engine, after `confirm`.
   std::shared_ptr<void> ask(Question question, std::function<void(Answer)> done);
 
   // Calling any of the next three keeps the diagnosis of a stall going.
 
-  /// Empty until the studio has caught up, or has been given time to.
-  const Bulletin& bulletin();
+  /// Empty until the query engine has caught up, or has been given time to.
+  const StateMessage& state_message();
   Json state();
   Json overview();
 
@@ -72,13 +72,13 @@ class Stage {
   Diagnose diagnose_;
   Feed feed_;
   std::optional<OrderFeed> orders_;
-  Gallery gallery_;
-  Standing standing_;
-  /// Whether the studio has caught up, so that its news is not of long ago.
+  SharedViews shared_views_;
+  EngineStatus status_;
+  /// Whether the query engine has caught up, so that its news is not of long ago.
   bool informed_ = false;
   /// Why the instrument is not live.
   std::optional<std::string> stall_;
-  Bulletin bulletin_;
+  StateMessage state_message_;
   std::string signature_;
   Instant started_;
   Instant last_beat_;

@@ -12,11 +12,11 @@ namespace halvard::gateway {
 
 /// The live views of one instrument. Each is painted once for all who share it, and only when one
 /// of them is ready for another picture.
-class Gallery {
+class SharedViews {
  public:
-  class Seat;
+  class Subscription;
 
-  explicit Gallery(Ask ask) : ask_(std::move(ask)) {}
+  explicit SharedViews(Ask ask) : ask_(std::move(ask)) {}
 
   size_t views() const { return views_.size(); }
   uint64_t painted() const { return painted_; }
@@ -28,7 +28,7 @@ class Gallery {
     std::shared_ptr<void> asking;
     /// Whether the open question is answered even if nothing has changed.
     bool insisting = false;
-    std::set<Seat*> seats;
+    std::set<Subscription*> subscriptions;
   };
 
   /// Counts the picture's memory for as long as any viewer holds it, or refuses it.
@@ -41,23 +41,23 @@ class Gallery {
 };
 
 /// One viewer's use of one view.
-class Gallery::Seat {
+class SharedViews::Subscription {
  public:
-  /// It is shown nothing from before frame `floor`. `on_more` must not destroy a seat.
+  /// It is shown nothing from before frame `floor`. `on_more` must not destroy a subscription.
   /// Throws a `Refusal` if there are too many views.
-  Seat(Gallery& gallery, View view, uint64_t floor, std::function<void()> on_more);
-  ~Seat();
-  Seat(const Seat&) = delete;
-  Seat& operator=(const Seat&) = delete;
+  Subscription(SharedViews& shared_views, View view, uint64_t floor, std::function<void()> on_more);
+  ~Subscription();
+  Subscription(const Subscription&) = delete;
+  Subscription& operator=(const Subscription&) = delete;
 
-  /// The newest picture or refusal, unless this seat has had it. Then it returns null, and asks for
-  /// one that includes frame `newest`.
+  /// The newest picture or refusal, unless this subscription has had it. Then it returns null, and
+  /// asks for one that includes frame `newest`.
   const Answer* peek(uint64_t newest);
   /// What `peek` returned has been sent.
   void pop() { shown_version_ = shared_->second.latest->version; }
 
  private:
-  Gallery& gallery_;
+  SharedViews& shared_views_;
   std::map<std::string, Shared>::iterator shared_;
   uint64_t floor_;
   std::function<void()> on_more_;

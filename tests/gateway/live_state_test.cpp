@@ -1,11 +1,12 @@
-// A stage, its viewers and its studio, on a simulated log that the test writes frames to.
+// A live state, its viewers and its query engine, on a simulated log that the test writes frames
+// to.
 
 #include <gmock/gmock.h>
 
 #include <numeric>
 
 #include "frames/summary_stream.hpp"
-#include "gateway/studio.hpp"
+#include "gateway/query_engine.hpp"
 #include "gateway/toy.hpp"
 #include "gateway/viewer.hpp"
 #include "log/log_nodes.hpp"
@@ -18,16 +19,16 @@ struct SimulatedGateway {
       : env(process),
         log(log::make_client(env, roster)),
         blobs(blobs::make_client(env, roster.logs)),
-        studio(env, *log, *blobs, toy(), window_bytes,
-               [this](Standing standing) { stage.set_standing(std::move(standing)); }),
-        stage(env, *log, toy(), std::bind_front(&Studio::ask, &studio),
-              [](const auto& /*done*/) { return nullptr; }) {}
+        engine(env, *log, *blobs, toy(), window_bytes,
+               [this](EngineStatus status) { live.set_status(std::move(status)); }),
+        live(env, *log, toy(), std::bind_front(&QueryEngine::ask, &engine),
+             [](const auto& /*done*/) { return nullptr; }) {}
 
   Env& env;
   std::unique_ptr<log::Client> log;
   std::unique_ptr<blobs::Client> blobs;
-  Studio studio;
-  Stage stage;
+  QueryEngine engine;
+  LiveState live;
 };
 
 /// Takes what a viewer is sent, unless it is stuck.
@@ -35,7 +36,7 @@ class Screen {
  public:
   Screen(SimulatedGateway& gateway, std::optional<uint64_t> after, const char* view = nullptr,
          double bytes_per_s = 1e9)
-      : viewer_(gateway.env, gateway.stage, after, bytes_per_s, [this] { drain(); }) {
+      : viewer_(gateway.env, gateway.live, after, bytes_per_s, [this] { drain(); }) {
     if (view != nullptr) send(fmt::format(R"({{"type":"view","id":1,"view":{}}})", view));
     drain();
   }
@@ -73,9 +74,9 @@ std::vector<uint64_t> from_to(uint64_t first, uint64_t last) {
   return numbers;
 }
 
-class StageTest : public testing::Test {
+class LiveStateTest : public testing::Test {
  protected:
-  StageTest() {
+  LiveStateTest() {
     bool open = false;
     writer_ = log_->write(toy().frame_stream(), {[&open](Offset, const auto&) { open = true; },
                                                  [](Offset) {}, [] { FAIL(); }});
@@ -124,11 +125,11 @@ class StageTest : public testing::Test {
   }
 
   /// A download of every window so far.
-  Answer download(Stage& stage, bool stale = false) {
+  Answer download(LiveState& live, bool stale = false) {
     std::optional<Answer> answer;
     const View view = parse_view(toy(), {{"histogram", "image"}, {"sum", "since:0"}});
     const auto asking =
-        stage.ask({.view = view, .stale = stale}, [&answer](Answer given) { answer = given; });
+        live.ask({.view = view, .stale = stale}, [&answer](Answer given) { answer = given; });
     EXPECT_TRUE(world_.run_until([&answer] { return answer.has_value(); }, 5s));
     return answer.value_or(Answer());
   }
@@ -153,17 +154,17 @@ class StageTest : public testing::Test {
 
 constexpr const char* kSinceEver = R"({"histogram": "image", "sum": "since:0"})";
 
-TEST_F(StageTest, AViewerStuckForLongerThanMemoryReachesMissesNoFrame) {
+TEST_F(LiveStateTest, AViewerStuckForLongerThanMemoryReachesMissesNoFrame) {
   SimulatedGateway& gateway = start_gateway();
   Screen slow(gateway, 0, kSinceEver);
   const Screen prompt(gateway, 0);
   publish(5);
   slow.stuck = true;
-  const uint64_t painted = gateway.stage.gallery().painted();
+  const uint64_t painted = gateway.live.shared_views().painted();
   publish(Feed::kKept + 1500, 1ms);
   EXPECT_EQ(prompt.frames, from_to(1, seq_));
-  EXPECT_LE(gateway.stage.gallery().painted(), painted + 1);
-  ASSERT_GT(gateway.stage.feed().recent().front().seq, 1000);
+  EXPECT_LE(gateway.live.shared_views().painted(), painted + 1);
+  ASSERT_GT(gateway.live.feed().recent().front().seq, 1000);
 
   slow.stuck = false;
   slow.drain();
@@ -173,19 +174,19 @@ TEST_F(StageTest, AViewerStuckForLongerThanMemoryReachesMissesNoFrame) {
   EXPECT_EQ(slow.pictures.back()["total"], seq_);
 }
 
-TEST_F(StageTest, ANewGatewayShowsNoOldFrameAsLiveAndNoPictureFromItsReplay) {
+TEST_F(LiveStateTest, ANewGatewayShowsNoOldFrameAsLiveAndNoPictureFromItsReplay) {
   publish(200, 1ms);
   SimulatedGateway& gateway = start_gateway();
   const Screen screen(gateway, std::nullopt, kSinceEver);
   world_.run_for(900ms);
-  EXPECT_FALSE(gateway.stage.feed().live());
+  EXPECT_FALSE(gateway.live.feed().live());
   publish(3);
   EXPECT_EQ(screen.frames, from_to(201, 203));
   ASSERT_FALSE(screen.pictures.empty());
   EXPECT_EQ(screen.pictures.front()["total"], 200);
 }
 
-TEST_F(StageTest, AfterAFullStopNothingIsAnsweredUntilTheNewestFrameIsFound) {
+TEST_F(LiveStateTest, AfterAFullStopNothingIsAnsweredUntilTheNewestFrameIsFound) {
   publish(10);
   // The nodes' saved commit points trail these frames.
   for (int window = 10; window < 15; ++window) publish_for(window, true, 1);
@@ -194,11 +195,11 @@ TEST_F(StageTest, AfterAFullStopNothingIsAnsweredUntilTheNewestFrameIsFound) {
   for (const Address& node : logs_.roster().logs) world_.kill(node, true);
   SimulatedGateway& gateway = start_gateway();
   const Screen screen(gateway, std::nullopt, kSinceEver);
-  EXPECT_EQ(download(gateway.stage).status, Status::kUnavailable);
+  EXPECT_EQ(download(gateway.live).status, Status::kUnavailable);
   world_.heal();
   int refusals = 0;
   Answer answer;
-  while ((answer = download(gateway.stage)).status != Status::kOk) ASSERT_LT(++refusals, 12);
+  while ((answer = download(gateway.live)).status != Status::kOk) ASSERT_LT(++refusals, 12);
   EXPECT_GT(refusals, 0);
   EXPECT_EQ(split_picture(answer.body).first["total"], 15);
   world_.run_for(1s);
@@ -206,7 +207,7 @@ TEST_F(StageTest, AfterAFullStopNothingIsAnsweredUntilTheNewestFrameIsFound) {
   EXPECT_EQ(screen.pictures.front()["total"], 15);
 }
 
-TEST_F(StageTest, AFrameIsShownBeforeItsBinsAndOnlyAFreshPictureWaitsForThem) {
+TEST_F(LiveStateTest, AFrameIsShownBeforeItsBinsAndOnlyAFreshPictureWaitsForThem) {
   publish(4);
   append({.provisional = true, .retired = RunSummary{.plan = {.id = 3}, .totals_at = Offset{}}});
   const Screen screen(start_gateway(), 5);
@@ -218,16 +219,16 @@ TEST_F(StageTest, AFrameIsShownBeforeItsBinsAndOnlyAFreshPictureWaitsForThem) {
   summaries->append({.reach = head.published, .wakes = true, .head = encode(head)});
   world_.run_for(20ms);
   EXPECT_EQ(screen.frames, from_to(6, 6));
-  EXPECT_EQ(download(gateway_->stage, true).seq, 5);
+  EXPECT_EQ(download(gateway_->live, true).seq, 5);
 
   // This gateway has never seen the frame's number in the frame stream.
   SimulatedGateway other(world_.add_client("gateway-1"), logs_.roster(), 1 << 30);
   std::optional<Answer> answer;
-  const auto asking = other.stage.ask({.view = parse_view(toy(), Json::parse(kSinceEver))},
-                                      [&answer](Answer given) { answer = given; });
+  const auto asking = other.live.ask({.view = parse_view(toy(), Json::parse(kSinceEver))},
+                                     [&answer](Answer given) { answer = given; });
   std::optional<Status> of_run;
   const auto asking_run =
-      other.stage.ask({.run = 3}, [&of_run](const Answer& given) { of_run = given.status; });
+      other.live.ask({.run = 3}, [&of_run](const Answer& given) { of_run = given.status; });
   world_.run_for(3s);
   EXPECT_FALSE(answer);
   EXPECT_EQ(of_run, Status::kOk);
@@ -237,55 +238,55 @@ TEST_F(StageTest, AFrameIsShownBeforeItsBinsAndOnlyAFreshPictureWaitsForThem) {
   EXPECT_EQ(screen.frames, from_to(6, 7));
 }
 
-TEST_F(StageTest, AGatewayThatIsCutOffGivesAnOldAnswerOnlyIfThatWillDo) {
+TEST_F(LiveStateTest, AGatewayThatIsCutOffGivesAnOldAnswerOnlyIfThatWillDo) {
   SimulatedGateway& gateway = start_gateway();
   publish(5);
   world_.cut("*", "gateway-0");
   publish(3);
-  const Answer refusal = download(gateway.stage);
+  const Answer refusal = download(gateway.live);
   EXPECT_EQ(refusal.status, Status::kUnavailable);
   EXPECT_THAT(refusal.body.text(), testing::HasSubstr("which frame of toy is the newest"));
-  EXPECT_EQ(download(gateway.stage, true).seq, 5);
+  EXPECT_EQ(download(gateway.live, true).seq, 5);
 }
 
-TEST_F(StageTest, AGatewayThatGetsFramesFromItsOnlyLogNodeRefusesInTime) {
+TEST_F(LiveStateTest, AGatewayThatGetsFramesFromItsOnlyLogNodeRefusesInTime) {
   SimulatedGateway& gateway = start_gateway();
   publish(1);
   for (const size_t node : {0, 1}) world_.cut(logs_.address(node), "gateway-0");
   publish(4);
   std::optional<Status> status;
   publish_for(5, true, 1);
-  ASSERT_TRUE(world_.run_until([&gateway] { return gateway.stage.feed().live(); }, 1s));
+  ASSERT_TRUE(world_.run_until([&gateway] { return gateway.live.feed().live(); }, 1s));
   const auto asking =
-      gateway.stage.ask({.run = 1}, [&status](const Answer& answer) { status = answer.status; });
+      gateway.live.ask({.run = 1}, [&status](const Answer& answer) { status = answer.status; });
   for (uint64_t window = 6; window < 36; ++window) {
     publish_for(window, true, 1);
     world_.run_for(100ms);
   }
-  EXPECT_TRUE(gateway.stage.feed().live());
+  EXPECT_TRUE(gateway.live.feed().live());
   EXPECT_EQ(status, Status::kUnavailable);
 }
 
-TEST_F(StageTest, NoListOfRunsIsGivenWithoutTheCatalogue) {
+TEST_F(LiveStateTest, NoListOfRunsIsGivenWithoutTheCatalogue) {
   publish(1);
   SimulatedGateway& gateway = start_gateway();
   std::optional<Answer> list;
-  const auto asking = gateway.stage.ask({}, [&list](Answer answer) { list = std::move(answer); });
+  const auto asking = gateway.live.ask({}, [&list](Answer answer) { list = std::move(answer); });
   world_.run_for(30s);
   EXPECT_THAT(list.value_or(Answer()).body.text(), testing::HasSubstr("past runs are not known"));
 }
 
-TEST_F(StageTest, AGatewayThatWakesCatchesUpBeforeItAnswers) {
+TEST_F(LiveStateTest, AGatewayThatWakesCatchesUpBeforeItAnswers) {
   SimulatedGateway& gateway = start_gateway();
   publish(5);
   world_.set_paused("gateway-0", true);
   publish(5);
   world_.set_paused(logs_.address(0), true);
   world_.after(1ms, [this] { world_.set_paused("gateway-0", false); });
-  EXPECT_EQ(download(gateway.stage).seq, 10);
+  EXPECT_EQ(download(gateway.live).seq, 10);
 }
 
-TEST_F(StageTest, AFinishedRunIsAnsweredForWithoutTheLog) {
+TEST_F(LiveStateTest, AFinishedRunIsAnsweredForWithoutTheLog) {
   SimulatedGateway& gateway = start_gateway();
   const Commit commit{.retired = RunSummary{.plan = {.id = 3}, .totals_at = Offset{}}};
   writer_->append({.wakes = true, .head = encode(commit), .body = encode(CommitBody())});
@@ -294,7 +295,7 @@ TEST_F(StageTest, AFinishedRunIsAnsweredForWithoutTheLog) {
   std::map<RunId, Status> statuses;
   std::vector<std::shared_ptr<void>> asking;
   for (const RunId run : {3, 4}) {
-    asking.push_back(gateway.stage.ask(
+    asking.push_back(gateway.live.ask(
         {.run = run}, [&statuses, run](const Answer& answer) { statuses[run] = answer.status; }));
   }
   world_.run_for(1s);
@@ -302,7 +303,7 @@ TEST_F(StageTest, AFinishedRunIsAnsweredForWithoutTheLog) {
                                              testing::Pair(4, Status::kUnavailable)));
 }
 
-TEST_F(StageTest, AGatewayThatIsBehindTheViewerShowsItNothing) {
+TEST_F(LiveStateTest, AGatewayThatIsBehindTheViewerShowsItNothing) {
   SimulatedGateway& gateway = start_gateway();
   publish(5);
   world_.cut("*", "gateway-0");
@@ -320,7 +321,7 @@ TEST_F(StageTest, AGatewayThatIsBehindTheViewerShowsItNothing) {
   EXPECT_EQ(ahead.pictures.at(0)["total"], 8);
 }
 
-TEST_F(StageTest, AViewerThatIsPastTheEndOfTheLogIsToldAndCarriesOn) {
+TEST_F(LiveStateTest, AViewerThatIsPastTheEndOfTheLogIsToldAndCarriesOn) {
   SimulatedGateway& gateway = start_gateway();
   publish(5);
   const Screen restored(gateway, 80, kSinceEver);
@@ -331,20 +332,20 @@ TEST_F(StageTest, AViewerThatIsPastTheEndOfTheLogIsToldAndCarriesOn) {
   EXPECT_EQ(restored.pictures.back()["total"], 7);
 }
 
-TEST_F(StageTest, ASharedViewIsPaintedOnceAndANewViewerGetsItAtOnce) {
+TEST_F(LiveStateTest, ASharedViewIsPaintedOnceAndANewViewerGetsItAtOnce) {
   SimulatedGateway& gateway = start_gateway();
   publish(1);
   std::deque<Screen> screens;
   while (screens.size() < 20) screens.emplace_back(gateway, std::nullopt, kSinceEver);
   publish(10);
-  EXPECT_LE(gateway.stage.gallery().painted(), 11);
+  EXPECT_LE(gateway.live.shared_views().painted(), 11);
   for (const Screen& screen : screens) EXPECT_EQ(screen.pictures.back()["total"], 11);
   EXPECT_EQ(Screen(gateway, std::nullopt, kSinceEver).pictures.at(0)["total"], 11);
   screens.clear();
-  EXPECT_EQ(gateway.stage.gallery().views(), 0);
+  EXPECT_EQ(gateway.live.shared_views().views(), 0);
 }
 
-TEST_F(StageTest, SumsFromBeforeMemoryComeFromTheLogEvenPastTheLimitOnReplays) {
+TEST_F(LiveStateTest, SumsFromBeforeMemoryComeFromTheLogEvenPastTheLimitOnReplays) {
   SimulatedGateway& gateway = start_gateway(1);
   publish(50);
   std::deque<Screen> screens;
@@ -366,7 +367,7 @@ TEST_F(StageTest, SumsFromBeforeMemoryComeFromTheLogEvenPastTheLimitOnReplays) {
   EXPECT_EQ(sliding.pictures.back()["exposure"]["pulses"], 6);
 }
 
-TEST_F(StageTest, AWindowOfALongOutageIsSummedWithoutReadingTheWholeOutage) {
+TEST_F(LiveStateTest, AWindowOfALongOutageIsSummedWithoutReadingTheWholeOutage) {
   constexpr uint64_t kWindows = 2500;
   SimulatedGateway& gateway = start_gateway(1);
   for (uint64_t window = 0; window < kWindows; ++window) {
@@ -392,11 +393,11 @@ TEST_F(StageTest, AWindowOfALongOutageIsSummedWithoutReadingTheWholeOutage) {
   EXPECT_EQ(open.pictures.back()["total"], 9034);
 }
 
-TEST_F(StageTest, FewWindowsAreHeldUntilALongSumReadsThemBack) {
+TEST_F(LiveStateTest, FewWindowsAreHeldUntilALongSumReadsThemBack) {
   SimulatedGateway& gateway = start_gateway();
   const auto held = [&gateway] {
     std::map<std::string, double> metrics;
-    gateway.stage.add_metrics(metrics);
+    gateway.live.add_metrics(metrics);
     return metrics["gateway_window_bytes"];
   };
   publish(RecentWindows::kLeast);
@@ -418,7 +419,7 @@ TEST_F(StageTest, FewWindowsAreHeldUntilALongSumReadsThemBack) {
   EXPECT_EQ(held(), least);
 }
 
-TEST_F(StageTest, ARunsPicturesHoldItsFramesAndNoOthers) {
+TEST_F(LiveStateTest, ARunsPicturesHoldItsFramesAndNoOthers) {
   SimulatedGateway& gateway = start_gateway();
   publish(3);
   run_ = 1;
@@ -440,43 +441,43 @@ TEST_F(StageTest, ARunsPicturesHoldItsFramesAndNoOthers) {
   EXPECT_EQ(screen.pictures.back()["total"], 10);
 }
 
-TEST_F(StageTest, FramesThatOnlyGuessAtAWindowAreNotLive) {
-  Stage& stage = start_gateway().stage;
+TEST_F(LiveStateTest, FramesThatOnlyGuessAtAWindowAreNotLive) {
+  LiveState& live = start_gateway().live;
   publish(5);
   publish_for(5, true, 1);
   world_.run_for(100ms);
-  EXPECT_TRUE(stage.state()["live"]);
+  EXPECT_TRUE(live.state()["live"]);
   for (int guesses = 0; guesses < 15; ++guesses) {
     Commit guess = frame_commit(seq_ + 1, 6, false);
     guess.provisional = true;
     append(guess);
   }
-  for (const Json& told : {stage.state(), stage.overview()}) {
+  for (const Json& told : {live.state(), live.overview()}) {
     EXPECT_FALSE(told["live"]);
     EXPECT_EQ(told["problems"], Json::array({explain_overdue_pulses()}));
   }
-  EXPECT_EQ(stage.overview()["beam_ua"], 0);
+  EXPECT_EQ(live.overview()["beam_ua"], 0);
   append(frame_commit(seq_ + 1, 6, true));
-  EXPECT_TRUE(stage.state()["live"]);
-  EXPECT_TRUE(stage.state()["problems"].empty());
+  EXPECT_TRUE(live.state()["live"]);
+  EXPECT_TRUE(live.state()["problems"].empty());
 }
 
-TEST_F(StageTest, ARunThatCannotFinishStaysInTheStateWithWhatItLacks) {
-  Stage& stage = start_gateway().stage;
+TEST_F(LiveStateTest, ARunThatCannotFinishStaysInTheStateWithWhatItLacks) {
+  LiveState& live = start_gateway().live;
   publish(1);
   for (uint64_t window = 1; window < 15; ++window) {
     Commit commit = frame_commit(seq_ + 1, window, false);
     commit.frame.value().missing = {"banks"};
     if (window == 1) commit.runs = {{.id = 1, .begin = {6}, .end = Pulse{12}}};
     append(commit);
-    EXPECT_EQ(stage.state()["problems"].empty(), window <= 10) << window;
+    EXPECT_EQ(live.state()["problems"].empty(), window <= 10) << window;
   }
-  EXPECT_TRUE(stage.state()["live"]);
-  EXPECT_EQ(stage.state()["run"]["state"], "stopping");
-  EXPECT_EQ(stage.state()["problems"], Json::array({explain_missing({"banks"})}));
+  EXPECT_TRUE(live.state()["live"]);
+  EXPECT_EQ(live.state()["run"]["state"], "stopping");
+  EXPECT_EQ(live.state()["problems"], Json::array({explain_missing({"banks"})}));
 }
 
-TEST_F(StageTest, PicturesAreSkippedToStayWithinTheViewersRate) {
+TEST_F(LiveStateTest, PicturesAreSkippedToStayWithinTheViewersRate) {
   const Screen screen(start_gateway(), 0, kSinceEver, 2.0 * kToyPixels);
   publish(100);
   EXPECT_EQ(screen.frames, from_to(1, 100));

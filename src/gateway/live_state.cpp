@@ -1,4 +1,4 @@
-#include "gateway/stage.hpp"
+#include "gateway/live_state.hpp"
 
 #include <ranges>
 
@@ -13,7 +13,7 @@ constexpr Duration kHeartbeat = 500ms;
 constexpr Duration kEarlyHeartbeat = 350ms;
 constexpr Duration kInterest = 5s;
 constexpr Duration kDiagnosisInterval = 900ms;
-/// A frame that the studio has not taken in after this long shows that it is held up.
+/// A frame that the query engine has not taken in after this long shows that it is held up.
 constexpr Duration kBinsPatience = 500ms;
 constexpr Duration kStartTime = 1s;
 /// How long a request waits for the log. While no frames come, that is within a client's first try.
@@ -22,32 +22,33 @@ constexpr Duration kLiveSurveyPatience = 1s;
 
 }  // namespace
 
-Stage::Stage(Env& env, log::Client& log, const Instrument& instrument, Ask ask, Diagnose diagnose)
+LiveState::LiveState(Env& env, log::Client& log, const Instrument& instrument, Ask ask,
+                     Diagnose diagnose)
     : env_(env),
       instrument_(instrument),
       ask_(ask),
       diagnose_(std::move(diagnose)),
       feed_(env, log, instrument, [this] { on_frame(); }),
-      gallery_(std::move(ask)),
-      standing_{.settings = std::make_shared<const Settings>(instrument.settings)},
+      shared_views_(std::move(ask)),
+      status_{.settings = std::make_shared<const Settings>(instrument.settings)},
       started_(env.now()) {
   beating_ = env_.after(kHeartbeat, [this] { beat(); });
 }
 
-void Stage::follow_orders(log::Client& log, std::function<void(const Orders&)> on_orders) {
+void LiveState::follow_orders(log::Client& log, std::function<void(const Orders&)> on_orders) {
   orders_.emplace(log, instrument_, [this, on_orders = std::move(on_orders)] {
     on_orders(orders());
     if (informed_ && signature() != signature_) beat();
   });
 }
 
-const Orders& Stage::orders() const {
+const Orders& LiveState::orders() const {
   static const Orders kNone;
   return orders_ ? orders_->orders() : kNone;
 }
 
-std::shared_ptr<void> Stage::confirm(bool stale, std::function<void(std::string)> done,
-                                     Awaited awaited) {
+std::shared_ptr<void> LiveState::confirm(bool stale, std::function<void(std::string)> done,
+                                         Awaited awaited) {
   if (stale) {
     done({});
     return nullptr;
@@ -76,7 +77,7 @@ std::shared_ptr<void> Stage::confirm(bool stale, std::function<void(std::string)
   return race;
 }
 
-std::string Stage::explain_doubt() {
+std::string LiveState::explain_doubt() {
   last_wanted_ = env_.now();
   return fmt::format(
       "the log cannot tell this gateway which frame of {} is the newest, so only a stale answer "
@@ -84,7 +85,7 @@ std::string Stage::explain_doubt() {
       instrument_.name, stall_ ? ". " : "", stall_.value_or(""));
 }
 
-std::shared_ptr<void> Stage::ask(Question question, std::function<void(Answer)> done) {
+std::shared_ptr<void> LiveState::ask(Question question, std::function<void(Answer)> done) {
   struct Steps {
     std::shared_ptr<void> confirming;
     std::shared_ptr<void> asking;
@@ -106,31 +107,31 @@ std::shared_ptr<void> Stage::ask(Question question, std::function<void(Answer)> 
   return steps;
 }
 
-void Stage::set_standing(Standing standing) {
-  informed_ = informed_ || (feed_.located() && standing.seq >= *feed_.located());
+void LiveState::set_status(EngineStatus status) {
+  informed_ = informed_ || (feed_.located() && status.seq >= *feed_.located());
   if (!informed_) return;
-  standing_ = std::move(standing);
+  status_ = std::move(status);
   if (signature() != signature_) beat();
-  if (orders_) orders_->set_booked(standing_.timing_next);
+  if (orders_) orders_->set_booked(status_.timing_next);
 }
 
-bool Stage::bins_behind() const {
+bool LiveState::bins_behind() const {
   const auto& recent = feed_.recent();
-  const auto next = std::ranges::upper_bound(recent, standing_.seq, {}, &Feed::Summary::seq);
+  const auto next = std::ranges::upper_bound(recent, status_.seq, {}, &Feed::Summary::seq);
   return !informed_ || (next != recent.end() && env_.now() - next->arrived > kBinsPatience);
 }
 
-std::string Stage::signature() const {
+std::string LiveState::signature() const {
   const Ordered& ordered = orders().ordered;
-  const RunPlan plan = standing_.run ? standing_.run->plan : RunPlan();
+  const RunPlan plan = status_.run ? status_.run->plan : RunPlan();
   return fmt::format("{} {} {} {} {} {} {} {} {} {} {} {} {}", ordered.settings_version,
                      ordered.mask_version, ordered.planned.size(), era_of(orders().at), informed_,
-                     bins_behind(), feed_.live(), standing_.settings->version, standing_.last_run,
+                     bins_behind(), feed_.live(), status_.settings->version, status_.last_run,
                      plan.id, plan.end.value_or(Pulse()),
-                     plan.end && *plan.end <= standing_.published, fmt::join(problems(), " "));
+                     plan.end && *plan.end <= status_.published, fmt::join(problems(), " "));
 }
 
-void Stage::on_frame() {
+void LiveState::on_frame() {
   if (!feed_.live() && feed_.located() && feed_.pulses_overdue()) {
     // A survey may find a deeper cause, and must find out when this one is over.
     last_wanted_ = env_.now();
@@ -139,20 +140,19 @@ void Stage::on_frame() {
   if (env_.now() - last_beat_ >= kEarlyHeartbeat || (feed_.live() && stall_)) beat();
 }
 
-Symptoms Stage::symptoms() const {
-  const Duration waited =
-      static_cast<int64_t>(standing_.open_windows) * instrument_.window_period();
+Symptoms LiveState::symptoms() const {
+  const Duration waited = static_cast<int64_t>(status_.open_windows) * instrument_.window_period();
   const bool long_wait = !feed_.live() || waited > feed_.patience();
-  return {feed_.pulses_overdue(), long_wait ? standing_.missing : std::vector<std::string>()};
+  return {feed_.pulses_overdue(), long_wait ? status_.missing : std::vector<std::string>()};
 }
 
-std::vector<std::string> Stage::problems() const {
+std::vector<std::string> LiveState::problems() const {
   if (!feed_.live()) return stall_ ? std::vector{*stall_} : std::vector<std::string>();
   const std::vector<std::string> missing = symptoms().missing;
   return missing.empty() ? std::vector<std::string>() : std::vector{explain_missing(missing)};
 }
 
-void Stage::beat() {
+void LiveState::beat() {
   last_beat_ = env_.now();
   beating_ = env_.after(kHeartbeat, [this] { beat(); });
   if (feed_.live()) {
@@ -168,26 +168,26 @@ void Stage::beat() {
   }
   if (!informed_ && last_beat_ - started_ < kStartTime) return;
   std::string now = signature();
-  if (std::exchange(signature_, now) != now) ++bulletin_.edition;
-  ++bulletin_.beat;
-  bulletin_.json = {};
+  if (std::exchange(signature_, now) != now) ++state_message_.version;
+  ++state_message_.beat;
+  state_message_.json = {};
   feed_.wake_all();
 }
 
-const Stage::Bulletin& Stage::bulletin() {
-  if (bulletin_.beat != 0 && bulletin_.json.empty()) {
-    bulletin_.json = Bytes::copy_of(to_text(state()));
+const LiveState::StateMessage& LiveState::state_message() {
+  if (state_message_.beat != 0 && state_message_.json.empty()) {
+    state_message_.json = Bytes::copy_of(to_text(state()));
   }
-  return bulletin_;
+  return state_message_;
 }
 
-Json Stage::describe_run() const {
-  return standing_.run ? describe(instrument_, *standing_.run, standing_.published) : Json();
+Json LiveState::describe_run() const {
+  return status_.run ? describe(instrument_, *status_.run, status_.published) : Json();
 }
 
-Json Stage::state() {
+Json LiveState::state() {
   last_wanted_ = env_.now();
-  const Settings& settings = orders().settings_or(*standing_.settings);
+  const Settings& settings = orders().settings_or(*status_.settings);
   Json pending = Json::array();
   for (const PlannedChange& change : orders().ordered.planned) {
     pending.push_back({{"at", change.pulse_id},
@@ -209,7 +209,7 @@ Json Stage::state() {
           {"live", feed_.live()},
           {"problems", std::move(causes)},
           {"run", describe_run()},
-          {"last_run", run_or_null(standing_.last_run)},
+          {"last_run", run_or_null(status_.last_run)},
           {"histograms", std::move(histograms)},
           {"mask", describe(settings.mask)},
           {"veto_mask", settings.veto_mask},
@@ -218,7 +218,7 @@ Json Stage::state() {
           {"era", era_of(orders().at)}};
 }
 
-Json Stage::overview() {
+Json LiveState::overview() {
   const Instant now = last_wanted_ = env_.now();
   std::map<Pulse, const Feed::Summary*, std::greater<>> windows;
   for (const Feed::Summary& summary : feed_.recent() | std::views::reverse) {
@@ -245,15 +245,15 @@ Json Stage::overview() {
           {"problems", problems()}};
 }
 
-void Stage::add_metrics(std::map<std::string, double>& metrics) const {
+void LiveState::add_metrics(std::map<std::string, double>& metrics) const {
   const uint64_t newest = feed_.newest();
   metrics["gateway_seq"] = static_cast<double>(newest);
   metrics["gateway_bins_behind_frames"] =
-      static_cast<double>(newest - std::min(newest, standing_.seq));
-  metrics["gateway_views"] = static_cast<double>(gallery_.views());
-  metrics["gateway_pictures_painted_total"] = static_cast<double>(gallery_.painted());
-  metrics["gateway_window_bytes"] = static_cast<double>(standing_.window_bytes);
-  metrics["gateway_sum_bytes"] = static_cast<double>(standing_.sum_bytes);
+      static_cast<double>(newest - std::min(newest, status_.seq));
+  metrics["gateway_views"] = static_cast<double>(shared_views_.views());
+  metrics["gateway_pictures_painted_total"] = static_cast<double>(shared_views_.painted());
+  metrics["gateway_window_bytes"] = static_cast<double>(status_.window_bytes);
+  metrics["gateway_sum_bytes"] = static_cast<double>(status_.sum_bytes);
 }
 
 }  // namespace halvard::gateway

@@ -1,4 +1,4 @@
-#include "gateway/desk.hpp"
+#include "gateway/instrument_requests.hpp"
 
 #include "gateway/absent_sources.hpp"
 #include "gateway/describe.hpp"
@@ -56,7 +56,7 @@ std::function<void(Answer)> passing_json_to(Respond respond) {
 
 }  // namespace
 
-std::shared_ptr<void> Desk::take_ticket(Load share) {
+std::shared_ptr<void> InstrumentRequests::take_ticket(Load share) {
   if (load_.count + share.count > kMaxDownloads || load_.bytes > kMaxDownloadBytes) {
     throw Refusal(Status::kUnavailable, "too many downloads of {} are under way",
                   instrument_->name);
@@ -69,7 +69,8 @@ std::shared_ptr<void> Desk::take_ticket(Load share) {
           }};
 }
 
-Work Desk::picture(const std::string& histogram, const Request& request, Respond respond) {
+Work InstrumentRequests::picture(const std::string& histogram, const Request& request,
+                                 Respond respond) {
   Json query = query_as_json(request, {"sum", "bank", "format", "normalise"});
   const auto format = query.value<std::string>("format", "binary");
   const auto normalise = query.value<std::string>("normalise", "");
@@ -96,7 +97,7 @@ Work Desk::picture(const std::string& histogram, const Request& request, Respond
   return ask_({.view = std::move(view), .seq = after, .stale = stale}, std::move(done));
 }
 
-Response Desk::download(const View& view, const Answer& answer) {
+Response InstrumentRequests::download(const View& view, const Answer& answer) {
   if (answer.status != Status::kOk) return error_response(answer.status, answer.body.text());
   Response response{.ticket = take_ticket({.bytes = answer.body.size()})};
   if (!view.csv) {
@@ -112,14 +113,14 @@ Response Desk::download(const View& view, const Answer& answer) {
   return response;
 }
 
-Work Desk::run(RunId run, const Request& request, Respond respond) {
+Work InstrumentRequests::run(RunId run, const Request& request, Respond respond) {
   const Json query = query_as_json(request, {});
   const Fields fields(query, "the query", {"stale"});
   return ask_({.run = run, .stale = fields.get("stale", false)},
               passing_json_to(std::move(respond)));
 }
 
-Work Desk::runs(const Request& request, Respond respond) {
+Work InstrumentRequests::runs(const Request& request, Respond respond) {
   const Json query = query_as_json(request, {});
   const Fields fields(query, "the query", {"before", "limit", "stale"});
   const RunPage page{fields.maybe<RunId>("before"), fields.get("limit", RunPage().limit)};
@@ -130,7 +131,7 @@ Work Desk::runs(const Request& request, Respond respond) {
               passing_json_to(std::move(respond)));
 }
 
-Work Desk::ticket(const Request& request, Respond respond) {
+Work InstrumentRequests::ticket(const Request& request, Respond respond) {
   const Json query = query_as_json(request, {"source"});
   const auto source = Fields(query, "the query", {"source"}).maybe<std::string>("source");
   // Any command for the same stream will do.
@@ -144,7 +145,8 @@ Work Desk::ticket(const Request& request, Respond respond) {
       }));
 }
 
-Work Desk::command(const std::string& body, const shell::Principal& giver, Respond respond) {
+Work InstrumentRequests::command(const std::string& body, const shell::Principal& giver,
+                                 Respond respond) {
   Allowance& rate =
       command_rates_.try_emplace(giver.name, kCommandsPerSecond, kCommandBurst).first->second;
   if (!rate.take(env_.now())) {

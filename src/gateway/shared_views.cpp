@@ -1,10 +1,10 @@
-#include "gateway/gallery.hpp"
+#include "gateway/shared_views.hpp"
 
 #include "gateway/limits.hpp"
 
 namespace halvard::gateway {
 
-Answer Gallery::admit(Answer answer) {
+Answer SharedViews::admit(Answer answer) {
   ++painted_;
   if (*picture_bytes_ + answer.body.size() > kMaxPictureBytes) {
     answer.status = Status::kUnavailable;
@@ -19,35 +19,36 @@ Answer Gallery::admit(Answer answer) {
   return answer;
 }
 
-Gallery::Seat::Seat(Gallery& gallery, View view, uint64_t floor, std::function<void()> on_more)
-    : gallery_(gallery), floor_(floor), on_more_(std::move(on_more)) {
+SharedViews::Subscription::Subscription(SharedViews& shared_views, View view, uint64_t floor,
+                                        std::function<void()> on_more)
+    : shared_views_(shared_views), floor_(floor), on_more_(std::move(on_more)) {
   std::string key = view.key();
-  if (gallery_.views_.size() >= kMaxViews && !gallery_.views_.contains(key)) {
+  if (shared_views_.views_.size() >= kMaxViews && !shared_views_.views_.contains(key)) {
     throw Refusal(Status::kUnavailable, "this gateway already shows {} different views", kMaxViews);
   }
-  shared_ = gallery_.views_.try_emplace(std::move(key), Shared{.view = std::move(view)}).first;
-  shared_->second.seats.insert(this);
+  shared_ = shared_views_.views_.try_emplace(std::move(key), Shared{.view = std::move(view)}).first;
+  shared_->second.subscriptions.insert(this);
 }
 
-Gallery::Seat::~Seat() {
-  shared_->second.seats.erase(this);
-  if (shared_->second.seats.empty()) gallery_.views_.erase(shared_);
+SharedViews::Subscription::~Subscription() {
+  shared_->second.subscriptions.erase(this);
+  if (shared_->second.subscriptions.empty()) shared_views_.views_.erase(shared_);
 }
 
-const Answer* Gallery::Seat::peek(uint64_t newest) {
+const Answer* SharedViews::Subscription::peek(uint64_t newest) {
   Shared& shared = shared_->second;
   const bool recent = shared.latest && shared.latest->seq >= floor_;
   if (recent && shared.latest->version != shown_version_) return &*shared.latest;
   if (shared.asking && (recent || shared.insisting)) return nullptr;
 
   shared.insisting = !recent;
-  shared.asking = gallery_.ask_(
+  shared.asking = shared_views_.ask_(
       {.view = shared.view, .seq = newest, .known_version = recent ? shown_version_ : 0},
-      [&gallery = gallery_, &shared](Answer answer) {
+      [&shared_views = shared_views_, &shared](Answer answer) {
         shared.latest.reset();
-        shared.latest = gallery.admit(std::move(answer));
+        shared.latest = shared_views.admit(std::move(answer));
         shared.asking.reset();
-        for (Seat* seat : shared.seats) seat->on_more_();
+        for (Subscription* subscription : shared.subscriptions) subscription->on_more_();
       });
   return nullptr;
 }

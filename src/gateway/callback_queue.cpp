@@ -1,4 +1,4 @@
-#include "gateway/courier.hpp"
+#include "gateway/callback_queue.hpp"
 
 #include <algorithm>
 
@@ -9,33 +9,33 @@ constexpr Duration kTurn = 500us;
 
 }  // namespace
 
-void Courier::post(shell::RealEnv& env, std::function<void(Courier&)> step) {
+void CallbackQueue::post(shell::RealEnv& env, std::function<void(CallbackQueue&)> step) {
   env.post([weak = weak_from_this(), step = std::move(step)] {
     if (const auto self = weak.lock()) step(*self);
   });
 }
 
-void Courier::send(std::function<void()> callback) {
-  if (leaving_.empty()) post(from_, &Courier::cross);
+void CallbackQueue::send(std::function<void()> callback) {
+  if (leaving_.empty()) post(from_, &CallbackQueue::cross);
   leaving_.push_back(std::move(callback));
 }
 
-void Courier::cross() {
-  post(to_, [batch = std::exchange(leaving_, {})](Courier& self) mutable {
+void CallbackQueue::cross() {
+  post(to_, [batch = std::exchange(leaving_, {})](CallbackQueue& self) mutable {
     const bool idle = self.arrived_.empty();
     std::ranges::move(batch, std::back_inserter(self.arrived_));
     if (idle) self.deliver();
   });
 }
 
-void Courier::deliver() {
+void CallbackQueue::deliver() {
   const Instant end = to_.now() + kTurn;
   do {
     const std::function<void()> callback = std::move(arrived_.front());
     arrived_.pop_front();
     callback();
   } while (!arrived_.empty() && to_.now() < end);
-  if (!arrived_.empty()) post(to_, &Courier::deliver);
+  if (!arrived_.empty()) post(to_, &CallbackQueue::deliver);
 }
 
 }  // namespace halvard::gateway

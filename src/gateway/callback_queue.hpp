@@ -12,15 +12,15 @@ namespace halvard::gateway {
 /// Carries callbacks, in order, from one thread's loop to another's. They cross in batches, to wake
 /// the other thread seldom, and run in short turns, so that thousands of them hold up no socket.
 /// Those still under way when it is destroyed are dropped. Its users bound how many there are.
-class Courier : public std::enable_shared_from_this<Courier> {
+class CallbackQueue : public std::enable_shared_from_this<CallbackQueue> {
  public:
-  Courier(shell::RealEnv& from, shell::RealEnv& to) : from_(from), to_(to) {}
+  CallbackQueue(shell::RealEnv& from, shell::RealEnv& to) : from_(from), to_(to) {}
 
   /// Only on the thread of `from`.
   void send(std::function<void()> callback);
 
  private:
-  void post(shell::RealEnv& env, std::function<void(Courier&)> step);
+  void post(shell::RealEnv& env, std::function<void(CallbackQueue&)> step);
   void cross();
   void deliver();
 

@@ -14,15 +14,15 @@ namespace halvard::gateway {
 
 /// Follows an instrument's bins and runs, and answers questions about them. It paints only in
 /// answer to a question, and in short turns, so that it keeps up with the frames under any load.
-class Studio {
+class QueryEngine {
  public:
   /// `window_bytes` bounds the memory for recent windows. `on_standing` is called after every
   /// commit, and a few times a second.
-  Studio(Env& env, log::Client& log, blobs::Client& blobs, const Instrument& instrument,
-         size_t window_bytes, std::function<void(Standing)> on_standing);
+  QueryEngine(Env& env, log::Client& log, blobs::Client& blobs, const Instrument& instrument,
+              size_t window_bytes, std::function<void(EngineStatus)> on_status);
 
   void set_orders(Orders orders);
-  /// As `Ask`. The handle must go before the studio does.
+  /// As `Ask`. The handle must go before the query engine does.
   std::shared_ptr<void> ask(Question question, std::function<void(Answer)> done);
 
  private:
@@ -38,7 +38,7 @@ class Studio {
 
   void on_applied(const Commit& commit, const CommitBody& body);
   void tick();
-  void tell_standing();
+  void tell_status();
   void make_due(QuestionId id, Open& open);
   void make_all_due();
   void work();
@@ -53,7 +53,7 @@ class Studio {
 
   Env& env_;
   const Instrument& instrument_;
-  std::function<void(Standing)> on_standing_;
+  std::function<void(EngineStatus)> on_status_;
   Orders orders_;
   Follower follower_;
   Runs runs_;

@@ -1,4 +1,4 @@
-#include "gateway/studio.hpp"
+#include "gateway/query_engine.hpp"
 
 #include <algorithm>
 #include <ranges>
@@ -26,11 +26,12 @@ uint64_t version_of(std::initializer_list<uint64_t> parts) {
 
 }  // namespace
 
-Studio::Studio(Env& env, log::Client& log, blobs::Client& blobs, const Instrument& instrument,
-               size_t window_bytes, std::function<void(Standing)> on_standing)
+QueryEngine::QueryEngine(Env& env, log::Client& log, blobs::Client& blobs,
+                         const Instrument& instrument, size_t window_bytes,
+                         std::function<void(EngineStatus)> on_status)
     : env_(env),
       instrument_(instrument),
-      on_standing_(std::move(on_standing)),
+      on_status_(std::move(on_status)),
       follower_(env, log, blobs, instrument,
                 {.on_applied = [this](const Commit& commit,
                                       const CommitBody& body) { on_applied(commit, body); }}),
@@ -40,18 +41,18 @@ Studio::Studio(Env& env, log::Client& log, blobs::Client& blobs, const Instrumen
   ticking_ = env_.after(0ms, [this] { tick(); });
 }
 
-void Studio::on_applied(const Commit& commit, const CommitBody& body) {
+void QueryEngine::on_applied(const Commit& commit, const CommitBody& body) {
   binnings_.note(commit);
   runs_.note(commit);
-  tell_standing();
+  tell_status();
   sums_.add(commit, body);
   make_all_due();
 }
 
-void Studio::tick() {
+void QueryEngine::tick() {
   ticking_ = env_.after(kTick, [this] { tick(); });
   sums_.sweep();
-  tell_standing();
+  tell_status();
   // Looking at a question again also keeps its sum alive while the instrument is idle.
   make_all_due();
   if (sums_.sum_bytes() != 0) return;
@@ -59,14 +60,14 @@ void Studio::tick() {
   pictures_.clear();
 }
 
-void Studio::tell_standing() {
+void QueryEngine::tell_status() {
   const Book& book = follower_.book();
   const Settings& settings = binnings_.newest();
   if (!told_settings_ || told_settings_->version != settings.version) {
     told_settings_ = std::make_shared<const Settings>(settings);
   }
   const RunSummary* run = runs_.current();
-  on_standing_(
+  on_status_(
       {.seq = book.next.value,
        .published = book.published,
        .open_windows = book.open.size(),
@@ -79,13 +80,13 @@ void Studio::tell_standing() {
        .timing_next = book.timing_next});
 }
 
-void Studio::set_orders(Orders orders) {
+void QueryEngine::set_orders(Orders orders) {
   orders_ = std::move(orders);
-  tell_standing();
+  tell_status();
   make_all_due();
 }
 
-std::shared_ptr<void> Studio::ask(Question question, std::function<void(Answer)> done) {
+std::shared_ptr<void> QueryEngine::ask(Question question, std::function<void(Answer)> done) {
   if (question.view)
     question.view->place_in_era(era_of(std::max(orders_.at, follower_.book().published)));
   const QuestionId id = ++last_id_;
@@ -95,17 +96,17 @@ std::shared_ptr<void> Studio::ask(Question question, std::function<void(Answer)>
   return {this, [this, id](void* /*self*/) { open_.erase(id); }};
 }
 
-void Studio::make_due(QuestionId id, Open& open) {
+void QueryEngine::make_due(QuestionId id, Open& open) {
   if (open.formatting.waiting() || std::exchange(open.due, true)) return;
   (open.question.requested ? due_requests_ : due_views_).push_back(id);
   if (!working_.waiting()) working_ = env_.after(0ms, [this] { work(); });
 }
 
-void Studio::make_all_due() {
+void QueryEngine::make_all_due() {
   for (auto& [id, open] : open_) make_due(id, open);
 }
 
-void Studio::work() {
+void QueryEngine::work() {
   const Instant end = env_.now() + kPaintingTurn;
   // Each turn paints a live view too, so that requests never starve them.
   for (bool view_had_turn = false; env_.now() < end || !view_had_turn;) {
@@ -134,14 +135,14 @@ void Studio::work() {
 }
 
 // The newest frame's bins may wait for a root to return, and a finished run does not need them.
-bool Studio::awaits_frames(Open& open) {
+bool QueryEngine::awaits_frames(Open& open) {
   return follower_.book().next.value < open.question.seq &&
          (env_.now() - open.asked_at < kRootPatience || !open.runs->names_finished_run());
 }
 
 // If the root is away for long, a list or an older run is still worth giving. The run before the
 // ordered one is never passed off as the newest.
-bool Studio::awaits_ordered_runs(Open& open) {
+bool QueryEngine::awaits_ordered_runs(Open& open) {
   const Question& question = open.question;
   const bool of_runs = !question.view || question.view->span.kind == Span::Kind::kRun;
   if (!of_runs || follower_.book().timing_next >= question.runs_end) return false;
@@ -156,7 +157,7 @@ bool Studio::awaits_ordered_runs(Open& open) {
   return false;
 }
 
-std::optional<Answer> Studio::answer(QuestionId id, Open& open) {
+std::optional<Answer> QueryEngine::answer(QuestionId id, Open& open) {
   const uint64_t seq = follower_.book().next.value;
   const Question& question = open.question;
   if (!open.runs) open.runs = std::make_unique<RunQuery>(runs_, question);
@@ -187,7 +188,7 @@ std::optional<Answer> Studio::answer(QuestionId id, Open& open) {
   return summed != nullptr ? paint(id, open, *summed) : std::nullopt;
 }
 
-std::optional<Answer> Studio::paint(QuestionId id, Open& open, const Summed& summed) {
+std::optional<Answer> QueryEngine::paint(QuestionId id, Open& open, const Summed& summed) {
   const View& view = *open.question.view;
   const uint64_t seq = follower_.book().next.value;
   const Extent& extent = summed.extent;
@@ -213,7 +214,7 @@ std::optional<Answer> Studio::paint(QuestionId id, Open& open, const Summed& sum
   return std::nullopt;
 }
 
-std::optional<Answer> Studio::mask_of(const Question& question, const Extent& extent) {
+std::optional<Answer> QueryEngine::mask_of(const Question& question, const Extent& extent) {
   const std::vector<const Settings*> in_force = extent.empty()
                                                     ? std::vector{&binnings_.newest()}
                                                     : binnings_.in_force(extent.begin, extent.end);
@@ -227,7 +228,7 @@ std::optional<Answer> Studio::mask_of(const Question& question, const Extent& ex
   return Answer{.body = encode_picture(header), .version = version};
 }
 
-Bytes Studio::picture_of(const View& view, const Summed& summed) {
+Bytes QueryEngine::picture_of(const View& view, const Summed& summed) {
   const uint64_t seq = follower_.book().next.value;
   if (std::exchange(pictures_seq_, seq) != seq || picture_bytes_ > kMaxSharedBytes) {
     pictures_.clear();
@@ -245,7 +246,7 @@ Bytes Studio::picture_of(const View& view, const Summed& summed) {
   return picture;
 }
 
-const Summed* Studio::sum_of_run(const View& view, const RunSummary& run) {
+const Summed* QueryEngine::sum_of_run(const View& view, const RunSummary& run) {
   // A binning that was ordered during the run is the one meant, though no frame has had it yet.
   const HistogramSpec* ordered = binnings_.not_yet_shown(view);
   if (ordered != nullptr && run.plan.end.value_or(Pulse::max()) > orders_.at) {

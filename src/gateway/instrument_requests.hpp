@@ -15,10 +15,11 @@ namespace halvard::gateway {
 
 /// Answers the HTTP requests about one instrument's pictures and runs, and takes its
 /// commands. The caller has checked the right to watch. Every method may throw a `Refusal`.
-class Desk {
+class InstrumentRequests {
  public:
   /// `cluster` outlives it.
-  Desk(shell::RealEnv& env, const cluster::Cluster& cluster, const Instrument& instrument, Ask ask)
+  InstrumentRequests(shell::RealEnv& env, const cluster::Cluster& cluster,
+                     const Instrument& instrument, Ask ask)
       : env_(env),
         cluster_(cluster),
         ask_(std::move(ask)),
@@ -47,7 +48,7 @@ class Desk {
   shell::RealEnv& env_;
   const cluster::Cluster& cluster_;
   Ask ask_;
-  /// For work in the background, which may outlive the desk.
+  /// For work in the background, which may outlive this object.
   std::shared_ptr<const Instrument> instrument_;
   std::unique_ptr<CommandClient> commands_;
   std::map<std::string, Allowance> command_rates_;
