@@ -74,7 +74,11 @@ class Spectator {
     viewer_ = client::make_viewer(
         env.io(), std::move(options),
         {.on_frame = [this](uint64_t seq, std::string_view frame) { take(seq, frame); },
-         .on_picture = [this](uint32_t, std::string_view) { ++log_.pictures; },
+         .on_picture =
+             [this](uint32_t view, uint64_t seq, std::string_view) {
+               ++log_.pictures;
+               if (view == 0) log_.picture_arrivals.emplace_back(seq, env_.wall_ns());
+             },
          .on_state =
              [this](std::string_view) {
                if (!std::exchange(connected_, true)) ++shared_.connected;
@@ -123,7 +127,7 @@ class Audience {
  public:
   Audience(const cluster::Cluster& cluster, const Instrument& instrument, size_t viewers,
            Shared& shared) {
-    const client::Access access = client::access_to(cluster);
+    const client::Access access = client::access_to(cluster, instrument.name);
     for (size_t index = 0; index < viewers; ++index) {
       if (index % kViewersPerThread == 0) envs_.emplace_back("viewer", cluster.network());
       spectators_.emplace_back(envs_.back(),
@@ -207,7 +211,7 @@ void record_audience(const cluster::Cluster& cluster, const Instrument& instrume
   }
   on_ready();
 
-  client::Api api(client::access_to(cluster), instrument.name);
+  client::Api api(client::access_to(cluster, instrument.name), instrument.name);
   RunWatch run(api, env, shared);
   while (goes_on(kRunPoll) && !run.poll()) {
   }
@@ -219,7 +223,8 @@ void record_audience(const cluster::Cluster& cluster, const Instrument& instrume
     const json line = {{"type", "viewer"},
                        {"prompt", log.prompt},
                        {"arrivals", log.arrivals},
-                       {"pictures", log.pictures}};
+                       {"pictures", log.pictures},
+                       {"picture_arrivals", log.picture_arrivals}};
     output.print("{}\n", line.dump());
   }
   for (const auto& [seq, frame] : shared.frames) output.print("{}\n", frame);

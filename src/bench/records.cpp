@@ -52,7 +52,8 @@ void add_viewers_line(Records& records, const json& line) {
   } else if (line.at("type") == "viewer") {
     records.viewers.push_back({.prompt = line.at("prompt"),
                                .arrivals = line.at("arrivals"),
-                               .pictures = line.at("pictures")});
+                               .pictures = line.at("pictures"),
+                               .picture_arrivals = line.value("picture_arrivals", json::array())});
   } else {
     const json& run = line.at("run");
     records.run = {.id = run.at("id"),

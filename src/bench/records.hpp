@@ -46,6 +46,8 @@ struct ViewerLog {
   /// Each frame's sequence number, and when it came.
   std::vector<std::pair<uint64_t, int64_t>> arrivals;
   uint64_t pictures = 0;
+  /// The same for the pictures of its first view, by the last frame that each includes.
+  std::vector<std::pair<uint64_t, int64_t>> picture_arrivals;
 };
 
 struct SeenRun {

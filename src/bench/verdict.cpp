@@ -61,6 +61,7 @@ std::string waits_text(const Waits& waits) {
   text += row("window close to complete frame", waits.complete);
   for (const auto& [name, spread] : waits.stages) text += row("  " + name, spread);
   text += row("the same, in the warm-up", waits.warm_up);
+  text += row("complete frame to its picture", waits.picture);
   text += row("pulse end to acknowledgement", waits.acknowledged);
   text += fmt::format("\nlongest gap between frames: {:.0f} ms\npartial frames: {}\n",
                       waits.longest_gap_ms, waits.partial_frames);
@@ -146,6 +147,7 @@ std::string Verdict::json() const {
               {"pictures_per_viewer", number(pictures_per_viewer)},
               {"wait_ms", json_of(waits.complete)},
               {"warm_up_wait_ms", json_of(waits.warm_up)},
+              {"picture_wait_ms", json_of(waits.picture)},
               {"acknowledgement_ms", json_of(waits.acknowledged)},
               {"longest_gap_ms", number(waits.longest_gap_ms)},
               {"partial_frames", waits.partial_frames},

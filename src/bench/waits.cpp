@@ -77,12 +77,14 @@ class Tally {
       } else {
         add_wait(window, to_ms(found->second.second - window.close_ns));
         add_stages(window, *found->second.first, found->second.second);
+        add_picture(window, viewer, found->second.first->seq, found->second.second);
       }
     }
   }
 
   void finish() {
     waits_.complete = spread_of(std::move(measured_));
+    waits_.picture = spread_of(std::move(pictures_));
     waits_.warm_up = spread_of(std::move(warming_));
     for (size_t stage = 0; stage < kStages.size(); ++stage) {
       waits_.stages.emplace_back(kStages[stage].first, spread_of(std::move(stages_[stage])));
@@ -110,6 +112,15 @@ class Tally {
     if (FaultCost* cost = blame(exposed_ns)) cost->wait_ms = std::max(cost->wait_ms, wait);
   }
 
+  void add_picture(const DueWindow& window, const ViewerLog& viewer, uint64_t seq,
+                   int64_t frame_ns) {
+    const auto& pictures = viewer.picture_arrivals;
+    if (window.start_ns < waits_.begin_ns || pictures.empty()) return;
+    const auto first =
+        std::ranges::lower_bound(pictures, seq, {}, &std::pair<uint64_t, int64_t>::first);
+    pictures_.push_back(first == pictures.end() ? kNever : to_ms(first->second - frame_ns));
+  }
+
   void add_stages(const DueWindow& window, const SeenFrame& frame, int64_t received_ns) {
     if (window.start_ns < waits_.begin_ns) return;
     int64_t reached_ns = window.close_ns;
@@ -127,6 +138,7 @@ class Tally {
   Waits& waits_;
   std::vector<double> measured_;
   std::vector<double> warming_;
+  std::vector<double> pictures_;
   std::array<std::vector<double>, kStages.size()> stages_;
 };
 

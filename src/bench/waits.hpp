@@ -41,6 +41,8 @@ struct Waits {
   Spread warm_up;
   /// The steps that make up `complete`, in order.
   std::vector<std::pair<std::string, Spread>> stages;
+  /// From a complete frame to the viewer's first picture that includes it.
+  Spread picture;
   /// From the end of a pulse's period until all its sources' parts were acknowledged.
   Spread acknowledged;
   /// Between a viewer's frames, leaving out corrections.

@@ -70,7 +70,7 @@ class Verbs {
     return [call = call_, verbs = verbs_] {
       for (const Verb& verb : verbs) {
         if (!verb.app->parsed()) continue;
-        call->api.emplace(client::access_to(verb.load()), call->instrument);
+        call->api.emplace(client::access_to(verb.load(), call->instrument), call->instrument);
         verb.body(*call);
       }
       return 0;

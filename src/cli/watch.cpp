@@ -56,9 +56,9 @@ int watch(const cluster::Cluster& cluster, const WatchOptions& options) {
     if (fatal) throw Error("{}", cause);
     fmt::print(stderr, "halvard: {}\n", cause);
   };
-  const auto viewer =
-      client::make_viewer(io, {client::access_to(cluster), options.instrument, options.after},
-                          {.on_frame = on_frame, .on_state = on_state, .on_error = on_error});
+  const auto viewer = client::make_viewer(
+      io, {client::access_to(cluster, options.instrument), options.instrument, options.after},
+      {.on_frame = on_frame, .on_state = on_state, .on_error = on_error});
   io.run();
   return 0;
 }

@@ -35,6 +35,15 @@ std::string cause_of(const Reply& reply) {
   return json.is_object() ? json.value("error", reply.body) : reply.body;
 }
 
+/// The numbers under `count`, rising but for `first`.
+std::vector<size_t> in_order_from(size_t first, size_t count) {
+  std::vector<size_t> order{first};
+  for (size_t index = 0; index < count; ++index) {
+    if (index != first) order.push_back(index);
+  }
+  return order;
+}
+
 }  // namespace
 
 /// It stays open between requests, since a TLS handshake costs a gateway far more than an answer.
@@ -134,7 +143,8 @@ std::string Api::call(const std::string& path, const std::string& body) {
   bool explained = false;
   // Each round waits twice as long, so a paused gateway costs little and a slow answer still comes.
   for (Duration limit = kFirstTry;; limit = std::min(2 * limit, patience_)) {
-    for (size_t tried = 0; tried < access_.urls.size(); ++tried) {
+    for (const size_t gateway : in_order_from(current_, access_.urls.size())) {
+      if (std::exchange(current_, gateway) != gateway) connection_.reset();
       if (!connection_ || !connection_->usable()) {
         connection_ = std::make_unique<Connection>(parse_url(access_.urls[current_]), access_);
       }
@@ -144,8 +154,9 @@ std::string Api::call(const std::string& path, const std::string& body) {
       explained = explained || reply.status != 0;
       if (reply.status != 0) cause = cause_of(reply);
       if (!explained) cause = fmt::format("no gateway answers ({})", reply.body);
-      move_on();
+      connection_.reset();
     }
+    current_ = 0;
     if (std::chrono::steady_clock::now() >= deadline) throw Error("{}", cause);
     std::this_thread::sleep_for(100ms);
   }

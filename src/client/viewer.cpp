@@ -27,6 +27,7 @@ constexpr Duration kSilence = 1500ms;
 constexpr Duration kGreeting = 4s;
 constexpr Duration kTick = 200ms;
 constexpr Duration kComplainAfter = 2s;
+constexpr size_t kFollowed = 2;
 
 /// The number after `prefix`, if `text` starts with that.
 std::optional<uint64_t> number_after(std::string_view prefix, std::string_view text) {
@@ -44,14 +45,14 @@ class TwoGatewayViewer final : public Viewer {
         events_(std::move(events)),
         seen_(options_.after),
         pictured_(options_.views.size()),
-        lines_(std::min<size_t>(2, options_.access.urls.size())),
+        lines_(options_.access.urls.size()),
         ticker_(io),
         lag_timer_(io) {
     if (const auto cause = check_name(options_.instrument)) throw Error("{}", *cause);
     if (lines_.empty()) throw Error("the cluster has no gateway");
-    for (size_t index = 0; index < lines_.size(); ++index) {
-      lines_[index].gateway = (options_.preferred + index) % options_.access.urls.size();
-    }
+    for (size_t index = 0; index < lines_.size(); ++index)
+      lines_[index].url = options_.access.urls[index];
+    showing_ = &lines_[options_.preferred % std::min(kFollowed, lines_.size())];
     tick();
   }
 
@@ -65,13 +66,15 @@ class TwoGatewayViewer final : public Viewer {
 
  private:
   struct Line {
-    size_t gateway = 0;
+    std::string url;
     std::shared_ptr<Socket> socket;
     Clock::time_point heard;
     /// The last frame that it brought.
     uint64_t seq = 0;
     /// Whether its gateway has the bins of its frames. Nothing until it has said.
     std::optional<bool> can_paint;
+    /// It was dropped, and its gateway has sent no state since.
+    bool failed = false;
   };
 
   void after(boost::asio::steady_timer& timer, Duration delay, std::function<void()> callback) {
@@ -87,11 +90,17 @@ class TwoGatewayViewer final : public Viewer {
     // Time during which this process did not run is no gateway's silence.
     const bool slept = now - std::exchange(ticked_, now) > 3 * kTick;
     if (slept || !reading_) last_heard_ = now;
+    size_t followed = 0;
     for (Line& line : lines_) {
+      if (followed == kFollowed) {
+        close(line);
+        continue;
+      }
       if (slept || !reading_) line.heard = now;
       const Duration limit = line.can_paint.has_value() ? kSilence : kGreeting;
       if (line.socket && now - line.heard > limit) drop(line, "it has gone silent");
       if (!line.socket) connect(line);
+      if (!line.failed) ++followed;
     }
     if (now - last_heard_ > kComplainAfter && !std::exchange(complained_, true)) {
       report(fmt::format("no gateway answers ({}); still trying", last_cause_), false);
@@ -102,7 +111,7 @@ class TwoGatewayViewer final : public Viewer {
     line.heard = Clock::now();
     line.can_paint.reset();
     line.socket = open_socket(
-        io_, options_.access.urls[line.gateway], options_.access,
+        io_, line.url, options_.access,
         fmt::format("/api/instruments/{}/live", options_.instrument),
         {[this, &line](std::string_view message, bool binary) { receive(line, message, binary); },
          [this, &line](const std::string& cause, bool refused) {
@@ -112,18 +121,19 @@ class TwoGatewayViewer final : public Viewer {
     json subscribe{{"type", "subscribe"}, {"token", options_.access.token}};
     if (seen_) subscribe["after"] = *seen_;
     line.socket->send(subscribe.dump());
-    if (&line == &lines_[showing_]) send_views(line, true);
+    if (&line == showing_) send_views(line, true);
   }
 
-  /// The line moves on to a gateway that the other line is not using.
-  void drop(Line& line, const std::string& cause) {
+  void close(Line& line) {
     line.socket.reset();
+    Line* const other = &line == showing_ ? spare() : nullptr;
+    if (other != nullptr) move_pictures_to(*other);
+  }
+
+  void drop(Line& line, const std::string& cause) {
     last_cause_ = cause;
-    const Line& other = &line == lines_.data() ? lines_.back() : lines_.front();
-    const size_t count = options_.access.urls.size();
-    line.gateway = (line.gateway + 1) % count;
-    if (line.gateway == other.gateway) line.gateway = (line.gateway + 1) % count;
-    if (&line == &lines_[showing_] && other.socket) move_pictures();
+    line.failed = true;
+    close(line);
   }
 
   void give_up(const std::string& cause) {
@@ -144,10 +154,18 @@ class TwoGatewayViewer final : public Viewer {
     }
   }
 
-  void move_pictures() {
-    send_views(lines_[showing_], false);
-    showing_ = (showing_ + 1) % lines_.size();
-    send_views(lines_[showing_], true);
+  /// The gateway that is followed besides the one that brings pictures, or null.
+  Line* spare() {
+    const auto found = std::ranges::find_if(lines_, [this](const Line& line) {
+      return &line != showing_ && line.socket && !line.failed;
+    });
+    return found == lines_.end() ? nullptr : &*found;
+  }
+
+  void move_pictures_to(Line& line) {
+    send_views(*showing_, false);
+    showing_ = &line;
+    send_views(*showing_, true);
   }
 
   void receive(Line& line, std::string_view message, bool binary) {
@@ -184,12 +202,13 @@ class TwoGatewayViewer final : public Viewer {
   }
 
   void receive_state(Line& line, std::string_view message) {
+    line.failed = false;
     line.can_paint = message.starts_with(R"({"type":"state","behind":false)");
-    const Line& spare = lines_[(showing_ + 1) % lines_.size()];
-    if (lines_[showing_].can_paint == false && spare.socket && spare.can_paint == true) {
-      move_pictures();
+    if (Line* other = spare(); other != nullptr) {
+      const bool better = showing_->can_paint == false && other->can_paint == true;
+      if (better || showing_->failed) move_pictures_to(*other);
     }
-    if (events_.on_state && &line == &lines_[showing_]) events_.on_state(message);
+    if (events_.on_state && &line == showing_) events_.on_state(message);
   }
 
   void receive_error(Line& line, const json& error) {
@@ -205,12 +224,13 @@ class TwoGatewayViewer final : public Viewer {
     line.seq = seq;
     if (!seen_ || seq <= *seen_) return;
     seen_ = seq;
-    if (&line != &lines_[showing_] && !options_.views.empty() && !std::exchange(timing_, true)) {
+    if (&line != showing_ && !options_.views.empty() && !std::exchange(timing_, true)) {
       after(lag_timer_, kLag, [this, seq] {
         timing_ = false;
-        const Line& spare = lines_[(showing_ + 1) % lines_.size()];
-        const bool worse = spare.can_paint == false && lines_[showing_].can_paint == true;
-        if (reading_ && lines_[showing_].seq < seq && !worse) move_pictures();
+        Line* const other = spare();
+        if (other == nullptr || !reading_ || showing_->seq >= seq) return;
+        const bool worse = other->can_paint == false && showing_->can_paint == true;
+        if (!worse) move_pictures_to(*other);
       });
     }
     if (events_.on_frame) events_.on_frame(seq, message);
@@ -226,7 +246,7 @@ class TwoGatewayViewer final : public Viewer {
     line.socket->send(fmt::format(R"({{"type":"ack","id":{}}})", id));
     if (*seq < pictured_[id]) return;
     pictured_[id] = *seq;
-    if (events_.on_picture) events_.on_picture(id, message);
+    if (events_.on_picture) events_.on_picture(id, *seq, message);
   }
 
   boost::asio::io_context& io_;
@@ -236,9 +256,10 @@ class TwoGatewayViewer final : public Viewer {
   std::optional<uint64_t> seen_;
   /// By view, the frame of its last picture.
   std::vector<uint64_t> pictured_;
+  /// One for each gateway.
   std::vector<Line> lines_;
   /// The line that brings pictures.
-  size_t showing_ = 0;
+  Line* showing_ = nullptr;
   bool reading_ = true;
   bool timing_ = false;
   bool complained_ = false;

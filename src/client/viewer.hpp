@@ -23,7 +23,7 @@ struct ViewerOptions {
   std::optional<uint64_t> after;
   /// Views as JSON, as in docs/api.md. Their ids are their positions.
   std::vector<std::string> views;
-  /// Which gateway is asked for pictures first, modulo their number.
+  /// Which of the first two gateways is asked for pictures first, modulo 2.
   size_t preferred = 0;
 };
 
@@ -31,8 +31,9 @@ struct ViewerOptions {
 struct ViewerEvents {
   /// Every frame once, in order, as one line of JSON.
   std::function<void(uint64_t seq, std::string_view json)> on_frame;
-  /// A whole binary message. A view's pictures never go back to an older frame.
-  std::function<void(uint32_t view, std::string_view picture)> on_picture;
+  /// A whole binary message, which includes frame `seq`. A view's pictures never go back to an
+  /// older frame.
+  std::function<void(uint32_t view, uint64_t seq, std::string_view picture)> on_picture;
   /// The instrument's state as JSON, about twice a second.
   std::function<void(std::string_view json)> on_state;
   /// A view was refused, no gateway answers, or frame numbers are about to go back because the
@@ -41,9 +42,10 @@ struct ViewerEvents {
   std::function<void(const std::string& cause, bool fatal)> on_error;
 };
 
-/// Follows an instrument at two gateways at once and takes each frame from whichever has it first,
-/// so losing one costs no time. Pictures come from one of them, and move when it falls behind.
-/// It reconnects by itself. Use and destroy it only on the one thread that runs its context.
+/// Follows an instrument at the first two gateways that answer, and takes each frame from whichever
+/// has it first, so losing one costs no time. Pictures come from one of them, and move when it
+/// falls behind. It reconnects by itself. Use and destroy it only on the one thread that runs its
+/// context.
 class Viewer {
  public:
   virtual ~Viewer() = default;

@@ -18,8 +18,6 @@ namespace {
 constexpr uint32_t kDefaultFirstPort = 7000;
 constexpr size_t kMaxHostsInRange = 4096;
 constexpr size_t kMaxHostLength = 64;
-/// A gateway follows every instrument, and has a share of their viewers.
-constexpr uint32_t kInstrumentsPerGateway = 3;
 constexpr double kLeastLimitGb = 0.03;
 /// Every role but the workers, which run where their node does.
 constexpr std::span<const std::string_view> kPlacedRoles(kRoles.data(), kRoles.size() - 1);
@@ -211,7 +209,8 @@ Facility load_facility(const toml::table& file) {
   if (facility.instruments.empty()) top.fail("instrument", "the file has no [[instrument]]");
 
   if (!facility.pool.empty()) {
-    const auto wanted = static_cast<uint32_t>(facility.instruments.size()) / kInstrumentsPerGateway;
+    // A pair for every two instruments.
+    const auto wanted = static_cast<uint32_t>(facility.instruments.size()) / 2 * 2;
     facility.gateways = std::clamp(wanted, facility.gateways, most_of("gateway"));
   }
   facility.gateways = cluster.count("gateways", 1, most_of("gateway"), facility.gateways);

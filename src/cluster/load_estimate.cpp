@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "cluster/gateway_order.hpp"
 #include "instrument/histogram.hpp"
 #include "log/placement.hpp"
 #include "pieces/names.hpp"
@@ -54,9 +55,12 @@ class Estimator {
         send(top, roots.front(), deltas / shares);
       }
     }
-    const Address first = add_stream(instrument.frame_stream(), roots.front(), deltas);
-    for (const Address& follower : std::span(roots).subspan(1)) send(first, follower, deltas);
-    for (const Address& gateway : facility_.addresses("gateway")) send(first, gateway, deltas);
+    add_stream(instrument.frame_stream(), roots.front(), deltas);
+    for (const Address& follower : std::span(roots).subspan(1))
+      add_reader(instrument.frame_stream(), follower, deltas);
+    for (const Process& gateway : own_gateways(facility_, instrument)) {
+      add_reader(instrument.frame_stream(), gateway.address(), deltas);
+    }
   }
 
   std::map<std::string, HostLoad> loads() && { return std::move(loads_); }
@@ -93,6 +97,14 @@ class Estimator {
     for (const size_t log : log::first_nodes(roster_, stream)) logs.push_back(roster_.logs[log]);
     store(stream, writer, logs, bytes);
     return logs.front();
+  }
+
+  void add_reader(const std::string& stream, const Address& reader, double bytes) {
+    const auto logs = log::first_nodes(roster_, stream);
+    const auto beside = [&](size_t log) {
+      return load_at_.at(roster_.logs[log]) == load_at_.at(reader);
+    };
+    if (std::ranges::none_of(logs, beside)) send(roster_.logs[logs.front()], reader, bytes);
   }
 
   void store(const std::string& stream, const Address& from, const std::vector<Address>& logs,

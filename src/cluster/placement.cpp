@@ -3,9 +3,12 @@
 #include <algorithm>
 #include <cmath>
 #include <numbers>
+#include <ranges>
 #include <set>
 
 #include "cluster/disk_placement.hpp"
+#include "cluster/even_copies.hpp"
+#include "cluster/gateway_order.hpp"
 #include "cluster/places.hpp"
 #include "cluster/spread.hpp"
 #include "instrument/names.hpp"
@@ -19,7 +22,7 @@ namespace {
 /// Workers stand for events. These are the loads of other roles, for each worker that they serve.
 constexpr size_t kWorkerWeight = 400;
 constexpr size_t kRootWeight = 20;
-constexpr size_t kGatewayWeight = 4;
+constexpr size_t kGatewayWeight = 6;
 constexpr size_t kEtcdWeight = 1;
 
 /// Where the first node of each of a source's stripes is, if there are so many nodes and log nodes.
@@ -51,6 +54,11 @@ std::vector<std::string> scattered_hosts(const Places& places) {
   return hosts;
 }
 
+/// The step along the ring from a gateway to the other of its pair.
+int toward_partner(size_t gateway) {
+  return gateway % kOwnGateways == 0 ? 1 : -1;
+}
+
 class Placer {
  public:
   Placer(const Facility& facility, Places before)
@@ -61,14 +69,17 @@ class Placer {
       names_.push_back(host);
       rooms_.push_back({.rack = racks.emplace(facility.rack_of(host), racks.size()).first->second});
     }
+    for (const Address& log : next_[kRing]) {
+      ring_.push_back(numbers_.at(next_["log"].at(log::number_of(log).value_or(0))));
+    }
     for (const Instrument& instrument : facility.instruments) {
       workers_ += instrument.processes.workers;
     }
   }
 
   Places place() && {
-    place_shared("etcd", facility_.etcds, kEtcdWeight);
-    place_shared("gateway", facility_.gateways, kGatewayWeight);
+    place_shared("etcd", units_before("etcd", facility_.etcds, kEtcdWeight * workers_));
+    place_gateways();
     place_roots();
     place_nodes();
     place_mergers();
@@ -85,13 +96,72 @@ class Placer {
 
   const std::string& name_of(const Unit& unit) const { return names_[unit.host.value_or(0)]; }
 
-  void place_shared(const std::string& role, size_t count, size_t weight) {
+  /// The host that is so many steps further round the ring.
+  size_t along_ring(size_t host, int steps) const {
+    const auto size = std::ssize(ring_);
+    const auto at = std::ranges::find(ring_, host) - ring_.begin() + steps;
+    return ring_[static_cast<size_t>((at % size + size) % size)];
+  }
+
+  std::vector<Unit> units_before(const std::string& role, size_t count, size_t weight) {
     std::vector<Unit> units;
     for (size_t index = 0; index < count; ++index) {
-      units.push_back({.weight = weight * workers_, .host = host_before(role, index)});
+      units.push_back({.weight = weight, .host = host_before(role, index)});
     }
+    return units;
+  }
+
+  void place_shared(const std::string& role, std::vector<Unit> units) {
     spread_units(units, rooms_, {.moves = false});
     for (const Unit& unit : units) next_[role].push_back(name_of(unit));
+  }
+
+  /// A new pair goes to neighbours in the ring, with room for a root on either side of it.
+  void place_gateways() {
+    const size_t count = facility_.gateways;
+    std::vector<Unit> units =
+        units_before("gateway", count, kGatewayWeight * workers_ * kOwnGateways / count);
+    const auto gateways_on = [&](size_t host) {
+      return std::ranges::count(units, host, &Unit::host);
+    };
+    const auto crowding = [&](size_t first) {
+      ptrdiff_t near = 0;
+      for (int step = -2; step <= 3; ++step) near += gateways_on(along_ring(first, step));
+      for (int step = -1; step <= 2; ++step) {
+        near += std::ranges::count(next_["etcd"], names_[along_ring(first, step)]);
+      }
+      return std::pair(gateways_on(first) + gateways_on(along_ring(first, 1)), near);
+    };
+    for (size_t index = 0; index + 1 < count; index += kOwnGateways) {
+      if (units[index].host || units[index + 1].host) continue;
+      const size_t first =
+          std::ranges::min(std::views::iota(size_t{0}, names_.size()), {}, crowding);
+      const size_t second = along_ring(first, 1);
+      if (crowding(first).first > 0 || rooms_[first].rack == rooms_[second].rack) continue;
+      units[index].host = first;
+      units[index + 1].host = second;
+    }
+    for (size_t index = 0; index < count / kOwnGateways * kOwnGateways; ++index) {
+      const std::optional<size_t> partner = units[index + toward_partner(index)].host;
+      if (partner) units[index].preferred = along_ring(*partner, -toward_partner(index));
+    }
+    place_shared("gateway", std::move(units));
+  }
+
+  /// The standby is with one of the instrument's gateways, and the leader just beyond the other.
+  /// Three neighbouring log nodes then have the bins' writer and all their readers beside them.
+  /// A root that is still near there stays, since archives move with it.
+  std::optional<size_t> host_for_root(size_t instrument, size_t root,
+                                      std::optional<size_t> before) {
+    const std::vector<std::string>& gateways = next_["gateway"];
+    if (instrument >= gateways.size() || root > 1) return std::nullopt;
+    if (std::ranges::count(gateways, gateways[instrument]) > 1) return std::nullopt;
+    const size_t host = numbers_.at(gateways[instrument]);
+    if (!before) return root == 1 ? host : along_ring(host, 2 * toward_partner(instrument));
+    for (int step = -3; step <= 3; ++step) {
+      if (along_ring(host, step) == before) return before;
+    }
+    return std::nullopt;
   }
 
   /// With their ingests, and away from etcd: then few faults cost a takeover, and no takeover
@@ -105,8 +175,9 @@ class Placer {
       const ProcessCounts& counts = instrument.processes;
       for (size_t index = 0; index < hosts_of(counts); ++index) {
         const char* role = index < counts.roots ? "root" : "ingest";
-        units.push_back({family, kRootWeight * counts.workers,
-                         host_before(address_in(instrument.name, role), index)});
+        const auto before = host_before(address_in(instrument.name, role), index);
+        units.push_back(
+            {family, kRootWeight * counts.workers, before, host_for_root(family, index, before)});
       }
       ++family;
     }
@@ -164,13 +235,26 @@ class Placer {
     return unit_of;
   }
 
+  /// The other two keepers of a stripe whose first is on `host`.
+  std::vector<size_t> copy_hosts(const log::Roster& ring, size_t instrument, size_t host) {
+    const size_t first =
+        ring.ring[static_cast<size_t>(std::ranges::find(ring_, host) - ring_.begin())];
+    const auto keepers = pieces::keepers_from(first, ring, instrument);
+    return {numbers_.at(next_["log"][keepers[1]]), numbers_.at(next_["log"][keepers[2]])};
+  }
+
   void place_nodes() {
     std::vector<Unit> units;
     std::map<std::string, std::vector<size_t>> units_of;
     for (size_t family = 0; const Instrument& instrument : facility_.instruments) {
       units_of[address_in(instrument.name, "node")] = group_nodes(instrument, family++, units);
     }
+    std::vector<bool> is_new(units.size());
+    for (size_t unit = 0; unit < units.size(); ++unit) is_new[unit] = !units[unit].host;
     spread_units(units, rooms_, {.racks = false});
+    const log::Roster ring = ring_roster(facility_, next_);
+    even_out_copies(units, is_new, rooms_,
+                    std::bind_front(&Placer::copy_hosts, this, std::cref(ring)));
     for (const auto& [key, numbers] : units_of) {
       for (const size_t unit : numbers) next_[key].push_back(name_of(units[unit]));
     }
@@ -211,6 +295,8 @@ class Placer {
   std::vector<std::string> names_;
   std::map<std::string, size_t> numbers_;
   std::vector<HostRoom> rooms_;
+  /// Their numbers, in the order of the log nodes' ring.
+  std::vector<size_t> ring_;
   size_t workers_ = 0;
 };
 
@@ -233,6 +319,18 @@ std::optional<Places> with_etcd_parted(const Facility& facility) {
     if (breadth(places["etcd"]) > breadth(facility.hosts.at("etcd"))) return places;
   }
   return std::nullopt;
+}
+
+log::Roster ring_roster(const Facility& facility, const Places& places) {
+  log::Roster roster;
+  std::map<std::string, size_t> racks;
+  for (const std::string& host : places.at("log")) {
+    roster.logs.push_back(process_name("log", static_cast<uint32_t>(roster.logs.size())));
+    roster.racks.push_back(racks.emplace(facility.rack_of(host), racks.size()).first->second);
+  }
+  for (const Address& log : places.at(kRing))
+    roster.ring.push_back(log::number_of(log).value_or(0));
+  return roster;
 }
 
 void put_places(Facility& facility, Places places) {

@@ -19,6 +19,9 @@ Places next_places(const Facility& facility, const Places& before);
 /// that moves starts empty, so `next_places` never moves one by choice.
 std::optional<Places> with_etcd_parted(const Facility& facility);
 
+/// As much of the roster as decides who keeps a stripe.
+log::Roster ring_roster(const Facility& facility, const Places& places);
+
 /// Makes them the facility's.
 void put_places(Facility& facility, Places places);
 

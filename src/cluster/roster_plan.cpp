@@ -2,6 +2,7 @@
 
 #include "archive/stream_files.hpp"
 #include "cluster/archive_plan.hpp"
+#include "cluster/gateway_order.hpp"
 #include "log/placement.hpp"
 #include "pieces/plan.hpp"
 
@@ -34,6 +35,24 @@ void deal_seats(const Facility& facility, log::Roster& roster) {
   log::deal_seats(roster, std::move(busy));
 }
 
+/// Of the three seats whose log nodes include the one at `seat`, that with most of the hosts that
+/// write and read the instrument's bins.
+size_t seat_for_frames(const Facility& facility, const Instrument& instrument,
+                       const log::Roster& roster, size_t seat) {
+  const std::vector<Process> logs = facility.processes("log");
+  std::vector<Process> users = own_gateways(facility, instrument);
+  std::ranges::copy(facility.processes("root", instrument.name), std::back_inserter(users));
+  const auto beside = [&](size_t first) {
+    ptrdiff_t count = 0;
+    for (const size_t log : log::copies_from(roster, roster.ring[first])) {
+      count += std::ranges::count(users, logs[log].host, &Process::host);
+    }
+    return count;
+  };
+  const size_t size = roster.ring.size();
+  return std::ranges::max({seat, (seat + size - 1) % size, (seat + size - 2) % size}, {}, beside);
+}
+
 /// A stream of events sits with its first stripe, the frames with the last root, and the small
 /// streams, which a frame waits for, with the first. Those are spread evenly, and mostly stay when
 /// hosts come and go, so the stream's archive does.
@@ -53,6 +72,8 @@ void seat_by_places(const Facility& facility,
       const auto seat = std::ranges::find(roster.ring, log);
       roster.seats[stream] = static_cast<size_t>(seat - roster.ring.begin());
     }
+    size_t& of_frames = roster.seats[instrument.frame_stream()];
+    of_frames = seat_for_frames(facility, instrument, roster, of_frames);
   }
 }
 

@@ -35,10 +35,10 @@ class Spreader {
  private:
   using Counts = std::vector<size_t>;
 
-  std::tuple<size_t, bool, size_t, size_t> cost(const Unit& unit, size_t host) const {
+  std::tuple<size_t, bool, size_t, bool, size_t> cost(const Unit& unit, size_t host) const {
     const HostRoom& room = hosts_[host];
     return {on_host_[unit.family][host], room.avoided,
-            racks_ ? in_rack_[unit.family][room.rack] : 0, room.load};
+            racks_ ? in_rack_[unit.family][room.rack] : 0, unit.preferred != host, room.load};
   }
 
   size_t best_for(const Unit& unit) const {

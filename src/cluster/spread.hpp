@@ -25,6 +25,8 @@ struct Unit {
   size_t weight = 1;
   /// Its place among the hosts.
   std::optional<size_t> host;
+  /// It goes to this host whatever its load, unless that breaks another rule.
+  std::optional<size_t> preferred;
 };
 
 struct SpreadRules {

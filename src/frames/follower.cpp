@@ -24,8 +24,13 @@ std::string blob_name(const Instrument& instrument) {
 }  // namespace
 
 Follower::Follower(Env& env, log::Client& log, blobs::Client& blobs, const Instrument& instrument,
-                   Events events)
-    : env_(env), log_(log), blobs_(blobs), instrument_(instrument), events_(std::move(events)) {
+                   Events events, bool with_bins)
+    : env_(env),
+      log_(log),
+      blobs_(blobs),
+      instrument_(instrument),
+      events_(std::move(events)),
+      with_bins_(with_bins) {
   restore(Offset::max().value);
 }
 
@@ -44,7 +49,7 @@ void Follower::restore(uint64_t at_most) {
     std::map<RunId, Totals> totals;
     const bool usable = saved && saved->format <= kCheckpointFormat &&
                         std::ranges::all_of(saved->totals, [&](const auto& run) {
-                          return totals[run.first].add(run.second);
+                          return !with_bins_ || totals[run.first].add(run.second);
                         });
     if (!usable) return restore(blob->version - 1);
     reader_.reset();
@@ -61,7 +66,7 @@ void Follower::set_reading(bool reading) {
 
 void Follower::follow() {
   if (reader_ || !reading_) return;
-  reader_ = log_.read({instrument_.frame_stream(), book_.next, {.whole = true}},
+  reader_ = log_.read({instrument_.frame_stream(), book_.next, {.whole = with_bins_}},
                       [this](const log::Delivery& entry) { apply(entry); });
 }
 
@@ -73,7 +78,8 @@ void Follower::apply(const log::Delivery& entry) {
     reader_.reset();
   };
   const std::optional<Commit> commit = decode<Commit>(entry.head);
-  const std::optional<CommitBody> body = decode<CommitBody>(Bytes::join(entry.parts));
+  const std::optional<CommitBody> body =
+      with_bins_ ? decode<CommitBody>(Bytes::join(entry.parts)) : CommitBody();
   if (!commit || !body || commit->format > kCommitFormat) return stop();
   if (events_.on_commit) events_.on_commit(*commit, *body);
 

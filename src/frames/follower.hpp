@@ -24,8 +24,9 @@ class Follower {
     std::function<void()> on_restored;
   };
 
+  /// Without `with_bins` it reads only the commits' heads, so it has the book but no totals.
   Follower(Env& env, log::Client& log, blobs::Client& blobs, const Instrument& instrument,
-           Events events);
+           Events events, bool with_bins = true);
 
   const Book& book() const { return book_; }
   /// The bins of a run that is in the book and has any, or null.
@@ -52,6 +53,7 @@ class Follower {
   blobs::Client& blobs_;
   const Instrument& instrument_;
   Events events_;
+  bool with_bins_;
   Book book_;
   std::map<RunId, Totals> totals_;
   std::unique_ptr<log::Reader> reader_;

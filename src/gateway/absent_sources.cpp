@@ -11,21 +11,27 @@ constexpr Duration kIngestAnswerLimit = 500ms;
 std::shared_ptr<void> find_absent_sources(shell::RealEnv& env, const cluster::Cluster& cluster,
                                           const Instrument& instrument,
                                           std::function<void(std::vector<std::string>)> done) {
-  std::vector<cluster::Process> ingests = cluster.facility.processes();
-  std::erase_if(ingests, [&](const cluster::Process& process) {
-    return process.role != "ingest" || process.instrument != instrument.name;
-  });
-  auto conclude = [&instrument, done = std::move(done)](const cluster::Survey& survey) {
+  struct Search {
     std::vector<std::string> absent;
-    for (const SourceSpec& source : instrument.sources) absent.push_back(source.name);
-    for (const cluster::Finding& ingest : survey.processes) {
-      for (const Report& source : ingest.report.parts) {
-        if (source.state != "absent") std::erase(absent, source.name);
-      }
-    }
-    done(std::move(absent));
+    size_t unanswered = 0;
+    std::function<void(std::vector<std::string>)> done;
+    std::vector<std::shared_ptr<void>> surveys;
   };
-  return start_survey(env, cluster, std::move(ingests), kIngestAnswerLimit, std::move(conclude));
+  const auto search = std::make_shared<Search>(Search{.done = std::move(done)});
+  for (const SourceSpec& source : instrument.sources) search->absent.push_back(source.name);
+  // Once every source has been found, a slow ingest is not waited for.
+  const auto take = [&state = *search](const cluster::Survey& survey) {
+    for (const Report& source : survey.processes.front().report.parts) {
+      if (source.state != "absent") std::erase(state.absent, source.name);
+    }
+    const bool known = --state.unanswered == 0 || state.absent.empty();
+    if (known && state.done) std::exchange(state.done, nullptr)(state.absent);
+  };
+  for (const cluster::Process& ingest : cluster.facility.processes("ingest", instrument.name)) {
+    ++search->unanswered;
+    search->surveys.push_back(start_survey(env, cluster, {ingest}, kIngestAnswerLimit, take));
+  }
+  return search;
 }
 
 }  // namespace halvard::gateway

@@ -22,13 +22,14 @@ const HistogramSpec* meant_in(const Settings& settings, const View& view) {
 
 }  // namespace
 
-Binnings::Binnings(log::Client& log, const Instrument& instrument, const Book& book,
+Binnings::Binnings(Env& env, log::Client& log, const Instrument& instrument, const Book& book,
                    const Orders& orders, std::function<void()> on_ready)
     : log_(log),
       instrument_(instrument),
       book_(book),
       orders_(orders),
-      on_ready_(std::move(on_ready)) {}
+      on_ready_(std::move(on_ready)),
+      heads_(env, log, instrument, false) {}
 
 void Binnings::note(const Commit& commit) {
   if (!commit.frame || commit.provisional) return;
@@ -141,11 +142,12 @@ bool Binnings::knows(Pulse pulse) {
     std::erase_if(look_ups_, [](const auto& item) { return !item.second.failure.empty(); });
     return false;
   }
-  read(pulse, instrument_.frame_stream(), pulse, [this, pulse](const log::Delivery& entry) {
+  const auto on_entry = [this, pulse](const log::Delivery& entry) {
     const std::optional<Commit> commit = decode<Commit>(entry.head);
     if (!commit || !commit->frame || commit->provisional) return;
     if (commit->frame->window.end > pulse) on_window(pulse, commit->frame->window);
-  });
+  };
+  look_ups_[pulse].reader = heads_.read(pulse, {on_entry, on_gone(pulse)});
   return false;
 }
 
@@ -157,24 +159,23 @@ void Binnings::on_window(Pulse pulse, const Window& window) {
   };
   const Settings& known = of_version(window.settings_version);
   if (known.version == window.settings_version) return finish(known);
-  read(pulse, instrument_.stream_of(kTimingSource), window.settings_at,
-       [finish, version = window.settings_version](const log::Delivery& entry) {
-         const std::optional<Record> record = decode<Record>(entry.head);
-         if (record && record->settings && record->settings->version == version) {
-           finish(*record->settings);
-         }
-       });
+  look_ups_[pulse].reader =
+      log_.read({.stream = instrument_.stream_of(kTimingSource),
+                 .from = window.settings_at,
+                 .on_gone = on_gone(pulse)},
+                [finish, version = window.settings_version](const log::Delivery& entry) {
+                  const std::optional<Record> record = decode<Record>(entry.head);
+                  if (record && record->settings && record->settings->version == version) {
+                    finish(*record->settings);
+                  }
+                });
 }
 
-void Binnings::read(Pulse pulse, std::string stream, std::variant<Offset, Pulse> from,
-                    std::function<void(const log::Delivery&)> take) {
-  LookUp& look_up = look_ups_[pulse];
-  const auto on_gone = [this, &look_up](const std::string& cause) {
-    look_up.failure = cause;
+std::function<void(const std::string&)> Binnings::on_gone(Pulse pulse) {
+  return [this, pulse](const std::string& cause) {
+    look_ups_[pulse].failure = cause;
     on_ready_();
   };
-  look_up.reader =
-      log_.read({.stream = std::move(stream), .from = from, .on_gone = on_gone}, std::move(take));
 }
 
 }  // namespace halvard::gateway

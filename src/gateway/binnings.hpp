@@ -6,6 +6,7 @@
 #include <memory>
 
 #include "frames/book.hpp"
+#include "gateway/past_frames.hpp"
 #include "gateway/question.hpp"
 #include "log/client.hpp"
 
@@ -16,8 +17,8 @@ namespace halvard::gateway {
 class Binnings {
  public:
   /// `on_ready` is called when a look-up has ended.
-  Binnings(log::Client& log, const Instrument& instrument, const Book& book, const Orders& orders,
-           std::function<void()> on_ready);
+  Binnings(Env& env, log::Client& log, const Instrument& instrument, const Book& book,
+           const Orders& orders, std::function<void()> on_ready);
 
   /// Call it with each commit, once the book has applied it.
   void note(const Commit& commit);
@@ -41,15 +42,15 @@ class Binnings {
     Settings settings;
   };
   struct LookUp {
-    std::unique_ptr<log::Reader> reader;
+    std::shared_ptr<void> reader;
     std::string failure;
   };
 
   void learn(const Settings& settings, Pulse begin, Pulse end);
   /// If not, it starts to find out.
   bool knows(Pulse pulse);
-  void read(Pulse pulse, std::string stream, std::variant<Offset, Pulse> from,
-            std::function<void(const log::Delivery&)> take);
+  /// What ends that look-up, if its entry is lost.
+  std::function<void(const std::string&)> on_gone(Pulse pulse);
   void on_window(Pulse pulse, const Window& window);
   const HistogramSpec* find_in_range(const View& view);
 
@@ -60,6 +61,7 @@ class Binnings {
   std::function<void()> on_ready_;
   /// One for each version, in the order of learning.
   std::deque<Stretch> stretches_;
+  PastFrames heads_;
   std::map<Pulse, LookUp> look_ups_;
 };
 

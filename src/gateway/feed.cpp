@@ -8,7 +8,7 @@
 namespace halvard::gateway {
 namespace {
 
-/// Cursors beyond this many wait for their turn at the log.
+/// So many cursors read the log at once. One more takes the place of one that has stopped reading.
 constexpr size_t kMaxOldReaders = 64;
 constexpr size_t kMaxOldBuffered = 1000;
 
@@ -116,6 +116,16 @@ void Feed::wake_all() {
   }
 }
 
+bool Feed::make_room_for_old_reader() {
+  if (old_readers_.size() < kMaxOldReaders) return true;
+  Cursor* const idlest = std::ranges::min(old_readers_, {}, [](const Cursor* cursor) {
+    return std::pair(!cursor->full_, cursor->taken_at_);
+  });
+  if (!idlest->full_) return false;
+  idlest->stop_reading_old();
+  return true;
+}
+
 Feed::Cursor::Cursor(Feed& feed, std::optional<uint64_t> after, std::function<void()> on_more)
     : feed_(feed), position_(after), on_more_(std::move(on_more)) {
   if (!position_ && feed_.located_) position_ = feed_.newest_;
@@ -131,7 +141,7 @@ Feed::Cursor::Cursor(Feed& feed, std::optional<uint64_t> after, std::function<vo
 
 Feed::Cursor::~Cursor() {
   feed_.cursors_.erase(this);
-  if (reader_) --feed_.old_readers_;
+  stop_reading_old();
 }
 
 std::optional<Bytes> Feed::Cursor::take() {
@@ -144,11 +154,7 @@ std::optional<Bytes> Feed::Cursor::take() {
     position_ = summary.seq;
     if (!summary.json.empty()) return std::move(summary.json);
   }
-  if (reader_) {
-    reader_.reset();
-    old_.clear();
-    --feed_.old_readers_;
-  }
+  stop_reading_old();
   if (*position_ >= feed_.newest_) return std::nullopt;
   const auto next = std::ranges::upper_bound(feed_.recent_, *position_, {}, &Summary::seq);
   if (next == feed_.recent_.end()) {
@@ -163,17 +169,31 @@ void Feed::Cursor::check() const {
   if (!gone_.empty()) throw Refusal(Status::kGone, "{}", gone_);
 }
 
+void Feed::Cursor::set_full(bool full) {
+  full_ = full;
+  reader_->set_paused(full);
+}
+
+void Feed::Cursor::stop_reading_old() {
+  if (!reader_) return;
+  reader_.reset();
+  old_.clear();
+  full_ = false;
+  feed_.old_readers_.erase(this);
+}
+
 void Feed::Cursor::read_old() {
-  if (reader_ && old_.empty()) reader_->set_paused(false);
-  if (reader_ || feed_.old_readers_ >= kMaxOldReaders) return;
-  ++feed_.old_readers_;
+  taken_at_ = feed_.env_.now();
+  if (reader_ && old_.empty()) set_full(false);
+  if (reader_ || !feed_.make_room_for_old_reader()) return;
+  feed_.old_readers_.insert(this);
   reader_ =
       feed_.log_.read({.stream = feed_.instrument_.frame_stream(),
                        .from = Offset{*position_},
                        .on_gone = [this](const std::string& cause) { gone_ = cause; }},
                       [this](const log::Delivery& entry) {
                         old_.push_back(feed_.summarise(entry.offset, decode<Commit>(entry.head)));
-                        if (old_.size() >= kMaxOldBuffered) reader_->set_paused(true);
+                        if (old_.size() >= kMaxOldBuffered) set_full(true);
                         const auto on_more = on_more_;
                         on_more();
                       });

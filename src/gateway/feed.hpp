@@ -56,6 +56,8 @@ class Feed {
    private:
     friend class Feed;
     void read_old();
+    void set_full(bool full);
+    void stop_reading_old();
 
     Feed& feed_;
     std::optional<uint64_t> position_;
@@ -67,6 +69,9 @@ class Feed {
     std::unique_ptr<log::Reader> reader_;
     /// With empty JSON for a commit that is not shown.
     std::deque<Summary> old_;
+    /// The log has filled `old_` faster than it was taken.
+    bool full_ = false;
+    Instant taken_at_;
   };
 
   /// `on_frame` is called after the cursors have been told of a commit.
@@ -92,6 +97,7 @@ class Feed {
   Summary summarise(Offset at, const std::optional<Commit>& commit) const;
   void on_commit(Offset at, const Bytes& encoded);
   void locate();
+  bool make_room_for_old_reader();
 
   Env& env_;
   log::Client& log_;
@@ -110,7 +116,7 @@ class Feed {
   Pulse published_;
   bool pulses_overdue_ = false;
   std::set<Cursor*> cursors_;
-  size_t old_readers_ = 0;
+  std::set<Cursor*> old_readers_;
   log::Tail summaries_;
   log::Tail frames_;
   std::shared_ptr<void> locating_;

@@ -2,6 +2,7 @@
 
 #include <array>
 
+#include "cluster/gateway_order.hpp"
 #include "gateway/describe.hpp"
 #include "gateway/health.hpp"
 #include "gateway/instrument_service.hpp"
@@ -16,17 +17,27 @@ namespace {
 /// In the order of `Right`.
 constexpr std::array kRightNames{"watch", "steer", "send", "administer"};
 
+/// The state says why the log is stuck, so it is given even if the log cannot confirm it.
+Work give_state(Env& /*env*/, LiveState& live, const Request& /*request*/, const Respond& respond) {
+  const auto give = [&live, respond](const std::string& /*doubt*/) {
+    respond(json_response(live.state()));
+  };
+  return live.confirm(false, give, LiveState::Awaited::kRuns);
+}
+
 class Gateway final : public Role, Site {
  public:
   Gateway(shell::RealEnv& env, const cluster::Cluster& cluster, uint32_t index)
-      : access_(env.access()),
+      : cluster_(cluster),
+        access_(env.access()),
         urls_(cluster.gateway_urls()),
         exposed_(cluster.exposed()),
         health_(env, cluster),
         page_(page_directories(), urls_) {
     for (const Instrument& instrument : cluster.facility.instruments) {
-      services_.push_back(
-          std::make_unique<InstrumentService>(env, cluster, static_cast<Site&>(*this), instrument));
+      const bool own = cluster::is_own_gateway(cluster.facility, instrument, index);
+      services_.push_back(std::make_unique<InstrumentService>(
+          env, cluster, static_cast<Site&>(*this), instrument, own));
     }
     const cluster::Process self = cluster.facility.processes("gateway").at(index);
     name_ = self.name();
@@ -89,75 +100,104 @@ class Gateway final : public Role, Site {
     return std::bind_front(&InstrumentService::admit, &service_for(request));
   }
 
+  /// An address under `/api/instruments/NAME`.
+  struct Route {
+    std::string_view name;
+    /// Whether one more part follows the name.
+    bool has_argument = false;
+    std::string_view method = "GET";
+    Right right = Right::kWatch;
+    Work (*answer)(Gateway&, InstrumentService&, const Request&, Respond) = nullptr;
+  };
+
+  template <auto Method>
+  static Work by_requests(Gateway& /*self*/, InstrumentService& service, const Request& request,
+                          Respond respond) {
+    return std::invoke(Method, service.requests(), request, std::move(respond));
+  }
+
+  template <auto Task>
+  static Work by_live_state(Gateway& /*self*/, InstrumentService& service, const Request& request,
+                            Respond respond) {
+    const auto task = [request](Env& env, LiveState& live, const Respond& finish) {
+      return Task(env, live, request, finish);
+    };
+    return service.serve(task, std::move(respond));
+  }
+
+  template <auto Method>
+  static Work by_gateway(Gateway& self, InstrumentService& service, const Request& request,
+                         Respond respond) {
+    return std::invoke(Method, self, service, request, std::move(respond));
+  }
+
+  /// Null if the instrument has no such address.
+  static const Route* route_for(const std::vector<std::string>& path) {
+    static constexpr std::array kRoutes{
+        Route{.name = "", .answer = by_gateway<&Gateway::description>},
+        Route{.name = "health", .answer = by_gateway<&Gateway::health>},
+        Route{.name = "state", .answer = by_live_state<give_state>},
+        Route{.name = "frames", .answer = by_live_state<poll_frames>},
+        Route{.name = "runs", .answer = by_requests<&InstrumentRequests::runs>},
+        Route{
+            .name = "runs", .has_argument = true, .answer = by_requests<&InstrumentRequests::run>},
+        Route{.name = "histograms",
+              .has_argument = true,
+              .answer = by_requests<&InstrumentRequests::picture>},
+        Route{.name = "ticket",
+              .right = Right::kSteer,
+              .answer = by_requests<&InstrumentRequests::ticket>},
+        Route{.name = "commands",
+              .method = "POST",
+              .right = Right::kSteer,
+              .answer = by_gateway<&Gateway::command>}};
+    const std::string name = path.size() > 3 ? path[3] : "";
+    const auto* found = std::ranges::find_if(kRoutes, [&](const Route& route) {
+      return route.name == name && (route.has_argument ? path.size() == 5 : path.size() <= 4);
+    });
+    return found == kRoutes.end() ? nullptr : found;
+  }
+
   Work handle(const Request& request, Respond respond) override {
     const std::vector<std::string>& path = request.path;
-    if (path.size() == 4 && path[3] == "commands") return command(request, std::move(respond));
-    if (request.method != "GET" && request.method != "HEAD") {
-      throw Refusal(Status::kWrongMethod, "this address takes only GET");
+    const bool of_api = !path.empty() && path[0] == "api";
+    const Route* route = of_api ? route_for(path) : nullptr;
+    const std::string_view method = route != nullptr ? route->method : "GET";
+    if ((request.method == "HEAD" ? "GET" : request.method) != method) {
+      throw Refusal(Status::kWrongMethod, "this address takes only {}", method);
     }
     if (path.size() == 1 && path[0] == "metrics") return metrics(request, std::move(respond));
-    if (path.empty() || path[0] != "api") {
+    if (!of_api) {
       respond(page_.serve(path));
       return nullptr;
     }
     if (path.size() == 2 && path[1] == "cluster") {
       return overview(identify(request.token), respond);
     }
-    return read(service_for(request), request, std::move(respond));
+    InstrumentService& service = service_for(request);
+    require(route != nullptr ? route->right : Right::kWatch, request.token, service.instrument());
+    if (route == nullptr) throw not_found(request);
+    return route->answer(*this, service, request, std::move(respond));
   }
 
-  Work read(InstrumentService& service, const Request& request, Respond respond) {
+  Work health(InstrumentService& service, const Request& /*request*/, const Respond& respond) {
+    return health_.describe(service.instrument().name,
+                            [respond](const Bytes& json) { respond({.body = {json}}); });
+  }
+
+  Work description(InstrumentService& service, const Request& request, const Respond& respond) {
     const Instrument& instrument = service.instrument();
-    require(Right::kWatch, request.token, instrument);
-    const std::vector<std::string>& path = request.path;
-    const std::string what = path.size() > 3 ? path[3] : "";
-    if (path.size() == 5 && what == "histograms") {
-      return service.requests().picture(path[4], request, std::move(respond));
-    }
-    if (path.size() == 5 && what == "runs") {
-      if (const auto id = parse_number<RunId>(path[4]))
-        return service.requests().run(*id, request, std::move(respond));
-    }
-    if (path.size() > 4) throw not_found(request);
-    if (what == "ticket") {
-      require(Right::kSteer, request.token, instrument);
-      return service.requests().ticket(request, std::move(respond));
-    }
-    if (what == "runs") return service.requests().runs(request, std::move(respond));
-    if (what == "frames") {
-      const auto poll = [request](Env& env, LiveState& live, const Respond& finish) {
-        return poll_frames(env, live, request, finish);
-      };
-      return service.serve(poll, std::move(respond));
-    }
-    if (what == "health") {
-      return health_.describe(instrument.name,
-                              [respond](const Bytes& json) { respond({.body = {json}}); });
-    }
-    if (what == "state") {
-      // The state says why the log is stuck, so it is given even if the log cannot confirm it.
-      const auto state = [](Env& /*env*/, LiveState& live, const Respond& finish) {
-        const auto give = [&live, finish](const std::string& /*doubt*/) {
-          finish(json_response(live.state()));
-        };
-        return live.confirm(false, give, LiveState::Awaited::kRuns);
-      };
-      return service.serve(state, std::move(respond));
-    }
-    if (!what.empty()) throw not_found(request);
-    respond(json_response(description(instrument, identify(request.token))));
-    return nullptr;
-  }
-
-  static Json description(const Instrument& instrument, const shell::Principal& principal) {
+    const shell::Principal principal = identify(request.token);
     Json json = describe(instrument);
+    json["gateways"] = cluster::gateway_urls_for(cluster_, instrument);
     Json& rights = json["rights"] = Json::array();
     for (size_t right = 0; right < kRightNames.size(); ++right) {
       if (principal.may(static_cast<Right>(right), instrument.name)) {
         rights.push_back(kRightNames.at(right));
       }
     }
-    return json;
+    respond(json_response(json));
+    return nullptr;
   }
 
   Work overview(const shell::Principal& principal, const Respond& respond) {
@@ -182,11 +222,7 @@ class Gateway final : public Role, Site {
     return asking;
   }
 
-  Work command(const Request& request, Respond respond) {
-    InstrumentService& service = service_for(request);
-    if (request.method != "POST") throw Refusal(Status::kWrongMethod, "a command needs POST");
-    const Instrument& instrument = service.instrument();
-    require(Right::kSteer, request.token, instrument);
+  Work command(InstrumentService& service, const Request& request, Respond respond) {
     return service.requests().command(request.body, identify(request.token), std::move(respond));
   }
 
@@ -204,6 +240,7 @@ class Gateway final : public Role, Site {
         });
   }
 
+  const cluster::Cluster& cluster_;
   shell::Access& access_;
   std::string name_;
   std::vector<std::string> urls_;

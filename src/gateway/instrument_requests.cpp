@@ -69,15 +69,14 @@ std::shared_ptr<void> InstrumentRequests::take_ticket(Load share) {
           }};
 }
 
-Work InstrumentRequests::picture(const std::string& histogram, const Request& request,
-                                 Respond respond) {
+Work InstrumentRequests::picture(const Request& request, Respond respond) {
   Json query = query_as_json(request, {"sum", "bank", "format", "normalise"});
   const auto format = query.value<std::string>("format", "binary");
   const auto normalise = query.value<std::string>("normalise", "");
   const auto after = value_as<uint64_t>(query.value("after", Json(0U)), "after");
   const auto stale = value_as<bool>(query.value("stale", Json(false)), "stale");
   for (const char* key : {"format", "normalise", "after", "stale"}) query.erase(key);
-  query["histogram"] = histogram;
+  query["histogram"] = request.path.back();
   View view = parse_view(*instrument_, query);
   view.download = true;
   if (format == "csv") {
@@ -113,7 +112,9 @@ Response InstrumentRequests::download(const View& view, const Answer& answer) {
   return response;
 }
 
-Work InstrumentRequests::run(RunId run, const Request& request, Respond respond) {
+Work InstrumentRequests::run(const Request& request, Respond respond) {
+  const auto run = parse_number<RunId>(request.path.back());
+  if (!run) throw Refusal(Status::kNotFound, "there is no run '{:.200}'", request.path.back());
   const Json query = query_as_json(request, {});
   const Fields fields(query, "the query", {"stale"});
   return ask_({.run = run, .stale = fields.get("stale", false)},

@@ -27,9 +27,9 @@ class InstrumentRequests {
         commands_(make_command_client(env, cluster.facility.addresses("ingest", instrument.name))) {
   }
 
-  Work picture(const std::string& histogram, const Request& request, Respond respond);
-  /// One run, or all.
-  Work run(RunId run, const Request& request, Respond respond);
+  /// These two take the histogram or run that the path ends in.
+  Work picture(const Request& request, Respond respond);
+  Work run(const Request& request, Respond respond);
   Work runs(const Request& request, Respond respond);
   /// The caller has checked the right to steer.
   Work ticket(const Request& request, Respond respond);

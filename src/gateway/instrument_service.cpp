@@ -1,7 +1,7 @@
 #include "gateway/instrument_service.hpp"
 
 #include "gateway/health.hpp"
-#include "gateway/query_engine.hpp"
+#include "gateway/queries.hpp"
 
 namespace halvard::gateway {
 namespace {
@@ -14,19 +14,19 @@ constexpr size_t kMostWindowBytes = size_t{768} << 20;
 /// What lives on the query engine's thread.
 struct EngineThread {
   EngineThread(shell::RealEnv& side, const cluster::Cluster& cluster, const Instrument& instrument,
-               std::function<void(EngineStatus)> on_status)
+               bool own, std::function<void(EngineStatus)> on_status)
       : env(side),
         log(log::make_client(env, cluster.roster())),
         blobs(blobs::make_client(env, cluster.facility.addresses("log"))),
-        engine(env, *log, *blobs, instrument,
-               std::clamp(kWindowBytes / cluster.facility.instruments.size(), kLeastWindowBytes,
-                          kMostWindowBytes),
-               std::move(on_status)) {}
+        queries(env, *log, *blobs, instrument,
+                {own, std::clamp(kWindowBytes / cluster.facility.instruments.size(),
+                                 kLeastWindowBytes, kMostWindowBytes)},
+                std::move(on_status)) {}
 
   shell::RealEnv& env;
   std::unique_ptr<log::Client> log;
   std::unique_ptr<blobs::Client> blobs;
-  QueryEngine engine;
+  Queries queries;
 };
 
 }  // namespace
@@ -46,7 +46,7 @@ class InstrumentService::LiveThread {
               std::bind_front(&LiveThread::diagnose, this)),
         sockets_(make_viewer_sockets(env, site, live_)) {
     live_.follow_orders(*log_, [this](const Orders& orders) {
-      thread_.send([this, orders] { engine_thread_->engine.set_orders(orders); });
+      thread_.send([this, orders] { engine_thread_->queries.set_orders(orders); });
     });
   }
 
@@ -63,15 +63,15 @@ class InstrumentService::LiveThread {
         live_.add_metrics(service_.metrics_);
       });
     };
-    const auto parts =
-        std::make_shared<EngineThread>(side, cluster_, service_.instrument_, on_status);
+    const auto parts = std::make_shared<EngineThread>(side, cluster_, service_.instrument_,
+                                                      service_.own_, on_status);
     engine_thread_ = parts.get();
     return parts;
   }
 
   Work ask(Question question, std::function<void(Answer)> done) {
     const auto start = [this, question = std::move(question)](auto finish) {
-      return engine_thread_->engine.ask(question, std::move(finish));
+      return engine_thread_->queries.ask(question, std::move(finish));
     };
     return thread_.call<Answer>(start, std::move(done));
   }
@@ -97,8 +97,9 @@ class InstrumentService::LiveThread {
 };
 
 InstrumentService::InstrumentService(shell::RealEnv& env, const cluster::Cluster& cluster,
-                                     Site& site, const Instrument& instrument)
+                                     Site& site, const Instrument& instrument, bool own)
     : instrument_(instrument),
+      own_(own),
       thread_(
           env, cluster, SideThread::Priority::kLive,
           [this, &cluster, &site](shell::RealEnv& side) {

@@ -17,8 +17,9 @@ class InstrumentService {
  public:
   using Task = std::function<Work(Env&, LiveState&, const Respond&)>;
 
+  /// `own` says whether this is one of the instrument's own gateways.
   InstrumentService(shell::RealEnv& env, const cluster::Cluster& cluster, Site& site,
-                    const Instrument& instrument);
+                    const Instrument& instrument, bool own);
 
   const Instrument& instrument() const { return instrument_; }
   InstrumentRequests& requests() { return requests_; }
@@ -37,6 +38,7 @@ class InstrumentService {
   Work ask(Question question, std::function<void(Answer)> done);
 
   const Instrument& instrument_;
+  bool own_;
   mutable std::mutex metrics_mutex_;
   std::map<std::string, double> metrics_;
   /// Only for the live state's thread.

@@ -18,6 +18,9 @@ inline constexpr Duration kRequestTime = 10s;
 inline constexpr Duration kSubscribeTime = 5s;
 inline constexpr Duration kAnswerTime = 60s;
 inline constexpr Duration kStuckTime = 60s;
+/// How long what was read from the log for a picture is kept unused, and what is costly to read.
+inline constexpr Duration kLinger = 3s;
+inline constexpr Duration kLongLinger = 30s;
 inline constexpr double kRequestsPerSecond = 1000;
 inline constexpr double kCommandsPerSecond = 20;
 inline constexpr double kCommandBurst = 100;

@@ -27,17 +27,20 @@ uint64_t version_of(std::initializer_list<uint64_t> parts) {
 }  // namespace
 
 QueryEngine::QueryEngine(Env& env, log::Client& log, blobs::Client& blobs,
-                         const Instrument& instrument, size_t window_bytes,
+                         const Instrument& instrument, std::optional<size_t> window_bytes,
                          std::function<void(EngineStatus)> on_status)
     : env_(env),
       instrument_(instrument),
       on_status_(std::move(on_status)),
+      with_bins_(window_bytes.has_value()),
       follower_(env, log, blobs, instrument,
                 {.on_applied = [this](const Commit& commit,
-                                      const CommitBody& body) { on_applied(commit, body); }}),
+                                      const CommitBody& body) { on_applied(commit, body); }},
+                with_bins_),
       runs_(env, log, instrument, follower_.book(), orders_, [this] { make_all_due(); }),
-      binnings_(log, instrument, follower_.book(), orders_, [this] { make_all_due(); }),
-      sums_(env, log, instrument, follower_, binnings_, window_bytes, [this] { make_all_due(); }) {
+      binnings_(env, log, instrument, follower_.book(), orders_, [this] { make_all_due(); }),
+      sums_(env, log, instrument, follower_, binnings_, window_bytes.value_or(0),
+            [this] { make_all_due(); }) {
   ticking_ = env_.after(0ms, [this] { tick(); });
 }
 
@@ -45,7 +48,7 @@ void QueryEngine::on_applied(const Commit& commit, const CommitBody& body) {
   binnings_.note(commit);
   runs_.note(commit);
   tell_status();
-  sums_.add(commit, body);
+  if (with_bins_) sums_.add(commit, body);
   make_all_due();
 }
 

@@ -16,10 +16,10 @@ namespace halvard::gateway {
 /// answer to a question, and in short turns, so that it keeps up with the frames under any load.
 class QueryEngine {
  public:
-  /// `window_bytes` bounds the memory for recent windows. `on_standing` is called after every
-  /// commit, and a few times a second.
+  /// `window_bytes` bounds the memory for recent windows. Without it, no bins are read, and no
+  /// question may have a view. `on_status` is called after every commit, and a few times a second.
   QueryEngine(Env& env, log::Client& log, blobs::Client& blobs, const Instrument& instrument,
-              size_t window_bytes, std::function<void(EngineStatus)> on_status);
+              std::optional<size_t> window_bytes, std::function<void(EngineStatus)> on_status);
 
   void set_orders(Orders orders);
   /// As `Ask`. The handle must go before the query engine does.
@@ -54,6 +54,7 @@ class QueryEngine {
   Env& env_;
   const Instrument& instrument_;
   std::function<void(EngineStatus)> on_status_;
+  bool with_bins_;
   Orders orders_;
   Follower follower_;
   Runs runs_;

@@ -9,9 +9,6 @@
 namespace halvard::gateway {
 namespace {
 
-constexpr Duration kLinger = 3s;
-/// For a personal clear, which may take a long replay to make again.
-constexpr Duration kLongLinger = 30s;
 /// For the windows of a long sliding sum, which a script may ask for again and again.
 constexpr Duration kWindowLinger = 120s;
 /// Reading through this many commits, or bytes, costs about as much as a new reader.
@@ -28,13 +25,13 @@ bool worth_skipping(uint64_t commits, const Delta* before) {
 Sums::Sums(Env& env, log::Client& log, const Instrument& instrument, const Follower& follower,
            const Binnings& binnings, size_t window_bytes, std::function<void()> on_ready)
     : env_(env),
-      log_(log),
       instrument_(instrument),
       follower_(follower),
       book_(follower.book()),
       binnings_(binnings),
       on_ready_(std::move(on_ready)),
-      recent_(env, log, instrument, book_, window_bytes, on_ready_) {}
+      recent_(env, log, instrument, book_, window_bytes, on_ready_),
+      past_(env, log, instrument, true) {}
 
 /// The follower jumps when it restores a checkpoint, and then nothing held here is whole.
 void Sums::notice_restore(Offset next) {
@@ -145,11 +142,7 @@ void Sums::read(Held& held, std::variant<Offset, Pulse> from,
     on_ready_();
     held.reader.reset();
   };
-  held.reader = log_.read({.stream = instrument_.frame_stream(),
-                           .from = from,
-                           .slice = {.whole = true},
-                           .on_gone = on_gone},
-                          on_entry);
+  held.reader = past_.read(from, {on_entry, on_gone});
 }
 
 const Summed* Sums::of_windows(const HistogramSpec& spec, const Span& span) {

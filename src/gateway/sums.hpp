@@ -7,6 +7,7 @@
 #include "frames/follower.hpp"
 #include "gateway/binnings.hpp"
 #include "gateway/corrections.hpp"
+#include "gateway/past_frames.hpp"
 #include "gateway/recent_windows.hpp"
 #include "gateway/region.hpp"
 #include "gateway/sum.hpp"
@@ -41,7 +42,7 @@ class Sums {
     Instant used;
     /// Until it has been read from the log as far as the follower has come.
     bool loading = false;
-    std::unique_ptr<log::Reader> reader;
+    std::shared_ptr<void> reader;
     /// The last frame that it has been given.
     uint64_t seq = 0;
     std::optional<Sum> sum;
@@ -64,7 +65,6 @@ class Sums {
             std::function<bool(const Commit&, const CommitBody&)> take);
 
   Env& env_;
-  log::Client& log_;
   const Instrument& instrument_;
   const Follower& follower_;
   const Book& book_;
@@ -73,6 +73,7 @@ class Sums {
 
   Offset next_;
   RecentWindows recent_;
+  PastFrames past_;
   Corrections corrections_;
   /// The longest sliding sum, in pulses, since `recent_` was last limited.
   uint64_t longest_ = 0;

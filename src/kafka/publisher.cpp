@@ -87,7 +87,7 @@ class Publisher {
 
 void run_publisher(const cluster::Cluster& cluster, const Instrument& instrument,
                    const Config& config, const std::atomic<bool>& stop) {
-  client::Api api(client::access_to(cluster), instrument.name);
+  client::Api api(client::access_to(cluster, instrument.name), instrument.name);
   Publisher publisher(config);
   std::optional<json> state;
   std::optional<json> last;

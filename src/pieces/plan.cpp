@@ -17,23 +17,19 @@ constexpr size_t kLeastHosts = 8;
 /// joins changes few stripes.
 constexpr size_t kThirdKeepers = 8;
 
-// The first two keep the archive's copies. They are neighbours in the ring, so that of all pairs of
-// machines only a few share anything for good. The third keeps a piece for seconds.
-std::vector<Address> keepers_from(size_t home, const log::Roster& roster, size_t turn) {
-  const size_t choices = std::min(kThirdKeepers, log::ring_of(roster).size() - 2);
-  std::vector<Address> keepers;
-  for (const size_t log : log::copies_from(roster, home, turn % 2 == 0, 2 + turn / 2 % choices)) {
-    keepers.push_back(roster.logs[log]);
-  }
-  return keepers;
-}
-
 template <class T>
 void add_once(std::vector<T>& list, const T& item) {
   if (std::ranges::count(list, item) == 0) list.push_back(item);
 }
 
 }  // namespace
+
+// The first two keep the archive's copies. They are neighbours in the ring, so that of all pairs of
+// machines only a few share anything for good. The third keeps a piece for seconds.
+std::array<size_t, kCopies> keepers_from(size_t home, const log::Roster& roster, size_t turn) {
+  const size_t choices = std::min(kThirdKeepers, log::ring_of(roster).size() - 2);
+  return log::copies_from(roster, home, turn % 2 == 0, 2 + turn / 2 % choices);
+}
 
 uint32_t detector_shares(const Instrument& instrument) {
   uint32_t shares = 0;
@@ -92,7 +88,8 @@ void plan_stripes(log::Roster& roster, const Instrument& instrument,
       const uint32_t node = home_node(instrument, source, share);
       home = (node < beside.size() ? beside[node] : std::nullopt)
                  .value_or(ring[dealt++ % ring.size()]);
-      const Stripe stripe{share, keepers_from(home, roster, turn)};
+      Stripe stripe{share};
+      for (const size_t log : keepers_from(home, roster, turn)) stripe.keepers.push_back(logs[log]);
       for (const Address& keeper : stripe.keepers) add_once(layout.hosts, keeper);
       layout.stripes.push_back(stripe);
     }

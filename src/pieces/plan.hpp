@@ -1,5 +1,6 @@
 #pragma once
 
+#include <array>
 #include <optional>
 #include <span>
 
@@ -14,6 +15,9 @@ inline constexpr size_t kStripesPerInstrument = 16;
 /// The first share of each of a source's stripes. A stripe is the shares of one or more whole
 /// nodes, if there are enough. Their number never falls, since neither log nodes nor shares do.
 std::vector<Share> stripe_starts(const Instrument& instrument, SourceIndex source, size_t logs);
+
+/// The places in `roster.logs` of a stripe's keepers, if the first is at `home`.
+std::array<size_t, kCopies> keepers_from(size_t home, const log::Roster& roster, size_t turn);
 
 uint32_t detector_shares(const Instrument& instrument);
 

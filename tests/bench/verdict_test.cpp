@@ -77,6 +77,16 @@ TEST_F(BenchVerdict, TimesACleanRun) {
   EXPECT_THAT(clean.text(), HasSubstr("Every count is right"));
 }
 
+TEST_F(BenchVerdict, AFrameWhosePictureIsSkippedWaitsForTheNext) {
+  for (const auto& [seq, received_ns] : arrivals()) {
+    if (seq == seq_of(3)) continue;
+    records_.viewers[0].picture_arrivals.emplace_back(seq, received_ns + (2 * kMs));
+  }
+  const auto json = nlohmann::json::parse(verdict().json());
+  EXPECT_EQ(json["picture_wait_ms"]["p50"], 2);
+  EXPECT_EQ(json["picture_wait_ms"]["max"], 102);
+}
+
 TEST_F(BenchVerdict, StartsTheClockAfterTheLongestFlight) {
   instrument_.close_delay = 2ms;
   EXPECT_EQ(verdict().waits.complete.max, 5);

@@ -8,6 +8,7 @@
 
 #include "cluster/advice.hpp"
 #include "cluster/facility_file.hpp"
+#include "cluster/gateway_order.hpp"
 #include "cluster/load_estimate.hpp"
 #include "cluster/places.hpp"
 #include "instrument/names.hpp"
@@ -131,7 +132,7 @@ TEST(Placement, OneListOfHostsPlacesEveryRole) {
   expect_sound(facility);
   EXPECT_THAT(placement_warnings(facility), IsEmpty());
   EXPECT_EQ(std::tuple(facility.logs, facility.archivers, facility.gateways),
-            std::tuple(48, 48, 4));
+            std::tuple(48, 48, 12));
   for (const char* role : {"log", "archiver", "etcd", "gateway", "root", "ingest"}) {
     EXPECT_EQ(most_on_a_host(facility, role), 1) << role;
   }
@@ -148,6 +149,34 @@ TEST(Placement, OneListOfHostsPlacesEveryRole) {
       EXPECT_THAT(std::span(nodes).subspan(std::exchange(node, node + 5), 5),
                   testing::Contains(merger));
     }
+  }
+}
+
+TEST(Placement, AFramesBinsAreWrittenAndReadBesideItsLogNodes) {
+  for (const char* hosts : {"'h[01-48]'", "'h[001-100]'"}) {
+    const Facility facility = on(hosts);
+    const log::Roster roster = facility.roster();
+    for (const Instrument& instrument : facility.instruments) {
+      std::set<std::string> logs;
+      for (const size_t log : log::first_nodes(roster, instrument.frame_stream())) {
+        logs.insert(host_at(facility, roster.logs[log]));
+      }
+      std::set<std::string> users;
+      for (const Process& root : facility.processes("root", instrument.name))
+        users.insert(root.host);
+      for (const Process& gateway : own_gateways(facility, instrument)) users.insert(gateway.host);
+      EXPECT_EQ(users, logs) << instrument.name;
+    }
+  }
+}
+
+TEST(Placement, AnInstrumentsOwnGatewaysAreOnDifferentHosts) {
+  Facility facility = on("'h[1-3]'");
+  facility.hosts["gateway"] = {"h1", "h1", "h2"};
+  for (const Instrument& instrument : facility.instruments) {
+    const std::vector<Process> own = own_gateways(facility, instrument);
+    EXPECT_NE(own.at(0).host, own.at(1).host);
+    EXPECT_EQ(gateways_for(facility, instrument).size(), facility.gateways);
   }
 }
 
@@ -210,7 +239,7 @@ TEST(Placement, TheEstimateHasThreeLogCopiesAndTwoArchivesAndNoHotHost) {
   EXPECT_NEAR(all.network_out / kEventBytes, 2, 0.05);
   EXPECT_NEAR(all.log_writes / kEventBytes, 3, 0.05);
   EXPECT_NEAR(all.archive_writes / kEventBytes, 2, 0.05);
-  EXPECT_LT(most, 1.35 * all.log_writes / 48);
+  EXPECT_LT(most, 1.15 * all.log_writes / 48);
 }
 
 TEST(Placement, FewArchivesMoveWhenHostsComeAndGo) {

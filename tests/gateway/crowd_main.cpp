@@ -76,7 +76,8 @@ client::ViewerEvents recorder(Member& member, int64_t from_ns) {
     member.from_root_ms.push_back(static_cast<double>(now - number_at(frame, R"("gathered_ns":)")) /
                                   1e6);
   };
-  const auto on_picture = [&member, from_ns](uint32_t view, std::string_view picture) {
+  const auto on_picture = [&member, from_ns](uint32_t view, uint64_t /*seq*/,
+                                             std::string_view picture) {
     if (view == 0 && member.first_picture_ns == 0) member.first_picture_ns = wall_ns();
     if (wall_ns() < from_ns) return;
     member.images += view == 0 ? 1 : 0;
@@ -128,7 +129,7 @@ void report(const std::deque<Member>& crowd, int64_t began_ns, double seconds) {
 
 void measure(const std::string& name, size_t viewers, double seconds) {
   const cluster::Cluster cluster = cluster::load_cluster();
-  const client::Access access = client::access_to(cluster);
+  const client::Access access = client::access_to(cluster, name);
   const uint64_t pulse =
       client::Api(access, name).get("/frames?last=1")["frames"].at(0)["first_pulse"];
   const int64_t began_ns = wall_ns();

@@ -6,7 +6,7 @@
 #include <numeric>
 
 #include "frames/summary_stream.hpp"
-#include "gateway/query_engine.hpp"
+#include "gateway/queries.hpp"
 #include "gateway/toy.hpp"
 #include "gateway/viewer.hpp"
 #include "log/log_nodes.hpp"
@@ -15,19 +15,19 @@ namespace halvard::gateway {
 namespace {
 
 struct SimulatedGateway {
-  SimulatedGateway(Env& process, const log::Roster& roster, size_t window_bytes)
+  SimulatedGateway(Env& process, const log::Roster& roster, size_t window_bytes, bool own = true)
       : env(process),
         log(log::make_client(env, roster)),
         blobs(blobs::make_client(env, roster.logs)),
-        engine(env, *log, *blobs, toy(), window_bytes,
+        engine(env, *log, *blobs, toy(), {own, window_bytes},
                [this](EngineStatus status) { live.set_status(std::move(status)); }),
-        live(env, *log, toy(), std::bind_front(&QueryEngine::ask, &engine),
+        live(env, *log, toy(), std::bind_front(&Queries::ask, &engine),
              [](const auto& /*done*/) { return nullptr; }) {}
 
   Env& env;
   std::unique_ptr<log::Client> log;
   std::unique_ptr<blobs::Client> blobs;
-  QueryEngine engine;
+  Queries engine;
   LiveState live;
 };
 
@@ -83,8 +83,8 @@ class LiveStateTest : public testing::Test {
     EXPECT_TRUE(world_.run_until([&open] { return open; }, 5s));
   }
 
-  SimulatedGateway& start_gateway(size_t window_bytes = 1 << 30) {
-    return gateway_.emplace(world_.add_client("gateway-0"), logs_.roster(), window_bytes);
+  SimulatedGateway& start_gateway(size_t window_bytes = 1 << 30, bool own = true) {
+    return gateway_.emplace(world_.add_client("gateway-0"), logs_.roster(), window_bytes, own);
   }
 
   /// Complete frames, each with one event.
@@ -124,10 +124,10 @@ class LiveStateTest : public testing::Test {
     world_.run_for(100ms);
   }
 
-  /// A download of every window so far.
-  Answer download(LiveState& live, bool stale = false) {
+  /// By default, of every window so far.
+  Answer download(LiveState& live, bool stale = false, const std::string& sum = "since:0") {
     std::optional<Answer> answer;
-    const View view = parse_view(toy(), {{"histogram", "image"}, {"sum", "since:0"}});
+    const View view = parse_view(toy(), {{"histogram", "image"}, {"sum", sum}});
     const auto asking =
         live.ask({.view = view, .stale = stale}, [&answer](Answer given) { answer = given; });
     EXPECT_TRUE(world_.run_until([&answer] { return answer.has_value(); }, 5s));
@@ -172,6 +172,63 @@ TEST_F(LiveStateTest, AViewerStuckForLongerThanMemoryReachesMissesNoFrame) {
   EXPECT_EQ(slow.frames, from_to(1, seq_));
   EXPECT_LT(slow.pictures.size(), 12);
   EXPECT_EQ(slow.pictures.back()["total"], seq_);
+}
+
+TEST_F(LiveStateTest, ViewersThatResumeAndNeverReadKeepNoOtherWaiting) {
+  SimulatedGateway& gateway = start_gateway();
+  publish(Feed::kKept + 200, 1ms);
+  std::deque<Screen> stuck;
+  while (stuck.size() < 70) stuck.emplace_back(gateway, 1).stuck = true;
+  world_.run_for(1s);
+  const Screen next(gateway, 1);
+  world_.run_for(1s);
+  EXPECT_EQ(next.frames, from_to(2, seq_));
+  // Those that have lost their readers miss nothing either.
+  for (Screen& screen : stuck) {
+    screen.stuck = false;
+    screen.drain();
+  }
+  world_.run_for(3s);
+  for (const Screen& screen : stuck) EXPECT_EQ(screen.frames, from_to(2, seq_));
+}
+
+TEST_F(LiveStateTest, AnotherInstrumentsGatewayReadsBinsOnlyWhileItIsAskedForPictures) {
+  SimulatedGateway& gateway = start_gateway(1 << 30, false);
+  const Screen summaries(gateway, 0);
+  const auto bytes_of_a_frame = [this] {
+    const double before = sent_by_the_log();
+    for (int frame = 0; frame < 50; ++frame) publish_for(seq_, true, 9000);
+    world_.run_for(100ms);
+    return (sent_by_the_log() - before) / 50;
+  };
+  const double unwatched = bytes_of_a_frame();
+  EXPECT_FALSE(gateway.live.state()["behind"]);
+  EXPECT_EQ(split_picture(download(gateway.live).body).first["total"], 50 * 9000);
+  {
+    const Screen screen(gateway, std::nullopt, kSinceEver);
+    world_.run_for(2 * kLongLinger);
+    EXPECT_GT(bytes_of_a_frame(), unwatched + 1000);
+    EXPECT_EQ(screen.pictures.back()["total"], 100 * 9000);
+  }
+  world_.run_for(kLongLinger + 1s);
+  EXPECT_LT(bytes_of_a_frame(), 1.1 * unwatched);
+  EXPECT_EQ(split_picture(download(gateway.live).body).first["total"], 150 * 9000);
+  EXPECT_EQ(summaries.frames, from_to(1, seq_));
+}
+
+TEST_F(LiveStateTest, PastWindowsThatAreAskedForInTurnAreReadOnce) {
+  constexpr uint64_t kWindows = 300;
+  for (uint64_t window = 0; window < kWindows; ++window) publish_for(window, true, 9000 - window);
+  const double before = sent_by_the_log();
+  SimulatedGateway& gateway = start_gateway(1);
+  world_.run_for(1s);
+  const double once = sent_by_the_log() - before;
+  for (uint64_t request = 0; request < 4 * kWindows; ++request) {
+    const uint64_t window = request / 4;
+    const std::string sum = fmt::format("pulses:{}-{}", 6 * window, 6 * window + 5);
+    ASSERT_EQ(split_picture(download(gateway.live, true, sum).body).first["total"], 9000 - window);
+  }
+  EXPECT_LT(sent_by_the_log() - before - once, 1.5 * once);
 }
 
 TEST_F(LiveStateTest, ANewGatewayShowsNoOldFrameAsLiveAndNoPictureFromItsReplay) {

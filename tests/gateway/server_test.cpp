@@ -43,6 +43,7 @@ class HandFedGateway final : log::Client, Site {
         server_(make_server(env, {.host = host, .port = port_}, true, SiteCheck({url()}), *this)) {}
 
   std::string url() const { return fmt::format("https://{}:{}", host_, port_); }
+  size_t viewers() const { return traffic.viewers; }
   uint16_t port() const { return port_; }
   size_t subscriptions() const { return subscriptions_; }
 
@@ -60,6 +61,8 @@ class HandFedGateway final : log::Client, Site {
       on_entry_({.offset = {seq - 1}, .head = encode(frame_commit(seq, seq, true))});
     }
   }
+
+  bool refusing = false;
 
  private:
   std::shared_ptr<void> paint(const Question& question, std::function<void(Answer)> done) {
@@ -98,6 +101,7 @@ class HandFedGateway final : log::Client, Site {
     return nullptr;
   }
   std::function<void(std::shared_ptr<Upgrade>)> admitter_for(const Request& /*request*/) override {
+    if (refusing) throw Refusal(Status::kUnavailable, "away");
     ++subscriptions_;
     return [this](const std::shared_ptr<Upgrade>& upgrade) { sockets_->admit(*upgrade); };
   }
@@ -142,7 +146,8 @@ class ServerTest : public testing::Test {
         env_.io(),
         {.access = access_, .instrument = "toy", .after = after, .views = std::move(views)},
         {.on_frame = [this](uint64_t seq, std::string_view /*json*/) { frames_.push_back(seq); },
-         .on_picture = [this](uint32_t /*view*/, std::string_view picture) { picture_ = picture; },
+         .on_picture = [this](uint32_t /*view*/, uint64_t /*seq*/,
+                              std::string_view picture) { picture_ = picture; },
          .on_error = [this](const std::string& cause,
                             bool fatal) { fatal_ += fatal ? cause : ""; }});
   }
@@ -235,6 +240,24 @@ TEST_F(ServerTest, PicturesLeaveAGatewayThatHasTheFramesButNotTheirBins) {
   EXPECT_THAT(picture_, HasSubstr(first_.url()));
   second_.catch_up(1);
   await([this] { return picture_.find(second_.url()) != std::string::npos; });
+}
+
+TEST_F(ServerTest, AViewerFollowsAThirdGatewayOnlyWhileOneOfItsFirstTwoIsAway) {
+  HandFedGateway third(env_);
+  access_.urls.push_back(third.url());
+  for (HandFedGateway* gateway : {&first_, &second_, &third}) {
+    gateway->feed(1, 1);
+    gateway->catch_up(1);
+  }
+  first_.refusing = true;
+  const auto viewer = watch({R"({"histogram": "image"})"}, 0);
+  await([&] { return !picture_.empty() && third.viewers() == 1; });
+  third.feed(2, 3);
+  await([&] { return frames_.size() == 3 && picture_.find(third.url()) != std::string::npos; });
+  first_.refusing = false;
+  for (HandFedGateway* gateway : {&first_, &second_}) gateway->feed(2, 4);
+  await([&] { return third.viewers() == 0 && picture_.find(R"("seq":4)") != std::string::npos; });
+  EXPECT_THAT(frames_, testing::ElementsAre(1, 2, 3, 4));
 }
 
 TEST(Pacer, HoldsCostlyRequestsToAThirdOfTheTimeAndCheapOnesNotAtAll) {

@@ -105,6 +105,7 @@ class Run:
         verdict = self.verdicts[name] = json.loads(judged.stdout)
         self.problems += [f"{name}: {problem}" for problem in verdict["problems"][:3]]
         stages = {WHOLE: verdict["wait_ms"], **verdict["stages_ms"]}
+        stages["then its picture"] = verdict["picture_wait_ms"]
         self.waits[name] = {stage: spread_of(each) for stage, each in stages.items() if each}
         recount = folder / "recount.json"
         if self.about["recount"] and not (recount.exists() and read_json(recount)["equal"]):

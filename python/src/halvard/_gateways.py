@@ -18,8 +18,12 @@ from typing import Any
 from ._errors import HalvardError, RefusedError, UnavailableError
 
 # Seconds. "Changing gateway" in docs/api.md gives the rule and its times.
-_FIRST_TRY = 0.5
-_BETWEEN_ROUNDS = 0.1
+FIRST_TRY = 0.5
+BETWEEN_ROUNDS = 0.1
+
+
+class NoAnswerError(UnavailableError):
+    """One gateway could not be reached, or was silent."""
 
 
 class Gateways:
@@ -32,8 +36,11 @@ class Gateways:
             self._headers["Authorization"] = f"Bearer {token}"
         secure = any(url.scheme == "https" for url in self._urls)
         self._trust = ssl.create_default_context(cadata=authority or None) if secure else None
-        self._patience = patience
-        self._current = 0
+        self.patience = patience
+        self.order = list(range(len(urls)))
+        """The gateways' numbers, in the order in which they are tried."""
+        self.current = 0
+        """The gateway that the next request goes to first."""
         self._lock = threading.Lock()
         self._idle: list[list[http.client.HTTPConnection]] = [[] for _ in self._urls]
 
@@ -60,9 +67,11 @@ class Gateways:
         if hasattr(self, "_idle"):
             self.close()
 
-    def move_on(self) -> None:
-        """Asks another gateway next, since one that is cut off from the log has no news."""
-        self._current = (self._current + 1) % len(self._urls)
+    def put_in_order(self, urls: Sequence[str]) -> None:
+        """Takes an instrument's order. Gateways that are known here by other names come last."""
+        places = {urllib.parse.urlsplit(url): place for place, url in enumerate(urls)}
+        self.order.sort(key=lambda index: places.get(self._urls[index], len(urls)))
+        self.current = self.order[0]
 
     def request(
         self,
@@ -72,34 +81,43 @@ class Gateways:
         deadline: float = math.inf,
     ) -> bytes:
         """A POST if there is a `body`. It may be sent twice, so it must be idempotent."""
-        given = {key: value for key, value in (query or {}).items() if value is not None}
+        deadline = min(deadline, time.monotonic() + self.patience)
+        limit = FIRST_TRY
+        failure = None
+        while True:
+            for index in dict.fromkeys([self.current, *self.order]):
+                try:
+                    answer = self.ask(index, path, query or {}, limit, body)
+                except UnavailableError as error:
+                    failure = more_telling(failure, error)
+                else:
+                    self.current = index
+                    return answer
+            if time.monotonic() >= deadline:
+                raise UnavailableError(str(failure))
+            limit = min(2 * limit, self.patience)
+            time.sleep(BETWEEN_ROUNDS)
+
+    def ask(
+        self, index: int, path: str, query: Mapping[str, Any], limit: float, body: Any = None
+    ) -> bytes:
+        """One try at one gateway, which may be silent for `limit` seconds beyond any `wait`."""
+        given = {key: value for key, value in query.items() if value is not None}
         words = {
             key: str(one).lower() if isinstance(one, bool) else one for key, one in given.items()
         }
         target = f"{path}?{urllib.parse.urlencode(words)}" if words else path
         content = None if body is None else json.dumps(body, default=_plain).encode()
-        deadline = min(deadline, time.monotonic() + self._patience)
-        limit = _FIRST_TRY
-        explanation = failure = ""
-        while True:
-            for _ in self._urls:
-                index = self._current
-                try:
-                    wait = float(given.get("wait", 0))
-                    status, answer = self._exchange(index, target, content, wait + limit)
-                except (OSError, http.client.HTTPException) as error:
-                    failure = f"no gateway answers ({self._urls[index].netloc}: {error})"
-                else:
-                    if status == http.HTTPStatus.OK:
-                        return answer
-                    explanation = _cause_in(answer)
-                    if status != http.HTTPStatus.SERVICE_UNAVAILABLE:
-                        raise RefusedError(explanation, status)
-                self._current = (index + 1) % len(self._urls)
-            if time.monotonic() >= deadline:
-                raise UnavailableError(explanation or failure)
-            limit = min(2 * limit, self._patience)
-            time.sleep(_BETWEEN_ROUNDS)
+        try:
+            status, answer = self._exchange(index, target, content, given.get("wait", 0) + limit)
+        except (OSError, http.client.HTTPException) as error:
+            place = self._urls[index].netloc
+            raise NoAnswerError(f"no gateway answers ({place}: {error})") from error
+        if status == http.HTTPStatus.SERVICE_UNAVAILABLE:
+            raise UnavailableError(_cause_in(answer))
+        if status != http.HTTPStatus.OK:
+            raise RefusedError(_cause_in(answer), status)
+        return answer
 
     def _exchange(
         self, index: int, target: str, content: bytes | None, timeout: float
@@ -125,6 +143,13 @@ class Gateways:
         if url.scheme == "https":
             return http.client.HTTPSConnection(url.netloc, context=self._trust)
         return http.client.HTTPConnection(url.netloc)
+
+
+def more_telling(earlier: UnavailableError | None, later: UnavailableError) -> UnavailableError:
+    """A gateway's own words go before another's silence."""
+    if earlier is None or isinstance(earlier, NoAnswerError):
+        return later
+    return earlier if isinstance(later, NoAnswerError) else later
 
 
 def _plain(value: Any) -> Any:

@@ -13,10 +13,11 @@ from typing import Any
 from ._errors import HalvardError, UnavailableError, log
 from ._gateways import Gateways
 from ._histogram import Histogram
+from ._polls import Polls
 from ._records import Frame, Json, Run
 from ._windows import complete_in_order, first_steady
 
-# Seconds for which a gateway holds a request for frames. A paused one is noticed soon after.
+# Seconds for which a gateway holds a request for frames.
 _POLL = 0.5
 _LEAST_TRYING = 2.0
 _RUNS_A_PAGE = 100
@@ -49,6 +50,7 @@ class Viewer:
         self._seen = 0
         self.description: Json = self._get("")
         """Its banks, sources, monitors and sensors, as in docs/api.md."""
+        gateways.put_in_order(self.description["gateways"])
         self._banks = {bank["name"]: bank for bank in self.description["banks"]}
 
     def _get(self, path: str, **query: Any) -> Any:
@@ -99,13 +101,21 @@ class Viewer:
         self._seen = seq
         return seq
 
+    def _polls(self) -> Polls:
+        return Polls(self._gateways, self._path + "/frames")
+
     def _batches(
-        self, after: int, timeout: float | None, deadline: float = math.inf
+        self,
+        after: int,
+        timeout: float | None,
+        deadline: float = math.inf,
+        polls: Polls | None = None,
     ) -> Iterator[list[Frame]]:
+        polls = polls or self._polls()
         quiet_until = deadline_after(timeout)
         while True:
             left = min(quiet_until, deadline) - time.monotonic()
-            answer = self._get("/frames", after=after, wait=round(max(0, min(_POLL, left)), 3))
+            answer = polls.next(after, round(max(0, min(_POLL, left)), 3))
             if answer.get("rewound"):
                 log.warning(
                     "%s was restored from a copy: its frames end at %d, not %d",
@@ -116,8 +126,6 @@ class Viewer:
                 self._seen = max(self._seen, after)
                 yield [Frame.from_json(frame) for frame in answer["frames"]]
                 quiet_until = deadline_after(timeout)
-            else:
-                self._gateways.move_on()
             if time.monotonic() >= min(quiet_until, deadline):
                 raise _timed_out(self.state()["problems"])
 
@@ -125,10 +133,11 @@ class Viewer:
         self, after: int, histograms: Sequence[str], timeout: float | None
     ) -> Iterator[Frame]:
         shown = (0, 0)
+        polls = self._polls()
         while True:
             # After a long pause in the loop, only the last few frames matter.
             after = max(after, self._now(deadline_after(timeout)) - 50)
-            batch = next(self._batches(after, timeout))
+            batch = next(self._batches(after, timeout, polls=polls))
             if batch[0].seq <= after:
                 shown = (0, 0)
             after = batch[-1].seq

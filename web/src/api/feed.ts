@@ -1,5 +1,5 @@
 import { decodePacket, type Packet } from "./decode";
-import { instrumentPath, knownGateways, refusal, rejectToken, token } from "./http";
+import { instrumentPath, preferGateways, refusal, rejectToken, token } from "./http";
 import type { Frame, Message, State, View } from "./types";
 
 // "Changing gateway" in docs/api.md gives the rule and its times.
@@ -13,7 +13,7 @@ const CONNECT_MS = 4000;
 const REDIAL_MS = 500;
 /** After a longer outage the feed starts afresh instead of replaying every frame. */
 const RESUME_MS = 60_000;
-const LINKS = 2;
+const FOLLOWED = 2;
 /** Added to a view's id at the spare gateway, so that its pictures are never shown. */
 const SPARE_VIEW = 2 ** 31;
 
@@ -63,7 +63,8 @@ interface Watch extends Watcher {
 export class Feed {
   private links: Link[] = [];
   private active: Link | null = null;
-  private readonly dialledAt = new Map<string, number>();
+  /** When each gateway was dropped, unless it has greeted since. */
+  private readonly failedAt = new Map<string, number>();
   private readonly watches = new Map<number, Watch>();
   private nextView = 1;
   private seq: number | null = null;
@@ -75,6 +76,7 @@ export class Feed {
 
   constructor(
     private readonly instrument: string,
+    private readonly origins: readonly string[],
     private readonly events: FeedEvents,
   ) {
     this.tick();
@@ -106,27 +108,36 @@ export class Feed {
     this.tickedAt = now;
     for (const link of this.links) {
       if (attentive && now - link.heardAt > (link.greeted ? SILENT_MS : CONNECT_MS)) {
-        this.drop(link);
+        this.fail(link);
       }
     }
-    if (this.links.length === 0 && now - this.heardAt > RESUME_MS) this.seq = null;
-    this.dial(now);
+    if (!this.links.some((link) => link.greeted) && now - this.heardAt > RESUME_MS) this.seq = null;
+    this.follow(now);
     if (attentive) this.review();
   }
 
-  /** Dials the gateway that has been left alone for longest, if a link is wanted. */
-  private dial(now: number): void {
-    // The spare waits until there is a frame to resume after, unless the first is slow to greet.
-    if (this.links.length >= (this.seq === null && now - this.heardAt < STALE_MS ? 1 : LINKS)) {
-      return;
+  /** Keeps links to the gateways in their order, as far as the second that has not failed. */
+  private follow(now: number): void {
+    let followed = 0;
+    for (const origin of this.origins) {
+      const link = this.links.find((candidate) => candidate.origin === origin);
+      const failedAt = this.failedAt.get(origin);
+      if (followed >= FOLLOWED && !this.isLastResort(origin, link, now)) {
+        if (link) this.drop(link);
+        continue;
+      }
+      if (!link && now - (failedAt ?? -REDIAL_MS) >= REDIAL_MS) this.dial(origin, now);
+      if (failedAt === undefined) followed++;
     }
-    const lastTry = (origin: string) => this.dialledAt.get(origin) ?? -REDIAL_MS;
-    const [origin] = knownGateways()
-      .filter((candidate) => !this.links.some((link) => link.origin === candidate))
-      .sort((a, b) => lastTry(a) - lastTry(b));
-    if (origin === undefined || now - lastTry(origin) < REDIAL_MS) return;
-    this.dialledAt.set(origin, now);
+  }
 
+  /** The page's own gateway may be the only one that can be reached from here. */
+  private isLastResort(origin: string, link: Link | undefined, now: number): boolean {
+    if (this.links.some((other) => other !== link && other.greeted)) return false;
+    return origin === location.origin && (link !== undefined || now - this.heardAt > STALE_MS);
+  }
+
+  private dial(origin: string, now: number): void {
     const url = `${origin.replace(/^http/, "ws")}${instrumentPath(this.instrument)}/live`;
     const socket = new WebSocket(url);
     const link: Link = {
@@ -152,10 +163,15 @@ export class Feed {
       else this.onPacket(link, decodePacket(data));
     };
     socket.onclose = () => {
-      this.drop(link);
+      this.fail(link);
       this.review();
     };
     this.links.push(link);
+  }
+
+  private fail(link: Link): void {
+    this.failedAt.set(link.origin, performance.now());
+    this.drop(link);
   }
 
   private drop(link: Link): void {
@@ -182,6 +198,7 @@ export class Feed {
         send(best, { type: "view", id, view });
       }
       this.active = best;
+      preferGateways([best.origin, ...this.origins]);
     }
     const quiet = now - this.heardAt > STALE_MS;
     let connection: Connection = quiet ? "stale" : "connected";
@@ -192,6 +209,12 @@ export class Feed {
   private onMessage(link: Link, message: Message): void {
     switch (message.type) {
       case "hello":
+        // It starts later than the other link did, so it would leave a gap.
+        if (message.seq > (this.seq ?? message.seq)) {
+          this.drop(link);
+          break;
+        }
+        this.failedAt.delete(link.origin);
         link.greeted = this.everConnected = true;
         link.seq = message.seq;
         for (const [id, { view }] of this.watches) warm(link, id, view);

@@ -37,17 +37,23 @@ export function rejectToken(sent: string | null, cause: string): void {
 /** The origins of all known gateways. The first is the one that answered last. */
 let gateways = [location.origin];
 
-export function knownGateways(): readonly string[] {
-  return gateways;
-}
-
-export function learnGateways(urls: string[]): void {
+/** The page's own gateway may be listed under another name, and must not count as two. */
+export function originsOf(urls: string[]): string[] {
   const origins = urls.map((url) => new URL(url).origin);
-  // The page's own gateway may be listed under another name, and must not count as two.
   const { port, origin } = location;
   const samePort = origins.filter((other) => new URL(other).port === port);
   const alias = samePort.length === 1 && !origins.includes(origin) ? samePort[0] : undefined;
-  gateways = [...new Set([...gateways, ...origins.filter((other) => other !== alias)])];
+  // Its own comes last in any case, as the others' names may not work from here.
+  return [...new Set([...origins.map((other) => (other === alias ? origin : other)), origin])];
+}
+
+export function learnGateways(urls: string[]): void {
+  gateways = [...new Set([...gateways, ...originsOf(urls)])];
+}
+
+/** Requests go to these first, in this order. */
+export function preferGateways(origins: string[]): void {
+  gateways = [...new Set([...origins, ...gateways])];
 }
 
 export function instrumentPath(name: string): string {
@@ -108,7 +114,7 @@ export async function request(path: string, patienceMs: number, body?: string): 
     for (const origin of gateways) {
       try {
         const reply = await exchange(origin + path, limitMs, body);
-        gateways = [origin, ...gateways.filter((other) => other !== origin)];
+        preferGateways([origin]);
         return reply;
       } catch (error) {
         if (error instanceof Refused) throw error;

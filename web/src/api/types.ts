@@ -57,6 +57,8 @@ export interface Description {
   pulse_hz: number;
   window_pulses: number;
   rights: string[];
+  /** In the order in which they are tried. */
+  gateways: string[];
   banks: Bank[];
   sources: { name: string; kind: string }[];
   monitors: string[];

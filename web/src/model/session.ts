@@ -1,6 +1,13 @@
 import { batch, computed, signal } from "@preact/signals";
 import { Feed, type Connection } from "../api/feed";
-import { describeError, getJson, giveCommand, instrumentPath, Refused } from "../api/http";
+import {
+  describeError,
+  getJson,
+  giveCommand,
+  instrumentPath,
+  originsOf,
+  Refused,
+} from "../api/http";
 import type { Binning, Command, Description, Frame, State, View } from "../api/types";
 import { list } from "./format";
 import { History, type Slot } from "./history";
@@ -80,7 +87,7 @@ export class Session {
     this.history = new History(sensors);
     this.rights.value = description.rights;
     this.shownRun = new ShownRun(description.name, this.state, this.sum);
-    this.feed = new Feed(description.name, {
+    this.feed = new Feed(description.name, originsOf(description.gateways), {
       onStart: () => {
         // After a long outage the page cannot be told of a restore, so nothing may rest on old numbers.
         this.runFrame.value = null;

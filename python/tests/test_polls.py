@@ -1,0 +1,68 @@
+"""The rule for changing gateway, against stand-ins that the test holds back."""
+
+import json
+import threading
+
+import pytest
+from halvard._errors import RefusedError, UnavailableError
+from halvard._gateways import Gateways
+from halvard._polls import Polls
+
+
+class HeldGateways(Gateways):
+    """Each has the frames up to its `newest`. A held one answers only once it is let go."""
+
+    def __init__(self, *newest, patience=60):
+        urls = [f"http://gateway-{index}" for index in range(len(newest))]
+        super().__init__(urls, "", "", patience)
+        self.newest = list(newest)
+        self.free = [threading.Event() for _ in newest]
+        self.asked = []
+        for one in self.free:
+            one.set()
+
+    def ask(self, index, path, query, limit, body=None):
+        self.asked.append(index)
+        self.free[index].wait()
+        if isinstance(self.newest[index], Exception):
+            raise self.newest[index]
+        seqs = range(query["after"] + 1, self.newest[index] + 1)
+        answer = {"frames": [{"seq": seq} for seq in seqs], "seq": max([query["after"], *seqs])}
+        return json.dumps(answer).encode()
+
+
+def follow(polls, after, until):
+    seqs = []
+    while after < until:
+        answer = polls.next(after, 0)
+        seqs += [frame["seq"] for frame in answer["frames"]]
+        after = answer["seq"]
+    return seqs
+
+
+def test_frames_come_once_from_whichever_of_the_instruments_two_gateways_is_first():
+    gateways = HeldGateways(3, 3, 3, 3)
+    gateways.put_in_order([f"http://gateway-{index}" for index in (2, 3, 0, 1)])
+    polls = Polls(gateways, "")
+    gateways.free[2].clear()
+    assert follow(polls, 0, 3) == [1, 2, 3]
+    assert gateways.current == 3
+    # The held poll still asks for the frames after 0.
+    gateways.free[3].clear()
+    gateways.newest[2] = 5
+    gateways.free[2].set()
+    assert follow(polls, 3, 5) == [4, 5]
+    assert gateways.current == 2
+    assert set(gateways.asked) == {2, 3}
+    gateways.free[3].set()
+
+
+@pytest.mark.parametrize("trouble", [0, UnavailableError("away")])
+def test_another_gateway_is_asked_if_the_two_fail_or_have_no_news(trouble):
+    assert follow(Polls(HeldGateways(trouble, trouble, trouble, 2), ""), 0, 2) == [1, 2]
+
+
+@pytest.mark.parametrize("error", [UnavailableError("the cause"), RefusedError("the cause", 410)])
+def test_a_poll_that_no_gateway_serves_says_why(error):
+    with pytest.raises(type(error), match="the cause"):
+        Polls(HeldGateways(error, error, error, patience=0), "").next(0, 0)
