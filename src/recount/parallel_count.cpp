@@ -74,10 +74,11 @@ std::vector<PieceList> ParallelCount::count(const std::vector<PieceList>& lists,
         first = piece.number;
       }
       const Bytes blocks = entries.empty() ? Bytes() : entries[piece.number - first].body;
-      if (!blocks.empty() && checksum(blocks.span()) == piece.hash) {
-        events_ += counter_.count(list.source, piece.facts, blocks, sums);
-      } else {
+      // A batch with fewer blocks than stripes has empty pieces.
+      if (checksum(blocks.span()) != piece.hash) {
         list.pieces.push_back(piece);
+      } else if (!blocks.empty()) {
+        events_ += counter_.count(list.source, piece.facts, blocks, sums);
       }
     }
   });

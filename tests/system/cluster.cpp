@@ -114,11 +114,13 @@ void Cluster::add_archivers() {
 }
 
 void Cluster::lose_archive() {
-  for (auto& [address, disk] : archive_disks_) {
-    world_.kill(address);
-    disk = std::make_shared<sim::MemoryFileSystem>();
-    world_.restart(address);
-  }
+  for (const Address& archiver : processes_.at("archiver")) lose_archive(archiver);
+}
+
+void Cluster::lose_archive(const Address& archiver) {
+  world_.kill(archiver);
+  archive_disks_.at(archiver) = std::make_shared<sim::MemoryFileSystem>();
+  world_.restart(archiver);
 }
 
 void Cluster::add_tree(size_t max_open_windows, size_t part_bytes) {

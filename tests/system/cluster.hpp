@@ -56,6 +56,7 @@ class Cluster {
   double roots_metric(const std::string& name) { return metric("root", name); }
   /// Every archiver returns with an empty disk.
   void lose_archive();
+  void lose_archive(const Address& archiver);
   const auto& archive_disks() const { return archive_disks_; }
   /// What the mergers and roots say is wrong.
   std::vector<std::string> tree_problems();
