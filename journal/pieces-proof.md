@@ -68,9 +68,5 @@ redraws a storm, so at this rate of failure that is weak evidence; the unit test
 ## Left open
 
 - A relay does not tell the source when it has not passed a piece on. The source learns it only by its hedge.
-- Pieces that a token's holder sends for a life far in the future are never settled. They fill that source's 1 GiB on a host,
-  after which its batches go inline, and each restart of the host allows 1 GiB more.
-- An archiver goes by its partner's last word for up to 10 s. If the partner's archive alone is lost and it cannot be heard, a
-  piece may be released with one copy, and the partner complains only when it hears of the release.
-- Log nodes restored from copies of different times may remember a release beyond the restored stream's end. New pieces would
-  then be taken for archived. All log nodes must be restored from one moment.
+
+Three more were closed later: see [last-losses.md](last-losses.md).

@@ -8,12 +8,12 @@
  * Hosts drop pieces only by the release mark, which archivers derive from the committed records.
  *
  * The input is BATCHES items, and a cursor counts them. Every step may be delayed for ever, which
- * covers deaths, pauses, cuts, relays and hedges. A host loses both its disks, but only once the
- * last one that did is said to be repaired. An old or damaged disk loses less.
+ * covers deaths, pauses, cuts, relays and hedges. A host loses both its disks, or its archive alone,
+ * but only once the last one that did is said to be repaired. An old or damaged disk loses less.
  *
  * With no switch, and with TWIN or PROGRESS, it must pass. WITNESS and each BUG_ switch must fail.
- * It leaves out other stripes, which share only the record, frames, which summaries.pml checks, an
- * archiver that stands in, and an archive that is lost without its host's log node restarting.
+ * It leaves out other stripes, which share only the record, frames, which summaries.pml checks, and
+ * an archiver that stands in.
  */
 #ifndef LIVES
 #define LIVES 2
@@ -49,6 +49,7 @@ short believed[2];                  /* What a lost archive is still thought to h
 byte read, released;                /* The archivers' marks. */
 byte wipes, repairing = NONE;
 byte surveyed, told = NONE, last = NONE; /* As in RestartCheck. */
+byte refilling = NONE, owed;        /* An archive that was lost alone, as in StartCheck. */
 byte twin = NONE, twin_host;        /* One host may get other events under a number. */
 byte stopped = NONE;
 bool unreachable;
@@ -61,6 +62,7 @@ byte i;                             /* Scratch, and 0 between steps. */
 #define UP(h) (h == stopped -> 0 : disk[h])
 #define READABLE (UP(0) | UP(1) | UP(2) | archive[0] | archive[1])
 #define TAIL (tip.mark != firm.mark || tip.saved != firm.saved)
+#define IS_CLEAN (repairing == NONE && refilling == NONE)
 #define IS_OPEN (tip.mark != END(tip.mark))
 
 #ifdef BUG_RELEASED_FROM_ONE_ARCHIVE
@@ -140,7 +142,7 @@ inline copy(to, from) {
 inline check() {
   assert((acknowledged & ~firm.saved) == 0);
   for (i : 0 .. MARKS - 1) {
-    assert(!HAS(firm.listed, i) || COPIES(i) >= (repairing == NONE -> 2 : 1))
+    assert(!HAS(firm.listed, i) || COPIES(i) >= (IS_CLEAN -> 2 : 1))
   }; i = 0
 }
 /* Hosts are taken to drop a piece at once, and an unlisted one even before it is released. */
@@ -225,11 +227,21 @@ inline save(m) {
 
 /* Hosts 0 and 1 are alike, so the first of them to lose its disks may as well be host 0. */
 #define WIPE(h) \
-  :: d_step { wipes < WIPES && (h != 1 || wipes > 0) && repairing == NONE && \
+  :: d_step { wipes < WIPES && (h != 1 || wipes > 0) && IS_CLEAN && \
               stopped == NONE -> printf("host %d returns empty\n", h); \
               wipes++; repairing = h; disk[h] = 0; \
               if :: h < 2 -> believed[h % 2] = archive[h % 2]; archive[h % 2] = 0 :: else fi; \
               surveyed = firm.mark; check() }
+
+#define WIPE_ARCHIVE(a) \
+  :: d_step { wipes < WIPES && (a != 1 || wipes > 0) && IS_CLEAN && stopped == NONE -> \
+              printf("archive %d returns empty\n", a); wipes++; refilling = a; owed = firm.mark; \
+              believed[a] = believed[a] | archive[a]; archive[a] = 0; check() }
+#ifdef BUG_LOST_WORD_NOT_MADE_GOOD
+#define OWED released
+#else
+#define OWED owed
+#endif
 
 active proctype system() {
 #ifdef PROGRESS
@@ -240,7 +252,7 @@ active proctype system() {
 #if LIVES > 2
   SOURCE(2)
 #endif
-  WIPE(0) WIPE(1) WIPE(2)
+  WIPE(0) WIPE(1) WIPE(2) WIPE_ARCHIVE(0) WIPE_ARCHIVE(1)
 
   /* A new life is one record, and so is a sign-off or an operator's close. */
   :: d_step { LIFE(tip.mark) < LIVES - 1 ->
@@ -275,15 +287,17 @@ active proctype system() {
   :: d_step { last != NONE && read >= last && (firm.listed & UP_TO(last) & ~CONFIRMED) == 0 ->
               printf("host %d is repaired\n", repairing);
               repairing = NONE; last = NONE; told = NONE; check() }
+  :: d_step { refilling != NONE && (firm.listed & UP_TO(OWED) & ~archive[refilling % 2]) == 0 ->
+              printf("archive %d is repaired\n", refilling); refilling = NONE; owed = 0; check() }
 
 #ifdef PROGRESS
-  :: timeout -> assert(acknowledged == UP_TO(BATCHES - 1) && repairing == NONE &&
+  :: timeout -> assert(acknowledged == UP_TO(BATCHES - 1) && IS_CLEAN &&
                        released == MARKS - 1); break
 #endif
 #ifdef WITNESS
   /* Shows that the model gets somewhere: two lives' pieces are only in archives, after a repair. */
   :: HAS(firm.listed, 1) && HAS(firm.listed, WIDTH + 1) && (disk[0] | disk[1] | disk[2]) == 0 &&
-     wipes == WIPES && repairing == NONE -> assert(false)
+     wipes == WIPES && IS_CLEAN -> assert(false)
 #endif
   od
 }

@@ -49,11 +49,12 @@ class Archiver : public Role {
                                   env.address(), options_.chunk_limits)),
         served_(make_served_store(env, directory_, std::bind_front(&Archiver::shown_end, this))),
         port_(log::make_archive_port(env, *served_, options_.roster)),
-        stripes_(env, options_.roster, *port_, *served_),
+        log_(log::make_client(env, options_.roster)),
+        stripes_(env, options_.roster, *port_, *log_, *served_),
         file_service_(env, directory_),
         count_service_(env, directory_, options_.instruments),
         lobby_(env, std::bind_front(&Archiver::admit, this)),
-        context_{env, *port_, directory_} {
+        context_{env, *port_, *log_, directory_} {
     set_room(directory_->files->free_bytes(directory_->path));
     for (const Instrument& instrument : options_.instruments) add_streams(instrument);
     port_->on_other = std::bind_front(&Archiver::on_message, this);
@@ -96,6 +97,10 @@ class Archiver : public Role {
         {"archive_recounted_events_total", static_cast<double>(count_service_.counted_events())},
         {"archive_scrub_passes_total", static_cast<double>(scrubber_.passes())}};
     for (const auto& [stream, keeper] : keepers_) keeper.add_to(report);
+    if (!std::ranges::all_of(keepers_, [](const auto& one) { return one.second.confirmed(); })) {
+      report.problems.emplace_back(
+          "Since it started, recent entries may have only one copy, until it has caught up.");
+    }
     for (const auto& [instrument, deleter] : deleters_) {
       const std::string failure = deleter.progress().failure;
       if (failure.empty()) continue;
@@ -255,6 +260,7 @@ class Archiver : public Role {
   std::shared_ptr<Directory> directory_;
   std::unique_ptr<store::Store> served_;
   std::unique_ptr<log::ArchivePort> port_;
+  std::unique_ptr<log::Client> log_;
   StripeService stripes_;
   FileService file_service_;
   recount::CountService count_service_;

@@ -8,6 +8,9 @@ class LogFeed final : public Feed {
   LogFeed(log::ArchivePort& port, std::string stream) : port_(port), stream_(std::move(stream)) {}
 
   std::optional<store::OffsetRange> kept() const override { return port_.in_log(stream_); }
+  std::optional<Offset> end_by(Offset records) const override {
+    return kept() && kept()->end >= records ? std::optional(records) : std::nullopt;
+  }
   std::unique_ptr<log::Reader> follow(Offset from,
                                       std::function<void(log::Entry)> on_entry) override {
     return port_.follow(stream_, from, std::move(on_entry));

@@ -13,6 +13,9 @@ class Feed {
   /// The final entries that it still keeps. Both ends may be out of date, and only ever rise. Those
   /// before it have been released. Nothing until it knows.
   virtual std::optional<store::OffsetRange> kept() const = 0;
+  /// Is past all that follows from the first `records` entries of its stream in the log. Nothing
+  /// until it knows that those are committed.
+  virtual std::optional<Offset> end_by(Offset records) const = 0;
   /// Delivers each entry from `from` on, in order, as it becomes final.
   virtual std::unique_ptr<log::Reader> follow(Offset from,
                                               std::function<void(log::Entry)> on_entry) = 0;

@@ -10,6 +10,7 @@ namespace halvard::archive {
 struct Context {
   Env& env;
   log::ArchivePort& port;
+  log::Client& log;
   std::shared_ptr<Directory> directory;
   int64_t started_ns = env.wall_ns();
   /// How much more the archive may take of events, and of anything. Frames and timing go on past

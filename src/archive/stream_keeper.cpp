@@ -25,6 +25,7 @@ void StreamKeeper::advance(bool secure, std::optional<uint64_t> deletions) {
   check_.advance();
   const Offset released = released_;
   if (kept && check_.done()) {
+    start_check_.advance();
     const bool on_duty = stream_.partners.on_duty();
     if (secure) follower_.secure();
     on_duty ? follower_.follow(kept->begin) : follower_.stop();

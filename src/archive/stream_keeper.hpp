@@ -4,6 +4,7 @@
 
 #include "archive/follower.hpp"
 #include "archive/history_check.hpp"
+#include "archive/start_check.hpp"
 #include "runtime/role.hpp"
 
 namespace halvard::archive {
@@ -25,6 +26,8 @@ class StreamKeeper {
   const HistoryCheck& check() const { return check_; }
   /// Without its `deletions`.
   Holding holding() const;
+  /// As `StartCheck::done`.
+  bool confirmed() const { return start_check_.done(); }
   bool starved() const { return follower_.starved(); }
   /// The entries that belong here, are not here, and can be fetched.
   log::Ranges repairable() const;
@@ -48,6 +51,7 @@ class StreamKeeper {
   Stream stream_;
   Follower follower_{stream_};
   HistoryCheck check_{stream_};
+  StartCheck start_check_{stream_};
   log::Ranges announced_;
   Pending dropping_;
 

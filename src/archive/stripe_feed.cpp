@@ -80,6 +80,11 @@ std::optional<store::OffsetRange> StripeFeed::kept() const {
   return store::OffsetRange{index_.begin(), index_.end()};
 }
 
+std::optional<Offset> StripeFeed::end_by(Offset records) const {
+  if (!index_.ready() || index_.records_read() < records) return std::nullopt;
+  return index_.end();
+}
+
 std::unique_ptr<log::Reader> StripeFeed::follow(Offset from,
                                                 std::function<void(log::Entry)> on_entry) {
   return std::make_unique<Reader>(*this, from, std::move(on_entry));
@@ -131,7 +136,8 @@ pieces::Fetcher::Ticket StripeFeed::fetch_piece(
 }
 
 void StripeFeed::release(Offset end) {
-  index_.raise({.end = planted(Bug::kReleasedUnarchived) ? index_.end() : end});
+  index_.raise(
+      {.end = planted(Bug::kReleasedUnarchived) ? index_.end() : std::min(end, index_.end())});
   if (index_.ready()) return;
   // This releases nothing, and asks where the source's stream ends.
   port_.release(stream_, {});
@@ -145,7 +151,7 @@ bool StripeFeed::full() {
 pieces::Release StripeFeed::exchange(const pieces::Release& known, bool full) {
   heard_ = true;
   if (full) full_until_ = env_.now() + pieces::kMostPatience;
-  index_.raise(known);
+  index_.learn(known);
   start();
   return index_.release();
 }

@@ -18,6 +18,7 @@ class StripeFeed final : public Feed {
              std::string stream, uint32_t stripe);
 
   std::optional<store::OffsetRange> kept() const override;
+  std::optional<Offset> end_by(Offset records) const override;
   std::unique_ptr<log::Reader> follow(Offset from,
                                       std::function<void(log::Entry)> on_entry) override;
   Pending fetch(store::OffsetRange range, log::OnFetched done) override;

@@ -56,7 +56,7 @@ void StripeIndex::take(Offset offset, const Record& record) {
     pieces_.push_back({listing.mark, listing.pieces[stripe_], record.pulse, record.closed,
                        listing.reach, record.received_ns});
   }
-  raise({.settled = listing.mark});
+  raise({.settled = listing.mark, .records = {next_, record.received_ns}});
   if (is_next) on_piece_();
 }
 
@@ -70,6 +70,15 @@ pieces::Mark StripeIndex::mark_before(Offset number) const {
 pieces::Progress StripeIndex::progress(Offset secured) const {
   if (!read_) return {.secured = release_.through};
   return {next_, std::max(release_.through, mark_before(std::max(secured, begin())))};
+}
+
+void StripeIndex::learn(const pieces::Release& known) {
+  const bool skips = known.end > end();
+  raise(known);
+  if (!skips || !reader_ || next_ >= records_) return;
+  // It began from an older word, and would read every record since.
+  too_late_.reset();
+  read_from(records_ - 1);
 }
 
 void StripeIndex::raise(const pieces::Release& known) {

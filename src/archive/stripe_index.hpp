@@ -42,6 +42,10 @@ class StripeIndex {
 
   /// Two archives hold the pieces before `known.end`.
   void raise(const pieces::Release& known);
+  /// The same, by a log node's word, which may be far ahead.
+  void learn(const pieces::Release& known);
+  /// How many of the source's records it has read.
+  Offset records_read() const { return read_ ? next_ : Offset{}; }
   const pieces::Release& release() const { return release_; }
   /// Two archives hold the pieces before `secured`.
   pieces::Progress progress(Offset secured) const;

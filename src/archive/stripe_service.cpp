@@ -14,11 +14,11 @@ constexpr size_t kReadAheadBytes = size_t{1} << 20;
 }  // namespace
 
 StripeService::StripeService(Env& env, const log::Roster& roster, log::ArchivePort& port,
-                             store::Store& archive)
+                             log::Client& log, store::Store& archive)
     : env_(env),
       port_(port),
       archive_(archive),
-      log_(log::make_client(env, roster)),
+      log_(log),
       fetcher_(env, roster),
       callers_(env, std::bind_front(&StripeService::handle, this)),
       log_nodes_(env, {.on_message = [this](const Address&, const Message& message) {
@@ -55,7 +55,7 @@ pieces::Releases StripeService::exchange(const pieces::Releases& known) {
 
 std::unique_ptr<Feed> StripeService::make_feed(const std::string& stream) {
   if (!pieces::is_stripe(stream)) return nullptr;
-  auto feed = std::make_unique<StripeFeed>(env_, port_, *log_, fetcher_,
+  auto feed = std::make_unique<StripeFeed>(env_, port_, log_, fetcher_,
                                            std::string(pieces::listing_stream(stream)),
                                            pieces::stripe_of(stream));
   feeds_[stream] = feed.get();

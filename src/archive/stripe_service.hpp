@@ -11,7 +11,8 @@ class StripeService {
  public:
   /// `archive` has the `log::archive_segment`s. The references outlive it, and it outlives its
   /// feeds.
-  StripeService(Env& env, const log::Roster& roster, log::ArchivePort& port, store::Store& archive);
+  StripeService(Env& env, const log::Roster& roster, log::ArchivePort& port, log::Client& log,
+                store::Store& archive);
 
   /// Null if the stream is not a stripe.
   std::unique_ptr<Feed> make_feed(const std::string& stream);
@@ -30,7 +31,7 @@ class StripeService {
   Env& env_;
   log::ArchivePort& port_;
   store::Store& archive_;
-  std::unique_ptr<log::Client> log_;
+  log::Client& log_;
   pieces::Fetcher fetcher_;
   pieces::Callers callers_;
   pieces::Links log_nodes_;

@@ -65,6 +65,7 @@ Journal::Life& Journal::note(const Name& name) {
 void Journal::put(const Label& label, log::Entry entry, const Saved& saved) {
   const Name& name = label.name;
   if (const Unsettled* known = find(name)) {
+    note(name).last_put = ++puts_;
     if (known->label != label || !known->entry) saved(known->label == label);
     return;
   }
@@ -79,7 +80,9 @@ void Journal::put(const Label& label, log::Entry entry, const Saved& saved) {
   stream.pieces[{name.mark, name.stripe}] = {label, bytes, std::move(entry)};
 
   const Offset offset{name.mark.sequence};
-  if (note(name).found_end <= offset) return write(name, saved);
+  Life& life = note(name);
+  life.last_put = ++puts_;
+  if (life.found_end <= offset) return write(name, saved);
   // An earlier process may have given a receipt for other events under this number.
   std::erase_if(comparing_, [](const Pending& read) { return !read.waiting(); });
   comparing_.push_back(
@@ -158,6 +161,30 @@ void Journal::release(const std::string& stripe, Mark through) {
     return whole;
   });
   if (found->second.empty()) stripes_.erase(found);
+}
+
+void Journal::drop_lives_after(const std::string& stripe, uint64_t life, uint64_t puts) {
+  const auto found = stripes_.find(stripe);
+  if (found == stripes_.end()) return;
+  std::erase_if(found->second, [&](const auto& item) {
+    if (item.first <= life || item.second.last_put > puts) return false;
+    store_.trim({stripe, Epoch{item.first}}, Offset::max());
+    return true;
+  });
+  Stream& stream = streams_[std::string(listing_stream(stripe))];
+  std::erase_if(stream.pieces, [&, number = stripe_of(stripe)](const auto& item) {
+    const Name& name = item.second.label.name;
+    const bool dropped =
+        name.stripe == number && name.mark.life > life && !found->second.contains(name.mark.life);
+    if (dropped) stream.bytes -= item.second.bytes;
+    return dropped;
+  });
+  if (found->second.empty()) stripes_.erase(found);
+}
+
+uint64_t Journal::newest_life(const std::string& stripe) const {
+  const auto found = stripes_.find(stripe);
+  return found == stripes_.end() ? 0 : found->second.rbegin()->first;
 }
 
 std::vector<std::string> Journal::stripes() const {

@@ -12,7 +12,7 @@ namespace halvard::pieces {
 
 /// The pieces on a log node's disk. They share its journal with the log's entries, so that one sync
 /// serves both. A piece is in no order and is never fenced: it may come from anyone, at any time,
-/// and again. It leaves only by `release`.
+/// and again. It leaves only by `release` or `drop_lives_after`.
 class Journal {
  public:
   /// Whether the piece is synced here. If not, it is refused.
@@ -32,6 +32,12 @@ class Journal {
   void settle(const std::string& stream, Mark through);
   /// Drops a stripe's pieces up to this batch.
   void release(const std::string& stripe, Mark through);
+  /// Drops a stripe's later lives, but for those of which a piece has come since `puts` was this.
+  void drop_lives_after(const std::string& stripe, uint64_t life, uint64_t puts);
+  /// Rises with each piece that it takes, or already has.
+  uint64_t puts() const { return puts_; }
+  /// Of the stripe's pieces, or 0.
+  uint64_t newest_life(const std::string& stripe) const;
   /// Those of which it has any piece.
   std::vector<std::string> stripes() const;
   uint64_t bytes_stored() const { return bytes_stored_; }
@@ -54,6 +60,8 @@ class Journal {
   struct Life {
     Offset end;
     Offset found_end;
+    /// `puts` after the last of them came.
+    uint64_t last_put = 0;
   };
 
   const Unsettled* find(const Name& name) const;
@@ -67,6 +75,7 @@ class Journal {
   std::map<std::string, std::map<uint64_t, Life>> stripes_;
   std::vector<Pending> comparing_;
   uint64_t bytes_stored_ = 0;
+  uint64_t puts_ = 0;
   /// The store's callbacks cannot be cancelled, and may come after this is gone.
   std::shared_ptr<void> life_ = std::make_shared<bool>();
 };

@@ -125,6 +125,15 @@ struct Fetched {
   MSGPACK_DEFINE(id, parts, lack, busy)
 };
 
+/// Tells the first `count` records of a source's stream from those of another history.
+struct RecordsRead {
+  Offset count;
+  /// Of the last of them.
+  int64_t received_ns = 0;
+  auto operator<=>(const RecordsRead&) const = default;
+  MSGPACK_DEFINE(count, received_ns)
+};
+
 /// How far one stripe has left the log nodes' care. Each part only rises, and stays true.
 struct Release {
   /// Each piece up to this batch is in two archives, or will never be listed.
@@ -133,12 +142,14 @@ struct Release {
   Offset end;
   /// The source's stream has settled its batches up to this one.
   Mark settled;
+  /// The other parts follow from these records, and mean nothing for a stream that lacks them.
+  RecordsRead records;
   bool operator==(const Release&) const = default;
-  MSGPACK_DEFINE(through, end, settled)
+  MSGPACK_DEFINE(through, end, settled, records)
 
   void raise(const Release& other) {
     *this = {std::max(through, other.through), std::max(end, other.end),
-             std::max(settled, other.settled)};
+             std::max(settled, other.settled), std::max(records, other.records)};
   }
 };
 

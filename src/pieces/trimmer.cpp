@@ -8,11 +8,6 @@
 #include "pieces/timing.hpp"
 
 namespace halvard::pieces {
-namespace {
-
-constexpr const char* kReleasesNote = "pieces/released";
-
-}  // namespace
 
 Trimmer::Trimmer(Env& env, const log::Roster& roster, store::Store& store, Journal& journal,
                  RestartCheck& restart)
@@ -21,30 +16,19 @@ Trimmer::Trimmer(Env& env, const log::Roster& roster, store::Store& store, Journ
       store_(store),
       journal_(journal),
       restart_(restart),
+      remembered_(env, roster, store),
+      unbegun_(env, roster, journal),
       archivers_(env, {.on_message = [this](const Address& archiver, const Message& message) {
                    return dispatch(message,
                                    [&](const Releases& answer) { take(archiver, answer); });
                  }}) {
-  if (const auto note = store.notes().find(kReleasesNote); note != store.notes().end()) {
-    known_ = decode<decltype(known_)>(note->second).value_or(known_);
-  }
-  note_own_stripes();
   asking_ = env.after({}, [this] { ask(); });
-}
-
-void Trimmer::note_own_stripes() {
-  for (const auto& [stream, layout] : roster_.layouts) {
-    for (uint32_t stripe = 0; stripe < layout.stripes.size(); ++stripe) {
-      if (std::ranges::count(layout.stripes[stripe].keepers, env_.address()) == 0) continue;
-      known_[stripe_stream(stream, stripe)];
-    }
-  }
 }
 
 Releases Trimmer::known(const Releases& asked) const {
   Releases answer;
   for (const auto& [stripe, release] : asked.stripes) {
-    if (const auto found = known_.find(stripe); found != known_.end())
+    if (const auto found = remembered_.all().find(stripe); found != remembered_.all().end())
       answer.stripes.insert(*found);
   }
   return answer;
@@ -52,8 +36,8 @@ Releases Trimmer::known(const Releases& asked) const {
 
 void Trimmer::ask() {
   asking_ = env_.after(kReviewInterval, [this] { ask(); });
-  if (std::exchange(unsaved_, false)) store_.set_note(kReleasesNote, encode(known_));
-  std::map<std::string, Release> stripes = known_;
+  remembered_.save();
+  std::map<std::string, Release> stripes = remembered_.all();
   for (const std::string& stripe : journal_.stripes()) stripes[stripe];
   for (const std::string& stripe : restart_.stripes()) stripes[stripe];
   std::map<Address, Releases> requests;
@@ -73,12 +57,10 @@ void Trimmer::take(const Address& archiver, const Releases& answer) {
     journal_.settle(std::string(listing_stream(stripe)), release.settled);
     journal_.release(stripe, planted(Bug::kUnlistedDropped) ? Mark::end_of(release.settled.life)
                                                             : release.through);
-    if (const auto known = known_.find(stripe); known != known_.end()) {
-      unsaved_ = unsaved_ || release.end > known->second.end;
-      known->second.raise(release);
-    }
+    remembered_.raise(stripe, release);
     if (const auto progress = answer.progress.find(stripe); progress != answer.progress.end()) {
       restart_.hear_archiver(archiver, stripe, release.settled, progress->second);
+      unbegun_.hear_archiver(stripe, release.settled.life, progress->second.records);
     }
   }
 }

@@ -1,16 +1,15 @@
 #pragma once
 
-#include <map>
-
 #include "log/client.hpp"
 #include "pieces/journal.hpp"
 #include "pieces/links.hpp"
+#include "pieces/remembered_releases.hpp"
 #include "pieces/restart_check.hpp"
+#include "pieces/unbegun_lives.hpp"
 
 namespace halvard::pieces {
 
-/// Asks the archivers which pieces a log node may drop, and drops them. A stripe's own keepers
-/// remember the answer, for an archiver that starts afresh.
+/// Asks the archivers which pieces a log node may drop, and drops them.
 class Trimmer {
  public:
   /// The references outlive it.
@@ -20,7 +19,7 @@ class Trimmer {
   /// For those of the stripes that are its own.
   Releases known(const Releases& asked) const;
   /// For when the roster has changed.
-  void note_own_stripes();
+  void note_own_stripes() { remembered_.note_own_stripes(); }
   void add_to(Report& report) const;
 
  private:
@@ -32,9 +31,8 @@ class Trimmer {
   store::Store& store_;
   Journal& journal_;
   RestartCheck& restart_;
-  /// Of its own stripes.
-  std::map<std::string, Release> known_;
-  bool unsaved_ = false;
+  RememberedReleases remembered_;
+  UnbegunLives unbegun_;
   Links archivers_;
   Pending asking_;
 };

@@ -85,6 +85,20 @@ TEST_F(CopiesTest, AnArchiverIsNotCleanUntilItHasItsCopyBack) {
   EXPECT_TRUE(recounts(1, 0));
 }
 
+TEST_F(CopiesTest, AnArchiverIsNotCleanUntilWhatItSaidWithItsLostDiskIsTrueAgain) {
+  story.run(10);
+  commit();
+  world.run_for(3s);
+  for (const size_t other : {0, 2}) world.cut(kArchivers[1], kArchivers[other]);
+  restart_with(1, empty_disk());
+  ASSERT_TRUE(world.run_until([&] { return problems(1).empty(); }, 5s));
+  world.set_paused(kArchivers[1], true);
+  logs.disk(0).space = store::Space::kReserve;
+  ASSERT_TRUE(world.run_until([&] { return bank_entries_in_log() == 1; }, 4s));
+  world.run_for(1s);
+  EXPECT_GE(fewest_copies(), 2);
+}
+
 TEST_F(CopiesTest, AnOldDiskCatchesUp) {
   ASSERT_TRUE(archive_runs({5}));
   const Disk old = disks[1]->after_power_cut(0);

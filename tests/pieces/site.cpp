@@ -260,6 +260,12 @@ void Site::replace_disks(size_t host, Disks disks) {
   archives_[host] = std::move(disks.archive);
 }
 
+void Site::lose_archive(size_t host) {
+  world_.kill(logs_.roster().archivers[host], true);
+  archives_[host] = std::make_shared<sim::MemoryFileSystem>();
+  world_.restart(logs_.roster().archivers[host]);
+}
+
 std::set<uint64_t> Site::blocks_on(size_t host) {
   std::set<uint64_t> blocks;
   const auto add = [&](const log::Entry& entry) {

@@ -39,6 +39,8 @@ class Site {
   Disks copy_disks(size_t host);
   /// Its processes stay dead until they are restarted.
   void replace_disks(size_t host, Disks disks);
+  /// Its archiver returns with an empty disk, and its log node is left alone.
+  void lose_archive(size_t host);
 
   /// The last batch that the detector was told is saved, counted from 1.
   size_t acknowledged() const { return saved_.empty() ? 0 : *saved_.rbegin() + 1; }
