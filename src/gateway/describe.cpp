@@ -2,6 +2,7 @@
 
 #include <array>
 
+#include "gateway/json_object.hpp"
 #include "instrument/histogram.hpp"
 
 namespace halvard::gateway {
@@ -50,19 +51,20 @@ Json describe_sources(const Instrument& instrument, const RunSummary& run) {
     if (!instrument.sources[source].has_events()) continue;
     const Live live = exposure.of(source);
     const Tallies tallies = exposure.tallies_of(source);
-    sources[instrument.sources[source].name] = {{"pulses", live.pulses},
-                                                {"good_pulses", live.good_pulses},
-                                                {"seconds", live.seconds(instrument.pulse_hz)},
-                                                {"charge_uah", live.charge_uah},
-                                                {"events", tallies.saved},
-                                                {"counts", tallies.counted()},
-                                                {"vetoed", tallies.vetoed},
-                                                {"masked", tallies.masked},
-                                                {"unknown", tallies.unknown},
-                                                {"undeclared", tallies.undeclared},
-                                                {"not_live", tallies.not_live},
-                                                {"late", run.late_of(source)},
-                                                {"left_out", live.left_out}};
+    sources[instrument.sources[source].name] =
+        json_object({{"pulses", live.pulses},
+                     {"good_pulses", live.good_pulses},
+                     {"seconds", live.seconds(instrument.pulse_hz)},
+                     {"charge_uah", live.charge_uah},
+                     {"events", tallies.saved},
+                     {"counts", tallies.counted()},
+                     {"vetoed", tallies.vetoed},
+                     {"masked", tallies.masked},
+                     {"unknown", tallies.unknown},
+                     {"undeclared", tallies.undeclared},
+                     {"not_live", tallies.not_live},
+                     {"late", run.late_of(source)},
+                     {"left_out", live.left_out}});
   }
   return sources;
 }
@@ -231,13 +233,13 @@ Json describe(const Instrument& instrument, const HistogramSpec& spec) {
   }
   uint64_t region_pixels = 0;
   for (const PixelRange& range : spec.region) region_pixels += 1ULL + range.last - range.first;
-  return {{"id", spec.id},
-          {"name", spec.name},
-          {"groups", shape_of(instrument, spec).groups},
-          {"groups_per_bank", spec.groups_per_bank},
-          {"monitor", spec.monitor.empty() ? Json() : Json(spec.monitor)},
-          {"region_pixels", region_pixels},
-          {"axis", std::move(axis)}};
+  return json_object({{"id", spec.id},
+                      {"name", spec.name},
+                      {"groups", shape_of(instrument, spec).groups},
+                      {"groups_per_bank", spec.groups_per_bank},
+                      {"monitor", spec.monitor.empty() ? Json() : Json(spec.monitor)},
+                      {"region_pixels", region_pixels},
+                      {"axis", std::move(axis)}});
 }
 
 Json describe(const Instrument& instrument, const Exposure& exposure) {
@@ -247,16 +249,16 @@ Json describe(const Instrument& instrument, const Exposure& exposure) {
     if (instrument.sources[source].kind != SourceKind::kDetector) continue;
     counts += exposure.tallies_of(source).counted();
   }
-  return {{"pulses", exposure.pulses},
-          {"good_pulses", exposure.good_pulses},
-          {"seconds", exposure.seconds(instrument.pulse_hz)},
-          {"charge_uah", exposure.charge_uah},
-          {"events", all.saved},
-          {"counts", counts},
-          {"masked", all.masked},
-          {"unknown", all.unknown},
-          {"undeclared", all.undeclared},
-          {"monitors", monitor_counts(instrument, exposure.tallies)}};
+  return json_object({{"pulses", exposure.pulses},
+                      {"good_pulses", exposure.good_pulses},
+                      {"seconds", exposure.seconds(instrument.pulse_hz)},
+                      {"charge_uah", exposure.charge_uah},
+                      {"events", all.saved},
+                      {"counts", counts},
+                      {"masked", all.masked},
+                      {"unknown", all.unknown},
+                      {"undeclared", all.undeclared},
+                      {"monitors", monitor_counts(instrument, exposure.tallies)}});
 }
 
 Json describe(const Instrument& instrument, const RunSummary& run, Pulse published) {
@@ -268,29 +270,29 @@ Json describe(const Instrument& instrument, const RunSummary& run, Pulse publish
     histogram["last_pulse"] = id_of(span.end - 1);
   }
   constexpr std::array kAudits{"pending", "equal", "different", "impossible"};
-  return {{"id", plan.id},
-          {"title", plan.title},
-          {"state", state_of(run, published)},
-          {"era", era_of(plan.begin)},
-          {"first_pulse", id_of(plan.begin)},
-          {"last_pulse", plan.end ? Json(id_of(*plan.end - 1)) : Json()},
-          {"start_ns", run.start_ns},
-          {"end_ns", run.end_ns},
-          {"started_by", plan.started_by},
-          {"stopped_by", plan.stopped_by},
-          {"preset",
-           {{"seconds", plan.preset.seconds},
-            {"charge_uah", plan.preset.charge_uah},
-            {"counts", plan.preset.counts},
-            {"monitor", plan.preset.monitor}}},
-          {"exposure", describe(instrument, run.exposure)},
-          {"sources", describe_sources(instrument, run)},
-          {"gaps", describe_gaps(instrument, run.gaps)},
-          {"lost", describe_gaps(instrument, lost_in(run))},
-          {"omissions", describe_omissions(instrument, run)},
-          {"histograms", std::move(histograms)},
-          {"audit", kAudits.at(static_cast<size_t>(run.audit))},
-          {"recount", nullptr}};
+  return json_object({{"id", plan.id},
+                      {"title", plan.title},
+                      {"state", state_of(run, published)},
+                      {"era", era_of(plan.begin)},
+                      {"first_pulse", id_of(plan.begin)},
+                      {"last_pulse", plan.end ? Json(id_of(*plan.end - 1)) : Json()},
+                      {"start_ns", run.start_ns},
+                      {"end_ns", run.end_ns},
+                      {"started_by", plan.started_by},
+                      {"stopped_by", plan.stopped_by},
+                      {"preset",
+                       {{"seconds", plan.preset.seconds},
+                        {"charge_uah", plan.preset.charge_uah},
+                        {"counts", plan.preset.counts},
+                        {"monitor", plan.preset.monitor}}},
+                      {"exposure", describe(instrument, run.exposure)},
+                      {"sources", describe_sources(instrument, run)},
+                      {"gaps", describe_gaps(instrument, run.gaps)},
+                      {"lost", describe_gaps(instrument, lost_in(run))},
+                      {"omissions", describe_omissions(instrument, run)},
+                      {"histograms", std::move(histograms)},
+                      {"audit", kAudits.at(static_cast<size_t>(run.audit))},
+                      {"recount", nullptr}});
 }
 
 Json describe(const std::vector<PixelRange>& ranges) {

@@ -1,6 +1,7 @@
 #include "gateway/run_query.hpp"
 
 #include "gateway/describe.hpp"
+#include "gateway/json_object.hpp"
 
 namespace halvard::gateway {
 namespace {
@@ -131,7 +132,9 @@ std::optional<Json> RunQuery::describe_page() {
       lost_.push_back(id);
     }
   }
-  return Json{{"runs", listed_}, {"older", id == kNoRun ? Json() : Json(id + 1)}, {"lost", lost_}};
+  return json_object({{"runs", std::move(listed_)},
+                      {"older", id == kNoRun ? Json() : Json(id + 1)},
+                      {"lost", lost_}});
 }
 
 }  // namespace halvard::gateway
