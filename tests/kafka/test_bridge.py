@@ -51,10 +51,12 @@ def test_a_run_stops_while_producers_are_idle_and_a_late_event_is_reported(clust
     bridge = start(cluster, file)
 
     first = beam.check(cluster, 1, 0, 60)["first_pulse"]
-    frames = wait_for(
-        lambda: (seen := watch.records()) and seen[-1]["last_pulse"] == first + 59 and seen,
-        "the last frame",
-    )
+
+    def frames_to_the_last():
+        seen = [frame for frame in watch.records() if not frame["provisional"]]
+        return seen and seen[-1]["last_pulse"] == first + 59 and seen
+
+    frames = wait_for(frames_to_the_last, "the last frame")
     readings = {(r["pulse"] - first, r["value"]) for frame in frames for r in frame["readings"]}
     assert readings == {(0, 280.5), (12, 285), (20, 290)}
     assert [(i["partition"], i["offset"]) for i in said(bridge, "bad_time")] == [(1, 0)]
@@ -173,7 +175,7 @@ def test_recorded_messages_pass_through_kcat(cluster, kafka):
     kafka.flush()
     bridge = start(cluster, bridge_file(cluster, kafka, "from_beginning = true\nidle_ms = 200"))
     assert cluster.audited_run(1)["exposure"]["events"] == 1577
-    (reading,) = cluster.api("frames", last=1)["frames"][0]["readings"]
+    (reading,) = cluster.frames()[-1]["readings"]
     assert (reading["name"], reading["value"]) == ("field", 19.0)
     assert [(line["topic"], line["offset"]) for line in said(bridge, "malformed")] == [
         ("events", 1)

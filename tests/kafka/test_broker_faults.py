@@ -29,7 +29,7 @@ def test_frames_go_on_as_partial_without_a_held_partition_which_then_loses_nothi
     kafka.send = lambda *message: held.append(message) if message[2:] == (2,) else send(*message)
     beam.play(540)
     wait_for_pulse(cluster, 500)
-    assert not last_frame(cluster)["complete"]
+    assert not cluster.frames()[-1]["complete"]
     # Neither does a new bridge take the partition for idle.
     assert bridge.stop() == 0
     bridge = start(cluster, bridge_file(cluster, kafka))
@@ -139,7 +139,8 @@ def test_a_topic_that_is_unknown_for_a_while_costs_only_time(cluster, kafka):
 def test_a_frame_too_large_for_kafka_costs_only_itself(cluster, kafka):
     more = '[publish]\ntopic = "results"\nhistograms = ["d_spacing", "monitor"]\n'
     more += "[librdkafka]\nmessage.max.bytes = 50000"
-    bridge = start(cluster, bridge_file(cluster, kafka, "disorder_ms = 100", more=more))
+    file = bridge_file(cluster, kafka, "disorder_ms = 100\nidle_ms = 600000", more=more)
+    bridge = start(cluster, file)
     wait_for(lambda: "Publishing" in bridge.errors(), "the publisher to start")
     beam = Beam(kafka)
     plan(kafka, "run", 0, 80)
