@@ -16,6 +16,8 @@ foreach(folder ${folders})
   file(GLOB_RECURSE tests CONFIGURE_DEPENDS ${folder}/*_test.cpp)
   if(tests)
     add_executable(${folder}_tests ${tests})
+    # It saves a third of the time to compile them, and they spend little time in their own code.
+    target_compile_options(${folder}_tests PRIVATE -Og)
     target_link_libraries(${folder}_tests PRIVATE halvard_testing GTest::gtest_main)
     gtest_discover_tests(${folder}_tests WORKING_DIRECTORY ${PROJECT_SOURCE_DIR}
                          DISCOVERY_MODE PRE_TEST DISCOVERY_TIMEOUT 120 PROPERTIES LABELS ${folder})
