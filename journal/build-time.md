@@ -38,6 +38,46 @@ files had one.
 From a bare Debian 12 with the packages installed, `scripts/demo` then took 17 CPU-minutes, and the tests 10
 more to compile. The command-line files, which each define the same private names, are the largest part left.
 
+## CI in two phases
+
+CI took 1,604 s on 32 cores, against a limit of 1,500: tests 344 s (without the page's, which never started), linters
+140, ASan 532, TSan 416, fuzzers 56 and models 106. The stages ran one after another. The guess was that a few huge
+unity files left the cores idle. That was the smaller part. These figures were taken at a load of 25 to 50:
+
+| | CPU seconds to compile | slowest file | unit tests: sum, and slowest | real processes: sum, and slowest |
+| --- | --- | --- | --- | --- |
+| release | about 3,500 (wall times) | | 410 s | 1,970 s, 58 s |
+| ASan | 4,700 | 197 s | 2,500 s, 164 s | 220 s, 46 s |
+| TSan | 2,100 | 82 s | 640 s, 245 s | 305 s, 57 s |
+| fuzzers, folders joined | 1,500 | | | |
+| clang-tidy | at most 4,500 | | | |
+| the page | | | | 124 s |
+
+Each stage ended with most cores waiting for one thing: a file, one simulation of many seeds, a model, or a pytest
+worker that had been dealt a row of slow tests. No stage can be made to fill the machine, but all together do.
+
+- All that needs only CPU runs side by side, each job on half of the cores. ASan's chain is the longest, so other
+  builds give way to it, and the linter to everything. The sum is about 20,000 CPU seconds, or 630 s.
+- Tests with real processes come afterwards, as some measure waits and capacity. They mostly sleep, so 12 run at once,
+  beside 4 under a sanitizer and the browser. They are dealt out one by one, except that those which share a cluster
+  stay together. That should take about 220 s.
+
+A jobserver would share the cores exactly, but Debian 12's Ninja has none. Smaller unity files would cost more CPU,
+which is now what counts. The linker was already mold.
+
+| CPU seconds for `catalogue` as one file, under ASan and UBSan | |
+| --- | --- |
+| `-O1 -g1` | 35 |
+| `-O1 -g0`, which loses the lines in reports | 29 |
+| `-O0` | 20 |
+| Clang 22, `-O1` | 19 |
+| `-Og` | 17 |
+
+Files of tests are now compiled with `-Og` in every build. Fifty of them took 552 CPU seconds under ASan instead of
+822. The linker may then pick their slower copies of inline functions, but three long simulations took 7.8, 9.5 and
+11.3 s against 7.8, 9.6 and 12.9. The core stays at `-O1`, since the simulations run in it. Clang for the sanitizers is
+the next thing to try, and was not tried beyond that one file.
+
 ## Linting
 
 Debian's default clang-tidy is 14, which cannot parse libstdc++ 12's ranges. Debian 12 also has 22, which can.

@@ -5,6 +5,8 @@ set -euo pipefail
 cd "$(dirname "${BASH_SOURCE[0]}")/.."
 
 cores=$(nproc)
+# How many compilers, linters or unit tests run at once.
+: "${HALVARD_JOBS:=$cores}"
 cache=${XDG_CACHE_HOME:-$HOME/.cache}/halvard
 # Debian's Python, which sees Debian's numpy and pytest whatever else is on the PATH.
 # shellcheck disable=SC2034
@@ -75,7 +77,7 @@ conda_prefix() {
     say "Installing $* from conda-forge"
     mkdir -p "$cache"
     # shellcheck disable=SC2016
-    flock "$prefix.lock" bash -c '[ -e "$0/complete" ] || {
+    flock "$cache/conda.lock" bash -c '[ -e "$0/complete" ] || {
       rm -rf "$0" && micromamba create -q -y -p "$0" -c conda-forge "$@" && touch "$0/complete"
     }' "$prefix" "$@" >&2 || return 1
   fi
@@ -97,19 +99,22 @@ configure_release() {
 }
 
 # compile FOLDER [TARGET...]: a compiler can take 2 GiB, so memory limits the jobs too.
+# It gives way to any tests that are running.
 compile() {
-  local jobs
-  jobs=$(awk '/^MemAvailable/ { print int($2 / 2097152) + 1 }' /proc/meminfo)
-  ninja -C "$1" -j "$((jobs < cores ? jobs : cores))" "${@:2}"
+  local room
+  room=$(awk '/^MemAvailable/ { print int($2 / 2097152) + 1 }' /proc/meminfo)
+  nice -n "${niceness:-10}" ninja -C "$1" -j "$((room < HALVARD_JOBS ? room : HALVARD_JOBS))" \
+    "${@:2}"
 }
 
 # unit_tests FOLDER [CTEST OPTION...]
 unit_tests() {
-  ctest --test-dir "$1" -j "$cores" --timeout 600 --output-on-failure --no-tests=error "${@:2}" |
-    grep -v -E '^ +Start +[0-9]+:| Passed +[0-9.]+ sec$'
+  ctest --test-dir "$1" -j "$HALVARD_JOBS" --timeout 600 --output-on-failure --no-tests=error \
+    "${@:2}" | grep -v -E '^ +Start +[0-9]+:| Passed +[0-9.]+ sec$'
 }
 
 # python_tests FOLDER [PYTEST OPTION...]: most start a cluster, so each gets several cores.
 python_tests() {
-  HALVARD=$PWD/$1/halvard "$python" -m pytest -n "$((cores / 4))" "${@:2}"
+  HALVARD=$PWD/$1/halvard "$python" -m pytest -n "${HALVARD_CLUSTERS:-$((cores / 4))}" \
+    --dist loadgroup "${@:2}"
 }

@@ -8,6 +8,14 @@ from .hosts import Hosts
 from .program import PROGRAM, ROOT
 
 
+@pytest.hookimpl(tryfirst=True)
+def pytest_collection_modifyitems(items):
+    """`--dist loadgroup` deals tests out singly, but those that share a cluster go together."""
+    for item in items:
+        if "start_shared_cluster" in item.fixturenames:
+            item.add_marker(pytest.mark.xdist_group(item.nodeid.partition("::")[0]))
+
+
 @contextlib.contextmanager
 def _starter():
     with contextlib.ExitStack() as clusters:
