@@ -73,6 +73,17 @@ std::vector<Share> stripe_starts(const Instrument& instrument, SourceIndex sourc
   return starts;
 }
 
+std::vector<std::vector<uint32_t>> stripe_nodes(const Instrument& instrument, SourceIndex source,
+                                                size_t logs) {
+  const std::vector<Share> starts = stripe_starts(instrument, source, logs);
+  std::vector<std::vector<uint32_t>> nodes;
+  for (Share share; share.value < instrument.sources[source].shares; ++share) {
+    if (std::ranges::binary_search(starts, share)) nodes.emplace_back();
+    add_once(nodes.back(), home_node(instrument, source, share));
+  }
+  return nodes;
+}
+
 void plan_stripes(log::Roster& roster, const Instrument& instrument,
                   std::span<const std::optional<size_t>> beside, size_t turn) {
   const std::vector<Address>& logs = roster.logs;

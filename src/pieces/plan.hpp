@@ -16,6 +16,10 @@ inline constexpr size_t kStripesPerInstrument = 16;
 /// nodes, if there are enough. Their number never falls, since neither log nodes nor shares do.
 std::vector<Share> stripe_starts(const Instrument& instrument, SourceIndex source, size_t logs);
 
+/// For each of those stripes, the nodes that are home to its shares.
+std::vector<std::vector<uint32_t>> stripe_nodes(const Instrument& instrument, SourceIndex source,
+                                                size_t logs);
+
 /// The places in `roster.logs` of a stripe's keepers, if the first is at `home`.
 std::array<size_t, kCopies> keepers_from(size_t home, const log::Roster& roster, size_t turn);
 

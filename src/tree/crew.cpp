@@ -1,7 +1,10 @@
 #include "tree/crew.hpp"
 
+#include <algorithm>
+#include <ranges>
+
 #include "instrument/names.hpp"
-#include "tree/deadlines.hpp"
+#include "tree/timing.hpp"
 
 namespace halvard::tree {
 
@@ -10,7 +13,8 @@ Crew::Crew(Env& env, Replayer& replayer, bool stand_in, std::function<void()> on
       replayer_(replayer),
       may_stand_in_(stand_in),
       on_empty_(std::move(on_empty)),
-      patience_(kWorkerDeadline, kLongestDeadline) {}
+      usual_fold_(kLeastWait, kLongestWait),
+      usual_sum_(kSilence, kSilence) {}
 
 void Crew::enlist(uint32_t index, std::unique_ptr<Link> link) {
   link->on_message = [this, index](const Message& message) { receive(index, message); };
@@ -32,7 +36,19 @@ void Crew::dismiss(uint32_t index) {
 Crew::Ticket Crew::submit(Job job) {
   const uint64_t id = next_id_++;
   std::visit([id](auto& task) { task.id = id; }, job.task);
-  place(id, jobs_[id] = std::move(job));
+  Work& work = jobs_[id];
+  static_cast<Job&>(work) = std::move(job);
+  // A sum may come to any node, so one that waited for its home worker could wait for ever.
+  const bool is_sum = std::holds_alternative<worker::SumTask>(work.task);
+  if (may_stand_in_ || is_sum) {
+    const auto ask_another = [this, id] {
+      for (auto& [index, member] : members_) member.late = member.late || member.holds(id);
+      place_all();
+    };
+    work.hedge.emplace(env_, is_sum ? usual_sum_ : usual_fold_, budget_,
+                       Hedge::Work{std::bind_front(&Crew::is_excused, this, id), ask_another});
+  }
+  place(id, work);
   return {nullptr, [this, id](void* /*nothing*/) { withdraw(id); }};
 }
 
@@ -40,24 +56,27 @@ void Crew::withdraw(uint64_t id) {
   jobs_.erase(id);
   for (auto& [index, member] : members_) {
     if (member.sums.erase(id) > 0) member.link->send(worker::CancelSum{id});
+    if (member.is_idle()) member.late = false;
   }
 }
 
-void Crew::place(uint64_t id, Job& job) {
-  const auto has_it = [id](const Member& member) {
-    return member.folds.contains(id) || member.sums.contains(id);
-  };
+// While every worker owes a fold, the machine is short of cores, and a sibling would be no quicker.
+bool Crew::is_excused(uint64_t id, Instant since) const {
+  const auto members = members_ | std::views::values;
+  return std::ranges::none_of(members, [](const Member& one) { return one.folds.empty(); }) ||
+         std::ranges::any_of(
+             members, [&](const Member& one) { return one.holds(id) && one.active_at > since; });
+}
+
+void Crew::place(uint64_t id, Work& job) {
   const auto home = members_.find(job.home);
-  if (home != members_.end() && !has_it(home->second) && home->second.has_room()) {
+  if (home != members_.end() && !home->second.holds(id) && home->second.has_room()) {
     give(job.home, id, job);
   }
-  // A sum may come to any node, so one that waited for its home worker could wait for ever.
-  const bool is_sum = std::holds_alternative<worker::SumTask>(job.task);
-  if ((!may_stand_in_ && !is_sum) || members_.empty()) return;
-  if (std::ranges::any_of(members_,
-                          [&](auto& item) { return has_it(item.second) && !item.second.late; })) {
-    return;
-  }
+  const auto attends = [id](const auto& item) {
+    return item.second.holds(id) && !item.second.late;
+  };
+  if (!job.hedge || members_.empty() || std::ranges::any_of(members_, attends)) return;
   // The same share keeps going to the same sibling, which can then take over its totals.
   auto sibling = std::next(members_.begin(), static_cast<ptrdiff_t>(job.home % members_.size()));
   for (size_t tried = 0; tried < members_.size(); ++tried) {
@@ -75,7 +94,7 @@ void Crew::place_all() {
 
 void Crew::give(uint32_t index, uint64_t id, Job& job) {
   Member& member = members_.at(index);
-  const bool was_idle = member.folds.empty();
+  if (member.is_idle()) member.active_at = env_.now();
   if (const auto* task = std::get_if<worker::Task>(&job.task)) {
     if (std::exchange(member.settings_version, job.settings->version) != job.settings->version) {
       member.link->send(worker::UseSettings{*job.settings});
@@ -87,41 +106,27 @@ void Crew::give(uint32_t index, uint64_t id, Job& job) {
     member.link->send(std::get<worker::SumTask>(job.task));
     member.sums.insert(id);
   }
-  if (was_idle && !member.late) watch(index);
 }
 
 void Crew::receive(uint32_t index, const Message& message) {
   Member& member = members_.at(index);
-  const bool was_blocked = member.late || std::exchange(member.passed_over, false);
+  const bool was_blocked = member.late || member.passed_over;
+  member.late = member.passed_over = false;
+  member.active_at = env_.now();
   const bool understood = dispatch(
       message, [&](worker::Result result) { accept(member, std::move(result)); },
       [&](Report report) { member.report = std::move(report); }, [](Working /*working*/) {});
   if (!understood && !replayer_.handle(*member.link, message)) return dismiss(index);
-  member.late = member.late && !member.folds.empty();
-  watch(index);
   if (was_blocked) place_all();
 }
 
 void Crew::accept(Member& member, worker::Result result) {
-  const bool was_fold = member.folds.erase(result.id) > 0;
+  member.folds.erase(result.id);
   member.sums.erase(result.id);
   auto job = jobs_.extract(result.id);
   if (job.empty()) return;
-  if (was_fold) patience_.observe(env_.now() - member.active_at);
+  if (job.mapped().hedge) job.mapped().hedge->finish();
   job.mapped().done(std::move(result));
-}
-
-void Crew::watch(uint32_t index) {
-  Member& member = members_.at(index);
-  member.active_at = env_.now();
-  if (member.folds.empty() && member.sums.empty()) return member.deadline.cancel();
-  const Duration patience = member.folds.empty() ? Working::kPatience : patience_.value();
-  member.deadline = env_.after(patience, [this, &member] {
-    member.late = true;
-    // Whatever it answers shows that it is back.
-    member.link->send(Working{});
-    place_all();
-  });
 }
 
 void Crew::add_to(Report& report) const {
@@ -129,7 +134,8 @@ void Crew::add_to(Report& report) const {
   report.metrics["window_parts_total"] = static_cast<double>(part_tasks_);
   for (const auto& [index, member] : members_) {
     Report& part = report.parts.emplace_back(member.report);
-    if (member.late && env_.now() - member.active_at > 200ms) {
+    if (env_.now() - member.active_at > (member.folds.empty() ? kSilence : kLongestWait) &&
+        !member.is_idle()) {
       part.state = "late";
       part.problems.push_back(fmt::format(
           "{} is not answering; {}", part.name,

@@ -1,11 +1,10 @@
 #pragma once
 
-#include <algorithm>
 #include <map>
 #include <set>
 #include <variant>
 
-#include "runtime/patience.hpp"
+#include "runtime/hedge.hpp"
 #include "tree/replayer.hpp"
 #include "worker/messages.hpp"
 
@@ -19,6 +18,7 @@ class Crew {
   static constexpr size_t kMaxUnanswered = 64;
   /// Nor does one that has left this much unread.
   static constexpr size_t kMaxUnreadBytes = size_t{64} << 20;
+  static constexpr double kSavedHedges = 16;
 
   struct Job {
     std::variant<worker::Task, worker::SumTask> task;
@@ -37,9 +37,6 @@ class Crew {
   /// `job.done` is called once, never from inside this call. The crew outlives the ticket.
   [[nodiscard]] Ticket submit(Job job);
   bool empty() const { return members_.empty(); }
-  bool all_late() const {
-    return std::ranges::all_of(members_, [](const auto& item) { return item.second.late; });
-  }
   void add_to(Report& report) const;
 
  private:
@@ -52,24 +49,32 @@ class Crew {
       return !full;
     }
 
+    bool holds(uint64_t id) const { return folds.contains(id) || sums.contains(id); }
+    bool is_idle() const { return folds.empty() && sums.empty(); }
+
     std::unique_ptr<Link> link;
     uint64_t settings_version = 0;
     std::set<uint64_t> folds;
     std::set<uint64_t> sums;
-    /// When it last answered, or was given work while it had none.
+    /// When it last said anything, or was given work while it had none.
     Instant active_at;
+    /// A hedge has passed it over, and it has said nothing since.
     bool late = false;
     bool passed_over = false;
-    Pending deadline;
     Report report;
   };
 
-  void place(uint64_t id, Job& job);
+  struct Work : Job {
+    /// Absent if only its home may do it.
+    std::optional<Hedge> hedge;
+  };
+
+  bool is_excused(uint64_t id, Instant since) const;
+  void place(uint64_t id, Work& job);
   void place_all();
   void give(uint32_t index, uint64_t id, Job& job);
   void receive(uint32_t index, const Message& message);
   void accept(Member& member, worker::Result result);
-  void watch(uint32_t index);
   void forget(uint32_t index);
   void dismiss(uint32_t index);
   void withdraw(uint64_t id);
@@ -78,9 +83,11 @@ class Crew {
   Replayer& replayer_;
   bool may_stand_in_;
   std::function<void()> on_empty_;
-  Patience patience_;
+  Patience usual_fold_;
+  Patience usual_sum_;
+  HedgeBudget budget_{kSavedHedges};
   std::map<uint32_t, Member> members_;
-  std::map<uint64_t, Job> jobs_;
+  std::map<uint64_t, Work> jobs_;
   uint64_t next_id_ = 1;
   uint64_t stand_in_tasks_ = 0;
   uint64_t part_tasks_ = 0;

@@ -43,6 +43,10 @@ class Frontier {
     for (const Share share : delta.shares) next_[share] = delta.end;
   }
 
+  void skip_to(Pulse pulse) {
+    for (auto& [share, next] : next_) next = std::max(next, pulse);
+  }
+
   Pulse of(Share share) const { return next_.at(share); }
   Pulse lowest() const {
     return std::ranges::min_element(next_, {}, [](const auto& item) { return item.second; })

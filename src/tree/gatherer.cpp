@@ -1,22 +1,21 @@
 #include "tree/gatherer.hpp"
 
+#include "pieces/plan.hpp"
+
 namespace halvard::tree {
-namespace {
-
-constexpr uint64_t kBacklogWindows = 10;
-
-}  // namespace
 
 Gatherer::Gatherer(Context& context, const Subscribe& subscription, PeerGroup& peers,
-                   const std::function<void(Delta)>& on_delta)
+                   const std::function<void(Delta)>& on_delta,
+                   const std::function<void()>& on_working)
     : context_(context), watermarks_(context, subscription.set.source, [this] {
         available_at_ = context_.env.now();
         for (Lane& lane : lanes_) lane.set_available(available());
       }) {
-  peers.backlog_pulses = kBacklogWindows * context.instrument.window_pulses;
-  for (Route& route : routes(context.instrument, subscription.set, peers.level)) {
+  const auto stripes = pieces::stripe_nodes(context.instrument, subscription.set.source,
+                                            context.pieces.roster().logs.size());
+  for (Route& route : routes(context.instrument, subscription.set, peers.level, stripes)) {
     lanes_.emplace_back(context.env, std::move(route), subscription, peers,
-                        context.instrument.stand_in, on_delta);
+                        context.instrument.stand_in, Lane::Events{on_delta, on_working});
   }
 }
 
@@ -25,11 +24,13 @@ void Gatherer::set_paused(bool paused) {
   for (Lane& lane : lanes_) lane.set_paused(paused);
 }
 
+void Gatherer::skip_to(Pulse pulse) {
+  for (Lane& lane : lanes_) lane.skip_to(pulse);
+}
+
 bool Gatherer::unanswered_for(Duration duration) const {
-  return std::ranges::all_of(lanes_, [&](const Lane& lane) {
-    return lane.owed_since() && context_.env.now() - *lane.owed_since() >= duration &&
-           lane.unanswered_for(duration);
-  });
+  return std::ranges::all_of(
+      lanes_, [&](const Lane& lane) { return lane.stalled_for() >= duration && !lane.has_link(); });
 }
 
 void Gatherer::add_to(Report& report) const {
@@ -39,7 +40,7 @@ void Gatherer::add_to(Report& report) const {
     const Address& home = lane.route().children.front();
     const auto other = lane.stand_in();
     if (other) ++stand_ins;
-    if (lane.owed_since() && context_.env.now() - *lane.owed_since() > 1s) {
+    if (lane.stalled_for() > kLongestWait) {
       report.problems.push_back(fmt::format(
           "{}'s part of {} is not arriving; it is being asked for again", home, source));
     } else if (other) {

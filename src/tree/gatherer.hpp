@@ -12,17 +12,21 @@ namespace halvard::tree {
 /// so it can tell a late child from a late source without any heartbeat.
 class Gatherer {
  public:
+  /// `on_working` hears of each `Working` from a child.
   Gatherer(Context& context, const Subscribe& subscription, PeerGroup& peers,
-           const std::function<void(Delta)>& on_delta);
+           const std::function<void(Delta)>& on_delta,
+           const std::function<void()>& on_working = {});
 
   void set_paused(bool paused);
+  /// The windows before `pulse`, where one begins, have been counted elsewhere and are not wanted.
+  void skip_to(Pulse pulse);
   /// The source has closed every window before this pulse.
   Pulse available() const { return watermarks_.available(); }
   /// When the window that ends at `end` became available, if it is the newest; otherwise now.
   Instant available_at(Pulse end) const {
     return end == available() ? available_at_ : context_.env.now();
   }
-  /// Whether every one of its lanes has owed a window for this long, and no child answers.
+  /// Whether every one of its lanes has owed a window for this long, and has no link.
   bool unanswered_for(Duration duration) const;
   void add_to(Report& report) const;
 

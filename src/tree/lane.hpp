@@ -1,6 +1,7 @@
 #pragma once
 
-#include <map>
+#include <deque>
+#include <list>
 
 #include "tree/frontier.hpp"
 #include "tree/peer_group.hpp"
@@ -8,19 +9,26 @@
 namespace halvard::tree {
 
 /// A parent's side of one route. It passes on each window of each share exactly once and in order,
-/// from whichever child delivers it first. When the log has a window that the home child has not
-/// delivered in time, a stand-in computes the same shares, until the home keeps up again.
-/// A child that answers a probe is only busy. It gets much longer, since a stand-in would repeat
-/// its work in a cluster that may have no time to spare. For the same reason, a lane that stays
-/// behind goes back to a single child.
+/// from whichever child delivers it first. The home child is always subscribed, so that its
+/// workers' totals stay whole. When a window is late, a hedge subscribes a stand-in too, which
+/// stays until the home keeps up again.
 class Lane {
  public:
   /// The home and this many stand-ins are subscribed at most.
   static constexpr size_t kMaxStandIns = 2;
+  /// A home that has been late must be in time for so many windows before it is left alone. Hosts
+  /// are slow in bursts, and each burst that finds no stand-in costs a hedge.
+  static constexpr uint32_t kWindowsToReturn = 20;
+
+  struct Events {
+    std::function<void(Delta)> on_delta;
+    /// If set, it hears of each `Working`.
+    std::function<void()> on_working;
+  };
 
   /// `peers` outlives it.
   Lane(Env& env, Route route, const Subscribe& from, PeerGroup& peers, bool stand_in,
-       std::function<void(Delta)> on_delta);
+       Events events);
   ~Lane();
   Lane(const Lane&) = delete;
   Lane& operator=(const Lane&) = delete;
@@ -29,71 +37,72 @@ class Lane {
   void set_available(Pulse end);
   /// While paused, nothing is passed on and nobody is late.
   void set_paused(bool paused);
+  /// No window before `pulse` is wanted any more.
+  void skip_to(Pulse pulse);
 
-  /// Since when it has owed a window without making progress.
-  std::optional<Instant> owed_since() const { return owed_since_; }
-  /// Whether it has no link, or every child owes it an answer and one of them has for this long.
-  bool unanswered_for(Duration duration) const;
+  /// For how long it has owed a window without making progress.
+  Duration stalled_for() const { return hedge_ ? env_.now() - waiting_since_ : Duration{}; }
+  bool has_link() const { return !feeds_.empty(); }
   const Route& route() const { return route_; }
-  /// The child that stands in, if any does.
+  /// The child that stands in, if any does and windows are coming.
   std::optional<Address> stand_in() const;
 
  private:
+  /// Of so many windows it remembers when they became available. Older ones count as the oldest.
+  static constexpr size_t kMaxAvailable = 64;
+
   struct Feed {
+    /// Its position in the route; 0 is the home.
+    size_t child = 0;
     std::unique_ptr<Link> link;
-    /// When it was opened, or last kept up.
-    Instant current_at;
-    /// When it was asked something, if it has said nothing since.
-    std::optional<Instant> asked_at;
-    /// Whether it has ever said anything.
-    bool heard = false;
-    /// From its last answer to a probe.
-    bool stuck = false;
-    uint64_t parts = 0;
-    /// For how many windows in a row it has kept up.
-    uint32_t streak = 0;
+    /// It has sent, or been told to skip, all before this.
+    Pulse next;
   };
 
   void open(size_t child);
-  bool is_silent(const Feed& feed) const;
-  void open_stand_in();
-  void receive(size_t child, Delta delta);
-  void credit(size_t child, const Delta& delta);
+  void close(size_t child);
+  bool has(size_t child) const;
   void lose(size_t child);
-  void watch(bool progressed);
-  void probe();
-  /// Probes after `delay`, and judges the answers half a patience later.
-  void probe_after(Duration delay);
-  bool deserves_time() const;
-  void overdue();
-  void thin_out();
-  void review();
+  void ask_another();
+  void receive(Feed& feed, Delta delta);
+  void note_home(bool late);
+  void on_progress();
+  void watch();
+
+  /// How long ago the window that holds `pulse` became available, or zero if it has not.
+  Duration age_of(Pulse pulse) const;
+  /// That of the window that it owes, or of its last one if that took longer.
+  Duration delay() const { return std::max(last_delay_, age_of(frontier_.lowest())); }
+  bool trails_siblings(Duration age) const;
+  bool is_late(Pulse pulse) const;
 
   Env& env_;
   Route route_;
   PeerGroup& peers_;
   bool may_stand_in_;
-  std::function<void(Delta)> on_delta_;
+  Events events_;
   Frontier frontier_;
-  Pulse available_;
+  /// When the log was first known to hold all before each of these pulses, in rising order.
+  std::deque<std::pair<Pulse, Instant>> available_;
   bool paused_ = false;
-  /// By position in the route; 0 is the home.
-  std::map<size_t, Feed> feeds_;
-  size_t next_stand_in_ = 0;
-  /// Children tried since the last progress.
-  uint32_t attempts_ = 0;
-  std::optional<Instant> owed_since_;
-  /// Since when it has owed some window without a break.
-  Instant behind_since_;
+  /// The stand-ins are in the order in which they were asked.
+  std::list<Feed> feeds_;
+  /// Stand-ins asked since a window was last in time, so that a lane of slow ones moves on.
+  size_t asked_ = 0;
+  /// Links lost since the last progress.
+  size_t lost_ = 0;
+  uint32_t home_redials_ = 0;
+  uint32_t windows_to_return_ = 0;
+  Duration last_delay_{};
   Instant progress_at_;
-  /// The child that made that progress.
-  size_t fastest_ = 0;
-  Instant thrifty_until_;
+  Instant waiting_since_;
+  /// Until then, it is not late unless it trails its siblings.
+  Instant shared_until_;
   /// A child is getting on with a large window, so it is not late before this.
   Instant working_until_;
-  Pending deadline_;
-  Pending retry_;
-  Pending review_;
+  /// Present while it owes a window.
+  std::optional<Hedge> hedge_;
+  Pending redialling_;
 };
 
 }  // namespace halvard::tree

@@ -1,7 +1,6 @@
 #include "tree/merger.hpp"
 
 #include "instrument/names.hpp"
-#include "tree/deadlines.hpp"
 #include "tree/gatherer.hpp"
 #include "tree/outbox.hpp"
 #include "tree/sum.hpp"
@@ -9,26 +8,29 @@
 namespace halvard::tree {
 namespace {
 
-/// A node that is only busy answers a probe well within this time.
-constexpr Duration kUnreachableAfter = 200ms;
-
 class MergeSession : public Session {
  public:
-  MergeSession(Context& context, Link& parent, const Subscribe& subscription,
+  MergeSession(Context& context, PeerGroup& peers, Link& parent, const Subscribe& subscription,
                std::function<void()> end)
-      : outbox_(context.env, parent, subscription, kMergerHold, std::move(end),
-                [this] { gatherer_.set_paused(outbox_.congested()); }),
-        gatherer_(context, subscription, peers_, [this](Delta delta) {
-          const Instant available_at = gatherer_.available_at(delta.end);
-          outbox_.add(std::move(delta), available_at);
-        }) {}
+      : outbox_(context.env, parent, subscription, kMergerHold, std::move(end)),
+        gatherer_(context, subscription, peers, std::bind_front(&MergeSession::take, this),
+                  [this] { outbox_.say_working(); }) {
+    parent.on_drained = [this] { gatherer_.set_paused(outbox_.congested()); };
+  }
 
-  bool cut_off() const override { return gatherer_.unanswered_for(kUnreachableAfter); }
-  Alive answer_probe() const override { return {.parts = peers_.parts}; }
+  void skip_to(Pulse pulse) override {
+    outbox_.skip_to(pulse);
+    gatherer_.skip_to(pulse);
+  }
   void add_to(Report& report) const override { gatherer_.add_to(report); }
 
  private:
-  PeerGroup peers_{Level::kNodes};
+  void take(Delta delta) {
+    const Instant available_at = gatherer_.available_at(delta.end);
+    outbox_.add(std::move(delta), available_at);
+    gatherer_.set_paused(outbox_.congested());
+  }
+
   Outbox outbox_;
   Gatherer gatherer_;
 };
@@ -50,10 +52,12 @@ class SumSession : public Session {
 Merger::Merger(Env& env, const Instrument& instrument, const log::Roster& roster, uint32_t index)
     : context_(env, instrument, roster),
       index_(index),
+      peers_(Level::kNodes),
       sessions_(
           instrument,
           [this](Link& parent, const Subscribe& subscription, std::function<void()> end) {
-            return std::make_unique<MergeSession>(context_, parent, subscription, std::move(end));
+            return std::make_unique<MergeSession>(context_, peers_, parent, subscription,
+                                                  std::move(end));
           },
           [this](Link& parent, const SumRequest& request) {
             return std::make_unique<SumSession>(context_, parent, request);

@@ -2,6 +2,7 @@
 
 #include "runtime/lobby.hpp"
 #include "runtime/role.hpp"
+#include "tree/peer_group.hpp"
 #include "tree/sessions.hpp"
 #include "windows/context.hpp"
 
@@ -16,6 +17,7 @@ class Merger : public Role {
  private:
   Context context_;
   uint32_t index_;
+  PeerGroup peers_;
   Sessions sessions_;
   Lobby lobby_;
 };

@@ -51,23 +51,14 @@ struct SumReply {
   MSGPACK_DEFINE(counts, gone)
 };
 
-/// A parent asks this of a child whose window is late, to tell a busy child from a lost one.
-struct Probe {
-  static constexpr MessageType kType = 0x0506;
-  MSGPACK_DEFINE()
+/// On a subscription's link: the parent wants no window before this pulse.
+struct Skip {
+  static constexpr MessageType kType = 0x0508;
+  Pulse pulse;
+  MSGPACK_DEFINE(pulse)
 };
 
-/// The answer to a `Probe`, and the first answer to a `Subscribe`.
-struct Alive {
-  static constexpr MessageType kType = 0x0507;
-  /// All of this node's workers are late.
-  bool stuck = false;
-  /// It changes with each part of a large window that is done, as no delta comes meanwhile.
-  uint64_t parts = 0;
-  MSGPACK_DEFINE(stuck, parts)
-};
-
-/// A sum may need a long replay. A child that has no answer yet says this.
+/// Long work goes on: a sum that needs a replay, or a window that is folded in parts.
 struct Working {
   static constexpr MessageType kType = 0x0505;
   static constexpr Duration kInterval = 500ms;

@@ -39,11 +39,12 @@ Node::Node(Env& env, const Instrument& instrument, const log::Roster& roster, ui
       index_(index),
       replayer_(context_),
       crew_(env, replayer_, instrument.stand_in, [this] { sessions_.end_all(); }),
+      streams_(context_, crew_, replayer_),
       sessions_(
           instrument,
           [this](Link& parent, const Subscribe& subscription, std::function<void()> end) {
-            return std::make_unique<FoldSession>(context_, crew_, replayer_, brake_, parent,
-                                                 subscription, std::move(end));
+            return std::make_unique<FoldSession>(context_.env, streams_, parent, subscription,
+                                                 std::move(end));
           },
           [this](Link& parent, const SumRequest& request) {
             return std::make_unique<CrewSumSession>(context_, crew_, parent, request);

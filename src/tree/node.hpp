@@ -2,8 +2,7 @@
 
 #include "runtime/lobby.hpp"
 #include "runtime/role.hpp"
-#include "tree/brake.hpp"
-#include "tree/crew.hpp"
+#include "tree/fold_stream.hpp"
 #include "tree/sessions.hpp"
 #include "windows/context.hpp"
 
@@ -26,9 +25,9 @@ class Node : public Role {
   Context context_;
   uint32_t index_;
   bool draining_ = false;
-  Brake brake_;
   Replayer replayer_;
   Crew crew_;
+  FoldStreams streams_;
   Sessions sessions_;
   Lobby lobby_;
 };

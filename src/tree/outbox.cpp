@@ -5,21 +5,29 @@
 namespace halvard::tree {
 
 Outbox::Outbox(Env& env, Link& parent, const Subscribe& subscription, Duration hold,
-               std::function<void()> on_broken, std::function<void()> on_flow)
+               std::function<void()> on_broken)
     : env_(env),
       parent_(parent),
       hold_(hold),
       on_broken_(std::move(on_broken)),
-      on_flow_(std::move(on_flow)),
-      sent_(subscription) {
-  parent.on_drained = on_flow_;
-}
+      sent_(subscription) {}
 
 void Outbox::add(Delta piece, Instant available_at) {
   if (sent_.fit(piece) == Frontier::Fit::kDuplicate) return;
   Held& held = held_.try_emplace(piece.begin, Held{.due = available_at + hold_}).first->second;
+  if (std::ranges::count(held.pieces, piece.shares, &Delta::shares) > 0) return;
   held.pieces.push_back(std::move(piece));
   flush();
+}
+
+void Outbox::skip_to(Pulse pulse) {
+  sent_.skip_to(pulse);
+  held_.erase(held_.begin(), held_.lower_bound(pulse));
+  flush();
+}
+
+void Outbox::say_working() {
+  if (parent_.backlog_bytes() == 0) parent_.send(Working{});
 }
 
 void Outbox::flush() {
@@ -44,7 +52,6 @@ void Outbox::flush() {
     timer_due_ = *wake;
     timer_ = env_.after(*wake - env_.now(), [this] { flush(); });
   }
-  on_flow_();
 }
 
 void Outbox::send(std::span<Delta> pieces) {

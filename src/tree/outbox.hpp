@@ -15,16 +15,17 @@ class Outbox {
   static constexpr size_t kMaxBacklogBytes = size_t{1} << 20;
 
   /// `on_broken` is called from a timer if pieces cannot be summed; the subscription must then end.
-  /// `on_flow` is called when `congested` or `held_windows` may have changed.
   Outbox(Env& env, Link& parent, const Subscribe& subscription, Duration hold,
-         std::function<void()> on_broken, std::function<void()> on_flow);
+         std::function<void()> on_broken);
 
-  /// Each share's window is added once. Windows may come in any order.
+  /// Windows may come in any order. A piece that it has had before is ignored.
   /// The hold counts from `available_at`, when the log was known to have the whole window.
   void add(Delta piece, Instant available_at);
+  void skip_to(Pulse pulse);
+  void say_working();
   bool congested() const { return parent_.backlog_bytes() > kMaxBacklogBytes; }
-  /// How many windows have pieces waiting.
-  size_t held_windows() const { return held_.size(); }
+  /// The first pulse that it has not sent for every share.
+  Pulse next() const { return sent_.lowest(); }
 
  private:
   struct Held {
@@ -39,7 +40,6 @@ class Outbox {
   Link& parent_;
   Duration hold_;
   std::function<void()> on_broken_;
-  std::function<void()> on_flow_;
   Frontier sent_;
   std::map<Pulse, Held> held_;
   Pending timer_;

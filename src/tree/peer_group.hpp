@@ -2,30 +2,31 @@
 
 #include <functional>
 
-#include "runtime/patience.hpp"
-#include "tree/deadlines.hpp"
+#include "runtime/hedge.hpp"
 #include "tree/messages.hpp"
 #include "tree/plan.hpp"
+#include "tree/spare_links.hpp"
+#include "tree/timing.hpp"
 
 namespace halvard::tree {
 
-/// The lanes of one parent, against which each of them is judged late.
-struct PeerGroup {
-  explicit PeerGroup(Level of) : level(of) {}
+class Lane;
 
-  /// When most are waiting, the cause is likely shared, and stand-ins would only add to the load.
-  bool mostly_owing() const { return lanes > 2 && 2 * owing > lanes; }
+/// What the lanes of one parent share. Each of them is judged late against the others.
+struct PeerGroup {
+  /// Enough for the lanes of several hosts that fail together.
+  static constexpr double kSavedHedges = 32;
+
+  explicit PeerGroup(Level of)
+      : level(of), usual(of == Level::kNodes ? kLeastWaitForNode : kLeastWaitForMerger, kSilence) {}
 
   Level level;
-  Patience patience{kChildDeadline, kLongestDeadline};
   /// If set, a child whose next delta fails this is replaced, as if its link had closed.
   std::function<bool(const Delta&)> accepts;
-  /// A lane that is this many pulses behind has a backlog, and gains little from haste.
-  uint64_t backlog_pulses = std::numeric_limits<uint64_t>::max();
-  size_t lanes = 0;
-  size_t owing = 0;
-  /// As in `Alive`, over all the lanes' children.
-  uint64_t parts = 0;
+  Patience usual;
+  HedgeBudget budget{kSavedHedges};
+  SpareLinks spares;
+  std::vector<const Lane*> lanes;
 };
 
 }  // namespace halvard::tree

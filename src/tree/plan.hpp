@@ -1,5 +1,6 @@
 #pragma once
 
+#include <span>
 #include <vector>
 
 #include "instrument/instrument.hpp"
@@ -25,8 +26,10 @@ inline uint32_t merger_of_node(const ProcessCounts& counts, uint32_t node) {
   return node * counts.mergers / counts.nodes;
 }
 
-/// Splits `set` by its homes among the processes of `level`.
-std::vector<Route> routes(const Instrument& instrument, const ShareSet& set, Level level);
+/// Splits `set` by its homes among the processes of `level`. `stripes` has the nodes of each of the
+/// source's stripes, if it has any.
+std::vector<Route> routes(const Instrument& instrument, const ShareSet& set, Level level,
+                          std::span<const std::vector<uint32_t>> stripes = {});
 
 /// The level that the roots gather from.
 inline Level top_level(const Instrument& instrument) {

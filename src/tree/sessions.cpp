@@ -13,18 +13,14 @@ void Sessions::admit(std::unique_ptr<Link> link, const Message& request) {
         if (is_valid(instrument_, subscription.set) &&
             subscription.frontier.size() == subscription.set.shares.size()) {
           session = subscriber_(*link, subscription, end);
-          link->send(session->answer_probe());
         }
       },
       [&](const SumRequest& sum) {
         if (is_valid(instrument_, sum.set)) session = summer_(*link, sum);
       });
   if (!understood || !session) return;
-  link->on_message = [end, &parent = *link, &work = *session](const Message& message) {
-    const auto answer = [&](Probe /*probe*/) {
-      if (!work.cut_off()) parent.send(work.answer_probe());
-    };
-    if (!dispatch(message, answer)) end();
+  link->on_message = [end, &work = *session](const Message& message) {
+    if (!dispatch(message, [&](Skip skip) { work.skip_to(skip.pulse); })) end();
   };
   link->on_close = [end](const std::string& /*reason*/) { end(); };
   open_[id] = {std::move(link), std::move(session)};

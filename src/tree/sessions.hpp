@@ -13,9 +13,8 @@ namespace halvard::tree {
 class Session {
  public:
   virtual ~Session() = default;
-  virtual Alive answer_probe() const { return {}; }
-  /// It cannot do its work, however long it is given. It then answers no probe, and is replaced.
-  virtual bool cut_off() const { return false; }
+  /// As in `Skip`.
+  virtual void skip_to(Pulse /*pulse*/) {}
   virtual void add_to(Report& /*report*/) const {}
 };
 

@@ -47,8 +47,7 @@ void Worker::receive(const Message& message) {
       [&](EndReplay end) {
         const auto found = workshop_.replays.find(end.id);
         if (found != workshop_.replays.end()) found->second->give_up();
-      },
-      [&](tree::Working probe) { workshop_.node->send(probe); });
+      });
   if (!understood || !valid) reconnect();
 }
 

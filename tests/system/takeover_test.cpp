@@ -80,8 +80,8 @@ TEST(AMergerCutFromItsNodes, IsReplacedThoughTheRootHearsIt) {
     world.run_for(3s);
     world.heal();
     const double wait = to_seconds(cost_of(cluster).longest_wait);
-    EXPECT_GE(wait, 0.1) << "the cut had no effect with seed " << seed;
-    EXPECT_LE(wait, 0.33) << "seed " << seed;
+    EXPECT_GE(wait, 0.03) << "the cut had no effect with seed " << seed;
+    EXPECT_LE(wait, 0.1) << "seed " << seed;
   }
 }
 

@@ -1,4 +1,4 @@
-// When a lane calls for a stand-in, with children that deliver nothing.
+// When a lane calls for a stand-in and lets it go, with children that deliver after set delays.
 
 #include "tree/lane.hpp"
 
@@ -11,88 +11,182 @@
 namespace halvard::tree {
 namespace {
 
-/// Answers every message with the same word.
-struct IdleChild {
-  IdleChild(Env& env, Alive word) {
-    env.listen([this, word](std::unique_ptr<Link> link) {
-      link->on_message = [&parent = *link, word](const Message& /*any*/) { parent.send(word); };
-      links.push_back(std::move(link));
+constexpr uint32_t kLanes = 5;
+constexpr uint64_t kWindowPulses = 6;
+
+/// Sends each subscriber every window that it wants, `delay` after the window has closed.
+struct Child {
+  struct Subscription {
+    std::unique_ptr<Link> link;
+    std::vector<Share> shares;
+    Pulse next;
+  };
+
+  Child(Env& process, const std::vector<Instant>& closed) : env(process), closed_at(closed) {
+    env.listen([this](std::unique_ptr<Link> link) {
+      const auto one = subscriptions.insert(subscriptions.end(), {std::move(link)});
+      one->link->on_close = [this, one](const std::string& /*reason*/) {
+        subscriptions.erase(one);
+      };
+      one->link->on_message = [this, one](const Message& message) {
+        EXPECT_TRUE(dispatch(
+            message,
+            [&](Subscribe order) {
+              one->shares = order.set.shares;
+              one->next = order.frontier.front();
+              ++subscribed;
+            },
+            [&](Skip skip) { one->next = std::max(one->next, skip.pulse); }));
+      };
     });
+    tick();
   }
-  std::vector<std::unique_ptr<Link>> links;
+
+  void tick() {
+    for (Subscription& one : subscriptions) {
+      const uint64_t window = one.next.value / kWindowPulses;
+      if (one.shares.empty() || window >= closed_at.size()) continue;
+      if (env.now() < closed_at[window] + delay) continue;
+      one.link->send(Delta{one.next, one.next + kWindowPulses, one.shares});
+      one.next = one.next + kWindowPulses;
+      ++sent;
+    }
+    ticking = env.after(1ms, [this] { tick(); });
+  }
+
+  Env& env;
+  const std::vector<Instant>& closed_at;
+  std::list<Subscription> subscriptions;
+  Duration delay = 2ms;
+  size_t subscribed = 0;
+  size_t sent = 0;
+  Pending ticking;
 };
 
-class ThreeLanes : public testing::Test {
+class FiveLanes : public testing::Test {
  protected:
-  void start(Alive word) {
-    for (const char* child : {"home", "other"}) {
-      world_.add(child, [word](Env& env) { return std::make_shared<IdleChild>(env, word); });
+  static Address name(uint32_t number) { return fmt::format("child-{}", number % kLanes); }
+  Child& child(uint32_t number) { return *world_.find<Child>(name(number)); }
+
+  void SetUp() override {
+    world_.set_latency(100us, 200us);
+    const Subscribe all{ShareSet::all(1, kLanes), std::vector(kLanes, Pulse{0})};
+    for (uint32_t i = 0; i < kLanes; ++i) {
+      world_.add(name(i), [this](Env& env) { return std::make_shared<Child>(env, closed_at_); });
     }
-    const Subscribe all{ShareSet::all(1, 3), {Pulse{0}, Pulse{0}, Pulse{0}}};
-    for (const Share share : all.set.shares) {
-      lanes_.emplace_back(env_, Route{all.set.with({share}), {"home", "other"}}, all, peers_, true,
-                          [](const Delta& /*delta*/) {});
+    for (uint32_t i = 0; i < kLanes; ++i) {
+      const Route route{all.set.with({Share{i}}),
+                        {name(i), name(i + 1), name(i + 2), name(i + 3), name(i + 4)}};
+      lanes_.emplace_back(env_, route, all, peers_, true,
+                          Lane::Events{[this](const Delta& delta) { take(delta); }});
     }
-    world_.run_for(1s);
+    play(20);
   }
 
-  double ms_until_stand_in() {
-    const Instant begin = world_.now();
-    lanes_.front().set_available(Pulse{6});
-    EXPECT_TRUE(world_.run_until([&] { return lanes_.front().stand_in().has_value(); }, 10s));
-    return to_seconds(world_.now() - begin) * 1e3;
+  void take(const Delta& delta) {
+    EXPECT_EQ(std::exchange(next_[delta.shares.front()], delta.end), delta.begin);
+    longest_ = std::max(longest_, world_.now() - closed_at_[delta.begin.value / kWindowPulses]);
   }
 
-  void make_all_late() {
-    for (Lane& lane : lanes_) lane.set_available(Pulse{6});
+  /// Returns the longest wait for a delta meanwhile, in ms.
+  double play(size_t windows) {
+    longest_ = {};
+    for (size_t i = 0; i < windows; ++i) {
+      closed_at_.push_back(world_.now());
+      for (Lane& lane : lanes_) lane.set_available(Pulse{closed_at_.size() * kWindowPulses});
+      world_.run_for(100ms);
+    }
+    return to_seconds(longest_) * 1e3;
+  }
+
+  void expect_nothing_owed() {
+    for (const auto& [share, next] : next_)
+      EXPECT_EQ(next.value, closed_at_.size() * kWindowPulses);
   }
 
   sim::World world_{1};
   Env& env_ = world_.add_client("parent");
+  std::vector<Instant> closed_at_;
+  std::map<Share, Pulse> next_;
+  Duration longest_{};
   PeerGroup peers_{Level::kNodes};
   std::list<Lane> lanes_;
 };
 
-TEST_F(ThreeLanes, ASilentChildIsReplacedAtTheDeadline) {
-  start({});
-  world_.set_paused("home", true);
-  EXPECT_NEAR(ms_until_stand_in(), 30, 2);
+TEST_F(FiveLanes, ASilentChildCostsOneHedgeAndThenNothing) {
+  world_.set_paused(name(0), true);
+  EXPECT_NEAR(play(1), 22, 4);
+  EXPECT_LT(play(30), 4);
+  EXPECT_EQ(lanes_.front().stand_in(), name(1));
+  EXPECT_EQ(peers_.budget.spent(), 1);
+  expect_nothing_owed();
 }
 
-TEST_F(ThreeLanes, SoIsANodeWhoseWorkersAreAllLate) {
-  start({.stuck = true});
-  EXPECT_NEAR(ms_until_stand_in(), 30, 2);
+TEST_F(FiveLanes, SoDoesASlowOne) {
+  child(0).delay = 60ms;
+  EXPECT_NEAR(play(1), 22, 4);
+  EXPECT_LT(play(60), 4);
+  EXPECT_EQ(peers_.budget.spent(), 1);
+  expect_nothing_owed();
 }
 
-TEST_F(ThreeLanes, ABusyChildGetsLonger) {
-  start({});
-  EXPECT_NEAR(ms_until_stand_in(), 315, 20);
+TEST_F(FiveLanes, StandInsThatAreAsSlowAreLeftBehind) {
+  for (uint32_t i = 0; i < 2; ++i) child(i).delay = 40ms;
+  play(3);
+  EXPECT_LT(play(30), 4);
+  EXPECT_EQ(lanes_.front().stand_in(), name(2));
 }
 
-TEST_F(ThreeLanes, AChildThatFallsSilentWhileBusyIsSoonReplaced) {
-  start({});
-  world_.after(100ms, [this] { world_.set_paused("home", true); });
-  EXPECT_NEAR(ms_until_stand_in(), 130, 20);
+TEST_F(FiveLanes, AClosedLinkCostsNoWait) {
+  world_.kill(name(0));
+  EXPECT_LT(play(10), 4);
+  expect_nothing_owed();
 }
 
-TEST_F(ThreeLanes, ASilentChildWithABacklogGetsAsLongAsABusyOne) {
-  start({});
-  peers_.backlog_pulses = 5;
-  world_.set_paused("home", true);
-  EXPECT_NEAR(ms_until_stand_in(), 315, 20);
+TEST_F(FiveLanes, AStandInThatFailsTooCostsOneMoreHedge) {
+  world_.set_paused(name(0), true);
+  play(5);
+  world_.set_paused(name(1), true);
+  EXPECT_LT(play(5), 30);
+  EXPECT_EQ(lanes_.front().stand_in(), name(2));
+  expect_nothing_owed();
 }
 
-TEST_F(ThreeLanes, ChildrenThatAreAllBusyGetLongest) {
-  start({.stuck = true});
-  make_all_late();
-  EXPECT_NEAR(ms_until_stand_in(), 2015, 20);
+TEST_F(FiveLanes, AHomeThatReturnsSendsNoBacklogAndIsSoonLeftAlone) {
+  world_.set_paused(name(0), true);
+  play(20);
+  const size_t before = child(0).sent;
+  world_.set_paused(name(0), false);
+  play(1);
+  EXPECT_LE(child(0).sent - before, 3);
+  play(Lane::kWindowsToReturn - 2);
+  EXPECT_TRUE(lanes_.front().stand_in());
+  play(3);
+  EXPECT_FALSE(lanes_.front().stand_in());
+  expect_nothing_owed();
 }
 
-TEST_F(ThreeLanes, ChildrenThatAreAllSilentGetThreeDeadlines) {
-  start({});
-  world_.set_paused("home", true);
-  make_all_late();
-  EXPECT_NEAR(ms_until_stand_in(), 90, 2);
+TEST_F(FiveLanes, ChildrenThatAreAllSlowGetNoStandIns) {
+  for (uint32_t i = 0; i < kLanes; ++i) child(i).delay = 400ms + i * 50ms;
+  EXPECT_NEAR(play(40), 600, 3);
+  for (uint32_t i = 0; i < kLanes; ++i) EXPECT_EQ(child(i).subscribed, 1);
+}
+
+TEST_F(FiveLanes, AMajorityThatFailsIsStoodInForInTheEnd) {
+  for (uint32_t i = 0; i < 4; ++i) world_.set_paused(name(i), true);
+  play(9);
+  EXPECT_EQ(peers_.budget.spent(), 0);
+  play(50);
+  expect_nothing_owed();
+}
+
+TEST_F(FiveLanes, WhilePausedNobodyIsLate) {
+  lanes_.front().set_paused(true);
+  play(20);
+  lanes_.front().set_paused(false);
+  play(1);
+  EXPECT_EQ(peers_.budget.spent(), 0);
+  expect_nothing_owed();
 }
 
 }  // namespace

@@ -1,0 +1,24 @@
+#pragma once
+
+#include <map>
+
+#include "runtime/env.hpp"
+
+namespace halvard::tree {
+
+/// Keeps one unused link to each of some children, so that a new subscription needs no handshake.
+class SpareLinks {
+ public:
+  /// From now on it has a link to `child`, or soon will.
+  void keep(Env& env, const Address& child);
+  /// The spare link if there is one, and otherwise a new one. The caller sets its callbacks.
+  std::unique_ptr<Link> take(Env& env, const Address& child);
+
+ private:
+  void refill_later(Env& env);
+
+  std::map<Address, std::unique_ptr<Link>> links_;
+  Pending refilling_;
+};
+
+}  // namespace halvard::tree
