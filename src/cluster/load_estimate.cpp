@@ -47,7 +47,7 @@ class Estimator {
       for (Share share; share.value < instrument.sources[source].shares; ++share) {
         const uint32_t node = pieces::home_node(instrument, source, share);
         const double bytes = events_per_second * kEventBytes / shares;
-        send(add_events(instrument, source, share, bytes), nodes[node], bytes);
+        send(add_events(instrument, source, share, nodes[node], bytes), nodes[node], bytes);
         const Address& top = mergers.empty()
                                  ? nodes[node]
                                  : mergers[tree::merger_of_node(instrument.processes, node)];
@@ -73,7 +73,8 @@ class Estimator {
   }
 
   /// Returns the log node that serves the share's node.
-  Address add_events(const Instrument& instrument, SourceIndex source, Share share, double bytes) {
+  Address add_events(const Instrument& instrument, SourceIndex source, Share share,
+                     const Address& node, double bytes) {
     const std::string stream = instrument.stream_of(source);
     const auto layout = roster_.layouts.find(stream);
     if (layout == roster_.layouts.end()) {
@@ -88,7 +89,9 @@ class Estimator {
     load_at_.at(first)->network_in += bytes;
     store(pieces::stripe_stream(stream, static_cast<uint32_t>(stripe - stripes.begin())), first,
           stripe->keepers, bytes);
-    return first;
+    const auto beside = std::ranges::find(stripe->keepers, load_at_.at(node),
+                                          [this](const Address& log) { return load_at_.at(log); });
+    return beside == stripe->keepers.end() ? first : *beside;
   }
 
   /// Returns the stream's first log node.

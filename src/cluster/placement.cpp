@@ -9,6 +9,7 @@
 #include "cluster/disk_placement.hpp"
 #include "cluster/even_copies.hpp"
 #include "cluster/gateway_order.hpp"
+#include "cluster/node_hosts.hpp"
 #include "cluster/places.hpp"
 #include "cluster/spread.hpp"
 #include "instrument/names.hpp"
@@ -82,6 +83,7 @@ class Placer {
     place_gateways();
     place_roots();
     place_nodes();
+    deal_nodes_to_keepers(facility_, before_, next_);
     place_mergers();
     return std::move(next_);
   }

@@ -104,8 +104,15 @@ void expect_sound(const Facility& facility) {
             *--std::ranges::upper_bound(layout.stripes, share, {}, &pieces::Stripe::first_share);
         EXPECT_EQ(racks_among(stripe.keepers), 3);
         const uint32_t node = pieces::home_node(instrument, source, share);
-        EXPECT_EQ(host_at(facility, stripe.keepers[0]),
-                  host_at(facility, address_in(instrument.name, node_name(node))));
+        const auto host_of = [&](uint32_t one) {
+          return host_at(facility, address_in(instrument.name, node_name(one)));
+        };
+        EXPECT_EQ(std::ranges::count(stripe.keepers, host_of(node),
+                                     std::bind_front(host_at, std::cref(facility))),
+                  1);
+        if (node > pieces::home_node(instrument, source, stripe.first_share)) {
+          EXPECT_NE(host_of(node), host_of(node - 1));
+        }
       }
     }
   }
@@ -143,7 +150,7 @@ TEST(Placement, OneListOfHostsPlacesEveryRole) {
       return facility.hosts.at(address_in(instrument.name, role));
     };
     const std::vector<std::string> nodes = hosts("node");
-    EXPECT_EQ(std::set(nodes.begin(), nodes.end()).size(), 16);
+    EXPECT_GE(std::set(nodes.begin(), nodes.end()).size(), 24);
     EXPECT_EQ(hosts("ingest"), hosts("root"));
     for (size_t node = 0; const std::string& merger : hosts("merger")) {
       EXPECT_THAT(std::span(nodes).subspan(std::exchange(node, node + 5), 5),
