@@ -25,6 +25,8 @@ struct Host {
   /// Nothing passes between it and other hosts.
   bool cut_off = false;
   Instant free_at;
+  /// Weighted, in and out.
+  uint64_t carried_bytes = 0;
   /// What it has sent to other hosts, in weighted bytes.
   std::map<MessageType, Traffic> sent;
 
@@ -34,6 +36,7 @@ struct Host {
   }
   /// Queues a packet, and returns when it will have passed.
   Instant carry(Instant now, size_t bytes) {
+    carried_bytes += bytes;
     const double nanoseconds = 1e9 * static_cast<double>(bytes) / bytes_per_second;
     return stall(now, per_packet + Duration(static_cast<int64_t>(nanoseconds)));
   }

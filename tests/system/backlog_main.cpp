@@ -1,0 +1,90 @@
+// How long a simulated instrument of the facility test takes to work off a backlog through narrow
+// ports, beside the least time that its spare bandwidth allows.
+
+#include <spdlog/spdlog.h>
+
+#include <CLI/CLI.hpp>
+
+#include "system/facility.hpp"
+
+namespace halvard::system {
+namespace {
+
+constexpr Duration kMeasuredFor = 3s;
+/// Other instruments even the load out, so no host has a narrower port than the 16th busiest.
+constexpr size_t kBusyHosts = 16;
+
+struct Arguments {
+  uint64_t seed = 0;
+  size_t seconds = 5;
+  double during = 0;
+  double after = 1.3;
+};
+
+bool run(const Arguments& arguments) {
+  const double backlog = static_cast<double>(arguments.seconds) * (1 - arguments.during);
+  const double least = backlog / (arguments.after - 1);
+  const auto limit = 1s * static_cast<int64_t>(3 * least + 5);
+  const Duration length = kMeasuredFor + 1s * arguments.seconds + limit;
+  SimulatedFacility facility(
+      {.seed = arguments.seed, .pulses = static_cast<size_t>(length / 1s * 60)});
+  sim::World& world = facility.world();
+  if (!facility.start()) return false;
+  for (auto& [name, host] : facility.hosts()) host.carried_bytes = 0;
+  world.run_for(kMeasuredFor);
+  std::map<std::string, double> needs;
+  std::vector<double> sorted;
+  for (auto& [name, host] : facility.hosts()) {
+    sorted.push_back(needs[name] =
+                         static_cast<double>(host.carried_bytes) / to_seconds(kMeasuredFor));
+    host.sent.clear();
+  }
+  std::ranges::sort(sorted, std::greater());
+  const auto set_ports = [&](double width) {
+    for (auto& [name, host] : facility.hosts())
+      host.bytes_per_second = width * std::max(needs[name], sorted[kBusyHosts - 1]);
+  };
+  set_ports(arguments.during > 0 ? arguments.during : arguments.after);
+  for (const auto& [name, host] : facility.hosts()) {
+    if (arguments.during > 0) break;
+    facility.strike(name, SimulatedFacility::Fault::kPowerLoss, 1s * arguments.seconds);
+  }
+  world.run_for(1s * arguments.seconds);
+  set_ports(arguments.after);
+
+  const Instant mended = world.now();
+  const int64_t mended_ns = (mended.time_since_epoch() + sim::World::kWallOffset).count();
+  const auto is_live = [&] {
+    const SimulatedFacility::Arrival& last = facility.arrivals().rbegin()->second;
+    return last.closed_ns > mended_ns && Duration(last.arrived_ns - last.closed_ns) < 500ms;
+  };
+  const bool live = world.run_until(is_live, limit);
+  const double took = to_seconds(world.now() - mended);
+  fmt::print("{} after {:.1f} s; with the live path's bytes it takes {:.1f} s\n",
+             live ? "live" : "NOT live", took, least);
+  std::map<MessageType, uint64_t> bytes;
+  for (const auto& [name, host] : facility.hosts()) {
+    for (const auto& [type, traffic] : host.sent) bytes[type] += traffic.bytes;
+  }
+  for (const auto& [type, sum] : bytes) {
+    if (sum > 10'000'000) fmt::print("  type {:#06x}: {} MB\n", type, sum / 1'000'000);
+  }
+  return live && facility.miscounted() == 0;
+}
+
+}  // namespace
+}  // namespace halvard::system
+
+int main(int argc, char** argv) {  // NOLINT(bugprone-exception-escape)
+  halvard::system::Arguments arguments;
+  CLI::App app("One instrument of the facility test works off a backlog, simulated.");
+  app.add_option("seed", arguments.seed, "It also picks the instrument; 11 has one source");
+  app.add_option("--seconds", arguments.seconds, "How long the trouble lasts");
+  app.add_option("--during", arguments.during,
+                 "Each port's width meanwhile, in what it needs. With 0 every host is off")
+      ->check(CLI::Range(0.0, 1.0));
+  app.add_option("--after", arguments.after, "The same afterwards")->check(CLI::Range(1.05, 100.0));
+  CLI11_PARSE(app, argc, argv);
+  spdlog::set_level(spdlog::level::off);
+  return halvard::system::run(arguments) ? 0 : 1;
+}
