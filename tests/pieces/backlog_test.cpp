@@ -1,0 +1,91 @@
+// What is put off while a source has a backlog, and that all of it is made up for.
+
+#include <gtest/gtest.h>
+#include <spdlog/spdlog.h>
+
+#include "pieces/messages.hpp"
+#include "pieces/site.hpp"
+
+namespace halvard::pieces {
+namespace {
+
+/// Three hosts, 5 s into a run of 8 s.
+struct Trial {
+  explicit Trial(bool backlog, uint64_t disk_bytes = sim::Disk().size_bytes) {
+    spdlog::set_level(spdlog::level::off);
+    for (size_t host = 0; host < site.logs().size(); ++host) {
+      site.logs().disk(host).size_bytes = disk_bytes;
+    }
+    if (backlog) site.logs().always_backlog();
+    for (const char* ingest : {"sim/ingest-0", "sim/ingest-1"}) site.world().kill(ingest);
+    site.world().heal();
+    site.world().run_for(5s);
+  }
+
+  double received_bytes() {
+    double bytes = 0;
+    for (size_t host = 0; host < site.logs().size(); ++host) {
+      bytes += site.logs().report(host).metrics.at("pieces_received_bytes_total");
+    }
+    return bytes;
+  }
+
+  /// Counts the pieces that archivers ask for in the next second.
+  size_t archivers_fetches() {
+    const auto count = std::make_shared<size_t>();
+    for (const Address& archiver : site.logs().roster().archivers) {
+      site.world().tamper(archiver, [count](const Message& message) {
+        *count += message.type == Fetch::kType ? 1 : 0;
+      });
+    }
+    site.world().run_for(1s);
+    return *count;
+  }
+
+  void expect_all_counted_and_archived() {
+    EXPECT_TRUE(site.world().run_until([&] { return site.is_counted(); }, 10s));
+    EXPECT_TRUE(site.world().run_until([&] { return site.journals_are_empty(); }, 20s));
+    EXPECT_GE(site.fewest_copies(), kQuorum);
+    EXPECT_EQ(site.violations(), std::vector<std::string>{});
+  }
+
+  Site site{1, 3, 160};
+};
+
+TEST(ABacklog, IsSavedTwiceWhileTheArchiveSlowsDownAndDoesNotStop) {
+  Trial live(false);
+  Trial backlog(true);
+  EXPECT_NEAR(backlog.received_bytes() / live.received_bytes(), 2.0 / 3, 0.05);
+  EXPECT_EQ(backlog.site.fewest_copies(), kQuorum);
+  const size_t fetches = backlog.archivers_fetches();
+  EXPECT_GT(fetches, 0U);
+  EXPECT_LT(fetches, live.archivers_fetches() / 4);
+  backlog.expect_all_counted_and_archived();
+}
+
+TEST(ABacklog, DoesNotSlowTheArchiveOnceTheLogIsHalfFull) {
+  EXPECT_GE(Trial(true, 1000).archivers_fetches(), Trial(false).archivers_fetches() * 9 / 10);
+}
+
+TEST(ABacklog, GoesToTheThirdHostWhileOneOfItsTwoIsPaused) {
+  Trial trial(true);
+  Site& site = trial.site;
+  const size_t before = site.acknowledged();
+  site.world().set_paused(site.layout().stripes[0].keepers[1], true);
+  site.world().run_for(500ms);
+  EXPECT_GE(site.acknowledged(), before + 7);
+  site.world().heal();
+  trial.expect_all_counted_and_archived();
+}
+
+TEST(ABacklog, OutlivesOneOfItsTwoHostsDisks) {
+  Trial trial(true);
+  trial.site.replace_disks(0, {});
+  trial.site.world().heal();
+  EXPECT_TRUE(trial.site.world().run_until([&] { return trial.site.is_counted(); }, 10s));
+  EXPECT_TRUE(trial.site.world().run_until([&] { return trial.site.is_clean(); }, 30s));
+  trial.expect_all_counted_and_archived();
+}
+
+}  // namespace
+}  // namespace halvard::pieces
