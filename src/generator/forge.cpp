@@ -8,14 +8,17 @@ namespace halvard::generator {
 namespace {
 
 constexpr size_t kThreads = 4;
-/// From this size, one thread may be too slow to draw a pulse and sort it too.
+/// From this size, a thread that is held up has too little time to spare to make up for it.
+constexpr size_t kLargePulseEvents = 250'000;
+/// From this size, pulses that are made ahead take much memory.
 constexpr size_t kHugePulseEvents = 1'000'000;
 
 }  // namespace
 
 Forge::Piece& Forge::next(bool late) {
-  const bool huge = current_.events.tofs_ns.size() >= kHugePulseEvents;
-  const size_t wanted = huge ? 2 : (late ? kThreads : 0);
+  const size_t events = current_.events.tofs_ns.size();
+  size_t wanted = late || events >= kLargePulseEvents ? kThreads : 0;
+  if (events >= kHugePulseEvents) wanted = 2;
   while (ahead_.size() < wanted) {
     if (!pool_) pool_.emplace(kThreads);
     // The last piece's memory is used again.

@@ -14,7 +14,7 @@
 namespace halvard::generator {
 
 /// Makes one source's pulses, in order. A real source has its backlog at hand, so one that is late
-/// here draws and packs several pulses at once. So does one whose pulses are huge.
+/// here draws and packs several pulses at once. So does one whose pulses are large.
 class Forge {
  public:
   struct Piece {

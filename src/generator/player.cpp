@@ -12,7 +12,7 @@ namespace {
 /// Over a second of the hot bank at the highest rates, and small enough for a dozen generators.
 constexpr size_t kBufferBytes = size_t{192} << 20;
 /// From this lateness on, it has a backlog.
-constexpr Duration kLate = 250ms;
+constexpr Duration kLate = 25ms;
 
 }  // namespace
 
