@@ -79,6 +79,25 @@ struct Alive {
   MSGPACK_DEFINE()
 };
 
+/// A host could not pass a piece on to these, since it has no link to them or they are far behind.
+struct NotPassedOn {
+  static constexpr MessageType kType = 0x0324;
+
+  uint64_t sequence = 0;
+  uint32_t stripe = 0;
+  std::vector<std::string> hosts;
+  MSGPACK_DEFINE(sequence, stripe, hosts)
+};
+
+/// From a source to a host that is late with its receipts, and straight back. The pieces may never
+/// have reached the host.
+struct Echo {
+  static constexpr MessageType kType = 0x0325;
+
+  uint64_t sequence = 0;
+  MSGPACK_DEFINE(sequence)
+};
+
 /// The first message on a link that has no `Watch`.
 struct Greet {
   static constexpr MessageType kType = 0x0701;

@@ -17,6 +17,8 @@ constexpr size_t kFlightBytesPerStripe = size_t{1} << 20;
 constexpr size_t kLeastFlightBytes = size_t{4} << 20;
 /// Pieces that are far ahead would only stand in the way of the records of earlier ones.
 constexpr size_t kFlightPiecesPerStripe = 16;
+/// With more than so many on their way, the source has a backlog.
+constexpr size_t kLivePiecesPerStripe = 4;
 /// A host with this much queued for it is sent nothing more, since that cannot be taken back.
 constexpr size_t kMaxQueuedBytes = size_t{16} << 20;
 /// The budget holds a whole batch's pieces, and so many more.
@@ -24,10 +26,12 @@ constexpr size_t kSpareHedges = 8;
 
 }  // namespace
 
-size_t Sender::Piece::receipts() const {
-  const auto count =
-      std::ranges::count_if(attempts, [](const auto& item) { return item.second.signature != 0; });
-  return static_cast<size_t>(count) + (count > 0 && planted(Bug::kListedWithOneReceipt) ? 1 : 0);
+bool Sender::Piece::lacks_hosts() const {
+  const auto awaited = std::ranges::count_if(attempts, [this](const auto& item) {
+    const auto& [host, attempt] = item;
+    return !attempt.answered() && (attempt.relayed > 0 || std::ranges::count(route, host) != 0);
+  });
+  return receipts(attempts) + static_cast<size_t>(awaited) < kQuorum;
 }
 
 Sender::Sender(Env& env, std::string stream, uint64_t life, Layout layout,
@@ -44,17 +48,15 @@ Sender::Sender(Env& env, std::string stream, uint64_t life, Layout layout,
                          const uint64_t first = cuts_.empty() ? unsent_ : cuts_.begin()->first;
                          return Packet::of(Watch{stream_, {life_, first}, unsent_});
                        },
-                   .on_message =
-                       [this](const Address& host, const Message& message) {
-                         return dispatch(message,
-                                         [&](const Receipt& receipt) { take(host, receipt); });
-                       },
+                   .on_message = std::bind_front(&Sender::receive, this),
                    .on_change = [this](const Address& host) { on_link_change(host); }}) {
   set_layout(std::move(layout));
 }
 
 void Sender::set_layout(Layout layout) {
+  if (layout == layout_) return;
   layout_ = std::move(layout);
+  ranking_.set_layout(layout_);
   for (const Address& host : layout_.hosts) links_.dial(host);
 }
 
@@ -84,7 +86,6 @@ void Sender::offer(uint64_t sequence, const Bytes& blocks, size_t waiting) {
         stripe < stripes.size() ? stripes[stripe].first_share : Share{layout_.shares};
     return log::first_block(index->ends.size(), cut.phase, share, layout_.shares);
   };
-  const std::set<Address> slow = delays_.slow(layout_.hosts);
   for (uint32_t stripe = 0; stripe < stripes.size(); ++stripe) {
     const uint32_t begin = first_block(stripe);
     const uint32_t end = first_block(stripe + 1);
@@ -94,134 +95,124 @@ void Sender::offer(uint64_t sequence, const Bytes& blocks, size_t waiting) {
                    end - begin,
                    events::index_blocks(piece.blocks.span()).value_or(events::BlockIndex{}).events};
     piece.backlog = waiting > layout_.backlog_batches;
-    piece.keepers = stripes[stripe].keepers;
-    send(piece, slow);
+    send(piece);
     hedge(piece);
   }
+  call_hosts_behind();
 }
 
-void Sender::hedge(Piece& piece) {
-  const auto moved_since = [this, &piece](Instant since) {
-    return std::ranges::any_of(piece.route, [&](const Address& host) {
-      return delays_.moved_since(host, piece.label.name.mark.sequence, since);
-    });
-  };
-  // A host that has synced the piece, and has not got it to the others, may never.
-  const auto stranded = [&piece] {
-    return !piece.route.empty() && piece.attempts.at(piece.route.front()).signature != 0;
-  };
-  const auto send_again = [this, &piece] {
-    if (!piece.route.empty()) missed_at_[piece.route.front()] = env_.now();
-    if (!planted(Bug::kNoHedge)) send(piece, delays_.slow(layout_.hosts));
-    on_change_();
-  };
-  piece.hedge.emplace(env_, usual_, budget_, Hedge::Work{moved_since, send_again, stranded});
-}
-
-std::vector<Address> Sender::candidates(const Piece& piece) const {
-  std::vector<Address> hosts;
-  const auto consider = [&](const Address& host) {
-    const auto attempt = piece.attempts.find(host);
-    const bool answered = attempt != piece.attempts.end() &&
-                          (attempt->second.refused || attempt->second.signature != 0);
-    if (!answered && links_.up(host)) hosts.push_back(host);
-  };
-  std::ranges::for_each(piece.keepers, consider);
-  // Each stripe starts elsewhere among the others, so that a slow host's load falls on many.
-  const size_t first = kCopies * (piece.label.name.stripe + size_t{1});
-  for (size_t step = 0; step < layout_.hosts.size(); ++step) {
-    const Address& host = layout_.hosts[(first + step) % layout_.hosts.size()];
-    if (std::ranges::count(piece.keepers, host) == 0) consider(host);
-  }
-  return hosts;
-}
-
-std::vector<Address> Sender::choose_route(const Piece& piece, const std::set<Address>& slow) {
-  std::vector<Address> route = candidates(piece);
-  if (!slow.empty() || !piece.attempts.empty()) {
-    std::ranges::stable_sort(route, {}, [&](const Address& host) {
-      const auto found = piece.attempts.find(host);
-      const Attempt attempt = found == piece.attempts.end() ? Attempt{} : found->second;
-      return std::tuple(attempt.relayed, slow.contains(host), attempt.sent);
-    });
-  }
-  const size_t copies = piece.backlog && piece.attempts.empty() ? kQuorum : kCopies;
-  route.resize(std::min(route.size(), copies - std::min(piece.receipts(), copies)));
-  if (route.size() < kCopies || !piece.attempts.empty()) return route;
-  // The last copy is seldom waited for, so a slow keeper gets its own while it keeps up. Its node
-  // and its archiver then need not fetch it. One that is behind gets one now and then.
-  for (const Address& host : piece.keepers) {
-    if (!links_.up(host) || std::ranges::count(route, host) != 0) continue;
-    Instant& tried_at = tried_at_[host];
-    if (delays_.owing_for(host) > usual_.value() && env_.now() - tried_at < kReviewInterval)
-      continue;
-    tried_at = env_.now();
-    route.back() = host;
-    break;
-  }
-  return route;
-}
-
-// A host may answer promptly for what others pass on to it, and yet be cut off from the source or
-// from them. Only the fate of the pieces that it was to pass on shows that.
-void Sender::choose_relay(const Piece& piece, std::vector<Address>& route) const {
-  const auto sound = [this](const Address& host) {
-    const auto missed = missed_at_.find(host);
-    return missed == missed_at_.end() || env_.now() - missed->second > kMostPatience;
-  };
-  if (const auto own = std::ranges::find_if(route, sound); own != route.end()) {
-    std::rotate(route.begin(), own, own + 1);
-  } else if (!route.empty()) {
-    const std::vector<Address> others = candidates(piece);
-    const auto other = std::ranges::find_if(others, sound);
-    if (other == others.end()) return;
-    route.pop_back();
-    route.insert(route.begin(), *other);
-  }
-}
-
-void Sender::send(Piece& piece, const std::set<Address>& slow) {
-  std::vector<Address> route = choose_route(piece, slow);
-  choose_relay(piece, route);
-  const auto relay = std::ranges::find_if(
-      route, [&](const Address& host) { return links_.backlog_bytes(host) < kMaxQueuedBytes; });
-  if (relay == route.end()) return;
-  std::rotate(route.begin(), relay, relay + 1);
+void Sender::send(Piece& piece) {
+  std::vector<Address> route =
+      ranking_.route(piece.label.name.stripe, piece.attempts, [this](const Address& host) {
+        return links_.up(host) && links_.backlog_bytes(host) < kMaxQueuedBytes;
+      });
+  if (route.empty()) return;
+  if (piece.backlog && piece.attempts.empty() && route.size() > kQuorum) route.resize(kQuorum);
   for (const Address& host : route) piece.attempts.try_emplace(host);
   ++piece.attempts[route.front()].relayed;
-  delays_.asked(route.front(), piece.label.name.mark.sequence);
+  delays_.asked(route.front(), piece.sequence());
   links_.send(
       route.front(),
       Packet::of(Put{piece.label, {route.begin() + 1, route.end()}, piece.blocks, piece.backlog}));
+  if (piece.route.empty()) piece.first_route = route;
   piece.route = std::move(route);
   piece.sent_at = env_.now();
 }
 
+void Sender::hedge(Piece& piece) {
+  // With a backlog, the queue is the source's own or everyone's, and a duplicate only adds to it.
+  const auto moved_since = [this, &piece](Instant since) {
+    return unstored_pieces_ > layout_.stripes.size() * kLivePiecesPerStripe &&
+           !piece.route.empty() &&
+           relays_.moved_since(piece.route.front(), piece.sequence(), since);
+  };
+  const auto send_again = [this, &piece] {
+    if (!piece.route.empty()) {
+      const Address& relay = piece.route.front();
+      // It may answer promptly, and yet pass nothing on. The piece will take about this long.
+      delays_.passed_on(relay, 2 * (env_.now() - piece.sent_at));
+      if (!has_answered(piece.attempts, relay)) call(relay);
+    }
+    if (!planted(Bug::kNoHedge)) send(piece);
+    on_change_();
+  };
+  piece.hedge.emplace(env_, usual_, budget_, Hedge::Work{moved_since, send_again});
+}
+
+void Sender::call(const Address& host) {
+  ranking_.doubt(host);
+  links_.send(host, Packet::of(Echo{unsent_ - 1}));
+}
+
+// They are sent no pieces, so nothing else would show that they are well, or that a link is dead.
+void Sender::call_hosts_behind() {
+  if (env_.now() - called_at_ < kReviewInterval) return;
+  called_at_ = env_.now();
+  for (const Address& host : layout_.hosts) {
+    if (ranking_.is_behind(host)) call(host);
+  }
+}
+
+bool Sender::receive(const Address& host, const Message& message) {
+  return dispatch(
+      message, [&](const Receipt& receipt) { take(host, receipt); },
+      [&](const NotPassedOn& missed) { take(host, missed); },
+      [&](const Echo& echo) {
+        delays_.answered(host, echo.sequence);
+        ranking_.trust(host);
+      });
+}
+
+Sender::Piece* Sender::find(uint64_t sequence, uint32_t stripe) {
+  const auto cut = cuts_.find(sequence);
+  return cut == cuts_.end() || stripe >= cut->second.pieces.size() ? nullptr
+                                                                   : &cut->second.pieces[stripe];
+}
+
 void Sender::take(const Address& host, const Receipt& receipt) {
-  receipt.signature != 0 ? delays_.answered(host, receipt.sequence) : delays_.failed(host);
-  const auto cut = cuts_.find(receipt.sequence);
-  if (cut == cuts_.end() || receipt.stripe >= cut->second.pieces.size()) return;
-  Piece& piece = cut->second.pieces[receipt.stripe];
-  // The others are not to blame for the time that the first took to pass it on.
-  if (!piece.route.empty() && piece.route.front() == host && receipt.signature != 0) {
-    for (const Address& other : piece.route) {
+  const bool refused = receipt.signature == 0;
+  refused ? delays_.failed(host) : delays_.answered(host, receipt.sequence);
+  Piece* const piece = find(receipt.sequence, receipt.stripe);
+  if (piece == nullptr || piece->attempts[host].signature != 0) return;
+  // The others are not to blame for the time that the relay took.
+  if (piece->relayed_by(host) && !refused) {
+    for (const Address& other : piece->route) {
       delays_.asked(other, receipt.sequence);
-      ++piece.attempts[other].sent;
+      piece->attempts[other].passed_to = true;
     }
   }
-  Attempt& attempt = piece.attempts[host];
-  if (attempt.signature != 0) return;
-  const bool was_stored = piece.stored();
-  attempt.signature = receipt.signature;
-  attempt.refused = receipt.signature == 0;
+  const bool was_stored = piece->stored();
+  piece->attempts[host].signature = receipt.signature;
+  piece->attempts[host].refused = refused;
   if (was_stored) return;
-  if (piece.stored()) {
-    piece.hedge->finish();
-    // A relay whose own sending is slow still answers promptly, and only the others look late.
-    if (!piece.route.empty()) delays_.passed_on(piece.route.front(), env_.now() - piece.sent_at);
-    leave_flight(piece);
+  if (piece->stored()) {
+    // A piece that a duplicate has saved does not say how long the usual one takes.
+    const std::vector<Address>& first = piece->first_route;
+    if (std::ranges::count(first, host) != 0 && has_answered(piece->attempts, first.front())) {
+      piece->hedge->finish();
+    }
+    piece->hedge.reset();
+    // A relay whose own sending is slow still answers promptly.
+    if (!piece->route.empty()) {
+      delays_.passed_on(piece->route.front(), env_.now() - piece->sent_at);
+      relays_.answered(piece->route.front(), receipt.sequence);
+    }
+    leave_flight(*piece);
+  } else if (piece->lacks_hosts()) {
+    send(*piece);
   }
-  if (piece.stored() || attempt.refused) on_change_();
+  if (piece->stored() || refused) on_change_();
+}
+
+void Sender::take(const Address& relay, const NotPassedOn& missed) {
+  // Enough for another keeper to relay in its place, and too little for it to lose its copies.
+  delays_.passed_on(relay, usual_.value());
+  Piece* const piece = find(missed.sequence, missed.stripe);
+  if (piece == nullptr || !piece->relayed_by(relay)) return;
+  std::erase_if(piece->route, [&](const Address& host) {
+    return host != relay && std::ranges::count(missed.hosts, host) != 0;
+  });
+  if (piece->lacks_hosts()) send(*piece);
 }
 
 void Sender::leave_flight(const Piece& piece) {
@@ -232,13 +223,11 @@ void Sender::leave_flight(const Piece& piece) {
 void Sender::on_link_change(const Address& host) {
   const bool up = links_.up(host);
   if (!up) delays_.failed(host);
-  const std::set<Address> slow = delays_.slow(layout_.hosts);
+  ranking_.trust(host);
   for (auto& [sequence, cut] : cuts_) {
     for (Piece& piece : cut.pieces) {
-      const bool unsent = piece.route.size() + piece.receipts() < kQuorum;
-      const bool lost = !piece.route.empty() && piece.route.front() == host;
       if (piece.stored()) continue;
-      if (up ? unsent : lost) send(piece, slow);
+      if (up ? piece.lacks_hosts() : piece.relayed_by(host)) send(piece);
       // The waits that grew while the host was away say nothing of it now.
       if (up) hedge(piece);
     }
@@ -252,11 +241,13 @@ Sender::Progress Sender::progress(uint64_t sequence) const {
   const auto& pieces = cut->second.pieces;
   const auto waiting = std::ranges::find_if_not(pieces, &Piece::stored);
   if (waiting == pieces.end()) return Progress::kStored;
-  const auto answering =
-      static_cast<size_t>(std::ranges::count_if(candidates(*waiting), [this](const Address& host) {
-        return delays_.silence(host) < Links::kAliveInterval;
-      }));
-  return waiting->receipts() + answering >= kQuorum ? Progress::kWaiting : Progress::kInline;
+  const auto answering = std::ranges::count_if(layout_.hosts, [&](const Address& host) {
+    return !has_answered(waiting->attempts, host) && links_.up(host) &&
+           delays_.silence(host) < Links::kAliveInterval;
+  });
+  return receipts(waiting->attempts) + static_cast<size_t>(answering) >= kQuorum
+             ? Progress::kWaiting
+             : Progress::kInline;
 }
 
 Manifest Sender::manifest(uint64_t sequence) const {

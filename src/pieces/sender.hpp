@@ -8,14 +8,14 @@
 #include "pieces/layout.hpp"
 #include "pieces/links.hpp"
 #include "pieces/messages.hpp"
+#include "pieces/ranking.hpp"
 #include "runtime/hedge.hpp"
-#include "runtime/peer_delays.hpp"
 
 namespace halvard::pieces {
 
 /// One life of a source, as far as its pieces go. It cuts each batch into one for each stripe, and
-/// sends them until two hosts have synced each. It prefers a stripe's own keepers, passes over
-/// hosts that have lately been slow, and sends a late piece again elsewhere.
+/// sends them until two hosts have synced each. A piece goes where `Ranking` says, and a late one
+/// goes again, to the next hosts in that order.
 class Sender {
  public:
   /// Hosts keep this much of a source's that its stream has not settled.
@@ -51,28 +51,22 @@ class Sender {
   std::string trouble() const;
 
  private:
-  /// What one host has to do with one piece.
-  struct Attempt {
-    uint64_t signature = 0;
-    bool refused = false;
-    /// How often it was on the route of a host that had the piece.
-    uint32_t sent = 0;
-    /// How often it was the one to pass the piece on.
-    uint32_t relayed = 0;
-  };
   struct Piece {
     Label label;
     Bytes blocks;
     bool backlog = false;
-    std::vector<Address> keepers;
-    std::map<Address, Attempt> attempts;
+    Attempts attempts;
     /// Where it was last sent. The first passes it on.
     std::vector<Address> route;
+    std::vector<Address> first_route;
     Instant sent_at;
     std::optional<Hedge> hedge;
 
-    size_t receipts() const;
-    bool stored() const { return receipts() >= kQuorum; }
+    uint64_t sequence() const { return label.name.mark.sequence; }
+    bool relayed_by(const Address& host) const { return !route.empty() && route.front() == host; }
+    bool stored() const { return receipts(attempts) >= kQuorum; }
+    /// Whether too few hosts have been sent it, and not refused it, to store it.
+    bool lacks_hosts() const;
   };
   struct Cut {
     uint64_t phase = 0;
@@ -81,13 +75,15 @@ class Sender {
     std::deque<Piece> pieces;
   };
 
-  /// The hosts that could still give a receipt for the piece, in order of preference.
-  std::vector<Address> candidates(const Piece& piece) const;
-  std::vector<Address> choose_route(const Piece& piece, const std::set<Address>& slow);
-  void choose_relay(const Piece& piece, std::vector<Address>& route) const;
-  void send(Piece& piece, const std::set<Address>& slow);
+  Piece* find(uint64_t sequence, uint32_t stripe);
+  void send(Piece& piece);
   void hedge(Piece& piece);
+  /// Doubts the host until it answers an echo.
+  void call(const Address& host);
+  void call_hosts_behind();
+  bool receive(const Address& host, const Message& message);
   void take(const Address& host, const Receipt& receipt);
+  void take(const Address& relay, const NotPassedOn& missed);
   void leave_flight(const Piece& piece);
   void on_link_change(const Address& host);
 
@@ -103,13 +99,13 @@ class Sender {
   size_t bytes_ = 0;
   size_t unstored_bytes_ = 0;
   size_t unstored_pieces_ = 0;
+  Instant called_at_;
   Patience usual_;
   HedgeBudget budget_;
   PeerDelays delays_;
-  /// When each slow host was last given a piece, to see whether it still is.
-  std::map<Address, Instant> tried_at_;
-  /// When a piece that each host was to pass on was last late.
-  std::map<Address, Instant> missed_at_;
+  /// Counts a stored piece as its relay's answer.
+  PeerDelays relays_{env_, {}};
+  Ranking ranking_{delays_, usual_};
   Links links_;
 };
 

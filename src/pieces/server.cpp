@@ -31,12 +31,16 @@ bool Server::handle(Callers::Id id, Link& link, const Message& message) {
   const bool understood = dispatch(
       message,
       [&](Put request) {
-        accepted = may_send(link, request.label.name.stream) && put(std::move(request));
+        accepted = may_send(link, request.label.name.stream) && put(link, std::move(request));
       },
       [&](Fetch request) { accepted = callers_.keep(id, fetch(link, std::move(request))); },
       [&](const Releases& request) {
         accepted = true;
         link.send(trimmer_.known(request));
+      },
+      [&](const Echo& request) {
+        accepted = true;
+        link.send(request);
       },
       [&](const Watch& request) {
         accepted = may_send(link, request.stream);
@@ -68,7 +72,7 @@ void Server::watch(Callers::Id id, Link& link, const Watch& request) {
   }
 }
 
-bool Server::put(Put request) {
+bool Server::put(Link& link, Put request) {
   const Label& label = request.label;
   const auto is_peer = [this](const Address& host) {
     return host != env_.address() && std::ranges::count(roster_.logs, host) != 0;
@@ -85,13 +89,16 @@ bool Server::put(Put request) {
                [this, label](bool synced) { send_receipt(label, synced); });
   if (request.others.empty()) return true;
   const Packet onward = Packet::of(Put{label, {}, std::move(request.blocks), request.backlog});
+  NotPassedOn missed{label.name.mark.sequence, label.name.stripe};
   for (const Address& host : request.others) {
     if (is_peer(host) && others_.up(host) && others_.backlog_bytes(host) < kMaxRelayBacklogBytes) {
       others_.send(host, onward);
     } else {
-      ++not_passed_on_;
+      missed.hosts.push_back(host);
     }
   }
+  not_passed_on_ += missed.hosts.size();
+  if (!missed.hosts.empty()) link.send(missed);
   return true;
 }
 

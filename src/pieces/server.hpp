@@ -27,7 +27,7 @@ class Server {
   bool handle(Callers::Id id, Link& link, const Message& message);
   bool may_send(const Link& link, const std::string& stream) const;
   void watch(Callers::Id id, Link& link, const Watch& request);
-  bool put(Put request);
+  bool put(Link& link, Put request);
   void send_receipt(const Label& label, bool synced);
   Receipt receipt_for(const Label& label, bool synced) const;
   Pending fetch(Link& link, Fetch request);

@@ -37,7 +37,7 @@ void Hedge::wait() {
   deadline_ =
       env_.after(doubled(usual_.value(), duplicates_, usual_.most()), [this, since = env_.now()] {
         const bool allowed =
-            !work_.moved_since(since) &&
+            !(work_.moved_since && work_.moved_since(since)) &&
             ((work_.unattended && work_.unattended()) || budget_.spend(env_.now()));
         if (allowed) ++duplicates_;
         wait();

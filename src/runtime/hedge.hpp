@@ -39,7 +39,7 @@ class Hedge {
  public:
   struct Work {
     /// Whether a peer that has it has got through other work since then. Work that only stands in
-    /// a moving queue is not late.
+    /// a moving queue is not late. It may be empty.
     std::function<bool(Instant)> moved_since;
     /// It must not destroy the hedge.
     std::function<void()> ask_another;

@@ -37,6 +37,8 @@ class PeerDelays {
   Duration silence(const Address& peer) const;
   /// The age of its oldest unanswered request, or zero.
   Duration owing_for(const Address& peer) const;
+  /// Its recent peak, or for how long it has owed an answer. Zero for one that was never asked.
+  Duration delay(const Address& peer) const;
   /// Those of `peers` whose delay is over twice the median's.
   std::set<Address> slow(std::span<const Address> peers) const;
 
@@ -50,7 +52,6 @@ class PeerDelays {
   };
 
   Duration peak(const History& history) const;
-  Duration delay(const Address& peer) const;
   void observe(History& history, Duration delay) const;
 
   const Env& env_;

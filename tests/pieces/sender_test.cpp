@@ -1,0 +1,188 @@
+#include "pieces/sender.hpp"
+
+#include <gtest/gtest.h>
+
+#include "events/blocks.hpp"
+#include "log/log_nodes.hpp"
+#include "pieces/timing.hpp"
+
+namespace halvard::pieces {
+namespace {
+
+constexpr const char* kStream = "sim/bank";
+constexpr Duration kPulse = 16'667us;
+/// What a piece takes here when nothing is wrong, at most.
+constexpr Duration kPrompt = 12ms;
+/// One wait of the hedge, and the piece's second journey, for which a link may have to be made.
+constexpr Duration kHedged = kLeastPatience + 4 * kPrompt;
+
+using Counts = std::map<Address, size_t>;
+
+/// A source of one stripe at 60 Hz, whose keepers are the first three of eight log nodes.
+class PieceSender : public testing::Test {
+ protected:
+  struct Played {
+    std::vector<Duration> waits;
+    /// Pieces that the source sent, duplicates included.
+    size_t sent = 0;
+    /// How many of those it asked their relays to pass on to each host.
+    Counts passed_to;
+    /// The copies that each host passed on, and the receipts that it gave.
+    Counts passed_by;
+    Counts receipts;
+
+    size_t duplicates() const { return sent - waits.size(); }
+    Duration longest() const { return std::ranges::max(waits); }
+    auto late() const {
+      return std::ranges::count_if(waits, [](Duration wait) { return wait > kPrompt; });
+    }
+  };
+
+  PieceSender() {
+    world.set_latency(1ms, 1200us);
+    world.tamper("source", [this](const Message& message) {
+      std::ignore = dispatch(message, [&](const Put& put) {
+        ++played.sent;
+        for (const Address& host : put.others) ++played.passed_to[host];
+      });
+    });
+    for (const Address& host : logs.roster().logs) {
+      world.tamper(host, [this, host](const Message& message) {
+        if (message.type == Put::kType) ++played.passed_by[host];
+        if (message.type == Receipt::kType) ++played.receipts[host];
+      });
+    }
+    play(30);
+  }
+
+  /// Sends so many batches, and waits until all are stored.
+  Played play(size_t batches) {
+    played = {};
+    for (size_t batch = 0; batch < batches; ++batch) {
+      EXPECT_TRUE(world.run_until([&] { return sender.has_room(); }, 10s));
+      offered_at[++sequence] = world.now();
+      sender.offer(sequence, blocks);
+      world.run_for(kPulse);
+    }
+    EXPECT_TRUE(world.run_until([&] { return offered_at.empty(); }, 30s));
+    return played;
+  }
+
+  void note_stored() {
+    std::erase_if(offered_at, [this](const auto& item) {
+      if (sender.progress(item.first) != Sender::Progress::kStored) return false;
+      played.waits.push_back(world.now() - item.second);
+      return true;
+    });
+  }
+
+  sim::World world{1};
+  Env& archiver = world.add_client("archiver-0");
+  sim::LogNodes logs{world, 8, {"archiver-0"}, [](log::Roster& roster) {
+                       const std::vector keepers(roster.logs.begin(),
+                                                 roster.logs.begin() + kCopies);
+                       roster.layouts[kStream] = {1, {{Share{}, keepers}}, roster.logs, 1};
+                       roster.keepers["sim/bank/stripe-00"] = roster.archivers;
+                     }};
+  const Bytes blocks = events::pack(std::vector<uint32_t>(2000, 1), std::vector<int32_t>(2000, 5));
+  uint64_t sequence = 0;
+  std::map<uint64_t, Instant> offered_at;
+  Played played;
+  Sender sender{world.add_client("source"), kStream, 7, logs.roster().layouts.at(kStream),
+                [this] { note_stored(); }};
+};
+
+TEST_F(PieceSender, APieceGoesOnceAndOnlyToItsKeepers) {
+  const Played all = play(120);
+  EXPECT_EQ(all.late(), 0);
+  EXPECT_EQ(all.passed_by, (Counts{{"log-0", 240}}));
+  EXPECT_EQ(all.receipts, (Counts{{"log-0", 120}, {"log-1", 120}, {"log-2", 120}}));
+}
+
+TEST_F(PieceSender, ASilentRelayCostsOneWaitAndIsThenSentNothing) {
+  world.set_paused("log-0", true);
+  const Played onset = play(12);
+  EXPECT_GE(onset.duplicates(), 1U);
+  EXPECT_LE(onset.late(), 2);
+  EXPECT_LT(onset.longest(), kHedged);
+
+  Played rest = play(108);
+  EXPECT_EQ(rest.late(), 0);
+  EXPECT_EQ(rest.duplicates(), 0U);
+  EXPECT_EQ(rest.passed_to["log-0"], 0U);
+  EXPECT_EQ(rest.passed_by, (Counts{{"log-1", 216}})) << "each piece still has three copies";
+
+  world.set_paused("log-0", false);
+  EXPECT_EQ(play(6).late(), 0);
+  EXPECT_EQ(play(60).passed_to, (Counts{{"log-0", 60}, {"log-2", 60}}));
+}
+
+TEST_F(PieceSender, AKeeperWhosePiecesWereLostGetsItsCopiesAgain) {
+  world.kill("log-2", true);
+  EXPECT_EQ(play(60).late(), 0);
+  world.restart("log-2");
+  EXPECT_EQ(play(120).late(), 0);
+  EXPECT_EQ(play(60).receipts["log-2"], 60U);
+}
+
+TEST_F(PieceSender, ASlowKeeperIsNeverWaitedForAndStillGetsItsCopies) {
+  world.set_slow("log-0", 25ms);
+  play(30);
+  Played all = play(600);
+  EXPECT_EQ(all.late(), 0);
+  EXPECT_EQ(all.passed_to["log-0"], 600U);
+}
+
+TEST_F(PieceSender, ASpareStandsInForOneOfTwoSilentKeepers) {
+  for (const char* host : {"log-1", "log-2"}) world.set_paused(host, true);
+  EXPECT_LT(play(12).longest(), kHedged);
+  const Played rest = play(108);
+  EXPECT_EQ(rest.late(), 0);
+  EXPECT_EQ(rest.duplicates(), 0U);
+}
+
+TEST_F(PieceSender, ARelayThatAnswersButPassesNothingOnCostsOneWait) {
+  for (const Address& host : logs.roster().logs) world.cut("log-0", host);
+  const Played onset = play(12);
+  EXPECT_GE(onset.duplicates(), 1U);
+  EXPECT_LT(onset.longest(), kHedged);
+  EXPECT_EQ(play(600).late(), 0);
+}
+
+TEST_F(PieceSender, HostsThatDoNotHearTheSourceAreEachTriedOnce) {
+  for (const Address& host : logs.roster().logs) {
+    if (host != "log-5") world.cut("source", host);
+  }
+  EXPECT_GE(play(30).duplicates(), 1U);
+  Played rest = play(600);
+  EXPECT_LE(rest.duplicates(), 2U);
+  EXPECT_EQ(rest.passed_by["log-5"], 1200U);
+}
+
+TEST_F(PieceSender, ARelayThatCannotPassAPieceOnSaysSoAndCostsNoWait) {
+  for (const Address& host : logs.roster().logs) world.cut("log-0", host);
+  world.reset_links("log-0");
+  world.run_for(10s);
+  // It is the first keeper again for a source that has yet to learn.
+  Layout layout = logs.roster().layouts.at(kStream);
+  layout.hosts.pop_back();
+  sender.set_layout(layout);
+  const Played all = play(60);
+  EXPECT_EQ(all.duplicates(), 1U);
+  EXPECT_LT(all.longest(), kLeastPatience);
+}
+
+TEST_F(PieceSender, ARelayWhoseQueueMovesTooSlowlyIsLeft) {
+  world.set_bandwidth("log-0", 90.0 * static_cast<double>(blocks.size()));
+  EXPECT_LT(play(600).longest(), kHedged + kPulse);
+}
+
+TEST_F(PieceSender, ASourcesOwnQueueCausesFewDuplicates) {
+  world.set_bandwidth("source", 50.0 * static_cast<double>(blocks.size()));
+  const Played all = play(1000);
+  EXPECT_GT(all.longest(), 300ms);
+  EXPECT_LT(all.duplicates(), 50U);
+}
+
+}  // namespace
+}  // namespace halvard::pieces
