@@ -1,6 +1,7 @@
 // How long a simulated instrument of the facility test takes to work off a backlog through narrow
 // ports, beside the least time that its spare bandwidth allows.
 
+#include <fmt/ranges.h>
 #include <spdlog/spdlog.h>
 
 #include <CLI/CLI.hpp>
@@ -19,7 +20,34 @@ struct Arguments {
   size_t seconds = 5;
   double during = 0;
   double after = 1.3;
+  bool verbose = false;
 };
+
+/// Megabytes by type of message, since the trouble began.
+void print_traffic(SimulatedFacility& facility) {
+  std::map<MessageType, uint64_t> bytes;
+  for (const auto& [name, host] : facility.hosts()) {
+    for (const auto& [type, traffic] : host.sent) bytes[type] += traffic.bytes;
+  }
+  for (const auto& [type, sum] : bytes) {
+    if (sum > 1'000'000) fmt::print("  {:#06x}: {}", type, sum / 1'000'000);
+  }
+  fmt::print("\n");
+}
+
+void print_progress(SimulatedFacility& facility, Duration since) {
+  auto nodes = facility.metrics("node");
+  fmt::print("{:4.1f} s: {} windows, {:.0f} M folded, {} replayed, {} batches saved;",
+             to_seconds(since), facility.arrivals().size(), nodes["folded_events_total"] / 1e6,
+             nodes["replayed_windows_total"],
+             facility.metrics("ingest")["source_acknowledgements_total"]);
+  print_traffic(facility);
+  const auto& [name, host] = *std::ranges::max_element(
+      facility.hosts(), {}, [](const auto& item) { return item.second.free_at; });
+  fmt::print("        longest queue {:.2f} s: {}\n",
+             to_seconds(host.free_at - facility.world().now()),
+             fmt::join(facility.processes_on(name), " "));
+}
 
 bool run(const Arguments& arguments) {
   const double backlog = static_cast<double>(arguments.seconds) * (1 - arguments.during);
@@ -29,6 +57,8 @@ bool run(const Arguments& arguments) {
   SimulatedFacility facility(
       {.seed = arguments.seed, .pulses = static_cast<size_t>(length / 1s * 60)});
   sim::World& world = facility.world();
+  // The ports shrink in place of that, or a backlog's small records would count tenfold too.
+  for (auto& [name, host] : facility.hosts()) host.byte_weight = 1;
   if (!facility.start()) return false;
   for (auto& [name, host] : facility.hosts()) host.carried_bytes = 0;
   world.run_for(kMeasuredFor);
@@ -58,17 +88,15 @@ bool run(const Arguments& arguments) {
     const SimulatedFacility::Arrival& last = facility.arrivals().rbegin()->second;
     return last.closed_ns > mended_ns && Duration(last.arrived_ns - last.closed_ns) < 500ms;
   };
-  const bool live = world.run_until(is_live, limit);
+  bool live = false;
+  while (!live && world.now() < mended + limit) {
+    live = world.run_until(is_live, 1s);
+    if (arguments.verbose) print_progress(facility, world.now() - mended);
+  }
   const double took = to_seconds(world.now() - mended);
   fmt::print("{} after {:.1f} s; with the live path's bytes it takes {:.1f} s\n",
              live ? "live" : "NOT live", took, least);
-  std::map<MessageType, uint64_t> bytes;
-  for (const auto& [name, host] : facility.hosts()) {
-    for (const auto& [type, traffic] : host.sent) bytes[type] += traffic.bytes;
-  }
-  for (const auto& [type, sum] : bytes) {
-    if (sum > 10'000'000) fmt::print("  type {:#06x}: {} MB\n", type, sum / 1'000'000);
-  }
+  print_traffic(facility);
   return live && facility.miscounted() == 0;
 }
 
@@ -84,6 +112,7 @@ int main(int argc, char** argv) {  // NOLINT(bugprone-exception-escape)
                  "Each port's width meanwhile, in what it needs. With 0 every host is off")
       ->check(CLI::Range(0.0, 1.0));
   app.add_option("--after", arguments.after, "The same afterwards")->check(CLI::Range(1.05, 100.0));
+  app.add_flag("-v", arguments.verbose, "Progress and traffic, each second");
   CLI11_PARSE(app, argc, argv);
   spdlog::set_level(spdlog::level::off);
   return halvard::system::run(arguments) ? 0 : 1;
