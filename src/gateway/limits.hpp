@@ -18,7 +18,7 @@ inline constexpr Duration kRequestTime = 10s;
 inline constexpr Duration kSubscribeTime = 5s;
 inline constexpr Duration kAnswerTime = 60s;
 inline constexpr Duration kStuckTime = 60s;
-/// How long what was read from the log for a picture is kept unused, and what is costly to read.
+/// How long what was set up for a request is kept for the next, and how long if that was costly.
 inline constexpr Duration kLinger = 3s;
 inline constexpr Duration kLongLinger = 30s;
 inline constexpr double kRequestsPerSecond = 1000;

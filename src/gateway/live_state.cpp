@@ -36,7 +36,7 @@ LiveState::LiveState(Env& env, log::Client& log, const Instrument& instrument, A
 }
 
 void LiveState::follow_orders(log::Client& log, std::function<void(const Orders&)> on_orders) {
-  orders_.emplace(log, instrument_, [this, on_orders = std::move(on_orders)] {
+  orders_.emplace(env_, log, instrument_, [this, on_orders = std::move(on_orders)] {
     on_orders(orders());
     if (informed_ && signature() != signature_) beat();
   });

@@ -2,14 +2,19 @@
 
 #include <utility>
 
+#include "gateway/limits.hpp"
+
 namespace halvard::gateway {
 
-OrderFeed::OrderFeed(log::Client& log, const Instrument& instrument,
+OrderFeed::OrderFeed(Env& env, log::Client& log, const Instrument& instrument,
                      std::function<void()> on_change)
-    : log_(log),
+    : env_(env),
+      log_(log),
       stream_(instrument.stream_of(kTimingSource)),
       on_change_(std::move(on_change)),
-      tail_(log, stream_, [this](const log::Delivery& entry) { take(entry); }) {}
+      tail_(log, stream_, [this](const log::Delivery& entry) { take(entry); }) {
+  tail_.set_lazy(true);
+}
 
 void OrderFeed::take(const log::Delivery& entry) {
   std::optional<Record> record = decode<Record>(entry.head);
@@ -42,6 +47,8 @@ void OrderFeed::set_booked(Offset end) {
 }
 
 std::shared_ptr<void> OrderFeed::catch_up(bool booked, std::function<void()> done) {
+  tail_.set_lazy(false);
+  eager_ = env_.after(kLinger, [this] { tail_.set_lazy(true); });
   const auto wait = std::make_shared<Wait>(Wait{booked, std::move(done)});
   wait->catching_up = tail_.catch_up([this, weak = std::weak_ptr(wait)] {
     waits_.push_back(weak);

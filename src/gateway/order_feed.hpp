@@ -13,7 +13,8 @@ namespace halvard::gateway {
 class OrderFeed {
  public:
   /// `on_change` is called when `orders` has changed.
-  OrderFeed(log::Client& log, const Instrument& instrument, std::function<void()> on_change);
+  OrderFeed(Env& env, log::Client& log, const Instrument& instrument,
+            std::function<void()> on_change);
 
   const Orders& orders() const { return orders_; }
   /// The frames' book has the runs of the timing stream's entries before `end`.
@@ -33,6 +34,7 @@ class OrderFeed {
   void adopt(std::optional<Settings> settings);
   void end_waits();
 
+  Env& env_;
   log::Client& log_;
   std::string stream_;
   std::function<void()> on_change_;
@@ -44,6 +46,8 @@ class OrderFeed {
   /// Those for which the tail has caught up.
   std::list<std::weak_ptr<Wait>> waits_;
   log::Tail tail_;
+  /// Runs while requests come. Otherwise entries are read lazily, since a command wakes readers.
+  Pending eager_;
 };
 
 }  // namespace halvard::gateway

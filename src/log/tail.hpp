@@ -17,6 +17,8 @@ class Tail {
   /// Calls `done` once it has delivered every entry that was committed before this call, unless the
   /// handle is dropped first. The handle must go before the tail does.
   std::shared_ptr<void> catch_up(std::function<void()> done);
+  /// See `ReadOptions::lazy`.
+  void set_lazy(bool lazy) { reader_->set_lazy(lazy); }
 
  private:
   struct Wait {
