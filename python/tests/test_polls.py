@@ -7,6 +7,7 @@ import pytest
 from halvard._errors import RefusedError, UnavailableError
 from halvard._gateways import Gateways
 from halvard._polls import Polls
+from halvard._viewer import Viewer
 
 
 class HeldGateways(Gateways):
@@ -29,6 +30,17 @@ class HeldGateways(Gateways):
         seqs = range(query["after"] + 1, self.newest[index] + 1)
         answer = {"frames": [{"seq": seq} for seq in seqs], "seq": max([query["after"], *seqs])}
         return json.dumps(answer).encode()
+
+
+class StoppedLog(HeldGateways):
+    """The log has stopped between the newest summary and its bins."""
+
+    def ask(self, index, path, query, limit, body=None):
+        if path.endswith("/frames"):
+            return super().ask(index, path, query, limit)
+        if "/histograms/" in path:
+            raise RefusedError(f"asked for frame {query['after']}", 400)
+        return json.dumps({"banks": [], "gateways": []}).encode()
 
 
 def follow(polls, after, until):
@@ -66,3 +78,11 @@ def test_another_gateway_is_asked_if_the_two_fail_or_have_no_news(trouble):
 def test_a_poll_that_no_gateway_serves_says_why(error):
     with pytest.raises(type(error), match="the cause"):
         Polls(HeldGateways(error, error, error, patience=0), "").next(0, 0)
+
+
+def test_a_stale_histogram_does_not_wait_for_the_bins_of_a_summary(monkeypatch):
+    monkeypatch.setattr("halvard._viewer.Frame.from_json", dict)
+    viewer = Viewer("small", StoppedLog(3, 3))
+    assert next(viewer.summaries(after=2)) == {"seq": 3}
+    with pytest.raises(RefusedError, match="asked for frame 0"):
+        viewer.histogram("image", stale=True)

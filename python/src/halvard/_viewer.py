@@ -46,8 +46,9 @@ class Viewer:
         self.name = name
         self._gateways = gateways
         self._path = "/api/instruments/" + urllib.parse.quote(name, safe="")
-        # No answer is older than this frame, whichever gateway gives it.
-        self._seen = 0
+        # No picture is older than this frame, whichever gateway gives it. Summaries do not raise
+        # it, since the log may stop before it has their bins.
+        self._pictured = 0
         self.description: Json = self._get("")
         """Its banks, sources, monitors and sensors, as in docs/api.md."""
         gateways.put_in_order(self.description["gateways"])
@@ -98,7 +99,7 @@ class Viewer:
 
     def _learn_newest(self, seq: int) -> int:
         """Takes the log's own word, which is lower than before only after a restore."""
-        self._seen = seq
+        self._pictured = min(self._pictured, seq)
         return seq
 
     def _polls(self) -> Polls:
@@ -123,7 +124,6 @@ class Viewer:
                 )
             after = answer["seq"]
             if answer["frames"]:
-                self._seen = max(self._seen, after)
                 yield [Frame.from_json(frame) for frame in answer["frames"]]
                 quiet_until = deadline_after(timeout)
             if time.monotonic() >= min(quiet_until, deadline):
@@ -157,7 +157,7 @@ class Viewer:
                 deadline_after(timeout),
                 sum=span,
                 era=frame.era,
-                after=max(self._seen, frame.seq),
+                after=max(self._pictured, frame.seq),
                 stale=True,
             )
             bins[name] = self._unpack(picture)
@@ -192,8 +192,8 @@ class Viewer:
         if len(spans) > 1:
             raise HalvardError("give only one of run, last, since and pulses")
         span = spans[0] if spans else "run"
-        # Only a stale answer can be older than what this client has seen.
-        after = self._seen if stale else None
+        # Only a stale answer can be older than a picture that this client has had.
+        after = self._pictured if stale else None
         query = {"sum": span, "era": era, "binning": binning, "after": after, "stale": stale}
         histogram = self._unpack(self._gateways.request(self._path + _histogram_path(name), query))
         if not stale and run is None:
@@ -202,7 +202,7 @@ class Viewer:
 
     def _unpack(self, picture: bytes) -> Histogram:
         histogram = Histogram.from_picture(picture, self._banks)
-        self._seen = max(self._seen, histogram.seq)
+        self._pictured = max(self._pictured, histogram.seq)
         return histogram
 
     def runs(
