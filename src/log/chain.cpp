@@ -22,6 +22,10 @@ Offset last_before(Offset end) {
 
 }  // namespace
 
+uint64_t name_of(const Quorum& quorum) {
+  return checksum(encode(quorum).span()) | 1;
+}
+
 bool Chain::newer_than(const Chain& other) const {
   return std::tie(claimed, version) > std::tie(other.claimed, other.version);
 }

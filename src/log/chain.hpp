@@ -26,6 +26,9 @@ struct Member {
 /// Two or three members, any two of which can commit an entry.
 using Quorum = std::vector<Member>;
 
+/// A number that only equal quorums share, since boots are random.
+uint64_t name_of(const Quorum& quorum);
+
 /// The entries from `begin` to the next segment's `begin`. Stores keep them under `epoch`, which
 /// names their writer, so a store's entries outside this range are not part of the stream.
 struct Segment {

@@ -4,6 +4,7 @@
 
 #include "base/planted.hpp"
 #include "log/slicing.hpp"
+#include "log/timing.hpp"
 #include "pieces/names.hpp"
 
 namespace halvard::log {
@@ -11,8 +12,6 @@ namespace {
 
 /// Entries are refused while this much waits for the disk. Writers offer them again.
 constexpr size_t kMaxUnsyncedBytes = size_t{1} << 30;
-constexpr Duration kMaxLazyDelay = 100ms;
-constexpr Duration kSaveDelay = 250ms;
 
 bool writer_is_current(const Chain& chain, const Append& request) {
   if (planted(Bug::kMissingFence)) return true;
@@ -56,12 +55,14 @@ void Holder::learn(const View& view) {
   const Chain& chain = replica.view.chain;
   const bool member = !chain.quorums.empty() &&
                       std::ranges::count(chain.quorums.back(), Member{env_.address(), boot_}) != 0;
+  const uint64_t quorum = member ? name_of(chain.quorums.back()) : 0;
+  const bool reopened = chain.open_epoch() != epoch;
   std::vector<Address> nodes = chain.nodes();
-  if (member != replica.member || nodes != replica.nodes) ++replica.moves;
-  replica.member = member;
+  if (reopened || quorum != replica.quorum || nodes != replica.nodes) ++replica.moves;
+  replica.quorum = quorum;
   replica.nodes = std::move(nodes);
-
-  publish(stream, chain.open_epoch() != epoch);
+  replica.released = std::min(replica.released, replica.synced_end());
+  publish(stream, reopened ? replica.view.committed : Offset{});
 }
 
 void Holder::append(Append request, Answer answer) {
@@ -73,16 +74,17 @@ void Holder::append(Append request, Answer answer) {
     return;
   }
   // The fence is checked again after the sync, so that fencing never has to wait for the disk.
-  Answer acknowledge = [&stream, answer = std::move(answer),
+  Answer acknowledge = [this, &stream, answer = std::move(answer),
                         writer = Append{request.id, request.segment}](Stored stored) {
-    stored.synced = stored.synced && writer_is_current(stream.replica.view.chain, writer);
-    if (stored.synced) {
-      if (std::exchange(stream.acknowledged_epoch, stored.epoch) != stored.epoch) {
-        stream.acknowledged.clear();
-      }
-      insert(stream.acknowledged, stored.offset);
-    }
+    Replica& replica = stream.replica;
+    stored.synced = stored.synced && writer_is_current(replica.view.chain, writer);
     answer(stored);
+    if (!stored.synced) return;
+    if (std::exchange(replica.acknowledged_epoch, stored.epoch) != stored.epoch) {
+      replica.acknowledged.clear();
+    }
+    insert(replica.acknowledged, stored.offset);
+    publish(stream);
   };
   if (planted(Bug::kMissingSync)) {
     std::exchange(acknowledge, [](const Stored& /*stored*/) {})(
@@ -91,9 +93,10 @@ void Holder::append(Append request, Answer answer) {
   copy({request.id, std::move(request.segment), std::move(request.entry)}, std::move(acknowledge));
   if (planted(Bug::kPublishBeforeCommit)) {
     const Offset committed = std::exchange(stream.replica.view.committed, refusal.offset + 1);
-    stream.replica.released = refusal.offset + 1;
+    const Offset released = std::exchange(stream.replica.released, refusal.offset + 1);
     on_advance_(stream.replica.view);
-    stream.replica.view.committed = stream.replica.released = committed;
+    stream.replica.view.committed = committed;
+    stream.replica.released = released;
   }
 }
 
@@ -125,7 +128,7 @@ void Holder::commit(const Commit& commit) {
   View& view = stream.replica.view;
   if (commit.segment.epoch > view.chain.open_epoch()) return;
   view.committed = std::max(view.committed, commit.end);
-  publish(stream, commit.wakes, 1ms * commit.held_ms);
+  publish(stream, std::min(commit.woken, commit.end), commit.held ? kCommitHold : Duration{});
 }
 
 Holdings Holder::fence(const Fence& request) {
@@ -136,7 +139,7 @@ Holdings Holder::fence(const Fence& request) {
           .view = stream.replica.view,
           .boot = boot_,
           .held = store_.held({request.view.chain.stream, epoch}),
-          .acknowledged = stream.acknowledged_epoch == epoch ? stream.acknowledged : Ranges{},
+          .acknowledged = stream.replica.acknowledged_epoch == epoch ? stream.replica.acknowledged : Ranges{},
           .found = stream.found};
 }
 
@@ -158,19 +161,22 @@ void Holder::trim() {
   }
 }
 
-void Holder::publish(Stream& stream, bool wakes, Duration held) {
+void Holder::publish(Stream& stream, Offset woken, Duration held) {
   Replica& replica = stream.replica;
-  if (wakes) {
-    replica.release();
+  woken = std::max(woken, replica.woken_end());
+  if (woken > replica.released) {
+    replica.release(woken);
     stream.release.cancel();
-  } else if (replica.released < replica.view.committed && !stream.release.waiting()) {
-    stream.release = env_.after(kMaxLazyDelay - held, [this, &stream] { publish(stream, true); });
   }
-  std::erase_if(stream.acknowledged, [&](const store::OffsetRange& range) {
+  if (replica.released < replica.synced_end() && !stream.release.waiting()) {
+    stream.release = env_.after(kLazyHold - held,
+                                [this, &stream] { publish(stream, stream.replica.synced_end()); });
+  }
+  std::erase_if(replica.acknowledged, [&](const store::OffsetRange& range) {
     return range.end <= replica.view.committed;
   });
   stream.unsaved = true;
-  if (!save_.waiting()) save_ = env_.after(kSaveDelay, [this] { save(); });
+  if (!save_.waiting()) save_ = env_.after(kTick / 2, [this] { save(); });
   on_advance_(replica.view);
 }
 

@@ -16,9 +16,6 @@ class Holder final : public Library {
 
   struct Stream {
     Replica replica;
-    /// What this boot has acknowledged to the writer of `acknowledged_epoch`.
-    Ranges acknowledged;
-    Epoch acknowledged_epoch;
     /// As in `Holdings`.
     Epoch found;
     bool unsaved = false;
@@ -54,7 +51,8 @@ class Holder final : public Library {
 
  private:
   Stream& open(const std::string& stream);
-  void publish(Stream& stream, bool wakes, Duration held = {});
+  /// Releases the entries before `woken`, or a later one that wakes, and the rest after a while.
+  void publish(Stream& stream, Offset woken = {}, Duration held = {});
   void save();
 
   Env& env_;

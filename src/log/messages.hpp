@@ -72,11 +72,11 @@ struct Commit {
   static constexpr MessageType kType = 0x0113;
   store::SegmentId segment;
   Offset end;
-  /// Whether an entry that wakes lazy readers has committed since the last such message.
-  bool wakes = false;
-  /// How long it waited in vain for an entry to travel with. Lazy readers wait that much less.
-  uint16_t held_ms = 0;
-  MSGPACK_DEFINE(segment, end, wakes, held_ms)
+  /// One past the last committed entry that wakes lazy readers.
+  Offset woken;
+  /// It waited in vain for an entry to travel with. Lazy readers wait that much less.
+  bool held = false;
+  MSGPACK_DEFINE(segment, end, woken, held)
 };
 
 // Taking over and repairing.
@@ -156,7 +156,20 @@ struct Release {
   MSGPACK_DEFINE(id, stream, end)
 };
 
-// Reading. A reader subscribes at its stream's nodes: one serves it, and the others send notices.
+// Reading. A reader subscribes at its stream's nodes: one serves it, and the others send notices,
+// or copies of small entries. Each says what it has synced, so the reader need not wait for the
+// writer's word.
+
+/// A member's word that it has acknowledged every entry from its commit point up to `end`. What two
+/// members of one quorum say so of is committed. model/log.pml checks that.
+struct Synced {
+  /// Of the open segment.
+  Epoch epoch;
+  /// The `name_of` the chain's newest quorum, or 0 from a node that is not in it.
+  uint64_t quorum = 0;
+  Offset end;
+  MSGPACK_DEFINE(epoch, quorum, end)
+};
 
 /// Replaces any earlier subscription with this id.
 struct Subscribe {
@@ -172,9 +185,11 @@ struct Subscribe {
   Slice slice;
   /// Asks for whole `Entry`s in place of `Delivery`s.
   bool verbatim = false;
-  /// Entries and notices are sent this long after they are ready.
-  uint16_t delay_ms = 0;
-  MSGPACK_DEFINE(id, stream, lazy, turn, from, seek, slice, verbatim, delay_ms)
+  /// No frame waits for it. It gets only entries that are known to be committed, and few notices.
+  bool background = false;
+  /// With turn 0, asks for new entries in place of notices, if they are small.
+  bool copies = false;
+  MSGPACK_DEFINE(id, stream, lazy, turn, from, seek, slice, verbatim, background, copies)
 };
 
 struct Unsubscribe {
@@ -183,7 +198,7 @@ struct Unsubscribe {
   MSGPACK_DEFINE(id)
 };
 
-/// This node would have sent the entries before `end` by now.
+/// The entries before `end` are committed, and this node would have sent them by now.
 struct Notice {
   static constexpr MessageType kType = 0x0132;
   uint64_t id = 0;
@@ -194,7 +209,8 @@ struct Notice {
   uint64_t coming_bytes = 0;
   /// Every node that the stream's chain names. Empty if that has not changed.
   std::vector<Address> nodes;
-  MSGPACK_DEFINE(id, end, member, coming_bytes, nodes)
+  Synced synced;
+  MSGPACK_DEFINE(id, end, member, coming_bytes, nodes, synced)
 };
 
 struct Batch {
@@ -204,11 +220,12 @@ struct Batch {
   /// One of the two is empty.
   std::vector<Delivery> deliveries;
   std::vector<Entry> entries;
-  /// As in `Notice`.
+  /// As in `Notice`. Any entries from here on are those of `synced.epoch`, and may never commit.
   Offset end;
   /// The reader answers with `Credit` once it has consumed this batch.
   bool wants_credit = false;
-  MSGPACK_DEFINE(id, turn, deliveries, entries, end, wants_credit)
+  Synced synced;
+  MSGPACK_DEFINE(id, turn, deliveries, entries, end, wants_credit, synced)
 };
 
 struct Credit {

@@ -87,7 +87,7 @@ class Node final : public Role {
   Report report_on(const Replica& replica) const {
     const Chain& chain = replica.view.chain;
     const size_t members = chain.quorums.empty() ? 0 : chain.quorums.back().size();
-    Report report{.name = chain.stream, .state = replica.member ? "member" : "spare"};
+    Report report{.name = chain.stream, .state = replica.member() ? "member" : "spare"};
     if (chain.recovering()) report.state = "recovering";
     report.metrics = {
         {"log_committed_entries", static_cast<double>(replica.view.committed.value)},
@@ -99,7 +99,7 @@ class Node final : public Role {
     if (std::string trouble = orphans_.trouble(chain.stream); !trouble.empty()) {
       report.problems.push_back(std::move(trouble));
     }
-    if (replica.member && members < kCopies) {
+    if (replica.member() && members < kCopies) {
       report.problems.emplace_back("It is written to two log nodes, until a third answers.");
     }
     return report;

@@ -8,6 +8,9 @@
 #include "log/client.hpp"
 #include "log/messages.hpp"
 #include "log/roster_watch.hpp"
+#include "log/timing.hpp"
+#include "runtime/hedge.hpp"
+#include "runtime/peer_delays.hpp"
 
 namespace halvard::log {
 
@@ -44,9 +47,6 @@ class Peer {
   void send(const T& message) {
     send_packet(Packet::of(message));
   }
-
-  /// When a reader last found it late. The process's other readers then start elsewhere.
-  std::optional<Instant> late_at;
 
  private:
   friend class Peers;
@@ -110,6 +110,9 @@ class Peers {
   std::shared_ptr<void> hold(Peer& peer);
   /// Counts changes of the roster.
   uint64_t roster_changes() const { return roster_changes_; }
+  /// A node that one reader has found late is passed over by the process's other readers.
+  PeerDelays& read_delays() { return read_delays_; }
+  HedgeBudget& hedge_budget() { return hedge_budget_; }
 
   /// The first `kFollowers` of `preferred_nodes`, and more if those that are silent leave no spare.
   std::vector<Address> preferred(const std::string& stream);
@@ -130,6 +133,9 @@ class Peers {
   }
 
  private:
+  /// Enough for each reader and writer of a busy process to get round one failed node.
+  static constexpr double kHedgeBurst = 64;
+
   void add_peers();
   void dial(Peer& peer);
   void drop(Peer& peer);
@@ -149,6 +155,8 @@ class Peers {
   std::map<std::string, std::vector<const Peer*>> preferred_;
   std::set<std::string> prepared_;
   std::map<uint64_t, Listener*> listeners_;
+  PeerDelays read_delays_{env_, kLeastWait};
+  HedgeBudget hedge_budget_{kHedgeBurst};
   uint64_t ticks_ = 0;
   Pending tick_;
 };

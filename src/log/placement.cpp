@@ -115,6 +115,12 @@ size_t home_seat(const Roster& roster, const ReadOptions& options, bool archiver
     const auto seat = static_cast<size_t>(std::ranges::find(nodes, beside->second) - nodes.begin());
     return seat < kCopies ? seat : 0;
   }
+  const std::vector<Address> nodes = preferred_nodes(roster, options.stream);
+  const auto first = std::span(nodes).first(std::min(nodes.size(), kCopies));
+  const auto is_near = [&](const Address& node) { return std::ranges::count(roster.near, node); };
+  if (std::ranges::count_if(first, is_near) == 1) {
+    return static_cast<size_t>(std::ranges::find_if(first, is_near) - first.begin());
+  }
   if (shares.empty()) return spread(options.stream, spread(reader)) % kCopies;
   return 1 + shares.front().value / shares.size() % (kCopies - 1);
 }

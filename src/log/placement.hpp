@@ -38,8 +38,8 @@ std::array<size_t, kCopies> first_nodes(const Roster& roster, std::string_view s
 /// All log nodes, in the order in which `stream` would like to use them.
 std::vector<Address> preferred_nodes(const Roster& roster, std::string_view stream);
 
-/// Which of its stream's first three nodes a reader in the process `reader` likes best. An
-/// archiver likes the one beside it.
+/// Which of its stream's first three nodes a reader in the process `reader` likes best. It
+/// likes the one on its own machine, if there is just one.
 size_t home_seat(const Roster& roster, const ReadOptions& options, bool archiver,
                  const Address& reader);
 

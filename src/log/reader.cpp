@@ -7,45 +7,26 @@
 #include <deque>
 
 #include "base/check.hpp"
+#include "log/offers.hpp"
 #include "log/slicing.hpp"
 #include "log/sources.hpp"
-#include "runtime/back_off.hpp"
-#include "runtime/patience.hpp"
+#include "log/timing.hpp"
+#include "runtime/hedge.hpp"
 
 namespace halvard::log {
 namespace {
 
-/// Notices trail the entries, so that a node first serves its own readers. One node's are prompt.
-/// The others' matter only when two nodes fail together, and come seldom.
-constexpr uint16_t kPromptNoticeMs = 8;
-constexpr uint16_t kSeldomNoticeMs = 400;
-/// By then the window's frame is usually committed, and the disk has the most time until the next.
-constexpr uint16_t kArchiverDelayMs = 20;
-/// How long entries that are known to be committed may take before another node is asked. The wait
-/// doubles with each node that is asked in vain.
-constexpr Duration kLeastPatience = 20ms;
-/// The archiver is in no hurry, and its batches are the largest.
-constexpr Duration kLeastArchiverPatience = 200ms;
-constexpr Duration kMostPatience = 1s;
-/// Turning away cancels a read, so an overloaded log must be given long enough to finish one.
-constexpr Duration kLongestWait = 8s;
-/// A reader that has deserted one node, and not caught up since, deserts the next only after this
-/// long a silence. TCP stalls for 200 ms over a lost packet.
-constexpr Duration kLongSilence = 250ms;
-constexpr int kMostStrikes = 9;
-constexpr int kMostStrikesWithNoNode = 5;
-/// What an announced batch is allowed on top: the pace of a busy gigabit network.
-constexpr Duration kTimePerMegabyte = 20ms;
+/// Only the serving node, which needs credit, may offer entries further ahead than this.
+constexpr uint64_t kMaxEntriesAhead = 256;
 
-/// Takes entries from one node, and notices of the commit point from the stream's others. When the
-/// notices run ahead of the entries for too long, it turns to another node. It deserts a silent one
-/// at once. One that is still sending is asked to stop first, so that a busy network never carries
-/// the same bytes twice. A node that lacks an entry says so at once. `Item` is `Delivery` or
-/// `Entry`.
+/// Hears from all of its stream's nodes what they have synced, and takes an entry once two have.
+/// One node serves it, and a second sends copies of small entries, so with those no one node is
+/// ever waited for. When a committed entry has not come, a hedge turns to another node. `Item` is
+/// `Delivery` or `Entry`.
 template <class Item>
-class SwitchingReader final : public Reader, Peers::Listener {
+class QuorumReader final : public Reader, Peers::Listener {
  public:
-  SwitchingReader(Peers& peers, ReadOptions options, std::function<void(Item)> on_entry)
+  QuorumReader(Peers& peers, ReadOptions options, std::function<void(Item)> on_entry)
       : Listener(peers, peers.env().random()),
         options_(std::move(options)),
         on_entry_(std::make_shared<std::function<void(Item)>>(std::move(on_entry))),
@@ -63,13 +44,28 @@ class SwitchingReader final : public Reader, Peers::Listener {
 
   void set_lazy(bool lazy) override {
     if (std::exchange(options_.lazy, lazy) == lazy) return;
-    for (Source& source : sources_) source.notice_delay_ms.reset();
+    for (Source& source : sources_) source.copies.reset();
     if (serving_ != nullptr) serve_from(*serving_);
     supervise();
   }
 
  private:
   static constexpr bool kVerbatim = std::is_same_v<Item, Entry>;
+
+  /// What the serving node has been asked, and has said.
+  struct Turn {
+    uint64_t number = 0;
+    /// One past the last entry that it has sent.
+    Offset sent;
+    /// The ends of the batches for which it awaits credit.
+    std::deque<Offset> credits_owed;
+    /// It has announced a batch that will take a while.
+    bool announced = false;
+    bool stopping = false;
+    /// Its link's count of bytes when the present wait began, and whether it was pinged then.
+    uint64_t bytes_before_wait = 0;
+    bool pinged = false;
+  };
 
   bool in_background() const { return kVerbatim || options_.background; }
   /// While seeking, any committed entry is one that is waited for.
@@ -80,20 +76,21 @@ class SwitchingReader final : public Reader, Peers::Listener {
   void on_reply(Peer& peer, Reply reply) override {
     Source* const source = sources_.find(peer);
     if (source == nullptr) return;
-    if (auto* batch = std::get_if<Batch>(&reply)) {
-      on_batch(*source, std::move(*batch));
-      return;
-    }
+    if (const auto* missing = std::get_if<Missing>(&reply)) return on_missing(*source, *missing);
+    if (auto* batch = std::get_if<Batch>(&reply)) on_batch(*source, std::move(*batch));
     if (auto* notice = std::get_if<Notice>(&reply)) on_notice(*source, std::move(*notice));
-    const auto* missing = std::get_if<Missing>(&reply);
-    if (missing != nullptr && source == serving_ && missing->turn == turn_) {
-      // Another node's batch may have moved this reader on since it asked.
-      const Lack lack = missing->offset == next_ ? missing->lack : Lack::kForNow;
-      if (!stopping_) sources_.note_missing(*source, lack);
-      serving_ = nullptr;
-    }
+    take_offers();
+    deliver();
+  }
+
+  void on_missing(Source& source, const Missing& missing) {
+    if (&source != serving_ || missing.turn != turn_.number) return;
+    // Another node's batch may have moved this reader on since it asked.
+    const Lack lack = missing.offset == next_ ? missing.lack : Lack::kForNow;
+    if (!turn_.stopping) sources_.note_missing(source, lack);
+    serving_ = nullptr;
     supervise();
-    if (missing != nullptr && serving_ == nullptr && sources_.gone()) report_gone();
+    if (serving_ == nullptr && sources_.gone()) report_gone();
   }
 
   void report_gone() {
@@ -110,61 +107,59 @@ class SwitchingReader final : public Reader, Peers::Listener {
   void on_link_change(Peer& peer) override {
     Source* const source = sources_.find(peer);
     if (source == nullptr) return;
-    source->end = {};
-    source->tried = false;
-    source->lack = Lack::kForNow;
-    source->notice_delay_ms.reset();
+    source->forget();
     if (serving_ == source) serving_ = nullptr;
     supervise();
   }
 
   void on_tick() override {
-    // Each newcomer that is asked restarts the deadline, so that alone might never do this.
     if (serving_ == nullptr) sources_.forgive();
     sources_.review(serving_, behind() && buffer_.empty());
+    ranked_ = false;
+    ranked_at_ = next();
+    assigned_ = false;
     supervise();
   }
 
   void on_notice(Source& source, Notice notice) {
-    source.end = notice.end;
-    source.member = notice.member;
+    if (std::exchange(source.member, notice.member) != notice.member) assigned_ = false;
     if (!notice.nodes.empty()) sources_.learn(source, std::move(notice.nodes));
-    committed_ = std::max(committed_, notice.end);
-    if (notice.coming_bytes != 0 && &source == serving_) {
-      const auto megabytes =
-          static_cast<int64_t>(std::min(notice.coming_bytes, kMaxMessageBytes) >> 20);
-      start_deadline(megabytes * kTimePerMegabyte);
-    }
+    if (notice.coming_bytes != 0 && &source == serving_) turn_.announced = true;
+    note_progress_of(source, notice.end, notice.synced);
+  }
+
+  void note_progress_of(Source& source, Offset end, const Synced& synced) {
+    const bool replaced = source.synced.epoch != synced.epoch;
+    source.end = end;
+    source.synced = synced;
+    committed_ = std::max({committed_, end, sources_.committed_in(synced.epoch)});
+    // What the serving node sent for the last writer may not have survived the takeover.
+    if (replaced && &source == serving_ && turn_.sent > next()) serve_from(source);
   }
 
   // A node that was given up on may still be first with the next entry, and is then welcome.
   void on_batch(Source& source, Batch batch) {
-    const bool current = &source == serving_ && batch.turn == turn_;
-    if (!current && !buffer_.empty()) return;
-    const std::optional<Offset> before = next_;
-    for (Item& item : items_of(batch)) {
-      if (next_ && item.offset != *next_) continue;
-      next_ = item.offset + 1;
-      buffer_.push_back(std::move(item));
+    note_progress_of(source, batch.end, batch.synced);
+    std::vector<Item>& items = items_of(batch);
+    if (items.empty() || (!next_ && batch.turn == 0)) return;
+    const bool current = &source == serving_ && batch.turn == turn_.number;
+    const Offset first = items.front().offset;
+    if (!next_) {
+      next_ = first;
+      // Two nodes may seek to different offsets.
+      if (!current && serving_ != nullptr) serve_from(*serving_);
     }
-    if (current && batch.wants_credit) ++credits_owed_;
-    source.end = std::max(source.end, batch.end);
-    committed_ = std::max(committed_, batch.end);
-    if (next_ != before) {
-      // A node that keeps sending but trails its peers is late. One that is catching us up is not.
-      if (!deadline_.waiting() || next() >= awaited_ || lag() < lag_before_wait_) {
-        const Instant since = current ? waiting_since_ : first_waiting_since_;
-        patience_.observe(deadline_.waiting() ? env().now() - since : Duration{});
-        strikes_ = 0;
-        deadline_.cancel();
-      }
-      sources_.note_progress();
+    if (current) {
+      turn_.sent = items.back().offset + 1;
+      turn_.announced = false;
+      if (batch.wants_credit) turn_.credits_owed.push_back(turn_.sent);
+    } else if (!buffer_.empty() || first > next() + kMaxEntriesAhead) {
+      return;
     }
-    // Two nodes may seek to different offsets.
-    if (current && !items_of(batch).empty() && items_of(batch).back().offset >= next()) {
-      serve_from(source);
+    for (Item& item : items) {
+      const auto epoch = item.offset < batch.end ? std::nullopt : std::optional(batch.synced.epoch);
+      if (item.offset >= next()) offers_.add(std::move(item), epoch);
     }
-    deliver();
   }
 
   static std::vector<Item>& items_of(Batch& batch) {
@@ -173,6 +168,33 @@ class SwitchingReader final : public Reader, Peers::Listener {
     } else {
       return batch.deliveries;
     }
+  }
+
+  void take_offers() {
+    const Offset before = next();
+    const auto committed_in = [this](Epoch epoch) { return sources_.committed_in(epoch); };
+    while (std::optional<Item> item = offers_.take(next(), committed_in)) {
+      buffer_.push_back(std::move(*item));
+      ++*next_;
+    }
+    if (next() == before) return;
+    sources_.note_progress();
+    if (!behind()) on_caught_up();
+    if (!hedge_) {
+      patience_.observe({});
+    } else if (next() >= awaited_ || lag() < lag_before_wait_) {
+      // A node that keeps sending but trails its peers is late. One that is catching us up is not.
+      hedge_->finish();
+      hedge_.reset();
+    }
+  }
+
+  // Nothing is on its way now, so it can go back to its own node. Faults then leave no imbalance.
+  void on_caught_up() {
+    turned_away_ = false;
+    if (serving_ == nullptr || turn_.stopping || std::exchange(ranked_, true)) return;
+    Source* const best = sources_.best([this](const Source& one) { return !one.peer->archiver() && one.has() >= ranked_at_; });
+    if (best != nullptr && sources_.better(*best, *serving_)) serve_from(*best);
   }
 
   void deliver() {
@@ -184,84 +206,89 @@ class SwitchingReader final : public Reader, Peers::Listener {
       (*on_entry)(std::move(item));
       if (alive.expired()) return;
     }
-    for (; buffer_.empty() && credits_owed_ > 0; --credits_owed_) {
-      if (serving_ != nullptr) serving_->peer->send(Credit{id(), turn_});
+    auto& owed = turn_.credits_owed;
+    for (; buffer_.empty() && !owed.empty() && owed.front() <= next(); owed.pop_front()) {
+      if (serving_ != nullptr) serving_->peer->send(Credit{id(), turn_.number});
     }
     supervise();
   }
 
-  /// Makes sure that some node is serving, and that a deadline runs while entries are due.
+  /// Makes sure that some node is serving, and that a hedge runs while entries are due.
   void supervise() {
-    if (!buffer_.empty()) {
-      deadline_.cancel();
-      return;
-    }
-    if (Source* const best = serving_ == nullptr ? candidate() : nullptr) serve_from(*best);
-    if (!behind()) rest();
-    ask_for_notices();
-    if (deadline_.waiting() || (!behind() && serving_ != nullptr)) return;
-    start_deadline({});
-  }
-
-  /// A reader that has caught up goes back to its own replica, so that faults leave no imbalance.
-  void rest() {
-    deserted_ = false;
-    if (serving_ == nullptr || stopping_) return;
-    Source* const best =
-        sources_.best([this](const Source& source) { return source.end >= next(); });
-    if (best != nullptr && sources_.better(*best, *serving_)) serve_from(*best);
-  }
-
-  void start_deadline(Duration extra) {
-    const Duration limit = doubled(patience_.value() + extra, strikes_,
-                                   serving_ != nullptr ? kLongestWait + extra : kMostPatience);
+    if (!buffer_.empty()) return hedge_.reset();
+    find_server();
+    if (hedge_ || !behind()) return;
     awaited_ = committed_;
     lag_before_wait_ = lag();
-    if (serving_ != nullptr) bytes_before_wait_ = serving_->peer->received_bytes();
-    waiting_since_ = env().now();
-    if (strikes_ == 0) first_waiting_since_ = waiting_since_;
-    deadline_ = env().after(limit, [this] { on_deadline(); });
+    begin_wait(false);
+    hedge_.emplace(env(), patience_, peers().hedge_budget(),
+                   Hedge::Work{.moved_since = [](Instant /*since*/) { return false; },
+                               .ask_another = [this] { on_late(); },
+                               .unattended = [this] { return serving_ == nullptr; }});
   }
 
-  void on_deadline() {
-    if (strikes_ < (serving_ != nullptr ? kMostStrikes : kMostStrikesWithNoNode)) ++strikes_;
-    if (serving_ == nullptr) {
-      sources_.forgive();
-    } else if (behind()) {
-      turn_away();
-    }
-    supervise();
+  void begin_wait(bool ping) {
+    if (serving_ == nullptr) return;
+    turn_.bytes_before_wait = serving_->peer->received_bytes();
+    turn_.pinged = ping;
+    if (ping) serving_->peer->send(Ping{});
   }
 
+  void on_late() {
+    serving_ != nullptr ? turn_away() : sources_.forgive();
+    find_server();
+  }
+
+  // A silent node is left at once. One that is still sending is asked to stop first, so that a busy
+  // network never carries the same bytes twice.
   void turn_away() {
+    Source& late = *serving_;
+    late.tried = true;
     // Another archiver would read its disk and send it all again, on a network that may be full.
-    // One that has gone silent loses its link sooner.
-    const bool keep_archiver =
-        serving_->peer->archiver() && env().now() - first_waiting_since_ < kLongestWait;
-    serving_->tried = true;
-    if (!keep_archiver) serving_->peer->late_at = env().now();
-    Source* other = candidate();
-    if (keep_archiver && other != nullptr && other->peer->archiver()) other = nullptr;
-    const bool silent = serving_->peer->received_bytes() == bytes_before_wait_ &&
-                        (!deserted_ || env().now() - waiting_since_ >= kLongSilence);
-    if (other != nullptr && silent) {
-      deserted_ = true;
-      serve_from(*other);
-    } else if (other != nullptr && sources_.better(*other, *serving_)) {
-      if (!std::exchange(stopping_, true)) serving_->peer->send(Stop{id(), turn_});
-    } else {
-      for (Source& source : sources_) source.tried = &source == serving_;
+    const bool keep_archiver = late.peer->archiver() && !sources_.stuck_long();
+    if (!keep_archiver) peers().read_delays().failed(late.peer->address());
+    Source* const other = candidate();
+    if (other == nullptr || (keep_archiver && other->peer->archiver())) {
+      if (sources_.stuck_long()) sources_.forgive();
+      return begin_wait(false);
     }
+    const bool silent = late.peer->received_bytes() == turn_.bytes_before_wait;
+    // Where silence may only mean a busy disk or network, a ping tells.
+    if (silent && (turn_.pinged || !(turn_.announced || turned_away_))) {
+      turned_away_ = true;
+      return serve_from(*other);
+    }
+    if (!silent && sources_.better(*other, late) && !std::exchange(turn_.stopping, true)) {
+      late.peer->send(Stop{id(), turn_.number});
+    }
+    begin_wait(true);
   }
 
   /// Whom to ask next. It turns to the archivers if no log node is left.
   Source* candidate() {
     const auto fit = [this](const Source& source) {
       if (source.tried) return false;
-      return source.peer->archiver() ? behind() : !behind() || source.end > next();
+      return source.peer->archiver() ? behind() : !behind() || source.has() > next();
     };
     if (behind() && sources_.best(fit) == nullptr) sources_.add_archivers();
     return sources_.best(fit);
+  }
+
+  void find_server() {
+    if (Source* const best = serving_ == nullptr ? candidate() : nullptr) serve_from(*best);
+    const auto watches = [this](const Source& source) {
+      return &source != serving_ && !source.peer->archiver() && source.peer->connected();
+    };
+    const auto unasked = [&](const Source& source) { return watches(source) && !source.copies; };
+    if (std::exchange(assigned_, true) && std::ranges::none_of(sources_, unasked)) return;
+    const Source* const second = in_background() ? nullptr : sources_.best(watches);
+    for (Source& source : sources_) {
+      const bool copies = &source == second;
+      if (!watches(source) || std::exchange(source.copies, copies) == copies) continue;
+      Subscribe request = subscription();
+      request.copies = copies;
+      source.peer->send(request);
+    }
   }
 
   void serve_from(Source& source) {
@@ -269,39 +296,24 @@ class SwitchingReader final : public Reader, Peers::Listener {
       serving_->peer->send(Unsubscribe{id()});
     }
     serving_ = &source;
-    stopping_ = false;
-    source.notice_delay_ms.reset();
-    credits_owed_ = 0;
-    deadline_.cancel();
-    Subscribe request = subscription(0);
-    request.turn = ++turn_;
+    source.copies.reset();
+    assigned_ = false;
+    turn_ = {.number = turn_.number + 1};
+    begin_wait(false);
+    Subscribe request = subscription();
+    request.turn = turn_.number;
     request.from = next();
-    request.slice = options_.slice;
     if (!next_) request.seek = std::get<Pulse>(options_.from);
     source.peer->send(request);
   }
 
-  /// While in trouble, it wants to hear promptly from all.
-  void ask_for_notices() {
-    const auto watches = [this](const Source& source) {
-      return &source != serving_ && !source.peer->archiver();
-    };
-    const bool troubled = serving_ == nullptr || strikes_ > 0;
-    const Source* const second = sources_.best(watches);
-    for (Source& source : sources_) {
-      if (!watches(source)) continue;
-      const uint16_t delay_ms = troubled || &source == second ? kPromptNoticeMs : kSeldomNoticeMs;
-      if (std::exchange(source.notice_delay_ms, delay_ms) == delay_ms) continue;
-      source.peer->send(subscription(delay_ms));
-    }
-  }
-
-  Subscribe subscription(uint16_t delay_ms) const {
+  Subscribe subscription() const {
     return {.id = id(),
             .stream = options_.stream,
             .lazy = options_.lazy,
+            .slice = options_.slice,
             .verbatim = kVerbatim,
-            .delay_ms = static_cast<uint16_t>((in_background() ? kArchiverDelayMs : 0) + delay_ms)};
+            .background = in_background()};
   }
 
   ReadOptions options_;
@@ -310,43 +322,40 @@ class SwitchingReader final : public Reader, Peers::Listener {
   std::shared_ptr<void> life_ = std::make_shared<bool>();
   Sources sources_;
   Source* serving_ = nullptr;
-  uint64_t turn_ = 0;
-  /// The serving node has been asked to end its turn.
-  bool stopping_ = false;
-  /// It has left a node without asking, and has not caught up since.
-  bool deserted_ = false;
-  /// The offset after the last one received. Nothing, until a node has found the first.
+  Turn turn_;
+  /// Whether the serving node, and the one that sends copies, have been chosen since the last tick.
+  bool ranked_ = false;
+  /// A node that is not even this far, where the reader was at that tick, is not gone back to.
+  Offset ranked_at_;
+  bool assigned_ = false;
+  /// The offset after the last one taken. Nothing, until a node has found the first.
   std::optional<Offset> next_;
   Offset committed_;
-  /// Bounded by the credit that the serving node has.
+  /// These two are bounded by the credit that the serving node has.
+  Offers<Item> offers_;
   std::deque<Item> buffer_;
-  uint32_t credits_owed_ = 0;
   bool paused_ = false;
   bool gone_reported_ = false;
   Pending resume_;
 
-  Patience patience_{in_background() ? kLeastArchiverPatience : kLeastPatience, kMostPatience};
-  int strikes_ = 0;
+  Patience patience_{in_background() ? kRetryPause : kLeastWait, kLongestWait};
+  std::optional<Hedge> hedge_;
   Offset awaited_;
   uint64_t lag_before_wait_ = 0;
-  uint64_t bytes_before_wait_ = 0;
-  /// For the serving node, and for the first that was asked.
-  Instant waiting_since_;
-  Instant first_waiting_since_;
-  Pending deadline_;
+  /// It has left a node without asking, and has not caught up since.
+  bool turned_away_ = false;
 };
 
 }  // namespace
 
 std::unique_ptr<Reader> make_reader(Peers& peers, ReadOptions options,
                                     std::function<void(Delivery)> on_entry) {
-  return std::make_unique<SwitchingReader<Delivery>>(peers, std::move(options),
-                                                     std::move(on_entry));
+  return std::make_unique<QuorumReader<Delivery>>(peers, std::move(options), std::move(on_entry));
 }
 
 std::unique_ptr<Reader> make_verbatim_reader(Peers& peers, ReadOptions options,
                                              std::function<void(Entry)> on_entry) {
-  return std::make_unique<SwitchingReader<Entry>>(peers, std::move(options), std::move(on_entry));
+  return std::make_unique<QuorumReader<Entry>>(peers, std::move(options), std::move(on_entry));
 }
 
 }  // namespace halvard::log

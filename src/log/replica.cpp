@@ -12,6 +12,26 @@ std::optional<store::SegmentId> Replica::segment_at(Offset offset) const {
   return store::SegmentId{view.chain.stream, segment->epoch};
 }
 
+Offset Replica::synced_end() const {
+  const bool current = member() && acknowledged_epoch == view.chain.open_epoch();
+  return current ? run_end(acknowledged, view.committed) : view.committed;
+}
+
+Offset Replica::woken_end() const {
+  const Epoch epoch = view.chain.open_epoch();
+  for (auto item = std::reverse_iterator(recent.lower_bound({epoch, synced_end()}));
+       item != recent.rend() && item->first >= std::pair(epoch, released); ++item) {
+    if (item->second.entry.wakes) return item->first.second + 1;
+  }
+  return released;
+}
+
+const Entry* Replica::find_recent(Offset offset) const {
+  const Segment* segment = view.chain.segment_at(offset);
+  const auto found = segment == nullptr ? recent.end() : recent.find({segment->epoch, offset});
+  return found == recent.end() ? nullptr : &found->second.entry;
+}
+
 bool Replica::unsynced(Epoch epoch, Offset offset) const {
   const auto found = recent.find({epoch, offset});
   return found != recent.end() && !found->second.synced;
@@ -21,19 +41,19 @@ void Replica::note_written(Epoch epoch, Offset offset, bool synced) {
   const auto found = recent.find({epoch, offset});
   if (found == recent.end()) return;
   found->second.synced = synced;
-  if (!synced || offset < released) recent.erase(found);
+  if (!synced || offset < std::min(released, view.committed)) recent.erase(found);
 }
 
-void Replica::release() {
+void Replica::release(Offset end) {
   for (auto item = recent.begin(); item != recent.end();) {
     const auto [epoch, offset] = item->first;
-    if (offset >= released) {
+    if (offset >= std::min(released, view.committed)) {
       item = recent.lower_bound({epoch + 1, Offset{}});
     } else {
       item = item->second.synced ? recent.erase(item) : std::next(item);
     }
   }
-  released = view.committed;
+  released = end;
 }
 
 void Replica::add_recent(store::OffsetRange range, Epoch epoch, size_t max_bytes,

@@ -18,24 +18,34 @@ struct Replica {
   };
 
   View view;
-  /// Lazy readers get the entries before this.
+  /// What this boot has acknowledged to the writer of `acknowledged_epoch`.
+  Ranges acknowledged;
+  Epoch acknowledged_epoch;
+  /// Lazy readers get the entries before this, which is never past `synced_end`.
   Offset released;
   /// Of all the bodies that have come, which tells a subscription how much has piled up.
   uint64_t received_bytes = 0;
-  /// Whether the writer sends to this node.
-  bool member = false;
-  /// The nodes that the chain names, and how often they or `member` have changed.
+  /// As in `Synced`.
+  uint64_t quorum = 0;
+  /// The nodes that the chain names, and how often they, `quorum` or the epoch have changed.
   std::vector<Address> nodes;
   uint64_t moves = 0;
   /// The entries on their way to disk, which may commit on the other two nodes first, and those
   /// from the last release on. Readers that keep up are served from here, without asking the store.
   std::map<std::pair<Epoch, Offset>, Recent> recent;
 
+  /// Whether the writer sends to this node.
+  bool member() const { return quorum != 0; }
+  /// The commit point, and on from there as far as this member has acknowledged without a gap.
+  Offset synced_end() const;
+  /// One past the last synced entry that wakes, or `released` if that is further.
+  Offset woken_end() const;
+  /// Null unless the stream's entry at `offset` is in `recent`.
+  const Entry* find_recent(Offset offset) const;
   bool unsynced(Epoch epoch, Offset offset) const;
   /// The store has finished with an entry, well or badly.
   void note_written(Epoch epoch, Offset offset, bool synced);
-  /// Lets lazy readers have all that is committed.
-  void release();
+  void release(Offset end);
   /// Where a store would keep the entry at `offset`. Nothing if it has left the chain.
   std::optional<store::SegmentId> segment_at(Offset offset) const;
   /// Extends `entries`, which begin at `range.begin`, by about `max_bytes` of recent ones.

@@ -14,9 +14,7 @@ namespace {
 /// How much of one stream a member may leave unanswered before it is sent no more.
 constexpr size_t kMaxInFlightBytes = size_t{16} << 20;
 constexpr uint32_t kStallTicks = 3;
-/// The longest that a commit point waits for an entry to travel with.
-constexpr uint16_t kMaxHeldMs = 25;
-/// With more than this uncommitted it always waits that long, so that readers get large batches.
+/// With more than this uncommitted, a commit point is always held, so that readers get large batches.
 constexpr size_t kBacklogEntries = 64;
 
 }  // namespace
@@ -47,27 +45,27 @@ Offset Replicator::append(Entry entry) {
   uncommitted_bytes_ += weight(entry);
   uncommitted_.push_back(std::move(entry));
   const Instant now = peers_.env().now();
-  brisk_ = appended_at_ && now - *appended_at_ < 1ms * kMaxHeldMs;
+  brisk_ = appended_at_ && now - *appended_at_ < kCommitHold;
   appended_at_ = now;
   if (uncommitted_.size() <= kBacklogEntries) {
-    announce(0);
+    announce(false);
   } else {
     for (Replica& replica : replicas_) send_to(replica);
   }
   return uncommitted_.back().offset;
 }
 
-void Replicator::announce(uint16_t held_ms) {
+void Replicator::announce(bool held) {
   announced_ = committed_;
   unannounced_bytes_ = 0;
   announcement_.cancel();
-  for (Replica& replica : replicas_) send_to(replica, held_ms);
+  for (Replica& replica : replicas_) send_to(replica, held);
 }
 
-void Replicator::send_to(Replica& replica, uint16_t held_ms) {
+void Replicator::send_to(Replica& replica, bool held) {
   if (!replica.reachable()) return;
   if (replica.commit_sent < announced_ && replica.in_flight_bytes < kMaxInFlightBytes) {
-    replica.peer->send(Commit{segment_, announced_, replica.commit_sent < woken_, held_ms});
+    replica.peer->send(Commit{segment_, announced_, woken_, held});
     replica.commit_sent = announced_;
   }
   replica.next_to_send = std::max(replica.next_to_send, committed_);
@@ -111,10 +109,10 @@ bool Replicator::on_stored(const Peer& peer, const Stored& stored) {
   }
   const bool due = !brisk_ || woken_ > announced_ || unannounced_bytes_ >= kMaxPiledBytes;
   if (due && uncommitted_.size() <= kBacklogEntries) {
-    announce(0);
+    announce(false);
   } else {
     if (announced_ < committed_ && !announcement_.waiting()) {
-      announcement_ = peers_.env().after(1ms * kMaxHeldMs, [this] { announce(kMaxHeldMs); });
+      announcement_ = peers_.env().after(kCommitHold, [this] { announce(true); });
     }
     for (Replica& replica : replicas_) send_to(replica);
   }

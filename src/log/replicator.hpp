@@ -26,6 +26,7 @@ class Replicator {
   void tick();
 
   Offset committed() const { return committed_; }
+  Offset next() const { return committed_ + uncommitted_.size(); }
   size_t uncommitted_bytes() const { return uncommitted_bytes_; }
   bool has_room() const;
   /// Why nothing has committed lately. Empty if something has, or if nothing waits.
@@ -46,8 +47,8 @@ class Replicator {
     bool reachable() const { return peer->connected() && peer->status().boot == member.boot; }
   };
 
-  void send_to(Replica& replica, uint16_t held_ms = 0);
-  void announce(uint16_t held_ms);
+  void send_to(Replica& replica, bool held = false);
+  void announce(bool held);
   bool stalled() const;
 
   Peers& peers_;

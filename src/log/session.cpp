@@ -4,6 +4,7 @@
 
 #include "log/archive_port.hpp"
 #include "log/slicing.hpp"
+#include "log/timing.hpp"
 
 namespace halvard::log {
 namespace {
@@ -24,12 +25,9 @@ constexpr size_t kMaxQueuedBytes = size_t{1} << 20;
 /// that went from node to node instead would add to the load that made them wait.
 constexpr size_t kHugeBatchBytes = size_t{5} << 20;
 constexpr uint64_t kRecentEntries = 120;
-
-/// Lengthens `delay` by up to a quarter, so that the subscriptions that share it fall due together.
-Duration rounded_up(Duration delay, Instant now) {
-  const Duration step = delay / 4;
-  return delay + step - now.time_since_epoch() % step;
-}
+/// Entries are sent twice only if they come to no more than this, in all and in their bodies.
+constexpr size_t kMaxCopiedBytes = size_t{64} << 10;
+constexpr size_t kMaxCopiedBodyBytes = size_t{2} << 10;
 
 void keep_before(Offset end, std::vector<Entry>& entries) {
   std::erase_if(entries, [&](const Entry& entry) { return entry.offset >= end; });
@@ -111,34 +109,28 @@ bool Session::subscribe(Subscribe request) {
   subscription.due = ready_end(subscription);
   notify(subscription);
   // What was committed when it began is never held back.
-  if (subscription.request.turn != 0) subscription.due = replica.view.committed;
+  if (subscription.request.turn != 0) {
+    subscription.due = std::max(subscription.due, replica.view.committed);
+  }
   pump(subscription);
   return true;
 }
 
-Offset Session::ready_end(const Subscription& subscription) const {
+Offset Session::ready_end(const Subscription& subscription) {
   const Subscribe& request = subscription.request;
   const Replica& replica = *subscription.replica;
   const bool piled = request.turn != 0 && !request.slice.shares.empty() &&
                      replica.received_bytes - subscription.due_at_bytes >= kMaxPiledBytes;
-  return request.lazy && !piled ? replica.released : replica.view.committed;
+  const Offset ready = request.lazy ? replica.released : replica.synced_end();
+  const Offset end = piled ? std::max(ready, replica.view.committed) : ready;
+  return request.background ? std::min(end, replica.view.committed) : end;
 }
 
 void Session::review(Subscription& subscription) {
   const Offset ready = ready_end(subscription);
-  if (ready > subscription.due && !subscription.delay.waiting()) {
-    subscription.due_at_bytes = subscription.replica->received_bytes;
-    if (subscription.request.delay_ms == 0) {
-      subscription.due = ready;
-    } else {
-      subscription.delay = library_.env().after(
-          rounded_up(1ms * subscription.request.delay_ms, library_.env().now()),
-          [this, &subscription, ready] {
-            subscription.due = std::max(subscription.due, ready);
-            review(subscription);
-          });
-    }
-  }
+  if (ready > subscription.due) subscription.due_at_bytes = subscription.replica->received_bytes;
+  // A takeover or a new quorum may take back what was only synced.
+  subscription.due = std::max(ready, std::min(subscription.due, subscription.replica->synced_end()));
   pump(subscription);
 }
 
@@ -152,8 +144,18 @@ void Session::pump(Subscription& subscription) {
     if (!waits && !has_room(subscription)) break;
     if (waits || !serve_next(subscription)) send_missing(subscription);
   }
-  const bool advanced = request.turn == 0 && subscription.due > subscription.noticed_end;
-  if (advanced || subscription.noticed_moves != subscription.replica->moves) notify(subscription);
+  if (subscription.noticed_moves != subscription.replica->moves) {
+    send_copies(subscription, subscription.noticed_end);
+    notify(subscription);
+  } else if (request.turn == 0 && !request.background &&
+             subscription.due > subscription.noticed_due) {
+    if (!send_copies(subscription, subscription.noticed_due)) notify(subscription);
+  } else if (std::min(subscription.due, subscription.replica->view.committed) >
+                 subscription.noticed_end &&
+             !subscription.late_notice.waiting()) {
+    subscription.late_notice =
+        library_.env().after(kRetryPause, [this, &subscription] { notify(subscription); });
+  }
 }
 
 bool Session::has_room(Subscription& subscription) {
@@ -180,13 +182,13 @@ bool Session::serve_next(Subscription& subscription) {
     if (!start) return false;
     request.from = *start;
     request.seek.reset();
-    subscription.due = replica.view.committed;
+    subscription.due = std::max(subscription.due, replica.view.committed);
   }
   const Chain& chain = replica.view.chain;
   const Segment* segment = chain.segment_at(request.from);
   if (segment == nullptr) return false;
   const Epoch epoch = segment->epoch;
-  const store::OffsetRange range{request.from, std::min(chain.end_of(*segment), subscription.due)};
+  store::OffsetRange range{request.from, std::min(chain.end_of(*segment), subscription.due)};
 
   const bool whole = request.verbatim || request.slice.whole;
   const size_t max_bytes = whole ? kWholeReadBytes : kSlicedReadBytes;
@@ -196,8 +198,10 @@ bool Session::serve_next(Subscription& subscription) {
     send_batch(subscription, std::move(entries));
     return true;
   }
-  if (replica.view.committed - range.begin > kRecentEntries)
-    announce(subscription, kSlicedReadBytes);
+  // A takeover may end the segment during the read, but not before its commit point.
+  range.end = std::min(range.end, replica.view.committed);
+  if (range.begin >= range.end) return false;
+  if (replica.view.committed - range.begin > kRecentEntries) notify(subscription, kSlicedReadBytes);
   const auto read = request.verbatim ? &store::Store::read_to_archive : &store::Store::read;
   subscription.read = (library_.store().*read)(
       {chain.stream, epoch}, range.begin, max_bytes,
@@ -219,7 +223,7 @@ bool Session::serve_next(Subscription& subscription) {
 void Session::send_batch(Subscription& subscription, std::vector<Entry> entries) {
   Subscribe& request = subscription.request;
   request.from = entries.back().offset + 1;
-  Batch batch{.id = request.id, .turn = request.turn, .end = subscription.due};
+  Batch batch{.id = request.id, .turn = request.turn};
   size_t bytes = 0;
   for (Entry& entry : entries) {
     bytes += request.verbatim ? weight(batch.entries.emplace_back(std::move(entry)))
@@ -232,8 +236,29 @@ void Session::send_batch(Subscription& subscription, std::vector<Entry> entries)
     ++subscription.credits_awaited;
     batch.wants_credit = true;
   }
-  if (bytes >= kHugeBatchBytes) announce(subscription, bytes);
-  link_->send(batch);
+  if (bytes >= kHugeBatchBytes) notify(subscription, bytes);
+  send_with_progress(subscription, std::move(batch));
+}
+
+bool Session::send_copies(Subscription& subscription, Offset from) {
+  const Subscribe& request = subscription.request;
+  if (!request.copies || from >= subscription.due || link_->backlog_bytes() >= kMaxCopiedBytes) {
+    return false;
+  }
+  Batch batch{.id = request.id};
+  size_t bytes = 0;
+  size_t body_bytes = 0;
+  for (; from < subscription.due; ++from) {
+    const Entry* const entry = subscription.replica->find_recent(from);
+    if (entry == nullptr) return false;
+    const Delivery& delivery = batch.deliveries.emplace_back(cut(*entry, request.slice));
+    bytes += weight(delivery);
+    for (const Bytes& part : delivery.parts) body_bytes += part.size();
+    if (bytes > kMaxCopiedBytes || body_bytes > kMaxCopiedBodyBytes) return false;
+  }
+  library_.bytes_served += bytes;
+  send_with_progress(subscription, std::move(batch));
+  return true;
 }
 
 void Session::send_missing(Subscription& subscription, std::optional<Lack> known) {
@@ -246,19 +271,24 @@ void Session::send_missing(Subscription& subscription, std::optional<Lack> known
   subscription.due = ready_end(subscription);
 }
 
-void Session::announce(const Subscription& subscription, size_t bytes) {
-  link_->send(
-      Notice{subscription.request.id, subscription.due, subscription.replica->member, bytes});
-}
-
-void Session::notify(Subscription& subscription) {
+void Session::notify(Subscription& subscription, size_t coming_bytes) {
   const Replica& replica = *subscription.replica;
-  subscription.noticed_end = subscription.due;
-  Notice notice{subscription.request.id, subscription.noticed_end, replica.member};
+  Notice notice{
+      .id = subscription.request.id, .member = replica.member(), .coming_bytes = coming_bytes};
   if (std::exchange(subscription.noticed_moves, replica.moves) != replica.moves) {
     notice.nodes = replica.nodes;
   }
-  link_->send(notice);
+  send_with_progress(subscription, std::move(notice));
+}
+
+template <class T>
+void Session::send_with_progress(Subscription& subscription, T message) {
+  const Replica& replica = *subscription.replica;
+  subscription.late_notice.cancel();
+  subscription.noticed_due = subscription.due;
+  subscription.noticed_end = message.end = std::min(subscription.due, replica.view.committed);
+  message.synced = {replica.view.chain.open_epoch(), replica.quorum, subscription.due};
+  link_->send(message);
 }
 
 bool Session::fetch(const Fetch& request) {

@@ -59,8 +59,10 @@ class Session {
     Offset due;
     /// The replica's `received_bytes` when `due` last moved.
     uint64_t due_at_bytes = 0;
-    Pending delay;
-    /// What the last notice told of: its `end`, and the replica's `moves`.
+    /// For a commit point that no other message has carried.
+    Pending late_notice;
+    /// What it was last told: `due`, the commit point within that, and the replica's `moves`.
+    Offset noticed_due;
     Offset noticed_end;
     std::optional<uint64_t> noticed_moves;
     size_t bytes_since_credit = 0;
@@ -72,7 +74,7 @@ class Session {
   /// Null unless that turn is the present one.
   Subscription* serving(uint64_t id, uint64_t turn);
   bool subscribe(Subscribe request);
-  Offset ready_end(const Subscription& subscription) const;
+  static Offset ready_end(const Subscription& subscription);
   void review(Subscription& subscription);
   void pump(Subscription& subscription);
   /// If the link has none, the subscription waits its turn.
@@ -81,8 +83,12 @@ class Session {
   bool serve_next(Subscription& subscription);
   void send_batch(Subscription& subscription, std::vector<Entry> entries);
   void send_missing(Subscription& subscription, std::optional<Lack> known = {});
-  void announce(const Subscription& subscription, size_t bytes);
-  void notify(Subscription& subscription);
+  /// Sends the due entries from `from` on, if they are small and at hand. Returns whether it did.
+  bool send_copies(Subscription& subscription, Offset from);
+  void notify(Subscription& subscription, size_t coming_bytes = 0);
+  /// Fills in how far the stream has come, in a `Notice` or a `Batch`.
+  template <class T>
+  void send_with_progress(Subscription& subscription, T message);
   bool fetch(const Fetch& request);
 
   Library& library_;

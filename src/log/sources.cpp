@@ -9,14 +9,12 @@
 namespace halvard::log {
 namespace {
 
-/// How long a node that was late, or lacked an entry, is passed over.
-constexpr Duration kShunFor = 3s;
-constexpr size_t kTicksUntilStuck = 2;
+constexpr int64_t kTicksUntilStuck = kSilenceLimit / 3 / kTick;
 /// Long enough for a busy node to finish a handshake and answer.
-constexpr size_t kTicksPerScout = 4;
+constexpr size_t kTicksPerScout = 2 * kTicksUntilStuck;
 /// Until then only the stream's own archivers are asked, since a handshake with each of many costs
 /// more than the entries do.
-constexpr size_t kTicksUntilAllArchivers = 10;
+constexpr int64_t kTicksUntilAllArchivers = kLongestWait / 2 / kTick;
 
 }  // namespace
 
@@ -82,31 +80,54 @@ void Sources::learn(Source& from, std::vector<Address> named) {
   }
 }
 
-bool Sources::better(const Source& one, const Source& other) const {
-  const auto lately = [&](std::optional<Instant> at) {
-    return at && peers_.env().now() < *at + kShunFor;
-  };
+std::set<Address> Sources::slow() const {
+  std::vector<Address> addresses;
+  for (const Source& source : sources_) addresses.push_back(source.peer->address());
+  return peers_.read_delays().slow(addresses);
+}
+
+bool Sources::better(const Source& one, const Source& other, const std::set<Address>& slow) {
   const auto order = [&](const Source& source) {
-    return std::tuple(source.peer->archiver(), lately(source.peer->late_at), !source.peer->alive(),
-                      !source.member, lately(source.lacked_at), source.rank);
+    return std::tuple(source.peer->archiver(), slow.contains(source.peer->address()),
+                      !source.peer->alive(), !source.member, source.rank);
   };
   return order(one) < order(other);
 }
 
+bool Sources::better(const Source& one, const Source& other) const {
+  return better(one, other, slow());
+}
+
 Source* Sources::best(const std::function<bool(const Source&)>& fit) {
+  const std::set<Address> late = slow();
   Source* best = nullptr;
   for (Source& source : sources_) {
     if (!source.peer->connected() || !fit(source)) continue;
-    if (best == nullptr || better(source, *best)) best = &source;
+    if (best == nullptr || better(source, *best, late)) best = &source;
   }
   return best;
+}
+
+Offset Sources::committed_in(Epoch epoch) const {
+  Offset end;
+  for (const Source& one : sources_) {
+    if (one.synced.epoch != epoch || one.peer->archiver()) continue;
+    end = std::max(end, one.end);
+    for (const Source& other : sources_) {
+      const bool same_quorum = one.synced.quorum != 0 && other.synced.epoch == epoch &&
+                               other.synced.quorum == one.synced.quorum;
+      if (&other == &one || !same_quorum) continue;
+      end = std::max(end, std::min(one.synced.end, other.synced.end));
+    }
+  }
+  return end;
 }
 
 // One source is asked at a time, so an archiver that answers after a log node was also asked after.
 // The order matters: an archive may still get an entry while the log has it.
 void Sources::note_missing(Source& source, Lack lack) {
   source.tried = true;
-  source.lacked_at = peers_.env().now();
+  if (lack == Lack::kForNow) peers_.read_delays().failed(source.peer->address());
   if (std::ranges::count(keepers_, source.peer) > 0 && (lack == Lack::kForGood || trimmed_)) {
     lacking_.insert(source.peer);
   }

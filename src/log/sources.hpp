@@ -8,6 +8,7 @@
 #include <vector>
 
 #include "log/peers.hpp"
+#include "log/timing.hpp"
 
 namespace halvard::log {
 
@@ -20,14 +21,19 @@ struct Source {
   /// From its notices.
   bool member = false;
   Offset end;
+  Synced synced;
   std::vector<Address> named;
-  /// What it was last asked for, if that was notices.
-  std::optional<uint16_t> notice_delay_ms;
+  /// Whether it was last asked for copies or for notices. Nothing if for neither.
+  std::optional<bool> copies;
   /// It has failed to bring the next entry.
   bool tried = false;
-  std::optional<Instant> lacked_at;
   /// What an archiver has said of the next entry, since the log was known to have trimmed it.
   Lack lack = Lack::kForNow;
+
+  /// How far it could serve.
+  Offset has() const { return std::max(end, synced.end); }
+  /// Its link has changed.
+  void forget() { *this = {peer, link, rank, member, {}, {}, std::move(named)}; }
 };
 
 /// The few processes that one reader keeps in touch with: the three log nodes that its stream
@@ -50,6 +56,10 @@ class Sources {
   /// Whether the log has trimmed the next entry, and an archiver has since said that it was
   /// deleted, or all that they lack it and one that it has gone on without it.
   bool gone() const;
+  /// How far the entries that the writer of `epoch` wrote are known to be committed.
+  Offset committed_in(Epoch epoch) const;
+  /// Whether committed entries have not come for the longest wait.
+  bool stuck_long() const { return kTick * stuck_ticks_ > kLongestWait; }
 
   void learn(Source& from, std::vector<Address> named);
   void add_archivers();
@@ -64,6 +74,8 @@ class Sources {
   void follow_roster();
   size_t rank_of(const Peer& peer) const;
   void add(Peer& peer);
+  std::set<Address> slow() const;
+  static bool better(const Source& one, const Source& other, const std::set<Address>& slow);
   bool other_archiver(const Peer& peer) const;
   bool named(const Peer& peer) const;
 
@@ -79,7 +91,7 @@ class Sources {
   bool trimmed_ = false;
   std::set<const Peer*> lacking_;
   /// Ticks for which committed entries have not come, and ticks spent scouting.
-  size_t stuck_ticks_ = 0;
+  int64_t stuck_ticks_ = 0;
   size_t scouting_ticks_ = 0;
 };
 

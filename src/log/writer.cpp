@@ -14,16 +14,16 @@
 namespace halvard::log {
 namespace {
 
-constexpr Duration kTick = 100ms;
-constexpr uint64_t kTicksPerSignOfLife = 5;
+constexpr uint64_t kTicksPerSignOfLife = kTick / kLazyHold;
 
 /// A writer's life: a takeover, the swap that seals the old segment and opens its own, and then
 /// appends, until it is fenced.
 ///
 /// It changes log nodes without ever waiting for etcd. One swap lists the new quorum beside the
 /// old, which goes on committing meanwhile. Once that swap is known to have won, only the new one
-/// commits. A second swap records where that began, and drops the old. A recovery at any moment
-/// finds every quorum that may have committed.
+/// commits. A second swap records where that began, and drops the old, once all that was sent to it
+/// has committed: until then two of its members may tell a reader that they have synced an entry. A
+/// recovery at any moment finds every quorum that may have committed.
 class ChainWriter final : public Writer, Peers::Listener {
  public:
   ChainWriter(Peers& peers, const std::string& stream, WriterEvents events)
@@ -35,7 +35,7 @@ class ChainWriter final : public Writer, Peers::Listener {
       recovered_ = std::move(result);
       recovered_ ? review() : give_up();
     });
-    tick_ = env().after(kTick, [this] { tick(); });
+    tick_ = env().after(kLazyHold, [this] { tick(); });
   }
 
   Offset append(Entry entry) override {
@@ -71,6 +71,12 @@ class ChainWriter final : public Writer, Peers::Listener {
   }
 
  private:
+  /// A quorum that is no longer used, and one past the last entry that it may have been sent.
+  struct Former {
+    Quorum quorum;
+    Offset sent;
+  };
+
   const Chain& chain() const { return editor_.chain(); }
   std::vector<Address> preferred() const { return peers().preferred(chain().stream); }
   View view() const { return {chain(), replicator_->committed()}; }
@@ -83,10 +89,10 @@ class ChainWriter final : public Writer, Peers::Listener {
       editor_.learn(described->view);
       if (chain().owner != id()) give_up();
     } else if (const auto* stored = std::get_if<Stored>(&reply); stored && replicator_) {
-      if (replicator_->on_stored(peer, *stored) && events_.on_committed) {
-        // The callback may destroy this writer, so it runs from a copy.
-        std::function(events_.on_committed)(replicator_->committed());
-      }
+      if (!replicator_->on_stored(peer, *stored)) return;
+      if (!former_.empty()) review();
+      // The callback may destroy this writer, so it runs from a copy.
+      if (events_.on_committed) std::function(events_.on_committed)(replicator_->committed());
     }
   }
 
@@ -104,7 +110,7 @@ class ChainWriter final : public Writer, Peers::Listener {
   }
 
   void tick() {
-    tick_ = env().after(kTick, [this] { tick(); });
+    tick_ = env().after(kLazyHold, [this] { tick(); });
     if (++ticks_ % kTicksPerSignOfLife == 0) peers().pin(peers().followers(chain()));
     if (replicator_) replicator_->tick();
     // The log nodes take over a stream that is unfinished and whose owner is silent.
@@ -118,15 +124,26 @@ class ChainWriter final : public Writer, Peers::Listener {
   /// Starts a swap, if the chain does not list just the quorum that is wanted.
   void review() {
     if (editor_.busy()) return;
+    std::erase_if(former_, [this](const Former& former) {
+      return former.sent <= replicator_->committed() || former.quorum == replicator_->quorum();
+    });
     const Quorum best = best_quorum(peers(), preferred());
     if (!replicator_ && best.empty()) return;
-    if (replicator_ && chain().quorums.size() == 1 &&
+    if (replicator_ && chain().quorums == needed() &&
         (best.empty() || best == replicator_->quorum())) {
       return;
     }
     wanted_ = best.empty() ? replicator_->quorum() : best;
     editor_.edit([this](Chain& chain) { return replicator_ ? move(chain) : seal(chain); },
                  [this](bool changed) { on_swapped(changed); });
+  }
+
+  std::vector<Quorum> needed() const {
+    std::vector<Quorum> quorums;
+    quorums.reserve(former_.size() + 1);
+    for (const Former& former : former_) quorums.push_back(former.quorum);
+    quorums.push_back(replicator_->quorum());
+    return quorums;
   }
 
   bool seal(Chain& chain) const {
@@ -143,7 +160,7 @@ class ChainWriter final : public Writer, Peers::Listener {
     chain.extend(
         {chain.claimed, active_since_, nodes_for(active, chain.segments.back().nodes), id()});
     chain.settled = std::max(chain.settled, replicator_->committed());
-    chain.quorums = {active};
+    chain.quorums = needed();
     if (wanted_ != active) chain.quorums.push_back(wanted_);
     return true;
   }
@@ -161,6 +178,7 @@ class ChainWriter final : public Writer, Peers::Listener {
     peers().broadcast(chain(), Learn{view(), id()});
     if (wanted_ != replicator_->quorum()) {
       active_since_ = replicator_->committed();
+      if (!opening) former_.push_back({replicator_->quorum(), replicator_->next()});
       replicator_->use(wanted_);
       spdlog::debug("stream {} continues at entry {} on {} log nodes", chain().stream,
                     active_since_, wanted_.size());
@@ -185,6 +203,7 @@ class ChainWriter final : public Writer, Peers::Listener {
   std::optional<Replicator> replicator_;
   /// The quorum that the swap under way puts forward.
   Quorum wanted_;
+  std::vector<Former> former_;
   Offset active_since_;
   bool fenced_ = false;
   uint64_t ticks_ = 0;
