@@ -57,8 +57,6 @@ class QuorumReader final : public Reader, Peers::Listener {
     uint64_t number = 0;
     /// One past the last entry that it has sent.
     Offset sent;
-    /// The ends of the batches for which it awaits credit.
-    std::deque<Offset> credits_owed;
     /// It has announced a batch that will take a while.
     bool announced = false;
     bool stopping = false;
@@ -141,8 +139,12 @@ class QuorumReader final : public Reader, Peers::Listener {
   void on_batch(Source& source, Batch batch) {
     note_progress_of(source, batch.end, batch.synced);
     std::vector<Item>& items = items_of(batch);
-    if (items.empty() || (!next_ && batch.turn == 0)) return;
+    if (items.empty()) return;
     const bool current = &source == serving_ && batch.turn == turn_.number;
+    if (batch.wants_credit && (current || (batch.turn == 0 && &source != serving_))) {
+      source.credits_owed.push_back(items.back().offset + 1);
+    }
+    if (!next_ && batch.turn == 0) return;
     const Offset first = items.front().offset;
     if (!next_) {
       next_ = first;
@@ -152,7 +154,6 @@ class QuorumReader final : public Reader, Peers::Listener {
     if (current) {
       turn_.sent = items.back().offset + 1;
       turn_.announced = false;
-      if (batch.wants_credit) turn_.credits_owed.push_back(turn_.sent);
     } else if (!buffer_.empty() || first > next() + kMaxEntriesAhead) {
       return;
     }
@@ -206,9 +207,11 @@ class QuorumReader final : public Reader, Peers::Listener {
       (*on_entry)(std::move(item));
       if (alive.expired()) return;
     }
-    auto& owed = turn_.credits_owed;
-    for (; buffer_.empty() && !owed.empty() && owed.front() <= next(); owed.pop_front()) {
-      if (serving_ != nullptr) serving_->peer->send(Credit{id(), turn_.number});
+    for (Source& source : sources_) {
+      auto& owed = source.credits_owed;
+      for (; buffer_.empty() && !owed.empty() && owed.front() <= next(); owed.pop_front()) {
+        source.peer->send(Credit{id(), &source == serving_ ? turn_.number : 0});
+      }
     }
     supervise();
   }
@@ -287,6 +290,7 @@ class QuorumReader final : public Reader, Peers::Listener {
       if (!watches(source) || std::exchange(source.copies, copies) == copies) continue;
       Subscribe request = subscription();
       request.copies = copies;
+      source.credits_owed.clear();
       source.peer->send(request);
     }
   }
@@ -297,6 +301,7 @@ class QuorumReader final : public Reader, Peers::Listener {
     }
     serving_ = &source;
     source.copies.reset();
+    source.credits_owed.clear();
     assigned_ = false;
     turn_ = {.number = turn_.number + 1};
     begin_wait(false);

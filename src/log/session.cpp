@@ -28,6 +28,7 @@ constexpr uint64_t kRecentEntries = 120;
 /// Entries are sent twice only if they come to no more than this, in all and in their bodies.
 constexpr size_t kMaxCopiedBytes = size_t{64} << 10;
 constexpr size_t kMaxCopiedBodyBytes = size_t{2} << 10;
+constexpr uint32_t kFreeCopies = 15;
 
 void keep_before(Offset end, std::vector<Entry>& entries) {
   std::erase_if(entries, [&](const Entry& entry) { return entry.offset >= end; });
@@ -242,7 +243,10 @@ void Session::send_batch(Subscription& subscription, std::vector<Entry> entries)
 
 bool Session::send_copies(Subscription& subscription, Offset from) {
   const Subscribe& request = subscription.request;
-  if (!request.copies || from >= subscription.due || link_->backlog_bytes() >= kMaxCopiedBytes) {
+  if (!request.copies || from >= subscription.due) return false;
+  // A reader that is late with its credit is behind, or its network is full.
+  if (subscription.credits_awaited > 0) {
+    subscription.free_copies = 0;
     return false;
   }
   Batch batch{.id = request.id};
@@ -257,6 +261,9 @@ bool Session::send_copies(Subscription& subscription, Offset from) {
     if (bytes > kMaxCopiedBytes || body_bytes > kMaxCopiedBodyBytes) return false;
   }
   library_.bytes_served += bytes;
+  batch.wants_credit = subscription.free_copies == 0;
+  subscription.credits_awaited = batch.wants_credit ? 1 : 0;
+  subscription.free_copies = batch.wants_credit ? kFreeCopies : subscription.free_copies - 1;
   send_with_progress(subscription, std::move(batch));
   return true;
 }

@@ -67,6 +67,8 @@ class Session {
     std::optional<uint64_t> noticed_moves;
     size_t bytes_since_credit = 0;
     uint32_t credits_awaited = 0;
+    /// Batches of copies that may go before the next one asks for credit.
+    uint32_t free_copies = 0;
     Pending read;
     std::shared_ptr<void> following;
   };

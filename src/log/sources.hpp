@@ -1,5 +1,6 @@
 #pragma once
 
+#include <deque>
 #include <functional>
 #include <list>
 #include <memory>
@@ -25,6 +26,8 @@ struct Source {
   std::vector<Address> named;
   /// Whether it was last asked for copies or for notices. Nothing if for neither.
   std::optional<bool> copies;
+  /// The ends of the batches for which it awaits credit.
+  std::deque<Offset> credits_owed;
   /// It has failed to bring the next entry.
   bool tried = false;
   /// What an archiver has said of the next entry, since the log was known to have trimmed it.
