@@ -139,7 +139,8 @@ Holdings Holder::fence(const Fence& request) {
           .view = stream.replica.view,
           .boot = boot_,
           .held = store_.held({request.view.chain.stream, epoch}),
-          .acknowledged = stream.replica.acknowledged_epoch == epoch ? stream.replica.acknowledged : Ranges{},
+          .acknowledged =
+              stream.replica.acknowledged_epoch == epoch ? stream.replica.acknowledged : Ranges{},
           .found = stream.found};
 }
 

@@ -87,6 +87,9 @@ class QuorumReader final : public Reader, Peers::Listener {
     const Lack lack = missing.offset == next_ ? missing.lack : Lack::kForNow;
     if (!turn_.stopping) sources_.note_missing(source, lack);
     serving_ = nullptr;
+    find_server();
+    // The next node gets a whole wait.
+    if (serving_ != nullptr) hedge_.reset();
     supervise();
     if (serving_ == nullptr && sources_.gone()) report_gone();
   }
@@ -113,8 +116,7 @@ class QuorumReader final : public Reader, Peers::Listener {
   void on_tick() override {
     if (serving_ == nullptr) sources_.forgive();
     sources_.review(serving_, behind() && buffer_.empty());
-    ranked_ = false;
-    ranked_at_ = next();
+    ranked_ = assigned_ = false;
     assigned_ = false;
     supervise();
   }
@@ -193,9 +195,10 @@ class QuorumReader final : public Reader, Peers::Listener {
   // Nothing is on its way now, so it can go back to its own node. Faults then leave no imbalance.
   void on_caught_up() {
     turned_away_ = false;
-    if (serving_ == nullptr || turn_.stopping || std::exchange(ranked_, true)) return;
-    Source* const best = sources_.best([this](const Source& one) { return !one.peer->archiver() && one.has() >= ranked_at_; });
-    if (best != nullptr && sources_.better(*best, *serving_)) serve_from(*best);
+    if (serving_ == nullptr || turn_.stopping || ranked_) return;
+    Source* const best = sources_.best([](const Source& /*source*/) { return true; });
+    ranked_ = best == serving_;
+    if (!ranked_ && best->has() >= next()) serve_from(*best);
   }
 
   void deliver() {
@@ -330,8 +333,6 @@ class QuorumReader final : public Reader, Peers::Listener {
   Turn turn_;
   /// Whether the serving node, and the one that sends copies, have been chosen since the last tick.
   bool ranked_ = false;
-  /// A node that is not even this far, where the reader was at that tick, is not gone back to.
-  Offset ranked_at_;
   bool assigned_ = false;
   /// The offset after the last one taken. Nothing, until a node has found the first.
   std::optional<Offset> next_;

@@ -14,7 +14,8 @@ namespace {
 /// How much of one stream a member may leave unanswered before it is sent no more.
 constexpr size_t kMaxInFlightBytes = size_t{16} << 20;
 constexpr uint32_t kStallTicks = 3;
-/// With more than this uncommitted, a commit point is always held, so that readers get large batches.
+/// With more than this uncommitted, a commit point is always held, so that readers get large
+/// batches.
 constexpr size_t kBacklogEntries = 64;
 
 }  // namespace

@@ -25,9 +25,9 @@ constexpr size_t kMaxQueuedBytes = size_t{1} << 20;
 /// that went from node to node instead would add to the load that made them wait.
 constexpr size_t kHugeBatchBytes = size_t{5} << 20;
 constexpr uint64_t kRecentEntries = 120;
-/// Entries are sent twice only if they come to no more than this, in all and in their bodies.
+/// Entries are sent twice only if the reader gets none of their bodies, and they come to no more.
 constexpr size_t kMaxCopiedBytes = size_t{64} << 10;
-constexpr size_t kMaxCopiedBodyBytes = size_t{2} << 10;
+/// So many batches of copies follow one whose credit came back in time.
 constexpr uint32_t kFreeCopies = 15;
 
 void keep_before(Offset end, std::vector<Entry>& entries) {
@@ -131,7 +131,8 @@ void Session::review(Subscription& subscription) {
   const Offset ready = ready_end(subscription);
   if (ready > subscription.due) subscription.due_at_bytes = subscription.replica->received_bytes;
   // A takeover or a new quorum may take back what was only synced.
-  subscription.due = std::max(ready, std::min(subscription.due, subscription.replica->synced_end()));
+  subscription.due =
+      std::max(ready, std::min(subscription.due, subscription.replica->synced_end()));
   pump(subscription);
 }
 
@@ -251,14 +252,13 @@ bool Session::send_copies(Subscription& subscription, Offset from) {
   }
   Batch batch{.id = request.id};
   size_t bytes = 0;
-  size_t body_bytes = 0;
   for (; from < subscription.due; ++from) {
     const Entry* const entry = subscription.replica->find_recent(from);
     if (entry == nullptr) return false;
     const Delivery& delivery = batch.deliveries.emplace_back(cut(*entry, request.slice));
     bytes += weight(delivery);
-    for (const Bytes& part : delivery.parts) body_bytes += part.size();
-    if (bytes > kMaxCopiedBytes || body_bytes > kMaxCopiedBodyBytes) return false;
+    if (bytes > kMaxCopiedBytes || !std::ranges::all_of(delivery.parts, &Bytes::empty))
+      return false;
   }
   library_.bytes_served += bytes;
   batch.wants_credit = subscription.free_copies == 0;
