@@ -117,7 +117,6 @@ class QuorumReader final : public Reader, Peers::Listener {
     if (serving_ == nullptr) sources_.forgive();
     sources_.review(serving_, behind() && buffer_.empty());
     ranked_ = assigned_ = false;
-    assigned_ = false;
     supervise();
   }
 
