@@ -2,17 +2,25 @@
 
 #include <algorithm>
 
+#include "log/timing.hpp"
+
 namespace halvard::log {
 namespace {
 
-constexpr Duration kLeastRetryDelay = 5ms;
-constexpr Duration kMostRetryDelay = 200ms;
 constexpr const char* kNoEtcd = "etcd does not answer";
 
 }  // namespace
 
 ChainEditor::ChainEditor(Env& env, const std::string& stream) : env_(env) {
   view_.chain.stream = stream;
+}
+
+void ChainEditor::read(std::function<void()> done) {
+  step_ = env_.meta().get(chain_key(chain().stream),
+                          [this, done = std::move(done)](const std::optional<MetaValue>& value) {
+                            if (value) take(*value);
+                            done();
+                          });
 }
 
 void ChainEditor::edit(Change change, std::function<void(bool)> done) {
@@ -47,18 +55,16 @@ void ChainEditor::attempt() {
                        [this, proposed](const SwapResult& result) { on_swap(result, proposed); });
 }
 
+bool ChainEditor::take(const MetaValue& value) {
+  const std::optional<View> view = value.revision == 0 ? View() : load_view(value.value);
+  if (view) learn(*view);
+  revision_ = view ? std::optional(value.revision) : std::nullopt;
+  return view.has_value();
+}
+
 void ChainEditor::on_value(const MetaValue& value) {
-  if (value.revision != 0) {
-    const std::optional<View> view = load_view(value.value);
-    if (!view) {
-      revision_.reset();
-      retry("its record in etcd is damaged, or comes from a newer version of Halvard");
-      return;
-    }
-    learn(*view);
-  }
-  revision_ = value.revision;
-  attempt();
+  if (take(value)) return attempt();
+  retry("its record in etcd is damaged, or comes from a newer version of Halvard");
 }
 
 void ChainEditor::on_swap(const SwapResult& result, Chain proposed) {
@@ -79,7 +85,7 @@ void ChainEditor::on_swap(const SwapResult& result, Chain proposed) {
 
 void ChainEditor::retry(std::string trouble) {
   trouble_ = std::move(trouble);
-  retry_delay_ = std::clamp(2 * retry_delay_, kLeastRetryDelay, kMostRetryDelay);
+  retry_delay_ = std::clamp(2 * retry_delay_, kLeastWait / 4, kRetryPause);
   step_ = env_.after(retry_delay_, [this] { attempt(); });
 }
 

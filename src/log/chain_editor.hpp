@@ -20,6 +20,8 @@ class ChainEditor {
 
   ChainEditor(Env& env, const std::string& stream);
 
+  /// Tries once to read the chain, so that the next edit can begin with its swap.
+  void read(std::function<void()> done);
   /// Replaces any edit under way, whose last try may still take effect, but not after this one.
   /// `done` learns whether the change was made, and may destroy the editor.
   void edit(Change change, std::function<void(bool)> done);
@@ -34,6 +36,8 @@ class ChainEditor {
 
  private:
   void attempt();
+  /// Returns false if the value is damaged.
+  bool take(const MetaValue& value);
   void on_value(const MetaValue& value);
   void on_swap(const SwapResult& result, Chain proposed);
   void retry(std::string trouble);

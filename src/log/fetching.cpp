@@ -8,7 +8,7 @@ namespace halvard::log {
 namespace {
 
 /// For a process whose link works, but whose disk may not.
-constexpr Duration kFetchPatience = 15s;
+constexpr Duration kFetchPatience = 2 * kLongestWait;
 
 /// Leaves the well-formed entries that follow each other within `range`.
 void cut_to(store::OffsetRange range, std::vector<Entry>& entries) {

@@ -135,13 +135,19 @@ Holdings Holder::fence(const Fence& request) {
   learn(request.view);
   const Stream& stream = open(request.view.chain.stream);
   const Epoch epoch = request.view.chain.open_epoch();
-  return {.id = request.id,
-          .view = stream.replica.view,
-          .boot = boot_,
-          .held = store_.held({request.view.chain.stream, epoch}),
-          .acknowledged =
-              stream.replica.acknowledged_epoch == epoch ? stream.replica.acknowledged : Ranges{},
-          .found = stream.found};
+  const Replica& replica = stream.replica;
+  Holdings holdings{
+      .id = request.id,
+      .view = replica.view,
+      .boot = boot_,
+      .held = store_.held({request.view.chain.stream, epoch}),
+      .acknowledged = replica.acknowledged_epoch == epoch ? replica.acknowledged : Ranges{},
+      .found = stream.found};
+  if (request.view.chain.recovering() && !holdings.held.empty()) {
+    const auto last = replica.recent.find({epoch, holdings.held.back().end - 1});
+    if (last != replica.recent.end()) holdings.last = without_body(last->second.entry);
+  }
+  return holdings;
 }
 
 void Holder::release(const std::string& name, Offset end) {
@@ -154,6 +160,11 @@ void Holder::release(const std::string& name, Offset end) {
 // that they were never committed.
 void Holder::trim() {
   save();
+  for (auto& [name, stream] : streams_) {
+    std::erase_if(stream.replica.recent, [&stream = stream](const auto& item) {
+      return item.second.synced && item.first.second < stream.replica.view.kept_from();
+    });
+  }
   for (const store::SegmentId& segment : store_.segments()) {
     if (pieces::is_stripe(segment.stream)) continue;
     const Offset kept_from = replica(segment.stream).view.kept_from();

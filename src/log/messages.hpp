@@ -116,7 +116,9 @@ struct Holdings {
   std::vector<store::OffsetRange> acknowledged;
   /// The stream's highest epoch on its disk when it started. The view that it saved may be older.
   Epoch found;
-  MSGPACK_DEFINE(id, view, boot, held, acknowledged, found)
+  /// During a takeover, its newest entry without the body, if that is at hand. It saves a `Fetch`.
+  std::optional<Entry> last;
+  MSGPACK_DEFINE(id, view, boot, held, acknowledged, found, last)
 };
 
 struct Fetch {

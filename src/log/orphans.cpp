@@ -7,7 +7,6 @@
 namespace halvard::log {
 namespace {
 
-constexpr Duration kOrphanTick = 500ms;
 /// A writer that is stuck says so every half second. Nodes wait unequally, so that one goes first.
 constexpr uint64_t kLeastTicksToWait = 2;
 /// A claim that has not been made by then is given up, lest it displace a writer that came since.
@@ -19,11 +18,11 @@ Orphans::Orphans(Peers& peers, Holder& holder)
     : Listener(peers, peers.env().random()), holder_(holder) {
   const Peer* self = peers.find(env().address());
   ticks_to_wait_ = kLeastTicksToWait + (self != nullptr ? self->index() % kCopies : 0);
-  tick_ = env().after(kOrphanTick, [this] { tick(); });
+  tick_ = env().after(kTick, [this] { tick(); });
 }
 
 void Orphans::tick() {
-  tick_ = env().after(kOrphanTick, [this] { tick(); });
+  tick_ = env().after(kTick, [this] { tick(); });
   for (const auto& [name, stream] : holder_.streams()) check(stream.replica.view);
 }
 

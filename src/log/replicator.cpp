@@ -135,6 +135,20 @@ void Replicator::tick() {
   }
 }
 
+Offset Replicator::synced_once() const {
+  Offset end = committed_;
+  for (const Replica& replica : replicas_) end = std::max(end, run_end(replica.synced, committed_));
+  return end;
+}
+
+std::vector<Address> Replicator::lacking_next() const {
+  std::vector<Address> lacking;
+  for (const Replica& replica : replicas_) {
+    if (!contains(replica.synced, committed_)) lacking.push_back(replica.member.address);
+  }
+  return lacking;
+}
+
 bool Replicator::stalled() const {
   return ticks_without_commit_ >= kStallTicks;
 }

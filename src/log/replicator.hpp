@@ -27,6 +27,10 @@ class Replicator {
 
   Offset committed() const { return committed_; }
   Offset next() const { return committed_ + uncommitted_.size(); }
+  /// How far some member has synced without a gap.
+  Offset synced_once() const;
+  /// The members that have not synced the first uncommitted entry.
+  std::vector<Address> lacking_next() const;
   size_t uncommitted_bytes() const { return uncommitted_bytes_; }
   bool has_room() const;
   /// Why nothing has committed lately. Empty if something has, or if nothing waits.

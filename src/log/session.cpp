@@ -306,10 +306,7 @@ bool Session::fetch(const Fetch& request) {
   const auto answer = [this, request](std::vector<Entry> entries) {
     keep_before(request.range.end, entries);
     for (Entry& entry : entries) {
-      if (!request.with_bodies) {
-        entry.body = {};
-        entry.block_ends.clear();
-      }
+      if (!request.with_bodies) entry = without_body(std::move(entry));
       library_.bytes_served += weight(entry);
     }
     link_->send(Fetched{request.id, request.segment, request.range.begin, std::move(entries)});

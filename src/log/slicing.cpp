@@ -51,6 +51,12 @@ Delivery cut(const Entry& entry, const Slice& slice) {
   return delivery;
 }
 
+Entry without_body(Entry entry) {
+  entry.body = {};
+  entry.block_ends.clear();
+  return entry;
+}
+
 size_t weight(const Entry& entry) {
   return kOverheadBytes + entry.head.size() + entry.state.size() + entry.body.size();
 }

@@ -20,6 +20,8 @@ Bytes blocks_between(const Bytes& body, std::span<const uint32_t> block_ends, ui
 /// What a reader of `slice` gets of `entry`. Both are well formed.
 Delivery cut(const Entry& entry, const Slice& slice);
 
+Entry without_body(Entry entry);
+
 /// About what it takes in memory and on a link.
 size_t weight(const Entry& entry);
 size_t weight(const Delivery& delivery);

@@ -9,9 +9,7 @@
 namespace halvard::log {
 namespace {
 
-constexpr Duration kFirstRest = 20ms;
-constexpr Duration kRestBeforeAskingAll = 4 * kFirstRest;
-constexpr Duration kLongestRest = 200ms;
+constexpr Duration kRestBeforeAskingAll = 4 * kLeastWait;
 
 /// Asks a stream's nodes what they hold, again and again. It claims nothing, so it fences nobody.
 class Survey final : Peers::Listener {
@@ -23,7 +21,7 @@ class Survey final : Peers::Listener {
         known_(known),
         view_(known) {
     first_nodes_.resize(std::min(first_nodes_.size(), kCopies));
-    repeat(kFirstRest);
+    repeat(kLeastWait);
   }
 
  private:
@@ -34,7 +32,7 @@ class Survey final : Peers::Listener {
   };
 
   void repeat(Duration rest) {
-    repeat_ = env().after(rest, [this, rest] { repeat(std::min(2 * rest, kLongestRest)); });
+    repeat_ = env().after(rest, [this, rest] { repeat(std::min(2 * rest, kRetryPause)); });
     ask_all();
     if (!knows_quorums() && !asking_etcd_.waiting()) ask_etcd();
     if (rest >= kRestBeforeAskingAll && !knows_quorums()) ask_each(peers().roster().logs);

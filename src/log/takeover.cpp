@@ -5,18 +5,23 @@
 #include <algorithm>
 
 #include "log/ranges.hpp"
+#include "log/slicing.hpp"
 
 namespace halvard::log {
 namespace {
 
-constexpr Duration kLeastStepPatience = 40ms;
-constexpr Duration kMostStepPatience = 1s;
+constexpr Duration kLeastStepPatience = 2 * kLeastWait;
+constexpr Duration kMostStepPatience = 2 * kTick;
 
 }  // namespace
 
 Takeover::Takeover(Peers& peers, ChainEditor& editor, uint64_t owner, Done done)
     : peers_(peers), editor_(editor), owner_(owner), done_(std::move(done)) {
   enter(Phase::kAsking);
+  editor_.read([this] {
+    etcd_asked_ = true;
+    claim_if_ready();
+  });
 }
 
 void Takeover::enter(Phase phase) {
@@ -75,8 +80,7 @@ void Takeover::on_reply(Peer& peer, Reply reply) {
   }
 
   if (phase_ == Phase::kAsking) {
-    // A writer that could not commit must not displace one that can.
-    if (described_.size() >= kSyncsToCommit) claim();
+    claim_if_ready();
   } else if (phase_ == Phase::kClaiming) {
     return;
   } else if (chain().owner != owner_) {
@@ -94,7 +98,9 @@ void Takeover::on_reply(Peer& peer, Reply reply) {
 }
 
 // The claim comes before any fence, so that without etcd the old writer carries on.
-void Takeover::claim() {
+void Takeover::claim_if_ready() {
+  // A writer that could not commit must not displace one that can.
+  if (described_.size() < kSyncsToCommit || !etcd_asked_) return;
   enter(Phase::kClaiming);
   editor_.edit(
       [this](Chain& chain) {
@@ -134,20 +140,20 @@ void Takeover::find_end() {
     }
     return;
   }
-  if (end_ == Offset{}) {
-    finish(Result{});
-  } else {
-    enter(Phase::kFetchingLast);
+  if (end_ == Offset{}) return finish(Result{});
+  const Segment* const segment = chain().segment_at(end_ - 1);
+  if (segment != nullptr && segment->epoch == chain().open_epoch()) {
+    for (const auto& [address, answer] : answers_) {
+      if (answer.last && answer.last->offset == end_ - 1) return finish(Result{end_, answer.last});
+    }
   }
+  enter(Phase::kFetchingLast);
 }
 
 void Takeover::on_fetched(const Peer& peer, Fetched fetched) {
   if (phase_ == Phase::kFetchingLast) {
     if (fetched.entries.empty() || fetched.entries.front().offset != end_ - 1) return;
-    Entry last = std::move(fetched.entries.front());
-    last.body = {};
-    last.block_ends.clear();
-    finish(Result{end_, std::move(last)});
+    finish(Result{end_, without_body(std::move(fetched.entries.front()))});
   } else if (fetched.entries.empty()) {
     // The entry turned out to be damaged, and the node's next answer will say so.
     answers_.erase(peer.address());
@@ -177,7 +183,7 @@ void Takeover::finish(std::optional<Result> result) {
 std::string Takeover::trouble() const {
   switch (phase_) {
     case Phase::kAsking:
-      return "fewer than two log nodes answer";
+      return described_.size() < kSyncsToCommit ? "fewer than two log nodes answer" : "";
     case Phase::kClaiming:
       return editor_.trouble();
     case Phase::kFetchingLast:

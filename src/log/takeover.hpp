@@ -34,7 +34,7 @@ class Takeover {
   void ask_all();
   void ask(Peer& peer);
   void ask_again();
-  void claim();
+  void claim_if_ready();
   void on_fetched(const Peer& peer, Fetched fetched);
   void find_end();
   void copy(const std::vector<Entry>& entries);
@@ -48,6 +48,7 @@ class Takeover {
   Done done_;
   Phase phase_ = Phase::kAsking;
   std::set<Address> described_;
+  bool etcd_asked_ = false;
   Answers answers_;
   /// Every entry before this is committed, or is now on two nodes.
   Offset end_;

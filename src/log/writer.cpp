@@ -6,6 +6,7 @@
 #include <algorithm>
 #include "base/check.hpp"
 #include "base/error.hpp"
+#include "log/commit_hedge.hpp"
 #include "log/membership.hpp"
 #include "log/replicator.hpp"
 #include "log/slicing.hpp"
@@ -87,9 +88,12 @@ class ChainWriter final : public Writer, Peers::Listener {
       takeover_->on_reply(peer, std::move(reply));
     } else if (const auto* described = std::get_if<Described>(&reply)) {
       editor_.learn(described->view);
-      if (chain().owner != id()) give_up();
+      if (chain().owner != id()) return give_up();
+      if (commit_hedge_ && commit_hedge_->on_described(peer)) review();
     } else if (const auto* stored = std::get_if<Stored>(&reply); stored && replicator_) {
-      if (!replicator_->on_stored(peer, *stored)) return;
+      const bool moved = replicator_->on_stored(peer, *stored);
+      commit_hedge_->review();
+      if (!moved) return;
       if (!former_.empty()) review();
       // The callback may destroy this writer, so it runs from a copy.
       if (events_.on_committed) std::function(events_.on_committed)(replicator_->committed());
@@ -105,6 +109,7 @@ class ChainWriter final : public Writer, Peers::Listener {
     if (replicator_ && std::ranges::count(peers().followers(chain()), &peer) > 0) {
       peer.send(Learn{view(), id()});
       replicator_->on_link_change(peer);
+      commit_hedge_->on_link_change(peer);
     }
     review();
   }
@@ -127,7 +132,12 @@ class ChainWriter final : public Writer, Peers::Listener {
     std::erase_if(former_, [this](const Former& former) {
       return former.sent <= replicator_->committed() || former.quorum == replicator_->quorum();
     });
-    const Quorum best = best_quorum(peers(), preferred());
+    std::vector<Address> nodes = preferred();
+    if (commit_hedge_) {
+      const std::set<Address> late = commit_hedge_->late(nodes);
+      std::ranges::stable_partition(nodes, [&](const Address& one) { return !late.contains(one); });
+    }
+    const Quorum best = best_quorum(peers(), nodes);
     if (!replicator_ && best.empty()) return;
     if (replicator_ && chain().quorums == needed() &&
         (best.empty() || best == replicator_->quorum())) {
@@ -174,12 +184,14 @@ class ChainWriter final : public Writer, Peers::Listener {
     if (opening) {
       replicator_.emplace(peers(), id(), store::SegmentId{chain().stream, chain().claimed},
                           recovered_->end);
+      commit_hedge_.emplace(peers(), id(), chain(), *replicator_);
     }
     peers().broadcast(chain(), Learn{view(), id()});
     if (wanted_ != replicator_->quorum()) {
       active_since_ = replicator_->committed();
       if (!opening) former_.push_back({replicator_->quorum(), replicator_->next()});
       replicator_->use(wanted_);
+      commit_hedge_->on_new_quorum();
       spdlog::debug("stream {} continues at entry {} on {} log nodes", chain().stream,
                     active_since_, wanted_.size());
     }
@@ -192,6 +204,7 @@ class ChainWriter final : public Writer, Peers::Listener {
   void give_up() {
     fenced_ = true;
     tick_.cancel();
+    commit_hedge_.reset();
     editor_.cancel();
     if (events_.on_fenced) std::exchange(events_.on_fenced, {})();
   }
@@ -201,6 +214,7 @@ class ChainWriter final : public Writer, Peers::Listener {
   std::optional<Takeover> takeover_;
   std::optional<Takeover::Result> recovered_;
   std::optional<Replicator> replicator_;
+  std::optional<CommitHedge> commit_hedge_;
   /// The quorum that the swap under way puts forward.
   Quorum wanted_;
   std::vector<Former> former_;
