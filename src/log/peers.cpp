@@ -8,22 +8,15 @@
 namespace halvard::log {
 namespace {
 
-/// Pings go out about once a second. They find dead links; lateness is found without them.
-constexpr Duration kPeerTick = 500ms;
-constexpr Duration kAliveSilence = 1500ms;
-/// A link that is silent for this long is dialled afresh. One huge message on a slow network looks
-/// the same, so the limit doubles each time that a working link meets it, and then creeps back.
-constexpr Duration kLeastSilenceLimit = 3s;
-constexpr Duration kMostSilenceLimit = 48s;
+constexpr Duration kAliveSilence = kSilenceLimit / 2;
+/// One huge message on a slow network looks like a dead link, so the limit of silence doubles each
+/// time that a link meets it, and then creeps back.
+constexpr Duration kMostSilenceLimit = 16 * kSilenceLimit;
 /// The same for a link that has not answered yet. Hundreds of processes that keep dialling a busy
 /// log node afresh would keep it busy with handshakes.
-constexpr Duration kMostOpeningLimit = 12s;
-/// A working link outlasts its last use by this long, since a reader that stood in once may again.
-constexpr Duration kUnwantedLimit = 60s;
+constexpr Duration kMostOpeningLimit = 4 * kSilenceLimit;
 /// Longer than anyone waits to pin a peer again.
-constexpr Duration kPinnedFor = 4 * kAliveSilence;
-constexpr Duration kLeastRedialDelay = 10ms;
-constexpr Duration kMostRedialDelay = 200ms;
+constexpr Duration kPinnedFor = 2 * kSilenceLimit;
 
 }  // namespace
 
@@ -47,7 +40,7 @@ Peers::Peers(Env& env, Roster roster)
         add_peers();
       }) {
   add_peers();
-  tick_ = env_.after(kPeerTick, [this] { tick(); });
+  tick_ = env_.after(kTick, [this] { tick(); });
 }
 
 void Peers::add_peers() {
@@ -131,7 +124,7 @@ void Peers::dial(Peer& peer) {
 
 void Peers::drop(Peer& peer) {
   peer.link_.reset();
-  peer.redial_delay_ = std::clamp(2 * peer.redial_delay_, kLeastRedialDelay, kMostRedialDelay);
+  peer.redial_delay_ = std::clamp(2 * peer.redial_delay_, kLeastWait / 2, kRetryPause);
   peer.redial_ = env_.after(peer.redial_delay_, [this, &peer] { dial(peer); });
   if (std::exchange(peer.connected_, false)) announce(peer);
 }
@@ -175,15 +168,15 @@ void Peers::tell_listeners(const std::function<void(Listener&)>& tell) {
 }
 
 void Peers::tick() {
-  tick_ = env_.after(kPeerTick, [this] { tick(); });
+  tick_ = env_.after(kTick, [this] { tick(); });
   ++ticks_;
   for (const std::string& stream : prepared_) prepare_to_write(stream);
   for (Peer& peer : peers_) {
     if (!peer.dialled_) continue;
-    peer.pinned_for_ -= std::min(peer.pinned_for_, kPeerTick);
+    peer.pinned_for_ -= std::min(peer.pinned_for_, kTick);
     const bool wanted = peer.pinned_for_ > Duration{} || peer.holds_ > 0;
-    peer.unwanted_for_ = wanted ? Duration{} : peer.unwanted_for_ + kPeerTick;
-    if (wanted || (peer.connected_ && peer.unwanted_for_ < kUnwantedLimit)) {
+    peer.unwanted_for_ = wanted ? Duration{} : peer.unwanted_for_ + kTick;
+    if (wanted || (peer.connected_ && peer.unwanted_for_ < kUnusedLinkLimit)) {
       look_after(peer);
     } else {
       peer = Peer(peer.address(), peer.index(), peer.archiver());
@@ -197,10 +190,10 @@ void Peers::look_after(Peer& peer) {
   if (std::exchange(peer.heard_, false)) {
     peer.silence_limit_ -= peer.silence_limit_ / 16;
   } else {
-    peer.silence_ += kPeerTick;
-    peer.link_silence_ += kPeerTick;
+    peer.silence_ += kTick;
+    peer.link_silence_ += kTick;
   }
-  peer.silence_limit_ = std::clamp(peer.silence_limit_, kLeastSilenceLimit, kMostSilenceLimit);
+  peer.silence_limit_ = std::clamp(peer.silence_limit_, kSilenceLimit, kMostSilenceLimit);
   if (!peer.link_) return;
   const Duration longest = peer.connected_ ? kMostSilenceLimit : kMostOpeningLimit;
   // Only writers need the news in a pong. For a reader, any message shows that the link works.
