@@ -19,6 +19,7 @@ void ChainEditor::read(std::function<void()> done) {
   step_ = env_.meta().get(chain_key(chain().stream),
                           [this, done = std::move(done)](const std::optional<MetaValue>& value) {
                             if (value) take(*value);
+                            if (!value) trouble_ = kNoEtcd;
                             done();
                           });
 }
