@@ -20,8 +20,7 @@ void CommitHedge::review() {
   if (hedge_ || replicator_.synced_once() == replicator_.committed()) return;
   awaited_ = replicator_.synced_once();
   hedge_.emplace(peers_.env(), patience_, peers_.hedge_budget(),
-                 Hedge::Work{.moved_since = [](Instant /*since*/) { return false; },
-                             .ask_another = [this] { ask_spares(); }});
+                 Hedge::Work{.ask_another = [this] { ask_spares(); }});
 }
 
 void CommitHedge::ask_spares() {

@@ -227,8 +227,7 @@ class QuorumReader final : public Reader, Peers::Listener {
     lag_before_wait_ = lag();
     begin_wait(false);
     hedge_.emplace(env(), patience_, peers().hedge_budget(),
-                   Hedge::Work{.moved_since = [](Instant /*since*/) { return false; },
-                               .ask_another = [this] { on_late(); },
+                   Hedge::Work{.ask_another = [this] { on_late(); },
                                .unattended = [this] { return serving_ == nullptr; }});
   }
 

@@ -55,6 +55,10 @@ void EtcdClient::warm_up() {
   }
 }
 
+void EtcdClient::close_idle(size_t member) {
+  for (const auto& channel : std::exchange(members_.at(member).idle, {})) channel->close({});
+}
+
 std::shared_ptr<Channel> EtcdClient::take_idle(Member& member) {
   while (!member.idle.empty()) {
     std::shared_ptr<Channel> channel = std::move(member.idle.back());

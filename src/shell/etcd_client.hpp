@@ -31,6 +31,8 @@ class EtcdClient {
             Done done);
   /// Opens a spare connection to each member that has none, so that a hedge need not wait for one.
   void warm_up();
+  /// The next call to the member opens a connection of its own.
+  void close_idle(size_t member);
 
  private:
   struct Call;

@@ -120,6 +120,8 @@ void EtcdStore::start(const std::shared_ptr<Hedge>& hedge) {
 void EtcdStore::try_next(const std::shared_ptr<Hedge>& hedge) {
   const size_t member = (hedge->first_member + hedge->tries++) % client_.members();
   const bool first_round = hedge->tries < client_.members();
+  // It has left a copy unanswered. If that connection hangs, the idle ones are likely to as well.
+  if (hedge->tries > client_.members()) client_.close_idle(member);
   const Instant sent_at = Loop::now();
   if (hedge->may_be_stale && sent_at - hedge->started > kStaleReadAfter) {
     hedge->request["serializable"] = true;

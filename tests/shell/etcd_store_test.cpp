@@ -1,5 +1,7 @@
 #include <gmock/gmock.h>
 
+#include <sys/socket.h>
+
 #include <nlohmann/json.hpp>
 
 #include <csignal>
@@ -8,6 +10,7 @@
 #include "shell/etcd_client.hpp"
 #include "shell/etcd_upkeep.hpp"
 #include "shell/rig.hpp"
+#include "shell/sockets.hpp"
 
 namespace halvard::shell {
 namespace {
@@ -120,6 +123,47 @@ TEST_F(EtcdStoreTest, WithoutAMajoritySwapsAreUnknownAndReadsGoOn) {
   env.run_for(500ms);
   EXPECT_EQ(swap_once("key", stored.revision, Bytes::copy_of("two")).outcome, SwapResult::kUnknown);
   EXPECT_EQ(get("key").revision, stored.revision);
+}
+
+TEST(EtcdStore, TriesOnlyOneOfAMembersConnectionsThatHang) {
+  constexpr size_t kPooled = 12;
+  Rig rig;
+  rig.network.etcd = {"etcd-0"};
+  const Descriptor listener = listen_on_path(rig.directory / "etcd-0:1");
+  RealEnv env("test", rig.network);
+  std::vector<Descriptor> connections;
+  size_t hanging = 0;
+  size_t requests_lost = 0;
+  const auto serve = [&] {
+    for (int fd = 0; (fd = ::accept4(listener.get(), nullptr, nullptr, SOCK_NONBLOCK)) >= 0;) {
+      connections.emplace_back(fd);
+    }
+    for (size_t index = 0; index < connections.size(); ++index) {
+      std::array<char, 4096> request{};
+      if (::recv(connections[index].get(), request.data(), request.size(), 0) <= 0) continue;
+      const std::string_view reply = "HTTP/1.1 200 OK\r\nContent-Length: 2\r\n\r\n{}";
+      if (index < hanging) {
+        ++requests_lost;
+      } else {
+        ::send(connections[index].get(), reply.data(), reply.size(), MSG_NOSIGNAL);
+      }
+    }
+  };
+  size_t answers = 0;
+  for (size_t call = 0; call < kPooled; ++call) {
+    env.etcd().call(0, "kv/range", nlohmann::json::object(), kTestPatience,
+                    [&](const auto&...) { ++answers; });
+  }
+  ASSERT_TRUE(run_all({&env}, [&] { return serve(), answers == kPooled; }));
+  ASSERT_EQ(hanging = connections.size(), kPooled);
+
+  // A call may run out of time on a busy machine before its second try, and then loses one more.
+  size_t calls = 0;
+  for (std::optional<MetaValue> found; !found && calls < kPooled; ++calls) {
+    const Pending call = env.meta().get("key", [&](auto answer) { found = std::move(answer); });
+    ASSERT_TRUE(run_all({&env}, [&] { return serve(), !call.waiting(); }));
+  }
+  EXPECT_THAT(requests_lost, testing::AllOf(testing::Gt(0), testing::Le(calls)));
 }
 
 /// Rivals race to count a key up, and so write equal values. If a swap that lost were taken for a
