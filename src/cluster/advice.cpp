@@ -15,7 +15,7 @@ constexpr std::string_view kStarterInstrument = R"(
 name = "first"
 pulse_hz = 60
 moderator_distance = 9 # metres from the moderator to the sample
-processes = { workers = 8, nodes = 4, mergers = 2 }
+processes = { workers = 8, nodes = 4 }
 
 [[instrument.bank]]
 name = "bank1"

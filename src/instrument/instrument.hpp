@@ -98,7 +98,7 @@ struct ProcessCounts {
   uint32_t workers = 2;
   uint32_t nodes = 2;
   /// With 0, the roots gather from the nodes.
-  uint32_t mergers = 2;
+  uint32_t mergers = 0;
   uint32_t roots = 2;
   uint32_t ingests = 2;
 };

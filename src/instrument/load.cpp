@@ -72,7 +72,7 @@ ProcessCounts load_processes(const StrictTable& description) {
   ProcessCounts counts;
   counts.workers = table.count("workers", 1, kMaxWorkers, counts.workers);
   counts.nodes = table.count("nodes", 1, counts.workers, std::min(counts.nodes, counts.workers));
-  counts.mergers = table.count("mergers", 0, counts.nodes, std::min(counts.mergers, counts.nodes));
+  counts.mergers = table.count("mergers", 0, counts.nodes, counts.mergers);
   counts.roots = table.count("roots", 1, 4, counts.roots);
   counts.ingests = table.count("ingests", 1, 64, counts.ingests);
   return counts;

@@ -172,7 +172,7 @@ class Drafter {
     }
     if (longest_ns_ > period_ns) add("longest_flight_time_ms = {}\n", std::ceil(longest_ns_ / 1e6));
     if (moderator_distance() > 0) add("moderator_distance = {}\n", moderator_distance());
-    add("processes = {{ workers = 4, nodes = 2, mergers = 2 }}\n");
+    add("processes = {{ workers = 4, nodes = 2 }}\n");
   }
 
   void add_masks() {

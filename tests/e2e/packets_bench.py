@@ -28,7 +28,7 @@ def main(packet: int) -> None:
         for size in sizes
     ]
     text = (ROOT / "examples" / "powder.toml").read_text()
-    cluster = Cluster(text.replace("200, nodes = 40, mergers = 8", "8, nodes = 4, mergers = 0"))
+    cluster = Cluster(text.replace("200, nodes = 40", "8, nodes = 4, mergers = 0"))
 
     def report(way: str, start: float) -> None:
         print(f"{way:7}{PULSES * sizes.sum() / (time.monotonic() - start) / 1e6:.1f} M events/s")

@@ -17,7 +17,7 @@ POWDER = Path(__file__).parents[2] / "examples" / "powder.toml"
 
 def main(program: str, hosts: int, seconds: str, directory: Path) -> None:
     stem = f"127.{random.randrange(1, 255)}.{random.randrange(1, 255)}."
-    text = POWDER.read_text().replace("200, nodes = 40, mergers = 8", "16, nodes = 8, mergers = 2")
+    text = POWDER.read_text().replace("200, nodes = 40", "16, nodes = 8, mergers = 2")
     spread = f'[cluster]\nhosts = "{stem}[1-{hosts}]"\ncredentials = "credentials"\n'
     config = directory / "facility.toml"
     config.write_text((spread if hosts > 1 else "") + text)
