@@ -1,11 +1,9 @@
 #include "tree/sum.hpp"
 
+#include "runtime/back_off.hpp"
+#include "tree/timing.hpp"
+
 namespace halvard::tree {
-namespace {
-
-constexpr Duration kRetryDelay = 50ms;
-
-}  // namespace
 
 SumCollector::SumCollector(Env& env, size_t parts,
                            std::function<void(std::optional<SumReply>)> done)
@@ -39,22 +37,23 @@ SumQuery::SumQuery(Env& env, const Instrument& instrument, const std::vector<Sum
 }
 
 void SumQuery::ask(Part& part) {
+  const Duration retry_delay = doubled(kLeastWait, part.attempts, kRedialInterval);
   part.link = env_.dial(part.children[part.attempts++ % part.children.size()]);
-  part.link->on_close = [this, &part](const std::string& /*reason*/) {
-    ask_again(part, kRetryDelay);
+  part.link->on_close = [this, &part, retry_delay](const std::string& /*reason*/) {
+    ask_again(part, retry_delay);
   };
-  part.link->on_message = [this, &part](const Message& message) {
+  part.link->on_message = [this, &part, retry_delay](const Message& message) {
     const bool understood = dispatch(
-        message, [&](Working /*working*/) { ask_again(part, Working::kPatience); },
+        message, [&](Working /*working*/) { ask_again(part, kSilence); },
         [&](SumReply reply) {
           part.timer.cancel();
           collector_->add(std::move(reply));
           part.link.reset();
         });
-    if (!understood) ask_again(part, kRetryDelay);
+    if (!understood) ask_again(part, retry_delay);
   };
   part.link->send(part.request);
-  ask_again(part, Working::kPatience);
+  ask_again(part, kSilence);
 }
 
 void SumQuery::ask_again(Part& part, Duration delay) {
@@ -67,7 +66,7 @@ SumAnswer::SumAnswer(Env& env, Link& parent) : env_(env), parent_(parent) {
 
 void SumAnswer::say_working() {
   if (parent_.backlog_bytes() == 0) parent_.send(Working{});
-  timer_ = env_.after(Working::kInterval, [this] { say_working(); });
+  timer_ = env_.after(kLongestWait, [this] { say_working(); });
 }
 
 void SumAnswer::finish(const std::optional<SumReply>& sum) {

@@ -20,6 +20,9 @@ inline constexpr Duration kLongestWait = 1s;
 /// Nothing at all has come, though the peer speaks at least once in `kLongestWait`.
 inline constexpr Duration kSilence = 2 * kLongestWait;
 
+/// A source whose watermark stands still for this long, and for two windows, has stopped.
+inline constexpr Duration kSourceSilence = 200ms;
+
 /// How often a process that is away is dialled. It bounds how long one that is back stays unused.
 inline constexpr Duration kRedialInterval = 250ms;
 

@@ -1,13 +1,11 @@
 #include "windows/watermarks.hpp"
 
+#include "tree/timing.hpp"
 #include "windows/record_reader.hpp"
 
 namespace halvard {
 
 namespace {
-
-/// A source whose watermark stands still for this long, and for two windows, is silent.
-constexpr Duration kSilence = 200ms;
 
 log::ReadOptions live_heads_of(const Context& context, SourceIndex source) {
   return {context.instrument.stream_of(source), Pulse::max(), {}, true};
@@ -99,7 +97,7 @@ void Watermarks::update() {
 // A source that stopped there would make its children look late for as long as it is silent.
 void Watermarks::guess() {
   finder_.reset();
-  const Duration silence = std::max(kSilence, 2 * context_.instrument.window_period());
+  const Duration silence = std::max(tree::kSourceSilence, 2 * context_.instrument.window_period());
   checking_ = context_.env.after(silence, [this] {
     finder_ = find_window(context_, closed_, [this](const Window& window) {
       finder_.reset();

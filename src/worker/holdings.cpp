@@ -42,8 +42,9 @@ void Holdings::settle() {
     for (const auto& [task, delta, came_at] : held.unadded) held.keeper->add(task, delta, came_at);
     held.unadded.clear();
   }
-  std::erase_if(held_, [now](const auto& item) {
-    return !item.second.own && now - item.second.seen_at > kAbandonAfter;
+  const Duration kept_for = 2 * kWindowsToAdopt * workshop_.instrument.window_period();
+  std::erase_if(held_, [&](const auto& item) {
+    return !item.second.own && now - item.second.seen_at > kept_for;
   });
 }
 

@@ -12,10 +12,9 @@ namespace halvard::worker {
 class Holdings {
  public:
   static constexpr size_t kMaxUnadded = 8;
-  /// A stand-in adopts a share after this many windows in a row, and lets go this long after the
-  /// last.
+  /// A stand-in adopts a share after this many windows in a row, and lets go twice as long after
+  /// the last.
   static constexpr uint32_t kWindowsToAdopt = 50;
-  static constexpr Duration kAbandonAfter = 10s;
 
   Holdings(Workshop& workshop, uint32_t index);
 

@@ -2,14 +2,11 @@
 
 #include "base/check.hpp"
 #include "instrument/names.hpp"
+#include "runtime/back_off.hpp"
 #include "tree/plan.hpp"
+#include "tree/timing.hpp"
 
 namespace halvard::worker {
-namespace {
-
-constexpr Duration kReportInterval = 1s;
-
-}  // namespace
 
 Worker::Worker(Env& env, const Instrument& instrument, const log::Roster& roster, uint32_t index)
     : index_(index), workshop_(env, instrument, roster), holdings_(workshop_, index) {
@@ -32,8 +29,8 @@ void Worker::reconnect() {
   sums_.clear();
   working_.cancel();
   workshop_.node.reset();
-  retry_delay_ = std::clamp<Duration>(2 * retry_delay_, 10ms, 500ms);
-  retry_ = workshop_.env.after(retry_delay_, [this] { connect(); });
+  retry_ = workshop_.env.after(doubled(tree::kLeastWait, redials_++, tree::kRedialInterval),
+                               [this] { connect(); });
 }
 
 void Worker::receive(const Message& message) {
@@ -57,12 +54,12 @@ bool Worker::fold(Task task) {
                                          workshop_.fold(task.share.source, settings_, task.blocks));
   if (!delta) return false;
   workshop_.node->send(Result{task.id, *delta});
-  retry_delay_ = {};
+  redials_ = 0;
   if (task.more) return true;
   events_ += delta->tallies.saved;
   for (const HistogramCounts& histogram : delta->histograms) delta_bytes_ += histogram.bins.size();
   holdings_.add(std::move(task), std::move(*delta));
-  if (const Instant now = workshop_.env.now(); now - reported_at_ >= kReportInterval) {
+  if (const Instant now = workshop_.env.now(); now - reported_at_ >= tree::kLongestWait) {
     reported_at_ = now;
     workshop_.node->send(report());
   }
@@ -102,7 +99,7 @@ bool Worker::replay(ReplayTask task) {
 void Worker::say_working() {
   if (sums_.empty()) return;
   workshop_.node->send(tree::Working{});
-  working_ = workshop_.env.after(tree::Working::kInterval, [this] { say_working(); });
+  working_ = workshop_.env.after(tree::kLongestWait, [this] { say_working(); });
 }
 
 Report Worker::report() const {

@@ -34,7 +34,7 @@ class Worker : public Role {
   uint64_t events_ = 0;
   uint64_t delta_bytes_ = 0;
   Instant reported_at_;
-  Duration retry_delay_{};
+  uint32_t redials_ = 0;
   Pending retry_;
   Pending working_;
 };
