@@ -6,6 +6,7 @@
 
 #include "cluster/hindrance.hpp"
 #include "cluster/presence.hpp"
+#include "cluster/slow_hosts.hpp"
 #include "instrument/names.hpp"
 #include "shell/etcd_client.hpp"
 #include "shell/etcd_upkeep.hpp"
@@ -179,6 +180,7 @@ class Surveyor : public std::enable_shared_from_this<Surveyor> {
       }
       result.supervisors.push_back(std::move(up));
     }
+    name_slow_hosts(result);
     waiting_.clear();
     std::exchange(done_, nullptr)(std::move(result));
   }

@@ -43,7 +43,8 @@ void Gatherer::add_to(Report& report) const {
     if (lane.stalled_for() > kLongestWait) {
       report.problems.push_back(fmt::format(
           "{}'s part of {} is not arriving; it is being asked for again", home, source));
-    } else if (other) {
+    } else if (other && lane.is_home_unwell()) {
+      report.parts.push_back({home, kLateChild});
       report.problems.push_back(
           fmt::format("{} was late or is away; {} computes its part of {}", home, *other, source));
     }

@@ -136,10 +136,12 @@ void Lane::receive(Feed& feed, Delta delta) {
 void Lane::note_home(bool late) {
   if (late) {
     windows_to_return_ = kWindowsToReturn;
+    ++late_windows_;
   } else if (windows_to_return_ > 0) {
     --windows_to_return_;
   } else {
     feeds_.remove_if(std::mem_fn(&Feed::child));
+    late_windows_ = 0;
   }
 }
 
@@ -150,7 +152,7 @@ void Lane::on_progress() {
     if (feed.next >= frontier_.lowest() || !is_late(feed.next)) continue;
     feed.next = frontier_.lowest();
     feed.link->send(Skip{feed.next});
-    if (feed.child == 0) windows_to_return_ = kWindowsToReturn;
+    if (feed.child == 0) note_home(true);
   }
   hedge_.reset();
   watch();

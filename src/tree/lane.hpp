@@ -46,6 +46,8 @@ class Lane {
   const Route& route() const { return route_; }
   /// The child that stands in, if any does and windows are coming.
   std::optional<Address> stand_in() const;
+  /// Whether the home is away, or has been late for more than one burst's worth of windows.
+  bool is_home_unwell() const { return !has(0) || late_windows_ >= kWindowsToReturn / 2; }
 
  private:
   /// Of so many windows it remembers when they became available. Older ones count as the oldest.
@@ -93,6 +95,8 @@ class Lane {
   size_t lost_ = 0;
   uint32_t home_redials_ = 0;
   uint32_t windows_to_return_ = 0;
+  /// For how many windows the home has been late since it was last left alone.
+  uint32_t late_windows_ = 0;
   Duration last_delay_{};
   Instant progress_at_;
   Instant waiting_since_;

@@ -9,6 +9,9 @@
 
 namespace halvard::tree {
 
+/// The state of a child that is late for long, among the parts of its parent's report.
+inline constexpr const char* kLateChild = "late";
+
 /// Asks for every window of these shares, each from its frontier on. The child may sum them.
 struct Subscribe {
   static constexpr MessageType kType = 0x0501;

@@ -1,6 +1,7 @@
 """Runs, and sources that misbehave, with the history checker as the judge."""
 
 import itertools
+import statistics
 import time
 
 import numpy as np
@@ -8,7 +9,7 @@ import psutil
 import pytest
 from halvard.source import Source, SourceError
 from harness import wait_for
-from harness.history import Batch
+from harness.history import FRAME_LIMIT_S, Batch
 
 
 def test_runs_follow_each_other_at_any_pulse(experiment):
@@ -105,6 +106,9 @@ def test_slow_workers_never_slow_ingest(experiment):
     with experiment.fault(), cluster.paused(*cluster.status("worker"), *cluster.status("node")):
         goal = experiment.schedule.under_way() + 180
         wait_for(lambda: any(b.saved_ns and b.pulse > goal for b in experiment.batches), "saving")
+        waits_ns = [b.saved_ns - b.sent_ns for b in experiment.batches if b.saved_ns]
+    # The tail depends on what else the machine is doing, so the simulated cluster checks that.
+    assert statistics.median(waits_ns) < FRAME_LIMIT_S * 1e9
     experiment.finish()
 
 
