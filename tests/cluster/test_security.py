@@ -184,6 +184,8 @@ def hosts(start_cluster):
     stem = f"127.{random.randrange(1, 255)}.{random.randrange(1, 255)}."
     cluster.config.unlink()
     halvard("init", cluster.config, "--hosts", f"{stem}[1-5]")
+    text = cluster.config.read_text()
+    cluster.config.write_text(text.replace("nodes = 4 }", "nodes = 4, mergers = 2 }"))
     cluster.name = "first"
     cluster.address = lambda number: f"{stem}{number}"
     cluster.start_host = lambda number: cluster.spawn(
