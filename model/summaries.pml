@@ -2,6 +2,7 @@
  * A frame's summary commits first, and its bins follow in the frame stream (src/root).
  *
  * Two roots take the two streams over TERMS times in all, each stream by itself and in any order.
+ * A root leads as soon as it has the summary stream, and saves bins once it has both.
  * A leader publishes any part of a run's CELLS, which stand for the shares of its windows, and then
  * finishes the run. A root may lose its memory at any step, and any step may be delayed for ever.
  * With OLD, the frame stream has an entry from before there was a summary stream.
@@ -30,7 +31,8 @@ byte saved_bins[SIZE];
 
 typedef Root {
   byte summaries_end = CLOSED, frames_end = CLOSED; /* as its writers were told */
-  bool leading, finished;
+  bool leading, saving, finished;
+  byte first; /* of its own commits */
   byte commit[SIZE], bins[SIZE]; /* `bins` is 0 where they must be folded again */
   byte next, published, written, saved; /* how far its commits have come, at each step */
   byte counted, totals; /* the cells in the appender's book, and in the follower's totals */
@@ -79,34 +81,48 @@ inline drop_uncommitted(stream) {
 inline forget() {
   for (i : 0 .. SIZE - 1) { R.commit[i] = 0; R.bins[i] = 0 }
   R.summaries_end = CLOSED; R.frames_end = CLOSED;
-  R.leading = false; R.finished = false;
+  R.leading = false; R.saving = false; R.first = 0; R.finished = false;
   R.next = 0; R.published = 0; R.written = 0; R.saved = 0; R.counted = 0; R.totals = 0;
   if :: summaries.owner == r -> summaries.owner = NOBODY :: else fi;
   if :: frames.owner == r -> frames.owner = NOBODY :: else fi
 }
 
+/* An empty summary stream does not say where the commits end. */
+#ifdef BUG_OLD_FRAMES_IGNORED
+#define KNOWS_THE_END (R.summaries_end <= SIZE)
+#elif defined(BUG_UNSAVED_SUMMARIES_IGNORED)
+#define KNOWS_THE_END (R.summaries_end <= SIZE && R.frames_end <= SIZE)
+#else
+#define KNOWS_THE_END (R.summaries_end <= SIZE && (R.summaries_end > 0 || R.frames_end <= SIZE))
+#endif
+
 inline lead() {
   R.leading = true;
-  R.saved = R.frames_end;
-  R.written = R.saved;
 #if defined(BUG_UNSAVED_SUMMARIES_IGNORED)
   R.next = R.frames_end;
 #elif defined(BUG_OLD_FRAMES_IGNORED)
   R.next = R.summaries_end;
 #else
-  R.next = MAX(R.summaries_end, R.frames_end);
+  R.next = (R.summaries_end > 0 -> R.summaries_end : R.frames_end);
 #endif
   for (i : 0 .. R.next - 1) {
-    R.commit[i] = (i < R.saved -> frames.commit[i] : summaries.commit[i]);
+    R.commit[i] = (summaries.commit[i] != 0 -> summaries.commit[i] : frames.commit[i]);
     R.counted = R.counted | (R.commit[i] & ALL);
     R.finished = R.finished || (R.commit[i] & FINISH);
     if
-    :: i < R.saved -> R.totals = R.totals | (R.commit[i] & ALL)
-    :: i >= R.saved && (R.commit[i] & FINISH) -> R.bins[i] = R.commit[i] /* in the summary */
+    :: R.commit[i] & FINISH -> R.bins[i] = R.commit[i] /* in the summary */
     :: else
     fi
   }
+  R.first = R.next;
   R.published = R.next
+}
+
+inline start_saving() {
+  R.saved = R.frames_end;
+  R.written = R.saved;
+  for (i : 0 .. R.saved - 1) { R.totals = R.totals | (frames.commit[i] & ALL) }
+  R.saving = true
 }
 
 inline append(what) {
@@ -138,7 +154,13 @@ inline append(what) {
 #else
 #define FOLDED_AGAIN R.commit[R.written]
 #endif
-#define MAY_PUBLISH(cells) (R.leading && (cells) <= ALL && !(R.counted & (cells)))
+/* A root is given cells in any grouping, whatever the other was given. */
+#ifdef BUG_PARTLY_PUBLISHED_DELTA_USED
+#define IS_NEW(cells) ((R.counted & (cells)) != (cells))
+#else
+#define IS_NEW(cells) (!(R.counted & (cells)))
+#endif
+#define MAY_PUBLISH(cells) (R.leading && (cells) <= ALL && IS_NEW(cells))
 
 proctype root(byte r) {
   do
@@ -153,18 +175,19 @@ proctype root(byte r) {
       drop_uncommitted(frames);
       frames.owner = r;
       R.frames_end = frames.committed }
-  :: d_step { !R.leading && R.summaries_end <= SIZE && R.frames_end <= SIZE -> lead() }
+  :: d_step { !R.leading && KNOWS_THE_END -> lead() }
+  :: d_step { R.leading && !R.saving && R.frames_end <= R.first -> start_saving() }
   :: d_step { MAY_PUBLISH(1) -> append(1) }
   :: d_step { MAY_PUBLISH(2) -> append(2) }
   :: d_step { MAY_PUBLISH(3) -> append(3) }
   :: d_step { MAY_PUBLISH(4) -> append(4) }
-  :: d_step { R.leading && !R.finished && RUN_IS_WHOLE -> R.finished = true; append(FINISH | R.totals) }
+  :: d_step { R.saving && !R.finished && RUN_IS_WHOLE -> R.finished = true; append(FINISH | R.totals) }
   :: d_step { R.leading && summaries.owner == r && R.published < summaries.committed -> R.published++ }
-  :: d_step { R.leading && R.written < R.next && R.bins[R.written] == 0 ->
+  :: d_step { R.saving && R.written < R.next && R.bins[R.written] == 0 ->
       /* Only a root that has been replaced may find the events gone. */
       assert(frames.committed > R.written || (events & R.commit[R.written]) == R.commit[R.written]);
       R.bins[R.written] = FOLDED_AGAIN }
-  :: d_step { R.leading && MAY_SAVE && R.bins[R.written] != 0 ->
+  :: d_step { R.saving && MAY_SAVE && R.bins[R.written] != 0 ->
       if
       :: frames.owner == r ->
         frames.commit[frames.written] = R.commit[R.written];
@@ -173,7 +196,7 @@ proctype root(byte r) {
       :: else
       fi;
       R.written++ }
-  :: d_step { R.leading && frames.owner == r && R.saved < frames.committed ->
+  :: d_step { R.saving && frames.owner == r && R.saved < frames.committed ->
       R.totals = R.totals | (R.bins[R.saved] & ALL);
       R.saved++ }
   od

@@ -10,12 +10,6 @@ bool has_bins(const Counts& counts) {
 
 }  // namespace
 
-Appender::Appender(log::Writer& writer, Offset next, FrameSaver& saver, Book saved,
-                   const std::vector<Summary>& unsaved)
-    : writer_(writer), next_(next), saver_(saver), book_(std::move(saved)) {
-  for (const Summary& summary : unsaved) book_.apply(summary.commit());
-}
-
 void Appender::append(Commit commit, const CommitBody& body) {
   const Offset at = book_.next;
   if (commit.frame) commit.frame->seq = at.value + 1;
@@ -26,6 +20,13 @@ void Appender::append(Commit commit, const CommitBody& body) {
   writer_.append({.reach = head.published, .wakes = true, .head = encode(head), .body = carried});
   ++next_;
   saver_.add({head, left_out ? encode(body) : carried});
+  on_step_();
+}
+
+void Appender::on_committed(Offset end) {
+  published_ = book_.next - (next_ - end);
+  saver_.on_published(published_);
+  on_step_();
 }
 
 }  // namespace halvard::root

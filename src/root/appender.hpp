@@ -8,25 +8,36 @@ namespace halvard::root {
 /// the stream, so they see a commit only once it is saved, and never one from a fenced root.
 class Appender {
  public:
-  /// `saved` and then `unsaved` account for every commit so far. `next` is the writer's offset.
-  Appender(log::Writer& writer, Offset next, FrameSaver& saver, Book saved,
-           const std::vector<Summary>& unsaved);
+  /// `book` accounts for every commit so far, and is given the new ones. `next` is the writer's
+  /// offset. `on_step` is called after each append and commit.
+  Appender(log::Writer& writer, Offset next, FrameSaver& saver, Book& book,
+           std::function<void()> on_step)
+      : writer_(writer),
+        next_(next),
+        saver_(saver),
+        book_(book),
+        published_(book.next),
+        on_step_(std::move(on_step)) {}
 
   /// The book as it will be once everything appended has committed.
   const Book& book() const { return book_; }
-  bool has_uncommitted() const { return writer_.uncommitted_bytes() > 0; }
+  /// The frame stream's offset after the last summary that has committed.
+  Offset published() const { return published_; }
+  bool has_uncommitted() const { return published_ < book_.next; }
   /// Of all that was appended and is not in the frame stream yet.
   size_t unsaved_bytes() const { return saver_.bytes(); }
 
   void append(Commit commit, const CommitBody& body = {});
   /// The writer has committed every entry before `end`.
-  void on_committed(Offset end) { saver_.on_published(book_.next - (next_ - end)); }
+  void on_committed(Offset end);
 
  private:
   log::Writer& writer_;
   Offset next_;
   FrameSaver& saver_;
-  Book book_;
+  Book& book_;
+  Offset published_;
+  std::function<void()> on_step_;
 };
 
 }  // namespace halvard::root

@@ -5,20 +5,30 @@
 
 namespace halvard::root {
 
-FrameSaver::FrameSaver(Context& context, log::Writer& writer, Follower& follower,
-                       const std::vector<Summary>& unsaved)
-    : context_(context),
-      writer_(writer),
-      follower_(follower),
-      refolder_(context, follower.book(), unsaved,
-                std::bind_front(&FrameSaver::on_refolded, this)) {
-  for (const Summary& summary : unsaved) {
-    add(summary);
-    const std::optional<Frame> frame = summary.commit().frame;
-    const Frame* saved = frame ? follower.book().open.find(frame->window.begin) : nullptr;
+FrameSaver::FrameSaver(Context& context, Follower& follower, const std::vector<Summary>& unsaved)
+    : context_(context), follower_(follower) {
+  for (const Summary& summary : unsaved) add(summary);
+  if (!unsaved.empty()) published_ = unsaved.back().head.at + 1;
+}
+
+void FrameSaver::start(log::Writer& writer, const BinsAtHand& bins_at_hand) {
+  writer_ = &writer;
+  const Book& book = follower_.book();
+  while (!unsaved_.empty() && unsaved_.front().head.at < book.next) pop();
+  for (Summary& summary : unsaved_) {
+    const Commit commit = summary.commit();
+    if (!commit.frame) continue;
+    const Frame* saved = book.open.find(commit.frame->window.begin);
     if (saved != nullptr && !saved->lost.empty()) lost_[saved->window.begin] = saved->lost;
+    if (!summary.body.empty()) continue;
+    if (const std::optional<CommitBody> body = bins_at_hand(commit)) {
+      ++inherited_;
+      set_body(summary, encode(*body));
+    }
   }
-  on_published(follower.book().next + unsaved.size());
+  refolder_.emplace(context_, book, std::vector(unsaved_.begin(), unsaved_.end()),
+                    std::bind_front(&FrameSaver::on_refolded, this));
+  write();
 }
 
 void FrameSaver::add(Summary whole) {
@@ -30,6 +40,7 @@ void FrameSaver::add(Summary whole) {
 void FrameSaver::on_refolded(Offset at, const CommitBody& body,
                              const std::vector<SourceIndex>& lost) {
   ++refolded_;
+  ++inherited_;
   Summary& summary = unsaved_.at(at - unsaved_.front().head.at);
   for (const SourceIndex source : lost)
     lost_[summary.commit().frame->window.begin].push_back(source);
@@ -62,20 +73,25 @@ void FrameSaver::on_published(Offset end) {
 }
 
 void FrameSaver::write() {
-  for (; written_ < unsaved_.size(); ++written_) {
+  for (; is_started() && written_ < unsaved_.size(); ++written_) {
     const auto& [head, body] = unsaved_[written_];
     if (head.at >= published_ || body.empty()) return;
     if (!lost_.empty()) mark_lost_bins(unsaved_[written_]);
-    writer_.append({.reach = head.published, .wakes = true, .head = head.commit, .body = body});
+    writer_->append({.reach = head.published, .wakes = true, .head = head.commit, .body = body});
   }
+}
+
+Summary FrameSaver::pop() {
+  Summary first = std::move(unsaved_.front());
+  unsaved_.pop_front();
+  bytes_ -= first.head.commit.size() + first.body.size();
+  return first;
 }
 
 void FrameSaver::on_saved(Offset end) {
   while (written_ > 0 && unsaved_.front().head.at < end) {
-    const Summary saved = std::move(unsaved_.front());
-    unsaved_.pop_front();
+    const Summary saved = pop();
     --written_;
-    bytes_ -= saved.head.commit.size() + saved.body.size();
     follower_.apply({saved.head.at, saved.head.commit, {saved.body}});
   }
 }
@@ -83,7 +99,8 @@ void FrameSaver::on_saved(Offset end) {
 void FrameSaver::add_to(Report& report) const {
   report.metrics["unsaved_frames"] = static_cast<double>(unsaved_.size());
   report.metrics["refolded_frames_total"] = static_cast<double>(refolded_);
-  refolder_.add_to(report);
+  report.metrics["inherited_frames_total"] = static_cast<double>(inherited_);
+  if (refolder_) refolder_->add_to(report);
 }
 
 }  // namespace halvard::root

@@ -24,6 +24,14 @@ bool fits(const HistogramCounts& histogram, const Instrument& instrument,
          is_well_formed(histogram);
 }
 
+bool has_published_tallies(const Commit& commit, const CommitBody& body) {
+  Tallies published;
+  Tallies folded;
+  for (const Coverage& cover : commit.covers) published += cover.tallies;
+  for (const Counts& counts : body.counts) folded += counts.tallies;
+  return folded == published;
+}
+
 void Inspector::expect(const Settings& settings) {
   coming_.try_emplace(settings.version, settings.histograms);
   coming_.erase(coming_.begin(), coming_.upper_bound(book_.settings.version));

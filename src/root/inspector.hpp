@@ -30,6 +30,9 @@ class Inspector {
   std::map<uint64_t, std::vector<HistogramSpec>> coming_;
 };
 
+/// Whether the counts of `body` add up to the tallies that `commit` has published.
+bool has_published_tallies(const Commit& commit, const CommitBody& body);
+
 /// Whether `histogram` is well formed, and has the size that `spec` gives it.
 bool fits(const HistogramCounts& histogram, const Instrument& instrument,
           const HistogramSpec& spec);

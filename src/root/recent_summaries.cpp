@@ -34,22 +34,21 @@ void RecentSummaries::take(const log::Delivery& entry) {
   if (kept_.empty()) first_ = entry.offset;
   kept_.push_back({*head, Bytes::join(entry.parts)});
   end_ = std::max(end_, entry.offset + 1);
-  for (; kept_.size() > kKept && first_ < wanted_; ++first_) kept_.pop_front();
+  for (; kept_.size() > kKept; ++first_) kept_.pop_front();
   on_summary_(*head);
 }
 
-std::optional<std::vector<Summary>> RecentSummaries::between(Offset begin, Offset end) {
-  if (begin == end) return std::vector<Summary>();
-  wanted_ = begin;
-  if (begin < first_) {
-    kept_.clear();
-    first_ = begin;
-    read(begin);
-  }
-  if (first_ + kept_.size() < end) return std::nullopt;
-  want_none();
-  return std::vector(kept_.begin() + static_cast<ptrdiff_t>(begin - first_),
-                     kept_.begin() + static_cast<ptrdiff_t>(end - first_));
+const Summary* RecentSummaries::find(Offset at) const {
+  const auto found =
+      std::ranges::lower_bound(kept_, at, {}, [](const Summary& one) { return one.head.at; });
+  return found != kept_.end() && found->head.at == at ? &*found : nullptr;
+}
+
+void RecentSummaries::read_back_to(Offset offset) {
+  if (offset >= first_) return;
+  kept_.clear();
+  first_ = offset;
+  read(offset);
 }
 
 }  // namespace halvard::root

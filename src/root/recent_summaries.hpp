@@ -17,8 +17,8 @@ struct Summary {
   Bytes body;
 };
 
-/// Follows the summary stream from its end and keeps the last entries, so that a root that takes
-/// over has at hand those that are not in the frame stream yet.
+/// Follows the summary stream from its end and keeps the last entries, so that a root can add
+/// them to the frame stream's book once that has come near.
 class RecentSummaries {
  public:
   static constexpr size_t kKept = 64;
@@ -28,10 +28,10 @@ class RecentSummaries {
 
   /// The offset after the newest entry that it has read.
   Offset end() const { return end_; }
-  /// The entries from `begin` up to `end`, or nothing until they have been read. Until they are
-  /// returned, or `want_none` is called, it keeps more than `kKept` if it must.
-  std::optional<std::vector<Summary>> between(Offset begin, Offset end);
-  void want_none() { wanted_ = Offset::max(); }
+  /// The summary of the frame stream's entry `at`, or null if it is not kept.
+  const Summary* find(Offset at) const;
+  /// Reads again from this entry of the summary stream, unless it is kept.
+  void read_back_to(Offset offset);
 
  private:
   void read(std::variant<Offset, Pulse> from);
@@ -43,7 +43,6 @@ class RecentSummaries {
   /// The offset of the first of `kept_`, once it is known.
   Offset first_ = Offset::max();
   Offset end_;
-  Offset wanted_ = Offset::max();
   std::unique_ptr<log::Reader> reader_;
 };
 

@@ -5,18 +5,6 @@
 #include "base/planted.hpp"
 
 namespace halvard::root {
-namespace {
-
-bool has_published_tallies(const Commit& commit, const CommitBody& body) {
-  Tallies published;
-  Tallies folded;
-  for (const Coverage& cover : commit.covers) published += cover.tallies;
-  for (const Counts& counts : body.counts) folded += counts.tallies;
-  return folded == published;
-}
-
-}  // namespace
-
 Refolder::Refolder(Context& context, const Book& book, const std::vector<Summary>& unsaved,
                    Done done)
     : context_(context),

@@ -11,26 +11,27 @@ namespace {
 
 /// Commits between checkpoints. It is more while many open windows make a checkpoint large.
 constexpr uint64_t kCheckpointInterval = 50;
-constexpr Duration kIdleCheckpointAfter = 1s;
-/// A root that cannot commit for this long, beyond twice the log's recent delay, lets the standby
-/// try. A log that is slow for one root is mostly slow for all, and a takeover only adds to it.
-constexpr Duration kStruggleAfter = 300ms;
-constexpr Duration kMostLogDelay = 1s;
-constexpr Duration kPromptCommit = 50ms;
-/// An entry larger than a frame, such as a run's final totals, gets this much more for each byte.
-/// The next root would only have to send it again.
-constexpr Duration kSlowestByte{500};
-constexpr size_t kUsualEntryBytes = size_t{4} << 20;
-constexpr Duration kMostReluctance = 2s;
 
 }  // namespace
 
-Root::Term::Term(Root& root, const std::vector<Summary>& unsaved)
-    : saver(root.context_, *root.frames_.writer, root.follower_, unsaved),
+Root::Prepared::Prepared(Root& root)
+    : published(root.follower_.book()),
+      gathering(
+          root.context_, published.book(), root.peers_,
+          {.on_change =
+               [&root] { root.term_ ? root.term_->publisher.advance() : root.inform_watch(); },
+           .on_record =
+               [&root](Offset offset, const Record& record) {
+                 root.term_ ? root.term_->publisher.take_commands(offset, record)
+                            : root.inform_watch();
+               }}) {}
+
+Root::Term::Term(Root& root)
+    : first(root.prepared_->published.book().next),
+      saver(root.context_, root.follower_, root.prepared_->published.unsaved()),
       appender(*root.summaries_.writer, root.summaries_.opened_at.value(), saver,
-               root.follower_.book(), unsaved),
-      publisher(root.context_, appender, root.max_open_windows_),
-      steward(root.context_, appender, root.follower_) {}
+               root.prepared_->published.book(), [&root] { root.progress_.note_step(); }),
+      publisher(root.context_, root.prepared_->gathering, appender, root.max_open_windows_) {}
 
 Root::Root(Env& env, const Instrument& instrument, const log::Roster& roster, uint32_t index,
            size_t max_open_windows)
@@ -40,193 +41,217 @@ Root::Root(Env& env, const Instrument& instrument, const log::Roster& roster, ui
       max_open_windows_(max_open_windows),
       blobs_(blobs::make_client(env, roster.logs)),
       follower_(env, *bins_log_, *blobs_, instrument,
-                {.on_applied =
-                     [this](const Commit& commit, const CommitBody& /*body*/) {
-                       applied(commit.retired.has_value());
-                     },
-                 .on_restored = [this] { applied(false); }}),
+                {.on_applied = [this](const Commit& commit,
+                                      const CommitBody& /*body*/) { on_saved(&commit); },
+                 .on_restored = [this] { on_saved(nullptr); }}),
       recent_(context_, std::bind_front(&Root::on_summary, this)),
-      lobby_(env, [this](std::unique_ptr<Link> link, const Message& first) {
-        admit(std::move(link), first);
-      }) {
+      peers_(tree::top_level(instrument)),
+      waits_(instrument.window_period(), env.now()),
+      progress_(env, instrument.window_period(), [this] { return progress(); }),
+      lobby_(env, std::bind_front(&Root::admit, this)) {
   context_.log->prepare_to_write(summary_stream(instrument));
   bins_log_->prepare_to_write(instrument.frame_stream());
   stand_by();
 }
 
 void Root::stand_by() {
-  const bool brief =
-      summaries_.writer && context_.env.now() - tried_at_ < kSettledTerm + reluctance_;
-  reluctance_ = brief ? std::clamp<Duration>(2 * reluctance_, 50ms, kMostReluctance) : Duration{};
-  // One that was replaced while it waited for the log gives its successor as long.
-  const Lookout::Reluctance reluctance{
-      .if_silent = reluctance_,
-      .if_talking = std::max(reluctance_, struggling_ ? kMostLogDelay : Duration{})};
-  if (struggling_) slow_log_.note_trouble(context_.env.now());
-  term_.reset();
+  watch_ = std::make_unique<LeaderWatch>(context_.env, context_.instrument, index_, waits_,
+                                         std::bind_front(&Root::take_over, this));
+}
+
+void Root::step_down() {
+  spdlog::info("another root has taken over");
+  // A leader's book may hold commits that never will be.
+  if (std::exchange(term_, nullptr)) prepared_.reset();
   summaries_ = {};
   frames_ = {};
   follower_.set_reading(true);
-  recent_.want_none();
-  beat_.cancel();
-  lookout_ =
-      std::make_unique<Lookout>(context_, index_, reluctance, slow_log_, [this] { take_over(); });
-  lookout_->saw_commit(published_);
+  waits_.note_lost_lead(context_.env.now());
+  stand_by();
+  advance();
 }
 
-void Root::take_over() {
-  lookout_.reset();
-  tried_at_ = flowing_at_ = context_.env.now();
-  const auto opened = [this](Stream& stream, Offset next) {
-    stream.opened_at = next;
-    if (summaries_.opened_at && frames_.opened_at) note_flow();
-    lead_if_ready();
-  };
-  const auto on_summaries_open = [this, opened](Offset next, std::optional<log::Entry> last) {
+void Root::take_over(std::string_view why) {
+  spdlog::info("taking over, since {}", why);
+  has_seen_a_leader_ = watch_->has_heard_a_leader();
+  watch_.reset();
+  const auto on_open = [this](Offset next, std::optional<log::Entry> last) {
+    summaries_.opened_at = next;
     if (last) summarised_ = std::max(summarised_, decode<SummaryHead>(last->head).value().at + 1);
-    opened(summaries_, next);
+    // Opening them in turn leaves both with the same one of two roots that try at once.
+    open_frames();
+    advance();
+  };
+  const auto on_committed = [this](Offset end) {
+    term_->appender.on_committed(end);
+    term_->publisher.advance();
   };
   summaries_.writer = context_.log->write(summary_stream(context_.instrument),
-                                          {.on_open = on_summaries_open,
-                                           .on_committed =
-                                               [this](Offset end) {
-                                                 note_flow();
-                                                 term_->appender.on_committed(end);
-                                                 term_->publisher.advance();
-                                               },
-                                           .on_fenced = [this] { stand_by(); }});
-  frames_.writer = bins_log_->write(
-      context_.instrument.frame_stream(),
-      {.on_open = [this, opened](Offset next, const auto& /*last*/) { opened(frames_, next); },
-       .on_committed =
-           [this](Offset end) {
-             saving_at_ = context_.env.now();
-             term_->saver.on_saved(end);
-             term_->publisher.advance();
-           },
-       .on_fenced = [this] { stand_by(); }});
-  beat();
+                                          {on_open, on_committed, [this] { step_down(); }});
+  progress_.note_step();
 }
 
-void Root::lead_if_ready() {
-  const std::optional<Offset> saved = frames_.opened_at;
-  const std::optional<Offset> end = summaries_.opened_at;
-  if (term_ || !saved || !end || follower_.book().next < *saved) return;
-  // Entries past a writer's start can only be from a root that has fenced this one since.
-  if (follower_.book().next > *saved || recent_.end() > *end) return stand_by();
-  // The frame stream is ahead only if it was written before there was a summary stream.
-  uint64_t count = summarised_ - std::min(summarised_, *saved);
-  if (planted(Bug::kUnsavedSummariesIgnored)) count = 0;
-  const std::optional<std::vector<Summary>> unsaved = recent_.between(*end - count, *end);
-  if (!unsaved) return;
-  spdlog::info("leading from frame {}", saved->value + count + 1);
-  ++takeovers_;
-  follower_.set_reading(false);
-  term_ = std::make_unique<Term>(*this, *unsaved);
+void Root::open_frames() {
+  const auto on_open = [this](Offset next, const auto& /*last*/) {
+    frames_.opened_at = next;
+    advance();
+  };
+  const auto on_committed = [this](Offset end) {
+    term_->saver.on_saved(end);
+    term_->publisher.advance();
+  };
+  frames_.writer = bins_log_->write(context_.instrument.frame_stream(),
+                                    {on_open, on_committed, [this] { step_down(); }});
 }
 
 void Root::on_summary(const SummaryHead& head) {
   summarised_ = std::max(summarised_, head.at + 1);
-  if (term_ && summarised_ > term_->appender.book().next) stand_by();
-  saw_commit(head.published);
-  lead_if_ready();
+  advance();
 }
 
-void Root::saw_commit(Pulse published) {
-  published_ = std::max(published_, published);
-  if (lookout_) lookout_->saw_commit(published_);
-}
-
-void Root::applied(bool run_retired) {
-  const Book& book = follower_.book();
-  if (!term_) {
-    // A root that is still catching up is in no hurry to lead.
-    if (book.next > summarised_ || book.next + RecentSummaries::kKept < summarised_) {
-      saw_commit(book.published);
+void Root::on_saved(const Commit* commit) {
+  const Book& saved = follower_.book();
+  if (term_ && term_->steward && commit != nullptr) {
+    term_->steward->advance();
+    if (commit->retired ||
+        saved.next >= checkpoint_at_ + kCheckpointInterval + saved.open.size() / 8) {
+      checkpoint_at_ = saved.next;
+      follower_.checkpoint();
     }
-    flowing_at_ = context_.env.now();
-    return lead_if_ready();
+    // The log gives the last commits up too, and a start should not need an archive for them.
+    term_->idle = context_.env.after(kLongestWait / 2, [this] { follower_.checkpoint(); });
+    return;
   }
-  if (book.next > term_->appender.book().next) return stand_by();
-  term_->steward.advance();
-  if (run_retired || book.next >= checkpoint_at_ + kCheckpointInterval + book.open.size() / 8) {
-    checkpoint_at_ = book.next;
-    follower_.checkpoint();
+  if (prepared_ && !term_) {
+    PublishedBook& published = prepared_->published;
+    published.on_saved();
+    if (commit != nullptr && saved.next == published.book().next + 1) {
+      published.book().apply(*commit);
+      prepared_->gathering.on_published(*commit);
+    }
+    if (saved.next > published.book().next) prepared_.reset();
   }
-  // The log gives the last commits up too, and a start should not need an archive for them.
-  term_->idle = context_.env.after(kIdleCheckpointAfter, [this] { follower_.checkpoint(); });
+  advance();
+}
+
+void Root::advance() {
+  // Entries past a writer's start, if not its own, are from a root that has fenced it since.
+  const Offset saved = follower_.book().next;
+  const bool saving = term_ && term_->saver.is_started();
+  const bool fenced =
+      (term_ ? std::max(summarised_, saved) > term_->appender.book().next
+             : summaries_.opened_at && recent_.end() > *summaries_.opened_at) ||
+      (!saving && frames_.opened_at && saved > *frames_.opened_at) ||
+      (!saving && term_ && std::max(saved, frames_.opened_at.value_or(saved)) > term_->first);
+  if (fenced) return step_down();
+  if (!term_) read_summaries();
+  if (!term_ && summaries_.opened_at) lead_if_ready();
+  if (term_ && !saving) save_if_ready();
+  inform_watch();
+}
+
+void Root::read_summaries() {
+  const Offset saved = follower_.book().next;
+  if (watch_ && prepared_ && prepared_->published.is_full()) prepared_.reset();
+  if (!prepared_) {
+    const bool near =
+        recent_.find(saved) != nullptr || (recent_.end() > Offset{} && saved >= summarised_);
+    if (!near) return;
+    prepared_ = std::make_unique<Prepared>(*this);
+  }
+  while (const Summary* next = recent_.find(prepared_->published.book().next)) {
+    prepared_->gathering.on_published(prepared_->published.apply(*next));
+  }
+}
+
+void Root::lead_if_ready() {
+  const Offset saved = follower_.book().next;
+  const Offset end = summaries_.opened_at.value();
+  // The frame stream is ahead if it is older than the summary stream, or if an operator has given
+  // up summaries. It never is once a root has led, so only then need nothing wait for it.
+  if (!prepared_ || !has_seen_a_leader_ || planted(Bug::kUnsavedSummariesIgnored)) {
+    if (frames_.opened_at != saved) return;
+    if (saved >= summarised_ || planted(Bug::kUnsavedSummariesIgnored)) {
+      summarised_ = saved;
+      prepared_.reset();
+      prepared_ = std::make_unique<Prepared>(*this);
+    }
+    if (!prepared_) return recent_.read_back_to(end - (summarised_ - saved));
+  }
+  if (prepared_->published.book().next < summarised_) return;
+  spdlog::info("leading from frame {}", summarised_.value + 1);
+  ++takeovers_;
+  term_ = std::make_unique<Term>(*this);
+  term_->publisher.advance();
+  progress_.note_step();
+}
+
+void Root::save_if_ready() {
+  if (frames_.opened_at != follower_.book().next) return;
+  follower_.set_reading(false);
+  term_->saver.start(*frames_.writer,
+                     std::bind_front(&Gathering::bins_of, std::cref(prepared_->gathering)));
+  term_->steward.emplace(context_, term_->appender, follower_);
+  term_->publisher.advance();
+}
+
+void Root::inform_watch() {
+  if (!watch_) return;
+  Readiness own{.published = summarised_};
+  if (prepared_) {
+    own.complete_before = prepared_->published.book().complete_before();
+    prepared_->gathering.describe(own);
+  }
+  watch_->update(own);
+}
+
+std::optional<LeaderProgress> Root::progress() const {
+  if (watch_) return std::nullopt;
+  const Offset saved = follower_.book().next;
+  if (!term_) {
+    return LeaderProgress{.published = summarised_,
+                          .saved = saved,
+                          .publishing = !summaries_.opened_at,
+                          .saving = true,
+                          .held = true};
+  }
+  const Publisher& publisher = term_->publisher;
+  return LeaderProgress{
+      .complete_before = term_->appender.book().complete_before(),
+      .published = term_->appender.published(),
+      .saved = saved,
+      .publishing = term_->appender.has_uncommitted(),
+      .saving = !term_->saver.is_started() || frames_.writer->uncommitted_bytes() > 0,
+      .held = publisher.at_limit() || !publisher.has_room(),
+      .idle = !prepared_->gathering.followed(),
+      .largest_bytes = term_->saver.largest_bytes()};
 }
 
 void Root::admit(std::unique_ptr<Link> link, const Message& first) {
-  const auto write_off = [this](const WriteOffRequest& request) {
-    if (!term_) return;
-    for (const WriteOff& order : request.orders) {
-      term_->saver.write_off(order);
-      term_->publisher.write_off(order);
-    }
-  };
-  if (dispatch(first, write_off) || !dispatch(first, [](Watch /*watch*/) {})) return;
-  if (watchers_.size() >= kMaxWatchers) watchers_.erase(watchers_.begin());
-  const uint64_t id = next_watcher_++;
-  link->on_message = [this, id](const Message& /*unexpected*/) { watchers_.erase(id); };
-  link->on_close = [this, id](const std::string& /*reason*/) { watchers_.erase(id); };
-  watchers_[id] = std::move(link);
-}
-
-void Root::note_flow() {
-  const Instant now = context_.env.now();
-  // A slow log commits in bursts too, but seldom all that there is as soon as it is asked.
-  const bool prompt =
-      summaries_.writer->uncommitted_bytes() == 0 && now - flowing_at_ < kPromptCommit;
-  if (prompt) slow_log_.note_well();
-  if (now - flowing_at_ > kStruggleAfter / 2) slow_log_.note_trouble(now);
-  const bool over = prompt && !slow_log_.happened();
-  log_delay_ = std::clamp(now - flowing_at_, log_delay_ * (over ? 4 : 7) / 8, kMostLogDelay);
-  flowing_at_ = now;
-}
-
-bool Root::is_held_back() const {
-  if (!term_) return !summaries_.opened_at || !frames_.opened_at;
-  // A new term first reads the timing stream back from the log's disks, as the next one would.
-  const Publisher& publisher = term_->publisher;
-  const bool starting = !publisher.has_published() && context_.env.now() - tried_at_ < kSettledTerm;
-  return starting || publisher.at_limit() || !publisher.has_room();
-}
-
-void Root::beat() {
-  const Instant now = context_.env.now();
-  const bool uncommitted = summaries_.writer->uncommitted_bytes() > 0;
-  if (term_ && !uncommitted) flowing_at_ = now;
-  if (frames_.writer->uncommitted_bytes() == 0) saving_at_ = now;
-  const size_t largest = term_ ? term_->saver.largest_bytes() : 0;
-  const auto excess = static_cast<int64_t>(largest - std::min(largest, kUsualEntryBytes));
-  const Duration allowed = kStruggleAfter + excess * kSlowestByte;
-  // No frame waits for the bins, so they are always given the longest.
-  struggling_ = now - flowing_at_ > allowed + 2 * log_delay_ ||
-                now - saving_at_ > allowed + 2 * kMostLogDelay;
-  const Heartbeat heartbeat{.struggling = struggling_ || (term_ && term_->publisher.cut_off()),
-                            .excused = uncommitted || is_held_back()};
-  for (const auto& [id, link] : watchers_) {
-    if (link->backlog_bytes() == 0) link->send(heartbeat);
-  }
-  beat_ = context_.env.after(Heartbeat::kInterval, [this] { beat(); });
+  std::ignore = dispatch(
+      first, [&](Watch /*watch*/) { progress_.add_watcher(std::move(link)); },
+      [this](const WriteOffRequest& request) {
+        if (!term_) return;
+        for (const WriteOff& order : request.orders) {
+          term_->saver.write_off(order);
+          term_->publisher.write_off(order);
+        }
+      });
 }
 
 Report Root::report() const {
   Report report{process_name("root", index_), "standby"};
   report.metrics["takeovers_total"] = static_cast<double>(takeovers_);
-  if (summaries_.writer) {
-    report.state = term_ ? "leader" : "candidate";
-    for (const Stream* stream : {&summaries_, &frames_}) {
-      if (std::string trouble = stream->writer->trouble(); !trouble.empty()) {
-        report.problems.push_back("frames cannot be committed: " + trouble);
-      }
+  if (!watch_) report.state = term_ ? "leader" : "candidate";
+  for (const Stream* stream : {&summaries_, &frames_}) {
+    if (std::string trouble = stream->writer ? stream->writer->trouble() : ""; !trouble.empty()) {
+      report.problems.push_back("frames cannot be committed: " + trouble);
     }
   }
   if (term_) {
     term_->publisher.add_to(report);
     term_->saver.add_to(report);
-    term_->steward.add_to(report);
+    if (term_->steward) term_->steward->add_to(report);
   }
   return report;
 }

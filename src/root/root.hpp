@@ -1,20 +1,18 @@
 #pragma once
 
 #include "frames/follower.hpp"
-#include "root/lookout.hpp"
+#include "root/published_book.hpp"
 #include "root/publisher.hpp"
 #include "root/run_steward.hpp"
 #include "runtime/lobby.hpp"
 
 namespace halvard::root {
 
-/// Follows the summary and frame streams, and writes both while it leads. A standby has the
-/// leader's whole state from them, but for the bins of its last frames. So taking over is fencing
-/// both, subscribing at the summaries' frontier, and having those bins folded again meanwhile.
+/// Gathers every window, follows the summary and frame streams, and writes both while it leads. A
+/// standby has the leader's book from the summaries, and its bins from the tree. So it publishes as
+/// soon as it has fenced the summary stream, and saves bins once it has the frame stream too.
 class Root : public Role {
  public:
-  /// Past this many links from standbys, the oldest is closed.
-  static constexpr size_t kMaxWatchers = 16;
   /// With this many windows incomplete, no new one is published until the oldest completes.
   static constexpr size_t kMaxOpenWindows = 200'000;
 
@@ -28,27 +26,40 @@ class Root : public Role {
     /// Once the writer is open, the offset of its first append.
     std::optional<Offset> opened_at;
   };
-  struct Term {
-    Term(Root& root, const std::vector<Summary>& unsaved);
+  /// What a root needs to lead. It has it once the frame stream's book has come near the summaries.
+  struct Prepared {
+    explicit Prepared(Root& root);
 
+    PublishedBook published;
+    Gathering gathering;
+  };
+  struct Term {
+    explicit Term(Root& root);
+
+    /// The frame stream's offset of its first commit.
+    Offset first;
     FrameSaver saver;
     Appender appender;
     Publisher publisher;
-    RunSteward steward;
+    /// It starts with the saver.
+    std::optional<RunSteward> steward;
     Pending idle;
   };
 
   void stand_by();
-  void take_over();
-  void lead_if_ready();
+  void step_down();
+  void take_over(std::string_view why);
+  void open_frames();
   void on_summary(const SummaryHead& head);
-  void applied(bool run_retired);
-  void saw_commit(Pulse published);
+  void on_saved(const Commit* commit);
+  /// Does whatever a change in either stream allows.
+  void advance();
+  void read_summaries();
+  void lead_if_ready();
+  void save_if_ready();
+  void inform_watch();
+  std::optional<LeaderProgress> progress() const;
   void admit(std::unique_ptr<Link> link, const Message& first);
-  void note_flow();
-  /// Whether frames wait for something that would hold any root back.
-  bool is_held_back() const;
-  void beat();
 
   Context context_;
   /// Bins have links of their own, so that nothing waits behind them.
@@ -60,26 +71,17 @@ class Root : public Role {
   RecentSummaries recent_;
   /// The frame stream's offset after the newest summary that is known.
   Offset summarised_;
-  Pulse published_;
   Offset checkpoint_at_;
-  Duration reluctance_{};
-  Instant tried_at_;
   uint64_t takeovers_ = 0;
-  Relapse slow_log_;
-  std::unique_ptr<Lookout> lookout_;
+  bool has_seen_a_leader_ = false;
+  tree::PeerGroup peers_;
+  std::unique_ptr<Prepared> prepared_;
+  LeaderWatch::Waits waits_;
+  std::unique_ptr<LeaderWatch> watch_;
   Stream summaries_;
   Stream frames_;
-  /// When the summary stream last had nothing of ours to commit, or committed something.
-  Instant flowing_at_;
-  /// The same for the frame stream.
-  Instant saving_at_;
-  /// How long the log has lately kept this root waiting.
-  Duration log_delay_{};
-  bool struggling_ = false;
+  ProgressSender progress_;
   std::unique_ptr<Term> term_;
-  std::map<uint64_t, std::unique_ptr<Link>> watchers_;
-  uint64_t next_watcher_ = 0;
-  Pending beat_;
   Lobby lobby_;
 };
 

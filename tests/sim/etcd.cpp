@@ -68,10 +68,14 @@ class EtcdClient : public MetaStore {
                          (process_.host == nullptr || !process_.host->cut_off);
     if (arrives && !world_.is_cut("etcd", process_.address)) {
       auto result = std::make_shared<Result>();
-      const Duration there = world_.latency() + 1ms;
+      // The request waits in its host's queue, and the answer for about as long.
+      const Duration queued = process_.host == nullptr
+                                  ? Duration{}
+                                  : std::max(process_.host->free_at, world_.now) - world_.now;
+      const Duration there = queued + world_.latency() + 1ms;
       world_.at(world_.now + there,
                 [&world = world_, operation, result] { *result = operation(world); });
-      world_.in_process(process_, there + world_.latency(),
+      world_.in_process(process_, there + queued + world_.latency(),
                         [answer = answer, result] { answer(*result); });
     } else {
       if (arrives || world_.below(4) == 0) {

@@ -69,16 +69,20 @@ double takeovers_during_a_slow_commit(bool huge) {
   sim::World& world = cluster.world();
   world.run_for(1s);
   const double before = cluster.roots_metric("takeovers_total");
-  bool sent = false;
+  std::optional<std::pair<Pulse, Tallies>> sent;
   world.tamper("sim/merger-0", [&](Message& message) {
     std::ignore = dispatch(Message(message), [&](tree::Delta delta) {
-      if (delta.counts.histograms.empty() || std::exchange(sent, true)) return;
+      if (delta.counts.histograms.empty()) return;
+      // Each root is sent its own copy.
+      const std::pair which(delta.begin, delta.counts.tallies);
+      if (!sent) sent = which;
+      if (sent != which) return;
       HistogramCounts& fine = delta.counts.histograms.back();
       if (huge) fine.bins = widened(fine);
       message.body = encode(delta);
     });
   });
-  EXPECT_TRUE(world.run_until([&] { return sent; }, 1s));
+  EXPECT_TRUE(world.run_until([&] { return sent.has_value(); }, 1s));
   for (const Address& log : cluster.processes().at("log")) world.cut(cluster.leader().value(), log);
   world.run_for(1500ms);
   world.heal();

@@ -3,36 +3,12 @@
 #include <gtest/gtest.h>
 #include <spdlog/spdlog.h>
 
-#include "system/cluster.hpp"
+#include "system/cost.hpp"
 
 namespace halvard::system {
 namespace {
 
 constexpr size_t kPulses = 300;
-
-struct Cost {
-  Duration longest_wait{};
-  Duration longest_gap{};
-  std::set<std::string> missing;
-};
-
-/// Of the windows that close after `since`.
-Cost cost_of(Cluster& cluster, Instant since = {}) {
-  EXPECT_TRUE(cluster.finish(30s));
-  const auto arrivals = cluster.arrivals();
-  EXPECT_EQ(cluster.verdict(), std::vector<std::string>{});
-  Cost cost;
-  std::optional<Instant> previous;
-  for (const auto& [at, frame] : arrivals) {
-    const Instant closed = cluster.closed_at(frame.window);
-    if (closed < since) continue;
-    if (frame.complete) cost.longest_wait = std::max(cost.longest_wait, at - closed);
-    cost.longest_gap = std::max(cost.longest_gap, at - previous.value_or(at));
-    cost.missing.insert(frame.missing.begin(), frame.missing.end());
-    previous = at;
-  }
-  return cost;
-}
 
 using Fault = std::tuple<std::string, bool>;
 class OneFailure : public testing::TestWithParam<Fault> {};
@@ -269,13 +245,12 @@ TEST(ASecondFailure, OfAnIngestCostsNoMoreThanAFirst) {
   }
 }
 
-// Alone, it costs up to 0.45 s.
 TEST(ASecondFailure, OfARootCostsNoMoreThanAFirst) {
   for (const uint64_t seed : seeds_with(true, 3)) {
     for (const auto first : {cut_the_leader_from_the_log, pause_the_log}) {
       const double wait = wait_after_both(seed, first, cut_the_leader_from_the_log);
-      EXPECT_GE(wait, 0.25) << "the cut had no effect with seed " << seed;
-      EXPECT_LE(wait, 0.5) << "seed " << seed;
+      EXPECT_GE(wait, 0.04) << "the cut had no effect with seed " << seed;
+      EXPECT_LE(wait, 0.25) << "seed " << seed;
     }
   }
 }
