@@ -88,6 +88,8 @@ class Publisher {
 void run_publisher(const cluster::Cluster& cluster, const Instrument& instrument,
                    const Config& config, const std::atomic<bool>& stop) {
   client::Api api(client::access_to(cluster, instrument.name), instrument.name);
+  // Polls go round all gateways, and pictures stay with the instrument's own.
+  client::Api pictures(client::access_to(cluster, instrument.name), instrument.name);
   Publisher publisher(config);
   std::optional<json> state;
   std::optional<json> last;
@@ -105,7 +107,7 @@ void run_publisher(const cluster::Cluster& cluster, const Instrument& instrument
     for (const json& frame : answer->at("frames")) {
       if (stop || !frame.at("complete") || frame.at("time_ns").is_null()) continue;
       for (const std::string& histogram : config.publish_histograms) {
-        for (const Bytes& message : messages_for(api, instrument, frame, histogram)) {
+        for (const Bytes& message : messages_for(pictures, instrument, frame, histogram)) {
           publisher.send(message, stop);
         }
       }
