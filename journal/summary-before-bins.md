@@ -28,6 +28,8 @@ The standby does not subscribe in advance. Unless mergers and nodes shared a fol
 double the tree's work. A root's machine is 1 of 48, and a takeover delays one or two of the 50 windows between
 faults, so it cannot reach the p99. In the runs below, the longest wait after a root was killed was 19 ms.
 
+Later, [own-gateways.md](own-gateways.md) brought the crossings down to two in another way.
+
 ## Figures
 
 In the simulator, with bins widened to 800 kB a frame and the ports of log nodes and gateways limited. Medians of 90
