@@ -3,12 +3,12 @@
 #include <algorithm>
 #include <cmath>
 #include <numbers>
-#include <ranges>
 #include <set>
 
 #include "cluster/disk_placement.hpp"
 #include "cluster/even_copies.hpp"
 #include "cluster/gateway_order.hpp"
+#include "cluster/gateway_places.hpp"
 #include "cluster/node_hosts.hpp"
 #include "cluster/places.hpp"
 #include "cluster/spread.hpp"
@@ -55,11 +55,6 @@ std::vector<std::string> scattered_hosts(const Places& places) {
   return hosts;
 }
 
-/// The step along the ring from a gateway to the other of its pair.
-int toward_partner(size_t gateway) {
-  return gateway % kOwnGateways == 0 ? 1 : -1;
-}
-
 class Placer {
  public:
   Placer(const Facility& facility, Places before)
@@ -79,9 +74,14 @@ class Placer {
   }
 
   Places place() && {
-    place_shared("etcd", units_before("etcd", facility_.etcds, kEtcdWeight * workers_));
-    place_gateways();
-    place_roots();
+    std::vector<Unit> etcds = units_before("etcd", facility_.etcds, kEtcdWeight * workers_);
+    place_shared("etcd", etcds);
+    std::vector<Unit> gateways =
+        units_before("gateway", facility_.gateways,
+                     kGatewayWeight * workers_ * kOwnGateways / facility_.gateways);
+    pair_gateways(gateways, etcds, ring_, rooms_);
+    place_shared("gateway", gateways);
+    place_roots(gateways);
     place_nodes();
     deal_nodes_to_keepers(facility_, before_, next_);
     place_mergers();
@@ -98,13 +98,6 @@ class Placer {
 
   const std::string& name_of(const Unit& unit) const { return names_[unit.host.value_or(0)]; }
 
-  /// The host that is so many steps further round the ring.
-  size_t along_ring(size_t host, int steps) const {
-    const auto size = std::ssize(ring_);
-    const auto at = std::ranges::find(ring_, host) - ring_.begin() + steps;
-    return ring_[static_cast<size_t>((at % size + size) % size)];
-  }
-
   std::vector<Unit> units_before(const std::string& role, size_t count, size_t weight) {
     std::vector<Unit> units;
     for (size_t index = 0; index < count; ++index) {
@@ -113,62 +106,14 @@ class Placer {
     return units;
   }
 
-  void place_shared(const std::string& role, std::vector<Unit> units) {
+  void place_shared(const std::string& role, std::span<Unit> units) {
     spread_units(units, rooms_, {.moves = false});
     for (const Unit& unit : units) next_[role].push_back(name_of(unit));
   }
 
-  /// A new pair goes to neighbours in the ring, with room for a root on either side of it.
-  void place_gateways() {
-    const size_t count = facility_.gateways;
-    std::vector<Unit> units =
-        units_before("gateway", count, kGatewayWeight * workers_ * kOwnGateways / count);
-    const auto gateways_on = [&](size_t host) {
-      return std::ranges::count(units, host, &Unit::host);
-    };
-    const auto crowding = [&](size_t first) {
-      ptrdiff_t near = 0;
-      for (int step = -2; step <= 3; ++step) near += gateways_on(along_ring(first, step));
-      for (int step = -1; step <= 2; ++step) {
-        near += std::ranges::count(next_["etcd"], names_[along_ring(first, step)]);
-      }
-      return std::pair(gateways_on(first) + gateways_on(along_ring(first, 1)), near);
-    };
-    for (size_t index = 0; index + 1 < count; index += kOwnGateways) {
-      if (units[index].host || units[index + 1].host) continue;
-      const size_t first =
-          std::ranges::min(std::views::iota(size_t{0}, names_.size()), {}, crowding);
-      const size_t second = along_ring(first, 1);
-      if (crowding(first).first > 0 || rooms_[first].rack == rooms_[second].rack) continue;
-      units[index].host = first;
-      units[index + 1].host = second;
-    }
-    for (size_t index = 0; index < count / kOwnGateways * kOwnGateways; ++index) {
-      const std::optional<size_t> partner = units[index + toward_partner(index)].host;
-      if (partner) units[index].preferred = along_ring(*partner, -toward_partner(index));
-    }
-    place_shared("gateway", std::move(units));
-  }
-
-  /// The standby is with one of the instrument's gateways, and the leader just beyond the other.
-  /// Three neighbouring log nodes then have the bins' writer and all their readers beside them.
-  /// A root that is still near there stays, since archives move with it.
-  std::optional<size_t> host_for_root(size_t instrument, size_t root,
-                                      std::optional<size_t> before) {
-    const std::vector<std::string>& gateways = next_["gateway"];
-    if (instrument >= gateways.size() || root > 1) return std::nullopt;
-    if (std::ranges::count(gateways, gateways[instrument]) > 1) return std::nullopt;
-    const size_t host = numbers_.at(gateways[instrument]);
-    if (!before) return root == 1 ? host : along_ring(host, 2 * toward_partner(instrument));
-    for (int step = -3; step <= 3; ++step) {
-      if (along_ring(host, step) == before) return before;
-    }
-    return std::nullopt;
-  }
-
   /// With their ingests, and away from etcd: then few faults cost a takeover, and no takeover
   /// waits for an election.
-  void place_roots() {
+  void place_roots(std::span<const Unit> gateways) {
     const auto hosts_of = [](const ProcessCounts& counts) {
       return std::max(counts.roots, std::min(counts.ingests, 2U));
     };
@@ -178,8 +123,8 @@ class Placer {
       for (size_t index = 0; index < hosts_of(counts); ++index) {
         const char* role = index < counts.roots ? "root" : "ingest";
         const auto before = host_before(address_in(instrument.name, role), index);
-        units.push_back(
-            {family, kRootWeight * counts.workers, before, host_for_root(family, index, before)});
+        units.push_back({family, kRootWeight * counts.workers, before,
+                         host_for_root(gateways, ring_, family, index, before)});
       }
       ++family;
     }

@@ -2,6 +2,7 @@
 
 #include "archive/archiver.hpp"
 #include "cluster/facility_file.hpp"
+#include "cluster/gateway_order.hpp"
 #include "cluster/placement.hpp"
 #include "cluster/places.hpp"
 #include "frames/summary_stream.hpp"
@@ -190,7 +191,9 @@ std::shared_ptr<Role> SimulatedFacility::make_role(Env& env, const cluster::Proc
   if (role == "merger") return std::make_shared<tree::Merger>(env, instrument_, roster, index);
   if (role == "node") return std::make_shared<tree::Node>(env, instrument_, roster, index);
   if (role == "worker") return std::make_shared<worker::Worker>(env, instrument_, roster, index);
-  if (role == "gateway") return std::make_shared<Gateway>(env, *this, roster, index < 2);
+  if (role == "gateway")
+    return std::make_shared<Gateway>(env, *this, roster,
+                                     cluster::is_own_gateway(plan_, instrument_, index));
   if (role != "archiver") return nullptr;
   std::shared_ptr<sim::MemoryFileSystem>& disk = archive_disks_[process.address()];
   disk = disk ? disk->after_power_cut(env.random()) : std::make_shared<sim::MemoryFileSystem>();
