@@ -46,6 +46,18 @@ to 30 ms and a page of three runs 3 ms, so the 300 ms comes with a process's fir
 We did not find which wait that is. The table flatters c06fc0c's pages: it asks with `before`, and a plain
 first page read all of etcd again. Moving 50,000 runs took 13.8 s, once.
 
+A profile later showed two causes. An ordered JSON object copies all that it holds whenever it grows, so a page was copied
+several times over (06fa9e1). And an archiver read 4 MiB ahead for each step of a search, where 128 KiB is a page. Medians on a
+machine with a load of 30 to 50, one run each:
+
+| page of 100 | c06fc0c | before | after |
+| --- | --- | --- | --- |
+| The newest, of 3,000 runs | 7 ms | 19 ms | 12 ms |
+| An old one, first time, of 30,000 | | 88 ms, with the first mend | 46 ms |
+
+What is left of an old page is probably its reads, one after another. The wait of about 300 ms came in two of five
+gateways' starts, and its cause is still unknown.
+
 A second price: old runs now need an archiver, where they needed etcd.
 
 ## Tokens

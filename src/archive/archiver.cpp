@@ -40,6 +40,12 @@ bool has_events(const Instrument& instrument, const std::string& stream) {
   return false;
 }
 
+std::set<std::string> catalogues_of(const std::vector<Instrument>& instruments) {
+  std::set<std::string> streams;
+  for (const Instrument& instrument : instruments) streams.insert(instrument.catalogue_stream());
+  return streams;
+}
+
 class Archiver : public Role {
  public:
   Archiver(Env& env, Options options)
@@ -47,7 +53,8 @@ class Archiver : public Role {
         options_(std::move(options)),
         directory_(open_directory(options_.file_system, options_.directory, options_.roster.keepers,
                                   env.address(), options_.chunk_limits)),
-        served_(make_served_store(env, directory_, std::bind_front(&Archiver::shown_end, this))),
+        served_(make_served_store(env, directory_, std::bind_front(&Archiver::shown_end, this),
+                                  catalogues_of(options_.instruments))),
         port_(log::make_archive_port(env, *served_, options_.roster)),
         log_(log::make_client(env, options_.roster)),
         stripes_(env, options_.roster, *port_, *log_, *served_),

@@ -17,15 +17,22 @@ using store::SegmentId;
 constexpr size_t kMaxKeptBytes = size_t{512} << 20;
 constexpr size_t kMaxKeptReads = 256;
 constexpr Duration kKeptFor = 10s;
+/// About a page of runs.
+constexpr size_t kSearchReadBytes = size_t{128} << 10;
 
 class ServedStore : public store::Store {
  public:
-  ServedStore(Env& env, std::shared_ptr<Directory> directory, ShownEnd shown_end)
-      : env_(env), directory_(std::move(directory)), shown_end_(std::move(shown_end)) {}
+  ServedStore(Env& env, std::shared_ptr<Directory> directory, ShownEnd shown_end,
+              std::set<std::string> searched)
+      : env_(env),
+        directory_(std::move(directory)),
+        shown_end_(std::move(shown_end)),
+        searched_(std::move(searched)) {}
 
   Pending read(const SegmentId& segment, Offset from, size_t max_bytes,
                std::function<void(std::vector<log::Entry>)> done) override {
     auto [handle, guarded] = Pending::guard(std::move(done));
+    if (searched_.contains(segment.stream)) max_bytes = std::min(max_bytes, kSearchReadBytes);
     queue_.push_back({segment, from, max_bytes, std::move(guarded), handle.watch()});
     if (!serving_.waiting()) serving_ = env_.after({}, [this] { serve(); });
     return std::move(handle);
@@ -146,6 +153,7 @@ class ServedStore : public store::Store {
   Env& env_;
   std::shared_ptr<Directory> directory_;
   ShownEnd shown_end_;
+  std::set<std::string> searched_;
   store::Notes notes_;
   /// At most one for each read that the log's sessions have under way.
   std::deque<Request> queue_;
@@ -160,8 +168,10 @@ class ServedStore : public store::Store {
 }  // namespace
 
 std::unique_ptr<store::Store> make_served_store(Env& env, std::shared_ptr<Directory> directory,
-                                                ShownEnd shown_end) {
-  return std::make_unique<ServedStore>(env, std::move(directory), std::move(shown_end));
+                                                ShownEnd shown_end,
+                                                std::set<std::string> searched) {
+  return std::make_unique<ServedStore>(env, std::move(directory), std::move(shown_end),
+                                       std::move(searched));
 }
 
 }  // namespace halvard::archive
