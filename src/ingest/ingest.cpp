@@ -4,6 +4,7 @@
 #include <utility>
 
 #include "ingest/intake.hpp"
+#include "ingest/log_echo.hpp"
 #include "ingest/planning.hpp"
 #include "instrument/names.hpp"
 #include "log/roster_watch.hpp"
@@ -63,6 +64,7 @@ class Ingest final : public Role {
   };
 
   void follow_roster() {
+    echo_.follow(roster_);
     for (auto& [id, peer] : peers_) {
       if (peer.intake) peer.intake->on_roster_change();
     }
@@ -71,20 +73,21 @@ class Ingest final : public Role {
   void accept(std::unique_ptr<Link> link) {
     const uint64_t id = ++last_peer_;
     link->on_message = [this, id](const Message& message) {
-      if (!receive(peers_.at(id), message)) peers_.extract(id);
+      if (!receive(id, message)) peers_.extract(id);
     };
     link->on_close = [this, id](const std::string&) { peers_.extract(id); };
     peers_[id].link = std::move(link);
   }
 
   /// Returns false if the link is to be closed.
-  bool receive(Peer& peer, const Message& message) {
+  bool receive(uint64_t id, const Message& message) {
+    Peer& peer = peers_.at(id);
     const bool understood = dispatch(
         message,
         [&](source::Parcel parcel) {
           if (peer.intake) peer.intake->take(std::move(parcel));
         },
-        [&](const source::Ping&) { peer.link->send(pong(peer)); },
+        [&](const source::Ping& ping) { answer(id, ping); },
         [&](const source::Open& open) { open_source(peer, open); },
         [&](Command command) { take_command(peer, std::move(command)); },
         [&](Forward forward) { take_forward(peer, std::move(forward)); });
@@ -96,12 +99,14 @@ class Ingest final : public Role {
            peer.link->backlog_bytes() <= kMaxUnreadBytes;
   }
 
-  source::Pong pong(const Peer& peer) const {
-    source::Pong pong = peer.intake ? peer.intake->pong() : source::Pong{};
-    Instant latest;
-    for (const auto& stream : streams_) latest = std::max(latest, stream->counts().committed_at);
-    pong.stalled_ns = (env_.now() - latest).count();
-    return pong;
+  void answer(uint64_t id, const source::Ping& ping) {
+    const Peer& peer = peers_.at(id);
+    peer.link->send(peer.intake ? peer.intake->pong() : source::Pong{});
+    if (!ping.stamp || !peer.link->peer_may(Right::kSend, instrument_.name)) return;
+    echo_.ask([this, id, answer = source::LogReached{*ping.stamp}] {
+      if (const auto found = peers_.find(id); found != peers_.end())
+        found->second.link->send(answer);
+    });
   }
 
   std::optional<std::string> check_right(const Link& link, Right right, const char* deed) const {
@@ -192,6 +197,7 @@ class Ingest final : public Role {
   log::Roster roster_;
   log::RosterWatch roster_watch_{env_, roster_, [this] { follow_roster(); }};
   std::unique_ptr<log::Client> log_;
+  LogEcho echo_{env_, roster_, instrument_.stream_of(kTimingSource)};
   std::vector<std::unique_ptr<Stream>> streams_;
   Router router_;
   TimingView timing_;

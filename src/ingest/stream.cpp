@@ -126,7 +126,6 @@ void Stream::obey_queued() {
 
 void Stream::advance(Offset end) {
   committed_ = end;
-  counts_.committed_at = env_.now();
   if (guest_ != nullptr) guest_->on_progress();
   while (!obeyed_.empty() && committed(obeyed_.front().end)) {
     const Obeyed obeyed = std::move(obeyed_.front());

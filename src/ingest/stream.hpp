@@ -26,7 +26,6 @@ struct StreamCounts {
   uint64_t refused_events = 0;
   uint64_t acknowledgements = 0;
   Duration acknowledgement_time{};
-  Instant committed_at;
   /// The latest thing that the source did wrong.
   std::string complaint;
   Instant complained_at;

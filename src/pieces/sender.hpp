@@ -45,8 +45,6 @@ class Sender {
   /// The batches up to this one are settled.
   void forget_through(uint64_t sequence);
 
-  /// Of the batches that it has cut and not forgotten.
-  size_t bytes() const { return bytes_; }
   /// Which hosts the oldest batch has long been waiting for, as a plain sentence, or nothing.
   std::string trouble() const;
 
@@ -96,6 +94,7 @@ class Sender {
   uint64_t blocks_ = 0;
   uint64_t unsent_ = 1;
   std::map<uint64_t, Cut> cuts_;
+  /// Of the batches that it has cut and not forgotten.
   size_t bytes_ = 0;
   size_t unstored_bytes_ = 0;
   size_t unstored_pieces_ = 0;

@@ -122,14 +122,15 @@ class Core final : public SourceCore {
   void open() {
     if (ended_) return;
     attached_ = false;
-    line_->expect(0, inline_bytes());
+    line_->expect(0);
+    round_trip_ = {};
     send_open(std::nullopt);
   }
 
   void send_open(std::optional<int64_t> stamp) {
     opened_at_ = env_.now();
-    line_->send(Open{options_.name, session_, established_, stamp, line_->silence_limit().count(),
-                     replaces_});
+    const Duration patience = std::min(line_->least_stay() + 2 * round_trip_, kLongestWait);
+    line_->send(Open{options_.name, session_, established_, stamp, patience.count(), replaces_});
   }
 
   void receive(const Message& message) {
@@ -139,7 +140,7 @@ class Core final : public SourceCore {
         [&](const Tick& tick) { follow(tick); },
         [&](const Challenge& challenge) {
           if (challenge.incumbent == 0) {
-            line_->observe(env_.now() - opened_at_);
+            round_trip_ = env_.now() - opened_at_;
           } else {
             replaces_ = challenge.incumbent;
           }
@@ -182,7 +183,7 @@ class Core final : public SourceCore {
   }
 
   void acknowledged(const Ack& ack) {
-    line_->satisfied();
+    if (in_flight_ > 0) line_->satisfied(env_.now() - waiting_.front().sent_at);
     if (settle(ack)) transmit();
   }
 
@@ -235,9 +236,6 @@ class Core final : public SourceCore {
     }
   }
 
-  /// What an ingest has to be sent before all is saved.
-  size_t inline_bytes() const { return buffered_bytes_ - (sender_ ? sender_->bytes() : 0); }
-
   /// Pieces need no ingest, so they also go while it changes.
   void offer_pieces() {
     if (!sender_ || ended_) return;
@@ -285,7 +283,7 @@ class Core final : public SourceCore {
       highest_sent_ = sequence;
       line_->send(*parcel);
     }
-    if (in_flight_ > 0) line_->expect(waiting_.front().sent_weight, inline_bytes());
+    if (in_flight_ > 0) line_->expect(in_flight_bytes_);
   }
 
   /// Parcels up to `in_doubt_through` may be in the log.
@@ -363,6 +361,7 @@ class Core final : public SourceCore {
   bool attached_ = false;
   std::optional<std::string> ended_;
   Instant opened_at_;
+  Duration round_trip_{};
   uint64_t final_switches_ = 0;
 
   /// The first has the sequence number after `settled_`, and the first `in_flight_` are on the

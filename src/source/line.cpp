@@ -1,7 +1,6 @@
 #include "source/line.hpp"
 
 #include <algorithm>
-#include <cmath>
 #include <utility>
 
 #include "base/check.hpp"
@@ -10,260 +9,184 @@
 namespace halvard::source {
 namespace {
 
-constexpr Duration kLeastSilence = 50ms;
-constexpr Duration kLeastProgress = 90ms;
-constexpr Duration kMostPatience = 2s;
-/// A move resends the backlog, to an ingest that has its own load. Where that is large or slow
-/// to save, it takes longer than a stall of the network does, so a source waits in proportion to
-/// both: `Patience` doubles the factor.
-constexpr int kSavingFactor = 6;
-constexpr Duration kMovingByte{40};
-constexpr Duration kLeastMoveCost = 5ms;
-constexpr Duration kMostMoveCost = 350ms;
-/// An ingest that is saving other streams is busy, not stuck, and gets this many times as long.
-constexpr int kBusyFactor = 10;
-/// A takeover needs several round trips and etcd, and is not worth breaking off lightly.
-constexpr int kOpeningFactor = 4;
-/// But an ingest that is cut off from the log or from etcd must be left within promise 4's 5 s,
-/// however long the limits have grown. What it says of a takeover changes with each step.
-constexpr Duration kLongestOpeningStep = 2500ms;
-/// In an overload every switch adds work, so they would feed on each other. Each switch on a
-/// timeout therefore multiplies the limits, until an ingest has served for `kCooling`. The one for
-/// silence grows more slowly, since a real pause may come at any time.
-constexpr int kSilenceHeatFactor = 2;
-constexpr int kProgressHeatFactor = 4;
-constexpr int kMostHeat = 6;
-constexpr Duration kCooling = 2s;
-/// Or until it has so often saved all that there was, with no wait of `kLeastSilence` in between.
-/// That does not happen in an overload, but soon does after an outage. A relapse keeps one step.
-constexpr int kRestsToCool = 12;
-constexpr Duration kLeastRest = 1ms;
-/// A message gets extra time for its size, as if the network were this slow.
-constexpr Duration kSlowestByte{500};
-constexpr Duration kLongestPingGap = 100ms;
-constexpr Duration kFirstPause = 10ms;
-constexpr Duration kLongestPause = 320ms;
-constexpr Duration kStandbyRedial = 500ms;
-/// It doubles with each return that fails, as one does while etcd is away.
-constexpr Duration kFirstHomeDelay = 30s;
-constexpr Duration kMostHomeDelay = 3600s;
+/// A move, with its takeover and resending, costs about so many round trips to the log.
+constexpr int kRoundTripsOfMove = 9;
+/// The standby must be better so many times, since once may be chance.
+constexpr size_t kProofs = 3;
+/// A link is taken for dead only if it would have delivered at this part of the usual bandwidth.
+constexpr int kNarrowestPart = 10;
+constexpr Duration kLongestGap = kLongestWait / 10;
+constexpr Duration kComparisonGap = kLongestWait / 4;
 
 }  // namespace
 
-Line::Line(Env& env, std::vector<Address> ingests, size_t home, Events events)
-    : env_(env),
-      ingests_(std::move(ingests)),
-      home_(home),
-      turn_(home),
-      events_(std::move(events)),
-      home_delay_(kFirstHomeDelay),
-      silence_(kLeastSilence),
-      progress_(kLeastProgress),
-      move_cost_(kLeastMoveCost, kMostMoveCost) {
+Line::Line(Env& env, std::vector<Address> ingests, size_t first, Events events)
+    : env_(env), ingests_(std::move(ingests)), events_(std::move(events)) {
   HALVARD_CHECK(!ingests_.empty());
-  pausing_ = env_.after({}, [this] { connect(); });
+  standby_.index = first % ingests_.size();
+  timer_ = env_.after({}, [this] { connect(); });
 }
 
 void Line::connect() {
-  active_ = standby_ ? std::move(standby_) : env_.dial(ingest(0));
-  active_->on_message = [this](const Message& message) { receive(message); };
-  active_->on_close = [this](const std::string& reason) {
-    refusals_ = reason.starts_with(kRefusedPrefix) ? refusals_ + 1 : 0;
-    // One ingest alone may not have heard of a new token yet.
-    if (refusals_ >= ingests_.size()) {
-      const Rejected rejected{fmt::format("{} {}", ingest(0), reason)};
-      return events_.on_message({Rejected::kType, encode(rejected)});
-    }
-    leave(fmt::format("{} cannot be reached: {}", ingest(0), reason));
-  };
-  opening_ = true;
+  active_ = {standby_.index, std::move(standby_.link)};
+  if (!active_.link) active_.link = env_.dial(active_address());
+  active_.link->on_message = std::bind_front(&Line::receive, this);
+  active_.link->on_close = std::bind_front(&Line::on_close, this);
+  standby_ = {active_.index};
+  keep_standby();
+  compared_at_ = env_.now();
+  comparisons_lost_ = 0;
   events_.on_turn();
-  warm_standby();
-  homing_ = at_home() ? Pending() : env_.after(home_delay_, [this] { look_home(); });
 }
 
-void Line::look_home() {
-  homing_ = env_.after(home_delay_, [this] { look_home(); });
-  scout_ = env_.dial(ingests_[home_ % ingests_.size()]);
-  // For a moment after it has answered, the scout is the standby.
-  scout_->on_close = [this](const std::string&) { (scout_ ? scout_ : standby_).reset(); };
-  scout_->on_message = [this, asked_at = env_.now()](const Message&) {
-    if (!scout_ || opening_ || !trouble_.empty() || env_.now() - asked_at > kCooling) return;
-    home_delay_ = std::min(2 * home_delay_, kMostHomeDelay);
-    standby_ = std::move(scout_);
-    turn_to(home_);
-  };
-  scout_->send(Ping{});
-}
-
-void Line::warm_standby() {
-  warming_.cancel();
-  if (ingests_.size() < 2) return;
-  standby_ = env_.dial(ingest(1));
-  standby_->on_message = [](const Message&) {};
-  standby_->on_close = [this](const std::string&) {
-    warming_ = env_.after(kStandbyRedial, [this] { warm_standby(); });
-    standby_.reset();
+/// One that has closed, or has long been silent, gives way to the next.
+void Line::keep_standby() {
+  if (ingests_.size() < 2 || (standby_.link && standby_.silence(env_.now()) < kLongestWait)) return;
+  standby_ = {(standby_.index + 1) % ingests_.size()};
+  if (standby_.index == active_.index) standby_.index = (active_.index + 1) % ingests_.size();
+  if (wait_) wait_->standby_answered_at.reset();
+  standby_.link = env_.dial(ingests_[standby_.index]);
+  standby_.link->on_close = [this](const std::string& /*reason*/) { standby_.link.reset(); };
+  standby_.link->on_message = [this](const Message& message) {
+    std::ignore = dispatch(message, [this](const LogReached& answer) {
+      standby_.take(answer, env_.now());
+      if (wait_) on_standby_answer();
+    });
   };
 }
 
 void Line::receive(const Message& message) {
-  heard_at_ = env_.now();
-  const bool pong = dispatch(message, [&](const Pong& answer) {
-    if (pinged_at_) observe(heard_at_ - *std::exchange(pinged_at_, std::nullopt));
-    if (!waiting_since_) return;
-    if (!answer.trouble.empty() && answer.trouble != trouble_) {
-      trouble_ = answer.trouble;
-      stepped_at_ = heard_at_;
-    }
-    log_moved_at_ = heard_at_ - std::max(Duration(answer.stalled_ns), Duration{});
-    if (answer.holding) {
-      held_ = true;
-      waiting_since_ = heard_at_;
-    }
-  });
-  if (!pong) events_.on_message(message);
-}
-
-// The one long wait that ends an outage does not say how slow the ingest is.
-void Line::learn(PeakPatience& patience, Duration wait) {
   const Instant now = env_.now();
-  patience.observe(now, std::min(wait, patience.limit(now)));
+  if (wait_) wait_->heard_at = now;
+  const bool own = dispatch(
+      message,
+      [&](const LogReached& answer) {
+        active_.take(answer, now);
+        if (!wait_) return;
+        wait_->standby_lead = 0;
+        wait_->reached_log = true;
+      },
+      [&](const Pong& answer) {
+        if (!wait_) return;
+        const bool news = !answer.trouble.empty() && answer.trouble != trouble_;
+        if (news) trouble_ = answer.trouble;
+        if (news || answer.holding) wait_->stepped_at = now;
+        wait_->held = wait_->held || answer.holding;
+      });
+  if (!own) events_.on_message(message);
 }
 
-void Line::observe(Duration round_trip) {
-  // It can pass the limit only if this process was held up, which says nothing about the ingest.
-  learn(silence_, std::min(round_trip, silence_limit_));
+void Line::on_close(const std::string& reason) {
+  refusals_ = reason.starts_with(kRefusedPrefix) ? refusals_ + 1 : 0;
+  // One ingest alone may not have heard of a new token yet.
+  if (refusals_ >= ingests_.size()) {
+    const Rejected rejected{fmt::format("{} {}", active_address(), reason)};
+    return events_.on_message({Rejected::kType, encode(rejected)});
+  }
+  leave(fmt::format("{} cannot be reached: {}", active_address(), reason));
 }
 
-void Line::expect(size_t bytes, size_t backlog_bytes) {
-  if (waiting_since_ || !active_) return;
+void Line::expect(size_t bytes) {
+  if (wait_ || !active_.link) return;
   const Instant now = env_.now();
-  const Duration most = kMostPatience + kSlowestByte * bytes;
-  if (now - satisfied_at_ >= kLeastRest) rests_ = std::min(rests_ + 1, kRestsToCool);
-  if (!opening_ && rests_ == kRestsToCool) {
-    relapse_.note_well();
-    heat_ = std::min(heat_, relapse_.happened() ? 1 : 0);
-  }
-  if (!opening_ && now - served_since_ >= kCooling) heat_ = 0;
-  const auto limit = [&](const PeakPatience& patience, int factor) {
-    const auto heated = patience.limit(now) * std::pow(factor, heat_);
-    return std::min(std::chrono::duration_cast<Duration>(heated), most);
-  };
-  move_limit_ =
-      std::clamp<Duration>(kMovingByte * backlog_bytes, move_cost_.value(), kMostMoveCost);
-  silence_limit_ = limit(silence_, kSilenceHeatFactor);
-  progress_limit_ =
-      std::max({limit(progress_, kProgressHeatFactor), silence_limit_ * 3 / 2, move_limit_});
-  if (opening_) progress_limit_ *= kOpeningFactor;
-  waiting_since_ = now;
-  heard_at_ = now;
-  stepped_at_ = now;
-  if (!watching_.waiting() || watch_due_ > now + ping_gap()) arm(ping_gap());
+  wait_ = {.since = now, .allowance = kWaitForByte * bytes, .heard_at = now, .stepped_at = now};
+  timer_ = env_.after(usual_.value(), [this] { watch(); });
+  if (now - compared_at_ >= kComparisonGap) compare();
 }
 
-void Line::satisfied() {
-  satisfied_at_ = env_.now();
-  if (opening_ || satisfied_at_ - waiting_since_.value_or(satisfied_at_) >= kLeastSilence)
-    rests_ = 0;
-  if (waiting_since_ && !opening_ && !held_) {
-    const Duration saving = std::min(env_.now() - *waiting_since_, progress_limit_);
-    learn(progress_, saving);
-    move_cost_.observe(kSavingFactor * saving);
+void Line::satisfied(std::optional<Duration> took) {
+  if (wait_) {
+    if (took && !wait_->held) usual_.observe(*took);
+    timer_.cancel();
   }
-  waiting_since_.reset();
-  if (opening_) served_since_ = env_.now();
-  if (at_home()) home_delay_ = kFirstHomeDelay;
-  opening_ = false;
-  held_ = false;
+  wait_.reset();
   failures_ = 0;
   refusals_ = 0;
   trouble_.clear();
 }
 
-Duration Line::ping_gap() const {
-  return std::min(silence_limit_ / 2, kLongestPingGap);
+void Line::ping_both() {
+  keep_standby();
+  active_.ping(env_.now());
+  if (standby_.link) standby_.ping(env_.now());
 }
 
-void Line::arm(Duration delay) {
-  watch_due_ = env_.now() + delay;
-  watching_ = env_.after(delay, [this] { watch(); });
+/// An ingest that is always slow is never late, so it is held against the standby now and then.
+void Line::compare() {
+  const Instant now = compared_at_ = env_.now();
+  const bool lost = standby_.link && standby_.round_trip > Duration{} &&
+                    standby_.silence(now) < kLeastWait &&
+                    active_.round_trip > 2 * standby_.round_trip + kLeastWait + wait_->allowance;
+  comparisons_lost_ = lost ? comparisons_lost_ + 1 : std::max<size_t>(comparisons_lost_, 1) - 1;
+  keep_standby();
+  // No standby could be that much better than an ingest that is this quick.
+  if (usual_.value() > 4 * kLeastWait) return ping_both();
+  active_.round_trip = {};
 }
 
 void Line::watch() {
-  if (!waiting_since_) return;
   const Instant now = env_.now();
-  const Duration gap = ping_gap();
-  // This process was held up itself, and the answer may be lying unread.
-  if (now - watch_due_ > gap) return arm(gap / 4);
-
-  const Duration silent = now - heard_at_;
-  if (pinged_at_ && now - *pinged_at_ >= silence_limit_ / 2 &&
-      silent >= std::max(silence_limit_, move_limit_)) {
-    return lose_patience(fmt::format("{} does not answer", ingest(0)));
+  // The link may be dead, and only a new one would show that.
+  if (now - wait_->heard_at > kLongestWait + kNarrowestPart * wait_->allowance &&
+      active_.silence(now) > Duration{}) {
+    return leave(fmt::format("{} does not answer", active_address()));
   }
-  if (stuck()) {
-    return lose_patience(trouble_.empty() ? fmt::format("{} is saving nothing", ingest(0))
-                                          : trouble_);
-  }
-  if (silent < gap) return arm(gap - silent);
-  if (!pinged_at_) {
-    active_->send(Ping{});
-    pinged_at_ = now;
-  }
-  arm(gap);
+  ping_both();
+  timer_ = env_.after(std::clamp((now - wait_->since) / 8, kLeastWait, kLongestGap),
+                      [this] { watch(); });
 }
 
-bool Line::stuck() const {
-  return heard_at_ - std::max(*waiting_since_, log_moved_at_) >= progress_limit_ ||
-         env_.now() - *waiting_since_ >= progress_limit_ * kBusyFactor ||
-         (opening_ && heard_at_ - stepped_at_ >= kLongestOpeningStep);
-}
-
-void Line::lose_patience(std::string why) {
-  relapse_.note_trouble(env_.now());
-  heat_ = std::min(heat_ + 1, kMostHeat);
-  leave(std::move(why));
+// Judging only here, a source that was held up itself has first read what came meanwhile.
+void Line::on_standby_answer() {
+  const Instant now = env_.now();
+  Wait& wait = *wait_;
+  // Until now there was nowhere better to go, and the log may have been away.
+  if (!wait.standby_answered_at) {
+    wait.stepped_at = now;
+    wait.standby_lead = 0;
+    wait.quickest = standby_.round_trip;
+  }
+  // Answers that come in a burst, as when a pause of everything ends, prove only one thing.
+  if (now - standby_.round_trip < wait.standby_answered_at) return;
+  wait.standby_answered_at = now;
+  wait.quickest = std::min(wait.quickest, standby_.round_trip);
+  const Duration cost =
+      std::max(kRoundTripsOfMove * wait.quickest, 3 * kLeastWait) + wait.allowance;
+  const Duration silence = wait.reached_log ? active_.silence(now) : now - wait.since;
+  if (++wait.standby_lead >= kProofs && silence >= doubled(cost, moves_.at(now), kLongestWait)) {
+    leave(trouble_.empty() ? fmt::format("{} does not answer", active_address()) : trouble_);
+  } else if (now - wait.stepped_at >= kLongestWait + wait.allowance) {
+    leave(trouble_.empty() ? fmt::format("{} is saving nothing", active_address()) : trouble_);
+  } else if (comparisons_lost_ >= kProofs) {
+    leave(fmt::format("{} is slow", active_address()));
+  }
 }
 
 void Line::leave(std::string why) {
   trouble_ = std::move(why);
-  ++failures_;
-  turn_to(turn_ + 1);
-}
-
-void Line::turn_to(size_t turn) {
-  active_.reset();
-  scout_.reset();
-  pinged_at_.reset();
-  warming_.cancel();
-  homing_.cancel();
-  turn_ = turn;
+  active_.link.reset();
   ++switches_;
+  moves_.add(env_.now());
+  ++failures_;
   pause_then(failures_ - std::min(failures_, ingests_.size()), [this] { connect(); });
 }
 
 void Line::retry() {
-  trouble_ = fmt::format("{} lost the stream to another writer", ingest(0));
+  trouble_ = fmt::format("{} lost the stream to another writer", active_address());
   // Winning the stream back is no reason to start afresh: a rival needs a gap in which to finish.
-  drops_ = dropped_at_ && env_.now() - *dropped_at_ < kCooling ? drops_ + 1 : 0;
-  dropped_at_ = env_.now();
-  pause_then(drops_, [this] {
-    opening_ = true;
-    events_.on_turn();
-  });
+  pause_then(drops_.at(env_.now()), [this] { events_.on_turn(); });
+  drops_.add(env_.now());
 }
 
 void Line::pause_then(size_t repeats, std::function<void()> action) {
-  waiting_since_.reset();
-  held_ = false;
+  wait_.reset();
   Duration pause{};
   if (repeats > 0) {
     // At random, so that two sources which keep taking one stream from each other fall out of step.
-    const Duration most = doubled(kFirstPause, repeats - 1, kLongestPause);
+    const Duration most = doubled(kLeastWait, repeats - 1, kLongestGap);
     pause = Duration(env_.random() % static_cast<uint64_t>(most.count()));
   }
-  pausing_ = env_.after(pause, std::move(action));
+  timer_ = env_.after(pause, std::move(action));
 }
 
 }  // namespace halvard::source

@@ -1,21 +1,22 @@
 #pragma once
 
 #include <functional>
-#include <memory>
 #include <optional>
 #include <string>
 #include <vector>
 
-#include "runtime/env.hpp"
 #include "runtime/patience.hpp"
-#include "runtime/relapse.hpp"
-#include "source/peak_patience.hpp"
-#include "source/protocol.hpp"
+#include "source/ingest_link.hpp"
+#include "source/timing.hpp"
 
 namespace halvard::source {
 
-/// A source's connection to whichever ingest serves it, with a second link kept warm. It decides
-/// when to turn to another ingest. It has no timer while its user is not waiting for anything.
+/// A source's connection to whichever ingest serves it, with a link to a standby kept warm.
+///
+/// A move costs a takeover, so what is duplicated when an answer is late is a ping: both ingests
+/// are asked to reach the log. The source moves only if the standby does so much better. In an
+/// overload, or while the log is slow or away, it does not. There is no timer while no answer is
+/// due.
 class Line {
  public:
   struct Events {
@@ -24,94 +25,86 @@ class Line {
     std::function<void(const Message&)> on_message;
   };
 
-  /// Its home is `ingests[home % size]`. It starts there, and returns once that ingest is well
-  /// again, so that faults do not herd all sources onto one.
-  Line(Env& env, std::vector<Address> ingests, size_t home, Events events);
+  /// It starts with `ingests[first % size]`.
+  Line(Env& env, std::vector<Address> ingests, size_t first, Events events);
 
   template <class T>
   void send(const T& message) {
-    if (active_) active_->send(message);
+    if (active_.link) active_.link->send(message);
   }
 
-  /// An answer is due, to a message of `bytes`. Does nothing if one is due already.
-  /// `backlog_bytes` is all that the source has yet to get saved.
-  void expect(size_t bytes, size_t backlog_bytes);
-  /// The ingest did what was expected.
-  void satisfied();
-  /// The ingest answered in `round_trip` without touching the log.
-  void observe(Duration round_trip);
+  /// An answer is due, with `bytes` on their way. Does nothing if one is due already.
+  void expect(size_t bytes);
+  /// The ingest did what was expected. If that was to save a parcel, `took` is how long it took.
+  void satisfied(std::optional<Duration> took = {});
   /// The ingest lost the stream. Starts again on the same link, after a pause if this recurs.
   void retry();
 
-  Duration silence_limit() const { return silence_limit_; }
+  /// It stays with a silent ingest for longer than this.
+  Duration least_stay() const { return usual_.value() + kLeastWait; }
   std::string trouble() const { return trouble_; }
   uint64_t switches() const { return switches_; }
 
  private:
-  const Address& ingest(size_t ahead) const { return ingests_[(turn_ + ahead) % ingests_.size()]; }
-  bool at_home() const { return (turn_ - home_) % ingests_.size() == 0; }
+  /// One stretch of waiting for the active ingest.
+  struct Wait {
+    Instant since;
+    /// What the bytes on their way add to each limit.
+    Duration allowance{};
+    /// When the ingest last said anything, and when it last got a step further.
+    Instant heard_at;
+    Instant stepped_at;
+    /// Whether it has answered a ping.
+    bool reached_log = false;
+    std::optional<Instant> standby_answered_at;
+    /// Of the standby's round trips.
+    Duration quickest{};
+    /// How many pings the standby has answered since the active ingest last did.
+    size_t standby_lead = 0;
+    /// The ingest has held a parcel back on purpose.
+    bool held = false;
+  };
+  /// Counts events that each come within `kLongestWait` of the one before.
+  struct Run {
+    size_t count = 0;
+    Instant last_at;
+
+    size_t at(Instant now) const { return now - last_at < kLongestWait ? count : 0; }
+    void add(Instant now) { *this = {at(now) + 1, now}; }
+  };
+
+  const Address& active_address() const { return ingests_[active_.index]; }
   void connect();
-  void warm_standby();
+  void keep_standby();
   void receive(const Message& message);
-  void learn(PeakPatience& patience, Duration wait);
+  void on_close(const std::string& reason);
+  void ping_both();
   void watch();
-  /// Whether the ingest, though it answers, has achieved nothing for too long.
-  bool stuck() const;
-  Duration ping_gap() const;
-  void arm(Duration delay);
-  void look_home();
-  void lose_patience(std::string why);
+  void compare();
+  void on_standby_answer();
   void leave(std::string why);
-  void turn_to(size_t turn);
   void pause_then(size_t repeats, std::function<void()> action);
 
   Env& env_;
   std::vector<Address> ingests_;
-  size_t home_;
-  size_t turn_;
   Events events_;
-  std::unique_ptr<Link> active_;
-  std::unique_ptr<Link> standby_;
-  std::unique_ptr<Link> scout_;
-  Duration home_delay_;
-
-  /// For an ingest that says nothing, and for one that answers but achieves nothing.
-  PeakPatience silence_;
-  PeakPatience progress_;
-  Patience move_cost_;
-  /// All three as they were when the present wait began.
-  Duration silence_limit_{};
-  Duration progress_limit_{};
-  Duration move_limit_{};
-  std::optional<Instant> waiting_since_;
-  std::optional<Instant> pinged_at_;
-  Instant heard_at_;
-  Instant log_moved_at_;
-  /// When the wait began, or the ingest last told of a different trouble.
-  Instant stepped_at_;
-  Instant watch_due_;
-  int heat_ = 0;
-  Instant served_since_;
-  Instant satisfied_at_;
-  /// How often it has had nothing to wait for, since its last long wait.
-  int rests_ = 0;
-  Relapse relapse_;
-  bool opening_ = true;
-  bool held_ = false;
-  /// Tries in a row that came to nothing.
+  IngestLink active_;
+  IngestLink standby_;
+  Patience usual_{kLeastWait, kLongestWait};
+  std::optional<Wait> wait_;
+  Instant compared_at_;
+  /// By how many the comparisons that the active ingest lost outnumber the others.
+  size_t comparisons_lost_ = 0;
+  Run moves_;
+  Run drops_;
+  /// Ingests in a row that were left without an answer, and that turned the credentials away.
   size_t failures_ = 0;
-  /// How often the stream has been lost lately, besides the last time.
-  size_t drops_ = 0;
-  std::optional<Instant> dropped_at_;
-  /// Ingests in a row that turned the source's credentials away.
   size_t refusals_ = 0;
 
   std::string trouble_;
   uint64_t switches_ = 0;
-  Pending watching_;
-  Pending pausing_;
-  Pending warming_;
-  Pending homing_;
+  /// For the next ping while it waits, or for the end of a pause.
+  Pending timer_;
 };
 
 }  // namespace halvard::source

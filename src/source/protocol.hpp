@@ -94,9 +94,20 @@ struct Parcel {
   MSGPACK_DEFINE(sequence, settled, batch)
 };
 
+/// Is answered at once with a `Pong`, and with `LogReached` after a round trip to the log.
 struct Ping {
   static constexpr MessageType kType = 0x0306;
-  MSGPACK_DEFINE()
+
+  /// The source's clock. With none, only the `Pong` comes.
+  std::optional<int64_t> stamp;
+  MSGPACK_DEFINE(stamp)
+};
+
+struct LogReached {
+  static constexpr MessageType kType = 0x030b;
+
+  int64_t stamp = 0;
+  MSGPACK_DEFINE(stamp)
 };
 
 struct Pong {
@@ -105,9 +116,7 @@ struct Pong {
   /// The ingest is holding a parcel back on purpose, and any other ingest would do the same.
   bool holding = false;
   std::string trouble;
-  /// For how long the log has committed nothing for any of the ingest's streams.
-  int64_t stalled_ns = 0;
-  MSGPACK_DEFINE(holding, trouble, stalled_ns)
+  MSGPACK_DEFINE(holding, trouble)
 };
 
 /// The ingest no longer has the stream.

@@ -89,17 +89,40 @@ TEST_P(Failover, AnIngestCutOffFromTheLogIsLeft) {
   expect_all_saved_once();
 }
 
-TEST_P(Failover, ASourceReturnsToItsOwnIngestButNotAtTheCostOfStalling) {
-  const Address home = rig.serving("left");
-  rig.world.kill(home);
+TEST_P(Failover, ASteadilySlowIngestIsLeftWithinSeconds) {
   play(1s);
-  rig.world.restart(home);
-  rig.world.set_etcd_up(false);
-  EXPECT_LT(play(35s), 600ms);
-  EXPECT_NE(rig.serving("left"), home);
-  rig.world.set_etcd_up(true);
-  EXPECT_LT(play(60s), 50ms);
-  EXPECT_EQ(rig.serving("left"), home);
+  const Address slow = rig.serving("left");
+  rig.world.set_slow(slow, 20ms);
+  play(5s);
+  EXPECT_NE(rig.serving("left"), slow);
+  const uint64_t before = switches();
+  EXPECT_LT(play(20s), 20ms);
+  EXPECT_EQ(switches(), before);
+  expect_all_saved_once();
+}
+
+TEST_P(Failover, ASilentIngestCostsLittleAlsoRightAfterAnother) {
+  play(1s);
+  const Address first = rig.serving("left");
+  rig.world.set_paused(first, true);
+  EXPECT_LT(play(500ms), 65ms);
+  rig.world.set_paused(first, false);
+  play(200ms);
+  rig.world.kill(rig.serving("left"), true);
+  EXPECT_LT(play(1s), 100ms);
+  expect_all_saved_once();
+}
+
+TEST_P(Failover, NeitherSlowDisksNorAPauseOfEverythingCauseASwitch) {
+  play(1s);
+  for (const Address& log : rig.logs.roster().logs) rig.world.set_paused(log, true);
+  for (const Address& ingest : rig.ingests) rig.world.set_paused(ingest, true);
+  play(700ms);
+  rig.world.heal();
+  play(1s);
+  for (size_t node = 0; node < 3; ++node) rig.logs.disk(node).slowness = 600ms;
+  EXPECT_GT(play(10s), 300ms);
+  EXPECT_EQ(switches(), 0);
   expect_all_saved_once();
 }
 
