@@ -109,6 +109,7 @@ void Assembler::absorb(Offset offset, Record record, EventReader::Parts parts) {
   most_closed_ = std::max(most_closed_, closed_);
   most_signed_off_ = std::max(most_signed_off_, signed_off_);
   received_ns_ = record.received_ns;
+  if (closed_ns_.size() < kMaxBufferedPulses) closed_ns_.emplace(closed_, received_ns_);
   if (const TimedWindow* next = timing_.front()) drop_latest(next->window);
 }
 
@@ -151,9 +152,11 @@ std::optional<WindowInput> Assembler::take() {
   const TimedWindow* next = timing_.front();
   if (next == nullptr || !(has_closed(next->window) || has_part(next->window))) return std::nullopt;
   if (deleted_from_ < next->window.end) return std::nullopt;
+  closed_ns_.erase(closed_ns_.begin(), closed_ns_.lower_bound(next->window.end));
+  const int64_t closed_ns = closed_ns_.empty() ? received_ns_ : closed_ns_.begin()->second;
   WindowInput input{.window = next->window,
                     .settings = next->settings,
-                    .ingested_ns = std::max(received_ns_, next->received_ns),
+                    .ingested_ns = std::max(closed_ns, next->received_ns),
                     .part = parts_++};
   fill(input);
   if (!input.more) {

@@ -116,7 +116,9 @@ class Assembler {
   uint64_t signed_off_ = 0;
   Pulse most_closed_;
   uint64_t most_signed_off_ = 0;
+  /// When the last record read was ingested, and the first to give each watermark that is ahead.
   int64_t received_ns_ = 0;
+  std::map<Pulse, int64_t> closed_ns_;
   bool paused_ = false;
   TimingFeed timing_;
   std::unique_ptr<log::Reader> reader_;
