@@ -16,7 +16,8 @@ void Holdings::add(Task task, Counts delta) {
   const Instrument& instrument = workshop_.instrument;
   Held& held = held_[task.share];
   const bool after_gap = task.begin > held.end;
-  if (!held.keeper && after_gap) held.windows = 0;
+  if (!held.keeper && task.begin > held.end + kBriefReturn * instrument.window_pulses)
+    held.windows = 0;
   held.end = std::max(held.end, task.end);
   held.seen_at = env.now();
   ++held.windows;

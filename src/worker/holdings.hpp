@@ -15,6 +15,9 @@ class Holdings {
   /// A stand-in adopts a share after this many windows in a row, and lets go twice as long after
   /// the last.
   static constexpr uint32_t kWindowsToAdopt = 50;
+  /// A home that is back for no more windows than this, as between two crashes, does not break the
+  /// row.
+  static constexpr uint32_t kBriefReturn = 10;
 
   Holdings(Workshop& workshop, uint32_t index);
 

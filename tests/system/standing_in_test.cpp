@@ -65,6 +65,20 @@ TEST_F(WithoutMergers, ASecondNodeThatFailsCostsOneMoreHedge) {
   EXPECT_LE(longest_wait(2s), 0.06);
 }
 
+TEST_F(WithoutMergers, AWorkerThatLivesOnlyForMomentsHasItsSharesAdopted) {
+  const auto kept_by_sibling = [&] {
+    return world.find<Role>("sim/worker-003")->report().metrics["shares_kept"];
+  };
+  const double before = kept_by_sibling();
+  for (int life = 0; life < 4; ++life) {
+    world.restart("sim/worker-002");
+    world.run_for(300ms);
+    world.kill("sim/worker-002");
+    world.run_for(1500ms);
+  }
+  EXPECT_GT(kept_by_sibling(), before);
+}
+
 TEST_F(WithoutMergers, AShortageOfCoresAddsLittleWork) {
   const double before = cluster.metric("node", "stand_in_tasks_total");
   for (const char* role : {"node", "worker"}) {
