@@ -54,6 +54,19 @@ TEST_F(AnAssembler, GivesAWindowThatIsClosedByALaterPulsesDeletedEvents) {
   EXPECT_EQ(taken_.size(), 1);
 }
 
+TEST_F(AnAssembler, StampsAWindowWithTheRecordThatClosedIt) {
+  assemble(ShareSet::all(1, 1));
+  for (const uint64_t closed : {6, 12, 18}) {
+    Record record{.closed = {closed}};
+    record.received_ns = static_cast<int64_t>(closed);
+    log_->readers.back()({.head = encode(record)});
+  }
+  const Window second{.begin = {6}, .end = {12}, .joins = {1, 1, 1, 1, 1}};
+  log_->readers.front()({.head = encode(Record{.windows = {second}})});
+  ASSERT_EQ(taken_.size(), 2);
+  EXPECT_EQ(taken_.back().ingested_ns, 12);
+}
+
 TEST_F(AnAssembler, ReadsAgainTheOpenPulsesThatItCannotHoldAndGivesEachEntryOnce) {
   context_.part_bytes = 200;
   assemble(ShareSet::all(1, 1));
