@@ -98,7 +98,7 @@ void Refolder::finish_if_whole(Offset at) {
   if (lost.empty() && !has_published_tallies(commit, body)) {
     spdlog::error("frame {} was folded again with other tallies; it is asked for once more",
                   commit.frame->seq);
-    restarting_ = context_.env.after(tree::Working::kPatience, [this] { start(); });
+    restarting_ = context_.env.after(tree::kSilence, [this] { start(); });
     return;
   }
   done_(at, body, lost);
@@ -106,7 +106,7 @@ void Refolder::finish_if_whole(Offset at) {
 }
 
 void Refolder::add_to(Report& report) const {
-  if (wanted_.empty() || context_.env.now() - started_ < tree::Working::kPatience) return;
+  if (wanted_.empty() || context_.env.now() - started_ < tree::kSilence) return;
   report.problems.push_back(
       fmt::format("the bins of frame {} were lost with a root and are being folded again; "
                   "pictures and runs' totals wait for them",

@@ -28,11 +28,6 @@ void Gatherer::skip_to(Pulse pulse) {
   for (Lane& lane : lanes_) lane.skip_to(pulse);
 }
 
-bool Gatherer::unanswered_for(Duration duration) const {
-  return std::ranges::all_of(
-      lanes_, [&](const Lane& lane) { return lane.stalled_for() >= duration && !lane.has_link(); });
-}
-
 void Gatherer::add_to(Report& report) const {
   double& stand_ins = report.metrics["stand_ins"];
   for (const Lane& lane : lanes_) {

@@ -26,8 +26,6 @@ class Gatherer {
   Instant available_at(Pulse end) const {
     return end == available() ? available_at_ : context_.env.now();
   }
-  /// Whether every one of its lanes has owed a window for this long, and has no link.
-  bool unanswered_for(Duration duration) const;
   void add_to(Report& report) const;
 
  private:

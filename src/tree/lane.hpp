@@ -42,7 +42,6 @@ class Lane {
 
   /// For how long it has owed a window without making progress.
   Duration stalled_for() const { return hedge_ ? env_.now() - waiting_since_ : Duration{}; }
-  bool has_link() const { return !feeds_.empty(); }
   const Route& route() const { return route_; }
   /// The child that stands in, if any does and windows are coming.
   std::optional<Address> stand_in() const;

@@ -2,7 +2,6 @@
 
 // A parent opens one link to a child for each subscription or sum, and closes it to cancel.
 
-#include "base/time.hpp"
 #include "frames/commit.hpp"
 #include "runtime/message.hpp"
 #include "windows/share_set.hpp"
@@ -64,9 +63,6 @@ struct Skip {
 /// Long work goes on: a sum that needs a replay, or a window that is folded in parts.
 struct Working {
   static constexpr MessageType kType = 0x0505;
-  static constexpr Duration kInterval = 500ms;
-  /// After this much silence, the work is given to someone else.
-  static constexpr Duration kPatience = 2s;
   MSGPACK_DEFINE()
 };
 
