@@ -153,6 +153,9 @@ def test_uncounted_events_that_lose_every_copy_are_written_off(start_cluster, tm
         for chunk in chunks_of(cluster, streams):
             chunk.unlink()
         wait_for(lambda: "archive write-off small" in status(cluster), "the loss to show")
+        # Their sockets may hold the lost entries.
+        for victim in victims:
+            cluster.signal(victim, signal.SIGKILL)
     assert generator.stop() == 0
     # The first run's part of the loss is found only by scrubbing.
     named = "small/bank1 is incomplete for run 1, 2."
