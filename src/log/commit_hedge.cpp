@@ -23,6 +23,12 @@ void CommitHedge::review() {
                  Hedge::Work{.ask_another = [this] { ask_spares(); }});
 }
 
+void CommitHedge::on_tick() {
+  for (const Address& member : replicator_.silent_for(kLazyHold + patience_.value())) {
+    delays_.failed(member);
+  }
+}
+
 void CommitHedge::ask_spares() {
   if (replicator_.uncommitted_bytes() > kMaxMovedBytes) return;
   size_t spares = 0;

@@ -8,9 +8,12 @@
 
 namespace halvard::log {
 
-/// Gets a writer round two late members. When only one has synced an entry for longer than usual,
-/// it asks the spare nodes for a word. If one answers before the entry commits, the delay is not on
-/// the writer's side, and the late members are passed over for a few seconds.
+/// Says which log nodes a writer should pass over for a few seconds, in favour of spares.
+///
+/// When only one member has synced an entry for longer than usual, it asks the spares for a word.
+/// If one answers before the entry commits, the delay is not on the writer's side, and the other
+/// members are late. So is one that stays silent while the others commit: a second failure, or a
+/// takeover, would have to wait for it.
 class CommitHedge {
  public:
   /// `owner` is the writer's id, and `chain` its chain. All three references outlive this.
@@ -19,6 +22,7 @@ class CommitHedge {
 
   /// Call it after each `Stored`.
   void review();
+  void on_tick();
   /// Returns whether the quorum should change.
   [[nodiscard]] bool on_described(const Peer& peer);
   /// Its members are not to blame for the wait so far.

@@ -91,6 +91,7 @@ bool Replicator::on_stored(const Peer& peer, const Stored& stored) {
   if (sent == from->in_flight.end()) return false;
   from->in_flight_bytes -= sent->second;
   from->in_flight.erase(sent);
+  from->silence = {};
   if (stored.synced && stored.offset >= committed_) insert(from->synced, stored.offset);
 
   const Offset before = committed_;
@@ -130,6 +131,8 @@ void Replicator::on_link_change(const Peer& peer) {
 void Replicator::tick() {
   ticks_without_commit_ = uncommitted_.empty() ? 0 : ticks_without_commit_ + 1;
   for (Replica& replica : replicas_) {
+    const bool passed = !replica.in_flight.empty() && replica.in_flight.begin()->first < committed_;
+    if (passed || !replica.peer->connected()) replica.silence += kLazyHold;
     replica.next_to_send = committed_;
     send_to(replica);
   }
@@ -147,6 +150,14 @@ std::vector<Address> Replicator::lacking_next() const {
     if (!contains(replica.synced, committed_)) lacking.push_back(replica.member.address);
   }
   return lacking;
+}
+
+std::vector<Address> Replicator::silent_for(Duration limit) const {
+  std::vector<Address> silent;
+  for (const Replica& replica : replicas_) {
+    if (replica.silence > limit) silent.push_back(replica.member.address);
+  }
+  return silent;
 }
 
 bool Replicator::stalled() const {

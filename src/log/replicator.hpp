@@ -22,7 +22,7 @@ class Replicator {
   /// Returns whether the commit point moved.
   [[nodiscard]] bool on_stored(const Peer& peer, const Stored& stored);
   void on_link_change(const Peer& peer);
-  /// Call it a few times a second. It offers refused and withheld entries again.
+  /// Call it every `kLazyHold`. It offers refused and withheld entries again.
   void tick();
 
   Offset committed() const { return committed_; }
@@ -31,6 +31,8 @@ class Replicator {
   Offset synced_once() const;
   /// The members that have not synced the first uncommitted entry.
   std::vector<Address> lacking_next() const;
+  /// The members that have been silent for longer than this, while the others commit without them.
+  std::vector<Address> silent_for(Duration limit) const;
   size_t uncommitted_bytes() const { return uncommitted_bytes_; }
   bool has_room() const;
   /// Why nothing has committed lately. Empty if something has, or if nothing waits.
@@ -47,6 +49,8 @@ class Replicator {
     /// What it has synced, from the commit point on.
     std::vector<store::OffsetRange> synced;
     Offset commit_sent;
+    /// Counted in ticks, so that a pause of this process does not condemn it.
+    Duration silence{};
 
     bool reachable() const { return peer->connected() && peer->status().boot == member.boot; }
   };

@@ -117,7 +117,10 @@ class ChainWriter final : public Writer, Peers::Listener {
   void tick() {
     tick_ = env().after(kLazyHold, [this] { tick(); });
     if (++ticks_ % kTicksPerSignOfLife == 0) peers().pin(peers().followers(chain()));
-    if (replicator_) replicator_->tick();
+    if (replicator_) {
+      replicator_->tick();
+      commit_hedge_->on_tick();
+    }
     // The log nodes take over a stream that is unfinished and whose owner is silent.
     const bool unfinished = !replicator_ || replicator_->uncommitted_bytes() > 0;
     if (unfinished && ticks_ % kTicksPerSignOfLife == 0 && chain().owner == id()) {

@@ -91,6 +91,16 @@ TEST_F(LatenessTest, ASecondFailureSoonAfterTheFirstCostsLittle) {
   EXPECT_EQ(reader_.heads(), names(0, writer_.next.value));
 }
 
+TEST_F(LatenessTest, ATakeoverDoesNotWaitForANodeThatFailedJustBefore) {
+  world.set_paused(nodes_[1], true);
+  longest_of(5);
+  world.kill(nodes_[0], true);
+  world.kill("a", true);
+  TestWriter& heir = start_writer("b");
+  EXPECT_LT(time_until([&] { return heir.opened_at.has_value(); }), 25ms);
+  EXPECT_LT(write(heir, 1), 100ms);
+}
+
 TEST_F(LatenessTest, AWriterThatIsItselfSlowKeepsItsNodes) {
   const auto segments = [&] {
     return logs.report(*number_of(nodes_[0])).parts.at(0).metrics.at("log_segments");
