@@ -30,7 +30,7 @@ LeaderWatch::Waits::Waits(Duration window_period, Instant now)
 }
 
 void LeaderWatch::Waits::note_lost_lead(Instant now) {
-  for (LeaderWait* wait : {&for_leader, &for_log}) wait->allow_for(wait->value(now), now);
+  for (LeaderWait* wait : {&for_leader, &for_log}) wait->allow_for(wait->value(now) / 2, now);
 }
 
 std::optional<Duration> LeaderWatch::Clock::await(std::optional<Owed> next, Instant now) {
@@ -158,7 +158,7 @@ std::pair<Instant, std::string_view> LeaderWatch::deadline() const {
   }
   first.first += turn + time_to_send(said_.largest_bytes);
   // With a backlog, this root would have to start reading it afresh.
-  if (leader_ && !own_.gathered_before) first.first += 6 * kLeastWait;
+  if (leader_ && !own_.gathered_before) first.first += kLatestPartial;
   return first;
 }
 

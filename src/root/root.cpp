@@ -72,7 +72,8 @@ void Root::step_down() {
 }
 
 void Root::take_over(std::string_view why) {
-  spdlog::info("taking over, since {}; the wait for a leader is {} ms", why, waits_.for_leader.value(context_.env.now()) / 1ms);
+  spdlog::info("taking over, since {}; the wait for a leader is {} ms", why,
+               waits_.for_leader.value(context_.env.now()) / 1ms);
   has_seen_a_leader_ = watch_->has_heard_a_leader();
   watch_.reset();
   const auto on_open = [this](Offset next, std::optional<log::Entry> last) {

@@ -6,7 +6,7 @@ namespace halvard::root {
 
 /// A standby gives the leader at least this long. It is about what a takeover costs, so replacing
 /// a leader that is less late would gain nothing.
-inline constexpr Duration kLeastWait = 30ms;
+inline constexpr Duration kLeastWait = 25ms;
 /// No wait for the log grows past this, which leaves a takeover time to correct every frame within
 /// the 5 s that are promised. The frame stream always gets this long, since no frame waits for it.
 inline constexpr Duration kLongestWait = 2s;
