@@ -60,6 +60,10 @@ A record has one `pulse`, which windows, the fold, recount, export, deletion and
 on. Several pulses in an entry need a list of pulses and block counts there, with every share's blocks
 cut for each pulse.
 
+Later, with 40 s of silence at 1 M/s on a machine at load 50, saving took 5.7 s. Gathering the sends between source and ingest
+gave 6.2 s beside it, and was left out. In a profile of such a backlog no thread that was sampled was full: a log node's was half
+busy, and an ingest's a seventh. The generator's threads mostly switched, so the bench may measure its hand-overs under load.
+
 ## Idle streams (not mended)
 
 With no sources, nothing is written to the journals or the archives. With every source sending at 60 Hz
@@ -77,4 +81,5 @@ since 13 streams at 4 KiB are 53 kB/s alone.
 
 Joining watermarks in the source looks simple, and is wrong: after a restart, `Liveness` takes a watermark
 that leaps for pulses that were missed. The ingest must see each one, and put off only the entry. It must
-then write at once when a command cuts a window short.
+then write at once when a command cuts a window short. Acknowledgements would then come once a window, so a source
+that waits for each would be six times slower, and one that is idle would notice a failed ingest 200 ms later.

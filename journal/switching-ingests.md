@@ -64,3 +64,25 @@ After a fault an ingest's sources all move to the next one, so a series of fault
 On one machine that is harmless. Where ingests exist for their network cards it is not, so a source
 returns after 30 s if its own ingest answers. Without etcd that try stalls it for about 0.4 s, so the
 interval doubles each time one fails.
+
+## Asking the standby instead (9bfec2a)
+
+Everything above judged one ingest by its silence, which cannot tell a pause from an overload. So each false alarm had added a
+damper, to 16 durations in `Line` alone. Where saving took 17 ms its rule came to 200 ms, and an ingest that was slow but
+steady was never left.
+
+The missing fact is whether the standby would do better. A late source now pings both, and each answers after a round trip to
+two log nodes. One comparison covers a paused host, one cut off from the log, and a slow one. With slow disks both answer, and with
+the log away neither does, so nothing moves. The standby's round trip also prices the move. Heat, `PeakPatience`, `Relapse`, the
+busy factor and going home are gone, and three durations remain. It uses `Patience` but not `Hedge`: what it duplicates is only a
+ping, and a takeover is not safe to race. Ingest keeps its takeover for the reason in [pieces.md](pieces.md).
+
+Going home was for ingests that carried the events. Where they still do, a crowded one loses the comparison.
+
+| what was tried | result |
+| --- | --- |
+| Counting every answer of the standby | After a pause of everything, its old pings came back in one burst, and the source left. Now a ping counts only if it went after the last answer. |
+| Silence counted from the first ping, against seven of the standby's latest round trips | A cut-off host was left after 100 to 156 ms in `facility_main`, where an acknowledgement is late after 45. It now counts from the parcel, against nine of the quickest. |
+| Five round trips | A stall of 130 ms on a network of 9 ms was not waited out. |
+
+With its leader's host slow, an instrument's p50 until ingest went from 117 to 25 ms in `facility_main`.

@@ -6,11 +6,6 @@
 #include "runtime/back_off.hpp"
 
 namespace halvard::pieces {
-namespace {
-
-constexpr Duration kFirstRedial = 10ms;
-
-}  // namespace
 
 bool Links::up(const Address& host) const {
   const auto found = hosts_.find(host);
@@ -59,7 +54,7 @@ void Links::await_bytes(const Address& address, Host& host) {
 
 void Links::lose(const Address& address, Host& host) {
   host.link.reset();
-  host.timer = env_.after(doubled(kFirstRedial, host.losses, kAliveInterval),
+  host.timer = env_.after(doubled(kLeastPatience, host.losses, kAliveInterval),
                           [this, address, &host] { connect(address, host); });
   if (host.losses++ == 0) events_.on_change(address);
 }

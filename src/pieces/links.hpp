@@ -5,6 +5,7 @@
 #include <memory>
 
 #include "pieces/messages.hpp"
+#include "pieces/timing.hpp"
 #include "runtime/env.hpp"
 
 namespace halvard::pieces {
@@ -12,11 +13,11 @@ namespace halvard::pieces {
 /// A process's links to hosts of pieces, each made when it is first needed and then kept.
 class Links {
  public:
-  /// A link that has been sent something is given up after this much silence. That only finds dead
-  /// connections: late work goes to another host long before.
-  static constexpr Duration kSilenceLimit = 3s;
   /// How often a host says that it is alive, on a link where bytes are coming.
-  static constexpr Duration kAliveInterval = 500ms;
+  static constexpr Duration kAliveInterval = 2 * kReviewInterval;
+  /// A link that has been sent something is given up when it has missed that six times. That only
+  /// finds dead connections: late work goes to another host long before.
+  static constexpr Duration kSilenceLimit = 6 * kAliveInterval;
 
   struct Events {
     /// The first message of each link.

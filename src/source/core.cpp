@@ -17,12 +17,6 @@ namespace {
 
 using namespace source;
 
-// A source that follows timing has nothing to send until a `Tick` comes, and so would never notice
-// that its ingest has stopped. When one is overdue it sends an empty batch, and then keeps doing
-// so.
-constexpr Duration kTickOverdue = 25ms;
-constexpr Duration kNudgeInterval = 1s;
-
 // Every reader asks for each piece by itself, but gets inline batches by the hundred. So while more
 // than so many batches wait, one must be so many times the least piece to go as pieces.
 constexpr size_t kBacklogBatches = 64;
@@ -321,10 +315,12 @@ class Core final : public SourceCore {
     if (tick.next <= tick.closed) return nudge_after(kNudgeInterval);
     timer_ = env_.after(period * (tick.next - tick.closed) - period / 2, [this, period] {
       close_before(tick_.next);
-      nudge_after(period / 2 + kTickOverdue);
+      nudge_after(period / 2 + line_->least_stay());
     });
   }
 
+  /// A source that follows timing has nothing to send until a `Tick` comes, and so would never
+  /// notice that its ingest has stopped. When one is overdue it sends an empty batch.
   void nudge_after(Duration delay) {
     timer_ = env_.after(delay, [this] {
       closed_ = std::max(closed_, tick_.closed);

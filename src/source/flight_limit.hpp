@@ -3,8 +3,8 @@
 #include <algorithm>
 #include <cstddef>
 
-#include "base/time.hpp"
 #include "source/protocol.hpp"
+#include "source/timing.hpp"
 
 namespace halvard::source {
 
@@ -31,9 +31,9 @@ class FlightLimit {
 
  private:
   static constexpr size_t kLeastBytes = size_t{4} << 20;
-  static constexpr Duration kQueueing = 40ms;
+  static constexpr Duration kQueueing = 4 * kLeastWait;
   /// A path that has become slower for good is then taken as it is.
-  static constexpr Duration kMemory = 10s;
+  static constexpr Duration kMemory = 4 * kLongestWait;
 
   size_t bytes_ = kLeastBytes;
   Duration quickest_ = Duration::max();

@@ -1,0 +1,53 @@
+# One ranking for a piece's hosts
+
+## The problem
+
+On separate machines a batch took 30 ms to reach ingest, and 286 ms at the worst instrument's p99. The probe took 19 and 46.
+The sender had grown a rule for each fault that was found: a set of slow hosts, a trial of each four times a second, a 2 s ban
+on a relay, and a free duplicate for a stranded piece. A source with two stripes also knew at most six of its eight hosts, so
+the median that "slow" was judged against was mostly zeros.
+
+## What was built (f0ecbcd)
+
+Each stripe sorts its hosts by their delay, in steps of half the hedge's wait, and a route is the top of that list. All three
+keepers sign for every piece, so they are measured 60 times a second without any ping. One slow keeper costs nothing: it is
+simply third.
+
+`facility_main`, ms until ingest, with three slow hosts. One run each.
+
+| instrument | faults | before: p50, p99, max | after | hosts' MB/s, before and after |
+| --- | --- | --- | --- | --- |
+| eight sources, seed 0 | a host every 5 s | 19, 132, 232 | 24, 60, 64 | 313, 303 |
+| one source, seed 11 | the same | 25, 317, 377 | 24, 34, 44 | 325, 291 |
+| seed 1 | none | 25, 117, 217 | 24, 33, 40 | 317, 289 |
+| seed 2 | none | 18, 29, 60 | 24, 48, 51 | 286, 276 |
+
+"After" was taken with a median in `Patience`, and before the echo; see below. The p50 is 5 ms worse in two rows. Steps of a
+quarter or a sixth of the wait, and always preferring the first keeper, all left it at 24. Our guess is that a receipt which
+misses one pulse period waits behind the next pulse's 2 MB in the source's port. We did not confirm it.
+
+## What went wrong
+
+| symptom | cause | change |
+| --- | --- | --- |
+| A source that only one log node could hear fell seconds behind. | The others signed for what was passed to them, so they looked quick and became the relay. Each hedge then lengthened the wait, and a longer wait made their penalty fewer steps. | A relay that has not signed for a late piece ranks last until it answers an echo on the source's own link. |
+| With two keepers paused, the fourth piece took 77 ms where the first took under 50. | Pieces that a duplicate had saved were taken for the usual delay. | Only a piece that its first route stored is a sample. |
+| A source with a narrow uplink duplicated a quarter of its pieces, which is the whole budget. | Its own queue makes any relay look slow and any other quick. | With over four pieces a stripe on their way, a relay that still stores earlier ones is not late. It is now under 5% over 1,000 batches; the first seconds still use the budget. |
+
+## A quantile in place of the average (lost)
+
+`Patience` follows peaks, so a few slow peers lengthen everyone's wait. We tried the median and the upper quartile of the last
+16 delays (`alternatives/patience-quartile.patch`). Both rise too late when a port narrows. The log's readers of that time then
+fetched 1.11 to 1.13 times what they delivered with the median, and 1.101 with the quartile, where the tests allow 1.1. Leaving
+out the samples that a duplicate won gave the sender what it wanted from a quantile.
+
+## Not built
+
+- **Fewer receipts.** The third is the only measure of the host that is not waited for. Without it a source needs pings, which are more.
+- **Always all three keepers, and spares on top.** In an overload every keeper looks slow, and five copies would feed it.
+
+## One source with 40 M events/s
+
+Its p50 on separate machines was 194 to 294 ms, all before ingest. By the code, that is the generator: it made pulses of under a
+million events on one thread until it was 250 ms late, and then caught up just enough. From 250,000 events a pulse it now always
+uses four (0af27f3). That is a change to the load, not to the product: a real source sorts on the thread that calls `event_batch`.
