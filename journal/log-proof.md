@@ -22,17 +22,21 @@ and 539,692 empty or old disks. That took 57 CPU-minutes. Each run has one strea
 ## The model
 
 `model/log.pml` covers fencing, recovery, quorum changes and operators' orders, with every step free
-to be delayed for ever. It leaves out readers, repair, trimming, and a recovery's use of the commit
+to be delayed for ever. It leaves out repair, trimming, and a recovery's use of the commit
 point that the nodes know. The simulation covers those.
 
 | entries | restarts | quorum changes | states, all safe | |
 | --- | --- | --- | --- | --- |
-| 1 | 2 | 2 | 3,799,996 | in CI |
-| 2 | 2 | 0 | 2,968,056 | in CI |
-| 1 | 3 | 2 | 14,705,286 | `--large` |
-| 2 | 1 | 1 | 16,852,464 | `--large` |
+| 1 | 2 | 1 | 1,265,040 | in CI |
+| 1 | 1 | 2 | 4,642,514 | in CI |
+| 2 | 2 | 0 | 3,795,924 | in CI |
+| 1 | 2 | 2 | 27,871,538 | `--large` |
+| 1 | 3 | 1 | 4,408,528 | `--large` |
+| 2 | 1 | 1 | 62,637,836 | `--large` |
 
-Six broken variants each lose an entry. A seventh shows that the model can reach a seal after every
+It has since gained [readers](log-two-of-three.md) and appends to former quorums, and these are its present sizes.
+
+Eight broken variants each lose an entry. A ninth shows that the model can reach a seal after every
 kind of event, so that "safe" does not mean "stuck".
 
 ## What was found, and by what

@@ -1,5 +1,7 @@
 # How a reader gets round a late log node
 
+The choice below held until streams became small: see [log-two-of-three.md](log-two-of-three.md).
+
 ## The problem
 
 A paused node costs the writer nothing, but it serves a third of the readers. They must notice within

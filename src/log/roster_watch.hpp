@@ -1,6 +1,7 @@
 #pragma once
 
 #include "log/client.hpp"
+#include "log/timing.hpp"
 
 namespace halvard::log {
 
@@ -17,7 +18,7 @@ class RosterWatch {
 
  private:
   void wait() {
-    next_ = env_.after(1s, [this] {
+    next_ = env_.after(2 * kTick, [this] {
       wait();
       std::optional<Roster> newer = roster_.newer();
       if (!newer) return;

@@ -9,6 +9,11 @@
 namespace halvard::log {
 namespace {
 
+using testing::AllOf;
+using testing::Gt;
+using testing::Lt;
+using testing::UnorderedElementsAre;
+
 class LatenessTest : public LogTest {
  protected:
   LatenessTest() : LogTest(8) {
@@ -44,6 +49,7 @@ TEST_F(LatenessTest, AReaderNeedsNoWordFromTheWriter) {
 }
 
 TEST_F(LatenessTest, NoOneNodeDelaysASmallEntryAtAll) {
+  longest_of(20);
   for (size_t node = 0; node < kCopies; ++node) {
     world.set_slow(nodes_[node], 200ms);
     EXPECT_LT(longest_of(20), 8ms);
@@ -56,14 +62,16 @@ TEST_F(LatenessTest, NoOneNodeDelaysASmallEntryAtAll) {
   }
 }
 
-TEST_F(LatenessTest, AnyOneNodeDelaysLargeEntriesOnce) {
+TEST_F(LatenessTest, OnlyTheServingNodeDelaysLargeEntriesAndOnlyOnce) {
+  std::vector<Duration> first_delays;
   for (size_t node = 0; node < kCopies; ++node) {
+    longest_of(100, 100'000);
     world.set_paused(nodes_[node], true);
-    EXPECT_LT(delay_of_next(100'000), 40ms);
+    first_delays.push_back(delay_of_next(100'000));
     EXPECT_LT(longest_of(20, 100'000), 8ms);
     world.heal();
-    longest_of(100, 100'000);
   }
+  EXPECT_THAT(first_delays, UnorderedElementsAre(Lt(8ms), Lt(8ms), AllOf(Gt(20ms), Lt(40ms))));
 }
 
 TEST_F(LatenessTest, AWindowCostsOneMessageFromEachNode) {
@@ -79,14 +87,14 @@ TEST_F(LatenessTest, AWindowCostsOneMessageFromEachNode) {
   for (const Address& node : nodes_) world.tamper(node, [](const Message& /*message*/) {});
 }
 
-TEST_F(LatenessTest, ASecondFailureSoonAfterTheFirstCostsLittle) {
+TEST_F(LatenessTest, TwoNodesThatFailTogetherCostOneShortWait) {
   for (size_t first = 0; first < kCopies; ++first) {
-    world.set_paused(nodes_[first], true);
-    longest_of(4);
-    world.kill(nodes_[(first + 1) % kCopies], true);
-    EXPECT_LT(longest_of(40), 100ms);
-    world.heal();
     EXPECT_LT(longest_of(200), 40ms);
+    world.set_paused(nodes_[first], true);
+    world.kill(nodes_[(first + 1) % kCopies], true);
+    EXPECT_THAT(delay_of_next(), AllOf(Gt(20ms), Lt(100ms)));
+    EXPECT_LT(longest_of(40), 8ms);
+    world.heal();
   }
   EXPECT_EQ(reader_.heads(), names(0, writer_.next.value));
 }
@@ -134,7 +142,7 @@ TEST_F(LatenessTest, AQuorumStaysListedWhileAReaderMayTakeItsWord) {
   delay_of_next();
   world.run_for(1s);
   ASSERT_EQ(writer_.committed, Offset{});
-  EXPECT_THAT(quorums(), testing::AllOf(testing::SizeIs(testing::Gt(1)), testing::Contains(first)));
+  EXPECT_THAT(quorums(), AllOf(testing::SizeIs(Gt(1)), testing::Contains(first)));
   world.heal();
   world.run_for(5s);
   EXPECT_THAT(quorums(), testing::ElementsAre(first));
