@@ -116,7 +116,9 @@ void Lane::receive(Feed& feed, Delta delta) {
   feed.next = std::max(feed.next, std::min(delta.end, frontier_.lowest()));
   if (child == 0) {
     home_redials_ = 0;
-    if (feeds_.size() > 1 && delta.end <= frontier_.lowest()) note_home(is_late(delta.begin));
+    // A home that is late and still first may only have been held up with the parent itself.
+    const bool late = is_late(delta.begin);
+    if (feeds_.size() > 1 && delta.end <= frontier_.lowest() && !(late && is_next)) note_home(late);
   }
   if (frontier_.lowest() > owed) {
     if (!is_late(owed)) {

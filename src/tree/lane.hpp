@@ -16,9 +16,9 @@ class Lane {
  public:
   /// The home and this many stand-ins are subscribed at most.
   static constexpr size_t kMaxStandIns = 2;
-  /// A home that has been late must be in time for so many windows before it is left alone. Hosts
-  /// are slow in bursts, and each burst that finds no stand-in costs a hedge.
-  static constexpr uint32_t kWindowsToReturn = 20;
+  /// A home that a stand-in has had to cover for must be in time for so many windows before it is
+  /// left alone. Hosts are slow in bursts, and each burst that finds no stand-in costs a hedge.
+  static constexpr uint32_t kWindowsToReturn = 10;
 
   struct Events {
     std::function<void(Delta)> on_delta;
@@ -46,7 +46,7 @@ class Lane {
   /// The child that stands in, if any does and windows are coming.
   std::optional<Address> stand_in() const;
   /// Whether the home is away, or has been late for more than one burst's worth of windows.
-  bool is_home_unwell() const { return !has(0) || late_windows_ >= kWindowsToReturn / 2; }
+  bool is_home_unwell() const { return !has(0) || late_windows_ >= kWindowsToReturn; }
 
  private:
   /// Of so many windows it remembers when they became available. Older ones count as the oldest.

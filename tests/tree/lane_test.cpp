@@ -180,6 +180,17 @@ TEST_F(FiveLanes, AMajorityThatFailsIsStoodInForInTheEnd) {
   expect_nothing_owed();
 }
 
+TEST_F(FiveLanes, AStandInThatWasNotNeededGoesAtOnce) {
+  world_.cut(name(0), "parent");
+  world_.cut(name(1), "parent");
+  world_.after(40ms, [this] { world_.mend(name(0), "parent"); });
+  world_.after(45ms, [this] { world_.mend(name(1), "parent"); });
+  play(1);
+  EXPECT_TRUE(lanes_.front().stand_in());
+  play(1);
+  EXPECT_FALSE(lanes_.front().stand_in());
+}
+
 TEST_F(FiveLanes, WhilePausedNobodyIsLate) {
   lanes_.front().set_paused(true);
   play(20);
