@@ -252,8 +252,8 @@ void Scribe::complete_listing(pieces::Listing& listing, Pulse reach) {
 }
 
 void Scribe::append(Record record, log::Entry entry) {
-  const auto passes = [&](uint64_t interval) {
-    return record.closed.value / interval > state_.recorded.value / interval;
+  const auto passes = [&](uint64_t interval, uint64_t ahead = 0) {
+    return (record.closed.value + ahead) / interval > (state_.recorded.value + ahead) / interval;
   };
   if (passes(instrument_.barrier_pulses)) {
     Barrier barrier{record.closed - record.closed.value % instrument_.barrier_pulses, next_};
@@ -267,7 +267,10 @@ void Scribe::append(Record record, log::Entry entry) {
     record.barrier = barrier;
   }
   if (timeline_) timeline_->restate(next_, record);
-  entry.wakes = entry.wakes || passes(instrument_.window_pulses) || !record.windows.empty();
+  // Nodes then fetch most of a window's pieces before it closes, and only the last pulse's after.
+  const bool nearly_closed = !record.listing.pieces.empty() && passes(instrument_.window_pulses, 1);
+  entry.wakes =
+      entry.wakes || passes(instrument_.window_pulses) || nearly_closed || !record.windows.empty();
 
   if (record.gaps.has_tallies()) state_.reach = std::max(state_.reach, record.gaps_at + 1);
   PulseRanges not_live = state_.liveness.take_closed(state_.closed);
