@@ -17,7 +17,7 @@ inline constexpr size_t kMaxStripes = 512;
 struct Stripe {
   /// It ends where the next begins.
   Share first_share;
-  /// The log nodes that its pieces should go to. The first is beside the node that folds them.
+  /// The log nodes that its pieces should go to. The nodes that fold them are beside these.
   std::vector<std::string> keepers;
   bool operator==(const Stripe&) const = default;
   MSGPACK_DEFINE(first_share, keepers)
