@@ -24,7 +24,8 @@ simply third.
 
 "After" was taken with a median in `Patience`, and before the echo; see below. The p50 is 5 ms worse in two rows. Steps of a
 quarter or a sixth of the wait, and always preferring the first keeper, all left it at 24. Our guess is that a receipt which
-misses one pulse period waits behind the next pulse's 2 MB in the source's port. We did not confirm it.
+misses one pulse period waits behind the next pulse's 2 MB in the source's port: 16.7 ms, 6 for the port and 1 for the way make 24. We did not
+confirm it. Holding the next pulse back would mend that, but a port that is 85% busy has no time to make up for it.
 
 ## What went wrong
 

@@ -85,4 +85,6 @@ Going home was for ingests that carried the events. Where they still do, a crowd
 | Silence counted from the first ping, against seven of the standby's latest round trips | A cut-off host was left after 100 to 156 ms in `facility_main`, where an acknowledgement is late after 45. It now counts from the parcel, against nine of the quickest. |
 | Five round trips | A stall of 130 ms on a network of 9 ms was not waited out. |
 
-With its leader's host slow, an instrument's p50 until ingest went from 117 to 25 ms in `facility_main`.
+With its leader's host slow, an instrument's p50 until ingest went from 117 to 25 ms in `facility_main`. At 782a87c, four
+faults of an ingest's host made the worst window take 93 to 158 ms until ingest, where 24 is usual, and each source moved once
+for each. The aim was 60 to 80 ms more. About 45 pass before an acknowledgement is late there, and a takeover takes 30 to 40.
