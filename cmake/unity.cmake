@@ -5,7 +5,7 @@ set_target_properties(halvard_core PROPERTIES UNITY_BUILD ${HALVARD_UNITY} UNITY
 
 set(joined ${core_sources})
 # Highway includes these files once for each CPU.
-list(FILTER joined EXCLUDE REGEX "/src/((events|fold)/[^/]*|gateway/dense_bins\\.cpp)$")
+list(FILTER joined EXCLUDE REGEX "/src/((events|fold)/[^/]*|(gateway/dense_bins|recount/axis_values)\\.cpp)$")
 # These are slow enough by themselves.
 list(FILTER joined EXCLUDE REGEX "/src/(client/(api|socket)|gateway/[a-z]*_session)\\.cpp$")
 # The shared library has its own copies of the first two, and must not draw in every role.

@@ -3,12 +3,10 @@
 #include <algorithm>
 #include <set>
 
-#include "archive/file_service.hpp"
 #include "archive/repair.hpp"
 #include "archive/served_store.hpp"
 #include "archive/stripe_service.hpp"
 #include "log/roster_watch.hpp"
-#include "recount/count_service.hpp"
 #include "runtime/lobby.hpp"
 #include "store/faults.hpp"
 
@@ -58,10 +56,10 @@ class Archiver : public Role {
         port_(log::make_archive_port(env, *served_, options_.roster)),
         log_(log::make_client(env, options_.roster)),
         stripes_(env, options_.roster, *port_, *log_, *served_),
-        file_service_(env, directory_),
-        count_service_(env, directory_, options_.instruments),
         lobby_(env, std::bind_front(&Archiver::admit, this)),
         context_{env, *port_, *log_, directory_} {
+    if (options_.make_offline_service)
+      offline_ = options_.make_offline_service(env, directory_, options_.instruments);
     set_room(directory_->files->free_bytes(directory_->path));
     for (const Instrument& instrument : options_.instruments) add_streams(instrument);
     port_->on_other = std::bind_front(&Archiver::on_message, this);
@@ -101,8 +99,8 @@ class Archiver : public Role {
         {"archive_free_bytes", room},
         {"archive_written_bytes_total", static_cast<double>(context_.written_bytes)},
         {"archive_repaired_entries_total", static_cast<double>(repair_.repaired_entries())},
-        {"archive_recounted_events_total", static_cast<double>(count_service_.counted_events())},
         {"archive_scrub_passes_total", static_cast<double>(scrubber_.passes())}};
+    if (offline_) offline_->add_to(report);
     for (const auto& [stream, keeper] : keepers_) keeper.add_to(report);
     if (!std::ranges::all_of(keepers_, [](const auto& one) { return one.second.confirmed(); })) {
       report.problems.emplace_back(
@@ -157,9 +155,7 @@ class Archiver : public Role {
   }
 
   void admit(std::unique_ptr<Link> link, const Message& first) {
-    if (first.type == FileRequest::kType) return file_service_.adopt(std::move(link), first);
-    if (first.type == recount::CountRules::kType)
-      return count_service_.adopt(std::move(link), first);
+    if (offline_ && offline_->serves(first.type)) return offline_->adopt(std::move(link), first);
     if (pieces::is_piece_message(first.type)) return stripes_.adopt(std::move(link), first);
     const Link& accepted = *link;
     port_->accept(std::move(link));
@@ -269,8 +265,7 @@ class Archiver : public Role {
   std::unique_ptr<log::ArchivePort> port_;
   std::unique_ptr<log::Client> log_;
   StripeService stripes_;
-  FileService file_service_;
-  recount::CountService count_service_;
+  std::unique_ptr<OfflineService> offline_;
   Lobby lobby_;
   Context context_;
   /// By instrument, and by stream.

@@ -4,6 +4,7 @@
 #include <vector>
 
 #include "archive/feed.hpp"
+#include "archive/offline_service.hpp"
 #include "archive/stream_files.hpp"
 #include "log/client.hpp"
 #include "runtime/role.hpp"
@@ -23,6 +24,8 @@ struct Options {
   StreamFiles::Limits chunk_limits;
   /// If null, the local one, with the switch of `store/faults.hpp`.
   std::shared_ptr<FileSystem> file_system;
+  /// It may be empty.
+  MakeOfflineService make_offline_service;
 };
 
 /// The role that copies committed entries to the archive, lets the log trim those that two archives

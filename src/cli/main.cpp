@@ -1,3 +1,6 @@
+#include <spdlog/sinks/stdout_sinks.h>
+#include <spdlog/spdlog.h>
+
 #include <fmt/core.h>
 
 #include <map>
@@ -44,6 +47,8 @@ Subcommand::Subcommand(const char* name, const char* summary,
 int main(int argc, char** argv) {
   halvard::shell::allow_many_files();
   halvard::shell::retain_freed_memory(halvard::shell::kUsualFreedMemory);
+  // The standard output is for results.
+  spdlog::set_default_logger(spdlog::stderr_logger_mt("halvard"));
   try {
     return halvard::cli::run(argc, argv);
   } catch (const std::exception& error) {

@@ -3,6 +3,7 @@
 #include <nlohmann/json.hpp>
 
 #include <algorithm>
+#include <future>
 
 #include "base/error.hpp"
 #include "cli/cluster_option.hpp"
@@ -38,10 +39,14 @@ void print(const Options& options, const recount::Verdict& verdict, double secon
 }
 
 int recount_run(const cluster::Cluster& cluster, const Options& options) {
-  recount::History history = options.history(cluster);
-  const recount::Run run = options.load(cluster, history);
   const Instant start = std::chrono::steady_clock::now();
+  recount::History history = options.history(cluster);
+  const recount::Run run = recount::load_run(history, options.run);
+  // Late events are in no count, so they are checked meanwhile.
+  std::future<void> late = std::async(
+      std::launch::async, [&, copy = run]() mutable { options.load_late(cluster, history, copy); });
   const recount::Verdict verdict = recount::compare(history.instrument(), run, count(history, run));
+  late.get();
   const double seconds = to_seconds(std::chrono::steady_clock::now() - start);
 
   const nlohmann::json json = {{"run", options.run},

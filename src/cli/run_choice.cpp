@@ -31,6 +31,12 @@ void use_catalogue(const cluster::Cluster& cluster, const std::string& instrumen
 
 recount::Run RunChoice::load(const cluster::Cluster& cluster, recount::History& history) const {
   recount::Run loaded = recount::load_run(history, run);
+  load_late(cluster, history, loaded);
+  return loaded;
+}
+
+void RunChoice::load_late(const cluster::Cluster& cluster, recount::History& history,
+                          recount::Run& loaded) const {
   recount::update_late(history, loaded);
   // The catalogue's files trail the cluster.
   if (archives.empty())
@@ -39,7 +45,6 @@ recount::Run RunChoice::load(const cluster::Cluster& cluster, recount::History& 
                     recount::update_late(runs.find(run), loaded);
                   });
   if (!loaded.deleted_by) recount::await_late(history, loaded);
-  return loaded;
 }
 
 void RunChoice::note(const cluster::Cluster& cluster, const char* name, nlohmann::json text) const {

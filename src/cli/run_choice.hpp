@@ -33,11 +33,15 @@ struct RunChoice {
 
   recount::History history(const cluster::Cluster& cluster) const {
     const Instrument& found = cluster.facility.instrument(instrument);
-    return {found, recount::directories_of(cluster, found, archives)};
+    return {found, recount::directories_of(cluster, found, archives, recount::Wait::kForAllButOne)};
   }
 
   /// The run, with all the late events that are tallied by now.
   recount::Run load(const cluster::Cluster& cluster, recount::History& history) const;
+
+  /// The second half of `load`: it brings the late events up to date, and checks them.
+  void load_late(const cluster::Cluster& cluster, recount::History& history,
+                 recount::Run& loaded) const;
 
   /// Saves a note on the run for the gateways to show, with the time. Without a running cluster
   /// there is nobody to tell.

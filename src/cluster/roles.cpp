@@ -23,6 +23,7 @@
 #include "ingest/ingest.hpp"
 #include "log/node.hpp"
 #include "pieces/server.hpp"
+#include "recount/services.hpp"
 #include "root/root.hpp"
 #include "shell/process_setup.hpp"
 #include "shell/warm_heap.hpp"
@@ -83,6 +84,7 @@ std::unique_ptr<Role> make_archiver(Env& env, const Cluster& cluster, const Proc
                            .roster = cluster.roster(),
                            .limit_bytes = facility.archive_limit_bytes};
   options.kept_in_log_bytes = kept_in_log(facility, process.address());
+  options.make_offline_service = recount::make_services;
   return archive::make_archiver(env, std::move(options));
 }
 

@@ -1,13 +1,8 @@
 #include "recount/ask_archivers.hpp"
 
+#include "recount/archiver_patience.hpp"
+
 namespace halvard::recount {
-namespace {
-
-constexpr Duration kPatienceForOne = 2s;
-constexpr Duration kPatienceForSeveral = 10s;
-constexpr Duration kDialAgainAfter = 200ms;
-
-}  // namespace
 
 std::map<Address, Bytes> ask_archivers(shell::RealEnv& env, const std::vector<Address>& archivers,
                                        const Packet& request) {
@@ -25,8 +20,8 @@ std::map<Address, Bytes> ask_archivers(shell::RealEnv& env, const std::vector<Ad
       link->send_packet(request);
     }
     if (env.run_until([&] { return replies.size() == archivers.size(); }, kDialAgainAfter)) break;
-    const bool last = replies.size() + 1 == archivers.size() && !replies.empty();
-    if (env.now() - start > (last ? kPatienceForOne : kPatienceForSeveral)) break;
+    const size_t missing = archivers.size() - replies.size();
+    if (env.now() - start > patience_for_archivers(missing, archivers.size())) break;
   }
   return replies;
 }

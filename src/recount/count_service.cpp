@@ -12,9 +12,7 @@ namespace {
 
 constexpr uint64_t kMaxServedSumsBytes = uint64_t{512} << 20;
 constexpr size_t kServedReadBytes = size_t{4} << 20;
-/// What a bin that is not empty takes of a reply, at most.
-constexpr size_t kReplyBinBytes = 14;
-constexpr Duration kLookAgainAfter = 2ms;
+constexpr Duration kLookAgainAfter = 1ms;
 
 /// The threads that this one starts take after it.
 void give_way() {
@@ -37,11 +35,13 @@ struct CountService::Work {
   bool unlike = false;
   std::atomic<bool> unwanted = false;
 
+  void prepare() {
+    if (counter) return;
+    counter.emplace(instrument, rules.rules);
+    unlike = counter->geometry_hash() != rules.geometry_hash;
+  }
+
   CountReply count(const archive::Directory& directory, const PieceList& list) {
-    if (!counter) {
-      counter.emplace(instrument, std::move(rules.rules));
-      unlike = counter->geometry_hash() != rules.geometry_hash;
-    }
     if (unlike) throw Error("it has another description of {}", instrument.name);
     const std::unique_ptr<archive::StreamFiles> files = directory.streams.at(list.stripe)->reader();
     ParallelCount parallel(*counter, kMaxServedSumsBytes, [this] {
@@ -54,10 +54,9 @@ struct CountService::Work {
           return entries;
         });
     CountReply reply = reply_with(parallel.total(), list.source);
-    size_t bins = 0;
-    for (const SparseHistogram& histogram : reply.histograms) bins += histogram.steps.size();
-    if (bins * kReplyBinBytes > kMaxMessageBytes / 2)
-      throw Error("its counts do not fit a message");
+    size_t bytes = 0;
+    for (const SparseHistogram& histogram : reply.histograms) bytes += histogram.bins.size();
+    if (bytes > kMaxMessageBytes / 2) throw Error("its counts do not fit a message");
     for (const PieceList& part : lacking) {
       reply.uncounted.insert(reply.uncounted.end(), part.pieces.begin(), part.pieces.end());
     }
@@ -85,6 +84,7 @@ void CountService::adopt(std::unique_ptr<Link> link, const Message& first) {
       return close(session);
     if (!counting_.valid()) start_next();
   };
+  if (!counting_.valid()) start_next();
 }
 
 void CountService::close(std::list<Session>::iterator session) {
@@ -93,19 +93,23 @@ void CountService::close(std::list<Session>::iterator session) {
 }
 
 void CountService::start_next() {
-  const auto session =
-      std::ranges::find_if(sessions_, [](const Session& one) { return !one.requests.empty(); });
+  const auto session = std::ranges::find_if(
+      sessions_, [](const Session& one) { return !one.begun || !one.requests.empty(); });
   if (session == sessions_.end()) return;
   sessions_.splice(sessions_.end(), sessions_, session);
-  counting_ = std::async(std::launch::async, [directory = directory_, work = session->work,
-                                              list = std::move(session->requests.front().list)] {
-    give_way();
-    try {
-      return work->count(*directory, list);
-    } catch (const std::exception& error) {
-      return CountReply{.failure = error.what()};
-    }
-  });
+  // The first turn only prepares, while whoever asks is still reading the records.
+  std::optional<PieceList> list;
+  if (session->begun) list = std::move(session->requests.front().list);
+  counting_ = std::async(std::launch::async,
+                         [directory = directory_, work = session->work, list = std::move(list)] {
+                           give_way();
+                           try {
+                             work->prepare();
+                             return list ? work->count(*directory, *list) : CountReply();
+                           } catch (const std::exception& error) {
+                             return CountReply{.failure = error.what()};
+                           }
+                         });
   await(session->work);
 }
 
@@ -115,7 +119,7 @@ void CountService::await(const std::shared_ptr<Work>& work) {
     const CountReply reply = counting_.get();
     counted_events_ += reply.tallies.saved;
     const auto session = std::ranges::find(sessions_, work, &Session::work);
-    if (session != sessions_.end()) {
+    if (session != sessions_.end() && std::exchange(session->begun, true)) {
       session->requests.pop_front();
       session->link->send(reply);
     }

@@ -35,6 +35,7 @@ class CountService {
     std::shared_ptr<Work> work;
     /// The first may be under way.
     std::deque<CountRequest> requests;
+    bool begun = false;
   };
 
   void close(std::list<Session>::iterator session);

@@ -6,28 +6,14 @@
 
 #include "base/error.hpp"
 #include "instrument/geometry.hpp"
+#include "recount/axis_values.hpp"
 
 namespace halvard::recount {
 namespace {
 
-constexpr uint32_t kNoGroup = UINT32_MAX;
+constexpr int32_t kNoGroup = -1;
 constexpr size_t kLargeBankPixels = 65536;
 constexpr size_t kKeptMasks = 128;
-
-double axis_value(Quantity quantity, int32_t tof_ns, double flight_path_m, double difc) {
-  const double time_us = tof_ns / 1000.0;
-  switch (quantity) {
-    case Quantity::kTimeOfFlight:
-      return time_us;
-    case Quantity::kWavelength:
-      return 3.956034006e-3 * time_us / flight_path_m;
-    case Quantity::kDSpacing:
-      return time_us / difc;
-    case Quantity::kQ:
-      return 6.283185307179586 / (time_us / difc);
-  }
-  return NAN;
-}
 
 /// (high / low) to the power 1 / bins, from square roots alone.
 double logarithmic_step(const Axis& axis) {
@@ -55,14 +41,20 @@ std::vector<double> edges_of(const Axis& axis) {
   return edges;
 }
 
-/// The k with edges[k] <= value < edges[k + 1], for a value on the axis. The formula only says
-/// where to start looking: the edges decide.
-size_t axis_bin(const Axis& axis, const double* edges, double scale, double value) {
-  const double guess = scale * (axis.logarithmic ? std::log(value / axis.low) : value - axis.low);
-  size_t bin = guess >= 0 && guess < axis.bins ? static_cast<uint32_t>(guess) : axis.bins - 1;
+/// The k with edges[k] <= value < edges[k + 1], for a value on the axis. The guess only says where
+/// to start looking: the edges decide.
+size_t axis_bin(const double* edges, size_t guess, double value) {
+  size_t bin = guess;
   while (value < edges[bin]) --bin;
   while (value >= edges[bin + 1]) ++bin;
   return bin;
+}
+
+/// Whether the block is full, and has no other ids.
+bool is_full_of(const events::Block& block, PixelRange ids) {
+  uint32_t others = 0;
+  for (const uint32_t id : block.pixels) others += id - ids.first > ids.last - ids.first ? 1 : 0;
+  return block.events == block.pixels.size() && others == 0;
 }
 
 void add_tallies(std::vector<Tallies>& sums, const std::vector<Tallies>& more) {
@@ -70,6 +62,14 @@ void add_tallies(std::vector<Tallies>& sums, const std::vector<Tallies>& more) {
 }
 
 }  // namespace
+
+uint64_t* Histogram::cover(uint64_t begin, uint64_t end) {
+  if (begin == end) return bins.data();
+  if (bins.empty()) first = begin;
+  if (begin < first) bins.insert(bins.begin(), std::exchange(first, begin) - begin, 0);
+  if (end - first > bins.size()) bins.resize(end - first);
+  return &bins[begin - first];
+}
 
 void Sums::add_gaps(SourceIndex source, Pulse at, const Gaps& gaps) {
   for (const PulseRange& range : gaps.not_live) add_range(not_live[source], range);
@@ -86,7 +86,8 @@ void Sums::add(const Sums& more) {
   for (size_t index = 0; index < histograms.size(); ++index) {
     Histogram& sum = histograms[index];
     const Histogram& part = more.histograms[index];
-    std::ranges::transform(sum.bins, part.bins, sum.bins.begin(), std::plus());
+    uint64_t* const bins = sum.cover(part.first, part.first + part.bins.size());
+    std::transform(part.bins.begin(), part.bins.end(), bins, bins, std::plus());
     sum.outside += part.outside;
     add_tallies(sum.tallies, part.tallies);
   }
@@ -105,7 +106,8 @@ Counter::Counter(const Instrument& instrument, Rules rules)
     }
     pixel_count = next;
   }
-  pixels_.resize(pixel_count);
+  flight_paths_m_.resize(pixel_count);
+  difcs_.resize(pixel_count);
   place_pixels();
   for (const SourceSpec& source : instrument.sources) {
     std::vector<IdRange>& ranges = ids_.emplace_back();
@@ -114,12 +116,20 @@ Counter::Counter(const Instrument& instrument, Rules rules)
     }
     std::ranges::sort(ranges, {}, [](const IdRange& range) { return range.ids.first; });
   }
-  for (const HistogramSpan& span : rules_.histograms) binnings_.push_back(make_binning(span));
+  for (const HistogramSpan& span : rules_.histograms) {
+    Binning& binning = binnings_.emplace_back(make_binning(span));
+    for (SourceIndex source = 0; source < ids_.size(); ++source) {
+      binning.reach.push_back(reach_of(binning, source));
+    }
+  }
 }
 
 uint64_t Counter::geometry_hash() const {
-  uint64_t hash =
-      checksum({reinterpret_cast<const uint8_t*>(pixels_.data()), pixels_.size() * sizeof(Pixel)});
+  uint64_t hash = 0;
+  for (const std::vector<double>* column : {&flight_paths_m_, &difcs_}) {
+    hash = checksum(
+        {reinterpret_cast<const uint8_t*>(column->data()), column->size() * sizeof(double)}, hash);
+  }
   const auto add = [&hash](const auto&... values) {
     hash = checksum(encode(msgpack::type::make_define_array(values...)).span(), hash);
   };
@@ -134,32 +144,34 @@ std::shared_ptr<const std::vector<uint8_t>> Counter::masked_under(uint64_t versi
   const std::lock_guard lock(masking_);
   if (const auto kept = masked_.find(version); kept != masked_.end()) return kept->second;
   if (masked_.size() == kKeptMasks) masked_.clear();
-  auto masked = std::make_shared<const std::vector<uint8_t>>(pixels_in(rules_.masks.at(version)));
+  const std::vector<PixelRange>& mask = rules_.masks.at(version);
+  auto masked = std::make_shared<const std::vector<uint8_t>>(mask.empty() ? std::vector<uint8_t>()
+                                                                          : pixels_in(mask));
   return masked_[version] = std::move(masked);
 }
 
 /// A large bank may have a table that takes a second to read, so each gets a thread.
 void Counter::place_pixels() {
   std::vector<std::future<void>> placing;
-  std::span<Pixel> rest(pixels_);
+  size_t next = 0;
   for (uint32_t bank = 0; bank < instrument_.banks.size(); ++bank) {
-    const std::span<Pixel> own = rest.first(instrument_.banks[bank].pixels());
-    rest = rest.subspan(own.size());
-    const auto place = [this, bank, own] {
+    const size_t pixels = instrument_.banks[bank].pixels();
+    const auto place = [this, bank, pixels, first = std::exchange(next, next + pixels)] {
       const BankGeometry geometry(instrument_, bank);
-      for (uint32_t position = 0; position < own.size(); ++position) {
+      for (uint32_t position = 0; position < pixels; ++position) {
         const PixelGeometry pixel = geometry.at(position);
-        own[position] = {pixel.flight_path_m, pixel.difc};
+        flight_paths_m_[first + position] = pixel.flight_path_m;
+        difcs_[first + position] = pixel.difc;
       }
     };
-    placing.push_back(std::async(
-        own.size() >= kLargeBankPixels ? std::launch::async : std::launch::deferred, place));
+    placing.push_back(
+        std::async(pixels >= kLargeBankPixels ? std::launch::async : std::launch::deferred, place));
   }
   for (std::future<void>& one : placing) one.get();
 }
 
 std::vector<uint8_t> Counter::pixels_in(const std::vector<PixelRange>& ranges) const {
-  std::vector<uint8_t> inside(pixels_.size());
+  std::vector<uint8_t> inside(difcs_.size());
   for (const PixelRange& wanted : ranges) {
     for (const std::vector<IdRange>& source : ids_) {
       auto range = std::ranges::lower_bound(source, wanted.first, {},
@@ -177,7 +189,7 @@ std::vector<uint8_t> Counter::pixels_in(const std::vector<PixelRange>& ranges) c
 
 Counter::Binning Counter::make_binning(const HistogramSpan& span) const {
   const HistogramSpec& spec = span.spec;
-  if (!spec.axis) return {&span, pixels_.size()};
+  if (!spec.axis) return {&span, difcs_.size()};
   Binning binning{&span, spec.axis->bins, edges_of(*spec.axis)};
   const Axis& axis = *spec.axis;
   binning.scale =
@@ -192,17 +204,40 @@ Counter::Binning Counter::make_binning(const HistogramSpan& span) const {
   for (uint64_t bank = 0; bank < instrument_.banks.size(); ++bank) {
     const uint64_t pixels = instrument_.banks[bank].pixels();
     for (uint64_t position = 0; position < pixels; ++position) {
-      binning.groups.push_back(static_cast<uint32_t>(bank * groups + position * groups / pixels));
+      binning.groups.push_back(static_cast<int32_t>(bank * groups + position * groups / pixels));
     }
   }
   binning.size *= std::max<uint64_t>(1, groups * instrument_.banks.size());
   return binning;
 }
 
-Sums Counter::zero() const {
+std::pair<uint64_t, uint64_t> Counter::reach_of(const Binning& binning, SourceIndex source) const {
+  const HistogramSpec& spec = binning.span->spec;
+  const SourceSpec& from = instrument_.sources[source];
+  if (from.kind == SourceKind::kMonitor) return {0, spec.monitor == from.name ? binning.size : 0};
+  if (!spec.monitor.empty() || ids_[source].empty()) return {};
+  uint64_t first = UINT64_MAX;
+  uint64_t last = 0;
+  for (const auto& [ids, first_pixel] : ids_[source]) {
+    first = std::min<uint64_t>(first, first_pixel);
+    last = std::max<uint64_t>(last, first_pixel + (ids.last - ids.first));
+  }
+  if (!spec.axis) return {first, last + 1};
+  if (!spec.region.empty()) return {0, binning.size};
+  const uint64_t bins = spec.axis->bins;
+  return {binning.groups[first] * bins, (binning.groups[last] + 1) * bins};
+}
+
+Sums Counter::blank() const {
   Sums sums{std::vector<Tallies>(instrument_.sources.size())};
-  for (const Binning& binning : binnings_) {
-    sums.histograms.push_back({std::vector<uint64_t>(binning.size), 0, sums.tallies});
+  sums.histograms.resize(binnings_.size(), {.tallies = sums.tallies});
+  return sums;
+}
+
+Sums Counter::zero() const {
+  Sums sums = blank();
+  for (size_t index = 0; index < binnings_.size(); ++index) {
+    sums.histograms[index].cover(0, binnings_[index].size);
   }
   return sums;
 }
@@ -217,13 +252,22 @@ uint64_t Counter::bin_count() const {
 void Counter::sift(SourceIndex source, const std::vector<uint8_t>& masked, events::Block& block,
                    Tallies& tallies) const {
   const std::vector<IdRange>& ranges = ids_[source];
+  const auto range_for = [&ranges](uint32_t id) {
+    return std::ranges::lower_bound(ranges, id, {},
+                                    [](const IdRange& own) { return own.ids.last; });
+  };
+  if (const auto range = range_for(block.pixels[0]);
+      masked.empty() && range != ranges.end() && is_full_of(block, range->ids)) {
+    const uint32_t shift = range->first_pixel - range->ids.first;
+    for (uint32_t& id : block.pixels) id += shift;
+    return;
+  }
   IdRange last{{1, 0}};
   size_t kept = 0;
   for (size_t event = 0; event < block.events; ++event) {
     const uint32_t id = block.pixels[event];
     if (id < last.ids.first || id > last.ids.last) {
-      const auto range =
-          std::ranges::lower_bound(ranges, id, {}, [](const IdRange& own) { return own.ids.last; });
+      const auto range = range_for(id);
       if (range == ranges.end() || id < range->ids.first) {
         ++tallies.unknown;
         continue;
@@ -231,7 +275,7 @@ void Counter::sift(SourceIndex source, const std::vector<uint8_t>& masked, event
       last = *range;
     }
     const uint32_t pixel = last.first_pixel + (id - last.ids.first);
-    if (masked[pixel] != 0) {
+    if (!masked.empty() && masked[pixel] != 0) {
       ++tallies.masked;
       continue;
     }
@@ -282,33 +326,45 @@ void Counter::fill(const Binning& binning, SourceIndex source, const events::Blo
   const SourceSpec& from = instrument_.sources[source];
   const bool monitor = from.kind == SourceKind::kMonitor;
   const size_t count = block.events;
-  uint64_t* const bins = histogram.bins.data();
-  if (monitor ? spec.monitor != from.name : !spec.monitor.empty()) {
+  const auto [first, end] = binning.reach[source];
+  if (first == end) {
     histogram.outside += count;
     return;
   }
+  uint64_t* const bins = histogram.cover(first, end);
   if (!spec.axis) {
-    for (size_t event = 0; event < count; ++event) ++bins[block.pixels[event]];
+    for (size_t event = 0; event < count; ++event) ++bins[block.pixels[event] - first];
     return;
   }
-  // Three short loops, so that the processor works on many events' divisions and cache misses at
-  // once.
-  const Axis axis = *spec.axis;
-  std::array<double, events::kBlockEvents> values;  // NOLINT(*-member-init)
-  for (size_t event = 0; event < count; ++event) {
-    const Pixel pixel = monitor ? Pixel{from.flight_path_m, NAN} : pixels_[block.pixels[event]];
-    values[event] =
-        axis_value(axis.quantity, block.tofs_ns[event], pixel.flight_path_m, pixel.difc);
+  // Short loops without branches that depend on the data, so that the processor works on many
+  // events' divisions and cache misses at once.
+  const Axis& axis = *spec.axis;
+  const bool by_path = axis.quantity == Quantity::kWavelength;
+  Divisors divisors;  // NOLINT(*-member-init)
+  if (monitor || count < divisors.size()) divisors.fill(by_path ? from.flight_path_m : NAN);
+  const double* const by_pixel = (by_path ? flight_paths_m_ : difcs_).data();
+  for (size_t event = 0; event < (monitor ? 0 : count); ++event) {
+    divisors[event] = by_pixel[block.pixels[event]];
   }
+  AxisValues found;  // NOLINT(*-member-init)
+  find_axis_values(axis, binning.scale, block, divisors, found);
+  const auto group_of = [&, groups = binning.groups.data()](size_t event) {
+    return monitor ? 0 : groups[block.pixels[event]];
+  };
   std::array<uint64_t, events::kBlockEvents> hits;  // NOLINT(*-member-init)
   size_t inside = 0;
   for (size_t event = 0; event < count; ++event) {
-    const uint64_t group = monitor ? 0 : binning.groups[block.pixels[event]];
-    const double value = values[event];
-    if (group != kNoGroup && value >= axis.low && value < axis.high) {
-      hits[inside++] =
-          group * axis.bins + axis_bin(axis, binning.edges.data(), binning.scale, value);
-    }
+    hits[inside] = event;
+    // Either is negative for an event that is outside.
+    inside += (found.guesses[event] | group_of(event)) >= 0 ? 1 : 0;
+  }
+  const uint64_t row = axis.bins;
+  const double* const edges = binning.edges.data();
+  for (size_t hit = 0; hit < inside; ++hit) {
+    const size_t event = hits[hit];
+    hits[hit] =
+        group_of(event) * row - first + axis_bin(edges, found.guesses[event], found.values[event]);
+    __builtin_prefetch(&bins[hits[hit]]);
   }
   for (size_t hit = 0; hit < inside; ++hit) ++bins[hits[hit]];
   histogram.outside += count - inside;

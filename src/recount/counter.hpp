@@ -1,7 +1,7 @@
 #pragma once
 
-// The bin rule of docs/instrument.md, one event at a time. It shares no code with the workers' fold
-// on purpose: a mistake would have to be made twice to go unseen.
+// The bin rule of docs/instrument.md, for each event by itself. It shares no code with the workers'
+// fold on purpose: a mistake would have to be made twice to go unseen.
 
 #include <map>
 #include <mutex>
@@ -18,6 +18,11 @@ struct Histogram {
   uint64_t outside = 0;
   /// By source, of the pulses that it spans.
   std::vector<Tallies> tallies;
+  /// The number of the first of `bins`. Partial sums leave out those that they have not needed.
+  uint64_t first = 0;
+
+  /// Takes in these bins too, and returns the first of them.
+  uint64_t* cover(uint64_t begin, uint64_t end);
 };
 
 /// Counts of some of a run's events.
@@ -63,7 +68,9 @@ class Counter {
   const Rules& rules() const { return rules_; }
   /// Differs between descriptions of the instrument that would count differently.
   uint64_t geometry_hash() const;
+  /// With all the bins, and with none so far.
   Sums zero() const;
+  Sums blank() const;
   uint64_t bin_count() const;
   /// Returns how many events there were. Throws `Error` if the blocks are malformed.
   uint64_t count(SourceIndex source, const PulseFacts& facts, const Bytes& blocks,
@@ -71,10 +78,6 @@ class Counter {
 
  private:
   /// Pixels are numbered as in the image: bank after bank, by position.
-  struct Pixel {
-    double flight_path_m = 0;
-    double difc = 0;
-  };
   struct IdRange {
     PixelRange ids;
     uint32_t first_pixel = 0;
@@ -86,13 +89,16 @@ class Counter {
     /// Bins for each unit of the axis, or of its logarithm.
     double scale = 0;
     /// By pixel, or `kNoGroup`. Empty for an image or a monitor.
-    std::vector<uint32_t> groups;
+    std::vector<int32_t> groups;
+    /// By source, the first bin that its events can reach, and one past the last.
+    std::vector<std::pair<uint64_t, uint64_t>> reach;
   };
 
   void place_pixels();
   std::vector<uint8_t> pixels_in(const std::vector<PixelRange>& ranges) const;
   std::shared_ptr<const std::vector<uint8_t>> masked_under(uint64_t version) const;
   Binning make_binning(const HistogramSpan& span) const;
+  std::pair<uint64_t, uint64_t> reach_of(const Binning& binning, SourceIndex source) const;
   void sift(SourceIndex source, const std::vector<uint8_t>& masked, events::Block& block,
             Tallies& tallies) const;
   void fill(const Binning& binning, SourceIndex source, const events::Block& block,
@@ -100,10 +106,13 @@ class Counter {
 
   const Instrument& instrument_;
   Rules rules_;
-  std::vector<Pixel> pixels_;
+  /// By pixel.
+  std::vector<double> flight_paths_m_;
+  std::vector<double> difcs_;
   /// By source, in order of id.
   std::vector<std::vector<IdRange>> ids_;
-  /// By version of the settings, and pixel: a few, since a run may have very many.
+  /// By version of the settings, and pixel unless none is masked: a few, since a run may have very
+  /// many.
   mutable std::map<uint64_t, std::shared_ptr<const std::vector<uint8_t>>> masked_;
   mutable std::mutex masking_;
   std::vector<Binning> binnings_;

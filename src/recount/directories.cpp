@@ -1,54 +1,15 @@
 #include <algorithm>
 #include <functional>
 
-#include "archive/messages.hpp"
 #include "base/error.hpp"
 #include "cluster/own_disk.hpp"
-#include "recount/ask_archivers.hpp"
 #include "recount/history.hpp"
-#include "recount/remote_archive.hpp"
-#include "shell/real_env.hpp"
+#include "recount/remote_archives.hpp"
 
 namespace halvard::recount {
 
-namespace {
-
-RunningArchiver running_archiver(const Address& address, const archive::HoldingsReply& reply) {
-  RunningArchiver running{address};
-  for (const archive::Holding& holding : reply.holdings) {
-    running.streams[holding.stream] =
-        holding.keeps ? log::in_either(holding.held, {{holding.released, Offset::max()}})
-                      : holding.held;
-  }
-  return running;
-}
-
-/// The files of those that run `here` are read directly.
-void add_running(const cluster::Cluster& cluster, const Instrument& instrument,
-                 std::vector<Address> archivers, const std::vector<Address>& here,
-                 Directories& directories) {
-  archivers.insert(archivers.end(), here.begin(), here.end());
-  directories.network = std::make_shared<shell::Network>(cluster.network());
-  shell::RealEnv env("recount", cluster.network());
-  std::map<Address, Bytes> replies =
-      ask_archivers(env, archivers, Packet::of(archive::HoldingsRequest{instrument.name}));
-  for (const Address& archiver : archivers) {
-    const auto said = decode<archive::HoldingsReply>(replies[archiver]);
-    if (said) directories.running.push_back(running_archiver(archiver, *said));
-    if (std::ranges::count(here, archiver) > 0) continue;
-    if (!said) {
-      directories.silent.push_back(archiver);
-    } else if (!said->holdings.empty()) {
-      Directory remote{{}, remote_archive(cluster.network(), archiver)};
-      for (const archive::Holding& holding : said->holdings) remote.streams.insert(holding.stream);
-      directories.archives.push_back(std::move(remote));
-    }
-  }
-}
-
-}  // namespace
-
 std::string Directories::silence() const {
+  const std::vector<Address> silent = remote ? remote->silent() : std::vector<Address>();
   if (silent.empty()) return {};
   return fmt::format(
       ". No answer came from {}: start them, or give each archiver's directory with --archive",
@@ -56,7 +17,7 @@ std::string Directories::silence() const {
 }
 
 Directories directories_of(const cluster::Cluster& cluster, const Instrument& instrument,
-                           const std::vector<store::Path>& given) {
+                           const std::vector<store::Path>& given, Wait wait) {
   Directories directories;
   for (const store::Path& path : given) directories.archives.push_back({path});
   if (!given.empty()) return directories;
@@ -71,19 +32,24 @@ Directories directories_of(const cluster::Cluster& cluster, const Instrument& in
   for (const Address& log : cluster.facility.addresses("log")) {
     if (is_here(log)) directories.logs.push_back({cluster.data_of(log)});
   }
-  std::vector<Address> here;
-  std::vector<Address> elsewhere;
+  std::vector<Address> asked;
+  bool any_elsewhere = false;
   for (const cluster::Process& archiver : cluster.facility.processes("archiver")) {
     const Address address = archiver.address();
     if (is_here(address)) {
       directories.archives.push_back({cluster.data_of(address)});
-      if (cluster.pid_of(address)) here.push_back(address);
+      if (cluster.pid_of(address)) asked.push_back(address);
     } else if (archiver.host != cluster.host) {
-      elsewhere.push_back(address);
+      asked.push_back(address);
+      any_elsewhere = true;
     }
   }
-  if (!elsewhere.empty()) add_running(cluster, instrument, elsewhere, here, directories);
-  if (directories.logs.empty() && directories.archives.empty()) {
+  if (any_elsewhere) {
+    directories.remote = std::make_shared<RemoteArchives>(cluster.network(), asked, instrument);
+    directories.remote->survey(wait);
+  }
+  if (directories.logs.empty() && directories.archives.empty() &&
+      (!directories.remote || directories.remote->surveys().empty())) {
     throw Error("{} leads to no log node's or archiver's files{}", cluster.file.string(),
                 directories.silence());
   }

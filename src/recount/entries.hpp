@@ -27,9 +27,10 @@ Head head_of(const log::Entry& entry, const std::string& stream) {
 /// Visits the entries of `range` until `visit` returns true, and returns whether it did.
 template <class Head>
 bool find_entry(History& history, const std::string& stream, store::OffsetRange range,
-                const std::function<bool(Head&, const log::Entry&)>& visit) {
+                const std::function<bool(Head&, const log::Entry&)>& visit,
+                Detail detail = Detail::kWhole) {
   while (range.begin < range.end) {
-    for (const log::Entry& entry : history.read(stream, range.begin, range.end)) {
+    for (const log::Entry& entry : history.read(stream, range.begin, range.end, detail)) {
       Head head = head_of<Head>(entry, stream);
       if (visit(head, entry)) return true;
       ++range.begin;

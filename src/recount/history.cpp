@@ -9,6 +9,7 @@
 #include "base/error.hpp"
 #include "log/chain.hpp"
 #include "pieces/names.hpp"
+#include "recount/remote_archives.hpp"
 #include "store/catalog.hpp"
 
 namespace halvard::recount {
@@ -16,7 +17,7 @@ namespace {
 
 using store::FileSystem;
 
-constexpr size_t kReadBytes = size_t{4} << 20;
+constexpr size_t kReadBytes = ReadRequest::kMaxBytes;
 /// Pieces on other hosts' log nodes reach the archive within about a second of being listed.
 constexpr int kArchivingTries = 12;
 constexpr Duration kArchivingPause = 250ms;
@@ -71,14 +72,15 @@ struct History::Listing {
   std::vector<LogNode> logs;
   std::map<std::string, log::View> views;
   std::vector<Directory> places;
+  std::shared_ptr<RemoteArchives> remote;
   /// By stream, its files in each of `places`. Listing reads the newest chunk, so each copy of a
   /// stripe is listed only when it is first needed.
   using Opening = std::shared_future<std::shared_ptr<archive::StreamFiles>>;
   mutable std::map<std::string, std::vector<Opening>> archives;
   mutable std::mutex opening;
 
-  Listing(const Instrument& instrument, const Directories& directories)
-      : places(directories.archives) {
+  Listing(const Instrument& instrument, const Directories& directories, std::optional<Wait> survey)
+      : places(directories.archives), remote(directories.remote) {
     std::vector<std::future<LogNode>> nodes;
     for (const Directory& directory : directories.logs) {
       nodes.push_back(std::async(std::launch::async, list_log_node, directory));
@@ -90,6 +92,7 @@ struct History::Listing {
     }
     // The archives come last, so that they hold whatever the log nodes had trimmed.
     for (const std::string& stream : archive::streams_of(instrument)) open(stream);
+    if (remote && survey) remote->survey(*survey);
     for (const std::string& stream : archive::streams_of(instrument)) archives_of(stream);
   }
 
@@ -97,7 +100,6 @@ struct History::Listing {
     const std::lock_guard lock(opening);
     const auto [found, is_new] = archives.try_emplace(stream);
     for (const Directory& directory : is_new ? std::span(places) : std::span<const Directory>()) {
-      if (!directory.streams.empty() && !directory.streams.contains(stream)) continue;
       const auto when = pieces::is_stripe(stream) ? std::launch::deferred : std::launch::async;
       found->second.push_back(std::async(when, list_stream, directory, stream));
     }
@@ -137,14 +139,57 @@ struct History::Listing {
                          std::min({end, committed, chain.end_of(*segment)}));
   }
 
-  std::vector<log::Entry> read(const std::string& stream, Offset from, Offset end) const {
-    for (const Opening& files : std::vector(open(stream))) {
-      if (!files.get()) continue;
-      std::vector<log::Entry> entries = files.get()->read(from, kReadBytes, end);
+  std::vector<log::Entry> read(const std::string& stream, Offset from, Offset end,
+                               Detail detail) const {
+    const auto trim = [](std::vector<log::Entry> entries) {
       entries.erase(std::ranges::find_if(entries, &log::Entry::deleted), entries.end());
+      return entries;
+    };
+    std::vector<log::Entry> entries;
+    for (const Opening& files : std::vector(open(stream))) {
+      if (entries.empty() && files.get()) entries = trim(files.get()->read(from, kReadBytes, end));
+    }
+    if (entries.empty() && remote) {
+      entries = trim(remote->read(stream, {from, end}, detail));
       if (!entries.empty()) return entries;
     }
-    return read_logs(stream, from, end);
+    if (entries.empty()) entries = read_logs(stream, from, end);
+    if (detail == Detail::kDigest) digest(entries);
+    return entries;
+  }
+
+  /// Whether two copies differ in the last entry that both hold.
+  bool is_disputed(const std::string& stream) const {
+    struct Copy {
+      log::Ranges held;
+      std::function<std::vector<log::Entry>(Offset)> digest_at;
+    };
+    std::vector<Copy> copies;
+    for (archive::StreamFiles* files : archives_of(stream)) {
+      copies.push_back({files->held(), [files](Offset offset) {
+                          std::vector<log::Entry> entries = files->read(offset, 1);
+                          digest(entries);
+                          return entries;
+                        }});
+    }
+    for (const auto& [archiver, held] : held_remotely(stream)) {
+      copies.push_back(
+          {held, std::bind_front(&RemoteArchives::digest_at, remote, archiver, stream)});
+    }
+    for (auto one = copies.begin(); one != copies.end(); ++one) {
+      for (auto other = copies.begin(); other != one; ++other) {
+        const log::Ranges both = log::in_both(one->held, other->held);
+        if (both.empty()) continue;
+        const std::vector<log::Entry> first = one->digest_at(both.back().end - 1);
+        const std::vector<log::Entry> second = other->digest_at(both.back().end - 1);
+        if (!first.empty() && !second.empty() && archive::differ(first[0], second[0])) return true;
+      }
+    }
+    return false;
+  }
+
+  std::map<Address, log::Ranges> held_remotely(const std::string& stream) const {
+    return remote ? remote->held(stream) : std::map<Address, log::Ranges>();
   }
 
   /// The latest committed entry on a log node that is known not to pass `pulse`.
@@ -171,16 +216,16 @@ struct History::Listing {
 
 History::History(const Instrument& instrument, Directories directories)
     : instrument_(instrument), directories_(std::move(directories)) {
-  list({.archives = directories_.archives});
+  list({.archives = directories_.archives, .remote = directories_.remote}, std::nullopt);
 }
 
-void History::refresh() {
-  list(directories_);
+void History::refresh(Wait wait) {
+  list(directories_, wait);
 }
 
-void History::list(const Directories& directories) {
+void History::list(const Directories& directories, std::optional<Wait> survey) {
   try {
-    auto fresh = std::make_shared<Listing>(instrument_, directories);
+    auto fresh = std::make_shared<Listing>(instrument_, directories, survey);
     const std::lock_guard lock(mutex_);
     listing_ = std::move(fresh);
   } catch (const std::system_error& error) {
@@ -205,23 +250,20 @@ Offset History::archived(const std::string& stream) const {
   for (const archive::StreamFiles* archive : seen->archives_of(stream)) {
     end = std::max(end, archive->end());
   }
+  for (const auto& [archiver, held] : seen->held_remotely(stream)) {
+    if (!held.empty()) end = std::max(end, held.back().end);
+  }
   return end;
 }
 
 std::optional<std::string> History::disputed_stream() const {
   const std::shared_ptr<Listing> seen = listing();
+  std::map<std::string, std::future<bool>> checks;
   for (const std::string& stream : archive::streams_of(instrument_)) {
-    const std::vector<archive::StreamFiles*> copies = seen->archives_of(stream);
-    for (auto one = copies.begin(); one != copies.end(); ++one) {
-      for (auto other = copies.begin(); other != one; ++other) {
-        const log::Ranges both = log::in_both((*one)->held(), (*other)->held());
-        if (both.empty()) continue;
-        const std::vector<log::Entry> first = (*one)->read(both.back().end - 1, 1);
-        const std::vector<log::Entry> second = (*other)->read(both.back().end - 1, 1);
-        if (!first.empty() && !second.empty() && archive::differ(first[0], second[0]))
-          return stream;
-      }
-    }
+    checks[stream] = std::async(std::launch::async, &Listing::is_disputed, seen, stream);
+  }
+  for (auto& [stream, disputed] : checks) {
+    if (disputed.get()) return stream;
   }
   return std::nullopt;
 }
@@ -232,17 +274,19 @@ Offset History::seek(const std::string& stream, Pulse pulse) const {
   for (archive::StreamFiles* archive : seen->archives_of(stream)) {
     latest = std::max(latest, archive->last_within(pulse).value_or(Offset{}));
   }
-  return latest;
+  if (!seen->remote) return latest;
+  return std::max(latest, seen->remote->last_within(stream, pulse).value_or(Offset{}));
 }
 
-std::vector<log::Entry> History::read(const std::string& stream, Offset from, Offset end) {
+std::vector<log::Entry> History::read(const std::string& stream, Offset from, Offset end,
+                                      Detail detail) {
   const std::shared_ptr<Listing> seen = listing();
-  std::vector<log::Entry> entries = seen->read(stream, from, end);
+  std::vector<log::Entry> entries = seen->read(stream, from, end, detail);
   if (!entries.empty()) return entries;
 
   // On a running cluster it may have moved to the archive since the directories were listed.
-  if (const std::lock_guard lock(refreshing_); listing() == seen) refresh();
-  entries = listing()->read(stream, from, end);
+  if (const std::lock_guard lock(refreshing_); listing() == seen) refresh(Wait::kForAll);
+  entries = listing()->read(stream, from, end, detail);
   if (entries.empty()) {
     throw Error(
         "entry {} of {} is missing or damaged in the archive and on this host's log nodes{}", from,
@@ -257,6 +301,8 @@ std::optional<log::Entry> History::find(const std::string& stream, Offset offset
   for (archive::StreamFiles* archive : seen->archives_of(stream)) {
     if (entries.empty()) entries = archive->read(offset, 1);
   }
+  if (entries.empty() && seen->remote)
+    entries = seen->remote->read(stream, {offset, offset + 1}, Detail::kWhole);
   return entries.empty() ? std::nullopt : std::optional(std::move(entries.front()));
 }
 
@@ -266,7 +312,7 @@ std::vector<log::Entry> History::read_stripe(const std::string& stripe, pieces::
   const Offset sequence{mark.sequence};
   for (int tries = 0;; ++tries) {
     const std::shared_ptr<Listing> seen = listing();
-    std::vector<log::Entry> entries = seen->read(stripe, number, end);
+    std::vector<log::Entry> entries = seen->read(stripe, number, end, Detail::kWhole);
     if (entries.empty())
       entries = seen->read_journals({stripe, Epoch{mark.life}}, sequence, sequence + 1);
     if (!entries.empty()) return entries;
@@ -276,7 +322,7 @@ std::vector<log::Entry> History::read_stripe(const std::string& stripe, pieces::
           number, stripe, directories_.silence());
     }
     if (tries > 0) std::this_thread::sleep_for(kArchivingPause);
-    if (const std::lock_guard lock(refreshing_); listing() == seen) refresh();
+    if (const std::lock_guard lock(refreshing_); listing() == seen) refresh(Wait::kForAll);
   }
 }
 

@@ -3,7 +3,6 @@
 #include <map>
 #include <memory>
 #include <mutex>
-#include <set>
 #include <span>
 #include <string>
 #include <vector>
@@ -12,41 +11,28 @@
 #include "log/entry.hpp"
 #include "log/ranges.hpp"
 #include "pieces/listing.hpp"
+#include "recount/archiver_links.hpp"
 #include "store/file_system.hpp"
 
 namespace halvard::cluster {
 struct Cluster;
 }
 
-namespace halvard::shell {
-struct Network;
-}
-
 namespace halvard::recount {
+
+class RemoteArchives;
 
 struct Directory {
   store::Path path;
   std::shared_ptr<store::FileSystem> files = store::local_file_system();
-  /// If there are any, it has no other streams.
-  std::set<std::string> streams;
-};
-
-/// An archiver that can be asked to count.
-struct RunningArchiver {
-  std::string address;
-  /// By stream, the entries that it has or is about to have.
-  std::map<std::string, log::Ranges> streams;
 };
 
 /// Where to look. Any of them may be missing or damaged, as long as one has each entry.
 struct Directories {
   std::vector<Directory> logs;
   std::vector<Directory> archives;
-  /// The archivers of other hosts that did not answer.
-  std::vector<std::string> silent;
-  /// None, unless some are on other hosts.
-  std::vector<RunningArchiver> running;
-  std::shared_ptr<const shell::Network> network;
+  /// The running archivers, if any are on other hosts.
+  std::shared_ptr<RemoteArchives> remote;
 
   /// What to add to an error that they may explain.
   std::string silence() const;
@@ -56,13 +42,14 @@ struct Directories {
 /// and over the network those of the instrument's other archivers that answer. Throws `Error` if
 /// there are none.
 Directories directories_of(const cluster::Cluster& cluster, const Instrument& instrument,
-                           const std::vector<store::Path>& given = {});
+                           const std::vector<store::Path>& given = {}, Wait wait = Wait::kForAll);
 
 /// For a stripe's entry whose checksum is not the one that its record lists.
 [[noreturn]] void refuse_piece(const std::string& stripe, Offset number);
 
 /// An instrument's committed entries, read straight from the files of log nodes and archivers,
-/// which may be running or not. It changes nothing. Any number of threads may use it at once.
+/// which may be running or not, and from other hosts' archivers. It changes nothing. Any number of
+/// threads may use it at once.
 class History {
  public:
   /// `instrument` outlives it. It leaves the log nodes' busy disks alone until the first `refresh`.
@@ -72,7 +59,7 @@ class History {
   const Directories& directories() const { return directories_; }
 
   /// Looks again at what the directories hold.
-  void refresh();
+  void refresh(Wait wait = Wait::kForAllButOne);
   /// How far the stream is known to be committed, and how far it is archived.
   Offset end(const std::string& stream) const;
   Offset archived(const std::string& stream) const;
@@ -82,7 +69,8 @@ class History {
   Offset seek(const std::string& stream, Pulse pulse) const;
   /// Consecutive entries from `from`: at least one, and none from `end` on. Throws `Error` if no
   /// directory has an intact copy of the first.
-  std::vector<log::Entry> read(const std::string& stream, Offset from, Offset end);
+  std::vector<log::Entry> read(const std::string& stream, Offset from, Offset end,
+                               Detail detail = Detail::kWhole);
   /// The entry, or that which stands for it if it was deleted. It looks no further than it has.
   std::optional<log::Entry> find(const std::string& stream, Offset offset) const;
   /// The blocks of the pieces that each of a source's records lists, end to end. They are empty for
@@ -96,7 +84,7 @@ class History {
  private:
   struct Listing;
 
-  void list(const Directories& directories);
+  void list(const Directories& directories, std::optional<Wait> survey);
   std::shared_ptr<Listing> listing() const;
 
   const Instrument& instrument_;

@@ -1,14 +1,14 @@
 #include "recount/run.hpp"
 
 #include <algorithm>
+#include <future>
 #include <system_error>
 #include <thread>
 
 #include "archive/deletions.hpp"
-#include "archive/marks.hpp"
 #include "base/error.hpp"
 #include "recount/entries.hpp"
-#include "store/record.hpp"
+#include "recount/remote_archives.hpp"
 
 namespace halvard::recount {
 namespace {
@@ -37,12 +37,9 @@ void load_totals(History& history, RunId id, Run& run) {
   const std::string stream = history.instrument().frame_stream();
   std::optional<Offset> marked;
   std::vector<archive::Deletion> deletions;
-  for (const auto& [directory, files, streams] : history.directories().archives) {
+  for (const auto& [directory, files] : history.directories().archives) {
     try {
-      const store::Path mark = archive::finish_mark(directory, instrument, id);
-      if (std::ranges::count(files->list(mark.parent_path()), mark.filename().string()) > 0) {
-        marked = std::max(marked, {store::load_value<Offset>(*files, mark).value_or(Offset{})});
-      }
+      marked = std::max(marked, marked_totals(*files, directory, instrument, id));
       std::ranges::move(archive::load_deletions(*files, directory, instrument).all,
                         std::back_inserter(deletions));
     } catch (const std::system_error&) {
@@ -50,23 +47,30 @@ void load_totals(History& history, RunId id, Run& run) {
       continue;
     }
   }
+  if (const std::shared_ptr<RemoteArchives>& remote = history.directories().remote) {
+    marked = std::max(marked, remote->totals_of(id));
+    for (const auto& [archiver, survey] : remote->surveys()) {
+      std::ranges::copy(survey->deletions, std::back_inserter(deletions));
+    }
+  }
   const auto deletion = std::ranges::find(deletions, id, &archive::Deletion::run);
   if (deletion != deletions.end()) run.deleted_by = deletion->by;
   for (const archive::Deletion& one : deletions) add_range(run.deleted, {one.begin, one.end});
+  const auto take = [&](Commit& commit, const log::Entry& entry) {
+    if (!commit.finished || commit.finished->plan.id != id) return false;
+    const std::optional<CommitBody> body = decode<CommitBody>(Bytes::copy_of(entry.body.span()));
+    if (!body || body->counts.size() != 1 || !commit.finished->plan.end) {
+      throw Error("the totals of run {}, entry {} of {}, are malformed", id, entry.offset, stream);
+    }
+    run.summary = std::move(*commit.finished);
+    run.totals = body->counts.front();
+    return true;
+  };
+  // The marked entry is read alone, since those after it are large.
   const Offset from = marked.value_or(history.archived(stream));
-  const bool found = find_entry<Commit>(
-      history, stream, {from, history.end(stream)}, [&](Commit& commit, const log::Entry& entry) {
-        if (!commit.finished || commit.finished->plan.id != id) return false;
-        const std::optional<CommitBody> body =
-            decode<CommitBody>(Bytes::copy_of(entry.body.span()));
-        if (!body || body->counts.size() != 1 || !commit.finished->plan.end) {
-          throw Error("the totals of run {}, entry {} of {}, are malformed", id, entry.offset,
-                      stream);
-        }
-        run.summary = std::move(*commit.finished);
-        run.totals = body->counts.front();
-        return true;
-      });
+  const Offset end = history.end(stream);
+  const bool found = find_entry<Commit>(history, stream, {from, std::min(from + 1, end)}, take) ||
+                     find_entry<Commit>(history, stream, {from + 1, end}, take);
   if (!found)
     throw Unfinished("{} has no finished run {}{}", instrument, id,
                      history.directories().silence());
@@ -112,13 +116,15 @@ void find_entries(History& history, Run& run, SourceIndex source) {
   bool signed_off = last_join == 0;
   store::OffsetRange& range = run.entries[source] = from_pulse(history, stream, run.begin());
   Pulse watermark;
-  const bool closed = find_entry<Record>(history, stream, from_pulse(history, stream, run.end()),
-                                         [&](Record& record, const log::Entry& entry) {
-                                           signed_off = record.signed_off >= last_join;
-                                           range.end = entry.offset + 1;
-                                           watermark = record.closed;
-                                           return record.closed >= run.end();
-                                         });
+  const bool closed = find_entry<Record>(
+      history, stream, from_pulse(history, stream, run.end()),
+      [&](Record& record, const log::Entry& entry) {
+        signed_off = record.signed_off >= last_join;
+        range.end = entry.offset + 1;
+        watermark = record.closed;
+        return record.closed >= run.end();
+      },
+      Detail::kDigest);
   if (!closed && !signed_off) throw cut_short(history, stream);
   if (history.instrument().sources[source].has_events()) {
     add_range(run.not_live[source], run.recorded_part({watermark, run.end()}));
@@ -130,9 +136,12 @@ void find_not_live(History& history, Run& run, SourceIndex source) {
   const Exposure& exposure = run.summary.exposure;
   if (exposure.of(source).pulses == exposure.pulses) return;
   const auto [begin, end] = run.entries[source];
-  read_stretch(history, run, {source, begin, end}, {}, [&](const Record& record, const Bytes&) {
-    for (const PulseRange& range : record.gaps.not_live) add_range(run.not_live[source], range);
-  });
+  read_stretch(
+      history, run, {source, begin, end}, {},
+      [&](const Record& record, const Bytes&) {
+        for (const PulseRange& range : record.gaps.not_live) add_range(run.not_live[source], range);
+      },
+      Detail::kDigest);
 }
 
 Run try_load(History& history, RunId id) {
@@ -148,12 +157,16 @@ Run try_load(History& history, RunId id) {
   const std::vector<SourceSpec>& sources = history.instrument().sources;
   run.entries.resize(sources.size());
   run.not_live.resize(sources.size());
+  std::vector<std::future<void>> finding;
   for (SourceIndex source = kTimingSource + 1; source < sources.size(); ++source) {
     if (run.windows.empty() || (run.deleted_by && sources[source].has_events())) continue;
     if (run.summary.lost.contains(source)) continue;
-    find_entries(history, run, source);
-    if (sources[source].has_events()) find_not_live(history, run, source);
+    finding.push_back(std::async(std::launch::async, [&, source] {
+      find_entries(history, run, source);
+      if (sources[source].has_events()) find_not_live(history, run, source);
+    }));
   }
+  for (std::future<void>& one : finding) one.get();
   return run;
 }
 

@@ -28,13 +28,12 @@ struct CountRequest {
 
 /// A `Histogram` without its empty bins.
 struct SparseHistogram {
-  /// How far each bin that is given lies past the one before, or past 0.
-  std::vector<uint32_t> steps;
-  std::vector<uint64_t> counts;
+  /// Packed as events are, with a bin's number for the pixel and its count for the time.
+  Bytes bins;
   uint64_t outside = 0;
   /// Of the request's source.
   Tallies tallies;
-  MSGPACK_DEFINE(steps, counts, outside, tallies)
+  MSGPACK_DEFINE(bins, outside, tallies)
 };
 
 struct CountReply {
@@ -48,6 +47,7 @@ struct CountReply {
   MSGPACK_DEFINE(failure, uncounted, tallies, histograms)
 };
 
+/// Throws `Error` if a count is too large.
 CountReply reply_with(const Sums& sums, SourceIndex source);
 /// Returns false, and adds nothing, if the reply does not fit the sums.
 [[nodiscard]] bool add_reply(const CountReply& reply, SourceIndex source, Sums& sums);

@@ -9,8 +9,8 @@ namespace {
 
 /// More threads than cores, since each also waits for the disk.
 constexpr uint64_t kExtraThreads = 2;
-/// One large read from the disk.
-constexpr uint64_t kTaskEvents = 1'000'000;
+/// One read from the disk, of which a request has several for each thread.
+constexpr uint64_t kTaskEvents = 500'000;
 
 }  // namespace
 
@@ -51,12 +51,12 @@ void ParallelCount::for_each(size_t tasks, const std::function<void(size_t, Sums
   std::vector<std::future<void>> threads;
   for (std::optional<Sums>& sums : std::span(sums_).first(std::min(tasks, sums_.size()))) {
     threads.push_back(std::async(std::launch::async, stop_on_error, [&] {
-      if (!sums) sums = counter_.zero();
+      if (!sums) sums = counter_.blank();
       for (size_t task = next++; task < tasks; task = next++) work(task, *sums);
     }));
   }
   for (std::future<void>& thread : threads) {
-    while (thread.wait_for(100ms) != std::future_status::ready) stop_on_error(on_wait_);
+    while (thread.wait_for(1ms) != std::future_status::ready) stop_on_error(on_wait_);
     thread.get();
   }
 }
@@ -87,7 +87,7 @@ std::vector<PieceList> ParallelCount::count(const std::vector<PieceList>& lists,
 }
 
 Sums ParallelCount::total() {
-  Sums total = sums_.front() ? std::move(*sums_.front()) : counter_.zero();
+  Sums total = sums_.front() ? std::move(*sums_.front()) : counter_.blank();
   for (const std::optional<Sums>& part : std::span(sums_).subspan(1)) {
     if (part) total.add(*part);
   }

@@ -19,7 +19,8 @@ struct ListedPiece {
   MSGPACK_DEFINE(number, mark, hash, blocks, facts)
 };
 
-/// Some pieces of one stripe, in rising order.
+/// Some pieces of one stripe, in rising order. The entries of a source's stream that have their
+/// events inline are listed in the same way.
 struct PieceList {
   SourceIndex source = 0;
   std::string stripe;
@@ -38,7 +39,7 @@ class ParallelCount {
                                                      const ListedPiece& first, Offset end)>;
 
   /// With very many bins, fewer threads are used, so that the sums take about `max_bytes`.
-  /// `on_wait` is called about ten times a second, on the caller's thread, and may throw to stop.
+  /// `on_wait` is called every millisecond, on the caller's thread, and may throw to stop.
   ParallelCount(const Counter& counter, uint64_t max_bytes, std::function<void()> on_wait);
 
   /// Calls `work` once for each number below `tasks`, and throws what any call throws.
@@ -47,7 +48,7 @@ class ParallelCount {
   std::vector<PieceList> count(const std::vector<PieceList>& lists, const Read& read);
   /// Of the pieces so far.
   uint64_t events() const { return events_; }
-  /// Ends its use.
+  /// Ends its use. The sums are partial.
   Sums total();
 
  private:

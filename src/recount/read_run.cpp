@@ -32,7 +32,7 @@ std::vector<Stretch> stretches_of(const Run& run, SourceIndex source, double eve
 }
 
 void read_stretch(History& history, const Run& run, const Stretch& stretch, const Visit& visit,
-                  const Visit& on_gaps) {
+                  const Visit& on_gaps, Detail detail) {
   const auto outside = [&](Pulse pulse) { return pulse < run.begin() || pulse >= run.end(); };
   const std::string stream = history.instrument().stream_of(stretch.source);
   const auto take = [&](Record& record, const log::Entry& entry) {
@@ -54,7 +54,7 @@ void read_stretch(History& history, const Run& run, const Stretch& stretch, cons
     }
     return false;
   };
-  find_entry<Record>(history, stream, {stretch.begin, stretch.end}, take);
+  find_entry<Record>(history, stream, {stretch.begin, stretch.end}, take, detail);
 }
 
 void read_source(History& history, const Run& run, SourceIndex source, const Visit& visit) {

@@ -12,7 +12,7 @@ namespace halvard::recount {
 using Progress = std::function<void(uint64_t)>;
 
 /// Counts the run's raw events into any histograms. If archivers run on other hosts, those that
-/// hold the pieces count them, and this machine's cores count the rest. Throws `Error` if any
+/// hold the pieces count them, and this machine's cores count what none has. Throws `Error` if any
 /// events cannot be read.
 Sums count_run(History& history, const Run& run, std::vector<HistogramSpan> histograms,
                const Progress& progress);

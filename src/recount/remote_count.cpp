@@ -2,20 +2,25 @@
 
 #include <fmt/format.h>
 
+#include <ranges>
+
 namespace halvard::recount {
 namespace {
 
 /// A request is large beside its reply, and short beside the patience.
 constexpr uint64_t kLeastJobEvents = 16'000'000;
 constexpr uint64_t kMostJobEvents = 256'000'000;
-constexpr uint64_t kJobsForEachArchiver = 6;
+constexpr uint64_t kJobsForEachArchiver = 4;
 
 }  // namespace
 
 RemoteCount::RemoteCount(Env& env, const std::vector<RunningArchiver>& archivers,
                          const CountRules& rules, Sums& sums)
-    : env_(env), rules_(Packet::of(rules)), sums_(sums) {
-  for (const RunningArchiver& running : archivers) archivers_.push_back({running});
+    : env_(env), sums_(sums) {
+  const Packet packet = Packet::of(rules);
+  for (const RunningArchiver& running : archivers) {
+    dial(archivers_.emplace_back(Archiver{running}), packet);
+  }
 }
 
 void RemoteCount::add(const std::vector<PieceList>& lists) {
@@ -45,10 +50,15 @@ void RemoteCount::deal() {
   const auto offer = [this](size_t open, size_t owed) {
     for (Archiver& archiver : archivers_) {
       if (archiver.open.size() != open) continue;
-      const auto job = std::ranges::find_if(jobs_, [&](const auto& one) {
+      const auto suits = [&](const auto& one) {
         return one.second.owed == owed && may_take(archiver, one.second);
-      });
-      if (job != jobs_.end()) ask(archiver, job->first, job->second);
+      };
+      const auto take_first = [&](auto&& jobs) {
+        const auto job = std::ranges::find_if(jobs, suits);
+        if (job != jobs.end()) ask(archiver, job->first, job->second);
+      };
+      // Of the jobs that others have, the last is the furthest from being done.
+      owed == 0 ? take_first(jobs_) : take_first(jobs_ | std::views::reverse);
     }
   };
   for (size_t open = 0; open < CountRequest::kMaxOpen; ++open) offer(open, 0);
@@ -63,19 +73,20 @@ void RemoteCount::deal() {
   });
 }
 
+void RemoteCount::dial(Archiver& archiver, const Packet& rules) {
+  archiver.link = env_.dial(archiver.running.address);
+  archiver.link->on_close = [this, &archiver](const std::string& reason) {
+    give_up(archiver, reason);
+  };
+  archiver.link->on_message = [this, &archiver](const Message& message) {
+    const auto on_reply = [&](CountReply reply) { take(archiver, std::move(reply)); };
+    if (archiver.open.empty() || !dispatch(message, on_reply))
+      give_up(archiver, "its reply is malformed");
+  };
+  archiver.link->send_packet(rules);
+}
+
 void RemoteCount::ask(Archiver& archiver, uint64_t id, Job& job) {
-  if (!archiver.link) {
-    archiver.link = env_.dial(archiver.running.address);
-    archiver.link->on_close = [this, &archiver](const std::string& reason) {
-      give_up(archiver, reason);
-    };
-    archiver.link->on_message = [this, &archiver](const Message& message) {
-      const auto on_reply = [&](CountReply reply) { take(archiver, std::move(reply)); };
-      if (archiver.open.empty() || !dispatch(message, on_reply))
-        give_up(archiver, "its reply is malformed");
-    };
-    archiver.link->send_packet(rules_);
-  }
   archiver.link->send(CountRequest{job.list});
   ++job.owed;
   archiver.open.push_back(id);

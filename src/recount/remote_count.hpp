@@ -2,12 +2,20 @@
 
 #include <deque>
 #include <list>
+#include <set>
 
-#include "recount/history.hpp"
+#include "log/ranges.hpp"
 #include "recount/messages.hpp"
 #include "runtime/env.hpp"
 
 namespace halvard::recount {
+
+/// An archiver that can be asked to count.
+struct RunningArchiver {
+  Address address;
+  /// By stream, the entries that it has or may be about to have.
+  std::map<std::string, log::Ranges> streams;
+};
 
 /// Deals pieces out to the archivers that hold them, and adds each piece's counts once. An archiver
 /// with nothing else to do repeats another's open request, so none that is slow or gone is waited
@@ -43,6 +51,7 @@ class RemoteCount {
   };
 
   static bool may_take(const Archiver& archiver, const Job& job);
+  void dial(Archiver& archiver, const Packet& rules);
   void deal();
   void ask(Archiver& archiver, uint64_t id, Job& job);
   void await_reply(Archiver& archiver);
@@ -50,7 +59,6 @@ class RemoteCount {
   void give_up(Archiver& archiver, const std::string& cause);
 
   Env& env_;
-  Packet rules_;
   Sums& sums_;
   std::list<Archiver> archivers_;
   std::map<uint64_t, Job> jobs_;

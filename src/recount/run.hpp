@@ -72,9 +72,9 @@ using Visit = std::function<void(const Record& record, const Bytes& blocks)>;
 /// Visits the entries that have events or readings of the run, in the order saved, which need not
 /// be that of their pulses. What belongs to other pulses is left out of `record` and `blocks`.
 /// The pieces that a record lists are not read. `on_gaps` gets those that tell of gaps, without
-/// their blocks.
+/// their blocks. With `kDigest`, a `BodyDigest` stands for the blocks.
 void read_stretch(History& history, const Run& run, const Stretch& stretch, const Visit& visit,
-                  const Visit& on_gaps = {});
+                  const Visit& on_gaps = {}, Detail detail = Detail::kWhole);
 /// The same for all of a source's stretches, with their pieces as `blocks`, on this thread, while
 /// others read ahead.
 void read_source(History& history, const Run& run, SourceIndex source, const Visit& visit);

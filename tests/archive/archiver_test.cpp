@@ -1,4 +1,3 @@
-#include "archive/file_service.hpp"
 #include "archive/marks.hpp"
 #include "archive/site.hpp"
 #include "base/error.hpp"
@@ -161,30 +160,6 @@ TEST_F(ArchiverTest, AReaderOfADeletedRunIsToldSo) {
   };
   EXPECT_THAT(fate(Offset{}), HasSubstr("deleted or lost"));
   EXPECT_THAT(fate(first_pulse_of(2) + 100), HasSubstr("deleted or lost"));
-}
-
-TEST_F(ArchiverTest, ShowsItsOwnFilesAndNoOthers) {
-  story.run(5);
-  commit();
-  ASSERT_TRUE(trimmed());
-  save_mark(*disks[0], "elsewhere/secret", encode_rope(7));
-  const std::unique_ptr<Link> link = world.add_client("reader").dial(kArchivers[0]);
-  std::optional<FileReply> reply;
-  link->on_message = [&](const Message& message) { reply = decode<FileReply>(message.body); };
-  const auto ask = [&](const FileRequest& request) {
-    reply.reset();
-    link->send(request);
-    EXPECT_TRUE(world.run_until([&] { return reply.has_value(); }, 5s));
-    return reply.value_or(FileReply());
-  };
-  const std::string chunk = ask({.path = "streams/" + kBank, .list = true}).names.back();
-  const FileReply read = ask({.path = "streams/" + kBank + "/" + chunk, .bytes = 4});
-  EXPECT_EQ(read.data.text(), "HVRD");
-  EXPECT_GE(read.size, 4096);
-  EXPECT_THAT(ask({.path = "streams/absent", .bytes = 4}).failure, HasSubstr("absent"));
-  for (const char* path : {"../elsewhere/secret", "streams/../../elsewhere/secret", "/elsewhere"}) {
-    EXPECT_THAT(ask({.path = path, .bytes = 4}).failure, HasSubstr("outside the archive"));
-  }
 }
 
 void strike(Site& site) {

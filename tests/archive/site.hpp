@@ -7,6 +7,7 @@
 #include "archive/messages.hpp"
 #include "log/log_nodes.hpp"
 #include "recount/recount.hpp"
+#include "recount/services.hpp"
 #include "recount/story.hpp"
 #include "store/faults.hpp"
 #include "store/memory_file_system.hpp"
@@ -68,7 +69,8 @@ class Site {
                               .chunk_limits = {.entries = 25},
                               .file_system = store::with_faults(
                                   std::make_shared<SpoilingDisk>(disks.at(index), spoil_writes),
-                                  [this, index] { return faults.at(index); })});
+                                  [this, index] { return faults.at(index); }),
+                              .make_offline_service = recount::make_services});
       });
     }
     for (const std::string& stream : streams_of(instrument)) {

@@ -110,7 +110,6 @@ def test_archivers_count_their_own_pieces_and_any_one_can_be_done_without(spread
         assert recounted(spread, 1, *options) == events
         return so_far() - before
 
-    # Only the monitor's small batches are not pieces.
     assert counted_by_archivers() > 0.9 * events
 
     # They must not count under a geometry other than that of whoever asks.

@@ -4,6 +4,7 @@
 
 #include <list>
 
+#include "base/error.hpp"
 #include "sim/world.hpp"
 
 namespace halvard::recount {
@@ -45,6 +46,25 @@ struct ScriptedArchiver {
   std::set<uint64_t> lacks;
   std::list<std::unique_ptr<Link>> links;
 };
+
+TEST(AReply, CarriesPartialSumsExactlyAndIsRefusedIfItDoesNotFit) {
+  Sums part{{Tallies()}, {{.tallies = {Tallies()}}}};
+  *part.histograms[0].cover(150, 160) = INT32_MAX;
+  *part.histograms[0].cover(20, 30) = 3;
+  *part.histograms[0].cover(199, 200) = 1;
+  Sums expected = ScriptedArchiver::zero();
+  std::vector<uint64_t>& bins = expected.histograms[0].bins;
+  std::tie(bins[20], bins[150], bins[199]) = std::tuple(3, INT32_MAX, 1);
+  Sums sums = ScriptedArchiver::zero();
+  ASSERT_TRUE(add_reply(reply_with(part, 0), 0, sums));
+  EXPECT_EQ(sums.histograms[0].bins, bins);
+
+  *part.histograms[0].cover(kPieces, kPieces + 1) = 1;
+  EXPECT_FALSE(add_reply(reply_with(part, 0), 0, sums));
+  EXPECT_EQ(sums.histograms[0].bins, bins);
+  ++*part.histograms[0].cover(150, 151);
+  EXPECT_THROW(reply_with(part, 0), Error);
+}
 
 TEST(ARemoteCount, CountsEachPieceOnceOrHandsItBackWhateverOneArchiverDoes) {
   for (uint64_t seed = 1; seed <= 200; ++seed) {

@@ -19,6 +19,8 @@ from pathlib import Path
 import host_load
 from setup import Failure, Machines
 
+# How far into --linger one run is recounted again, by itself.
+ALONE_AT = 2 / 3
 PAUSE_SECONDS = 2
 # Not a whole number of windows, so that pauses begin at every phase of one.
 PAUSE_EVERY_SECONDS = 5.017
@@ -157,6 +159,16 @@ class Machine:
         self.take_pauses(up)
         sleep_until(self.end + self.options.linger)
 
+    def recount(self, name: str, common: tuple[str, str]) -> None:
+        began = time.time()
+        child = self.halvard(f"{name}.log", "recount", *common, "--run", 1, "--json")
+        code = child.wait(self.end + self.options.linger - began)
+        outcome = {"equal": code == 0, "began": began, "seconds": time.time() - began, "events": 0}
+        for line in (self.records / f"{name}.log").read_text().splitlines():
+            if line.startswith("{"):
+                outcome["events"] = json.loads(line)["events"]
+        (self.records / f"{name}.json").write_text(json.dumps(outcome))
+
     def run_client(self) -> None:
         options = self.options
         instrument = self.machines.instruments[options.place - len(self.machines.hosts)]
@@ -174,10 +186,9 @@ class Machine:
             for child in (generator, viewers):
                 child.wait(self.end + options.linger - time.time())
             if options.recount:
-                began = time.time()
-                recount = self.halvard("recount.log", "recount", *common, "--run", 1)
-                code = recount.wait(self.end + options.linger - began)
-                outcome = {"equal": code == 0, "seconds": time.time() - began}
-                (self.records / "recount.json").write_text(json.dumps(outcome))
+                self.recount("recount", common)
+            if options.recount and instrument == self.machines.instruments[0]:
+                sleep_until(self.end + options.linger * ALONE_AT)
+                self.recount("recount-alone", common)
         except subprocess.TimeoutExpired as late:
             raise Failure(f"`halvard {late.cmd[1]}` of {instrument} outlasted --linger") from None

@@ -107,9 +107,11 @@ class Run:
         stages = {WHOLE: verdict["wait_ms"], **verdict["stages_ms"]}
         stages["then its picture"] = verdict["picture_wait_ms"]
         self.waits[name] = {stage: spread_of(each) for stage, each in stages.items() if each}
-        recount = folder / "recount.json"
-        if self.about["recount"] and not (recount.exists() and read_json(recount)["equal"]):
-            self.problems.append(f"{name}: the recount failed or differs")
+        first = name == next(iter(self.clients))
+        for file in ["recount.json"] + ["recount-alone.json"] * first:
+            recount = folder / file
+            if self.about["recount"] and not (recount.exists() and read_json(recount)["equal"]):
+                self.problems.append(f"{name}: the recount failed or differs")
 
     def stage(self, stage: str, figure: str) -> list[float]:
         return [waits[stage][figure] for waits in self.waits.values() if stage in waits]
@@ -156,9 +158,26 @@ class Run:
             return lines + [f"  NOT EXACT: {problem}" for problem in self.problems]
         lines.append("  Every frame equals the ledger, and the workers' audits agree.")
         if self.about["recount"]:
-            seconds = max(read_json(f / "recount.json")["seconds"] for f in self.clients.values())
-            lines.append(f"  The recounts are equal in every bin, and took {seconds:.0f} s.")
+            lines += self.recounts()
         return lines
+
+    def recounts(self) -> list[str]:
+        """Times are of whole commands."""
+        together = [read_json(folder / "recount.json") for folder in self.clients.values()]
+        alone = read_json(next(iter(self.clients.values())) / "recount-alone.json")
+        ended = max(each["began"] + each["seconds"] for each in together)
+        seconds = ended - min(each["began"] for each in together)
+        events = sum(each["events"] for each in together)
+
+        def speed(events: int, seconds: float) -> str:
+            return f"{events / 1e6:.0f} M events in {seconds:.2f} s, {events / seconds / 1e6:.0f} M/s"
+
+        how = "alone" if alone["began"] >= ended else "NOT alone, for too short a --linger"
+        return [
+            "  The recounts are equal in every bin.",
+            f"  All at once: {speed(events, seconds)}",
+            f"  One {how}: {speed(alone['events'], alone['seconds'])}",
+        ]
 
 
 def comparison(runs: list[Run]) -> str:
