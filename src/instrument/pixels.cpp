@@ -61,9 +61,18 @@ std::pair<std::optional<uint32_t>, size_t> PixelMap::leading_bank(
     std::span<const uint32_t> ids) const {
   const auto stretch = first_reaching(ids.front());
   if (stretch == by_id_.end() || ids.front() < stretch->ids.first) return {std::nullopt, 1};
-  const auto other = std::ranges::find_if(ids, [range = stretch->ids](uint32_t id) {
+  const auto is_other = [range = stretch->ids](uint32_t id) {
     return id - range.first > range.last - range.first;
-  });
+  };
+  // Whole batches first, which the compiler checks several ids at a time.
+  constexpr size_t kBatch = 64;
+  size_t same = 0;
+  for (; same + kBatch <= ids.size() && !is_other(ids[same + 1]); same += kBatch) {
+    uint32_t others = 0;
+    for (const uint32_t id : ids.subspan(same).first<kBatch>()) others += is_other(id) ? 1 : 0;
+    if (others > 0) break;
+  }
+  const auto other = std::ranges::find_if(ids.subspan(same), is_other);
   return {stretch->first.bank, other - ids.begin()};
 }
 

@@ -24,11 +24,13 @@ def test_a_run_with_a_pause_is_judged_and_a_wrong_count_is_found(tmp_path):
         *("run", test, "--data", tmp_path / "data", "--results", results),
         """--launcher=sh -c 'exec sh -c "$1"'""",
         *("--runs=1", "--lead=5", "--seconds=5", "--linger=20"),
-        *("--rate=200k", "--viewers=1", "--pause=1"),
+        *("--rate=200k", "--viewers=1", "--pause=1", "--recount"),
     )
     assert ran.returncode == 0, ran.stdout + ran.stderr
     assert "on 4 hosts for 5 s, with 1 faults" in ran.stdout
     assert "Every frame equals the ledger" in ran.stdout
+    assert "The recounts are equal in every bin" in ran.stdout
+    assert "alone" in ran.stdout
 
     (file,) = results.glob("*-5.tar.xz")
     with tarfile.open(file) as archive:

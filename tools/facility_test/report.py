@@ -170,7 +170,9 @@ class Run:
         events = sum(each["events"] for each in together)
 
         def speed(events: int, seconds: float) -> str:
-            return f"{events / 1e6:.0f} M events in {seconds:.2f} s, {events / seconds / 1e6:.0f} M/s"
+            return (
+                f"{events / 1e6:.0f} M events in {seconds:.2f} s, {events / seconds / 1e6:.0f} M/s"
+            )
 
         how = "alone" if alone["began"] >= ended else "NOT alone, for too short a --linger"
         return [
