@@ -63,3 +63,9 @@ sums for each thread of each request. Partial sums now have only the bins that t
 
 The profile is now flat. Skipping the comparison with the edges where the guess is far from one would gain more, but
 would rest on an analysis of rounding, and the recount is there to be plain.
+
+## Export
+
+On one host its time is that of the thread that writes the file, and most of that is the kernel's. The check that a
+block's ids are of one bank now takes 64 at a time. Three alternating exports of the same run from `--archive` took 5.5,
+4.8 and 4.7 s before, and 4.4, 5.0 and 4.1 s after, with about 0.6 core-s less. c06fc0c was not run again.
