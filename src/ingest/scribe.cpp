@@ -268,9 +268,11 @@ void Scribe::append(Record record, log::Entry entry) {
   }
   if (timeline_) timeline_->restate(next_, record);
   // Nodes then fetch most of a window's pieces before it closes, and only the last pulse's after.
-  const bool nearly_closed = !record.listing.pieces.empty() && passes(instrument_.window_pulses, 1);
+  listed_since_wake_ = listed_since_wake_ || !record.listing.pieces.empty();
+  const bool nearly_closed = listed_since_wake_ && passes(instrument_.window_pulses, 1);
   entry.wakes =
       entry.wakes || passes(instrument_.window_pulses) || nearly_closed || !record.windows.empty();
+  if (entry.wakes) listed_since_wake_ = false;
 
   if (record.gaps.has_tallies()) state_.reach = std::max(state_.reach, record.gaps_at + 1);
   PulseRanges not_live = state_.liveness.take_closed(state_.closed);

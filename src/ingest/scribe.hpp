@@ -71,6 +71,8 @@ class Scribe {
   bool has_events_;
   StreamState state_;
   Offset next_;
+  /// Whether a record since the last that woke readers lists pieces.
+  bool listed_since_wake_ = false;
   Outlet outlet_;
   std::optional<Timeline> timeline_;
 };

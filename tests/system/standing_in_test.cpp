@@ -3,6 +3,7 @@
 #include <gmock/gmock.h>
 #include <spdlog/spdlog.h>
 
+#include "pieces/messages.hpp"
 #include "system/cluster.hpp"
 #include "tree/messages.hpp"
 
@@ -113,6 +114,19 @@ TEST_F(WithoutMergers, SlowWorkersNeverSlowIngest) {
   ASSERT_GT(usual_count, 0);
   EXPECT_GE(count, 0.95 * usual_count);
   EXPECT_LE(seconds, 1.1 * usual_seconds);
+}
+
+TEST_F(WithoutMergers, MostPiecesAreFetchedBeforeTheirWindowCloses) {
+  const Instant closed = cluster.closed_at(cluster.arrivals().back().second.window);
+  const auto early = std::make_shared<std::vector<bool>>();
+  for (const Address& node : cluster.processes().at("node")) {
+    world.tamper(node, [this, closed, early](const Message& message) {
+      if (message.type != pieces::Fetch::kType) return;
+      early->push_back((world.now() - closed) % cluster.instrument().window_period() > 50ms);
+    });
+  }
+  world.run_for(5s);
+  EXPECT_GT(std::ranges::count(*early, true), std::ranges::count(*early, false));
 }
 
 /// Subscribes to shares that no root asks for, and checks that their windows come in order.
