@@ -87,11 +87,11 @@ void print_traffic(SimulatedFacility& facility, const Arguments& arguments) {
 }
 
 void strike(SimulatedFacility& facility, const Arguments& arguments, size_t window) {
-  sim::World& world = facility.world();
+  std::mt19937_64 random(arguments.facility.seed << 32 | window);
   const std::vector<std::string>& hosts = facility.plan().pool;
-  std::string host = hosts[world.below(hosts.size())];
+  std::string host = hosts[random() % hosts.size()];
   if (arguments.strike_leader) host = facility.leader_host().value_or(host);
-  const std::string& kind = arguments.faults[world.below(arguments.faults.size())];
+  const std::string& kind = arguments.faults[random() % arguments.faults.size()];
   if (arguments.verbose) {
     fmt::print("window {}: {} of {}\n", window, kind, fmt::join(facility.processes_on(host), " "));
   }
@@ -109,7 +109,7 @@ bool run(Arguments arguments) {
     return false;
   }
   for (auto& [name, host] : facility.hosts()) host.sent.clear();
-  HostLoad load(world, facility.hosts(), arguments.slow_hosts);
+  HostLoad load(world, facility.hosts(), arguments.slow_hosts, arguments.facility.seed);
   if (arguments.slow_leader) load.slow_down(facility.leader_host().value());
   const Duration length = 1s * arguments.seconds;
   for (Duration at = kFaultEvery / 2; at + kFaultLength < length && arguments.faults[0] != "none";

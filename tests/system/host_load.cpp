@@ -12,8 +12,9 @@ constexpr Duration kLongestQueue = 30ms;
 
 }  // namespace
 
-HostLoad::HostLoad(sim::World& world, std::map<std::string, sim::Host>& hosts, size_t slow)
-    : world_(world), hosts_(hosts), slow_count_(slow) {
+HostLoad::HostLoad(sim::World& world, std::map<std::string, sim::Host>& hosts, size_t slow,
+                   uint64_t seed)
+    : world_(world), random_(seed), hosts_(hosts), slow_count_(slow) {
   pulse();
 }
 
@@ -21,13 +22,13 @@ void HostLoad::pulse() {
   if (pulses_++ % kPulsesPerDraw == 0) slow_.clear();
   while (slow_.size() < slow_count_) {
     slow_.insert(
-        std::next(hosts_.begin(), static_cast<ptrdiff_t>(world_.below(hosts_.size())))->first);
+        std::next(hosts_.begin(), static_cast<ptrdiff_t>(random_() % hosts_.size()))->first);
   }
   for (auto& [name, host] : hosts_) {
     host.bytes_per_second = sim::Host().bytes_per_second / (is_slow(name) ? 3 : 1);
-    if (is_slow(name) && world_.below(30) == 0) host.stall(world_.now(), world_.between({}, 100ms));
+    if (is_slow(name) && random_() % 30 == 0) host.stall(world_.now(), up_to(100ms));
     for (size_t burst = 0; burst < kBurstsPerPulse; ++burst) {
-      world_.after(world_.between({}, kPulsePeriod * 3 / 4), [this, &busy = host] {
+      world_.after(up_to(kPulsePeriod * 3 / 4), [this, &busy = host] {
         if (busy.free_at - world_.now() < kLongestQueue) busy.carry(world_.now(), kBurstBytes);
       });
     }

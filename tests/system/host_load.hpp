@@ -9,8 +9,9 @@ namespace halvard::system {
 /// third of the speed, and stops for up to 100 ms twice a second.
 class HostLoad {
  public:
-  /// It must outlive the world's running. `slow` hosts are drawn afresh every 15 s.
-  HostLoad(sim::World& world, std::map<std::string, sim::Host>& hosts, size_t slow);
+  /// It must outlive the world's running. `slow` hosts are drawn afresh every 15 s. Its draws are
+  /// its own, so two designs meet the same slow hosts.
+  HostLoad(sim::World& world, std::map<std::string, sim::Host>& hosts, size_t slow, uint64_t seed);
 
   /// This host is slow from now on.
   void slow_down(const std::string& host) { always_slow_.insert(host); }
@@ -20,8 +21,10 @@ class HostLoad {
 
  private:
   void pulse();
+  Duration up_to(Duration most) { return Duration(random_() % most.count()); }
 
   sim::World& world_;
+  std::mt19937_64 random_;
   std::map<std::string, sim::Host>& hosts_;
   size_t slow_count_;
   std::set<std::string> slow_;
