@@ -68,7 +68,8 @@ How long a stand-in stays hardly matters here, so it is now 10 windows. On machi
 ## Fetching before the window closes
 
 A node reads records lazily, so that one message brings a window's. Inline events come early once they pile up, but a list of pieces is small. So
-all six pulses' pieces were fetched after the close, through the log node's one thread. Now the record one pulse before the close wakes readers too.
+all six pulses' pieces were fetched after the close, through the log node's one thread. Now the record one pulse before the close wakes readers too. At first it
+did so only if it listed pieces itself, and a test with stragglers showed that small closing batches then gained nothing.
 
 | one very busy machine, 40 M events/s, three alternating runs of 8 s | p50 of the whole wait | p50 of the log's stage | cores |
 | --- | --- | --- | --- |
@@ -82,4 +83,6 @@ a tenth more messages and gains nothing, as a local fetch is free there. It has 
 
 - The tree's code grew by a tenth, because of the shared fold. The lane itself shrank.
 - A stripe of two nodes has only one stand-in beside its pieces.
-- One machine's figures under faults were not measured, as no quiet machine was at hand.
+- One machine's target of 30 ms at p99 is not shown. On a machine with a load of 20, at 40 M events/s with a fault every 1.5 s for 16 s, p50, p99 and max were
+  21, 51, 107 and 24, 72, 77 with faults of workers and nodes, and 31, 66, 78 with faults of every role. A paused node costs the hedge's wait,
+  which is at least 15 ms, on top of the usual 20.
