@@ -25,7 +25,11 @@ and log. The waits are from a window's close to a gateway, in ms.
 
 In the second row nearly all of the wait was the ingest's, which shares that host. With its quicker takeover the
 row is 43, 161 and 173. The simulator charges nothing for CPU or handshakes, so it flatters the cold standby.
-With real processes on one busy machine, 8 to 12 ms pass from the decision to leading.
+With real processes on one busy machine, 8 to 12 ms mostly pass from the decision to leading. In one run at
+4 M events/s with the machine half loaded, four killed leaders cost a longest wait of 15 to 21 ms, and five paused ones 15
+to 61 ms, but for 79 ms three seconds after the start, when the wait is still long on purpose.
+
+The folder grew from 2,330 lines to 3,050, though its watch and its publishing now have three durations.
 
 **It needs a tree that folds once for both.** Before that, the second root doubled every node's reads, and the p50
 with no faults was 179 ms instead of 60. With eight mergers it still cost 3 ms and 7% more bytes. For the same
