@@ -4,11 +4,11 @@
 #include <boost/asio/steady_timer.hpp>
 #include <nlohmann/json.hpp>
 
-#include <charconv>
 #include <cstring>
 
 #include "base/error.hpp"
 #include "base/time.hpp"
+#include "client/json_field.hpp"
 #include "client/socket.hpp"
 #include "instrument/spelling.hpp"
 
@@ -29,12 +29,9 @@ constexpr Duration kTick = 200ms;
 constexpr Duration kComplainAfter = 2s;
 constexpr size_t kFollowed = 2;
 
-/// The number after `prefix`, if `text` starts with that.
-std::optional<uint64_t> number_after(std::string_view prefix, std::string_view text) {
-  uint64_t number = 0;
-  if (!text.starts_with(prefix)) return std::nullopt;
-  const auto result = std::from_chars(text.data() + prefix.size(), text.end(), number);
-  return result.ec == std::errc() ? std::optional(number) : std::nullopt;
+std::optional<uint64_t> seq_of(std::string_view message) {
+  const json seq = json_field(message, "seq");
+  return seq.is_number() ? std::optional(seq.get<uint64_t>()) : std::nullopt;
 }
 
 class TwoGatewayViewer final : public Viewer {
@@ -172,19 +169,19 @@ class TwoGatewayViewer final : public Viewer {
     last_heard_ = line.heard = Clock::now();
     complained_ = false;
     if (binary) return receive_picture(line, message);
-    if (const auto seq = number_after(R"({"type":"frame","seq":)", message)) {
-      return receive_frame(line, *seq, message);
-    }
-    if (const auto seq = number_after(R"({"type":"hello","seq":)", message)) {
+    const json type = json_field(message, "type");
+    if (type == "state") return receive_state(line, message);
+    if (type == "error") return receive_error(line, json::parse(message, nullptr, false));
+    const std::optional<uint64_t> seq = seq_of(message);
+    if (!seq) return;
+    if (type == "frame") {
+      receive_frame(line, *seq, message);
+    } else if (type == "hello") {
       seen_ = seen_.value_or(*seq);
       // It starts later than the other line did, so it would leave a gap.
       if (*seq > *seen_) connect(line);
-    } else if (const auto end = number_after(R"({"type":"rewound","seq":)", message)) {
-      rewind(line, *end);
-    } else if (message.starts_with(R"({"type":"state")")) {
-      receive_state(line, message);
-    } else if (message.starts_with(R"({"type":"error")")) {
-      receive_error(line, json::parse(message, nullptr, false));
+    } else if (type == "rewound") {
+      rewind(line, *seq);
     }
   }
 
@@ -203,7 +200,7 @@ class TwoGatewayViewer final : public Viewer {
 
   void receive_state(Line& line, std::string_view message) {
     line.failed = false;
-    line.can_paint = message.starts_with(R"({"type":"state","behind":false)");
+    line.can_paint = json_field(message, "behind") == false;
     if (Line* other = spare(); other != nullptr) {
       const bool better = showing_->can_paint == false && other->can_paint == true;
       if (better || showing_->failed) move_pictures_to(*other);
@@ -241,7 +238,7 @@ class TwoGatewayViewer final : public Viewer {
     if (message.size() < kHeaderStart) return drop(line, "it sent a malformed picture");
     uint32_t id = 0;
     std::memcpy(&id, message.data(), sizeof id);
-    const auto seq = number_after(R"({"seq":)", message.substr(kHeaderStart));
+    const auto seq = seq_of(message.substr(kHeaderStart));
     if (!seq || id >= pictured_.size()) return drop(line, "it sent a malformed picture");
     line.socket->send(fmt::format(R"({{"type":"ack","id":{}}})", id));
     if (*seq < pictured_[id]) return;

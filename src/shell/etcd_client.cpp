@@ -1,7 +1,10 @@
 #include "shell/etcd_client.hpp"
 
+#include <fmt/ostream.h>
+
 #include <boost/beast/http/parser.hpp>
 #include <boost/beast/http/string_body.hpp>
+#include <boost/beast/http/write.hpp>
 #include <nlohmann/json.hpp>
 
 #include "shell/sockets.hpp"
@@ -16,6 +19,14 @@ constexpr size_t kMaxCallsPerMember = 128;
 constexpr size_t kMaxIdlePerMember = 16;
 constexpr size_t kMaxReplyBytes = size_t{256} << 20;
 constexpr Duration kWarmUpPause = 2s;
+
+std::string post_request(std::string_view path, const nlohmann::json& body) {
+  http::request<http::string_body> request(http::verb::post, fmt::format("/v3/{}", path), 11,
+                                           body.dump());
+  request.set(http::field::host, "localhost");
+  request.prepare_payload();
+  return fmt::to_string(fmt::streamed(request));
+}
 
 }  // namespace
 
@@ -75,10 +86,7 @@ void EtcdClient::call(size_t member, std::string_view path, const nlohmann::json
   Call& call = calls_.emplace_back();
   call.member = &members_.at(member);
   call.done = std::move(done);
-  const std::string body = request.dump();
-  call.request =
-      fmt::format("POST /v3/{} HTTP/1.1\r\nHost: localhost\r\nContent-Length: {}\r\n\r\n{}", path,
-                  body.size(), body);
+  call.request = post_request(path, request);
   call.parser.eager(true);
   call.parser.body_limit(kMaxReplyBytes);
 

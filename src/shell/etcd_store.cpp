@@ -2,18 +2,17 @@
 
 #include <spdlog/spdlog.h>
 
-#include <boost/beast/core/detail/base64.hpp>
 #include <nlohmann/json.hpp>
 
 #include <algorithm>
 
 #include "shell/access.hpp"
+#include "shell/base64.hpp"
 
 namespace halvard::shell {
 namespace {
 
 using nlohmann::json;
-namespace base64 = boost::beast::detail::base64;
 
 constexpr Duration kCallLimit = 1s;
 /// After this long without a leader, a read takes whatever a member has.
@@ -34,18 +33,6 @@ struct Envelope {
   uint64_t sum = 0;
   MSGPACK_DEFINE(format, nonce, replaced, value, sum)
 };
-
-std::string to_base64(std::string_view bytes) {
-  std::string text(base64::encoded_size(bytes.size()), '\0');
-  base64::encode(text.data(), bytes.data(), bytes.size());
-  return text;
-}
-
-Bytes from_base64(const std::string& text) {
-  std::vector<uint8_t> bytes(base64::decoded_size(text.size()) + 3);
-  bytes.resize(base64::decode(bytes.data(), text.data(), text.size()).first);
-  return Bytes(std::move(bytes));
-}
 
 /// The gateway writes 64-bit numbers as strings.
 int64_t number_at(const json& object, const char* key) {
