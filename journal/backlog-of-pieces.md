@@ -31,7 +31,9 @@ The second row mostly measures the load: a full-rate run and other trials overla
 | Raise the least piece for live batches too | Not built. It needs no rule for backlogs, but changes the live path, and the tests at low rates would no longer reach pieces. |
 | Count each entry as 16 KiB towards a rush (`alternatives/rush-counts-entries.patch`) | 1.8, 6.8 and 7.7 against 3.9, 2.8 and 6.2 without, on an overloaded machine. That decides nothing, so it was left out. |
 
-## Full rate (not mended)
+## Full rate
+
+[Priorities](priorities.md) says what came of this.
 
 `everything:20` at 40 M events/s, one run each on disk: c06fc0c took 4.8 s and wrote 7.0 GB. Now it takes 18.1 s, and
 the disk's meter read 19.6 GB, busy for 13.5 of 13.7 s. On a machine at load 100, another run was not live after 140 s.

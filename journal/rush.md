@@ -74,3 +74,5 @@ over 3 GB/s between them. In a minute when this disk took 3.5 to 4 GB/s, such a 
 An hour later it took 2 GB/s, and 60 s without two log nodes needed 11.3 and 11.4 s at ee4fda0, alternating with
 11.8 and 14.1 s at a66b035. Those runs wrote about 2.6 copies, and we did not trace the excess over two.
 [promises.md](../docs/promises.md#after-an-outage) has today's figures.
+
+A rush no longer exists: see [priorities](priorities.md).
