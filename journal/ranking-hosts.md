@@ -52,3 +52,18 @@ out the samples that a duplicate won gave the sender what it wanted from a quant
 Its p50 on separate machines was 194 to 294 ms, all before ingest. By the code, that is the generator: it made pulses of under a
 million events on one thread until it was 250 ms late, and then caught up just enough. From 250,000 events a pulse it now always
 uses four (0af27f3). That is a change to the load, not to the product: a real source sorts on the thread that calls `event_batch`.
+
+## Two slow keepers became what was usual
+
+In the simulated facility, 4 seeds of 24 had a p90 of 75 ms before ingest, against 27. In each, two keepers of one stripe were
+slow. A source of two stripes then saw half its pieces take 75 ms, the hedge's wait grew to match, and so did the ranking's step,
+which was half that wait. The keepers never looked slow against a measure that they had set.
+
+The step is now a quick keeper's delay (the lower third's) plus 7.5 ms. Alone that moved one seed's p50 from 86 to 44 ms, and left its
+p90 at 95. A spare also counted as two steps slow, so a keeper was left only at three times a quick one's delay. At one step, the 24
+seeds' median p99 went from 110 to 92 ms, and the hosts sent about 1% more bytes.
+
+A source with only one stripe still stays with two slow keepers: the quick one relays, and a relay is charged the whole wait.
+
+One seed still waits 2 s. The leading ingest's host is cut off while the standby's is slow, and a source waits nine of the
+standby's round trips before it moves. We left that: a shorter wait is what made sources herd under overload.

@@ -3,13 +3,14 @@
 #include <algorithm>
 
 #include "base/planted.hpp"
+#include "pieces/timing.hpp"
 
 namespace halvard::pieces {
 namespace {
 
 /// A host that is not the stripe's own counts as at least so slow. Its copy is one more in the end,
-/// so it is worth sending only where a keeper would cost more than a hedge does.
-constexpr int64_t kStepsOfSpare = 2;
+/// so it is worth sending only where a keeper takes over twice as long as a quick one.
+constexpr int64_t kStepsOfSpare = 1;
 /// A host is behind once it has owed a receipt for so many of the hedge's waits.
 constexpr int kWaitsUntilBehind = 4;
 
@@ -32,7 +33,9 @@ bool has_answered(const Attempts& attempts, const Address& host) {
 
 void Ranking::set_layout(const Layout& layout) {
   stripes_.clear();
+  keepers_.clear();
   for (const Stripe& stripe : layout.stripes) {
+    keepers_.insert(stripe.keepers.begin(), stripe.keepers.end());
     std::vector<Host>& hosts = stripes_.emplace_back();
     for (const Address& keeper : stripe.keepers) hosts.push_back({keeper, hosts.size(), true});
     // Each stripe starts elsewhere among the others, so that a slow host's load falls on many.
@@ -48,11 +51,22 @@ bool Ranking::is_behind(const Address& host) const {
   return delays_.owing_for(host) > kWaitsUntilBehind * usual_.value();
 }
 
+// What pieces usually take would be no measure: two slow keepers of one stripe would set it.
+Duration Ranking::step() const {
+  if (keepers_.empty()) return kLeastPatience;
+  std::vector<Duration> delays;
+  delays.reserve(keepers_.size());
+  for (const Address& keeper : keepers_) delays.push_back(delay(keeper));
+  const auto quick = delays.begin() + static_cast<ptrdiff_t>((delays.size() - 1) / 3);
+  std::ranges::nth_element(delays, quick);
+  return kLeastPatience / 2 + *quick;
+}
+
 void Ranking::sort(std::vector<Host>& hosts) const {
+  const Duration unit = step();
   for (Host& host : hosts) {
-    const Duration delay = std::max(delays_.delay(host.address), delays_.owing_for(host.address));
     host.doubted = doubted_.contains(host.address);
-    host.steps = std::max(2 * delay / usual_.value(), host.keeper ? 0 : kStepsOfSpare);
+    host.steps = std::max(delay(host.address) / unit, host.keeper ? 0 : kStepsOfSpare);
   }
   std::ranges::sort(hosts, {}, [relay = hosts.front().place](const Host& host) {
     return std::tuple(host.doubted, host.steps, !host.keeper, host.place != relay, host.place);

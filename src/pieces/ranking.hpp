@@ -27,8 +27,8 @@ using Attempts = std::map<Address, Attempt>;
 size_t receipts(const Attempts& attempts);
 bool has_answered(const Attempts& attempts, const Address& host);
 
-/// Each stripe's hosts, the quickest first. Delays count in steps of half the hedge's wait, and
-/// the first stays first until it is a step worse than another.
+/// Each stripe's hosts, the quickest first. Delays count in steps of a little over a quick
+/// keeper's, and the first stays first until it is a step worse than another.
 class Ranking {
  public:
   Ranking(const PeerDelays& delays, const Patience& usual) : delays_(delays), usual_(usual) {}
@@ -57,11 +57,16 @@ class Ranking {
     int64_t steps = 0;
   };
 
+  Duration delay(const Address& host) const {
+    return std::max(delays_.delay(host), delays_.owing_for(host));
+  }
+  Duration step() const;
   void sort(std::vector<Host>& hosts) const;
 
   const PeerDelays& delays_;
   const Patience& usual_;
   std::vector<std::vector<Host>> stripes_;
+  std::set<Address> keepers_;
   std::set<Address> doubted_;
 };
 

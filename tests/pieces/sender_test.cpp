@@ -83,6 +83,7 @@ class PieceSender : public testing::Test {
                                                  roster.logs.begin() + kCopies);
                        roster.layouts[kStream] = {1, {{Share{}, keepers}}, roster.logs, 1};
                        roster.keepers["sim/bank/stripe-00"] = roster.archivers;
+                       roster.keepers["sim/bank/stripe-01"] = roster.archivers;
                      }};
   const Bytes blocks = events::pack(std::vector<uint32_t>(2000, 1), std::vector<int32_t>(2000, 5));
   uint64_t sequence = 0;
@@ -131,6 +132,18 @@ TEST_F(PieceSender, ASlowKeeperIsNeverWaitedForAndStillGetsItsCopies) {
   Played all = play(600);
   EXPECT_EQ(all.late(), 0);
   EXPECT_EQ(all.passed_to["log-0"], 600U);
+}
+
+TEST_F(PieceSender, TwoSlowKeepersDoNotBecomeWhatIsUsual) {
+  Layout layout = logs.roster().layouts.at(kStream);
+  layout.shares = 2;
+  layout.stripes.push_back({Share{1}, {"log-3", "log-4", "log-5"}});
+  sender.set_layout(layout);
+  for (const char* host : {"log-1", "log-2"}) world.set_slow(host, 30ms);
+  play(60);
+  Played all = play(300);
+  EXPECT_EQ(all.late(), 0);
+  EXPECT_GT(all.passed_to["log-1"] + all.passed_to["log-2"], 0U) << "they still get last copies";
 }
 
 TEST_F(PieceSender, ASpareStandsInForOneOfTwoSilentKeepers) {

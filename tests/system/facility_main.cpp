@@ -47,7 +47,7 @@ void print_waits(const SimulatedFacility& facility, bool verbose) {
       own.push_back(milliseconds(moments[i] - moments[i - 1]));
     own.push_back(milliseconds(moments.back() - moments.front()));
     for (size_t i = 0; i < own.size(); ++i) waits.at(i).push_back(own[i]);
-    if (verbose && own.back() > 100) {
+    if (verbose && own.back() > 80) {
       fmt::print("window {}: {:.0f}\n", waits.back().size(), fmt::join(own, " "));
     }
   }
@@ -86,6 +86,12 @@ void print_traffic(SimulatedFacility& facility, const Arguments& arguments) {
   }
 }
 
+void print_slow_hosts(SimulatedFacility& facility, const HostLoad& load) {
+  for (const auto& [name, host] : facility.hosts()) {
+    if (load.is_slow(name)) fmt::print("slow: {}\n", fmt::join(facility.processes_on(name), " "));
+  }
+}
+
 void strike(SimulatedFacility& facility, const Arguments& arguments, size_t window) {
   std::mt19937_64 random(arguments.facility.seed << 32 | window);
   const std::vector<std::string>& hosts = facility.plan().pool;
@@ -115,6 +121,9 @@ bool run(Arguments arguments) {
   for (Duration at = kFaultEvery / 2; at + kFaultLength < length && arguments.faults[0] != "none";
        at += kFaultEvery) {
     world.after(at, [&, at] { strike(facility, arguments, static_cast<size_t>(at / 100ms)); });
+  }
+  for (Duration at = 1s; at < length && arguments.verbose; at += HostLoad::kDrawInterval) {
+    world.after(at, [&] { print_slow_hosts(facility, load); });
   }
   const bool finished = facility.finish(length + 30s);
   fmt::print("seed {}: {} windows, {} miscounted{}\n", arguments.facility.seed,

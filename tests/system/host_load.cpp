@@ -4,7 +4,7 @@ namespace halvard::system {
 namespace {
 
 constexpr Duration kPulsePeriod{16'666'667};
-constexpr uint64_t kPulsesPerDraw = 900;
+constexpr uint64_t kPulsesPerDraw = (HostLoad::kDrawInterval + kPulsePeriod / 2) / kPulsePeriod;
 constexpr size_t kBurstsPerPulse = 12;
 constexpr size_t kBurstBytes = 280'000;
 /// Other instruments pass over a host whose queue is longer.

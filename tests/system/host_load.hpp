@@ -9,8 +9,10 @@ namespace halvard::system {
 /// third of the speed, and stops for up to 100 ms twice a second.
 class HostLoad {
  public:
-  /// It must outlive the world's running. `slow` hosts are drawn afresh every 15 s. Its draws are
-  /// its own, so two designs meet the same slow hosts.
+  static constexpr Duration kDrawInterval = 15s;
+
+  /// It must outlive the world's running. `slow` hosts are drawn afresh at each interval. Its draws
+  /// are its own, so two designs meet the same slow hosts.
   HostLoad(sim::World& world, std::map<std::string, sim::Host>& hosts, size_t slow, uint64_t seed);
 
   /// This host is slow from now on.
