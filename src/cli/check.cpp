@@ -1,11 +1,17 @@
 #include <fmt/format.h>
+#include <unistd.h>
 
 #include <algorithm>
 
+#include "base/error.hpp"
 #include "cli/command.hpp"
 #include "cluster/advice.hpp"
+#include "cluster/cluster.hpp"
+#include "cluster/descriptions.hpp"
 #include "cluster/load_estimate.hpp"
+#include "instrument/kept_tables.hpp"
 #include "instrument/load.hpp"
+#include "instrument/strict_table.hpp"
 
 namespace halvard::cli {
 namespace {
@@ -15,6 +21,7 @@ constexpr double kSecondsPerDay = 24 * 3600;
 struct Options {
   std::filesystem::path file;
   double rate = 40e6;
+  std::filesystem::path cluster;
 };
 
 void print_load(const cluster::Facility& facility, double rate) {
@@ -52,12 +59,46 @@ void print_source_ports(const cluster::Facility& facility) {
   fmt::print("For speed, they must reach the log nodes too: {}.\n", ports("log"));
 }
 
+void print_changes(const Options& options) {
+  const cluster::Cluster running = cluster::load_cluster(options.cluster);
+  if (running.descriptions.empty())
+    throw Error("--cluster needs the client.toml in a host's data directory");
+  const std::filesystem::path scratch =
+      running.run_directory() / fmt::format("check-{}", ::getpid());
+  const std::shared_ptr<void> remover(nullptr, [&scratch](void* /*none*/) {
+    std::error_code ignored;
+    std::filesystem::remove_all(scratch, ignored);
+  });
+  toml::table facility = parse_toml_file(options.file);
+  for (toml::node& node : *facility["instrument"].as_array()) {
+    toml::table& table = *node.as_table();
+    const std::string name = table["name"].value_or("");
+    if (!cluster::keeps_description(running.data, name)) {
+      fmt::print("{}: it is new.\n", name);
+      continue;
+    }
+    keep_pixel_tables(table, scratch, [&](const toml::table& kept) {
+      return cluster::keeps_same_banks(kept, running.data).value_or(false);
+    });
+    const Parts changed = cluster::compare_description(table, running.data).unapplied;
+    if (changed.empty()) fmt::print("{}: a reload leaves its description as it is.\n", name);
+    for (const auto& [part_name, part] : changed) {
+      std::string keys = part.keys;
+      keys.erase(keys.find_last_not_of('\n') + 1);
+      std::ranges::replace(keys, '\n', ' ');
+      fmt::print("{}: a reload {} {}{}{}\n", name, keys.empty() ? "clears" : "sets", part_name,
+                 keys.empty() ? "" : " to ", keys);
+    }
+  }
+}
+
 int check(const Options& options) {
   const cluster::Facility facility = cluster::load_facility(options.file);
   for (const Instrument& instrument : facility.instruments) check_pixel_files(instrument);
   fmt::print("{} is valid. Instruments: {}. Hosts: {}. Processes: {}.\n", options.file.string(),
              facility.instruments.size(), facility.host_names().size(),
              facility.processes().size());
+  if (!options.cluster.empty()) print_changes(options);
   if (facility.first_port != 0) {
     fmt::print(
         "The hosts must reach each other on TCP ports {} to {}.\n", facility.first_port,
@@ -78,6 +119,10 @@ Action define(CLI::App& command) {
       ->transform(
           CLI::AsNumberWithUnit(std::map<std::string, double>{{"k", 1e3}, {"m", 1e6}, {"g", 1e9}}))
       ->check(CLI::Range(1.0, 1e12));
+  command
+      .add_option("--cluster", options->cluster,
+                  "Also say what a reload would change in this client.toml's descriptions")
+      ->type_name("FILE");
   return [options] { return check(*options); };
 }
 

@@ -69,7 +69,8 @@ Action define_export(CLI::App& command) {
       ->type_name("FILE");
   command.add_flag("--no-events", options->no_events, "Write only geometry, logs and histograms");
   options->define_archives(command);
-  return [options, load = cluster_option(command)] { return export_run(load(), *options); };
+  return
+      [options, load = options->define_cluster(command)] { return export_run(load(), *options); };
 }
 
 void define_reading(CLI::App& command, nexus::ReadOptions& options) {

@@ -6,7 +6,6 @@
 #include <future>
 
 #include "base/error.hpp"
-#include "cli/cluster_option.hpp"
 #include "cli/command.hpp"
 #include "cli/progress_bar.hpp"
 #include "cli/run_choice.hpp"
@@ -71,7 +70,8 @@ Action define(CLI::App& command) {
   options->define_run(command);
   options->define_archives(command);
   command.add_flag("--json", options->json, "Print the verdict as JSON");
-  return [options, load = cluster_option(command)] { return recount_run(load(), *options); };
+  return
+      [options, load = options->define_cluster(command)] { return recount_run(load(), *options); };
 }
 
 const Subcommand kRecount("recount", "Count a run's raw events again, and compare every bin",

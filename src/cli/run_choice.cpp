@@ -4,6 +4,10 @@
 
 #include "base/error.hpp"
 #include "catalogue/operator.hpp"
+#include "cli/cluster_option.hpp"
+#include "cluster/descriptions.hpp"
+#include "instrument/load.hpp"
+#include "instrument/spelling.hpp"
 #include "recount/late.hpp"
 
 namespace halvard::cli {
@@ -13,6 +17,7 @@ namespace {
 void use_catalogue(const cluster::Cluster& cluster, const std::string& instrument,
                    const char* otherwise,
                    const std::function<void(catalogue::Operator&, Env&)>& use) {
+  if (cluster.file.empty()) return;
   const auto stopped = [&](const cluster::Process& member) {
     return member.host == cluster.host && !cluster.pid_of(member.address());
   };
@@ -28,6 +33,22 @@ void use_catalogue(const cluster::Cluster& cluster, const std::string& instrumen
 }
 
 }  // namespace
+
+std::function<cluster::Cluster()> RunChoice::define_cluster(CLI::App& command) const {
+  return [this, &command, load = cluster_option(command)] {
+    // NOLINTNEXTLINE(concurrency-mt-unsafe)
+    const bool named = command.count("--cluster") > 0 || std::getenv("HALVARD_CLUSTER") != nullptr;
+    if (named || archives.empty()) return load();
+    if (const auto cause = check_name(instrument)) throw Error("{}", *cause);
+    for (const store::Path& archive : archives) {
+      const std::filesystem::path folder = cluster::descriptions_in(archive);
+      if (!cluster::keeps_description(folder, instrument)) continue;
+      return cluster::Cluster{.facility = {.instruments = {load_instrument(
+                                               cluster::first_description(folder, instrument))}}};
+    }
+    throw Error("no archive that is given describes '{}'; give --cluster too", instrument);
+  };
+}
 
 recount::Run RunChoice::load(const cluster::Cluster& cluster, recount::History& history) const {
   recount::Run loaded = recount::load_run(history, run);

@@ -31,6 +31,9 @@ struct RunChoice {
         ->check(CLI::ExistingDirectory);
   }
 
+  /// As `cluster_option`. If only archives are named, the result has just their instrument.
+  std::function<cluster::Cluster()> define_cluster(CLI::App& command) const;
+
   recount::History history(const cluster::Cluster& cluster) const {
     const Instrument& found = cluster.facility.instrument(instrument);
     return {found, recount::directories_of(cluster, found, archives, recount::Wait::kForAllButOne)};

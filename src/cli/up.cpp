@@ -70,14 +70,19 @@ Action define_reload(CLI::App& command) {
   auto all = std::make_shared<bool>(false);
   command.add_flag("--all", *all,
                    "On every host in turn, each of which reads its own copy of the file");
-  return [all, load = cluster_option(command)] {
+  auto at = std::make_shared<std::optional<uint64_t>>();
+  command.add_option("--at", *at, "The first pulse under edited descriptions (default: the next)")
+      ->type_name("PULSE");
+  return [all, at, load = cluster_option(command)] {
     const cluster::Cluster cluster = load();
     shell::RealEnv env("reload", cluster.network());
-    const auto reload = [&env](const std::string& host) {
-      cluster::reload_host(env, host, [&host](size_t left) {
+    const auto reload = [&env, &at](const std::string& host) {
+      const auto pulse = *at ? std::optional(Pulse{**at}) : std::nullopt;
+      const std::string described = cluster::reload_host(env, host, pulse, [&host](size_t left) {
         fmt::print("{}: {} processes left to replace\n", host, left);
         std::fflush(stdout);
       });
+      fmt::print("{}", described);
     };
     // Its own host goes first, whose file then says which others there are now.
     if (!cluster.host.empty()) reload(cluster.host);

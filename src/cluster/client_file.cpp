@@ -41,6 +41,13 @@ toml::table client_table(const Cluster& cluster) {
                      {"ingests", ingests},
                      {"sockets", sockets},
                      {"ports", ports}};
+  toml::table sensors;
+  for (const auto& [instrument, parts] : cluster.filed_sensors) {
+    toml::table keys;
+    for (const auto& [name, part] : parts) keys.insert(name, part.keys);
+    sensors.insert(instrument, std::move(keys));
+  }
+  if (!sensors.empty()) client.insert("sensors", std::move(sensors));
   if (cluster.credentials.member()) {
     client.insert("certificate", cluster.credentials.certificate.string());
     client.insert("key", cluster.credentials.key.string());
@@ -98,7 +105,7 @@ Cluster read_client_file(const toml::table& table, const std::filesystem::path& 
   }
   const StrictTable client(
       *found, {"format", "token", "authority", "gateways", "ingests", "sockets", "ports",
-               "certificate", "key", "data", "host", "places"});
+               "certificate", "key", "data", "host", "places", "sensors"});
   client.integer("format", kFormat, kFormat);
   cluster.credentials = {client.text("authority"), client.text("certificate", ""),
                          client.text("key", ""), client.text("token", "")};
@@ -106,6 +113,13 @@ Cluster read_client_file(const toml::table& table, const std::filesystem::path& 
   cluster.host = client.text("host", "");
   for (const auto& [address, port] : client.table("ports")) {
     cluster.ports[Address(address.str())] = port.value_or(uint16_t{0});
+  }
+  for (const auto& [instrument, parts] : client.table("sensors")) {
+    if (!parts.is_table()) fail_at(parts, "this must be a table");
+    for (const auto& [name, keys] : *parts.as_table()) {
+      cluster.filed_sensors[std::string(instrument.str())][std::string(name.str())].keys =
+          keys.value_or("");
+    }
   }
   if (!cluster.data.empty()) read_data_directory(table, cluster);
   return cluster;

@@ -11,6 +11,7 @@
 #include "cluster/host_record.hpp"
 #include "cluster/presence.hpp"
 #include "cluster/source_routes.hpp"
+#include "instrument/revision.hpp"
 #include "instrument/strict_table.hpp"
 
 namespace halvard::cluster {
@@ -103,6 +104,11 @@ shell::LinkIdentity Cluster::identify(const Address& from, const Address& to) co
   const size_t slash = named.find('/');
   const auto description = descriptions.find(named.substr(0, slash == Address::npos ? 0 : slash));
   return {identity, description == descriptions.end() ? 0 : description->second};
+}
+
+Instrument Cluster::instrument_to_send(const std::string& name) const {
+  return revised(facility.instrument(name),
+                 filed_sensors.contains(name) ? filed_sensors.at(name) : Parts());
 }
 
 log::Roster Cluster::roster() const {

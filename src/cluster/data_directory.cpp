@@ -12,7 +12,9 @@
 #include "cluster/credentials.hpp"
 #include "cluster/descriptions.hpp"
 #include "cluster/facility_file.hpp"
+#include "cluster/first_descriptions.hpp"
 #include "cluster/label.hpp"
+#include "instrument/filed_parts.hpp"
 #include "instrument/kept_tables.hpp"
 #include "instrument/strict_table.hpp"
 #include "shell/files.hpp"
@@ -135,12 +137,25 @@ bool has_data(const Cluster& cluster, const toml::table& instrument) {
   });
 }
 
+/// For the instruments that this host does not keep yet, and others have been told to change.
+void fetch_first_descriptions(const Cluster& cluster, const toml::table& facility,
+                              const std::function<const HostRecords&()>& others) {
+  for (const toml::node& node : *facility["instrument"].as_array()) {
+    const std::string name = (*node.as_table())["name"].value_or("");
+    if (keeps_description(cluster.data, name)) continue;
+    const Parts filed = parts_of(*node.as_table());
+    if (fetch_first_description(cluster, name, filed_digest(filed), others()))
+      note_applied(cluster.data, name, filed);
+  }
+}
+
 /// The record that this start carries on from: the directory's own, or else the other hosts'.
-HostRecord find_basis(const Cluster& cluster, const std::optional<Cluster>& earlier) {
+HostRecord find_basis(const Cluster& cluster, const std::optional<Cluster>& earlier,
+                      const std::function<const HostRecords&()>& others) {
   if (earlier) return record_of(*earlier);
   HostRecord founding{.cluster = first_identity(cluster.credentials),
                       .places = places_of(cluster.facility)};
-  return prevailing(ask_other_hosts(cluster), cluster.facility).value_or(std::move(founding));
+  return prevailing(others(), cluster.facility).value_or(std::move(founding));
 }
 
 /// Writes the host's label and its `client.toml`, which then says where each process is.
@@ -179,9 +194,21 @@ PreparedDirectory prepare_data_directory(const fs::path& facility_file, const fs
                                         std::bind_front(has_data, std::cref(cluster))),
                       std::back_inserter(problems));
   }
-  keep_descriptions(description, data);
+  std::optional<HostRecords> records;
+  const auto others = [&]() -> const HostRecords& {
+    return records ? *records : records.emplace(ask_other_hosts(cluster));
+  };
+  fetch_first_descriptions(cluster, description, others);
+  std::vector<Edit> edits = keep_descriptions(description, data);
+  for (const Edit& edit : edits) {
+    for (const auto& [name, part] : edit.unlike_first) {
+      if (name.starts_with("sensor/")) cluster.filed_sensors[edit.instrument][name] = part;
+    }
+  }
+  std::erase_if(edits, [](const Edit& edit) { return edit.unapplied.empty(); });
   if (cluster.facility.first_port == 0) pick_ports(cluster, earlier.value_or(cluster).ports);
-  return {put_in_force(cluster, std::move(description), find_basis(cluster, earlier)), problems};
+  return {put_in_force(cluster, std::move(description), find_basis(cluster, earlier, others)),
+          problems, std::move(edits)};
 }
 
 Cluster adopt_places(const Cluster& cluster, const HostRecord& record) {

@@ -4,6 +4,7 @@
 #include <string>
 #include <vector>
 
+#include "cluster/descriptions.hpp"
 #include "cluster/host_record.hpp"
 
 namespace halvard::cluster {
@@ -12,6 +13,8 @@ struct PreparedDirectory {
   Cluster cluster;
   /// What is wrong with pixel tables that are in use all the same.
   std::vector<std::string> table_problems;
+  /// The descriptions that have been edited since this host last applied them.
+  std::vector<Edit> edits;
 };
 
 /// Checks a facility file against what the directory already holds, picks ports, and writes

@@ -1,14 +1,18 @@
 #include "cluster/descriptions.hpp"
 
 #include <fmt/format.h>
+#include <spdlog/spdlog.h>
 
 #include <algorithm>
-#include <set>
+#include <functional>
 #include <sstream>
 
 #include "base/bytes.hpp"
+#include "base/error.hpp"
 #include "cluster/facility_file.hpp"
+#include "instrument/filed_parts.hpp"
 #include "instrument/load.hpp"
+#include "instrument/revision.hpp"
 #include "instrument/strict_table.hpp"
 #include "shell/files.hpp"
 
@@ -17,28 +21,26 @@ namespace {
 
 namespace fs = std::filesystem;
 
-/// Kept files are named by their content, and their folder differs from host to host.
-void drop_folders(toml::node& node) {
-  if (toml::array* list = node.as_array()) {
-    for (toml::node& item : *list) drop_folders(item);
-  } else if (toml::table* table = node.as_table()) {
-    for (auto&& [key, value] : *table) {
-      if (auto* name = value.as_string(); name != nullptr && key.str().ends_with("_file")) {
-        *name = fs::path(name->get()).filename().string();
-      }
-      drop_folders(value);
+/// They say how the work is spread.
+constexpr std::array<std::string_view, 5> kProcessKeys{"processes", "hosts", "shares", "stand_in",
+                                                       "snapshots"};
+
+void for_each_pixel_file(toml::table& instrument, const std::function<void(std::string&)>& visit) {
+  for (toml::node& bank : *instrument["bank"].as_array()) {
+    for (auto&& [key, value] : *bank.as_table()) {
+      if (auto* path = value.as_string(); path != nullptr && key.str().ends_with("_file"))
+        visit(path->get());
     }
   }
 }
 
-/// The text of each key that may not change.
+/// The text of each key that decides bins.
 std::map<std::string, std::string> fixed_part(toml::table table) {
-  static const std::set<std::string_view> kMayChange{"processes", "hosts", "shares", "stand_in",
-                                                     "snapshots"};
-  drop_folders(table);
+  // Kept files are named by their content, and their folder differs from host to host.
+  for_each_pixel_file(table, [](std::string& path) { path = fs::path(path).filename(); });
   std::map<std::string, std::string> texts;
   for (const auto& [key, value] : table) {
-    if (kMayChange.contains(key.str())) continue;
+    if (std::ranges::count(kProcessKeys, key.str()) > 0) continue;
     toml::table alone;
     alone.insert(key, value);
     // As JSON, inline tables and those with headers read alike.
@@ -49,8 +51,22 @@ std::map<std::string, std::string> fixed_part(toml::table table) {
   return texts;
 }
 
-fs::path kept_description(const toml::table& table, const fs::path& data) {
-  return data / "instruments" / (table["name"].value_or(std::string()) + ".toml");
+std::string name_of(const toml::table& instrument) {
+  return instrument["name"].value_or("");
+}
+
+fs::path description_file(const fs::path& folder, const std::string& instrument) {
+  return folder / "instruments" / (instrument + ".toml");
+}
+
+fs::path applied_file(const fs::path& data, const std::string& instrument) {
+  return data / "instruments" / (instrument + ".applied");
+}
+
+std::optional<Parts> applied_parts(const fs::path& data, const std::string& instrument) {
+  const fs::path file = applied_file(data, instrument);
+  if (!fs::exists(file)) return std::nullopt;
+  return decode<Parts>(Bytes::copy_of(shell::read_file(file)));
 }
 
 std::string shares_of(const toml::table& table) {
@@ -71,12 +87,14 @@ void check_same_instrument(const toml::table& stored, const toml::table& table,
                     key, table["name"].value_or(""), data.string(), *stored.source().path, advice));
   };
   std::vector<std::pair<std::string, std::string>> changed;
-  std::ranges::set_symmetric_difference(fixed_part(stored), fixed_part(table),
+  std::ranges::set_symmetric_difference(fixed_part(without_parts(stored)),
+                                        fixed_part(without_parts(table)),
                                         std::back_inserter(changed));
   if (!changed.empty()) {
     refuse(changed.front().first,
            "put it back, or use another instrument name or data directory. "
-           "Histograms and masks can be changed while it runs");
+           "Places, calibrations and sensors can be edited, and histograms and masks are changed "
+           "by commands");
   }
   if (const std::string before = shares_of(stored); before != shares_of(table)) {
     refuse("shares", "to change its workers or nodes, keep " + before);
@@ -85,23 +103,109 @@ void check_same_instrument(const toml::table& stored, const toml::table& table,
 
 }  // namespace
 
-void keep_descriptions(const toml::table& facility, const fs::path& data) {
+bool keeps_description(const fs::path& data, const std::string& instrument) {
+  return fs::exists(description_file(data, instrument));
+}
+
+Edit compare_description(const toml::table& instrument, const fs::path& data) {
+  Edit edit{name_of(instrument), parts_of(instrument)};
+  const toml::table first = first_description(data, edit.instrument);
+  check_same_instrument(first, instrument, data);
+  const Parts first_parts = parts_of(first);
+  edit.unlike_first = changed_parts(first_parts, edit.filed);
+  read_tables(instrument, edit.unlike_first);
+  if (const auto cause = check_parts(load_instrument(first), edit.unlike_first)) {
+    fail_at(instrument, fmt::format("{}: {}", edit.instrument, *cause));
+  }
+  edit.unapplied =
+      changed_parts(applied_parts(data, edit.instrument).value_or(first_parts), edit.filed);
+  return edit;
+}
+
+std::vector<Edit> keep_descriptions(toml::table& facility, const fs::path& data) {
   shell::make_private_directory(data / "instruments");
   std::map<fs::path, std::string> added;
-  for (const toml::node& node : *facility["instrument"].as_array()) {
-    const toml::table& table = *node.as_table();
-    const fs::path file = kept_description(table, data);
-    if (fs::exists(file)) {
-      check_same_instrument(parse_toml_file(file), table, data);
-    } else {
-      added[file] = to_toml(table);
+  std::vector<Edit> edits;
+  for (toml::node& node : *facility["instrument"].as_array()) {
+    toml::table& table = *node.as_table();
+    const std::string name = name_of(table);
+    if (!keeps_description(data, name)) {
+      added[description_file(data, name)] = to_toml(table);
+      continue;
     }
+    edits.push_back(compare_description(table, data));
+    toml::table first = first_description(data, name);
+    for (const std::string_view key : kProcessKeys) {
+      first.erase(key);
+      if (const toml::node* value = table.get(key)) first.insert(key, *value);
+    }
+    table = std::move(first);
   }
   for (const auto& [file, text] : added) shell::write_private_file(file, text);
+  return edits;
+}
+
+void note_applied(const fs::path& data, const std::string& instrument, const Parts& filed) {
+  shell::write_private_file(applied_file(data, instrument), encode(filed).text());
+}
+
+uint64_t filed_digest(const Parts& filed) {
+  return checksum(encode(filed).span());
+}
+
+std::optional<uint64_t> applied_digest(const fs::path& data, const std::string& instrument) {
+  const std::optional<Parts> parts = applied_parts(data, instrument);
+  return parts ? std::optional(filed_digest(*parts)) : std::nullopt;
+}
+
+toml::table first_description(const fs::path& folder, const std::string& instrument) {
+  toml::table table = parse_toml_file(description_file(folder, instrument));
+  if (!table["bank"].is_array_of_tables()) fail_at(table, "this description has no banks");
+  for_each_pixel_file(table, [&folder](std::string& path) {
+    path = fs::absolute(folder / "pixels" / fs::path(path).filename());
+  });
+  return table;
+}
+
+DescriptionFiles read_description_files(const fs::path& folder, const std::string& instrument) {
+  DescriptionFiles files{shell::read_file(description_file(folder, instrument))};
+  toml::table table = first_description(folder, instrument);
+  for_each_pixel_file(table, [&files](const std::string& path) {
+    const auto [file, is_new] = files.pixel_files.try_emplace(fs::path(path).filename());
+    if (is_new) file->second = shell::read_file(path);
+  });
+  return files;
+}
+
+void write_description_files(const fs::path& folder, const std::string& instrument,
+                             const DescriptionFiles& files) {
+  for (const char* part : {"pixels", "instruments"}) shell::make_private_directory(folder / part);
+  for (const auto& [name, text] : files.pixel_files) {
+    shell::write_private_file(folder / "pixels" / fs::path(name).filename(), text);
+  }
+  shell::write_private_file(description_file(folder, instrument), files.toml);
+}
+
+void archive_description(const fs::path& data, const fs::path& archive,
+                         const std::string& instrument) {
+  const fs::path folder = descriptions_in(archive);
+  const auto is_there = [&](const DescriptionFiles& files) {
+    try {
+      return read_description_files(folder, instrument) == files;
+    } catch (const Error&) {
+      return false;
+    }
+  };
+  try {
+    const DescriptionFiles files = read_description_files(data, instrument);
+    if (!is_there(files)) write_description_files(folder, instrument, files);
+  } catch (const Error& error) {
+    spdlog::warn("the archive lacks the description of {}: {}", instrument, error.what());
+  }
 }
 
 std::optional<bool> keeps_same_banks(const toml::table& instrument, const fs::path& data) {
-  const fs::path file = kept_description(instrument, data);
+  const fs::path file = description_file(data, name_of(instrument));
   if (!fs::exists(file)) return std::nullopt;
   return fixed_part(parse_toml_file(file))["bank"] == fixed_part(instrument)["bank"];
 }
@@ -116,7 +220,7 @@ std::map<std::string, uint64_t> description_digests(const toml::table& facility)
   std::map<std::string, uint64_t> digests;
   for (const toml::node& node : *facility["instrument"].as_array()) {
     const toml::table& table = *node.as_table();
-    digests[table["name"].value_or(std::string())] = description_digest(table);
+    digests[name_of(table)] = description_digest(table);
   }
   return digests;
 }

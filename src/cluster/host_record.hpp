@@ -28,7 +28,9 @@ struct HostRecord {
   /// How often `places` has changed.
   uint64_t changes = 0;
   std::map<std::string, uint64_t> descriptions;
-  MSGPACK_DEFINE(cluster, places, changes, descriptions)
+  /// For each instrument whose description has been edited, `filed_digest`.
+  std::map<std::string, uint64_t> filed;
+  MSGPACK_DEFINE(cluster, places, changes, descriptions, filed)
 };
 
 inline constexpr Duration kHostAnswerLimit = 1s;

@@ -30,7 +30,9 @@ struct Order {
   /// If not empty, the path on the node's host of the program that its workers run from now on.
   std::string program;
   std::string host;
-  MSGPACK_DEFINE(kind, worker, program, host)
+  /// The first pulse under a reloaded file's descriptions. Without it, the next possible one.
+  std::optional<Pulse> at;
+  MSGPACK_DEFINE(kind, worker, program, host, at)
 };
 
 struct OrderReply {

@@ -9,6 +9,7 @@
 #include "archive/archiver.hpp"
 #include "base/error.hpp"
 #include "blobs/server.hpp"
+#include "cluster/descriptions.hpp"
 #include "cluster/disk_watch.hpp"
 #include "cluster/etcd_member.hpp"
 #include "cluster/node_process.hpp"
@@ -83,6 +84,8 @@ std::unique_ptr<Role> make_archiver(Env& env, const Cluster& cluster, const Proc
                            .instruments = facility.instruments,
                            .roster = cluster.roster(),
                            .limit_bytes = facility.archive_limit_bytes};
+  for (const Instrument& instrument : facility.instruments)
+    archive_description(cluster.data, options.directory, instrument.name);
   options.kept_in_log_bytes = kept_in_log(facility, process.address());
   options.make_offline_service = recount::make_services;
   return archive::make_archiver(env, std::move(options));

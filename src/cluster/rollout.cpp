@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "base/error.hpp"
+#include "cluster/edit_sender.hpp"
 #include "cluster/orders.hpp"
 #include "cluster/survey.hpp"
 #include "instrument/names.hpp"
@@ -90,16 +91,21 @@ void drain(shell::RealEnv& env, const Cluster& cluster, const std::string& instr
   }
 }
 
-void reload_host(shell::RealEnv& env, const std::string& host,
-                 const std::function<void(size_t left)>& progress) {
+std::string reload_host(shell::RealEnv& env, const std::string& host, std::optional<Pulse> at,
+                        const std::function<void(size_t left)>& progress) {
   const Address up = supervisor_address(host);
-  give_order(env, up, {Order::Kind::kReload});
+  give_order(env, up, {.kind = Order::Kind::kReload, .at = at});
+  std::string described;
   for (std::optional<size_t> said; said != 0; env.run_for(kPollPause)) {
     Report report = ask<Report>(env, up, ReportRequest{});
     if (!report.problems.empty()) throw Error("{}: {}", host, fmt::join(report.problems, " "));
     const auto left = static_cast<size_t>(report.metrics["replacements_left"]);
     if (std::exchange(said, left) != left) progress(left);
+    for (const Report& part : report.parts) {
+      if (part.name == EditSender::kReportName) described = part.state;
+    }
   }
+  return described;
 }
 
 }  // namespace halvard::cluster

@@ -29,7 +29,8 @@ void drain(shell::RealEnv& env, const Cluster& cluster, const std::string& instr
            const std::vector<std::string>& nodes, bool draining);
 
 /// Has a host's `halvard up` read the facility file again, and waits for its replacements.
-void reload_host(shell::RealEnv& env, const std::string& host,
-                 const std::function<void(size_t left)>& progress);
+/// Returns a line for each edited description that it has put in force, from `at` or at once.
+std::string reload_host(shell::RealEnv& env, const std::string& host, std::optional<Pulse> at,
+                        const std::function<void(size_t left)>& progress);
 
 }  // namespace halvard::cluster

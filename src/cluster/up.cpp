@@ -10,8 +10,10 @@
 #include "base/error.hpp"
 #include "cluster/client_file.hpp"
 #include "cluster/data_directory.hpp"
+#include "cluster/edit_sender.hpp"
 #include "cluster/etcd_member.hpp"
 #include "cluster/facility_file.hpp"
+#include "cluster/first_descriptions.hpp"
 #include "cluster/hindrance.hpp"
 #include "cluster/host_agreement.hpp"
 #include "cluster/host_drain.hpp"
@@ -73,6 +75,8 @@ class Up {
     env_.answer_reports([this] { return report(); });
     env_.answer(ObservationRequest::kType, std::bind_front(&Up::observe_for, this));
     take_orders(env_, std::bind_front(&Up::obey, this));
+    offer_first_descriptions(env_, cluster_.data);
+    edits_.send(cluster_, std::move(prepared.edits));
   }
 
   void run(bool fresh, bool first) {
@@ -102,6 +106,7 @@ class Up {
           prepare_data_directory(options_.facility_file, options_.data, cluster_.host);
       cluster_ = std::move(again.cluster);
       table_problems_ = std::move(again.table_problems);
+      edits_.send(cluster_, std::move(again.edits), order.at);
       spdlog::info("read {} again", options_.facility_file.string());
     } else {
       cluster_ = adopt_places(cluster_, record_after(cluster_, order));
@@ -152,6 +157,8 @@ class Up {
   Report report() const {
     Report report;
     supervisor_.add_to(report);
+    edits_.add_to(report);
+    report.metrics["replacements_left"] += static_cast<double>(edits_.left());
     report.metrics[kFoundedMetric] = fs::exists(founded_marker(cluster_)) ? 1 : 0;
     report.metrics[kEmptyEtcdMetric] = etcd_disks_are_empty(cluster_) ? 1 : 0;
     // These pass while a change goes from host to host, so they must not stop it.
@@ -201,9 +208,10 @@ class Up {
       for (const Finding& finding : found.processes) {
         if (!is_ready(finding, found)) late.push_back(&finding);
       }
-      if (late.empty()) return on_ready_(cluster_);
+      const bool described = edits_.left() == 0 || cluster_.facility.host_names().size() > 1;
+      if (late.empty() && described) return on_ready_(cluster_);
       for (const Finding* finding : late) give_up_if_hopeless(finding->report.name);
-      if (env_.now() >= next_progress_) {
+      if (!late.empty() && env_.now() >= next_progress_) {
         next_progress_ = env_.now() + kProgressPause;
         const Report& first = late.front()->report;
         spdlog::info("waiting for {} processes, first {} ({}). {}", late.size(), first.name,
@@ -267,6 +275,7 @@ class Up {
   shell::RealEnv env_{supervisor_address(cluster_.host), cluster_.network()};
   Supervisor supervisor_{env_, logs(), std::bind_front(&Up::probe, this)};
   HostAgreement agreement_{env_, cluster_, std::bind_front(&Up::adopt, this)};
+  EditSender edits_{env_};
   std::vector<Process> own_;
   shell::EtcdUpkeep etcd_upkeep_{env_, std::bind_front(&Up::own_etcd_members, this)};
   /// Whether nothing was running before.

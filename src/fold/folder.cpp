@@ -5,6 +5,7 @@
 #include "fold/binner.hpp"
 #include "fold/collector.hpp"
 #include "instrument/histogram.hpp"
+#include "instrument/revision.hpp"
 
 namespace halvard {
 namespace {
@@ -23,11 +24,12 @@ struct Target {
 }  // namespace
 
 struct Folder::State {
-  State(const Instrument& instrument, const SourceSpec& source, const Settings& settings,
+  State(const Instrument& first, SourceIndex source, const Settings& settings,
         const PixelMap& pixels)
-      : locator(instrument, source, pixels, settings.mask),
-        layout{instrument, source, locator.slots()} {
-    for (const uint32_t bank : source.banks) {
+      : instrument(revised(first, settings.revision.parts)),
+        locator(instrument, instrument.sources[source], pixels, settings.mask),
+        layout{instrument, instrument.sources[source], locator.slots()} {
+    for (const uint32_t bank : layout.source.banks) {
       layout.banks.push_back(
           {bank, pixels.first_bin_of(bank) - locator.origin(), {instrument, bank}});
     }
@@ -90,14 +92,14 @@ struct Folder::State {
 
   events::Block block;
   Estimates estimates;
+  Instrument instrument;
   Locator locator;
   SourceLayout layout;
   std::vector<Target> targets;
 };
 
 Folder::Folder(const Instrument& instrument, SourceIndex source, const Settings& settings)
-    : state_(std::make_unique<State>(instrument, instrument.sources[source], settings,
-                                     PixelMap(instrument))) {}
+    : state_(std::make_unique<State>(instrument, source, settings, PixelMap(instrument))) {}
 
 Folder::~Folder() = default;
 

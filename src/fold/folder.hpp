@@ -24,7 +24,7 @@ struct PulseBlocks {
 /// Turns one source's events into counts under one version of the settings.
 class Folder {
  public:
-  /// `instrument` outlives the folder.
+  /// `instrument` is the first description. The tables of the settings' revision have their values.
   Folder(const Instrument& instrument, SourceIndex source, const Settings& settings);
   ~Folder();
 

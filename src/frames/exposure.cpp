@@ -39,6 +39,10 @@ Exposure& Exposure::operator+=(const Exposure& more) {
     live[source] += more.of(source);
     tallies[source] += more.tallies_of(source);
   }
+  if (more.pulses > 0) {
+    first_revision = std::min(pulses > 0 ? first_revision : UINT64_MAX, more.first_revision);
+    last_revision = std::max(pulses > 0 ? last_revision : 0, more.last_revision);
+  }
   pulses += more.pulses;
   good_pulses += more.good_pulses;
   charge_uah += more.charge_uah;
@@ -60,8 +64,8 @@ Exposure exposure_of(const Frame& frame) {
       if (!contains(gaps.not_live, pulse.pulse)) live[source].add(pulse);
     }
   }
-  return {whole.pulses,  whole.good_pulses, whole.charge_uah,
-          frame.tallies, whole.skipped,     std::move(live)};
+  return {whole.pulses,  whole.good_pulses, whole.charge_uah,      frame.tallies,
+          whole.skipped, std::move(live),   frame.window.revision, frame.window.revision};
 }
 
 }  // namespace halvard

@@ -40,6 +40,9 @@ struct Exposure {
   uint64_t skipped = 0;
   /// By source. Empty in what was stored before this was recorded.
   std::vector<Live> live;
+  /// The versions of the description at its first and its last pulse.
+  uint64_t first_revision = 0;
+  uint64_t last_revision = 0;
 
   /// What a source has that is live throughout.
   Live whole() const { return {pulses, good_pulses, charge_uah, skipped}; }
@@ -49,7 +52,8 @@ struct Exposure {
   uint64_t periods() const { return pulses + skipped; }
   double seconds(double pulse_hz) const { return whole().seconds(pulse_hz); }
   Exposure& operator+=(const Exposure& more);
-  MSGPACK_DEFINE(pulses, good_pulses, charge_uah, tallies, skipped, live)
+  MSGPACK_DEFINE(pulses, good_pulses, charge_uah, tallies, skipped, live, first_revision,
+                 last_revision)
 };
 
 struct Frame;

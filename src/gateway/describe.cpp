@@ -206,6 +206,7 @@ Json describe(const Instrument& instrument, const Frame& frame, bool provisional
           {"seconds", exposure.seconds(instrument.pulse_hz)},
           {"time_ns", window.pulses.empty() ? Json() : Json(window.pulses.front().time_ns)},
           {"close_ns", or_null(close_ns(instrument, window))},
+          {"description_version", window.revision},
           {"pulses", exposure.pulses},
           {"good_pulses", exposure.good_pulses},
           {"charge_uah", exposure.charge_uah},
@@ -258,7 +259,9 @@ Json describe(const Instrument& instrument, const Exposure& exposure) {
                       {"masked", all.masked},
                       {"unknown", all.unknown},
                       {"undeclared", all.undeclared},
-                      {"monitors", monitor_counts(instrument, exposure.tallies)}});
+                      {"monitors", monitor_counts(instrument, exposure.tallies)},
+                      {"first_description", exposure.first_revision},
+                      {"last_description", exposure.last_revision}});
 }
 
 Json describe(const Instrument& instrument, const RunSummary& run, Pulse published) {

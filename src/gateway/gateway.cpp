@@ -4,11 +4,13 @@
 
 #include "cluster/gateway_order.hpp"
 #include "gateway/describe.hpp"
+#include "gateway/description.hpp"
 #include "gateway/health.hpp"
 #include "gateway/instrument_service.hpp"
 #include "gateway/page.hpp"
 #include "gateway/poll.hpp"
 #include "gateway/server.hpp"
+#include "instrument/revision.hpp"
 #include "instrument/spelling.hpp"
 
 namespace halvard::gateway {
@@ -23,6 +25,15 @@ Work give_state(Env& /*env*/, LiveState& live, const Request& /*request*/, const
     respond(json_response(live.state()));
   };
   return live.confirm(false, give, LiveState::Awaited::kRuns);
+}
+
+Work give_revision(Env& /*env*/, LiveState& live, const Request& /*request*/,
+                   const Respond& respond) {
+  const auto give = [&live, respond](const std::string& doubt) {
+    respond(doubt.empty() ? json_response(describe(live.settings().revision))
+                          : error_response(Status::kUnavailable, doubt));
+  };
+  return live.confirm(false, give, LiveState::Awaited::kOrders);
 }
 
 class Gateway final : public Role, Site {
@@ -65,6 +76,14 @@ class Gateway final : public Role, Site {
   }
 
   bool is_valid(const std::string& token) override { return access_.check(token).has_value(); }
+
+  bool takes_tables(std::string_view target, const std::string& token) override {
+    if (!target.ends_with("/description/changes")) return false;
+    const std::optional<shell::Principal> principal = access_.check(token);
+    return principal && std::ranges::any_of(services_, [&](const auto& service) {
+             return principal->may(Right::kSteer, service->instrument().name);
+           });
+  }
 
   void require(Right right, const std::string& token, const Instrument& instrument) override {
     const shell::Principal principal = identify(token);
@@ -137,6 +156,12 @@ class Gateway final : public Role, Site {
         Route{.name = "", .answer = by_gateway<&Gateway::description>},
         Route{.name = "health", .answer = by_gateway<&Gateway::health>},
         Route{.name = "state", .answer = by_live_state<give_state>},
+        Route{.name = "description", .answer = by_live_state<give_revision>},
+        Route{.name = "description",
+              .has_argument = true,
+              .method = "POST",
+              .right = Right::kSteer,
+              .answer = by_gateway<&Gateway::change_description>},
         Route{.name = "frames", .answer = by_live_state<poll_frames>},
         Route{.name = "runs", .answer = by_requests<&InstrumentRequests::runs>},
         Route{
@@ -188,7 +213,7 @@ class Gateway final : public Role, Site {
   Work description(InstrumentService& service, const Request& request, const Respond& respond) {
     const Instrument& instrument = service.instrument();
     const shell::Principal principal = identify(request.token);
-    Json json = describe(instrument);
+    Json json;
     json["gateways"] = cluster::gateway_urls_for(cluster_, instrument);
     Json& rights = json["rights"] = Json::array();
     for (size_t right = 0; right < kRightNames.size(); ++right) {
@@ -196,8 +221,18 @@ class Gateway final : public Role, Site {
         rights.push_back(kRightNames.at(right));
       }
     }
-    respond(json_response(json));
-    return nullptr;
+    const auto task = [json](Env& /*env*/, LiveState& live, const Respond& finish) -> Work {
+      Json whole = describe(revised(live.instrument(), live.settings().revision.parts));
+      whole.update(json);
+      finish(json_response(whole));
+      return nullptr;
+    };
+    return service.serve(task, respond);
+  }
+
+  Work change_description(InstrumentService& service, const Request& request, Respond respond) {
+    if (request.path.back() != "changes") throw not_found(request);
+    return command(service, request, std::move(respond));
   }
 
   Work overview(const shell::Principal& principal, const Respond& respond) {

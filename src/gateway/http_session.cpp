@@ -53,7 +53,7 @@ class HttpSession final : public Session {
     origin_.clear();
     parser_.emplace();
     parser_->header_limit(kMaxHeadBytes);
-    parser_->body_limit(kMaxBodyBytes);
+    parser_->body_limit(body_limit_ = UINT64_MAX);
     http::async_read_header(stream_, buffer_, *parser_, parsed([this] { read_body(); }));
   }
 
@@ -66,6 +66,10 @@ class HttpSession final : public Session {
 
   void read_body() {
     if (parser_->is_done()) return serve();
+    const bool tables =
+        group().site.takes_tables(std::string(parser_->get().target()), token_of(parser_->get()));
+    parser_->body_limit(body_limit_ = tables ? kMaxTableBodyBytes : kMaxBodyBytes);
+    if (parser_->content_length().value_or(0) > body_limit_) return refuse(http::error::body_limit);
     const bool large = parser_->content_length().value_or(kMaxBodyBytes) > kMaxAnonymousBodyBytes;
     if (large && !group().site.is_valid(token_of(parser_->get()))) {
       return send(error_response(Status::kUnauthorised, "a body this large needs a valid token"));
@@ -76,7 +80,7 @@ class HttpSession final : public Session {
   void refuse(error_code error) {
     if (error == http::error::body_limit) {
       send(error_response(Status::kBodyTooLarge,
-                          fmt::format("a request's body may have {} bytes", kMaxBodyBytes)));
+                          fmt::format("a request's body may have {} bytes", body_limit_)));
     } else if (error == http::error::header_limit) {
       send(error_response(Status::kHeadTooLarge,
                           fmt::format("a request's head may have {} bytes", kMaxHeadBytes)));
@@ -198,6 +202,7 @@ class HttpSession final : public Session {
   client::Stream stream_;
   boost::beast::flat_buffer buffer_{kMaxBodyBytes};
   std::optional<http::request_parser<http::string_body>> parser_;
+  uint64_t body_limit_ = 0;
   Allowance requests_{kRequestsPerSecond, kRequestsPerSecond};
   bool keep_alive_ = false;
   /// The page that asked, if it is one of ours.

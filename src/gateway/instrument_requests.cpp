@@ -13,10 +13,19 @@ struct Order {
   shell::Principal giver;
   Command command;
   std::optional<Response> refused;
+  std::optional<Json> json;
+  std::optional<FetchedSettings> in_force;
+  /// It is to be read again, with `in_force`.
+  bool needs_settings = false;
 
   void read(const Instrument& instrument) {
     try {
-      command = parse_command(instrument, parse_json(body));
+      if (!json) json = parse_json(std::exchange(body, {}));
+      needs_settings = !in_force && needs_description(*json);
+      if (needs_settings) return;
+      const FetchedSettings fetched = in_force.value_or(FetchedSettings());
+      if (!fetched.failure.empty()) throw Refusal(Status::kUnavailable, "{}", fetched.failure);
+      command = parse_command(instrument, *std::exchange(json, {}), fetched.settings);
       command.by = giver.name;
       if (overrides_sources(command) && !giver.may(Right::kAdminister, instrument.name)) {
         throw Refusal(
@@ -33,6 +42,7 @@ struct Order {
 /// A command's steps, which end if this is dropped.
 struct Steps {
   Pending next;
+  Work fetching;
   Work finding_absent;
 };
 
@@ -169,11 +179,18 @@ Work InstrumentRequests::command(const std::string& body, const shell::Principal
                                     respond(response_to(reply, {{"absent", absent}}));
                                   });
   };
-  steps->next = env_.offload(
-      std::move(read), [this, order, &next = steps->next, respond = std::move(respond), answer] {
-        if (order->refused) return respond(*order->refused);
-        next = commands_->send(order->command, answer);
-      });
+  auto send = [this, order, &next = steps->next, respond = std::move(respond), answer] {
+    if (order->refused) return respond(*order->refused);
+    next = commands_->send(order->command, answer);
+  };
+  auto read_again = [this, order, &next = steps->next, read, send](FetchedSettings settings) {
+    order->in_force = std::move(settings);
+    next = env_.offload(read, send);
+  };
+  steps->next = env_.offload(read, [this, order, &fetching = steps->fetching, read_again, send] {
+    if (!order->needs_settings) return send();
+    fetching = fetch_settings_(read_again);
+  });
   return steps;
 }
 

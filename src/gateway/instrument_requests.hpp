@@ -17,12 +17,15 @@ namespace halvard::gateway {
 /// commands. The caller has checked the right to watch. Every method may throw a `Refusal`.
 class InstrumentRequests {
  public:
+  using FetchSettings = std::function<Work(std::function<void(FetchedSettings)>)>;
+
   /// `cluster` outlives it.
   InstrumentRequests(shell::RealEnv& env, const cluster::Cluster& cluster,
-                     const Instrument& instrument, Ask ask)
+                     const Instrument& instrument, Ask ask, FetchSettings fetch_settings)
       : env_(env),
         cluster_(cluster),
         ask_(std::move(ask)),
+        fetch_settings_(std::move(fetch_settings)),
         instrument_(std::make_shared<const Instrument>(instrument)),
         commands_(make_command_client(env, cluster.facility.addresses("ingest", instrument.name))) {
   }
@@ -48,6 +51,7 @@ class InstrumentRequests {
   shell::RealEnv& env_;
   const cluster::Cluster& cluster_;
   Ask ask_;
+  FetchSettings fetch_settings_;
   /// For work in the background, which may outlive this object.
   std::shared_ptr<const Instrument> instrument_;
   std::unique_ptr<CommandClient> commands_;

@@ -108,7 +108,8 @@ InstrumentService::InstrumentService(shell::RealEnv& env, const cluster::Cluster
             return parts;
           },
           instrument.name),
-      requests_(env, cluster, instrument, std::bind_front(&InstrumentService::ask, this)) {}
+      requests_(env, cluster, instrument, std::bind_front(&InstrumentService::ask, this),
+                std::bind_front(&InstrumentService::fetch_settings, this)) {}
 
 Report InstrumentService::report() const {
   const std::scoped_lock lock(metrics_mutex_);
@@ -137,6 +138,13 @@ Work InstrumentService::describe(Json (LiveState::*aspect)(), std::function<void
     return nullptr;
   };
   return thread_.call<Json>(start, std::move(done));
+}
+
+Work InstrumentService::fetch_settings(std::function<void(FetchedSettings)> done) {
+  const auto start = [this](auto finish) {
+    return live_thread_->live().fetch_settings(std::move(finish));
+  };
+  return thread_.call<FetchedSettings>(start, std::move(done));
 }
 
 Work InstrumentService::ask(Question question, std::function<void(Answer)> done) {

@@ -35,6 +35,7 @@ class InstrumentService {
  private:
   class LiveThread;
 
+  Work fetch_settings(std::function<void(FetchedSettings)> done);
   Work ask(Question question, std::function<void(Answer)> done);
 
   const Instrument& instrument_;

@@ -12,6 +12,7 @@ namespace halvard::gateway {
 inline constexpr size_t kMaxConnections = 4096;
 inline constexpr size_t kMaxHeadBytes = 8 << 10;
 inline constexpr size_t kMaxBodyBytes = 1 << 20;
+inline constexpr size_t kMaxTableBodyBytes = 64 << 20;
 inline constexpr size_t kMaxAnonymousBodyBytes = 8 << 10;
 inline constexpr size_t kMaxSocketMessageBytes = 64 << 10;
 inline constexpr Duration kRequestTime = 10s;

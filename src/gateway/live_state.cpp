@@ -4,6 +4,7 @@
 
 #include "gateway/describe.hpp"
 #include "gateway/orders.hpp"
+#include "ingest/saved_description.hpp"
 
 namespace halvard::gateway {
 namespace {
@@ -25,6 +26,7 @@ constexpr Duration kLiveSurveyPatience = 1s;
 LiveState::LiveState(Env& env, log::Client& log, const Instrument& instrument, Ask ask,
                      Diagnose diagnose)
     : env_(env),
+      log_(log),
       instrument_(instrument),
       ask_(ask),
       diagnose_(std::move(diagnose)),
@@ -75,6 +77,24 @@ std::shared_ptr<void> LiveState::confirm(bool stale, std::function<void(std::str
   race->deadline = env_.after(feed_.live() ? kLiveSurveyPatience : kSurveyPatience,
                               [this, finish] { finish(explain_doubt()); });
   return race;
+}
+
+std::shared_ptr<void> LiveState::fetch_settings(std::function<void(FetchedSettings)> done) {
+  const auto steps = std::make_shared<std::array<std::shared_ptr<void>, 2>>();
+  const auto fetch = [this, &fetching = steps->back(),
+                      done = std::move(done)](const std::string& /*doubt*/) {
+    if (!lacks_values(settings().revision.parts)) return done({settings()});
+    const auto finish = [done, settings = settings()](Parts parts) {
+      FetchedSettings fetched{settings};
+      fetched.settings.revision.parts = std::move(parts);
+      done(std::move(fetched));
+    };
+    fetching =
+        fetch_tables(log_, instrument_.stream_of(kTimingSource), settings().revision.parts, {},
+                     finish, [done](const std::string& cause) { done({.failure = cause}); });
+  };
+  steps->front() = confirm(false, fetch, Awaited::kOrders);
+  return steps;
 }
 
 std::string LiveState::explain_doubt() {
@@ -187,7 +207,7 @@ Json LiveState::describe_run() const {
 
 Json LiveState::state() {
   last_wanted_ = env_.now();
-  const Settings& settings = orders().settings_or(*status_.settings);
+  const Settings& settings = this->settings();
   Json pending = Json::array();
   for (const PlannedChange& change : orders().ordered.planned) {
     pending.push_back({{"at", change.pulse_id},
@@ -214,6 +234,7 @@ Json LiveState::state() {
           {"mask", describe(settings.mask)},
           {"veto_mask", settings.veto_mask},
           {"mask_version", orders().ordered.mask_version},
+          {"description_version", settings.revision.version},
           {"pending", std::move(pending)},
           {"era", era_of(orders().at)}};
 }

@@ -46,6 +46,11 @@ class LiveState {
   /// Asks the query engine, after `confirm`.
   std::shared_ptr<void> ask(Question question, std::function<void(Answer)> done);
 
+  /// As last ordered, as far as it knows.
+  const Settings& settings() const { return orders().settings_or(*status_.settings); }
+  /// Gives them with their tables' values, after `confirm`.
+  std::shared_ptr<void> fetch_settings(std::function<void(FetchedSettings)> done);
+
   // Calling any of the next three keeps the diagnosis of a stall going.
 
   /// Empty until the query engine has caught up, or has been given time to.
@@ -67,6 +72,7 @@ class LiveState {
   std::string signature() const;
 
   Env& env_;
+  log::Client& log_;
   const Instrument& instrument_;
   Ask ask_;
   Diagnose diagnose_;

@@ -4,11 +4,13 @@
 #include <array>
 
 #include "base/error.hpp"
+#include "gateway/description.hpp"
 #include "gateway/limits.hpp"
 #include "gateway/shape.hpp"
 #include "instrument/histogram.hpp"
 #include "instrument/pixels.hpp"
 #include "instrument/reach.hpp"
+#include "instrument/revision.hpp"
 #include "instrument/spelling.hpp"
 #include "instrument/validate.hpp"
 
@@ -34,6 +36,7 @@ constexpr std::array kForms{
     Form{"set_veto_mask", Kind::kSetVetoMask, {"veto_mask", "if_version"}},
     Form{"close_source", Kind::kCloseSource, {"name"}},
     Form{"restart_timing", Kind::kRestartTiming, {}},
+    Form{"set_description", Kind::kSetDescription, {"parts"}},
 };
 
 const Form& form_of(const Json& json) {
@@ -123,7 +126,12 @@ std::string_view command_name(Command::Kind kind) {
   return form == kForms.end() ? "unknown" : form->name;
 }
 
-Command parse_command(const Instrument& instrument, const Json& json) {
+bool needs_description(const Json& json) {
+  const Kind kind = form_of(json).kind;
+  return kind == Kind::kSetHistogram || kind == Kind::kSetDescription;
+}
+
+Command parse_command(const Instrument& instrument, const Json& json, const Settings& settings) {
   const Form& form = form_of(json);
   std::vector<std::string_view> keys{"command", "id", "at", "ticket"};
   std::ranges::remove_copy(form.keys, std::back_inserter(keys), std::string_view());
@@ -142,7 +150,7 @@ Command parse_command(const Instrument& instrument, const Json& json) {
       command.run = fields.get<RunId>("run", kNoRun);
       break;
     case Kind::kSetHistogram:
-      command.histogram = parse_histogram(instrument, fields);
+      command.histogram = parse_histogram(revised(instrument, settings.revision.parts), fields);
       command.backfill = fields.get("backfill", false);
       break;
     case Kind::kSetMask:
@@ -154,6 +162,9 @@ Command parse_command(const Instrument& instrument, const Json& json) {
     case Kind::kRemoveHistogram:
     case Kind::kCloseSource:
       command.name = fields.get<std::string>("name");
+      break;
+    case Kind::kSetDescription:
+      command.parts = parse_parts(instrument, settings, fields.require("parts"));
       break;
     case Kind::kRestartTiming:
       break;

@@ -82,4 +82,10 @@ struct EngineStatus {
   Offset timing_next;
 };
 
+struct FetchedSettings {
+  Settings settings;
+  /// Why one of their tables has no values, if one has none.
+  std::string failure;
+};
+
 }  // namespace halvard::gateway

@@ -58,7 +58,7 @@ class Play {
       : cluster_(cluster),
         options_(options),
         watch_(watch),
-        instrument_(cluster.facility.instrument(options.instrument)),
+        instrument_(cluster.instrument_to_send(options.instrument)),
         sources_(chosen_sources(instrument_, options)),
         pulses_(count_pulses(instrument_, options)),
         scene_(instrument_, options.traffic, pulses_),
@@ -206,7 +206,7 @@ class Play {
   const cluster::Cluster& cluster_;
   const Options& options_;
   const std::function<bool(const Progress&)>& watch_;
-  const Instrument& instrument_;
+  const Instrument instrument_;
   const std::vector<SourceIndex> sources_;
   const std::optional<uint64_t> pulses_;
   const Scene scene_;

@@ -27,6 +27,8 @@ struct Command {
     kCloseSource,
     /// Ends the era, with its runs and its sources' lives, so that any pulse ID may come next.
     kRestartTiming,
+    /// Replaces `parts` of the description.
+    kSetDescription,
   };
 
   Kind kind = Kind::kStartRun;
@@ -53,8 +55,11 @@ struct Command {
   std::optional<Offset> ticket;
   /// It has no effect, and is answered with a ticket.
   bool wants_ticket = false;
+  Parts parts;
+  /// `parts` are all that a facility file has unlike the first description.
+  bool from_file = false;
   MSGPACK_DEFINE(kind, id, by, at, name, preset, run, histogram, backfill, mask, veto_mask,
-                 if_version, ticket, wants_ticket)
+                 if_version, ticket, wants_ticket, parts, from_file)
 };
 
 struct CommandReply {

@@ -31,7 +31,7 @@ class Ingest final : public Role {
         roster_(std::move(roster)),
         log_(log::make_client(env, roster_)),
         router_(env, other_ingests(instrument_, env.address()), streams_),
-        context_{env, instrument_, roster_, router_, timing_} {
+        context_{env, instrument_, roster_, router_, timing_, sensors_} {
     for (SourceIndex source = 0; source < instrument_.sources.size(); ++source) {
       streams_.push_back(std::make_unique<Stream>(env, *log_, instrument_, source, timing_));
       log_->prepare_to_write(instrument_.stream_of(source));
@@ -184,6 +184,7 @@ class Ingest final : public Role {
   void follow_timing(const log::Delivery& entry) {
     const std::optional<Record> record = decode<Record>(entry.head);
     if (!record) return;
+    if (record->settings) sensors_.take(record->settings->revision);
     const bool moved = record->closed != in_era(timing_.era, timing_.closed);
     if (!moved && record->idle == timing_.idle) return;
     timing_ = {Pulse{id_of(record->closed)}, era_of(record->closed), record->idle, env_.now()};
@@ -201,6 +202,7 @@ class Ingest final : public Role {
   std::vector<std::unique_ptr<Stream>> streams_;
   Router router_;
   TimingView timing_;
+  KnownSensors sensors_{env_, *log_, instrument_};
   Context context_;
   std::unique_ptr<log::Reader> timing_reader_;
   std::map<uint64_t, Peer> peers_;

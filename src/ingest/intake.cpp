@@ -134,8 +134,10 @@ void Intake::drain() {
   holding_.clear();
   while (!arrivals_.empty()) {
     Arrival& next = arrivals_.front();
-    if (!next.verdict && !judge_arrival(next)) return;
-    if (next.verdict->refusal.empty() && hold(next)) {
+    const bool early =
+        !next.verdict && !context_.sensors.can_judge(source_, next.parcel.batch.readings, next.at);
+    if (!early && !next.verdict && !judge_arrival(next)) return;
+    if (early || (next.verdict->refusal.empty() && hold(next))) {
       if (!retrying_.waiting()) retrying_ = context_.env.after(kHoldPoll, [this] { drain(); });
       return;
     }
@@ -160,7 +162,7 @@ bool Intake::judge_arrival(Arrival& arrival) {
     stream_.detach(*this);
     return false;
   }
-  arrival.verdict = judge(context_.instrument, source_, state, batch);
+  arrival.verdict = judge(context_.sensors.instrument(), source_, state, batch);
   arrival.verdict->listing = std::move(*listing);
   return true;
 }

@@ -4,6 +4,7 @@
 #include <memory>
 #include <optional>
 
+#include "ingest/known_sensors.hpp"
 #include "ingest/router.hpp"
 #include "ingest/stream.hpp"
 #include "source/protocol.hpp"
@@ -17,6 +18,7 @@ struct Context {
   const log::Roster& roster;
   Router& router;
   const TimingView& timing;
+  KnownSensors& sensors;
 };
 
 /// One source on one link, from its `Open` until it is dropped: it establishes the session, joins,

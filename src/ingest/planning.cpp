@@ -3,8 +3,10 @@
 #include <algorithm>
 #include <cmath>
 
+#include "base/error.hpp"
 #include "ingest/timeline.hpp"
 #include "instrument/histogram.hpp"
+#include "instrument/revision.hpp"
 #include "instrument/spelling.hpp"
 #include "instrument/validate.hpp"
 
@@ -98,6 +100,20 @@ std::optional<std::string> check_version(const Settings& settings, const Command
       name);
 }
 
+std::optional<std::string> check_revised(const Instrument& first, const Settings& settings) {
+  try {
+    return check_settings(revised(first, settings.revision.parts), settings);
+  } catch (const Error& error) {
+    return error.what();
+  }
+}
+
+/// In pixel ranges.
+size_t planned_size(const Command& step) {
+  const size_t parts = step.parts.empty() ? 0 : encode(step.parts).size() / sizeof(PixelRange);
+  return step.mask.size() + step.histogram.region.size() + parts;
+}
+
 CommandReply plan_settings(const Instrument& instrument, Settings settings, Pulse closed,
                            Command command, TimingState& state) {
   const Pulse at = command.at.value_or(closed);
@@ -124,7 +140,7 @@ CommandReply plan_settings(const Instrument& instrument, Settings settings, Puls
   uint64_t kept_bins = (in_mid_run ? state.run_ended_bins : 0) + bins_in(instrument, settings);
   for (const Command& step : planned) {
     auto cause = change_settings(settings, step);
-    if (!cause) cause = check_settings(instrument, settings);
+    if (!cause) cause = check_revised(instrument, settings);
     if (cause && step.id == id) return refuse("{}", *cause);
     if (cause) return refuse("the change planned for pulse {} would fail: {}", *step.at, *cause);
     if (!in_mid_run && *step.at <= closed) {
@@ -134,7 +150,7 @@ CommandReply plan_settings(const Instrument& instrument, Settings settings, Puls
     }
     if (*step.at > closed) {
       ++ahead;
-      ranges += step.mask.size() + step.histogram.region.size();
+      ranges += planned_size(step);
     }
   }
   if (sets_histogram && kept_bins > kMaxTotalBins) {
@@ -159,7 +175,7 @@ CommandReply plan_settings(const Instrument& instrument, Settings settings, Puls
 
 bool changes_settings(const Command& command) {
   return command.kind == Kind::kSetHistogram || command.kind == Kind::kRemoveHistogram ||
-         changes_masks(command);
+         command.kind == Kind::kSetDescription || changes_masks(command);
 }
 
 std::optional<std::string> check_command(const Instrument& instrument, const Command& command) {
@@ -170,11 +186,16 @@ std::optional<std::string> check_command(const Instrument& instrument, const Com
       kMaxTitleBytes) {
     return fmt::format("a title or a name has at most {} bytes", kMaxTitleBytes);
   }
+  if (!command.parts.empty() && command.kind != Kind::kSetDescription) {
+    return "only a change of the description has parts";
+  }
   switch (command.kind) {
     case Kind::kStartRun:
       return check_preset(instrument, command.preset);
     case Kind::kSetHistogram:
-      return check_histogram(instrument, command.histogram);
+      return check_histogram_form(instrument, command.histogram);
+    case Kind::kSetDescription:
+      return check_parts(instrument, command.parts);
     case Kind::kSetMask:
       return check_ranges(instrument, command.mask);
     case Kind::kCloseSource:

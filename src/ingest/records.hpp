@@ -1,6 +1,7 @@
 #pragma once
 
-// What ingest writes at the head of each entry of a source's stream. The body is event blocks.
+// What ingest writes at the head of each entry of a source's stream. The body is event blocks,
+// or in the timing stream a `PixelTable`'s values.
 
 #include <cstdint>
 #include <map>
@@ -62,9 +63,11 @@ struct Window {
   /// False in stored windows from before gaps were recorded, whose totals bin every pulse that is
   /// not vetoed and take every source for live.
   bool records_gaps = false;
+  /// The version of the description in those settings.
+  uint64_t revision = 0;
   bool operator==(const Window&) const = default;
   MSGPACK_DEFINE(begin, end, run, run_begin, settings_version, settings_at, joins, pulses,
-                 records_gaps)
+                 records_gaps, revision)
 };
 
 /// A run stops by itself once it reaches any of these that is not 0.

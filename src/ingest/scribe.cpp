@@ -5,6 +5,7 @@
 
 #include "ingest/era.hpp"
 #include "ingest/planning.hpp"
+#include "ingest/saved_description.hpp"
 #include "ingest/saved_state.hpp"
 
 namespace halvard::ingest {
@@ -207,7 +208,14 @@ CommandReply Scribe::carry_out(const Command& command, Record& record) {
     return {.at = state_.closed};
   }
   if (command.kind == Command::Kind::kRestartTiming) return restart_timing(command.by, record);
-  return plan(instrument_, timeline_->settings(), state_.closed, command, *state_.timing, record);
+  const auto save = [this](Bytes values) {
+    write({}, {.body = std::move(values)});
+    return next_ - 1;
+  };
+  Command saved =
+      command.parts.empty() ? command : save_tables(command, timeline_->settings()->revision, save);
+  return plan(instrument_, timeline_->settings(), state_.closed, std::move(saved), *state_.timing,
+              record);
 }
 
 /// The rest of the era becomes a stretch that timing skipped. `append` then begins the next.

@@ -48,9 +48,12 @@ struct TimingState {
   /// As in `Ordered`.
   uint64_t mask_version = 0;
   Offset runs_end;
+  /// As in a `Window`.
+  uint64_t revision = 0;
   MSGPACK_DEFINE(forming, declared, joins, idle, settings_version, settings_at, veto_mask, restate,
                  last_histogram, planned, runs, last_run, run_pulses, run_charge_uah,
-                 run_ended_bins, last_pulse, run_partial_histograms, mask_version, runs_end)
+                 run_ended_bins, last_pulse, run_partial_histograms, mask_version, runs_end,
+                 revision)
 };
 
 /// The source's latest life.

@@ -4,6 +4,7 @@
 
 #include "base/check.hpp"
 #include "instrument/histogram.hpp"
+#include "instrument/revision.hpp"
 #include "instrument/spelling.hpp"
 
 namespace halvard::ingest {
@@ -47,6 +48,8 @@ std::optional<std::string> change_settings(Settings& settings, const Command& co
                          suggest(command.name, names));
     }
     histograms.erase(old);
+  } else if (command.kind == Command::Kind::kSetDescription) {
+    revise(settings.revision, command.parts, command.from_file);
   } else if (command.kind == Command::Kind::kSetMask) {
     settings.mask = command.mask;
   } else {
@@ -142,6 +145,7 @@ void Timeline::cut(Record& record) {
     window.settings_at = state_.settings_at;
     window.joins = state_.joins;
     window.records_gaps = true;
+    window.revision = state_.revision;
     record.windows.push_back(std::move(window));
   }
   while (!state_.runs.empty() && state_.runs.front().end.value_or(Pulse::max()) <= end) {
@@ -191,6 +195,7 @@ void Timeline::apply_settings(Offset offset, Record& record) {
   }
   settings_->version = ++state_.settings_version;
   state_.veto_mask = settings_->veto_mask;
+  state_.revision = settings_->revision.version;
   state_.restate = true;
   restate(offset, record);
 }

@@ -2,9 +2,11 @@
 
 #include <algorithm>
 #include <cmath>
+#include <cstring>
 #include <limits>
 #include <numbers>
 
+#include "base/error.hpp"
 #include "instrument/kept_tables.hpp"
 #include "instrument/pixel_file.hpp"
 
@@ -26,7 +28,20 @@ double ramp(double first, double last, uint32_t index, uint32_t count) {
 }
 
 bool has_positions(const Placement& placement) {
-  return placement.arc || placement.panel || !placement.position_file.empty();
+  return placement.arc || placement.panel || placement.positions;
+}
+
+template <class Value, class Read>
+std::vector<Value> values_in(const TableSource& table, const Instrument& instrument, uint32_t bank,
+                             Read read_file) {
+  if (!table) return {};
+  if (!table.values) return read_file(instrument, bank, rules_of(table.path));
+  std::vector<Value> values(instrument.banks[bank].pixels());
+  if (table.values->size() != values.size() * sizeof(Value)) {
+    throw Error("a table of bank '{}' has not been fetched", instrument.banks[bank].name);
+  }
+  std::memcpy(values.data(), table.values->data(), table.values->size());
+  return values;
 }
 
 }  // namespace
@@ -41,9 +56,8 @@ bool has_flight_paths(const Instrument& instrument, const Bank& bank) {
 }
 
 bool has_difc(const Instrument& instrument, const Bank& bank) {
-  const Placement& placement = bank.placement;
-  return placement.difc || !placement.difc_file.empty() ||
-         (instrument.moderator_distance_m > 0 && has_positions(placement));
+  return bank.calibration.ramp || bank.calibration.table ||
+         (instrument.moderator_distance_m > 0 && has_positions(bank.placement));
 }
 
 BankGeometry::BankGeometry(const Instrument& instrument, uint32_t bank)
@@ -56,10 +70,8 @@ BankGeometry::BankGeometry(const Instrument& instrument, uint32_t bank)
     const double degrees = ramp(arc.first_degrees, arc.last_degrees, column, bank_->width);
     columns_.push_back(position_at(placement.distance_m, degrees));
   }
-  if (!placement.position_file.empty())
-    file_positions_ = read_position_file(instrument, bank, rules_of(placement.position_file));
-  if (!placement.difc_file.empty())
-    file_difc_ = read_difc_file(instrument, bank, rules_of(placement.difc_file));
+  file_positions_ = values_in<Position>(placement.positions, instrument, bank, read_position_file);
+  file_difc_ = values_in<double>(bank_->calibration.table, instrument, bank, read_difc_file);
 }
 
 Position BankGeometry::position_of(uint32_t position) const {
@@ -89,8 +101,8 @@ PixelGeometry BankGeometry::at(uint32_t position) const {
   }
   if (!file_difc_.empty()) {
     pixel.difc = file_difc_[position];
-  } else if (placement.difc) {
-    pixel.difc = ramp(placement.difc->first, placement.difc->last, position, bank_->pixels());
+  } else if (const std::optional<DifcRamp>& ends = bank_->calibration.ramp) {
+    pixel.difc = ramp(ends->first, ends->last, position, bank_->pixels());
   }
   return pixel;
 }

@@ -46,16 +46,28 @@ struct DifcRamp {
   double last = 0;
 };
 
+/// Where a table with a row for each pixel is, if there is one.
+struct TableSource {
+  std::string path;
+  /// As in a `PixelTable`. If they are set, even to nothing, the file is never read.
+  std::optional<Bytes> values;
+
+  explicit operator bool() const { return !path.empty(); }
+};
+
 /// What the description says about a bank's place. Read it through `BankGeometry`.
 struct Placement {
   /// From the sample, or 0 if not stated.
   double distance_m = 0;
   std::optional<Arc> arc;
   std::optional<Panel> panel;
-  std::optional<DifcRamp> difc;
-  /// The paths of tables with a row for each pixel, or empty.
-  std::string position_file;
-  std::string difc_file;
+  TableSource positions;
+};
+
+/// What replaces the DIFC that a bank's place gives.
+struct Calibration {
+  std::optional<DifcRamp> ramp;
+  TableSource table;
 };
 
 /// A rectangle of pixels. Row 0 is at the bottom, and column 0 on the left.
@@ -67,6 +79,7 @@ struct Bank {
   std::vector<PixelRange> ids;
   Placement placement;
   IdOrder id_order;
+  Calibration calibration;
 
   uint32_t pixels() const { return width * height; }
   PixelGrid grid() const { return {width, height, id_order}; }

@@ -58,9 +58,8 @@ std::vector<TableUse> examine_all(toml::table& description, const Instrument& in
       uses.push_back(examine(*description["bank"][bank][key].as_string(), path,
                              [&](TableRules rules) { return read_file(instrument, bank, rules); }));
     };
-    const Placement& placement = instrument.banks[bank].placement;
-    add("position_file", placement.position_file, read_position_file);
-    add("difc_file", placement.difc_file, read_difc_file);
+    add("position_file", instrument.banks[bank].placement.positions.path, read_position_file);
+    add("difc_file", instrument.banks[bank].calibration.table.path, read_difc_file);
   }
   return uses;
 }
@@ -75,8 +74,8 @@ void make_copy(const TableUse& use) {
 
 std::string problem_with(const TableUse& use, const std::string& instrument) {
   return fmt::format(
-      "{}. It is still read as it was when the data of '{}' was first recorded; a corrected "
-      "reading needs another instrument name or data directory.",
+      "{}. It is still read as it was when the data of '{}' was first recorded; correct the "
+      "table, and run `halvard reload`.",
       use.refusal.value_or(use.original.string() +
                            ": an azimuth is not applied, or a unit is taken for a heading"),
       instrument);

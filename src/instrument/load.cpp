@@ -8,6 +8,7 @@
 #include "instrument/histogram.hpp"
 #include "instrument/load_banks.hpp"
 #include "instrument/names.hpp"
+#include "instrument/parts.hpp"
 #include "instrument/reach.hpp"
 #include "instrument/spelling.hpp"
 #include "instrument/validate.hpp"
@@ -16,7 +17,6 @@ namespace halvard {
 namespace {
 
 constexpr uint32_t kMaxWorkers = 1000;
-constexpr uint32_t kMaxSensors = 1024;
 /// A time of flight is a signed 32-bit count of nanoseconds.
 constexpr double kMaxFlightTimeMs = 2147;
 
@@ -39,16 +39,16 @@ void load_timing(const StrictTable& table, Instrument& instrument) {
 
 void load_monitors(const StrictTable& description, Instrument& instrument) {
   for (const toml::table* entry : description.tables("monitor")) {
-    const StrictTable table(*entry, {"name", "flight_path"});
+    const StrictTable table(*entry, with_part_keys("monitor", {"name"}));
     add_source(instrument, table, "name", table.name("name"), SourceKind::kMonitor).flight_path_m =
-        table.number("flight_path", 1e-3, kMaxDistanceM, 0);
+        load_distance(table, "flight_path");
   }
 }
 
 void load_sensors(const StrictTable& description, Instrument& instrument) {
   std::vector<std::string> names;
   for (const toml::table* entry : description.tables("sensor")) {
-    const StrictTable table(*entry, {"name", "unit", "source"});
+    const StrictTable table(*entry, with_part_keys("sensor", {"name"}));
     Sensor sensor{table.name("name"), table.text("unit", "")};
     if (std::ranges::count(names, sensor.name) > 0) {
       table.fail("name", fmt::format("two sensors are named '{}'", sensor.name));
@@ -57,7 +57,7 @@ void load_sensors(const StrictTable& description, Instrument& instrument) {
       table.fail("name", fmt::format("an instrument has at most {} sensors", kMaxSensors));
     }
     names.push_back(sensor.name);
-    const std::string name = table.name("source", "sample");
+    const std::string name = table.name("source", kDefaultSensorSource);
     SourceSpec* source = &instrument.sources[instrument.find_source(name).value_or(kTimingSource)];
     if (source->kind != SourceKind::kSensors) {
       source = &add_source(instrument, table, "source", name, SourceKind::kSensors);
@@ -165,14 +165,14 @@ std::vector<Instrument> load_all(const toml::table& facility, std::string_view o
 
 Instrument load_instrument(const toml::table& table) {
   const StrictTable description(
-      table, {"name", "pulse_hz", "window_pulses", "barrier_pulses", "longest_flight_time_ms",
-              "moderator_distance", "mask", "veto_mask", "stand_in", "snapshots", "processes",
-              "shares", "hosts", "bank", "monitor", "sensor", "histogram"});
+      table, with_part_keys(
+                 "", {"name", "pulse_hz", "window_pulses", "barrier_pulses",
+                      "longest_flight_time_ms", "mask", "veto_mask", "stand_in", "snapshots",
+                      "processes", "shares", "hosts", "bank", "monitor", "sensor", "histogram"}));
   Instrument instrument;
   instrument.name = description.name("name");
   load_timing(description, instrument);
-  instrument.moderator_distance_m =
-      description.number("moderator_distance", 1e-3, kMaxDistanceM, 0);
+  instrument.moderator_distance_m = load_distance(description, "moderator_distance");
   instrument.stand_in = description.flag("stand_in", true);
   instrument.snapshots = description.flag("snapshots", true);
   instrument.sources.push_back({"timing", SourceKind::kTiming});

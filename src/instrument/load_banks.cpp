@@ -5,6 +5,7 @@
 #include <algorithm>
 #include <limits>
 
+#include "instrument/parts.hpp"
 #include "instrument/pixels.hpp"
 #include "instrument/validate.hpp"
 
@@ -69,35 +70,11 @@ Position load_position(const StrictTable& table, std::string_view key) {
   return {values[0], values[1], values[2]};
 }
 
-Placement load_placement(const StrictTable& table) {
-  const auto forbid_with = [&](std::string_view key, std::initializer_list<const char*> others) {
-    for (const char* other : others) {
-      if (table.has(other)) table.fail(other, fmt::format("'{}' cannot go with '{}'", other, key));
-    }
-  };
-  Placement placement;
-  placement.distance_m = table.number("distance", 1e-3, kMaxDistanceM, 0);
-  if (table.has("position_file")) {
-    forbid_with("position_file", {"distance", "two_theta", "pixel_height", "first_pixel",
-                                  "column_step", "row_step"});
-    placement.position_file = table.path("position_file");
-  } else if (table.has("first_pixel") || table.has("column_step") || table.has("row_step")) {
-    placement.panel = {load_position(table, "first_pixel"), load_position(table, "column_step"),
-                       load_position(table, "row_step")};
-    forbid_with("first_pixel", {"distance", "two_theta", "pixel_height"});
-  } else if (table.has("two_theta") || table.has("pixel_height")) {
-    const std::vector<double> angles = table.numbers("two_theta", 2, -180, 180);
-    if (!table.has("distance")) table.fail("two_theta", "'two_theta' needs a 'distance'");
-    placement.arc = {angles[0], angles[1], table.number("pixel_height", 0, 10, 0)};
+void forbid_with(const StrictTable& table, std::string_view key,
+                 std::initializer_list<const char*> others) {
+  for (const char* other : others) {
+    if (table.has(other)) table.fail(other, fmt::format("'{}' cannot go with '{}'", other, key));
   }
-  if (table.has("difc_file")) {
-    forbid_with("difc_file", {"difc"});
-    placement.difc_file = table.path("difc_file");
-  } else if (table.has("difc")) {
-    const std::vector<double> ends = table.numbers("difc", 2, 1e-3, kMaxDifc);
-    placement.difc = {ends[0], ends[1]};
-  }
-  return placement;
 }
 
 Bank load_bank(const StrictTable& table, const Instrument& instrument) {
@@ -115,6 +92,7 @@ Bank load_bank(const StrictTable& table, const Instrument& instrument) {
   bank.id_order = load_id_order(table);
   bank.ids = load_ids(table, bank);
   bank.placement = load_placement(table);
+  bank.calibration = load_calibration(table);
   return bank;
 }
 
@@ -133,6 +111,42 @@ void check_ids_are_distinct(const Instrument& instrument,
 }
 
 }  // namespace
+
+double load_distance(const StrictTable& table, std::string_view key) {
+  return table.number(key, 1e-3, kMaxDistanceM, 0);
+}
+
+Placement load_placement(const StrictTable& table) {
+  Placement placement;
+  placement.distance_m = load_distance(table, "distance");
+  if (table.has("position_file")) {
+    forbid_with(
+        table, "position_file",
+        {"distance", "two_theta", "pixel_height", "first_pixel", "column_step", "row_step"});
+    placement.positions.path = table.path("position_file");
+  } else if (table.has("first_pixel") || table.has("column_step") || table.has("row_step")) {
+    placement.panel = {load_position(table, "first_pixel"), load_position(table, "column_step"),
+                       load_position(table, "row_step")};
+    forbid_with(table, "first_pixel", {"distance", "two_theta", "pixel_height"});
+  } else if (table.has("two_theta") || table.has("pixel_height")) {
+    const std::vector<double> angles = table.numbers("two_theta", 2, -180, 180);
+    if (!table.has("distance")) table.fail("two_theta", "'two_theta' needs a 'distance'");
+    placement.arc = {angles[0], angles[1], table.number("pixel_height", 0, 10, 0)};
+  }
+  return placement;
+}
+
+Calibration load_calibration(const StrictTable& table) {
+  Calibration calibration;
+  if (table.has("difc_file")) {
+    forbid_with(table, "difc_file", {"difc"});
+    calibration.table.path = table.path("difc_file");
+  } else if (table.has("difc")) {
+    const std::vector<double> ends = table.numbers("difc", 2, 1e-3, kMaxDifc);
+    calibration.ramp = {ends[0], ends[1]};
+  }
+  return calibration;
+}
 
 std::vector<PixelRange> load_ranges(const StrictTable& table, std::string_view key) {
   std::vector<PixelRange> ranges;
@@ -170,9 +184,8 @@ void load_banks(const StrictTable& description, Instrument& instrument) {
   }
   for (const toml::table* entry : tables) {
     const StrictTable table(
-        *entry, {"name", "source", "width", "height", "first_id", "row_stride", "ids", "id_order",
-                 "alternating", "distance", "two_theta", "pixel_height", "first_pixel",
-                 "column_step", "row_step", "position_file", "difc", "difc_file"});
+        *entry, with_part_keys("bank", {"name", "source", "width", "height", "first_id",
+                                        "row_stride", "ids", "id_order", "alternating"}));
     Bank bank = load_bank(table, instrument);
     const std::string name = table.name("source", bank.name);
     const SourceIndex known = instrument.find_source(name).value_or(kTimingSource);

@@ -11,6 +11,12 @@
 namespace halvard {
 
 inline constexpr double kMaxDistanceM = 10'000;
+inline constexpr const char* kDefaultSensorSource = "sample";
+
+/// 0 if it is not stated.
+double load_distance(const StrictTable& table, std::string_view key);
+Placement load_placement(const StrictTable& table);
+Calibration load_calibration(const StrictTable& table);
 
 /// A list whose items are single ids or [first, last] pairs.
 std::vector<PixelRange> load_ranges(const StrictTable& table, std::string_view key);

@@ -64,7 +64,7 @@ std::vector<Value> read_rows(NumberTable& table, const std::string& path,
 }  // namespace
 
 std::vector<double> read_difc_file(const Instrument& instrument, uint32_t bank, TableRules rules) {
-  const std::string& path = instrument.banks[bank].placement.difc_file;
+  const std::string& path = instrument.banks[bank].calibration.table.path;
   NumberTable table(path, id_headings(), rules);
   // Of a unit such as "µs/Å" only the ASCII letters are compared.
   const auto difc = table.column({"difc"}, {"us/angstrom", "usangstrom", "usa", "us", "s", "sa"});
@@ -85,11 +85,11 @@ std::vector<double> read_difc_file(const Instrument& instrument, uint32_t bank, 
 
 std::vector<Position> read_position_file(const Instrument& instrument, uint32_t bank,
                                          TableRules rules) {
-  const std::string& path = instrument.banks[bank].placement.position_file;
+  const std::string& path = instrument.banks[bank].placement.positions.path;
   NumberTable table(path, id_headings(), rules);
   const NumberTable::Names metres{"m", "metre", "metres", "meter", "meters"};
-  const Placement& placement = instrument.banks[bank].placement;
-  if (placement.difc || !placement.difc_file.empty()) table.ignore({"difc"});
+  const Calibration& calibration = instrument.banks[bank].calibration;
+  if (calibration.ramp || calibration.table) table.ignore({"difc"});
   const auto x = table.column({"x"}, metres);
   const auto y = table.column({"y"}, metres);
   const auto z = table.column({"z"}, metres);

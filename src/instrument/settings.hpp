@@ -1,6 +1,7 @@
 #pragma once
 
 #include <cstdint>
+#include <map>
 #include <optional>
 #include <string>
 #include <vector>
@@ -46,6 +47,41 @@ struct HistogramSpec {
   MSGPACK_DEFINE(id, name, axis, groups_per_bank, region, monitor)
 };
 
+/// Doubles for each pixel of a bank, by position. They are saved once, as the body of an entry of
+/// the timing stream, and whatever else is stored only names them.
+struct PixelTable {
+  uint64_t hash = 0;
+  Offset at;
+  /// Empty until they are fetched.
+  Bytes values;
+  bool operator==(const PixelTable& other) const { return hash == other.hash; }
+  MSGPACK_DEFINE(hash, at, values)
+};
+
+/// Keys of a description that change together, such as a bank's place. See `revision.hpp`.
+struct Part {
+  /// TOML, as in a facility file.
+  std::string keys;
+  /// It stands for the file that the keys name.
+  std::optional<PixelTable> table;
+  bool operator==(const Part&) const = default;
+  MSGPACK_DEFINE(keys, table)
+};
+
+/// By `kind/name`.
+using Parts = std::map<std::string, Part>;
+
+/// How a description differs from the first one, which every host keeps.
+struct Revision {
+  /// 0 is the first description. It rises with every change.
+  uint64_t version = 0;
+  Parts parts;
+  /// The same for the facility file as it was last applied. Their tables are never fetched.
+  Parts filed;
+  bool operator==(const Revision&) const = default;
+  MSGPACK_DEFINE(version, parts, filed)
+};
+
 /// The part of an instrument that may change while it runs. It travels in the timing stream.
 struct Settings {
   /// Counts from 1, and rises with every change.
@@ -54,8 +90,9 @@ struct Settings {
   std::vector<PixelRange> mask;
   /// A pulse is vetoed if its veto bits overlap these.
   uint32_t veto_mask = ~uint32_t{0};
+  Revision revision;
   bool operator==(const Settings&) const = default;
-  MSGPACK_DEFINE(version, histograms, mask, veto_mask)
+  MSGPACK_DEFINE(version, histograms, mask, veto_mask, revision)
 };
 
 }  // namespace halvard

@@ -45,10 +45,8 @@ Cause check_monitor(const Instrument& instrument, const std::string& name, Quant
     if (source.kind != SourceKind::kMonitor) continue;
     monitors.push_back(source.name);
     if (source.name != name) continue;
-    if (quantity == Quantity::kTimeOfFlight) return std::nullopt;
-    if (quantity != Quantity::kWavelength) return "a monitor's axis is 'tof' or 'wavelength'";
-    if (source.flight_path_m > 0) return std::nullopt;
-    return fmt::format("wavelength needs the 'flight_path' of monitor '{}'", name);
+    if (quantity == Quantity::kTimeOfFlight || quantity == Quantity::kWavelength) return {};
+    return "a monitor's axis is 'tof' or 'wavelength'";
   }
   return fmt::format("there is no monitor {:?}; {}", name.substr(0, kMaxNameLength),
                      suggest(name, monitors));
@@ -57,6 +55,10 @@ Cause check_monitor(const Instrument& instrument, const std::string& name, Quant
 /// Whether each bank that the histogram covers has the geometry that its quantity needs.
 Cause check_geometry(const Instrument& instrument, const HistogramSpec& spec, Quantity quantity) {
   if (quantity == Quantity::kTimeOfFlight) return std::nullopt;
+  const std::optional<SourceIndex> monitor = instrument.find_source(spec.monitor);
+  if (monitor && instrument.sources[*monitor].flight_path_m == 0) {
+    return fmt::format("wavelength needs the 'flight_path' of monitor '{}'", spec.monitor);
+  }
   for (const uint32_t index : banks_of(instrument, spec)) {
     const Bank& bank = instrument.banks[index];
     if (quantity == Quantity::kWavelength && !has_flight_paths(instrument, bank)) {
@@ -93,8 +95,11 @@ Cause check_binning(const Instrument& instrument, const HistogramSpec& spec) {
   if (Cause cause = check_axis(axis)) return cause;
   if (!spec.monitor.empty()) return check_monitor(instrument, spec.monitor, axis.quantity);
   if (Cause cause = check_ranges(instrument, spec.region)) return "its region: " + *cause;
-  if (Cause cause = check_groups(instrument, spec.groups_per_bank, axis.bins)) return cause;
-  return check_geometry(instrument, spec, axis.quantity);
+  return check_groups(instrument, spec.groups_per_bank, axis.bins);
+}
+
+Cause about(const HistogramSpec& spec, const Cause& cause) {
+  return cause ? fmt::format("histogram '{}': {}", spec.name, *cause) : Cause();
 }
 
 }  // namespace
@@ -129,10 +134,14 @@ Cause check_ranges(const Instrument& instrument, std::span<const PixelRange> ran
   return std::nullopt;
 }
 
-Cause check_histogram(const Instrument& instrument, const HistogramSpec& spec) {
+Cause check_histogram_form(const Instrument& instrument, const HistogramSpec& spec) {
   if (Cause cause = check_name(spec.name)) return "histogram: " + *cause;
-  const Cause cause = check_binning(instrument, spec);
-  return cause ? fmt::format("histogram '{}': {}", spec.name, *cause) : Cause();
+  return about(spec, check_binning(instrument, spec));
+}
+
+Cause check_histogram(const Instrument& instrument, const HistogramSpec& spec) {
+  if (Cause cause = check_histogram_form(instrument, spec)) return cause;
+  return spec.axis ? about(spec, check_geometry(instrument, spec, spec.axis->quantity)) : Cause();
 }
 
 Cause check_settings(const Instrument& instrument, const Settings& settings) {

@@ -12,6 +12,7 @@ namespace halvard {
 inline constexpr uint32_t kMaxPixels = 1U << 24;
 inline constexpr uint32_t kMaxBanks = 1024;
 inline constexpr uint32_t kMaxSources = 256;
+inline constexpr uint32_t kMaxSensors = 1024;
 inline constexpr uint32_t kMaxHistograms = 32;
 inline constexpr uint32_t kMaxAxisBins = 1U << 20;
 inline constexpr uint32_t kMaxHistogramBins = 1U << 24;
@@ -29,6 +30,9 @@ std::vector<uint32_t> banks_of(const Instrument& instrument, const HistogramSpec
 /// Ranges may overlap, come in any order and span gaps, but each must hold at least one pixel.
 [[nodiscard]] std::optional<std::string> check_ranges(const Instrument& instrument,
                                                       std::span<const PixelRange> ranges);
+/// The part of `check_histogram` that no revision of the description can change.
+[[nodiscard]] std::optional<std::string> check_histogram_form(const Instrument& instrument,
+                                                              const HistogramSpec& spec);
 /// Ignores the histogram's id.
 [[nodiscard]] std::optional<std::string> check_histogram(const Instrument& instrument,
                                                          const HistogramSpec& spec);

@@ -67,6 +67,8 @@ void write_histogram(const Node& entry, const Instrument& instrument, const reco
   write_axes(data, instrument, spec);
   data.add_scalar("first_pulse", id_of(span.begin));
   data.add_scalar("end_pulse", id_of(span.end));
+  data.add_scalar("first_description", span.exposure.first_revision);
+  data.add_scalar("last_description", span.exposure.last_revision);
   const std::optional<SourceIndex> monitor = instrument.find_source(spec.monitor);
   Live live = monitor ? span.exposure.of(*monitor) : span.exposure.whole();
   const std::optional<double> charge = common_amount(
@@ -101,12 +103,13 @@ Node write_entry(const Node& root, const recount::Run& run) {
 
 void write_file(recount::History& history, const recount::Run& run, const fs::path& file,
                 bool with_events, const ExportProgress& progress) {
-  const Instrument& instrument = history.instrument();
+  const Instrument instrument = described_for(history.instrument(), run);
   const Node root = Node::create(file);
   const Node entry = write_entry(root, run);
   const std::vector<Node> detectors =
       write_geometry(entry, instrument, lasting_mask(instrument, run));
-  write_logs(entry, history, run);
+  write_history(entry.add_group(kHistory, "NXcollection"), history.instrument(), run);
+  write_logs(entry, instrument, history, run);
   // These come before the monitors, which may have any name.
   for (const char* name :
        {kSources, kBankExposures, kRejectedEvents, kMaskedEvents, kUndeclaredEvents, kLateEvents})

@@ -21,6 +21,14 @@ void export_run(recount::History& history, const recount::Run& run,
 /// Writes the instrument and the sample, and returns the NXdetector of each bank.
 std::vector<Node> write_geometry(const Node& entry, const Instrument& instrument,
                                  const std::vector<PixelRange>& mask);
+/// Writes a bank's DIFC and its pixels' places, as far as they are known. Returns the places.
+std::optional<std::array<std::vector<double>, 3>> write_pixel_values(const Node& group,
+                                                                     const Instrument& instrument,
+                                                                     uint32_t number);
+/// Adds a group for each stretch of the run with one description and one pair of masks.
+void write_history(const Node& history, const Instrument& first, const recount::Run& run);
+/// The description at the run's first pulse, with every sensor that the run had.
+Instrument described_for(const Instrument& first, const recount::Run& run);
 /// The pixels that were masked for the whole run.
 std::vector<PixelRange> lasting_mask(const Instrument& instrument, const recount::Run& run);
 /// Returns the NXmonitor. Monitors are numbered from 1.
@@ -32,7 +40,8 @@ void write_events(const Node& entry, const std::vector<Node>& homes,
                   const std::map<SourceIndex, Node>& monitors, recount::History& history,
                   const recount::Run& run, const ExportProgress& progress);
 
-void write_logs(const Node& entry, recount::History& history, const recount::Run& run);
+void write_logs(const Node& entry, const Instrument& instrument, recount::History& history,
+                const recount::Run& run);
 /// Gives each source a group, and each bank and monitor the pulses and charge that it was live for.
 void write_sources(const Node& entry, const std::vector<Node>& detectors,
                    const std::map<SourceIndex, Node>& monitors, const Instrument& instrument,

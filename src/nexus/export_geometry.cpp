@@ -45,27 +45,6 @@ void write_pixel_shape(const Node& detector, const std::array<std::vector<double
   shape.add("faces", std::vector{0});
 }
 
-void write_pixel_places(const Node& detector, const Instrument& instrument, uint32_t number) {
-  const Bank& bank = instrument.banks[number];
-  const Shape shape{bank.height, bank.width};
-  const BankGeometry geometry(instrument, number);
-  std::array<std::vector<double>, 3> offsets;
-  std::vector<double> difc;
-  for (uint32_t cell = 0; cell < bank.pixels(); ++cell) {
-    const PixelGeometry pixel = geometry.at(bank.grid().position_of(cell));
-    const Position place = position_of(pixel, bank.placement.distance_m);
-    for (size_t axis = 0; axis < place.size(); ++axis) offsets[axis].push_back(place[axis]);
-    difc.push_back(pixel.difc);
-  }
-  if (has_difc(instrument, bank)) detector.add("difc", difc, shape).set("units", "us/angstrom");
-  if (std::ranges::any_of(offsets[0], [](double x) { return std::isnan(x); })) return;
-  detector.add("x_pixel_offset", offsets[0], shape).set("units", "m");
-  detector.add("y_pixel_offset", offsets[1], shape).set("units", "m");
-  detector.add("z_pixel_offset", offsets[2], shape).set("units", "m");
-  place_on_beam(detector, 0);
-  write_pixel_shape(detector, offsets);
-}
-
 std::vector<std::vector<int32_t>> masks_by_bank(const Instrument& instrument,
                                                 const std::vector<PixelRange>& mask) {
   const PixelMap pixels(instrument);
@@ -80,6 +59,28 @@ std::vector<std::vector<int32_t>> masks_by_bank(const Instrument& instrument,
 }
 
 }  // namespace
+
+std::optional<std::array<std::vector<double>, 3>> write_pixel_values(const Node& group,
+                                                                     const Instrument& instrument,
+                                                                     uint32_t number) {
+  const Bank& bank = instrument.banks[number];
+  const Shape shape{bank.height, bank.width};
+  const BankGeometry geometry(instrument, number);
+  std::array<std::vector<double>, 3> offsets;
+  std::vector<double> difc;
+  for (uint32_t cell = 0; cell < bank.pixels(); ++cell) {
+    const PixelGeometry pixel = geometry.at(bank.grid().position_of(cell));
+    const Position place = position_of(pixel, bank.placement.distance_m);
+    for (size_t axis = 0; axis < place.size(); ++axis) offsets[axis].push_back(place[axis]);
+    difc.push_back(pixel.difc);
+  }
+  if (has_difc(instrument, bank)) group.add("difc", difc, shape).set("units", "us/angstrom");
+  if (std::ranges::any_of(offsets[0], [](double x) { return std::isnan(x); })) return std::nullopt;
+  group.add("x_pixel_offset", offsets[0], shape).set("units", "m");
+  group.add("y_pixel_offset", offsets[1], shape).set("units", "m");
+  group.add("z_pixel_offset", offsets[2], shape).set("units", "m");
+  return offsets;
+}
 
 std::vector<PixelRange> lasting_mask(const Instrument& instrument, const recount::Run& run) {
   if (run.settings.empty()) return instrument.settings.mask;
@@ -107,7 +108,10 @@ std::vector<Node> write_geometry(const Node& entry, const Instrument& instrument
     detector.add("detector_number", bank.grid().by_row(pixel_ids(bank)), {bank.height, bank.width});
     if (!masks[number].empty())
       detector.add("pixel_mask", bank.grid().by_row(masks[number]), {bank.height, bank.width});
-    write_pixel_places(detector, instrument, number);
+    if (const auto offsets = write_pixel_values(detector, instrument, number)) {
+      place_on_beam(detector, 0);
+      write_pixel_shape(detector, *offsets);
+    }
   }
   return detectors;
 }

@@ -34,8 +34,8 @@ void write_pulse_logs(const Node& logs, const recount::Run& run) {
       for_pulses<uint64_t>(run, [](const PulseInfo& pulse) { return id_of(pulse.pulse); }));
 }
 
-void write_sensor_logs(const Node& logs, recount::History& history, const recount::Run& run) {
-  const Instrument& instrument = history.instrument();
+void write_sensor_logs(const Node& logs, const Instrument& instrument, recount::History& history,
+                       const recount::Run& run) {
   std::map<std::string, std::vector<std::pair<double, double>>> series;
   const auto keep = [&](const std::vector<Reading>& readings) {
     for (const Reading& reading : readings) {
@@ -50,7 +50,9 @@ void write_sensor_logs(const Node& logs, recount::History& history, const recoun
     if (instrument.sources[source].kind != SourceKind::kSensors) continue;
     read_source(history, run, source,
                 [&](const Record& record, const Bytes&) { keep(record.readings); });
-    for (const Sensor& sensor : instrument.sources[source].sensors) {
+  }
+  for (const SourceSpec& source : instrument.sources) {
+    for (const Sensor& sensor : source.sensors) {
       auto& points = series[sensor.name];
       std::ranges::stable_sort(points, {}, &std::pair<double, double>::first);
       std::vector<double> times;
@@ -90,10 +92,11 @@ int64_t time_of_pulse(const Instrument& instrument, const recount::Run& run, Pul
   return known.time_ns + std::llround(std::clamp(periods * 1e9 / instrument.pulse_hz, -1e18, 1e18));
 }
 
-void write_logs(const Node& entry, recount::History& history, const recount::Run& run) {
+void write_logs(const Node& entry, const Instrument& instrument, recount::History& history,
+                const recount::Run& run) {
   const Node logs = entry.add_group("DASlogs", "NXcollection");
   write_pulse_logs(logs, run);
-  write_sensor_logs(logs, history, run);
+  write_sensor_logs(logs, instrument, history, run);
 }
 
 }  // namespace halvard::nexus

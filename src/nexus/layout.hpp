@@ -23,6 +23,8 @@ inline constexpr const char* kNotLive = "not_live_pulses";
 inline constexpr const char* kBankIds = "bank_first_ids";
 /// Holds a group for each histogram of the banks, and in that one for each bank.
 inline constexpr const char* kBankExposures = "bank_exposures";
+/// Holds a group for each stretch of the run with one description and one pair of masks.
+inline constexpr const char* kHistory = "description_history";
 /// 0 in vetoed pulses, so that its sum normalises the banks' events.
 inline constexpr const char* kChargeLog = "proton_charge";
 inline constexpr const char* kRawChargeLog = "raw_proton_charge";

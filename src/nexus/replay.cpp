@@ -80,7 +80,7 @@ class Replay {
         options_(options),
         note_(note),
         watch_(watch),
-        instrument_(cluster.facility.instrument(options.instrument)),
+        instrument_(cluster.instrument_to_send(options.instrument)),
         recording_(open_recording(options.read, note)),
         masks_(has_masks(recording_) && !options.ignore_masks ? options.ask_masks() : Settings()),
         router_(instrument_, recording_, options, masks_.mask, note),
@@ -259,7 +259,7 @@ class Replay {
   const ReplayOptions& options_;
   const Note& note_;
   const std::function<bool(const ReplayProgress&)>& watch_;
-  const Instrument& instrument_;
+  const Instrument instrument_;
   const Recording recording_;
   const Settings masks_;
   const Router router_;

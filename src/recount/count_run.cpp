@@ -199,7 +199,7 @@ Sums count_run(History& history, const Run& run, std::vector<HistogramSpan> hist
                const Progress& progress) {
   refuse_if_lost(history.instrument(), run);
   Rules rules{std::move(histograms)};
-  for (const auto& [version, settings] : run.settings) rules.masks[version] = settings.mask;
+  for (const auto& [version, settings] : run.settings) rules.add(settings);
   return RunCount(history, run, std::move(rules), progress).count();
 }
 

@@ -6,6 +6,7 @@
 
 #include "base/error.hpp"
 #include "instrument/geometry.hpp"
+#include "instrument/pixels.hpp"
 #include "recount/axis_values.hpp"
 
 namespace halvard::recount {
@@ -13,6 +14,7 @@ namespace {
 
 constexpr int32_t kNoGroup = -1;
 constexpr size_t kLargeBankPixels = 65536;
+constexpr size_t kKeptGeometryPixels = size_t{1} << 25;
 constexpr size_t kKeptMasks = 128;
 
 /// (high / low) to the power 1 / bins, from square roots alone.
@@ -93,22 +95,31 @@ void Sums::add(const Sums& more) {
   }
 }
 
+void Rules::add(const Settings& settings) {
+  masks[settings.version] = settings.mask;
+  const Revision& revision = settings.revision;
+  if (revision.version == 0) return;
+  revisions[settings.version] = revision.version;
+  collect_values(revision.parts, tables);
+  for (auto& [name, part] : parts[revision.version] = revision.parts) {
+    if (part.table) part.table->values = {};
+  }
+}
+
 Counter::Counter(const Instrument& instrument, Rules rules)
-    : instrument_(instrument), rules_(std::move(rules)) {
+    : instrument_(instrument),
+      rules_(std::move(rules)),
+      first_geometry_(std::make_shared<const Geometry>(instrument)) {
   std::vector<std::vector<IdRange>> ids_by_bank;
-  uint32_t pixel_count = 0;
   for (uint32_t bank = 0; bank < instrument.banks.size(); ++bank) {
-    uint32_t next = pixel_count;
+    uint32_t next = pixel_count_;
     std::vector<IdRange>& ranges = ids_by_bank.emplace_back();
     for (const PixelRange& ids : instrument.banks[bank].ids) {
       ranges.push_back({ids, next});
       next += ids.last - ids.first + 1;
     }
-    pixel_count = next;
+    pixel_count_ = next;
   }
-  flight_paths_m_.resize(pixel_count);
-  difcs_.resize(pixel_count);
-  place_pixels();
   for (const SourceSpec& source : instrument.sources) {
     std::vector<IdRange>& ranges = ids_.emplace_back();
     for (const uint32_t bank : source.banks) {
@@ -126,7 +137,8 @@ Counter::Counter(const Instrument& instrument, Rules rules)
 
 uint64_t Counter::geometry_hash() const {
   uint64_t hash = 0;
-  for (const std::vector<double>* column : {&flight_paths_m_, &difcs_}) {
+  for (const std::vector<double>* column :
+       {&first_geometry_->flight_paths_m, &first_geometry_->difcs}) {
     hash = checksum(
         {reinterpret_cast<const uint8_t*>(column->data()), column->size() * sizeof(double)}, hash);
   }
@@ -150,18 +162,35 @@ std::shared_ptr<const std::vector<uint8_t>> Counter::masked_under(uint64_t versi
   return masked_[version] = std::move(masked);
 }
 
+std::shared_ptr<const Counter::Geometry> Counter::geometry_under(uint64_t version) const {
+  const auto revision = rules_.revisions.find(version);
+  if (revision == rules_.revisions.end()) return first_geometry_;
+  const std::lock_guard lock(placing_);
+  if (const auto kept = geometries_.find(revision->second); kept != geometries_.end())
+    return kept->second;
+  if (geometries_.size() * pixel_count_ >= kKeptGeometryPixels) geometries_.clear();
+  Parts parts = rules_.parts.at(revision->second);
+  fill_tables(parts, rules_.tables);
+  auto geometry = std::make_shared<const Geometry>(revised(instrument_, parts));
+  return geometries_[revision->second] = std::move(geometry);
+}
+
 /// A large bank may have a table that takes a second to read, so each gets a thread.
-void Counter::place_pixels() {
+Counter::Geometry::Geometry(const Instrument& instrument)
+    : flight_paths_m(pixel_count(instrument)), difcs(flight_paths_m.size()) {
+  for (const SourceSpec& source : instrument.sources)
+    monitor_paths_m.push_back(source.flight_path_m);
   std::vector<std::future<void>> placing;
   size_t next = 0;
-  for (uint32_t bank = 0; bank < instrument_.banks.size(); ++bank) {
-    const size_t pixels = instrument_.banks[bank].pixels();
-    const auto place = [this, bank, pixels, first = std::exchange(next, next + pixels)] {
-      const BankGeometry geometry(instrument_, bank);
+  for (uint32_t bank = 0; bank < instrument.banks.size(); ++bank) {
+    const size_t pixels = instrument.banks[bank].pixels();
+    const auto place = [this, &instrument, bank, pixels,
+                        first = std::exchange(next, next + pixels)] {
+      const BankGeometry geometry(instrument, bank);
       for (uint32_t position = 0; position < pixels; ++position) {
         const PixelGeometry pixel = geometry.at(position);
-        flight_paths_m_[first + position] = pixel.flight_path_m;
-        difcs_[first + position] = pixel.difc;
+        flight_paths_m[first + position] = pixel.flight_path_m;
+        difcs[first + position] = pixel.difc;
       }
     };
     placing.push_back(
@@ -171,7 +200,7 @@ void Counter::place_pixels() {
 }
 
 std::vector<uint8_t> Counter::pixels_in(const std::vector<PixelRange>& ranges) const {
-  std::vector<uint8_t> inside(difcs_.size());
+  std::vector<uint8_t> inside(pixel_count_);
   for (const PixelRange& wanted : ranges) {
     for (const std::vector<IdRange>& source : ids_) {
       auto range = std::ranges::lower_bound(source, wanted.first, {},
@@ -189,7 +218,7 @@ std::vector<uint8_t> Counter::pixels_in(const std::vector<PixelRange>& ranges) c
 
 Counter::Binning Counter::make_binning(const HistogramSpan& span) const {
   const HistogramSpec& spec = span.spec;
-  if (!spec.axis) return {&span, difcs_.size()};
+  if (!spec.axis) return {&span, pixel_count_};
   Binning binning{&span, spec.axis->bins, edges_of(*spec.axis)};
   const Axis& axis = *spec.axis;
   binning.scale =
@@ -292,6 +321,7 @@ uint64_t Counter::count(SourceIndex source, const PulseFacts& facts, const Bytes
   if (facts.vetoed) apart = &Tallies::vetoed;
   const bool monitor = instrument_.sources.at(source).kind == SourceKind::kMonitor;
   const auto masked = masked_under(facts.settings_version);
+  const auto geometry = geometry_under(facts.settings_version);
   std::vector<size_t> spanning;
   for (size_t index = 0; index < binnings_.size(); ++index) {
     const HistogramSpan& span = *binnings_[index].span;
@@ -309,7 +339,7 @@ uint64_t Counter::count(SourceIndex source, const PulseFacts& facts, const Bytes
     }
     if (!monitor) sift(source, *masked, block, tallies);
     for (const size_t index : spanning)
-      fill(binnings_[index], source, block, sums.histograms[index]);
+      fill(binnings_[index], *geometry, source, block, sums.histograms[index]);
   }
   if (!rest.empty()) {
     throw Error("the events of pulse {} of {} are malformed", facts.pulse,
@@ -320,8 +350,8 @@ uint64_t Counter::count(SourceIndex source, const PulseFacts& facts, const Bytes
   return tallies.saved;
 }
 
-void Counter::fill(const Binning& binning, SourceIndex source, const events::Block& block,
-                   Histogram& histogram) const {
+void Counter::fill(const Binning& binning, const Geometry& geometry, SourceIndex source,
+                   const events::Block& block, Histogram& histogram) const {
   const HistogramSpec& spec = binning.span->spec;
   const SourceSpec& from = instrument_.sources[source];
   const bool monitor = from.kind == SourceKind::kMonitor;
@@ -341,8 +371,9 @@ void Counter::fill(const Binning& binning, SourceIndex source, const events::Blo
   const Axis& axis = *spec.axis;
   const bool by_path = axis.quantity == Quantity::kWavelength;
   Divisors divisors;  // NOLINT(*-member-init)
-  if (monitor || count < divisors.size()) divisors.fill(by_path ? from.flight_path_m : NAN);
-  const double* const by_pixel = (by_path ? flight_paths_m_ : difcs_).data();
+  if (monitor || count < divisors.size())
+    divisors.fill(by_path ? geometry.monitor_paths_m[source] : NAN);
+  const double* const by_pixel = (by_path ? geometry.flight_paths_m : geometry.difcs).data();
   for (size_t event = 0; event < (monitor ? 0 : count); ++event) {
     divisors[event] = by_pixel[block.pixels[event]];
   }

@@ -9,7 +9,7 @@
 
 #include "events/blocks.hpp"
 #include "frames/commit.hpp"
-#include "instrument/instrument.hpp"
+#include "instrument/revision.hpp"
 
 namespace halvard::recount {
 
@@ -46,7 +46,14 @@ struct Rules {
   std::vector<HistogramSpan> histograms;
   /// By version of the settings.
   std::map<uint64_t, std::vector<PixelRange>> masks;
-  MSGPACK_DEFINE(histograms, masks)
+  /// By version of the settings, that of the description, unless it is the first.
+  std::map<uint64_t, uint64_t> revisions;
+  /// By version of the description. Their tables' values are in `tables`, each once.
+  std::map<uint64_t, Parts> parts;
+  TableValues tables;
+
+  void add(const Settings& settings);
+  MSGPACK_DEFINE(histograms, masks, revisions, parts, tables)
 };
 
 /// What the timing stream and a source's own say about its events of one pulse.
@@ -82,6 +89,15 @@ class Counter {
     PixelRange ids;
     uint32_t first_pixel = 0;
   };
+  struct Geometry {
+    explicit Geometry(const Instrument& instrument);
+
+    /// By pixel.
+    std::vector<double> flight_paths_m;
+    std::vector<double> difcs;
+    /// By source.
+    std::vector<double> monitor_paths_m;
+  };
   struct Binning {
     const HistogramSpan* span = nullptr;
     uint64_t size = 0;
@@ -94,21 +110,23 @@ class Counter {
     std::vector<std::pair<uint64_t, uint64_t>> reach;
   };
 
-  void place_pixels();
+  std::shared_ptr<const Geometry> geometry_under(uint64_t version) const;
   std::vector<uint8_t> pixels_in(const std::vector<PixelRange>& ranges) const;
   std::shared_ptr<const std::vector<uint8_t>> masked_under(uint64_t version) const;
   Binning make_binning(const HistogramSpan& span) const;
   std::pair<uint64_t, uint64_t> reach_of(const Binning& binning, SourceIndex source) const;
   void sift(SourceIndex source, const std::vector<uint8_t>& masked, events::Block& block,
             Tallies& tallies) const;
-  void fill(const Binning& binning, SourceIndex source, const events::Block& block,
-            Histogram& histogram) const;
+  void fill(const Binning& binning, const Geometry& geometry, SourceIndex source,
+            const events::Block& block, Histogram& histogram) const;
 
   const Instrument& instrument_;
   Rules rules_;
-  /// By pixel.
-  std::vector<double> flight_paths_m_;
-  std::vector<double> difcs_;
+  uint32_t pixel_count_ = 0;
+  std::shared_ptr<const Geometry> first_geometry_;
+  /// By version of the description: a few.
+  mutable std::map<uint64_t, std::shared_ptr<const Geometry>> geometries_;
+  mutable std::mutex placing_;
   /// By source, in order of id.
   std::vector<std::vector<IdRange>> ids_;
   /// By version of the settings, and pixel unless none is masked: a few, since a run may have very

@@ -7,6 +7,7 @@
 
 #include "archive/deletions.hpp"
 #include "base/error.hpp"
+#include "instrument/revision.hpp"
 #include "recount/entries.hpp"
 #include "recount/remote_archives.hpp"
 
@@ -96,6 +97,7 @@ void load_windows(History& history, Run& run) {
       !find_entry<Record>(history, stream, from_pulse(history, stream, next), take)) {
     throw cut_short(history, stream);
   }
+  TableValues tables;
   for (const Window& window : run.windows) {
     if (run.settings.contains(window.settings_version)) continue;
     const Offset at = window.settings_at;
@@ -104,7 +106,14 @@ void load_windows(History& history, Run& run) {
       throw Error("entry {} of {} lacks version {} of the settings", at, stream,
                   window.settings_version);
     }
-    run.settings[window.settings_version] = *record.settings;
+    Parts& parts = (run.settings[window.settings_version] = *record.settings).revision.parts;
+    while (const std::optional<PixelTable> table = fill_tables(parts, tables)) {
+      const Bytes values = history.read(stream, table->at, table->at + 1).front().body;
+      if (make_table(values) != *table) {
+        throw Error("entry {} of {} lacks a table of the description", table->at, stream);
+      }
+      tables[table->hash] = Bytes::copy_of(values.span());
+    }
   }
 }
 

@@ -93,7 +93,8 @@ Commit compose_provisional(const Instrument& instrument, const Book& book, const
   const uint64_t length = instrument.window_pulses;
   Window guess{.begin = last.end,
                .end = round_down(last.end, length) + length,
-               .settings_version = last.settings_version};
+               .settings_version = last.settings_version,
+               .revision = last.revision};
   for (const auto& [id, run] : book.runs) {
     if (run.plan.begin <= guess.begin && guess.begin < run.plan.end.value_or(Pulse::max())) {
       guess.run = id;

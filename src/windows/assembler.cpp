@@ -44,6 +44,7 @@ Assembler::Assembler(Context& context, const ShareSet& shares, Pulse from,
             on_change_();
           },
           {}, options.on_gone) {
+  if (has_events_) timing_.need_tables();
   options.resume ? read(options.resume->stream) : read(from);
 }
 

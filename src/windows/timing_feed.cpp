@@ -1,5 +1,6 @@
 #include "windows/timing_feed.hpp"
 
+#include "ingest/saved_description.hpp"
 #include "windows/record_reader.hpp"
 
 namespace halvard {
@@ -24,6 +25,7 @@ void TimingFeed::restart(Pulse from, std::optional<Offset> start) {
   from_ = from;
   queue_.clear();
   settings_reader_.reset();
+  fetching_tables_.reset();
   log::ReadOptions options{context_.instrument.stream_of(kTimingSource), from, {}, true, on_gone_};
   if (start) options.from = *start;
   reader_ = read_records(
@@ -69,8 +71,13 @@ void TimingFeed::resolve_settings() {
   const Window& window = queue_.front().window;
   if (const auto known = context_.settings.find(window.settings_version);
       known != context_.settings.end()) {
-    queue_.front().settings = known->second;
     settings_reader_.reset();
+    if (needs_tables_ && lacks_values(known->second->revision.parts)) {
+      if (!fetching_tables_) resolve_tables(*known->second);
+      return;
+    }
+    fetching_tables_.reset();
+    queue_.front().settings = known->second;
   } else if (!settings_reader_) {
     settings_reader_ =
         read_records(*context_.log,
@@ -84,6 +91,27 @@ void TimingFeed::resolve_settings() {
                        on_change_();
                      });
   }
+}
+
+void TimingFeed::resolve_tables(Settings settings) {
+  TableValues values;
+  for (const auto& [version, known] : context_.settings)
+    collect_values(known->revision.parts, values);
+  const bool missing = fill_tables(settings.revision.parts, values).has_value();
+  const auto keep = [this, settings](Parts parts) {
+    auto whole = std::make_shared<Settings>(settings);
+    whole->revision.parts = std::move(parts);
+    remember(*whole);
+    queue_.front().settings = context_.settings[whole->version] = whole;
+    fetching_tables_.reset();
+  };
+  if (!missing) return keep(settings.revision.parts);
+  const auto done = [this, keep](Parts parts) {
+    keep(std::move(parts));
+    on_change_();
+  };
+  fetching_tables_ = fetch_tables(*context_.log, context_.instrument.stream_of(kTimingSource),
+                                  settings.revision.parts, std::move(values), done, on_gone_);
 }
 
 }  // namespace halvard

@@ -30,6 +30,8 @@ class TimingFeed {
              std::function<void(Offset, const Record&)> on_record = {},
              std::function<void(const std::string&)> on_gone = {});
 
+  /// From now on, a window is not known until the tables of its settings have their values.
+  void need_tables() { needs_tables_ = true; }
   /// Forgets the windows that it has, and begins again.
   void restart(Pulse from, std::optional<Offset> start);
   /// The next window, or null if it is not known yet.
@@ -40,6 +42,7 @@ class TimingFeed {
   void take(Offset offset, const Record& record);
   void remember(const Settings& settings);
   void resolve_settings();
+  void resolve_tables(Settings settings);
 
   Context& context_;
   Pulse from_;
@@ -49,6 +52,8 @@ class TimingFeed {
   std::deque<TimedWindow> queue_;
   std::unique_ptr<log::Reader> reader_;
   std::unique_ptr<log::Reader> settings_reader_;
+  bool needs_tables_ = false;
+  std::shared_ptr<void> fetching_tables_;
 };
 
 }  // namespace halvard

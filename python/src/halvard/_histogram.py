@@ -30,8 +30,12 @@ def _counts_of(monitor: str) -> Callable[[Json], float]:
     return lambda divisor: float(divisor["monitors"][monitor])
 
 
+def ids_by_position(bank: Json) -> NDArray[Any]:
+    return np.concatenate([np.arange(first, last + 1) for first, last in bank["ids"]])
+
+
 def _ids_by_row(bank: Json) -> NDArray[Any]:
-    ids = np.concatenate([np.arange(first, last + 1) for first, last in bank["ids"]])
+    ids = ids_by_position(bank)
     order = bank["id_order"]
     upright = order[0] in ("up", "down")
     lines = ids.reshape(bank["width" if upright else "height"], -1)

@@ -5,10 +5,13 @@ from __future__ import annotations
 import json
 import os
 import secrets
-from collections.abc import Iterable
+from collections.abc import Iterable, Mapping
 from dataclasses import asdict
 from typing import Any
 
+from numpy.typing import ArrayLike
+
+from ._calibration import calibration_parts
 from ._errors import log
 from ._gateways import Gateways
 from ._histogram import Axis
@@ -39,7 +42,8 @@ class Instrument(Viewer):
     def _command(self, command: str, **fields: Any) -> Json:
         ticket = self._get("/ticket", source=fields["name"] if command == "close_source" else None)
         body = {"command": command, "id": 1 + secrets.randbits(63), **ticket, **fields}
-        reply: Json = json.loads(self._gateways.request(self._path + "/commands", body=body))
+        path = "/description/changes" if command == "set_description" else "/commands"
+        reply: Json = json.loads(self._gateways.request(self._path + path, body=body))
         return reply
 
     def start_run(
@@ -152,6 +156,29 @@ class Instrument(Viewer):
         return int(
             self._command("set_veto_mask", veto_mask=bits, at=at, if_version=if_version)["at"]
         )
+
+    def set_description(self, parts: Mapping[str, Json | None], *, at: int | None = None) -> int:
+        """Replaces these parts of the description in one step. docs/instrument.md lists them."""
+        pulse = int(self._command("set_description", parts=parts, at=at)["at"])
+        self.changes()
+        return pulse
+
+    def load_calibration(self, ids: ArrayLike, difc: ArrayLike, *, at: int | None = None) -> int:
+        """Gives each pixel id its DIFC. A bank that has any of the ids must have all of its own."""
+        return self.set_description(calibration_parts(self._banks.values(), ids, difc), at=at)
+
+    def move_bank(self, bank: str, *, at: int | None = None, **place: Any) -> int:
+        """Gives a bank its whole place, by a facility file's keys, and ends its calibration."""
+        return self.set_description({f"place/{bank}": place}, at=at)
+
+    def add_sensor(
+        self, name: str, unit: str = "", *, source: str | None = None, at: int | None = None
+    ) -> int:
+        """Adds a sensor to one of the instrument's sources of sensors, by default `sample`."""
+        return self.set_description({f"sensor/{name}": {"unit": unit, "source": source}}, at=at)
+
+    def remove_sensor(self, name: str, *, at: int | None = None) -> int:
+        return self.set_description({f"sensor/{name}": None}, at=at)
 
     def close_source(self, source: str) -> None:
         """Signs a silent source off, giving up what it has not sent. It needs `administer`."""

@@ -38,6 +38,9 @@ class Exposure:
     unknown: int
     undeclared: int
     monitors: Mapping[str, int]
+    first_description: int = 0
+    last_description: int = 0
+    """The versions of the description at its first and its last pulse."""
 
 
 @dataclass(frozen=True)
@@ -106,6 +109,7 @@ class Frame:
     """Each sensor's last reading before the window."""
     histograms: Mapping[str, Histogram] = field(default_factory=dict, repr=False, compare=False)
     """Those that were asked for."""
+    description_version: int = 0
 
     @property
     def start(self) -> tuple[int, int]:

@@ -74,6 +74,13 @@ class Viewer:
         state: Json = self._get("/state")
         return state
 
+    def changes(self) -> Json:
+        """The description's `version`, and the `parts` that are not the first description's."""
+        changes: Json = self._get("/description")
+        # The gateway that answered has caught up, and is asked first.
+        self.description = self._get("")
+        return changes
+
     # Frames
 
     def summaries(self, after: int | None = None, timeout: float | None = None) -> Iterator[Frame]:
@@ -274,6 +281,8 @@ class Viewer:
         that is sent only `on_change`, silence counts as steady. It goes by complete windows, and
         returns the last of them.
         """
+        if all(one["name"] != sensor for one in self.description["sensors"]):
+            self.changes()
         sensors = [one["name"] for one in self.description["sensors"]]
         if sensor not in sensors:
             raise HalvardError(f"{self.name} has no sensor '{sensor}'; it has {sensors}")

@@ -10,7 +10,7 @@ def _sine(degrees):
     return x * series
 
 
-def _difc(moderator_distance, bank):
+def difc_of(moderator_distance, bank):
     row, column = np.divmod(np.arange(bank["width"] * bank["height"]), bank["width"])
     first, last = bank["two_theta"]
     two_theta = first + (last - first) * column / (bank["width"] - 1)
@@ -28,7 +28,7 @@ class Binning:
         self.banks = {bank["name"]: bank for bank in instrument["bank"]}
         self.histograms = {spec["name"]: spec for spec in instrument["histogram"]}
         self._difc = {
-            name: _difc(instrument["moderator_distance"], bank) for name, bank in self.banks.items()
+            name: difc_of(instrument["moderator_distance"], bank) for name, bank in self.banks.items()
         }
 
     def size(self, histogram):
@@ -42,7 +42,7 @@ class Binning:
         spec = self.histograms[histogram]
         if "monitor" in spec or source not in self.banks:
             covered = spec.get("monitor") == source
-            return _on_axis(spec, tofs_ns / 1000.0, 0) if covered else np.empty(0, np.int64)
+            return on_axis(spec, tofs_ns / 1000.0, 0) if covered else np.empty(0, np.int64)
 
         bank, difc = list(self.banks).index(source), self._difc[source]
         position = pixels.astype(np.int64) - self.banks[source]["first_id"]
@@ -52,10 +52,10 @@ class Binning:
             return sum(map(len, list(self._difc.values())[:bank])) + position
         groups = spec.get("groups_per_bank", 0)
         value = {"tof": microseconds, "d_spacing": microseconds / difc[position]}[spec["axis"]]
-        return _on_axis(spec, value, bank * groups + position * groups // len(difc))
+        return on_axis(spec, value, bank * groups + position * groups // len(difc))
 
 
-def _on_axis(spec, value, group):
+def on_axis(spec, value, group):
     (low, high), bins = spec["range"], spec["bins"]
     edges = low + (high - low) * np.arange(bins + 1) / bins
     edges[-1] = high

@@ -77,6 +77,9 @@ export interface Exposure extends Divisor {
   events: number;
   /** The detectors' events that a preset goes by. */
   counts: number;
+  /** The versions of the description at its first and its last pulse. */
+  first_description: number;
+  last_description: number;
 }
 
 /** A detector's or monitor's part in a run: the pulses that it was live for, and events. */

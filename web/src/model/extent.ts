@@ -47,10 +47,12 @@ export function describeExtent(extent: Extent, figures: string[] = []): string {
 export function coverage(picture: Picture): string {
   const { exposure, total, tiles } = picture;
   const gaps = tiles.some(({ bank }) => hasGaps(picture, bank));
+  const { first_description: first, last_description: last } = exposure;
   return describeExtent(picture, [
     `${exact(total)} counts`,
     `${measured(exposure.seconds)} s`,
     `${measured(exposure.charge_uah)} µAh`,
     ...(gaps ? ["with gaps"] : []),
+    ...(first === last ? [] : [`spans descriptions ${first}–${last}`]),
   ]);
 }
