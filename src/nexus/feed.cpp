@@ -11,10 +11,10 @@ constexpr size_t kHelpingsAhead = 4;
 constexpr uint64_t kManyEvents = 16384;
 
 /// Each is from the stream with that number.
-using Parts = std::vector<std::pair<size_t, EventList>>;
+using EventsBySource = std::vector<std::pair<size_t, EventList>>;
 
 Feed::Helping pack_helping(const Instrument& instrument, const Router& router, Pulse pulse,
-                           Parts parts, bool ends_pulse) {
+                           EventsBySource parts, bool ends_pulse) {
   Feed::Helping helping{.ends_pulse = ends_pulse};
   std::vector<EventList> by_source(instrument.sources.size());
   for (auto& [stream, events] : parts) {
@@ -47,7 +47,7 @@ Feed::Helping Feed::next() {
 }
 
 void Feed::start_helping() {
-  Parts parts;
+  EventsBySource parts;
   uint64_t room = EventStream::kMaxRead;
   for (size_t stream = 0; stream < places_.size(); ++stream) {
     const std::vector<Slice>& slices = recording_.streams[stream].slices;

@@ -31,9 +31,7 @@ class Beamline:
         self.random = np.random.default_rng(7)
         self.events = []
         self.described = {bank: self.nominal(bank) for bank in ("bank1", "bank2")}
-        self.true = {
-            bank: difc * (1.01 + 0.004 * GROUPS) for bank, difc in self.described.items()
-        }
+        self.true = {bank: difc * (1.01 + 0.004 * GROUPS) for bank, difc in self.described.items()}
         self.ids = {"bank1": 1 + np.arange(PIXELS), "bank2": 10001 + np.arange(PIXELS)}
         options = {"program": cluster.program, "follow_timing": False, "timeout": PATIENCE}
         self.sources = {
@@ -230,7 +228,9 @@ def exported_difc(cluster, run):
         return root["entry/instrument/bank1/difc"][0, 0]
 
 
-def test_released_data_is_calibrated_in_mid_run_by_a_file_edited_while_it_was_stopped(start_cluster):
+def test_released_data_is_calibrated_in_mid_run_by_a_file_edited_while_it_was_stopped(
+    start_cluster,
+):
     cluster = unpack_release(start_cluster)
     write_table(cluster, 3000)
     edit(cluster, 'name = "bank1"', 'name = "bank1"\ndifc_file = "difc.csv"')

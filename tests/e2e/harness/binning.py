@@ -28,7 +28,8 @@ class Binning:
         self.banks = {bank["name"]: bank for bank in instrument["bank"]}
         self.histograms = {spec["name"]: spec for spec in instrument["histogram"]}
         self._difc = {
-            name: difc_of(instrument["moderator_distance"], bank) for name, bank in self.banks.items()
+            name: difc_of(instrument["moderator_distance"], bank)
+            for name, bank in self.banks.items()
         }
 
     def size(self, histogram):
