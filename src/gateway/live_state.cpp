@@ -89,9 +89,8 @@ std::shared_ptr<void> LiveState::fetch_settings(std::function<void(FetchedSettin
       fetched.settings.revision.parts = std::move(parts);
       done(std::move(fetched));
     };
-    fetching =
-        fetch_tables(log_, instrument_.stream_of(kTimingSource), settings().revision.parts, {},
-                     finish, [done](const std::string& cause) { done({.failure = cause}); });
+    fetching = fetch_tables(log_, instrument_.stream_of(kTimingSource), settings().revision.parts,
+                            finish, [done](const std::string& cause) { done({.failure = cause}); });
   };
   steps->front() = confirm(false, fetch, Awaited::kOrders);
   return steps;

@@ -62,10 +62,10 @@ Command save_tables(Command command, const Revision& present,
 }
 
 std::shared_ptr<void> fetch_tables(log::Client& log, const std::string& timing_stream, Parts parts,
-                                   TableValues known, std::function<void(Parts)> done,
+                                   std::function<void(Parts)> done,
                                    std::function<void(const std::string&)> on_gone) {
-  const auto fetch = std::make_shared<TableFetch>(TableFetch{
-      log, timing_stream, std::move(parts), std::move(known), std::move(done), std::move(on_gone)});
+  const auto fetch = std::make_shared<TableFetch>(
+      TableFetch{log, timing_stream, std::move(parts), {}, std::move(done), std::move(on_gone)});
   fetch->next();
   return fetch;
 }

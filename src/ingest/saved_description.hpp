@@ -19,10 +19,9 @@ Command save_tables(Command command, const Revision& present,
 
 // Dropping the result of these cancels them. `on_gone` is as in `log::ReadOptions`.
 
-/// Gives the tables their values, one after another. At least one is not in `known`.
+/// Gives the tables their values, one after another. At least one lacks them.
 [[nodiscard]] std::shared_ptr<void> fetch_tables(log::Client& log, const std::string& timing_stream,
-                                                 Parts parts, TableValues known,
-                                                 std::function<void(Parts)> done,
+                                                 Parts parts, std::function<void(Parts)> done,
                                                  std::function<void(const std::string&)> on_gone);
 
 /// The revision in force, which is at least as new as any that was before this call.

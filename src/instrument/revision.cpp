@@ -4,6 +4,7 @@
 #include <cmath>
 #include <cstring>
 #include <ranges>
+#include <utility>
 
 #include "base/error.hpp"
 #include "instrument/parts.hpp"
@@ -138,6 +139,44 @@ std::optional<PixelTable> fill_tables(Parts& parts, const TableValues& known) {
     }
   }
   return missing;
+}
+
+Parts lacking_for(const Instrument& instrument, SourceIndex source, const Parts& parts) {
+  Parts lacking;
+  if (parts.empty()) return lacking;
+  for (const PartKind& kind : part_kinds()) {
+    if (kind.file_key.empty()) continue;
+    for (const uint32_t bank : instrument.sources[source].banks) {
+      const auto part = parts.find(fmt::format("{}/{}", kind.name, instrument.banks[bank].name));
+      if (part != parts.end() && part->second.table && part->second.table->values.empty())
+        lacking.insert(*part);
+    }
+  }
+  return lacking;
+}
+
+bool SentTables::has_news(const Parts& parts) const {
+  return std::ranges::any_of(parts | std::views::values, [this](const Part& part) {
+    return part.table && !part.table->values.empty() && !hashes_.contains(part.table->hash);
+  });
+}
+
+Settings SentTables::to_send(Settings settings) {
+  const std::set<uint64_t> before = std::exchange(hashes_, {});
+  for (Part& part : settings.revision.parts | std::views::values) {
+    if (!part.table) continue;
+    const bool kept = before.contains(part.table->hash);
+    if (kept || !part.table->values.empty()) hashes_.insert(part.table->hash);
+    if (kept) part.table->values = {};
+  }
+  return settings;
+}
+
+Settings keep_values(const Settings& before, Settings now) {
+  TableValues known;
+  collect_values(before.revision.parts, known);
+  fill_tables(now.revision.parts, known);
+  return now;
 }
 
 bool lacks_values(const Parts& parts) {

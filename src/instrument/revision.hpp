@@ -5,6 +5,7 @@
 
 #include <map>
 #include <optional>
+#include <set>
 #include <string>
 
 #include "instrument/instrument.hpp"
@@ -42,5 +43,22 @@ void collect_values(const Parts& parts, TableValues& known);
 /// Gives the parts' tables their values. Returns one that is still without, if there is any.
 std::optional<PixelTable> fill_tables(Parts& parts, const TableValues& known);
 bool lacks_values(const Parts& parts);
+/// The parts of a source's banks that have a table without values.
+Parts lacking_for(const Instrument& instrument, SourceIndex source, const Parts& parts);
+
+/// Which tables' values a peer has. It keeps those of the last settings that it was sent, by
+/// `keep_values`, so none is sent twice in a row.
+class SentTables {
+ public:
+  /// Whether the parts have values that the peer lacks.
+  bool has_news(const Parts& parts) const;
+  /// Leaves out the values that the peer has.
+  Settings to_send(Settings settings);
+
+ private:
+  std::set<uint64_t> hashes_;
+};
+
+Settings keep_values(const Settings& before, Settings now);
 
 }  // namespace halvard

@@ -96,8 +96,9 @@ void Crew::give(uint32_t index, uint64_t id, Job& job) {
   Member& member = members_.at(index);
   if (member.is_idle()) member.active_at = env_.now();
   if (const auto* task = std::get_if<worker::Task>(&job.task)) {
-    if (std::exchange(member.settings_version, job.settings->version) != job.settings->version) {
-      member.link->send(worker::UseSettings{*job.settings});
+    if (std::exchange(member.settings_version, job.settings->version) != job.settings->version ||
+        member.tables.has_news(job.settings->revision.parts)) {
+      member.link->send(worker::UseSettings{member.tables.to_send(*job.settings)});
     }
     member.link->send(*task);
     if (task->more) ++part_tasks_;

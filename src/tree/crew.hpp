@@ -4,6 +4,7 @@
 #include <set>
 #include <variant>
 
+#include "instrument/revision.hpp"
 #include "runtime/hedge.hpp"
 #include "tree/replayer.hpp"
 #include "worker/messages.hpp"
@@ -54,6 +55,7 @@ class Crew {
 
     std::unique_ptr<Link> link;
     uint64_t settings_version = 0;
+    SentTables tables;
     std::set<uint64_t> folds;
     std::set<uint64_t> sums;
     /// When it last said anything, or was given work while it had none.

@@ -44,7 +44,7 @@ Assembler::Assembler(Context& context, const ShareSet& shares, Pulse from,
             on_change_();
           },
           {}, options.on_gone) {
-  if (has_events_) timing_.need_tables();
+  timing_.need_tables_of(shares.source);
   options.resume ? read(options.resume->stream) : read(from);
 }
 

@@ -72,8 +72,8 @@ void TimingFeed::resolve_settings() {
   if (const auto known = context_.settings.find(window.settings_version);
       known != context_.settings.end()) {
     settings_reader_.reset();
-    if (needs_tables_ && lacks_values(known->second->revision.parts)) {
-      if (!fetching_tables_) resolve_tables(*known->second);
+    if (!lacking_for(context_.instrument, source_, known->second->revision.parts).empty()) {
+      if (!fetching_tables_) resolve_tables(*known->second, {});
       return;
     }
     fetching_tables_.reset();
@@ -93,25 +93,25 @@ void TimingFeed::resolve_settings() {
   }
 }
 
-void TimingFeed::resolve_tables(Settings settings) {
+void TimingFeed::resolve_tables(Settings settings, const Parts& fetched) {
   TableValues values;
+  collect_values(fetched, values);
   for (const auto& [version, known] : context_.settings)
     collect_values(known->revision.parts, values);
-  const bool missing = fill_tables(settings.revision.parts, values).has_value();
-  const auto keep = [this, settings](Parts parts) {
-    auto whole = std::make_shared<Settings>(settings);
-    whole->revision.parts = std::move(parts);
-    remember(*whole);
-    queue_.front().settings = context_.settings[whole->version] = whole;
-    fetching_tables_.reset();
-  };
-  if (!missing) return keep(settings.revision.parts);
-  const auto done = [this, keep](Parts parts) {
-    keep(std::move(parts));
+  fill_tables(settings.revision.parts, values);
+  Parts lacking = lacking_for(context_.instrument, source_, settings.revision.parts);
+  if (lacking.empty()) {
+    remember(settings);
+    queue_.front().settings = context_.settings[settings.version] =
+        std::make_shared<const Settings>(settings);
+    return fetching_tables_.reset();
+  }
+  const auto done = [this, settings](const Parts& parts) {
+    resolve_tables(settings, parts);
     on_change_();
   };
   fetching_tables_ = fetch_tables(*context_.log, context_.instrument.stream_of(kTimingSource),
-                                  settings.revision.parts, std::move(values), done, on_gone_);
+                                  std::move(lacking), done, on_gone_);
 }
 
 }  // namespace halvard

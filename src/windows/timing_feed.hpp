@@ -30,8 +30,8 @@ class TimingFeed {
              std::function<void(Offset, const Record&)> on_record = {},
              std::function<void(const std::string&)> on_gone = {});
 
-  /// From now on, a window is not known until the tables of its settings have their values.
-  void need_tables() { needs_tables_ = true; }
+  /// From now on, a window is not known until its tables for this source have their values.
+  void need_tables_of(SourceIndex source) { source_ = source; }
   /// Forgets the windows that it has, and begins again.
   void restart(Pulse from, std::optional<Offset> start);
   /// The next window, or null if it is not known yet.
@@ -42,7 +42,7 @@ class TimingFeed {
   void take(Offset offset, const Record& record);
   void remember(const Settings& settings);
   void resolve_settings();
-  void resolve_tables(Settings settings);
+  void resolve_tables(Settings settings, const Parts& fetched);
 
   Context& context_;
   Pulse from_;
@@ -52,7 +52,7 @@ class TimingFeed {
   std::deque<TimedWindow> queue_;
   std::unique_ptr<log::Reader> reader_;
   std::unique_ptr<log::Reader> settings_reader_;
-  bool needs_tables_ = false;
+  SourceIndex source_ = kTimingSource;
   std::shared_ptr<void> fetching_tables_;
 };
 

@@ -2,6 +2,7 @@
 
 #include "base/check.hpp"
 #include "instrument/names.hpp"
+#include "instrument/revision.hpp"
 #include "runtime/back_off.hpp"
 #include "tree/plan.hpp"
 #include "tree/timing.hpp"
@@ -37,7 +38,7 @@ void Worker::receive(const Message& message) {
   bool valid = true;
   const bool understood = dispatch(
       message, [&](Task task) { valid = fold(std::move(task)); },
-      [&](UseSettings use) { settings_ = std::move(use.settings); },
+      [&](UseSettings use) { settings_ = keep_values(settings_, std::move(use.settings)); },
       [&](const SumTask& task) { valid = sum(task); },
       [&](CancelSum cancel) { sums_.erase(cancel.id); },
       [&](ReplayTask task) { valid = replay(std::move(task)); },

@@ -1,4 +1,4 @@
-"""An instrument that is calibrated, moved and added to, against numpy's count of the events sent."""
+"""An instrument that is calibrated, moved and added to, against numpy's count of its events."""
 
 import contextlib
 import json
@@ -269,3 +269,26 @@ def test_a_host_with_an_empty_disk_and_the_edited_file_gets_the_first_descriptio
     assert "another description" not in cluster.run("status").stdout
     cluster.env["HALVARD_CLUSTER"] = str(hosts.data(4) / "client.toml")
     assert [exported_difc(cluster, run) for run in (1, 2)] == [3001, 4001]
+
+
+def test_a_node_that_restarts_gets_a_table_that_only_the_archive_still_has(start_cluster):
+    cluster = start_cluster(
+        edit={"[[instrument]]": "[cluster]\nlog_limit_gb = 0.064\n[[instrument]]"}
+    )
+    difc = np.full(PIXELS, 4321.0987)
+    halvard.connect("small", cluster.client_file).load_calibration(1 + np.arange(PIXELS), difc)
+
+    def in_log():
+        for file in cluster.data.glob("log-*/**/*"):
+            with contextlib.suppress(OSError):
+                if difc[:16].tobytes() in file.read_bytes():
+                    return True
+        return False
+
+    assert in_log()
+    generator = cluster.start_generator(3600, rate="4M", run=False)
+    wait_for(lambda: not in_log(), "the table to leave the log")
+    assert generator.stop() == 0
+    for node in cluster.status("node"):
+        cluster.signal(node, signal.SIGKILL)
+    cluster.check_run(1, cluster.generate(0.5, seed=2))

@@ -58,6 +58,22 @@ TEST(Revision, AMoveEndsTheCalibrationUnlessItStatesOne) {
   EXPECT_NEAR(difc_under(revision), kDifcFactor * 12, 1e-6);
 }
 
+TEST(Revision, APeerIsSentEachTableOnceWhileItIsInUse) {
+  SentTables sent;
+  Settings at_peer;
+  const auto send = [&](double difc) {
+    const Settings settings{.revision = {.parts = {{"calibration/b", calibration(difc)}}}};
+    const bool news = sent.has_news(settings.revision.parts);
+    const Settings message = sent.to_send(settings);
+    EXPECT_NE(lacks_values(message.revision.parts), news);
+    at_peer = keep_values(at_peer, message);
+    EXPECT_EQ(difc_under(at_peer.revision), difc);
+    return news;
+  };
+  EXPECT_THAT((std::vector{send(200), send(200), send(200), send(300), send(200)}),
+              testing::ElementsAre(true, false, false, true, true));
+}
+
 TEST(Revision, APartNeverMakesAProcessReadAFile) {
   Part part = calibration(200);
   part.table->values = {};
