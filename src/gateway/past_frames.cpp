@@ -14,7 +14,7 @@ using Start = std::variant<Offset, Pulse>;
 
 /// What a stretch keeps behind its cursors.
 constexpr size_t kKeptBytes = size_t{16} << 20;
-constexpr size_t kMaxStretches = 2 * kMaxReplays;
+constexpr size_t kMaxKeptStretches = 2 * kMaxReplays;
 /// Reading through this many commits costs about as much as a new reader.
 constexpr uint64_t kNearCommits = 8;
 
@@ -184,7 +184,7 @@ std::shared_ptr<void> PastFrames::read(std::variant<Offset, Pulse> from, Events 
   } else {
     const auto unused =
         std::find_if(stretches_.rbegin(), stretches_.rend(), std::mem_fn(&Stretch::unused));
-    if (stretches_.size() >= kMaxStretches && unused != stretches_.rend()) {
+    if (stretches_.size() >= kMaxKeptStretches && unused != stretches_.rend()) {
       stretches_.erase(std::prev(unused.base()));
     }
     stretches_.emplace_front(*this, from);
