@@ -32,6 +32,14 @@ groups:
         annotations:
           summary: "No root publishes the frames of {{ $labels.instrument }}."
 
+      # No window is cut without timing, so the rules about windows and other sources stay silent.
+      - alert: HalvardTimingSilent
+        expr: max by (instrument) (halvard_timing_silent) == 1
+        for: 10s
+        labels: { severity: page }
+        annotations:
+          summary: "No pulse of {{ $labels.instrument }} arrives, and timing has not signed off."
+
       - alert: HalvardWindowsIncomplete
         expr: max by (instrument) (halvard_incomplete_windows) > 20
         for: 10s
@@ -105,13 +113,10 @@ groups:
 
       # A log node trims itself, so it runs short only if the archive has stopped taking its entries.
       - alert: HalvardLogDiskLow
-        expr: >-
-          max by (process) (halvard_log_disk_free_bytes
-          / (halvard_log_disk_free_bytes + halvard_log_disk_used_bytes) < 0.15)
-        for: 30s
+        expr: max by (process) (halvard_log_room_ratio) < 0.4
         labels: { severity: page }
         annotations:
-          summary: "{{ $labels.process }} has under 15% of its space left."
+          summary: "{{ $labels.process }} has under 40% of its room for events left."
 
       - alert: HalvardArchiveLost
         expr: max by (process) (halvard_archive_lost_entries > 0)

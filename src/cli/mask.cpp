@@ -2,6 +2,7 @@
 #include "base/parse_number.hpp"
 #include "cli/pending_changes.hpp"
 #include "cli/verbs.hpp"
+#include "instrument/spelling.hpp"
 
 namespace halvard::cli {
 namespace {
@@ -13,15 +14,29 @@ struct MaskOptions {
   uint32_t veto_mask = 0;
 };
 
-json parse_ranges(const std::vector<std::string>& texts) {
+json ids_of_bank(const json& banks, const std::string& name) {
+  std::vector<std::string_view> names;
+  for (const json& bank : banks) {
+    if (bank["name"] == name) return bank["ids"];
+    names.push_back(bank["name"].get_ref<const std::string&>());
+  }
+  throw Error("'{}' is neither a pixel id, nor a range such as 100-199, nor a bank; {}", name,
+              suggest(name, names));
+}
+
+json parse_ranges(Call& call, const std::vector<std::string>& texts) {
   json ranges = json::array();
-  for (const std::string_view text : texts) {
+  json banks;
+  for (const std::string& text : texts) {
     const size_t dash = text.find('-');
     const auto first = parse_number<uint32_t>(text.substr(0, dash));
     const auto last = parse_number<uint32_t>(text.substr(dash + 1));
-    if (!first || !last)
-      throw Error("'{}' is neither a pixel id nor a range such as 100-199", text);
-    ranges.push_back({*first, *last});
+    if (first && last) {
+      ranges.push_back({*first, *last});
+      continue;
+    }
+    if (banks.is_null()) banks = call.api->get("")["banks"];
+    for (const json& range : ids_of_bank(banks, text)) ranges.push_back(range);
   }
   return ranges;
 }
@@ -48,9 +63,9 @@ Action define(CLI::App& command) {
   const auto options = std::make_shared<MaskOptions>();
   Verbs verbs(command);
   verbs.add_query("show", "Print the masks in force", show);
-  const auto set = [options](Call& call) { set_mask(call, parse_ranges(options->pixels)); };
+  const auto set = [options](Call& call) { set_mask(call, parse_ranges(call, options->pixels)); };
   verbs.add_order("set", "Mask exactly these pixels", set)
-      .add_option("PIXELS", options->pixels, "Pixel ids, and ranges such as 100-199")
+      .add_option("PIXELS", options->pixels, "Pixel ids, ranges such as 100-199, and banks' names")
       ->delimiter(',')
       ->required();
   verbs.add_order("clear", "Mask no pixel", set);

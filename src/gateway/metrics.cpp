@@ -29,7 +29,13 @@ void add_sample(Families& families, std::string name, const std::string& labels,
 void add_report(Families& families, const Report& report, const std::string& labels) {
   add_sample(families, "problems", labels, static_cast<double>(report.problems.size()));
   add_sample(families, "state", labels + "," + label("state", report.state), 1);
-  for (const auto& [name, value] : report.metrics) add_sample(families, name, labels, value);
+  for (const auto& [name, value] : report.metrics) {
+    // A name of the form `NAME/PART` is about a part that has no report of its own here.
+    const size_t slash = name.find('/');
+    const std::string part =
+        slash == std::string::npos ? "" : "," + label("part", name.substr(slash + 1));
+    add_sample(families, name.substr(0, slash), labels + part, value);
+  }
 }
 
 void add_finding(Families& families, const cluster::Finding& finding) {

@@ -33,6 +33,7 @@ std::string Stream::trouble() const {
 void Stream::attach(Guest& guest) {
   if (guest_ != &guest) drop_guest();
   guest_ = &guest;
+  offset_ = {};
   if (!writer_) take_over();
 }
 
@@ -79,10 +80,14 @@ void Stream::opened(Offset next, const std::optional<log::Entry>& last) {
   spdlog::debug("{} took over {} at entry {}", env_.address(), instrument_.stream_of(source_),
                 next);
   committed_ = next;
-  scribe_ = std::make_unique<Scribe>(
-      instrument_, source_, std::move(state), next,
-      Scribe::Outlet{[this](log::Entry entry) { writer_->append(std::move(entry)); },
-                     [this] { return env_.wall_ns(); }});
+  const auto append = [this](log::Entry entry) {
+    writer_->append(std::move(entry));
+    if (source_ == kTimingSource) return;
+    offset_.see(scribe_->state().closed, scribe_->state().era, timing_, instrument_.pulse_hz,
+                env_.now());
+  };
+  scribe_ = std::make_unique<Scribe>(instrument_, source_, std::move(state), next,
+                                     Scribe::Outlet{append, [this] { return env_.wall_ns(); }});
   if (const auto at = scribe_->missing_settings()) read_settings(*at);
   obey_queued();
   if (guest_ != nullptr) guest_->on_progress();
@@ -181,6 +186,7 @@ Report Stream::report() const {
             seconds));
       }
     }
+    if (const auto pulses = offset_.pulses()) report.metrics["source_offset_pulses"] = *pulses;
     report.metrics["source_watermark"] = number(closed.value);
     report.metrics["source_watermark_lag_seconds"] =
         number(std::max(timing_closed, closed) - closed) / instrument_.pulse_hz;

@@ -7,6 +7,7 @@
 #include <optional>
 
 #include "ingest/lead.hpp"
+#include "ingest/pulse_offset.hpp"
 #include "ingest/scribe.hpp"
 #include "log/client.hpp"
 #include "runtime/role.hpp"
@@ -103,6 +104,7 @@ class Stream {
   std::list<Queued> queued_;
   std::deque<Obeyed> obeyed_;
   StreamCounts counts_;
+  PulseOffset offset_;
 };
 
 }  // namespace halvard::ingest

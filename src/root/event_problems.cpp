@@ -11,6 +11,7 @@ constexpr uint64_t kLeastUnknown = 100;
 }  // namespace
 
 void EventProblems::see(const Frame& frame, Instant now) {
+  unknown_ids_.see(frame);
   for (SourceIndex source = 0; source < frame.tallies.size(); ++source) {
     const Tallies& tallies = frame.tallies[source];
     if (tallies.unknown > tallies.counted() + tallies.masked) {
@@ -34,6 +35,7 @@ void EventProblems::note(SourceIndex source, Kind kind, uint64_t count, Instant 
 }
 
 void EventProblems::add_to(Report& report, Instant now) const {
+  unknown_ids_.add_to(report, instrument_);
   for (const auto& [key, recent] : recent_) {
     if (now - recent.last_at > kProblemMemory) continue;
     const auto& [source, kind] = key;

@@ -4,6 +4,7 @@
 
 #include "frames/commit.hpp"
 #include "instrument/instrument.hpp"
+#include "root/unknown_ids.hpp"
 #include "runtime/role.hpp"
 
 namespace halvard::root {
@@ -32,6 +33,7 @@ class EventProblems {
 
   const Instrument& instrument_;
   std::map<std::pair<SourceIndex, Kind>, Recent> recent_;
+  UnknownIds unknown_ids_;
 };
 
 }  // namespace halvard::root

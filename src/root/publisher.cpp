@@ -206,7 +206,9 @@ void Publisher::add_to(Report& report) const {
   report.metrics["partial_frames_total"] = static_cast<double>(partial_frames_);
   report.metrics["incomplete_windows"] = static_cast<double>(book_.open.size());
   report.metrics["refused_deltas_total"] = static_cast<double>(gathering_.refused());
-  if (provisional_frames_ > 0 && gathering_.followed()) {
+  const bool timing_silent = provisional_frames_ > 0 && gathering_.followed();
+  report.metrics["timing_silent"] = timing_silent ? 1 : 0;
+  if (timing_silent) {
     report.problems.emplace_back("the timing source is silent; windows wait until it returns");
   }
   if (book_.open.size() > 2) {

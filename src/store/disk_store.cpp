@@ -119,9 +119,8 @@ class DiskStore : public Store {
   Space space() const override {
     const uint64_t free = free_bytes();
     if (free < kBlockBytes || catalog_.entries() >= options_.max_entries) return Space::kFull;
-    const uint64_t reserve = std::min(options_.limit_bytes / 4, kMaxReserveBytes);
     const bool low =
-        free < reserve + unsynced_bytes_ || catalog_.entries() >= options_.max_entries / 4 * 3;
+        free < reserve_bytes() + unsynced_bytes_ || catalog_.entries() >= entries_for_events();
     return low ? Space::kReserve : Space::kPlenty;
   }
 
@@ -134,9 +133,23 @@ class DiskStore : public Store {
     for (const auto& [name, value] : counters_) report.metrics[name] = value;
     reader_.add_to(report);
     report.metrics["disk_entries"] = static_cast<double>(catalog_.entries());
+    report.metrics["log_room_ratio"] = room_for_events();
   }
 
  private:
+  uint64_t reserve_bytes() const { return std::min(options_.limit_bytes / 4, kMaxReserveBytes); }
+  uint64_t entries_for_events() const { return options_.max_entries / 4 * 3; }
+
+  /// The share of the disk or the index that is left. At 0, events are held back.
+  double room_for_events() const {
+    const auto number = [](uint64_t count) { return static_cast<double>(count); };
+    const double left = number(std::max(free_bytes(), reserve_bytes()) - reserve_bytes());
+    // So that it also falls in good time when others fill the disk of a nearly empty log.
+    const double taken = number(std::max(used_bytes(), reserve_bytes()));
+    const double index_left = 1 - number(catalog_.entries()) / number(entries_for_events());
+    return std::max(0.0, std::min(left / (left + taken), index_left));
+  }
+
   /// What to do when a write is over: tell its caller, or finish moving the entry from a slot.
   struct Turn {
     std::function<void(WriteStatus)> done;

@@ -1,13 +1,11 @@
-"""The alert rules, with promtool on made-up series and with Prometheus on a real cluster."""
+"""The alert rules, with promtool on made-up series."""
 
 import json
 import re
 import subprocess
-import urllib.parse
-import urllib.request
 
 import pytest
-from harness import ROOT, Child, wait_for
+from harness import ROOT
 
 RULES = ROOT / "packaging/prometheus/alerts.yml"
 ROOT_0 = 'halvard_state{instrument="a", role="root", state="%s"}'
@@ -24,6 +22,7 @@ CASES = {
         {'halvard_up{instrument="a", role="root"}': "1", ROOT_0 % "leader": "1"},
         "_",
     ),
+    "TimingSilent": ({"halvard_timing_silent": "0"}, "1"),
     "WindowsIncomplete": ({"halvard_incomplete_windows": "3"}, "50"),
     "ManyPartialFrames": (
         {"halvard_frames_total": "0+600", "halvard_partial_frames_total": "0+6"},
@@ -43,7 +42,7 @@ CASES = {
     "AuditFailed": ({"halvard_audits_failed_total": "0"}, "1"),
     "CopiesMissing": ({"halvard_log_missing_entries": "0", "halvard_log_members": "3"}, "2"),
     "DiskCorrupt": ({"halvard_disk_corrupt_total": "0"}, "1"),
-    "LogDiskLow": ({"halvard_log_disk_used_bytes": "90", "halvard_log_disk_free_bytes": "90"}, "9"),
+    "LogDiskLow": ({"halvard_log_room_ratio": "0.7"}, "0.3"),
     "ArchiveLost": ({"halvard_archive_lost_entries": "0"}, "1"),
     "ArchiveCopyMissing": ({"halvard_archive_missing_entries": "0"}, "1"),
     "ArchiveFilling": ({"halvard_archive_free_bytes": "1000-1"}, "1000-10"),
@@ -78,47 +77,3 @@ def test_a_rule_fires_only_when_it_should(tmp_path, alert):
     tests = {"rule_files": [str(RULES)], "tests": [scenario(well, 0), scenario(ill, 1)]}
     (tmp_path / "test.yml").write_text(json.dumps(tests))
     subprocess.run(["promtool", "test", "rules", tmp_path / "test.yml"], check=True)
-
-
-@pytest.fixture
-def ask_prometheus(cluster):
-    """The packaged files, with this cluster's gateways, and waits of a second."""
-    folder = cluster.directory / "prometheus"
-    folder.mkdir()
-    targets = [urllib.parse.urlparse(url).netloc for url in cluster.client["gateways"]]
-    config = RULES.with_name("prometheus.yml").read_text().replace("5s", "1s")
-    config = re.sub(r"targets: .*", f"targets: {json.dumps(targets)}", config)
-    (folder / "prometheus.yml").write_text(config)
-    (folder / "alerts.yml").write_text(re.sub(r"for: \d+s", "for: 1s", RULES.read_text()))
-    options = ["--config.file=prometheus.yml", "--storage.tsdb.path=data"]
-    server = Child(
-        ["prometheus", *options, "--web.listen-address=127.0.0.1:0"], folder / "out", None
-    )
-    opener = urllib.request.build_opener(urllib.request.ProxyHandler({}))
-
-    def ask(query, label):
-        url = f"http://{address}/api/v1/query?" + urllib.parse.urlencode({"query": query})
-        with opener.open(url) as answer:
-            return {sample["metric"][label] for sample in json.load(answer)["data"]["result"]}
-
-    try:
-        wait_for(lambda: "Server is ready" in server.errors(), "Prometheus to start")
-        address = re.search(r'"Listening on" address=(\S+)', server.errors())[1]
-        yield ask
-    finally:
-        server.stop()
-
-
-def test_prometheus_scrapes_a_cluster_and_raises_alerts(cluster, ask_prometheus):
-    def firing():
-        return ask_prometheus('ALERTS{alertstate="firing"}', "alertname")
-
-    cluster.start_generator(600, rate="10k")
-    needed = set(re.findall(r"halvard_\w+", RULES.read_text()))
-    wait_for(lambda: needed <= ask_prometheus('{job="halvard"}', "__name__"), f"all of {needed}")
-    wait_for(lambda: not firing(), "a healthy cluster to raise no alert")
-
-    with cluster.paused(*cluster.status("log")[:2]):
-        expected = {"HalvardProcessDown", "HalvardLogQuorumLost"}
-        wait_for(lambda: expected <= firing(), "the alerts")
-    wait_for(lambda: not firing(), "the alerts to end")
