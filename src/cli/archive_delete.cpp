@@ -10,6 +10,7 @@
 #include "base/error.hpp"
 #include "cli/confirm.hpp"
 #include "cli/known_runs.hpp"
+#include "cli/note_order.hpp"
 #include "cli/user_name.hpp"
 #include "recount/ask_archivers.hpp"
 
@@ -49,6 +50,8 @@ class DeleteCommand {
                           instrument_.name, exported ? "has" : "has never"),
               "deleted");
     }
+    note_order(env_, cluster_, instrument_, "delete_events",
+               options_.lead_in ? "with its lead-in" : "", run);
     const Pulse begin = options_.lead_in ? lead_in_begin(plan) : plan.begin;
     // A run that has filled the disks can finish only once its own first events have gone.
     for (Pulse end = begin; !audited(); env_.run_until(audited, kAuditPatience)) {
@@ -83,6 +86,7 @@ class DeleteCommand {
       confirm(fmt::format("Delete the raw events of {} that are in no run?", instrument_.name),
               "deleted");
     }
+    note_order(env_, cluster_, instrument_, "delete_events", "outside runs");
     carry_out(stretches);
     fmt::print("deleted the raw events of {} that are in no run, which freed {:.1f} MB\n",
                instrument_.name, freed_mb_);

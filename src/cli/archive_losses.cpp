@@ -6,6 +6,7 @@
 #include "base/error.hpp"
 #include "cli/confirm.hpp"
 #include "cli/known_runs.hpp"
+#include "cli/note_order.hpp"
 #include "cli/user_name.hpp"
 #include "frames/summary_stream.hpp"
 #include "pieces/names.hpp"
@@ -112,6 +113,11 @@ class Losses {
       return std::ranges::count_if(ask(Packet::of(request)), is_done) >=
              ptrdiff_t{log::kArchiveCopies};
     });
+    std::set<std::string> streams;
+    for (const auto& deletion : request.deletions) streams.insert(deletion.stream);
+    for (const std::string& stream : streams) {
+      note_order(env_, cluster_, instrument_, "write_off", stream);
+    }
   }
 
  private:

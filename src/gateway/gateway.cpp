@@ -169,6 +169,7 @@ class Gateway final : public Role, Site {
         Route{.name = "histograms",
               .has_argument = true,
               .answer = by_requests<&InstrumentRequests::picture>},
+        Route{.name = "orders", .answer = by_requests<&InstrumentRequests::orders>},
         Route{.name = "ticket",
               .right = Right::kSteer,
               .answer = by_requests<&InstrumentRequests::ticket>},

@@ -2,6 +2,7 @@
 
 #include "gateway/absent_sources.hpp"
 #include "gateway/describe.hpp"
+#include "gateway/order_history.hpp"
 #include "gateway/orders.hpp"
 
 namespace halvard::gateway {
@@ -42,6 +43,7 @@ struct Order {
 /// A command's steps, which end if this is dropped.
 struct Steps {
   Pending next;
+  Pending noting;
   Work fetching;
   Work finding_absent;
 };
@@ -54,6 +56,16 @@ Response response_to(const CommandReply& reply, Json answer = Json::object()) {
                  {"run", run_or_null(reply.run)},
                  {"histogram", reply.histogram != 0 ? Json(reply.histogram) : Json()}});
   return json_response(answer);
+}
+
+/// It has the command's id, so that a repeat is noted once.
+Command note_of(const Command& command, const CommandReply& reply) {
+  return {.kind = Command::Kind::kNote,
+          .id = reply.id,
+          .by = command.by,
+          .at = reply.at,
+          .name = command.name,
+          .noted = std::string(command_name(command.kind))};
 }
 
 std::function<void(Answer)> passing_json_to(Respond respond) {
@@ -142,6 +154,13 @@ Work InstrumentRequests::runs(const Request& request, Respond respond) {
               passing_json_to(std::move(respond)));
 }
 
+Work InstrumentRequests::orders(const Request& request, Respond respond) {
+  if (!log_) log_ = log::make_client(env_, cluster_.roster());
+  return read_order_history(env_, *log_, *commands_, *instrument_, request,
+                            [respond = std::move(respond), ticket = take_ticket({.count = 1})](
+                                Response response) { respond(std::move(response)); });
+}
+
 Work InstrumentRequests::ticket(const Request& request, Respond respond) {
   const Json query = query_as_json(request, {"source"});
   const auto source = Fields(query, "the query", {"source"}).maybe<std::string>("source");
@@ -169,8 +188,16 @@ Work InstrumentRequests::command(const std::string& body, const shell::Principal
   auto read = [order, wanted = std::weak_ptr(steps), instrument = instrument_] {
     if (!wanted.expired()) order->read(*instrument);
   };
-  auto answer = [this, order, &finding = steps->finding_absent,
+  auto answer = [this, order, &finding = steps->finding_absent, &noting = steps->noting,
                  respond](const CommandReply& reply) {
+    if (order->command.kind == Command::Kind::kCloseSource && reply.error.empty()) {
+      // It went into the source's own stream, and the history is in timing's.
+      noting = commands_->send(note_of(order->command, reply),
+                               [respond, reply](const CommandReply& noted) {
+                                 respond(response_to(noted.error.empty() ? reply : noted));
+                               });
+      return;
+    }
     if (order->command.kind != Command::Kind::kStartRun || !reply.error.empty()) {
       return respond(response_to(reply));
     }

@@ -8,6 +8,7 @@
 #include "gateway/limits.hpp"
 #include "gateway/question.hpp"
 #include "ingest/commands.hpp"
+#include "log/client.hpp"
 #include "shell/access.hpp"
 #include "shell/real_env.hpp"
 
@@ -34,6 +35,7 @@ class InstrumentRequests {
   Work picture(const Request& request, Respond respond);
   Work run(const Request& request, Respond respond);
   Work runs(const Request& request, Respond respond);
+  Work orders(const Request& request, Respond respond);
   /// The caller has checked the right to steer.
   Work ticket(const Request& request, Respond respond);
   /// The caller has checked that `giver` may steer.
@@ -55,6 +57,8 @@ class InstrumentRequests {
   /// For work in the background, which may outlive this object.
   std::shared_ptr<const Instrument> instrument_;
   std::unique_ptr<CommandClient> commands_;
+  /// Null until the history of orders is first asked for.
+  std::unique_ptr<log::Client> log_;
   std::map<std::string, Allowance> command_rates_;
   Load load_;
 };

@@ -167,6 +167,7 @@ Command parse_command(const Instrument& instrument, const Json& json, const Sett
       command.parts = parse_parts(instrument, settings, fields.require("parts"));
       break;
     case Kind::kRestartTiming:
+    case Kind::kNote:
       break;
   }
   return command;

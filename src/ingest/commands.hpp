@@ -29,6 +29,8 @@ struct Command {
     kRestartTiming,
     /// Replaces `parts` of the description.
     kSetDescription,
+    /// Only adds to the history an order that was carried out elsewhere, about `name` and `run`.
+    kNote,
   };
 
   Kind kind = Kind::kStartRun;
@@ -58,8 +60,10 @@ struct Command {
   Parts parts;
   /// `parts` are all that a facility file has unlike the first description.
   bool from_file = false;
+  /// What the history calls the order that a note is of.
+  std::string noted;
   MSGPACK_DEFINE(kind, id, by, at, name, preset, run, histogram, backfill, mask, veto_mask,
-                 if_version, ticket, wants_ticket, parts, from_file)
+                 if_version, ticket, wants_ticket, parts, from_file, noted)
 };
 
 struct CommandReply {
@@ -76,13 +80,15 @@ struct CommandReply {
   /// The era of `at`.
   Era era = 0;
   Offset ticket;
-  MSGPACK_DEFINE(id, error, in_doubt, at, run, histogram, era, ticket)
+  /// With a ticket of the timing stream, the entry of its newest `GivenOrder`.
+  std::optional<Offset> last_order;
+  MSGPACK_DEFINE(id, error, in_doubt, at, run, histogram, era, ticket, last_order)
 };
 
 /// Whether it needs the right to administer, and takes effect at once.
 inline bool overrides_sources(const Command& command) {
   return command.kind == Command::Kind::kCloseSource ||
-         command.kind == Command::Kind::kRestartTiming;
+         command.kind == Command::Kind::kRestartTiming || command.kind == Command::Kind::kNote;
 }
 
 /// Gets commands to whichever ingest can record them, trying for a few seconds.

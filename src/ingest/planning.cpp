@@ -182,8 +182,8 @@ std::optional<std::string> check_command(const Instrument& instrument, const Com
   if (command.id == 0) return "a command needs an id";
   if (command.at >= kPulseLimit) return fmt::format("pulse IDs are below {}", kPulseLimit);
   if (std::max({command.name.size(), command.by.size(), command.histogram.name.size(),
-                command.histogram.monitor.size(), command.preset.monitor.size()}) >
-      kMaxTitleBytes) {
+                command.histogram.monitor.size(), command.preset.monitor.size(),
+                command.noted.size()}) > kMaxTitleBytes) {
     return fmt::format("a title or a name has at most {} bytes", kMaxTitleBytes);
   }
   if (!command.parts.empty() && command.kind != Kind::kSetDescription) {
@@ -207,6 +207,7 @@ std::optional<std::string> check_command(const Instrument& instrument, const Com
     case Kind::kStopRun:
     case Kind::kRemoveHistogram:
     case Kind::kSetVetoMask:
+    case Kind::kNote:
       return std::nullopt;
   }
   return "this kind of command is not known";

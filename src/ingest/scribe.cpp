@@ -186,6 +186,7 @@ CommandReply Scribe::obey(const Order& order) {
   Record record;
   if (command.wants_ticket) {
     reply.ticket = next_;
+    if (timeline_) reply.last_order = state_.timing->last_order;
   } else if (known != state_.answers.end()) {
     reply = known->reply;
   } else if (command.ticket && *command.ticket < state_.answers_from) {
@@ -195,6 +196,8 @@ CommandReply Scribe::obey(const Order& order) {
     reply.id = command.id;
     reply.era = state_.era;
     state_.answers.push_back({reply, next_});
+    if (timeline_ && reply.error.empty())
+      given_ = summarise_order(command, reply, outlet_.wall_ns());
   }
   reply.id = command.id;
   write(std::move(record), {.wakes = true});
@@ -206,6 +209,9 @@ CommandReply Scribe::carry_out(const Command& command, Record& record) {
     sign_off(fmt::format("{} ordered this source closed", command.by));
     state_.closed_by = command.by;
     return {.at = state_.closed};
+  }
+  if (command.kind == Command::Kind::kNote) {
+    return {.at = command.at.value_or(state_.closed), .run = command.run};
   }
   if (command.kind == Command::Kind::kRestartTiming) return restart_timing(command.by, record);
   const auto save = [this](Bytes values) {
@@ -297,6 +303,11 @@ void Scribe::append(Record record, log::Entry entry) {
   if (timeline_) {
     if (!record.runs.empty()) state_.timing->runs_end = next_ + 1;
     record.ordered = ordered_in(*state_.timing, state_.closed);
+  }
+  if (std::optional<GivenOrder> given = std::exchange(given_, {})) {
+    given->entry = next_;
+    given->previous = std::exchange(state_.timing->last_order, next_);
+    entry.body = encode(*given);
   }
 
   entry.reach = in_era(state_.era, state_.reach);

@@ -5,6 +5,7 @@
 #include <string>
 
 #include "ingest/admission.hpp"
+#include "ingest/given_order.hpp"
 #include "ingest/order.hpp"
 #include "ingest/state.hpp"
 #include "ingest/timeline.hpp"
@@ -73,6 +74,8 @@ class Scribe {
   Offset next_;
   /// Whether a record since the last that woke readers lists pieces.
   bool listed_since_wake_ = false;
+  /// It goes into the next entry.
+  std::optional<GivenOrder> given_;
   Outlet outlet_;
   std::optional<Timeline> timeline_;
 };

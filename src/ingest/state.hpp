@@ -50,10 +50,12 @@ struct TimingState {
   Offset runs_end;
   /// As in a `Window`.
   uint64_t revision = 0;
+  /// The entry of the newest `GivenOrder`.
+  std::optional<Offset> last_order;
   MSGPACK_DEFINE(forming, declared, joins, idle, settings_version, settings_at, veto_mask, restate,
                  last_histogram, planned, runs, last_run, run_pulses, run_charge_uah,
                  run_ended_bins, last_pulse, run_partial_histograms, mask_version, runs_end,
-                 revision)
+                 revision, last_order)
 };
 
 /// The source's latest life.

@@ -213,3 +213,13 @@ test("the mask and the vetoes are changed by hand", async (t) => {
   await submit(page, "Apply", {}, "The vetoes change");
   await eventually(async () => assert.equal((await state()).veto_mask, 6));
 });
+
+test("the history of orders goes back by pages", async (t) => {
+  const page = await open(t, browser, cluster.url);
+  await cluster.run("mask", "set", "small", "4242");
+  for (let order = 0; order < 20; order++) await cluster.run("mask", "clear", "small");
+  await tab(page, "Orders");
+  await shows(panel(page, "Orders"), /set mask\s*no pixel/);
+  await press(page, "Older orders");
+  await shows(panel(page, "Orders"), /set mask\s*4242/);
+});

@@ -20,6 +20,7 @@ from ._windows import complete_in_order, first_steady
 # Seconds for which a gateway holds a request for frames.
 _POLL = 0.5
 _LEAST_TRYING = 2.0
+_ORDERS_A_PAGE = 100
 _RUNS_A_PAGE = 100
 
 
@@ -229,6 +230,20 @@ class Viewer:
 
     def run(self, run: int, *, stale: bool = False) -> Run:
         return Run.from_json(self._get(f"/runs/{run}", stale=stale))
+
+    def orders(self, *, limit: int | None = 100) -> list[Json]:
+        """The newest `limit` orders, or all with `None`, newest first, as the API gives them."""
+        orders: list[Json] = []
+        start = None
+        while limit is None or len(orders) < limit:
+            wanted = _ORDERS_A_PAGE if limit is None else min(limit - len(orders), _ORDERS_A_PAGE)
+            page = self._get("/orders", limit=wanted, **{"from": start})
+            orders += page["orders"]
+            if page["lost"]:
+                log.warning("no archive has the older orders")
+            if (start := page["older"]) is None:
+                break
+        return orders
 
     def _await_run(self, run: int, deadline: float) -> Run:
         return Run.from_json(json.loads(self._await(f"/runs/{run}", deadline)))

@@ -22,7 +22,7 @@ const region = z.object({
 /** Everything that the address holds. What is left out takes its default. */
 const fields = {
   instrument: z.string(),
-  tab: z.enum(["overview", "live", "runs", "setup", "health"]),
+  tab: z.enum(["overview", "live", "runs", "orders", "setup", "health"]),
   sum: z.string().check(z.regex(/^(window|run|(last|run|since):\d+|pulses:\d+-\d+)$/)),
   /** That of the pulses in `sum`. */
   era: whole,

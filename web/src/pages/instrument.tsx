@@ -10,12 +10,14 @@ import { Badge } from "../parts/controls";
 import { TopBar, type TopBarProps } from "../parts/top-bar";
 import { HealthPage } from "./health";
 import { LivePage } from "./live";
+import { OrdersPage } from "./orders";
 import { RunsPage } from "./runs";
 import { SetupPage } from "./setup";
 
 const TABS = [
   ["live", "Live"],
   ["runs", "Runs"],
+  ["orders", "Orders"],
   ["setup", "Setup"],
   ["health", "Health"],
 ] as const;
@@ -78,6 +80,8 @@ function Content({ session }: { session: Session }) {
   switch (route.value.tab) {
     case "runs":
       return <RunsPage session={session} />;
+    case "orders":
+      return <OrdersPage session={session} />;
     case "setup":
       return <SetupPage session={session} />;
     case "health":
