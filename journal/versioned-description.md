@@ -35,7 +35,7 @@ applied the same file. With any other file it is kept out, as before.
 
 At first every node fetched every table, one after another, and passed all to each worker at every change of
 settings, a mask's too. Now a node fetches those of the source that it folds, and a worker keeps what it has.
-For the reference instrument that is 0.5 MB a process in place of 8. Loading all its 1,048,576 values from Python in
+That landed in def9ba2. For the reference instrument it is 0.5 MB a process in place of 8. Loading all its 1,048,576 values from Python in
 mid-run, at 4 M events/s, made the next frame wait 848 ms before and 371 ms after, and both runs were exact. The machine
 had a load of over 100 on 32 cores, and other frames waited as long, so those single runs show only that nothing stalls.
 
