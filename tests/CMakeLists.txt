@@ -46,3 +46,10 @@ foreach(source ${fuzzers})
   target_link_libraries(${name} PRIVATE halvard_testing)
   add_dependencies(fuzzers ${name})
 endforeach()
+
+# The example readout, which names the library's header as an installed program does.
+file(MAKE_DIRECTORY ${CMAKE_CURRENT_BINARY_DIR}/include)
+file(CREATE_LINK ${PROJECT_SOURCE_DIR}/src ${CMAKE_CURRENT_BINARY_DIR}/include/halvard SYMBOLIC)
+add_executable(readout ${PROJECT_SOURCE_DIR}/examples/readout/readout.cpp)
+target_include_directories(readout PRIVATE ${CMAKE_CURRENT_BINARY_DIR}/include)
+target_link_libraries(readout PRIVATE halvard_core)

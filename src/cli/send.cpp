@@ -2,7 +2,9 @@
 #include <unistd.h>
 
 #include <csignal>
+#include <future>
 #include <iostream>
+#include <thread>
 
 #include "base/error.hpp"
 #include "cli/cluster_option.hpp"
@@ -16,12 +18,17 @@ namespace {
 
 constexpr int kPipeBytes = 1 << 20;
 constexpr size_t kRetainedBytes = size_t{64} << 20;
+constexpr Duration kStatusInterval = 20ms;
 
 struct Arguments {
   std::string instrument;
   std::string source;
   bool own_watermarks = false;
   uint32_t wait_seconds = 30;
+  size_t buffer_bytes = Source::Options().buffer_bytes;
+  std::string spool;
+  uint64_t spool_bytes = Source::Options().spool_bytes;
+  bool status = false;
 };
 
 // Any thread may call these. If nobody listens any more, what is buffered is still worth saving.
@@ -39,15 +46,46 @@ void say(const std::string& line) {
   flush_lines();
 }
 
+/// Writes a line whenever the source's status has changed, for as long as it lives.
+class StatusWriter {
+ public:
+  explicit StatusWriter(const Source& source)
+      : thread_([&source, ended = end_.get_future()] {
+          source::SourceStatus said;
+          do {
+            const SourceTotals totals = source.totals();
+            const source::SourceStatus status{source.trouble(), totals.sent_batches,
+                                              totals.buffered_bytes, totals.spooled_bytes};
+            if (status != std::exchange(said, status)) say(source::status_line(status));
+          } while (ended.wait_for(kStatusInterval) == std::future_status::timeout);
+        }) {}
+  ~StatusWriter() { end_.set_value(); }
+  StatusWriter(const StatusWriter&) = delete;
+  StatusWriter& operator=(const StatusWriter&) = delete;
+
+ private:
+  std::promise<void> end_;
+  std::jthread thread_;
+};
+
 void relay(const cluster::Cluster& cluster, const Arguments& arguments) {
   const std::chrono::seconds wait(arguments.wait_seconds);
-  Source source(
-      cluster, arguments.instrument, arguments.source,
-      {.follow_timing = !arguments.own_watermarks,
-       .connect_limit = wait,
-       .on_outcome = [](const Outcome& outcome) { write_line(source::outcome_line(outcome)); },
-       .after_outcomes = flush_lines});
+  Source source(cluster, arguments.instrument, arguments.source,
+                {.buffer_bytes = arguments.buffer_bytes,
+                 .follow_timing = !arguments.own_watermarks,
+                 .connect_limit = wait,
+                 .on_outcome =
+                     [](const Outcome& outcome) {
+                       // Of what earlier lives spooled, only the losses are news.
+                       if (outcome.number > 0 || outcome.fate != Outcome::kSaved)
+                         write_line(source::outcome_line(outcome));
+                     },
+                 .after_outcomes = flush_lines,
+                 .spool = arguments.spool,
+                 .spool_bytes = arguments.spool_bytes});
   say(source::ready_line(source.standing()));
+  std::optional<StatusWriter> status;
+  if (arguments.status) status.emplace(source);
 
   source::BatchReader reader(std::cin);
   std::optional<std::string> failure;
@@ -76,6 +114,19 @@ Action define(CLI::App& command) {
       .add_option("--wait", arguments->wait_seconds,
                   "Seconds to wait for the cluster, at the start and at the end (default 30)")
       ->check(CLI::Range(1, 1'000'000));
+  command
+      .add_option("--buffer", arguments->buffer_bytes,
+                  "Memory for batches that wait (default 256MiB)")
+      ->transform(CLI::AsSizeValue(true));
+  CLI::Option* const spool =
+      command.add_option("--spool", arguments->spool, "Keep batches that wait in this directory")
+          ->type_name("DIR");
+  command
+      .add_option("--spool-size", arguments->spool_bytes, "The most to keep there (default 16GiB)")
+      ->transform(CLI::AsSizeValue(true))
+      ->needs(spool);
+  command.add_flag("--status", arguments->status,
+                   "Also tell of trouble, and how full the buffer is");
   return [arguments, load = cluster_option(command)] {
     std::ios::sync_with_stdio(false);
     std::signal(SIGPIPE, SIG_IGN);

@@ -45,7 +45,8 @@ Player::Player(const cluster::Cluster& cluster, const Scene& scene, SourceIndex 
       source_(cluster, scene.instrument().name, scene.instrument().sources[source].name,
               {.buffer_bytes = kBufferBytes,
                .follow_timing = false,
-               .on_outcome = [this](const Outcome& outcome) { settle(outcome); }}) {}
+               .on_outcome = [this](const Outcome& outcome) { settle(outcome); },
+               .await_new_token = false}) {}
 
 Pulse Player::untouched() const {
   const Standing& standing = source_.standing();

@@ -56,6 +56,8 @@ struct Network {
   /// Where a listener keeps its copy of the tokens, for starting without etcd. May be empty.
   std::filesystem::path token_cache;
   Identify identify = [](const Address&, const Address&) { return LinkIdentity(); };
+  /// If set, it gives the token for each new link, in place of the one in `credentials`.
+  std::function<std::string()> current_token;
 };
 
 }  // namespace halvard::shell

@@ -205,7 +205,9 @@ std::unique_ptr<Link> RealEnv::dial(const Address& peer) {
   const Credentials& credentials = state_->network.credentials;
   connection->admit_member(peer);
   const LinkIdentity identity = state_->network.identify(address(), peer);
-  link->send(Hello{address(), peer, credentials.member() ? "" : credentials.token, identity.cluster,
+  const auto& current_token = state_->network.current_token;
+  const std::string token = current_token ? current_token() : credentials.token;
+  link->send(Hello{address(), peer, credentials.member() ? "" : token, identity.cluster,
                    identity.description});
   connection->intercept = [&own = *connection](const Message& message) {
     return dispatch(message, [&own](const Refusal& refusal) {

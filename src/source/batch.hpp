@@ -109,9 +109,13 @@ struct Outcome {
     kRefused,
     /// The source stopped waiting for it after sending it. It may be in the log.
     kInDoubt,
+    /// The spool had no room for it, or damaged it, and the library has declared it lost.
+    kLost,
+    /// The source stopped waiting for it, and it is in the spool for the next life to send.
+    kSpooled,
   };
 
-  /// What `send` returned. Batches count from 1.
+  /// What `send` returned. Batches count from 1. It is 0 for one that an earlier life spooled.
   uint64_t number = 0;
   Fate fate = kSaved;
   /// Why, unless it is saved.

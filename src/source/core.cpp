@@ -33,7 +33,11 @@ class Core final : public SourceCore {
     const size_t first = std::accumulate(options_.name.begin(), options_.name.end(), size_t{0});
     line_ = std::make_unique<Line>(
         env, options_.ingests, first,
-        Line::Events{[this] { open(); }, [this](const Message& message) { receive(message); }});
+        Line::Events{[this] { open(); }, [this](const Message& message) { receive(message); },
+                     [this] {
+                       return established_ ? options_.outlasts_refusal
+                                           : options_.outlasts_first_refusal;
+                     }});
   }
 
   bool has_room() const override {
@@ -54,6 +58,7 @@ class Core final : public SourceCore {
 
   void abandon(const std::string& reason) override { end(reason, highest_sent_); }
 
+  bool ended() const override { return ended_.has_value(); }
   std::string trouble() const override {
     const std::string own = line_ ? line_->trouble() : "";
     return own.empty() && sender_ ? sender_->trouble() : own;

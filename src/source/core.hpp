@@ -21,6 +21,11 @@ struct SourceOptions {
   /// readings whose pulse is 0 with the pulse under way. Turn it off to stamp and close pulses
   /// yourself, as a player of recorded data must.
   bool follow_timing = true;
+  /// Once it has joined, it keeps its batches and keeps trying while its token is refused, as the
+  /// token may be replaced.
+  bool outlasts_refusal = false;
+  /// It does so before it has joined, too.
+  bool outlasts_first_refusal = false;
 };
 
 /// Any of these may be empty. They may send, but must not destroy the source.
@@ -47,6 +52,8 @@ class SourceCore {
   /// Stops for good. Every batch that is still waiting gets its outcome from inside this call.
   virtual void abandon(const std::string& reason) = 0;
 
+  /// Whether the life is over. Outcomes from then on are the library's own, and not the log's.
+  virtual bool ended() const = 0;
   /// Why nothing is being acknowledged, as a plain sentence. Empty if all is well.
   virtual std::string trouble() const = 0;
   /// How often it has turned to another ingest.

@@ -79,7 +79,7 @@ void Line::receive(const Message& message) {
 void Line::on_close(const std::string& reason) {
   refusals_ = reason.starts_with(kRefusedPrefix) ? refusals_ + 1 : 0;
   // One ingest alone may not have heard of a new token yet.
-  if (refusals_ >= ingests_.size()) {
+  if (refusals_ >= ingests_.size() && !events_.outlasts_refusal()) {
     const Rejected rejected{fmt::format("{} {}", active_address(), reason)};
     return events_.on_message({Rejected::kType, encode(rejected)});
   }

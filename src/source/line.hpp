@@ -23,6 +23,8 @@ class Line {
     /// What was sent before is void: start again with an `Open`.
     std::function<void()> on_turn;
     std::function<void(const Message&)> on_message;
+    /// Whether to keep trying although every ingest refuses the link.
+    std::function<bool()> outlasts_refusal;
   };
 
   /// It starts with `ingests[first % size]`.

@@ -158,12 +158,20 @@ std::string ready_line(const Standing& standing) {
 }
 
 std::string outcome_line(const Outcome& outcome) {
-  constexpr std::array kFates{"saved", "refused", "in_doubt"};
+  constexpr std::array kFates{"saved", "refused", "in_doubt", "lost", "spooled"};
   const std::string reason =
       outcome.fate == Outcome::kSaved ? "" : R"(,"reason":)" + text_of(outcome.reason);
   // Building a JSON object would cost more than all else that a small batch needs.
   return fmt::format("{{\"type\":\"{}\",\"batch\":{},\"events\":{}{}}}\n", kFates.at(outcome.fate),
                      outcome.number, outcome.events, reason);
+}
+
+std::string status_line(const SourceStatus& status) {
+  return line_of({{"type", "status"},
+                  {"trouble", status.trouble},
+                  {"batches", status.batches},
+                  {"buffered_bytes", status.buffered_bytes},
+                  {"spooled_bytes", status.spooled_bytes}});
 }
 
 std::string failure_line(const std::string& reason) {

@@ -33,6 +33,16 @@ class BatchReader {
   std::vector<int32_t> tofs_ns_;
 };
 
+struct SourceStatus {
+  std::string trouble;
+  /// How many batches had been taken from the input when the bytes were counted.
+  uint64_t batches = 0;
+  uint64_t buffered_bytes = 0;
+  uint64_t spooled_bytes = 0;
+  bool operator==(const SourceStatus&) const = default;
+};
+
+std::string status_line(const SourceStatus& status);
 std::string ready_line(const Standing& standing);
 std::string outcome_line(const Outcome& outcome);
 std::string failure_line(const std::string& reason);

@@ -10,11 +10,34 @@
 
 #include "base/error.hpp"
 #include "cluster/cluster.hpp"
+#include "cluster/cluster_file.hpp"
+#include "ingest/admission.hpp"
 #include "ingest/ingest.hpp"
 #include "ingest/planning.hpp"
 #include "shell/real_env.hpp"
+#include "source/spooled_core.hpp"
 
 namespace halvard {
+namespace {
+
+constexpr uint64_t kLeastSpoolBytes = uint64_t{1} << 20;
+
+shell::Network network_following_token(const cluster::Cluster& cluster) {
+  shell::Network network = cluster.network();
+  network.current_token = [file = std::make_shared<cluster::ClusterFile>(cluster)] {
+    return file->current()->credentials.token;
+  };
+  return network;
+}
+
+source::SpoolOptions::Kind kind_of(const Instrument& instrument, const std::string& name) {
+  const SourceSpec& spec = *std::ranges::find(instrument.sources, name, &SourceSpec::name);
+  if (spec.has_events()) return source::SpoolOptions::kEvents;
+  return spec.kind == SourceKind::kTiming ? source::SpoolOptions::kTiming
+                                          : source::SpoolOptions::kReadings;
+}
+
+}  // namespace
 
 struct Source::State {
   using Lock = std::unique_lock<std::mutex>;
@@ -23,15 +46,38 @@ struct Source::State {
         Options given)
       : options(std::move(given)),
         label(fmt::format("{}/{}", instrument.name, name)),
-        env("source", cluster.network()),
-        core(make_source_core(
-            env, {name, ingest_addresses(instrument), options.buffer_bytes, options.follow_timing},
-            {[this](const Standing& given) { on_ready(given); },
-             [this](const Outcome& outcome) { on_outcome(outcome); },
-             [this](const std::string& reason) { fail(reason); }})),
+        kind(kind_of(instrument, name)),
+        env("source", network_following_token(cluster)),
+        core(make_core(instrument, name)),
         thread([this] { run(); }) {}
 
   ~State() { stop(); }
+
+  bool spools() const { return !options.spool.empty(); }
+
+  std::unique_ptr<SourceCore> make_core(const Instrument& instrument, const std::string& name) {
+    SourceOptions own{.name = name,
+                      .ingests = ingest_addresses(instrument),
+                      .buffer_bytes = options.buffer_bytes,
+                      .follow_timing = options.follow_timing,
+                      .outlasts_refusal = options.await_new_token,
+                      .outlasts_first_refusal = options.await_new_token && spools()};
+    SourceEvents events{[this](const Standing& given) { on_ready(given); },
+                        [this](const Outcome& outcome) { on_outcome(outcome); },
+                        [this](const std::string& reason) { fail(reason); }};
+    if (!spools()) return make_source_core(env, std::move(own), std::move(events));
+    if (options.spool_bytes < kLeastSpoolBytes) {
+      throw Error("a spool holds at least {} bytes, not {}", kLeastSpoolBytes, options.spool_bytes);
+    }
+    standing.emplace();
+    auto made =
+        source::make_spooled_core(env, source::open_spool_directory(options.spool, label),
+                                  {options.spool_bytes, kind, [this] { on_spool_change(); }},
+                                  std::move(own), std::move(events));
+    spool = made.get();
+    totals.spooled_bytes = spool->disk_bytes();
+    return made;
+  }
 
   void stop() {
     if (!thread.joinable()) return;
@@ -58,13 +104,42 @@ struct Source::State {
     Lock lock(mutex);
     std::vector<Batch> batches = std::exchange(sent, {});
     lock.unlock();
-    for (Batch& batch : batches) core->send(std::move(batch));
+    for (Batch& batch : batches) {
+      if (spool != nullptr) handed_bytes += weight_of(batch);
+      core->send(std::move(batch));
+    }
+  }
+
+  /// With a spool, a batch leaves the buffer when it is on disk or dropped, too.
+  void on_spool_change() {
+    const Lock lock(mutex);
+    totals.buffered_bytes += spool->memory_bytes();
+    totals.buffered_bytes -= std::exchange(handed_bytes, spool->memory_bytes());
+    totals.spooled_bytes = spool->disk_bytes();
+    backlog_settled = backlog_settled || spool->backlog_settled();
+    changed.notify_all();
   }
 
   void on_ready(const Standing& given) {
+    if (spools()) return;
     const Lock lock(mutex);
     standing = given;
+    left_by_spool = source::read_spool_cursor(given.cursor);
+    if (left_by_spool) standing->cursor = {};
     changed.notify_all();
+  }
+
+  /// The ingest takes a source with a cursor to miss nothing. So a life with no spool, after one
+  /// with a spool, clears that cursor, and declares what the ingest would have assumed.
+  void succeed_spool(Batch& batch) {
+    const PulseRange missed{standing->closed, ingest::reach_of(batch)};
+    if (!left_by_spool || missed.empty()) return;
+    if (kind == source::SpoolOptions::kEvents &&
+        left_by_spool->state != source::SpoolCursor::kSignedOff) {
+      batch.lost.push_back(missed);
+    }
+    if (!batch.cursor) batch.cursor.emplace();
+    left_by_spool.reset();
   }
 
   void on_outcome(const Outcome& outcome) {
@@ -76,15 +151,21 @@ struct Source::State {
       });
     }
     const Lock lock(mutex);
-    buffered_bytes -= weights.front();
-    weights.pop_front();
+    settled = std::max(settled, outcome.number);
+    if (!spools()) {
+      totals.buffered_bytes -= weights.front();
+      weights.pop_front();
+    }
     if (outcome.fate == Outcome::kSaved) {
       ++totals.saved_batches;
       totals.saved_events += outcome.events;
-    } else {
+    } else if (outcome.fate != Outcome::kSpooled) {
       if (totals.lost_batches++ == 0) totals.first_loss = outcome.reason;
       totals.lost_events += outcome.events;
-      if (!options.on_outcome && !untold_loss) untold_loss = outcome.reason;
+      // Neither a declared loss nor an earlier life's mistake is a reason to stop this one.
+      const bool silent =
+          !options.on_outcome && outcome.fate != Outcome::kLost && outcome.number > 0;
+      if (silent && !untold_loss) untold_loss = outcome.reason;
     }
     totals.switches = core->switches();
     changed.notify_all();
@@ -113,22 +194,29 @@ struct Source::State {
 
   const Options options;
   const std::string label;
+  const source::SpoolOptions::Kind kind;
 
   std::mutex mutex;
   std::condition_variable changed;
   std::optional<Standing> standing;
+  std::optional<source::SpoolCursor> left_by_spool;
   std::optional<std::string> failure;
   std::optional<std::string> untold_loss;
-  /// Of each batch without an outcome, whether or not the source's thread has it yet.
+  /// Of each batch without an outcome, whether or not the source's thread has it yet. A spool
+  /// keeps its own count.
   std::deque<size_t> weights;
   /// Those that the thread does not have yet. It is woken once for all of them.
   std::vector<Batch> sent;
-  size_t buffered_bytes = 0;
-  uint64_t last_number = 0;
+  uint64_t settled = 0;
+  /// Nothing that earlier lives spooled is left.
+  bool backlog_settled = !spools();
   SourceTotals totals;
 
   // Only the source's thread touches these, apart from `env.post`.
   shell::RealEnv env;
+  /// The core, if it has a spool, and the weight that it has been given and not let go of.
+  source::SpooledCore* spool = nullptr;
+  size_t handed_bytes = 0;
   std::unique_ptr<SourceCore> core;
   bool stopping = false;
   bool among_outcomes = false;
@@ -166,15 +254,22 @@ uint64_t Source::send(Batch batch) {
 
 uint64_t Source::try_send(Batch& batch, Duration limit) {
   State& state = *state_;
+  if (batch.cursor && state.spools()) {
+    throw Error("{}: a source with a spool has no cursors: it resumes from the spool", state.label);
+  }
   State::Lock lock(state.mutex);
+  uint64_t& buffered_bytes = state.totals.buffered_bytes;
   const auto has_room = [&] {
-    return state.weights.empty() || state.buffered_bytes < state.options.buffer_bytes;
+    return buffered_bytes == 0 || buffered_bytes < state.options.buffer_bytes;
   };
   if (!state.wait(lock, limit, has_room)) return 0;
-  state.buffered_bytes += state.weights.emplace_back(weight_of(batch));
+  state.succeed_spool(batch);
+  const size_t weight = weight_of(batch);
+  buffered_bytes += weight;
+  if (!state.spools()) state.weights.push_back(weight);
   if (state.sent.empty()) state.env.post([&state] { state.hand_over(); });
   state.sent.push_back(std::move(batch));
-  return ++state.last_number;
+  return ++state.totals.sent_batches;
 }
 
 uint64_t Source::send_events(Pulse pulse, std::span<const uint32_t> pixels,
@@ -204,9 +299,9 @@ uint64_t Source::declare_loss(Pulse first, Pulse last) {
 
 bool Source::flush(Duration limit) {
   State::Lock lock(state_->mutex);
-  const uint64_t last = state_->last_number;
+  const uint64_t last = state_->totals.sent_batches;
   return state_->wait(lock, limit,
-                      [&] { return state_->last_number - state_->weights.size() >= last; });
+                      [&] { return state_->settled >= last && state_->backlog_settled; });
 }
 
 bool Source::sign_off(Duration limit) {

@@ -17,12 +17,17 @@ struct Cluster;
 struct SourceTotals {
   uint64_t saved_batches = 0;
   uint64_t saved_events = 0;
-  /// Refused, or given up in doubt.
+  /// Refused, declared lost, or given up in doubt.
   uint64_t lost_batches = 0;
   uint64_t lost_events = 0;
   /// Why the first of those was lost.
   std::string first_loss;
   uint64_t switches = 0;
+  /// How many batches it has been given.
+  uint64_t sent_batches = 0;
+  /// What counts against `buffer_bytes`, and against `spool_bytes`, just now.
+  uint64_t buffered_bytes = 0;
+  uint64_t spooled_bytes = 0;
 };
 
 /// A source of events, timing or readings, with a thread of its own. Any thread may call any
@@ -40,6 +45,15 @@ class Source {
     std::function<void(const Outcome&)> on_outcome;
     /// Called on the same thread after the outcomes that came together, as for flushing a report.
     std::function<void()> after_outcomes;
+    /// A directory of this source's own. With one, batches that the cluster does not take at once
+    /// go to disk, where they outlast a crash, and what does not fit is declared lost. The
+    /// constructor does not wait to join, the standing is empty, and batches have no cursors.
+    std::filesystem::path spool;
+    /// The most that the spool holds. 16 GiB last over two minutes at 40 M events/s.
+    uint64_t spool_bytes = uint64_t{16} << 30;
+    /// If its token is revoked, it keeps its batches and waits for its file to be replaced.
+    /// Otherwise it fails.
+    bool await_new_token = true;
   };
 
   /// Joins as the source `name` of `instrument`. `cluster_file` is a `client.toml`.
@@ -47,7 +61,8 @@ class Source {
          const std::string& name, Options options);
   Source(const cluster::Cluster& cluster, const std::string& instrument, const std::string& name,
          Options options);
-  /// Gives up whatever is unacknowledged. Without `sign_off`, windows wait for the source's return.
+  /// Spools or gives up whatever is unacknowledged. Without `sign_off`, windows wait for the
+  /// source's return.
   ~Source();
   Source(const Source&) = delete;
   Source& operator=(const Source&) = delete;

@@ -17,6 +17,7 @@ import shutil
 import subprocess
 import threading
 import time
+import weakref
 from collections import deque
 from collections.abc import Callable
 from dataclasses import dataclass
@@ -32,9 +33,14 @@ __all__ = ["OpenPulse", "Outcome", "Source", "SourceError", "Standing"]
 
 MAX_BATCH_EVENTS = 4 << 20
 MAX_CURSOR_BYTES = 64 << 10
+# More than a batch, and each of its events, take of the buffer once they are packed.
+_BATCH_BYTES = 512
+_EVENT_BYTES = 9
 _PIXEL_TYPE = np.dtype("<u4")
 _TOF_TYPE = np.dtype("<i4")
 _tells_of_saving = operator.methodcaller("startswith", b'{"type":"saved"')
+
+Fate = Literal["saved", "refused", "in_doubt", "lost", "spooled"]
 
 
 class SourceError(HalvardError):
@@ -65,7 +71,7 @@ class Outcome:
     """What became of the batch with this number. One that is in doubt may be in the log."""
 
     batch: int
-    fate: Literal["saved", "refused", "in_doubt"]
+    fate: Fate
     events: int
     reason: str = ""
 
@@ -110,6 +116,10 @@ class Source:
     `cluster` is a `client.toml` (default: `$HALVARD_CLUSTER`), and `program` is `halvard` itself
     (default: `$HALVARD`, or else the one on the PATH). For sensors, `follow_timing` has the library
     stamp readings and send the watermarks. `timeout` is in seconds, for joining and for closing.
+
+    `buffer_bytes` is the memory for batches that wait. With `spool`, a directory of this source's
+    own, they go on to disk, up to `spool_bytes`, and outlast a crash; what does not fit is declared
+    lost. It then starts without the cluster, its `standing` is empty, and it takes no cursors.
     """
 
     def __init__(
@@ -122,11 +132,18 @@ class Source:
         timeout: float = 30,
         *,
         program: str | os.PathLike[str] | None = None,
+        buffer_bytes: int = 256 << 20,
+        spool: str | os.PathLike[str] | None = None,
+        spool_bytes: int = 16 << 30,
     ) -> None:
         found = shutil.which(os.fspath(program or os.environ.get("HALVARD") or "halvard"))
         if found is None:
             raise SourceError("cannot find the halvard program: put it on the PATH or set HALVARD")
-        words = [found, "send", f"--wait={math.ceil(timeout)}"]
+        words = [found, "send", f"--wait={math.ceil(timeout)}", "--status"]
+        words += [f"--buffer={_whole('buffer_bytes', buffer_bytes)}"]
+        if spool is not None:
+            words += [f"--spool={os.fspath(spool)}"]
+            words += [f"--spool-size={_whole('spool_bytes', spool_bytes)}"]
         words += [] if follow_timing else ["--own-watermarks"]
         words += [] if cluster is None else [f"--cluster={os.fspath(cluster)}"]
         # In a session of its own, so that Ctrl-C does not end it before it has saved its buffer.
@@ -149,8 +166,18 @@ class Source:
         self._untold: BaseException | None = None
         self._ended: str | None = None
         self._closing = False
+        self._spools = spool is not None
+        self._trouble = ""
+        # For each batch that the last status did not count, the most that it can take.
+        self._uncounted: deque[int] = deque()
+        self._uncounted_bytes = 0
+        self._counted = 0
+        self.buffer_bytes = buffer_bytes
+        self.buffered_bytes = 0
+        self.spooled_bytes = 0
         self.saved_events = 0
         self.lost_events = 0
+        _sources.add(self)
         self.standing = self._join()
         self._listener = threading.Thread(target=self._listen, daemon=True)
         self._listener.start()
@@ -193,6 +220,40 @@ class Source:
                 columns = [column[MAX_BATCH_EVENTS:] for column in columns]
                 count -= MAX_BATCH_EVENTS
             return self._write([b"%b%d%b\n" % (start, count, end), *columns], count)
+
+    def try_send(
+        self,
+        pulse: int,
+        pixels: ArrayLike | None,
+        tofs_ns: ArrayLike,
+        last: bool = False,
+        *,
+        cursor: str | None = None,
+        late: bool = False,
+        timeout: float = 0,
+    ) -> int:
+        """`send_events` for one batch, which waits at most `timeout` seconds for room.
+
+        Returns 0, and sends nothing, if the buffer is still full.
+        """
+        if np.size(tofs_ns) > MAX_BATCH_EVENTS:
+            raise ValueError(f"try_send takes at most {MAX_BATCH_EVENTS} events at a time")
+        deadline = time.monotonic() + timeout
+        while self._wait_for_room(deadline - time.monotonic()):
+            # Another thread may be stuck in a call that waits, so look at the room now and then.
+            if self._sending.acquire(timeout=0.01):
+                try:
+                    if self._wait_for_room(0):
+                        return self.send_events(
+                            pulse, pixels, tofs_ns, last, cursor=cursor, late=late
+                        )
+                finally:
+                    self._sending.release()
+        return 0
+
+    def trouble(self) -> str:
+        """Why nothing is being acknowledged, as a plain sentence. Empty if all is well."""
+        return self._ended or self._trouble
 
     def send_pulse(
         self,
@@ -268,7 +329,11 @@ class Source:
     def close(self) -> None:
         """Waits for what is buffered, for at most `timeout`, and ends this life."""
         self._closing = True
-        deadline = threading.Timer(self._timeout + 2, self._process.kill)
+        if self not in _sources:
+            return
+        # A spool's last write may take long, and must not be cut short.
+        grace = 60 if self._spools else 2
+        deadline = threading.Timer(self._timeout + grace, self._process.kill)
         deadline.start()
         try:
             with self._sending, contextlib.suppress(BrokenPipeError):
@@ -293,6 +358,26 @@ class Source:
         else:
             self.close()
 
+    def _wait_for_room(self, timeout: float) -> bool:
+        def has_room() -> bool:
+            taken = self.buffered_bytes
+            return taken == 0 or taken < self.buffer_bytes or self._ended is not None
+
+        with self._changed:
+            return self._changed.wait_for(has_room, timeout)
+
+    def _leave_to_parent(self) -> None:
+        """In a forked child, whose copy of the pipe would keep `halvard send` from its end."""
+        with open(os.devnull, "wb") as nowhere, contextlib.suppress(ValueError):
+            os.dup2(nowhere.fileno(), self._input.fileno(), inheritable=False)
+        self._sending = threading.RLock()
+        self._lock = threading.RLock()
+        self._changed = threading.Condition(self._lock)
+        self._unsettled.clear()
+        self._untold = None
+        self._closing = True
+        self._ended = "the source belongs to the process that made it, and not to a fork"
+
     def _join(self) -> Standing:
         line = json.loads(self._output.readline() or "{}")
         if line.get("type") != "ready":
@@ -305,10 +390,11 @@ class Source:
         status = self._process.wait()
         return f"halvard send ended with status {status}" if status else "the source is closed"
 
-    @staticmethod
-    def _ending(through: int | None, cursor: str | None) -> dict[str, Any]:
+    def _ending(self, through: int | None, cursor: str | None) -> dict[str, Any]:
         ending: dict[str, Any] = {} if through is None else {"closed": _whole("pulse", through) + 1}
         if cursor is not None:
+            if self._spools:
+                raise ValueError("a source with a spool has no cursors: it resumes from the spool")
             if len(cursor.encode()) > MAX_CURSOR_BYTES:
                 raise ValueError(f"a cursor holds at most {MAX_CURSOR_BYTES} bytes")
             ending["cursor"] = cursor
@@ -325,6 +411,10 @@ class Source:
                 if self._ended is not None or self._input.closed:
                     raise SourceError(self._ended or "the source is closed")
                 self._unsettled.append(events)
+                most = _BATCH_BYTES + 2 * len(parts[0]) + _EVENT_BYTES * events
+                self._uncounted.append(most)
+                self._uncounted_bytes += most
+                self.buffered_bytes += most
                 number = self._settled + len(self._unsettled)
             try:
                 self._input.writelines(parts)
@@ -357,13 +447,26 @@ class Source:
                     for line in map(json.loads, run):
                         if line["type"] == "failed":
                             reason = line["reason"]
-                        else:
+                        elif line["type"] == "status":
+                            self._take_status(line)
+                        elif line["batch"] > 0:
                             self._settle(line["type"], line["reason"])
         exit_reason = self._exit_reason()
         with self._changed:
             self._ended = reason or exit_reason
+            self._changed.notify_all()
         while self._unsettled:
             self._settle("in_doubt", self._ended)
+
+    def _take_status(self, status: dict[str, Any]) -> None:
+        with self._changed:
+            while self._counted < status["batches"]:
+                self._uncounted_bytes -= self._uncounted.popleft()
+                self._counted += 1
+            self._trouble = status["trouble"]
+            self.buffered_bytes = status["buffered_bytes"] + self._uncounted_bytes
+            self.spooled_bytes = status["spooled_bytes"]
+            self._changed.notify_all()
 
     def _settle_saved(self, batches: int) -> None:
         if self._on_outcome is not None:
@@ -375,7 +478,7 @@ class Source:
             self._settled += batches
             self._changed.notify_all()
 
-    def _settle(self, fate: Literal["saved", "refused", "in_doubt"], reason: str) -> None:
+    def _settle(self, fate: Fate, reason: str) -> None:
         outcome = Outcome(self._settled + 1, fate, self._unsettled[0], reason)
         error: BaseException | None = None
         if self._on_outcome is not None:
@@ -383,14 +486,26 @@ class Source:
                 self._on_outcome(outcome)
             except Exception as raised:
                 error = raised
-        elif fate != "saved":
+        elif fate in ("refused", "in_doubt"):
             error = SourceError(f"batch {outcome.batch} was not saved: {reason}")
         with self._changed:
             self._unsettled.popleft()
             self._settled += 1
             if fate == "saved":
                 self.saved_events += outcome.events
-            else:
+            elif fate != "spooled":
                 self.lost_events += outcome.events
             self._untold = self._untold or error
             self._changed.notify_all()
+
+
+_sources: weakref.WeakSet[Source] = weakref.WeakSet()
+
+
+def _leave_sources_to_parent() -> None:
+    for source in _sources:
+        source._leave_to_parent()
+    _sources.clear()
+
+
+os.register_at_fork(after_in_child=_leave_sources_to_parent)
