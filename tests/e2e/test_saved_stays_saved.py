@@ -184,8 +184,12 @@ def test_uncounted_events_that_lose_every_copy_are_written_off(start_cluster, tm
     assert events_in(kept) <= run["exposure"]["events"] < events_in(generator.ledger())
     assert len(kept) > 30
     for frame in cluster.api("frames", last=1000)["frames"]:
-        if frame["seq"] > shown_before:
-            assert not (frame["complete"] and frame["first_pulse"] in lost)
+        if frame["complete"] and frame["first_pulse"] in lost:
+            # Only its bins are lost, so what it had shown must have been right.
+            assert frame["seq"] <= shown_before
+            window = range(frame["first_pulse"], frame["last_pulse"] + 1)
+            sent = [one for one in generator.ledger() if one["pulse"] in window]
+            assert frame["events"] == events_in(sent)
     assert not cluster.bins("image", "run:2")[1]["complete"]
     assert "LOST" in cluster.run("run", "list", "small").stdout
     assert "is not complete" in cluster.run("recount", "small", "--run", 2, check=False).stderr

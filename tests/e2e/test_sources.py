@@ -104,9 +104,12 @@ def test_a_silent_source_holds_a_run_open_until_it_is_closed_by_order(experiment
 def test_slow_workers_never_slow_ingest(experiment):
     cluster = experiment.cluster
     with experiment.fault(), cluster.paused(*cluster.status("worker"), *cluster.status("node")):
-        goal = experiment.schedule.under_way() + 180
+        first = experiment.schedule.under_way()
+        goal = first + 180
         wait_for(lambda: any(b.saved_ns and b.pulse > goal for b in experiment.batches), "saving")
-        waits_ns = [b.saved_ns - b.sent_ns for b in experiment.batches if b.saved_ns]
+        during = [b for b in experiment.batches if first < b.pulse <= goal]
+        wait_for(lambda: all(b.saved_ns for b in during), "every source's batches")
+        waits_ns = [b.saved_ns - b.sent_ns for b in during]
     # The tail depends on what else the machine is doing, so the simulated cluster checks that.
     assert statistics.median(waits_ns) < FRAME_LIMIT_S * 1e9
     experiment.finish()
