@@ -598,6 +598,55 @@ banks. It had compared only the total of late events, so it could not see which 
 | The two orientation tests of `test_draft.py` | As strict: the same ids in the same places, worked out from `id_order` by the test. |
 | `AKeptCopyIgnoresLaterEdits`, `test_identity`, `test_cut_links`, the Kafka mock, `changes.test.ts`, `recount_test`, `blocks_test` | The same claims or more, with other set-ups or names. |
 
+## The ninth check: after the handling of lateness was rewritten, on c29cd03
+
+Readers now take an entry before its writer knows, the standby saves a lost leader's bins, a backlog has two copies, and a viewer
+takes each frame from the first of two gateways. The last hid a gap in the check: a viewer that drops the second copy of a frame cannot
+see that two gateways differ. So each gateway is now followed on its own, and `handovers` strikes at those moments.
+
+Each seed ran once, with `--rate 800000 --longest-pause 4`, three or more at a time, at a load of 50 to 120 on 32 cores.
+**No run had a wrong, lost or withdrawn count or frame.** Six of nine failed all the same.
+
+| seed | what | mergers | faults | events | median wait | result |
+| --- | --- | --- | --- | --- | --- | --- |
+| 901 | disks for 150 s | yes | 11 | 144 M | 151 ms | passed |
+| 902 | spread: links for 130 s | yes | 24 | 125 M | 172 ms | passed, with finding 2 |
+| 903 | everything killed, a disk lost after a backlog, processes | no | 29 | 133 M | 336 ms | finding 3 |
+| 904 | spread: a host gone, every log and archive disk emptied, writers that hear no answer | no | 10 | 229 M | 109 ms | a fault did not fire |
+| 905 | gaps | no | 16 | 94 M | 91 ms | passed |
+| 906 | a full archive | yes | 3 | 123 M | 4.4 s | finding 3 |
+| 907 | handovers | no | 13 | 88 M | 324 ms | finding 1, and a fault did not fire |
+| 909 | an unasked gateway, leaders killed, `--tamper` | no | 3 | 41 M | 141 ms | finding 3; all 26 tamperings caught |
+| 910 | handovers | yes | 13 | 92 M | 137 ms | finding 3 |
+
+Seeds 901, 902 and 905 ran before each gateway was followed on its own. `interface.py` passed, and so did 15 s of `--outside` on seven loopback hosts.
+
+1. **Windows waited 5.2 and 5.5 s** after both ingests and two log nodes died together. Sources with inline batches saved again
+   after 0.9 to 1.7 s, and one with pieces after 3.0 to 5.3 s, in all three strikes. In three more with seed 908, at a lower load, the worst was 1.9 s. The cause was not found.
+2. **A leading root that was cut from the log cost 2.1 s without a frame,** where an earlier strike cost 0.4 s. From reading, each
+   window that reaches the standby a little late starts its wait for the log again, so jitter takes it to the limit.
+3. **Before the first fault a frame waited 0.42 to 0.58 s** in four runs, with over 4 threads a core and the check's own sources up to 0.22 s late.
+   These runs cannot tell the product from the machine, so the 250 ms still needs a quiet one.
+4. **`[cluster.hosts]` must place mergers** even if no instrument has any.
+5. **Viewers are told that what was saved is safe** when every copy of it is lost, until the write-off. If a shown frame's bins are
+   lost too, gateways gave no fresh answer about the run for 90 s.
+
+The check's own mistakes were both in `unasked_gateway`. It first looked for the metric in the wrong place. Then it came after other faults,
+which probably left a Python client at the third gateway, since a client stays with whichever answered last. It is now played first, and fires.
+
+| changed test | verdict |
+| --- | --- |
+| `slow_workers_never_slow_ingest` | Stricter, but its median took in the batches from before the pause, and left out unsaved ones. It now takes all those of the pause and no others. |
+| `test_uncounted_events_that_lose_every_copy...` | **Looser:** it no longer judged frames shown before the loss. They must now equal the ledger. Killing the readers is right, since their sockets held the entries. Its stale answers are needed, by finding 5. |
+| `test_gaps`, `test_catalogue`, Kafka's | As strict or stricter. A provisional frame could satisfy a wait, or pass for the partial one. |
+| `AMergerCutFromItsNodes`, `ASecondFailure.OfARoot` | Stricter. Their lower bounds of 30 and 40 ms still show the fault: without it the longest wait is 16 ms. |
+| `ASourceThatReachesOnlyOneLogNodeButHearsAll`, `AHugeEntry`, the storms | As strict, with a sign of the fault that fits the new mechanism. |
+| `placement_test` | The 1.15 is back. A node may now sit with any keeper of its stripe, which is the design. |
+| `ShowsItsOwnFilesAndNoOthers` | It went with the file service. `RemoteReading` refuses other paths. |
+| `ASourceReturnsToItsOwnIngest`, `Rush`, `ThreeLanes` | They went with their rules, and the new rules have tests. No third copy is promised after a backlog. |
+| `APace` | **Looser:** the credit is tested, but no unit test has a replay give way to a late window, or go on with the beam off. |
+| `model/check` | **Looser:** two reboots with two moves is now only in `--large`. It is safe in 27.9 M states, which took 179 s. Three reboots with two moves is no longer searched. |
+
 ## The SANS2D test
 
 `tests/nexus` names the run's two banks by their first detector id, where the known answers say

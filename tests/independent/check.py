@@ -120,6 +120,7 @@ def strike_for(seconds, faults, cards, record, newcomers):
     def fresh_deck():
         groups = {"disks": faults.disk_cards, "gaps": faults.gap_cards}
         groups.update(processes=faults.process_cards, links=faults.link_cards)
+        groups.update(handovers=faults.handover_cards)
         chosen = [groups[c]() if c in groups else [tuple(c.split(":"))] for c in reversed(cards)]
         return [card for group in chosen for card in group] or faults.deck()
 
@@ -199,6 +200,8 @@ def record_in(folder, options, layout):
         cluster = OutsideCluster(options.program, options.outside, folder)
     else:
         settings = tomllib.loads("\n".join(options.set))
+        options.config = folder / "description.toml"
+        options.config.write_text(options.text)
         cluster = Cluster(options.program, options.config, folder, options.spread, **settings)
     try:
         if cluster.hosts and re.search("disks|foreign|cloned", str(options.faults or "disks")):
@@ -243,8 +246,9 @@ def main():
         "--faults",
         nargs="+",
         default=[],
-        help="only these: pause:root:60, or disks, gaps, links, processes",
+        help="only these: pause:root:60, or disks, gaps, handovers, links, processes",
     )
+    add("--no-mergers", action="store_true", help="leave them out of the description")
     add("--spread", action="store_true", help="on many hosts, with links to cut; needs root")
     add("--outside", type=Path, metavar="CLIENT.TOML", help="a cluster that you run and strike")
     add("--set", nargs="+", default=[], metavar="KEY=VALUE", help="in the [cluster] table")
@@ -259,7 +263,10 @@ def main():
     if options.spread:
         network.leave_the_machines_network()
     signal.signal(signal.SIGTERM, lambda *_: sys.exit(1))  # so that the cluster is stopped
-    layout, folder = Layout(options.config.read_text()), None
+    options.text = options.config.read_text()
+    if options.no_mergers:
+        options.text = re.sub(r", mergers = \d+", "", options.text)
+    layout, folder = Layout(options.text), None
     if options.record:
         record = pickle.loads(options.record.read_bytes())
     else:

@@ -46,12 +46,14 @@ def in_background(function, *arguments):
     return thread
 
 
-def spread_over_hosts(settings):
+def spread_over_hosts(settings, mergers):
     """The hosts of each role. Only etcd shares its hosts, with the first three log nodes."""
     counts = {"archiver": settings.get("archivers", 1), "log": settings["logs"]}
-    counts.update(ingest=3, root=2, merger=2, node=3, gateway=2)
+    counts.update(ingest=3, root=2, merger=2 * bool(mergers), node=3)
+    counts["gateway"] = settings.get("gateways", 2)
     addresses = (f"10.9.0.{number}" for number in range(1, 200))
-    hosts = {role: [next(addresses) for _ in range(count)] for role, count in counts.items()}
+    hosts = {role: [next(addresses) for _ in range(n)] for role, n in counts.items()}
+    hosts["merger"] = hosts["merger"] or hosts["root"]
     return {**hosts, "etcd": hosts["log"][:3]}
 
 
@@ -69,7 +71,8 @@ class Cluster:
         self.settings = {"logs": 3, **tomllib.loads(text).get("cluster", {}), **overrides}
         self.hosts, self.network, tables = [None], None, toml_table("cluster", self.settings)
         if spread:
-            roles = spread_over_hosts(self.settings)
+            processes = tomllib.loads(text)["instrument"][0]["processes"]
+            roles = spread_over_hosts(self.settings, processes.get("mergers"))
             self.hosts = list(dict.fromkeys(host for hosts in roles.values() for host in hosts))
             self.network = Network(self.hosts)
             tables += 'credentials = "credentials"\n' + toml_table("cluster.hosts", roles)
@@ -81,6 +84,11 @@ class Cluster:
         self.children, self.ups = [], {}
         if spread:
             self.run("init", self.config).check_returncode()
+
+    @property
+    def unasked(self):
+        """While this file exists, viewers ask the last gateway for no pictures."""
+        return self.folder / "unasked"
 
     def data_of(self, host):
         return self.folder / (host or "data")

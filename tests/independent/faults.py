@@ -10,6 +10,7 @@ import halvard
 from copy_faults import CopyFaults
 from disk_faults import STORES, WRONG_DISKS, DiskFaults
 from gap_faults import GapFaults
+from handover_faults import HandoverFaults
 from link_faults import LinkFaults
 from operations import Operations
 from source_faults import SourceFaults
@@ -24,24 +25,33 @@ SPOILT = "empty", "old", "damaged", "torn"
 SMALL_LOG_GB = 0.2
 
 
-class Faults(CopyFaults, DiskFaults, GapFaults, LinkFaults, Operations, SourceFaults):
+class Faults(
+    CopyFaults, DiskFaults, GapFaults, HandoverFaults, LinkFaults, Operations, SourceFaults
+):
     def __init__(self, cluster, layout, beam, operator, viewers, seed, longest_pause):
         self.cluster, self.beam, self.viewers = cluster, beam, viewers
         self.name, self.table = layout.name, layout.table
         self.draw, self.longest_pause = random.Random(seed + 2), longest_pause
         self.notes, self.operator, self.deleted = {}, operator, set()
+        self.absent = set() if self.table["processes"].get("mergers") else {"merger"}
+
+    def present(self, roles):
+        return [role for role in roles if role not in self.absent]
 
     def deck(self):
         """Every fault once, shuffled, as a method's name and its arguments."""
         links = self.link_cards() if self.cluster.network else []
-        return self.shuffled(self.process_cards() + links + self.disk_cards() + self.gap_cards())
+        cards = self.process_cards() + links + self.disk_cards() + self.gap_cards()
+        return self.shuffled(cards + self.handover_cards())
 
     def process_cards(self):
         cards = [(kind, role) for kind in ("kill", "pause", "slow") for role in ROLES]
         cards += [("everything_and_a_disk", "log", how) for how in SPOILT]
         cards += [("everything_and_a_disk", "archiver", h) for h in SPOILT if h != "damaged"]
         cards += [("everything_and_a_disk", "etcd", how) for how in SPOILT if how != "old"]
-        cards += [("crash_loop", role) for role in ("worker", self.draw.choice(HOSTED))]
+        cards += [
+            ("crash_loop", role) for role in ("worker", self.draw.choice(self.present(HOSTED)))
+        ]
         cards += [("kill_without", "etcd", r) for r in ("root", "ingest", "log", "gateway")]
         cards += [("kill_without", "log", role) for role in ("root", "ingest", "whole-node")]
         plain = ["two_at_once", "second_during_recovery"] * 4 + ["everything"] * 2
@@ -70,9 +80,12 @@ class Faults(CopyFaults, DiskFaults, GapFaults, LinkFaults, Operations, SourceFa
 
     def shuffled(self, cards):
         """The last is played first. A cloned log disk is known for one only until every stream has
-        a new writer, and a scrub of the archives soon takes minutes."""
+        a new writer, and a scrub of the archives soon takes minutes. A client that a fault has sent
+        to the last gateway goes on asking it."""
+        cards = [card for card in cards if self.absent.isdisjoint(card)]
         self.draw.shuffle(cards)
         early = {("every_disk", "archiver", "damaged"): 1, ("every_disk", "log", "cloned"): 2}
+        early["unasked_gateway",] = 3
         return sorted(cards, key=lambda card: early.get(card, 0))
 
     def disk_cards(self):
@@ -96,6 +109,7 @@ class Faults(CopyFaults, DiskFaults, GapFaults, LinkFaults, Operations, SourceFa
         cards = [("cut", r, way) for r in (*HOSTED, "clients") for way in ("in", "out", "both")]
         cards += [("cut_from", "root", r) for r in ("root", "merger", "log")]
         cards += [("cut_from", r, "log") for r in ("node", "merger", "ingest", "gateway", "log")]
+        cards += [("cut_from", "root", "node")] * len(self.absent)
         cards += [("cut_from", "merger", "node"), ("cut_from", "ingest", "clients")]
         cards += [("flaky", r, harm) for r in HOSTED for harm in ("reset", "lossy")]
         cards += [("lost_host", role) for role in HOSTED]
@@ -144,7 +158,7 @@ class Faults(CopyFaults, DiskFaults, GapFaults, LinkFaults, Operations, SourceFa
         return self.end(self.choose(role))
 
     def kill_any(self):
-        return self.end(self.choose(self.draw.choice(ROLES)))
+        return self.end(self.choose(self.draw.choice(self.present(ROLES))))
 
     def pause(self, role, seconds=None):
         lengths = [0.05, 0.12, 0.4, 2, 2, self.longest_pause]
@@ -153,14 +167,14 @@ class Faults(CopyFaults, DiskFaults, GapFaults, LinkFaults, Operations, SourceFa
 
     def long_pause(self, role=None, seconds=60):
         """Past the 30 s after which sources go home and silent log nodes lose their places."""
-        role, self.notes["ridden_out"] = role or self.draw.choice(ROLES), True
+        role, self.notes["ridden_out"] = role or self.draw.choice(self.present(ROLES)), True
         if role != "archiver":
             return self.hold(self.choose(role), float(seconds))
         return self.hold(self.choose(role), 0, lambda: self.note_when_log_fills(float(seconds)))
 
     def pair(self):
         """Any two faults that overlap, on different roles. Only one of them loses data."""
-        one, other = self.draw.sample(HOSTED, 2)
+        one, other = self.draw.sample(self.present(HOSTED), 2)
         firsts = [("pause", one, "2"), ("slow", one), ("pause", one, "4")]
         seconds = [("kill", other), ("pause", other, "1"), ("slow", other)]
         if "log" not in (one, other):
@@ -234,12 +248,14 @@ class Faults(CopyFaults, DiskFaults, GapFaults, LinkFaults, Operations, SourceFa
         )
 
     def two_at_once(self):
-        paused, killed = (self.choose(role) for role in self.draw.sample(ROLES[2:], 2))
+        paused, killed = (
+            self.choose(role) for role in self.draw.sample(self.present(ROLES[2:]), 2)
+        )
         return self.hold(paused, self.draw.uniform(0.1, 2), lambda: self.end(killed))
 
     def second_during_recovery(self):
         """Kills a process that takes over, and then strikes its heir or what the heir needs."""
-        first = self.draw.choice(["root", "ingest", "log", "whole-node", "merger"])
+        first = self.draw.choice(self.present(["root", "ingest", "log", "whole-node", "merger"]))
         victims = self.choose(first)
         self.known = [process for process in self.known if process["pid"] not in victims]
         second = self.choose(self.draw.choice([first, first, "log", "etcd", "root"]))
@@ -248,13 +264,14 @@ class Faults(CopyFaults, DiskFaults, GapFaults, LinkFaults, Operations, SourceFa
         return fired and (self.end(second) if self.draw.random() < 0.6 else self.hold(second, 1))
 
     def whole_role(self, role=None):
-        return self.end(self.choose(role or self.draw.choice(ROLES[:2] + ROLES[3:]), 1000))
+        role = role or self.draw.choice(self.present(ROLES[:2] + ROLES[3:]))
+        return self.end(self.choose(role, 1000))
 
     def storm(self):
         """Kills and pauses that overlap, about ten a second, with no time to recover."""
         threads, fired = [], 0
         while time.time() < self.notes["start"] + 5:
-            pids = self.choose(self.draw.choice([*ROLES, "root", "ingest", "log"]))
+            pids = self.choose(self.draw.choice([*self.present(ROLES), "root", "ingest", "log"]))
             if self.draw.random() < 0.5:
                 threads.append(in_background(self.hold, pids, self.draw.uniform(0.05, 0.8)))
             elif self.end(pids):
@@ -285,7 +302,7 @@ class Faults(CopyFaults, DiskFaults, GapFaults, LinkFaults, Operations, SourceFa
         spoil = self.prepare_disk(self.choose(role), how)
         return self.everything(spoil) and self.await_repair()
 
-    def in_a_rush(self, outage, second, when="during", seconds=10):
+    def in_a_backlog(self, outage, second, when="during", seconds=10):
         """A second fault while a backlog has only two copies: `during` the catch-up or `after`."""
         if outage == "everything":
             fired = self.everything(lambda: not time.sleep(float(seconds)))
@@ -297,20 +314,11 @@ class Faults(CopyFaults, DiskFaults, GapFaults, LinkFaults, Operations, SourceFa
         def behind():
             return max(sender.waiting() for sender in self.beam.senders.values())
 
-        def copies_missing():
-            self.known = [p for p in self.cluster.processes("--metrics") if p["pid"]]
-            return sum(p.get("metrics", {}).get("log_missing_entries", 0) for p in self.known)
-
-        # A node counts a copy as missing only after a second or so, which may be all of a rush.
-        if when == "during":
-            missing = copies_missing()
-            wait_until(lambda: behind() < 0.6 * float(seconds), 30)
-            timely = behind() > 1
-        else:
-            wait_until(lambda: behind() < 0.5, 30)
-            timely = missing = wait_until(copies_missing, 2)
-        since = time.time() - restored
-        moment = f"{since:.1f} s on, {behind():.1f} s behind, {missing:.0f} copies missing"
+        during = when == "during"
+        timely = wait_until(lambda: behind() < (0.6 * float(seconds) if during else 0.5), 30)
+        timely = timely and (behind() > 1 or not during)
+        moment = f"{time.time() - restored:.1f} s on, {behind():.1f} s behind"
+        self.refresh()
         if second == "empty":
             struck = self.disk("log", "empty")
         elif second == "everything":
@@ -353,7 +361,7 @@ class Faults(CopyFaults, DiskFaults, GapFaults, LinkFaults, Operations, SourceFa
             if rest:
                 self.hold(rest[:1], 0, lambda: next_one(rest[1:]))
             else:
-                self.notes["struck"] = self.end(self.choose(self.draw.choice(ROLES[:7]), 1000))
+                self.notes["struck"] = self.whole_role(self.draw.choice(self.present(ROLES[:7])))
                 time.sleep(3)
 
         self.notes["struck"] = False

@@ -153,10 +153,26 @@ def viewers_agree(record, _):
                 yield f"watch and {viewer} differ on frame {seq}"
 
 
-def gateways_tell_the_same_history(record, _):
-    def facts(frame):
-        return {k: v for k, v in frame.items() if k not in ("arrived", "stamps", "type")}
+def facts(frame):
+    return {k: v for k, v in frame.items() if k not in ("arrived", "stamps", "type")}
 
+
+def no_gateway_takes_a_frame_back(record, _):
+    """A viewer of two gateways drops the second copy of a frame, and would hide a difference."""
+    history = {frame["seq"]: facts(frame) for frame in next(iter(record["histories"].values()))}
+    for gateway, frames in enumerate(record["told"]):
+        if not frames:
+            yield f"gateway {gateway} showed no frame"
+        for earlier, later in pairwise(frames):
+            skipped = any(seq in history for seq in range(earlier["seq"] + 1, later["seq"]))
+            if later["seq"] <= earlier["seq"] or skipped:
+                yield f"gateway {gateway}: seq {later['seq']} follows {earlier['seq']}"
+        for frame in frames:
+            if frame["seq"] <= record["last_seq"] and history.get(frame["seq"]) != facts(frame):
+                yield f"gateway {gateway} showed {facts(frame)}, not {history.get(frame['seq'])}"
+
+
+def gateways_tell_the_same_history(record, _):
     for gateway, frames in record["histories"].items():
         told = {frame["seq"]: facts(frame) for frame in frames}
         for frame in record["frames"]:
@@ -350,6 +366,7 @@ CHECKS = (
     nothing_goes_backward,
     viewers_agree,
     gateways_tell_the_same_history,
+    no_gateway_takes_a_frame_back,
     bins_are_exact,
     regions_are_exact,
     runs_are_exact,

@@ -40,6 +40,7 @@ class Newcomers:
 
     def __init__(self, cluster, name):
         self.cluster, self.name, self.access = cluster, name, access_to(cluster)
+        self.told = [[] for _ in self.access[0]]
         self.asks, self.shown, self.starts, self.run = [], {}, [], None
         # For each gateway, when the last request for totals that it answered was sent.
         self.served = multiprocessing.Array("d", len(self.access[0]), lock=False)
@@ -71,13 +72,15 @@ class Newcomers:
         return 0, b""
 
     async def witness(self, gateway):
+        told = self.told[gateway]
         while True:
-            after = f"&after={max(self.shown)}" if self.shown else ""
+            after = f"&after={told[-1]['seq']}" if told else ""
             status, body = await self.get(gateway, f"frames?wait=1{after}")
             for frame in with_eras(json.loads(body)["frames"]) if status == 200 else []:
                 if frame["seq"] not in self.shown and not frame["provisional"]:
                     self.run = frame["run"] or self.run
                     self.starts += [frame["first_pulse"]] * (not frame["correction"])
+                told.append(frame)
                 self.shown.setdefault(frame["seq"], time.time())
             await asyncio.sleep(0 if status == 200 else 0.05)
 
@@ -108,9 +111,11 @@ class Newcomers:
         async with asyncio.TaskGroup() as tasks:
             witnesses = [tasks.create_task(self.witness(gateway)) for gateway in gateways]
             for kind in itertools.takewhile(lambda _: not pipe.poll(), itertools.cycle(KINDS)):
-                for gateway in gateways:
+                spared = kind in ("totals", "pulses") and self.cluster.unasked.exists()
+                for gateway in gateways[:-1] if spared else gateways:
                     tasks.create_task(self.ask(gateway, kind))
                 await asyncio.sleep(INTERVAL_SECONDS)
             for witness in witnesses:
                 witness.cancel()
-        pipe.send({"asks": sorted(self.asks, key=lambda ask: ask["sent"]), "shown": self.shown})
+        asks = sorted(self.asks, key=lambda ask: ask["sent"])
+        pipe.send({"asks": asks, "shown": self.shown, "told": self.told})

@@ -34,12 +34,22 @@ def compact(counts):
     return {"size": counts.size, "bins": filled, "counts": narrow}
 
 
-def history_at_each_gateway(cluster, name, last_seq):
-    """Every frame that there has been, as each gateway tells it."""
+def opener_for(cluster):
     gateways, token, trust = access_to(cluster)
     handlers = urllib.request.ProxyHandler({}), urllib.request.HTTPSHandler(context=trust)
-    opener, histories = urllib.request.build_opener(*handlers), {}
+    opener = urllib.request.build_opener(*handlers)
     opener.addheaders = [("Authorization", f"Bearer {token}")]
+    return opener, gateways
+
+
+def health(cluster, name):
+    opener, gateways = opener_for(cluster)
+    return json.load(opener.open(f"{gateways[0]}/api/instruments/{name}/health", timeout=30))
+
+
+def history_at_each_gateway(cluster, name, last_seq):
+    """Every frame that there has been, as each gateway tells it."""
+    (opener, gateways), histories = opener_for(cluster), {}
     for gateway in gateways:
         frames, seq, deadline = histories.setdefault(gateway, []), 0, time.time() + 60
         while seq < last_seq and time.time() < deadline:
@@ -121,6 +131,7 @@ class LiveViews:
     async def roam(self):
         while True:
             gateways, token, trust = access_to(self.cluster)
+            gateways = gateways[:-1] if self.cluster.unasked.exists() else gateways
             address = f"ws{random.choice(gateways)[4:]}/api/instruments/{self.layout.name}/live"
             options = {"ssl": trust if address.startswith("wss") else None, "max_size": None}
             options.update(open_timeout=1.5, close_timeout=0.1, ping_interval=None)

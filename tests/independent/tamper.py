@@ -81,6 +81,10 @@ def a_gateway_rewrites_history(record):
     middle(next(iter(record["histories"].values())))["run_events"] += 1
 
 
+def one_gateway_showed_another_frame(record):
+    middle(record["told"][-1])["events"] += 1
+
+
 def a_batch_is_saved_before_its_sync(record):
     batch = middle([batch for batch in record["batches"] if "answered" in batch], bad=False)
     held = batch["sent"] - 1, batch["answered"] + 1
@@ -140,6 +144,7 @@ TAMPERINGS = {
     a_region_lacks_a_count: judge.regions_are_exact,
     an_old_sum_is_empty: judge.bins_are_exact,
     a_gateway_rewrites_history: judge.gateways_tell_the_same_history,
+    one_gateway_showed_another_frame: judge.no_gateway_takes_a_frame_back,
     a_batch_is_saved_before_its_sync: judge.acknowledgements,
     nothing_stands_in: judge.one_failure_is_ridden_out,
     a_window_waits_before_the_log_is_full: judge.one_failure_is_ridden_out,
