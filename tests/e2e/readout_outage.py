@@ -39,7 +39,9 @@ def play_timing(timing, first, end):
 
 
 def main():
-    parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawTextHelpFormatter)
+    parser = argparse.ArgumentParser(
+        description=__doc__, formatter_class=argparse.RawTextHelpFormatter
+    )
     for name in ("cluster", "instrument", "source"):
         parser.add_argument(name)
     parser.add_argument("--spool", type=Path, required=True)
