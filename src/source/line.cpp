@@ -16,7 +16,6 @@ constexpr size_t kProofs = 3;
 /// A link is taken for dead only if it would have delivered at this part of the usual bandwidth.
 constexpr int kNarrowestPart = 10;
 constexpr Duration kLongestGap = kLongestWait / 10;
-constexpr Duration kComparisonGap = kLongestWait / 4;
 
 }  // namespace
 
@@ -91,7 +90,7 @@ void Line::expect(size_t bytes) {
   const Instant now = env_.now();
   wait_ = {.since = now, .allowance = kWaitForByte * bytes, .heard_at = now, .stepped_at = now};
   timer_ = env_.after(usual_.value(), [this] { watch(); });
-  if (now - compared_at_ >= kComparisonGap) compare();
+  if (now - compared_at_ >= kLongestGap) compare();
 }
 
 void Line::satisfied(std::optional<Duration> took) {
