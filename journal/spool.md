@@ -47,6 +47,17 @@ is waiting in the pipe. Instead that program tells how full it is every 20 ms, a
 **Closing after a fork** took 32 s because the child held the pipe open, so that `halvard send` never saw its end. A line that says
 "the end" would have mended closing, but not a parent that crashes. The child now lets go of the pipe as it is forked.
 
+## Figures
+
+At 2191c91, on one machine of 32 cores that other work kept at a load of 45 to 95. Each is one run.
+
+- `tests/e2e/readout_outage.py` at 40 M events/s for 18 s, on `powder` with 16 workers, with every ingest and log node stopped for 15 s:
+  all 719,988,480 events were saved, and the recount was exact. The spool reached 2.0 GB, or 3.3 bytes an event, and the buffer 130 MB.
+  The backlog was gone 13 s after the outage. A minute's outage was not tried, for want of disk.
+- From `send_events` of 80,000 events to its outcome, 500 times in turn: 6.4 ms at the median and 8.5 ms at p90 without a spool, and 6.5
+  and 9.1 ms with one. The p99 was 12.7 and 18.9 ms, which is five samples each.
+- The fuzzer ran 197,000 inputs through the reader without a fault.
+
 ## Known limits
 
 - A missing packet goes undeclared if it was further ahead of the packets after it than any had been before, and no later pulse is

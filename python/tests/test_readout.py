@@ -92,6 +92,17 @@ def test_a_spool_starts_without_the_cluster_and_declares_what_does_not_fit(clust
     assert bank.lost_events == (60 - live) * PIXELS.size
 
 
+def test_closing_in_an_outage_says_that_the_spool_has_the_rest(cluster, tmp_path):
+    with cluster.paused(*cluster.status("ingest")):
+        first = connect(cluster, "bank1", spool=tmp_path, timeout=1)
+        first.send_events(0, [1], [1], last=True)
+        with pytest.raises(SourceError, match="batch 1 waits in the spool"):
+            first.sign_off()
+    connect(cluster, "bank1", spool=tmp_path).close()
+    with connect(cluster, "bank1") as third:
+        assert (third.standing.closed, first.lost_events) == (1, 0)
+
+
 def test_a_life_without_the_spool_declares_what_it_skips(cluster, tmp_path):
     cluster.run("run", "start", "small", "--at", 0)
     first = connect(cluster, "bank1", spool=tmp_path)

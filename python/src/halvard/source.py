@@ -486,6 +486,8 @@ class Source:
                 self._on_outcome(outcome)
             except Exception as raised:
                 error = raised
+        elif fate == "spooled":
+            error = SourceError(f"batch {outcome.batch} waits in the spool for the next life")
         elif fate in ("refused", "in_doubt"):
             error = SourceError(f"batch {outcome.batch} was not saved: {reason}")
         with self._changed:
