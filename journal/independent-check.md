@@ -626,7 +626,8 @@ Seeds 901, 902 and 905 ran before each gateway was followed on its own. `interfa
 2. **A leading root that was cut from the log cost 2.1 s without a frame,** where an earlier strike cost 0.4 s. From reading, each
    window that reaches the standby a little late starts its wait for the log again, so jitter takes it to the limit.
 3. **Before the first fault a frame waited 0.42 to 0.58 s** in four runs, with over 4 threads a core and the check's own sources up to 0.22 s late.
-   These runs cannot tell the product from the machine, so the 250 ms still needs a quiet one.
+   These runs cannot tell the product from the machine, so a tenth, short run (seed 911) was made at a load of 35 to 40.
+   It passed, with a median wait of 44 ms and three more strikes as in finding 1.
 4. **`[cluster.hosts]` must place mergers** even if no instrument has any.
 5. **Viewers are told that what was saved is safe** when every copy of it is lost, until the write-off. If a shown frame's bins are
    lost too, gateways gave no fresh answer about the run for 90 s.
