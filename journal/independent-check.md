@@ -612,7 +612,7 @@ Each seed ran once, with `--rate 800000 --longest-pause 4`, three or more at a t
 | 901 | disks for 150 s | yes | 11 | 144 M | 151 ms | passed |
 | 902 | spread: links for 130 s | yes | 24 | 125 M | 172 ms | passed, with finding 2 |
 | 903 | everything killed, a disk lost after a backlog, processes | no | 29 | 133 M | 336 ms | finding 3 |
-| 904 | spread: a host gone, every log and archive disk emptied, writers that hear no answer | no | 10 | 229 M | 109 ms | a fault did not fire |
+| 904 | spread: a host gone, every log and archive disk emptied, writers that hear no answer | no | 10 | 229 M | 109 ms | finding 3, and a fault did not fire |
 | 905 | gaps | no | 16 | 94 M | 91 ms | passed |
 | 906 | a full archive | yes | 3 | 123 M | 4.4 s | finding 3 |
 | 907 | handovers | no | 13 | 88 M | 324 ms | finding 1, and a fault did not fire |
@@ -625,7 +625,7 @@ Seeds 901, 902 and 905 ran before each gateway was followed on its own. `interfa
    after 0.9 to 1.7 s, and one with pieces after 3.0 to 5.3 s, in all three strikes. In three more with seed 908, at a lower load, the worst was 1.9 s. The cause was not found.
 2. **A leading root that was cut from the log cost 2.1 s without a frame,** where an earlier strike cost 0.4 s. From reading, each
    window that reaches the standby a little late starts its wait for the log again, so jitter takes it to the limit.
-3. **Before the first fault a frame waited 0.42 to 0.58 s** in four runs, with over 4 threads a core and the check's own sources up to 0.22 s late.
+3. **Before the first fault a frame waited 0.42 to 1.2 s** in five runs, with over 4 threads a core and the check's own sources up to 0.22 s late.
    These runs cannot tell the product from the machine, so a tenth, short run (seed 911) was made at a load of 35 to 40.
    It passed, with a median wait of 44 ms and three more strikes as in finding 1.
 4. **`[cluster.hosts]` must place mergers** even if no instrument has any.
