@@ -645,6 +645,7 @@ which probably left a Python client at the third gateway, since a client stays w
 | `placement_test` | The 1.15 is back. A node may now sit with any keeper of its stripe, which is the design. |
 | `ShowsItsOwnFilesAndNoOthers` | It went with the file service. `RemoteReading` refuses other paths. |
 | `ASourceReturnsToItsOwnIngest`, `Rush`, `ThreeLanes` | They went with their rules, and the new rules have tests. No third copy is promised after a backlog. |
+| The live test of the alerts | As strict. It tolerates three alerts on a healthy cluster, but those wait for minutes, and the old test shortened only waits in seconds, so they could not fire in it. |
 | `APace` | **Looser:** the credit is tested, but no unit test has a replay give way to a late window, or go on with the beam off. |
 | `model/check` | **Looser:** two reboots with two moves is now only in `--large`. It is safe in 27.9 M states, which took 179 s. Three reboots with two moves is no longer searched. |
 
