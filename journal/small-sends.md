@@ -42,6 +42,8 @@ hand, and settles a run of saved batches at once; a small batch no longer clears
 
 ## A backlog is bound by its entries (not mended)
 
+[A later measure](backlog-of-small-batches.md) has each stage's cost.
+
 The guess was that the disks bound it, since an hour at 1 M events/s is some 60 GB in five copies. It was
 wrong. `recovery_bench.py`, seconds until every batch was saved, with one run each:
 
@@ -64,7 +66,9 @@ Later, with 40 s of silence at 1 M/s on a machine at load 50, saving took 5.7 s.
 gave 6.2 s beside it, and was left out. In a profile of such a backlog no thread that was sampled was full: a log node's was half
 busy, and an ingest's a seventh. The generator's threads mostly switched, so the bench may measure its hand-overs under load.
 
-## Idle streams (not mended)
+## Idle streams
+
+The archive was [mended later](idle-writes.md). These were the first findings.
 
 With no sources, nothing is written to the journals or the archives. With every source sending at 60 Hz
 and one event a second, measured twice over 21 s:

@@ -155,7 +155,10 @@ class Archiver : public Role {
   }
 
   void admit(std::unique_ptr<Link> link, const Message& first) {
-    if (offline_ && offline_->serves(first.type)) return offline_->adopt(std::move(link), first);
+    if (offline_ && offline_->serves(first.type)) {
+      context_.idleness.end();
+      return offline_->adopt(std::move(link), first);
+    }
     if (pieces::is_piece_message(first.type)) return stripes_.adopt(std::move(link), first);
     const Link& accepted = *link;
     port_->accept(std::move(link));
@@ -167,13 +170,17 @@ class Archiver : public Role {
     const auto add = [this](const std::string& instrument, const std::vector<Deletion>& deletions) {
       const auto deleter = deleters_.find(instrument);
       if (deleter == deleters_.end()) return DeleteReply{.done = true};
+      context_.idleness.end();
       deleter->second.add(deletions);
       return deleter->second.progress();
     };
     return dispatch(
         message, [this](Holding holding) { hear(std::move(holding)); },
         [&](const KnownDeletions& known) { add(known.instrument, known.all); },
-        [&](const HoldingsRequest& request) { link.send(holdings_of(request.instrument)); },
+        [&](const HoldingsRequest& request) {
+          context_.idleness.end();
+          link.send(holdings_of(request.instrument));
+        },
         [&](const DeleteRequest& order) { link.send(add(order.instrument, order.deletions)); });
   }
 
@@ -213,6 +220,7 @@ class Archiver : public Role {
     const auto written = context_.written_bytes - std::exchange(counted_, context_.written_bytes);
     bytes_per_second_ += (static_cast<double>(written) / to_seconds(kTick) - bytes_per_second_) / 8;
     move_horizon(env_.now());
+    context_.idleness.tick();
     if (!measuring_.waiting()) measure();
     for (const auto& [archiver, instrument] : std::exchange(owed_deletions_, {})) {
       if (!deletions_to_share(instrument)) continue;

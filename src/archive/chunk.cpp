@@ -4,10 +4,18 @@
 #include <charconv>
 #include <system_error>
 
+#include "archive/compression.hpp"
+
 namespace halvard::archive {
 namespace {
 
 using Mode = FileSystem::Mode;
+
+/// Packed events do not compress, so only entries with hardly any are compressed.
+constexpr size_t kMaxCompressedEventBytes = 256;
+/// Reading one entry decompresses its whole record, and damage costs all of it.
+constexpr size_t kMaxRecordPlainBytes = size_t{256} << 10;
+constexpr size_t kMaxCompressedEntryBytes = kMaxRecordPlainBytes / 16;
 
 std::string data_name(const Chunk& chunk) {
   if (chunk.number == 0) return fmt::format("{:015}.entries", chunk.offsets.begin);
@@ -31,12 +39,63 @@ void parse_numbers(std::string_view name, std::initializer_list<uint64_t*> numbe
   }
 }
 
-Row row_of(const log::Entry& entry, uint64_t position, const Rope& payload) {
-  return {store::place_of(entry, position, payload), entry.deleted};
+bool compresses(const log::Entry& entry) {
+  const size_t bytes = entry.head.size() + entry.state.size() + entry.body.size();
+  return bytes <= kMaxCompressedEntryBytes &&
+         (entry.block_ends.empty() || entry.body.size() <= kMaxCompressedEventBytes);
 }
 
-std::vector<store::Place> places_of(std::span<const Row> rows) {
-  return {rows.begin(), rows.end()};
+/// The encodings of the first few of `entries` that can share a record.
+std::vector<Bytes> compressible_run(std::span<const log::Entry> entries) {
+  std::vector<Bytes> run;
+  Offset next = entries.front().offset;
+  for (size_t bytes = 0; const log::Entry& entry : entries) {
+    if (entry.offset != next || !compresses(entry) || bytes >= kMaxRecordPlainBytes) break;
+    bytes += run.emplace_back(encode(entry)).size();
+    next = entry.end();
+  }
+  return run;
+}
+
+/// `run` is what `payload` was compressed from, if it was.
+void add_rows(Table& table, std::span<const log::Entry> entries, std::span<const Bytes> run,
+              uint64_t position, const Rope& payload) {
+  for (size_t index = 0; index < entries.size(); ++index) {
+    table.push_back({store::place_of(entries[index], position, payload), entries[index].deleted,
+                     static_cast<uint32_t>(run.empty() ? 0 : run[index].size())});
+  }
+}
+
+/// Stops before the first that is not a `T`.
+template <class T>
+std::vector<T> decode_each(std::span<const Bytes> encodings) {
+  std::vector<T> values;
+  for (const Bytes& encoding : encodings) {
+    std::optional<T> value = decode<T>(encoding);
+    if (!value) break;
+    values.push_back(std::move(*value));
+  }
+  return values;
+}
+
+struct RecordContents {
+  std::vector<log::Entry> entries;
+  /// Their encodings, if they were compressed.
+  std::vector<Bytes> run;
+};
+
+RecordContents contents_of(const Bytes& payload) {
+  if (std::optional<log::Entry> entry = decode<log::Entry>(payload)) return {{std::move(*entry)}};
+  std::vector<Bytes> run = decompress(payload).value_or(std::vector<Bytes>());
+  return {decode_each<log::Entry>(run), std::move(run)};
+}
+
+std::vector<store::Place> records_of(std::span<const Row> rows) {
+  std::vector<store::Place> places;
+  for (const Row& row : rows) {
+    if (places.empty() || places.back().position != row.position) places.push_back(row);
+  }
+  return places;
 }
 
 void describe(Chunk& chunk, const Table& table) {
@@ -53,7 +112,7 @@ std::span<const Row> select_rows(std::span<const Row> table, OffsetRange range, 
   for (size_t bytes = 0;
        last != table.end() && last->offset <= range.begin && range.begin < range.end;
        range.begin = last++->end()) {
-    bytes += last->length;
+    bytes += last->plain_length > 0 ? last->plain_length : last->length;
     if (last != first && bytes > max_bytes) break;
   }
   return {first, last};
@@ -97,9 +156,8 @@ Table ChunkFiles::scan(Chunk& chunk) const {
   const std::unique_ptr<store::File> file = files_->open(data_path(chunk), Mode::kRead);
   const Bytes bytes = file->read(0, file->size());
   store::scan_records(bytes, salt_of(chunk), [&](uint64_t position, const Bytes& payload) {
-    if (const std::optional<log::Entry> entry = decode<log::Entry>(payload)) {
-      table.push_back(row_of(*entry, position, {payload}));
-    }
+    const auto [entries, run] = contents_of(payload);
+    add_rows(table, entries, run, position, {payload});
   });
   chunk.bytes = bytes.size();
   if (!table.empty()) describe(chunk, table);
@@ -107,18 +165,24 @@ Table ChunkFiles::scan(Chunk& chunk) const {
 }
 
 std::optional<Table> ChunkFiles::load_table(const Chunk& chunk) const {
-  return store::load_value<Table>(*files_, directory_ / table_name(chunk));
+  const std::optional<Bytes> payload = store::load_record(*files_, directory_ / table_name(chunk));
+  if (!payload) return std::nullopt;
+  const std::optional<std::vector<Bytes>> rows = decompress(*payload);
+  return rows ? decode_each<Row>(*rows) : decode<Table>(*payload);
 }
 
 std::vector<log::Entry> ChunkFiles::read(const Chunk& chunk, std::span<const Row> rows) const {
   std::vector<log::Entry> entries;
-  store::read_records(*files_->open(data_path(chunk), Mode::kRead), salt_of(chunk), places_of(rows),
-                      [&](const store::Place& place, const Bytes& payload) {
-                        std::optional<log::Entry> entry = decode<log::Entry>(payload);
-                        if (!entry || entry->offset != place.offset) return false;
-                        entries.push_back(std::move(*entry));
-                        return true;
-                      });
+  const auto take = [&](const store::Place& place, const Bytes& payload) {
+    for (log::Entry& entry : contents_of(payload).entries) {
+      if (entries.size() < rows.size() && entry.offset == rows[entries.size()].offset) {
+        entries.push_back(std::move(entry));
+      }
+    }
+    return entries.size() < rows.size() && rows[entries.size()].position != place.position;
+  };
+  store::read_records(*files_->open(data_path(chunk), Mode::kRead), salt_of(chunk),
+                      records_of(rows), take);
   return entries;
 }
 
@@ -135,9 +199,13 @@ void ChunkFiles::append(Draft& draft, std::span<const log::Entry>& entries, size
   thread_local store::Batch batch;
   batch.start(salt_of(draft.chunk), draft.chunk.bytes);
   do {
-    const Rope payload = encode_rope(entries.front());
-    draft.table.push_back(row_of(entries.front(), batch.add(payload), payload));
-    entries = entries.subspan(1);
+    std::vector<Bytes> run =
+        compressible_run(entries.first(std::min(entries.size(), max_rows - draft.table.size())));
+    if (run.size() == 1) run.clear();
+    const Rope payload = run.empty() ? encode_rope(entries.front()) : compress(run);
+    const size_t count = std::max<size_t>(run.size(), 1);
+    add_rows(draft.table, entries.first(count), run, batch.add(payload), payload);
+    entries = entries.subspan(count);
   } while (!entries.empty() && entries.front().offset == draft.table.back().end() &&
            batch.end() - draft.chunk.bytes < max_bytes && draft.table.size() < max_rows);
   batch.write_to(*draft.file);
@@ -147,19 +215,16 @@ void ChunkFiles::append(Draft& draft, std::span<const log::Entry>& entries, size
 
 void ChunkFiles::verify(Draft& draft, size_t batch_bytes) const {
   draft.file->sync();
-  // By its name, which shows that the file is still there.
-  const std::unique_ptr<store::File> file = files_->open(data_path(draft.chunk), Mode::kRead);
   while (draft.secured < draft.table.size()) {
     const std::span<const Row> rows =
         select_rows(draft.table, {draft.table[draft.secured].offset, Offset::max()}, batch_bytes);
-    const size_t goal = draft.secured + rows.size();
-    store::read_records(*file, salt_of(draft.chunk), places_of(rows),
-                        [&](const store::Place&, const Bytes&) { return ++draft.secured > 0; });
-    if (draft.secured != goal) {
+    // By its name, which shows that the file is still there.
+    if (read(draft.chunk, rows).size() != rows.size()) {
       throw std::system_error(
           std::make_error_code(std::errc::io_error),
           data_path(draft.chunk).string() + " does not read back as it was written");
     }
+    draft.secured += rows.size();
   }
 }
 
@@ -169,7 +234,9 @@ void ChunkFiles::sync(const Chunk& chunk) const {
 }
 
 void ChunkFiles::save_table(const Chunk& chunk, const Table& table) const {
-  store::save_record(*files_, directory_ / table_name(chunk), encode_rope(table));
+  std::vector<Bytes> rows;
+  for (const Row& row : table) rows.push_back(encode(row));
+  store::save_record(*files_, directory_ / table_name(chunk), compress(rows));
 }
 
 void ChunkFiles::remove(const Chunk& chunk) const {

@@ -3,6 +3,7 @@
 // A chunk is a file of consecutive entries of one stream. A finished chunk has a table of its
 // entries' places beside it, whose name says where the chunk ends, so that a listing alone tells
 // what an archive holds. A chunk is only ever appended to, and its name is never used again.
+// A record holds one entry, or a run of small ones that are compressed together.
 
 #include "store/journal_file.hpp"
 
@@ -30,7 +31,9 @@ struct Chunk {
 struct Row : store::Place {
   /// As in `log::Entry`.
   uint64_t deleted = 0;
-  MSGPACK_DEFINE(offset, reach, position, length, deleted)
+  /// Its own size, if it is compressed in one record with its neighbours.
+  uint32_t plain_length = 0;
+  MSGPACK_DEFINE(offset, reach, position, length, deleted, plain_length)
 
   Offset end() const { return offset + std::max<uint64_t>(deleted, 1); }
 };

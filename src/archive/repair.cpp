@@ -48,6 +48,7 @@ bool Repair::start(StreamKeeper& keeper) {
   cursor = holes.front().end;
   stream.fetch(holes.front(), work_, [this, &stream, &cursor](auto entries) {
     if (!entries || entries->empty() || !stream.admit(*entries)) return;
+    stream.context.idleness.end();
     cursor = entries->back().end();
     const uint64_t count = cursor - entries->front().offset;
     work_ = stream.write(std::move(*entries), false, [this, count](const std::string& failure) {

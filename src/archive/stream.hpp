@@ -2,6 +2,7 @@
 
 #include "archive/deleter.hpp"
 #include "archive/feed.hpp"
+#include "archive/idleness.hpp"
 #include "archive/partners.hpp"
 
 namespace halvard::archive {
@@ -19,6 +20,7 @@ struct Context {
   uint64_t reserve_bytes = 0;
   bool nearly_full = false;
   uint64_t written_bytes = 0;
+  Idleness idleness;
   /// The log has no space for what was archived by this time. It is one moment for all streams,
   /// because they share the log's files.
   Instant horizon = Instant::min();

@@ -27,7 +27,7 @@ void StreamKeeper::advance(bool secure, std::optional<uint64_t> deletions) {
   if (kept && check_.done()) {
     start_check_.advance();
     const bool on_duty = stream_.partners.on_duty();
-    if (secure) follower_.secure();
+    if (secure && stream_.context.idleness.secures()) follower_.secure();
     on_duty ? follower_.follow(kept->begin) : follower_.stop();
     if (secure && on_duty) marks_.push_back({now, stream_.files.end()});
     if (on_duty) released_ = std::max(released_, releasable(kept->begin));

@@ -66,7 +66,7 @@ class Site {
                               .instruments = {instrument},
                               .roster = roster,
                               .limit_bytes = limit_bytes,
-                              .chunk_limits = {.entries = 25},
+                              .chunk_limits = {.entries = chunk_entries},
                               .file_system = store::with_faults(
                                   std::make_shared<SpoilingDisk>(disks.at(index), spoil_writes),
                                   [this, index] { return faults.at(index); }),
@@ -235,6 +235,7 @@ class Site {
   std::array<Disk, 3> disks{empty_disk(), empty_disk(), empty_disk()};
   std::array<store::DiskFault, 3> faults;
   uint64_t limit_bytes = 0;
+  size_t chunk_entries = 25;
   bool spoil_writes = false;
   sim::World world;
   sim::LogNodes logs{world, 3, kArchivers};

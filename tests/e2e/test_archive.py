@@ -77,7 +77,9 @@ def test_recount_needs_only_the_archive_and_no_cluster(cluster, stream):
 
     first, second = cluster.data.glob(f"archiver-*/streams/{stream}/*.entries")
     content = bytearray(first.read_bytes())
-    for position in range(len(content) // 2, len(content) // 2 + 8192):
+    # Compressed records take only a few blocks, of which the last stays whole.
+    end = min(len(content) // 2 + 8192, len(content) - 4096)
+    for position in range(max(end - 8192, 0), end):
         content[position] ^= 1
     first.write_bytes(content)
     assert_exact(cluster, 1, ledger)
