@@ -37,6 +37,7 @@ namespace {
 
 /// Workers and nodes are many, and their messages are small.
 constexpr size_t kLittleFreedMemory = size_t{4} << 20;
+constexpr size_t kLinkThreads = 2;
 constexpr Duration kOrphanCheckPause = 10s;
 
 class LogProcess final : public Role {
@@ -48,6 +49,10 @@ class LogProcess final : public Role {
         node_(log::make_node(env, *store_, cluster.roster(),
                              std::bind_front(&LogProcess::adopt, this))) {
     env.access();
+    // Log nodes that share a machine share its cores, and are better off with one thread each.
+    if (cluster.facility.first_port != 0 && cluster.roster().near.size() == 1) {
+      env.use_link_threads(kLinkThreads);
+    }
   }
 
   Report report() const override {

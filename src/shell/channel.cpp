@@ -108,6 +108,14 @@ bool Channel::peer_is_member() {
          (peer.uid == ::geteuid() || peer.uid == 0);
 }
 
+std::shared_ptr<Channel> Channel::move_to(boost::asio::io_context& io) {
+  auto moved = std::make_shared<Channel>(io, Descriptor(socket_.release()), std::move(tls_));
+  moved->failure_ = failure_;
+  moved->write_failed_ = write_failed_;
+  close({});
+  return moved;
+}
+
 void Channel::finish_writing() {
   ::shutdown(socket_.native_handle(), SHUT_WR);
 }

@@ -41,6 +41,8 @@ class Channel : public std::enable_shared_from_this<Channel> {
   /// Whether the peer has the cluster's certificate or, on a Unix socket, this process's user id.
   bool peer_is_member();
 
+  /// Gives the socket to a new channel on another loop. No wait of this one calls back any more.
+  std::shared_ptr<Channel> move_to(boost::asio::io_context& io);
   void finish_writing();
   void close(std::string reason);
 

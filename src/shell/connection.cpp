@@ -4,6 +4,9 @@
 
 #include <algorithm>
 
+#include "shell/link_threads.hpp"
+#include "shell/moved_socket.hpp"
+
 namespace halvard::shell {
 namespace {
 
@@ -15,6 +18,8 @@ constexpr int kReadsPerTurn = 2;
 constexpr size_t kPiecesPerWrite = 256;
 /// Past this, copying costs more than the system call, and the peer may as well start reading.
 constexpr size_t kMaxGatheredBytes = size_t{128} << 10;
+/// Such a message takes longer to encrypt and send than another thread takes to wake.
+constexpr size_t kLargeMessageBytes = size_t{32} << 10;
 /// How long a dropped link goes on trying to send what was queued.
 constexpr Duration kLinger = 1s;
 
@@ -39,8 +44,11 @@ class Connection::Handle final : public Link {
 
   void send_packet(Packet packet) override { connection_->send(std::move(packet)); }
   void gather_sends() override { connection_->gathers_ = true; }
-  size_t backlog_bytes() const override { return connection_->outbox_.bytes(); }
-  uint64_t received_bytes() const override { return connection_->received_bytes_; }
+  size_t backlog_bytes() const override { return connection_->backlog_bytes(); }
+  uint64_t received_bytes() const override {
+    return connection_->moved_ ? connection_->moved_->received_bytes()
+                               : connection_->received_bytes_.load();
+  }
   void set_reading(bool reading) override {
     connection_->reading_ = reading;
     if (reading) connection_->schedule_read();
@@ -56,6 +64,7 @@ class Connection::Handle final : public Link {
 };
 
 Connection::~Connection() {
+  release_moved(false);
   if (channel_) channel_->close({});
 }
 
@@ -71,9 +80,7 @@ void Connection::attach(std::shared_ptr<Channel> channel) {
   schedule_read();
   const bool had_backlog = outbox_.bytes() > 0;
   write();
-  if (had_backlog && outbox_.bytes() == 0 && open() && link_ != nullptr && link_->on_drained) {
-    std::function(link_->on_drained)();
-  }
+  if (had_backlog && outbox_.bytes() == 0) notify_drained();
 }
 
 void Connection::admit_member(const std::string& name) {
@@ -95,10 +102,12 @@ void Connection::send(Packet packet) {
   if (size > kMaxMessageBytes) {
     return fail(fmt::format("a message of {} bytes is too large to send", size));
   }
-  if (outbox_.bytes() > (member_ ? kMaxBacklogBytes : kMaxOutsiderBacklogBytes)) {
+  const size_t backlog = outbox_.bytes() + (moved_ ? moved_->backlog_bytes(false) : 0);
+  if (backlog > (member_ ? kMaxBacklogBytes : kMaxOutsiderBacklogBytes)) {
     return fail("the peer has fallen too far behind");
   }
-  if (!channel_ || write_scheduled_) return;
+  move_socket_if_large(size);
+  if ((!channel_ && !moved_) || write_scheduled_) return;
   if (!gathers_ || outbox_.bytes() > kMaxGatheredBytes) return write();
   if (std::exchange(gathered_write_posted_, true)) return;
   loop_.post([self = shared_from_this()] {
@@ -108,6 +117,11 @@ void Connection::send(Packet packet) {
 }
 
 void Connection::write() {
+  if (moved_) {
+    if (outbox_.bytes() == 0) return;
+    traffic_->sent += outbox_.bytes();
+    return moved_->send(std::exchange(outbox_, {}));
+  }
   std::array<iovec, kPiecesPerWrite> pieces;  // NOLINT(*-member-init)
   while (outbox_.bytes() > 0) {
     const size_t count = channel_->write(outbox_.peek(pieces));
@@ -125,24 +139,53 @@ void Connection::write() {
   channel_->when_writable([this, self = shared_from_this()] {
     write_scheduled_ = false;
     write();
-    if (!write_scheduled_ && !channel_->write_failed() && open() && link_ != nullptr &&
-        link_->on_drained) {
-      std::function(link_->on_drained)();
-    }
+    report_progress();
+    if (!write_scheduled_ && !channel_->write_failed()) notify_drained();
   });
 }
 
+size_t Connection::backlog_bytes() const {
+  const bool tell = link_ != nullptr && link_->on_drained;
+  return outbox_.bytes() + (moved_ ? moved_->backlog_bytes(tell) : 0);
+}
+
+void Connection::move_socket_if_large(size_t message_bytes) {
+  if (message_bytes < kLargeMessageBytes || loop_.link_threads == nullptr || !channel_ ||
+      traffic_ == nullptr || std::exchange(move_posted_, true)) {
+    return;
+  }
+  // Later, since this may be the middle of a read.
+  loop_.post([this, self = shared_from_this()] {
+    if (!open()) return;
+    traffic_->sent += outbox_.bytes();
+    moved_ = std::make_shared<MovedSocket>(*this, loop_.link_threads->next());
+    moved_->start(*this);
+    write_scheduled_ = read_scheduled_ = false;
+  });
+}
+
+void Connection::release_moved(bool linger) {
+  if (!moved_) return;
+  received_bytes_ = moved_->received_bytes();
+  std::exchange(moved_, nullptr)->close(linger);
+}
+
 void Connection::schedule_read() {
-  if (read_scheduled_ || !channel_) return;
+  if (read_scheduled_ || (!channel_ && !moved_)) return;
   read_scheduled_ = true;
   loop_.post([self = shared_from_this()] { self->read(); });
 }
 
 void Connection::read() {
+  if (!channel_) {
+    read_scheduled_ = false;
+    return read_moved();
+  }
   deliver();
   bool more = true;
   for (int turn = 0; turn < kReadsPerTurn && more && reading_ && phase_ != Phase::kClosed; ++turn) {
     more = read_once();
+    report_progress();
   }
   read_scheduled_ = false;
   if (!reading_ || phase_ == Phase::kClosed) return;
@@ -173,18 +216,43 @@ bool Connection::read_once() {
   return count == gap.size() + scratch.size();
 }
 
+void Connection::read_moved() {
+  deliver();
+  if (!moved_ || !reading_) return;
+  MovedSocket::News news = moved_->take_news();
+  const uint64_t received = moved_->received_bytes();
+  traffic_->received += received - received_bytes_.exchange(received);
+  loop_.note_input();
+  inbox.messages = std::move(news.messages);
+  deliver();
+  if (!news.failure || !reading_ || !open()) return;
+  notify_closed(*news.failure);
+  linger();
+}
+
 void Connection::deliver() {
-  while (open() && reading_ && !inbox.messages.empty()) {
+  while (!on_progress_ && open() && reading_ && !inbox.messages.empty()) {
     const Message message = std::move(inbox.messages.front());
     inbox.messages.pop_front();
+    move_socket_if_large(message.body.size());
     // The callbacks are copied, since they may replace themselves or destroy the link.
     if (intercept && std::function(intercept)(message)) continue;
     if (link_ != nullptr && link_->on_message) std::function(link_->on_message)(message);
   }
 }
 
+void Connection::report_progress() {
+  if (on_progress_) on_progress_(*this);
+}
+
+void Connection::notify_drained() {
+  if (open() && link_ != nullptr && link_->on_drained) std::function(link_->on_drained)();
+}
+
 void Connection::notify_closed(const std::string& reason) {
   if (!open()) return;
+  failure_ = reason;
+  report_progress();
   loop_.post([self = shared_from_this(), reason] {
     if (self->link_ != nullptr && self->link_->on_close) {
       std::function(self->link_->on_close)(reason);
@@ -205,6 +273,11 @@ void Connection::refuse(const std::string& reason) {
 
 void Connection::linger() {
   if (!open()) return;
+  if (moved_) {
+    write();
+    release_moved(true);
+    return close();
+  }
   // Input is read and dropped until the peer closes: closing on unread input would reset the
   // connection, and could cost the peer the last messages.
   phase_ = Phase::kLingering;
@@ -217,6 +290,7 @@ void Connection::linger() {
 
 void Connection::close() {
   phase_ = Phase::kClosed;
+  release_moved(false);
   outbox_ = {};
   inbox = {};
   opening.reset();

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <atomic>
 #include <functional>
 #include <memory>
 #include <optional>
@@ -11,6 +12,8 @@
 #include "shell/loop.hpp"
 
 namespace halvard::shell {
+
+class MovedSocket;
 
 /// Carries a link's messages over a channel. It outlives its `Link` for as long as it takes to
 /// send what was queued.
@@ -45,29 +48,42 @@ class Connection : public std::enable_shared_from_this<Connection> {
 
  private:
   class Handle;
+  friend class MovedSocket;
   enum class Phase { kOpen, kLingering, kClosed };
 
   void schedule_read();
   void read();
   bool read_once();
+  void read_moved();
   void deliver();
   void write();
+  size_t backlog_bytes() const;
+  void move_socket_if_large(size_t message_bytes);
+  void release_moved(bool linger);
+  void report_progress();
+  void notify_drained();
   void notify_closed(const std::string& reason);
   void linger();
   void close();
 
   Loop& loop_;
   std::shared_ptr<Channel> channel_;
+  /// Takes the place of `channel_`.
+  std::shared_ptr<MovedSocket> moved_;
+  /// Set on a link thread, where it takes the messages and `failure_`.
+  std::function<void(Connection&)> on_progress_;
+  std::optional<std::string> failure_;
   Link* link_ = nullptr;
   Phase phase_ = Phase::kOpen;
   Outbox outbox_;
   Traffic* traffic_ = nullptr;
-  uint64_t received_bytes_ = 0;
+  std::atomic<uint64_t> received_bytes_ = 0;
   Principal peer_;
   bool member_ = false;
   bool reading_ = true;
   bool read_scheduled_ = false;
   bool write_scheduled_ = false;
+  bool move_posted_ = false;
   bool gathers_ = false;
   bool gathered_write_posted_ = false;
   Pending lingering_;

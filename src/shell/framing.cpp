@@ -40,17 +40,21 @@ void Inbox::start_body() {
   } else if (header_.body_bytes > max_message_bytes) {
     error_ = fmt::format("a message of {} bytes is over the limit of {}", header_.body_bytes,
                          max_message_bytes);
-  } else if (room && header_.body_bytes > *room) {
+  } else if (room && !reserve(header_.body_bytes)) {
     error_ = "too many large messages are on their way with this token";
   } else {
-    if (room) {
-      *room -= header_.body_bytes;
-      reservation_.reset(room.get(),
-                         [room = room, size = header_.body_bytes](void*) { *room += size; });
-    }
     // NOLINTNEXTLINE(*-avoid-c-arrays)
     body_ = std::make_shared_for_overwrite<uint8_t[]>(std::max<size_t>(header_.body_bytes, 1));
   }
+}
+
+bool Inbox::reserve(size_t bytes) {
+  size_t left = *room;
+  do {
+    if (bytes > left) return false;
+  } while (!room->compare_exchange_weak(left, left - bytes));
+  reservation_.reset(room.get(), [room = room, bytes](void*) { *room += bytes; });
+  return true;
 }
 
 std::span<const uint8_t> Outbox::Piece::span() const {
@@ -67,6 +71,11 @@ size_t Outbox::push(Packet packet) {
   }
   bytes_ += sizeof(WireHeader) + size;
   return size;
+}
+
+void Outbox::append(Outbox later) {
+  std::ranges::move(later.pieces_, std::back_inserter(pieces_));
+  bytes_ += later.bytes_;
 }
 
 std::span<iovec> Outbox::peek(std::span<iovec> pieces) const {

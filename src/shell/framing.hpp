@@ -3,6 +3,7 @@
 #include <sys/uio.h>
 
 #include <array>
+#include <atomic>
 #include <deque>
 #include <memory>
 #include <span>
@@ -16,6 +17,8 @@ namespace halvard::shell {
 /// bulk of a large one is read straight into it.
 class Inbox {
  public:
+  using Room = std::atomic<size_t>;
+
   /// Where the next bytes belong, in the middle of a body. Otherwise empty.
   std::span<uint8_t> gap() {
     return {body_.get() + filled_, body_ ? header_.body_bytes - filled_ : 0};
@@ -31,10 +34,11 @@ class Inbox {
   std::deque<Message> messages;
   size_t max_message_bytes = kMaxMessageBytes;
   /// If set, the bytes left for unfinished messages, over all the inboxes that share it.
-  std::shared_ptr<size_t> room;
+  std::shared_ptr<Room> room;
 
  private:
   void start_body();
+  bool reserve(size_t bytes);
 
   std::array<uint8_t, sizeof(WireHeader)> header_bytes_{};
   WireHeader header_;
@@ -51,6 +55,8 @@ class Outbox {
  public:
   /// Returns the size of the message's body.
   size_t push(Packet packet);
+  /// Nothing of `later` may have been consumed.
+  void append(Outbox later);
   /// Fills the start of `pieces` with what comes next, and returns that part.
   std::span<iovec> peek(std::span<iovec> pieces) const;
   void consume(size_t count);

@@ -150,7 +150,7 @@ std::string Listener::admit(const Hello& hello, Stranger& stranger) {
   const auto sibling = std::ranges::find(outsiders_, hello.token, &Outsider::token);
   stranger.connection->inbox.room = sibling != outsiders_.end()
                                         ? sibling->room
-                                        : std::make_shared<size_t>(kMaxArrivingBytesPerToken);
+                                        : std::make_shared<Inbox::Room>(kMaxArrivingBytesPerToken);
   outsiders_.push_back({hello.token, stranger.connection, stranger.connection->inbox.room});
   if (!rechecking_.waiting()) recheck_tokens();
   return {};

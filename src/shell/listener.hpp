@@ -42,7 +42,7 @@ class Listener {
   struct Outsider {
     std::string token;
     std::weak_ptr<Connection> connection;
-    std::shared_ptr<size_t> room;
+    std::shared_ptr<Inbox::Room> room;
   };
 
   void add_port(Descriptor socket, bool tls);

@@ -13,6 +13,8 @@
 
 namespace halvard::shell {
 
+class LinkThreads;
+
 /// The bytes exchanged with the peers of one role.
 struct Traffic {
   uint64_t sent = 0;
@@ -35,6 +37,8 @@ class Loop {
   /// Links call this whenever they have read something.
   void note_input() { ++inputs_; }
 
+  /// If set, links with large messages move their sockets there.
+  LinkThreads* link_threads = nullptr;
   /// By the role of the peer.
   std::map<std::string, Traffic> traffic;
   /// Most timers are deadlines that get cancelled. This saves waking up for one, if it is called

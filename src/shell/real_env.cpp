@@ -15,6 +15,7 @@
 #include "base/error.hpp"
 #include "base/wall_clock.hpp"
 #include "shell/etcd_store.hpp"
+#include "shell/link_threads.hpp"
 #include "shell/listener.hpp"
 #include "shell/process_setup.hpp"
 #include "shell/sockets.hpp"
@@ -57,6 +58,8 @@ struct RealEnv::State {
   Address address;
   Network network;
   TlsContexts tls{network.credentials};
+  /// They post to `loop`, and what `loop` owns posts to them. So they stop first and go last.
+  std::optional<LinkThreads> link_threads;
   Loop loop;
   asio::executor_work_guard<asio::io_context::executor_type> work{loop.io().get_executor()};
   std::mt19937_64 random{random_seed()};
@@ -72,7 +75,9 @@ struct RealEnv::State {
 RealEnv::RealEnv(Address address, Network network)
     : state_(std::make_unique<State>(std::move(address), std::move(network))) {}
 
-RealEnv::~RealEnv() = default;
+RealEnv::~RealEnv() {
+  if (state_->link_threads) state_->link_threads->stop();
+}
 
 void RealEnv::run() {
   run_until([] { return false; });
@@ -120,6 +125,10 @@ void RealEnv::answer_reports(std::function<Report()> report) {
     }
     return Packet::of(answer);
   });
+}
+
+void RealEnv::use_link_threads(size_t count) {
+  state_->loop.link_threads = &state_->link_threads.emplace(count);
 }
 
 asio::io_context& RealEnv::io() {

@@ -49,6 +49,10 @@ class RealEnv final : public Env {
   /// Listens, and answers each message of this type before the role sees it.
   void answer(MessageType type, std::function<Packet(const Message&)> reply);
 
+  /// From now on, a link that carries a large message has its socket calls and its TLS done on one
+  /// of this many other threads. Callbacks stay on this one. Call it at most once.
+  void use_link_threads(size_t count);
+
   /// For code with sockets of its own.
   boost::asio::io_context& io();
   /// Checks outsiders' tokens. From the first call on it follows their list in etcd, and

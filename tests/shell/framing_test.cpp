@@ -24,7 +24,7 @@ TEST(Inbox, RefusesAWrongVersionOrSizeFromTheHeaderAlone) {
 }
 
 TEST(Inbox, UnfinishedMessagesShareTheirRoom) {
-  const auto room = std::make_shared<size_t>(100);
+  const auto room = std::make_shared<Inbox::Room>(100);
   std::array<Inbox, 3> inboxes;
   for (Inbox& inbox : inboxes) {
     inbox.room = room;

@@ -4,6 +4,7 @@
 #include <thread>
 
 #include "shell/rig.hpp"
+#include "shell/tls.hpp"
 #include "shell/wire.hpp"
 
 namespace halvard::shell {
@@ -235,6 +236,129 @@ TEST_P(LinkTest, AnOutsiderThatReadsNoRepliesIsClosed) {
 }
 
 INSTANTIATE_TEST_SUITE_P(Transports, LinkTest, testing::Bool(),
+                         [](const auto& info) { return info.param ? "Tls" : "Unix"; });
+
+/// Both sockets are on link threads.
+class MovedLinkTest : public LinkTest {
+ protected:
+  void SetUp() override {
+    server.use_link_threads(2);
+    client.use_link_threads(1);
+    connect();
+    near.link->send_packet({kLogMessage, {large}});
+    ASSERT_TRUE(run([&] { return !far.messages.empty(); }));
+    run_what_is_posted(server);
+    run_what_is_posted(client);
+    far.messages.clear();
+  }
+  static void run_what_is_posted(RealEnv& env) {
+    bool reached = false;
+    env.post([&] { reached = true; });
+    env.run_until([&] { return reached; });
+  }
+
+  const Bytes large = noise(1 << 20, 1);
+};
+
+TEST_P(LinkTest, LosesNothingWhenItsSocketsMoveInTheMiddleOfMessages) {
+  server.use_link_threads(1);
+  client.use_link_threads(1);
+  connect();
+  std::vector<Bytes> sent;
+  for (uint64_t i = 0; i < 300; ++i) sent.push_back(noise(i % 3 == 1 ? i * 7919 % 300'000 : i, i));
+  far.link->on_message = [&](const Message& message) {
+    far.link->send_packet({message.type, {message.body}});
+  };
+  near.link->gather_sends();
+  for (const Bytes& body : sent) near.link->send_packet({kLogMessage, {body}});
+  ASSERT_TRUE(run([&] { return near.messages.size() == sent.size(); }));
+  for (size_t i = 0; i < sent.size(); ++i) ASSERT_TRUE(near.messages[i].body == sent[i]) << i;
+}
+
+TEST_P(MovedLinkTest, BytesFlowWhileNeitherOwnerRuns) {
+  const uint64_t all = far.link->received_bytes() + (32 << 20);
+  near.link->send_packet({kLogMessage, {Bytes(std::vector<uint8_t>(32 << 20))}});
+  RealEnv idle("idle", rig.network);
+  EXPECT_TRUE(run_all({&idle}, [&] { return far.link->received_bytes() > all; }));
+  EXPECT_TRUE(far.messages.empty());
+}
+
+TEST_P(MovedLinkTest, APeerThatDoesNotReadPushesBack) {
+  far.link->set_reading(false);
+  for (int i = 0; i < 64; ++i) near.link->send_packet({kLogMessage, {large}});
+  server.run_for(50ms);
+  client.run_for(50ms);
+  EXPECT_TRUE(far.messages.empty());
+  EXPECT_GT(near.link->backlog_bytes(), 0U);
+
+  near.drains = 0;
+  far.link->set_reading(true);
+  ASSERT_TRUE(run([&] { return far.messages.size() == 64 && near.drains > 0; }));
+  EXPECT_TRUE(run([&] { return near.link->backlog_bytes() == 0; }));
+}
+
+TEST_P(MovedLinkTest, TooLongABacklogClosesIt) {
+  for (size_t sent = 0; sent < 2 * kMaxBacklogBytes; sent += large.size()) {
+    near.link->send_packet({kLogMessage, {large}});
+  }
+  ASSERT_TRUE(client.run_until([&] { return !near.closed.empty(); }, kTestPatience));
+  EXPECT_THAT(near.closed, HasSubstr("too far behind"));
+}
+
+TEST_P(MovedLinkTest, WhatWasSentBeforeDroppingItArrivesBeforeTheClose) {
+  far.link->on_message = [&](const Message& message) {
+    far.messages.push_back(message);
+    far.link->set_reading(false);
+  };
+  near.link->gather_sends();
+  for (int i = 0; i < 3; ++i) near.link->send_packet({kLogMessage, {}});
+  near.link.reset();
+  for (size_t count = 1; count <= 3; ++count) {
+    ASSERT_TRUE(run([&] { return far.messages.size() >= count; }));
+    server.run_for(5ms);
+    EXPECT_EQ(far.messages.size(), count);
+    EXPECT_EQ(far.closed, "");
+    far.link->set_reading(true);
+  }
+  ASSERT_TRUE(run([&] { return !far.closed.empty(); }));
+  EXPECT_EQ(far.closed, kPeerClosed);
+}
+
+TEST_P(MovedLinkTest, ACallbackMayDestroyIt) {
+  int calls = 0;
+  far.link->on_message = [&](const Message& /*message*/) {
+    far.link.reset();
+    ++calls;
+  };
+  for (int i = 0; i < 3; ++i) near.link->send_packet({kLogMessage, {large}});
+  ASSERT_TRUE(run([&] { return !near.closed.empty(); }));
+  EXPECT_EQ(calls, 1);
+  EXPECT_EQ(far.closed, "");
+}
+
+TEST_P(MovedLinkTest, AnOutsiderIsStillHeldToItsLimitsAndProtocols) {
+  server.access();
+  Network network = rig.network;
+  network.credentials = with_token(rig.network.credentials.token);
+  RealEnv outsider("outsider", network);
+  const auto refusal_after_moving = [&](const Packet& packet) {
+    End end;
+    far = {};
+    end.take(outsider.dial("server"));
+    end.link->send_packet({kSourceMessage, {large}});
+    EXPECT_TRUE(run_all({&outsider, &server}, [&] { return !far.messages.empty(); }));
+    run_what_is_posted(server);
+    end.link->send_packet(packet);
+    EXPECT_TRUE(
+        run_all({&outsider, &server}, [&] { return !end.closed.empty() && !far.closed.empty(); }));
+    return end.closed;
+  };
+  EXPECT_THAT(refusal_after_moving({kLogMessage}), HasSubstr("may send message type 0x0101"));
+  const Bytes huge(std::vector<uint8_t>(kMaxOutsiderMessageBytes + 1));
+  EXPECT_THAT(refusal_after_moving({kSourceMessage, {huge}}), HasSubstr("over the limit"));
+}
+
+INSTANTIATE_TEST_SUITE_P(Transports, MovedLinkTest, testing::Bool(),
                          [](const auto& info) { return info.param ? "Tls" : "Unix"; });
 
 using TlsLinkTest = LinkTest;
