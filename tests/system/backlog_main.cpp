@@ -42,11 +42,15 @@ void print_progress(SimulatedFacility& facility, Duration since) {
              nodes["replayed_windows_total"],
              facility.metrics("ingest")["source_acknowledgements_total"]);
   print_traffic(facility);
+  auto roots = facility.metrics("root");
+  fmt::print("        {} subscriptions, {} stand-ins, {} takeovers\n", nodes["subscriptions"],
+             roots["stand_ins"], roots["takeovers_total"]);
   const auto& [name, host] = *std::ranges::max_element(
       facility.hosts(), {}, [](const auto& item) { return item.second.free_at; });
   fmt::print("        longest queue {:.2f} s: {}\n",
              to_seconds(host.free_at - facility.world().now()),
              fmt::join(facility.processes_on(name), " "));
+  std::ignore = std::fflush(stdout);
 }
 
 bool run(const Arguments& arguments) {
