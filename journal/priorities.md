@@ -56,8 +56,47 @@ three, so a minute would take about 26 to 62 s there.
 | Every host off | 1.3 × | 13.3 s | 24.5 s |
 | Ports at half the need | 1.3 × | 6.7 s | not live after 25 s, nor at 4b31885 |
 
-In the last case at f0ecbcd, nodes folded 378 M events for 96 M sent, and mergers' hosts queued for 2 s. So stand-ins fed the overload. They have no
-priority of their own below a node's own work, and that is the next thing to build.
+In the last case at f0ecbcd, nodes folded 378 M events for 96 M sent, and mergers' hosts queued for 2 s. So stand-ins fed the overload.
+
+### What feeds an overload
+
+`backlog_main 0 -v --seconds 4 --during 0.5` from c29cd03, with the bytes counted by role. It is one seed, and small changes move it a lot.
+**It still misses 1.5 times the least.** The longest queue is nearly always at a root's host. We found four causes, and none is mended.
+
+1. **The budget paid for a stand-in once,** and it then ran for every window. Up to 19 of 41 lanes had one. In the first 3 s nodes fetched 15 MB/s
+   from afar, against 5 with none.
+2. **Partial frames and their corrections.** The leader sent up to 7.7 MB/s of bins, against 2.4 when live, through a port of 8.9. We take it that
+   a node's part of a window has nearly as many bins as the sum.
+3. **The standby** subscribes again whenever the leader is level for one commit, so subscriptions swing between 41 and 82.
+4. **Takeovers.** The new leader folds every unsaved frame again, all at once: 90 M events in 2 s in one run, and a queue of 3.6 s.
+
+| variant | complete windows, and M events folded, 8 s after the ports return (150 would be live) | live after |
+| --- | --- | --- |
+| Before | 104, 71 | not in 25 s |
+| No stand-ins at all | 135, 59 | not in 25 s |
+| No hedge of lanes, fetches or pieces | 125, 58 | 23.1 s |
+| None while most lanes are 250 ms behind | 104, 71: it never applied | |
+| A tenth of the lanes, always | 122, 71 | not in 25 s |
+| A tenth, of those that leave their lanes over 100 ms behind | 126, 83 | not in the 17 s that we watched |
+| That, and the standby stays out for 2 s | 109, 72 | not in 24 s |
+| Both, and no corrections while bins are unsaved | 144, 71 | 8.3 s |
+| [Both, and no partial frames then](alternatives/partial-frames-wait-for-bins.patch), at da66ba7 | 63, 109 | not in the 11 s that we watched |
+
+A tenth for all stand-ins is simpler. But slow hosts' stand-ins would use it up, and a host that then failed would cost 2 s. So
+[the patch](alternatives/a-tenth-of-lanes-stand-in.patch) limits only those that do not help, and only while the home has sent something within 2 s. It passes the system tests, and
+`facility_main` has the same waits for seeds 0 to 7. These are complete windows and M events folded after 20 s at da66ba7, where 270 windows would be live:
+
+| | seed 0 | seed 1 | seed 2 | seed 3 | seed 0, every host off |
+| --- | --- | --- | --- | --- | --- |
+| Without it | 77, 235 | 87, 289 | 39, 206 | 232, 137 | 33, 209 |
+| With it | 115, 177 | 68, 178 | 68, 164 | 40, 250 | 140, 153 |
+
+It is better in three and worse in two, so it was left. Every run but one had a second takeover and then all but stopped. After that a root's queue is seconds long, so every home
+looks silent, and the patch still reached 63 stand-ins. **So mend the takeovers first.** Seed 0 had 240 windows by then at c29cd03; we do not know if the fall to 77 is more than chance.
+
+The 8.3 s is no result, since that trial published a share's windows out of order. It only suggests where the gain is. The last row is its sound form. It ran into three
+takeovers, and fails three system tests: frames must go on while bins cannot be saved, and a standby must be ready soon after a backlog. What is left to try is a first frame with no
+counts while bins are behind, and a credit for folding again.
 
 ## Journal files
 
