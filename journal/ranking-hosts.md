@@ -67,3 +67,11 @@ A source with only one stripe still stays with two slow keepers: the quick one r
 
 One seed still waits 2 s. The leading ingest's host is cut off while the standby's is slow, and a source waits nine of the
 standby's round trips before it moves. We left that: a shorter wait is what made sources herd under overload.
+
+## Pieces that were lost with a link still counted as on their way
+
+Both ingests and two of three log nodes died together, and were back within 1 s. Inline sources saved again after 0.9 to 1.6 s, and a
+source of pieces only after 3.0 to 5.3 s. A host that had been sent a piece still counted as awaited after its link was lost, so its
+return sent nothing. The whole flight, 16 pieces a stripe, was left to the hedge, whose budget the outage had emptied and which
+earns 8 a second. A lost link now voids what its host was sent, and a piece that too few hosts are at work on costs no budget.
+`PiecesLostWithTheirLinksGoAgainAsSoonAsAHostIsBack` failed before.

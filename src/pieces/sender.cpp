@@ -34,6 +34,16 @@ bool Sender::Piece::lacks_hosts() const {
   return receipts(attempts) + static_cast<size_t>(awaited) < kQuorum;
 }
 
+void Sender::Piece::stop_awaiting(const Address& host) {
+  const auto attempt = attempts.find(host);
+  if (attempt == attempts.end()) return;
+  // What a relay had yet to pass on is lost with it.
+  if (relayed_by(host)) route.clear();
+  if (attempt->second.answered()) return;
+  attempt->second = {};
+  std::erase(route, host);
+}
+
 Sender::Sender(Env& env, std::string stream, uint64_t life, Layout layout,
                std::function<void()> on_change)
     : env_(env),
@@ -114,7 +124,7 @@ void Sender::send(Piece& piece) {
   links_.send(
       route.front(),
       Packet::of(Put{piece.label, {route.begin() + 1, route.end()}, piece.blocks, piece.backlog}));
-  if (piece.route.empty()) piece.first_route = route;
+  if (piece.first_route.empty()) piece.first_route = route;
   piece.route = std::move(route);
   piece.sent_at = env_.now();
 }
@@ -136,7 +146,8 @@ void Sender::hedge(Piece& piece) {
     if (!planted(Bug::kNoHedge)) send(piece);
     on_change_();
   };
-  piece.hedge.emplace(env_, usual_, budget_, Hedge::Work{moved_since, send_again});
+  const auto unattended = [&piece] { return piece.lacks_hosts(); };
+  piece.hedge.emplace(env_, usual_, budget_, Hedge::Work{moved_since, send_again, unattended});
 }
 
 void Sender::call(const Address& host) {
@@ -227,7 +238,9 @@ void Sender::on_link_change(const Address& host) {
   for (auto& [sequence, cut] : cuts_) {
     for (Piece& piece : cut.pieces) {
       if (piece.stored()) continue;
-      if (up ? piece.lacks_hosts() : piece.relayed_by(host)) send(piece);
+      const bool lost_relay = !up && piece.relayed_by(host);
+      if (!up) piece.stop_awaiting(host);
+      if (lost_relay || piece.lacks_hosts()) send(piece);
       // The waits that grew while the host was away say nothing of it now.
       if (up) hedge(piece);
     }

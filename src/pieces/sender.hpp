@@ -65,6 +65,8 @@ class Sender {
     bool stored() const { return receipts(attempts) >= kQuorum; }
     /// Whether too few hosts have been sent it, and not refused it, to store it.
     bool lacks_hosts() const;
+    /// The host's link is lost, and with it whatever it was sent.
+    void stop_awaiting(const Address& host);
   };
   struct Cut {
     uint64_t phase = 0;

@@ -126,6 +126,25 @@ TEST_F(PieceSender, AKeeperWhosePiecesWereLostGetsItsCopiesAgain) {
   EXPECT_EQ(play(60).receipts["log-2"], 60U);
 }
 
+TEST_F(PieceSender, PiecesLostWithTheirLinksGoAgainAsSoonAsAHostIsBack) {
+  Layout three = logs.roster().layouts.at(kStream);
+  three.hosts.resize(kCopies);
+  sender.set_layout(three);
+  for (const char* host : {"log-0", "log-1"}) world.set_paused(host, true);
+  while (sender.has_room()) {
+    offered_at[++sequence] = world.now();
+    sender.offer(sequence, blocks);
+  }
+  const size_t lost = offered_at.size();
+  world.run_for(500ms);
+  for (const char* host : {"log-0", "log-1"}) world.kill(host, true);
+  world.run_for(300ms);
+  for (const char* host : {"log-0", "log-1"}) world.restart(host);
+  ASSERT_TRUE(world.run_until([&] { return offered_at.size() < lost; }, 2 * Links::kAliveInterval));
+  world.run_for(kHedged);
+  EXPECT_EQ(offered_at.size(), 0U);
+}
+
 TEST_F(PieceSender, ASlowKeeperIsNeverWaitedForAndStillGetsItsCopies) {
   world.set_slow("log-0", 25ms);
   play(30);
