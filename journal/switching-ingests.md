@@ -88,3 +88,11 @@ Going home was for ingests that carried the events. Where they still do, a crowd
 With its leader's host slow, an instrument's p50 until ingest went from 117 to 25 ms in `facility_main`. At 782a87c, four
 faults of an ingest's host made the worst window take 93 to 158 ms until ingest, where 24 is usual, and each source moved once
 for each. The aim was 60 to 80 ms more. About 45 pass before an acknowledgement is late there, and a takeover takes 30 to 40.
+
+## A standby that could not take over
+
+On 48 machines, a host with etcd's leader and a log node lost power. One source left its working ingest for the standby, whose
+takeover then waited for etcd's election, and windows waited 1.9 s. The standby's answer had proved the log, but a takeover
+needs etcd too. An ingest now answers a source that it does not serve only if an up-to-date read of etcd has succeeded in the last
+30 ms, or once the next does. A read for every ping would have been priced nine times over, as part of the quickest round trip.
+`NoSourceLeavesForAStandbyThatCannotTakeOver` failed on every seed before. It was not measured again on machines.

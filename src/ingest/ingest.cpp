@@ -3,10 +3,12 @@
 #include <map>
 #include <utility>
 
+#include "ingest/etcd_echo.hpp"
 #include "ingest/intake.hpp"
 #include "ingest/log_echo.hpp"
 #include "ingest/planning.hpp"
 #include "instrument/names.hpp"
+#include "log/chain.hpp"
 #include "log/roster_watch.hpp"
 
 namespace halvard {
@@ -103,10 +105,13 @@ class Ingest final : public Role {
     const Peer& peer = peers_.at(id);
     peer.link->send(peer.intake ? peer.intake->pong() : source::Pong{});
     if (!ping.stamp || !peer.link->peer_may(Right::kSend, instrument_.name)) return;
-    echo_.ask([this, id, answer = source::LogReached{*ping.stamp}] {
+    const auto reply = [this, id, answer = source::LogReached{*ping.stamp}] {
       if (const auto found = peers_.find(id); found != peers_.end())
         found->second.link->send(answer);
-    });
+    };
+    if (peer.intake) return echo_.ask(reply);
+    // A standby is of use only if it could take the stream over.
+    echo_.ask([this, reply] { etcd_echo_.ask(reply); });
   }
 
   std::optional<std::string> check_right(const Link& link, Right right, const char* deed) const {
@@ -199,6 +204,7 @@ class Ingest final : public Role {
   log::RosterWatch roster_watch_{env_, roster_, [this] { follow_roster(); }};
   std::unique_ptr<log::Client> log_;
   LogEcho echo_{env_, roster_, instrument_.stream_of(kTimingSource)};
+  EtcdEcho etcd_echo_{env_, log::chain_key(instrument_.stream_of(kTimingSource))};
   std::vector<std::unique_ptr<Stream>> streams_;
   Router router_;
   TimingView timing_;

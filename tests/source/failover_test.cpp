@@ -89,6 +89,20 @@ TEST_P(Failover, AnIngestCutOffFromTheLogIsLeft) {
   expect_all_saved_once();
 }
 
+TEST_P(Failover, NoSourceLeavesForAStandbyThatCannotTakeOver) {
+  play(1s);
+  const Address serving = rig.serving("left");
+  const uint64_t before = switches();
+  rig.world.set_etcd_up(false);
+  rig.world.set_paused(serving, true);
+  play(200ms);
+  rig.world.set_paused(serving, false);
+  EXPECT_LT(play(1s), 250ms);
+  EXPECT_EQ(switches(), before);
+  rig.world.set_etcd_up(true);
+  expect_all_saved_once();
+}
+
 TEST_P(Failover, ASteadilySlowIngestIsLeftWithinSeconds) {
   play(1s);
   const Address slow = rig.serving("left");
