@@ -111,7 +111,8 @@ void check_placement(const StrictTable& cluster, const Facility& facility) {
   for (size_t i = 0; i < kPlacedRoles.size() && facility.pool.empty(); ++i) {
     const std::string role(kPlacedRoles[i]);
     const auto placed = [&](const Instrument& instrument) {
-      return facility.hosts.contains(address_in(instrument.name, role));
+      return (role == "merger" && instrument.processes.mergers == 0) ||
+             facility.hosts.contains(address_in(instrument.name, role));
     };
     if (role != "archiver" && !facility.hosts.contains(role) &&
         (i < kSharedRoles || !std::ranges::all_of(facility.instruments, placed))) {

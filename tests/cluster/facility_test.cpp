@@ -210,6 +210,16 @@ TEST(Facility, GrowingMovesNoPortAndPortsAreDistinct) {
   }
 }
 
+TEST(Facility, OnlyARoleWithProcessesNeedsHosts) {
+  std::string hosts = on_hosts();
+  hosts.erase(hosts.find("merger"), hosts.find("node =") - hosts.find("merger"));
+  hosts += instrument("a");
+  EXPECT_EQ(error_in(hosts), "");
+  hosts += instrument("b", "processes = { mergers = 2 }");
+  EXPECT_THAT(error_in(hosts), HasSubstr("must say where 'merger' runs"));
+  EXPECT_EQ(load(hosts + "hosts = { merger = \"m\" }").processes("merger", "b").at(1).host, "m");
+}
+
 TEST(Facility, ErrorsNameTheLineAndTheCause) {
   const auto edited = [](const std::string& from, const std::string& to) {
     std::string text = on_hosts() + instrument("a");
