@@ -11,8 +11,12 @@ namespace {
 constexpr size_t kNamesShown = 4;
 constexpr std::string_view kSourcesWait =
     "What was saved is safe, and sources keep new events for as long as their buffers last.";
+/// Events may be lost for good before any process has found that out.
+constexpr std::string_view kUnlessLost =
+    "unless every copy of some events is lost; `halvard status` names such a loss once it is "
+    "found.";
 constexpr std::string_view kCountsWait =
-    "What was saved is safe, and will be counted when frames resume.";
+    "What was saved is safe, and will be counted when frames resume";
 
 std::string listed(std::span<const std::string> names) {
   if (names.size() == 1) return names.front();
@@ -57,8 +61,8 @@ std::string explain_overdue_pulses() {
 std::string explain_missing(const std::vector<std::string>& missing) {
   return fmt::format(
       "Counts from {} are missing, so windows stay partial and a run cannot finish. What was saved "
-      "is safe, and they are corrected when the rest arrives.",
-      listed(missing));
+      "is safe, and they are corrected when the rest arrives, {}",
+      listed(missing), kUnlessLost);
 }
 
 std::optional<std::string> explain_stall(const cluster::Survey& survey, const Symptoms& symptoms) {
@@ -76,8 +80,8 @@ std::optional<std::string> explain_stall(const cluster::Survey& survey, const Sy
                        kSourcesWait);
   }
   if (roots.working == 0) {
-    return fmt::format("No root answers ({}), so no frames are made. {}", listed(roots.down),
-                       kCountsWait);
+    return fmt::format("No root answers ({}), so no frames are made. {}, {}", listed(roots.down),
+                       kCountsWait, kUnlessLost);
   }
   if (!ingests.trouble.empty()) {
     return fmt::format("A source is held up ({}). {}", ingests.trouble, kSourcesWait);
@@ -87,9 +91,9 @@ std::optional<std::string> explain_stall(const cluster::Survey& survey, const Sy
   }
   if (roots.leads && !symptoms.missing.empty()) return explain_missing(symptoms.missing);
   if (roots.leads && roots.trouble.empty()) return std::nullopt;
-  return fmt::format("No frames are made ({}). {}",
+  return fmt::format("No frames are made ({}). {}, {}",
                      roots.trouble.empty() ? "no root has taken the lead yet" : roots.trouble,
-                     kCountsWait);
+                     kCountsWait, kUnlessLost);
 }
 
 }  // namespace halvard::gateway

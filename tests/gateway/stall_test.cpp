@@ -65,6 +65,12 @@ TEST_F(StallTest, LogNodesOfOtherStreamsAreNotBlamedForSilentTiming) {
   EXPECT_THAT(cause({.pulses_overdue = true}), StartsWith("No pulses arrive from the timing"));
 }
 
+TEST_F(StallTest, NoCountsArePromisedForEventsThatLostEveryCopy) {
+  EXPECT_THAT(cause({.missing = {"worker-000"}}), HasSubstr("unless every copy"));
+  at("root-0").report.problems = {"a stream cannot be read"};
+  EXPECT_THAT(cause(), HasSubstr("unless every copy"));
+}
+
 TEST_F(StallTest, EachStepOfThePathIsNamedBeforeThoseAfterIt) {
   at("root-0").report.problems = {"no more windows may be incomplete"};
   EXPECT_THAT(cause({.missing = {"a", "b", "c", "d", "e", "f"}}),
