@@ -56,6 +56,23 @@ peer's usual delay, which would teach the standby to put up with a slow leader.
 With 256 processes on a machine whose load was 1.5 times its cores, frames took up to 0.9 s, and there was no
 takeover in 40 s.
 
+### Windows that often come late
+
+On a loaded machine, a leader that was cut off from the log kept the lead for 2.08 s. Each window that reached the
+standby over 50 ms late both lengthened the wait for the log and started it again, so under steady jitter it ran to
+its limit. Now only a delay of over half the wait starts it again: the wait already covers a shorter one. These are
+the seconds from the cut to the takeover in the simulator, over four seeds:
+
+| the log's jitter | before | now |
+| --- | --- | --- |
+| syncs of up to 100 ms | 0.36 to 0.72 | 0.36 to 0.44 |
+| syncs of up to 150 ms | 0.62 to 1.56 | 0.60 to 0.70 |
+| syncs of up to 250 ms | 1.50 to 2.50 | 0.70 to 1.10 |
+| its processes up to 120 ms slow | 0.60 to 1.40 | 0.60 to 0.92 |
+| paused for 80 ms in every 130 | 0.13 to 0.26 | the same |
+
+What remains is the wait itself, twice the log's longest recent delay. The 50 ms hold only for a log that keeps time.
+
 ## The summary's commit
 
 Bins leave the root as soon as their summary has committed, through the same port. Holding them back for 15 ms

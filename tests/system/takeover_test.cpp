@@ -255,6 +255,27 @@ TEST(ASecondFailure, OfARootCostsNoMoreThanAFirst) {
   }
 }
 
+// A commit takes up to half a second here, and the standby allows for twice that.
+TEST(WhileWindowsOftenComeLate, ALeaderCutFromTheLogIsStillReplaced) {
+  spdlog::set_level(spdlog::level::off);
+  for (const uint64_t seed : seeds_with(true, 4)) {
+    Cluster cluster(seed, 2 * kPulses);
+    ASSERT_TRUE(cluster.start());
+    sim::World& world = cluster.world();
+    slow_every_disk(cluster, 250ms);
+    world.run_for(3s);
+    const double before = cluster.roots_metric("takeovers_total");
+    const Instant since = world.now();
+    cut_the_leader_from_the_log(cluster);
+    EXPECT_TRUE(
+        world.run_until([&] { return cluster.roots_metric("takeovers_total") > before; }, 4s));
+    EXPECT_LE(to_seconds(world.now() - since), 1.4) << "seed " << seed;
+    world.heal();
+    slow_every_disk(cluster, {});
+    cost_of(cluster);
+  }
+}
+
 TEST(WhileNoNodeReachesTheLog, TheRootsDoNotReplaceEachOther) {
   spdlog::set_level(spdlog::level::off);
   Cluster cluster(seeds_with(true, 1).front(), kPulses);
