@@ -37,3 +37,12 @@ writer still has every sentence in memory, so only a takeover loses any. Refused
 for the last 8 answers.
 
 Still in every entry, each within its stated limit: the cursor, the open pulses, and changes planned ahead.
+
+## Two narrow storms that seemed to lose a run
+
+Seeds 2014900 and 2020880 of `storm_main --narrow` at a7a8575 said that a run "did not start and finish" and "did not stop". Each command
+took effect once, where its reply said. The run was started and stopped after the script's last pulse, so no window held it, and its plan
+took over a second to reach the viewer. The harness waited 200 ms, saw a book without runs, took that for "all are retired", and judged.
+
+`Cluster::finish` now waits until every run whose start was answered is retired, within the same limit. The judge is unchanged, so a run
+that is really lost still fails. The `EmptyRun` test pauses the roots for a second, and gave both messages before the change.

@@ -266,8 +266,13 @@ std::optional<Duration> Cluster::finish(Duration limit) {
   if (!world_.run_until([&] { return is_complete(); }, limit)) return std::nullopt;
   const Duration taken = world_.now() - from;
   const auto answered = [&] { return std::ranges::none_of(commanding_, &Pending::waiting); };
+  // The book has no runs both after the last is retired and before a root has heard of it.
+  const auto is_retired = [&](const Order& order) {
+    return order.command.kind != Command::Kind::kStartRun || retired_.contains(order.reply.run);
+  };
   const auto audited = [&] {
-    return world_.find<Viewer>("gateway-0")->follower.book().runs.empty();
+    return world_.find<Viewer>("gateway-0")->follower.book().runs.empty() &&
+           std::ranges::all_of(orders_, is_retired);
   };
   bool settled = world_.run_until(answered, limit);
   command({.kind = Command::Kind::kStopRun});

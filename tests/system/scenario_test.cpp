@@ -32,6 +32,19 @@ size_t partial_frames(const Cluster& cluster) {
                                [](const auto& arrival) { return !arrival.second.complete; });
 }
 
+TEST(EmptyRun, IsFinishedThoughNoRootHearsOfItUntilItHasStopped) {
+  Cluster cluster(usual_seed(), 30);
+  ASSERT_TRUE(cluster.start());
+  ASSERT_TRUE(cluster.finish(30s));
+  sim::World& world = cluster.world();
+  for (const Address& root : cluster.processes().at("root")) world.set_paused(root, true);
+  world.after(1s, [&] { world.heal(); });
+  cluster.command({.kind = Kind::kStartRun});
+  EXPECT_TRUE(cluster.finish(30s));
+  EXPECT_EQ(cluster.retired().size(), 1U);
+  EXPECT_THAT(cluster.verdict(), IsEmpty());
+}
+
 TEST(WithoutStandIns, ARunIsAuditedThoughANodeIsGone) {
   Cluster cluster(seeds_with(false, 1).front(), kPulses);
   ASSERT_TRUE(cluster.start());
