@@ -56,6 +56,11 @@ a scenario. Two of the first 600 seeds failed, both from the test's own source s
 
 Then 1,200 further seeds passed.
 
+Of 100,000 more, five failed. In 2022227 and 2088201 a reader called events gone that were on a disk all along, and got them
+at its next try. The only copy was with an archiver that had just started, and showed nothing until it had checked its history.
+A read began before that check ended and found nothing; the answer was made after it, and so said "absent" for "unsure". Now it
+is unsure if it was filling at either time. The log's own reads judge by what is held at the answer, and had no such gap.
+
 ## The whole system's storms
 
 Of 4,800 seeds (2,000 plain, 1,000 meddling, 1,000 restarting, 800 narrow) none miscounted, but five took 6 to 8 s to

@@ -74,7 +74,9 @@ bool StripeService::handle(pieces::Callers::Id id, Link& link, const Message& me
 Pending StripeService::fetch(Link& link, pieces::Fetch request) {
   const std::string stripe = pieces::stripe_stream(request.name.stream, request.name.stripe);
   const Offset number = request.number;
-  const auto answer = [this, &link, stripe,
+  // The read sees the archive as it was at some time between now and the answer.
+  const bool was_filling = port_.is_filling(stripe);
+  const auto answer = [this, &link, stripe, was_filling,
                        request = std::move(request)](const std::vector<log::Entry>& entries) {
     pieces::Fetched fetched{request.id};
     const log::Entry* const entry = entries.empty() ? nullptr : &entries.front();
@@ -85,7 +87,7 @@ Pending StripeService::fetch(Link& link, pieces::Fetch request) {
     if (held) fetched.parts = pieces::cut_ranges(*entry, request.ranges);
     if (entry != nullptr && (entry->deleted > 0 || (held && fetched.parts.empty()))) {
       fetched.lack = pieces::Lack::kDeleted;
-    } else if (!held && port_.is_filling(stripe)) {
+    } else if (!held && (was_filling || port_.is_filling(stripe))) {
       fetched.lack = pieces::Lack::kUnsure;
     }
     link.send(fetched);
