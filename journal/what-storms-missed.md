@@ -83,3 +83,17 @@ stand-in doing the same, those 100,000 seeds all pass.
 was not in the archive, and then read on. A gateway would refuse the one request that needed it. The cause
 was not traced. For a seek by pulse, an archiver that is only behind gives the same answer as one that
 has deleted the entry, which may explain half of them.
+
+## A pulse that no one node could find
+
+Log seeds 2045406 and 2072916, two of 100,000, failed with "an abandoned stream hides entries". We suspected the
+new takeover, but it had finished, and every entry was there. The stuck reader was seeking a pulse.
+
+A node finds a pulse's place only if it also holds the entry before, or a hole could hide an earlier place. In both seeds
+the place was a segment's first entry, and no node held both it and the one before. In one the stream had moved to three
+other nodes, and in the other the one node in common had a cloned disk. The rule is as old as c06fc0c. It takes
+five log nodes or more and a seek to just that entry, which is why so few seeds meet it.
+
+A node that cannot find the place now says how far its own entries rule it out, and the reader passes that on.
+Starting at the earlier entry would have needed no new field, but a node cannot tell whether the next entry is the
+place or thousands before it, or trimmed. `AReaderFindsAPulseWhereItsStreamMovedToThreeOtherNodes` fails without the change.

@@ -182,7 +182,7 @@ struct Subscribe {
   /// 0 asks only for notices. Any other number asks for entries, and is repeated in the replies.
   uint64_t turn = 0;
   Offset from;
-  /// If present, it decides where to start.
+  /// If present, it decides where to start, and no entry before `from` passes it.
   std::optional<Pulse> seek;
   Slice slice;
   /// Asks for whole `Entry`s in place of `Delivery`s.
@@ -264,7 +264,9 @@ struct Missing {
   /// Which entry. Nothing if it is the place of the pulse that was sought.
   std::optional<Offset> offset;
   Lack lack = Lack::kForNow;
-  MSGPACK_DEFINE(id, turn, offset, lack)
+  /// No entry before this passes the pulse that was sought.
+  Offset seek_floor;
+  MSGPACK_DEFINE(id, turn, offset, lack, seek_floor)
 };
 
 using Reply = std::variant<Stored, Described, Holdings, Fetched, Notice, Batch, Missing>;

@@ -68,16 +68,31 @@ void Replica::add_recent(store::OffsetRange range, Epoch epoch, size_t max_bytes
   }
 }
 
-std::optional<Offset> Replica::seek(const store::Store& store, Pulse pulse) const {
+Offset Replica::first_held_past(const store::Store& store, Pulse pulse) const {
   const Chain& chain = view.chain;
-  Offset first = view.committed;
   for (const Segment& segment : chain.segments) {
     const std::optional<Offset> found = store.seek({chain.stream, segment.epoch}, pulse);
-    if (found && *found < chain.end_of(segment)) {
-      first = std::min(first, *found);
-      break;
+    if (found && *found < chain.end_of(segment)) return std::min(view.committed, *found);
+  }
+  return view.committed;
+}
+
+Offset Replica::seek_floor(const store::Store& store, Pulse pulse) const {
+  const Chain& chain = view.chain;
+  const Offset first = first_held_past(store, pulse);
+  Offset floor;
+  for (const Segment& segment : chain.segments) {
+    for (const store::OffsetRange& held : store.held({chain.stream, segment.epoch})) {
+      const Offset end = std::min({held.end, chain.end_of(segment), first});
+      if (std::max(held.begin, segment.begin) < end) floor = end;
     }
   }
+  return floor;
+}
+
+std::optional<Offset> Replica::seek(const store::Store& store, Pulse pulse, Offset floor) const {
+  const Offset first = first_held_past(store, pulse);
+  if (first == floor && first < view.committed) return first;
   // No held entry before `first` passes the pulse, so the nearest one shows that none does.
   for (Offset start = first; start > Offset{}; start = start - 1) {
     const std::optional<store::SegmentId> segment = segment_at(start - 1);

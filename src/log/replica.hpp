@@ -51,8 +51,13 @@ struct Replica {
   /// Extends `entries`, which begin at `range.begin`, by about `max_bytes` of recent ones.
   void add_recent(store::OffsetRange range, Epoch epoch, size_t max_bytes,
                   std::vector<Entry>& entries) const;
+  /// The first committed entry in `store` that passes `pulse`, or else the commit point.
+  Offset first_held_past(const store::Store& store, Pulse pulse) const;
+  /// How far the entries in `store` show that none of the stream's passes `pulse`.
+  Offset seek_floor(const store::Store& store, Pulse pulse) const;
   /// Where to start reading for `pulse`, as in `ReadOptions`. Nothing if a hole hides the place.
-  std::optional<Offset> seek(const store::Store& store, Pulse pulse) const;
+  /// `floor` is another node's `seek_floor`: the entry before the place may lie only there.
+  std::optional<Offset> seek(const store::Store& store, Pulse pulse, Offset floor) const;
   /// The committed entries that belong on `node` and that `store` lacks, up to `end`.
   Ranges holes(const store::Store& store, const Address& node, Offset end) const;
 };

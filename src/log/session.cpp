@@ -180,7 +180,7 @@ bool Session::serve_next(Subscription& subscription) {
   Subscribe& request = subscription.request;
   const Replica& replica = *subscription.replica;
   if (request.seek) {
-    const std::optional<Offset> start = replica.seek(library_.store(), *request.seek);
+    const std::optional<Offset> start = replica.seek(library_.store(), *request.seek, request.from);
     if (!start) return false;
     request.from = *start;
     request.seek.reset();
@@ -272,9 +272,12 @@ void Session::send_missing(Subscription& subscription, std::optional<Lack> known
   Subscribe& request = subscription.request;
   const auto lack = library_.is_archive() ? lack_in_archive : lack_in_log;
   if (!known && library_.filling(request.stream)) known = Lack::kForNow;
+  const Offset floor =
+      request.seek ? subscription.replica->seek_floor(library_.store(), *request.seek) : Offset{};
   link_->send(Missing{request.id, std::exchange(request.turn, 0),
                       request.seek ? std::nullopt : std::optional(request.from),
-                      known ? *known : lack(library_.store(), *subscription.replica, request)});
+                      known ? *known : lack(library_.store(), *subscription.replica, request),
+                      floor});
   subscription.due = ready_end(subscription);
 }
 

@@ -47,6 +47,11 @@ void Subscriptions::on_tick() {
 
 bool Subscriptions::on_missing(Source& source, const Missing& missing) {
   if (&source != serving_ || missing.turn != turn_.number) return false;
+  // A node that could not find the pulse may do so now.
+  if (seeking() && missing.seek_floor > seek_floor_) {
+    seek_floor_ = missing.seek_floor;
+    sources_.forgive();
+  }
   // Another node's batch may have moved this reader on since it asked.
   const Lack lack = missing.offset == next_ ? missing.lack : Lack::kForNow;
   if (!turn_.stopping) sources_.note_missing(source, lack);
@@ -211,7 +216,7 @@ void Subscriptions::serve_from(Source& source) {
   begin_wait(false);
   Subscribe request = subscription();
   request.turn = turn_.number;
-  request.from = next();
+  request.from = next_.value_or(seek_floor_);
   if (!next_) request.seek = std::get<Pulse>(options_.from);
   source.peer->send(request);
 }

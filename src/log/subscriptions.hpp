@@ -76,6 +76,8 @@ class Subscriptions {
   bool ranked_ = false;
   bool assigned_ = false;
   std::optional<Offset> next_;
+  /// While seeking: the nodes have shown that no entry before this passes the pulse.
+  Offset seek_floor_;
   Offset committed_;
 
   Patience patience_;

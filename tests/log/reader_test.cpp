@@ -363,6 +363,26 @@ TEST_F(ManyNodesTest, AReaderFollowsItsStreamFromNodeToNodeWithoutDelay) {
   }
 }
 
+TEST_F(ManyNodesTest, AReaderFindsAPulseWhereItsStreamMovedToThreeOtherNodes) {
+  TestWriter& writer = open_writer("a");
+  write(writer, 5);
+  world.run_for(1s);
+  pause(0, 3);
+  world.run_for(5s);
+  write(writer, 5);
+  pause(0, 3, false);
+  world.run_for(10s);
+  write(writer, 5);
+  world.run_for(1s);
+  for (size_t node = 0; node < logs.size(); ++node) {
+    ASSERT_THAT(entries_on(node), testing::AnyOf(0, 5, 10)) << logs.address(node);
+  }
+
+  const TestReader& reader = start_reader("r", {.stream = kStream, .from = Pulse{50}});
+  world.run_for(100ms);
+  EXPECT_EQ(reader.heads(), names(5, 15));
+}
+
 TEST_F(ManyNodesTest, AReaderFindsItsStreamWhenAllThatItKnowsAreLostAndSoIsEtcd) {
   pause(0, 9);
   write(open_writer("a"), 5);
