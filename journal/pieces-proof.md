@@ -61,6 +61,10 @@ at its next try. The only copy was with an archiver that had just started, and s
 A read began before that check ended and found nothing; the answer was made after it, and so said "absent" for "unsure". Now it
 is unsure if it was filling at either time. The log's own reads judge by what is held at the answer, and had no such gap.
 
+In 2047326, 2074311 and 2079234 a log node waited for ever for a source that had signed off. A sign-off with pieces took two
+records, and a takeover between them lost the one that ends the life. Such a batch now goes inline, so one record does both.
+Writing the second at a takeover would not do: no ingest takes a stream over until a source or a command comes.
+
 ## The whole system's storms
 
 Of 4,800 seeds (2,000 plain, 1,000 meddling, 1,000 restarting, 800 narrow) none miscounted, but five took 6 to 8 s to

@@ -244,8 +244,9 @@ class Core final : public SourceCore {
     while (offered_ - settled_ < std::min(waiting_.size(), kMaxFlightParcels) &&
            sender_->has_room()) {
       const Batch& batch = waiting_[offered_++ - settled_].batch;
-      // A damaged batch goes inline, for ingest to refuse.
-      if (batch.blocks.size() > least_bytes && !batch.late &&
+      // A damaged batch goes inline, for ingest to refuse. So does a sign-off, so that one record
+      // both saves it and ends the life.
+      if (batch.blocks.size() > least_bytes && !batch.late && !batch.sign_off &&
           batch.checksum == checksum_of(batch)) {
         sender_->offer(offered_, batch.blocks, waiting_.size());
       }

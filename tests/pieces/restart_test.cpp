@@ -3,6 +3,8 @@
 #include <gtest/gtest.h>
 #include <spdlog/spdlog.h>
 
+#include "ingest/records.hpp"
+#include "log/messages.hpp"
 #include "pieces/messages.hpp"
 #include "pieces/site.hpp"
 
@@ -47,6 +49,35 @@ TEST_F(AfterAStart, AnArchiverNeverSaysThatItLacksAPieceOnItsDisk) {
   ASSERT_TRUE(world.run_until([&] { return served; }, 10s));
   EXPECT_GT(lacks[Lack::kUnsure], 0U);
   EXPECT_EQ(lacks[Lack::kAbsent], 0U);
+}
+
+TEST_F(AfterAStart, ALogNodeIsCleanThoughIngestDiedRightAfterTheSignOff) {
+  const std::vector<Address> ingests{"sim/ingest-0", "sim/ingest-1"};
+  std::optional<log::Entry> sign_off;
+  for (const Address& ingest : ingests) {
+    world.tamper(ingest, [&](Message& message) {
+      std::ignore = dispatch(Message(message), [&](log::Append append) {
+        if (append.segment.stream != site.stream()) return;
+        if (decode<Record>(append.entry.head).value().signed_off == 0) return;
+        // No later record gets out.
+        append.entry = sign_off ? *sign_off : sign_off.emplace(append.entry);
+        message = {log::Append::kType, encode(append)};
+      });
+    });
+  }
+  ASSERT_TRUE(world.run_until([&] { return sign_off.has_value(); }, 10s));
+  world.run_for(50ms);
+  for (const Address& ingest : ingests) {
+    world.kill(ingest);
+    world.tamper(ingest, [](const Message& /*message*/) {});
+  }
+  world.heal();
+  ASSERT_TRUE(world.run_until([&] { return site.acknowledged() == kSent; }, 10s));
+  world.run_for(1s);
+  world.kill(site.logs().address(0));
+  world.heal();
+  world.run_for(1s);
+  EXPECT_TRUE(world.run_until([&] { return site.is_clean(); }, 20s));
 }
 
 }  // namespace
