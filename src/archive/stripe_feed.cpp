@@ -2,7 +2,7 @@
 
 #include "base/planted.hpp"
 #include "events/blocks.hpp"
-#include "pieces/timing.hpp"
+#include "runtime/durations.hpp"
 
 namespace halvard::archive {
 namespace {

@@ -3,7 +3,7 @@
 #include "pieces/cutting.hpp"
 #include "pieces/names.hpp"
 #include "pieces/plan.hpp"
-#include "pieces/timing.hpp"
+#include "runtime/durations.hpp"
 
 namespace halvard::archive {
 namespace {

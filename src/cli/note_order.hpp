@@ -2,6 +2,7 @@
 
 #include "cli/user_name.hpp"
 #include "cluster/cluster.hpp"
+#include "ingest/command_client.hpp"
 #include "ingest/commands.hpp"
 #include "shell/real_env.hpp"
 

@@ -3,7 +3,7 @@
 #include <string>
 #include <vector>
 
-#include "cluster/gateway_order.hpp"
+#include "cluster/gateway_urls.hpp"
 
 namespace halvard::client {
 

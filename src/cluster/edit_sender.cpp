@@ -3,6 +3,7 @@
 #include <spdlog/spdlog.h>
 
 #include "base/error.hpp"
+#include "ingest/command_client.hpp"
 
 namespace halvard::cluster {
 

@@ -4,6 +4,7 @@
 
 #include "cluster/cluster.hpp"
 #include "cluster/descriptions.hpp"
+#include "ingest/command_client.hpp"
 #include "ingest/commands.hpp"
 #include "runtime/role.hpp"
 

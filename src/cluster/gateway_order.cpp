@@ -28,13 +28,4 @@ bool is_own_gateway(const Facility& facility, const Instrument& instrument, uint
   return std::ranges::count(own_gateways(facility, instrument), gateway, &Process::index) > 0;
 }
 
-std::vector<std::string> gateway_urls_for(const Cluster& cluster, const Instrument& instrument) {
-  const std::vector<std::string> by_number = cluster.gateway_urls();
-  std::vector<std::string> urls;
-  for (const Process& gateway : gateways_for(cluster.facility, instrument)) {
-    urls.push_back(by_number[gateway.index]);
-  }
-  return urls;
-}
-
 }  // namespace halvard::cluster

@@ -7,7 +7,7 @@
 #include <string>
 #include <vector>
 
-#include "cluster/cluster.hpp"
+#include "cluster/facility.hpp"
 
 namespace halvard::cluster {
 
@@ -17,7 +17,5 @@ inline constexpr size_t kOwnGateways = 2;
 std::vector<Process> gateways_for(const Facility& facility, const Instrument& instrument);
 std::vector<Process> own_gateways(const Facility& facility, const Instrument& instrument);
 bool is_own_gateway(const Facility& facility, const Instrument& instrument, uint32_t gateway);
-/// In the order of `gateways_for`.
-std::vector<std::string> gateway_urls_for(const Cluster& cluster, const Instrument& instrument);
 
 }  // namespace halvard::cluster

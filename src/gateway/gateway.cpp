@@ -3,6 +3,7 @@
 #include <array>
 
 #include "cluster/gateway_order.hpp"
+#include "cluster/gateway_urls.hpp"
 #include "gateway/describe.hpp"
 #include "gateway/description.hpp"
 #include "gateway/health.hpp"

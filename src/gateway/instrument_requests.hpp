@@ -7,6 +7,7 @@
 #include "gateway/http.hpp"
 #include "gateway/limits.hpp"
 #include "gateway/question.hpp"
+#include "ingest/command_client.hpp"
 #include "ingest/commands.hpp"
 #include "log/client.hpp"
 #include "shell/access.hpp"

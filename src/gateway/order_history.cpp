@@ -2,6 +2,7 @@
 
 #include "gateway/describe.hpp"
 #include "gateway/orders.hpp"
+#include "ingest/command_client.hpp"
 #include "ingest/given_order.hpp"
 
 namespace halvard::gateway {

@@ -2,6 +2,7 @@
 
 #include "gateway/http.hpp"
 #include "gateway/question.hpp"
+#include "ingest/command_client.hpp"
 #include "ingest/commands.hpp"
 #include "instrument/instrument.hpp"
 #include "log/client.hpp"

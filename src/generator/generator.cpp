@@ -8,7 +8,7 @@
 #include "base/error.hpp"
 #include "base/wall_clock.hpp"
 #include "generator/player.hpp"
-#include "ingest/planning.hpp"
+#include "instrument/joining.hpp"
 #include "source/send_command.hpp"
 
 namespace halvard::generator {
@@ -25,7 +25,7 @@ constexpr double kMaxPulseEvents = 2e8;
 
 std::vector<SourceIndex> chosen_sources(const Instrument& instrument, const Options& options) {
   for (const std::string& name : options.sources) {
-    if (auto cause = ingest::check_source_name(instrument, name)) throw Error("{}", *cause);
+    if (auto cause = check_source_name(instrument, name)) throw Error("{}", *cause);
   }
   std::vector<SourceIndex> chosen;
   for (SourceIndex source = 0; source < instrument.sources.size(); ++source) {

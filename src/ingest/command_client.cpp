@@ -1,9 +1,10 @@
+#include "ingest/command_client.hpp"
+
 #include <algorithm>
 #include <map>
 #include <utility>
 
 #include "base/check.hpp"
-#include "ingest/commands.hpp"
 
 namespace halvard {
 namespace {

@@ -91,16 +91,6 @@ inline bool overrides_sources(const Command& command) {
          command.kind == Command::Kind::kRestartTiming || command.kind == Command::Kind::kNote;
 }
 
-/// Gets commands to whichever ingest can record them, trying for a few seconds.
-class CommandClient {
- public:
-  virtual ~CommandClient() = default;
-  /// Gives the command an id and a ticket if it has none.
-  virtual Pending send(Command command, std::function<void(CommandReply)> done) = 0;
-};
-
-std::unique_ptr<CommandClient> make_command_client(Env& env, std::vector<Address> ingests);
-
 }  // namespace halvard
 
 MSGPACK_ADD_ENUM(halvard::Command::Kind)

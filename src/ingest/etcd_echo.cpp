@@ -2,7 +2,7 @@
 
 #include <utility>
 
-#include "source/timing.hpp"
+#include "runtime/durations.hpp"
 
 namespace halvard::ingest {
 namespace {

@@ -7,6 +7,7 @@
 #include "ingest/intake.hpp"
 #include "ingest/log_echo.hpp"
 #include "ingest/planning.hpp"
+#include "instrument/joining.hpp"
 #include "instrument/names.hpp"
 #include "log/chain.hpp"
 #include "log/roster_watch.hpp"
@@ -218,14 +219,6 @@ class Ingest final : public Role {
 
 }  // namespace
 }  // namespace ingest
-
-std::vector<Address> ingest_addresses(const Instrument& instrument) {
-  std::vector<Address> addresses;
-  for (uint32_t index = 0; index < instrument.processes.ingests; ++index) {
-    addresses.push_back(address_in(instrument.name, process_name("ingest", index)));
-  }
-  return addresses;
-}
 
 std::unique_ptr<Role> make_ingest(Env& env, Instrument instrument, log::Roster roster) {
   return std::make_unique<ingest::Ingest>(env, std::move(instrument), std::move(roster));

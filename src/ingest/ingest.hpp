@@ -10,9 +10,6 @@
 
 namespace halvard {
 
-/// The addresses of an instrument's ingests.
-std::vector<Address> ingest_addresses(const Instrument& instrument);
-
 /// The role that checks what sources send and saves it in the log, cuts windows, and records
 /// commands. It keeps nothing but what is in the log, so any ingest can take any stream over.
 std::unique_ptr<Role> make_ingest(Env& env, Instrument instrument, log::Roster roster);

@@ -6,6 +6,7 @@
 #include "base/error.hpp"
 #include "ingest/timeline.hpp"
 #include "instrument/histogram.hpp"
+#include "instrument/joining.hpp"
 #include "instrument/revision.hpp"
 #include "instrument/spelling.hpp"
 #include "instrument/validate.hpp"
@@ -211,14 +212,6 @@ std::optional<std::string> check_command(const Instrument& instrument, const Com
       return std::nullopt;
   }
   return "this kind of command is not known";
-}
-
-std::optional<std::string> check_source_name(const Instrument& instrument, std::string_view name) {
-  if (instrument.find_source(name)) return std::nullopt;
-  if (auto cause = check_name(name)) return "that is not a source's name: " + *cause;
-  std::vector<std::string_view> names;
-  for (const SourceSpec& source : instrument.sources) names.emplace_back(source.name);
-  return fmt::format("{} has no source '{}'; {}", instrument.name, name, suggest(name, names));
 }
 
 void end_plans(Pulse closed, const std::string& by, TimingState& state, Record& record) {

@@ -21,10 +21,6 @@ bool changes_settings(const Command& command);
 [[nodiscard]] std::optional<std::string> check_command(const Instrument& instrument,
                                                        const Command& command);
 
-/// Why `name` is not one of the instrument's sources, if it is not.
-[[nodiscard]] std::optional<std::string> check_source_name(const Instrument& instrument,
-                                                           std::string_view name);
-
 /// Leaves nothing planned beyond `closed`: runs stop or are cancelled there, and changes of
 /// settings take effect there.
 void end_plans(Pulse closed, const std::string& by, TimingState& state, Record& record);

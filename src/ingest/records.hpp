@@ -10,38 +10,13 @@
 #include <vector>
 
 #include "base/pulse_ranges.hpp"
+#include "ingest/readings.hpp"
 #include "instrument/settings.hpp"
 #include "pieces/listing.hpp"
 
 namespace halvard {
 
 inline constexpr uint32_t kRecordFormat = 2;
-
-struct PulseInfo {
-  Pulse pulse;
-  int64_t time_ns = 0;
-  double charge_uah = 0;
-  uint32_t veto_bits = 0;
-  /// Whether the bits overlap the veto mask in force.
-  bool vetoed = false;
-  /// How many IDs just before it were skipped, as for pulses that went to another target. They
-  /// count as time. It is 0 after over a second's worth, which is an outage or a jump.
-  uint32_t skipped = 0;
-  bool operator==(const PulseInfo&) const = default;
-  MSGPACK_DEFINE(pulse, time_ns, charge_uah, veto_bits, vetoed, skipped)
-};
-
-struct Reading {
-  Pulse pulse;
-  std::string name;
-  double value = 0;
-  /// When it was taken, or 0 for its pulse's time.
-  int64_t time_ns = 0;
-  /// If false, the sensor has no value from here on, and `value` means nothing.
-  bool valid = true;
-  bool operator==(const Reading&) const = default;
-  MSGPACK_DEFINE(pulse, name, value, time_ns, valid)
-};
 
 /// The pulses from `begin` up to, but not including, `end`. The timing stream's writer cuts windows
 /// and records them, so no reader can disagree about them. They tile all pulse IDs from 0: each

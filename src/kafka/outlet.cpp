@@ -3,7 +3,8 @@
 #include <spdlog/spdlog.h>
 
 #include "base/error.hpp"
-#include "ingest/ingest.hpp"
+#include "ingest/command_client.hpp"
+#include "instrument/joining.hpp"
 #include "kafka/batches.hpp"
 #include "kafka/decode.hpp"
 

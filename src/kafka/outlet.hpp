@@ -5,6 +5,7 @@
 #include <memory>
 
 #include "cluster/cluster.hpp"
+#include "ingest/command_client.hpp"
 #include "kafka/config.hpp"
 #include "kafka/yield.hpp"
 #include "shell/real_env.hpp"

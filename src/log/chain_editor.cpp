@@ -2,7 +2,7 @@
 
 #include <algorithm>
 
-#include "log/timing.hpp"
+#include "runtime/durations.hpp"
 
 namespace halvard::log {
 namespace {

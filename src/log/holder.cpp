@@ -4,8 +4,8 @@
 
 #include "base/planted.hpp"
 #include "log/slicing.hpp"
-#include "log/timing.hpp"
 #include "pieces/names.hpp"
+#include "runtime/durations.hpp"
 
 namespace halvard::log {
 namespace {

@@ -8,7 +8,7 @@
 #include "log/client.hpp"
 #include "log/messages.hpp"
 #include "log/roster_watch.hpp"
-#include "log/timing.hpp"
+#include "runtime/durations.hpp"
 #include "runtime/hedge.hpp"
 #include "runtime/peer_delays.hpp"
 

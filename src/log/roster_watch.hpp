@@ -1,7 +1,7 @@
 #pragma once
 
 #include "log/client.hpp"
-#include "log/timing.hpp"
+#include "runtime/durations.hpp"
 
 namespace halvard::log {
 

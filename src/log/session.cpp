@@ -4,7 +4,7 @@
 
 #include "log/archive_port.hpp"
 #include "log/slicing.hpp"
-#include "log/timing.hpp"
+#include "runtime/durations.hpp"
 
 namespace halvard::log {
 namespace {

@@ -9,7 +9,7 @@
 #include <vector>
 
 #include "log/peers.hpp"
-#include "log/timing.hpp"
+#include "runtime/durations.hpp"
 
 namespace halvard::log {
 

@@ -4,7 +4,7 @@
 
 #include "pieces/names.hpp"
 #include "pieces/plan.hpp"
-#include "pieces/timing.hpp"
+#include "runtime/durations.hpp"
 
 namespace halvard::pieces {
 namespace {

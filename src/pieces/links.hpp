@@ -5,7 +5,7 @@
 #include <memory>
 
 #include "pieces/messages.hpp"
-#include "pieces/timing.hpp"
+#include "runtime/durations.hpp"
 #include "runtime/env.hpp"
 
 namespace halvard::pieces {

@@ -3,7 +3,7 @@
 #include <algorithm>
 
 #include "base/planted.hpp"
-#include "pieces/timing.hpp"
+#include "runtime/durations.hpp"
 
 namespace halvard::pieces {
 namespace {

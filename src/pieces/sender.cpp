@@ -7,7 +7,7 @@
 #include "base/planted.hpp"
 #include "events/blocks.hpp"
 #include "log/slicing.hpp"
-#include "pieces/timing.hpp"
+#include "runtime/durations.hpp"
 
 namespace halvard::pieces {
 namespace {

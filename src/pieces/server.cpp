@@ -5,7 +5,7 @@
 #include "pieces/cutting.hpp"
 #include "pieces/plan.hpp"
 #include "pieces/receipts.hpp"
-#include "pieces/timing.hpp"
+#include "runtime/durations.hpp"
 
 namespace halvard::pieces {
 namespace {

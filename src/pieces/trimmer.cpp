@@ -5,7 +5,7 @@
 #include "base/planted.hpp"
 #include "pieces/names.hpp"
 #include "pieces/plan.hpp"
-#include "pieces/timing.hpp"
+#include "runtime/durations.hpp"
 
 namespace halvard::pieces {
 

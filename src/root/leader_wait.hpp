@@ -3,7 +3,7 @@
 #include <algorithm>
 #include <cmath>
 
-#include "root/timing.hpp"
+#include "runtime/durations.hpp"
 
 namespace halvard::root {
 

@@ -1,6 +1,6 @@
 #include "root/progress.hpp"
 
-#include "root/timing.hpp"
+#include "runtime/durations.hpp"
 
 namespace halvard::root {
 

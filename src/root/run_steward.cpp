@@ -3,7 +3,8 @@
 #include <spdlog/spdlog.h>
 
 #include "base/planted.hpp"
-#include "ingest/ingest.hpp"
+#include "ingest/command_client.hpp"
+#include "instrument/joining.hpp"
 #include "root/inspector.hpp"
 
 namespace halvard::root {

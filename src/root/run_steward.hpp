@@ -1,6 +1,7 @@
 #pragma once
 
 #include "frames/follower.hpp"
+#include "ingest/command_client.hpp"
 #include "ingest/commands.hpp"
 #include "root/appender.hpp"
 #include "root/auditor.hpp"

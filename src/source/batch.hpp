@@ -6,7 +6,9 @@
 #include <string>
 #include <vector>
 
-#include "ingest/records.hpp"
+#include "base/pulse_ranges.hpp"
+#include "ingest/readings.hpp"
+#include "pieces/listing.hpp"
 
 namespace halvard {
 
@@ -22,6 +24,8 @@ inline constexpr size_t kMaxCursorBytes = size_t{64} << 10;
 inline constexpr size_t kMaxOpenPulses = 4096;
 /// The most separate stretches of open pulses that a source may have declared lost.
 inline constexpr size_t kMaxOpenLosses = 256;
+/// How much a source may have unacknowledged, unless it asks otherwise.
+inline constexpr size_t kDefaultBufferBytes = size_t{256} << 20;
 
 /// What a source sends at one time. Every part is optional. It is saved whole or refused whole.
 struct Batch {

@@ -16,10 +16,8 @@ struct SourceOptions {
   /// The instrument's ingests, as from `ingest_addresses`.
   std::vector<Address> ingests;
   /// There is no room while this much is unacknowledged.
-  size_t buffer_bytes = size_t{256} << 20;
-  /// Only for sensors. The library follows the timing system: it sends the watermarks, and stamps
-  /// readings whose pulse is 0 with the pulse under way. Turn it off to stamp and close pulses
-  /// yourself, as a player of recorded data must.
+  size_t buffer_bytes = kDefaultBufferBytes;
+  /// As in `Source::Options`.
   bool follow_timing = true;
   /// Once it has joined, it keeps its batches and keeps trying while its token is refused, as the
   /// token may be replaced.

@@ -3,8 +3,8 @@
 #include <algorithm>
 #include <cstddef>
 
+#include "runtime/durations.hpp"
 #include "source/protocol.hpp"
-#include "source/timing.hpp"
 
 namespace halvard::source {
 

@@ -5,9 +5,9 @@
 #include <string>
 #include <vector>
 
+#include "runtime/durations.hpp"
 #include "runtime/patience.hpp"
 #include "source/ingest_link.hpp"
-#include "source/timing.hpp"
 
 namespace halvard::source {
 

@@ -3,8 +3,9 @@
 #include <optional>
 
 #include "cluster/cluster.hpp"
+#include "ingest/command_client.hpp"
 #include "ingest/commands.hpp"
-#include "ingest/ingest.hpp"
+#include "instrument/joining.hpp"
 #include "shell/real_env.hpp"
 
 namespace halvard {

@@ -12,9 +12,9 @@
 #include "cluster/cluster.hpp"
 #include "cluster/cluster_file.hpp"
 #include "ingest/admission.hpp"
-#include "ingest/ingest.hpp"
-#include "ingest/planning.hpp"
+#include "instrument/joining.hpp"
 #include "shell/real_env.hpp"
+#include "source/core.hpp"
 #include "source/spooled_core.hpp"
 
 namespace halvard {
@@ -230,7 +230,7 @@ Source::Source(const std::filesystem::path& cluster_file, const std::string& ins
 Source::Source(const cluster::Cluster& cluster, const std::string& instrument,
                const std::string& name, Options options) {
   const Instrument& described = cluster.facility.instrument(instrument);
-  if (auto cause = ingest::check_source_name(described, name)) throw Error("{}", *cause);
+  if (auto cause = check_source_name(described, name)) throw Error("{}", *cause);
   state_ = std::make_unique<State>(cluster, described, name, std::move(options));
   const Duration limit = state_->options.connect_limit;
   State::Lock lock(state_->mutex);

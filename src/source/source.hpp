@@ -6,7 +6,9 @@
 #include <span>
 #include <string>
 
-#include "source/core.hpp"
+#include "base/error.hpp"
+#include "base/time.hpp"
+#include "source/batch.hpp"
 
 namespace halvard {
 
@@ -35,8 +37,11 @@ struct SourceTotals {
 class Source {
  public:
   struct Options {
-    /// As in `SourceOptions`.
-    size_t buffer_bytes = SourceOptions().buffer_bytes;
+    /// There is no room while this much is unacknowledged.
+    size_t buffer_bytes = kDefaultBufferBytes;
+    /// Only for sensors. The library follows the timing system: it sends the watermarks, and stamps
+    /// readings whose pulse is 0 with the pulse under way. Turn it off to stamp and close pulses
+    /// yourself, as a player of recorded data must.
     bool follow_timing = true;
     /// How long the constructor waits to join.
     Duration connect_limit = 20s;

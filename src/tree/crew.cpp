@@ -4,7 +4,7 @@
 #include <ranges>
 
 #include "instrument/names.hpp"
-#include "tree/timing.hpp"
+#include "runtime/durations.hpp"
 
 namespace halvard::tree {
 

@@ -1,6 +1,6 @@
 #include "tree/fold_session.hpp"
 
-#include "tree/timing.hpp"
+#include "runtime/durations.hpp"
 
 namespace halvard::tree {
 

@@ -1,7 +1,7 @@
 #include "tree/fold_stream.hpp"
 
+#include "runtime/durations.hpp"
 #include "tree/plan.hpp"
-#include "tree/timing.hpp"
 
 namespace halvard::tree {
 

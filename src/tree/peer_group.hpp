@@ -2,11 +2,11 @@
 
 #include <functional>
 
+#include "runtime/durations.hpp"
 #include "runtime/hedge.hpp"
 #include "tree/messages.hpp"
 #include "tree/plan.hpp"
 #include "tree/spare_links.hpp"
-#include "tree/timing.hpp"
 
 namespace halvard::tree {
 

@@ -1,6 +1,6 @@
 #include "tree/spare_links.hpp"
 
-#include "tree/timing.hpp"
+#include "runtime/durations.hpp"
 
 namespace halvard::tree {
 

@@ -1,7 +1,7 @@
 #include "tree/sum.hpp"
 
 #include "runtime/back_off.hpp"
-#include "tree/timing.hpp"
+#include "runtime/durations.hpp"
 
 namespace halvard::tree {
 

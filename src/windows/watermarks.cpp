@@ -1,6 +1,6 @@
 #include "windows/watermarks.hpp"
 
-#include "tree/timing.hpp"
+#include "runtime/durations.hpp"
 #include "windows/record_reader.hpp"
 
 namespace halvard {

@@ -4,8 +4,8 @@
 #include "instrument/names.hpp"
 #include "instrument/revision.hpp"
 #include "runtime/back_off.hpp"
+#include "runtime/durations.hpp"
 #include "tree/plan.hpp"
-#include "tree/timing.hpp"
 
 namespace halvard::worker {
 

@@ -1,6 +1,8 @@
 #include "ingest/rig.hpp"
 
 #include "base/error.hpp"
+#include "ingest/command_client.hpp"
+#include "instrument/joining.hpp"
 #include "instrument/load.hpp"
 
 namespace halvard::sim {

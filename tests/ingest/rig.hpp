@@ -5,6 +5,7 @@
 #include <string>
 #include <vector>
 
+#include "ingest/command_client.hpp"
 #include "ingest/commands.hpp"
 #include "ingest/ingest.hpp"
 #include "log/log_nodes.hpp"

@@ -9,7 +9,9 @@
 #include <sstream>
 
 #include "events/blocks.hpp"
+#include "ingest/command_client.hpp"
 #include "ingest/rig.hpp"
+#include "instrument/joining.hpp"
 
 namespace halvard::sim {
 namespace {

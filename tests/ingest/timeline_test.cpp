@@ -1,5 +1,6 @@
 #include <gmock/gmock.h>
 
+#include "ingest/command_client.hpp"
 #include "ingest/rig.hpp"
 #include "instrument/validate.hpp"
 

@@ -4,7 +4,7 @@
 
 #include "events/blocks.hpp"
 #include "log/log_nodes.hpp"
-#include "pieces/timing.hpp"
+#include "runtime/durations.hpp"
 
 namespace halvard::pieces {
 namespace {

@@ -4,6 +4,7 @@
 #include <spdlog/spdlog.h>
 
 #include "base/planted.hpp"
+#include "ingest/command_client.hpp"
 #include "ingest/commands.hpp"
 #include "pieces/links.hpp"
 #include "pieces/site.hpp"

@@ -4,6 +4,7 @@
 #include "archive/directory.hpp"
 #include "events/blocks.hpp"
 #include "ingest/ingest.hpp"
+#include "instrument/joining.hpp"
 #include "instrument/load.hpp"
 #include "instrument/names.hpp"
 #include "log/slicing.hpp"

@@ -2,7 +2,9 @@
 
 #include "archive/archiver.hpp"
 #include "frames/summary_stream.hpp"
+#include "ingest/command_client.hpp"
 #include "ingest/ingest.hpp"
+#include "instrument/joining.hpp"
 #include "instrument/names.hpp"
 #include "log/tail.hpp"
 #include "pieces/names.hpp"

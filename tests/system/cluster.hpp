@@ -1,6 +1,7 @@
 #pragma once
 
 #include "frames/book.hpp"
+#include "ingest/command_client.hpp"
 #include "log/log_nodes.hpp"
 #include "root/root.hpp"
 #include "sim/world.hpp"
