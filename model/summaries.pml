@@ -35,7 +35,7 @@ typedef Root {
   byte first; /* of its own commits */
   byte commit[SIZE], bins[SIZE]; /* `bins` is 0 where they must be folded again */
   byte next, published, written, saved; /* how far its commits have come, at each step */
-  byte counted, totals; /* the cells in the appender's book, and in the follower's totals */
+  byte counted, totals; /* the cells in the appender's frame state, and in the follower's totals */
 }
 Root roots[2];
 byte terms;

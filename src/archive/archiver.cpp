@@ -7,7 +7,7 @@
 #include "archive/served_store.hpp"
 #include "archive/stripe_service.hpp"
 #include "log/roster_watch.hpp"
-#include "runtime/lobby.hpp"
+#include "runtime/new_links.hpp"
 #include "store/faults.hpp"
 
 namespace halvard::archive {
@@ -56,7 +56,7 @@ class Archiver : public Role {
         port_(log::make_archive_port(env, *served_, options_.roster)),
         log_(log::make_client(env, options_.roster)),
         stripes_(env, options_.roster, *port_, *log_, *served_),
-        lobby_(env, std::bind_front(&Archiver::admit, this)),
+        new_links_(env, std::bind_front(&Archiver::admit, this)),
         context_{env, *port_, *log_, directory_} {
     if (options_.make_offline_service)
       offline_ = options_.make_offline_service(env, directory_, options_.instruments);
@@ -274,7 +274,7 @@ class Archiver : public Role {
   std::unique_ptr<log::Client> log_;
   StripeService stripes_;
   std::unique_ptr<OfflineService> offline_;
-  Lobby lobby_;
+  NewLinks new_links_;
   Context context_;
   /// By instrument, and by stream.
   std::map<std::string, Deleter> deleters_;

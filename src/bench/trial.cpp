@@ -179,10 +179,10 @@ auto with_cluster(const Trial& trial, const fs::path& scratch, fs::path records,
 
 }  // namespace
 
-Verdict judge_and_recount(const cluster::Cluster& cluster, const Instrument& instrument,
-                          const fs::path& records, Duration warm_up) {
+TrialResult judge_and_recount(const cluster::Cluster& cluster, const Instrument& instrument,
+                              const fs::path& records, Duration warm_up) {
   const Records loaded = load_records(records);
-  Verdict verdict = judge(loaded, instrument, warm_up);
+  TrialResult verdict = judge(loaded, instrument, warm_up);
   if (!loaded.run) return verdict;
 
   shell::RealEnv env("bench", cluster.network());
@@ -197,7 +197,7 @@ Verdict judge_and_recount(const cluster::Cluster& cluster, const Instrument& ins
   return verdict;
 }
 
-Verdict run_trial(const Trial& trial, const fs::path& scratch, const fs::path& records) {
+TrialResult run_trial(const Trial& trial, const fs::path& scratch, const fs::path& records) {
   return with_cluster(trial, scratch, records,
                       [&](const cluster::Cluster& cluster, const fs::path& folder) {
                         play(trial, cluster, {folder});
@@ -206,8 +206,8 @@ Verdict run_trial(const Trial& trial, const fs::path& scratch, const fs::path& r
                       });
 }
 
-FacilityVerdict run_facility_trial(const Trial& trial, const fs::path& scratch,
-                                   const fs::path& records) {
+FacilityResult run_facility_trial(const Trial& trial, const fs::path& scratch,
+                                  const fs::path& records) {
   Trial calm = trial;
   calm.faults.clear();
   const auto measure = [&](const cluster::Cluster& cluster, const fs::path& folder) {
@@ -219,7 +219,7 @@ FacilityVerdict run_facility_trial(const Trial& trial, const fs::path& scratch,
     }
     play(calm, cluster, quiet);
     play(trial, cluster, storm);
-    FacilityVerdict verdict;
+    FacilityResult verdict;
     for (const Instrument& instrument : cluster.facility.instruments) {
       const auto judge_in = [&](const Folders& folders) {
         return judge_and_recount(cluster, instrument, folders[verdict.instruments.size()],

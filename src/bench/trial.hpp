@@ -3,7 +3,7 @@
 #include <filesystem>
 
 #include "bench/presets.hpp"
-#include "bench/verdict.hpp"
+#include "bench/trial_result.hpp"
 #include "cluster/cluster.hpp"
 
 namespace halvard::bench {
@@ -11,16 +11,16 @@ namespace halvard::bench {
 /// Starts a cluster under `scratch`, measures it, stops it and deletes its data. The records and
 /// logs are kept only if `records` names a directory for them. Throws `Error` if a step fails, if
 /// the disk runs low, or on SIGINT.
-Verdict run_trial(const Trial& trial, const std::filesystem::path& scratch,
-                  const std::filesystem::path& records);
+TrialResult run_trial(const Trial& trial, const std::filesystem::path& scratch,
+                      const std::filesystem::path& records);
 
 /// The same with every instrument at once: first without faults, and then with the trial's faults
 /// on the first instrument. The viewers are divided among them.
-FacilityVerdict run_facility_trial(const Trial& trial, const std::filesystem::path& scratch,
-                                   const std::filesystem::path& records);
+FacilityResult run_facility_trial(const Trial& trial, const std::filesystem::path& scratch,
+                                  const std::filesystem::path& records);
 
 /// Judges the records in a directory, and has the cluster's run recounted.
-Verdict judge_and_recount(const cluster::Cluster& cluster, const Instrument& instrument,
-                          const std::filesystem::path& records, Duration warm_up);
+TrialResult judge_and_recount(const cluster::Cluster& cluster, const Instrument& instrument,
+                              const std::filesystem::path& records, Duration warm_up);
 
 }  // namespace halvard::bench

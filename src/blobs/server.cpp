@@ -12,7 +12,7 @@ constexpr size_t kMaxQueuedBytes = size_t{256} << 20;
 
 /// What the background work touches, which may outlive the server.
 struct Server::Shared {
-  std::shared_ptr<Shelf> shelf;
+  std::shared_ptr<BlobStore> blob_store;
   std::atomic<size_t> queued_bytes = 0;
   std::atomic<uint64_t> puts = 0;
   std::atomic<uint64_t> put_bytes = 0;
@@ -21,36 +21,36 @@ struct Server::Shared {
 
   bool store(const Put& put) {
     const bool held =
-        checksum(put.data.span()) == put.sum && shelf->put(put.name, {put.version, put.data});
+        checksum(put.data.span()) == put.sum && blob_store->put(put.name, {put.version, put.data});
     ++(held ? puts : refused);
     if (held) put_bytes += put.data.size();
     return held;
   }
 };
 
-Server::Server(Env& env, std::shared_ptr<Shelf> shelf)
+Server::Server(Env& env, std::shared_ptr<BlobStore> blob_store)
     : env_(env), shared_(std::make_shared<Shared>()) {
-  shared_->shelf = std::move(shelf);
+  shared_->blob_store = std::move(blob_store);
 }
 
 void Server::adopt(std::unique_ptr<Link> link, const Message& first) {
-  const auto session = sessions_.insert(sessions_.end(), Session{std::move(link)});
-  session->link->on_close = [this, session](const std::string&) { sessions_.erase(session); };
-  const auto serve = [this, session](const Message& message) {
-    const bool valid = !session->request.waiting() &&
+  const auto caller = callers_.insert(callers_.end(), Caller{std::move(link)});
+  caller->link->on_close = [this, caller](const std::string&) { callers_.erase(caller); };
+  const auto serve = [this, caller](const Message& message) {
+    const bool valid = !caller->request.waiting() &&
                        dispatch(
-                           message, [&](const Put& request) { put(*session, request); },
-                           [&](const Get& request) { get(*session, request); });
-    if (!valid) sessions_.erase(session);
+                           message, [&](const Put& request) { put(*caller, request); },
+                           [&](const Get& request) { get(*caller, request); });
+    if (!valid) callers_.erase(caller);
   };
-  session->link->on_message = serve;
+  caller->link->on_message = serve;
   serve(first);
 }
 
-void Server::put(Session& session, const Put& request) {
+void Server::put(Caller& caller, const Put& request) {
   if (request.name.size() > kMaxNameBytes || shared_->queued_bytes > kMaxQueuedBytes) {
     ++shared_->refused;
-    session.link->send(PutReply{});
+    caller.link->send(PutReply{});
     return;
   }
   // The bytes stay counted for as long as the work is queued, whether or not it ever runs.
@@ -58,21 +58,22 @@ void Server::put(Session& session, const Put& request) {
   const std::shared_ptr<void> counted(nullptr, [shared = shared_, size = request.data.size()](
                                                    void*) { shared->queued_bytes -= size; });
   const auto reply = std::make_shared<PutReply>();
-  session.request = env_.offload(
+  caller.request = env_.offload(
       [shared = shared_, request, reply, counted] { reply->held = shared->store(request); },
-      [&session, reply] { session.link->send(*reply); });
+      [&caller, reply] { caller.link->send(*reply); });
 }
 
-void Server::get(Session& session, const Get& request) {
+void Server::get(Caller& caller, const Get& request) {
   ++shared_->gets;
   const auto reply = std::make_shared<GetReply>();
-  session.request = env_.offload(
+  caller.request = env_.offload(
       [shared = shared_, request, reply] {
-        if (const std::optional<Blob> blob = shared->shelf->get(request.name, request.at_most)) {
+        if (const std::optional<Blob> blob =
+                shared->blob_store->get(request.name, request.at_most)) {
           *reply = {true, blob->version, blob->data};
         }
       },
-      [&session, reply] { session.link->send(*reply); });
+      [&caller, reply] { caller.link->send(*reply); });
 }
 
 void Server::add_to(Report& report) const {

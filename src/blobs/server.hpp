@@ -3,17 +3,17 @@
 #include <list>
 #include <memory>
 
+#include "blobs/blob_store.hpp"
 #include "blobs/messages.hpp"
-#include "blobs/shelf.hpp"
 #include "runtime/env.hpp"
 #include "runtime/role.hpp"
 
 namespace halvard::blobs {
 
-/// Answers blob clients on a log node. The shelf is only touched through `Env::offload`.
+/// Answers blob clients on a log node. The blob store is only touched through `Env::offload`.
 class Server {
  public:
-  Server(Env& env, std::shared_ptr<Shelf> shelf);
+  Server(Env& env, std::shared_ptr<BlobStore> blob_store);
 
   /// Takes over a link and its first message. Anything but a blob request closes the link.
   void adopt(std::unique_ptr<Link> link, const Message& first);
@@ -22,17 +22,17 @@ class Server {
 
  private:
   struct Shared;
-  struct Session {
+  struct Caller {
     std::unique_ptr<Link> link;
     Pending request;
   };
 
-  void put(Session& session, const Put& request);
-  void get(Session& session, const Get& request);
+  void put(Caller& caller, const Put& request);
+  void get(Caller& caller, const Get& request);
 
   Env& env_;
   std::shared_ptr<Shared> shared_;
-  std::list<Session> sessions_;
+  std::list<Caller> callers_;
 };
 
 }  // namespace halvard::blobs

@@ -55,7 +55,7 @@ Plan::Plan(const std::vector<std::string>& roles, const std::vector<std::string>
   }
 }
 
-Card Plan::next() {
+PlannedFault Plan::next() {
   if (left_ == 0) left_ = deck_.size();
   // The engine's own output is the same in every standard library; a distribution's is not.
   const size_t drawn = random_() % left_;

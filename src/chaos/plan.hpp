@@ -19,10 +19,10 @@ const std::string& name_of(Kind kind);
 bool strikes_disk(Kind kind);
 
 /// What is to be done to some process of a role. To a `node` means to its workers as well.
-struct Card {
+struct PlannedFault {
   std::string role;
   Kind kind = Kind::kKill;
-  auto operator<=>(const Card&) const = default;
+  auto operator<=>(const PlannedFault&) const = default;
 };
 
 /// Decides faults from a seed. Every pairing of role and kind comes once before any comes again,
@@ -32,12 +32,12 @@ class Plan {
   /// Throws `Error` if a kind is unknown, or if none applies to any of the roles.
   Plan(const std::vector<std::string>& roles, const std::vector<std::string>& kinds, uint64_t seed);
 
-  Card next();
+  PlannedFault next();
   /// A leader if there is one, or else one that has work, or else any. `candidates` is not empty.
   const cluster::Finding& choose(std::span<const cluster::Finding> candidates);
 
  private:
-  std::vector<Card> deck_;
+  std::vector<PlannedFault> deck_;
   size_t left_ = 0;
   std::mt19937_64 random_;
 };

@@ -38,10 +38,10 @@ class DeleteCommand {
 
   void delete_run() {
     const RunId run = options_.run;
-    const auto audited = [&] { return !runs_.book().runs.contains(run); };
+    const auto audited = [&] { return !runs_.frame_state().runs.contains(run); };
     env_.run_until(audited, kAuditPatience);
     const RunPlan plan = runs_.plan_of(run);
-    if (!plan.end || (!audited() && *plan.end > runs_.book().published)) {
+    if (!plan.end || (!audited() && *plan.end > runs_.frame_state().published)) {
       throw Error("{} has no finished run {}. Stop it first", instrument_.name, run);
     }
     const bool exported = runs_.catalogue().find(run).notes.contains(catalogue::kExportNote);
@@ -71,7 +71,7 @@ class DeleteCommand {
 
   void delete_outside_runs() {
     // Every run that begins before this is known.
-    const Pulse counted = runs_.book().complete_before();
+    const Pulse counted = runs_.frame_state().complete_before();
     std::vector<Deletion> stretches;
     Pulse begin;
     const auto add_until = [&](Pulse end) {
@@ -106,7 +106,7 @@ class DeleteCommand {
 
   /// The events before this are counted, and too old for a restart to replay.
   Pulse spare_before(Pulse limit) const {
-    const Pulse counted = runs_.book().complete_before();
+    const Pulse counted = runs_.frame_state().complete_before();
     return std::min(limit,
                     counted - std::min(counted.value, archive::replayed_pulses(instrument_)));
   }

@@ -197,7 +197,7 @@ class Losses {
         const bool unbounded = told.end == Pulse::max();
         if (unbounded && loss.written_off) continue;
         found.push_back(
-            {source, {closed, unbounded ? runs().book().published : told.end}, user_name()});
+            {source, {closed, unbounded ? runs().frame_state().published : told.end}, user_name()});
       }
     }
     std::erase_if(found, [this](const WriteOff& order) { return is_recorded(order); });
@@ -205,8 +205,8 @@ class Losses {
   }
 
   bool is_recorded(const WriteOff& order) {
-    const Book& book = runs().book();
-    return book.has_passed(order) || std::ranges::count(book.write_offs, order) > 0;
+    const FrameState& frame_state = runs().frame_state();
+    return frame_state.has_passed(order) || std::ranges::count(frame_state.write_offs, order) > 0;
   }
 
   /// All at once, since the frame stream may show none of them until the root has had each.

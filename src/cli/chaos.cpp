@@ -1,7 +1,7 @@
 #include <fmt/core.h>
 
 #include "base/error.hpp"
-#include "chaos/storm.hpp"
+#include "chaos/fault_run.hpp"
 #include "cli/cluster_option.hpp"
 #include "cli/command.hpp"
 
@@ -20,7 +20,7 @@ CLI::Option* add_seconds(CLI::App& command, const char* name, Target& target, co
 
 Action define(CLI::App& command) {
   auto load = cluster_option(command);
-  auto options = std::make_shared<chaos::StormOptions>();
+  auto options = std::make_shared<chaos::FaultRunOptions>();
   command.add_option("NAME", options->instrument, "Spare the other instruments' processes");
   command.add_option("--roles", options->roles, "Whom to strike; a node goes with its workers")
       ->delimiter(',')

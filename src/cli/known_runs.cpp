@@ -19,22 +19,23 @@ KnownRuns::KnownRuns(shell::RealEnv& env, const cluster::Cluster& cluster,
   Offset end = Offset::max();
   const std::shared_ptr<void> survey =
       log_->survey(instrument.frame_stream(), [&end](Offset bound) { end = bound; });
-  if (!env.run_until([&] { return book().next >= end; }, kFramesPatience)) {
+  if (!env.run_until([&] { return frame_state().next >= end; }, kFramesPatience)) {
     throw Error("the log does not give the frames of {}; this needs a running cluster",
                 instrument.name);
   }
 }
 
 RunPlan KnownRuns::plan_of(RunId run) {
-  // A run leaves the book only once the catalogue has it.
-  if (book().runs.contains(run)) return book().runs.at(run).plan;
+  // A run leaves the frame state only once the catalogue has it.
+  if (frame_state().runs.contains(run)) return frame_state().runs.at(run).plan;
   const std::optional<RunSummary> summary = catalogue_.find(run).summary;
   if (!summary) throw Error("{} has no finished run {}", instrument_.name, run);
   return summary->plan;
 }
 
 RunId KnownRuns::newest() {
-  return std::max(book().runs.empty() ? kNoRun : book().runs.rbegin()->first, catalogue_.newest());
+  return std::max(frame_state().runs.empty() ? kNoRun : frame_state().runs.rbegin()->first,
+                  catalogue_.newest());
 }
 
 std::vector<RunPlan> KnownRuns::plans() {

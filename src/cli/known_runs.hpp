@@ -13,7 +13,7 @@ class KnownRuns {
   KnownRuns(shell::RealEnv& env, const cluster::Cluster& cluster, const Instrument& instrument);
 
   /// It is up to date when this is made, and follows the frames while `env` runs.
-  const Book& book() const { return follower_.book(); }
+  const FrameState& frame_state() const { return follower_.frame_state(); }
   catalogue::Operator& catalogue() { return catalogue_; }
   /// The runs that have any pulses, or may get some, oldest first.
   std::vector<RunPlan> plans();

@@ -6,7 +6,7 @@
 #include "cli/command.hpp"
 #include "cli/user_name.hpp"
 #include "log/chain_editor.hpp"
-#include "log/orders.hpp"
+#include "log/recovery_orders.hpp"
 #include "shell/real_env.hpp"
 
 namespace halvard::cli {
@@ -36,13 +36,13 @@ void print(const log::Chain& chain) {
     fmt::print("  from entry {}: writer {} on {}\n", segment.begin, segment.epoch,
                fmt::join(segment.nodes, ", "));
   }
-  for (const log::Order& order : chain.orders) {
+  for (const log::RecoveryOrder& order : chain.orders) {
     fmt::print("  {} gave up {} for writer {}: {}\n", order.given_by, order.node, order.epoch,
                order.reason);
   }
 }
 
-void give_up(shell::RealEnv& env, const log::Order& order, const std::string& only_stream) {
+void give_up(shell::RealEnv& env, const log::RecoveryOrder& order, const std::string& only_stream) {
   size_t recorded = 0;
   for (log::Chain chain : read_chains(env)) {
     if (!only_stream.empty() && chain.stream != only_stream) continue;
@@ -68,7 +68,7 @@ void give_up(shell::RealEnv& env, const log::Order& order, const std::string& on
 }
 
 struct Options {
-  log::Order order;
+  log::RecoveryOrder order;
   std::string stream;
 };
 

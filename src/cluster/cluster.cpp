@@ -20,9 +20,9 @@ namespace {
 namespace fs = std::filesystem;
 
 /// Routes by the file as it is now, so that a process finds a peer that has moved to another host.
-class Router {
+class LatestRoutes {
  public:
-  explicit Router(const Cluster& cluster) : file_(cluster) {}
+  explicit LatestRoutes(const Cluster& cluster) : file_(cluster) {}
 
   std::optional<shell::Route> route(const Address& address) {
     const std::shared_ptr<const Cluster> cluster = file_.current();
@@ -89,12 +89,12 @@ void learn_from_hosts(Cluster& cluster) {
 }  // namespace
 
 shell::Network Cluster::network() const {
-  const auto router = std::make_shared<Router>(*this);
-  return {.route = std::bind_front(&Router::route, router),
+  const auto router = std::make_shared<LatestRoutes>(*this);
+  return {.route = std::bind_front(&LatestRoutes::route, router),
           .etcd = facility.addresses("etcd"),
           .credentials = credentials,
           .token_cache = data.empty() ? fs::path() : data / "tokens",
-          .identify = std::bind_front(&Router::identify, router)};
+          .identify = std::bind_front(&LatestRoutes::identify, router)};
 }
 
 shell::LinkIdentity Cluster::identify(const Address& from, const Address& to) const {

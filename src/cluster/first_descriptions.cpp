@@ -2,7 +2,7 @@
 
 #include "base/error.hpp"
 #include "cluster/descriptions.hpp"
-#include "cluster/orders.hpp"
+#include "cluster/supervisor_order.hpp"
 #include "instrument/spelling.hpp"
 
 namespace halvard::cluster {

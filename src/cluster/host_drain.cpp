@@ -44,7 +44,7 @@ void await_etcd(shell::RealEnv& env, const Cluster& cluster, const std::string& 
 }
 
 /// To the host that has seen most changes.
-void order_places(shell::RealEnv& env, const Cluster& cluster, const Order& order) {
+void order_places(shell::RealEnv& env, const Cluster& cluster, const SupervisorOrder& order) {
   const HostRecords records = ask_hosts(cluster, cluster.facility.host_names());
   if (records.empty()) throw Error("no host's `halvard up` answers");
   const auto newest =
@@ -90,13 +90,13 @@ std::string why_needed(const Survey& found, const std::string& host) {
 
 }  // namespace
 
-HostRecord record_after(const Cluster& cluster, const Order& order) {
+HostRecord record_after(const Cluster& cluster, const SupervisorOrder& order) {
   HostRecord record = record_of(cluster);
   ++record.changes;
-  const bool draining = order.kind == Order::Kind::kDrainHost;
-  if (draining || order.kind == Order::Kind::kUndrainHost) {
+  const bool draining = order.kind == SupervisorOrder::Kind::kDrainHost;
+  if (draining || order.kind == SupervisorOrder::Kind::kUndrainHost) {
     record.places = with_drained(cluster.facility, order.host, draining);
-  } else if (order.kind == Order::Kind::kPartEtcd) {
+  } else if (order.kind == SupervisorOrder::Kind::kPartEtcd) {
     record.places = with_etcd_parted(cluster.facility).value_or(record.places);
   } else {
     throw Error("that order is for a node");
@@ -109,7 +109,7 @@ void part_etcd(shell::RealEnv& env, const Cluster& cluster) {
     const Cluster now = load_cluster(cluster.file);
     if (!with_etcd_parted(now.facility)) return;
     await_etcd(env, now);
-    order_places(env, now, {Order::Kind::kPartEtcd});
+    order_places(env, now, {SupervisorOrder::Kind::kPartEtcd});
     env.run_for(kDrainPause);
     await_etcd(env, now);
   }
@@ -123,7 +123,8 @@ void drain_host(shell::RealEnv& env, const Cluster& cluster, const std::string& 
   if (draining && members > 0) await_etcd(env, cluster, host);
   order_places(
       env, cluster,
-      {.kind = draining ? Order::Kind::kDrainHost : Order::Kind::kUndrainHost, .host = host});
+      {.kind = draining ? SupervisorOrder::Kind::kDrainHost : SupervisorOrder::Kind::kUndrainHost,
+       .host = host});
 }
 
 void await_drained(shell::RealEnv& env, const Cluster& cluster, const std::string& host,

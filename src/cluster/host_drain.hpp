@@ -6,13 +6,13 @@
 #include <functional>
 
 #include "cluster/host_record.hpp"
-#include "cluster/orders.hpp"
+#include "cluster/supervisor_order.hpp"
 
 namespace halvard::cluster {
 
 /// The next record of the host whose `client.toml` this is, after an order that changes places.
 /// Throws `Error` if it cannot be obeyed.
-HostRecord record_after(const Cluster& cluster, const Order& order);
+HostRecord record_after(const Cluster& cluster, const SupervisorOrder& order);
 
 /// Moves etcd members that share a host or rack apart, as far as they can be: one at a time, and
 /// only while all three work.

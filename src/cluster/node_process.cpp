@@ -6,10 +6,10 @@
 #include <algorithm>
 
 #include "base/error.hpp"
-#include "cluster/orders.hpp"
 #include "cluster/presence.hpp"
 #include "cluster/spawn.hpp"
 #include "cluster/supervisor.hpp"
+#include "cluster/supervisor_order.hpp"
 #include "cluster/survey.hpp"
 #include "instrument/names.hpp"
 #include "tree/node.hpp"
@@ -37,7 +37,7 @@ class NodeProcess final : public Role {
     supervisor_.supervise(
         cluster, workers,
         fs::exists(program_note()) ? fs::path(shell::read_file(program_note())) : own_program());
-    take_orders(env, [this](const Order& order) { obey(order); });
+    take_orders(env, [this](const SupervisorOrder& order) { obey(order); });
   }
 
   Report report() const override {
@@ -56,17 +56,17 @@ class NodeProcess final : public Role {
     return cluster_.run_directory() / "programs" / flat_name(own_.address());
   }
 
-  void obey(const Order& order) {
+  void obey(const SupervisorOrder& order) {
     switch (order.kind) {
-      case Order::Kind::kReplaceWorker:
+      case SupervisorOrder::Kind::kReplaceWorker:
         if (!order.program.empty()) use_program(order.program);
         if (!supervisor_.replace(order.worker)) throw Error("{} is not its worker", order.worker);
         return;
-      case Order::Kind::kDrain:
+      case SupervisorOrder::Kind::kDrain:
         shell::write_private_file(drain_marker(), "");
         spdlog::info("draining");
         return node_.set_draining(true);
-      case Order::Kind::kUndrain:
+      case SupervisorOrder::Kind::kUndrain:
         fs::remove(drain_marker());
         spdlog::info("taking work again");
         return node_.set_draining(false);

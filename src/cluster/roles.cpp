@@ -16,10 +16,10 @@
 #include "cluster/own_disk.hpp"
 #include "cluster/places.hpp"
 #include "cluster/presence.hpp"
-#include "cluster/recipes.hpp"
 #include "cluster/retention.hpp"
 #include "cluster/source_routes.hpp"
 #include "cluster/spawn.hpp"
+#include "cluster/start_digests.hpp"
 #include "gateway/gateway.hpp"
 #include "ingest/ingest.hpp"
 #include "log/node.hpp"
@@ -44,7 +44,7 @@ class LogProcess final : public Role {
  public:
   LogProcess(shell::RealEnv& env, const Cluster& cluster)
       : store_(open_store(env, cluster)),
-        blobs_(env, blobs::open_disk_shelf(cluster.data_of(env.address()) / "blobs")),
+        blobs_(env, blobs::open_disk_blob_store(cluster.data_of(env.address()) / "blobs")),
         pieces_(env, *store_, cluster.roster()),
         node_(log::make_node(env, *store_, cluster.roster(),
                              std::bind_front(&LogProcess::adopt, this))) {
@@ -130,8 +130,8 @@ void serve(const Cluster& cluster, const Address& address) {
   const std::optional<Process> process = cluster.facility.find(address);
   if (!process || process->host != cluster.host)
     throw Error("{} does not run on this host", address);
-  const shell::Descriptor claim = claim_presence(cluster.run_directory(), address,
-                                                 Recipes(cluster, "/proc/self/exe").of(*process));
+  const shell::Descriptor claim = claim_presence(
+      cluster.run_directory(), address, StartDigests(cluster, "/proc/self/exe").of(*process));
   if (!claim) throw Error("{} is already running", address);
 
   const bool has_disk = std::ranges::count(kRolesWithDisks, process->role) > 0;

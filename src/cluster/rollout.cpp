@@ -4,7 +4,7 @@
 
 #include "base/error.hpp"
 #include "cluster/edit_sender.hpp"
-#include "cluster/orders.hpp"
+#include "cluster/supervisor_order.hpp"
 #include "cluster/survey.hpp"
 #include "instrument/names.hpp"
 
@@ -61,7 +61,7 @@ void redeploy(shell::RealEnv& env, const Cluster& cluster, const Redeployment& p
     for (const Process& worker : std::span(workers).subspan(done, count)) {
       replaced.push_back(find_worker(env, cluster, worker));
       give_order(env, node_of(cluster.facility, worker).address(),
-                 {Order::Kind::kReplaceWorker, worker.address(), program});
+                 {SupervisorOrder::Kind::kReplaceWorker, worker.address(), program});
     }
     for (const Finding& old : replaced) await_return(env, cluster, old);
     done += count;
@@ -87,14 +87,14 @@ void drain(shell::RealEnv& env, const Cluster& cluster, const std::string& instr
   }
   for (const std::string& name : nodes) {
     give_order(env, address_in(instrument, name),
-               {draining ? Order::Kind::kDrain : Order::Kind::kUndrain});
+               {draining ? SupervisorOrder::Kind::kDrain : SupervisorOrder::Kind::kUndrain});
   }
 }
 
 std::string reload_host(shell::RealEnv& env, const std::string& host, std::optional<Pulse> at,
                         const std::function<void(size_t left)>& progress) {
   const Address up = supervisor_address(host);
-  give_order(env, up, {.kind = Order::Kind::kReload, .at = at});
+  give_order(env, up, {.kind = SupervisorOrder::Kind::kReload, .at = at});
   std::string described;
   for (std::optional<size_t> said; said != 0; env.run_for(kPollPause)) {
     Report report = ask<Report>(env, up, ReportRequest{});

@@ -9,8 +9,8 @@
 
 #include "base/error.hpp"
 #include "cluster/presence.hpp"
-#include "cluster/recipes.hpp"
 #include "cluster/spawn.hpp"
+#include "cluster/start_digests.hpp"
 #include "runtime/back_off.hpp"
 
 namespace halvard::cluster {
@@ -52,12 +52,12 @@ void Supervisor::supervise(const Cluster& cluster, const std::vector<Process>& p
     return true;
   });
 
-  const Recipes recipes(cluster, program_);
+  const StartDigests start_digests(cluster, program_);
   outdated_.clear();
   for (const Process& process : processes) {
     const Address address = process.address();
     const std::optional<Presence> running = find_presence(run_, address);
-    if (running && running->recipe != recipes.of(process)) outdated_.push_back(address);
+    if (running && running->recipe != start_digests.of(process)) outdated_.push_back(address);
     const auto [entry, added] = children_.try_emplace(address, Child{process});
     if (added) start(entry->second);
   }

@@ -17,11 +17,11 @@
 #include "cluster/hindrance.hpp"
 #include "cluster/host_agreement.hpp"
 #include "cluster/host_drain.hpp"
-#include "cluster/orders.hpp"
 #include "cluster/own_disk.hpp"
 #include "cluster/presence.hpp"
 #include "cluster/spawn.hpp"
 #include "cluster/supervisor.hpp"
+#include "cluster/supervisor_order.hpp"
 #include "cluster/survey.hpp"
 #include "shell/etcd_upkeep.hpp"
 #include "shell/process_setup.hpp"
@@ -100,8 +100,8 @@ class Up {
     end_strays();
   }
 
-  void obey(const Order& order) {
-    if (order.kind == Order::Kind::kReload) {
+  void obey(const SupervisorOrder& order) {
+    if (order.kind == SupervisorOrder::Kind::kReload) {
       PreparedDirectory again =
           prepare_data_directory(options_.facility_file, options_.data, cluster_.host);
       cluster_ = std::move(again.cluster);

@@ -185,13 +185,14 @@ struct Commit {
   std::optional<Backfill> backfilled;
   /// The run is finished, and the body's one `Counts` is its final totals.
   std::optional<RunSummary> finished;
-  /// The run has been audited and catalogued, and leaves the book.
+  /// The run has been audited and catalogued, and leaves the frame state.
   std::optional<RunSummary> retired;
   /// With a window's first frame, the entry of the timing stream that holds the window.
   Offset window_at;
   /// This backfill is dropped, since its events are gone.
   std::optional<Backfill> abandoned;
-  /// The late events of the commits before this offset are in the catalogue, and leave the book.
+  /// The late events of the commits before this offset are in the catalogue, and leave the frame
+  /// state.
   Offset late_catalogued;
   std::optional<WriteOff> write_off;
   MSGPACK_DEFINE(format, frame, covers, provisional, hidden, settings, runs, backfills, timing_next,

@@ -12,9 +12,9 @@ constexpr uint64_t kLookAgainAfter = 512;
 
 struct Checkpoint {
   uint32_t format = kCheckpointFormat;
-  Book book;
+  FrameState frame_state;
   std::map<RunId, Counts> totals;
-  MSGPACK_DEFINE(format, book, totals)
+  MSGPACK_DEFINE(format, frame_state, totals)
 };
 
 std::string blob_name(const Instrument& instrument) {
@@ -44,7 +44,7 @@ void Follower::restore(uint64_t at_most) {
     if (!blob || blob->version == 0) return follow();
     found_checkpoint_ = true;
     const bool following = reader_ || !reading_;
-    if (following && blob->version < book_.next.value + kLookAgainAfter) return;
+    if (following && blob->version < frame_state_.next.value + kLookAgainAfter) return;
     std::optional<Checkpoint> saved = decode<Checkpoint>(blob->data);
     std::map<RunId, Totals> totals;
     const bool usable = saved && saved->format <= kCheckpointFormat &&
@@ -54,7 +54,7 @@ void Follower::restore(uint64_t at_most) {
     if (!usable) return restore(blob->version - 1);
     reader_.reset();
     totals_ = std::move(totals);
-    book_ = std::move(saved->book);
+    frame_state_ = std::move(saved->frame_state);
     follow();
     if (events_.on_restored) events_.on_restored();
   });
@@ -66,12 +66,12 @@ void Follower::set_reading(bool reading) {
 
 void Follower::follow() {
   if (reader_ || !reading_) return;
-  reader_ = log_.read({instrument_.frame_stream(), book_.next, {.whole = with_bins_}},
+  reader_ = log_.read({instrument_.frame_stream(), frame_state_.next, {.whole = with_bins_}},
                       [this](const log::Delivery& entry) { apply(entry); });
 }
 
 void Follower::apply(const log::Delivery& entry) {
-  if (entry.offset != book_.next) return;
+  if (entry.offset != frame_state_.next) return;
   const auto stop = [&] {
     spdlog::error("cannot read entry {} of {}: it is malformed, or from a newer release",
                   entry.offset, instrument_.frame_stream());
@@ -90,8 +90,9 @@ void Follower::apply(const log::Delivery& entry) {
     if (run != kNoRun && !totals_[run].add(counts)) return stop();
   }
   if (commit->retired) totals_.erase(commit->retired->plan.id);
-  book_.apply(*commit);
-  if (!found_checkpoint_ && book_.next.value % kLookAgainAfter == 0) restore(Offset::max().value);
+  frame_state_.apply(*commit);
+  if (!found_checkpoint_ && frame_state_.next.value % kLookAgainAfter == 0)
+    restore(Offset::max().value);
   if (events_.on_applied) events_.on_applied(*commit, *body);
 }
 
@@ -99,12 +100,12 @@ void Follower::checkpoint() {
   if (saving_.waiting()) return;
   auto data = std::make_shared<Bytes>();
   saving_ = env_.offload(
-      [data, book = book_, totals = totals_] {
-        Checkpoint checkpoint{.book = book};
+      [data, frame_state = frame_state_, totals = totals_] {
+        Checkpoint checkpoint{.frame_state = frame_state};
         for (const auto& [run, bins] : totals) checkpoint.totals[run] = bins.to_counts();
         *data = encode(checkpoint);
       },
-      [this, data, version = book_.next.value] {
+      [this, data, version = frame_state_.next.value] {
         saving_ = blobs_.put(blob_name(instrument_), {version, *data}, [](bool /*saved*/) {});
       });
 }

@@ -5,31 +5,31 @@
 #include <memory>
 
 #include "blobs/client.hpp"
-#include "frames/book.hpp"
+#include "frames/frame_state.hpp"
 #include "instrument/instrument.hpp"
 #include "log/client.hpp"
 
 namespace halvard {
 
-/// Keeps an instrument's book and run totals: restores the newest checkpoint, and then applies
-/// every later commit of the frame stream, for ever.
+/// Keeps an instrument's frame state and run totals: restores the newest checkpoint, and then
+/// applies every later commit of the frame stream, for ever.
 class Follower {
  public:
   struct Events {
-    /// A commit has arrived. Neither the book nor the totals include it yet.
+    /// A commit has arrived. Neither the frame state nor the totals include it yet.
     std::function<void(const Commit&, const CommitBody&)> on_commit;
     /// Now they do.
     std::function<void(const Commit&, const CommitBody&)> on_applied;
-    /// The book and the totals have jumped ahead to a checkpoint.
+    /// The frame state and the totals have jumped ahead to a checkpoint.
     std::function<void()> on_restored;
   };
 
-  /// Without `with_bins` it reads only the commits' heads, so it has the book but no totals.
+  /// Without `with_bins` it reads only the commits' heads, so it has the frame state but no totals.
   Follower(Env& env, log::Client& log, blobs::Client& blobs, const Instrument& instrument,
            Events events, bool with_bins = true);
 
-  const Book& book() const { return book_; }
-  /// The bins of a run that is in the book and has any, or null.
+  const FrameState& frame_state() const { return frame_state_; }
+  /// The bins of a run that is in the frame state and has any, or null.
   const Totals* totals(RunId run) const;
   /// Empty where `totals` is null.
   Totals copy_of_totals(RunId run) const {
@@ -54,7 +54,7 @@ class Follower {
   const Instrument& instrument_;
   Events events_;
   bool with_bins_;
-  Book book_;
+  FrameState frame_state_;
   std::map<RunId, Totals> totals_;
   std::unique_ptr<log::Reader> reader_;
   bool reading_ = true;

@@ -22,11 +22,12 @@ const HistogramSpec* meant_in(const Settings& settings, const View& view) {
 
 }  // namespace
 
-Binnings::Binnings(Env& env, log::Client& log, const Instrument& instrument, const Book& book,
-                   const Orders& orders, std::function<void()> on_ready)
+Binnings::Binnings(Env& env, log::Client& log, const Instrument& instrument,
+                   const FrameState& frame_state, const Orders& orders,
+                   std::function<void()> on_ready)
     : log_(log),
       instrument_(instrument),
-      book_(book),
+      frame_state_(frame_state),
       orders_(orders),
       on_ready_(std::move(on_ready)),
       heads_(env, log, instrument, false) {}
@@ -38,7 +39,7 @@ void Binnings::note(const Commit& commit) {
 }
 
 const Settings& Binnings::newest() const {
-  return book_.settings.version != 0 ? book_.settings : instrument_.settings;
+  return frame_state_.settings.version != 0 ? frame_state_.settings : instrument_.settings;
 }
 
 const Settings& Binnings::of_version(uint64_t version) const {
@@ -61,7 +62,7 @@ void Binnings::learn(const Settings& settings, Pulse begin, Pulse end) {
 }
 
 const HistogramSpec* Binnings::find(const View& view) {
-  if (view.span.bounded() && view.span.from < book_.published) return find_in_range(view);
+  if (view.span.bounded() && view.span.from < frame_state_.published) return find_in_range(view);
   const Settings& ordered = orders_.settings_or(newest());
   if (const HistogramSpec* spec = meant_in(ordered, view)) return spec;
   if (!view.binning) {
@@ -74,7 +75,7 @@ const HistogramSpec* Binnings::find(const View& view) {
   for (const Stretch& stretch : stretches_) {
     if (const HistogramSpec* spec = meant_in(stretch.settings, view)) return spec;
   }
-  for (const RunSummary& run : book_.runs | std::views::values) {
+  for (const RunSummary& run : frame_state_.runs | std::views::values) {
     for (const HistogramSpan& span : run.histograms) {
       if (is_meant(view, span.spec)) return &span.spec;
     }
@@ -91,7 +92,7 @@ const HistogramSpec* Binnings::not_yet_shown(const View& view) const {
 }
 
 const HistogramSpec* Binnings::find_in_range(const View& view) {
-  const Pulse last = std::min(view.span.to, book_.published) - 1;
+  const Pulse last = std::min(view.span.to, frame_state_.published) - 1;
   if (!knows(last)) return nullptr;
   const Stretch* best = nullptr;
   for (const Stretch& stretch : stretches_) {

@@ -5,7 +5,7 @@
 #include <map>
 #include <memory>
 
-#include "frames/book.hpp"
+#include "frames/frame_state.hpp"
 #include "gateway/past_frames.hpp"
 #include "gateway/question.hpp"
 #include "log/client.hpp"
@@ -17,10 +17,10 @@ namespace halvard::gateway {
 class Binnings {
  public:
   /// `on_ready` is called when a look-up has ended.
-  Binnings(Env& env, log::Client& log, const Instrument& instrument, const Book& book,
+  Binnings(Env& env, log::Client& log, const Instrument& instrument, const FrameState& frame_state,
            const Orders& orders, std::function<void()> on_ready);
 
-  /// Call it with each commit, once the book has applied it.
+  /// Call it with each commit, once the frame state has applied it.
   void note(const Commit& commit);
 
   const Settings& newest() const;
@@ -56,7 +56,7 @@ class Binnings {
 
   log::Client& log_;
   const Instrument& instrument_;
-  const Book& book_;
+  const FrameState& frame_state_;
   const Orders& orders_;
   std::function<void()> on_ready_;
   /// One for each version, in the order of learning.

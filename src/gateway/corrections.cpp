@@ -16,11 +16,11 @@ bool within(const Span& span, Pulse window) {
 
 }  // namespace
 
-void Corrections::restart(const Book& book) {
+void Corrections::restart(const FrameState& frame_state) {
   corrections_.clear();
   recalled_.clear();
-  known_from_ = book.next;
-  published_ = book.published;
+  known_from_ = frame_state.next;
+  published_ = frame_state.published;
 }
 
 void Corrections::note(const Delta& delta) {

@@ -3,7 +3,7 @@
 #include <deque>
 #include <map>
 
-#include "frames/book.hpp"
+#include "frames/frame_state.hpp"
 #include "gateway/delta.hpp"
 #include "gateway/view.hpp"
 
@@ -13,8 +13,8 @@ namespace halvard::gateway {
 /// would cost a read of the whole outage.
 class Corrections {
  public:
-  /// Forgets everything, after the book has jumped.
-  void restart(const Book& book);
+  /// Forgets everything, after the frame state has jumped.
+  void restart(const FrameState& frame_state);
   /// Takes every delta, in order.
   void note(const Delta& delta);
   /// Takes a commit that a sum has read back while it looked for corrections, in any order. `delta`

@@ -9,7 +9,7 @@ namespace halvard::gateway {
 namespace {
 
 /// A command on its way from a request's body.
-struct Order {
+struct ParsedCommand {
   std::string body;
   shell::Principal giver;
   Command command;
@@ -183,7 +183,7 @@ Work InstrumentRequests::command(const std::string& body, const shell::Principal
     throw Refusal(Status::kTooManyRequests, "over {} commands a second", kCommandsPerSecond);
   }
   // A large mask takes tens of milliseconds to read, which no frame should wait for.
-  const auto order = std::make_shared<Order>(Order{.body = body, .giver = giver});
+  const auto order = std::make_shared<ParsedCommand>(ParsedCommand{.body = body, .giver = giver});
   const auto steps = std::make_shared<Steps>();
   auto read = [order, wanted = std::weak_ptr(steps), instrument = instrument_] {
     if (!wanted.expired()) order->read(*instrument);

@@ -131,7 +131,7 @@ void LiveState::set_status(EngineStatus status) {
   if (!informed_) return;
   status_ = std::move(status);
   if (signature() != signature_) beat();
-  if (orders_) orders_->set_booked(status_.timing_next);
+  if (orders_) orders_->set_in_frame_state(status_.timing_next);
 }
 
 bool LiveState::bins_behind() const {

@@ -42,14 +42,14 @@ void OrderFeed::adopt(std::optional<Settings> settings) {
   end_waits();
 }
 
-void OrderFeed::set_booked(Offset end) {
-  if (std::exchange(booked_, end) != end) end_waits();
+void OrderFeed::set_in_frame_state(Offset end) {
+  if (std::exchange(in_frame_state_, end) != end) end_waits();
 }
 
-std::shared_ptr<void> OrderFeed::catch_up(bool booked, std::function<void()> done) {
+std::shared_ptr<void> OrderFeed::catch_up(bool in_frame_state, std::function<void()> done) {
   tail_.set_lazy(false);
   eager_ = env_.after(kLinger, [this] { tail_.set_lazy(true); });
-  const auto wait = std::make_shared<Wait>(Wait{booked, std::move(done)});
+  const auto wait = std::make_shared<Wait>(Wait{in_frame_state, std::move(done)});
   wait->catching_up = tail_.catch_up([this, weak = std::weak_ptr(wait)] {
     waits_.push_back(weak);
     end_waits();
@@ -61,7 +61,7 @@ void OrderFeed::end_waits() {
   for (const std::weak_ptr<Wait>& weak : std::exchange(waits_, {})) {
     const std::shared_ptr<Wait> wait = weak.lock();
     if (!wait) continue;
-    if (settings_reader_ || (wait->booked && booked_ < orders_.ordered.runs_end)) {
+    if (settings_reader_ || (wait->in_frame_state && in_frame_state_ < orders_.ordered.runs_end)) {
       waits_.push_back(wait);
     } else {
       wait->done();

@@ -17,15 +17,16 @@ class OrderFeed {
             std::function<void()> on_change);
 
   const Orders& orders() const { return orders_; }
-  /// The frames' book has the runs of the timing stream's entries before `end`.
-  void set_booked(Offset end);
+  /// The frames' frame state has the runs of the timing stream's entries before `end`.
+  void set_in_frame_state(Offset end);
   /// Calls `done` once `orders` has every command that was answered before this call, and with
-  /// `booked`, once the book has their runs too. The handle must go before the feed does.
-  std::shared_ptr<void> catch_up(bool booked, std::function<void()> done);
+  /// `in_frame_state`, once the frame state has their runs too. The handle must go before the feed
+  /// does.
+  std::shared_ptr<void> catch_up(bool in_frame_state, std::function<void()> done);
 
  private:
   struct Wait {
-    bool booked = false;
+    bool in_frame_state = false;
     std::function<void()> done;
     std::shared_ptr<void> catching_up;
   };
@@ -42,7 +43,7 @@ class OrderFeed {
   /// It takes the place of `orders_` once its settings have been read.
   Orders latest_;
   std::unique_ptr<log::Reader> settings_reader_;
-  Offset booked_;
+  Offset in_frame_state_;
   /// Those for which the tail has caught up.
   std::list<std::weak_ptr<Wait>> waits_;
   log::Tail tail_;

@@ -37,8 +37,8 @@ QueryEngine::QueryEngine(Env& env, log::Client& log, blobs::Client& blobs,
                 {.on_applied = [this](const Commit& commit,
                                       const CommitBody& body) { on_applied(commit, body); }},
                 with_bins_),
-      runs_(env, log, instrument, follower_.book(), orders_, [this] { make_all_due(); }),
-      binnings_(env, log, instrument, follower_.book(), orders_, [this] { make_all_due(); }),
+      runs_(env, log, instrument, follower_.frame_state(), orders_, [this] { make_all_due(); }),
+      binnings_(env, log, instrument, follower_.frame_state(), orders_, [this] { make_all_due(); }),
       sums_(env, log, instrument, follower_, binnings_, window_bytes.value_or(0),
             [this] { make_all_due(); }) {
   ticking_ = env_.after(0ms, [this] { tick(); });
@@ -64,23 +64,23 @@ void QueryEngine::tick() {
 }
 
 void QueryEngine::tell_status() {
-  const Book& book = follower_.book();
+  const FrameState& frame_state = follower_.frame_state();
   const Settings& settings = binnings_.newest();
   if (!told_settings_ || told_settings_->version != settings.version) {
     told_settings_ = std::make_shared<const Settings>(settings);
   }
   const RunSummary* run = runs_.current();
-  on_status_(
-      {.seq = book.next.value,
-       .published = book.published,
-       .open_windows = book.open.size(),
-       .missing = book.open.empty() ? std::vector<std::string>() : book.open.oldest().missing,
-       .run = run != nullptr ? std::optional(*run) : std::nullopt,
-       .last_run = runs_.newest(),
-       .settings = told_settings_,
-       .window_bytes = sums_.window_bytes(),
-       .sum_bytes = sums_.sum_bytes(),
-       .timing_next = book.timing_next});
+  on_status_({.seq = frame_state.next.value,
+              .published = frame_state.published,
+              .open_windows = frame_state.open.size(),
+              .missing = frame_state.open.empty() ? std::vector<std::string>()
+                                                  : frame_state.open.oldest().missing,
+              .run = run != nullptr ? std::optional(*run) : std::nullopt,
+              .last_run = runs_.newest(),
+              .settings = told_settings_,
+              .window_bytes = sums_.window_bytes(),
+              .sum_bytes = sums_.sum_bytes(),
+              .timing_next = frame_state.timing_next});
 }
 
 void QueryEngine::set_orders(Orders orders) {
@@ -91,7 +91,7 @@ void QueryEngine::set_orders(Orders orders) {
 
 std::shared_ptr<void> QueryEngine::ask(Question question, std::function<void(Answer)> done) {
   if (question.view)
-    question.view->place_in_era(era_of(std::max(orders_.at, follower_.book().published)));
+    question.view->place_in_era(era_of(std::max(orders_.at, follower_.frame_state().published)));
   const QuestionId id = ++last_id_;
   make_due(id,
            open_[id] = {
@@ -130,7 +130,7 @@ void QueryEngine::work() {
       reply = {.status = refusal.status(), .body = cause, .version = checksum(cause.span()) | 1};
     }
     if (!reply || reply->version == open.question.known_version) continue;
-    reply->seq = follower_.book().next.value;
+    reply->seq = follower_.frame_state().next.value;
     open_.extract(found).mapped().done(std::move(*reply));
   }
   if (due_requests_.empty() && due_views_.empty()) return;
@@ -139,7 +139,7 @@ void QueryEngine::work() {
 
 // The newest frame's bins may wait for a root to return, and a finished run does not need them.
 bool QueryEngine::awaits_frames(Open& open) {
-  return follower_.book().next.value < open.question.seq &&
+  return follower_.frame_state().next.value < open.question.seq &&
          (env_.now() - open.asked_at < kRootPatience || !open.runs->names_finished_run());
 }
 
@@ -148,7 +148,7 @@ bool QueryEngine::awaits_frames(Open& open) {
 bool QueryEngine::awaits_ordered_runs(Open& open) {
   const Question& question = open.question;
   const bool of_runs = !question.view || question.view->span.kind == Span::Kind::kRun;
-  if (!of_runs || follower_.book().timing_next >= question.runs_end) return false;
+  if (!of_runs || follower_.frame_state().timing_next >= question.runs_end) return false;
   if (env_.now() - open.asked_at < kRootPatience) return true;
   const RunId ordered = orders_.ordered.last_run;
   const RunId named = question.view ? question.view->span.number : question.run.value_or(kNoRun);
@@ -161,7 +161,7 @@ bool QueryEngine::awaits_ordered_runs(Open& open) {
 }
 
 std::optional<Answer> QueryEngine::answer(QuestionId id, Open& open) {
-  const uint64_t seq = follower_.book().next.value;
+  const uint64_t seq = follower_.frame_state().next.value;
   const Question& question = open.question;
   if (!open.runs) open.runs = std::make_unique<RunQuery>(runs_, question);
   if (!question.doubt.empty() && !open.runs->names_finished_run()) {
@@ -193,7 +193,7 @@ std::optional<Answer> QueryEngine::answer(QuestionId id, Open& open) {
 
 std::optional<Answer> QueryEngine::paint(QuestionId id, Open& open, const Summed& summed) {
   const View& view = *open.question.view;
-  const uint64_t seq = follower_.book().next.value;
+  const uint64_t seq = follower_.frame_state().next.value;
   const Extent& extent = summed.extent;
   if (view.mask) return mask_of(open.question, extent);
   const uint64_t version =
@@ -225,14 +225,14 @@ std::optional<Answer> QueryEngine::mask_of(const Question& question, const Exten
   const uint64_t version = version_of({in_force.front()->version, in_force.back()->version});
   if (version == question.known_version) return std::nullopt;
   const Masked masked = masked_under(in_force);
-  const Json header{{"seq", follower_.book().next.value},
+  const Json header{{"seq", follower_.frame_state().next.value},
                     {"masked", describe(masked.throughout)},
                     {"partly_masked", describe(masked.partly)}};
   return Answer{.body = encode_picture(header), .version = version};
 }
 
 Bytes QueryEngine::picture_of(const View& view, const Summed& summed) {
-  const uint64_t seq = follower_.book().next.value;
+  const uint64_t seq = follower_.frame_state().next.value;
   if (std::exchange(pictures_seq_, seq) != seq || picture_bytes_ > kMaxSharedBytes) {
     pictures_.clear();
     picture_bytes_ = 0;

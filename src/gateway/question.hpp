@@ -78,7 +78,7 @@ struct EngineStatus {
   std::shared_ptr<const Settings> settings;
   size_t window_bytes = 0;
   size_t sum_bytes = 0;
-  /// As in the book.
+  /// As in the frame state.
   Offset timing_next;
 };
 

@@ -20,11 +20,12 @@ size_t drop_oldest(RecentWindows::Windows& windows) {
 }  // namespace
 
 RecentWindows::RecentWindows(Env& env, log::Client& log, const Instrument& instrument,
-                             const Book& book, size_t max_bytes, std::function<void()> on_ready)
+                             const FrameState& frame_state, size_t max_bytes,
+                             std::function<void()> on_ready)
     : env_(env),
       log_(log),
       instrument_(instrument),
-      book_(book),
+      frame_state_(frame_state),
       max_bytes_(max_bytes),
       on_ready_(std::move(on_ready)) {}
 
@@ -52,7 +53,7 @@ void RecentWindows::trim() {
 void RecentWindows::restart() {
   windows_.clear();
   bytes_ = 0;
-  begin_ = book_.published;
+  begin_ = frame_state_.published;
   wanted_pulses_ = 0;
   recall_.reset();
 }
@@ -74,12 +75,12 @@ bool RecentWindows::reach_back(uint64_t pulses) {
   return false;
 }
 
-/// It reads as far as the book, since any later commit may correct one of these windows.
+/// It reads as far as the frame state, since any later commit may correct one of these windows.
 void RecentWindows::on_recalled(const log::Delivery& entry) {
   const std::optional<Contents> contents = contents_of(entry);
-  if (!contents || entry.offset >= book_.next) return end_recall(false);
+  if (!contents || entry.offset >= frame_state_.next) return end_recall(false);
   Recall& recall = *recall_;
-  const auto delta = delta_of(contents->commit, contents->body, book_.settings);
+  const auto delta = delta_of(contents->commit, contents->body, frame_state_.settings);
   if (delta && delta->begin >= recall.begin && delta->begin < recall.end) {
     recall.windows[delta->begin].push_back(delta);
     recall.bytes += delta->bytes();
@@ -88,7 +89,7 @@ void RecentWindows::on_recalled(const log::Delivery& entry) {
     recall.bytes -= drop_oldest(recall.windows);
     recall.begin = recall.windows.empty() ? recall.end : recall.windows.begin()->first;
   }
-  if (entry.offset + 1 == book_.next) end_recall(true);
+  if (entry.offset + 1 == frame_state_.next) end_recall(true);
 }
 
 void RecentWindows::end_recall(bool whole) {

@@ -5,7 +5,7 @@
 #include <memory>
 #include <vector>
 
-#include "frames/book.hpp"
+#include "frames/frame_state.hpp"
 #include "gateway/delta.hpp"
 #include "log/client.hpp"
 
@@ -23,18 +23,18 @@ class RecentWindows {
   using Windows = std::map<Pulse, Deltas>;
 
   /// `on_ready` is called when a wait that `reach_back` began has ended.
-  RecentWindows(Env& env, log::Client& log, const Instrument& instrument, const Book& book,
-                size_t max_bytes, std::function<void()> on_ready);
+  RecentWindows(Env& env, log::Client& log, const Instrument& instrument,
+                const FrameState& frame_state, size_t max_bytes, std::function<void()> on_ready);
 
   /// By first pulse, every delta of every window from `begin()` on.
   const Windows& windows() const { return windows_; }
   Pulse begin() const { return begin_; }
   size_t bytes() const { return bytes_; }
 
-  /// Takes the delta of the commit that the book has just applied. It is not before `begin()`.
-  /// Returns all of its window's so far.
+  /// Takes the delta of the commit that the frame state has just applied. It is not before
+  /// `begin()`. Returns all of its window's so far.
   Deltas add(const std::shared_ptr<const Delta>& delta);
-  /// Forgets everything, after the book has jumped.
+  /// Forgets everything, after the frame state has jumped.
   void restart();
   /// Keeps this many pulses from now on. Returns false while it is reading them from the log.
   /// There may be fewer afterwards, if they do not fit or the log is slow.
@@ -60,7 +60,7 @@ class RecentWindows {
   Env& env_;
   log::Client& log_;
   const Instrument& instrument_;
-  const Book& book_;
+  const FrameState& frame_state_;
   size_t max_bytes_;
   std::function<void()> on_ready_;
   Windows windows_;

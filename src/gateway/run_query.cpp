@@ -91,7 +91,7 @@ Json RunQuery::describe(const RunSummary& run, const catalogue::Record& record) 
   const bool same = record.summary && record.summary->totals_at == run.totals_at;
   RunSummary shown = run;
   if (same) shown.late = record.summary->late;
-  Json json = gateway::describe(runs_.instrument_, shown, runs_.book_.published);
+  Json json = gateway::describe(runs_.instrument_, shown, runs_.frame_state_.published);
   for (const auto& [name, text] : record.notes) {
     if (Json note = Json::parse(text, nullptr, false); note.is_object())
       json[name] = std::move(note);

@@ -9,11 +9,11 @@ constexpr size_t kMaxJustRetired = 16;
 
 }  // namespace
 
-Runs::Runs(Env& env, log::Client& log, const Instrument& instrument, const Book& book,
+Runs::Runs(Env& env, log::Client& log, const Instrument& instrument, const FrameState& frame_state,
            const Orders& orders, std::function<void()> on_news)
     : env_(env),
       instrument_(instrument),
-      book_(book),
+      frame_state_(frame_state),
       orders_(orders),
       on_news_(std::move(on_news)),
       catalogue_(log, instrument, on_news_),
@@ -31,7 +31,7 @@ void Runs::note(const Commit& commit) {
 }
 
 const RunSummary* Runs::at_hand(RunId run) const {
-  for (const auto* runs : {&book_.runs, &just_retired_}) {
+  for (const auto* runs : {&frame_state_.runs, &just_retired_}) {
     if (const auto found = runs->find(run); found != runs->end()) return &found->second;
   }
   return nullptr;
@@ -39,10 +39,10 @@ const RunSummary* Runs::at_hand(RunId run) const {
 
 const RunSummary* Runs::current() const {
   const RunSummary* stopping = nullptr;
-  for (const RunSummary& run : book_.runs | std::views::values) {
+  for (const RunSummary& run : frame_state_.runs | std::views::values) {
     if (run.totals_at) continue;
     const bool succeeded = run.plan.id < orders_.ordered.last_run && run.plan.end;
-    if (!succeeded && run.plan.end.value_or(Pulse::max()) > book_.published) return &run;
+    if (!succeeded && run.plan.end.value_or(Pulse::max()) > frame_state_.published) return &run;
     stopping = &run;
   }
   return stopping;
@@ -51,15 +51,15 @@ const RunSummary* Runs::current() const {
 RunId Runs::newest() const {
   RunId newest = catalogue_.index().last().newest;
   if (!just_retired_.empty()) newest = std::max(newest, just_retired_.rbegin()->first);
-  for (const auto& [id, run] : book_.runs) {
-    const bool begun = run.plan.begin < book_.published || id <= orders_.ordered.last_run;
+  for (const auto& [id, run] : frame_state_.runs) {
+    const bool begun = run.plan.begin < frame_state_.published || id <= orders_.ordered.last_run;
     if (begun || run.totals_at) newest = std::max(newest, id);
   }
   return newest;
 }
 
 RunId Runs::highest() const {
-  return std::max(newest(), book_.runs.empty() ? kNoRun : book_.runs.rbegin()->first);
+  return std::max(newest(), frame_state_.runs.empty() ? kNoRun : frame_state_.runs.rbegin()->first);
 }
 
 }  // namespace halvard::gateway

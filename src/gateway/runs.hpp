@@ -4,21 +4,21 @@
 #include <map>
 
 #include "catalogue/reader.hpp"
-#include "frames/book.hpp"
+#include "frames/frame_state.hpp"
 #include "gateway/question.hpp"
 #include "instrument/instrument.hpp"
 #include "runtime/env.hpp"
 
 namespace halvard::gateway {
 
-/// An instrument's runs: those in its book, and the older ones in its catalogue.
+/// An instrument's runs: those in its frame state, and the older ones in its catalogue.
 class Runs {
  public:
   /// `on_news` is called whenever a `RunQuery` that was waiting may be able to go on.
-  Runs(Env& env, log::Client& log, const Instrument& instrument, const Book& book,
+  Runs(Env& env, log::Client& log, const Instrument& instrument, const FrameState& frame_state,
        const Orders& orders, std::function<void()> on_news);
 
-  /// Remembers a run that leaves the book.
+  /// Remembers a run that leaves the frame state.
   void note(const Commit& commit);
 
   /// The run that is going on, or else planned, or else the newest that is stopping.
@@ -36,11 +36,11 @@ class Runs {
 
   Env& env_;
   const Instrument& instrument_;
-  const Book& book_;
+  const FrameState& frame_state_;
   const Orders& orders_;
   std::function<void()> on_news_;
   catalogue::Reader catalogue_;
-  /// A run may leave the book before the reader of the catalogue has it.
+  /// A run may leave the frame state before the reader of the catalogue has it.
   std::map<RunId, RunSummary> just_retired_;
   /// Whether the catalogue has been read as far as every run that is not at hand.
   bool in_step_ = false;

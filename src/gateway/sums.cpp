@@ -27,24 +27,24 @@ Sums::Sums(Env& env, log::Client& log, const Instrument& instrument, const Follo
     : env_(env),
       instrument_(instrument),
       follower_(follower),
-      book_(follower.book()),
+      frame_state_(follower.frame_state()),
       binnings_(binnings),
       on_ready_(std::move(on_ready)),
-      recent_(env, log, instrument, book_, window_bytes, on_ready_),
+      recent_(env, log, instrument, frame_state_, window_bytes, on_ready_),
       past_(env, log, instrument, true) {}
 
 /// The follower jumps when it restores a checkpoint, and then nothing held here is whole.
 void Sums::notice_restore(Offset next) {
-  if (std::exchange(next_, book_.next) == next) return;
+  if (std::exchange(next_, frame_state_.next) == next) return;
   recent_.restart();
-  corrections_.restart(book_);
+  corrections_.restart(frame_state_);
   held_.clear();
   regions_.clear();
 }
 
 void Sums::add(const Commit& commit, const CommitBody& body) {
-  notice_restore(book_.next - 1);
-  const auto delta = delta_of(commit, body, book_.settings);
+  notice_restore(frame_state_.next - 1);
+  const auto delta = delta_of(commit, body, frame_state_.settings);
   if (!delta) return;
   corrections_.note(*delta);
   for (auto& [key, held] : held_) {
@@ -101,7 +101,7 @@ void Sums::make_room(size_t bytes) {
 }
 
 Sums::Held& Sums::hold(const HistogramSpec& spec, const Span& span) {
-  notice_restore(book_.next);
+  notice_restore(frame_state_.next);
   auto found = held_.find({spec.id, span});
   if (found == held_.end()) {
     const size_t bytes = size_t{shape_of(instrument_, spec).size()} * sizeof(uint64_t);
@@ -161,17 +161,17 @@ const Summed* Sums::of_windows(const HistogramSpec& spec, const Span& span) {
       if (held.sum->settled()) return false;
       if (held.sum->has_all_windows()) {
         corrections_.recall(Offset{held.seq - 1}, delta.get());
-        const Offset next = corrections_.next_for(span, Offset{held.seq}, book_.next);
+        const Offset next = corrections_.next_for(span, Offset{held.seq}, frame_state_.next);
         if (next.value > held.seq && worth_skipping(next.value - held.seq, delta.get())) {
           held.seq = next.value;
         }
       }
-      return held.seq < book_.next.value;
+      return held.seq < frame_state_.next.value;
     });
     return nullptr;
   }
   held.served = true;
-  held.sum->reach(book_.published);
+  held.sum->reach(frame_state_.published);
   const Summed& summed = held.sum->summed();
   if (summed.extent.empty() && held.sum->settled()) {
     throw Refusal(Status::kNotFound,
@@ -200,19 +200,19 @@ void Sums::fill_from_memory(Sum& sum, const Span& span) {
 const Summed* Sums::of_run(const HistogramSpan& histogram, const RunSummary& run) {
   const RunId id = run.plan.id;
   Held& held = hold(histogram.spec, {.kind = Span::Kind::kRun, .number = id});
-  const uint64_t changed = run.totals_at ? run.totals_at->value + 1 : book_.next.value;
+  const uint64_t changed = run.totals_at ? run.totals_at->value + 1 : frame_state_.next.value;
   if (held.totals && held.totals->changed == changed && !held.loading) return &*held.totals;
-  const bool in_step = held.totals && held.seq == book_.next.value && !run.totals_at;
+  const bool in_step = held.totals && held.seq == frame_state_.next.value && !run.totals_at;
   if (!held.totals) held.totals = {.bins = DenseBins(shape_of(instrument_, histogram.spec).size())};
   Summed& summed = *held.totals;
 
   summed.spec = histogram.spec;
   summed.changed = changed;
-  const bool complete = !book_.open.any_of(id) && run.lost.empty();
+  const bool complete = !frame_state_.open.any_of(id) && run.lost.empty();
   summed.extent = {histogram.begin, histogram.end, id, complete, histogram.exposure};
   if (const Totals* totals = follower_.totals(id)) {
     if (!in_step) summed.bins.assign(*totals, summed.spec.id);
-    held.seq = book_.next.value;
+    held.seq = frame_state_.next.value;
   } else if (run.totals_at) {
     read(held, *run.totals_at, [&held, &summed](const Commit& /*commit*/, const CommitBody& body) {
       Totals totals;
@@ -230,7 +230,7 @@ const Summed* Sums::of_run(const HistogramSpan& histogram, const RunSummary& run
 }
 
 const RegionCounts& Sums::of_region(const HistogramSpec& image, const View& view) {
-  notice_restore(book_.next);
+  notice_restore(frame_state_.next);
   auto key = std::pair(image.id, View{.region = view.region}.key());
   auto found = regions_.find(key);
   if (found == regions_.end()) {

@@ -67,7 +67,7 @@ class Sums {
   Env& env_;
   const Instrument& instrument_;
   const Follower& follower_;
-  const Book& book_;
+  const FrameState& frame_state_;
   const Binnings& binnings_;
   std::function<void()> on_ready_;
 

@@ -64,9 +64,9 @@ std::vector<float> quantiles_of(const std::vector<double>& weights) {
 }
 
 /// A whole number with this mean, and about a Poisson spread if the mean allows.
-size_t draw_count(double mean, Dice& dice) {
+size_t draw_count(double mean, PulseRandom& pulse_random) {
   const double spread = std::min(std::sqrt(mean), mean / 3);
-  return static_cast<size_t>(mean + spread * dice.bell() + dice.uniform());
+  return static_cast<size_t>(mean + spread * pulse_random.bell() + pulse_random.uniform());
 }
 
 }  // namespace
@@ -124,44 +124,44 @@ std::vector<Emitter::Slot> Emitter::make_slots(std::span<const Pixel> pixels,
 }
 
 void Emitter::draw(uint64_t index, Events& events) const {
-  Dice dice({scene_.traffic().seed, kEventPurpose, source_, index});
+  PulseRandom pulse_random({scene_.traffic().seed, kEventPurpose, source_, index});
   std::vector<size_t> counts;
   for (const Target& target : targets_) {
     counts.push_back(
         draw_count(monitor_ ? scene_.monitor_events(index)
                             : scene_.detector_events(index) * scene_.share_of_bank(target.bank),
-                   dice));
+                   pulse_random));
   }
   events.tofs_ns.resize(std::accumulate(counts.begin(), counts.end(), size_t{0}));
   events.pixels.resize(events.tofs_ns.size());
   const auto stretch = static_cast<float>(monitor_ ? Scene::kMostStretch : scene_.stretch(index));
   for (size_t target = 0, first = 0; target < targets_.size(); first += counts[target++]) {
-    fill(targets_[target], stretch, Dice({dice.next()}),
+    fill(targets_[target], stretch, PulseRandom({pulse_random.next()}),
          std::span(events.pixels).subspan(first, counts[target]),
          std::span(events.tofs_ns).subspan(first, counts[target]));
   }
   if (monitor_) events.pixels.clear();
 }
 
-void Emitter::fill(const Target& target, float stretch, Dice dice, std::span<uint32_t> pixels,
-                   std::span<int32_t> tofs_ns) const {
+void Emitter::fill(const Target& target, float stretch, PulseRandom pulse_random,
+                   std::span<uint32_t> pixels, std::span<int32_t> tofs_ns) const {
   const Slot* const slots = target.slots.data();
   const uint64_t slot_count = target.slots.size();
   const float* const quantiles = target.quantiles.data();
   const auto slot_at = [&](uint64_t where) { return slots + (((where >> 32) * slot_count) >> 32); };
   // A large bank's slots do not fit the cache, so a copy of the dice runs ahead and fetches them.
-  Dice where_dice({dice.next()});
-  Dice scout = where_dice;
+  PulseRandom where_pulse_random({pulse_random.next()});
+  PulseRandom scout = where_pulse_random;
   for (size_t step = 0; step < kScoutLead; ++step) scout.next();
   for (size_t event = 0; event < pixels.size(); ++event) {
     // A slot may lie across two cache lines.
     const Slot* const soon = slot_at(scout.next());
     __builtin_prefetch(&soon->split);
     __builtin_prefetch(&soon->pixels[1].longest_ns);
-    const uint64_t where = where_dice.next();
+    const uint64_t where = where_pulse_random.next();
     const Slot& slot = *slot_at(where);
     const Pixel pixel = slot.pixels[static_cast<uint32_t>(where) >= slot.split ? 1 : 0];
-    const uint64_t when = dice.next();
+    const uint64_t when = pulse_random.next();
     const float* const quantile = quantiles + (when >> (64 - kQuantileBits));
     const float between = static_cast<float>(static_cast<uint16_t>(when)) * 0x1p-16F;
     const float place = quantile[0] + between * (quantile[1] - quantile[0]);
@@ -171,8 +171,9 @@ void Emitter::fill(const Target& target, float stretch, Dice dice, std::span<uin
   // The flash comes first, as it does in time.
   const double prompt = scene_.traffic().prompt * static_cast<double>(pixels.size());
   const float flash_ns = std::min(kPromptNs, slots[0].pixels[0].longest_ns);
-  for (int32_t& tof : tofs_ns.first(std::min(size_t(prompt + dice.uniform()), pixels.size()))) {
-    tof = static_cast<int32_t>(flash_ns * dice.uniform() * dice.uniform());
+  for (int32_t& tof :
+       tofs_ns.first(std::min(size_t(prompt + pulse_random.uniform()), pixels.size()))) {
+    tof = static_cast<int32_t>(flash_ns * pulse_random.uniform() * pulse_random.uniform());
   }
 }
 

@@ -5,7 +5,7 @@
 #include <span>
 #include <vector>
 
-#include "generator/dice.hpp"
+#include "generator/pulse_random.hpp"
 #include "generator/scene.hpp"
 
 namespace halvard::generator {
@@ -46,8 +46,8 @@ class Emitter {
 
   static std::vector<Slot> make_slots(std::span<const Pixel> pixels, std::vector<double> weights);
   Target make_bank(uint32_t bank, double unit) const;
-  void fill(const Target& target, float stretch, Dice dice, std::span<uint32_t> pixels,
-            std::span<int32_t> tofs_ns) const;
+  void fill(const Target& target, float stretch, PulseRandom pulse_random,
+            std::span<uint32_t> pixels, std::span<int32_t> tofs_ns) const;
 
   const Scene& scene_;
   SourceIndex source_;

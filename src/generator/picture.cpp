@@ -5,7 +5,7 @@
 #include <cmath>
 #include <numeric>
 
-#include "generator/dice.hpp"
+#include "generator/pulse_random.hpp"
 
 namespace halvard::generator {
 namespace {
@@ -37,11 +37,11 @@ void scale_to(std::vector<double>& weights, double total) {
 
 /// Tubes of unequal efficiency in packs of eight, dim at their ends and now and then dead, lit by
 /// the arcs of a textured powder's cones.
-std::vector<double> smooth_part(const Bank& bank, double along, Dice& dice) {
+std::vector<double> smooth_part(const Bank& bank, double along, PulseRandom& pulse_random) {
   std::vector<double> tubes(bank.width);
   for (uint32_t column = 0; column < bank.width; ++column) {
-    const bool dead = bank.width > 16 && dice.uniform() < 0.004;
-    tubes[column] = dead ? 0 : (1 + 0.04 * dice.bell()) * (column % 8 == 7 ? 0.8 : 1);
+    const bool dead = bank.width > 16 && pulse_random.uniform() < 0.004;
+    tubes[column] = dead ? 0 : (1 + 0.04 * pulse_random.bell()) * (column % 8 == 7 ? 0.8 : 1);
   }
   std::vector<double> weights;
   weights.reserve(bank.pixels());
@@ -57,12 +57,12 @@ std::vector<double> smooth_part(const Bank& bank, double along, Dice& dice) {
   return weights;
 }
 
-std::vector<double> spots(const Bank& bank, Dice& dice) {
+std::vector<double> spots(const Bank& bank, PulseRandom& pulse_random) {
   std::vector<double> weights(bank.pixels());
   for (uint32_t spot = 0; spot < bank.pixels() / kPixelsPerSpot; ++spot) {
-    const auto x = static_cast<int64_t>(dice.next() % bank.width);
-    const auto y = static_cast<int64_t>(dice.next() % bank.height);
-    const double height = 0.3 + dice.uniform();
+    const auto x = static_cast<int64_t>(pulse_random.next() % bank.width);
+    const auto y = static_cast<int64_t>(pulse_random.next() % bank.height);
+    const double height = 0.3 + pulse_random.uniform();
     for (const auto [right, up] : {std::array{0, 0}, {1, 0}, {-1, 0}, {0, 1}, {0, -1}}) {
       if (x + right < 0 || x + right >= bank.width || y + up < 0 || y + up >= bank.height) continue;
       weights[(y + up) * bank.width + x + right] += right == up ? height : height / 2;
@@ -75,9 +75,9 @@ std::vector<double> spots(const Bank& bank, Dice& dice) {
 
 std::vector<double> pixel_weights(const Scene& scene, uint32_t bank) {
   const Bank& described = scene.instrument().banks[bank];
-  Dice dice({scene.traffic().seed, kPicturePurpose, bank});
-  std::vector<double> weights = smooth_part(described, (bank % 8) * 0.35, dice);
-  std::vector<double> bright = spots(described, dice);
+  PulseRandom pulse_random({scene.traffic().seed, kPicturePurpose, bank});
+  std::vector<double> weights = smooth_part(described, (bank % 8) * 0.35, pulse_random);
+  std::vector<double> bright = spots(described, pulse_random);
   scale_to(weights, 1 - kSpotShare);
   scale_to(bright, kSpotShare);
   std::ranges::transform(weights, bright, weights.begin(), std::plus());
@@ -85,7 +85,7 @@ std::vector<double> pixel_weights(const Scene& scene, uint32_t bank) {
   const double noisy = bank == scene.hot_bank() ? scene.traffic().hot_pixel : 0;
   const double share = noisy > 0 ? noisy / scene.share_of_bank(bank) : 0;
   scale_to(weights, 1 - share);
-  weights[dice.next() % weights.size()] += share;
+  weights[pulse_random.next() % weights.size()] += share;
   return described.grid().by_position(weights);
 }
 

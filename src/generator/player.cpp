@@ -66,7 +66,7 @@ void Player::play(Schedule& schedule) {
   const Duration flight = flies ? instrument.close_delay : Duration{};
   const Pulse first = schedule.first();
   const uint64_t first_index = std::max(source_.standing().closed, first) - first;
-  Forge forge(first_index, [this, first](uint64_t index, Forge::Piece& piece) {
+  PulseMaker pulse_maker(first_index, [this, first](uint64_t index, PulseMaker::Piece& piece) {
     make(first + index, index, piece);
   });
   for (uint64_t index = first_index; schedule.claim(index); ++index) {
@@ -75,7 +75,7 @@ void Player::play(Schedule& schedule) {
     Part part{scene_.pulse(index)};
     part.pulse.pulse = first + index;
     part.pulse.time_ns = schedule.time_ns(index);
-    Forge::Piece& piece = forge.next(flies && lateness() > kLate);
+    PulseMaker::Piece& piece = pulse_maker.next(flies && lateness() > kLate);
     complete(index, piece, part);
     std::unique_lock lock(mutex_);
     woken_.wait_until(lock, std::chrono::system_clock::time_point(Duration(due_ns)),
@@ -92,7 +92,7 @@ void Player::play(Schedule& schedule) {
   (void)source_.flush();
 }
 
-void Player::make(Pulse pulse, uint64_t index, Forge::Piece& piece) const {
+void Player::make(Pulse pulse, uint64_t index, PulseMaker::Piece& piece) const {
   emitter_.draw(index, piece.events);
   const auto& [pixels, tofs_ns] = piece.events;
   const std::vector<OpenPulse>& open = source_.standing().open;
@@ -102,7 +102,7 @@ void Player::make(Pulse pulse, uint64_t index, Forge::Piece& piece) const {
                                 std::span(tofs_ns).subspan(saved));
 }
 
-void Player::complete(uint64_t index, Forge::Piece& piece, Part& part) {
+void Player::complete(uint64_t index, PulseMaker::Piece& piece, Part& part) {
   const Pulse pulse = part.pulse.pulse;
   ledger_.sent(index_, part.pulse, piece.events);
   part.events = piece.events.tofs_ns.size();

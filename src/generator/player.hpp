@@ -6,8 +6,8 @@
 #include <mutex>
 #include <optional>
 
-#include "generator/forge.hpp"
 #include "generator/ledger.hpp"
+#include "generator/pulse_maker.hpp"
 #include "source/source.hpp"
 
 namespace halvard::generator {
@@ -65,8 +65,8 @@ class Player {
   Duration waiting();
 
  private:
-  void make(Pulse pulse, uint64_t index, Forge::Piece& piece) const;
-  void complete(uint64_t index, Forge::Piece& piece, Part& part);
+  void make(Pulse pulse, uint64_t index, PulseMaker::Piece& piece) const;
+  void complete(uint64_t index, PulseMaker::Piece& piece, Part& part);
   void send(Batch batch, std::optional<Part> completes);
   void settle(const Outcome& outcome);
 

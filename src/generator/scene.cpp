@@ -3,7 +3,7 @@
 #include <algorithm>
 #include <cmath>
 
-#include "generator/dice.hpp"
+#include "generator/pulse_random.hpp"
 
 namespace halvard::generator {
 namespace {
@@ -59,18 +59,21 @@ double Scene::share_of_bank(uint32_t bank) const {
 
 double Scene::strength(uint64_t index) const {
   const double cycles = seconds(index) / kTripCycleSeconds;
-  const double trip = (1 + 1.8 * Dice({traffic_.seed, kTrip, uint64_t(cycles)}).uniform()) / 3;
+  const double trip =
+      (1 + 1.8 * PulseRandom({traffic_.seed, kTrip, uint64_t(cycles)}).uniform()) / 3;
   const double since_trip = (cycles - std::floor(cycles) - trip) * kTripCycleSeconds;
-  Dice dice({traffic_.seed, kStrength, index});
-  if (dice.uniform() < kEmptyChance || (since_trip >= 0 && since_trip < kTripSeconds)) return 0;
-  const bool burst = dice.uniform() < std::min(kBurstsPerSecond / instrument_.pulse_hz, 0.1);
-  return (1 + 0.01 * dice.bell()) * (burst ? traffic_.burst : 1);
+  PulseRandom pulse_random({traffic_.seed, kStrength, index});
+  if (pulse_random.uniform() < kEmptyChance || (since_trip >= 0 && since_trip < kTripSeconds))
+    return 0;
+  const bool burst =
+      pulse_random.uniform() < std::min(kBurstsPerSecond / instrument_.pulse_hz, 0.1);
+  return (1 + 0.01 * pulse_random.bell()) * (burst ? traffic_.burst : 1);
 }
 
 PulseInfo Scene::pulse(uint64_t index) const {
-  Dice dice({traffic_.seed, kVeto, index});
+  PulseRandom pulse_random({traffic_.seed, kVeto, index});
   PulseInfo info{.charge_uah = strength(index) * kBeamMicroamps / 3600 / instrument_.pulse_hz};
-  if (dice.uniform() < kVetoChance) info.veto_bits = 1U << (dice.next() % 3);
+  if (pulse_random.uniform() < kVetoChance) info.veto_bits = 1U << (pulse_random.next() % 3);
   return info;
 }
 
@@ -83,15 +86,15 @@ std::vector<Reading> Scene::readings(SourceIndex source, uint64_t index) const {
   std::vector<Reading> readings;
   uint64_t position = 0;
   for (const Sensor& sensor : instrument_.sources[source].sensors) {
-    Dice dice({traffic_.seed, kNoise, source, ++position, index});
+    PulseRandom pulse_random({traffic_.seed, kNoise, source, ++position, index});
     double each_second = 1;
-    double value = 10.0 * position + std::sin(now / 7 + position) + 0.02 * dice.bell();
+    double value = 10.0 * position + std::sin(now / 7 + position) + 0.02 * pulse_random.bell();
     if (sensor.unit == "K") {
       each_second = 10;
-      value = kColdKelvin + (kHotKelvin - kColdKelvin) * ramp(now) + 0.02 * dice.bell();
+      value = kColdKelvin + (kHotKelvin - kColdKelvin) * ramp(now) + 0.02 * pulse_random.bell();
     } else if (sensor.unit == "T") {
       each_second = 2;
-      value = 0.5 * std::fmod(std::floor(now / 15), 8) + 0.001 * dice.bell();
+      value = 0.5 * std::fmod(std::floor(now / 15), 8) + 0.001 * pulse_random.bell();
     }
     const auto interval = std::max<uint64_t>(1, std::llround(instrument_.pulse_hz / each_second));
     if (index == 0 || (index + position) % interval == 0) {

@@ -119,9 +119,9 @@ Cause check_jump(const Instrument& instrument, const StreamState& state, const B
 
 }  // namespace
 
-Verdict judge(const Instrument& instrument, SourceIndex source, const StreamState& state,
-              const Batch& batch) {
-  Verdict verdict;
+Admission judge(const Instrument& instrument, SourceIndex source, const StreamState& state,
+                const Batch& batch) {
+  Admission verdict;
   Cause cause;
   if (!batch.manifest.pieces.empty()) {
     for (const pieces::Stored& piece : batch.manifest.pieces) verdict.index.events += piece.events;

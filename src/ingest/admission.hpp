@@ -11,7 +11,7 @@ namespace halvard::ingest {
 /// The most readings that one pulse may have from one source.
 inline constexpr uint64_t kMaxPulseReadings = uint64_t{1} << 16;
 
-struct Verdict {
+struct Admission {
   /// Why the batch is refused. Empty if it may be saved.
   std::string refusal;
   /// Of pieces, it has only the number of events.
@@ -22,8 +22,8 @@ struct Verdict {
 
 /// Judges a batch by its stream's state alone. For a source other than the timing system, the
 /// caller must still hold `reach_of` against the timing stream.
-Verdict judge(const Instrument& instrument, SourceIndex source, const StreamState& state,
-              const Batch& batch);
+Admission judge(const Instrument& instrument, SourceIndex source, const StreamState& state,
+                const Batch& batch);
 
 /// Whether the batch's events are to be saved as late ones.
 bool is_late(const StreamState& state, const Batch& batch);

@@ -33,8 +33,8 @@ class Ingest final : public Role {
         instrument_(std::move(instrument)),
         roster_(std::move(roster)),
         log_(log::make_client(env, roster_)),
-        router_(env, other_ingests(instrument_, env.address()), streams_),
-        context_{env, instrument_, roster_, router_, timing_, sensors_} {
+        writer_finder_(env, other_ingests(instrument_, env.address()), streams_),
+        context_{env, instrument_, roster_, writer_finder_, timing_, sensors_} {
     for (SourceIndex source = 0; source < instrument_.sources.size(); ++source) {
       streams_.push_back(std::make_unique<Stream>(env, *log_, instrument_, source, timing_));
       log_->prepare_to_write(instrument_.stream_of(source));
@@ -62,7 +62,7 @@ class Ingest final : public Role {
   struct Peer {
     std::unique_ptr<Link> link;
     std::unique_ptr<Intake> intake;
-    std::map<uint64_t, std::unique_ptr<Router::Errand>> commands;
+    std::map<uint64_t, std::unique_ptr<WriterFinder::Errand>> commands;
     std::map<uint64_t, Pending> forwards;
   };
 
@@ -157,14 +157,15 @@ class Ingest final : public Role {
     const uint64_t id = command.id;
     if (peer.commands.contains(id)) return;
     const SourceIndex stream = stream_of(command);
-    peer.commands[id] = std::make_unique<Router::Errand>(router_, Order{stream, std::move(command)},
-                                                         [&peer, id](const CommandReply& reply) {
-                                                           peer.link->send(reply);
-                                                           peer.commands.erase(id);
-                                                         });
+    peer.commands[id] = std::make_unique<WriterFinder::Errand>(
+        writer_finder_, WriterTask{stream, std::move(command)},
+        [&peer, id](const CommandReply& reply) {
+          peer.link->send(reply);
+          peer.commands.erase(id);
+        });
   }
 
-  bool sound(const Order& order) const {
+  bool sound(const WriterTask& order) const {
     if (order.join) {
       return order.stream == kTimingSource && order.command.kind == Command().kind &&
              order.join->source != kTimingSource && order.join->source < streams_.size();
@@ -207,7 +208,7 @@ class Ingest final : public Role {
   LogEcho echo_{env_, roster_, instrument_.stream_of(kTimingSource)};
   EtcdEcho etcd_echo_{env_, log::chain_key(instrument_.stream_of(kTimingSource))};
   std::vector<std::unique_ptr<Stream>> streams_;
-  Router router_;
+  WriterFinder writer_finder_;
   TimingView timing_;
   KnownSensors sensors_{env_, *log_, instrument_};
   Context context_;

@@ -32,7 +32,7 @@ Intake::~Intake() {
 }
 
 void Intake::on_progress() {
-  if (stream_.scribe() == nullptr) return;
+  if (stream_.entry_composer() == nullptr) return;
   if (phase_ == Phase::kOpening) confirm();
   if (phase_ == Phase::kConfirming && stream_.committed(confirmed_by_)) admit();
   if (phase_ == Phase::kSending) acknowledge();
@@ -41,26 +41,26 @@ void Intake::on_progress() {
 /// Nothing is concluded from the state until it is known to be both committed and the newest.
 void Intake::confirm() {
   if (stream_.congested()) return;
-  Scribe& scribe = *stream_.scribe();
-  if (era_is_over()) scribe.follow_restart(context_.timing.era);
-  const uint64_t incumbent = scribe.state().session.id;
+  EntryComposer& entry_composer = *stream_.entry_composer();
+  if (era_is_over()) entry_composer.follow_restart(context_.timing.era);
+  const uint64_t incumbent = entry_composer.state().session.id;
   if (incumbent != open_.session && !open_.established) {
     if (incumbent != 0 && incumbent != open_.replaces) {
       link_.send(source::Challenge{context_.env.now().time_since_epoch().count(), incumbent});
       leave();
       return stream_.detach(*this);
     }
-    scribe.begin_session(open_.session);
+    entry_composer.begin_session(open_.session);
   } else if (!fresh_writer_) {
-    scribe.probe();
+    entry_composer.probe();
   }
-  confirmed_by_ = scribe.next();
+  confirmed_by_ = entry_composer.next();
   phase_ = Phase::kConfirming;
 }
 
 void Intake::admit() {
-  const Scribe& scribe = *stream_.scribe();
-  const StreamState& state = scribe.state();
+  const EntryComposer& entry_composer = *stream_.entry_composer();
+  const StreamState& state = entry_composer.state();
   if (state.session.id != open_.session) {
     return reject(fmt::format("another source has connected as '{}'", open_.source));
   }
@@ -71,19 +71,19 @@ void Intake::admit() {
     return send_tick();
   }
   phase_ = Phase::kJoining;
-  joining_ = std::make_unique<Router::Errand>(context_.router,
-                                              Order{.join = Join{source_, state.signed_off + 1}},
-                                              [this](const CommandReply& reply) {
-                                                stream_.scribe()->join(reply.at, reply.era);
-                                                confirmed_by_ = stream_.scribe()->next();
-                                                phase_ = Phase::kConfirming;
-                                              });
+  joining_ = std::make_unique<WriterFinder::Errand>(
+      context_.writer_finder, WriterTask{.join = Join{source_, state.signed_off + 1}},
+      [this](const CommandReply& reply) {
+        stream_.entry_composer()->join(reply.at, reply.era);
+        confirmed_by_ = stream_.entry_composer()->next();
+        phase_ = Phase::kConfirming;
+      });
 }
 
 void Intake::welcome() {
-  const StreamState& state = stream_.scribe()->state();
-  source::Welcome welcome{state.session.settled, stream_.scribe()->standing(), state.session.ended,
-                          context_.instrument.stream_of(source_)};
+  const StreamState& state = stream_.entry_composer()->state();
+  source::Welcome welcome{state.session.settled, stream_.entry_composer()->standing(),
+                          state.session.ended, context_.instrument.stream_of(source_)};
   const auto layout = context_.roster.layouts.find(welcome.stream);
   if (layout != context_.roster.layouts.end() &&
       stream_.counts().life_without_pieces != state.life) {
@@ -121,13 +121,13 @@ void Intake::take(source::Parcel parcel) {
 }
 
 bool Intake::era_is_over() const {
-  return source_ != kTimingSource && stream_.scribe()->state().era < context_.timing.era;
+  return source_ != kTimingSource && stream_.entry_composer()->state().era < context_.timing.era;
 }
 
 void Intake::drain() {
   if (era_is_over()) {
     // The source learns what has happened when it opens again.
-    stream_.scribe()->follow_restart(context_.timing.era);
+    stream_.entry_composer()->follow_restart(context_.timing.era);
     on_dropped();
     return stream_.detach(*this);
   }
@@ -147,7 +147,7 @@ void Intake::drain() {
 }
 
 bool Intake::judge_arrival(Arrival& arrival) {
-  const StreamState& state = stream_.scribe()->state();
+  const StreamState& state = stream_.entry_composer()->state();
   const Batch& batch = arrival.parcel.batch;
   std::optional<pieces::Listing> listing =
       pieces::list(batch.manifest, context_.instrument.stream_of(source_),
@@ -170,7 +170,7 @@ bool Intake::judge_arrival(Arrival& arrival) {
 bool Intake::hold(Arrival& arrival) {
   const Batch& batch = arrival.parcel.batch;
   if (source_ != kTimingSource) {
-    const StreamState& state = stream_.scribe()->state();
+    const StreamState& state = stream_.entry_composer()->state();
     const Instant now = context_.env.now();
     if (!pace_ || pace_->at < context_.timing.moved_at) pace_ = {now, state.closed};
     const Lead lead = judge_lead(context_.instrument, state, batch, context_.timing,
@@ -191,7 +191,7 @@ bool Intake::hold(Arrival& arrival) {
 }
 
 void Intake::write(Arrival arrival) {
-  const Verdict& verdict = *arrival.verdict;
+  const Admission& verdict = *arrival.verdict;
   StreamCounts& counts = stream_.counts();
   if (verdict.refusal.empty()) {
     counts.events += verdict.index.events;
@@ -199,8 +199,9 @@ void Intake::write(Arrival arrival) {
   } else {
     ++counts.refused_batches;
     counts.refused_events += verdict.index.events;
-    const bool goes_back = source_ == kTimingSource && !arrival.parcel.batch.pulses.empty() &&
-                           reach_of(arrival.parcel.batch) < stream_.scribe()->state().closed;
+    const bool goes_back =
+        source_ == kTimingSource && !arrival.parcel.batch.pulses.empty() &&
+        reach_of(arrival.parcel.batch) < stream_.entry_composer()->state().closed;
     stream_.complain(fmt::format(
         "A batch was refused: {}.{}", verdict.refusal,
         goes_back ? " If its pulse IDs have begun again, use `halvard timing restart`." : ""));
@@ -213,8 +214,8 @@ void Intake::write(Arrival arrival) {
     }
   }
   const uint64_t sequence = arrival.parcel.sequence;
-  stream_.scribe()->take(std::move(arrival.parcel), std::move(*arrival.verdict));
-  written_.push_back({stream_.scribe()->next(), sequence, arrival.at, arrival.weight});
+  stream_.entry_composer()->take(std::move(arrival.parcel), std::move(*arrival.verdict));
+  written_.push_back({stream_.entry_composer()->next(), sequence, arrival.at, arrival.weight});
 }
 
 void Intake::acknowledge() {
@@ -226,7 +227,7 @@ void Intake::acknowledge() {
     stream_.counts().acknowledgement_time += context_.env.now() - written_.front().arrived_at;
   }
   if (ack.through == 0) return;
-  ack.refusals = stream_.scribe()->state().session.settled.refusals;
+  ack.refusals = stream_.entry_composer()->state().session.settled.refusals;
   link_.send(ack);
 }
 
@@ -247,7 +248,7 @@ void Intake::send_tick() {
   if (instrument.sources[source_].kind != SourceKind::kSensors ||
       link_.backlog_bytes() > kMaxTickBacklog)
     return;
-  const Pulse closed = context_.timing.closed_in(stream_.scribe()->state().era);
+  const Pulse closed = context_.timing.closed_in(stream_.entry_composer()->state().era);
   const uint64_t left = instrument.window_pulses - closed.value % instrument.window_pulses;
   link_.send(source::Tick{closed, closed + (context_.timing.idle ? 0 : left),
                           static_cast<int64_t>(1e9 / instrument.pulse_hz)});

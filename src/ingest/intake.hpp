@@ -5,8 +5,8 @@
 #include <optional>
 
 #include "ingest/known_sensors.hpp"
-#include "ingest/router.hpp"
 #include "ingest/stream.hpp"
+#include "ingest/writer_finder.hpp"
 #include "source/protocol.hpp"
 
 namespace halvard::ingest {
@@ -16,7 +16,7 @@ struct Context {
   Env& env;
   const Instrument& instrument;
   const log::Roster& roster;
-  Router& router;
+  WriterFinder& writer_finder;
   const TimingView& timing;
   KnownSensors& sensors;
 };
@@ -50,7 +50,7 @@ class Intake final : public Stream::Guest {
     size_t weight = 0;
     /// Where the timing stream stood.
     Pulse timing;
-    std::optional<Verdict> verdict;
+    std::optional<Admission> verdict;
   };
   struct Written {
     Offset end;
@@ -85,7 +85,7 @@ class Intake final : public Stream::Guest {
   bool fresh_writer_;
   Phase phase_ = Phase::kOpening;
   Offset confirmed_by_;
-  std::unique_ptr<Router::Errand> joining_;
+  std::unique_ptr<WriterFinder::Errand> joining_;
 
   std::deque<Arrival> arrivals_;
   std::deque<Written> written_;

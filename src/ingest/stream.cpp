@@ -17,14 +17,14 @@ Stream::Stream(Env& env, log::Client& log, const Instrument& instrument, SourceI
     : env_(env), log_(log), instrument_(instrument), source_(source), timing_(timing) {}
 
 bool Stream::congested() const {
-  return (scribe_ && writer_->uncommitted_bytes() > kMaxUncommittedBytes) ||
+  return (entry_composer_ && writer_->uncommitted_bytes() > kMaxUncommittedBytes) ||
          queued_.size() + obeyed_.size() >= kMaxWaitingOrders;
 }
 
 std::string Stream::trouble() const {
   if (!writer_ || !damage_.empty()) return damage_;
   std::string trouble = writer_->trouble();
-  if (trouble.empty() && scribe_ && !writer_->has_room()) {
+  if (trouble.empty() && entry_composer_ && !writer_->has_room()) {
     trouble = "The log nodes' disks are full, so events are held back.";
   }
   return trouble;
@@ -41,14 +41,14 @@ void Stream::detach(const Guest& guest) {
   if (guest_ != &guest) return;
   guest_ = nullptr;
   // The source has gone elsewhere, and finishing this takeover would undo the one there.
-  if (!scribe_) lose();
+  if (!entry_composer_) lose();
 }
 
 void Stream::drop_guest() {
   if (guest_ != nullptr) std::exchange(guest_, nullptr)->on_dropped();
 }
 
-Pending Stream::submit(Order order, Done done) {
+Pending Stream::submit(WriterTask order, Done done) {
   auto [handle, guarded] = Pending::guard(std::move(done));
   queued_.push_back({std::move(order), std::move(guarded)});
   if (!writer_) take_over();
@@ -83,12 +83,13 @@ void Stream::opened(Offset next, const std::optional<log::Entry>& last) {
   const auto append = [this](log::Entry entry) {
     writer_->append(std::move(entry));
     if (source_ == kTimingSource) return;
-    offset_.see(scribe_->state().closed, scribe_->state().era, timing_, instrument_.pulse_hz,
-                env_.now());
+    offset_.see(entry_composer_->state().closed, entry_composer_->state().era, timing_,
+                instrument_.pulse_hz, env_.now());
   };
-  scribe_ = std::make_unique<Scribe>(instrument_, source_, std::move(state), next,
-                                     Scribe::Outlet{append, [this] { return env_.wall_ns(); }});
-  if (const auto at = scribe_->missing_settings()) read_settings(*at);
+  entry_composer_ = std::make_unique<EntryComposer>(
+      instrument_, source_, std::move(state), next,
+      EntryComposer::Outlet{append, [this] { return env_.wall_ns(); }});
+  if (const auto at = entry_composer_->missing_settings()) read_settings(*at);
   obey_queued();
   if (guest_ != nullptr) guest_->on_progress();
 }
@@ -103,7 +104,7 @@ void Stream::read_settings(Offset at) {
     std::optional<Record> record = decode<Record>(entry.head);
     if (record && record->settings) {
       damage_.clear();
-      scribe_->restore_settings(std::move(*record->settings));
+      entry_composer_->restore_settings(std::move(*record->settings));
       obey_queued();
     } else {
       damage_ = fmt::format("Entry {} of the timing stream lacks the settings.", at);
@@ -113,18 +114,18 @@ void Stream::read_settings(Offset at) {
 }
 
 void Stream::obey_queued() {
-  if (!scribe_) return;
+  if (!entry_composer_) return;
   for (auto queued = queued_.begin(); queued != queued_.end();) {
-    const Order& order = queued->order;
-    if (!scribe_->can_obey(order)) {
+    const WriterTask& order = queued->order;
+    if (!entry_composer_->can_obey(order)) {
       ++queued;
       continue;
     }
-    const bool was_open = scribe_->state().session.ended.empty();
-    CommandReply reply = scribe_->obey(order);
-    obeyed_.push_back({scribe_->next(), std::move(reply), std::move(queued->done)});
+    const bool was_open = entry_composer_->state().session.ended.empty();
+    CommandReply reply = entry_composer_->obey(order);
+    obeyed_.push_back({entry_composer_->next(), std::move(reply), std::move(queued->done)});
     // The source learns what has happened when it opens again.
-    if (was_open && !scribe_->state().session.ended.empty()) drop_guest();
+    if (was_open && !entry_composer_->state().session.ended.empty()) drop_guest();
     queued = queued_.erase(queued);
   }
 }
@@ -141,7 +142,7 @@ void Stream::advance(Offset end) {
 
 void Stream::lose() {
   writer_.reset();
-  scribe_.reset();
+  entry_composer_.reset();
   settings_reader_.reset();
   damage_.clear();
   const auto queued = std::exchange(queued_, {});
@@ -171,10 +172,10 @@ Report Stream::report() const {
       {"source_acknowledgements_total", number(counts_.acknowledgements)},
       {"source_acknowledgement_seconds_total", to_seconds(counts_.acknowledgement_time)},
   };
-  if (guest_ != nullptr) report.state = scribe_ ? "connected" : "opening";
-  if (guest_ != nullptr && scribe_) {
-    const Pulse closed = scribe_->state().closed;
-    const Pulse timing_closed = timing_.closed_in(scribe_->state().era);
+  if (guest_ != nullptr) report.state = entry_composer_ ? "connected" : "opening";
+  if (guest_ != nullptr && entry_composer_) {
+    const Pulse closed = entry_composer_->state().closed;
+    const Pulse timing_closed = timing_.closed_in(entry_composer_->state().era);
     if (source_ != kTimingSource && timing_closed != Pulse{}) {
       const uint64_t lead = std::max(timing_closed, closed) - timing_closed;
       const double seconds = number(lead) / instrument_.pulse_hz;

@@ -6,9 +6,9 @@
 #include <memory>
 #include <optional>
 
+#include "ingest/entry_composer.hpp"
 #include "ingest/lead.hpp"
 #include "ingest/pulse_offset.hpp"
-#include "ingest/scribe.hpp"
 #include "log/client.hpp"
 #include "runtime/role.hpp"
 
@@ -56,7 +56,7 @@ class Stream {
   /// Whether it has a writer, open or opening. That writer may be stale without knowing it.
   bool held() const { return writer_ != nullptr; }
   /// Null until the writer has opened.
-  Scribe* scribe() { return scribe_.get(); }
+  EntryComposer* entry_composer() { return entry_composer_.get(); }
   bool committed(Offset end) const { return committed_ >= end; }
   bool has_room() const { return writer_->has_room(); }
   bool congested() const;
@@ -64,7 +64,7 @@ class Stream {
 
   /// Both take the stream over, unless it is held.
   void attach(Guest& guest);
-  Pending submit(Order order, Done done);
+  Pending submit(WriterTask order, Done done);
   void detach(const Guest& guest);
 
   StreamCounts& counts() { return counts_; }
@@ -73,7 +73,7 @@ class Stream {
 
  private:
   struct Queued {
-    Order order;
+    WriterTask order;
     Done done;
   };
   struct Obeyed {
@@ -96,7 +96,7 @@ class Stream {
   SourceIndex source_;
   const TimingView& timing_;
   std::unique_ptr<log::Writer> writer_;
-  std::unique_ptr<Scribe> scribe_;
+  std::unique_ptr<EntryComposer> entry_composer_;
   std::unique_ptr<log::Reader> settings_reader_;
   Offset committed_;
   std::string damage_;

@@ -8,7 +8,7 @@
 #include "base/error.hpp"
 #include "base/wall_clock.hpp"
 #include "kafka/assembler.hpp"
-#include "kafka/outlet.hpp"
+#include "kafka/bridge_sources.hpp"
 #include "kafka/pacer.hpp"
 #include "kafka/reports.hpp"
 #include "kafka/survey.hpp"
@@ -49,7 +49,7 @@ class Bridge {
       : config_(config),
         stop_(stop),
         consumer_(config.properties),
-        outlet_(cluster, instrument, config, stop),
+        bridge_sources_(cluster, instrument, config, stop),
         cursor_(load_cursor(instrument, handover)),
         assembler_(instrument, config, cursor_.checkpoint),
         pacer_(config, cursor_.checkpoint.places, now(),
@@ -67,10 +67,10 @@ class Bridge {
     if (cursor_.step) {
       deliver(assembler_.close(*cursor_.step));
     } else {
-      outlet_.declare_unsent(cursor_.checkpoint.progress);
+      bridge_sources_.declare_unsent(cursor_.checkpoint.progress);
     }
     settle();
-    return cursor_.checkpoint.progress.next_pulse >= outlet_.first_free();
+    return cursor_.checkpoint.progress.next_pulse >= bridge_sources_.first_free();
   }
 
   /// Returns when told to stop, or when a new bridge must take over.
@@ -100,29 +100,29 @@ class Bridge {
       }
       if (began >= summary_at) {
         summary_at = began + kSummaryPeriod;
-        reports_.summarise(outlet_.saved_events());
+        reports_.summarise(bridge_sources_.saved_events());
       }
       if (!step(began, now_ns)) std::this_thread::sleep_until(began + kStepPeriod);
     }
     settle();
     Handover handover{.follows = true, .after_outage = !answered};
     if (stop_) {
-      outlet_.sign_off(cursor_.checkpoint.progress);
+      bridge_sources_.sign_off(cursor_.checkpoint.progress);
     } else {
       if (!answered) spdlog::warn("Waiting for Kafka: {}.", consumer_.trouble());
       handover.skip_lost = finish_replaced();
       if (!answered) spdlog::info("Kafka answers again.");
     }
-    reports_.summarise(outlet_.saved_events());
+    reports_.summarise(bridge_sources_.saved_events());
     return handover;
   }
 
  private:
   Cursor load_cursor(const Instrument& instrument, const Handover& handover) {
-    const Cursor saved = read_cursor(instrument, outlet_.saved_cursor());
+    const Cursor saved = read_cursor(instrument, bridge_sources_.saved_cursor());
     const auto extents = survey(config_, saved.checkpoint.places, !handover.follows, stop_);
     return resume(instrument, config_, extents,
-                  {saved, outlet_.first_free(), handover.skip_lost, system_ns()});
+                  {saved, bridge_sources_.first_free(), handover.skip_lost, system_ns()});
   }
 
   /// Reads the checkpoint's held messages, and those of the step after it.
@@ -228,20 +228,20 @@ class Bridge {
   /// Incidents are told before their step is saved, so a crash may repeat one but not hide it.
   void deliver(const Yield& yield) {
     reports_.tell(yield.incidents, partitions_);
-    reports_.tell(outlet_.deliver(cursor_, yield), partitions_);
+    reports_.tell(bridge_sources_.deliver(cursor_, yield), partitions_);
   }
 
   /// Saves a cursor with no step to finish.
   void settle() {
     cursor_.checkpoint = assembler_.checkpoint();
     cursor_.step.reset();
-    outlet_.save(cursor_);
+    bridge_sources_.save(cursor_);
   }
 
   const Config& config_;
   const std::atomic<bool>& stop_;
   Consumer consumer_;
-  Outlet outlet_;
+  BridgeSources bridge_sources_;
   Cursor cursor_;
   Assembler assembler_;
   Pacer pacer_;

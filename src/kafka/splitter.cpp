@@ -17,11 +17,11 @@ void pack_pieces(SourceIndex source, std::span<const uint32_t> pixels,
 }
 
 Splitter::Splitter(const Instrument& instrument)
-    : dealer_(instrument), by_source_(instrument.sources.size()) {}
+    : event_distributor_(instrument), by_source_(instrument.sources.size()) {}
 
 void Splitter::split(std::span<const uint32_t> pixels, std::span<const int32_t> tofs_ns,
                      std::vector<Piece>& pieces) {
-  dealer_.deal(pixels, tofs_ns, dealer_.first_source(), by_source_);
+  event_distributor_.deal(pixels, tofs_ns, event_distributor_.first_source(), by_source_);
   for (SourceIndex source = 0; source < by_source_.size(); ++source) {
     auto& [ids, tofs] = by_source_[source];
     pack_pieces(source, ids, tofs, pieces);

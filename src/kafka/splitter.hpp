@@ -5,7 +5,7 @@
 
 #include "base/bytes.hpp"
 #include "base/ids.hpp"
-#include "instrument/dealer.hpp"
+#include "instrument/event_distributor.hpp"
 
 namespace halvard::kafka {
 
@@ -30,7 +30,7 @@ class Splitter {
              std::vector<Piece>& pieces);
 
  private:
-  Dealer dealer_;
+  EventDistributor event_distributor_;
   std::vector<EventList> by_source_;
 };
 

@@ -5,7 +5,7 @@
 #include <algorithm>
 #include <thread>
 
-#include "kafka/outlet.hpp"
+#include "kafka/bridge_sources.hpp"
 
 namespace halvard::kafka {
 namespace {

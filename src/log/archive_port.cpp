@@ -5,13 +5,13 @@
 
 #include "log/fetching.hpp"
 #include "log/reader.hpp"
+#include "log/reader_service.hpp"
 #include "log/releaser.hpp"
-#include "log/session.hpp"
 
 namespace halvard::log {
 namespace {
 
-class StorePort final : public ArchivePort, Library {
+class StorePort final : public ArchivePort, ServedStreams {
  public:
   StorePort(Env& env, store::Store& archive, Roster roster)
       : archive_(archive), boot_(env.random() | 1), peers_(env, std::move(roster)) {}
@@ -61,16 +61,16 @@ class StorePort final : public ArchivePort, Library {
   }
 
   void accept(std::unique_ptr<Link> link) override {
-    const auto session =
-        sessions_.emplace(sessions_.end(), static_cast<Library&>(*this), std::move(link));
-    session->link().on_message = [this, session](const Message& message) {
+    const auto service =
+        services_.emplace(services_.end(), static_cast<ServedStreams&>(*this), std::move(link));
+    service->link().on_message = [this, service](const Message& message) {
       const bool taken = is_log_message(message.type)
-                             ? session->handle(message)
-                             : on_other && on_other(session->link(), message);
-      if (!taken) sessions_.erase(session);
+                             ? service->handle(message)
+                             : on_other && on_other(service->link(), message);
+      if (!taken) services_.erase(service);
     };
-    session->link().on_close = [this, session](const std::string& /*reason*/) {
-      sessions_.erase(session);
+    service->link().on_close = [this, service](const std::string& /*reason*/) {
+      services_.erase(service);
     };
   }
 
@@ -107,7 +107,7 @@ class StorePort final : public ArchivePort, Library {
   std::map<std::string, Replica> replicas_;
   std::map<std::string, Releaser> releasers_;
   std::list<Fetching> fetches_;
-  std::list<Session> sessions_;
+  std::list<ReaderService> services_;
 };
 
 }  // namespace

@@ -48,7 +48,7 @@ class ArchivePort {
 
   /// Takes a message of another protocol from such a link. False closes the link.
   std::function<bool(Link&, const Message&)> on_other;
-  /// As `Library::filling`.
+  /// As `ServedStreams::filling`.
   std::function<bool(const std::string& stream)> is_filling;
 };
 

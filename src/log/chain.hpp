@@ -44,7 +44,7 @@ struct Segment {
 };
 
 /// An operator's order to recover the open segment of `epoch` without what `node` may know.
-struct Order {
+struct RecoveryOrder {
   Epoch epoch;
   Address node;
   std::string given_by;
@@ -68,7 +68,7 @@ struct Chain {
   std::vector<Quorum> quorums;
   /// As in `View`, which is told sooner.
   Offset archived;
-  std::vector<Order> orders;
+  std::vector<RecoveryOrder> orders;
   MSGPACK_DEFINE(stream, version, claimed, owner, segments, settled, quorums, archived, orders)
 
   bool newer_than(const Chain& other) const;

@@ -1,7 +1,7 @@
 #include "log/client.hpp"
 
+#include "log/holdings_poll.hpp"
 #include "log/reader.hpp"
-#include "log/survey.hpp"
 #include "log/writer.hpp"
 
 namespace halvard::log {

@@ -4,13 +4,13 @@
 #include <map>
 #include <string>
 
-#include "log/session.hpp"
+#include "log/reader_service.hpp"
 
 namespace halvard::log {
 
 /// A log node's streams and the rules for changing them: what it accepts, acknowledges and fences.
 /// All that it promises a writer is kept in memory only, and lapses with its boot.
-class Holder final : public Library {
+class Holder final : public ServedStreams {
  public:
   using Answer = std::function<void(const Stored&)>;
 

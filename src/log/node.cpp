@@ -7,10 +7,10 @@
 #include <map>
 
 #include "base/planted.hpp"
-#include "log/orphans.hpp"
+#include "log/abandoned_streams.hpp"
 #include "log/repair.hpp"
 #include "log/slicing.hpp"
-#include "runtime/lobby.hpp"
+#include "runtime/new_links.hpp"
 
 namespace halvard::log {
 namespace {
@@ -24,8 +24,8 @@ class Node final : public Role {
         holder_(env, store, [this](const View& view) { on_advance(view); }),
         peers_(env, std::move(roster)),
         repair_(peers_, holder_),
-        orphans_(peers_, holder_),
-        lobby_(env, [this](std::unique_ptr<Link> link, const Message& first) {
+        abandoned_streams_(peers_, holder_),
+        new_links_(env, [this](std::unique_ptr<Link> link, const Message& first) {
           admit(std::move(link), first);
         }) {}
 
@@ -80,7 +80,7 @@ class Node final : public Role {
  private:
   /// A writer that wants to hear when it is replaced.
   struct Watcher {
-    uint64_t session = 0;
+    uint64_t service = 0;
     uint64_t id = 0;
   };
 
@@ -96,7 +96,7 @@ class Node final : public Role {
         {"log_segments", static_cast<double>(chain.segments.size())},
         {"log_members", static_cast<double>(members)},
         {"log_missing_entries", static_cast<double>(repair_.missing_entries(chain.stream))}};
-    if (std::string trouble = orphans_.trouble(chain.stream); !trouble.empty()) {
+    if (std::string trouble = abandoned_streams_.trouble(chain.stream); !trouble.empty()) {
       report.problems.push_back(std::move(trouble));
     }
     if (replica.member() && members < kCopies) {
@@ -111,25 +111,25 @@ class Node final : public Role {
       return;
     }
     const uint64_t number = ++links_admitted_;
-    link->on_close = [this, number](const std::string& /*reason*/) { sessions_.erase(number); };
+    link->on_close = [this, number](const std::string& /*reason*/) { services_.erase(number); };
     link->on_message = [this, number](const Message& message) { on_message(number, message); };
-    sessions_.try_emplace(number, holder_, std::move(link));
+    services_.try_emplace(number, holder_, std::move(link));
     on_message(number, first);
   }
 
   void on_message(uint64_t number, const Message& message) {
-    const auto session = sessions_.find(number);
-    if (!session->second.handle(message) && !handle_write(number, message)) {
+    const auto service = services_.find(number);
+    if (!service->second.handle(message) && !handle_write(number, message)) {
       spdlog::warn("closing the link from {}: message {:#06x} is malformed or past a limit",
-                   session->second.link().peer_name(), message.type);
-      sessions_.erase(session);
+                   service->second.link().peer_name(), message.type);
+      services_.erase(service);
     }
   }
 
   template <class T>
   void reply(uint64_t number, const T& message) {
-    const auto session = sessions_.find(number);
-    if (session != sessions_.end()) session->second.link().send(message);
+    const auto service = services_.find(number);
+    if (service != services_.end()) service->second.link().send(message);
   }
 
   bool handle_write(uint64_t number, const Message& message) {
@@ -164,7 +164,7 @@ class Node final : public Role {
     const View& view = holder_.replica(news.view.chain.stream).view;
     if (view.chain.owner == news.id) {
       watchers_[view.chain.stream] = {number, news.id};
-      orphans_.heard_from_owner(view.chain.stream);
+      abandoned_streams_.heard_from_owner(view.chain.stream);
     } else if (!planted(Bug::kMissingFence)) {
       reply(number, Described{news.id, view});
     }
@@ -174,7 +174,7 @@ class Node final : public Role {
     const auto watcher = watchers_.find(view.chain.stream);
     if (watcher != watchers_.end() && watcher->second.id != view.chain.owner) {
       if (!planted(Bug::kMissingFence)) {
-        reply(watcher->second.session, Described{watcher->second.id, view});
+        reply(watcher->second.service, Described{watcher->second.id, view});
       }
       watchers_.erase(watcher);
     }
@@ -187,10 +187,10 @@ class Node final : public Role {
   Holder holder_;
   Peers peers_;
   Repair repair_;
-  Orphans orphans_;
-  Lobby lobby_;
+  AbandonedStreams abandoned_streams_;
+  NewLinks new_links_;
   uint64_t links_admitted_ = 0;
-  std::map<uint64_t, Session> sessions_;
+  std::map<uint64_t, ReaderService> services_;
   std::map<std::string, Watcher> watchers_;
 };
 

@@ -6,7 +6,7 @@
 
 #include "log/chain_editor.hpp"
 #include "log/peers.hpp"
-#include "log/verdict.hpp"
+#include "log/recovery_rule.hpp"
 
 namespace halvard::log {
 

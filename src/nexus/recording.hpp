@@ -7,7 +7,7 @@
 #include <vector>
 
 #include "ingest/records.hpp"
-#include "instrument/dealer.hpp"
+#include "instrument/event_distributor.hpp"
 #include "nexus/contents.hpp"
 #include "nexus/times.hpp"
 

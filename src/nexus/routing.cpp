@@ -30,7 +30,7 @@ std::vector<MappedPixel> sorted_map(const std::filesystem::path& file) {
 Router::Router(const Instrument& instrument, const Recording& recording,
                const ReplayOptions& options, const std::vector<PixelRange>& instrument_mask,
                const Note& note)
-    : dealer_(instrument), gaps_(instrument.sources.size()) {
+    : event_distributor_(instrument), gaps_(instrument.sources.size()) {
   for (const Loss& loss : recording.losses) route_loss(instrument, loss);
   if (!options.read.spectrum_map.empty()) spectra_ = sorted_map(options.read.spectrum_map);
   if (!options.ignore_masks) {
@@ -56,7 +56,7 @@ Router::Router(const Instrument& instrument, const Recording& recording,
     } else if (source && instrument.sources[*source].kind == kind) {
       routes_.push_back({source});
     } else if (stream.ids) {
-      routes_.push_back({dealer_.first_source(), true});
+      routes_.push_back({event_distributor_.first_source(), true});
     } else {
       routes_.emplace_back();
       note(fmt::format("{} has no monitor '{}', so its {} events are left out", instrument.name,
@@ -88,7 +88,7 @@ void Router::tally_before_pulses(size_t index, const EventStream& stream) {
 
 void Router::route_loss(const Instrument& instrument, const Loss& loss) {
   std::vector<std::optional<SourceIndex>> sources;
-  for (const uint32_t pixel : loss.pixels) sources.push_back(dealer_.source_of(pixel));
+  for (const uint32_t pixel : loss.pixels) sources.push_back(event_distributor_.source_of(pixel));
   if (sources.empty()) sources.push_back(instrument.find_source(loss.source));
   uint64_t events = loss.events;
   for (const std::optional<SourceIndex>& source : sources) {
@@ -100,10 +100,10 @@ void Router::route_loss(const Instrument& instrument, const Loss& loss) {
 uint64_t Router::route_detector(const EventStream& stream, uint64_t sample) {
   std::vector<uint32_t> ids = stream.read(0, sample).ids;
   map_spectra(ids);
-  Route& route = routes_.emplace_back(Route{dealer_.first_source(), true});
+  Route& route = routes_.emplace_back(Route{event_distributor_.first_source(), true});
   uint64_t known = 0;
   for (const uint32_t id : ids) {
-    const std::optional<SourceIndex> source = dealer_.source_of(id);
+    const std::optional<SourceIndex> source = event_distributor_.source_of(id);
     if (source && known++ == 0) route.source = source;
   }
   return known;
@@ -138,7 +138,7 @@ uint64_t Router::deal(size_t stream, EventList events, std::vector<EventList>& b
     events.tofs_ns.resize(kept);
   }
   if (route.by_id) {
-    dealer_.deal(events.ids, events.tofs_ns, *route.source, by_source);
+    event_distributor_.deal(events.ids, events.tofs_ns, *route.source, by_source);
   } else {
     by_source[*route.source].append(events.ids, events.tofs_ns);
   }

@@ -3,7 +3,7 @@
 #include <optional>
 #include <vector>
 
-#include "instrument/dealer.hpp"
+#include "instrument/event_distributor.hpp"
 #include "nexus/replay.hpp"
 #include "nexus/spectrum_map.hpp"
 
@@ -47,7 +47,7 @@ class Router {
   /// known.
   uint64_t route_detector(const EventStream& stream, uint64_t sample);
 
-  Dealer dealer_;
+  EventDistributor event_distributor_;
   /// In order of spectrum. Empty if events carry the instrument's own ids.
   std::vector<MappedPixel> spectra_;
   std::vector<Route> routes_;

@@ -23,7 +23,8 @@ std::vector<uint32_t> listed_pixels(const Node& detector) {
 void Router::mark_owners(std::vector<uint32_t> ids, std::vector<bool>& present) const {
   map_spectra(ids);
   for (const uint32_t id : ids) {
-    if (const std::optional<SourceIndex> source = dealer_.source_of(id)) present[*source] = true;
+    if (const std::optional<SourceIndex> source = event_distributor_.source_of(id))
+      present[*source] = true;
   }
 }
 

@@ -25,7 +25,7 @@ void ArchiverLinks::dial(const Address& address) {
   archiver.link = env_.dial(address);
   archiver.link->on_close = [this, address](const std::string& /*reason*/) { on_closed(address); };
   archiver.link->on_message = [this, address, &archiver](const Message& message) {
-    const auto on_survey = [&](Survey survey) { take_survey(address, std::move(survey)); };
+    const auto on_survey = [&](ArchiveSummary survey) { take_survey(address, std::move(survey)); };
     const auto on_reply = [&](ReadReply reply) { take_reply(address, std::move(reply)); };
     if (!dispatch(message, on_survey) && (archiver.sent == 0 || !dispatch(message, on_reply)))
       on_closed(address);
@@ -61,9 +61,9 @@ void ArchiverLinks::survey(Wait wait, std::function<void()> done) {
   check_survey();
 }
 
-void ArchiverLinks::take_survey(const Address& address, Survey survey) {
+void ArchiverLinks::take_survey(const Address& address, ArchiveSummary survey) {
   archivers_.at(address).surveyed_at.reset();
-  surveys_[address] = std::make_shared<const Survey>(std::move(survey));
+  surveys_[address] = std::make_shared<const ArchiveSummary>(std::move(survey));
   on_surveys_(surveys_);
   check_survey();
 }

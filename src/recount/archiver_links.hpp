@@ -15,7 +15,7 @@ enum class Wait : uint8_t { kForAll, kForAllButOne };
 /// that can answer it, and to another if that one is late, gone or lacks the answer.
 class ArchiverLinks {
  public:
-  using Surveys = std::map<Address, std::shared_ptr<const Survey>>;
+  using Surveys = std::map<Address, std::shared_ptr<const ArchiveSummary>>;
 
   struct Question {
     ReadRequest request;
@@ -59,7 +59,7 @@ class ArchiverLinks {
 
   void dial(const Address& address);
   void on_closed(const Address& address);
-  void take_survey(const Address& address, Survey survey);
+  void take_survey(const Address& address, ArchiveSummary survey);
   void take_reply(const Address& address, ReadReply reply);
   void check_survey();
   void ask_next(const std::shared_ptr<Asking>& asking);

@@ -24,7 +24,7 @@ void give_way() {
 
 }  // namespace
 
-/// What a session's counting needs. Only the counting thread touches any but `unwanted`.
+/// What a caller's counting needs. Only the counting thread touches any but `unwanted`.
 struct CountService::Work {
   Work(const Instrument& described, CountRules given)
       : instrument(described), rules(std::move(given)) {}
@@ -65,43 +65,41 @@ struct CountService::Work {
 };
 
 CountService::~CountService() {
-  while (!sessions_.empty()) close(sessions_.begin());
+  while (!callers_.empty()) close(callers_.begin());
 }
 
 void CountService::adopt(std::unique_ptr<Link> link, const Message& first) {
   CountRules rules;
   if (!dispatch(first, [&](CountRules given) { rules = std::move(given); })) return;
   const auto instrument = std::ranges::find(instruments_, rules.instrument, &Instrument::name);
-  if (instrument == instruments_.end() || sessions_.size() == kMaxSessions) return;
-  const auto session = sessions_.insert(
-      sessions_.begin(), {std::move(link), std::make_shared<Work>(*instrument, std::move(rules))});
-  session->link->on_close = [this, session](const std::string& /*reason*/) { close(session); };
-  session->link->on_message = [this, session](const Message& message) {
-    const auto take = [&](CountRequest request) {
-      session->requests.push_back(std::move(request));
-    };
-    if (session->requests.size() == CountRequest::kMaxOpen || !dispatch(message, take))
-      return close(session);
+  if (instrument == instruments_.end() || callers_.size() == kMaxSessions) return;
+  const auto caller = callers_.insert(
+      callers_.begin(), {std::move(link), std::make_shared<Work>(*instrument, std::move(rules))});
+  caller->link->on_close = [this, caller](const std::string& /*reason*/) { close(caller); };
+  caller->link->on_message = [this, caller](const Message& message) {
+    const auto take = [&](CountRequest request) { caller->requests.push_back(std::move(request)); };
+    if (caller->requests.size() == CountRequest::kMaxOpen || !dispatch(message, take))
+      return close(caller);
     if (!counting_.valid()) start_next();
   };
   if (!counting_.valid()) start_next();
 }
 
-void CountService::close(std::list<Session>::iterator session) {
-  session->work->unwanted = true;
-  sessions_.erase(session);
+void CountService::close(std::list<Caller>::iterator caller) {
+  caller->work->unwanted = true;
+  callers_.erase(caller);
 }
 
 void CountService::start_next() {
-  const auto session = std::ranges::find_if(
-      sessions_, [](const Session& one) { return !one.begun || !one.requests.empty(); });
-  if (session == sessions_.end()) return;
-  sessions_.splice(sessions_.end(), sessions_, session);
+  const auto caller = std::ranges::find_if(
+      callers_, [](const Caller& one) { return !one.begun || !one.requests.empty(); });
+  if (caller == callers_.end()) return;
+  callers_.splice(callers_.end(), callers_, caller);
   // The first turn only prepares, while whoever asks is still reading the records.
   std::optional<PieceList> list;
-  if (session->begun) list = std::move(session->requests.front().list);
+  if (caller->begun) list = std::move(caller->requests.front().list);
   counting_ = std::async(std::launch::async,
-                         [directory = directory_, work = session->work, list = std::move(list)] {
+                         [directory = directory_, work = caller->work, list = std::move(list)] {
                            give_way();
                            try {
                              work->prepare();
@@ -110,7 +108,7 @@ void CountService::start_next() {
                              return CountReply{.failure = error.what()};
                            }
                          });
-  await(session->work);
+  await(caller->work);
 }
 
 void CountService::await(const std::shared_ptr<Work>& work) {
@@ -118,10 +116,10 @@ void CountService::await(const std::shared_ptr<Work>& work) {
     if (counting_.wait_for(0s) != std::future_status::ready) return await(work);
     const CountReply reply = counting_.get();
     counted_events_ += reply.tallies.saved;
-    const auto session = std::ranges::find(sessions_, work, &Session::work);
-    if (session != sessions_.end() && std::exchange(session->begun, true)) {
-      session->requests.pop_front();
-      session->link->send(reply);
+    const auto caller = std::ranges::find(callers_, work, &Caller::work);
+    if (caller != callers_.end() && std::exchange(caller->begun, true)) {
+      caller->requests.pop_front();
+      caller->link->send(reply);
     }
     start_next();
   });

@@ -30,7 +30,7 @@ class CountService {
 
  private:
   struct Work;
-  struct Session {
+  struct Caller {
     std::unique_ptr<Link> link;
     std::shared_ptr<Work> work;
     /// The first may be under way.
@@ -38,7 +38,7 @@ class CountService {
     bool begun = false;
   };
 
-  void close(std::list<Session>::iterator session);
+  void close(std::list<Caller>::iterator caller);
   void start_next();
   void await(const std::shared_ptr<Work>& work);
 
@@ -46,7 +46,7 @@ class CountService {
   std::shared_ptr<archive::Directory> directory_;
   const std::vector<Instrument>& instruments_;
   /// The one that was served last comes last.
-  std::list<Session> sessions_;
+  std::list<Caller> callers_;
   uint64_t counted_events_ = 0;
   std::future<CountReply> counting_;
   Pending awaiting_;

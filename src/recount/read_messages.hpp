@@ -18,7 +18,7 @@ struct SurveyRequest {
   MSGPACK_DEFINE(instrument)
 };
 
-struct Survey {
+struct ArchiveSummary {
   static constexpr MessageType kType = 0x0224;
   /// Of the instrument's streams that it has files for, or is to have.
   std::map<std::string, log::Ranges> held;

@@ -10,8 +10,8 @@ struct ReadService::View {
   std::string instrument;
   std::map<std::string, std::unique_ptr<archive::StreamFiles>> streams;
 
-  Survey survey() {
-    Survey found;
+  ArchiveSummary survey() {
+    ArchiveSummary found;
     for (const auto& [stream, files] : directory->streams) {
       if (!stream.starts_with(instrument + "/")) continue;
       found.held[stream] = (streams[stream] = files->reader())->held();
@@ -38,46 +38,46 @@ void ReadService::adopt(std::unique_ptr<Link> link, const Message& first) {
   const std::optional<SurveyRequest> opening = decode<SurveyRequest>(first.body);
   if (!opening || std::ranges::count(instruments_, opening->instrument, &Instrument::name) == 0)
     return;
-  const auto session = sessions_.insert(
-      sessions_.begin(),
+  const auto caller = callers_.insert(
+      callers_.begin(),
       {std::move(link), std::make_shared<View>(View{directory_, opening->instrument})});
-  const auto take = [this, session](const Message& message) {
-    auto& requests = session->requests;
+  const auto take = [this, caller](const Message& message) {
+    auto& requests = caller->requests;
     if (requests.size() == kMaxOpenReads ||
         !dispatch(
             message, [&](const SurveyRequest& /*again*/) { requests.emplace_back(); },
             [&](ReadRequest request) { requests.emplace_back(std::move(request)); })) {
-      sessions_.erase(session);
+      callers_.erase(caller);
     } else if (!serving_.waiting()) {
       serve_next();
     }
   };
-  session->link->on_close = [this, session](const std::string& /*reason*/) {
-    sessions_.erase(session);
+  caller->link->on_close = [this, caller](const std::string& /*reason*/) {
+    callers_.erase(caller);
   };
-  session->link->on_message = take;
+  caller->link->on_message = take;
   take(first);
 }
 
 void ReadService::serve_next() {
   const auto next =
-      std::ranges::find_if(sessions_, [](const Session& one) { return !one.requests.empty(); });
-  if (next == sessions_.end()) return;
-  sessions_.splice(sessions_.end(), sessions_, next);
+      std::ranges::find_if(callers_, [](const Caller& one) { return !one.requests.empty(); });
+  if (next == callers_.end()) return;
+  callers_.splice(callers_.end(), callers_, next);
   const std::optional<ReadRequest>& request = next->requests.front();
   // It stays empty after a failure, and another copy serves.
   const auto reply =
-      std::make_shared<Packet>(request ? Packet::of(ReadReply()) : Packet::of(Survey()));
+      std::make_shared<Packet>(request ? Packet::of(ReadReply()) : Packet::of(ArchiveSummary()));
   serving_ = archive::attempt(
       env_,
       [view = next->view, request, reply] {
         *reply = request ? Packet::of(view->read(*request)) : Packet::of(view->survey());
       },
       [this, view = next->view, reply](const std::string& /*failure*/) {
-        const auto session = std::ranges::find(sessions_, view, &Session::view);
-        if (session != sessions_.end()) {
-          session->requests.pop_front();
-          session->link->send_packet(std::move(*reply));
+        const auto caller = std::ranges::find(callers_, view, &Caller::view);
+        if (caller != callers_.end()) {
+          caller->requests.pop_front();
+          caller->link->send_packet(std::move(*reply));
         }
         serve_next();
       });

@@ -22,7 +22,7 @@ class ReadService {
 
  private:
   struct View;
-  struct Session {
+  struct Caller {
     std::unique_ptr<Link> link;
     std::shared_ptr<View> view;
     /// The first may be under way. One without a value is a survey.
@@ -35,7 +35,7 @@ class ReadService {
   std::shared_ptr<archive::Directory> directory_;
   const std::vector<Instrument>& instruments_;
   /// The one that was served last comes last.
-  std::list<Session> sessions_;
+  std::list<Caller> callers_;
   Pending serving_;
 };
 

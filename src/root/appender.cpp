@@ -11,10 +11,10 @@ bool has_bins(const Counts& counts) {
 }  // namespace
 
 void Appender::append(Commit commit, const CommitBody& body) {
-  const Offset at = book_.next;
+  const Offset at = frame_state_.next;
   if (commit.frame) commit.frame->seq = at.value + 1;
-  book_.apply(commit);
-  const SummaryHead head{at, book_.published, encode(commit)};
+  frame_state_.apply(commit);
+  const SummaryHead head{at, frame_state_.published, encode(commit)};
   const bool left_out = commit.frame && std::ranges::any_of(body.counts, has_bins);
   const Bytes carried = left_out ? Bytes() : encode(body);
   writer_.append({.reach = head.published, .wakes = true, .head = encode(head), .body = carried});
@@ -24,7 +24,7 @@ void Appender::append(Commit commit, const CommitBody& body) {
 }
 
 void Appender::on_committed(Offset end) {
-  published_ = book_.next - (next_ - end);
+  published_ = frame_state_.next - (next_ - end);
   saver_.on_published(published_);
   on_step_();
 }

@@ -46,8 +46,8 @@ Auditor::Auditor(Context& context, Appender& appender, const Follower& follower)
 // since, and a second audit would then be impossible.
 void Auditor::advance() {
   if (run_ != kNoRun) return;
-  for (const auto& [id, run] : follower_.book().runs) {
-    if (!run.totals_at || !run.plan.end || !appender_.book().runs.contains(id)) continue;
+  for (const auto& [id, run] : follower_.frame_state().runs) {
+    if (!run.totals_at || !run.plan.end || !appender_.frame_state().runs.contains(id)) continue;
     run_ = id;
     progressed_at_ = context_.env.now();
     step_ = editor_.edit(
@@ -61,10 +61,10 @@ void Auditor::advance() {
   if (!saving_late_ && importer_.finished()) save_late();
 }
 
-// Each finished run of the book has been retired by now, so the catalogue has it.
+// Each finished run of the frame state has been retired by now, so the catalogue has it.
 void Auditor::save_late() {
-  const std::vector<LateEvents>& late = follower_.book().late;
-  const std::vector<LateEvents>& unsaved = appender_.book().late;
+  const std::vector<LateEvents>& late = follower_.frame_state().late;
+  const std::vector<LateEvents>& unsaved = appender_.frame_state().late;
   if (late.empty() || unsaved.empty() || unsaved.front().at > late.back().at) return;
   saving_late_.emplace(editor_, late, [this, end = late.back().at + 1] {
     appender_.append({.late_catalogued = end});

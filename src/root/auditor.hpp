@@ -16,8 +16,8 @@ std::unique_ptr<tree::SumQuery> sum_all_shares(
     std::function<void(std::optional<tree::SumReply>)> done);
 
 /// Takes each finished run in turn: compares its totals with the workers' own, saves it in the
-/// catalogue with the verdict, and then retires it from the book. Late events that come after
-/// that are added to its record.
+/// catalogue with the verdict, and then retires it from the frame state. Late events that come
+/// after that are added to its record.
 class Auditor {
  public:
   Auditor(Context& context, Appender& appender, const Follower& follower);

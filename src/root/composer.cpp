@@ -8,9 +8,9 @@
 namespace halvard::root {
 namespace {
 
-uint64_t run_events(const Book& book, RunId id) {
+uint64_t run_events(const FrameState& frame_state, RunId id) {
   uint64_t events = 0;
-  if (const auto run = book.runs.find(id); run != book.runs.end()) {
+  if (const auto run = frame_state.runs.find(id); run != frame_state.runs.end()) {
     for (const Tallies& source : run->second.exposure.tallies) events += source.saved;
   }
   return events;
@@ -61,14 +61,14 @@ void mark_lost(const Instrument& instrument, Frame& frame, SourceIndex source) {
   frame.missing.push_back(instrument.sources[source].name);
 }
 
-Commit compose(const Instrument& instrument, const Book& book, const Window& window,
+Commit compose(const Instrument& instrument, const FrameState& frame_state, const Window& window,
                const Gathered& gathered, const std::vector<Progress>& progress) {
-  const Frame* last = book.open.find(window.begin);
+  const Frame* last = frame_state.open.find(window.begin);
   Frame frame = last != nullptr ? *last : first_frame(instrument, window);
   frame.gaps.insert(gathered.gaps.begin(), gathered.gaps.end());
-  frame.correction = last != nullptr || book.guessed == window.begin;
+  frame.correction = last != nullptr || frame_state.guessed == window.begin;
   frame.tallies.resize(instrument.sources.size());
-  frame.run_events = run_events(book, window.run);
+  frame.run_events = run_events(frame_state, window.run);
   frame.stamps.raise(gathered.stamps);
   for (const Coverage& cover : gathered.covers) {
     frame.tallies[cover.source] += cover.tallies;
@@ -76,8 +76,8 @@ Commit compose(const Instrument& instrument, const Book& book, const Window& win
     if (cover.lost) frame.lost.push_back(cover.source);
     if (window.run != kNoRun) frame.run_events += cover.tallies.saved;
     frame.readings.insert(frame.readings.end(), cover.readings.begin(), cover.readings.end());
-    if (cover.source < book.readings.size()) {
-      for (const auto& [name, reading] : book.readings[cover.source]) {
+    if (cover.source < frame_state.readings.size()) {
+      for (const auto& [name, reading] : frame_state.readings[cover.source]) {
         frame.in_force.push_back(reading);
       }
     }
@@ -85,27 +85,28 @@ Commit compose(const Instrument& instrument, const Book& book, const Window& win
   std::ranges::stable_sort(frame.readings, {}, &Reading::pulse);
   name_missing(instrument, progress, frame);
   const bool hidden = window.pulses.empty() && frame.events() == 0 && frame.readings.empty() &&
-                      frame.lost.empty() && book.guessed != window.begin;
+                      frame.lost.empty() && frame_state.guessed != window.begin;
   return {.frame = std::move(frame), .covers = gathered.covers, .hidden = hidden};
 }
 
-Commit compose_provisional(const Instrument& instrument, const Book& book, const Window& last) {
+Commit compose_provisional(const Instrument& instrument, const FrameState& frame_state,
+                           const Window& last) {
   const uint64_t length = instrument.window_pulses;
   Window guess{.begin = last.end,
                .end = round_down(last.end, length) + length,
                .settings_version = last.settings_version,
                .revision = last.revision};
-  for (const auto& [id, run] : book.runs) {
+  for (const auto& [id, run] : frame_state.runs) {
     if (run.plan.begin <= guess.begin && guess.begin < run.plan.end.value_or(Pulse::max())) {
       guess.run = id;
       guess.run_begin = run.plan.begin;
     }
   }
   Frame frame{.window = guess,
-              .correction = book.guessed == guess.begin,
+              .correction = frame_state.guessed == guess.begin,
               .missing = {instrument.sources[kTimingSource].name},
               .incomplete_sources = {kTimingSource},
-              .run_events = run_events(book, guess.run)};
+              .run_events = run_events(frame_state, guess.run)};
   frame.tallies.resize(instrument.sources.size());
   return {.frame = std::move(frame), .provisional = true};
 }

@@ -1,6 +1,6 @@
 #pragma once
 
-#include "frames/book.hpp"
+#include "frames/frame_state.hpp"
 #include "instrument/instrument.hpp"
 
 namespace halvard::root {
@@ -22,15 +22,16 @@ struct Progress {
   Pulse closed;
 };
 
-/// The next frame of `window`: its last one in `book`, if any, plus what was gathered since.
-/// Everything gathered for earlier windows must already be in `book`.
-Commit compose(const Instrument& instrument, const Book& book, const Window& window,
+/// The next frame of `window`: its last one in `frame_state`, if any, plus what was gathered since.
+/// Everything gathered for earlier windows must already be in `frame_state`.
+Commit compose(const Instrument& instrument, const FrameState& frame_state, const Window& window,
                const Gathered& gathered, const std::vector<Progress>& progress);
 
 /// Makes the frame say that some of the source is written off.
 void mark_lost(const Instrument& instrument, Frame& frame, SourceIndex source);
 
 /// A frame that says that the timing system is late with the window after `last`.
-Commit compose_provisional(const Instrument& instrument, const Book& book, const Window& last);
+Commit compose_provisional(const Instrument& instrument, const FrameState& frame_state,
+                           const Window& last);
 
 }  // namespace halvard::root

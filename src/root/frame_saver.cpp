@@ -13,12 +13,12 @@ FrameSaver::FrameSaver(Context& context, Follower& follower, const std::vector<S
 
 void FrameSaver::start(log::Writer& writer, const BinsAtHand& bins_at_hand) {
   writer_ = &writer;
-  const Book& book = follower_.book();
-  while (!unsaved_.empty() && unsaved_.front().head.at < book.next) pop();
+  const FrameState& frame_state = follower_.frame_state();
+  while (!unsaved_.empty() && unsaved_.front().head.at < frame_state.next) pop();
   for (Summary& summary : unsaved_) {
     const Commit commit = summary.commit();
     if (!commit.frame) continue;
-    const Frame* saved = book.open.find(commit.frame->window.begin);
+    const Frame* saved = frame_state.open.find(commit.frame->window.begin);
     if (saved != nullptr && !saved->lost.empty()) lost_[saved->window.begin] = saved->lost;
     if (!summary.body.empty()) continue;
     if (const std::optional<CommitBody> body = bins_at_hand(commit)) {
@@ -26,7 +26,7 @@ void FrameSaver::start(log::Writer& writer, const BinsAtHand& bins_at_hand) {
       set_body(summary, encode(*body));
     }
   }
-  refolder_.emplace(context_, book, std::vector(unsaved_.begin(), unsaved_.end()),
+  refolder_.emplace(context_, frame_state, std::vector(unsaved_.begin(), unsaved_.end()),
                     std::bind_front(&FrameSaver::on_refolded, this));
   write();
 }

@@ -13,7 +13,7 @@ class FrameSaver {
  public:
   using BinsAtHand = std::function<std::optional<CommitBody>(const Commit&)>;
 
-  /// `unsaved` are the summaries that follow the follower's book.
+  /// `unsaved` are the summaries that follow the follower's frame state.
   FrameSaver(Context& context, Follower& follower, const std::vector<Summary>& unsaved);
 
   /// `writer` and the follower are at the stream's end. From now on the follower is given each

@@ -14,20 +14,21 @@ constexpr int kLongestHitchWindows = 3;
 
 }  // namespace
 
-Gathering::Gathering(Context& context, const Book& book, tree::PeerGroup& peers, Events events)
+Gathering::Gathering(Context& context, const FrameState& frame_state, tree::PeerGroup& peers,
+                     Events events)
     : context_(context),
-      book_(book),
+      frame_state_(frame_state),
       peers_(peers),
       events_(std::move(events)),
-      inspector_(context.instrument, book),
-      held_(book),
+      counts_check_(context.instrument, frame_state),
+      held_(frame_state),
       progress_(context.instrument.sources.size()),
       sources_(progress_.size()),
       timing_(
-          context, book.published, book.window_at, [this] { changed(); },
+          context, frame_state.published, frame_state.window_at, [this] { changed(); },
           std::bind_front(&Gathering::take_record, this)) {
   peers_.accepts = [this](const tree::Delta& delta) { return accepts(delta); };
-  // The book may be about to move on by much, which nobody need fold again.
+  // The frame state may be about to move on by much, which nobody need fold again.
   for (SourceIndex source = kTimingSource + 1; source < sources_.size(); ++source) {
     resume_after(source, context.instrument.window_period() / 2);
   }
@@ -35,14 +36,15 @@ Gathering::Gathering(Context& context, const Book& book, tree::PeerGroup& peers,
 
 void Gathering::lead() {
   leading_ = true;
-  if (commands_end_ > book_.timing_next) timing_.restart(book_.published, book_.window_at);
+  if (commands_end_ > frame_state_.timing_next)
+    timing_.restart(frame_state_.published, frame_state_.window_at);
   for (SourceIndex source = kTimingSource + 1; source < sources_.size(); ++source) {
     if (sources_[source].received.empty() || held_.any_partly_published(source)) resume(source);
   }
 }
 
 void Gathering::restart() {
-  timing_.restart(book_.published, book_.window_at);
+  timing_.restart(frame_state_.published, frame_state_.window_at);
   for (SourceIndex source = kTimingSource + 1; source < sources_.size(); ++source) resume(source);
 }
 
@@ -57,8 +59,9 @@ void Gathering::resume_after(SourceIndex source, Duration delay) {
 void Gathering::resume(SourceIndex source) {
   held_.drop(source);
   std::vector<Pulse>& frontier = progress_[source].frontier;
-  frontier = source < book_.frontier.size() ? book_.frontier[source] : std::vector<Pulse>();
-  if (frontier.empty()) frontier = {book_.complete_before()};
+  frontier =
+      source < frame_state_.frontier.size() ? frame_state_.frontier[source] : std::vector<Pulse>();
+  if (frontier.empty()) frontier = {frame_state_.complete_before()};
   // The stream can be cut into a new number of shares only where all the old ones stand level.
   if (const Pulse level = lowest(source); level == std::ranges::max(frontier)) {
     frontier.assign(std::max(context_.instrument.sources[source].shares, 1U), level);
@@ -100,7 +103,7 @@ void Gathering::follow(const Coverage& cover, Pulse end) {
   const bool gathered = !source.received.empty();
   const Pulse behind = gathered ? std::min(end, std::ranges::min(source.received)) : end;
   const auto in_flight = static_cast<uint64_t>(instrument.close_delay / instrument.window_period());
-  const bool backlog = std::max(known_, book_.published) >
+  const bool backlog = std::max(known_, frame_state_.published) >
                        behind + (kBacklogWindows + in_flight) * instrument.window_pulses;
   if (backlog || cover.lost || (gathered && frontier.size() != cover.share_count)) {
     if (gathered) held_.drop(cover.source);
@@ -118,8 +121,8 @@ void Gathering::follow(const Coverage& cover, Pulse end) {
 
 const TimedWindow* Gathering::next_window() {
   while (const TimedWindow* next = timing_.front()) {
-    inspector_.expect(*next->settings);
-    if (next->window.begin >= book_.published) return next;
+    counts_check_.expect(*next->settings);
+    if (next->window.begin >= frame_state_.published) return next;
     timing_.pop();
   }
   return nullptr;
@@ -137,7 +140,7 @@ void Gathering::changed() {
 }
 
 void Gathering::take_record(Offset offset, const Record& record) {
-  if (record.settings) inspector_.expect(*record.settings);
+  if (record.settings) counts_check_.expect(*record.settings);
   if (!record.windows.empty()) {
     const Window& newest = record.windows.back();
     known_ = newest.end;
@@ -150,8 +153,9 @@ void Gathering::take_record(Offset offset, const Record& record) {
 }
 
 bool Gathering::accepts(const tree::Delta& delta) {
-  const bool closed = delta.begin < book_.published && book_.open.find(delta.begin) == nullptr;
-  if (closed || inspector_.accepts(delta.begin, delta.counts)) return true;
+  const bool closed =
+      delta.begin < frame_state_.published && frame_state_.open.find(delta.begin) == nullptr;
+  if (closed || counts_check_.accepts(delta.begin, delta.counts)) return true;
   ++refused_;
   spdlog::warn(
       "a delta for pulse {} is malformed, or in a binning that this root has not read "
@@ -191,7 +195,7 @@ void Gathering::take_readings() {
   for (SourceIndex source = 0; source < sources_.size(); ++source) {
     const auto& sensors = sources_[source].sensors;
     // Readings are cheap to get, so they are not taken far ahead of the frames.
-    while (sensors && progress_[source].closed <= book_.published) {
+    while (sensors && progress_[source].closed <= frame_state_.published) {
       std::optional<WindowInput> input = sensors->take();
       if (!input) break;
       progress_[source].closed = input->window.end;
@@ -229,8 +233,8 @@ void Gathering::throttle(size_t unsaved_bytes) {
   for (SourceIndex source = 0; source < sources_.size(); ++source) {
     // A source that is behind the frames may be what makes room, so it goes on if the log keeps up.
     if (const auto& events = sources_[source].events) {
-      const bool makes_room =
-          leading_ && lowest(source) < book_.published && unsaved_bytes < kMaxWaitingBytes / 2;
+      const bool makes_room = leading_ && lowest(source) < frame_state_.published &&
+                              unsaved_bytes < kMaxWaitingBytes / 2;
       events->set_paused(full && !makes_room);
     }
   }
@@ -272,19 +276,20 @@ void Gathering::describe(Readiness& readiness) const {
         std::min(*readiness.gathered_before, std::ranges::min(source.received));
   }
   if (followed_) readiness.window_at = followed_at_;
-  if (const std::optional<Pulse> oldest = held_.oldest(); oldest && *oldest < book_.published) {
+  if (const std::optional<Pulse> oldest = held_.oldest();
+      oldest && *oldest < frame_state_.published) {
     readiness.owed = {oldest->value, instrument.window_period()};
   } else if (const TimedWindow* next = timing_.front()) {
     readiness.owed = {next->window.begin.value, instrument.close_delay + kLatestPartial};
-  } else if (commands_end_ > book_.timing_next) {
-    readiness.owed = {book_.timing_next.value};
+  } else if (commands_end_ > frame_state_.timing_next) {
+    readiness.owed = {frame_state_.timing_next.value};
   }
 }
 
 std::optional<CommitBody> Gathering::bins_of(const Commit& commit) const {
   std::optional<CommitBody> body = held_.bins_of(commit);
   const auto fits = [&](const Counts& counts) {
-    return inspector_.accepts(commit.frame->window.begin, counts);
+    return counts_check_.accepts(commit.frame->window.begin, counts);
   };
   const bool sound =
       body && has_published_tallies(commit, *body) && std::ranges::all_of(body->counts, fits);

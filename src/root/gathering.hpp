@@ -1,15 +1,15 @@
 #pragma once
 
+#include "root/counts_check.hpp"
 #include "root/held_deltas.hpp"
-#include "root/inspector.hpp"
 #include "root/leader_watch.hpp"
 #include "tree/gatherer.hpp"
 #include "windows/assembler.hpp"
 
 namespace halvard::root {
 
-/// Gathers the windows, and every source's counts and readings, from the book's frontier on. It
-/// runs in a standby as in the leader, so a standby that takes over has the next frame at hand.
+/// Gathers the windows, and every source's counts and readings, from the frame state's frontier on.
+/// It runs in a standby as in the leader, so a standby that takes over has the next frame at hand.
 class Gathering {
  public:
   /// It pauses while this much waits to be appended or saved.
@@ -24,19 +24,19 @@ class Gathering {
     std::function<void(Offset, const Record&)> on_record;
   };
 
-  /// It starts as a standby's. `book` and `peers` outlive it.
-  Gathering(Context& context, const Book& book, tree::PeerGroup& peers, Events events);
+  /// It starts as a standby's. `frame_state` and `peers` outlive it.
+  Gathering(Context& context, const FrameState& frame_state, tree::PeerGroup& peers, Events events);
 
-  /// The book has been given a commit of another root.
+  /// The frame state has been given a commit of another root.
   void on_published(const Commit& commit);
   /// Sets the members that tell what has been gathered.
   void describe(Readiness& readiness) const;
   /// The bins of a frame that another root has published, if they are at hand.
   std::optional<CommitBody> bins_of(const Commit& commit) const;
 
-  /// From now on the book changes only by what is taken from here.
+  /// From now on the frame state changes only by what is taken from here.
   void lead();
-  /// Forgets everything that is not in the book, and asks for it again.
+  /// Forgets everything that is not in the frame state, and asks for it again.
   void restart();
   /// Takes the sensors' readings as far as the next window.
   void take_readings();
@@ -90,11 +90,11 @@ class Gathering {
   void changed();
 
   Context& context_;
-  const Book& book_;
+  const FrameState& frame_state_;
   tree::PeerGroup& peers_;
   Events events_;
   bool leading_ = false;
-  Inspector inspector_;
+  CountsCheck counts_check_;
   uint64_t refused_ = 0;
   HeldDeltas held_;
   std::vector<Progress> progress_;

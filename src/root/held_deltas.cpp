@@ -28,10 +28,10 @@ std::vector<HeldDeltas::Held> HeldDeltas::Store::take(Pulse begin) {
 
 HeldDeltas::Standing HeldDeltas::standing(const Held& held) const {
   const auto& [cover, delta] = held;
-  if (delta.begin >= book_.published) return Standing::kNew;
-  if (book_.open.find(delta.begin) == nullptr) return Standing::kPublished;
-  if (cover.source >= book_.frontier.size()) return Standing::kNew;
-  const std::vector<Pulse>& frontier = book_.frontier[cover.source];
+  if (delta.begin >= frame_state_.published) return Standing::kNew;
+  if (frame_state_.open.find(delta.begin) == nullptr) return Standing::kPublished;
+  if (cover.source >= frame_state_.frontier.size()) return Standing::kNew;
+  const std::vector<Pulse>& frontier = frame_state_.frontier[cover.source];
   if (frontier.empty()) return Standing::kNew;
   // The stream is cut into another number of shares only where they all stand level.
   const bool same_cut = frontier.size() == cover.share_count;

@@ -7,9 +7,9 @@
 
 namespace halvard::root {
 
-/// The deltas that a root has been given, sorted by whether `book` counts them yet. Two roots may
-/// be given a window's shares grouped differently, so another root's commit may count only some
-/// shares of a delta. Such a delta is of no use.
+/// The deltas that a root has been given, sorted by whether `frame_state` counts them yet. Two
+/// roots may be given a window's shares grouped differently, so another root's commit may count
+/// only some shares of a delta. Such a delta is of no use.
 class HeldDeltas {
  public:
   /// Deltas that another root has published are kept for this many windows, or this many bytes,
@@ -24,12 +24,12 @@ class HeldDeltas {
   };
   enum class Standing : uint8_t { kNew, kPublished, kPartlyPublished };
 
-  /// `book` outlives it.
-  explicit HeldDeltas(const Book& book) : book_(book) {}
+  /// `frame_state` outlives it.
+  explicit HeldDeltas(const FrameState& frame_state) : frame_state_(frame_state) {}
 
   Standing standing(const Held& held) const;
   void add(Held held);
-  /// The book has been given another root's frame of the window that begins here.
+  /// The frame state has been given another root's frame of the window that begins here.
   void on_published(Pulse begin);
   /// Takes out all that is new of a window.
   Gathered take(Pulse begin);
@@ -55,7 +55,7 @@ class HeldDeltas {
     size_t bytes = 0;
   };
 
-  const Book& book_;
+  const FrameState& frame_state_;
   Store new_;
   Store published_;
 };

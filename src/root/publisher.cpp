@@ -20,7 +20,7 @@ Publisher::Publisher(Context& context, Gathering& gathering, Appender& appender,
     : context_(context),
       gathering_(gathering),
       appender_(appender),
-      book_(appender.book()),
+      frame_state_(appender.frame_state()),
       max_open_windows_(max_open_windows),
       event_problems_(context.instrument),
       published_at_(context.env.now()) {
@@ -29,15 +29,15 @@ Publisher::Publisher(Context& context, Gathering& gathering, Appender& appender,
 
 void Publisher::write_off(const WriteOff& order) {
   const bool of_timing = order.source == kTimingSource;
-  if (order.source >= context_.instrument.sources.size() || book_.has_passed(order) ||
-      std::ranges::count(book_.write_offs, order) > 0 ||
+  if (order.source >= context_.instrument.sources.size() || frame_state_.has_passed(order) ||
+      std::ranges::count(frame_state_.write_offs, order) > 0 ||
       (of_timing &&
-       (book_.published < order.pulses.begin || gathering_.next_window() != nullptr))) {
+       (frame_state_.published < order.pulses.begin || gathering_.next_window() != nullptr))) {
     return;
   }
   spdlog::warn("{} has written off pulses {} up to {} of {}", order.by, order.pulses.begin,
                order.pulses.end, context_.instrument.sources[order.source].name);
-  appender_.append(of_timing ? compose_without_timing(context_.instrument, book_, order)
+  appender_.append(of_timing ? compose_without_timing(context_.instrument, frame_state_, order)
                              : Commit{.write_off = order});
   // Nodes may have counted windows that this root cannot read.
   if (of_timing) gathering_.restart();
@@ -45,14 +45,14 @@ void Publisher::write_off(const WriteOff& order) {
 }
 
 const Window* Publisher::next_written_off(const WriteOff& order) const {
-  const Frame* next = book_.open.find(gathering_.lowest(order.source));
+  const Frame* next = frame_state_.open.find(gathering_.lowest(order.source));
   const bool covered = next != nullptr && next->window.end > order.pulses.begin &&
                        next->window.begin < order.pulses.end;
   return covered ? &next->window : nullptr;
 }
 
 void Publisher::skip_written_off() {
-  for (const WriteOff& order : book_.write_offs) {
+  for (const WriteOff& order : frame_state_.write_offs) {
     if (next_written_off(order) == nullptr) continue;
     gathering_.write_off(order.source, [&] { return next_written_off(order); });
   }
@@ -60,7 +60,7 @@ void Publisher::skip_written_off() {
 }
 
 void Publisher::take_commands(Offset offset, const Record& record) {
-  if (offset >= book_.timing_next && (!record.runs.empty() || !record.backfills.empty())) {
+  if (offset >= frame_state_.timing_next && (!record.runs.empty() || !record.backfills.empty())) {
     appender_.append(
         {.runs = record.runs, .backfills = record.backfills, .timing_next = offset + 1});
   }
@@ -78,9 +78,9 @@ void Publisher::advance() {
   const auto may_publish = [&] { return has_room() && frames_ < turn_end; };
   do {
     gathering_.take_readings();
-    while (may_publish() && !book_.open.empty() &&
-           gathering_.is_complete(book_.open.oldest().window.end)) {
-      publish(Window(book_.open.oldest().window), nullptr);
+    while (may_publish() && !frame_state_.open.empty() &&
+           gathering_.is_complete(frame_state_.open.oldest().window.end)) {
+      publish(Window(frame_state_.open.oldest().window), nullptr);
     }
   } while (may_publish() && publish_next());
   if (frames_ >= turn_end && !next_turn_.waiting()) {
@@ -98,20 +98,20 @@ void Publisher::advance() {
   arm_timer();
   const auto is_due = [this](const WriteOff& order) { return next_written_off(order) != nullptr; };
   // It replaces subscriptions, one of which may be calling.
-  if (!skipping_.waiting() && std::ranges::any_of(book_.write_offs, is_due)) {
+  if (!skipping_.waiting() && std::ranges::any_of(frame_state_.write_offs, is_due)) {
     skipping_ = context_.env.after({}, [this] { skip_written_off(); });
   }
 }
 
 void Publisher::batch_corrections() {
   const HeldDeltas& held = gathering_.held();
-  if (held.oldest().value_or(Pulse::max()) >= book_.published) return;
+  if (held.oldest().value_or(Pulse::max()) >= frame_state_.published) return;
   if (has_room() && (held.windows() > kMaxGatheredCorrections ||
                      held.bytes() > Gathering::kMaxWaitingBytes / 4)) {
-    publish_corrections(book_.published);
+    publish_corrections(frame_state_.published);
   } else if (!correcting_.waiting()) {
     correcting_ = context_.env.after(context_.instrument.window_period(), [this] {
-      publish_corrections(book_.published);
+      publish_corrections(frame_state_.published);
       advance();
     });
   }
@@ -150,16 +150,18 @@ bool Publisher::publish_next() {
 void Publisher::publish_corrections(Pulse before) {
   const HeldDeltas& held = gathering_.held();
   while (held.oldest().value_or(before) < before) {
-    publish(Window(book_.open.find(held.oldest().value())->window), nullptr);
+    publish(Window(frame_state_.open.find(held.oldest().value())->window), nullptr);
   }
 }
 
 void Publisher::publish(const Window& window, const TimedWindow* first) {
   const Gathered gathered = gathering_.take(window.begin);
-  Commit commit = compose(context_.instrument, book_, window, gathered, gathering_.progress());
+  Commit commit =
+      compose(context_.instrument, frame_state_, window, gathered, gathering_.progress());
   if (first != nullptr) {
     commit.window_at = first->offset;
-    if (first->settings->version != book_.settings.version) commit.settings = *first->settings;
+    if (first->settings->version != frame_state_.settings.version)
+      commit.settings = *first->settings;
   }
   ++frames_;
   if (commit.frame && commit.frame->complete)
@@ -170,7 +172,7 @@ void Publisher::publish(const Window& window, const TimedWindow* first) {
 
 std::optional<Instant> Publisher::provisional_due() const {
   const std::optional<Window>& followed = gathering_.followed();
-  if (!followed || followed->end != book_.published) return std::nullopt;
+  if (!followed || followed->end != frame_state_.published) return std::nullopt;
   const Duration period = context_.instrument.window_period();
   if (provisional_frames_ == 0) return gathering_.followed_at() + period + patience_.value();
   const bool prompt = provisional_frames_ < kPromptProvisionalFrames;
@@ -185,7 +187,8 @@ void Publisher::publish_provisional() {
   if (appender_.has_uncommitted() || !has_room()) return;
   ++frames_;
   ++partial_frames_;
-  appender_.append(compose_provisional(context_.instrument, book_, gathering_.followed().value()));
+  appender_.append(
+      compose_provisional(context_.instrument, frame_state_, gathering_.followed().value()));
 }
 
 void Publisher::arm_timer() {
@@ -204,17 +207,17 @@ void Publisher::arm_timer() {
 void Publisher::add_to(Report& report) const {
   report.metrics["frames_total"] = static_cast<double>(frames_);
   report.metrics["partial_frames_total"] = static_cast<double>(partial_frames_);
-  report.metrics["incomplete_windows"] = static_cast<double>(book_.open.size());
+  report.metrics["incomplete_windows"] = static_cast<double>(frame_state_.open.size());
   report.metrics["refused_deltas_total"] = static_cast<double>(gathering_.refused());
   const bool timing_silent = provisional_frames_ > 0 && gathering_.followed();
   report.metrics["timing_silent"] = timing_silent ? 1 : 0;
   if (timing_silent) {
     report.problems.emplace_back("the timing source is silent; windows wait until it returns");
   }
-  if (book_.open.size() > 2) {
+  if (frame_state_.open.size() > 2) {
     report.problems.push_back(
         fmt::format("{} windows are incomplete for want of {}; they are corrected when it arrives",
-                    book_.open.size(), fmt::join(book_.open.newest().missing, ", ")));
+                    frame_state_.open.size(), fmt::join(frame_state_.open.newest().missing, ", ")));
   }
   event_problems_.add_to(report, context_.env.now());
   if (at_limit()) {

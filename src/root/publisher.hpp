@@ -28,7 +28,7 @@ class Publisher {
   /// for the timing system is ignored until every window before them is published.
   void write_off(const WriteOff& order);
   /// Whether new windows wait because too many are incomplete.
-  bool at_limit() const { return book_.open.size() >= max_open_windows_; }
+  bool at_limit() const { return frame_state_.open.size() >= max_open_windows_; }
   /// False while new frames wait for the log to save earlier ones.
   bool has_room() const { return appender_.unsaved_bytes() < Gathering::kMaxWaitingBytes / 2; }
   void add_to(Report& report) const;
@@ -51,7 +51,7 @@ class Publisher {
   Context& context_;
   Gathering& gathering_;
   Appender& appender_;
-  const Book& book_;
+  const FrameState& frame_state_;
   size_t max_open_windows_;
   EventProblems event_problems_;
   Patience patience_{kPartialAfter, kLatestPartial};

@@ -18,7 +18,7 @@ struct Summary {
 };
 
 /// Follows the summary stream from its end and keeps the last entries, so that a root can add
-/// them to the frame stream's book once that has come near.
+/// them to the frame stream's frame state once that has come near.
 class RecentSummaries {
  public:
   static constexpr size_t kKept = 64;

@@ -5,15 +5,15 @@
 #include "base/planted.hpp"
 
 namespace halvard::root {
-Refolder::Refolder(Context& context, const Book& book, const std::vector<Summary>& unsaved,
-                   Done done)
+Refolder::Refolder(Context& context, const FrameState& frame_state,
+                   const std::vector<Summary>& unsaved, Done done)
     : context_(context),
-      inspector_(context.instrument, book),
+      counts_check_(context.instrument, frame_state),
       done_(std::move(done)),
       started_(context.env.now()) {
   for (const Summary& summary : unsaved) {
     Commit commit = summary.commit();
-    if (commit.settings) inspector_.expect(*commit.settings);
+    if (commit.settings) counts_check_.expect(*commit.settings);
     if (summary.body.empty()) wanted_[summary.head.at].commit = std::move(commit);
   }
   start();
@@ -67,7 +67,7 @@ void Refolder::subscribe(const ShareSet& set, const std::vector<Offset>& commits
   for (const Offset at : commits) group.commits[wanted_.at(at).commit.frame->window.begin] = at;
   group.shares_lacking = commits.size() * set.shares.size();
   group.peers.accepts = [this, &group](const tree::Delta& delta) {
-    return !group.commits.contains(delta.begin) || inspector_.accepts(delta.begin, delta.counts);
+    return !group.commits.contains(delta.begin) || counts_check_.accepts(delta.begin, delta.counts);
   };
   group.gatherer.emplace(
       context_, tree::Subscribe{set, std::vector(set.shares.size(), group.commits.begin()->first)},

@@ -4,7 +4,7 @@
 #include <map>
 #include <set>
 
-#include "root/inspector.hpp"
+#include "root/counts_check.hpp"
 #include "root/recent_summaries.hpp"
 #include "tree/gatherer.hpp"
 
@@ -17,9 +17,10 @@ class Refolder {
   /// `lost` are the sources whose bins the body lacks, wholly or in part.
   using Done = std::function<void(Offset, const CommitBody&, const std::vector<SourceIndex>& lost)>;
 
-  /// `unsaved` are the summaries that follow `book`, which outlives this. `done` gets the body of
-  /// each that has none, once and in any order. It may not destroy the refolder.
-  Refolder(Context& context, const Book& book, const std::vector<Summary>& unsaved, Done done);
+  /// `unsaved` are the summaries that follow `frame_state`, which outlives this. `done` gets the
+  /// body of each that has none, once and in any order. It may not destroy the refolder.
+  Refolder(Context& context, const FrameState& frame_state, const std::vector<Summary>& unsaved,
+           Done done);
 
   /// Stops waiting for that source in the windows of those pulses.
   void write_off(const WriteOff& order);
@@ -53,7 +54,7 @@ class Refolder {
   void finish_if_whole(Offset at);
 
   Context& context_;
-  Inspector inspector_;
+  CountsCheck counts_check_;
   Done done_;
   Instant started_;
   std::map<Offset, Wanted> wanted_;

@@ -15,9 +15,9 @@ constexpr uint64_t kCheckpointInterval = 50;
 }  // namespace
 
 Root::Prepared::Prepared(Root& root)
-    : published(root.follower_.book()),
+    : published(root.follower_.frame_state()),
       gathering(
-          root.context_, published.book(), root.peers_,
+          root.context_, published.frame_state(), root.peers_,
           {.on_change =
                [&root] { root.term_ ? root.term_->publisher.advance() : root.inform_watch(); },
            .on_record =
@@ -27,10 +27,10 @@ Root::Prepared::Prepared(Root& root)
                }}) {}
 
 Root::Term::Term(Root& root)
-    : first(root.prepared_->published.book().next),
+    : first(root.prepared_->published.frame_state().next),
       saver(root.context_, root.follower_, root.prepared_->published.unsaved()),
       appender(*root.summaries_.writer, root.summaries_.opened_at.value(), saver,
-               root.prepared_->published.book(), [&root] { root.progress_.note_step(); }),
+               root.prepared_->published.frame_state(), [&root] { root.progress_.note_step(); }),
       publisher(root.context_, root.prepared_->gathering, appender, root.max_open_windows_) {}
 
 Root::Root(Env& env, const Instrument& instrument, const log::Roster& roster, uint32_t index,
@@ -48,7 +48,7 @@ Root::Root(Env& env, const Instrument& instrument, const log::Roster& roster, ui
       peers_(tree::top_level(instrument)),
       waits_(instrument.window_period(), env.now()),
       progress_(env, instrument.window_period(), [this] { return progress(); }),
-      lobby_(env, std::bind_front(&Root::admit, this)) {
+      new_links_(env, std::bind_front(&Root::admit, this)) {
   context_.log->prepare_to_write(summary_stream(instrument));
   bins_log_->prepare_to_write(instrument.frame_stream());
   stand_by();
@@ -61,7 +61,7 @@ void Root::stand_by() {
 
 void Root::step_down() {
   spdlog::info("another root has taken over");
-  // A leader's book may hold commits that never will be.
+  // A leader's frame state may hold commits that never will be.
   if (std::exchange(term_, nullptr)) prepared_.reset();
   summaries_ = {};
   frames_ = {};
@@ -111,9 +111,9 @@ void Root::on_summary(const SummaryHead& head) {
 }
 
 void Root::on_saved(const Commit* commit) {
-  const Book& saved = follower_.book();
-  if (term_ && term_->steward && commit != nullptr) {
-    term_->steward->advance();
+  const FrameState& saved = follower_.frame_state();
+  if (term_ && term_->controller && commit != nullptr) {
+    term_->controller->advance();
     if (commit->retired ||
         saved.next >= checkpoint_at_ + kCheckpointInterval + saved.open.size() / 8) {
       checkpoint_at_ = saved.next;
@@ -124,23 +124,23 @@ void Root::on_saved(const Commit* commit) {
     return;
   }
   if (prepared_ && !term_) {
-    PublishedBook& published = prepared_->published;
+    PublishedState& published = prepared_->published;
     published.on_saved();
-    if (commit != nullptr && saved.next == published.book().next + 1) {
-      published.book().apply(*commit);
+    if (commit != nullptr && saved.next == published.frame_state().next + 1) {
+      published.frame_state().apply(*commit);
       prepared_->gathering.on_published(*commit);
     }
-    if (saved.next > published.book().next) prepared_.reset();
+    if (saved.next > published.frame_state().next) prepared_.reset();
   }
   advance();
 }
 
 void Root::advance() {
   // Entries past a writer's start, if not its own, are from a root that has fenced it since.
-  const Offset saved = follower_.book().next;
+  const Offset saved = follower_.frame_state().next;
   const bool saving = term_ && term_->saver.is_started();
   const bool fenced =
-      (term_ ? std::max(summarised_, saved) > term_->appender.book().next
+      (term_ ? std::max(summarised_, saved) > term_->appender.frame_state().next
              : summaries_.opened_at && recent_.end() > *summaries_.opened_at) ||
       (!saving && frames_.opened_at && saved > *frames_.opened_at) ||
       (!saving && term_ && std::max(saved, frames_.opened_at.value_or(saved)) > term_->first);
@@ -152,7 +152,7 @@ void Root::advance() {
 }
 
 void Root::read_summaries() {
-  const Offset saved = follower_.book().next;
+  const Offset saved = follower_.frame_state().next;
   if (watch_ && prepared_ && prepared_->published.is_full()) prepared_.reset();
   if (!prepared_) {
     const bool near =
@@ -160,13 +160,13 @@ void Root::read_summaries() {
     if (!near) return;
     prepared_ = std::make_unique<Prepared>(*this);
   }
-  while (const Summary* next = recent_.find(prepared_->published.book().next)) {
+  while (const Summary* next = recent_.find(prepared_->published.frame_state().next)) {
     prepared_->gathering.on_published(prepared_->published.apply(*next));
   }
 }
 
 void Root::lead_if_ready() {
-  const Offset saved = follower_.book().next;
+  const Offset saved = follower_.frame_state().next;
   const Offset end = summaries_.opened_at.value();
   // The frame stream is ahead if it is older than the summary stream, or if an operator has given
   // up summaries. It never is once a root has led, so only then need nothing wait for it.
@@ -179,7 +179,7 @@ void Root::lead_if_ready() {
     }
     if (!prepared_) return recent_.read_back_to(end - (summarised_ - saved));
   }
-  if (prepared_->published.book().next < summarised_) return;
+  if (prepared_->published.frame_state().next < summarised_) return;
   spdlog::info("leading from frame {}", summarised_.value + 1);
   ++takeovers_;
   term_ = std::make_unique<Term>(*this);
@@ -188,11 +188,11 @@ void Root::lead_if_ready() {
 }
 
 void Root::save_if_ready() {
-  if (frames_.opened_at != follower_.book().next) return;
+  if (frames_.opened_at != follower_.frame_state().next) return;
   follower_.set_reading(false);
   term_->saver.start(*frames_.writer,
                      std::bind_front(&Gathering::bins_of, std::cref(prepared_->gathering)));
-  term_->steward.emplace(context_, term_->appender, follower_);
+  term_->controller.emplace(context_, term_->appender, follower_);
   term_->publisher.advance();
 }
 
@@ -200,7 +200,7 @@ void Root::inform_watch() {
   if (!watch_) return;
   Readiness own{.published = summarised_};
   if (prepared_) {
-    own.complete_before = prepared_->published.book().complete_before();
+    own.complete_before = prepared_->published.frame_state().complete_before();
     prepared_->gathering.describe(own);
   }
   watch_->update(own);
@@ -208,7 +208,7 @@ void Root::inform_watch() {
 
 std::optional<LeaderProgress> Root::progress() const {
   if (watch_) return std::nullopt;
-  const Offset saved = follower_.book().next;
+  const Offset saved = follower_.frame_state().next;
   if (!term_) {
     return LeaderProgress{.published = summarised_,
                           .saved = saved,
@@ -218,7 +218,7 @@ std::optional<LeaderProgress> Root::progress() const {
   }
   const Publisher& publisher = term_->publisher;
   return LeaderProgress{
-      .complete_before = term_->appender.book().complete_before(),
+      .complete_before = term_->appender.frame_state().complete_before(),
       .published = term_->appender.published(),
       .saved = saved,
       .publishing = term_->appender.has_uncommitted(),
@@ -252,7 +252,7 @@ Report Root::report() const {
   if (term_) {
     term_->publisher.add_to(report);
     term_->saver.add_to(report);
-    if (term_->steward) term_->steward->add_to(report);
+    if (term_->controller) term_->controller->add_to(report);
   }
   return report;
 }

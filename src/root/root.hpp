@@ -1,16 +1,17 @@
 #pragma once
 
 #include "frames/follower.hpp"
-#include "root/published_book.hpp"
+#include "root/published_state.hpp"
 #include "root/publisher.hpp"
-#include "root/run_steward.hpp"
-#include "runtime/lobby.hpp"
+#include "root/run_controller.hpp"
+#include "runtime/new_links.hpp"
 
 namespace halvard::root {
 
 /// Gathers every window, follows the summary and frame streams, and writes both while it leads. A
-/// standby has the leader's book from the summaries, and its bins from the tree. So it publishes as
-/// soon as it has fenced the summary stream, and saves bins once it has the frame stream too.
+/// standby has the leader's frame state from the summaries, and its bins from the tree. So it
+/// publishes as soon as it has fenced the summary stream, and saves bins once it has the frame
+/// stream too.
 class Root : public Role {
  public:
   /// With this many windows incomplete, no new one is published until the oldest completes.
@@ -26,11 +27,12 @@ class Root : public Role {
     /// Once the writer is open, the offset of its first append.
     std::optional<Offset> opened_at;
   };
-  /// What a root needs to lead. It has it once the frame stream's book has come near the summaries.
+  /// What a root needs to lead. It has it once the frame stream's frame state has come near the
+  /// summaries.
   struct Prepared {
     explicit Prepared(Root& root);
 
-    PublishedBook published;
+    PublishedState published;
     Gathering gathering;
   };
   struct Term {
@@ -42,7 +44,7 @@ class Root : public Role {
     Appender appender;
     Publisher publisher;
     /// It starts with the saver.
-    std::optional<RunSteward> steward;
+    std::optional<RunController> controller;
     Pending idle;
   };
 
@@ -82,7 +84,7 @@ class Root : public Role {
   Stream frames_;
   ProgressSender progress_;
   std::unique_ptr<Term> term_;
-  Lobby lobby_;
+  NewLinks new_links_;
 };
 
 }  // namespace halvard::root

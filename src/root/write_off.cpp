@@ -6,19 +6,19 @@ namespace halvard::root {
 namespace {
 
 /// A run whose stop is lost ended with the lost pulses at the latest.
-std::vector<RunPlan> plans_after(const Book& book, const WriteOff& order) {
-  const Pulse end = std::max(order.pulses.end, book.published);
+std::vector<RunPlan> plans_after(const FrameState& frame_state, const WriteOff& order) {
+  const Pulse end = std::max(order.pulses.end, frame_state.published);
   const auto goes_on = [end](const RunPlan& plan) { return plan.end.value_or(Pulse::max()) > end; };
   std::map<RunId, RunPlan> plans;
-  for (const auto& [id, run] : book.runs) {
+  for (const auto& [id, run] : frame_state.runs) {
     if (run.totals_at || !goes_on(run.plan)) continue;
     plans[id] = run.plan;
     plans[id].end = std::max(end, run.plan.begin);
   }
   for (RunPlan plan : order.runs) {
     if (!goes_on(plan)) {
-      if (book.runs.contains(plan.id)) continue;
-      plan.begin = book.published;
+      if (frame_state.runs.contains(plan.id)) continue;
+      plan.begin = frame_state.published;
       plan.end = end;
     }
     plans[plan.id] = plan;
@@ -29,20 +29,20 @@ std::vector<RunPlan> plans_after(const Book& book, const WriteOff& order) {
 
 }  // namespace
 
-Commit compose_without_timing(const Instrument& instrument, const Book& book,
+Commit compose_without_timing(const Instrument& instrument, const FrameState& frame_state,
                               const WriteOff& order) {
   Commit commit;
-  if (book.published < order.pulses.end) {
-    const Window window{.begin = book.published,
+  if (frame_state.published < order.pulses.end) {
+    const Window window{.begin = frame_state.published,
                         .end = order.pulses.end,
-                        .settings_version = book.settings.version};
+                        .settings_version = frame_state.settings.version};
     std::vector<Progress> progress(instrument.sources.size(), {.frontier = {window.begin}});
     progress[kTimingSource] = {};
-    commit = compose(instrument, book, window, {}, progress);
+    commit = compose(instrument, frame_state, window, {}, progress);
     mark_lost(instrument, *commit.frame, kTimingSource);
     commit.hidden = false;
   }
-  commit.runs = plans_after(book, order);
+  commit.runs = plans_after(frame_state, order);
   commit.window_at = order.resume_at;
   commit.timing_next = order.resume_at + 1;
   commit.write_off = order;

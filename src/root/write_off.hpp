@@ -15,7 +15,7 @@ struct WriteOffRequest {
 
 /// Carries out an order for the timing stream. One window stands for all that are lost. It has no
 /// pulses, and waits for the other sources to be written off too.
-Commit compose_without_timing(const Instrument& instrument, const Book& book,
+Commit compose_without_timing(const Instrument& instrument, const FrameState& frame_state,
                               const WriteOff& order);
 
 }  // namespace halvard::root

@@ -8,8 +8,8 @@
 #include "events/blocks.hpp"
 #include "pieces/sender.hpp"
 #include "source/flight_limit.hpp"
+#include "source/ingest_selector.hpp"
 #include "source/joiner.hpp"
-#include "source/line.hpp"
 #include "source/protocol.hpp"
 
 namespace halvard {
@@ -31,13 +31,13 @@ class Core final : public SourceCore {
         session_(env.random() | 1) {
     // Names that differ in their last digit, as banks' do, spread evenly over the ingests.
     const size_t first = std::accumulate(options_.name.begin(), options_.name.end(), size_t{0});
-    line_ = std::make_unique<Line>(
+    ingest_selector_ = std::make_unique<IngestSelector>(
         env, options_.ingests, first,
-        Line::Events{[this] { open(); }, [this](const Message& message) { receive(message); },
-                     [this] {
-                       return established_ ? options_.outlasts_refusal
-                                           : options_.outlasts_first_refusal;
-                     }});
+        IngestSelector::Events{
+            [this] { open(); }, [this](const Message& message) { receive(message); },
+            [this] {
+              return established_ ? options_.outlasts_refusal : options_.outlasts_first_refusal;
+            }});
   }
 
   bool has_room() const override {
@@ -60,10 +60,12 @@ class Core final : public SourceCore {
 
   bool ended() const override { return ended_.has_value(); }
   std::string trouble() const override {
-    const std::string own = line_ ? line_->trouble() : "";
+    const std::string own = ingest_selector_ ? ingest_selector_->trouble() : "";
     return own.empty() && sender_ ? sender_->trouble() : own;
   }
-  uint64_t switches() const override { return line_ ? line_->switches() : final_switches_; }
+  uint64_t switches() const override {
+    return ingest_selector_ ? ingest_selector_->switches() : final_switches_;
+  }
 
  private:
   struct Waiting {
@@ -121,15 +123,17 @@ class Core final : public SourceCore {
   void open() {
     if (ended_) return;
     attached_ = false;
-    line_->expect(0);
+    ingest_selector_->expect(0);
     round_trip_ = {};
     send_open(std::nullopt);
   }
 
   void send_open(std::optional<int64_t> stamp) {
     opened_at_ = env_.now();
-    const Duration patience = std::min(line_->least_stay() + 2 * round_trip_, kLongestWait);
-    line_->send(Open{options_.name, session_, established_, stamp, patience.count(), replaces_});
+    const Duration patience =
+        std::min(ingest_selector_->least_stay() + 2 * round_trip_, kLongestWait);
+    ingest_selector_->send(
+        Open{options_.name, session_, established_, stamp, patience.count(), replaces_});
   }
 
   void receive(const Message& message) {
@@ -148,14 +152,14 @@ class Core final : public SourceCore {
         [&](const Welcome& welcome) { welcomed(welcome); },
         [&](const Dropped&) {
           attached_ = false;
-          line_->retry();
+          ingest_selector_->retry();
         },
         [&](const Rejected& rejected) { fail(rejected.reason, highest_sent_); });
     if (!understood) fail("the ingest sent a message that is not understood", highest_sent_);
   }
 
   void welcomed(const Welcome& welcome) {
-    line_->satisfied();
+    ingest_selector_->satisfied();
     in_flight_ = 0;
     in_flight_bytes_ = 0;
     flight_limit_ = {};
@@ -182,7 +186,7 @@ class Core final : public SourceCore {
   }
 
   void acknowledged(const Ack& ack) {
-    if (in_flight_ > 0) line_->satisfied(env_.now() - waiting_.front().sent_at);
+    if (in_flight_ > 0) ingest_selector_->satisfied(env_.now() - waiting_.front().sent_at);
     if (settle(ack)) transmit();
   }
 
@@ -281,9 +285,9 @@ class Core final : public SourceCore {
       next.sent_weight = weight_of(parcel->batch);
       in_flight_bytes_ += next.sent_weight;
       highest_sent_ = sequence;
-      line_->send(*parcel);
+      ingest_selector_->send(*parcel);
     }
-    if (in_flight_ > 0) line_->expect(in_flight_bytes_);
+    if (in_flight_ > 0) ingest_selector_->expect(in_flight_bytes_);
   }
 
   /// Parcels up to `in_doubt_through` may be in the log.
@@ -291,10 +295,10 @@ class Core final : public SourceCore {
     attached_ = false;
     if (!ended_) {
       ended_ = reason;
-      final_switches_ = line_->switches();
+      final_switches_ = ingest_selector_->switches();
       // The line may be making this call.
       hanging_up_ = env_.after({}, [this] {
-        line_.reset();
+        ingest_selector_.reset();
         sender_.reset();
       });
     }
@@ -321,7 +325,7 @@ class Core final : public SourceCore {
     if (tick.next <= tick.closed) return nudge_after(kNudgeInterval);
     timer_ = env_.after(period * (tick.next - tick.closed) - period / 2, [this, period] {
       close_before(tick_.next);
-      nudge_after(period / 2 + line_->least_stay());
+      nudge_after(period / 2 + ingest_selector_->least_stay());
     });
   }
 
@@ -358,7 +362,7 @@ class Core final : public SourceCore {
   SourceEvents events_;
   uint64_t session_;
   uint64_t replaces_ = 0;
-  std::unique_ptr<Line> line_;
+  std::unique_ptr<IngestSelector> ingest_selector_;
   bool established_ = false;
   bool attached_ = false;
   std::optional<std::string> ended_;

@@ -11,9 +11,9 @@
 #include "store/catalog.hpp"
 #include "store/compactor.hpp"
 #include "store/faults.hpp"
+#include "store/job_threads.hpp"
 #include "store/journal_reader.hpp"
 #include "store/journal_writer.hpp"
-#include "store/lane.hpp"
 
 namespace halvard::store {
 namespace {
@@ -42,10 +42,10 @@ class DiskStore : public Store {
         notes_(load_value<Notes>(files_, options_.directory / kNotesFile).value_or(Notes())),
         catalog_(file_bytes_,
                  [this](const JournalFile& file) {
-                   janitor_.retire(file);
+                   journal_upkeep_.retire(file);
                    freed_at_ = std::chrono::steady_clock::now();
                  }),
-        janitor_(options_.file_system, options_.directory, file_bytes_),
+        journal_upkeep_(options_.file_system, options_.directory, file_bytes_),
         reader_(options_, catalog_, std::bind_front(&DiskStore::later, this),
                 [this] { writer_->wait_until_idle(kReadsGiveWayFor); }),
         compactor_(catalog_, reader_, std::min(kRecentBytes / 2, options_.limit_bytes / 8),
@@ -53,7 +53,7 @@ class DiskStore : public Store {
                      submit({std::move(stored)}, {{}, from});
                    }) {
     const uint32_t last = recover();
-    writer_.emplace(janitor_, last + 1, file_bytes_,
+    writer_.emplace(journal_upkeep_, last + 1, file_bytes_,
                     [this](std::vector<Write> writes, Duration took, const std::string& failure) {
                       later([this, writes = std::move(writes), took, failure]() mutable {
                         finish(writes, took, failure);
@@ -102,7 +102,7 @@ class DiskStore : public Store {
 
   void set_note(const std::string& key, Bytes value) override {
     // A copy, so that a note does not keep a whole receive buffer alive.
-    janitor_.save_note(key, notes_[key] = Bytes::copy_of(value.span()));
+    journal_upkeep_.save_note(key, notes_[key] = Bytes::copy_of(value.span()));
   }
   const Notes& notes() const override { return notes_; }
 
@@ -112,7 +112,7 @@ class DiskStore : public Store {
   uint64_t free_bytes() const override {
     // Two more files take space: the one being written, and the next.
     const uint64_t taken = std::min(catalog_.used_bytes() + 2 * file_bytes_, options_.limit_bytes);
-    const uint64_t disk = std::max(janitor_.available_bytes(), kLeftToOthersBytes);
+    const uint64_t disk = std::max(journal_upkeep_.available_bytes(), kLeftToOthersBytes);
     return std::min(options_.limit_bytes - taken, disk - kLeftToOthersBytes);
   }
 
@@ -173,11 +173,11 @@ class DiskStore : public Store {
   /// Loads the index, and returns the highest file number.
   uint32_t recover() {
     const std::vector<JournalFile> journal = list_journal(files_, options_.directory);
-    std::vector<std::future<Survey>> surveys;
-    Lane lane(kSurveyThreads);
+    std::vector<std::future<JournalScan>> surveys;
+    JobThreads job_threads(kSurveyThreads);
     for (const JournalFile& file : journal) {
-      auto task = std::make_shared<std::packaged_task<Survey()>>([this, file] {
-        Survey survey = survey_file(files_, options_.directory, file);
+      auto task = std::make_shared<std::packaged_task<JournalScan()>>([this, file] {
+        JournalScan survey = survey_file(files_, options_.directory, file);
         // A killed process may have written what it never synced.
         if (survey.scan && !survey.contents.empty()) {
           files_.open(options_.directory / file.name(), FileSystem::Mode::kWrite)->sync();
@@ -185,14 +185,14 @@ class DiskStore : public Store {
         return survey;
       });
       surveys.push_back(task->get_future());
-      lane.run([task] { (*task)(); });
+      job_threads.run([task] { (*task)(); });
     }
     for (size_t file = 0; file < journal.size(); ++file) adopt(journal[file], surveys[file]);
     return journal.empty() ? 0 : journal.back().number;
   }
 
-  void adopt(const JournalFile& file, std::future<Survey>& future) {
-    Survey survey;
+  void adopt(const JournalFile& file, std::future<JournalScan>& future) {
+    JournalScan survey;
     uint64_t bytes = 0;
     try {
       survey = future.get();
@@ -211,8 +211,8 @@ class DiskStore : public Store {
       spdlog::info("the last write to {} is incomplete", file.name());
       ++counters_["disk_torn_tails_total"];
     }
-    if (survey.contents.empty()) return janitor_.retire(file);
-    if (survey.scan) janitor_.save_table(file, survey.contents);
+    if (survey.contents.empty()) return journal_upkeep_.retire(file);
+    if (survey.scan) journal_upkeep_.save_table(file, survey.contents);
     catalog_.hold_all(file, survey.contents, bytes);
   }
 
@@ -270,7 +270,7 @@ class DiskStore : public Store {
   std::map<std::string, double> counters_{{"disk_corrupt_total", 0}, {"disk_torn_tails_total", 0}};
 
   // These own threads that use what is above, so they go first.
-  Janitor janitor_;
+  JournalUpkeep journal_upkeep_;
   std::optional<JournalWriter> writer_;
   JournalReader reader_;
   Compactor compactor_;

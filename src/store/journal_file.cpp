@@ -33,11 +33,11 @@ std::vector<JournalFile> list_journal(FileSystem& files, const Path& directory) 
   return journal;
 }
 
-Survey survey_file(FileSystem& files, const Path& directory, const JournalFile& file) {
+JournalScan survey_file(FileSystem& files, const Path& directory, const JournalFile& file) {
   if (std::optional<Contents> table = load_value<Contents>(files, directory / file.table_name())) {
     return {std::move(*table)};
   }
-  Survey survey;
+  JournalScan survey;
   const std::unique_ptr<File> data = files.open(directory / file.name(), FileSystem::Mode::kRead);
   survey.scan = scan_records(
       data->read(0, data->size()), file.salt, [&](uint64_t position, const Bytes& payload) {

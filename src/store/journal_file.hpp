@@ -53,14 +53,14 @@ inline constexpr const char* kNotesFile = "notes";
 /// A directory's journal files, oldest first.
 std::vector<JournalFile> list_journal(FileSystem& files, const Path& directory);
 
-struct Survey {
+struct JournalScan {
   Contents contents;
   /// Set if there was no good table.
   std::optional<ScanResult> scan;
 };
 
 /// Finds what a journal file holds, and changes nothing.
-Survey survey_file(FileSystem& files, const Path& directory, const JournalFile& file);
+JournalScan survey_file(FileSystem& files, const Path& directory, const JournalFile& file);
 
 /// Reads entries of one segment from one journal file, neighbours together. It stops before the
 /// first that is unreadable, damaged, or not the entry that its place names.

@@ -132,7 +132,7 @@ void JournalReader::load(Line& line, const SegmentId& segment, const std::vector
   ++reads_;
   for (const Place& place : places) read_bytes_ += place.length;
   const JournalFile file = catalog_.file_of(*catalog_.find(segment, places.front().offset));
-  line.lane.run([=, this, &line] {
+  line.job_threads.run([=, this, &line] {
     line.give_way();
     post_([=, this,
            entries = read_entries(*options_.file_system, options_.directory, file, segment,

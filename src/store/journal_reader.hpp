@@ -5,7 +5,7 @@
 #include "store/catalog.hpp"
 #include "store/disk_store.hpp"
 #include "store/entry_cache.hpp"
-#include "store/lane.hpp"
+#include "store/job_threads.hpp"
 
 namespace halvard::store {
 
@@ -56,7 +56,7 @@ class JournalReader {
     std::list<SharedLoad> loads;
     /// At most one for each read that the store's caller has under way.
     std::list<Waiter> queue;
-    Lane lane{kThreads};
+    JobThreads job_threads{kThreads};
   };
 
   const log::Entry* cached(const Slot& slot) const;

@@ -20,9 +20,9 @@ bool means_full(const std::system_error& error) {
 
 }  // namespace
 
-JournalWriter::JournalWriter(Janitor& janitor, uint32_t first_number, uint64_t file_bytes,
-                             Finished finished)
-    : janitor_(janitor), file_bytes_(file_bytes), finished_(std::move(finished)) {
+JournalWriter::JournalWriter(JournalUpkeep& journal_upkeep, uint32_t first_number,
+                             uint64_t file_bytes, Finished finished)
+    : journal_upkeep_(journal_upkeep), file_bytes_(file_bytes), finished_(std::move(finished)) {
   next_name_.number = first_number - 1;
   prepare();
   thread_ = std::jthread([this] { work(); });
@@ -107,7 +107,7 @@ void JournalWriter::rotate() {
   flush();
   if (!failure_.empty()) return;
   std::unique_ptr<File> next = take_next();
-  if (file_) janitor_.save_table(name_, std::exchange(contents_, {}));
+  if (file_) journal_upkeep_.save_table(name_, std::exchange(contents_, {}));
   file_ = std::move(next);
   name_ = next_name_;
   batch_.start(name_.salt, 0);
@@ -121,13 +121,13 @@ std::unique_ptr<File> JournalWriter::take_next() {
     // The disk was full then, which may be long ago.
     if (!means_full(error)) throw;
   }
-  return janitor_.create(next_name_);
+  return journal_upkeep_.create(next_name_);
 }
 
 void JournalWriter::prepare() {
   next_name_ = {next_name_.number + 1, random_salt()};
-  next_file_ =
-      std::async(std::launch::async, [this, name = next_name_] { return janitor_.create(name); });
+  next_file_ = std::async(std::launch::async,
+                          [this, name = next_name_] { return journal_upkeep_.create(name); });
 }
 
 }  // namespace halvard::store

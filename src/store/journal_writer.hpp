@@ -2,7 +2,7 @@
 
 #include <future>
 
-#include "store/janitor.hpp"
+#include "store/journal_upkeep.hpp"
 #include "store/write_queue.hpp"
 
 namespace halvard::store {
@@ -16,7 +16,8 @@ class JournalWriter {
       std::function<void(std::vector<Write> writes, Duration took, const std::string& failure)>;
 
   /// It never adds to an old file, whose tail may be torn.
-  JournalWriter(Janitor& janitor, uint32_t first_number, uint64_t file_bytes, Finished finished);
+  JournalWriter(JournalUpkeep& journal_upkeep, uint32_t first_number, uint64_t file_bytes,
+                Finished finished);
   ~JournalWriter();
 
   /// The caller bounds the queue.
@@ -32,7 +33,7 @@ class JournalWriter {
   std::unique_ptr<File> take_next();
   void prepare();
 
-  Janitor& janitor_;
+  JournalUpkeep& journal_upkeep_;
   uint64_t file_bytes_;
   Finished finished_;
 

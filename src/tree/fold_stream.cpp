@@ -5,9 +5,10 @@
 
 namespace halvard::tree {
 
-FoldStream::FoldStream(Context& context, Crew& crew, Replayer& replayer, ShareSet set, Pulse from)
+FoldStream::FoldStream(Context& context, WorkerGroup& worker_group, Replayer& replayer,
+                       ShareSet set, Pulse from)
     : context_(context),
-      crew_(crew),
+      worker_group_(worker_group),
       replayer_(replayer),
       set_(std::move(set)),
       next_(from),
@@ -51,17 +52,17 @@ void FoldStream::pump() {
   }
 }
 
-std::map<Share, Crew::Ticket> FoldStream::submit(WindowInput& input,
-                                                 const std::function<void(Share, Counts)>& done) {
+std::map<Share, WorkerGroup::Ticket> FoldStream::submit(
+    WindowInput& input, const std::function<void(Share, Counts)>& done) {
   const Window& window = input.window;
-  std::map<Share, Crew::Ticket> tickets;
+  std::map<Share, WorkerGroup::Ticket> tickets;
   for (size_t i = 0; i < set_.shares.size(); ++i) {
     const Share share = set_.shares[i];
     worker::Task task{0,          set_.with({share}), window.begin,  window.end,
                       window.run, window.run_begin,   input.barrier, std::move(input.blocks[i])};
     task.more = input.more;
     if (auto earlier = earlier_.extract(share)) task.earlier = std::move(earlier.mapped());
-    tickets[share] = crew_.submit(
+    tickets[share] = worker_group_.submit(
         {.task = std::move(task),
          .settings = input.settings,
          .home = home_worker(context_.instrument, set_.source, set_.count, share),
@@ -122,7 +123,7 @@ std::shared_ptr<FoldStream> FoldStreams::find(const ShareSet& set, Pulse pulse) 
 
 std::shared_ptr<FoldStream> FoldStreams::start(const ShareSet& set, Pulse pulse) {
   streams_.remove_if(std::mem_fn(&std::weak_ptr<FoldStream>::expired));
-  auto stream = std::make_shared<FoldStream>(context_, crew_, replayer_, set, pulse);
+  auto stream = std::make_shared<FoldStream>(context_, worker_group_, replayer_, set, pulse);
   streams_.push_back(stream);
   return stream;
 }

@@ -2,7 +2,7 @@
 
 #include <list>
 
-#include "tree/crew.hpp"
+#include "tree/worker_group.hpp"
 #include "windows/assembler.hpp"
 
 namespace halvard::tree {
@@ -33,7 +33,8 @@ class FoldStream {
     virtual void on_dropped() = 0;
   };
 
-  FoldStream(Context& context, Crew& crew, Replayer& replayer, ShareSet set, Pulse from);
+  FoldStream(Context& context, WorkerGroup& worker_group, Replayer& replayer, ShareSet set,
+             Pulse from);
 
   /// Whether it can give every window of these shares from `pulse` on, and none before is in the
   /// way.
@@ -50,7 +51,7 @@ class FoldStream {
 
  private:
   struct Folding {
-    std::map<Share, Crew::Ticket> tickets;
+    std::map<Share, WorkerGroup::Ticket> tickets;
     std::vector<Delta> deltas;
     size_t bytes = 0;
     Instant available_at;
@@ -59,13 +60,13 @@ class FoldStream {
   bool has_room() const;
   void hand_out(WindowInput input);
   void hand_out_part(WindowInput input);
-  /// Gives the crew a task for each share. `done` gets each result.
-  std::map<Share, Crew::Ticket> submit(WindowInput& input,
-                                       const std::function<void(Share, Counts)>& done);
+  /// Gives the worker group a task for each share. `done` gets each result.
+  std::map<Share, WorkerGroup::Ticket> submit(WindowInput& input,
+                                              const std::function<void(Share, Counts)>& done);
   void finish(Delta delta);
 
   Context& context_;
-  Crew& crew_;
+  WorkerGroup& worker_group_;
   Replayer& replayer_;
   ShareSet set_;
   std::vector<Subscriber*> subscribers_;
@@ -78,7 +79,7 @@ class FoldStream {
   size_t unstarted_ = 0;
   /// A large window's parts are folded one after another. These are the tasks of the one under way,
   /// and each share's counts so far.
-  std::map<Share, Crew::Ticket> part_tickets_;
+  std::map<Share, WorkerGroup::Ticket> part_tickets_;
   std::map<Share, Counts> earlier_;
   Instant started_at_;
   /// When the last window was finished, or else reading began.
@@ -89,8 +90,8 @@ class FoldStream {
 /// A node's streams. Each lasts as long as a subscriber holds it.
 class FoldStreams {
  public:
-  FoldStreams(Context& context, Crew& crew, Replayer& replayer)
-      : context_(context), crew_(crew), replayer_(replayer) {}
+  FoldStreams(Context& context, WorkerGroup& worker_group, Replayer& replayer)
+      : context_(context), worker_group_(worker_group), replayer_(replayer) {}
 
   /// The oldest that serves them, or null. So subscribers that catch up with each other end up on
   /// one.
@@ -99,7 +100,7 @@ class FoldStreams {
 
  private:
   Context& context_;
-  Crew& crew_;
+  WorkerGroup& worker_group_;
   Replayer& replayer_;
   std::list<std::weak_ptr<FoldStream>> streams_;
 };

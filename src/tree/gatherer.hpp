@@ -3,7 +3,7 @@
 #include <list>
 
 #include "runtime/role.hpp"
-#include "tree/lane.hpp"
+#include "tree/route_reader.hpp"
 #include "windows/watermarks.hpp"
 
 namespace halvard::tree {
@@ -32,7 +32,7 @@ class Gatherer {
   Context& context_;
   Instant available_at_;
   bool paused_ = false;
-  std::list<Lane> lanes_;
+  std::list<RouteReader> route_readers_;
   Watermarks watermarks_;
 };
 

@@ -8,12 +8,12 @@
 namespace halvard::tree {
 namespace {
 
-class MergeSession : public Session {
+class MergeService : public ParentService {
  public:
-  MergeSession(Context& context, PeerGroup& peers, Link& parent, const Subscribe& subscription,
+  MergeService(Context& context, PeerGroup& peers, Link& parent, const Subscribe& subscription,
                std::function<void()> end)
       : outbox_(context.env, parent, subscription, kMergerHold, std::move(end)),
-        gatherer_(context, subscription, peers, std::bind_front(&MergeSession::take, this),
+        gatherer_(context, subscription, peers, std::bind_front(&MergeService::take, this),
                   [this] { outbox_.say_working(); }) {
     parent.on_drained = [this] { gatherer_.set_paused(outbox_.congested()); };
   }
@@ -35,9 +35,9 @@ class MergeSession : public Session {
   Gatherer gatherer_;
 };
 
-class SumSession : public Session {
+class SumService : public ParentService {
  public:
-  SumSession(Context& context, Link& parent, const SumRequest& request)
+  SumService(Context& context, Link& parent, const SumRequest& request)
       : answer_(context.env, parent),
         query_(context.env, context.instrument, {request}, Level::kNodes,
                [this](const std::optional<SumReply>& sum) { answer_.finish(sum); }) {}
@@ -53,22 +53,22 @@ Merger::Merger(Env& env, const Instrument& instrument, const log::Roster& roster
     : context_(env, instrument, roster),
       index_(index),
       peers_(Level::kNodes),
-      sessions_(
+      services_(
           instrument,
           [this](Link& parent, const Subscribe& subscription, std::function<void()> end) {
-            return std::make_unique<MergeSession>(context_, peers_, parent, subscription,
+            return std::make_unique<MergeService>(context_, peers_, parent, subscription,
                                                   std::move(end));
           },
           [this](Link& parent, const SumRequest& request) {
-            return std::make_unique<SumSession>(context_, parent, request);
+            return std::make_unique<SumService>(context_, parent, request);
           }),
-      lobby_(env, [this](std::unique_ptr<Link> link, const Message& first) {
-        sessions_.admit(std::move(link), first);
+      new_links_(env, [this](std::unique_ptr<Link> link, const Message& first) {
+        services_.admit(std::move(link), first);
       }) {}
 
 Report Merger::report() const {
   Report report{process_name("merger", index_)};
-  sessions_.add_to(report);
+  services_.add_to(report);
   return report;
 }
 

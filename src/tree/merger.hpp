@@ -1,9 +1,9 @@
 #pragma once
 
-#include "runtime/lobby.hpp"
+#include "runtime/new_links.hpp"
 #include "runtime/role.hpp"
+#include "tree/parent_services.hpp"
 #include "tree/peer_group.hpp"
-#include "tree/sessions.hpp"
 #include "windows/context.hpp"
 
 namespace halvard::tree {
@@ -18,8 +18,8 @@ class Merger : public Role {
   Context context_;
   uint32_t index_;
   PeerGroup peers_;
-  Sessions sessions_;
-  Lobby lobby_;
+  ParentServices services_;
+  NewLinks new_links_;
 };
 
 }  // namespace halvard::tree

@@ -1,22 +1,23 @@
 #include "tree/node.hpp"
 
 #include "instrument/names.hpp"
-#include "tree/fold_session.hpp"
+#include "tree/fold_service.hpp"
 #include "tree/sum.hpp"
 
 namespace halvard::tree {
 namespace {
 
-class CrewSumSession : public Session {
+class WorkerSumService : public ParentService {
  public:
-  CrewSumSession(Context& context, Crew& crew, Link& parent, const SumRequest& request)
+  WorkerSumService(Context& context, WorkerGroup& worker_group, Link& parent,
+                   const SumRequest& request)
       : answer_(context.env, parent),
         collector_(context.env, request.set.shares.size(),
                    [this](const std::optional<SumReply>& sum) { answer_.finish(sum); }) {
     for (const Share share : request.set.shares) {
       worker::SumTask task{.request = request};
       task.request.set.shares = {share};
-      tickets_.push_back(crew.submit(
+      tickets_.push_back(worker_group.submit(
           {.task = std::move(task),
            .home = home_worker(context.instrument, request.set.source, request.set.count, share),
            .done = [this](worker::Result result) {
@@ -28,7 +29,7 @@ class CrewSumSession : public Session {
  private:
   SumAnswer answer_;
   SumCollector collector_;
-  std::vector<Crew::Ticket> tickets_;
+  std::vector<WorkerGroup::Ticket> tickets_;
 };
 
 }  // namespace
@@ -38,38 +39,38 @@ Node::Node(Env& env, const Instrument& instrument, const log::Roster& roster, ui
     : context_(env, instrument, roster),
       index_(index),
       replayer_(context_),
-      crew_(env, replayer_, instrument.stand_in, [this] { sessions_.end_all(); }),
-      streams_(context_, crew_, replayer_),
-      sessions_(
+      worker_group_(env, replayer_, instrument.stand_in, [this] { services_.end_all(); }),
+      streams_(context_, worker_group_, replayer_),
+      services_(
           instrument,
           [this](Link& parent, const Subscribe& subscription, std::function<void()> end) {
-            return std::make_unique<FoldSession>(context_.env, streams_, parent, subscription,
+            return std::make_unique<FoldService>(context_.env, streams_, parent, subscription,
                                                  std::move(end));
           },
           [this](Link& parent, const SumRequest& request) {
-            return std::make_unique<CrewSumSession>(context_, crew_, parent, request);
+            return std::make_unique<WorkerSumService>(context_, worker_group_, parent, request);
           }),
-      lobby_(env, [this](std::unique_ptr<Link> link, const Message& first) {
+      new_links_(env, [this](std::unique_ptr<Link> link, const Message& first) {
         admit(std::move(link), first);
       }) {
   context_.part_bytes = part_bytes;
 }
 
 void Node::admit(std::unique_ptr<Link> link, const Message& first) {
-  const bool is_worker =
-      dispatch(first, [&](worker::Hello hello) { crew_.enlist(hello.index, std::move(link)); });
-  if (!is_worker && !draining_ && !crew_.empty()) sessions_.admit(std::move(link), first);
+  const bool is_worker = dispatch(
+      first, [&](worker::Hello hello) { worker_group_.enlist(hello.index, std::move(link)); });
+  if (!is_worker && !draining_ && !worker_group_.empty()) services_.admit(std::move(link), first);
 }
 
 void Node::set_draining(bool draining) {
   draining_ = draining;
-  if (draining) sessions_.end_all();
+  if (draining) services_.end_all();
 }
 
 Report Node::report() const {
   Report report{node_name(index_), draining_ ? "draining" : "running"};
-  sessions_.add_to(report);
-  crew_.add_to(report);
+  services_.add_to(report);
+  worker_group_.add_to(report);
   replayer_.add_to(report);
   return report;
 }

@@ -1,9 +1,9 @@
 #pragma once
 
-#include "runtime/lobby.hpp"
+#include "runtime/new_links.hpp"
 #include "runtime/role.hpp"
 #include "tree/fold_stream.hpp"
-#include "tree/sessions.hpp"
+#include "tree/parent_services.hpp"
 #include "windows/context.hpp"
 
 namespace halvard::tree {
@@ -26,10 +26,10 @@ class Node : public Role {
   uint32_t index_;
   bool draining_ = false;
   Replayer replayer_;
-  Crew crew_;
+  WorkerGroup worker_group_;
   FoldStreams streams_;
-  Sessions sessions_;
-  Lobby lobby_;
+  ParentServices services_;
+  NewLinks new_links_;
 };
 
 }  // namespace halvard::tree

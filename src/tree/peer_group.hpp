@@ -10,11 +10,11 @@
 
 namespace halvard::tree {
 
-class Lane;
+class RouteReader;
 
-/// What the lanes of one parent share. Each of them is judged late against the others.
+/// What the route readers of one parent share. Each of them is judged late against the others.
 struct PeerGroup {
-  /// Enough for the lanes of several hosts that fail together.
+  /// Enough for the route readers of several hosts that fail together.
   static constexpr double kSavedHedges = 32;
 
   explicit PeerGroup(Level of)
@@ -26,7 +26,7 @@ struct PeerGroup {
   Patience usual;
   HedgeBudget budget{kSavedHedges};
   SpareLinks spares;
-  std::vector<const Lane*> lanes;
+  std::vector<const RouteReader*> route_readers;
 };
 
 }  // namespace halvard::tree

@@ -2,7 +2,7 @@
 
 #include <map>
 
-#include "worker/keeper.hpp"
+#include "worker/share_totals.hpp"
 
 namespace halvard::worker {
 
@@ -19,7 +19,7 @@ class Holdings {
   /// row.
   static constexpr uint32_t kBriefReturn = 10;
 
-  Holdings(Workshop& workshop, uint32_t index);
+  Holdings(WorkerContext& worker_context, uint32_t index);
 
   void add(Task task, Counts delta);
   std::optional<Kept> find(const tree::SumRequest& request);
@@ -27,7 +27,7 @@ class Holdings {
 
  private:
   struct Held {
-    std::unique_ptr<Keeper> keeper;
+    std::unique_ptr<ShareTotals> share_totals;
     bool own = false;
     uint32_t windows = 0;
     /// The end of its newest window.
@@ -40,7 +40,7 @@ class Holdings {
   void settle();
   Duration stagger() const;
 
-  Workshop& workshop_;
+  WorkerContext& worker_context_;
   uint32_t index_;
   std::map<ShareSet, Held> held_;
   Pending settling_;

@@ -5,14 +5,14 @@
 
 namespace halvard::worker {
 
-Rebuild::Rebuild(Workshop& workshop, tree::SumRequest request, Patchwork& known,
+Rebuild::Rebuild(WorkerContext& worker_context, tree::SumRequest request, PartialTotals& known,
                  std::function<void(bool)> done)
-    : workshop_(workshop),
-      id_(++workshop.last_replay),
+    : worker_context_(worker_context),
+      id_(++worker_context.last_replay),
       request_(std::move(request)),
       known_(known),
       done_(std::move(done)) {
-  const uint64_t interval = workshop.instrument.barrier_pulses;
+  const uint64_t interval = worker_context.instrument.barrier_pulses;
   const Gap& first = known.gaps.front();
   const bool barrier_in_first =
       first.begin == known.begin && first.end.value / interval > first.begin.value / interval;
@@ -24,12 +24,13 @@ Rebuild::Rebuild(Workshop& workshop, tree::SumRequest request, Patchwork& known,
 }
 
 Rebuild::~Rebuild() {
-  if (workshop_.replays.erase(id_) > 0 && workshop_.node) workshop_.node->send(EndReplay{id_});
+  if (worker_context_.replays.erase(id_) > 0 && worker_context_.node)
+    worker_context_.node->send(EndReplay{id_});
 }
 
 void Rebuild::restore(uint64_t at_most) {
-  const std::string name = snapshot_name(workshop_.instrument, request_.set);
-  restoring_ = workshop_.blobs->get(name, at_most, [this](std::optional<blobs::Blob> blob) {
+  const std::string name = snapshot_name(worker_context_.instrument, request_.set);
+  restoring_ = worker_context_.blobs->get(name, at_most, [this](std::optional<blobs::Blob> blob) {
     if (!blob || blob->version <= known_.gaps.front().begin.value) return replay();
     const std::optional<Snapshot> snapshot = decode<Snapshot>(blob->data);
     Totals saved;
@@ -57,12 +58,13 @@ void Rebuild::start_from(const ResumePoint& barrier, Totals saved) {
 }
 
 void Rebuild::replay() {
-  workshop_.replays[id_] = this;
+  worker_context_.replays[id_] = this;
   ask();
 }
 
 void Rebuild::ask() {
-  if (workshop_.node) workshop_.node->send(Replay{id_, request_.set, known_.gaps, resume_});
+  if (worker_context_.node)
+    worker_context_.node->send(Replay{id_, request_.set, known_.gaps, resume_});
 }
 
 bool Rebuild::take(ReplayTask task) {
@@ -71,9 +73,9 @@ bool Rebuild::take(ReplayTask task) {
   if (task.settings) settings_ = std::move(*task.settings);
   if (task.part == 0) earlier_.reset();
   if (task.part != 0 && task.part != next_part_) return false;
-  std::optional<Counts> counts =
-      add_part(std::exchange(earlier_, {}),
-               workshop_.fold(request_.set.source, settings_, task.blocks, request_.histogram));
+  std::optional<Counts> counts = add_part(
+      std::exchange(earlier_, {}),
+      worker_context_.fold(request_.set.source, settings_, task.blocks, request_.histogram));
   next_part_ = counts && task.more ? task.part + 1 : 0;
   if (!counts) return false;
   if (task.more) {

@@ -1,7 +1,7 @@
 #pragma once
 
-#include "worker/patchwork.hpp"
-#include "worker/workshop.hpp"
+#include "worker/partial_totals.hpp"
+#include "worker/worker_context.hpp"
 
 namespace halvard::worker {
 
@@ -12,7 +12,7 @@ class Rebuild {
   /// Of `request` it uses the share, the run and the histogram. `known` must have a gap and outlive
   /// this. Its owner may go on adding at its end, but must not open another gap.
   /// `done` says whether it is whole, which it is unless events are gone. It may destroy this.
-  Rebuild(Workshop& workshop, tree::SumRequest request, Patchwork& known,
+  Rebuild(WorkerContext& worker_context, tree::SumRequest request, PartialTotals& known,
           std::function<void(bool whole)> done);
   ~Rebuild();
   Rebuild(const Rebuild&) = delete;
@@ -29,10 +29,10 @@ class Rebuild {
   void start_from(const ResumePoint& barrier, Totals saved);
   void replay();
 
-  Workshop& workshop_;
+  WorkerContext& worker_context_;
   uint64_t id_;
   tree::SumRequest request_;
-  Patchwork& known_;
+  PartialTotals& known_;
   std::function<void(bool)> done_;
   std::optional<ResumePoint> resume_;
   Settings settings_;

@@ -14,7 +14,7 @@ class Worker : public Role {
 
  private:
   struct Sum {
-    Patchwork known;
+    PartialTotals known;
     std::optional<Rebuild> rebuild;
   };
 
@@ -27,7 +27,7 @@ class Worker : public Role {
   void say_working();
 
   uint32_t index_;
-  Workshop workshop_;
+  WorkerContext worker_context_;
   Holdings holdings_;
   Settings settings_;
   std::map<uint64_t, Sum> sums_;

@@ -31,7 +31,7 @@ TEST(Codec, RefusesEveryTruncation) {
 }
 
 TEST(Codec, RefusesAnArrayThatClaimsMoreThanItHolds) {
-  EXPECT_FALSE(decode<Book>(Bytes({0xdd, 0xff, 0xff, 0xff, 0xff})));
+  EXPECT_FALSE(decode<FrameState>(Bytes({0xdd, 0xff, 0xff, 0xff, 0xff})));
 }
 
 TEST(Codec, DispatchCallsTheHandlerOfTheType) {

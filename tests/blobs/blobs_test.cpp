@@ -20,46 +20,47 @@ uint64_t version_of(const std::optional<Blob>& blob) {
   return blob->version;
 }
 
-class ShelfTest : public testing::Test {
+class BlobStoreTest : public testing::Test {
  protected:
   std::shared_ptr<sim::MemoryFileSystem> disk = std::make_shared<sim::MemoryFileSystem>();
-  std::shared_ptr<Shelf> shelf = open_disk_shelf("blobs", disk);
+  std::shared_ptr<BlobStore> blob_store = open_disk_blob_store("blobs", disk);
 };
 
-TEST_F(ShelfTest, AgreesWithItsTwinAcrossRestartsAndStaysBounded) {
-  MemoryShelf twin;
+TEST_F(BlobStoreTest, AgreesWithItsTwinAcrossRestartsAndStaysBounded) {
+  MemoryBlobStore twin;
   std::mt19937_64 random(1);
   for (uint64_t step = 0; step < 3000; ++step) {
     const std::string name = fmt::format("../powder/{}", random() % 3);
     const Blob blob = make_blob(1 + step / 8 + random() % 8, random() % 9000);
-    ASSERT_EQ(shelf->put(name, blob), twin.put(name, blob));
-    if (step % 100 == 0) shelf = open_disk_shelf("blobs", disk);
+    ASSERT_EQ(blob_store->put(name, blob), twin.put(name, blob));
+    if (step % 100 == 0) blob_store = open_disk_blob_store("blobs", disk);
     const uint64_t at_most = step / 8 + random() % 9;
-    ASSERT_EQ(version_of(shelf->get(name, at_most)), version_of(twin.get(name, at_most)));
+    ASSERT_EQ(version_of(blob_store->get(name, at_most)), version_of(twin.get(name, at_most)));
   }
   EXPECT_EQ(disk->list("blobs").size(), 3 * kKeptVersions);
-  EXPECT_FALSE(shelf->get("unknown", UINT64_MAX));
+  EXPECT_FALSE(blob_store->get("unknown", UINT64_MAX));
 }
 
-TEST_F(ShelfTest, DamageMeansAnOlderVersion) {
-  for (const uint64_t version : {1, 2, 3}) ASSERT_TRUE(shelf->put("share", make_blob(version)));
+TEST_F(BlobStoreTest, DamageMeansAnOlderVersion) {
+  for (const uint64_t version : {1, 2, 3})
+    ASSERT_TRUE(blob_store->put("share", make_blob(version)));
   const auto [file, position] = disk->locate("", "<version 3>");
   disk->flip_bit(file, position);
-  EXPECT_EQ(version_of(shelf->get("share", 9)), 2);
+  EXPECT_EQ(version_of(blob_store->get("share", 9)), 2);
   disk->flip_bit(disk->locate("", "<version 2>").first, 35);
-  shelf = open_disk_shelf("blobs", disk);
-  EXPECT_EQ(version_of(shelf->get("share", 9)), 1);
+  blob_store = open_disk_blob_store("blobs", disk);
+  EXPECT_EQ(version_of(blob_store->get("share", 9)), 1);
 }
 
-TEST_F(ShelfTest, AFullDiskRefusesAndKeepsTheRest) {
+TEST_F(BlobStoreTest, AFullDiskRefusesAndKeepsTheRest) {
   bool full = false;
-  shelf = open_disk_shelf("blobs", store::with_faults(disk, [&] {
-                            return store::DiskFault{{}, full};
-                          }));
-  ASSERT_TRUE(shelf->put("share", make_blob(1)));
+  blob_store = open_disk_blob_store("blobs", store::with_faults(disk, [&] {
+                                      return store::DiskFault{{}, full};
+                                    }));
+  ASSERT_TRUE(blob_store->put("share", make_blob(1)));
   full = true;
-  EXPECT_FALSE(shelf->put("share", make_blob(2)));
-  EXPECT_EQ(version_of(shelf->get("share", 9)), 1);
+  EXPECT_FALSE(blob_store->put("share", make_blob(2)));
+  EXPECT_EQ(version_of(blob_store->get("share", 9)), 1);
 }
 
 class ClientTest : public testing::Test {
@@ -85,7 +86,8 @@ class ClientTest : public testing::Test {
   std::vector<Address> holders(uint64_t version) {
     std::vector<Address> found;
     for (size_t node = 0; node < logs.size(); ++node) {
-      if (logs.shelf(node).blobs["share"].contains(version)) found.push_back(logs.address(node));
+      if (logs.blob_store(node).blobs["share"].contains(version))
+        found.push_back(logs.address(node));
     }
     return found;
   }
@@ -146,10 +148,10 @@ TEST(ManyNodes, AGetAsksThreeUnlessItHasToSearchFurther) {
   };
   size_t found_near = 0;
   for (size_t node = 0; node < logs.size(); ++node) {
-    ASSERT_TRUE(logs.shelf(node).put("share", make_blob(7)));
+    ASSERT_TRUE(logs.blob_store(node).put("share", make_blob(7)));
     found_near += get(*near) == 7 ? 1 : 0;
     EXPECT_EQ(get(*far), 7);
-    logs.shelf(node).blobs.clear();
+    logs.blob_store(node).blobs.clear();
   }
   EXPECT_EQ(found_near, 3);
 }

@@ -27,9 +27,9 @@ struct Member {
 struct Gateway : Member {
   using Member::Member;
 
-  Book book;
+  FrameState frame_state;
   gateway::Orders orders;
-  gateway::Runs runs{env, *log, toy(), book, orders, [] {}};
+  gateway::Runs runs{env, *log, toy(), frame_state, orders, [] {}};
 };
 
 RunSummary summary_of(RunId run) {

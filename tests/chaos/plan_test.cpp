@@ -9,8 +9,8 @@
 namespace halvard::chaos {
 namespace {
 
-std::vector<Card> draw(Plan plan, size_t count) {
-  std::vector<Card> cards;
+std::vector<PlannedFault> draw(Plan plan, size_t count) {
+  std::vector<PlannedFault> cards;
   while (cards.size() < count) cards.push_back(plan.next());
   return cards;
 }
@@ -28,7 +28,7 @@ TEST(ChaosPlan, RepeatsForASeed) {
 }
 
 TEST(ChaosPlan, StrikesOnlyDisksThatExist) {
-  for (const Card& card : draw(Plan({"root", "log"}, {"full-disk"}, 1), 4)) {
+  for (const PlannedFault& card : draw(Plan({"root", "log"}, {"full-disk"}, 1), 4)) {
     EXPECT_EQ(card.role, "log");
   }
   EXPECT_THROW(Plan({"root"}, {"full-disk"}, 1), Error);

@@ -52,7 +52,7 @@ class CorrectionsTest : public testing::Test {
   double cost_of_a_window(size_t parts) {
     const Follower follower(env_, *log_, *blobs_, toy(), {});
     const Orders orders;
-    const Binnings binnings(env_, *log_, toy(), follower.book(), orders, [] {});
+    const Binnings binnings(env_, *log_, toy(), follower.frame_state(), orders, [] {});
     Sums sums(env_, *log_, toy(), follower, binnings, 1, [] {});
     world_.run_for(1s);
     double before = 0;

@@ -6,8 +6,8 @@
 #include <array>
 
 #include "base/check.hpp"
-#include "ingest/order.hpp"
 #include "ingest/rig.hpp"
+#include "ingest/writer_task.hpp"
 #include "source/protocol.hpp"
 
 extern "C" int LLVMFuzzerTestOneInput(const uint8_t* data, size_t size) {

@@ -100,10 +100,10 @@ void ReadingActor::on_entry(const Delivery& delivery) {
     subject_.history.saw_seek(std::get<Pulse>(options_.from), delivery.offset, env_.address());
   }
   next_ = delivery.offset + 1;
-  const uint64_t dice = env_.random() % 600;
-  if (dice == 0 && !subject_.quiet) {
+  const uint64_t pulse_random = env_.random() % 600;
+  if (pulse_random == 0 && !subject_.quiet) {
     start();
-  } else if (dice < 6) {
+  } else if (pulse_random < 6) {
     reader_->set_paused(true);
     resume_ = env_.after(up_to(env_, 50ms), [this] { reader_->set_paused(false); });
   }

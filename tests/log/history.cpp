@@ -7,22 +7,22 @@
 namespace halvard::log {
 
 Entry History::make_entry(uint64_t previous, Pulse reach, uint64_t random) {
-  std::minstd_rand dice(static_cast<uint32_t>(random));
+  std::minstd_rand pulse_random(static_cast<uint32_t>(random));
   const uint64_t number = made_.size() + 1;
-  Entry entry{.reach = reach + dice() % 3,
-              .wakes = dice() % 3 == 0,
+  Entry entry{.reach = reach + pulse_random() % 3,
+              .wakes = pulse_random() % 3 == 0,
               .head = encode(number),
               .state = encode(number),
-              .phase = dice()};
+              .phase = pulse_random()};
   std::vector<uint8_t> body;
-  for (size_t blocks = dice() % 6; blocks > 0; --blocks) {
-    body.insert(body.end(), dice() % 8, static_cast<uint8_t>(dice()));
+  for (size_t blocks = pulse_random() % 6; blocks > 0; --blocks) {
+    body.insert(body.end(), pulse_random() % 8, static_cast<uint8_t>(pulse_random()));
     entry.block_ends.push_back(static_cast<uint32_t>(body.size()));
   }
   entry.body = Bytes(std::move(body));
   // A few are huge, to fill the windows of writers and readers. They share one buffer.
   static const Bytes kBulk(std::vector<uint8_t>(size_t{6} << 20));
-  if (dice() % 400 == 0) {
+  if (pulse_random() % 400 == 0) {
     entry.body = kBulk;
     entry.block_ends.clear();
   }

@@ -27,7 +27,7 @@ struct LogNodes::Process {
 
   void start(std::unique_ptr<store::Store> opened) {
     store = std::move(opened);
-    blobs.emplace(env, storage->shelf);
+    blobs.emplace(env, storage->blob_store);
     pieces.emplace(env, *store, roster);
     node = log::make_node(env, *store, roster,
                           [this](std::unique_ptr<Link> link, const Message& first) {
@@ -76,7 +76,7 @@ void LogNodes::check_disks() {
 void LogNodes::replace_disk(size_t node, Disk::Contents contents) {
   world_.kill(address(node), true);
   disk(node).contents = std::move(contents);
-  shelf(node).blobs.clear();
+  blob_store(node).blobs.clear();
   storage_[node]->objection.clear();
 }
 

@@ -3,16 +3,16 @@
 #include <memory>
 #include <vector>
 
-#include "blobs/memory_shelf.hpp"
-#include "blobs/shelf.hpp"
+#include "blobs/blob_store.hpp"
+#include "blobs/memory_blob_store.hpp"
 #include "log/client.hpp"
 #include "log/memory_store.hpp"
 #include "sim/world.hpp"
 
 namespace halvard::sim {
 
-/// Adds the log nodes `log-0`, `log-1`, ... to a world, each with a disk and a shelf for blobs.
-/// Kill, pause and cut them through the world. The two may be destroyed in either order.
+/// Adds the log nodes `log-0`, `log-1`, ... to a world, each with a disk and a blob store for
+/// blobs. Kill, pause and cut them through the world. The two may be destroyed in either order.
 class LogNodes {
  public:
   /// `plan` may add to the roster before any node starts.
@@ -29,7 +29,7 @@ class LogNodes {
   const Address& address(size_t node) const { return roster_.logs[node]; }
   /// For slowing, filling, failing and damaging it.
   Disk& disk(size_t node) { return storage_[node]->disk; }
-  blobs::MemoryShelf& shelf(size_t node) { return *storage_[node]->shelf; }
+  blobs::MemoryBlobStore& blob_store(size_t node) { return *storage_[node]->blob_store; }
   /// The node must be alive. Empty while it checks its disk.
   Report report(size_t node);
 
@@ -43,7 +43,7 @@ class LogNodes {
  private:
   struct Storage {
     Disk disk;
-    std::shared_ptr<blobs::MemoryShelf> shelf = std::make_shared<blobs::MemoryShelf>();
+    std::shared_ptr<blobs::MemoryBlobStore> blob_store = std::make_shared<blobs::MemoryBlobStore>();
     bool checked = false;
     std::string objection;
   };

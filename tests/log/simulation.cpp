@@ -10,7 +10,7 @@
 #include "log/chain_editor.hpp"
 #include "log/log_nodes.hpp"
 #include "log/messages.hpp"
-#include "log/orders.hpp"
+#include "log/recovery_orders.hpp"
 
 namespace halvard::log {
 namespace {
@@ -122,8 +122,8 @@ class Simulation {
   const Address& pick(const std::vector<Address>& from) { return from[world_.below(from.size())]; }
   /// Mostly a log node or a writer.
   const Address& victim() {
-    const uint64_t dice = world_.below(4);
-    return pick(dice < 2 ? logs_.roster().logs : dice == 2 ? writers_ : everyone_);
+    const uint64_t pulse_random = world_.below(4);
+    return pick(pulse_random < 2 ? logs_.roster().logs : pulse_random == 2 ? writers_ : everyone_);
   }
   /// From microseconds to seconds, with the scale of a takeover well covered.
   Duration span(int longest) { return world_.between({}, 1ms * (1 << world_.below(longest + 1))); }
@@ -297,12 +297,12 @@ class Simulation {
   void upset_disk() {
     const size_t node = world_.below(logs_.size());
     sim::Disk& disk = logs_.disk(node);
-    const uint64_t dice = world_.below(4);
-    note(dice == 0 ? "slow disk" : "disk upset", logs_.address(node));
-    if (dice == 0) disk.slowness = span(10);
-    if (dice == 1) disk.space = store::Space::kReserve;
-    if (dice == 2) disk.space = store::Space::kFull;
-    if (dice == 3) disk.fail_next_sync = true;
+    const uint64_t pulse_random = world_.below(4);
+    note(pulse_random == 0 ? "slow disk" : "disk upset", logs_.address(node));
+    if (pulse_random == 0) disk.slowness = span(10);
+    if (pulse_random == 1) disk.space = store::Space::kReserve;
+    if (pulse_random == 2) disk.space = store::Space::kFull;
+    if (pulse_random == 3) disk.fail_next_sync = true;
     undo([this, node] { mend_disk(node); });
   }
 

@@ -7,8 +7,8 @@
 #include "log/actors.hpp"
 #include "log/chain_editor.hpp"
 #include "log/fixture.hpp"
-#include "log/orders.hpp"
 #include "log/placement.hpp"
+#include "log/recovery_orders.hpp"
 
 namespace halvard::log {
 namespace {

@@ -24,13 +24,13 @@ class AnotherRootsFrames : public testing::Test {
   Commit publish(std::initializer_list<uint32_t> shares, bool complete) {
     Commit commit{.frame = Frame{.window = {.end = kEnd}, .complete = complete},
                   .covers = {cover_of(shares)}};
-    book.apply(commit);
+    frame_state.apply(commit);
     held.on_published({});
     return commit;
   }
 
-  Book book;
-  HeldDeltas held{book};
+  FrameState frame_state;
+  HeldDeltas held{frame_state};
 };
 
 TEST_F(AnotherRootsFrames, LeaveOnlyTheOtherSharesToPublish) {

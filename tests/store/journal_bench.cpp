@@ -11,7 +11,7 @@
 #include <random>
 #include <thread>
 
-#include "blobs/shelf.hpp"
+#include "blobs/blob_store.hpp"
 #include "store/mailbox.hpp"
 #include "store/wrapped_file_system.hpp"
 
@@ -65,12 +65,12 @@ Bytes noise(size_t size) {
 }
 
 void put_blobs(const std::stop_token& stop, const Path& directory, int per_second) {
-  const std::shared_ptr<blobs::Shelf> shelf = blobs::open_disk_shelf(directory);
+  const std::shared_ptr<blobs::BlobStore> blob_store = blobs::open_disk_blob_store(directory);
   const Bytes data = noise(kBlobBytes);
   const Instant start = now();
   for (int count = 0; per_second > 0 && !stop.stop_requested(); ++count) {
     std::this_thread::sleep_until(start + count * Duration(1s) / per_second);
-    if (!shelf->put(std::to_string(count % per_second), {static_cast<uint64_t>(count), data}))
+    if (!blob_store->put(std::to_string(count % per_second), {static_cast<uint64_t>(count), data}))
       return;
   }
 }

@@ -49,7 +49,7 @@ struct Cluster::Viewer {
         follower(env, *log, *blobs, cluster.instrument_,
                  {.on_commit =
                       [this, &cluster](const Commit& commit, const CommitBody& /*body*/) {
-                        cluster.show(follower.book().next, commit);
+                        cluster.show(follower.frame_state().next, commit);
                       }}),
         summaries(*log, summary_stream(cluster.instrument_),
                   [&cluster](const log::Delivery& entry) { cluster.show_summary(entry); }) {}
@@ -258,8 +258,8 @@ bool Cluster::is_complete() {
     if (receipts_[source].saved < script_.batches[source].size()) return false;
   }
   return std::ranges::all_of(processes_.at("gateway"), [&](const Address& address) {
-    const Book& book = world_.find<Viewer>(address)->follower.book();
-    return book.open.empty() && book.published > script_.pulses.rbegin()->first;
+    const FrameState& frame_state = world_.find<Viewer>(address)->follower.frame_state();
+    return frame_state.open.empty() && frame_state.published > script_.pulses.rbegin()->first;
   });
 }
 
@@ -268,12 +268,12 @@ std::optional<Duration> Cluster::finish(Duration limit) {
   if (!world_.run_until([&] { return is_complete(); }, limit)) return std::nullopt;
   const Duration taken = world_.now() - from;
   const auto answered = [&] { return std::ranges::none_of(commanding_, &Pending::waiting); };
-  // The book has no runs both after the last is retired and before a root has heard of it.
+  // The frame state has no runs both after the last is retired and before a root has heard of it.
   const auto is_retired = [&](const Order& order) {
     return order.command.kind != Command::Kind::kStartRun || retired_.contains(order.reply.run);
   };
   const auto audited = [&] {
-    return world_.find<Viewer>("gateway-0")->follower.book().runs.empty() &&
+    return world_.find<Viewer>("gateway-0")->follower.frame_state().runs.empty() &&
            std::ranges::all_of(orders_, is_retired);
   };
   bool settled = world_.run_until(answered, limit);
@@ -282,7 +282,7 @@ std::optional<Duration> Cluster::finish(Duration limit) {
   world_.run_for(200ms);
   if (!settled || !world_.run_until([&] { return audited() && is_complete(); }, limit)) {
     violations_.emplace_back("commands were not answered, or runs not finished and audited");
-    for (const auto& [id, run] : world_.find<Viewer>("gateway-0")->follower.book().runs) {
+    for (const auto& [id, run] : world_.find<Viewer>("gateway-0")->follower.frame_state().runs) {
       violations_.push_back(fmt::format("run {} from {} to {} is {}", id, run.plan.begin,
                                         run.plan.end.value_or(Pulse::max()),
                                         run.totals_at ? "not audited" : "not finished"));
@@ -298,9 +298,10 @@ Instant Cluster::closed_at(const Window& window) const {
   return started_at() + instrument_.window_period() * played / instrument_.window_pulses;
 }
 
-bool Cluster::await_book(const std::function<bool(const Book&)>& holds, Duration limit) {
-  return world_.run_until([&] { return holds(world_.find<Viewer>("gateway-0")->follower.book()); },
-                          limit);
+bool Cluster::await_frame_state(const std::function<bool(const FrameState&)>& holds,
+                                Duration limit) {
+  return world_.run_until(
+      [&] { return holds(world_.find<Viewer>("gateway-0")->follower.frame_state()); }, limit);
 }
 
 std::vector<std::string> Cluster::verdict() {

@@ -1,6 +1,6 @@
 #pragma once
 
-#include "frames/book.hpp"
+#include "frames/frame_state.hpp"
 #include "ingest/command_client.hpp"
 #include "log/log_nodes.hpp"
 #include "root/root.hpp"
@@ -34,8 +34,9 @@ class Cluster {
   /// Stops a run that is still open, and waits until everything is saved, complete and audited.
   /// Returns how long it took for every window to be complete, or nothing if that never happened.
   std::optional<Duration> finish(Duration limit);
-  /// Waits until the first viewer's book satisfies `holds`.
-  [[nodiscard]] bool await_book(const std::function<bool(const Book&)>& holds, Duration limit);
+  /// Waits until the first viewer's frame state satisfies `holds`.
+  [[nodiscard]] bool await_frame_state(const std::function<bool(const FrameState&)>& holds,
+                                       Duration limit);
   /// Reads the summary and frame streams afresh, and returns every broken promise.
   std::vector<std::string> verdict();
 

@@ -81,7 +81,7 @@ void drain(Cluster& cluster) {
 void spoil_blobs(Cluster& cluster) {
   sim::World& world = cluster.world();
   for (size_t node = 0; node < cluster.logs().size(); ++node) {
-    for (auto& [name, versions] : cluster.logs().shelf(node).blobs) {
+    for (auto& [name, versions] : cluster.logs().blob_store(node).blobs) {
       std::erase_if(versions, [&](const auto& /*blob*/) { return world.below(3) == 0; });
       for (auto& [version, data] : versions) {
         if (world.below(2) == 0) data = Bytes::copy_of(data.span().first(data.size() / 2));
@@ -92,7 +92,7 @@ void spoil_blobs(Cluster& cluster) {
 
 bool has_a_snapshot(Cluster& cluster) {
   for (size_t node = 0; node < cluster.logs().size(); ++node) {
-    for (const auto& [name, versions] : cluster.logs().shelf(node).blobs) {
+    for (const auto& [name, versions] : cluster.logs().blob_store(node).blobs) {
       if (name.find("-of-") != std::string::npos && !versions.empty()) return true;
     }
   }

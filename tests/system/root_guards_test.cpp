@@ -141,8 +141,11 @@ TEST_F(AtTheLimitOfIncompleteWindows, FramesWaitThroughATakeoverUntilTheSourceRe
 TEST_F(AtTheLimitOfIncompleteWindows, FramesGoOnOnceTheSourceIsClosed) {
   const Pulse held = cluster.arrivals().back().second.window.end;
   cluster.command({.kind = Command::Kind::kCloseSource, .name = "left"});
-  EXPECT_TRUE(cluster.await_book(
-      [&](const Book& book) { return book.open.empty() && book.published > held + 600; }, 5s));
+  EXPECT_TRUE(cluster.await_frame_state(
+      [&](const FrameState& frame_state) {
+        return frame_state.open.empty() && frame_state.published > held + 600;
+      },
+      5s));
   world.heal();
   EXPECT_TRUE(cluster.finish(5s));
   EXPECT_THAT(cluster.verdict(), IsEmpty());

@@ -97,7 +97,8 @@ TEST(ALongSilentSource, IsCorrectedThroughSeveralRunsAndANewRoot) {
     if (second == kSeconds / 2) world.kill(cluster.leader().value());
     world.run_for(1s);
   }
-  ASSERT_TRUE(cluster.await_book([](const Book& book) { return book.open.size() > 1100; }, {}));
+  ASSERT_TRUE(cluster.await_frame_state(
+      [](const FrameState& frame_state) { return frame_state.open.size() > 1100; }, {}));
   world.heal();
   EXPECT_TRUE(cluster.finish(5s));
   EXPECT_THAT(cluster.verdict(), IsEmpty());
@@ -126,7 +127,8 @@ TEST(ABacklogThatOneSourceBarelyWorksOff, HoldsNoOtherBack) {
   world.run_for(30s);
   world.set_bandwidth("source-left", 100e3);
   world.heal();
-  EXPECT_TRUE(cluster.await_book([](const Book& book) { return book.open.size() > 250; }, 2s));
+  EXPECT_TRUE(cluster.await_frame_state(
+      [](const FrameState& frame_state) { return frame_state.open.size() > 250; }, 2s));
   world.set_bandwidth("source-left", 0);
   EXPECT_TRUE(cluster.finish(5s));
   EXPECT_THAT(cluster.verdict(), IsEmpty());
@@ -166,8 +168,8 @@ TEST(OneOfEachRole, WakesAsAZombieAfterAMinute) {
   }
   world.set_paused("gateway-1", true);
   world.run_for(60s);
-  const auto live = [](const Book& book) { return book.open.empty(); };
-  EXPECT_TRUE(cluster.await_book(live, 250ms));
+  const auto live = [](const FrameState& frame_state) { return frame_state.open.empty(); };
+  EXPECT_TRUE(cluster.await_frame_state(live, 250ms));
   EXPECT_GT(cluster.arrivals().size(), 600);
   world.heal();
   EXPECT_TRUE(cluster.finish(5s));
@@ -257,14 +259,17 @@ TEST(ALoneRoot, LeadsFromALateCheckpointThatHoldsTheLastCommit) {
   cluster.command({.kind = Kind::kStartRun});
   ASSERT_TRUE(cluster.finish(30s));
   world.run_for(1s);
-  auto checkpoints = cluster.logs().shelf(0).blobs["sim/book"];
+  auto checkpoints = cluster.logs().blob_store(0).blobs["sim/book"];
   for (size_t node = 1; node < 4; ++node) {
-    checkpoints.merge(cluster.logs().shelf(node).blobs["sim/book"]);
+    checkpoints.merge(cluster.logs().blob_store(node).blobs["sim/book"]);
   }
-  ASSERT_TRUE(cluster.await_book(
-      [&](const Book& book) { return book.next.value == checkpoints.rbegin()->first; }, 1s));
+  ASSERT_TRUE(cluster.await_frame_state(
+      [&](const FrameState& frame_state) {
+        return frame_state.next.value == checkpoints.rbegin()->first;
+      },
+      1s));
   for (size_t node = 0; node < 4; ++node)
-    cluster.logs().shelf(node).blobs["sim/book"] = checkpoints;
+    cluster.logs().blob_store(node).blobs["sim/book"] = checkpoints;
 
   world.kill("sim/root-0");
   for (const size_t place : {2, 3}) world.kill(frame_holders(cluster).at(place));
@@ -282,10 +287,10 @@ TEST(ACataloguedRun, IsRetiredByTheNextRootWithoutTheWorkers) {
   const auto& processes = cluster.processes();
   for (const Address& node : processes.at("node")) world.set_paused(node, true);
   cluster.command({.kind = Kind::kStopRun});
-  const auto finished = [](const Book& book) {
-    return book.runs.contains(1) && book.runs.at(1).totals_at;
+  const auto finished = [](const FrameState& frame_state) {
+    return frame_state.runs.contains(1) && frame_state.runs.at(1).totals_at;
   };
-  ASSERT_TRUE(cluster.await_book(finished, 1s));
+  ASSERT_TRUE(cluster.await_frame_state(finished, 1s));
 
   world.kill("sim/root-1");
   // The root's entries reach the catalogue, and no longer the frame stream.
@@ -301,10 +306,11 @@ TEST(ACataloguedRun, IsRetiredByTheNextRootWithoutTheWorkers) {
   world.kill("sim/root-0", true);
   for (const Address& node : processes.at("node")) world.kill(node);
   world.run_for(500ms);
-  ASSERT_TRUE(cluster.await_book(finished, {}));
+  ASSERT_TRUE(cluster.await_frame_state(finished, {}));
 
   world.restart("sim/root-1");
-  EXPECT_TRUE(cluster.await_book([](const Book& book) { return book.runs.empty(); }, 10s));
+  EXPECT_TRUE(cluster.await_frame_state(
+      [](const FrameState& frame_state) { return frame_state.runs.empty(); }, 10s));
   EXPECT_THAT(cluster.verdict(), IsEmpty());
 }
 

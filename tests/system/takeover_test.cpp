@@ -179,7 +179,8 @@ TEST(ARootThatWorksOffABacklog, IsGivenLongerButNotForEver) {
     world.kill("source-left");
     world.run_for(10s);
     world.heal();
-    ASSERT_TRUE(cluster.await_book([](const Book& book) { return book.open.size() < 50; }, 5s));
+    ASSERT_TRUE(cluster.await_frame_state(
+        [](const FrameState& frame_state) { return frame_state.open.size() < 50; }, 5s));
     const Address leader = cluster.leader().value();
     const double before = cluster.roots_metric("takeovers_total");
     world.set_paused(leader, true);
@@ -305,8 +306,10 @@ TEST(AfterTheNodesPortsWereFull, StandInsDoNotKeepThemFull) {
     set_ports(10e3);
     world.run_for(4s);
     set_ports(450e3);
-    ASSERT_TRUE(cluster.await_book([](const Book& book) { return book.open.size() > 30; }, {}));
-    EXPECT_TRUE(cluster.await_book([](const Book& book) { return book.open.empty(); }, 20s))
+    ASSERT_TRUE(cluster.await_frame_state(
+        [](const FrameState& frame_state) { return frame_state.open.size() > 30; }, {}));
+    EXPECT_TRUE(cluster.await_frame_state(
+        [](const FrameState& frame_state) { return frame_state.open.empty(); }, 20s))
         << "seed " << seed;
     cost_of(cluster);
   }

@@ -71,14 +71,15 @@ class EveryCopyLost : public testing::TestWithParam<std::vector<std::string>> {
   }
 
   void give(const std::vector<WriteOff>& all) {
-    const auto passed = [&](const Book& book) {
-      return std::ranges::all_of(all, [&](const WriteOff& one) { return book.has_passed(one); });
+    const auto passed = [&](const FrameState& frame_state) {
+      return std::ranges::all_of(all,
+                                 [&](const WriteOff& one) { return frame_state.has_passed(one); });
     };
-    ASSERT_FALSE(cluster.await_book(passed, 2s)) << "nothing was stuck";
+    ASSERT_FALSE(cluster.await_frame_state(passed, 2s)) << "nothing was stuck";
     for (int tries = 0; tries < 20; ++tries) {
       const std::unique_ptr<Link> link = operator_env.dial(cluster.leader().value());
       link->send(root::WriteOffRequest{all});
-      if (cluster.await_book(passed, 500ms)) return;
+      if (cluster.await_frame_state(passed, 500ms)) return;
     }
     FAIL() << "the orders were not carried out";
   }
@@ -160,14 +161,15 @@ TEST_F(EveryCopyLost, OfTheLastFramesBeforeAPauseIsMadeUpForByACheckpoint) {
   kill("source");
   world.run_for(6s);
   Offset end;
-  ASSERT_TRUE(
-      cluster.await_book([&](const Book& book) { return (end = book.next) > Offset{}; }, 1s));
+  ASSERT_TRUE(cluster.await_frame_state(
+      [&](const FrameState& frame_state) { return (end = frame_state.next) > Offset{}; }, 1s));
   kill("root");
   world.run_for(6s);
   kill("gateway");
   cluster.lose_archive();
   world.heal();
-  EXPECT_TRUE(cluster.await_book([&](const Book& book) { return book.next >= end; }, 5s));
+  EXPECT_TRUE(cluster.await_frame_state(
+      [&](const FrameState& frame_state) { return frame_state.next >= end; }, 5s));
 }
 
 }  // namespace

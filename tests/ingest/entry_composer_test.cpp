@@ -1,0 +1,69 @@
+#include "ingest/entry_composer.hpp"
+
+#include <gmock/gmock.h>
+
+#include "ingest/rig.hpp"
+
+namespace halvard::ingest {
+namespace {
+
+using Kind = Command::Kind;
+
+TEST(ANewTimingWriter, AnswersNoStopWhilePulsesThatMayEndTheRunWaitForItsSettings) {
+  const Instrument instrument = sim::ingest_instrument();
+  const EntryComposer::Outlet outlet{[](const log::Entry& /*entry*/) {}, [] { return int64_t{0}; }};
+  EntryComposer old(instrument, kTimingSource, std::nullopt, Offset{}, outlet);
+  old.obey({.command = {.kind = Kind::kStartRun, .id = 1, .preset = {.seconds = 0.1}}});
+  old.obey({.command = {.kind = Kind::kSetVetoMask, .id = 2, .at = Pulse{2}}});
+
+  EntryComposer heir(instrument, kTimingSource, old.state(), old.next(), outlet);
+  const WriterTask stop{.command = {.kind = Kind::kStopRun, .id = 3}};
+  EXPECT_TRUE(heir.can_obey(stop));
+  Batch batch{.closed = Pulse{12}};
+  for (Pulse pulse; pulse < batch.closed; ++pulse) batch.pulses.push_back({pulse});
+  heir.take({.sequence = 1, .batch = batch}, judge(instrument, kTimingSource, heir.state(), batch));
+  EXPECT_FALSE(heir.can_obey(stop));
+
+  heir.restore_settings(instrument.settings);
+  ASSERT_TRUE(heir.can_obey(stop));
+  EXPECT_EQ(heir.obey(stop).error, "no run is going on");
+}
+
+TEST(RefusedCommands, TakeLittleRoomInEachEntry) {
+  const Instrument instrument = sim::ingest_instrument();
+  Bytes saved;
+  EntryComposer entry_composer(
+      instrument, kTimingSource, std::nullopt, Offset{},
+      {[&](const log::Entry& entry) { saved = entry.state; }, [] { return int64_t{0}; }});
+  WriterTask order{.command = {.kind = Kind::kRemoveHistogram, .name = std::string(1000, 'x')}};
+  for (order.command.id = 1; order.command.id <= kMaxAnswers; ++order.command.id) {
+    ASSERT_GT(entry_composer.obey(order).error.size(), 1000);
+  }
+  EXPECT_LT(saved.size(), 16'000);
+  order.command.id = 1;
+  EXPECT_EQ(entry_composer.obey(order).error, "it was refused before");
+}
+
+TEST(UnheardRefusals, TakeLittleRoomInEachEntryAndSurviveATakeover) {
+  const Instrument instrument = sim::ingest_instrument();
+  Bytes saved;
+  const EntryComposer::Outlet outlet{[&](const log::Entry& entry) { saved = entry.state; },
+                                     [] { return int64_t{0}; }};
+  EntryComposer old(instrument, 1, std::nullopt, Offset{}, outlet);
+  std::vector<uint64_t> refused;
+  for (uint64_t sequence = 1; sequence <= source::kMaxFlightParcels; ++sequence) {
+    if (sequence % 3 != 0) refused.push_back(sequence);
+    old.take({.sequence = sequence}, {.refusal = std::string(sequence % 3 != 0 ? 70 : 0, 'x')});
+    ASSERT_LT(saved.size(), 256);
+  }
+
+  const EntryComposer heir(instrument, 1, decode<StreamState>(saved), old.next(), outlet);
+  std::vector<uint64_t> known;
+  for (const source::Refusal& refusal : heir.state().session.settled.refusals) {
+    known.push_back(refusal.sequence);
+  }
+  EXPECT_EQ(known, refused);
+}
+
+}  // namespace
+}  // namespace halvard::ingest
