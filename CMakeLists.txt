@@ -31,23 +31,17 @@ include(cmake/page.cmake)
 add_custom_target(generated)
 include(cmake/kafka.cmake)
 
-file(GLOB_RECURSE core_sources CONFIGURE_DEPENDS src/*.cpp)
-file(GLOB_RECURSE cli_sources CONFIGURE_DEPENDS src/cli/*.cpp)
-set(bridge_source ${PROJECT_SOURCE_DIR}/src/kafka/bridge_main.cpp)
-list(REMOVE_ITEM core_sources ${cli_sources} ${bridge_source})
-
-add_library(halvard_core STATIC ${core_sources})
-target_include_directories(halvard_core PUBLIC src)
-target_link_libraries(halvard_core PUBLIC halvard_dependencies)
-add_dependencies(halvard_core generated)
+file(GLOB cli_sources CONFIGURE_DEPENDS src/ops/cli/*.cpp)
+set(bridge_source ${PROJECT_SOURCE_DIR}/src/adapters/kafka/bridge_main.cpp)
 include(cmake/unity.cmake)
+include(cmake/layers.cmake)
 
 add_executable(halvard ${cli_sources})
-target_link_libraries(halvard PRIVATE halvard_core)
+target_link_libraries(halvard PRIVATE halvard_ops)
 target_compile_definitions(halvard PRIVATE HALVARD_VERSION="${PROJECT_VERSION}")
 
 add_executable(halvard-bridge ${bridge_source})
-target_link_libraries(halvard-bridge PRIVATE halvard_core)
+target_link_libraries(halvard-bridge PRIVATE halvard_adapters)
 add_dependencies(halvard halvard-bridge)
 
 if(NOT HALVARD_SANITIZE)

@@ -2,22 +2,23 @@
 include(GNUInstallDirs)
 include(CMakePackageConfigHelpers)
 
-# It takes what it needs from the core, so its users need none of the core's libraries to link.
-add_library(halvard_source SHARED src/source/source.cpp src/source/batch.cpp)
+# It takes what it needs from the layers, so its users need none of their libraries to link.
+add_library(halvard_source SHARED src/sdk/source/source.cpp src/formats/batch.cpp)
 set_target_properties(
   halvard_source PROPERTIES EXPORT_NAME source VERSION ${PROJECT_VERSION}
                             SOVERSION ${PROJECT_VERSION_MAJOR}.${PROJECT_VERSION_MINOR})
-target_link_libraries(halvard_source PRIVATE halvard_core INTERFACE fmt::fmt)
-# mold would also take every object of the core that shares a template with these.
+target_link_libraries(halvard_source PRIVATE halvard_sdk INTERFACE fmt::fmt)
+# mold would also take every object of the layers that shares a template with these.
 target_link_options(halvard_source PRIVATE -fuse-ld=bfd -Wl,--no-undefined)
 target_compile_features(halvard_source INTERFACE cxx_std_20)
 target_compile_definitions(halvard_source INTERFACE MSGPACK_NO_BOOST)
 install(TARGETS halvard_source EXPORT halvard
         INCLUDES DESTINATION ${CMAKE_INSTALL_INCLUDEDIR} ${CMAKE_INSTALL_INCLUDEDIR}/halvard)
 
-foreach(header base/bytes base/codec base/error base/ids base/pulse_ranges base/time ingest/records
-               instrument/settings pieces/listing runtime/env runtime/link runtime/message runtime/meta_store
-               runtime/pending source/batch source/core source/source)
+# Programs include <halvard/source/source.hpp>. The rest is what its declarations need.
+install(FILES src/sdk/source/source.hpp DESTINATION ${CMAKE_INSTALL_INCLUDEDIR}/halvard/source)
+foreach(header base/bytes base/codec base/error base/ids base/pulse_ranges base/time formats/batch
+               formats/piece_listing formats/readings)
   get_filename_component(folder ${header} DIRECTORY)
   install(FILES src/${header}.hpp DESTINATION ${CMAKE_INSTALL_INCLUDEDIR}/halvard/${folder})
 endforeach()

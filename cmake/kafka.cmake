@@ -1,7 +1,7 @@
 # The header of the Kafka messages is generated from their schema.
 find_program(FLATC flatc REQUIRED)
 
-set(schema ${PROJECT_SOURCE_DIR}/src/kafka/messages.fbs)
+set(schema ${PROJECT_SOURCE_DIR}/src/adapters/kafka/messages.fbs)
 set(generated_dir ${PROJECT_BINARY_DIR}/generated)
 add_custom_command(
   OUTPUT ${generated_dir}/kafka/messages_generated.h

@@ -1,5 +1,5 @@
 /*
- * Fencing and recovery of one open segment on three log nodes (src/log).
+ * Fencing and recovery of one open segment on three log nodes (src/storage/log).
  *
  * A writer appends ENTRIES entries and changes its quorum MOVES times, while nodes restart REBOOTS
  * times in all and a new writer recovers and seals the segment. One node's disk may lose any of its
@@ -54,7 +54,7 @@ byte end;
 #define ON_DISK(n, e) HAS(disk[n], e)
 #define PRESENT(n, e) HAS(answer_held[n], e)
 
-/* The rule of src/log/recovery_rule.cpp, for entry `end` and quorum q. */
+/* The rule of src/storage/log/recovery_rule.cpp, for entry `end` and quorum q. */
 #define IN(n, q) (quorum[AT(q, n)] != NONE)
 #define LACKS(n, q) \
   (IN(n, q) && answer_boot[n] != NONE && !HAS(answer_held[n] | answer_acknowledged[n], end))

@@ -1,5 +1,5 @@
 /*
- * A frame's summary commits first, and its bins follow in the frame stream (src/root).
+ * A frame's summary commits first, and its bins follow in the frame stream (src/pipeline/root).
  *
  * Two roots take the two streams over TERMS times in all, each stream by itself and in any order.
  * A root leads as soon as it has the summary stream, and saves bins once it has both.

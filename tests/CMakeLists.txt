@@ -7,7 +7,7 @@ file(GLOB_RECURSE support CONFIGURE_DEPENDS *.cpp)
 list(FILTER support EXCLUDE REGEX "_(test|bench|fuzz|main)\\.cpp$")
 add_library(halvard_testing STATIC ${support})
 target_include_directories(halvard_testing PUBLIC .)
-target_link_libraries(halvard_testing PUBLIC halvard_core GTest::gtest GTest::gmock)
+target_link_libraries(halvard_testing PUBLIC halvard_ops GTest::gtest GTest::gmock)
 
 # Each folder's tests make one program, <folder>_tests.
 add_custom_target(unit_tests)
@@ -31,6 +31,8 @@ foreach(source ${programs})
   add_executable(${name} ${source})
   target_link_libraries(${name} PRIVATE halvard_testing benchmark::benchmark)
 endforeach()
+# It includes the source library by its installed name.
+target_include_directories(consumer_main PRIVATE ${PROJECT_SOURCE_DIR}/src/sdk)
 
 # Without libFuzzer the fuzz targets are still compiled, so that they cannot rot.
 add_custom_target(fuzzers)
@@ -49,7 +51,7 @@ endforeach()
 
 # The example readout, which names the library's header as an installed program does.
 file(MAKE_DIRECTORY ${CMAKE_CURRENT_BINARY_DIR}/include)
-file(CREATE_LINK ${PROJECT_SOURCE_DIR}/src ${CMAKE_CURRENT_BINARY_DIR}/include/halvard SYMBOLIC)
+file(CREATE_LINK ${PROJECT_SOURCE_DIR}/src/sdk ${CMAKE_CURRENT_BINARY_DIR}/include/halvard SYMBOLIC)
 add_executable(readout ${PROJECT_SOURCE_DIR}/examples/readout/readout.cpp)
 target_include_directories(readout PRIVATE ${CMAKE_CURRENT_BINARY_DIR}/include)
-target_link_libraries(readout PRIVATE halvard_core)
+target_link_libraries(readout PRIVATE halvard_sdk)

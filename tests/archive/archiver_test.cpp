@@ -1,6 +1,6 @@
-#include "archive/marks.hpp"
 #include "archive/site.hpp"
 #include "base/error.hpp"
+#include "storage/archive/marks.hpp"
 
 namespace halvard::archive {
 namespace {

@@ -1,5 +1,5 @@
-#include "archive/compression.hpp"
 #include "archive/site.hpp"
+#include "storage/archive/compression.hpp"
 
 namespace halvard::archive {
 namespace {

@@ -2,10 +2,10 @@
 
 #include <gtest/gtest.h>
 
-#include "log/archive_port.hpp"
 #include "log/log_nodes.hpp"
 #include "log/memory_store.hpp"
-#include "log/node.hpp"
+#include "storage/log/archive_port.hpp"
+#include "storage/log/node.hpp"
 
 namespace halvard::archive {
 namespace {

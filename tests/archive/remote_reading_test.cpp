@@ -1,5 +1,5 @@
 #include "archive/site.hpp"
-#include "recount/archiver_links.hpp"
+#include "serve/recount/archiver_links.hpp"
 
 namespace halvard::archive {
 namespace {

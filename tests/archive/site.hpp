@@ -3,15 +3,15 @@
 #include <gmock/gmock.h>
 #include <spdlog/spdlog.h>
 
-#include "archive/archiver.hpp"
-#include "archive/messages.hpp"
 #include "log/log_nodes.hpp"
-#include "recount/recount.hpp"
-#include "recount/services.hpp"
 #include "recount/story.hpp"
-#include "store/faults.hpp"
+#include "serve/recount/recount.hpp"
+#include "serve/recount/services.hpp"
+#include "storage/archive/archiver.hpp"
+#include "storage/archive/messages.hpp"
+#include "storage/store/faults.hpp"
+#include "storage/store/wrapped_file_system.hpp"
 #include "store/memory_file_system.hpp"
-#include "store/wrapped_file_system.hpp"
 
 namespace halvard::archive {
 

@@ -1,7 +1,7 @@
 // Opens a stream's directory after the input has damaged, renamed and removed its files.
 
-#include "archive/stream_files.hpp"
 #include "base/check.hpp"
+#include "storage/archive/stream_files.hpp"
 #include "store/fuzz_input.hpp"
 #include "store/memory_file_system.hpp"
 

@@ -2,7 +2,7 @@
 
 #include <gtest/gtest.h>
 
-#include "frames/follower.hpp"
+#include "pipeline/frames/follower.hpp"
 #include "runtime/role.hpp"
 
 namespace halvard {

@@ -1,4 +1,4 @@
-#include "bench/costs.hpp"
+#include "ops/bench/costs.hpp"
 
 #include <gmock/gmock.h>
 

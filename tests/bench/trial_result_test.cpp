@@ -1,4 +1,4 @@
-#include "bench/trial_result.hpp"
+#include "ops/bench/trial_result.hpp"
 
 #include <gmock/gmock.h>
 #include <gtest/gtest.h>

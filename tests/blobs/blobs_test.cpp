@@ -1,8 +1,8 @@
 #include <gtest/gtest.h>
 
-#include "blobs/messages.hpp"
 #include "log/log_nodes.hpp"
-#include "store/faults.hpp"
+#include "storage/blobs/messages.hpp"
+#include "storage/store/faults.hpp"
 #include "store/memory_file_system.hpp"
 
 namespace halvard::blobs {

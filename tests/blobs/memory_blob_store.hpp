@@ -2,7 +2,7 @@
 
 #include <map>
 
-#include "blobs/blob_store.hpp"
+#include "storage/blobs/blob_store.hpp"
 
 namespace halvard::blobs {
 

@@ -2,12 +2,12 @@
 
 #include <gmock/gmock.h>
 
-#include "catalogue/importer.hpp"
-#include "gateway/run_query.hpp"
 #include "gateway/toy.hpp"
 #include "log/actors.hpp"
 #include "log/log_nodes.hpp"
-#include "log/messages.hpp"
+#include "pipeline/catalogue/importer.hpp"
+#include "serve/queries/run_query.hpp"
+#include "storage/log/messages.hpp"
 
 namespace halvard::catalogue {
 namespace {

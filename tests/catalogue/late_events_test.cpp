@@ -1,4 +1,4 @@
-#include "frames/late_events.hpp"
+#include "pipeline/frames/late_events.hpp"
 
 #include <gtest/gtest.h>
 

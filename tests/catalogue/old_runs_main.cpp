@@ -3,9 +3,9 @@
 
 #include <deque>
 
-#include "cluster/cluster.hpp"
-#include "frames/commit.hpp"
-#include "shell/ask_etcd.hpp"
+#include "cluster/access/cluster.hpp"
+#include "formats/frame_commit.hpp"
+#include "platform/ask_etcd.hpp"
 
 int main(int argc, char** argv) {
   using namespace halvard;

@@ -1,4 +1,4 @@
-#include "chaos/plan.hpp"
+#include "ops/chaos/plan.hpp"
 
 #include <gtest/gtest.h>
 

@@ -3,11 +3,11 @@
 #include <set>
 
 #include "base/error.hpp"
-#include "cluster/advice.hpp"
-#include "cluster/facility_file.hpp"
-#include "cluster/retention.hpp"
-#include "log/placement.hpp"
-#include "pieces/names.hpp"
+#include "cluster/access/facility_file.hpp"
+#include "cluster/placement/advice.hpp"
+#include "model/shares/stripe_names.hpp"
+#include "ops/roles/retention.hpp"
+#include "storage/log/placement.hpp"
 
 namespace halvard::cluster {
 namespace {

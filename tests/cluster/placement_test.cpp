@@ -1,4 +1,4 @@
-#include "cluster/placement.hpp"
+#include "cluster/placement/placement.hpp"
 
 #include <gmock/gmock.h>
 
@@ -6,15 +6,15 @@
 #include <ranges>
 #include <set>
 
-#include "cluster/advice.hpp"
-#include "cluster/facility_file.hpp"
-#include "cluster/gateway_order.hpp"
-#include "cluster/load_estimate.hpp"
-#include "cluster/places.hpp"
-#include "instrument/names.hpp"
-#include "log/placement.hpp"
-#include "pieces/names.hpp"
-#include "pieces/plan.hpp"
+#include "cluster/access/facility_file.hpp"
+#include "cluster/facility/gateway_order.hpp"
+#include "cluster/placement/advice.hpp"
+#include "cluster/placement/load_estimate.hpp"
+#include "cluster/placement/places.hpp"
+#include "model/instrument/names.hpp"
+#include "model/shares/stripe_names.hpp"
+#include "storage/log/placement.hpp"
+#include "storage/pieces/plan.hpp"
 
 namespace halvard::cluster {
 namespace {

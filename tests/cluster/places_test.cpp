@@ -1,8 +1,8 @@
-#include "cluster/places.hpp"
+#include "cluster/placement/places.hpp"
 
 #include <gmock/gmock.h>
 
-#include "cluster/host_record.hpp"
+#include "cluster/access/host_record.hpp"
 
 namespace halvard::cluster {
 namespace {

@@ -1,8 +1,8 @@
-#include "cluster/slow_hosts.hpp"
+#include "cluster/state/slow_hosts.hpp"
 
 #include <gmock/gmock.h>
 
-#include "tree/messages.hpp"
+#include "formats/tree_messages.hpp"
 
 namespace halvard::cluster {
 namespace {

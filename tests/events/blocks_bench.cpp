@@ -7,10 +7,10 @@
 #include <algorithm>
 #include <cmath>
 
-#include "events/blocks.hpp"
-#include "events/sorting.hpp"
+#include "compute/events/blocks.hpp"
+#include "compute/events/sorting.hpp"
 #include "fold/traffic.hpp"
-#include "instrument/load.hpp"
+#include "model/instrument/load.hpp"
 
 namespace halvard::events {
 namespace {

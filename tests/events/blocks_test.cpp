@@ -1,10 +1,10 @@
-#include "events/blocks.hpp"
+#include "compute/events/blocks.hpp"
 
 #include <algorithm>
 #include <cmath>
 #include <random>
 
-#include "events/sorting.hpp"
+#include "compute/events/sorting.hpp"
 #include "fold/naive.hpp"
 
 namespace halvard::events {

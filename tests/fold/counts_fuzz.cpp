@@ -1,9 +1,9 @@
 // Any bytes are either refused as bins, or merge and total to the same sum as they read.
 
 #include "base/check.hpp"
-#include "fold/bins.hpp"
+#include "compute/fold/bins.hpp"
+#include "compute/fold/totals.hpp"
 #include "fold/naive.hpp"
-#include "fold/totals.hpp"
 
 namespace halvard::fold_testing {
 namespace {

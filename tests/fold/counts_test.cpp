@@ -1,9 +1,9 @@
 #include <random>
 #include <thread>
 
-#include "fold/bins.hpp"
+#include "compute/fold/bins.hpp"
+#include "compute/fold/totals.hpp"
 #include "fold/naive.hpp"
-#include "fold/totals.hpp"
 
 namespace halvard::fold_testing {
 namespace {

@@ -6,9 +6,9 @@
 #include <deque>
 
 #include "base/check.hpp"
-#include "fold/totals.hpp"
+#include "compute/fold/totals.hpp"
 #include "fold/traffic.hpp"
-#include "instrument/load.hpp"
+#include "model/instrument/load.hpp"
 
 namespace halvard::fold_testing {
 namespace {

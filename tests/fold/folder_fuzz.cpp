@@ -1,10 +1,10 @@
 // Whatever `index_blocks` accepts must unpack, pack again, and fold as the naive twin folds it.
 
 #include "base/check.hpp"
-#include "events/blocks.hpp"
-#include "events/sorting.hpp"
+#include "compute/events/blocks.hpp"
+#include "compute/events/sorting.hpp"
 #include "fold/naive.hpp"
-#include "instrument/load.hpp"
+#include "model/instrument/load.hpp"
 
 namespace halvard::fold_testing {
 namespace {

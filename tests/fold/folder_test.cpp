@@ -1,14 +1,14 @@
 #include <bit>
 #include <cmath>
 
-#include "events/blocks.hpp"
-#include "events/header.hpp"
-#include "events/sorting.hpp"
+#include "compute/events/blocks.hpp"
+#include "compute/events/header.hpp"
+#include "compute/events/sorting.hpp"
 #include "fold/traffic.hpp"
-#include "instrument/histogram.hpp"
-#include "instrument/load.hpp"
-#include "instrument/pixels.hpp"
-#include "instrument/validate.hpp"
+#include "model/instrument/histogram.hpp"
+#include "model/instrument/load.hpp"
+#include "model/instrument/pixels.hpp"
+#include "model/instrument/validate.hpp"
 
 namespace halvard::fold_testing {
 namespace {

@@ -3,11 +3,11 @@
 #include <algorithm>
 
 #include "base/check.hpp"
-#include "events/blocks.hpp"
-#include "fold/bins.hpp"
-#include "instrument/geometry.hpp"
-#include "instrument/histogram.hpp"
-#include "instrument/pixels.hpp"
+#include "compute/events/blocks.hpp"
+#include "compute/fold/bins.hpp"
+#include "model/instrument/geometry.hpp"
+#include "model/instrument/histogram.hpp"
+#include "model/instrument/pixels.hpp"
 
 namespace halvard::fold_testing {
 namespace {

@@ -8,7 +8,7 @@
 #include <map>
 #include <vector>
 
-#include "fold/folder.hpp"
+#include "compute/fold/folder.hpp"
 
 namespace halvard::fold_testing {
 

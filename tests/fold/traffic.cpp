@@ -1,6 +1,6 @@
 #include "fold/traffic.hpp"
 
-#include "instrument/pixels.hpp"
+#include "model/instrument/pixels.hpp"
 
 namespace halvard::fold_testing {
 

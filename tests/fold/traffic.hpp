@@ -3,7 +3,7 @@
 #include <random>
 
 #include "fold/naive.hpp"
-#include "instrument/geometry.hpp"
+#include "model/instrument/geometry.hpp"
 
 namespace halvard::fold_testing {
 

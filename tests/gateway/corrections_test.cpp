@@ -4,9 +4,9 @@
 
 #include <array>
 
-#include "gateway/sums.hpp"
 #include "gateway/toy.hpp"
 #include "log/log_nodes.hpp"
+#include "serve/pictures/sums.hpp"
 
 namespace halvard::gateway {
 namespace {

@@ -9,9 +9,9 @@
 #include <deque>
 #include <thread>
 
-#include "client/api.hpp"
-#include "client/viewer.hpp"
-#include "cluster/survey.hpp"
+#include "cluster/state/survey.hpp"
+#include "sdk/client/api.hpp"
+#include "sdk/client/viewer.hpp"
 
 namespace halvard {
 namespace {

@@ -1,10 +1,10 @@
-#include "gateway/divisors.hpp"
+#include "serve/pictures/divisors.hpp"
 
 #include <gmock/gmock.h>
 
-#include "frames/run_gaps.hpp"
-#include "gateway/refusal.hpp"
 #include "ingest/rig.hpp"
+#include "pipeline/frames/run_gaps.hpp"
+#include "serve/api/refusal.hpp"
 
 namespace halvard::gateway {
 namespace {

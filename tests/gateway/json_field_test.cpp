@@ -1,4 +1,4 @@
-#include "client/json_field.hpp"
+#include "sdk/client/json_field.hpp"
 
 #include <gtest/gtest.h>
 

@@ -5,11 +5,11 @@
 
 #include <numeric>
 
-#include "frames/summary_stream.hpp"
-#include "gateway/queries.hpp"
+#include "formats/summary_stream.hpp"
 #include "gateway/toy.hpp"
-#include "gateway/viewer.hpp"
 #include "log/log_nodes.hpp"
+#include "serve/live/viewer.hpp"
+#include "serve/queries/queries.hpp"
 
 namespace halvard::gateway {
 namespace {

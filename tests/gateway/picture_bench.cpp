@@ -5,8 +5,8 @@
 
 #include <random>
 
-#include "gateway/picture.hpp"
 #include "gateway/toy.hpp"
+#include "serve/pictures/picture.hpp"
 
 namespace halvard::gateway {
 namespace {

@@ -1,13 +1,13 @@
-#include "gateway/picture.hpp"
+#include "serve/pictures/picture.hpp"
 
 #include <gmock/gmock.h>
 
 #include <cmath>
 #include <random>
 
-#include "gateway/csv.hpp"
 #include "gateway/toy.hpp"
-#include "instrument/pixels.hpp"
+#include "model/instrument/pixels.hpp"
+#include "serve/pictures/csv.hpp"
 
 namespace halvard::gateway {
 namespace {

@@ -1,10 +1,10 @@
 // Whatever a caller sends as a target, a command or a view is refused, or can be carried out.
 
-#include "gateway/csv.hpp"
-#include "gateway/http.hpp"
-#include "gateway/orders.hpp"
 #include "gateway/toy.hpp"
-#include "instrument/histogram.hpp"
+#include "model/instrument/histogram.hpp"
+#include "serve/api/orders.hpp"
+#include "serve/http/http.hpp"
+#include "serve/pictures/csv.hpp"
 
 namespace halvard::gateway {
 namespace {

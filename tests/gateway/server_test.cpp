@@ -1,6 +1,6 @@
 // Real servers and the real client on loopback, with TLS. The test hands each server its frames.
 
-#include "gateway/server.hpp"
+#include "serve/http/server.hpp"
 
 #include <gmock/gmock.h>
 
@@ -10,11 +10,11 @@
 
 #include <future>
 
-#include "client/api.hpp"
-#include "client/viewer.hpp"
-#include "cluster/credentials.hpp"
-#include "gateway/limits.hpp"
+#include "cluster/access/credentials.hpp"
 #include "gateway/toy.hpp"
+#include "sdk/client/api.hpp"
+#include "sdk/client/viewer.hpp"
+#include "serve/api/limits.hpp"
 #include "shell/rig.hpp"
 
 namespace halvard::gateway {

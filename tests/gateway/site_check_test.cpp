@@ -1,6 +1,6 @@
 #include <gmock/gmock.h>
 
-#include "gateway/http.hpp"
+#include "serve/http/http.hpp"
 
 namespace halvard::gateway {
 namespace {

@@ -1,4 +1,4 @@
-#include "gateway/stall.hpp"
+#include "serve/live/stall.hpp"
 
 #include <gmock/gmock.h>
 

@@ -1,13 +1,13 @@
-#include "gateway/sum.hpp"
+#include "serve/pictures/sum.hpp"
 
 #include <gtest/gtest.h>
 
 #include <random>
 #include <set>
 
-#include "gateway/picture.hpp"
-#include "gateway/region.hpp"
 #include "gateway/toy.hpp"
+#include "serve/pictures/picture.hpp"
+#include "serve/pictures/region.hpp"
 
 namespace halvard::gateway {
 namespace {

@@ -2,7 +2,7 @@
 
 #include <cstring>
 
-#include "fold/bins.hpp"
+#include "compute/fold/bins.hpp"
 
 namespace halvard::gateway {
 

@@ -3,10 +3,10 @@
 #include <map>
 #include <vector>
 
-#include "frames/commit.hpp"
-#include "gateway/fields.hpp"
-#include "gateway/sum.hpp"
-#include "instrument/instrument.hpp"
+#include "formats/frame_commit.hpp"
+#include "model/instrument/instrument.hpp"
+#include "serve/api/fields.hpp"
+#include "serve/pictures/sum.hpp"
 
 namespace halvard::gateway {
 

@@ -2,9 +2,9 @@
 
 #include <benchmark/benchmark.h>
 
-#include "generator/emitter.hpp"
-#include "instrument/load.hpp"
-#include "source/batch.hpp"
+#include "adapters/generator/emitter.hpp"
+#include "formats/batch.hpp"
+#include "model/instrument/load.hpp"
 
 namespace halvard::generator {
 namespace {

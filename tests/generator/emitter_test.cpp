@@ -1,13 +1,13 @@
-#include "generator/emitter.hpp"
+#include "adapters/generator/emitter.hpp"
 
 #include <gtest/gtest.h>
 
 #include <map>
 #include <numeric>
 
-#include "instrument/geometry.hpp"
-#include "instrument/load.hpp"
-#include "instrument/pixels.hpp"
+#include "model/instrument/geometry.hpp"
+#include "model/instrument/load.hpp"
+#include "model/instrument/pixels.hpp"
 
 namespace halvard::generator {
 namespace {

@@ -2,8 +2,8 @@
 
 #include <gmock/gmock.h>
 
-#include "ingest/entry_composer.hpp"
 #include "ingest/rig.hpp"
+#include "pipeline/ingest/entry_composer.hpp"
 
 namespace halvard::sim {
 namespace {

@@ -6,9 +6,9 @@
 #include <array>
 
 #include "base/check.hpp"
+#include "formats/source_messages.hpp"
 #include "ingest/rig.hpp"
-#include "ingest/writer_task.hpp"
-#include "source/protocol.hpp"
+#include "pipeline/ingest/writer_task.hpp"
 
 extern "C" int LLVMFuzzerTestOneInput(const uint8_t* data, size_t size) {
   using namespace halvard;

@@ -1,9 +1,9 @@
 #include "ingest/rig.hpp"
 
 #include "base/error.hpp"
-#include "ingest/command_client.hpp"
-#include "instrument/joining.hpp"
-#include "instrument/load.hpp"
+#include "model/instrument/joining.hpp"
+#include "model/instrument/load.hpp"
+#include "pipeline/ingest/command_client.hpp"
 
 namespace halvard::sim {
 

@@ -5,12 +5,12 @@
 #include <string>
 #include <vector>
 
-#include "ingest/command_client.hpp"
-#include "ingest/commands.hpp"
-#include "ingest/ingest.hpp"
+#include "formats/commands.hpp"
 #include "log/log_nodes.hpp"
+#include "pipeline/ingest/command_client.hpp"
+#include "pipeline/ingest/ingest.hpp"
+#include "sdk/source/core.hpp"
 #include "sim/world.hpp"
-#include "source/core.hpp"
 
 namespace halvard::sim {
 

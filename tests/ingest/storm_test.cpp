@@ -8,10 +8,10 @@
 #include <set>
 #include <sstream>
 
-#include "events/blocks.hpp"
-#include "ingest/command_client.hpp"
+#include "compute/events/blocks.hpp"
 #include "ingest/rig.hpp"
-#include "instrument/joining.hpp"
+#include "model/instrument/joining.hpp"
+#include "pipeline/ingest/command_client.hpp"
 
 namespace halvard::sim {
 namespace {

@@ -1,8 +1,8 @@
 #include <gmock/gmock.h>
 
-#include "ingest/command_client.hpp"
 #include "ingest/rig.hpp"
-#include "instrument/validate.hpp"
+#include "model/instrument/validate.hpp"
+#include "pipeline/ingest/command_client.hpp"
 
 namespace halvard::sim {
 namespace {

@@ -1,8 +1,8 @@
 #include <gtest/gtest.h>
 
-#include "instrument/histogram.hpp"
-#include "instrument/load.hpp"
-#include "instrument/pixels.hpp"
+#include "model/instrument/histogram.hpp"
+#include "model/instrument/load.hpp"
+#include "model/instrument/pixels.hpp"
 
 namespace halvard {
 namespace {

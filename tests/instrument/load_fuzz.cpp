@@ -2,9 +2,9 @@
 // The input follows a sound start, so that little of it is needed to reach the checks.
 
 #include "base/error.hpp"
-#include "fold/folder.hpp"
-#include "instrument/load.hpp"
-#include "instrument/pixels.hpp"
+#include "compute/fold/folder.hpp"
+#include "model/instrument/load.hpp"
+#include "model/instrument/pixels.hpp"
 
 extern "C" int LLVMFuzzerTestOneInput(const uint8_t* data, size_t size) {
   using namespace halvard;

@@ -1,12 +1,12 @@
-#include "instrument/load.hpp"
+#include "model/instrument/load.hpp"
 
 #include <gmock/gmock.h>
 
 #include "base/error.hpp"
-#include "instrument/geometry.hpp"
-#include "instrument/histogram.hpp"
-#include "instrument/pixels.hpp"
-#include "instrument/validate.hpp"
+#include "model/instrument/geometry.hpp"
+#include "model/instrument/histogram.hpp"
+#include "model/instrument/pixels.hpp"
+#include "model/instrument/validate.hpp"
 
 namespace halvard {
 namespace {

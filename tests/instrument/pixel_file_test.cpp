@@ -4,10 +4,10 @@
 #include <fstream>
 
 #include "base/error.hpp"
-#include "instrument/geometry.hpp"
-#include "instrument/kept_tables.hpp"
-#include "instrument/load.hpp"
-#include "instrument/strict_table.hpp"
+#include "model/instrument/geometry.hpp"
+#include "model/instrument/kept_tables.hpp"
+#include "model/instrument/load.hpp"
+#include "model/instrument/strict_table.hpp"
 
 namespace halvard {
 namespace {

@@ -1,9 +1,9 @@
-#include "instrument/reach.hpp"
+#include "model/instrument/reach.hpp"
 
 #include <gmock/gmock.h>
 
 #include "base/error.hpp"
-#include "instrument/load.hpp"
+#include "model/instrument/load.hpp"
 
 namespace halvard {
 namespace {

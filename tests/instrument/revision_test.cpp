@@ -1,10 +1,10 @@
-#include "instrument/revision.hpp"
+#include "model/instrument/revision.hpp"
 
 #include <gmock/gmock.h>
 
 #include "base/error.hpp"
-#include "instrument/geometry.hpp"
-#include "instrument/load.hpp"
+#include "model/instrument/geometry.hpp"
+#include "model/instrument/load.hpp"
 
 namespace halvard {
 namespace {

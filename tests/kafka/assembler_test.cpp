@@ -1,5 +1,5 @@
+#include "formats/batch.hpp"
 #include "kafka/rig.hpp"
-#include "source/batch.hpp"
 
 namespace halvard::kafka {
 namespace {

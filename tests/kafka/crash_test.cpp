@@ -8,13 +8,13 @@
 #include <random>
 #include <set>
 
+#include "adapters/kafka/assembler.hpp"
+#include "adapters/kafka/batches.hpp"
+#include "adapters/kafka/resume.hpp"
 #include "base/error.hpp"
-#include "events/blocks.hpp"
-#include "kafka/assembler.hpp"
-#include "kafka/batches.hpp"
+#include "compute/events/blocks.hpp"
 #include "kafka/fixture.hpp"
 #include "kafka/messages.hpp"
-#include "kafka/resume.hpp"
 
 namespace halvard::kafka {
 namespace {

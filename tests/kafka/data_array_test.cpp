@@ -1,13 +1,13 @@
-#include "kafka/data_array.hpp"
+#include "adapters/kafka/data_array.hpp"
 
 #include <gmock/gmock.h>
 
 #include <cstring>
 
-#include "gateway/picture.hpp"
 #include "ingest/rig.hpp"
-#include "instrument/histogram.hpp"
 #include "kafka/messages_generated.h"
+#include "model/instrument/histogram.hpp"
+#include "serve/pictures/picture.hpp"
 
 namespace halvard::kafka {
 namespace {

@@ -1,6 +1,6 @@
+#include "adapters/kafka/decode.hpp"
 #include "base/check.hpp"
-#include "events/blocks.hpp"
-#include "kafka/decode.hpp"
+#include "compute/events/blocks.hpp"
 
 // NOLINTNEXTLINE(readability-identifier-naming)
 extern "C" int LLVMFuzzerTestOneInput(const uint8_t* data, size_t size) {

@@ -1,4 +1,4 @@
-#include "kafka/decode.hpp"
+#include "adapters/kafka/decode.hpp"
 
 #include <gmock/gmock.h>
 #include <gtest/gtest.h>

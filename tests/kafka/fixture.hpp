@@ -1,8 +1,8 @@
 #pragma once
 
-#include "instrument/load.hpp"
-#include "kafka/config.hpp"
-#include "kafka/cursor.hpp"
+#include "adapters/kafka/config.hpp"
+#include "adapters/kafka/cursor.hpp"
+#include "model/instrument/load.hpp"
 
 namespace halvard::kafka {
 

@@ -1,4 +1,4 @@
-#include "kafka/pacer.hpp"
+#include "adapters/kafka/pacer.hpp"
 
 #include <gtest/gtest.h>
 

@@ -5,7 +5,7 @@
 
 #include <cmath>
 
-#include "kafka/assembler.hpp"
+#include "adapters/kafka/assembler.hpp"
 #include "kafka/fixture.hpp"
 #include "kafka/messages.hpp"
 

@@ -2,8 +2,8 @@
 
 #include <fmt/format.h>
 
-#include "log/chain.hpp"
-#include "log/ranges.hpp"
+#include "storage/log/chain.hpp"
+#include "storage/log/ranges.hpp"
 
 namespace halvard::log {
 namespace {

@@ -7,9 +7,9 @@
 #include <optional>
 #include <string>
 
-#include "log/archive_port.hpp"
 #include "log/history.hpp"
 #include "log/memory_store.hpp"
+#include "storage/log/archive_port.hpp"
 
 namespace halvard::log {
 

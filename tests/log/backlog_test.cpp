@@ -2,7 +2,7 @@
 
 #include "log/actors.hpp"
 #include "log/fixture.hpp"
-#include "log/messages.hpp"
+#include "storage/log/messages.hpp"
 
 namespace halvard::log {
 namespace {

@@ -1,4 +1,4 @@
-#include "log/continuity.hpp"
+#include "storage/log/continuity.hpp"
 
 #include <gmock/gmock.h>
 

@@ -4,8 +4,8 @@
 #include <set>
 
 #include "log/fixture.hpp"
-#include "log/messages.hpp"
-#include "log/ranges.hpp"
+#include "storage/log/messages.hpp"
+#include "storage/log/ranges.hpp"
 
 namespace halvard::log {
 namespace {

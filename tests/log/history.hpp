@@ -4,7 +4,7 @@
 #include <stdexcept>
 #include <string>
 
-#include "log/entry.hpp"
+#include "formats/log_entry.hpp"
 
 namespace halvard::log {
 

@@ -1,7 +1,7 @@
 // A survey finds a stream's end wherever the stream has moved.
 
 #include "log/fixture.hpp"
-#include "log/placement.hpp"
+#include "storage/log/placement.hpp"
 
 namespace halvard::log {
 namespace {

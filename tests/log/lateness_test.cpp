@@ -3,8 +3,8 @@
 #include <gmock/gmock.h>
 
 #include "log/fixture.hpp"
-#include "log/messages.hpp"
-#include "log/placement.hpp"
+#include "storage/log/messages.hpp"
+#include "storage/log/placement.hpp"
 
 namespace halvard::log {
 namespace {

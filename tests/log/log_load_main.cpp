@@ -10,9 +10,9 @@
 #include <thread>
 
 #include "base/error.hpp"
-#include "cluster/cluster.hpp"
-#include "log/client.hpp"
-#include "shell/real_env.hpp"
+#include "cluster/access/cluster.hpp"
+#include "platform/real_env.hpp"
+#include "storage/log/client.hpp"
 
 namespace halvard::log {
 namespace {

@@ -4,8 +4,8 @@
 
 #include <algorithm>
 
-#include "log/chain.hpp"
 #include "log/log_nodes.hpp"
+#include "storage/log/chain.hpp"
 
 // Each message is the low byte of its type, its length in one byte, and its body.
 extern "C" int LLVMFuzzerTestOneInput(const uint8_t* data, size_t size) {

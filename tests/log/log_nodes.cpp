@@ -1,11 +1,11 @@
 #include "log/log_nodes.hpp"
 
-#include "blobs/server.hpp"
-#include "instrument/names.hpp"
-#include "log/continuity.hpp"
-#include "log/node.hpp"
-#include "pieces/server.hpp"
-#include "store/no_disk.hpp"
+#include "model/instrument/names.hpp"
+#include "storage/blobs/server.hpp"
+#include "storage/log/continuity.hpp"
+#include "storage/log/node.hpp"
+#include "storage/pieces/server.hpp"
+#include "storage/store/no_disk.hpp"
 
 namespace halvard::sim {
 

@@ -3,11 +3,11 @@
 #include <memory>
 #include <vector>
 
-#include "blobs/blob_store.hpp"
 #include "blobs/memory_blob_store.hpp"
-#include "log/client.hpp"
 #include "log/memory_store.hpp"
 #include "sim/world.hpp"
+#include "storage/blobs/blob_store.hpp"
+#include "storage/log/client.hpp"
 
 namespace halvard::sim {
 

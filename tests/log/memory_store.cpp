@@ -2,8 +2,8 @@
 
 #include <utility>
 
-#include "log/ranges.hpp"
-#include "log/slicing.hpp"
+#include "formats/log_slicing.hpp"
+#include "storage/log/ranges.hpp"
 
 namespace halvard::sim {
 

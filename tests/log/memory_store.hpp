@@ -6,7 +6,7 @@
 #include <set>
 
 #include "runtime/env.hpp"
-#include "store/store.hpp"
+#include "storage/store/store.hpp"
 
 namespace halvard::sim {
 

@@ -5,8 +5,8 @@
 
 #include "base/error.hpp"
 #include "log/fixture.hpp"
-#include "log/messages.hpp"
-#include "log/placement.hpp"
+#include "storage/log/messages.hpp"
+#include "storage/log/placement.hpp"
 
 namespace halvard::log {
 namespace {

@@ -1,7 +1,7 @@
 // Readers on a network that is too narrow for a while must not make it narrower.
 
+#include "formats/log_slicing.hpp"
 #include "log/fixture.hpp"
-#include "log/slicing.hpp"
 
 namespace halvard::log {
 namespace {

@@ -3,7 +3,7 @@
 #include <fmt/format.h>
 
 #include "log/fixture.hpp"
-#include "log/placement.hpp"
+#include "storage/log/placement.hpp"
 
 namespace halvard::log {
 namespace {

@@ -7,10 +7,10 @@
 #include <array>
 
 #include "log/actors.hpp"
-#include "log/chain_editor.hpp"
 #include "log/log_nodes.hpp"
-#include "log/messages.hpp"
-#include "log/recovery_orders.hpp"
+#include "storage/log/chain_editor.hpp"
+#include "storage/log/messages.hpp"
+#include "storage/log/recovery_orders.hpp"
 
 namespace halvard::log {
 namespace {

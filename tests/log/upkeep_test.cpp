@@ -5,10 +5,10 @@
 #include <algorithm>
 
 #include "log/actors.hpp"
-#include "log/chain_editor.hpp"
 #include "log/fixture.hpp"
-#include "log/placement.hpp"
-#include "log/recovery_orders.hpp"
+#include "storage/log/chain_editor.hpp"
+#include "storage/log/placement.hpp"
+#include "storage/log/recovery_orders.hpp"
 
 namespace halvard::log {
 namespace {

@@ -3,8 +3,8 @@
 #include <gtest/gtest.h>
 #include <spdlog/spdlog.h>
 
-#include "pieces/messages.hpp"
 #include "pieces/site.hpp"
+#include "storage/pieces/messages.hpp"
 
 namespace halvard::pieces {
 namespace {

@@ -1,10 +1,10 @@
-#include "pieces/cutting.hpp"
+#include "storage/pieces/cutting.hpp"
 
 #include <gtest/gtest.h>
 
 #include <random>
 
-#include "log/slicing.hpp"
+#include "formats/log_slicing.hpp"
 
 namespace halvard::pieces {
 namespace {

@@ -4,9 +4,9 @@
 
 #include <algorithm>
 
-#include "events/blocks.hpp"
+#include "compute/events/blocks.hpp"
 #include "log/log_nodes.hpp"
-#include "pieces/receipts.hpp"
+#include "storage/pieces/receipts.hpp"
 
 // Each message is a byte that picks its type, its length in one byte, and its body. The stream is
 // named "a/b". A `Put` is also sent with sound blocks, which the fuzzer could not make.

@@ -3,9 +3,9 @@
 #include <gtest/gtest.h>
 #include <spdlog/spdlog.h>
 
-#include "events/blocks.hpp"
-#include "pieces/messages.hpp"
+#include "compute/events/blocks.hpp"
 #include "pieces/site.hpp"
+#include "storage/pieces/messages.hpp"
 
 namespace halvard::pieces {
 namespace {

@@ -3,10 +3,10 @@
 #include <gtest/gtest.h>
 #include <spdlog/spdlog.h>
 
-#include "ingest/records.hpp"
-#include "log/messages.hpp"
-#include "pieces/messages.hpp"
+#include "formats/source_record.hpp"
 #include "pieces/site.hpp"
+#include "storage/log/messages.hpp"
+#include "storage/pieces/messages.hpp"
 
 namespace halvard::pieces {
 namespace {

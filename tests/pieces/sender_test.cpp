@@ -1,8 +1,8 @@
-#include "pieces/sender.hpp"
+#include "storage/pieces/sender.hpp"
 
 #include <gtest/gtest.h>
 
-#include "events/blocks.hpp"
+#include "compute/events/blocks.hpp"
 #include "log/log_nodes.hpp"
 #include "runtime/durations.hpp"
 

@@ -1,10 +1,10 @@
 #include <gtest/gtest.h>
 
 #include "base/planted.hpp"
-#include "events/blocks.hpp"
+#include "compute/events/blocks.hpp"
 #include "log/log_nodes.hpp"
-#include "pieces/fetcher.hpp"
-#include "pieces/receipts.hpp"
+#include "storage/pieces/fetcher.hpp"
+#include "storage/pieces/receipts.hpp"
 
 namespace halvard::pieces {
 namespace {

@@ -1,6 +1,6 @@
 #include "pieces/simulation.hpp"
 
-#include "pieces/names.hpp"
+#include "model/shares/stripe_names.hpp"
 #include "pieces/site.hpp"
 
 namespace halvard::pieces {

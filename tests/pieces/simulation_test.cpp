@@ -4,10 +4,10 @@
 #include <spdlog/spdlog.h>
 
 #include "base/planted.hpp"
-#include "ingest/command_client.hpp"
-#include "ingest/commands.hpp"
-#include "pieces/links.hpp"
+#include "formats/commands.hpp"
 #include "pieces/site.hpp"
+#include "pipeline/ingest/command_client.hpp"
+#include "storage/pieces/links.hpp"
 
 namespace halvard::pieces {
 namespace {

@@ -2,9 +2,9 @@
 
 #include <set>
 
-#include "instrument/instrument.hpp"
+#include "formats/batch.hpp"
 #include "log/log_nodes.hpp"
-#include "source/batch.hpp"
+#include "model/instrument/instrument.hpp"
 #include "store/memory_file_system.hpp"
 
 namespace halvard::pieces {

@@ -1,13 +1,13 @@
-#include "recount/recount.hpp"
+#include "serve/recount/recount.hpp"
 
 #include <gmock/gmock.h>
 
-#include "archive/marks.hpp"
-#include "archive/stream_files.hpp"
 #include "base/error.hpp"
-#include "fold/bins.hpp"
-#include "log/chain.hpp"
+#include "compute/fold/bins.hpp"
 #include "recount/story.hpp"
+#include "storage/archive/marks.hpp"
+#include "storage/archive/stream_files.hpp"
+#include "storage/log/chain.hpp"
 #include "store/mailbox.hpp"
 #include "store/memory_file_system.hpp"
 

@@ -1,4 +1,4 @@
-#include "recount/remote_count.hpp"
+#include "serve/recount/remote_count.hpp"
 
 #include <gmock/gmock.h>
 

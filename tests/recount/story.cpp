@@ -4,9 +4,9 @@
 #include <ranges>
 
 #include "base/check.hpp"
-#include "events/blocks.hpp"
-#include "fold/folder.hpp"
-#include "instrument/load.hpp"
+#include "compute/events/blocks.hpp"
+#include "compute/fold/folder.hpp"
+#include "model/instrument/load.hpp"
 
 namespace halvard::recount {
 namespace {

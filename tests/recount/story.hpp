@@ -3,10 +3,10 @@
 #include <map>
 #include <random>
 
-#include "fold/totals.hpp"
-#include "frames/commit.hpp"
-#include "instrument/instrument.hpp"
-#include "log/entry.hpp"
+#include "compute/fold/totals.hpp"
+#include "formats/frame_commit.hpp"
+#include "formats/log_entry.hpp"
+#include "model/instrument/instrument.hpp"
 
 namespace halvard::recount {
 

@@ -2,8 +2,8 @@
 // input is a series of encoded `Counts`, each after a length byte.
 
 #include "base/check.hpp"
-#include "instrument/load.hpp"
-#include "root/counts_check.hpp"
+#include "model/instrument/load.hpp"
+#include "pipeline/root/counts_check.hpp"
 
 extern "C" int LLVMFuzzerTestOneInput(const uint8_t* data, size_t size) {
   using namespace halvard;

@@ -1,4 +1,4 @@
-#include "root/held_deltas.hpp"
+#include "pipeline/root/held_deltas.hpp"
 
 #include <gtest/gtest.h>
 

@@ -2,8 +2,8 @@
 
 #include <random>
 
-#include "fold/bins.hpp"
-#include "instrument/validate.hpp"
+#include "compute/fold/bins.hpp"
+#include "model/instrument/validate.hpp"
 #include "runtime/message.hpp"
 
 namespace halvard::root {

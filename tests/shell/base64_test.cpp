@@ -1,4 +1,4 @@
-#include "shell/base64.hpp"
+#include "platform/base64.hpp"
 
 #include <gtest/gtest.h>
 

@@ -7,10 +7,10 @@
 #include <csignal>
 #include <list>
 
-#include "shell/etcd_client.hpp"
-#include "shell/etcd_upkeep.hpp"
+#include "platform/etcd_client.hpp"
+#include "platform/etcd_upkeep.hpp"
+#include "platform/sockets.hpp"
 #include "shell/rig.hpp"
-#include "shell/sockets.hpp"
 
 namespace halvard::shell {
 namespace {

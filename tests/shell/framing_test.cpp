@@ -1,4 +1,4 @@
-#include "shell/framing.hpp"
+#include "platform/framing.hpp"
 
 #include <gmock/gmock.h>
 

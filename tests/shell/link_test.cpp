@@ -3,9 +3,9 @@
 #include <random>
 #include <thread>
 
+#include "platform/tls.hpp"
+#include "platform/wire.hpp"
 #include "shell/rig.hpp"
-#include "shell/tls.hpp"
-#include "shell/wire.hpp"
 
 namespace halvard::shell {
 namespace {

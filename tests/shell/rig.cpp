@@ -9,10 +9,10 @@
 #include <cstdlib>
 
 #include "base/check.hpp"
-#include "cluster/credentials.hpp"
-#include "cluster/spawn.hpp"
-#include "shell/etcd_client.hpp"
-#include "shell/sockets.hpp"
+#include "cluster/access/credentials.hpp"
+#include "ops/supervisor/spawn.hpp"
+#include "platform/etcd_client.hpp"
+#include "platform/sockets.hpp"
 
 namespace halvard::shell {
 

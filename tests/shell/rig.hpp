@@ -4,7 +4,7 @@
 #include <functional>
 #include <vector>
 
-#include "shell/real_env.hpp"
+#include "platform/real_env.hpp"
 
 namespace halvard::shell {
 

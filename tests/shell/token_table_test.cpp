@@ -1,4 +1,4 @@
-#include "shell/token_table.hpp"
+#include "platform/token_table.hpp"
 
 #include <gmock/gmock.h>
 

@@ -8,7 +8,7 @@
 #include <csignal>
 #include <thread>
 
-#include "shell/process_setup.hpp"
+#include "platform/process_setup.hpp"
 #include "shell/rig.hpp"
 
 namespace halvard::shell {

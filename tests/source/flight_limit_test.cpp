@@ -1,4 +1,4 @@
-#include "source/flight_limit.hpp"
+#include "sdk/source/flight_limit.hpp"
 
 #include <gtest/gtest.h>
 

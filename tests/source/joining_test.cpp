@@ -2,7 +2,7 @@
 
 #include <map>
 
-#include "events/blocks.hpp"
+#include "compute/events/blocks.hpp"
 #include "ingest/rig.hpp"
 
 namespace halvard::sim {

@@ -6,7 +6,7 @@
 
 #include <random>
 
-#include "source/source.hpp"
+#include "sdk/source/source.hpp"
 
 int main(int argc, char** argv) {
   using namespace halvard;

@@ -2,8 +2,8 @@
 
 #include "base/check.hpp"
 #include "base/error.hpp"
-#include "events/blocks.hpp"
-#include "source/pipe.hpp"
+#include "compute/events/blocks.hpp"
+#include "sdk/source/pipe.hpp"
 
 extern "C" int LLVMFuzzerTestOneInput(const uint8_t* data, size_t size) {
   using namespace halvard;

@@ -1,11 +1,11 @@
-#include "source/pipe.hpp"
+#include "sdk/source/pipe.hpp"
 
 #include <gmock/gmock.h>
 
 #include <sstream>
 
 #include "base/error.hpp"
-#include "events/blocks.hpp"
+#include "compute/events/blocks.hpp"
 
 namespace halvard::source {
 namespace {

@@ -2,8 +2,8 @@
 #include <unistd.h>
 
 #include "base/error.hpp"
-#include "shell/files.hpp"
-#include "source/spool_disk.hpp"
+#include "platform/files.hpp"
+#include "sdk/source/spool_disk.hpp"
 
 namespace halvard::source {
 namespace {

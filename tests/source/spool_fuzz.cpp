@@ -1,6 +1,6 @@
 #include "base/check.hpp"
 #include "base/error.hpp"
-#include "source/spool_losses.hpp"
+#include "sdk/source/spool_losses.hpp"
 
 extern "C" int LLVMFuzzerTestOneInput(const uint8_t* data, size_t size) {
   using namespace halvard;

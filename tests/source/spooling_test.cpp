@@ -3,9 +3,9 @@
 #include <map>
 
 #include "base/error.hpp"
-#include "events/blocks.hpp"
+#include "compute/events/blocks.hpp"
 #include "ingest/rig.hpp"
-#include "source/spooled_core.hpp"
+#include "sdk/source/spooled_core.hpp"
 
 namespace halvard::sim {
 namespace {

@@ -1,8 +1,8 @@
 #include <cstring>
 
 #include "base/error.hpp"
+#include "storage/store/record.hpp"
 #include "store/fixture.hpp"
-#include "store/record.hpp"
 
 namespace halvard::store {
 namespace {

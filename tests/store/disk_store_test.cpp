@@ -5,10 +5,10 @@
 #include <set>
 
 #include "base/error.hpp"
-#include "store/catalog.hpp"
+#include "storage/store/catalog.hpp"
+#include "storage/store/journal_reader.hpp"
+#include "storage/store/wrapped_file_system.hpp"
 #include "store/fixture.hpp"
-#include "store/journal_reader.hpp"
-#include "store/wrapped_file_system.hpp"
 
 namespace halvard::store {
 namespace {

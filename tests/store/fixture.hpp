@@ -4,7 +4,7 @@
 
 #include <atomic>
 
-#include "store/faults.hpp"
+#include "storage/store/faults.hpp"
 #include "store/mailbox.hpp"
 #include "store/memory_file_system.hpp"
 

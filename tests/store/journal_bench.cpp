@@ -11,9 +11,9 @@
 #include <random>
 #include <thread>
 
-#include "blobs/blob_store.hpp"
+#include "storage/blobs/blob_store.hpp"
+#include "storage/store/wrapped_file_system.hpp"
 #include "store/mailbox.hpp"
-#include "store/wrapped_file_system.hpp"
 
 namespace halvard::store {
 namespace {

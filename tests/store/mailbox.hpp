@@ -5,7 +5,7 @@
 #include <mutex>
 
 #include "base/time.hpp"
-#include "store/disk_store.hpp"
+#include "storage/store/disk_store.hpp"
 
 namespace halvard::store {
 

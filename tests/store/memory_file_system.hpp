@@ -3,7 +3,7 @@
 #include <map>
 #include <mutex>
 
-#include "store/file_system.hpp"
+#include "storage/store/file_system.hpp"
 
 namespace halvard::sim {
 

@@ -4,7 +4,7 @@
 
 #include "base/check.hpp"
 #include "base/error.hpp"
-#include "store/catalog.hpp"
+#include "storage/store/catalog.hpp"
 #include "store/fuzz_input.hpp"
 #include "store/memory_file_system.hpp"
 

@@ -1,4 +1,4 @@
-#include "store/write_queue.hpp"
+#include "storage/store/write_queue.hpp"
 
 #include <gtest/gtest.h>
 

@@ -1,9 +1,9 @@
 #pragma once
 
-#include "frames/frame_state.hpp"
-#include "ingest/command_client.hpp"
 #include "log/log_nodes.hpp"
-#include "root/root.hpp"
+#include "pipeline/frames/frame_state.hpp"
+#include "pipeline/ingest/command_client.hpp"
+#include "pipeline/root/root.hpp"
 #include "sim/world.hpp"
 #include "store/memory_file_system.hpp"
 #include "system/judge.hpp"

@@ -1,7 +1,7 @@
 #pragma once
 
-#include "cluster/facility.hpp"
-#include "frames/commit.hpp"
+#include "cluster/facility/facility.hpp"
+#include "formats/frame_commit.hpp"
 #include "log/log_nodes.hpp"
 #include "store/memory_file_system.hpp"
 

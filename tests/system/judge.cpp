@@ -2,7 +2,7 @@
 
 #include <set>
 
-#include "fold/totals.hpp"
+#include "compute/fold/totals.hpp"
 
 namespace halvard::system {
 namespace {

@@ -1,7 +1,7 @@
 #pragma once
 
-#include "frames/commit.hpp"
-#include "ingest/commands.hpp"
+#include "formats/commands.hpp"
+#include "formats/frame_commit.hpp"
 #include "system/script.hpp"
 
 namespace halvard::system {

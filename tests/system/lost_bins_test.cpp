@@ -4,10 +4,10 @@
 #include <spdlog/spdlog.h>
 
 #include "base/planted.hpp"
-#include "frames/summary_stream.hpp"
-#include "log/messages.hpp"
+#include "formats/summary_stream.hpp"
+#include "formats/tree_messages.hpp"
+#include "storage/log/messages.hpp"
 #include "system/cluster.hpp"
-#include "tree/messages.hpp"
 
 namespace halvard::system {
 namespace {

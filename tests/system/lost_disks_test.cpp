@@ -1,7 +1,7 @@
 #include <gmock/gmock.h>
 #include <spdlog/spdlog.h>
 
-#include "recount/recount.hpp"
+#include "serve/recount/recount.hpp"
 #include "system/cluster.hpp"
 
 namespace halvard::system {

@@ -1,6 +1,6 @@
 #include "system/meddling.hpp"
 
-#include "tree/node.hpp"
+#include "pipeline/tree/node.hpp"
 
 namespace halvard::system {
 namespace {

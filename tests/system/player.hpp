@@ -2,7 +2,7 @@
 
 #include <set>
 
-#include "source/core.hpp"
+#include "sdk/source/core.hpp"
 #include "system/script.hpp"
 
 namespace halvard::system {

@@ -3,8 +3,8 @@
 #include <gmock/gmock.h>
 #include <spdlog/spdlog.h>
 
+#include "model/shares/tree_plan.hpp"
 #include "system/cluster.hpp"
-#include "tree/plan.hpp"
 
 namespace halvard::system {
 namespace {

@@ -3,7 +3,7 @@
 #include <gmock/gmock.h>
 #include <spdlog/spdlog.h>
 
-#include "pieces/messages.hpp"
+#include "storage/pieces/messages.hpp"
 #include "system/cluster.hpp"
 
 namespace halvard::system {

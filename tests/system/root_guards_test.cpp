@@ -4,9 +4,9 @@
 #include <gmock/gmock.h>
 #include <spdlog/spdlog.h>
 
-#include "fold/bins.hpp"
+#include "compute/fold/bins.hpp"
+#include "formats/tree_messages.hpp"
 #include "system/cluster.hpp"
-#include "tree/messages.hpp"
 
 namespace halvard::system {
 namespace {

@@ -4,9 +4,9 @@
 #include <spdlog/spdlog.h>
 
 #include "base/planted.hpp"
-#include "blobs/messages.hpp"
-#include "log/messages.hpp"
-#include "log/placement.hpp"
+#include "storage/blobs/messages.hpp"
+#include "storage/log/messages.hpp"
+#include "storage/log/placement.hpp"
 #include "system/cluster.hpp"
 
 namespace halvard::system {

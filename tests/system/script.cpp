@@ -1,7 +1,7 @@
 #include "system/script.hpp"
 
-#include "events/blocks.hpp"
-#include "instrument/load.hpp"
+#include "compute/events/blocks.hpp"
+#include "model/instrument/load.hpp"
 
 namespace halvard::system {
 namespace {

@@ -4,8 +4,8 @@
 #include <random>
 #include <set>
 
-#include "instrument/instrument.hpp"
-#include "source/batch.hpp"
+#include "formats/batch.hpp"
+#include "model/instrument/instrument.hpp"
 
 namespace halvard::system {
 

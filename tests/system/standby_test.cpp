@@ -3,8 +3,8 @@
 #include <gmock/gmock.h>
 #include <spdlog/spdlog.h>
 
+#include "formats/tree_messages.hpp"
 #include "system/cost.hpp"
-#include "tree/messages.hpp"
 
 namespace halvard::system {
 namespace {

@@ -3,9 +3,9 @@
 #include <gmock/gmock.h>
 #include <spdlog/spdlog.h>
 
-#include "pieces/messages.hpp"
+#include "formats/tree_messages.hpp"
+#include "storage/pieces/messages.hpp"
 #include "system/cluster.hpp"
-#include "tree/messages.hpp"
 
 namespace halvard::system {
 namespace {

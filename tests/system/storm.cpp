@@ -2,8 +2,8 @@
 
 #include <set>
 
-#include "instrument/names.hpp"
-#include "pieces/messages.hpp"
+#include "model/instrument/names.hpp"
+#include "storage/pieces/messages.hpp"
 #include "system/cluster.hpp"
 #include "system/meddling.hpp"
 

@@ -3,9 +3,9 @@
 #include <gmock/gmock.h>
 #include <spdlog/spdlog.h>
 
-#include "log/messages.hpp"
-#include "recount/lost_timing.hpp"
-#include "root/write_off.hpp"
+#include "pipeline/root/write_off.hpp"
+#include "serve/recount/lost_timing.hpp"
+#include "storage/log/messages.hpp"
 #include "system/cluster.hpp"
 
 namespace halvard::system {

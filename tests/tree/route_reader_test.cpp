@@ -1,7 +1,7 @@
 // When a route reader calls for a stand-in and lets it go, with children that deliver after set
 // delays.
 
-#include "tree/route_reader.hpp"
+#include "pipeline/tree/route_reader.hpp"
 
 #include <gtest/gtest.h>
 

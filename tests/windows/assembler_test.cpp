@@ -1,4 +1,4 @@
-#include "windows/assembler.hpp"
+#include "pipeline/windows/assembler.hpp"
 
 #include <gtest/gtest.h>
 

@@ -2,7 +2,7 @@
 
 #include <deque>
 
-#include "log/client.hpp"
+#include "storage/log/client.hpp"
 
 namespace halvard {
 

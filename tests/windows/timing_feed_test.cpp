@@ -1,4 +1,4 @@
-#include "windows/timing_feed.hpp"
+#include "pipeline/windows/timing_feed.hpp"
 
 #include <gtest/gtest.h>
 

@@ -1,4 +1,4 @@
-#include "windows/watermarks.hpp"
+#include "pipeline/windows/watermarks.hpp"
 
 #include <gtest/gtest.h>
 

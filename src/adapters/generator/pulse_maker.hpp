@@ -1,0 +1,41 @@
+#pragma once
+
+#include <boost/asio/thread_pool.hpp>
+
+#include <deque>
+#include <functional>
+#include <future>
+#include <optional>
+#include <vector>
+
+#include "adapters/generator/emitter.hpp"
+#include "formats/batch.hpp"
+
+namespace halvard::generator {
+
+/// Makes one source's pulses, in order. A real source has its backlog at hand, so one that is late
+/// here draws and packs several pulses at once. So does one whose pulses are large.
+class PulseMaker {
+ public:
+  struct Piece {
+    Events events;
+    std::vector<Batch> batches;
+  };
+  /// Fills a piece for the pulse numbered `index`. Several threads may call it at once.
+  using Make = std::function<void(uint64_t index, Piece& piece)>;
+
+  PulseMaker(uint64_t first_index, Make make) : make_(std::move(make)), next_index_(first_index) {}
+
+  /// The piece lasts until the next call.
+  Piece& next(bool late);
+
+ private:
+  Make make_;
+  /// Of the first pulse that has not been begun.
+  uint64_t next_index_;
+  Piece current_;
+  std::deque<std::future<Piece>> ahead_;
+  std::optional<boost::asio::thread_pool> pool_;
+};
+
+}  // namespace halvard::generator

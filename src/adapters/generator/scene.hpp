@@ -1,0 +1,64 @@
+#pragma once
+
+#include <cstdint>
+#include <optional>
+#include <vector>
+
+#include "formats/source_record.hpp"
+#include "model/instrument/instrument.hpp"
+
+namespace halvard::generator {
+
+/// What is played. The same traffic gives the same events.
+struct Traffic {
+  /// The mean over the whole play, of all sources together, in events a second.
+  double rate = 1e6;
+  uint64_t seed = 1;
+  /// The hot bank's share of the detectors' events. Without it, twice another bank's.
+  std::optional<double> hot_bank;
+  /// The share of the detectors' events that falls on one pixel.
+  double hot_pixel = 0;
+  /// The share that comes in the prompt flash, in the first 50 microseconds of a pulse.
+  double prompt = 0.002;
+  /// About twice a second, a pulse is this many times as strong as the others.
+  double burst = 1;
+};
+
+/// The accelerator, the sample and its surroundings, as functions of the pulse's number in the
+/// play.
+class Scene {
+ public:
+  /// `pulses` is the length of the play, if it is known. `instrument` outlives the scene.
+  Scene(const Instrument& instrument, const Traffic& traffic, std::optional<uint64_t> pulses);
+
+  const Instrument& instrument() const { return instrument_; }
+  const Traffic& traffic() const { return traffic_; }
+  uint32_t hot_bank() const { return hot_bank_; }
+  /// Of the detectors' events.
+  double share_of_bank(uint32_t bank) const;
+
+  /// All but the ID and the time.
+  PulseInfo pulse(uint64_t index) const;
+  /// The mean number of events in all detectors together, and in each monitor.
+  double detector_events(uint64_t index) const { return detector_scale_ * strength(index); }
+  double monitor_events(uint64_t index) const { return monitor_scale_ * strength(index); }
+  /// By how much the heat has stretched the sample's lattice: from 1 to `kMostStretch`.
+  double stretch(uint64_t index) const;
+  /// All but their pulse ID.
+  std::vector<Reading> readings(SourceIndex source, uint64_t index) const;
+
+  static constexpr double kMostStretch = 1.012;
+
+ private:
+  double seconds(uint64_t index) const { return static_cast<double>(index) / instrument_.pulse_hz; }
+  /// 1 for an ordinary pulse, and 0 for one with no beam.
+  double strength(uint64_t index) const;
+
+  const Instrument& instrument_;
+  Traffic traffic_;
+  uint32_t hot_bank_;
+  double detector_scale_ = 0;
+  double monitor_scale_ = 0;
+};
+
+}  // namespace halvard::generator

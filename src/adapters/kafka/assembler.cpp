@@ -1,0 +1,193 @@
+// Taking messages in. closing.cpp has the other half of the assembler.
+
+#include "adapters/kafka/assembler.hpp"
+
+#include <algorithm>
+#include <cmath>
+#include <utility>
+
+namespace halvard::kafka {
+namespace {
+
+/// Roughly what a held part, reading or boundary costs apart from its events.
+constexpr size_t kEntryBytes = 256;
+
+}  // namespace
+
+Assembler::Assembler(const Instrument& instrument, const Config& config, Checkpoint checkpoint)
+    : instrument_(instrument),
+      config_(config),
+      period_ns_(std::llround(1e9 / instrument.pulse_hz)),
+      state_(std::move(checkpoint)),
+      held_(state_.places),
+      times_(progress_, period_ns_),
+      readings_(instrument, progress_, held_),
+      runs_(instrument, config, state_, held_),
+      splitter_(instrument) {}
+
+std::optional<int64_t> Assembler::restore(const Record& record) {
+  if (held_.is_skipped(record.origin)) return std::nullopt;
+  restoring_ = true;
+  const auto time_ns = dispatch(record);
+  restoring_ = false;
+  return time_ns;
+}
+
+std::optional<int64_t> Assembler::take(const Record& record) {
+  Place& place = state_.places[record.origin.partition];
+  place.last = {record.origin.offset, record.digest()};
+  place.written_ns = std::max(place.written_ns, record.written_ns);
+  if (record.written_ns < place.replaced_ns) return std::nullopt;
+  place.replaced_ns = 0;
+  const auto time_ns = dispatch(record);
+  if (!time_ns) return std::nullopt;
+  // The first message after a loss says where that ends.
+  if (place.lost_until_ns > *time_ns) place.lost_until_ns = *time_ns;
+  place.pulse_ns = *time_ns;
+  return time_ns;
+}
+
+std::optional<int64_t> Assembler::dispatch(const Record& record) {
+  const TopicUse& use = use_of(record.origin);
+  const Decoded decoded = decoder_.decode(record.value);
+  if (const auto* events = std::get_if<EventMessage>(&decoded)) {
+    if (use.detectors || use.monitors) return take_events(record, *events);
+  } else if (const auto* header = std::get_if<PulseMessage>(&decoded)) {
+    if (use.timing) return take_header(record, *header);
+  } else if (const auto* reading = std::get_if<ReadingMessage>(&decoded)) {
+    if (use.readings) return take_reading(record, *reading);
+  } else if (const auto* validity = std::get_if<ValidityMessage>(&decoded)) {
+    const std::string& sensor = name_of(validity->source);
+    if (use.readings && readings_.has(sensor)) readings_.take(record, sensor, *validity);
+  } else if (const auto* run = std::get_if<RunMessage>(&decoded)) {
+    if (use.runs) report(runs_.take(record, *run, restoring_));
+  } else if (const auto* binned = std::get_if<BinnedMessage>(&decoded)) {
+    if (!use.detectors && !use.monitors) return std::nullopt;
+    const auto monitor = find_monitor(instrument_, name_of(binned->source));
+    const auto cause = fmt::format("'{}' sends histograms (da00), not events", binned->source);
+    report(Incident{record.origin, "binned", cause, binned->time_ns, 0,
+                    use.monitors && monitor ? *monitor : source_of(record.origin)});
+  } else if (const auto* malformed = std::get_if<Malformed>(&decoded)) {
+    const auto cause = "a message is malformed: " + malformed->cause;
+    report(Incident{record.origin, "malformed", cause, 0, 0, source_of(record.origin)});
+  }
+  return std::nullopt;
+}
+
+std::optional<int64_t> Assembler::take_events(const Record& record, const EventMessage& message) {
+  const TopicUse& use = use_of(record.origin);
+  const auto monitor =
+      use.monitors ? find_monitor(instrument_, name_of(message.source)) : std::nullopt;
+  uint64_t events = 0;
+  bool has_pixels = !instrument_.banks.empty();
+  for (const EventMessage::Part& part : message.parts) {
+    events += part.tofs_ns.size();
+    has_pixels = has_pixels && part.pixels.size() == part.tofs_ns.size();
+  }
+  if (!monitor && !(use.detectors && has_pixels)) {
+    const auto cause = fmt::format("'{}' is not a monitor{}", message.source,
+                                   use.detectors ? ", and its events have no pixel" : "");
+    const int64_t time_ns = message.parts.empty() ? 0 : message.parts.front().time_ns;
+    report(Incident{record.origin, "unknown_source", cause, time_ns, events, kTimingSource});
+    return std::nullopt;
+  }
+  const SourceIndex source = monitor ? *monitor : source_of(record.origin);
+  std::optional<int64_t> latest;
+  for (size_t index = 0; index < message.parts.size(); ++index) {
+    const auto& [time_ns, pixels, tofs_ns] = message.parts[index];
+    if (!dated(record, time_ns, tofs_ns.size(), source)) continue;
+    latest = std::max(latest.value_or(0), time_ns);
+    if (time_ns < progress_.closed_ns && (restoring_ || tofs_ns.empty())) continue;
+    Part& part = parts_[{time_ns, record.origin, index}];
+    part.written_ns = record.written_ns;
+    if (monitor) {
+      pack_pieces(*monitor, {}, tofs_ns, part.pieces);
+    } else {
+      splitter_.split(pixels, tofs_ns, part.pieces);
+    }
+    for (const Piece& piece : part.pieces) event_bytes_ += piece.blocks.size();
+  }
+  return latest;
+}
+
+std::optional<int64_t> Assembler::take_header(const Record& record, const PulseMessage& message) {
+  if (!dated(record, message.time_ns, 0, kTimingSource)) return std::nullopt;
+  if (message.time_ns < progress_.closed_ns) {
+    report(Incident{record.origin, "late", "a pulse's charge and vetoes came after it was closed",
+                    message.time_ns, 0, kTimingSource});
+  } else {
+    parts_[{message.time_ns, record.origin, 0}] = {record.written_ns, message};
+  }
+  return message.time_ns;
+}
+
+std::optional<int64_t> Assembler::take_reading(const Record& record,
+                                               const ReadingMessage& message) {
+  const std::string& sensor = name_of(message.source);
+  if (!readings_.has(sensor)) return std::nullopt;
+  const SourceIndex source = readings_.source_of(sensor);
+  if (!dated(record, message.time_ns, 0, source)) return std::nullopt;
+  if (message.value) {
+    report(readings_.take(record, sensor, message));
+  } else {
+    const auto cause = fmt::format("a reading of '{}' is not one number", sensor);
+    report(Incident{record.origin, "malformed", cause, message.time_ns, 0, source});
+  }
+  // On a topic with pulses, only those say how far it has come.
+  return use_of(record.origin).has_pulses() ? std::nullopt : std::optional(message.time_ns);
+}
+
+bool Assembler::dated(const Record& record, int64_t time_ns, uint64_t events, SourceIndex source) {
+  if (is_date(time_ns)) return true;
+  report(Incident{record.origin, "bad_time", "a message's time is not in nanoseconds since 1970",
+                  time_ns, events, source});
+  return false;
+}
+
+void Assembler::report(std::optional<Incident> incident) {
+  if (incident && !restoring_) yield_.incidents.push_back(std::move(*incident));
+}
+
+const TopicUse& Assembler::use_of(Origin origin) const {
+  return config_.topics.at(state_.places[origin.partition].partition.topic);
+}
+
+SourceIndex Assembler::source_of(Origin origin) const {
+  return first_source_of(instrument_, use_of(origin));
+}
+
+const std::string& Assembler::name_of(const std::string& source) const {
+  const auto renamed = config_.names.find(source);
+  return renamed == config_.names.end() ? source : renamed->second;
+}
+
+size_t Assembler::held_bytes() const {
+  return event_bytes_ + ((parts_.size() + runs_.size() + readings_.size()) * kEntryBytes);
+}
+
+std::vector<HeldTime> Assembler::held_times() const {
+  std::vector<HeldTime> times;
+  for (const auto& [key, part] : parts_) {
+    times.push_back({std::get<Origin>(key), std::get<0>(key), part.written_ns});
+  }
+  readings_.list(times);
+  runs_.list(times);
+  return times;
+}
+
+int64_t Assembler::held_until(size_t partition, int64_t limit_ns) const {
+  int64_t until_ns = 0;
+  for (const HeldTime& held : held_times()) {
+    if (held.origin.partition != partition || held.time_ns > limit_ns) continue;
+    until_ns = std::max(until_ns, held.time_ns);
+  }
+  return until_ns;
+}
+
+Checkpoint Assembler::checkpoint() {
+  held_.update(held_times(), state_.places);
+  readings_.save(progress_);
+  return state_;
+}
+
+}  // namespace halvard::kafka

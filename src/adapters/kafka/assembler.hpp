@@ -1,0 +1,91 @@
+#pragma once
+
+#include <map>
+#include <optional>
+#include <string>
+#include <tuple>
+#include <vector>
+
+#include "adapters/kafka/config.hpp"
+#include "adapters/kafka/decode.hpp"
+#include "adapters/kafka/pulse_times.hpp"
+#include "adapters/kafka/readings.hpp"
+#include "adapters/kafka/runs.hpp"
+#include "adapters/kafka/yield.hpp"
+
+namespace halvard::kafka {
+
+/// Gathers Kafka's messages into pulses, and gives the pulses their IDs. It has no clock and does
+/// no I/O. What a step yields does not depend on how its partitions' messages are interleaved.
+class Assembler {
+ public:
+  /// Each place's messages from its `first` up to its `next` must then be given to `restore`.
+  Assembler(const Instrument& instrument, const Config& config, Checkpoint checkpoint);
+  Assembler(const Assembler&) = delete;
+  Assembler& operator=(const Assembler&) = delete;
+  ~Assembler() = default;
+
+  /// Both return the latest time that the message tells of, if it has pulses or a reading.
+  std::optional<int64_t> restore(const Record& record);
+  std::optional<int64_t> take(const Record& record);
+  /// Ends a step, all of whose messages have been taken.
+  Yield close(const Step& step);
+
+  /// Only between steps.
+  Checkpoint checkpoint();
+  size_t held_bytes() const;
+  /// The time up to which a step must go, to be done with this partition's messages so far. Times
+  /// after `limit_ns` are not considered.
+  int64_t held_until(size_t partition, int64_t limit_ns) const;
+
+ private:
+  /// One message's part in a pulse.
+  struct Part {
+    int64_t written_ns = 0;
+    std::optional<PulseMessage> header;
+    std::vector<Piece> pieces;
+  };
+  /// A time, a message, and a position in that message.
+  using Key = std::tuple<int64_t, Origin, size_t>;
+
+  std::optional<int64_t> dispatch(const Record& record);
+  std::optional<int64_t> take_events(const Record& record, const EventMessage& message);
+  std::optional<int64_t> take_header(const Record& record, const PulseMessage& message);
+  std::optional<int64_t> take_reading(const Record& record, const ReadingMessage& message);
+  bool dated(const Record& record, int64_t time_ns, uint64_t events, SourceIndex source);
+  void report(std::optional<Incident> incident);
+  const TopicUse& use_of(Origin origin) const;
+  SourceIndex source_of(Origin origin) const;
+  const std::string& name_of(const std::string& source) const;
+  std::vector<HeldTime> held_times() const;
+
+  void add_to_numbered_pulses();
+  std::optional<int64_t> next_pulse_time(const Step& step) const;
+  ByKind<Pulse> open_after(const Step& step) const;
+  bool has_room(const Step& step, int64_t time_ns) const;
+  void number_pulse(const Step& step, int64_t time_ns);
+  void drop_wild_times(const Step& step);
+  void sum_up_omissions();
+  Part extract_part(std::map<Key, Part>::iterator entry);
+
+  const Instrument& instrument_;
+  const Config& config_;
+  const int64_t period_ns_;
+  Checkpoint state_;
+  Progress& progress_ = state_.progress;
+  HeldMessages held_;
+  PulseTimes times_;
+  Readings readings_;
+  Runs runs_;
+  Decoder decoder_;
+  Splitter splitter_;
+  bool restoring_ = false;
+
+  std::map<Key, Part> parts_;
+  size_t event_bytes_ = 0;
+  /// When the newest message of this step's pulses was written.
+  int64_t numbered_written_ns_ = 0;
+  Yield yield_;
+};
+
+}  // namespace halvard::kafka

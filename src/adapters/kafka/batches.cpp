@@ -1,0 +1,125 @@
+#include "adapters/kafka/batches.hpp"
+
+#include <algorithm>
+
+#include "adapters/kafka/decode.hpp"
+
+namespace halvard::kafka {
+namespace {
+
+void add_events(Pulse pulse, const std::vector<const Piece*>& pieces, bool late,
+                std::vector<Batch>& batches) {
+  std::vector<Bytes> blocks;
+  size_t events = 0;
+  const auto cut = [&] {
+    if (blocks.empty()) return;
+    Batch& batch = batches.emplace_back();
+    batch.pulse = pulse;
+    batch.blocks = Bytes::join(blocks);
+    batch.checksum = checksum_of(batch);
+    batch.late = late;
+    blocks.clear();
+    events = 0;
+  };
+  for (const Piece* piece : pieces) {
+    if (events + piece->events > kMaxBatchEvents || blocks.size() == kMaxBatchItems) cut();
+    blocks.push_back(piece->blocks);
+    events += piece->events;
+  }
+  cut();
+}
+
+void add_readings(const SourceSpec& spec, const NumberedPulse& pulse, std::vector<Batch>& batches) {
+  for (const Reading& reading : pulse.readings) {
+    if (std::ranges::find(spec.sensors, reading.name, &Sensor::name) == spec.sensors.end())
+      continue;
+    if (batches.empty() || batches.back().readings.size() == kMaxBatchItems) batches.emplace_back();
+    batches.back().readings.push_back(reading);
+  }
+}
+
+void close_before(Pulse pulse, std::vector<Batch>& batches) {
+  if (batches.empty()) batches.emplace_back();
+  batches.back().closed = pulse;
+  // A backlog moves faster than time does, and that must not be taken for a wild pulse.
+  batches.back().jump = true;
+}
+
+Batch batch_of(const Omission& omission) {
+  return {.left_out = omission.events, .omission = shortened(omission.cause)};
+}
+
+/// They follow from the step alone, so that a count of them says how much is saved.
+std::vector<Batch> all_batches(const SourceSpec& spec, SourceIndex source, Pulse from,
+                               const Yield& yield) {
+  std::vector<Batch> batches;
+  // An omission is tallied where the source's watermark is, so each goes just before its pulse.
+  auto omission = yield.omissions.begin();
+  const auto add_omissions = [&](Pulse last) {
+    for (; omission != yield.omissions.end() && omission->pulse <= last; ++omission) {
+      if (omission->source == source) batches.push_back(batch_of(*omission));
+    }
+  };
+  std::map<std::pair<Pulse, bool>, std::vector<const Piece*>> additions;
+  for (const auto& [pulse, piece, late] : yield.additions) {
+    if (piece.source == source) additions[{pulse, late}].push_back(&piece);
+  }
+  for (const auto& [key, pieces] : additions) add_events(key.first, pieces, key.second, batches);
+  const Pulse open = open_for(spec.kind, yield.open);
+  for (const NumberedPulse& pulse : yield.pulses) {
+    if (pulse.info.pulse < from) continue;
+    add_omissions(pulse.info.pulse);
+    if (spec.kind == SourceKind::kDetector
+            ? pulse.lost.detectors
+            : spec.kind == SourceKind::kMonitor && pulse.lost.monitors) {
+      batches.push_back({.lost = {{pulse.info.pulse, pulse.info.pulse + 1}}});
+    }
+    std::vector<const Piece*> pieces;
+    for (const Piece& piece : pulse.pieces) {
+      if (piece.source == source) pieces.push_back(&piece);
+    }
+    add_events(pulse.info.pulse, pieces, false, batches);
+    add_readings(spec, pulse, batches);
+    close_before(std::min(pulse.info.pulse + 1, open), batches);
+  }
+  if (yield.pulses.empty() && open != open_for(spec.kind, yield.was_open)) {
+    close_before(open, batches);
+  }
+  add_omissions(Pulse::max());
+  return batches;
+}
+
+}  // namespace
+
+std::vector<Batch> batches_for(const Instrument& instrument, SourceIndex source,
+                               const Standing& standing, const Step& step, const Yield& yield) {
+  // In format 1, only its watermark tells what a source has saved.
+  const Pulse from = step.id == 0 ? standing.closed : Pulse{};
+  std::vector<Batch> batches = all_batches(instrument.sources[source], source, from, yield);
+  for (size_t index = 0; index < batches.size(); ++index) {
+    Batch& batch = batches[index];
+    batch.cursor = encode(SourceCursor{step.id, index + 1});
+    // An operator may have closed the source while the bridge was away.
+    batch.late = batch.late || (!batch.blocks.empty() && batch.pulse < standing.closed);
+    std::erase_if(batch.lost, [&](const PulseRange& one) { return one.begin < standing.closed; });
+    std::erase_if(batch.readings, [&](const Reading& one) { return one.pulse < standing.closed; });
+  }
+  const auto saved = decode<SourceCursor>(standing.cursor);
+  if (saved && saved->step == step.id && step.id != 0) {
+    batches.erase(batches.begin(), batches.begin() + std::min(saved->batches, batches.size()));
+  }
+  return batches;
+}
+
+std::vector<Batch> timing_batches(const Yield& yield, Pulse begin, Pulse end) {
+  std::vector<Batch> batches;
+  for (const NumberedPulse& pulse : yield.pulses) {
+    if (pulse.info.pulse < begin || pulse.info.pulse >= end) continue;
+    if (batches.empty() || batches.back().pulses.size() == kMaxBatchItems) batches.emplace_back();
+    if (pulse.declared) batches.back().pulses.push_back(pulse.info);
+    close_before(pulse.info.pulse + 1, batches);
+  }
+  return batches;
+}
+
+}  // namespace halvard::kafka

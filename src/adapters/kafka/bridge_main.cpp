@@ -1,0 +1,62 @@
+// The program behind `halvard bridge`. It stands apart so that the thousands of other processes
+// do not load librdkafka.
+
+#include <csignal>
+#include <cstdlib>
+#include <future>
+
+#include "adapters/kafka/bridge.hpp"
+#include "adapters/kafka/client.hpp"
+#include "base/error.hpp"
+#include "platform/process_setup.hpp"
+
+namespace halvard::kafka {
+namespace {
+
+std::atomic<bool> stop{false};  // NOLINT(*-avoid-non-const-global-variables)
+
+/// Runs `work` on a thread of its own. Its end, for whatever reason, ends the other's too.
+std::future<void> start(const std::function<void()>& work) {
+  return std::async(std::launch::async, [work] {
+    const std::shared_ptr<void> stopper(nullptr, [](void*) { stop = true; });
+    work();
+  });
+}
+
+/// The words are the cluster's file, the instrument, the bridge's file, and maybe --skip-lost.
+void run(const std::vector<std::string>& words) {
+  if (words.size() < 3) throw Error("run this program as 'halvard bridge'");
+  const cluster::Cluster cluster = cluster::load_cluster(words[0]);
+  const Instrument instrument = cluster.instrument_to_send(words[1]);
+  const Config config = load_config(words[2], instrument);
+  const bool skip_lost = words.size() > 3 && words[3] == "--skip-lost";
+  shell::start_logging("bridge");
+  check_scram(config.properties);
+  shell::retain_freed_memory(shell::kUsualFreedMemory);
+  for (const int signal : {SIGINT, SIGTERM}) {
+    std::ignore = std::signal(signal, [](int) { stop = true; });
+  }
+  std::vector<std::future<void>> jobs;
+  if (!config.topics.empty()) {
+    jobs.push_back(start([&] { run_bridge(cluster, instrument, config, skip_lost, stop); }));
+  }
+  if (!config.publish_topic.empty()) {
+    jobs.push_back(start([&] { run_publisher(cluster, instrument, config, stop); }));
+  }
+  for (std::future<void>& job : jobs) job.get();
+}
+
+}  // namespace
+}  // namespace halvard::kafka
+
+int main(int argc, char** argv) {
+  int status = 0;
+  try {
+    halvard::kafka::run({argv + 1, argv + argc});
+  } catch (const std::exception& error) {
+    std::ignore = std::fprintf(stderr, "halvard: %s\n", error.what());
+    status = 1;
+  }
+  // librdkafka's threads may still be running, and must not see statics destroyed.
+  std::_Exit(status);
+}

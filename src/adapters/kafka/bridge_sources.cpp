@@ -1,0 +1,169 @@
+#include "adapters/kafka/bridge_sources.hpp"
+
+#include <spdlog/spdlog.h>
+
+#include "adapters/kafka/batches.hpp"
+#include "adapters/kafka/decode.hpp"
+#include "base/error.hpp"
+#include "model/instrument/joining.hpp"
+#include "pipeline/ingest/command_client.hpp"
+
+namespace halvard::kafka {
+namespace {
+
+constexpr Duration kLongWait = 5s;
+
+}  // namespace
+
+BridgeSources::BridgeSources(const cluster::Cluster& cluster, const Instrument& instrument,
+                             const Config& config, const std::atomic<bool>& stop)
+    : instrument_(instrument),
+      notes_in_(first_played(instrument, config)),
+      stop_(stop),
+      env_("bridge", cluster.network()),
+      commands_(make_command_client(env_, ingest_addresses(instrument))) {
+  // Timing is first. Once it has joined, no earlier bridge can save another step.
+  for (SourceIndex index = 0; index < instrument.sources.size(); ++index) {
+    const SourceSpec& spec = instrument.sources[index];
+    if (!plays(config, spec.kind)) continue;
+    sources_[index] = std::make_unique<Source>(cluster, instrument.name, spec.name,
+                                               Source::Options{.follow_timing = false});
+    if (const std::string& by = sources_[index]->standing().closed_by; !by.empty()) {
+      spdlog::warn("{} closed {}. What it had not saved of the pulses before {} is late.", by,
+                   spec.name, sources_[index]->standing().closed);
+    }
+  }
+}
+
+Pulse BridgeSources::first_free() const {
+  Pulse first{1};
+  for (const auto& [index, source] : sources_) {
+    const Standing& standing = source->standing();
+    first = std::max(first, standing.closed);
+    if (!standing.open.empty()) first = std::max(first, standing.open.back().pulse + 1);
+  }
+  return first;
+}
+
+void BridgeSources::save(const Cursor& cursor) {
+  flush_all();
+  send_timing({{.cursor = encode(cursor)}});
+}
+
+std::vector<Incident> BridgeSources::deliver(Cursor& cursor, const Yield& yield) {
+  const Pulse first = yield.pulses.empty() ? Pulse{} : yield.pulses.front().info.pulse;
+  Pulse sent = sources_.at(kTimingSource)->standing().closed;
+  // Format 1 gave all of a step's orders before any of its pulses, and kept no count.
+  if (cursor.step->id == 0 && !yield.pulses.empty() && first < sent) {
+    cursor.orders_given = yield.orders.size();
+  }
+  flush_all();
+  std::vector<Incident> refusals;
+  // Each order goes between the pulses, so that a backlog's runs are not all planned at once.
+  while (true) {
+    const bool ordering = cursor.orders_given < yield.orders.size();
+    const Pulse end = ordering ? *yield.orders[cursor.orders_given].command.at : Pulse::max();
+    std::vector<Batch> batches = timing_batches(yield, sent, end);
+    if (batches.empty()) batches.emplace_back();
+    batches.front().cursor = encode(cursor);
+    send_timing(std::move(batches));
+    if (!ordering) break;
+    sent = std::max(sent, end);
+    const auto& [origin, command] = yield.orders[cursor.orders_given];
+    const std::string refusal = give_next_order(cursor, command);
+    if (!refusal.empty()) refusals.push_back({origin, "run", refusal});
+  }
+  for (const auto& [index, source] : sources_) {
+    if (index == kTimingSource) continue;
+    for (Batch& batch : batches_for(instrument_, index, source->standing(), *cursor.step, yield)) {
+      send(*source, std::move(batch));
+    }
+  }
+  return refusals;
+}
+
+/// One at a time, so that nothing follows a refused cursor.
+void BridgeSources::send_timing(std::vector<Batch> batches) {
+  Source& timing = *sources_.at(kTimingSource);
+  for (Batch& batch : batches) {
+    send(timing, std::move(batch));
+    flush(timing);
+  }
+}
+
+/// A stop names the run that its start began, so it cannot end anyone else's.
+std::string BridgeSources::give_next_order(Cursor& cursor, Command command) {
+  ++cursor.orders_given;
+  if (command.kind == Command::Kind::kStopRun) {
+    if (!cursor.started) return "";
+    command.run = *cursor.started;
+    return give(command).error;
+  }
+  const CommandReply reply = give(command);
+  cursor.started = reply.error.empty() ? std::optional(reply.run) : std::nullopt;
+  if (!reply.error.empty() && notes_in_ != kTimingSource) {
+    const auto cause = fmt::format("Kafka's run '{}' did not start: {}", command.name, reply.error);
+    send(*sources_.at(notes_in_), {.omission = shortened(cause)});
+  }
+  return reply.error;
+}
+
+void BridgeSources::declare_unsent(const Progress& progress) {
+  for (const auto& [index, source] : sources_) {
+    const Pulse closed = source->standing().closed;
+    const Pulse open = open_for(instrument_.sources[index].kind, progress.open);
+    if (closed >= open || open == Pulse::max()) continue;
+    // A new source begins with a bare watermark, so that it is live before its first event.
+    Batch batch{.closed = open, .jump = true};
+    if (closed != Pulse{}) batch.lost = {{closed, open}};
+    send(*source, std::move(batch));
+  }
+}
+
+void BridgeSources::sign_off(const Progress& progress) {
+  // Timing is last, so that no window that it cuts waits for the others.
+  for (auto entry = sources_.rbegin(); entry != sources_.rend(); ++entry) {
+    const auto& [index, source] = *entry;
+    if (open_for(instrument_.sources[index].kind, progress.open) < progress.next_pulse) {
+      continue;
+    }
+    send(*source, {.sign_off = true});
+    flush(*source);
+  }
+}
+
+uint64_t BridgeSources::saved_events() const {
+  uint64_t events = 0;
+  for (const auto& [index, source] : sources_) events += source->totals().saved_events;
+  return events;
+}
+
+void BridgeSources::send(Source& source, Batch batch) {
+  while (source.try_send(batch, kLongWait) == 0) keep_waiting(source.trouble());
+}
+
+void BridgeSources::flush(Source& source) {
+  while (!source.flush(kLongWait)) keep_waiting(source.trouble());
+}
+
+void BridgeSources::flush_all() {
+  for (const auto& [index, source] : sources_) flush(*source);
+}
+
+void BridgeSources::keep_waiting(const std::string& trouble) {
+  if (stop_) throw Interrupted{};
+  spdlog::warn("Waiting for {}. {}", instrument_.name, trouble);
+}
+
+CommandReply BridgeSources::give(const Command& command) {
+  while (true) {
+    std::optional<CommandReply> reply;
+    const Pending sending =
+        commands_->send(command, [&](CommandReply answer) { reply = std::move(answer); });
+    if (!env_.run_until([&] { return reply.has_value(); }) || !reply) continue;
+    if (!reply->in_doubt) return *reply;
+    keep_waiting(reply->error);
+  }
+}
+
+}  // namespace halvard::kafka

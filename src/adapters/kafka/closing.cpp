@@ -1,0 +1,207 @@
+// Numbering pulses and passing run boundaries, in order of time.
+
+#include <algorithm>
+#include <utility>
+
+#include "adapters/kafka/assembler.hpp"
+#include "formats/batch.hpp"
+#include "pipeline/ingest/admission.hpp"
+
+namespace halvard::kafka {
+namespace {
+
+/// A silence up to this long is taken for pulses with no events.
+constexpr int64_t kMaxEmptyNs = Duration(60s).count();
+
+template <class Map>
+int64_t first_time(const Map& held) {
+  return held.empty() ? kNeverNs : std::get<0>(held.begin()->first);
+}
+
+uint64_t events_in(const std::vector<Piece>& pieces) {
+  uint64_t events = 0;
+  for (const Piece& piece : pieces) events += piece.events;
+  return events;
+}
+
+}  // namespace
+
+Yield Assembler::close(const Step& step) {
+  for (size_t partition = 0; partition < state_.places.size(); ++partition) {
+    Place& place = state_.places[partition];
+    place.next = step.ends[partition];
+    if (!std::exchange(place.newly_lost, false)) continue;
+    const Origin origin{partition, -1};
+    const auto cause = fmt::format("Kafka lost messages of '{}' that may not have been read",
+                                   place.partition.topic);
+    report(Incident{origin, "lost", cause, 0, 0, source_of(origin)});
+  }
+  add_to_numbered_pulses();
+  runs_.match_stops();
+  numbered_written_ns_ = 0;
+  while (true) {
+    const auto pulse_ns = next_pulse_time(step);
+    const int64_t due_ns = std::min(step.horizon_ns, pulse_ns.value_or(step.horizon_ns));
+    if (runs_.next_ns() <= std::max(due_ns, progress_.closed_ns)) {
+      runs_.pass(yield_);
+    } else if (pulse_ns && *pulse_ns <= step.horizon_ns && has_room(step, *pulse_ns)) {
+      number_pulse(step, *pulse_ns);
+    } else {
+      break;
+    }
+  }
+  runs_.expire_stops(step.horizon_ns, yield_);
+  drop_wild_times(step);
+  yield_.open = open_after(step);
+  yield_.was_open = std::exchange(progress_.open, yield_.open);
+  sum_up_omissions();
+  return std::exchange(yield_, {});
+}
+
+Assembler::Part Assembler::extract_part(std::map<Key, Part>::iterator entry) {
+  Part part = std::move(parts_.extract(entry).mapped());
+  for (const Piece& piece : part.pieces) event_bytes_ -= piece.blocks.size();
+  return part;
+}
+
+void Assembler::add_to_numbered_pulses() {
+  while (first_time(parts_) < progress_.closed_ns) {
+    const auto [time_ns, origin, index] = parts_.begin()->first;
+    Part part = extract_part(parts_.begin());
+    const uint64_t events = events_in(part.pieces);
+    const SourceIndex source = part.pieces.front().source;
+    const auto pulse = times_.find(time_ns);
+    if (!pulse) {
+      report(Incident{origin, "late", "events came late, for a time that has no pulse", time_ns,
+                      events, source});
+      continue;
+    }
+    const bool late = *pulse < open_for(instrument_.sources[source].kind, progress_.open);
+    if (late) report(Incident{origin, "late", "its pulse was already closed", time_ns, events});
+    for (Piece& piece : part.pieces) yield_.additions.push_back({*pulse, std::move(piece), late});
+  }
+}
+
+/// Empty pulses are counted from the last real one, so that the period's drift never adds up. They
+/// are made only on the way to something that a message tells of.
+std::optional<int64_t> Assembler::next_pulse_time(const Step& step) const {
+  const int64_t last_ns = progress_.last_pulse_ns;
+  const bool fills = last_ns != 0 && (step.id != 0 || !config_.uses(&TopicUse::timing));
+  const int64_t real_ns = first_time(parts_);
+  if (fills && real_ns - last_ns <= kMaxEmptyNs) {
+    const int64_t periods = (real_ns - last_ns + (period_ns_ / 2)) / period_ns_;
+    return last_ns + ((real_ns - last_ns) / std::max<int64_t>(periods, 1));
+  }
+  const int64_t boundary_ns = runs_.next_ns();
+  if (fills && boundary_ns <= step.horizon_ns && boundary_ns - last_ns <= kMaxEmptyNs) {
+    return last_ns + period_ns_;
+  }
+  // Before the first pulse, readings wait for it unless they are too many.
+  const int64_t reading_ns = std::max(readings_.first_ns(), progress_.closed_ns);
+  if ((fills || readings_.size() > ingest::kMaxPulseReadings) &&
+      reading_ns <= std::min(step.silent_ns, real_ns - period_ns_)) {
+    return fills && reading_ns - last_ns <= kMaxEmptyNs ? last_ns + period_ns_ : reading_ns;
+  }
+  return parts_.empty() ? std::nullopt : std::optional(real_ns);
+}
+
+ByKind<Pulse> Assembler::open_after(const Step& step) const {
+  const auto after = [&](Pulse open, int64_t complete_ns) {
+    if (complete_ns >= std::max(step.horizon_ns, progress_.last_pulse_ns)) {
+      return progress_.next_pulse;
+    }
+    return std::max(open, times_.find_or_earlier(complete_ns).value_or(open));
+  };
+  return {after(progress_.open.detectors, step.complete_ns.detectors),
+          after(progress_.open.monitors, step.complete_ns.monitors)};
+}
+
+/// A source can have only so many open pulses. Beyond that, numbering waits for it.
+bool Assembler::has_room(const Step& step, int64_t time_ns) const {
+  if (time_ns <= std::min(step.complete_ns.detectors, step.complete_ns.monitors)) return true;
+  const auto [detectors, monitors] = open_after(step);
+  return progress_.next_pulse - std::min(detectors, monitors) < kMaxOpenPulses;
+}
+
+/// Producers' times for one pulse may differ, so it takes all within half a period.
+void Assembler::number_pulse(const Step& step, int64_t time_ns) {
+  NumberedPulse pulse{.info = {.pulse = times_.number(time_ns), .time_ns = time_ns},
+                      .declared = step.id == 0 || !config_.uses(&TopicUse::timing)};
+  progress_.closed_ns = std::max(progress_.closed_ns, time_ns + (period_ns_ / 2));
+  std::optional<Origin> first;
+  while (first_time(parts_) < progress_.closed_ns) {
+    if (!first) first = std::get<Origin>(parts_.begin()->first);
+    Part part = extract_part(parts_.begin());
+    numbered_written_ns_ = std::max(numbered_written_ns_, part.written_ns);
+    if (part.header) {
+      // A repeated header must not add its charge again.
+      pulse.info.charge_uah = std::max(pulse.info.charge_uah, part.header->charge_uah);
+      pulse.info.veto_bits |= part.header->veto_bits;
+      pulse.declared = true;
+    }
+    std::ranges::move(part.pieces, std::back_inserter(pulse.pieces));
+  }
+  for (const Place& place : state_.places) {
+    if (time_ns + (period_ns_ / 2) >= place.lost_until_ns || (first && !place.surely_lost))
+      continue;
+    const TopicUse& use = config_.topics.at(place.partition.topic);
+    pulse.lost = {pulse.lost.detectors || use.detectors, pulse.lost.monitors || use.monitors};
+  }
+  if (first && !pulse.declared) {
+    report(Incident{*first, "no_timing", "its pulse has no pu00, so it is tallied apart", time_ns});
+  }
+  readings_.release(std::min(time_ns + period_ns_, first_time(parts_)), pulse);
+  yield_.pulses.push_back(std::move(pulse));
+}
+
+/// A time in the future is held, and not refused, since any clock may be slow. It is wild only once
+/// the stream itself contradicts it: a message that was written no earlier has a far earlier pulse.
+void Assembler::drop_wild_times(const Step& step) {
+  if (numbered_written_ns_ == 0) return;
+  for (const HeldTime& held : held_times()) {
+    const int64_t present_ns = std::max({progress_.last_pulse_ns, held.written_ns, step.now_ns});
+    if (held.time_ns - kMaxClockLeadNs <= present_ns || held.written_ns > numbered_written_ns_ ||
+        held_.is_skipped(held.origin)) {
+      continue;
+    }
+    held_.skip(held.origin);
+    Incident incident{
+        held.origin,  "bad_time", "a message's time is far ahead of later messages'",
+        held.time_ns, 0,          readings_.drop(held).value_or(source_of(held.origin))};
+    for (auto entry = parts_.begin(); entry != parts_.end();) {
+      const auto next = std::next(entry);
+      if (std::get<Origin>(entry->first) == held.origin) {
+        const Part part = extract_part(entry);
+        incident.events += events_in(part.pieces);
+        if (!part.pieces.empty()) incident.omitted_from = part.pieces.front().source;
+      }
+      entry = next;
+    }
+    report(incident);
+  }
+}
+
+/// One that has no usable time is put where its partition has come to.
+void Assembler::sum_up_omissions() {
+  std::ranges::stable_sort(yield_.incidents, {}, &Incident::origin);
+  std::map<std::tuple<SourceIndex, Pulse, std::string>, Omission> sums;
+  for (const Incident& incident : yield_.incidents) {
+    if (!incident.omitted_from) continue;
+    const bool usable = incident.kind != "bad_time" && is_date(incident.time_ns);
+    const int64_t time_ns =
+        usable ? incident.time_ns : state_.places[incident.origin.partition].pulse_ns;
+    const Pulse pulse = time_ns < progress_.closed_ns
+                            ? times_.find_or_earlier(time_ns).value_or(progress_.next_pulse)
+                            : progress_.next_pulse;
+    const Omission first{*incident.omitted_from, pulse, 0, incident.cause};
+    sums.try_emplace({first.source, pulse, incident.kind}, first).first->second.events +=
+        incident.events;
+  }
+  for (const auto& [key, omission] : sums) yield_.omissions.push_back(omission);
+  std::ranges::stable_sort(yield_.omissions, {}, &Omission::pulse);
+  for (Omission& omission : yield_.omissions) {
+    if (omission.source == kTimingSource) omission.source = first_played(instrument_, config_);
+  }
+}
+
+}  // namespace halvard::kafka

@@ -1,0 +1,69 @@
+#pragma once
+
+#include <filesystem>
+#include <map>
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "base/codec.hpp"
+#include "base/time.hpp"
+#include "model/instrument/instrument.hpp"
+
+namespace halvard::kafka {
+
+/// What the bridge takes from a topic. It passes over anything else there.
+struct TopicUse {
+  bool detectors = false;
+  bool monitors = false;
+  bool timing = false;
+  bool readings = false;
+  bool runs = false;
+
+  /// Whether no pulse can be closed without hearing from it.
+  bool has_pulses() const { return detectors || monitors || timing; }
+  bool feeds(SourceKind kind) const;
+  MSGPACK_DEFINE(detectors, monitors, timing, readings, runs)
+};
+
+using Properties = std::map<std::string, std::string>;
+
+/// A bridge file, as docs/kafka.md describes it.
+struct Config {
+  std::map<std::string, TopicUse> topics;
+  /// The monitor or sensor of each Kafka source name that is not itself the name of one.
+  std::map<std::string, std::string> names;
+  /// How much older a pulse may be than one that came before it on the same partition.
+  Duration disorder = 1s;
+  /// How long a partition must be empty before pulses are closed without it. A failed replica can
+  /// hide a partition's new messages for 1.5 times Kafka's `replica.lag.time.max.ms` of 30 s.
+  Duration idle = 45s;
+  /// The same, if it has never had a pulse, or if it fell silent together with all the others. It
+  /// is as long as producers may take to reconnect, and Kafka to notice a dead broker.
+  Duration shared_idle = 10s;
+  /// How long a partition of events must be empty before frames go on as partial.
+  Duration partial_after = 2s;
+  /// If set, a run's start that names another instrument is passed over.
+  std::optional<std::string> instrument_name;
+  /// Where a topic is read from the first time.
+  bool from_beginning = false;
+  std::string publish_topic;
+  std::vector<std::string> publish_histograms;
+  /// For librdkafka.
+  Properties properties;
+
+  bool uses(bool TopicUse::*kind) const;
+};
+
+/// Throws `Error`, naming the line.
+Config load_config(const std::filesystem::path& file, const Instrument& instrument);
+
+/// The source in whose record a loss from this topic is noted, if the message does not say whose.
+SourceIndex first_source_of(const Instrument& instrument, const TopicUse& use);
+/// Whether the bridge is this kind of source.
+bool plays(const Config& config, SourceKind kind);
+/// The first source other than timing that it plays, which notes what concerns no one source.
+SourceIndex first_played(const Instrument& instrument, const Config& config);
+std::optional<SourceIndex> find_monitor(const Instrument& instrument, const std::string& name);
+
+}  // namespace halvard::kafka

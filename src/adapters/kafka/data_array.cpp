@@ -1,0 +1,131 @@
+#include "adapters/kafka/data_array.hpp"
+
+#include <nlohmann/json.hpp>
+
+#include <algorithm>
+#include <cstring>
+#include <map>
+
+#include "base/error.hpp"
+#include "compute/events/buffer.hpp"
+#include "kafka/messages_generated.h"
+#include "model/instrument/histogram.hpp"
+
+namespace halvard::kafka {
+namespace {
+
+using nlohmann::json;
+
+constexpr size_t kPrefixBytes = 8;
+
+class DataArray {
+ public:
+  /// `Value` is `int64_t` or `double`.
+  template <class Value>
+  void add(const char* name, const char* unit, const std::vector<std::string>& axes,
+           const std::vector<int64_t>& shape, const std::vector<Value>& values) {
+    const auto type = std::is_integral_v<Value> ? wire::DataType::Int64 : wire::DataType::Float64;
+    const size_t bytes = values.size() * sizeof(Value);
+    builder_.ForceVectorAlignment(bytes, 1, sizeof(Value));
+    const auto data = builder_.CreateVector(reinterpret_cast<const uint8_t*>(values.data()), bytes);
+    variables_.push_back(wire::CreateVariable(
+        builder_, builder_.CreateString(name), unit == nullptr ? 0 : builder_.CreateString(unit), 0,
+        0, type, builder_.CreateVectorOfStrings(axes), builder_.CreateVector(shape), data));
+  }
+
+  template <class Value>
+  void add_scalar(const char* name, const char* unit, Value value) {
+    add(name, unit, {}, {}, std::vector<Value>{value});
+  }
+
+  Bytes finish(const std::string& source, int64_t time_ns) {
+    builder_.Finish(wire::CreateDataArrayDirect(builder_, source.c_str(), time_ns, &variables_),
+                    "da00");
+    return Bytes::copy_of(std::span(builder_.GetBufferPointer(), builder_.GetSize()));
+  }
+
+ private:
+  flatbuffers::FlatBufferBuilder builder_;
+  std::vector<flatbuffers::Offset<wire::Variable>> variables_;
+};
+
+/// Signed, because readers of da00 turn unsigned 64-bit counts into floating point.
+std::vector<int64_t> counts_of(const json& header, const json& tile, std::string_view cells) {
+  static const std::map<std::string, size_t> widths{{"u8", 1}, {"u16", 2}, {"u32", 4}, {"u64", 8}};
+  const size_t width = widths.at(header.at("dtype"));
+  const size_t first = tile.at("offset");
+  std::vector<int64_t> counts(tile.at("rows").get<size_t>() * tile.at("columns").get<size_t>());
+  if ((first + counts.size()) * width > cells.size()) throw Error("a picture is cut short");
+  for (size_t cell = 0; cell < counts.size(); ++cell) {
+    std::memcpy(&counts[cell], &cells[(first + cell) * width], width);
+  }
+  return counts;
+}
+
+void add_spectra(DataArray& array, const json& axis, int64_t groups,
+                 const std::vector<int64_t>& counts) {
+  const std::string name = axis.at("quantity");
+  const Axis spec{parse_quantity(name).value_or(Quantity::kTimeOfFlight), axis.at("low"),
+                  axis.at("high"), axis.at("bins"), axis.at("logarithmic")};
+  if (groups == 1) {
+    array.add("signal", "counts", {name}, {spec.bins}, counts);
+  } else {
+    array.add("signal", "counts", {"group", name}, {groups, spec.bins}, counts);
+  }
+  array.add(name.c_str(), std::string(unit_of(spec.quantity)).c_str(), {name}, {spec.bins + 1},
+            bin_edges(spec));
+}
+
+/// What the tile's counts are normalised by: one charge for all, or one for each group.
+std::vector<double> charges_of(const Instrument& instrument, const json& header, const json& tile) {
+  const auto charge_of = [](const json& divisor) { return divisor.at("charge_uah").get<double>(); };
+  const json divisors = header.value("divisors", json());
+  if (divisors.is_null()) return {charge_of(header.at("exposure"))};
+  const json& banks = divisors.at("banks");
+  if (!tile.at("bank").is_null()) return {charge_of(banks.at(tile.at("bank").get<std::string>()))};
+  const size_t groups = header.at("histogram").at("groups_per_bank");
+  if (!divisors.at("refusal").is_null()) return {std::numeric_limits<double>::quiet_NaN()};
+  if (groups == 0) return {charge_of(divisors.at("summed"))};
+  std::vector<double> charges;
+  for (const Bank& bank : instrument.banks) {
+    charges.insert(charges.end(), groups, charge_of(banks.at(bank.name)));
+  }
+  return charges;
+}
+
+}  // namespace
+
+std::vector<Bytes> to_data_arrays(const Instrument& instrument, std::string_view picture,
+                                  int64_t time_ns) {
+  if (picture.size() < kPrefixBytes) throw Error("a picture is cut short");
+  const size_t length = load_bytes<uint32_t>(reinterpret_cast<const uint8_t*>(&picture[4]));
+  const json header = json::parse(picture.substr(kPrefixBytes, length));
+  const std::string_view cells = picture.substr(kPrefixBytes + length);
+  const json& histogram = header.at("histogram");
+  std::vector<Bytes> messages;
+  if (header.at("first_pulse").is_null()) return messages;
+  for (const json& tile : header.at("tiles")) {
+    std::string source = fmt::format("{}/{}", instrument.name, histogram.value("name", ""));
+    const std::vector<int64_t> counts = counts_of(header, tile, cells);
+    DataArray array;
+    if (histogram.at("axis").is_null()) {
+      source += "/" + tile.at("bank").get<std::string>();
+      array.add("signal", "counts", {"y", "x"}, {tile.at("rows"), tile.at("columns")}, counts);
+    } else {
+      add_spectra(array, histogram.at("axis"), tile.at("rows"), counts);
+    }
+    array.add_scalar<int64_t>("start_time", "datetime64[ns]", time_ns);
+    array.add_scalar<int64_t>("first_pulse", nullptr, header.at("first_pulse"));
+    array.add_scalar<int64_t>("last_pulse", nullptr, header.at("last_pulse"));
+    const std::vector<double> charges = charges_of(instrument, header, tile);
+    if (charges.size() == 1 || std::ranges::min(charges) == std::ranges::max(charges)) {
+      array.add_scalar("proton_charge", "uAh", charges.front());
+    } else {
+      array.add("proton_charge", "uAh", {"group"}, {std::ssize(charges)}, charges);
+    }
+    messages.push_back(array.finish(source, time_ns));
+  }
+  return messages;
+}
+
+}  // namespace halvard::kafka

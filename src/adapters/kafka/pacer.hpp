@@ -1,0 +1,66 @@
+#pragma once
+
+#include <functional>
+#include <optional>
+#include <vector>
+
+#include "adapters/kafka/config.hpp"
+#include "adapters/kafka/cursor.hpp"
+
+namespace halvard::kafka {
+
+/// Decides which partition to read, and how far pulses may be numbered and closed. It decides only
+/// when things happen, so none of it is saved.
+class Pacer {
+ public:
+  /// No partition counts as silent before `quiet_from`.
+  Pacer(const Config& config, const std::vector<Place>& places, Instant now, Instant quiet_from);
+
+  /// Where the brokers say that each partition ends.
+  void set_ends(const std::vector<int64_t>& ends);
+  /// Which partitions have an in-sync replica that is down. Their ends may hide messages.
+  void set_stalled(const std::vector<bool>& stalled, Instant now);
+  /// The partition has been read up to `next`.
+  void advance(size_t partition, int64_t next);
+  /// It had a message, which may tell of a time. `now_ns` is the bridge's clock.
+  void note(size_t partition, std::optional<int64_t> time_ns, int64_t written_ns, Instant now,
+            int64_t now_ns);
+
+  /// Of the partitions with unread messages, the one that is furthest behind.
+  std::optional<size_t> next_to_read() const;
+  /// Whether no other partition keeps pulses from being numbered for longer.
+  bool holds_back(size_t partition, Instant now) const;
+  /// A step up to what has been read. `now` and `now_ns` are from before `set_ends`.
+  Step step(Instant now, int64_t now_ns) const;
+  std::vector<int64_t> positions() const;
+
+ private:
+  struct Lane {
+    TopicUse use;
+    int64_t next = 0;
+    int64_t end = 0;
+    int64_t last_ns = 0;
+    /// The latest time that two messages in a row have reached, so that one alone moves nothing.
+    int64_t reached_ns = 0;
+    Instant heard_at;
+    std::optional<Instant> stalled_at;
+  };
+
+  /// Whether it is known to have, or may be hiding, messages that have not been read.
+  bool unread(const Lane& lane, Instant now) const;
+  /// The time up to which a lane lets pulses be closed, or `kNeverNs` after this much silence.
+  int64_t closable(const Lane& lane, Instant now, Duration patience) const;
+  /// The same for numbering them, and for each lane in turn.
+  std::vector<int64_t> numberable(Instant now) const;
+  std::vector<Duration> patiences(Instant now) const;
+  int64_t newest_ns() const;
+  void note_present(int64_t time_ns, Instant now);
+
+  Config config_;
+  Instant quiet_from_;
+  std::vector<Lane> lanes_;
+  /// The facility's time as messages tell it, less the steady clock.
+  std::optional<Duration> present_;
+};
+
+}  // namespace halvard::kafka

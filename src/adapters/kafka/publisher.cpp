@@ -1,0 +1,121 @@
+#include <spdlog/spdlog.h>
+
+#include <algorithm>
+#include <thread>
+
+#include "adapters/kafka/bridge.hpp"
+#include "adapters/kafka/client.hpp"
+#include "adapters/kafka/data_array.hpp"
+#include "base/error.hpp"
+#include "model/instrument/spelling.hpp"
+#include "sdk/client/api.hpp"
+
+namespace halvard::kafka {
+namespace {
+
+using nlohmann::json;
+
+constexpr Duration kPublishRetryWait = 1s;
+constexpr Duration kLastFlush = 5s;
+
+void check_histograms(const json& state, const Config& config) {
+  std::vector<std::string_view> known;
+  for (const json& histogram : state.at("histograms")) {
+    known.emplace_back(histogram.at("name").get_ref<const std::string&>());
+  }
+  for (const std::string& name : config.publish_histograms) {
+    if (std::ranges::find(known, name) == known.end()) {
+      throw Error("there is no histogram '{}' to publish; {}", name, suggest(name, known));
+    }
+  }
+}
+
+/// Nothing while no gateway answers.
+std::optional<json> try_get(client::Api& api, const std::string& path) {
+  try {
+    return api.get(path);
+  } catch (const Error& error) {
+    spdlog::warn("Waiting for frames to publish: {}", error.what());
+    std::this_thread::sleep_for(kPublishRetryWait);
+    return std::nullopt;
+  }
+}
+
+std::vector<Bytes> messages_for(client::Api& api, const Instrument& instrument, const json& frame,
+                                const std::string& histogram) {
+  const uint64_t first = frame.at("first_pulse");
+  try {
+    const std::string picture =
+        api.fetch(fmt::format("/histograms/{}?sum=pulses:{}-{}&era={}&after={}&stale=true",
+                              histogram, first, frame.at("last_pulse").get<uint64_t>(),
+                              frame.at("era").get<Era>(), frame.at("seq").get<uint64_t>()));
+    return to_data_arrays(instrument, picture, frame.at("time_ns"));
+  } catch (const Error& error) {
+    spdlog::warn("{} is not published for the window at pulse {}: {}", histogram, first,
+                 error.what());
+    return {};
+  }
+}
+
+/// A message that Kafka refuses costs only itself. Each cause is told once.
+class Publisher {
+ public:
+  explicit Publisher(const Config& config) : config_(config) {}
+
+  void send(const Bytes& message, const std::atomic<bool>& stop) {
+    while (!producer_->send(config_.publish_topic, message.span()) && !stop) {
+    }
+    const auto failure = producer_->take_failure();
+    if (failure && told_.insert(*failure).second) {
+      spdlog::warn("Kafka did not take a frame for '{}', and may not take others: {}.",
+                   config_.publish_topic, *failure);
+    }
+    if (producer_->broken()) producer_.emplace(config_.properties);
+  }
+
+  void finish() {
+    if (!producer_->flush(kLastFlush)) spdlog::warn("Kafka did not take the last frames in time.");
+  }
+
+ private:
+  const Config& config_;
+  std::optional<Producer> producer_{std::in_place, config_.properties};
+  std::set<std::string> told_;
+};
+
+}  // namespace
+
+void run_publisher(const cluster::Cluster& cluster, const Instrument& instrument,
+                   const Config& config, const std::atomic<bool>& stop) {
+  client::Api api(client::access_to(cluster, instrument.name), instrument.name);
+  // Polls go round all gateways, and pictures stay with the instrument's own.
+  client::Api pictures(client::access_to(cluster, instrument.name), instrument.name);
+  Publisher publisher(config);
+  std::optional<json> state;
+  std::optional<json> last;
+  while (!state || !last) {
+    if (stop) return;
+    state = try_get(api, "/state");
+    last = try_get(api, "/frames?last=0");
+  }
+  check_histograms(*state, config);
+  uint64_t seq = last->at("seq");
+  spdlog::info("Publishing frames to '{}'.", config.publish_topic);
+  while (!stop) {
+    const auto answer = try_get(api, fmt::format("/frames?after={}&wait=1", seq));
+    if (!answer) continue;
+    for (const json& frame : answer->at("frames")) {
+      if (stop || !frame.at("complete") || frame.at("time_ns").is_null()) continue;
+      for (const std::string& histogram : config.publish_histograms) {
+        for (const Bytes& message : messages_for(pictures, instrument, frame, histogram)) {
+          publisher.send(message, stop);
+        }
+      }
+    }
+    seq = answer->at("seq");
+    if (answer->at("frames").empty()) api.move_on();
+  }
+  publisher.finish();
+}
+
+}  // namespace halvard::kafka

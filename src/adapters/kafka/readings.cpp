@@ -1,0 +1,135 @@
+#include "adapters/kafka/readings.hpp"
+
+#include <cmath>
+#include <cstring>
+
+#include "pipeline/ingest/admission.hpp"
+
+namespace halvard::kafka {
+namespace {
+
+constexpr uint64_t kFaultBits = 0xff;
+constexpr double kInvalid = std::numeric_limits<double>::quiet_NaN();
+
+struct PackedSensor {
+  uint64_t hash_and_faults = 0;
+  int64_t time_ns = 0;
+  double value = 0;
+};
+
+bool same_value(double one, double other) {
+  return one == other || (std::isnan(one) && std::isnan(other));
+}
+
+}  // namespace
+
+Readings::Readings(const Instrument& instrument, const Progress& progress, HeldMessages& held)
+    : held_(held) {
+  std::map<uint64_t, PackedSensor> saved;
+  const auto bytes = progress.sensors.span();
+  for (size_t at = 0; at + sizeof(PackedSensor) <= bytes.size(); at += sizeof(PackedSensor)) {
+    PackedSensor packed;
+    std::memcpy(&packed, &bytes[at], sizeof(packed));
+    saved[packed.hash_and_faults & ~kFaultBits] = packed;
+  }
+  for (SourceIndex source = 0; source < instrument.sources.size(); ++source) {
+    for (const Sensor& sensor : instrument.sources[source].sensors) {
+      const uint64_t hash = checksum(Bytes::copy_of(sensor.name).span()) & ~kFaultBits;
+      const auto& [faults, time_ns, value] = saved[hash];
+      const auto named = progress.readings_by_name.find(sensor.name);
+      const LastReading last =
+          named == progress.readings_by_name.end() ? LastReading{time_ns, value} : named->second;
+      sensors_[sensor.name] = {source, hash, last, static_cast<uint8_t>(faults & kFaultBits)};
+    }
+  }
+}
+
+std::optional<Incident> Readings::take(const Record& record, const std::string& sensor,
+                                       const ReadingMessage& message) {
+  const State& state = sensors_.at(sensor);
+  const int64_t time_ns = message.time_ns;
+  const auto conflict = [&](Origin origin) {
+    const auto cause = fmt::format("'{}' has two values for one time", sensor);
+    return Incident{origin, "conflict", cause, time_ns, 0, state.source};
+  };
+  Value value{record.origin, record.written_ns, message.value.value_or(kInvalid)};
+  if (!std::isfinite(value.number)) value.number = kInvalid;
+  if (time_ns < state.last.time_ns) {
+    const auto cause = fmt::format("a reading of '{}' came after a newer one", sensor);
+    return Incident{record.origin, "late", cause, time_ns, 0, state.source};
+  }
+  if (time_ns == state.last.time_ns) {
+    if (same_value(value.number, state.last.value)) return std::nullopt;
+    return conflict(record.origin);
+  }
+  std::optional<Value>& kept = waiting_[{time_ns, sensor}].value;
+  if (!kept) kept = value;
+  // The lower origin wins, whichever was read first.
+  if (value.origin < kept->origin) std::swap(value, *kept);
+  if (same_value(value.number, kept->number)) return std::nullopt;
+  return conflict(value.origin);
+}
+
+void Readings::take(const Record& record, const std::string& sensor,
+                    const ValidityMessage& message) {
+  const bool dated =
+      is_date(message.time_ns) && message.time_ns - kMaxClockLeadNs <= record.written_ns;
+  waiting_[{dated ? message.time_ns : record.written_ns, sensor}].validity[record.origin] = message;
+}
+
+void Readings::release(int64_t before_ns, NumberedPulse& pulse) {
+  while (first_ns() < before_ns && pulse.readings.size() < ingest::kMaxPulseReadings) {
+    const auto entry = waiting_.extract(waiting_.begin());
+    const auto& [time_ns, sensor] = entry.key();
+    const auto& [value, validity] = entry.mapped();
+    State& state = sensors_.at(sensor);
+    const bool was_valid = state.faults == 0;
+    for (const auto& [origin, message] : validity) {
+      state.faults = message.valid ? state.faults & ~message.cause : state.faults | message.cause;
+      held_.skip(origin);
+    }
+    if (value) state.last = {time_ns, value->number};
+    const bool valid = state.faults == 0;
+    const bool changed = valid ? value || !was_valid : was_valid;
+    if (changed && state.last.time_ns != 0) {
+      const bool usable = valid && !std::isnan(state.last.value);
+      pulse.readings.push_back({pulse.info.pulse, sensor, usable ? state.last.value : 0,
+                                std::max(time_ns, state.last.time_ns), usable});
+    }
+  }
+}
+
+std::optional<SourceIndex> Readings::drop(const HeldTime& message) {
+  for (auto entry = waiting_.lower_bound({message.time_ns, ""});
+       entry != waiting_.end() && entry->first.first == message.time_ns; ++entry) {
+    std::optional<Value>& value = entry->second.value;
+    if (!value || value->origin != message.origin) continue;
+    const SourceIndex source = source_of(entry->first.second);
+    value.reset();
+    if (entry->second.validity.empty()) waiting_.erase(entry);
+    return source;
+  }
+  return std::nullopt;
+}
+
+void Readings::list(std::vector<HeldTime>& times) const {
+  for (const auto& [key, change] : waiting_) {
+    if (change.value) times.push_back({change.value->origin, key.first, change.value->written_ns});
+    for (const auto& [origin, message] : change.validity) {
+      times.push_back({origin, key.first, key.first});
+    }
+  }
+}
+
+void Readings::save(Progress& progress) const {
+  std::vector<PackedSensor> packed;
+  for (const auto& [name, state] : sensors_) {
+    if (state.last.time_ns == 0 && state.faults == 0) continue;
+    packed.push_back({state.hash | state.faults, state.last.time_ns, state.last.value});
+  }
+  progress.readings_by_name.clear();
+  progress.sensors = Bytes::copy_of(std::span(reinterpret_cast<const uint8_t*>(packed.data()),
+                                              packed.size() * sizeof(PackedSensor)));
+}
+
+}  // namespace halvard::kafka

@@ -1,0 +1,66 @@
+#pragma once
+
+#include <map>
+#include <string>
+#include <vector>
+
+#include "adapters/kafka/decode.hpp"
+#include "adapters/kafka/held_messages.hpp"
+#include "model/instrument/instrument.hpp"
+
+namespace halvard::kafka {
+
+/// Each takes 24 bytes of the cursor.
+inline constexpr size_t kMaxSensors = 2000;
+
+/// Puts sensors' values and states in order of time, and passes each on once. While a sensor's
+/// stream says that it is invalid or disconnected, its reading is marked as not valid.
+class Readings {
+ public:
+  Readings(const Instrument& instrument, const Progress& progress, HeldMessages& held);
+
+  bool has(const std::string& sensor) const { return sensors_.contains(sensor); }
+  SourceIndex source_of(const std::string& sensor) const { return sensors_.at(sensor).source; }
+
+  /// Returns why this or another value is left out, if one is.
+  std::optional<Incident> take(const Record& record, const std::string& sensor,
+                               const ReadingMessage& message);
+  void take(const Record& record, const std::string& sensor, const ValidityMessage& message);
+  /// Gives the pulse those before this time, as far as a pulse can hold them.
+  void release(int64_t before_ns, NumberedPulse& pulse);
+  /// Forgets the values of this message, and returns their source.
+  std::optional<SourceIndex> drop(const HeldTime& message);
+
+  /// Of the earliest that is held, or `kNeverNs`.
+  int64_t first_ns() const { return waiting_.empty() ? kNeverNs : waiting_.begin()->first.first; }
+  size_t size() const { return waiting_.size(); }
+  void list(std::vector<HeldTime>& times) const;
+  void save(Progress& progress) const;
+
+ private:
+  struct State {
+    SourceIndex source = 0;
+    /// Of its name, with the low byte clear.
+    uint64_t hash = 0;
+    LastReading last;
+    /// The `ValidityMessage::Cause`s for which it is not valid now.
+    uint8_t faults = 0;
+  };
+  struct Value {
+    Origin origin;
+    int64_t written_ns = 0;
+    double number = 0;
+  };
+  /// All that is told of one sensor at one time.
+  struct Change {
+    std::optional<Value> value;
+    std::map<Origin, ValidityMessage> validity;
+  };
+
+  HeldMessages& held_;
+  std::map<std::string, State> sensors_;
+  /// By time and sensor.
+  std::map<std::pair<int64_t, std::string>, Change> waiting_;
+};
+
+}  // namespace halvard::kafka

@@ -1,0 +1,162 @@
+#include "adapters/kafka/runs.hpp"
+
+#include <strings.h>
+
+#include <algorithm>
+
+namespace halvard::kafka {
+namespace {
+
+bool have_ids(const Job& one, const Job& other) {
+  return !one.id.empty() && !other.id.empty();
+}
+
+/// A name may be used again, so it matches only a run that starts by the stop's time.
+bool stops(const Job& stop, const Job& run) {
+  if (have_ids(stop, run)) return stop.id == run.id;
+  return stop.name == run.name && run.start_ns <= stop.stop.time_ns;
+}
+
+/// The newer stop wins, unless the older had taken effect when it was written. That way a backlog
+/// gives the same run as live data does.
+bool replaces(const RunStop& newer, const RunStop& older) {
+  const bool planned_in_hindsight = older.planned && older.time_ns <= older.written_ns;
+  return std::min(newer.time_ns, newer.written_ns) < older.time_ns || planned_in_hindsight;
+}
+
+Incident of_another_instrument(Origin origin, const std::string& name, int64_t time_ns) {
+  return {origin, "other_instrument", fmt::format("it starts a run of '{}'", name), time_ns};
+}
+
+}  // namespace
+
+std::optional<Incident> Runs::take(const Record& record, const RunMessage& message,
+                                   bool restoring) {
+  const int64_t stated = message.starts ? message.start_ns : message.stop_ns;
+  const int64_t time_ns = stated == 0 ? record.written_ns : stated;
+  const std::string own = config_.instrument_name.value_or(instrument_.name);
+  const bool names_this = strcasecmp(message.instrument.c_str(), own.c_str()) == 0;
+  const std::string other = names_this ? "" : message.instrument;
+  // Only a topic that instruments share has starts with no run's name.
+  if (!other.empty() && (config_.instrument_name || message.name.empty())) {
+    return of_another_instrument(record.origin, other, time_ns);
+  }
+  // A stop may be as far ahead as it likes.
+  if (!is_date(time_ns) && (message.starts || time_ns < record.written_ns)) {
+    return Incident{record.origin, "bad_time", "a run's time is not in milliseconds since 1970",
+                    time_ns,       0,          kTimingSource};
+  }
+  Job job{message.name, message.job, time_ns, {time_ns, record.written_ns, message.starts}};
+  if (!message.starts) {
+    stops_[{record.written_ns, record.origin}] = std::move(job);
+    return std::nullopt;
+  }
+  job.stop.time_ns = message.stop_ns >= time_ns ? message.stop_ns : kNeverNs;
+  if (!restoring || time_ns > progress_.closed_ns) {
+    const std::string& unnamed = message.file.empty() ? message.job : message.file;
+    starts_[{time_ns, record.origin}] = {job, job.name.empty() ? unnamed : job.name, other,
+                                         names_this};
+  } else if (auto& open = progress_.run; open && open->start_ns == 0 && stops(job, *open)) {
+    // Format 1 kept the open run's times in its message.
+    open = job;
+  }
+  return std::nullopt;
+}
+
+bool Runs::is_awaited(const Job& stop) const {
+  return std::ranges::any_of(starts_, [&](const auto& start) {
+    const Job& run = start.second.job;
+    return stops(stop, run) && (have_ids(stop, run) || run.start_ns < stop.stop.time_ns);
+  });
+}
+
+void Runs::match_stops() {
+  std::optional<Job>& open = progress_.run;
+  for (auto entry = stops_.begin(); open && entry != stops_.end();) {
+    const Job& stop = entry->second;
+    if (!stops(stop, *open) || (!have_ids(stop, *open) && is_awaited(stop))) {
+      ++entry;
+      continue;
+    }
+    if (replaces(stop.stop, open->stop)) open->stop = stop.stop;
+    held_.skip(entry->first.second);
+    entry = stops_.erase(entry);
+  }
+}
+
+int64_t Runs::next_ns() const {
+  return std::min(progress_.run ? progress_.run->stop.time_ns : kNeverNs,
+                  starts_.empty() ? kNeverNs : starts_.begin()->first.first);
+}
+
+void Runs::pass(Yield& yield) {
+  const int64_t time_ns = next_ns();
+  std::optional<Job>& open = progress_.run;
+  if (open && open->stop.time_ns == time_ns) {
+    const auto runs = std::ranges::find_if(
+        places_, [&](const Place& place) { return config_.topics.at(place.partition.topic).runs; });
+    stop({runs == places_.end() ? 0 : static_cast<size_t>(runs - places_.begin()), -1}, time_ns,
+         yield);
+    return;
+  }
+  const auto entry = starts_.extract(starts_.begin());
+  const Origin origin = entry.key().second;
+  const auto& [job, title, other_instrument, names_this] = entry.mapped();
+  // If it is passed over, no pulse is cut here, and so its time does not say that it is done with.
+  held_.skip(origin);
+  progress_.named = progress_.named || names_this;
+  if (progress_.named && !other_instrument.empty()) {
+    yield.incidents.push_back(of_another_instrument(origin, other_instrument, time_ns));
+    return;
+  }
+  if (open && have_ids(*open, job) && open->id == job.id) return;
+  if (open) stop(origin, time_ns, yield);
+  open = job;
+  order(Command::Kind::kStartRun, origin, time_ns, title, yield);
+  match_stops();
+}
+
+void Runs::stop(Origin origin, int64_t time_ns, Yield& yield) {
+  order(Command::Kind::kStopRun, origin, time_ns, "", yield);
+  progress_.run.reset();
+}
+
+/// The id follows from the step, so an order that is given again has no second effect.
+void Runs::order(Command::Kind kind, Origin origin, int64_t time_ns, const std::string& title,
+                 Yield& yield) {
+  progress_.closed_ns = std::max(progress_.closed_ns, time_ns);
+  if (time_ns <= progress_.last_pulse_ns) {
+    const auto cause = fmt::format("the run's {} came {:.1f} s too late to take effect at its time",
+                                   kind == Command::Kind::kStartRun ? "start" : "stop",
+                                   to_seconds(Duration(progress_.last_pulse_ns - time_ns)));
+    yield.incidents.push_back({origin, "late", cause, time_ns});
+    const Pulse inside = progress_.next_pulse - (kind == Command::Kind::kStartRun ? 0 : 1);
+    yield.omissions.push_back({kTimingSource, inside, 0, cause});
+  }
+  const Bytes identity =
+      encode(std::pair(progress_.run, std::pair(kind, progress_.next_pulse.value)));
+  const uint64_t id = checksum(identity.span(), yield.orders.size()) | 1U;
+  yield.orders.push_back(
+      {origin, {.kind = kind, .id = id, .by = "kafka", .at = progress_.next_pulse, .name = title}});
+}
+
+void Runs::expire_stops(int64_t horizon_ns, Yield& yield) {
+  std::erase_if(stops_, [&](const auto& entry) {
+    const auto& [written_ns, origin] = entry.first;
+    const Job& stop = entry.second;
+    if (std::min(written_ns, stop.stop.time_ns) > horizon_ns || is_awaited(stop)) return false;
+    const auto cause = fmt::format("'{}' is not running", stop.name.empty() ? stop.id : stop.name);
+    yield.incidents.push_back({origin, "run", cause, stop.stop.time_ns});
+    held_.skip(origin);
+    return true;
+  });
+}
+
+void Runs::list(std::vector<HeldTime>& times) const {
+  for (const auto& [key, start] : starts_) times.push_back({key.second, key.first, key.first});
+  for (const auto& [key, stop] : stops_) {
+    times.push_back({key.second, stop.stop.time_ns, stop.stop.time_ns});
+  }
+}
+
+}  // namespace halvard::kafka

@@ -1,0 +1,67 @@
+#pragma once
+
+#include <map>
+#include <string>
+#include <vector>
+
+#include "adapters/kafka/config.hpp"
+#include "adapters/kafka/decode.hpp"
+#include "adapters/kafka/held_messages.hpp"
+
+namespace halvard::kafka {
+
+/// Turns Kafka's starts and stops into orders, in order of time. The open run's stop is kept in the
+/// cursor, so that one far ahead holds no message.
+class Runs {
+ public:
+  /// It keeps its state in `checkpoint.progress`.
+  Runs(const Instrument& instrument, const Config& config, Checkpoint& checkpoint,
+       HeldMessages& held)
+      : instrument_(instrument),
+        config_(config),
+        places_(checkpoint.places),
+        progress_(checkpoint.progress),
+        held_(held) {}
+
+  /// Returns why it is passed over, if it is.
+  std::optional<Incident> take(const Record& record, const RunMessage& message, bool restoring);
+  /// Gives the open run the stops that are its own. Call it before `next_ns`.
+  void match_stops();
+  /// The time of the next start or stop, or `kNeverNs`.
+  int64_t next_ns() const;
+  /// Orders that start or stop at the next pulse.
+  void pass(Yield& yield);
+  /// Forgets the stops for which no start has come by this time.
+  void expire_stops(int64_t horizon_ns, Yield& yield);
+
+  size_t size() const { return starts_.size() + stops_.size(); }
+  void list(std::vector<HeldTime>& times) const;
+
+ private:
+  struct Start {
+    Job job;
+    std::string title;
+    /// Empty unless it is not this instrument's name.
+    std::string other_instrument;
+    bool names_this = false;
+  };
+  /// A time and a message.
+  using Key = std::pair<int64_t, Origin>;
+
+  bool is_awaited(const Job& stop) const;
+  void stop(Origin origin, int64_t time_ns, Yield& yield);
+  void order(Command::Kind kind, Origin origin, int64_t time_ns, const std::string& title,
+             Yield& yield);
+
+  const Instrument& instrument_;
+  const Config& config_;
+  const std::vector<Place>& places_;
+  Progress& progress_;
+  HeldMessages& held_;
+  /// By the time at which they start.
+  std::map<Key, Start> starts_;
+  /// By the time at which they were written.
+  std::map<Key, Job> stops_;
+};
+
+}  // namespace halvard::kafka

@@ -1,0 +1,17 @@
+#pragma once
+
+#include <atomic>
+#include <vector>
+
+#include "adapters/kafka/client.hpp"
+#include "adapters/kafka/resume.hpp"
+
+namespace halvard::kafka {
+
+/// What Kafka holds of each of the bridge's partitions, and whether it still has the last messages
+/// that `places` read. It asks until the brokers answer, and throws `Interrupted` on `stop`. With
+/// `must_exist`, it throws `Error` for a topic that stays missing.
+std::vector<Extent> survey(const Config& config, const std::vector<Place>& places, bool must_exist,
+                           const std::atomic<bool>& stop);
+
+}  // namespace halvard::kafka

@@ -1,0 +1,103 @@
+#pragma once
+
+// What goes into a step, and what comes out.
+
+#include <optional>
+#include <span>
+#include <string>
+#include <vector>
+
+#include "adapters/kafka/cursor.hpp"
+#include "adapters/kafka/splitter.hpp"
+#include "formats/commands.hpp"
+
+namespace halvard::kafka {
+
+/// How far a time may be ahead of a clock before that is worth a doubt.
+inline constexpr int64_t kMaxClockLeadNs = Duration(10s).count();
+
+/// From 1980 to 2100. A time in the wrong unit is not.
+constexpr bool is_date(int64_t time_ns) {
+  return time_ns >= 315'532'800'000'000'000 && time_ns < 4'102'444'800'000'000'000;
+}
+
+/// The first pulse that such a source keeps open for events.
+inline Pulse open_for(SourceKind kind, const ByKind<Pulse>& open) {
+  if (kind == SourceKind::kDetector) return open.detectors;
+  return kind == SourceKind::kMonitor ? open.monitors : Pulse::max();
+}
+
+struct Record {
+  Origin origin;
+  /// Kafka's own timestamp.
+  int64_t written_ns = 0;
+  std::span<const uint8_t> value;
+
+  uint64_t digest() const {
+    constexpr size_t kDigestedBytes = 256;
+    return checksum(value.first(std::min(value.size(), kDigestedBytes)), written_ns + value.size());
+  }
+};
+
+/// Something that the bridge could not pass on as it came.
+struct Incident {
+  Origin origin;
+  /// One of the kinds in docs/kafka.md.
+  std::string kind;
+  std::string cause;
+  int64_t time_ns = 0;
+  /// How many events are not counted.
+  uint64_t events = 0;
+  /// If something is left out and not saved either, the source in whose record that is noted.
+  std::optional<SourceIndex> omitted_from;
+};
+
+/// A step's incidents of one kind and source, as the run's record gets them.
+struct Omission {
+  SourceIndex source = 0;
+  Pulse pulse;
+  uint64_t events = 0;
+  std::string cause;
+};
+
+struct NumberedPulse {
+  PulseInfo info;
+  /// False if there is a timing topic, and it did not tell of this pulse.
+  bool declared = true;
+  /// Whether Kafka may have lost some of its events.
+  ByKind<bool> lost;
+  std::vector<Piece> pieces;
+  std::vector<Reading> readings;
+};
+
+/// Events of a pulse that an earlier step numbered.
+struct Addition {
+  Pulse pulse;
+  Piece piece;
+  /// Whether the pulse was already closed for them.
+  bool late = false;
+};
+
+struct RunOrder {
+  Origin origin;
+  Command command;
+};
+
+struct Yield {
+  /// With consecutive IDs.
+  std::vector<NumberedPulse> pulses;
+  std::vector<Addition> additions;
+  /// The first pulse that still takes events, before the step and after it.
+  ByKind<Pulse> was_open;
+  ByKind<Pulse> open;
+  std::vector<RunOrder> orders;
+  std::vector<Incident> incidents;
+  std::vector<Omission> omissions;
+
+  bool empty() const {
+    return pulses.empty() && additions.empty() && open == was_open && orders.empty() &&
+           incidents.empty();
+  }
+};
+
+}  // namespace halvard::kafka

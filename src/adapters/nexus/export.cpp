@@ -1,0 +1,190 @@
+#include "adapters/nexus/export.hpp"
+
+#include <fcntl.h>
+#include <unistd.h>
+
+#include <algorithm>
+#include <future>
+#include <limits>
+#include <numeric>
+
+#include "adapters/nexus/layout.hpp"
+#include "adapters/nexus/units.hpp"
+#include "base/error.hpp"
+#include "compute/fold/bins.hpp"
+#include "model/instrument/histogram.hpp"
+#include "model/instrument/pixels.hpp"
+#include "pipeline/frames/summed_sources.hpp"
+#include "platform/files.hpp"
+
+namespace halvard::nexus {
+namespace {
+
+namespace fs = std::filesystem;
+
+void write_axes(const Node& data, const Instrument& instrument, const HistogramSpec& spec) {
+  std::vector<std::string> axes;
+  if (spec.groups_per_bank > 0) {
+    std::vector<int32_t> groups(shape_of(instrument, spec).groups);
+    std::iota(groups.begin(), groups.end(), 0);
+    data.add(axes.emplace_back("group"), groups);
+  }
+  if (spec.axis) {
+    data.add(axes.emplace_back(quantity_name(spec.axis->quantity)), bin_edges(*spec.axis))
+        .set("units", std::string(unit_of(spec.axis->quantity)));
+  } else {
+    std::vector<uint32_t> ids;
+    for (const Bank& bank : instrument.banks)
+      std::ranges::copy(pixel_ids(bank), std::back_inserter(ids));
+    data.add(axes.emplace_back("detector_number"), ids);
+  }
+  data.set("signal", "counts").set_texts("axes", axes);
+}
+
+void write_histogram(const Node& entry, const Instrument& instrument, const recount::Run& run,
+                     const HistogramSpan& span) {
+  const HistogramSpec& spec = span.spec;
+  const HistogramShape shape = shape_of(instrument, spec);
+  std::vector<uint64_t> counts(shape.size());
+  for (const HistogramCounts& histogram : run.totals.histograms) {
+    if (histogram.id == spec.id &&
+        (histogram.size != shape.size() || !bins::add_to(histogram, 0, counts))) {
+      throw Error("the totals of histogram '{}' do not fit the instrument's description",
+                  spec.name);
+    }
+  }
+  const bool rebinned =
+      std::ranges::any_of(run.summary.histograms, [&](const HistogramSpan& other) {
+        return other.spec.name == spec.name && other.spec.id > spec.id;
+      });
+  const Node data = add_named_group(
+      entry,
+      rebinned ? fmt::format("{}_histogram_{}", spec.name, spec.id) : spec.name + "_histogram",
+      "NXdata");
+  data.add("counts", counts,
+           spec.groups_per_bank > 0 ? Shape{shape.groups, shape.bins} : Shape{shape.bins})
+      .set("units", "counts");
+  write_axes(data, instrument, spec);
+  data.add_scalar("first_pulse", id_of(span.begin));
+  data.add_scalar("end_pulse", id_of(span.end));
+  data.add_scalar("first_description", span.exposure.first_revision);
+  data.add_scalar("last_description", span.exposure.last_revision);
+  const std::optional<SourceIndex> monitor = instrument.find_source(spec.monitor);
+  Live live = monitor ? span.exposure.of(*monitor) : span.exposure.whole();
+  const std::optional<double> charge = common_amount(
+      sources_of(instrument, spec), span.exposure, [](const Live& one) { return one.charge_uah; });
+  live.charge_uah = charge.value_or(std::numeric_limits<double>::quiet_NaN());
+  write_live(data, live);
+  if (!charge) {
+    data.child("proton_charge")
+        .set("note", "its banks were live for different charges; see bank_exposures");
+  }
+  // scippnexus cannot load an NXdata that holds a group.
+  if (!monitor) {
+    write_bank_exposures(entry.child(kBankExposures).add_group(data.name(), "NXcollection"),
+                         instrument, span.exposure);
+  }
+}
+
+Node write_entry(const Node& root, const recount::Run& run) {
+  const RunSummary& summary = run.summary;
+  Node entry =
+      root.set("NX_class", "NXroot").set("creator", "Halvard").add_group("entry", "NXentry");
+  entry.add_text("title", summary.plan.title);
+  entry.add_text("entry_identifier", std::to_string(summary.plan.id));
+  entry.add_text("run_number", std::to_string(summary.plan.id));
+  entry.add_text("start_time", format_time(summary.start_ns));
+  entry.add_text("end_time", format_time(summary.end_ns));
+  entry.add_scalar("duration", log_time(run, summary.end_ns)).set("units", "s");
+  write_live(entry, summary.exposure.whole());
+  write_tallies(entry.add_group("event_tallies", "NXcollection"), run.totals.tallies);
+  return entry;
+}
+
+void write_file(recount::History& history, const recount::Run& run, const fs::path& file,
+                bool with_events, const ExportProgress& progress) {
+  const Instrument instrument = described_for(history.instrument(), run);
+  const Node root = Node::create(file);
+  const Node entry = write_entry(root, run);
+  const std::vector<Node> detectors =
+      write_geometry(entry, instrument, lasting_mask(instrument, run));
+  write_history(entry.add_group(kHistory, "NXcollection"), history.instrument(), run);
+  write_logs(entry, instrument, history, run);
+  // These come before the monitors, which may have any name.
+  for (const char* name :
+       {kSources, kBankExposures, kRejectedEvents, kMaskedEvents, kUndeclaredEvents, kLateEvents})
+    entry.add_group(name, "NXcollection");
+  for (const HistogramSpan& span : run.summary.histograms)
+    write_histogram(entry, instrument, run, span);
+  std::map<SourceIndex, Node> monitors;
+  for (SourceIndex source = 0; source < instrument.sources.size(); ++source) {
+    if (instrument.sources[source].kind != SourceKind::kMonitor) continue;
+    monitors.emplace(source, write_monitor(entry, instrument, instrument.sources[source],
+                                           static_cast<int32_t>(monitors.size() + 1)));
+  }
+  write_sources(entry, detectors, monitors, instrument, run);
+  if (with_events) write_events(entry, detectors, monitors, history, run, progress);
+  root.flush();
+}
+
+/// Sends a file to the disk as it grows, and out of the page cache. Otherwise a large export would
+/// fill the memory, and then hold up every other sync on its disk while it is flushed.
+class WriteBehind {
+ public:
+  explicit WriteBehind(fs::path file) : file_(std::move(file)) {}
+
+  void note(uint64_t events) {
+    if (events < flushed_events_ + kFlushEvents) return;
+    flushed_events_ = events;
+    wait();
+    flushing_ = std::async(std::launch::async, [this] {
+      shell::sync_path(file_);
+      const shell::Descriptor file(::open(file_.c_str(), O_RDONLY | O_CLOEXEC));
+      ::posix_fadvise(file.get(), 0, 0, POSIX_FADV_DONTNEED);
+    });
+  }
+
+  /// Throws if a sync has failed, which a later one might not tell.
+  void wait() {
+    if (flushing_.valid()) flushing_.get();
+  }
+
+ private:
+  static constexpr uint64_t kFlushEvents = 8'000'000;
+
+  fs::path file_;
+  uint64_t flushed_events_ = 0;
+  std::future<void> flushing_;
+};
+
+}  // namespace
+
+void export_run(recount::History& history, const recount::Run& run, const fs::path& file,
+                bool with_events, const ExportProgress& progress) {
+  if (fs::exists(file) && !fs::is_regular_file(file)) {
+    throw Error("{} exists and is not a regular file", file.string());
+  }
+  if (with_events && run.deleted_by) {
+    throw Error("the raw events of run {} were deleted by {}; --no-events exports the rest",
+                run.summary.plan.id, *run.deleted_by);
+  }
+  if (with_events) recount::refuse_if_lost(history.instrument(), run);
+  const fs::path partial = fmt::format("{}.{}.partial", file.string(), ::getpid());
+  try {
+    WriteBehind behind(partial);
+    write_file(history, run, partial, with_events, [&](uint64_t events) {
+      behind.note(events);
+      progress(events);
+    });
+    behind.wait();
+    shell::sync_path(partial);
+    fs::rename(partial, file);
+  } catch (...) {
+    std::error_code ignored;
+    fs::remove(partial, ignored);
+    throw;
+  }
+  shell::sync_path(fs::absolute(file).parent_path());
+}
+
+}  // namespace halvard::nexus

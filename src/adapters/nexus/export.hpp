@@ -1,0 +1,71 @@
+#pragma once
+
+#include <filesystem>
+#include <functional>
+
+#include "adapters/nexus/hdf5.hpp"
+#include "serve/recount/run.hpp"
+
+namespace halvard::nexus {
+
+/// Told how many events are written so far. It may throw, to give up.
+using ExportProgress = std::function<void(uint64_t events)>;
+
+/// Writes a run as one NeXus file. `file` is replaced only once the new one is whole and synced.
+void export_run(recount::History& history, const recount::Run& run,
+                const std::filesystem::path& file, bool with_events,
+                const ExportProgress& progress);
+
+// Its parts.
+
+/// Writes the instrument and the sample, and returns the NXdetector of each bank.
+std::vector<Node> write_geometry(const Node& entry, const Instrument& instrument,
+                                 const std::vector<PixelRange>& mask);
+/// Writes a bank's DIFC and its pixels' places, as far as they are known. Returns the places.
+std::optional<std::array<std::vector<double>, 3>> write_pixel_values(const Node& group,
+                                                                     const Instrument& instrument,
+                                                                     uint32_t number);
+/// Adds a group for each stretch of the run with one description and one pair of masks.
+void write_history(const Node& history, const Instrument& first, const recount::Run& run);
+/// The description at the run's first pulse, with every sensor that the run had.
+Instrument described_for(const Instrument& first, const recount::Run& run);
+/// The pixels that were masked for the whole run.
+std::vector<PixelRange> lasting_mask(const Instrument& instrument, const recount::Run& run);
+/// Returns the NXmonitor. Monitors are numbered from 1.
+Node write_monitor(const Node& entry, const Instrument& instrument, const SourceSpec& monitor,
+                   int32_t number);
+/// `homes` has the NXdetector of each bank, and `monitors` the NXmonitor of each source that is
+/// one.
+void write_events(const Node& entry, const std::vector<Node>& homes,
+                  const std::map<SourceIndex, Node>& monitors, recount::History& history,
+                  const recount::Run& run, const ExportProgress& progress);
+
+void write_logs(const Node& entry, const Instrument& instrument, recount::History& history,
+                const recount::Run& run);
+/// Gives each source a group, and each bank and monitor the pulses and charge that it was live for.
+void write_sources(const Node& entry, const std::vector<Node>& detectors,
+                   const std::map<SourceIndex, Node>& monitors, const Instrument& instrument,
+                   const recount::Run& run);
+/// Adds a group for each bank, with what normalises its part of a sum.
+void write_bank_exposures(const Node& banks, const Instrument& instrument,
+                          const Exposure& exposure);
+void write_live(const Node& group, const Live& live);
+void write_tallies(const Node& group, const Tallies& tallies);
+
+/// In seconds from the run's start, because Mantid refuses logs in nanoseconds.
+double log_time(const recount::Run& run, int64_t time_ns);
+/// If the run does not declare the pulse, it is estimated from the pulse rate.
+int64_t time_of_pulse(const Instrument& instrument, const recount::Run& run, Pulse pulse);
+
+/// A value for each of the run's pulses, in order.
+template <class T, class Get>
+std::vector<T> for_pulses(const recount::Run& run, Get get) {
+  std::vector<T> values;
+  for (const Window& window : run.windows) {
+    for (const PulseInfo& pulse : window.pulses)
+      values.push_back(static_cast<T>(std::invoke(get, pulse)));
+  }
+  return values;
+}
+
+}  // namespace halvard::nexus

@@ -1,0 +1,218 @@
+#include <spdlog/spdlog.h>
+
+#include <algorithm>
+
+#include "adapters/nexus/event_group.hpp"
+#include "adapters/nexus/export.hpp"
+#include "adapters/nexus/id_ranges.hpp"
+#include "adapters/nexus/layout.hpp"
+#include "base/error.hpp"
+#include "compute/events/blocks.hpp"
+#include "model/instrument/pixels.hpp"
+#include "serve/recount/late.hpp"
+
+namespace halvard::nexus {
+namespace {
+
+using Ids = std::span<const uint32_t>;
+using Times = std::span<const int32_t>;
+
+/// The first few of `ids`, which are all in `mask` or all outside it.
+std::span<const uint32_t> leading_alike(const std::vector<PixelRange>& mask,
+                                        std::span<const uint32_t> ids) {
+  if (mask.empty()) return ids;
+  return ids.first(std::ranges::find_if(ids, [&](uint32_t id) { return id != ids[0]; }) -
+                   ids.begin());
+}
+
+class EventWriter {
+ public:
+  EventWriter(const Node& entry, recount::History& history, const recount::Run& run,
+              const ExportProgress& progress)
+      : entry_(entry),
+        history_(history),
+        run_(run),
+        progress_(progress),
+        pixels_(history.instrument()),
+        pulses_(for_pulses<Pulse>(run, &PulseInfo::pulse)),
+        times_ns_(for_pulses<uint64_t>(
+            run, [](const PulseInfo& pulse) { return std::max<int64_t>(pulse.time_ns, 0); })) {
+    const std::vector<PixelRange> lasting = lasting_mask(history.instrument(), run);
+    for (const auto& [version, settings] : run.settings)
+      temporary_masks_[version] = without(settings.mask, lasting);
+  }
+
+  void write_detector(SourceIndex source, const std::vector<Node>& detectors) {
+    for (const uint32_t bank : history_.instrument().sources[source].banks) {
+      groups_.try_emplace(
+          bank,
+          [this, &detector = detectors[bank]] {
+            std::string name = detector.name() + "_events";
+            while (entry_.find(name)) name += '_';
+            Node group = detector.add_group(name, "NXevent_data");
+            entry_.add_link(name, group);
+            return group;
+          },
+          true);
+    }
+    write(source, true);
+  }
+
+  void write_monitor(SourceIndex source, const Node& monitor) {
+    groups_.try_emplace(
+        0, [&monitor] { return monitor; }, false);
+    write(source, false);
+  }
+
+ private:
+  /// Events under pulses of their own, which the run's list does not have.
+  struct Unlisted {
+    EventGroup events;
+    std::vector<Pulse> pulses;
+  };
+
+  /// Where a source's events go that are not in its banks.
+  struct Apart {
+    EventGroup rejected;
+    EventGroup masked;
+    Unlisted undeclared;
+    Unlisted late;
+  };
+
+  /// Entries come in the order saved, so a pulse is held until its source has closed it.
+  void write(SourceIndex source, bool has_ids) {
+    const std::string& name = history_.instrument().sources[source].name;
+    const auto in = [&](const char* parent) {
+      return EventGroup(
+          [&, parent] { return entry_.child(parent).add_group(name, "NXevent_data"); }, has_ids);
+    };
+    Apart apart{in(kRejectedEvents), in(kMaskedEvents), {in(kUndeclaredEvents)}, {in(kLateEvents)}};
+    std::multimap<Pulse, Bytes> open;
+    const auto close_before = [&](Pulse closed) {
+      for (; !open.empty() && open.begin()->first < closed; open.erase(open.begin()))
+        write_blocks(source, open.begin()->first, open.begin()->second, apart);
+    };
+    const uint64_t before = events_;
+    read_source(history_, run_, source, [&](const Record& record, const Bytes& blocks) {
+      open.emplace(record.pulse, blocks);
+      close_before(record.closed);
+      progress_(events_);
+    });
+    close_before(Pulse::max());
+    const uint64_t expected = run_.summary.exposure.tallies_of(source).saved;
+    if (events_ - before != expected) {
+      throw Error("source '{}' has {} events in the log, but {} in the run's totals", name,
+                  events_ - before, expected);
+    }
+    const uint64_t gone = read_late(history_, run_, source, [&](Pulse pulse, const Bytes& blocks) {
+      unpack(pulse, blocks, [&](Ids ids, Times tofs_ns) { add(apart.late, pulse, ids, tofs_ns); });
+    });
+    if (gone > 0) {
+      spdlog::warn("{} late events of {} were deleted with the pulses during which they came", gone,
+                   name);
+    }
+    for (auto& [bank, group] : groups_) group.finish(times_ns_, times_);
+    for (EventGroup* group : {&apart.rejected, &apart.masked}) {
+      if (group->events() > 0) group->finish(times_ns_, times_);
+    }
+    finish(apart.undeclared);
+    finish(apart.late);
+    groups_.clear();
+  }
+
+  static void add(Unlisted& group, Pulse pulse, Ids ids, Times tofs_ns) {
+    if (group.pulses.empty() || group.pulses.back() != pulse) group.pulses.push_back(pulse);
+    group.events.add(group.pulses.size() - 1, ids, tofs_ns);
+  }
+
+  void finish(Unlisted& group) const {
+    if (group.pulses.empty()) return;
+    std::vector<uint64_t> ids;
+    std::vector<uint64_t> times_ns;
+    for (const Pulse pulse : group.pulses) {
+      ids.push_back(id_of(pulse));
+      times_ns.push_back(std::max<int64_t>(time_of_pulse(history_.instrument(), run_, pulse), 0));
+    }
+    std::optional<Node> own_times;
+    group.events.finish(times_ns, own_times);
+    group.events.group().add(kPulseIdLog, ids);
+  }
+
+  template <class Visit>
+  void unpack(Pulse pulse, const Bytes& packed, Visit visit) {
+    for (std::span<const uint8_t> blocks = packed.span(); !blocks.empty();) {
+      if (!events::unpack_next(blocks, block_))
+        throw Error("a block of pulse {} is malformed", pulse);
+      visit(Ids(block_.pixels).first(block_.events), Times(block_.tofs_ns).first(block_.events));
+    }
+  }
+
+  void write_blocks(SourceIndex source, Pulse pulse, const Bytes& blocks, Apart& apart) {
+    if (blocks.empty()) return;
+    const bool undeclared = run_.undeclared(pulse);
+    if (pulses_.empty() && !undeclared)
+      throw Error("the run has events but no pulses; --no-events exports the rest");
+    // A run from before gaps were recorded counted the events of undeclared pulses. They go with
+    // the pulse before.
+    const size_t position =
+        std::max<ptrdiff_t>(std::ranges::upper_bound(pulses_, pulse) - pulses_.begin(), 1) - 1;
+    const bool binned = run_.is_binned(source, pulse);
+    const bool is_monitor = history_.instrument().sources[source].kind == SourceKind::kMonitor;
+    const std::vector<PixelRange>& mask = temporary_masks_[run_.window_of(pulse).settings_version];
+    unpack(pulse, blocks, [&](Ids ids, Times tofs_ns) {
+      events_ += tofs_ns.size();
+      if (undeclared) {
+        add(apart.undeclared, pulse, ids, tofs_ns);
+      } else if (!binned || is_monitor) {
+        (binned ? groups_.begin()->second : apart.rejected).add(position, ids, tofs_ns);
+      } else {
+        deal(position, ids, tofs_ns, mask, apart.rejected, apart.masked);
+      }
+    });
+  }
+
+  /// Adds each stretch of events to the bank that they are from.
+  void deal(size_t position, std::span<const uint32_t> ids, std::span<const int32_t> tofs_ns,
+            const std::vector<PixelRange>& mask, EventGroup& rejects, EventGroup& masked) {
+    for (size_t first = 0; first < ids.size();) {
+      const bool is_masked = contains(mask, ids[first]);
+      const auto [bank, count] = pixels_.leading_bank(leading_alike(mask, ids.subspan(first)));
+      const auto group = bank ? groups_.find(*bank) : groups_.end();
+      (group == groups_.end() ? rejects
+       : is_masked            ? masked
+                              : group->second)
+          .add(position, ids.subspan(first, count), tofs_ns.subspan(first, count));
+      first += count;
+    }
+  }
+
+  const Node& entry_;
+  recount::History& history_;
+  const recount::Run& run_;
+  const ExportProgress& progress_;
+  PixelMap pixels_;
+  /// By version of the settings, what it masks that `pixel_mask` does not.
+  std::map<uint64_t, std::vector<PixelRange>> temporary_masks_;
+  std::vector<Pulse> pulses_;
+  std::vector<uint64_t> times_ns_;
+  std::optional<Node> times_;
+  /// By bank, those of the source being written.
+  std::map<uint32_t, EventGroup> groups_;
+  uint64_t events_ = 0;
+  events::Block block_;
+};
+
+}  // namespace
+
+void write_events(const Node& entry, const std::vector<Node>& homes,
+                  const std::map<SourceIndex, Node>& monitors, recount::History& history,
+                  const recount::Run& run, const ExportProgress& progress) {
+  EventWriter writer(entry, history, run, progress);
+  const std::vector<SourceSpec>& sources = history.instrument().sources;
+  for (SourceIndex source = 0; source < sources.size(); ++source) {
+    if (sources[source].kind == SourceKind::kDetector) writer.write_detector(source, homes);
+  }
+  for (const auto& [source, monitor] : monitors) writer.write_monitor(source, monitor);
+}
+
+}  // namespace halvard::nexus

@@ -1,0 +1,78 @@
+// Reads back what an export says of the pulses that timing or a source missed.
+
+#include <algorithm>
+#include <cmath>
+
+#include "adapters/nexus/layout.hpp"
+#include "adapters/nexus/recording.hpp"
+
+namespace halvard::nexus {
+namespace {
+
+/// Longer stretches with no pulse and no event are shortened to this. They still count as outages.
+constexpr double kLongestSilenceNs = 2e9;
+
+std::vector<uint64_t> read_ids(const Node& field, size_t pulses) {
+  if (field.size() != pulses) field.fail("it must have an ID for each pulse");
+  return field.read<uint64_t>();
+}
+
+/// From each of the file's IDs that has a pulse or events, to the recording's.
+using Renumbering = std::map<uint64_t, uint64_t>;
+
+void read_losses(Recording& recording, const Renumbering& numbers) {
+  const std::optional<Node> sources = recording.contents.entry.find(kSources);
+  if (!sources) return;
+  const auto renumber = [&](uint64_t id) {
+    const auto next = numbers.lower_bound(id);
+    return Pulse{next == numbers.end() ? recording.length : next->second};
+  };
+  for (const std::string& name : sources->names()) {
+    const Node source = sources->child(name);
+    if (!source.find(kBankIds)) continue;
+    Loss loss{name, source.child(kBankIds).read<uint32_t>()};
+    const std::vector<uint64_t> rows = source.child(kNotLive).read<uint64_t>();
+    for (size_t at = 0; at + 1 < rows.size(); at += 2)
+      add_range(loss.not_live, {renumber(rows[at]), renumber(rows[at + 1])});
+    for (const char* tally : {"late", "left_out"}) {
+      for (const uint64_t events : source.child(tally).read<uint64_t>()) loss.events += events;
+    }
+    recording.losses.push_back(std::move(loss));
+  }
+}
+
+}  // namespace
+
+void read_exported_gaps(Recording& recording) {
+  const Node log = recording.contents.entry.child("DASlogs").child(kPulseIdLog).child("value");
+  const std::vector<uint64_t> declared = read_ids(log, recording.pulses.size());
+  if (recording.length != declared.size()) log.fail("it does not match the events' pulses");
+  if (std::ranges::adjacent_find(declared, std::greater_equal()) != declared.end())
+    log.fail("the IDs must rise");
+  Renumbering numbers;
+  for (const uint64_t id : declared) numbers[id];
+  for (EventStream& stream : recording.streams) {
+    const bool own = stream.kind == EventStream::Kind::kUndeclared;
+    const std::vector<uint64_t> ids =
+        own ? read_ids(stream.group.child(kPulseIdLog), stream.times_ns.size())
+            : std::vector<uint64_t>();
+    for (Slice& slice : stream.slices) {
+      slice.pulse = (own ? ids : declared)[slice.pulse];
+      numbers[slice.pulse];
+    }
+    std::ranges::stable_sort(stream.slices, {}, &Slice::pulse);
+  }
+  const auto longest = static_cast<uint64_t>(
+      2 + std::ceil(kLongestSilenceNs / (recording.period_ns > 0 ? recording.period_ns : 1e7)));
+  for (auto last = numbers.begin(), next = std::next(last); next != numbers.end(); last = next++)
+    next->second = last->second + std::min(next->first - last->first, longest);
+  recording.length = numbers.rbegin()->second + 1;
+  for (size_t at = 0; at < declared.size(); ++at)
+    recording.pulses[at].pulse.value = numbers[declared[at]];
+  for (EventStream& stream : recording.streams) {
+    for (Slice& slice : stream.slices) slice.pulse = numbers[slice.pulse];
+  }
+  read_losses(recording, numbers);
+}
+
+}  // namespace halvard::nexus

@@ -1,0 +1,52 @@
+#pragma once
+
+// The names that an export writes and a replay looks for, beyond those of the NeXus standard.
+
+#include <string>
+
+#include "adapters/nexus/hdf5.hpp"
+
+namespace halvard::nexus {
+
+/// Holds a group for each source that had events in vetoed pulses, in pulses that it was not live
+/// for, or with unknown pixels.
+inline constexpr const char* kRejectedEvents = "rejected_events";
+/// Likewise for the events of pixels that were masked at the time, but not for the whole run.
+inline constexpr const char* kMaskedEvents = "masked_events";
+/// These two list their own pulses, with a `pulse_id` for each.
+inline constexpr const char* kUndeclaredEvents = "undeclared_events";
+inline constexpr const char* kLateEvents = "late_events";
+/// Holds a group for each detector and monitor, with what it was live for.
+inline constexpr const char* kSources = "sources";
+/// In each: rows of a first pulse ID and one past the last, and a pixel id of each of its banks.
+inline constexpr const char* kNotLive = "not_live_pulses";
+inline constexpr const char* kBankIds = "bank_first_ids";
+/// Holds a group for each histogram of the banks, and in that one for each bank.
+inline constexpr const char* kBankExposures = "bank_exposures";
+/// Holds a group for each stretch of the run with one description and one pair of masks.
+inline constexpr const char* kHistory = "description_history";
+/// 0 in vetoed pulses, so that its sum normalises the banks' events.
+inline constexpr const char* kChargeLog = "proton_charge";
+inline constexpr const char* kRawChargeLog = "raw_proton_charge";
+inline constexpr const char* kVetoBitsLog = "veto_bits";
+inline constexpr const char* kVetoedLog = "vetoed";
+inline constexpr const char* kPulseIdLog = "pulse_id";
+/// An attribute with the name of a group's bank, source or sensor, where that name was taken.
+inline constexpr const char* kOwnName = "halvard_name";
+
+/// Whether Halvard wrote the entry.
+inline bool is_export(const Node& entry) {
+  return entry.find(std::string("DASlogs/") + kPulseIdLog) && entry.find(kRejectedEvents);
+}
+
+/// Adds a group for something that a user named, lengthening the name until it is free.
+inline Node add_named_group(const Node& parent, const std::string& name,
+                            const std::string& nexus_class) {
+  std::string free = name;
+  while (parent.find(free)) free += '_';
+  Node group = parent.add_group(free, nexus_class);
+  if (free != name) group.set(kOwnName, name);
+  return group;
+}
+
+}  // namespace halvard::nexus

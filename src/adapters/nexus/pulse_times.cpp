@@ -1,0 +1,110 @@
+#include "adapters/nexus/pulse_times.hpp"
+
+#include <algorithm>
+#include <cmath>
+#include <numeric>
+#include <span>
+
+#include "adapters/nexus/times.hpp"
+
+namespace halvard::nexus {
+namespace {
+
+/// With fewer pulses than this, none can be called wild.
+constexpr size_t kFewestPulses = 10;
+
+/// The mean of the steps that are near `typical`, so that gaps and jitter both drop out.
+double mean_step(std::vector<double> steps, double typical) {
+  std::erase_if(steps, [&](double step) { return std::abs(step - typical) > typical / 4; });
+  return std::reduce(steps.begin(), steps.end()) / static_cast<double>(steps.size());
+}
+
+/// The pulses without the wild ones, which are at most one and a hundredth at each end.
+std::span<const int64_t> without_wild_ends(std::span<const int64_t> pulses) {
+  size_t first = 1 + pulses.size() / 100;
+  size_t last = pulses.size() - 1 - first;
+  const int64_t length = pulses[last] - pulses[first];
+  while (first > 0 && pulses[first] - pulses[first - 1] <= length) --first;
+  while (last + 1 < pulses.size() && pulses[last + 1] - pulses[last] <= length) ++last;
+  return pulses.subspan(first, last - first + 1);
+}
+
+/// Whether a list has this time just where the two beside it leave room for one other pulse.
+bool is_out_of_place(const std::vector<std::vector<int64_t>*>& lists, int64_t time,
+                     int64_t period) {
+  return std::ranges::any_of(lists, [&](const std::vector<int64_t>* list) {
+    const auto at = std::ranges::find(*list, time);
+    return at != list->begin() && list->end() - at > 1 && (time < at[-1] || time > at[1]) &&
+           std::abs(at[1] - at[-1] - 2 * period) < period / 2;
+  });
+}
+
+}  // namespace
+
+std::vector<int64_t> distinct_pulses(const std::vector<std::vector<int64_t>*>& lists) {
+  std::vector<int64_t> all;
+  for (const std::vector<int64_t>* list : lists) {
+    if (list == lists[0] || *list != *lists[0]) all.insert(all.end(), list->begin(), list->end());
+  }
+  std::erase(all, kBadTime);
+  std::ranges::sort(all);
+  std::vector<int64_t> pulses;
+  for (const int64_t time : all) {
+    if (pulses.empty() || time - pulses.back() > kSamePulseNs) pulses.push_back(time);
+  }
+  return pulses;
+}
+
+Rhythm rhythm_of(const std::vector<int64_t>& pulses) {
+  std::vector<double> steps;
+  for (size_t next = 1; next < pulses.size(); ++next)
+    steps.push_back(static_cast<double>(pulses[next] - pulses[next - 1]));
+  if (steps.empty()) return {};
+  std::ranges::sort(steps);
+  // Where most pulses are empty and not listed, the period is among the shortest steps.
+  const double median = steps[(steps.size() - 1) / 2];
+  for (const double typical : {median, steps[steps.size() / 4], steps[steps.size() / 50]}) {
+    const double period = mean_step(steps, typical);
+    const auto whole = std::ranges::count_if(steps, [&](double step) {
+      return step > period / 2 && std::abs(std::remainder(step, period)) < period / 10;
+    });
+    if (static_cast<size_t>(whole) * 20 >= steps.size() * 19) return {period, true};
+  }
+  return {mean_step(steps, median), false};
+}
+
+size_t mend_wild_times(const std::vector<std::vector<int64_t>*>& lists) {
+  size_t times = 0;
+  size_t impossible = 0;
+  for (const std::vector<int64_t>* list : lists) {
+    times += list->size();
+    impossible += std::ranges::count(*list, kBadTime);
+  }
+  const std::vector<int64_t> pulses = distinct_pulses(lists);
+  if (impossible * 2 >= times || pulses.size() < kFewestPulses) return 0;
+  std::span<const int64_t> sound = without_wild_ends(pulses);
+  const int64_t period = std::llround(rhythm_of({sound.begin(), sound.end()}).period_ns);
+  const auto is_stray = [&](int64_t end, int64_t nearest) {
+    return std::abs(end - nearest) > 2 * period && is_out_of_place(lists, end, period);
+  };
+  if (is_stray(sound.front(), sound[1])) sound = sound.subspan(1);
+  if (is_stray(sound.back(), sound.end()[-2])) sound = sound.first(sound.size() - 1);
+  const auto is_sound = [&](int64_t time) {
+    return time >= sound.front() && time <= sound.back() + kSamePulseNs;
+  };
+  size_t mended = 0;
+  for (std::vector<int64_t>* list : lists) {
+    if (std::ranges::none_of(*list, is_sound)) continue;
+    for (auto wild = std::ranges::find_if_not(*list, is_sound); wild != list->end();) {
+      const auto next = std::find_if(wild, list->end(), is_sound);
+      for (; wild != next; ++wild, ++mended) {
+        *wild = wild == list->begin() ? *next - period * (next - wild) : wild[-1] + period;
+        if (next != list->end() && *wild > *next - period / 2) *wild = *next;
+      }
+      wild = std::find_if_not(next, list->end(), is_sound);
+    }
+  }
+  return mended;
+}
+
+}  // namespace halvard::nexus

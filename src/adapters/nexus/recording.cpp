@@ -1,0 +1,137 @@
+#include "adapters/nexus/recording.hpp"
+
+#include <algorithm>
+#include <cmath>
+#include <limits>
+
+#include "adapters/nexus/id_ranges.hpp"
+#include "adapters/nexus/layout.hpp"
+#include "adapters/nexus/units.hpp"
+#include "base/error.hpp"
+#include "model/instrument/pixels.hpp"
+
+namespace halvard::nexus {
+namespace {
+
+/// The one unit, if any, in which the longest flight is from a tenth of a pulse period to five.
+double infer_offset_unit(const Recording& recording, const Note& note) {
+  double longest = 0;
+  for (const EventStream& stream : recording.streams) {
+    if (!stream.offsets.attribute("units").empty()) continue;
+    std::vector<double> sample(std::min(stream.size, EventStream::kMaxRead));
+    stream.offsets.read(0, std::span(sample));
+    for (const double offset : sample) longest = std::max(longest, offset);
+  }
+  for (const char* unit : {"ns", "us", "ms", "s"}) {
+    const double unit_ns = nanoseconds_in(unit).value_or(0);
+    if (longest * unit_ns <= recording.period_ns / 10 ||
+        longest * unit_ns > recording.period_ns * 5)
+      continue;
+    note(fmt::format(
+        "event_time_offset has no units; only {} fits the pulse period (--time-unit overrides)",
+        unit));
+    return unit_ns;
+  }
+  throw Error(
+      "event_time_offset has no units, and its values (up to {:g}) do not settle them; give "
+      "--time-unit",
+      longest);
+}
+
+void find_offset_units(Recording& recording, const ReadOptions& options, const Note& note) {
+  std::optional<double> inferred;
+  for (EventStream& stream : recording.streams) {
+    const std::string unit = stream.offsets.attribute("units");
+    if (!options.time_unit.empty()) {
+      stream.offset_unit_ns = stated_unit("--time-unit", options.time_unit);
+    } else if (const std::optional<double> size = nanoseconds_in(unit)) {
+      stream.offset_unit_ns = *size;
+    } else if (stream.size > 0) {
+      if (!unit.empty())
+        stream.offsets.fail(fmt::format("{:?} is no unit of time; give --time-unit", unit));
+      if (!inferred) inferred = infer_offset_unit(recording, note);
+      stream.offset_unit_ns = *inferred;
+    }
+    stream.offset_unit_ns *= stream.offsets.attribute_number("scaling_factor").value_or(1);
+  }
+}
+
+/// NeXus masks a pixel that has any of the low 16 bits. The others are only labels.
+std::vector<PixelRange> read_mask(const Contents& contents) {
+  std::vector<uint32_t> masked;
+  for (const Node& detector : contents.detectors) {
+    for (const std::string& name : detector.names()) {
+      if (!name.starts_with("pixel_mask") || name.ends_with("_applied")) continue;
+      const std::optional<Node> field = detector.find(name);
+      if (!field || !field->holds_numbers()) continue;
+      const std::vector<int64_t> bits = field->read<int64_t>();
+      const auto masks = [](int64_t pixel) { return (pixel & 0xFFFF) != 0; };
+      if (std::ranges::none_of(bits, masks)) continue;
+      const std::optional<Node> numbers = pixel_numbers_of(detector);
+      if (!numbers || numbers->size() != bits.size())
+        field->fail("it needs a detector_number of the same size, to say which pixels it masks");
+      const std::vector<uint32_t> ids = numbers->read<uint32_t>();
+      for (size_t at = 0; at < ids.size(); ++at) {
+        if (masks(bits[at])) masked.push_back(ids[at]);
+      }
+    }
+  }
+  return normalise(ranges_of(masked));
+}
+
+}  // namespace
+
+double stated_unit(const std::string& option, const std::string& unit) {
+  const std::optional<double> size = nanoseconds_in(unit);
+  if (!size) throw Error("{} takes ns, us, ms or s, not '{}'", option, unit);
+  return *size;
+}
+
+std::optional<int64_t> Recording::pulse_at(int64_t time_ns) const {
+  if (time_ns == kBadTime || pulses[0].time_ns == kBadTime ||
+      time_ns - pulses.back().time_ns > std::llround(period_ns)) {
+    return std::nullopt;
+  }
+  return std::ranges::upper_bound(pulses, time_ns, {}, &PulseInfo::time_ns) - pulses.begin() - 1;
+}
+
+EventList EventStream::read(uint64_t first, uint64_t count) const {
+  thread_local std::vector<double> flights;
+  flights.resize(count);
+  offsets.read(first, std::span(flights));
+  EventList events;
+  events.tofs_ns.resize(count);
+  std::ranges::transform(flights, events.tofs_ns.begin(), [this](double flight) {
+    // Rounding down keeps an event on its side of every edge that is a whole nanosecond.
+    const double ns = flight * offset_unit_ns + 1e-6;
+    if (!(ns >= -0x1p31 && ns < 0x1p31)) return std::numeric_limits<int32_t>::max();
+    const auto towards_zero = static_cast<int32_t>(ns);
+    return towards_zero - (towards_zero > ns ? 1 : 0);
+  });
+  if (only_id) events.ids.assign(count, *only_id);
+  if (!ids) return events;
+  thread_local std::vector<int64_t> wide;
+  wide.resize(count);
+  ids->read(first, std::span(wide));
+  events.ids.resize(count);
+  std::ranges::transform(wide, events.ids.begin(), [](int64_t id) {
+    return static_cast<uint32_t>(std::min<uint64_t>(id, std::numeric_limits<uint32_t>::max()));
+  });
+  return events;
+}
+
+Recording open_recording(const ReadOptions& options, const Note& note) {
+  Recording recording{list_contents(options.file, options.entry, note)};
+  open_streams(recording, options, note);
+  find_pulses(recording, options, note);
+  if (is_export(recording.contents.entry)) read_exported_gaps(recording);
+  if (options.events.empty()) refuse_repeated_detectors(recording);
+  find_offset_units(recording, options, note);
+  read_pulse_logs(recording, options, note);
+  keep_pulses_of_run(recording, note);
+  read_sensors(recording, note);
+  recording.mask = read_mask(recording.contents);
+  return recording;
+}
+
+}  // namespace halvard::nexus

@@ -1,0 +1,282 @@
+#include "adapters/nexus/replay.hpp"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+#include <bit>
+#include <cmath>
+#include <thread>
+
+#include "adapters/nexus/feed.hpp"
+#include "adapters/nexus/places.hpp"
+#include "base/error.hpp"
+#include "base/wall_clock.hpp"
+#include "model/instrument/geometry.hpp"
+#include "sdk/client/send_command.hpp"
+#include "sdk/source/source.hpp"
+
+namespace halvard::nexus {
+namespace {
+
+constexpr Duration kWatchInterval = 200ms;
+/// A fast replay waits for every source this often, so that none runs far ahead of the others.
+constexpr uint64_t kLeadPulses = 60;
+/// How long one that is ending early waits for its last acknowledgements.
+constexpr Duration kWindDown = 5s;
+
+/// By source, in order of pulse.
+std::vector<std::vector<Reading>> readings_for(const Instrument& instrument,
+                                               const Recording& recording, const Note& note) {
+  std::vector<std::vector<Reading>> readings(instrument.sources.size());
+  std::vector<std::string> absent;
+  for (const SensorLog& log : recording.sensors) {
+    const auto source = std::ranges::find_if(instrument.sources, [&](const SourceSpec& spec) {
+      return std::ranges::count(spec.sensors, log.name, &Sensor::name) > 0;
+    });
+    if (source == instrument.sources.end()) {
+      absent.push_back(log.name);
+    } else {
+      std::ranges::copy(log.readings,
+                        std::back_inserter(readings[source - instrument.sources.begin()]));
+    }
+  }
+  if (!absent.empty())
+    note(fmt::format("{} has no sensors for these logs: {}", instrument.name,
+                     fmt::join(absent, ", ")));
+  for (std::vector<Reading>& list : readings) std::ranges::stable_sort(list, {}, &Reading::pulse);
+  return readings;
+}
+
+bool has_masks(const Recording& recording) {
+  return !recording.mask.empty() || std::ranges::any_of(recording.pulses, &PulseInfo::vetoed);
+}
+
+void refuse_what_cannot_be_counted(const Instrument& instrument, const Recording& recording,
+                                   const ReplayOptions& options, uint32_t veto_mask) {
+  if (options.read.period && options.ignore_masks)
+    throw Error("--period vetoes the other periods' pulses, so it cannot go with --ignore-masks");
+  if (recording.periods.size() > 1) {
+    throw Error(
+        "the file has the periods {}, which a run would add together; choose one with --period",
+        fmt::join(recording.periods, ", "));
+  }
+  if (veto_mask == 0 && std::ranges::any_of(recording.pulses, &PulseInfo::vetoed)) {
+    throw Error(
+        "the file vetoes pulses, but the veto mask of {} is 0; set it, or give --ignore-masks",
+        instrument.name);
+  }
+  const bool placed = std::ranges::any_of(instrument.banks, [&](const Bank& bank) {
+    return has_flight_paths(instrument, bank) || has_difc(instrument, bank);
+  });
+  if (const auto movement = placed ? find_movement(recording) : std::nullopt)
+    throw Error("{}; replay it on an instrument whose banks have no places", *movement);
+}
+
+class Replay {
+ public:
+  Replay(const cluster::Cluster& cluster, const ReplayOptions& options, const Note& note,
+         const std::function<bool(const ReplayProgress&)>& watch)
+      : cluster_(cluster),
+        options_(options),
+        note_(note),
+        watch_(watch),
+        instrument_(cluster.instrument_to_send(options.instrument)),
+        recording_(open_recording(options.read, note)),
+        masks_(has_masks(recording_) && !options.ignore_masks ? options.ask_masks() : Settings()),
+        router_(instrument_, recording_, options, masks_.mask, note),
+        readings_(readings_for(instrument_, recording_, note)),
+        next_reading_(readings_.size()) {
+    progress_.planned_pulses = recording_.length;
+    refuse_what_cannot_be_counted(instrument_, recording_, options, masks_.veto_mask);
+  }
+
+  ReplayProgress run() {
+    try {
+      join();
+      play();
+      for (const auto& source : sources_) send(*source, {.sign_off = true});
+      flush();
+    } catch (const Error&) {
+      leave();
+      throw;
+    }
+    if (clamped_ > 0) {
+      note_(fmt::format(
+          "{} times of flight were beyond 2.147 s or not numbers, and were sent as 2.147 s",
+          clamped_));
+    }
+    if (withheld_ > 0)
+      note_(fmt::format("{} events are under the file's pixel_mask, and are left out", withheld_));
+    return progress_;
+  }
+
+ private:
+  void join() {
+    Pulse& first = progress_.first_pulse;
+    for (const SourceSpec& spec : instrument_.sources) {
+      sources_.push_back(std::make_unique<Source>(cluster_, instrument_.name, spec.name,
+                                                  Source::Options{.follow_timing = false}));
+      const Standing& standing = sources_.back()->standing();
+      first =
+          std::max(first, standing.open.empty() ? standing.closed : standing.open.back().pulse + 1);
+    }
+    first = Pulse{(first.value / instrument_.window_pulses + 1) * instrument_.window_pulses};
+    jump();
+    if (!options_.run) return;
+    const CommandReply started =
+        command({.kind = Command::Kind::kStartRun, .name = options_.read.file.filename()});
+    if (!started.error.empty()) throw Error("cannot start a run: {}", started.error);
+    progress_.run = started.run;
+    if (std::exchange(first, started.at) != started.at) jump();
+    stop_run(progress_.planned_pulses);
+  }
+
+  void jump() {
+    for (const auto& source : sources_)
+      send(*source, {.closed = progress_.first_pulse, .jump = true});
+    flush();
+  }
+
+  CommandReply command(Command order) const {
+    return send_command(cluster_, instrument_, "replay", std::move(order));
+  }
+
+  void stop_run(uint64_t pulses) {
+    if (progress_.run == kNoRun) return;
+    const CommandReply stopped = command({.kind = Command::Kind::kStopRun,
+                                          .at = progress_.first_pulse + pulses,
+                                          .run = progress_.run});
+    if (stopped.in_doubt) throw Error("cannot stop run {}: {}", progress_.run, stopped.error);
+  }
+
+  /// So that no run or window waits for pulses that will not come.
+  void leave() {
+    try {
+      if (!give_up_at_ || std::chrono::steady_clock::now() < *give_up_at_)
+        stop_run(progress_.pulses);
+      for (const auto& source : sources_) std::ignore = source->sign_off(1s);
+    } catch (const Error& error) {
+      note_(fmt::format("could not sign off: {}", error.what()));
+    }
+  }
+
+  void play() {
+    const Instant start = std::chrono::steady_clock::now();
+    const Duration start_wall(system_ns());
+    const auto since_start = [&](uint64_t pulses) {
+      return Duration(std::llround(static_cast<double>(pulses) * 1e9 / instrument_.pulse_hz));
+    };
+    Feed feed(instrument_, recording_, router_, progress_.first_pulse);
+    auto declared = recording_.pulses.begin();
+    for (uint64_t& index = progress_.pulses; index < progress_.planned_pulses; ++index) {
+      if (!report({})) return stop_run(index);
+      if (!options_.fast) std::this_thread::sleep_until(start + since_start(index + 1));
+      if (options_.fast && index % kLeadPulses == 0) flush();
+      const Pulse pulse = progress_.first_pulse + index;
+      Batch timing{.closed = pulse + 1};
+      if (declared != recording_.pulses.end() && declared->pulse.value == index)
+        timing.pulses = {declaration(*declared++, (start_wall + since_start(index)).count())};
+      play_events(feed, pulse);
+      play_readings(index);
+      send(*sources_[kTimingSource], std::move(timing));
+    }
+  }
+
+  /// A pulse that the file vetoes gets a bit that the instrument vetoes, if it has none.
+  PulseInfo declaration(PulseInfo info, int64_t nominal_ns) const {
+    const uint32_t vetoing = masks_.veto_mask;
+    if (info.vetoed && !options_.ignore_masks && (info.veto_bits & vetoing) == 0)
+      info.veto_bits |= std::bit_floor(vetoing);
+    info.pulse = progress_.first_pulse + info.pulse.value;
+    if (info.time_ns == kBadTime) info.time_ns = nominal_ns;
+    return info;
+  }
+
+  /// Makes `batch` the source's last of the pulse.
+  void close(Batch& batch, SourceIndex source, Pulse pulse) const {
+    const Gaps& gaps = router_.gaps_of(source);
+    if (contains(gaps.not_live, Pulse{progress_.pulses})) batch.lost = {{pulse, pulse + 1}};
+    if (progress_.pulses == 0) batch.left_out = gaps.left_out;
+    batch.closed = pulse + 1;
+  }
+
+  void play_events(Feed& feed, Pulse pulse) {
+    for (bool ended = false; !ended;) {
+      Feed::Helping helping = feed.next();
+      ended = helping.ends_pulse;
+      for (SourceIndex source = 0; source < sources_.size(); ++source) {
+        if (!instrument_.sources[source].has_events()) continue;
+        std::vector<Batch>& batches = helping.batches[source];
+        if (ended) close(batches.back(), source, pulse);
+        for (Batch& batch : batches) {
+          if (ended || !batch.blocks.empty()) send(*sources_[source], std::move(batch));
+        }
+      }
+      progress_.events += helping.events;
+      clamped_ += helping.clamped;
+      withheld_ += helping.withheld;
+    }
+  }
+
+  void play_readings(uint64_t index) {
+    const Pulse pulse = progress_.first_pulse + index;
+    for (SourceIndex source = 0; source < readings_.size(); ++source) {
+      if (instrument_.sources[source].kind != SourceKind::kSensors) continue;
+      const std::vector<Reading>& readings = readings_[source];
+      Batch batch;
+      for (size_t& next = next_reading_[source];
+           next < readings.size() && readings[next].pulse.value == index; ++next) {
+        if (batch.readings.size() == kMaxBatchItems)
+          send(*sources_[source], std::exchange(batch, {}));
+        batch.readings.emplace_back(readings[next]).pulse = pulse;
+      }
+      batch.closed = pulse + 1;
+      send(*sources_[source], std::move(batch));
+    }
+  }
+
+  void send(Source& source, Batch batch) {
+    while (source.try_send(batch, kWatchInterval) == 0) report(source.trouble());
+  }
+
+  void flush() {
+    for (const auto& source : sources_) {
+      while (!source->flush(kWatchInterval)) report(source->trouble());
+    }
+  }
+
+  /// Returns false once the replay is to end early.
+  bool report(std::string trouble) {
+    progress_.trouble = std::move(trouble);
+    const Instant now = std::chrono::steady_clock::now();
+    if (!watch_(progress_) && !give_up_at_) give_up_at_ = now + kWindDown;
+    if (give_up_at_ && now > *give_up_at_)
+      throw Error("interrupted before everything sent was acknowledged");
+    return !give_up_at_;
+  }
+
+  const cluster::Cluster& cluster_;
+  const ReplayOptions& options_;
+  const Note& note_;
+  const std::function<bool(const ReplayProgress&)>& watch_;
+  const Instrument instrument_;
+  const Recording recording_;
+  const Settings masks_;
+  const Router router_;
+  const std::vector<std::vector<Reading>> readings_;
+  std::vector<size_t> next_reading_;
+  std::vector<std::unique_ptr<Source>> sources_;
+  uint64_t clamped_ = 0;
+  uint64_t withheld_ = 0;
+  ReplayProgress progress_;
+  std::optional<Instant> give_up_at_;
+};
+
+}  // namespace
+
+ReplayProgress replay(const cluster::Cluster& cluster, const ReplayOptions& options,
+                      const Note& note, const std::function<bool(const ReplayProgress&)>& watch) {
+  return Replay(cluster, options, note, watch).run();
+}
+
+}  // namespace halvard::nexus

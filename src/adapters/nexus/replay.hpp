@@ -1,0 +1,43 @@
+#pragma once
+
+#include <functional>
+#include <string>
+
+#include "adapters/nexus/recording.hpp"
+
+namespace halvard::cluster {
+struct Cluster;
+}
+
+namespace halvard::nexus {
+
+struct ReplayOptions {
+  ReadOptions read;
+  std::string instrument;
+  /// Put exactly the file's pulses in a new run.
+  bool run = false;
+  /// As fast as the cluster accepts, rather than at the instrument's pulse rate.
+  bool fast = false;
+  bool allow_unknown = false;
+  /// Leave it to the instrument's masks alone which pixels and pulses count.
+  bool ignore_masks = false;
+  /// Gives the masks that the instrument will apply. It is asked only if the file has any.
+  std::function<Settings()> ask_masks;
+};
+
+struct ReplayProgress {
+  RunId run = kNoRun;
+  Pulse first_pulse;
+  uint64_t pulses = 0;
+  uint64_t planned_pulses = 0;
+  uint64_t events = 0;
+  /// Why nothing is being acknowledged. Empty if all is well.
+  std::string trouble;
+};
+
+/// Plays a file as all of an instrument's sources, and returns once everything sent is saved.
+/// When `watch` returns false it stops after the pulse that it is on. Throws `Error`.
+ReplayProgress replay(const cluster::Cluster& cluster, const ReplayOptions& options,
+                      const Note& note, const std::function<bool(const ReplayProgress&)>& watch);
+
+}  // namespace halvard::nexus

@@ -1,0 +1,148 @@
+#include "adapters/nexus/routing.hpp"
+
+#include <algorithm>
+#include <limits>
+
+#include "adapters/nexus/id_ranges.hpp"
+#include "base/error.hpp"
+#include "model/instrument/pixels.hpp"
+
+namespace halvard::nexus {
+namespace {
+
+constexpr uint64_t kSampleEvents = 10'000;
+
+std::vector<MappedPixel> sorted_map(const std::filesystem::path& file) {
+  std::vector<MappedPixel> rows = read_spectrum_map(file);
+  std::ranges::sort(rows, {}, &MappedPixel::spectrum);
+  const auto twice = std::ranges::adjacent_find(rows, {}, &MappedPixel::spectrum);
+  if (twice != rows.end()) {
+    throw Error(
+        "{}: spectrum {} has several detectors; describe the instrument by spectrum number, as "
+        "`halvard draft --spectrum-map` does, and replay without the map",
+        file.string(), twice->spectrum);
+  }
+  return rows;
+}
+
+}  // namespace
+
+Router::Router(const Instrument& instrument, const Recording& recording,
+               const ReplayOptions& options, const std::vector<PixelRange>& instrument_mask,
+               const Note& note)
+    : event_distributor_(instrument), gaps_(instrument.sources.size()) {
+  for (const Loss& loss : recording.losses) route_loss(instrument, loss);
+  if (!options.read.spectrum_map.empty()) spectra_ = sorted_map(options.read.spectrum_map);
+  if (!options.ignore_masks) {
+    std::vector<uint32_t> masked = pixel_ids({.ids = recording.mask});
+    map_spectra(masked);
+    withheld_ = without(ranges_of(masked), instrument_mask);
+  }
+  uint64_t sampled = 0;
+  uint64_t known = 0;
+  for (const EventStream& stream : recording.streams) {
+    if (stream.kind == EventStream::Kind::kDetector) {
+      const uint64_t sample = std::min(stream.size, kSampleEvents);
+      known += route_detector(stream, sample);
+      sampled += sample;
+      continue;
+    }
+    const std::optional<SourceIndex> source = instrument.find_source(stream.name);
+    const SourceKind kind = stream.ids ? SourceKind::kDetector : SourceKind::kMonitor;
+    if (stream.kind == EventStream::Kind::kMasked && !options.ignore_masks) {
+      routes_.emplace_back();
+      note(fmt::format("{}: its {} events were masked when they came, and are left out",
+                       stream.group.path(), stream.size));
+    } else if (source && instrument.sources[*source].kind == kind) {
+      routes_.push_back({source});
+    } else if (stream.ids) {
+      routes_.push_back({event_distributor_.first_source(), true});
+    } else {
+      routes_.emplace_back();
+      note(fmt::format("{} has no monitor '{}', so its {} events are left out", instrument.name,
+                       stream.name, stream.size));
+    }
+  }
+  if (known * 2 < sampled && !options.allow_unknown) {
+    throw Error(
+        "{} of the file's first {} events have ids that {} lacks; {}, or give --allow-unknown",
+        sampled - known, sampled, instrument.name,
+        spectra_.empty() ? "if they are spectrum numbers give --spectrum-map"
+                         : "if it is described by spectrum number leave out --spectrum-map");
+  }
+  for (size_t stream = 0; stream < routes_.size(); ++stream) {
+    if (plays(stream)) tally_before_pulses(stream, recording.streams[stream]);
+  }
+  mark_absent(instrument, recording, note);
+}
+
+void Router::tally_before_pulses(size_t index, const EventStream& stream) {
+  for (uint64_t first = 0; first < stream.before_pulses; first += EventStream::kMaxRead) {
+    std::vector<EventList> by_source(gaps_.size());
+    const uint64_t count = std::min(EventStream::kMaxRead, stream.before_pulses - first);
+    deal(index, stream.read(first, count), by_source);
+    for (SourceIndex source = 0; source < gaps_.size(); ++source)
+      gaps_[source].left_out += by_source[source].tofs_ns.size();
+  }
+}
+
+void Router::route_loss(const Instrument& instrument, const Loss& loss) {
+  std::vector<std::optional<SourceIndex>> sources;
+  for (const uint32_t pixel : loss.pixels) sources.push_back(event_distributor_.source_of(pixel));
+  if (sources.empty()) sources.push_back(instrument.find_source(loss.source));
+  uint64_t events = loss.events;
+  for (const std::optional<SourceIndex>& source : sources) {
+    if (source)
+      gaps_[*source].add({.not_live = loss.not_live, .left_out = std::exchange(events, 0)});
+  }
+}
+
+uint64_t Router::route_detector(const EventStream& stream, uint64_t sample) {
+  std::vector<uint32_t> ids = stream.read(0, sample).ids;
+  map_spectra(ids);
+  Route& route = routes_.emplace_back(Route{event_distributor_.first_source(), true});
+  uint64_t known = 0;
+  for (const uint32_t id : ids) {
+    const std::optional<SourceIndex> source = event_distributor_.source_of(id);
+    if (source && known++ == 0) route.source = source;
+  }
+  return known;
+}
+
+void Router::map_spectra(std::vector<uint32_t>& ids) const {
+  if (spectra_.empty()) return;
+  for (uint32_t& id : ids) {
+    // Spectra are nearly always numbered without a gap.
+    const size_t guess = id - spectra_.front().spectrum;
+    const auto row = guess < spectra_.size() && spectra_[guess].spectrum == id
+                         ? spectra_.begin() + static_cast<ptrdiff_t>(guess)
+                         : std::ranges::lower_bound(spectra_, id, {}, &MappedPixel::spectrum);
+    id = row != spectra_.end() && row->spectrum == id ? row->detector
+                                                      : std::numeric_limits<uint32_t>::max();
+  }
+}
+
+uint64_t Router::deal(size_t stream, EventList events, std::vector<EventList>& by_source) const {
+  const Route& route = routes_[stream];
+  if (!route.source) return 0;
+  if (route.by_id) map_spectra(events.ids);
+  const size_t before = events.ids.size();
+  if (!withheld_.empty() && before > 0) {
+    size_t kept = 0;
+    for (size_t at = 0; at < before; ++at) {
+      events.ids[kept] = events.ids[at];
+      events.tofs_ns[kept] = events.tofs_ns[at];
+      if (!contains(withheld_, events.ids[at])) ++kept;
+    }
+    events.ids.resize(kept);
+    events.tofs_ns.resize(kept);
+  }
+  if (route.by_id) {
+    event_distributor_.deal(events.ids, events.tofs_ns, *route.source, by_source);
+  } else {
+    by_source[*route.source].append(events.ids, events.tofs_ns);
+  }
+  return before - events.ids.size();
+}
+
+}  // namespace halvard::nexus

@@ -1,0 +1,31 @@
+#pragma once
+
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "adapters/nexus/hdf5.hpp"
+
+namespace halvard::nexus {
+
+/// An NXlog of single numbers, in the file's order.
+struct Series {
+  std::string unit;
+  /// One that the file marks as invalid is not a number.
+  std::vector<double> values;
+  /// Empty if the log has no times, or they cannot be read.
+  std::vector<int64_t> times_ns;
+
+  /// The valid value in force at `begin_ns`, or else the earliest, and then those up to `end_ns`.
+  /// All of them, if there are no times to go by.
+  std::vector<double> during(int64_t begin_ns, int64_t end_ns) const;
+};
+
+/// A field's numbers, as (stored + `offset`) * `scaling_factor`.
+std::vector<double> read_scaled(const Node& field);
+
+/// Throws `Error` unless the log has one number for each time.
+Series read_series(const Node& log, const Node& entry);
+std::optional<Series> try_read_series(const Node& log, const Node& entry);
+
+}  // namespace halvard::nexus

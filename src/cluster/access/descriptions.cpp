@@ -1,0 +1,228 @@
+#include "cluster/access/descriptions.hpp"
+
+#include <fmt/format.h>
+#include <spdlog/spdlog.h>
+
+#include <algorithm>
+#include <functional>
+#include <sstream>
+
+#include "base/bytes.hpp"
+#include "base/error.hpp"
+#include "cluster/access/facility_file.hpp"
+#include "model/instrument/filed_parts.hpp"
+#include "model/instrument/load.hpp"
+#include "model/instrument/revision.hpp"
+#include "model/instrument/strict_table.hpp"
+#include "platform/files.hpp"
+
+namespace halvard::cluster {
+namespace {
+
+namespace fs = std::filesystem;
+
+/// They say how the work is spread.
+constexpr std::array<std::string_view, 5> kProcessKeys{"processes", "hosts", "shares", "stand_in",
+                                                       "snapshots"};
+
+void for_each_pixel_file(toml::table& instrument, const std::function<void(std::string&)>& visit) {
+  for (toml::node& bank : *instrument["bank"].as_array()) {
+    for (auto&& [key, value] : *bank.as_table()) {
+      if (auto* path = value.as_string(); path != nullptr && key.str().ends_with("_file"))
+        visit(path->get());
+    }
+  }
+}
+
+/// The text of each key that decides bins.
+std::map<std::string, std::string> fixed_part(toml::table table) {
+  // Kept files are named by their content, and their folder differs from host to host.
+  for_each_pixel_file(table, [](std::string& path) { path = fs::path(path).filename(); });
+  std::map<std::string, std::string> texts;
+  for (const auto& [key, value] : table) {
+    if (std::ranges::count(kProcessKeys, key.str()) > 0) continue;
+    toml::table alone;
+    alone.insert(key, value);
+    // As JSON, inline tables and those with headers read alike.
+    std::ostringstream text;
+    text << toml::json_formatter(alone);
+    texts[std::string(key.str())] = std::move(text).str();
+  }
+  return texts;
+}
+
+std::string name_of(const toml::table& instrument) {
+  return instrument["name"].value_or("");
+}
+
+fs::path description_file(const fs::path& folder, const std::string& instrument) {
+  return folder / "instruments" / (instrument + ".toml");
+}
+
+fs::path applied_file(const fs::path& data, const std::string& instrument) {
+  return data / "instruments" / (instrument + ".applied");
+}
+
+std::optional<Parts> applied_parts(const fs::path& data, const std::string& instrument) {
+  const fs::path file = applied_file(data, instrument);
+  if (!fs::exists(file)) return std::nullopt;
+  return decode<Parts>(Bytes::copy_of(shell::read_file(file)));
+}
+
+std::string shares_of(const toml::table& table) {
+  std::vector<std::string> shares;
+  for (const SourceSpec& source : load_instrument(table).sources) {
+    if (source.shares > 0) shares.push_back(fmt::format("\"{}\" = {}", source.name, source.shares));
+  }
+  return fmt::format("shares = {{ {} }}", fmt::join(shares, ", "));
+}
+
+void check_same_instrument(const toml::table& stored, const toml::table& table,
+                           const fs::path& data) {
+  const auto refuse = [&](std::string_view key, std::string_view advice) {
+    fail_at(
+        table.contains(key) ? *table.get(key) : table,
+        fmt::format("'{}' of the instrument '{}' contradicts the data in {}, which was saved "
+                    "under {}; {}",
+                    key, table["name"].value_or(""), data.string(), *stored.source().path, advice));
+  };
+  std::vector<std::pair<std::string, std::string>> changed;
+  std::ranges::set_symmetric_difference(fixed_part(without_parts(stored)),
+                                        fixed_part(without_parts(table)),
+                                        std::back_inserter(changed));
+  if (!changed.empty()) {
+    refuse(changed.front().first,
+           "put it back, or use another instrument name or data directory. "
+           "Places, calibrations and sensors can be edited, and histograms and masks are changed "
+           "by commands");
+  }
+  if (const std::string before = shares_of(stored); before != shares_of(table)) {
+    refuse("shares", "to change its workers or nodes, keep " + before);
+  }
+}
+
+}  // namespace
+
+bool keeps_description(const fs::path& data, const std::string& instrument) {
+  return fs::exists(description_file(data, instrument));
+}
+
+Edit compare_description(const toml::table& instrument, const fs::path& data) {
+  Edit edit{name_of(instrument), parts_of(instrument)};
+  const toml::table first = first_description(data, edit.instrument);
+  check_same_instrument(first, instrument, data);
+  const Parts first_parts = parts_of(first);
+  edit.unlike_first = changed_parts(first_parts, edit.filed);
+  read_tables(instrument, edit.unlike_first);
+  if (const auto cause = check_parts(load_instrument(first), edit.unlike_first)) {
+    fail_at(instrument, fmt::format("{}: {}", edit.instrument, *cause));
+  }
+  edit.unapplied =
+      changed_parts(applied_parts(data, edit.instrument).value_or(first_parts), edit.filed);
+  return edit;
+}
+
+std::vector<Edit> keep_descriptions(toml::table& facility, const fs::path& data) {
+  shell::make_private_directory(data / "instruments");
+  std::map<fs::path, std::string> added;
+  std::vector<Edit> edits;
+  for (toml::node& node : *facility["instrument"].as_array()) {
+    toml::table& table = *node.as_table();
+    const std::string name = name_of(table);
+    if (!keeps_description(data, name)) {
+      added[description_file(data, name)] = to_toml(table);
+      continue;
+    }
+    edits.push_back(compare_description(table, data));
+    toml::table first = first_description(data, name);
+    for (const std::string_view key : kProcessKeys) {
+      first.erase(key);
+      if (const toml::node* value = table.get(key)) first.insert(key, *value);
+    }
+    table = std::move(first);
+  }
+  for (const auto& [file, text] : added) shell::write_private_file(file, text);
+  return edits;
+}
+
+void note_applied(const fs::path& data, const std::string& instrument, const Parts& filed) {
+  shell::write_private_file(applied_file(data, instrument), encode(filed).text());
+}
+
+uint64_t filed_digest(const Parts& filed) {
+  return checksum(encode(filed).span());
+}
+
+std::optional<uint64_t> applied_digest(const fs::path& data, const std::string& instrument) {
+  const std::optional<Parts> parts = applied_parts(data, instrument);
+  return parts ? std::optional(filed_digest(*parts)) : std::nullopt;
+}
+
+toml::table first_description(const fs::path& folder, const std::string& instrument) {
+  toml::table table = parse_toml_file(description_file(folder, instrument));
+  if (!table["bank"].is_array_of_tables()) fail_at(table, "this description has no banks");
+  for_each_pixel_file(table, [&folder](std::string& path) {
+    path = fs::absolute(folder / "pixels" / fs::path(path).filename());
+  });
+  return table;
+}
+
+DescriptionFiles read_description_files(const fs::path& folder, const std::string& instrument) {
+  DescriptionFiles files{shell::read_file(description_file(folder, instrument))};
+  toml::table table = first_description(folder, instrument);
+  for_each_pixel_file(table, [&files](const std::string& path) {
+    const auto [file, is_new] = files.pixel_files.try_emplace(fs::path(path).filename());
+    if (is_new) file->second = shell::read_file(path);
+  });
+  return files;
+}
+
+void write_description_files(const fs::path& folder, const std::string& instrument,
+                             const DescriptionFiles& files) {
+  for (const char* part : {"pixels", "instruments"}) shell::make_private_directory(folder / part);
+  for (const auto& [name, text] : files.pixel_files) {
+    shell::write_private_file(folder / "pixels" / fs::path(name).filename(), text);
+  }
+  shell::write_private_file(description_file(folder, instrument), files.toml);
+}
+
+void archive_description(const fs::path& data, const fs::path& archive,
+                         const std::string& instrument) {
+  const fs::path folder = descriptions_in(archive);
+  const auto is_there = [&](const DescriptionFiles& files) {
+    try {
+      return read_description_files(folder, instrument) == files;
+    } catch (const Error&) {
+      return false;
+    }
+  };
+  try {
+    const DescriptionFiles files = read_description_files(data, instrument);
+    if (!is_there(files)) write_description_files(folder, instrument, files);
+  } catch (const Error& error) {
+    spdlog::warn("the archive lacks the description of {}: {}", instrument, error.what());
+  }
+}
+
+std::optional<bool> keeps_same_banks(const toml::table& instrument, const fs::path& data) {
+  const fs::path file = description_file(data, name_of(instrument));
+  if (!fs::exists(file)) return std::nullopt;
+  return fixed_part(parse_toml_file(file))["bank"] == fixed_part(instrument)["bank"];
+}
+
+uint64_t description_digest(const toml::table& instrument) {
+  std::string text = shares_of(instrument);
+  for (const auto& [key, value] : fixed_part(instrument)) text += value;
+  return checksum(Bytes::copy_of(text).span());
+}
+
+std::map<std::string, uint64_t> description_digests(const toml::table& facility) {
+  std::map<std::string, uint64_t> digests;
+  for (const toml::node& node : *facility["instrument"].as_array()) {
+    const toml::table& table = *node.as_table();
+    digests[name_of(table)] = description_digest(table);
+  }
+  return digests;
+}
+
+}  // namespace halvard::cluster

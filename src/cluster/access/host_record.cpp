@@ -1,0 +1,105 @@
+#include "cluster/access/host_record.hpp"
+
+#include <algorithm>
+#include <random>
+#include <ranges>
+
+#include "cluster/access/descriptions.hpp"
+#include "cluster/access/label.hpp"
+
+namespace halvard::cluster {
+
+HostRecord record_of(const Cluster& cluster) {
+  std::map<std::string, uint64_t> filed;
+  for (const Instrument& instrument : cluster.facility.instruments) {
+    if (const auto digest = applied_digest(cluster.data, instrument.name))
+      filed[instrument.name] = *digest;
+  }
+  return {.cluster = cluster.identity,
+          .places = places_of(cluster.facility),
+          .changes = read_label(cluster.data).value_or(Label()).serial,
+          .descriptions = cluster.descriptions,
+          .filed = std::move(filed)};
+}
+
+bool supersedes(const HostRecord& record, const HostRecord& other, const Facility& facility) {
+  // The places themselves break a tie, so that all hosts come to the same.
+  const auto rank = [&](const HostRecord& one) {
+    return std::tuple(places_fit(facility, one.places), one.changes, one.places);
+  };
+  return rank(record) > rank(other);
+}
+
+std::optional<HostRecord> prevailing(const HostRecords& records, const Facility& facility) {
+  const auto all = records | std::views::values;
+  const auto followers = [&](const HostRecord& record) {
+    return std::pair(std::ranges::count(all, record.cluster, &HostRecord::cluster), record.cluster);
+  };
+  if (records.empty()) return std::nullopt;
+  return std::ranges::max(all, [&](const HostRecord& a, const HostRecord& b) {
+    return a.cluster != b.cluster ? followers(a) < followers(b) : supersedes(b, a, facility);
+  });
+}
+
+std::shared_ptr<void> start_asking_hosts(shell::RealEnv& env, const std::vector<std::string>& hosts,
+                                         Duration limit, std::function<void(HostRecords)> done,
+                                         const HostRecordRequest& request) {
+  struct Asking {
+    std::map<std::string, std::unique_ptr<Link>> waiting;
+    HostRecords answers;
+    Pending end;
+  };
+  const auto asking = std::make_shared<Asking>();
+  const auto end_after = [&env, &state = *asking, done = std::move(done)](Duration delay) {
+    state.end = env.after(delay, [&state, done] {
+      state.waiting.clear();
+      done(std::move(state.answers));
+    });
+  };
+  for (const std::string& host : hosts) {
+    const auto leave = [&state = *asking, host, end_after](const std::string& /*reason*/) {
+      state.waiting.erase(host);
+      if (state.waiting.empty()) end_after({});
+    };
+    Link& link = *(asking->waiting[host] = env.dial(supervisor_address(host)));
+    link.on_close = leave;
+    link.on_message = [&state = *asking, host, leave](const Message& message) {
+      (void)dispatch(message, [&](HostRecord record) { state.answers[host] = std::move(record); });
+      leave({});
+    };
+    link.send(request);
+    // An `up` that has no record answers only this.
+    link.send(ReportRequest{});
+  }
+  end_after(hosts.empty() ? Duration() : limit);
+  return asking;
+}
+
+HostRecords ask_hosts(Cluster cluster, const std::vector<std::string>& hosts, Duration limit) {
+  cluster.file.clear();
+  cluster.host.clear();
+  shell::RealEnv env("host", cluster.network());
+  std::optional<HostRecords> answers;
+  const auto asking = start_asking_hosts(
+      env, hosts, limit, [&answers](HostRecords found) { answers = std::move(found); });
+  env.run_until([&] { return answers.has_value(); });
+  return std::move(answers).value_or(HostRecords());
+}
+
+std::vector<std::string> other_hosts(const Cluster& cluster) {
+  std::vector<std::string> hosts = cluster.facility.host_names();
+  std::erase(hosts, cluster.host);
+  std::ranges::shuffle(hosts, std::random_device());
+  return hosts;
+}
+
+HostRecords ask_other_hosts(const Cluster& cluster) {
+  const std::vector<std::string> all = other_hosts(cluster);
+  std::vector<std::string> few = all;
+  few.resize(std::min(few.size(), kHostsAskedAtOnce));
+  HostRecords records = ask_hosts(cluster, few);
+  if (2 * records.size() < few.size() && few != all) records = ask_hosts(cluster, all);
+  return records;
+}
+
+}  // namespace halvard::cluster

@@ -1,0 +1,70 @@
+#pragma once
+
+// Hosts tell each other which cluster they belong to, where its disks are, and under which
+// descriptions they count. That needs no etcd, whose own members' places are among the answers.
+
+#include <functional>
+#include <map>
+#include <memory>
+
+#include "cluster/access/cluster.hpp"
+#include "cluster/placement/places.hpp"
+#include "platform/real_env.hpp"
+
+namespace halvard::cluster {
+
+/// To a host's `halvard up`.
+struct HostRecordRequest {
+  static constexpr MessageType kType = 0x0605;
+  /// If set, that host has new places, and is to be asked for them.
+  std::string changed_host;
+  MSGPACK_DEFINE(changed_host)
+};
+
+struct HostRecord {
+  static constexpr MessageType kType = 0x0606;
+  uint64_t cluster = 0;
+  Places places;
+  /// How often `places` has changed.
+  uint64_t changes = 0;
+  std::map<std::string, uint64_t> descriptions;
+  /// For each instrument whose description has been edited, `filed_digest`.
+  std::map<std::string, uint64_t> filed;
+  MSGPACK_DEFINE(cluster, places, changes, descriptions, filed)
+};
+
+inline constexpr Duration kHostAnswerLimit = 1s;
+/// Were every host to ask every other, handshakes would grow with the square of the cluster.
+inline constexpr size_t kHostsAskedAtOnce = 8;
+
+/// By host.
+using HostRecords = std::map<std::string, HostRecord>;
+
+/// That of the host whose `client.toml` this is.
+HostRecord record_of(const Cluster& cluster);
+
+/// Whether `record` is the better one to place a facility's processes by: it fits the file and the
+/// other does not, or else it has seen more changes.
+bool supersedes(const HostRecord& record, const HostRecord& other, const Facility& facility);
+
+/// What a host that has no record of its own takes: the best of the cluster that most belong to.
+std::optional<HostRecord> prevailing(const HostRecords& records, const Facility& facility);
+
+/// Calls back with the answers that came within `limit`. Dropping the result cancels it.
+[[nodiscard]] std::shared_ptr<void> start_asking_hosts(shell::RealEnv& env,
+                                                       const std::vector<std::string>& hosts,
+                                                       Duration limit,
+                                                       std::function<void(HostRecords)> done,
+                                                       const HostRecordRequest& request = {});
+
+/// The same, waiting for the answers. It goes through the network even to the cluster's own host.
+HostRecords ask_hosts(Cluster cluster, const std::vector<std::string>& hosts,
+                      Duration limit = kHostAnswerLimit);
+
+/// The facility's other hosts, in random order.
+std::vector<std::string> other_hosts(const Cluster& cluster);
+
+/// Asks a few of them, and then all if too few of those answer.
+HostRecords ask_other_hosts(const Cluster& cluster);
+
+}  // namespace halvard::cluster

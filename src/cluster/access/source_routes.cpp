@@ -1,0 +1,83 @@
+#include "cluster/access/source_routes.hpp"
+
+#include "cluster/access/cluster_file.hpp"
+#include "cluster/access/host_record.hpp"
+
+namespace halvard::cluster {
+namespace {
+
+bool takes_events(const Address& address) {
+  return address.starts_with("log-") || address.find("/ingest-") != Address::npos;
+}
+
+std::optional<shell::Route> route_by(const Routes& routes, const Cluster& cluster,
+                                     const Address& address) {
+  const auto found = routes.hosts_and_ports.find(address);
+  if (found == routes.hosts_and_ports.end()) return cluster.route(address);
+  return shell::Route{.host = found->second.first, .port = found->second.second};
+}
+
+/// Asks one process of each role, since a firewall may let only one role through.
+std::optional<Routes> ask_for_routes(const Cluster& cluster, const Routes& known) {
+  shell::RealEnv env("routes",
+                     {.route = [&](const Address& to) { return route_by(known, cluster, to); },
+                      .credentials = cluster.credentials});
+  std::map<std::string, std::vector<Address>> by_role;
+  for (const Process& process : cluster.facility.processes()) {
+    if (answers_routes(process)) by_role[process.role].push_back(process.address());
+  }
+  std::optional<Routes> answer;
+  std::vector<std::unique_ptr<Link>> links;
+  size_t closed = 0;
+  for (const auto& [role, addresses] : by_role) {
+    Link& link = *links.emplace_back(env.dial(addresses[env.random() % addresses.size()]));
+    link.on_message = [&answer](const Message& message) {
+      (void)dispatch(message, [&answer](Routes routes) { answer = std::move(routes); });
+    };
+    link.on_close = [&closed](const std::string& /*reason*/) { ++closed; };
+    link.send(RoutesRequest{});
+  }
+  env.run_until([&] { return answer || closed == links.size(); }, kHostAnswerLimit);
+  return answer;
+}
+
+}  // namespace
+
+bool answers_routes(const Process& process) {
+  return process.role == "gateway" || takes_events(process.address());
+}
+
+void answer_routes(shell::RealEnv& env, const Cluster& cluster) {
+  const auto file = std::make_shared<ClusterFile>(cluster);
+  env.answer(RoutesRequest::kType, [file](const Message& /*request*/) {
+    const std::shared_ptr<const Cluster> now = file->current();
+    Routes routes;
+    const auto add = [&](const std::vector<Process>& processes) {
+      for (const Process& process : processes) {
+        routes.hosts_and_ports[process.address()] = {process.host, now->facility.port_of(process)};
+      }
+    };
+    add(now->facility.processes("log"));
+    for (const Instrument& instrument : now->facility.instruments) {
+      add(now->facility.processes("ingest", instrument.name));
+    }
+    return Packet::of(routes);
+  });
+}
+
+std::optional<shell::Route> SourceRoutes::route(const Cluster& cluster, const Address& address) {
+  if (!takes_events(address)) return cluster.route(address);
+  if (asking_.valid() && asking_.wait_for(0s) == std::future_status::ready) {
+    heard_ = asking_.get().value_or(heard_);
+  }
+  std::optional<shell::Route> route = route_by(heard_, cluster, address);
+  const bool doubtful = !dialled_.insert(address).second || !route;
+  const auto now = std::chrono::steady_clock::now();
+  if (doubtful && !asking_.valid() && now >= asked_ + kHostAnswerLimit) {
+    asked_ = now;
+    asking_ = std::async(std::launch::async, ask_for_routes, cluster, heard_);
+  }
+  return route;
+}
+
+}  // namespace halvard::cluster

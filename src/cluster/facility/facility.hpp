@@ -1,0 +1,115 @@
+#pragma once
+
+#include <array>
+#include <cstdint>
+#include <filesystem>
+#include <map>
+#include <optional>
+#include <string>
+#include <string_view>
+#include <vector>
+
+#include "model/instrument/instrument.hpp"
+#include "storage/log/client.hpp"
+
+namespace halvard::cluster {
+
+/// The roles in the order of starting. The first `kSharedRoles` serve all instruments.
+inline constexpr std::array<std::string_view, 9> kRoles{
+    "etcd", "log", "archiver", "gateway", "ingest", "root", "merger", "node", "worker"};
+inline constexpr size_t kSharedRoles = 4;
+
+/// One process of the cluster.
+struct Process {
+  std::string role;
+  /// Empty for a shared role.
+  std::string instrument;
+  uint32_t index = 0;
+  std::string host;
+
+  /// Such as `worker-041`.
+  std::string name() const;
+  /// Such as `powder/worker-041`.
+  Address address() const;
+  bool operator==(const Process&) const = default;
+};
+
+/// The shared roles have the first block of ports, and each instrument one of the next.
+inline constexpr uint32_t kPortsPerBlock = 400;
+
+/// The one host of a facility file that names none.
+inline constexpr std::string_view kLocalHost = "127.0.0.1";
+
+/// By `role` or `instrument/role`, the host of each process, in order of their numbers.
+using Places = std::map<std::string, std::vector<std::string>>;
+
+/// A checked facility file: the instruments, and what runs where.
+struct Facility {
+  std::vector<Instrument> instruments;
+  uint32_t etcds = 3;
+  uint32_t logs = 3;
+  uint32_t archivers = 3;
+  /// The file's own number. Only so many are dealt over its hosts for archivers, if it names any,
+  /// and the others run beside the log nodes.
+  uint32_t archivers_asked = 1;
+  uint32_t gateways = 2;
+  /// How much disk each log node may use.
+  uint64_t log_limit_bytes = 16'000'000'000;
+  /// The same for each archiver. With 0, what its disk has free.
+  uint64_t archive_limit_bytes = 0;
+
+  /// The hosts over which a role's processes are dealt, by `role` or by `instrument/role`.
+  std::map<std::string, std::vector<std::string>> hosts;
+  /// The file's hosts, sorted, if it gives them as one list. Then `hosts` has every process's own.
+  std::vector<std::string> pool;
+  /// Those of `pool` that are given no work.
+  std::vector<std::string> drained;
+  /// The log nodes that take new data, in the order of their ring. If empty, all do.
+  std::vector<Address> ring;
+  /// By host.
+  std::map<std::string, std::string> racks;
+  /// Each process has a fixed port from here up. It is 0 if no hosts are named: then processes use
+  /// Unix sockets, and free ports are picked for the gateways and ingests.
+  uint16_t first_port = 0;
+  /// The directory that `halvard init` made. If empty, `halvard up` makes its own.
+  std::filesystem::path credentials;
+
+  /// Throws an `Error` that lists the names if there is no such instrument.
+  const Instrument& instrument(std::string_view name) const;
+  /// Every process: the shared ones, and then each instrument's.
+  std::vector<Process> processes() const;
+  /// Those of one role: of the named instrument, or the shared ones.
+  std::vector<Process> processes(std::string_view role, std::string_view instrument = {}) const;
+  std::vector<Address> addresses(std::string_view role, std::string_view instrument = {}) const;
+  log::Roster roster() const;
+  /// Each host once.
+  std::vector<std::string> host_names() const;
+
+  /// If the file names no racks, each host is one.
+  const std::string& rack_of(const std::string& host) const {
+    return racks.empty() ? host : racks.at(host);
+  }
+
+  /// Nothing if no process has this address.
+  std::optional<Process> find(std::string_view address) const;
+  /// The port for links, where ports are fixed. Appending instruments or processes moves none.
+  uint16_t port_of(const Process& process) const;
+  /// A gateway's port for HTTP, or the one on which an etcd member hears the others.
+  uint16_t second_port_of(const Process& process) const;
+
+ private:
+  uint32_t count_of(std::string_view role, std::string_view instrument) const;
+  Process place(std::string_view role, std::string_view instrument, uint32_t index) const;
+};
+
+/// How many ports a role has. Log nodes and archivers past that many use the same ports again.
+uint32_t ports_of(std::string_view role);
+/// The most processes of a role.
+uint32_t most_of(std::string_view role);
+/// Throws `Error` if two processes of one host would have the same port.
+void check_ports(const Facility& facility);
+
+/// Throws an `Error` with the file, the line and the cause.
+Facility load_facility(const std::filesystem::path& file);
+
+}  // namespace halvard::cluster

@@ -1,0 +1,98 @@
+#include "cluster/facility/roster_plan.hpp"
+
+#include "cluster/facility/archive_plan.hpp"
+#include "cluster/facility/gateway_order.hpp"
+#include "storage/archive/stream_files.hpp"
+#include "storage/log/placement.hpp"
+#include "storage/pieces/plan.hpp"
+
+namespace halvard::cluster {
+namespace {
+
+/// Returns each host's members of the ring.
+std::map<std::string, std::vector<size_t>> add_ring(const Facility& facility, log::Roster& roster) {
+  const std::vector<Process> logs = facility.processes("log");
+  std::map<std::string, size_t> racks;
+  for (const Process& log : logs) {
+    roster.racks.push_back(racks.emplace(facility.rack_of(log.host), racks.size()).first->second);
+  }
+  for (const Address& name : facility.ring) {
+    roster.ring.push_back(log::number_of(name).value_or(0));
+  }
+  std::map<std::string, std::vector<size_t>> on_host;
+  for (const size_t log : log::ring_of(roster)) on_host[logs[log].host].push_back(log);
+  return on_host;
+}
+
+void deal_seats(const Facility& facility, log::Roster& roster) {
+  std::vector<log::BusyStream> busy;
+  for (const Instrument& instrument : facility.instruments) {
+    for (SourceIndex source = 0; source < instrument.sources.size(); ++source) {
+      if (instrument.sources[source].kind != SourceKind::kDetector) continue;
+      busy.push_back({instrument.stream_of(source), instrument.sources[source].shares});
+    }
+  }
+  log::deal_seats(roster, std::move(busy));
+}
+
+/// Of the three seats whose log nodes include the one at `seat`, that with most of the hosts that
+/// write and read the instrument's bins.
+size_t seat_for_frames(const Facility& facility, const Instrument& instrument,
+                       const log::Roster& roster, size_t seat) {
+  const std::vector<Process> logs = facility.processes("log");
+  std::vector<Process> users = own_gateways(facility, instrument);
+  std::ranges::copy(facility.processes("root", instrument.name), std::back_inserter(users));
+  const auto beside = [&](size_t first) {
+    ptrdiff_t count = 0;
+    for (const size_t log : log::copies_from(roster, roster.ring[first])) {
+      count += std::ranges::count(users, logs[log].host, &Process::host);
+    }
+    return count;
+  };
+  const size_t size = roster.ring.size();
+  return std::ranges::max({seat, (seat + size - 1) % size, (seat + size - 2) % size}, {}, beside);
+}
+
+/// A stream of events sits with its first stripe, the frames with the last root, and the small
+/// streams, which a frame waits for, with the first. Those are spread evenly, and mostly stay when
+/// hosts come and go, so the stream's archive does.
+void seat_by_places(const Facility& facility,
+                    const std::map<std::string, std::vector<size_t>>& on_host,
+                    log::Roster& roster) {
+  for (const Instrument& instrument : facility.instruments) {
+    const std::vector<Process> roots = facility.processes("root", instrument.name);
+    for (const std::string& stream : archive::streams_of(instrument)) {
+      const std::string& host =
+          stream == instrument.frame_stream() ? roots.back().host : roots.front().host;
+      const auto layout = roster.layouts.find(stream);
+      const size_t log =
+          layout == roster.layouts.end()
+              ? on_host.at(host).front()
+              : log::number_of(layout->second.stripes.front().keepers.front()).value_or(0);
+      const auto seat = std::ranges::find(roster.ring, log);
+      roster.seats[stream] = static_cast<size_t>(seat - roster.ring.begin());
+    }
+    size_t& of_frames = roster.seats[instrument.frame_stream()];
+    of_frames = seat_for_frames(facility, instrument, roster, of_frames);
+  }
+}
+
+}  // namespace
+
+log::Roster plan_roster(const Facility& facility) {
+  log::Roster roster{facility.addresses("log"), facility.addresses("archiver")};
+  auto on_host = add_ring(facility, roster);
+  for (size_t turn = 0; const Instrument& instrument : facility.instruments) {
+    std::vector<std::optional<size_t>> beside;
+    for (const Process& node : facility.processes("node", instrument.name)) {
+      const std::vector<size_t>& local = on_host[node.host];
+      beside.push_back(local.size() == 1 ? std::optional(local.front()) : std::nullopt);
+    }
+    pieces::plan_stripes(roster, instrument, beside, turn++);
+  }
+  facility.pool.empty() ? deal_seats(facility, roster) : seat_by_places(facility, on_host, roster);
+  plan_archive(facility, roster);
+  return roster;
+}
+
+}  // namespace halvard::cluster

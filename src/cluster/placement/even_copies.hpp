@@ -1,0 +1,20 @@
+#pragma once
+
+#include <functional>
+#include <span>
+#include <vector>
+
+#include "cluster/placement/spread.hpp"
+
+namespace halvard::cluster {
+
+/// The other hosts that get a copy of what a unit of this family takes in on this host.
+using CopyHosts = std::function<std::vector<size_t>(size_t family, size_t host)>;
+
+/// Units that are spread evenly can still send many copies to one host. This swaps the hosts of
+/// units of equal weight until no swap makes the loads more even, with the copies counted in.
+/// Only those that are `movable` are swapped, and no host gets a second unit of a family.
+void even_out_copies(std::span<Unit> units, const std::vector<bool>& movable,
+                     std::span<const HostRoom> hosts, const CopyHosts& copy_hosts);
+
+}  // namespace halvard::cluster

@@ -1,0 +1,294 @@
+#include "cluster/placement/placement.hpp"
+
+#include <algorithm>
+#include <cmath>
+#include <numbers>
+#include <set>
+
+#include "cluster/facility/gateway_order.hpp"
+#include "cluster/placement/disk_placement.hpp"
+#include "cluster/placement/even_copies.hpp"
+#include "cluster/placement/gateway_places.hpp"
+#include "cluster/placement/node_hosts.hpp"
+#include "cluster/placement/places.hpp"
+#include "cluster/placement/spread.hpp"
+#include "model/instrument/names.hpp"
+#include "model/shares/tree_plan.hpp"
+#include "storage/log/placement.hpp"
+#include "storage/pieces/plan.hpp"
+
+namespace halvard::cluster {
+namespace {
+
+/// Workers stand for events. These are the loads of other roles, for each worker that they serve.
+constexpr size_t kWorkerWeight = 400;
+constexpr size_t kRootWeight = 20;
+constexpr size_t kGatewayWeight = 6;
+constexpr size_t kEtcdWeight = 1;
+
+/// Where the first node of each of a source's stripes is, if there are so many nodes and log nodes.
+std::vector<uint32_t> first_nodes(const Instrument& instrument, SourceIndex source, size_t nodes,
+                                  size_t logs) {
+  std::vector<uint32_t> firsts;
+  for (const Share share : pieces::stripe_starts(instrument, source, logs)) {
+    const uint32_t worker =
+        tree::home_worker(instrument, source, instrument.sources[source].shares, share);
+    firsts.push_back(
+        node_of_worker(worker, instrument.processes.workers, static_cast<uint32_t>(nodes)));
+  }
+  return firsts;
+}
+
+/// The hosts of the ring, in an order whose beginning, however long, is spread evenly around it.
+/// Among equal hosts the first is chosen, and the copies of its data load its neighbours.
+std::vector<std::string> scattered_hosts(const Places& places) {
+  std::multimap<double, std::string> by_fraction;
+  for (const Address& log : places.at(kRing)) {
+    const double turns = static_cast<double>(by_fraction.size()) * std::numbers::phi;
+    by_fraction.emplace(turns - std::floor(turns),
+                        places.at("log").at(log::number_of(log).value_or(0)));
+  }
+  std::vector<std::string> hosts;
+  for (const auto& [fraction, host] : by_fraction) {
+    if (std::ranges::count(hosts, host) == 0) hosts.push_back(host);
+  }
+  return hosts;
+}
+
+class Placer {
+ public:
+  Placer(const Facility& facility, Places before)
+      : facility_(facility), before_(std::move(before)), next_(place_disks(facility, before_)) {
+    std::map<std::string, size_t> racks;
+    for (const std::string& host : scattered_hosts(next_)) {
+      numbers_[host] = names_.size();
+      names_.push_back(host);
+      rooms_.push_back({.rack = racks.emplace(facility.rack_of(host), racks.size()).first->second});
+    }
+    for (const Address& log : next_[kRing]) {
+      ring_.push_back(numbers_.at(next_["log"].at(log::number_of(log).value_or(0))));
+    }
+    for (const Instrument& instrument : facility.instruments) {
+      workers_ += instrument.processes.workers;
+    }
+  }
+
+  Places place() && {
+    std::vector<Unit> etcds = units_before("etcd", facility_.etcds, kEtcdWeight * workers_);
+    place_shared("etcd", etcds);
+    std::vector<Unit> gateways =
+        units_before("gateway", facility_.gateways,
+                     kGatewayWeight * workers_ * kOwnGateways / facility_.gateways);
+    pair_gateways(gateways, etcds, ring_, rooms_);
+    place_shared("gateway", gateways);
+    place_roots(gateways);
+    place_nodes();
+    deal_nodes_to_keepers(facility_, before_, next_);
+    place_mergers();
+    return std::move(next_);
+  }
+
+ private:
+  /// Nothing if it had none, or that host takes no more work.
+  std::optional<size_t> host_before(const std::string& key, size_t index) {
+    const std::vector<std::string>& hosts = before_[key];
+    const auto found = index < hosts.size() ? numbers_.find(hosts[index]) : numbers_.end();
+    return found == numbers_.end() ? std::nullopt : std::optional(found->second);
+  }
+
+  const std::string& name_of(const Unit& unit) const { return names_[unit.host.value_or(0)]; }
+
+  std::vector<Unit> units_before(const std::string& role, size_t count, size_t weight) {
+    std::vector<Unit> units;
+    for (size_t index = 0; index < count; ++index) {
+      units.push_back({.weight = weight, .host = host_before(role, index)});
+    }
+    return units;
+  }
+
+  void place_shared(const std::string& role, std::span<Unit> units) {
+    spread_units(units, rooms_, {.moves = false});
+    for (const Unit& unit : units) next_[role].push_back(name_of(unit));
+  }
+
+  /// With their ingests, and away from etcd: then few faults cost a takeover, and no takeover
+  /// waits for an election.
+  void place_roots(std::span<const Unit> gateways) {
+    const auto hosts_of = [](const ProcessCounts& counts) {
+      return std::max(counts.roots, std::min(counts.ingests, 2U));
+    };
+    std::vector<Unit> units;
+    for (size_t family = 0; const Instrument& instrument : facility_.instruments) {
+      const ProcessCounts& counts = instrument.processes;
+      for (size_t index = 0; index < hosts_of(counts); ++index) {
+        const char* role = index < counts.roots ? "root" : "ingest";
+        const auto before = host_before(address_in(instrument.name, role), index);
+        units.push_back({family, kRootWeight * counts.workers, before,
+                         host_for_root(gateways, ring_, family, index, before)});
+      }
+      ++family;
+    }
+    for (const std::string& host : next_["etcd"]) rooms_[numbers_.at(host)].avoided = true;
+    spread_units(units, rooms_, {});
+    for (HostRoom& room : rooms_) room.avoided = false;
+
+    for (std::span rest(units); const Instrument& instrument : facility_.instruments) {
+      const ProcessCounts& counts = instrument.processes;
+      for (const auto& [role, count] :
+           {std::pair{"root", counts.roots}, {"ingest", counts.ingests}}) {
+        for (size_t index = 0; index < count; ++index) {
+          next_[address_in(instrument.name, role)].push_back(
+              name_of(rest[index % hosts_of(counts)]));
+        }
+      }
+      rest = rest.subspan(hosts_of(counts));
+    }
+  }
+
+  /// Adds a unit for the nodes of each stripe, and one for each node that is in none. A stripe
+  /// keeps the host that its number had, since its archive is there. Returns each node's unit.
+  std::vector<size_t> group_nodes(const Instrument& instrument, size_t family,
+                                  std::vector<Unit>& units) {
+    const ProcessCounts& counts = instrument.processes;
+    const std::string key = address_in(instrument.name, "node");
+    std::map<uint32_t, std::optional<size_t>> starts;
+    std::set<uint32_t> in_stripes;
+    for (SourceIndex source = 0; source < instrument.sources.size(); ++source) {
+      if (instrument.sources[source].kind != SourceKind::kDetector) continue;
+      const auto were = first_nodes(instrument, source, before_[key].size(), before_["log"].size());
+      for (size_t stripe = 0; const uint32_t node :
+                              first_nodes(instrument, source, counts.nodes, next_["log"].size())) {
+        starts.emplace(node, stripe < were.size() ? host_before(key, were[stripe]) : std::nullopt);
+        ++stripe;
+      }
+      for (Share share; share.value < instrument.sources[source].shares; ++share) {
+        in_stripes.insert(pieces::home_node(instrument, source, share));
+      }
+    }
+    std::vector<size_t> unit_of;
+    size_t stripe = 0;
+    for (uint32_t node = 0; node < counts.nodes; ++node) {
+      if (starts.contains(node)) {
+        stripe = units.size();
+        units.push_back({family, 0, starts[node]});
+      } else if (!in_stripes.contains(node)) {
+        units.push_back({family, 0, host_before(key, node)});
+      }
+      unit_of.push_back(in_stripes.contains(node) ? stripe : units.size() - 1);
+    }
+    for (uint32_t worker = 0; worker < counts.workers; ++worker) {
+      units[unit_of[node_of_worker(worker, counts.workers, counts.nodes)]].weight += kWorkerWeight;
+    }
+    return unit_of;
+  }
+
+  /// The other two keepers of a stripe whose first is on `host`.
+  std::vector<size_t> copy_hosts(const log::Roster& ring, size_t instrument, size_t host) {
+    const size_t first =
+        ring.ring[static_cast<size_t>(std::ranges::find(ring_, host) - ring_.begin())];
+    const auto keepers = pieces::keepers_from(first, ring, instrument);
+    return {numbers_.at(next_["log"][keepers[1]]), numbers_.at(next_["log"][keepers[2]])};
+  }
+
+  void place_nodes() {
+    std::vector<Unit> units;
+    std::map<std::string, std::vector<size_t>> units_of;
+    for (size_t family = 0; const Instrument& instrument : facility_.instruments) {
+      units_of[address_in(instrument.name, "node")] = group_nodes(instrument, family++, units);
+    }
+    std::vector<bool> is_new(units.size());
+    for (size_t unit = 0; unit < units.size(); ++unit) is_new[unit] = !units[unit].host;
+    spread_units(units, rooms_, {.racks = false});
+    const log::Roster ring = ring_roster(facility_, next_);
+    even_out_copies(units, is_new, rooms_,
+                    std::bind_front(&Placer::copy_hosts, this, std::cref(ring)));
+    for (const auto& [key, numbers] : units_of) {
+      for (const size_t unit : numbers) next_[key].push_back(name_of(units[unit]));
+    }
+  }
+
+  /// Each is on the host of one of its nodes: where it was, or else where there are fewest.
+  void place_mergers() {
+    std::map<std::string, size_t> mergers;
+    for (const bool staying : {true, false}) {
+      for (const Instrument& instrument : facility_.instruments) {
+        const std::string key = address_in(instrument.name, "merger");
+        std::vector<std::vector<std::string>> choices(instrument.processes.mergers);
+        const std::vector<std::string>& nodes = next_[address_in(instrument.name, "node")];
+        for (uint32_t node = 0; node < nodes.size() && !choices.empty(); ++node) {
+          choices[tree::merger_of_node(instrument.processes, node)].push_back(nodes[node]);
+        }
+        std::vector<std::string>& placed = next_[key];
+        placed.resize(choices.size());
+        before_[key].resize(choices.size());
+        for (size_t index = 0; index < choices.size(); ++index) {
+          const std::string& was = before_[key][index];
+          if (staying != (std::ranges::count(choices[index], was) > 0)) continue;
+          placed[index] =
+              staying ? was : std::ranges::min(choices[index], {}, [&](const auto& host) {
+                return std::tuple(std::ranges::count(placed, host), mergers[host],
+                                  rooms_[numbers_.at(host)].load);
+              });
+          ++mergers[placed[index]];
+        }
+      }
+    }
+  }
+
+  const Facility& facility_;
+  Places before_;
+  Places next_;
+  /// The hosts that are not drained.
+  std::vector<std::string> names_;
+  std::map<std::string, size_t> numbers_;
+  std::vector<HostRoom> rooms_;
+  /// Their numbers, in the order of the log nodes' ring.
+  std::vector<size_t> ring_;
+  size_t workers_ = 0;
+};
+
+}  // namespace
+
+Places next_places(const Facility& facility, const Places& before) {
+  return Placer(facility, before).place();
+}
+
+std::optional<Places> with_etcd_parted(const Facility& facility) {
+  const auto breadth = [&](const std::vector<std::string>& hosts) {
+    std::set<std::string> racks;
+    for (const std::string& host : hosts) racks.insert(facility.rack_of(host));
+    return std::pair(std::set(hosts.begin(), hosts.end()).size(), racks.size());
+  };
+  for (size_t member = facility.etcds; member > 0 && !facility.pool.empty(); --member) {
+    Places places = places_of(facility);
+    places["etcd"][member - 1].clear();
+    places = next_places(facility, places);
+    if (breadth(places["etcd"]) > breadth(facility.hosts.at("etcd"))) return places;
+  }
+  return std::nullopt;
+}
+
+log::Roster ring_roster(const Facility& facility, const Places& places) {
+  log::Roster roster;
+  std::map<std::string, size_t> racks;
+  for (const std::string& host : places.at("log")) {
+    roster.logs.push_back(process_name("log", static_cast<uint32_t>(roster.logs.size())));
+    roster.racks.push_back(racks.emplace(facility.rack_of(host), racks.size()).first->second);
+  }
+  for (const Address& log : places.at(kRing))
+    roster.ring.push_back(log::number_of(log).value_or(0));
+  return roster;
+}
+
+void put_places(Facility& facility, Places places) {
+  facility.logs = static_cast<uint32_t>(places["log"].size());
+  facility.archivers_asked = facility.archivers = static_cast<uint32_t>(places["archiver"].size());
+  facility.ring = std::move(places[kRing]);
+  facility.drained = std::move(places[kDrained]);
+  places.erase(kRing);
+  places.erase(kDrained);
+  facility.hosts = std::move(places);
+  check_ports(facility);
+}
+
+}  // namespace halvard::cluster

@@ -1,0 +1,28 @@
+#pragma once
+
+// Where every role runs, when a facility file gives its hosts as one list.
+
+#include "cluster/facility/facility.hpp"
+
+namespace halvard::cluster {
+
+/// Keys of `Places` beside the roles': the log nodes that take new data, in the order of their
+/// ring, and the hosts that are to be left empty.
+inline constexpr const char* kRing = "ring";
+inline constexpr const char* kDrained = "drained";
+
+/// The places that follow from those `before`, which may be none. As little as possible moves, and
+/// nothing does if they came from the same facility.
+Places next_places(const Facility& facility, const Places& before);
+
+/// The places after one etcd member has left a host or rack that it shares, if one can. A member
+/// that moves starts empty, so `next_places` never moves one by choice.
+std::optional<Places> with_etcd_parted(const Facility& facility);
+
+/// As much of the roster as decides who keeps a stripe.
+log::Roster ring_roster(const Facility& facility, const Places& places);
+
+/// Makes them the facility's.
+void put_places(Facility& facility, Places places);
+
+}  // namespace halvard::cluster

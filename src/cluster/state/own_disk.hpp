@@ -1,0 +1,30 @@
+#pragma once
+
+// No log node, archiver or etcd member touches its directory before it knows that it is its own.
+
+#include <optional>
+#include <string>
+
+#include "cluster/access/cluster.hpp"
+
+namespace halvard::cluster {
+
+/// Why a process's directory is not to be used, as far as this host can tell by itself: it is
+/// another's, or its disk is not mounted. One with no label is new, or older than labels, and
+/// passes.
+std::optional<std::string> disk_objection(const Cluster& cluster, const Address& address);
+
+/// Whether the directory is on this host, and what it holds may be read as this cluster's.
+bool holds_own_data(const Cluster& cluster, const Address& address);
+
+/// Returns once the process may use its directory, which is then labelled and private. Until then
+/// it leaves the directory alone, and notes a `Hindrance`. A log node's must also continue the
+/// history in etcd, unless that very disk has been in use here since the host's processes last all
+/// stopped.
+void await_own_disk(const Cluster& cluster, const Process& process);
+
+/// For a host where nothing runs: it may have been restored or cloned, so no disk is known any
+/// more.
+void forget_disks_in_use(const std::filesystem::path& run_directory);
+
+}  // namespace halvard::cluster

@@ -1,0 +1,59 @@
+#pragma once
+
+#include <functional>
+#include <memory>
+#include <optional>
+#include <vector>
+
+#include "cluster/access/cluster.hpp"
+#include "platform/real_env.hpp"
+#include "runtime/role.hpp"
+
+namespace halvard::cluster {
+
+/// Asks a host's `halvard up` to `observe` some of its processes.
+struct ObservationRequest {
+  static constexpr MessageType kType = 0x0603;
+  std::vector<Address> addresses;
+  MSGPACK_DEFINE(addresses)
+};
+
+struct Observations {
+  static constexpr MessageType kType = 0x0604;
+  std::vector<Report> reports;
+  MSGPACK_DEFINE(reports)
+};
+
+struct Finding {
+  /// A host's `halvard up` has the role `up`.
+  Process process;
+  std::optional<int> pid;
+  /// Whether the report is the process's own. If not, its state is `dead`, `paused`, `starting`,
+  /// `refusing`, `unreachable` or a `Hindrance`'s, and its problems say what is being done.
+  bool answered = false;
+  Report report;
+};
+
+struct Survey {
+  std::vector<Finding> processes;
+  /// One for each of their hosts.
+  std::vector<Finding> supervisors;
+};
+
+/// Asks processes how they are, and waits at most `limit` for those that do not answer; not at all
+/// for one that is known to be paused. A worker is asked through its node. Dropping the result
+/// cancels it. `cluster` outlives it.
+[[nodiscard]] std::shared_ptr<void> start_survey(shell::RealEnv& env, const Cluster& cluster,
+                                                 std::vector<Process> processes, Duration limit,
+                                                 std::function<void(Survey)> done);
+
+/// The same, running `env` until it is done.
+Survey survey(shell::RealEnv& env, const Cluster& cluster, std::vector<Process> processes,
+              Duration limit = 1s);
+
+/// What this host knows of a process: `alive`, `paused`, `dead` or its `Hindrance`, and its usage.
+Report observe(const Cluster& cluster, const Address& address);
+
+Process node_of(const Facility& facility, const Process& worker);
+
+}  // namespace halvard::cluster

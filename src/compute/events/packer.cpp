@@ -1,0 +1,254 @@
+#include "compute/events/packer.hpp"
+
+#include <algorithm>
+
+#include "compute/events/header.hpp"
+
+#undef HWY_TARGET_INCLUDE
+#define HWY_TARGET_INCLUDE "compute/events/packer.cpp"
+#include <hwy/foreach_target.h>
+#include <hwy/highway.h>
+
+HWY_BEFORE_NAMESPACE();
+namespace halvard::events::packer::HWY_NAMESPACE {
+namespace {
+
+namespace hn = hwy::HWY_NAMESPACE;
+
+using Words = hn::CappedTag<uint32_t, kLanes>;
+using Times = hn::RebindToSigned<Words>;
+
+/// A stair with more rises than this for each event is longer than a wider column.
+constexpr size_t kMaxRises = 2;
+/// One that alone tells the pixels is quicker to count, which is worth up to half a bit.
+constexpr size_t kMaxPixelRises = 3;
+
+template <class T>
+struct Range {
+  T least = 0;
+  T most = 0;
+
+  uint32_t rise(int shift) const {
+    return static_cast<uint32_t>(most >> shift) - static_cast<uint32_t>(least >> shift);
+  }
+  Extent whole() const {
+    return {static_cast<uint32_t>(least), static_cast<uint8_t>(std::bit_width(rise(0)))};
+  }
+  Extent low(int bits) const {
+    return {static_cast<uint32_t>(least) & ~low_mask(bits), static_cast<uint8_t>(bits)};
+  }
+};
+
+template <class T>
+Range<T> range_of(const T* values, size_t rows) {
+  const hn::CappedTag<T, kLanes> tag;
+  auto least = hn::Load(tag, values);
+  auto most = least;
+  for (size_t at = 0; at < rows * kLanes; at += hn::Lanes(tag)) {
+    least = hn::Min(least, hn::Load(tag, values + at));
+    most = hn::Max(most, hn::Load(tag, values + at));
+  }
+  return {hn::GetLane(hn::MinOfLanes(tag, least)), hn::GetLane(hn::MaxOfLanes(tag, most))};
+}
+
+void pack_column(const uint32_t* values, size_t rows, Extent extent, uint8_t* out) {
+  const Words tag;
+  const auto base = hn::Set(tag, extent.base);
+  const auto mask = hn::Set(tag, low_mask(extent.bits));
+  for (size_t lane = 0; lane < kLanes; lane += hn::Lanes(tag)) {
+    uint8_t* to = out + lane * sizeof(uint32_t);
+    auto word = hn::Zero(tag);
+    int filled = 0;
+    for (size_t row = 0; row < rows; ++row) {
+      const auto offset =
+          hn::And(hn::Sub(hn::LoadU(tag, values + row * kLanes + lane), base), mask);
+      word = hn::Or(word, hn::ShiftLeftSame(offset, filled));
+      filled += extent.bits;
+      if (filled < 32) continue;
+      hn::StoreU(word, tag, reinterpret_cast<uint32_t*>(to));
+      to += kRowBytes;
+      filled -= 32;
+      word = filled == 0 ? hn::Zero(tag) : hn::ShiftRightSame(offset, extent.bits - filled);
+    }
+    if (filled > 0) hn::StoreU(word, tag, reinterpret_cast<uint32_t*>(to));
+  }
+}
+
+void steps_of(const uint32_t* values, size_t rows, uint32_t* steps) {
+  const Words tag;
+  for (size_t lane = 0; lane < kLanes; lane += hn::Lanes(tag)) {
+    auto before = hn::Set(tag, values[0]);
+    for (size_t at = lane; at < rows * kLanes; at += kLanes) {
+      const auto row = hn::LoadU(tag, values + at);
+      hn::StoreU(hn::Sub(row, before), tag, steps + at);
+      before = row;
+    }
+  }
+}
+
+Header with_columns(Header header, Extent pixel, Extent tof) {
+  header.pixel_bits = pixel.bits;
+  header.pixel_base = pixel.base;
+  header.tof_bits = tof.bits;
+  header.tof_base = tof.base;
+  return header;
+}
+
+/// How many low bits must be dropped for pixels never to fall, and for times within a pixel.
+std::pair<int, int> disorder_of(const Block& block, size_t rows) {
+  const Words tag;
+  auto pixels = hn::Zero(tag);
+  auto times = hn::Zero(tag);
+  for (size_t row = 0; row < rows * kLanes; row += hn::Lanes(tag)) {
+    // The last load steps back by one, to stay inside the block.
+    const size_t at = std::min(row, kBlockEvents - 1 - hn::Lanes(tag));
+    const auto pixel = hn::LoadU(tag, &block.pixels[at]);
+    const auto next_pixel = hn::LoadU(tag, &block.pixels[at + 1]);
+    const auto time = hn::LoadU(Times(), &block.tofs_ns[at]);
+    const auto next_time = hn::LoadU(Times(), &block.tofs_ns[at + 1]);
+    const auto earlier =
+        hn::And(hn::Eq(pixel, next_pixel), hn::RebindMask(tag, hn::Gt(time, next_time)));
+    pixels =
+        hn::Max(pixels, hn::IfThenElseZero(hn::Gt(pixel, next_pixel), hn::Xor(pixel, next_pixel)));
+    times = hn::Max(times, hn::IfThenElseZero(earlier, hn::BitCast(tag, hn::Xor(time, next_time))));
+  }
+  return {std::bit_width(hn::GetLane(hn::MaxOfLanes(tag, pixels))),
+          std::bit_width(hn::GetLane(hn::MaxOfLanes(tag, times)))};
+}
+
+Header with_stair(Header header, uint64_t rises, Stair stair) {
+  stair.words = static_cast<uint8_t>((header.events() + rises + 31) / 32);
+  header.layout = Layout::kStair;
+  header.extra = std::bit_cast<uint32_t>(stair);
+  return header;
+}
+
+/// The shortest stair that the order of the events allows, or else `plain`.
+Header stair_for(const Block& block, Header plain, Range<uint32_t> pixels, Range<int32_t> times) {
+  const auto [pixel_disorder, time_disorder] = disorder_of(block, plain.rows());
+  const uint64_t most_rises = kMaxRises * block.events;
+  if (plain.tof_bits == 32) return plain;
+  for (int bits = time_disorder; pixel_disorder == 0 && bits < plain.tof_bits; ++bits) {
+    const auto time_bits = static_cast<uint8_t>(std::bit_width(times.rise(bits)));
+    const uint32_t first = Range{times.least, block.tofs_ns[0]}.rise(bits);
+    const uint32_t last = Range{times.least, block.tofs_ns[block.events - 1]}.rise(bits);
+    const uint64_t rises = (uint64_t{pixels.rise(0)} << time_bits) + last - first;
+    if (time_bits > Stair::kMaxTimeBits || rises > most_rises) continue;
+    return with_stair(with_columns(plain, pixels.low(0), times.low(bits)), rises,
+                      {.time_bits = time_bits, .first_height = static_cast<uint16_t>(first)});
+  }
+  for (int bits = pixel_disorder; bits < plain.pixel_bits; ++bits) {
+    if (pixels.rise(bits) > (bits == 0 ? kMaxPixelRises * block.events : most_rises)) continue;
+    return with_stair(with_columns(plain, pixels.low(bits), times.whole()), pixels.rise(bits), {});
+  }
+  return plain;
+}
+
+void pack_stair(const Block& block, const Header& header, uint8_t* out) {
+  const Words tag;
+  const Stair stair = header.stair();
+  const auto* times = reinterpret_cast<const uint32_t*>(block.tofs_ns.data());
+  const auto high_bits = [&](const uint32_t* values, uint32_t base, int bits) HWY_ATTR {
+    return hn::ShiftRightSame(hn::Sub(hn::Load(tag, values), hn::Set(tag, base)), bits);
+  };
+  HWY_ALIGN std::array<uint32_t, kBlockEvents> places;
+  auto place = hn::Sub(hn::Iota(tag, 0), hn::Set(tag, stair.first_height));
+  for (size_t at = 0; at < block.events; at += hn::Lanes(tag)) {
+    const auto pixel = high_bits(&block.pixels[at], header.pixel_base, header.pixel_bits);
+    const auto height = hn::Or(hn::ShiftLeftSame(pixel, stair.time_bits),
+                               high_bits(times + at, header.tof_base, header.tof_bits));
+    hn::Store(hn::Add(height, place), tag, &places[at]);
+    place = hn::Add(place, hn::Set(tag, hn::Lanes(tag)));
+  }
+  // A byte for each bit, since setting bits in words would make each event wait for the last.
+  HWY_ALIGN std::array<uint8_t, (1 + kMaxPixelRises) * kBlockEvents> marks{};
+#pragma GCC unroll 8
+  for (const uint32_t mark : std::span(places).first(block.events)) marks[mark] = 1;
+  constexpr uint64_t kGatherLowBits = 0x0102040810204080;
+  for (size_t at = 0; at < stair.words * sizeof(uint32_t); ++at) {
+    out[at] = static_cast<uint8_t>(load_bytes<uint64_t>(&marks[8 * at]) * kGatherLowBits >> 56);
+  }
+}
+
+/// Replaces the times with their counts, if a scale gives them all back.
+std::optional<TickScale> take_out_ticks(const TickClock clock, Block& block) {
+  HWY_ALIGN std::array<int32_t, kBlockEvents> counts;
+  clock.count(block.tofs_ns, counts.data());
+  const std::optional<TickScale> scale = clock.fit(block.tofs_ns, counts.data());
+  if (scale) block.tofs_ns = counts;
+  return scale;
+}
+
+/// Returns the end of the block.
+uint8_t* pack_block(Block& block, const std::optional<TickClock>& clock, uint8_t* out) {
+  const std::optional<TickScale> scale = clock ? take_out_ticks(*clock, block) : std::nullopt;
+  Header header{.ticked = scale.has_value(), .last_event = static_cast<uint8_t>(block.events - 1)};
+  const size_t rows = header.rows();
+  const Range pixels = range_of(block.pixels.data(), rows);
+  const Range tofs = range_of(block.tofs_ns.data(), rows);
+  const Header plain = header = with_columns(header, pixels.whole(), tofs.whole());
+
+  const auto* times = reinterpret_cast<const uint32_t*>(block.tofs_ns.data());
+  HWY_ALIGN std::array<uint32_t, kBlockEvents> steps;
+  steps_of(times, rows, steps.data());
+  Header stepped =
+      with_columns(plain, pixels.whole(),
+                   range_of(reinterpret_cast<const int32_t*>(steps.data()), rows).whole());
+  stepped.layout = Layout::kSteps;
+  stepped.extra = times[0];
+  if (stepped.bytes() < header.bytes()) header = stepped;
+  // A stair is quicker to count, so it may be a word longer.
+  const Header stair = stair_for(block, plain, pixels, tofs);
+  if (stair.layout == Layout::kStair && stair.bytes() <= header.bytes() + sizeof(uint32_t))
+    header = stair;
+
+  out = store_bytes(out, header);
+  if (scale) out = store_bytes(out, *scale);
+  pack_column(block.pixels.data(), rows, {header.pixel_base, header.pixel_bits}, out);
+  out += header.column_bytes(header.pixel_bits);
+  pack_column(header.layout == Layout::kSteps ? steps.data() : times, rows,
+              {header.tof_base, header.tof_bits}, out);
+  out += header.column_bytes(header.tof_bits);
+  if (header.layout == Layout::kStair) pack_stair(block, header, out);
+  return out + header.stair().words * sizeof(uint32_t);
+}
+
+}  // namespace
+}  // namespace halvard::events::packer::HWY_NAMESPACE
+HWY_AFTER_NAMESPACE();
+
+#if HWY_ONCE
+namespace halvard::events {
+namespace packer {
+namespace {
+
+HWY_EXPORT(pack_block);
+
+uint8_t* write_block(Block& block, const std::optional<TickClock>& clock, uint8_t* out) {
+  return HWY_DYNAMIC_DISPATCH(pack_block)(block, clock, out);
+}
+
+}  // namespace
+}  // namespace packer
+
+Packer::Packer(size_t events, std::optional<TickClock> clock)
+    : clock_(clock),
+      buffer_((events / kBlockEvents + 1) *
+                  (sizeof(Header) + sizeof(TickScale) + sizeof(uint32_t)) +
+              (events / kLanes + 1) * 2 * kRowBytes),
+      end_(buffer_.begin()) {}
+
+void Packer::add(Block& block) {
+  // Repeating the last event changes neither a range nor an order.
+  // Without a clock, nothing reads further than one row after the last.
+  const size_t end = clock_ ? kBlockEvents : std::min(kBlockEvents, block.events + 2 * kLanes);
+  const auto pad = [events = block.events, end](auto& values) {
+    std::fill(values.begin() + events, values.begin() + end, values[events - 1]);
+  };
+  pad(block.pixels);
+  pad(block.tofs_ns);
+  end_ = packer::write_block(block, clock_, end_);
+}
+
+}  // namespace halvard::events
+#endif

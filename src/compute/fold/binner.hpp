@@ -1,0 +1,77 @@
+#pragma once
+
+#include <cstdint>
+#include <optional>
+#include <span>
+#include <vector>
+
+#include "compute/fold/estimate.hpp"
+#include "model/instrument/geometry.hpp"
+
+namespace halvard {
+
+/// One of a source's banks.
+struct SlottedBank {
+  uint32_t number = 0;
+  uint32_t first_slot = 0;
+  BankGeometry geometry;
+};
+
+/// What a `Binner` needs to know about the source. It outlives the binner.
+struct SourceLayout {
+  const Instrument& instrument;
+  const SourceSpec& source;
+  uint32_t slots = 0;
+  /// In order of slot. None for a monitor.
+  std::vector<SlottedBank> banks;
+};
+
+/// Applies the bin rule of one histogram with an axis to one source's events.
+class Binner {
+ public:
+  /// `region` holds the slots that the histogram's region covers, if it has one.
+  Binner(const SourceLayout& layout, HistogramSpec spec, std::span<const PixelRange> region);
+
+  /// The source's events can only reach the bins from `first()` up to `end()`.
+  uint32_t first() const { return first_group_ * axis_.bins; }
+  uint32_t end() const { return end_group_ * axis_.bins; }
+  /// Makes every result a distance from the bin `origin`.
+  void count_from(uint32_t origin) { model_.origin = first() - origin; }
+
+  /// Begins a fold. The estimate affects only speed.
+  void expect(size_t events);
+
+  /// The bins of those hits that have one, in any order. The result lies in `estimates`.
+  std::span<const uint32_t> bin(const Hits& hits, Estimates& estimates);
+  /// They all lie within this.
+  PixelRange reach_of(const Hits& hits) const;
+
+ private:
+  bool covers(uint32_t slot) const;
+  float scale_of(const PixelGeometry& pixel) const;
+  void add_scales(uint32_t first, uint32_t end);
+  /// Works out those that are missing, as far as this fold's allowance goes.
+  bool has_scales(const Hits& hits);
+  void model_groups();
+  bool formula_holds(const SlottedBank& bank) const;
+  std::optional<uint32_t> exact_bin(uint32_t slot, int32_t tof_ns) const;
+
+  const SourceLayout* layout_;
+  HistogramSpec spec_;
+  Axis axis_;
+  std::vector<PixelRange> region_;
+  uint32_t first_group_ = 0;
+  uint32_t end_group_ = 1;
+  /// Only of a logarithmic axis. Linear edges are quicker to compute than to fetch.
+  std::vector<double> edges_;
+  AxisModel model_;
+  /// Whether each chunk of slots has its scales.
+  std::vector<uint8_t> scaled_;
+  size_t allowance_ = 0;
+  bool few_events_ = false;
+  static constexpr PixelRange kNoSlots{~0U, 0};
+  /// The slots whose scales this fold has looked up lie within this.
+  PixelRange used_ = kNoSlots;
+};
+
+}  // namespace halvard

@@ -1,0 +1,96 @@
+#pragma once
+
+#include <functional>
+#include <memory>
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "formats/source_record.hpp"
+#include "runtime/env.hpp"
+
+namespace halvard {
+
+/// An order to an instrument. It becomes a record, so it takes effect at one pulse everywhere.
+struct Command {
+  static constexpr MessageType kType = 0x0401;
+
+  enum class Kind : uint8_t {
+    kStartRun,
+    kStopRun,
+    /// Adds `histogram`, or rebins the one with its name. Ingest gives it its id.
+    kSetHistogram,
+    kRemoveHistogram,
+    kSetMask,
+    kSetVetoMask,
+    /// An operator's order that signs a silent source off.
+    kCloseSource,
+    /// Ends the era, with its runs and its sources' lives, so that any pulse ID may come next.
+    kRestartTiming,
+    /// Replaces `parts` of the description.
+    kSetDescription,
+    /// Only adds to the history an order that was carried out elsewhere, about `name` and `run`.
+    kNote,
+  };
+
+  Kind kind = Kind::kStartRun;
+  /// Random. A repeat gets the first answer while that is remembered, and has no second effect.
+  uint64_t id = 0;
+  /// Who gave it.
+  std::string by;
+  /// The first pulse under the new order. Without it, the next possible one.
+  std::optional<Pulse> at;
+  /// The run's title, or the name of the histogram to remove or of the source to close.
+  std::string name;
+  Preset preset;
+  /// If not `kNoRun`, only this run is stopped.
+  RunId run = kNoRun;
+  HistogramSpec histogram;
+  /// Also fill the histogram from the start of the run.
+  bool backfill = false;
+  std::vector<PixelRange> mask;
+  uint32_t veto_mask = 0;
+  /// Refuse it unless this is the masks' version, or the id of the histogram (0 for none).
+  std::optional<uint64_t> if_version;
+  /// Where its stream stood before it was first given. If an answer has been forgotten since, an
+  /// unknown id may be a repeat, and is refused.
+  std::optional<Offset> ticket;
+  /// It has no effect, and is answered with a ticket.
+  bool wants_ticket = false;
+  Parts parts;
+  /// `parts` are all that a facility file has unlike the first description.
+  bool from_file = false;
+  /// What the history calls the order that a note is of.
+  std::string noted;
+  MSGPACK_DEFINE(kind, id, by, at, name, preset, run, histogram, backfill, mask, veto_mask,
+                 if_version, ticket, wants_ticket, parts, from_file, noted)
+};
+
+struct CommandReply {
+  static constexpr MessageType kType = 0x0402;
+
+  uint64_t id = 0;
+  /// Empty if the command is saved. Otherwise it names the cause.
+  std::string error;
+  /// With an error: no ingest answered, so the command may yet take effect.
+  bool in_doubt = false;
+  Pulse at;
+  RunId run = kNoRun;
+  HistogramId histogram = 0;
+  /// The era of `at`.
+  Era era = 0;
+  Offset ticket;
+  /// With a ticket of the timing stream, the entry of its newest `GivenOrder`.
+  std::optional<Offset> last_order;
+  MSGPACK_DEFINE(id, error, in_doubt, at, run, histogram, era, ticket, last_order)
+};
+
+/// Whether it needs the right to administer, and takes effect at once.
+inline bool overrides_sources(const Command& command) {
+  return command.kind == Command::Kind::kCloseSource ||
+         command.kind == Command::Kind::kRestartTiming || command.kind == Command::Kind::kNote;
+}
+
+}  // namespace halvard
+
+MSGPACK_ADD_ENUM(halvard::Command::Kind)

@@ -1,0 +1,209 @@
+#pragma once
+
+// What the root writes to an instrument's frame stream. An entry's head is a `Commit`, and its body
+// is the `CommitBody` with the bins that it adds. Its reach is the end of the newest window so far.
+
+#include <algorithm>
+#include <cstdint>
+#include <map>
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "compute/fold/counts.hpp"
+#include "formats/exposure.hpp"
+#include "formats/source_record.hpp"
+
+namespace halvard {
+
+inline constexpr uint32_t kCommitFormat = 1;
+
+/// Wall-clock moments on a window's way, for measuring: the latest over its parts.
+struct Stamps {
+  int64_t ingested_ns = 0;
+  int64_t read_ns = 0;
+  int64_t folded_ns = 0;
+  int64_t gathered_ns = 0;
+
+  /// Takes the later of each moment.
+  void raise(const Stamps& other) {
+    ingested_ns = std::max(ingested_ns, other.ingested_ns);
+    read_ns = std::max(read_ns, other.read_ns);
+    folded_ns = std::max(folded_ns, other.folded_ns);
+    gathered_ns = std::max(gathered_ns, other.gathered_ns);
+  }
+  MSGPACK_DEFINE(ingested_ns, read_ns, folded_ns, gathered_ns)
+};
+
+/// One publication of one window. It states the window's counts so far, not what is new.
+struct Frame {
+  /// Its entry's offset plus 1.
+  uint64_t seq = 0;
+  Window window;
+  bool complete = false;
+  /// Whether this window has been published before.
+  bool correction = false;
+  /// The late sources, and the workers whose shares are missing though their source is not late.
+  std::vector<std::string> missing;
+  /// The sources of which anything is missing.
+  std::vector<SourceIndex> incomplete_sources;
+  /// By source.
+  std::vector<Tallies> tallies;
+  std::vector<Reading> readings;
+  /// Each sensor's last reading before the window, once its source has closed the window.
+  std::vector<Reading> in_force;
+  /// Its run's saved events so far, over all windows; 0 between runs.
+  uint64_t run_events = 0;
+  Stamps stamps;
+  /// The sources of which no share is in the frame yet.
+  std::vector<SourceIndex> unheard;
+  /// Of the others, those that have any.
+  std::map<SourceIndex, Gaps> gaps;
+  /// The sources of which some shares are written off. With any, the window is never complete.
+  std::vector<SourceIndex> lost;
+  /// It lacks only those, so no correction follows.
+  bool given_up = false;
+
+  bool is_last() const { return complete || given_up; }
+  uint64_t events() const {
+    uint64_t sum = 0;
+    for (const Tallies& source : tallies) sum += source.saved;
+    return sum;
+  }
+  MSGPACK_DEFINE(seq, window, complete, correction, missing, incomplete_sources, tallies, readings,
+                 in_force, run_events, stamps, unheard, gaps, lost, given_up)
+};
+
+/// Some shares of one source, whose frontier moves past a frame's window. A sensor source counts
+/// as having the one share 0.
+struct Coverage {
+  SourceIndex source = 0;
+  std::vector<Share> shares;
+  /// Into how many shares the stream is cut. It changes only while all have the same frontier.
+  uint32_t share_count = 1;
+  /// What they add to the window.
+  Tallies tallies;
+  std::vector<Reading> readings;
+  /// They are written off, and add nothing.
+  bool lost = false;
+  MSGPACK_DEFINE(source, shares, share_count, tallies, readings, lost)
+};
+
+/// An operator's order to go on without whatever has not been counted of a source in the windows of
+/// these pulses, since every copy of some of it is lost.
+struct WriteOff {
+  SourceIndex source = 0;
+  PulseRange pulses;
+  std::string by;
+  /// Only for the timing system: the entry after which its stream is read on, and the runs as they
+  /// stand there. Those that have ended are the ones of which every record is lost.
+  Offset resume_at;
+  std::vector<RunPlan> runs;
+  bool operator==(const WriteOff&) const = default;
+  MSGPACK_DEFINE(source, pulses, by, resume_at, runs)
+};
+
+/// The stretch of a run that one binning covers.
+struct HistogramSpan {
+  HistogramSpec spec;
+  Pulse begin;
+  Pulse end;
+  Exposure exposure;
+  /// Of the run before `begin`, which a backfill would add.
+  Exposure earlier;
+  bool backfilled = false;
+  MSGPACK_DEFINE(spec, begin, end, exposure, earlier, backfilled)
+};
+
+/// Whether the workers' own totals, summed through the tree, equal the root's. It is impossible if
+/// a worker missed events that have since left both the log and the archive.
+enum class Audit : uint8_t { kPending, kEqual, kDifferent, kImpossible };
+
+/// Pulses of a run that a source was not live for. For the timing system, IDs that it did not
+/// declare, other than those that count as time.
+struct RunGap {
+  SourceIndex source = 0;
+  PulseRange pulses;
+  bool operator==(const RunGap&) const = default;
+  MSGPACK_DEFINE(source, pulses)
+};
+
+/// A run lists at most this many gaps of a source: its latest, and the longest of the others.
+inline constexpr ptrdiff_t kMaxListedGaps = 16;
+
+/// One source's events of a run's pulses that were saved after those had closed.
+struct LateTally {
+  uint64_t events = 0;
+  /// They cover the windows during which the events came, which may be long after the run.
+  PulseRanges came_in;
+  MSGPACK_DEFINE(events, came_in)
+};
+
+struct RunSummary {
+  RunPlan plan;
+  /// The times of its first and last pulses so far.
+  int64_t start_ns = 0;
+  int64_t end_ns = 0;
+  Exposure exposure;
+  std::vector<HistogramSpan> histograms;
+  /// Once it is finished, the entry of the frame stream whose body is its final totals.
+  std::optional<Offset> totals_at;
+  Audit audit = Audit::kPending;
+  /// In order of source, and then of pulse.
+  std::vector<RunGap> gaps;
+  std::map<SourceIndex, Omissions> omissions;
+  /// The one part that can still grow once the run is finished, and then only in the catalogue.
+  std::map<SourceIndex, LateTally> late;
+  /// By source, the windows of which its totals lack saved events or readings.
+  std::map<SourceIndex, PulseRanges> lost;
+
+  uint64_t late_of(SourceIndex source) const {
+    return late.contains(source) ? late.at(source).events : 0;
+  }
+  MSGPACK_DEFINE(plan, start_ns, end_ns, exposure, histograms, totals_at, audit, gaps, omissions,
+                 late, lost)
+};
+
+struct Commit {
+  uint32_t format = kCommitFormat;
+  /// A frame. `covers` and the body's counts match one to one, and add to its window and its run.
+  std::optional<Frame> frame;
+  std::vector<Coverage> covers;
+  /// The frame only says that the timing system is late. Its window is a guess at the next one.
+  bool provisional = false;
+  /// The frame is for a skipped stretch of pulse IDs with nothing in it. Viewers are not shown it.
+  bool hidden = false;
+  /// Present when the frame's window is the first with these settings.
+  std::optional<Settings> settings;
+
+  /// Commands from the timing stream, whose entries before `timing_next` are now accounted for.
+  std::vector<RunPlan> runs;
+  std::vector<Backfill> backfills;
+  Offset timing_next;
+
+  /// The body's one `Counts` is this backfill, and adds to its run.
+  std::optional<Backfill> backfilled;
+  /// The run is finished, and the body's one `Counts` is its final totals.
+  std::optional<RunSummary> finished;
+  /// The run has been audited and catalogued, and leaves the frame state.
+  std::optional<RunSummary> retired;
+  /// With a window's first frame, the entry of the timing stream that holds the window.
+  Offset window_at;
+  /// This backfill is dropped, since its events are gone.
+  std::optional<Backfill> abandoned;
+  /// The late events of the commits before this offset are in the catalogue, and leave the frame
+  /// state.
+  Offset late_catalogued;
+  std::optional<WriteOff> write_off;
+  MSGPACK_DEFINE(format, frame, covers, provisional, hidden, settings, runs, backfills, timing_next,
+                 backfilled, finished, retired, window_at, abandoned, late_catalogued, write_off)
+};
+
+struct CommitBody {
+  std::vector<Counts> counts;
+  MSGPACK_DEFINE(counts)
+};
+
+}  // namespace halvard
+
+MSGPACK_ADD_ENUM(halvard::Audit)

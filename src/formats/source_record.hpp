@@ -1,0 +1,205 @@
+#pragma once
+
+// What ingest writes at the head of each entry of a source's stream. The body is event blocks,
+// or in the timing stream a `PixelTable`'s values.
+
+#include <cstdint>
+#include <map>
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "base/pulse_ranges.hpp"
+#include "formats/piece_listing.hpp"
+#include "formats/readings.hpp"
+#include "model/instrument/settings.hpp"
+
+namespace halvard {
+
+inline constexpr uint32_t kRecordFormat = 2;
+
+/// The pulses from `begin` up to, but not including, `end`. The timing stream's writer cuts windows
+/// and records them, so no reader can disagree about them. They tile all pulse IDs from 0: each
+/// ends at the next multiple of the window length, or earlier where a command takes effect or the
+/// timing system signs off. A stretch that the timing system skipped is one window with no
+/// `pulses`.
+struct Window {
+  Pulse begin;
+  Pulse end;
+  RunId run = kNoRun;
+  /// Where that run began.
+  Pulse run_begin;
+  uint64_t settings_version = 0;
+  /// An entry of the timing stream, this one or a recent one, whose head holds those settings.
+  Offset settings_at;
+  /// For each source, how often it had joined when the window was cut.
+  std::vector<uint64_t> joins;
+  std::vector<PulseInfo> pulses;
+  /// False in stored windows from before gaps were recorded, whose totals bin every pulse that is
+  /// not vetoed and take every source for live.
+  bool records_gaps = false;
+  /// The version of the description in those settings.
+  uint64_t revision = 0;
+  bool operator==(const Window&) const = default;
+  MSGPACK_DEFINE(begin, end, run, run_begin, settings_version, settings_at, joins, pulses,
+                 records_gaps, revision)
+};
+
+/// A run stops by itself once it reaches any of these that is not 0.
+struct Preset {
+  double seconds = 0;
+  double charge_uah = 0;
+  /// Events that reach the histograms: of `monitor`, or of all detectors if that is empty.
+  uint64_t counts = 0;
+  std::string monitor;
+  bool operator==(const Preset&) const = default;
+  MSGPACK_DEFINE(seconds, charge_uah, counts, monitor)
+};
+
+/// A run as commanded. It is recorded whenever it changes: when it is started, at the latest in
+/// the entry with its first window, and when its end is fixed.
+struct RunPlan {
+  RunId id = kNoRun;
+  std::string title;
+  Pulse begin;
+  /// One past its last pulse.
+  std::optional<Pulse> end;
+  Preset preset;
+  std::string started_by;
+  std::string stopped_by;
+  /// It was ordered for no stated pulse, so `begin` moves on to the first that timing declares.
+  bool waits_for_pulse = false;
+  bool operator==(const RunPlan&) const = default;
+  MSGPACK_DEFINE(id, title, begin, end, preset, started_by, stopped_by, waits_for_pulse)
+};
+
+/// An order to fill a histogram that was added at `end` from the start of its run.
+struct Backfill {
+  RunId run = kNoRun;
+  HistogramSpec histogram;
+  Pulse end;
+  bool operator==(const Backfill&) const = default;
+  MSGPACK_DEFINE(run, histogram, end)
+};
+
+/// Written as the stream's watermark passes `cut`, a multiple of the barrier interval.
+struct Barrier {
+  Pulse cut;
+  /// No entry before this one tells about a pulse from `cut` on. At most the barrier's own offset.
+  Offset resume_at;
+  MSGPACK_DEFINE(cut, resume_at)
+};
+
+/// Input that a source says it has left out, whether or not it could count the events in it.
+struct Omissions {
+  uint64_t count = 0;
+  /// The source's own sentence about the last one.
+  std::string latest;
+
+  void add(const Omissions& later) {
+    count += later.count;
+    if (later.count > 0) latest = later.latest;
+  }
+  bool operator==(const Omissions&) const = default;
+  MSGPACK_DEFINE(count, latest)
+};
+
+/// What the data of one source lacks.
+struct Gaps {
+  /// Pulses of which it may not have sent every event. Those that it did send are tallied apart.
+  PulseRanges not_live;
+  /// Events that were saved after their pulse had closed. They are in no window's counts.
+  uint64_t late = 0;
+  /// Events that were not saved: the source says that it dropped them, or they were refused.
+  uint64_t left_out = 0;
+  Omissions omissions;
+  // Only a window has these two.
+  /// `late`, by the pulse that they are of.
+  std::map<Pulse, uint64_t> late_by_pulse;
+  /// Readings that are saved, but too many for a frame to list.
+  uint64_t unlisted = 0;
+
+  bool has_tallies() const {
+    return late > 0 || left_out > 0 || omissions.count > 0 || unlisted > 0;
+  }
+  bool empty() const { return not_live.empty() && !has_tallies(); }
+  void add(const Gaps& later) {
+    for (const PulseRange& range : later.not_live) add_range(not_live, range);
+    late += later.late;
+    left_out += later.left_out;
+    omissions.add(later.omissions);
+    for (const auto& [pulse, events] : later.late_by_pulse) late_by_pulse[pulse] += events;
+    unlisted += later.unlisted;
+  }
+  bool operator==(const Gaps&) const = default;
+  MSGPACK_DEFINE(not_live, late, left_out, omissions, late_by_pulse, unlisted)
+};
+
+/// A change of settings that is ordered for a later pulse.
+struct PlannedChange {
+  uint64_t pulse_id = 0;
+  /// A `Command::Kind`.
+  uint8_t kind = 0;
+  /// The histogram's, if it is about one.
+  std::string name;
+  std::string by;
+  bool operator==(const PlannedChange&) const = default;
+  MSGPACK_DEFINE(pulse_id, kind, name, by)
+};
+
+/// What the commands so far come to, from the next pulse on. No frame may show it yet.
+struct Ordered {
+  uint64_t settings_version = 0;
+  /// As in a `Window`.
+  Offset settings_at;
+  /// How many changes of the pixel and veto masks have been ordered.
+  uint64_t mask_version = 0;
+  /// The newest run that is not planned for a later pulse.
+  RunId last_run = kNoRun;
+  /// One past the last entry that has `runs`.
+  Offset runs_end;
+  std::vector<PlannedChange> planned;
+  bool operator==(const Ordered&) const = default;
+  MSGPACK_DEFINE(settings_version, settings_at, mask_version, last_run, runs_end, planned)
+};
+
+/// A pulse that is added here must be added to `place_in_era` too.
+struct Record {
+  uint32_t format = kRecordFormat;
+  /// The watermark, in every record: no later entry tells about a pulse before this one.
+  Pulse closed;
+  /// In every record, the last join that has signed off. The source adds nothing more to a window
+  /// whose `joins` for it is this or less.
+  uint64_t signed_off = 0;
+  /// The body's events, which all belong to one pulse.
+  Pulse pulse;
+  uint64_t events = 0;
+  std::vector<Reading> readings;
+  std::optional<Barrier> barrier;
+
+  // Only in the timing stream, where an entry's reach is the end of the last window.
+  std::vector<Window> windows;
+  std::vector<RunPlan> runs;
+  std::vector<Backfill> backfills;
+  /// Present when they change, and again after each barrier, so that old entries are not needed.
+  std::optional<Settings> settings;
+  /// Whether the timing system has signed off, so that no further window is due.
+  bool idle = false;
+
+  /// When ingest took it, for measuring.
+  int64_t received_ns = 0;
+
+  /// `not_live` is of the pulses that this record closes. Beyond the watermark, a source that has
+  /// signed off is not live either. With `late`, the body holds those events, and `events` is 0.
+  Gaps gaps;
+  /// The pulse under which the rest of `gaps` is tallied: the watermark before.
+  Pulse gaps_at;
+  /// In every record of the timing stream.
+  std::optional<Ordered> ordered;
+  /// If it has pieces, they hold the events, and the body is empty.
+  pieces::Listing listing;
+  MSGPACK_DEFINE(format, closed, signed_off, pulse, events, readings, barrier, windows, runs,
+                 backfills, settings, idle, received_ns, gaps, gaps_at, ordered, listing)
+};
+
+}  // namespace halvard

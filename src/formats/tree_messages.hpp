@@ -1,0 +1,69 @@
+#pragma once
+
+// A parent opens one link to a child for each subscription or sum, and closes it to cancel.
+
+#include "formats/frame_commit.hpp"
+#include "model/shares/share_set.hpp"
+#include "runtime/message.hpp"
+
+namespace halvard::tree {
+
+/// The state of a child that is late for long, among the parts of its parent's report.
+inline constexpr const char* kLateChild = "late";
+
+/// Asks for every window of these shares, each from its frontier on. The child may sum them.
+struct Subscribe {
+  static constexpr MessageType kType = 0x0501;
+  ShareSet set;
+  /// For each of the shares, the first pulse that the parent has not counted.
+  std::vector<Pulse> frontier;
+  MSGPACK_DEFINE(set, frontier)
+};
+
+/// The counts of one window from exactly the shares that it names.
+struct Delta {
+  static constexpr MessageType kType = 0x0502;
+  Pulse begin;
+  Pulse end;
+  std::vector<Share> shares;
+  Counts counts;
+  Stamps stamps;
+  /// The source's in this window: the same for every share, and not summed.
+  Gaps gaps;
+  MSGPACK_DEFINE(begin, end, shares, counts, stamps, gaps)
+};
+
+/// Asks for these shares' totals over a run from its first pulse to `end`.
+struct SumRequest {
+  static constexpr MessageType kType = 0x0503;
+  ShareSet set;
+  RunId run = kNoRun;
+  Pulse begin;
+  Pulse end;
+  /// Replay into this histogram alone, instead of those that were in force.
+  std::optional<HistogramSpec> histogram;
+  MSGPACK_DEFINE(set, run, begin, end, histogram)
+};
+
+struct SumReply {
+  static constexpr MessageType kType = 0x0504;
+  Counts counts;
+  /// Events that it needs have left the log and the archive, so `counts` mean nothing.
+  bool gone = false;
+  MSGPACK_DEFINE(counts, gone)
+};
+
+/// On a subscription's link: the parent wants no window before this pulse.
+struct Skip {
+  static constexpr MessageType kType = 0x0508;
+  Pulse pulse;
+  MSGPACK_DEFINE(pulse)
+};
+
+/// Long work goes on: a sum that needs a replay, or a window that is folded in parts.
+struct Working {
+  static constexpr MessageType kType = 0x0505;
+  MSGPACK_DEFINE()
+};
+
+}  // namespace halvard::tree

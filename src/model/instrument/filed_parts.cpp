@@ -1,0 +1,76 @@
+#include "model/instrument/filed_parts.hpp"
+
+#include <ranges>
+#include <sstream>
+
+#include "model/instrument/load.hpp"
+#include "model/instrument/parts.hpp"
+
+namespace halvard {
+namespace {
+
+Part part_in(const toml::table& owner, const PartKind& kind) {
+  toml::table keys;
+  for (const std::string_view key : kind.keys) {
+    if (const toml::node* value = owner.get(key)) keys.insert(key, *value);
+  }
+  if (auto* file = keys[kind.file_key].as_string()) {
+    *file = std::filesystem::path(file->get()).filename().string();
+  }
+  std::ostringstream text;
+  text << keys << '\n';
+  return {std::move(text).str()};
+}
+
+}  // namespace
+
+Parts parts_of(const toml::table& description) {
+  Parts parts;
+  for (const PartKind& kind : part_kinds()) {
+    if (kind.list.empty()) {
+      parts[std::string(kind.name)] = part_in(description, kind);
+    } else if (const toml::array* list = description[kind.list].as_array()) {
+      for (const toml::node& node : *list) {
+        const toml::table& owner = *node.as_table();
+        parts[fmt::format("{}/{}", kind.name, owner["name"].value_or(""))] = part_in(owner, kind);
+      }
+    }
+  }
+  return parts;
+}
+
+Parts changed_parts(const Parts& before, const Parts& now) {
+  Parts changed;
+  for (const auto& [name, part] : now) {
+    if (!before.contains(name) || before.at(name) != part) changed[name] = part;
+  }
+  for (const std::string& name : before | std::views::keys) {
+    if (!now.contains(name)) changed[name] = {};
+  }
+  return changed;
+}
+
+void read_tables(const toml::table& description, Parts& parts) {
+  const Instrument instrument = load_instrument(description);
+  for (auto& [whole_name, part] : parts) {
+    const PartName name(whole_name);
+    if (!toml::parse(part.keys).contains(name.kind->file_key)) continue;
+    part.table = name.kind->read_file(instrument, bank_named(instrument, name.name));
+  }
+}
+
+toml::table without_parts(toml::table description) {
+  description.erase("sensor");
+  for (const PartKind& kind : part_kinds()) {
+    for (const std::string_view key : kind.keys) {
+      if (kind.list.empty()) {
+        description.erase(key);
+      } else if (toml::array* list = description[kind.list].as_array()) {
+        for (toml::node& owner : *list) owner.as_table()->erase(key);
+      }
+    }
+  }
+  return description;
+}
+
+}  // namespace halvard

@@ -1,0 +1,110 @@
+#include "model/instrument/geometry.hpp"
+
+#include <algorithm>
+#include <cmath>
+#include <cstring>
+#include <limits>
+#include <numbers>
+
+#include "base/error.hpp"
+#include "model/instrument/kept_tables.hpp"
+#include "model/instrument/pixel_file.hpp"
+
+namespace halvard {
+namespace {
+
+constexpr double kUnknown = std::numeric_limits<double>::quiet_NaN();
+
+/// By Taylor's series, because `sin` differs in its last bit between libraries and CPUs.
+double sine(double degrees) {
+  const double x = degrees * (std::numbers::pi / 180);
+  double series = 1;
+  for (int n = 40; n > 0; n -= 2) series = 1 - series * (x * x) / (n * (n + 1));
+  return x * series;
+}
+
+double ramp(double first, double last, uint32_t index, uint32_t count) {
+  return first + (last - first) * index / std::max(count - 1, 1U);
+}
+
+bool has_positions(const Placement& placement) {
+  return placement.arc || placement.panel || placement.positions;
+}
+
+template <class Value, class Read>
+std::vector<Value> values_in(const TableSource& table, const Instrument& instrument, uint32_t bank,
+                             Read read_file) {
+  if (!table) return {};
+  if (!table.values) return read_file(instrument, bank, rules_of(table.path));
+  std::vector<Value> values(instrument.banks[bank].pixels());
+  if (table.values->size() != values.size() * sizeof(Value)) {
+    throw Error("a table of bank '{}' has not been fetched", instrument.banks[bank].name);
+  }
+  std::memcpy(values.data(), table.values->data(), table.values->size());
+  return values;
+}
+
+}  // namespace
+
+Position position_at(double distance_m, double degrees) {
+  return {distance_m * sine(degrees), 0, distance_m * sine(90 - std::abs(degrees))};
+}
+
+bool has_flight_paths(const Instrument& instrument, const Bank& bank) {
+  return instrument.moderator_distance_m > 0 &&
+         (has_positions(bank.placement) || bank.placement.distance_m > 0);
+}
+
+bool has_difc(const Instrument& instrument, const Bank& bank) {
+  return bank.calibration.ramp || bank.calibration.table ||
+         (instrument.moderator_distance_m > 0 && has_positions(bank.placement));
+}
+
+BankGeometry::BankGeometry(const Instrument& instrument, uint32_t bank)
+    : bank_(&instrument.banks[bank]),
+      moderator_distance_m_(instrument.moderator_distance_m > 0 ? instrument.moderator_distance_m
+                                                                : kUnknown) {
+  const Placement& placement = bank_->placement;
+  for (uint32_t column = 0; placement.arc && column < bank_->width; ++column) {
+    const Arc& arc = *placement.arc;
+    const double degrees = ramp(arc.first_degrees, arc.last_degrees, column, bank_->width);
+    columns_.push_back(position_at(placement.distance_m, degrees));
+  }
+  file_positions_ = values_in<Position>(placement.positions, instrument, bank, read_position_file);
+  file_difc_ = values_in<double>(bank_->calibration.table, instrument, bank, read_difc_file);
+}
+
+Position BankGeometry::position_of(uint32_t position) const {
+  if (!file_positions_.empty()) return file_positions_[position];
+  const Placement& placement = bank_->placement;
+  const auto [column, row] = bank_->grid().cell_of(position);
+  Position place{kUnknown, kUnknown, kUnknown};
+  if (placement.arc) {
+    place = columns_[column];
+    place[1] = (row - (bank_->height - 1) / 2.0) * placement.arc->pixel_height_m;
+  } else if (placement.panel) {
+    place = placement.panel->at(column, row);
+  }
+  return place;
+}
+
+PixelGeometry BankGeometry::at(uint32_t position) const {
+  const Placement& placement = bank_->placement;
+  PixelGeometry pixel{position_of(position), kUnknown, kUnknown};
+  if (has_positions(placement)) {
+    const auto [x, y, z] = pixel.position;
+    const double l2 = std::sqrt(x * x + y * y + z * z);
+    pixel.flight_path_m = moderator_distance_m_ + l2;
+    pixel.difc = kDifcFactor * pixel.flight_path_m * std::sqrt((1 - z / l2) / 2);
+  } else if (placement.distance_m > 0) {
+    pixel.flight_path_m = moderator_distance_m_ + placement.distance_m;
+  }
+  if (!file_difc_.empty()) {
+    pixel.difc = file_difc_[position];
+  } else if (const std::optional<DifcRamp>& ends = bank_->calibration.ramp) {
+    pixel.difc = ramp(ends->first, ends->last, position, bank_->pixels());
+  }
+  return pixel;
+}
+
+}  // namespace halvard

@@ -1,0 +1,49 @@
+#pragma once
+
+#include <cstdint>
+#include <vector>
+
+#include "model/instrument/instrument.hpp"
+
+namespace halvard {
+
+/// Uncalibrated DIFC = this * flight path in metres * sin(theta).
+inline constexpr double kDifcFactor = 505.556827;
+
+/// Whatever the description leaves open is NaN.
+struct PixelGeometry {
+  Position position{};
+  /// From the moderator.
+  double flight_path_m = 0;
+  /// Microseconds of flight for each angstrom of d-spacing.
+  double difc = 0;
+};
+
+/// The geometry of one bank's pixels. It takes memory only if the bank has a pixel file.
+class BankGeometry {
+ public:
+  /// Throws `Error` if the pixel file is wrong. `instrument` outlives this.
+  BankGeometry(const Instrument& instrument, uint32_t bank);
+
+  /// `position` is a place in the bank's list of ids.
+  PixelGeometry at(uint32_t position) const;
+
+ private:
+  Position position_of(uint32_t position) const;
+
+  const Bank* bank_;
+  double moderator_distance_m_;
+  /// An arc's first row.
+  std::vector<Position> columns_;
+  std::vector<Position> file_positions_;
+  std::vector<double> file_difc_;
+};
+
+/// Whether the description gives a bank's pixels a flight path, and a DIFC.
+bool has_flight_paths(const Instrument& instrument, const Bank& bank);
+bool has_difc(const Instrument& instrument, const Bank& bank);
+
+/// The point `distance_m` from the sample, `degrees` from the beam in the horizontal plane.
+Position position_at(double distance_m, double degrees);
+
+}  // namespace halvard

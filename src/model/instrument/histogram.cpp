@@ -1,0 +1,97 @@
+#include "model/instrument/histogram.hpp"
+
+#include <array>
+#include <cmath>
+#include <numbers>
+
+#include "model/instrument/pixels.hpp"
+
+namespace halvard {
+namespace {
+
+struct QuantityText {
+  std::string_view name;
+  std::string_view unit;
+};
+
+constexpr std::array<QuantityText, 4> kQuantities{
+    {{"tof", "us"}, {"wavelength", "angstrom"}, {"d_spacing", "angstrom"}, {"q", "1/angstrom"}}};
+
+/// `ratio` to the power 1 / `bins`, from square roots alone: `pow` differs between libraries.
+double root_of(double ratio, uint32_t bins) {
+  double step = 1;
+  double root = ratio;
+  double fraction = 1.0 / bins;
+  for (int digit = 0; digit < 64; ++digit) {
+    root = std::sqrt(root);
+    fraction *= 2;
+    if (fraction >= 1) {
+      step *= root;
+      fraction -= 1;
+    }
+  }
+  return step;
+}
+
+}  // namespace
+
+HistogramShape shape_of(const Instrument& instrument, const HistogramSpec& spec) {
+  if (!spec.axis) return {1, pixel_count(instrument)};
+  if (spec.groups_per_bank == 0) return {1, spec.axis->bins};
+  return {spec.groups_per_bank * static_cast<uint32_t>(instrument.banks.size()), spec.axis->bins};
+}
+
+uint64_t bins_in(const Instrument& instrument, const Settings& settings) {
+  uint64_t bins = 0;
+  for (const HistogramSpec& spec : settings.histograms) bins += shape_of(instrument, spec).size();
+  return bins;
+}
+
+uint32_t group_of(const Instrument& instrument, const HistogramSpec& spec, uint32_t bank,
+                  uint32_t position) {
+  const uint64_t within =
+      uint64_t{position} * spec.groups_per_bank / instrument.banks[bank].pixels();
+  return bank * spec.groups_per_bank + static_cast<uint32_t>(within);
+}
+
+std::vector<double> bin_edges(const Axis& axis) {
+  std::vector<double> edges(size_t{axis.bins} + 1, axis.low);
+  const double step = axis.logarithmic ? root_of(axis.high / axis.low, axis.bins) : 0;
+  for (uint32_t bin = 1; bin < axis.bins; ++bin) {
+    edges[bin] = axis.logarithmic ? edges[bin - 1] * step : linear_edge(axis, bin);
+  }
+  edges.back() = axis.high;
+  return edges;
+}
+
+std::string_view quantity_name(Quantity quantity) {
+  return kQuantities.at(static_cast<size_t>(quantity)).name;
+}
+
+std::string_view unit_of(Quantity quantity) {
+  return kQuantities.at(static_cast<size_t>(quantity)).unit;
+}
+
+std::optional<Quantity> parse_quantity(std::string_view name) {
+  for (size_t index = 0; index < kQuantities.size(); ++index) {
+    if (kQuantities[index].name == name) return static_cast<Quantity>(index);
+  }
+  return std::nullopt;
+}
+
+double value_of(Quantity quantity, int32_t tof_ns, double flight_path_m, double difc) {
+  const double tof_us = tof_ns / 1000.0;
+  switch (quantity) {
+    case Quantity::kWavelength:
+      return kWavelengthFactor * tof_us / flight_path_m;
+    case Quantity::kDSpacing:
+      return tof_us / difc;
+    case Quantity::kQ:
+      return 2 * std::numbers::pi / (tof_us / difc);
+    case Quantity::kTimeOfFlight:
+      break;
+  }
+  return tof_us;
+}
+
+}  // namespace halvard

@@ -1,0 +1,161 @@
+#pragma once
+
+#include <array>
+#include <cstdint>
+#include <optional>
+#include <string>
+#include <string_view>
+#include <vector>
+
+#include "base/time.hpp"
+#include "model/instrument/pixel_grid.hpp"
+#include "model/instrument/settings.hpp"
+
+namespace halvard {
+
+/// In metres from the sample: z along the beam, y up, x to the beam's left.
+using Position = std::array<double, 3>;
+
+/// Columns on a circle around the sample, in the horizontal plane.
+struct Arc {
+  /// The angles from the beam of the first and the last column. Negative is to the beam's right.
+  double first_degrees = 0;
+  double last_degrees = 0;
+  double pixel_height_m = 0;
+};
+
+/// A flat panel.
+struct Panel {
+  Position first_pixel{};
+  Position column_step{};
+  Position row_step{};
+
+  Position at(size_t column, size_t row) const {
+    Position place = first_pixel;
+    for (size_t axis = 0; axis < place.size(); ++axis) {
+      place[axis] += static_cast<double>(column) * column_step[axis];
+      place[axis] += static_cast<double>(row) * row_step[axis];
+    }
+    return place;
+  }
+};
+
+/// DIFC, in microseconds per angstrom, rising evenly from a bank's first pixel to its last.
+struct DifcRamp {
+  double first = 0;
+  double last = 0;
+};
+
+/// Where a table with a row for each pixel is, if there is one.
+struct TableSource {
+  std::string path;
+  /// As in a `PixelTable`. If they are set, even to nothing, the file is never read.
+  std::optional<Bytes> values;
+
+  explicit operator bool() const { return !path.empty(); }
+};
+
+/// What the description says about a bank's place. Read it through `BankGeometry`.
+struct Placement {
+  /// From the sample, or 0 if not stated.
+  double distance_m = 0;
+  std::optional<Arc> arc;
+  std::optional<Panel> panel;
+  TableSource positions;
+};
+
+/// What replaces the DIFC that a bank's place gives.
+struct Calibration {
+  std::optional<DifcRamp> ramp;
+  TableSource table;
+};
+
+/// A rectangle of pixels. Row 0 is at the bottom, and column 0 on the left.
+struct Bank {
+  std::string name;
+  uint32_t width = 0;
+  uint32_t height = 0;
+  /// The ids of its pixels in `id_order`: width * height in all.
+  std::vector<PixelRange> ids;
+  Placement placement;
+  IdOrder id_order;
+  Calibration calibration;
+
+  uint32_t pixels() const { return width * height; }
+  PixelGrid grid() const { return {width, height, id_order}; }
+};
+
+enum class SourceKind : uint8_t { kTiming, kDetector, kMonitor, kSensors };
+
+struct Sensor {
+  std::string name;
+  std::string unit;
+};
+
+struct SourceSpec {
+  std::string name;
+  SourceKind kind = SourceKind::kDetector;
+  /// A detector's banks, as positions in `Instrument::banks`. Any other pixel is unknown to it.
+  std::vector<uint32_t> banks;
+  std::vector<Sensor> sensors;
+  /// Into how many shares its stream is cut. 0 for the timing system and for sensors.
+  uint32_t shares = 0;
+  /// A monitor's distance from the moderator, or 0 if not stated.
+  double flight_path_m = 0;
+
+  bool has_events() const { return kind == SourceKind::kDetector || kind == SourceKind::kMonitor; }
+};
+
+/// How many processes of each role an instrument has.
+struct ProcessCounts {
+  uint32_t workers = 2;
+  uint32_t nodes = 2;
+  /// With 0, the roots gather from the nodes.
+  uint32_t mergers = 0;
+  uint32_t roots = 2;
+  uint32_t ingests = 2;
+};
+
+/// The timing system is always the first source, and is named `timing`.
+inline constexpr SourceIndex kTimingSource = 0;
+
+/// A checked description. It is cheap to load: per-pixel tables are made on demand, by bank.
+struct Instrument {
+  std::string name;
+  double pulse_hz = 60;
+  uint32_t window_pulses = 6;
+  /// A multiple of `window_pulses`.
+  uint32_t barrier_pulses = 300;
+  /// How long after its last pulse period a window closes, for flight times beyond one period.
+  Duration close_delay{};
+  /// As stated in the description, or 0 if flight times lie within one pulse period.
+  Duration longest_flight_time{};
+  /// From the moderator to the sample, or 0 if not stated.
+  double moderator_distance_m = 0;
+  std::vector<Bank> banks;
+  /// The timing system, then the detectors, the monitors and the sensor sources.
+  std::vector<SourceSpec> sources;
+  /// The settings that it starts with.
+  Settings settings;
+  ProcessCounts processes;
+  /// Whether a healthy process computes a late one's shares.
+  bool stand_in = true;
+  bool snapshots = true;
+
+  Duration window_period() const {
+    return Duration(static_cast<int64_t>(1e9 * window_pulses / pulse_hz));
+  }
+  std::optional<SourceIndex> find_source(std::string_view source_name) const {
+    for (SourceIndex source = 0; source < sources.size(); ++source) {
+      if (sources[source].name == source_name) return source;
+    }
+    return std::nullopt;
+  }
+  std::string stream_of(SourceIndex source) const { return name + "/" + sources[source].name; }
+  /// No source may be named `frames`.
+  std::string frame_stream() const { return name + "/frames"; }
+  /// No source's name starts with an underscore.
+  std::string catalogue_stream() const { return name + "/_runs"; }
+};
+
+}  // namespace halvard

@@ -1,0 +1,24 @@
+#include "model/instrument/joining.hpp"
+
+#include "model/instrument/names.hpp"
+#include "model/instrument/spelling.hpp"
+
+namespace halvard {
+
+std::vector<Address> ingest_addresses(const Instrument& instrument) {
+  std::vector<Address> addresses;
+  for (uint32_t index = 0; index < instrument.processes.ingests; ++index) {
+    addresses.push_back(address_in(instrument.name, process_name("ingest", index)));
+  }
+  return addresses;
+}
+
+std::optional<std::string> check_source_name(const Instrument& instrument, std::string_view name) {
+  if (instrument.find_source(name)) return std::nullopt;
+  if (auto cause = check_name(name)) return "that is not a source's name: " + *cause;
+  std::vector<std::string_view> names;
+  for (const SourceSpec& source : instrument.sources) names.emplace_back(source.name);
+  return fmt::format("{} has no source '{}'; {}", instrument.name, name, suggest(name, names));
+}
+
+}  // namespace halvard

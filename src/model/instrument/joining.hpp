@@ -1,0 +1,21 @@
+#pragma once
+
+// Where a source joins an instrument, and under which names it may.
+
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "model/instrument/instrument.hpp"
+#include "runtime/env.hpp"
+
+namespace halvard {
+
+/// The addresses of an instrument's ingests.
+std::vector<Address> ingest_addresses(const Instrument& instrument);
+
+/// Why `name` is not one of the instrument's sources, if it is not.
+[[nodiscard]] std::optional<std::string> check_source_name(const Instrument& instrument,
+                                                           std::string_view name);
+
+}  // namespace halvard

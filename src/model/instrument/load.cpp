@@ -1,0 +1,207 @@
+#include "model/instrument/load.hpp"
+
+#include <algorithm>
+#include <cmath>
+
+#include "base/error.hpp"
+#include "model/instrument/geometry.hpp"
+#include "model/instrument/histogram.hpp"
+#include "model/instrument/load_banks.hpp"
+#include "model/instrument/names.hpp"
+#include "model/instrument/parts.hpp"
+#include "model/instrument/reach.hpp"
+#include "model/instrument/spelling.hpp"
+#include "model/instrument/validate.hpp"
+
+namespace halvard {
+namespace {
+
+constexpr uint32_t kMaxWorkers = 1000;
+/// A time of flight is a signed 32-bit count of nanoseconds.
+constexpr double kMaxFlightTimeMs = 2147;
+
+void load_timing(const StrictTable& table, Instrument& instrument) {
+  instrument.pulse_hz = table.number("pulse_hz", 0.1, 1000);
+  const auto tenth_of_a_second = static_cast<uint32_t>(std::lround(instrument.pulse_hz / 10));
+  instrument.window_pulses = table.count("window_pulses", 1, 1000, std::max(tenth_of_a_second, 1U));
+  instrument.barrier_pulses =
+      table.count("barrier_pulses", 1, 1'000'000, instrument.window_pulses * 50);
+  if (instrument.barrier_pulses % instrument.window_pulses != 0) {
+    table.fail("barrier_pulses",
+               fmt::format("'barrier_pulses' must be a multiple of the window's {} pulses",
+                           instrument.window_pulses));
+  }
+  const double longest_ms = table.number("longest_flight_time_ms", 1e-3, kMaxFlightTimeMs, 0);
+  instrument.longest_flight_time = Duration(std::llround(longest_ms * 1e6));
+  const Duration period(std::llround(1e9 / instrument.pulse_hz));
+  instrument.close_delay = std::max(instrument.longest_flight_time - period, Duration::zero());
+}
+
+void load_monitors(const StrictTable& description, Instrument& instrument) {
+  for (const toml::table* entry : description.tables("monitor")) {
+    const StrictTable table(*entry, with_part_keys("monitor", {"name"}));
+    add_source(instrument, table, "name", table.name("name"), SourceKind::kMonitor).flight_path_m =
+        load_distance(table, "flight_path");
+  }
+}
+
+void load_sensors(const StrictTable& description, Instrument& instrument) {
+  std::vector<std::string> names;
+  for (const toml::table* entry : description.tables("sensor")) {
+    const StrictTable table(*entry, with_part_keys("sensor", {"name"}));
+    Sensor sensor{table.name("name"), table.text("unit", "")};
+    if (std::ranges::count(names, sensor.name) > 0) {
+      table.fail("name", fmt::format("two sensors are named '{}'", sensor.name));
+    }
+    if (names.size() == kMaxSensors) {
+      table.fail("name", fmt::format("an instrument has at most {} sensors", kMaxSensors));
+    }
+    names.push_back(sensor.name);
+    const std::string name = table.name("source", kDefaultSensorSource);
+    SourceSpec* source = &instrument.sources[instrument.find_source(name).value_or(kTimingSource)];
+    if (source->kind != SourceKind::kSensors) {
+      source = &add_source(instrument, table, "source", name, SourceKind::kSensors);
+    }
+    source->sensors.push_back(std::move(sensor));
+  }
+}
+
+ProcessCounts load_processes(const StrictTable& description) {
+  const StrictTable table(description.table("processes"),
+                          {"workers", "nodes", "mergers", "roots", "ingests"});
+  ProcessCounts counts;
+  counts.workers = table.count("workers", 1, kMaxWorkers, counts.workers);
+  counts.nodes = table.count("nodes", 1, counts.workers, std::min(counts.nodes, counts.workers));
+  counts.mergers = table.count("mergers", 0, counts.nodes, counts.mergers);
+  counts.roots = table.count("roots", 1, 4, counts.roots);
+  counts.ingests = table.count("ingests", 1, 64, counts.ingests);
+  return counts;
+}
+
+/// Divides `workers` among `sources`, in whole nodes where there are enough of those.
+void spread_workers(const std::vector<SourceSpec*>& sources, uint32_t workers,
+                    const ProcessCounts& counts) {
+  const auto count = static_cast<uint32_t>(sources.size());
+  const bool by_node = workers == counts.workers && count <= counts.nodes;
+  for (uint32_t worker = 0; worker < workers && count > 0; ++worker) {
+    const uint32_t node = node_of_worker(worker, counts.workers, counts.nodes);
+    ++sources[by_node ? node * count / counts.nodes : worker * count / workers]->shares;
+  }
+  for (SourceSpec* source : sources) source->shares = std::max(source->shares, 1U);
+}
+
+void load_shares(const StrictTable& description, Instrument& instrument) {
+  std::vector<std::string_view> names;
+  for (const SourceSpec& source : instrument.sources) {
+    if (source.has_events()) names.push_back(source.name);
+  }
+  const StrictTable table(description.table("shares"), names);
+  uint32_t free_workers = instrument.processes.workers;
+  std::vector<SourceSpec*> unstated;
+  for (SourceSpec& source : instrument.sources) {
+    const bool is_monitor = source.kind == SourceKind::kMonitor;
+    source.shares = table.count(source.name, 1, kMaxWorkers, is_monitor ? 1 : 0);
+    if (source.kind != SourceKind::kDetector) continue;
+    if (source.shares == 0) unstated.push_back(&source);
+    free_workers -= std::min(free_workers, source.shares);
+  }
+  spread_workers(unstated, free_workers, instrument.processes);
+}
+
+Axis load_axis(const StrictTable& table) {
+  const std::string name = table.text("axis");
+  const std::optional<Quantity> quantity = parse_quantity(name);
+  if (!quantity) {
+    table.fail("axis", fmt::format("there is no axis '{}'; {}", name,
+                                   suggest(name, {"tof", "wavelength", "d_spacing", "q"})));
+  }
+  const std::vector<double> range = table.numbers("range", 2, -1e12, 1e12);
+  return {*quantity, range[0], range[1], table.count("bins", 1, kMaxAxisBins),
+          table.flag("logarithmic", false)};
+}
+
+HistogramSpec load_histogram(const toml::table& entry) {
+  const StrictTable table(entry, {"name", "axis", "range", "bins", "logarithmic", "groups_per_bank",
+                                  "region", "monitor"});
+  HistogramSpec spec;
+  spec.name = table.name("name");
+  if (table.has("axis") || table.has("range") || table.has("bins") || table.has("logarithmic")) {
+    spec.axis = load_axis(table);
+  }
+  spec.groups_per_bank = table.count("groups_per_bank", 0, kMaxPixels, 0);
+  spec.region = load_ranges(table, "region");
+  if (table.has("region") && spec.region.empty()) table.fail("region", "the region is empty");
+  spec.monitor = table.text("monitor", "");
+  return spec;
+}
+
+Settings load_settings(const StrictTable& description, const Instrument& instrument) {
+  Settings settings;
+  settings.version = 1;
+  settings.veto_mask = description.count("veto_mask", 0, ~uint32_t{0}, settings.veto_mask);
+  for (const toml::table* entry : description.tables("histogram")) {
+    settings.histograms.push_back(load_histogram(*entry));
+    settings.histograms.back().id = static_cast<HistogramId>(settings.histograms.size());
+    if (const auto cause = check_settings(instrument, settings)) fail_at(*entry, *cause);
+  }
+  if (settings.histograms.empty()) settings.histograms.push_back({1, "image"});
+  settings.mask = load_ranges(description, "mask");
+  if (const auto cause = check_settings(instrument, settings)) description.fail("mask", *cause);
+  return settings;
+}
+
+std::vector<Instrument> load_all(const toml::table& facility, std::string_view origin) {
+  const toml::array* entries = facility["instrument"].as_array();
+  if (entries == nullptr || !entries->is_array_of_tables()) {
+    throw Error("{} has no [[instrument]] table", origin);
+  }
+  std::vector<Instrument> instruments;
+  for (const toml::node& entry : *entries)
+    instruments.push_back(load_instrument(*entry.as_table()));
+  return instruments;
+}
+
+}  // namespace
+
+Instrument load_instrument(const toml::table& table) {
+  const StrictTable description(
+      table, with_part_keys(
+                 "", {"name", "pulse_hz", "window_pulses", "barrier_pulses",
+                      "longest_flight_time_ms", "mask", "veto_mask", "stand_in", "snapshots",
+                      "processes", "shares", "hosts", "bank", "monitor", "sensor", "histogram"}));
+  Instrument instrument;
+  instrument.name = description.name("name");
+  load_timing(description, instrument);
+  instrument.moderator_distance_m = load_distance(description, "moderator_distance");
+  instrument.stand_in = description.flag("stand_in", true);
+  instrument.snapshots = description.flag("snapshots", true);
+  instrument.sources.push_back({"timing", SourceKind::kTiming});
+  load_banks(description, instrument);
+  load_monitors(description, instrument);
+  load_sensors(description, instrument);
+  instrument.processes = load_processes(description);
+  load_shares(description, instrument);
+  instrument.settings = load_settings(description, instrument);
+  return instrument;
+}
+
+std::vector<Instrument> load_instruments(const std::filesystem::path& path) {
+  return load_all(parse_toml_file(path), path.string());
+}
+
+Instrument parse_instrument(std::string_view text) {
+  try {
+    return load_all(toml::parse(text), "the text").front();
+  } catch (const toml::parse_error& error) {
+    throw Error("line {}: {}", error.source().begin.line, error.description());
+  }
+}
+
+void check_pixel_files(const Instrument& instrument) {
+  for (uint32_t bank = 0; bank < instrument.banks.size(); ++bank) {
+    const BankGeometry geometry(instrument, bank);
+  }
+  if (const auto cause = check_reach(instrument)) throw Error("{}", *cause);
+}
+
+}  // namespace halvard

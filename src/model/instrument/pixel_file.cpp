@@ -1,0 +1,121 @@
+#include "model/instrument/pixel_file.hpp"
+
+#include <algorithm>
+#include <cmath>
+#include <limits>
+
+#include "base/error.hpp"
+#include "model/instrument/geometry.hpp"
+#include "model/instrument/pixels.hpp"
+
+namespace halvard {
+namespace {
+
+NumberTable::Names id_headings() {
+  return {"id", "pixel", "pixelid", "detid", "detectorid", "detectornumber"};
+}
+
+/// A column that version 1 did not look for.
+std::optional<size_t> later_column(NumberTable& table, const NumberTable::Names& names,
+                                   const NumberTable::Names& units = {}) {
+  return table.is_version1() ? std::nullopt : table.column(names, units);
+}
+
+template <class Value, class ReadRow>
+std::vector<Value> read_rows(NumberTable& table, const std::string& path,
+                             const Instrument& instrument, uint32_t bank, ReadRow read_row) {
+  const PixelMap pixels(instrument);
+  const size_t id_column = table.column(id_headings()).value_or(0);
+  const std::optional<size_t> used = later_column(
+      table, {"use", "used", "select", "selected", "enabled", "active", "good", "valid"});
+  table.ignore({"index",    "number",         "name",  "comment", "comments", "date",     "bank",
+                "module",   "panel",          "tube",  "row",     "column",   "col",      "group",
+                "spectrum", "spectrumnumber", "dasid", "chi2",    "error",    "difcerror"});
+  std::vector<Value> values(instrument.banks[bank].pixels());
+  std::vector<bool> seen(values.size());
+  while (table.next_row()) {
+    const double id = table.number(id_column);
+    if (id != std::floor(id)) table.fail(fmt::format("{} is not a pixel id", id));
+    // Calibration tables list monitors under negative ids.
+    if (id < 0 || id > std::numeric_limits<uint32_t>::max()) continue;
+    const std::optional<PixelPlace> place = pixels.find(static_cast<uint32_t>(id));
+    if (!place || place->bank != bank) continue;
+    if (seen[place->position]) table.fail(fmt::format("pixel {} has a second row", id));
+    seen[place->position] = true;
+    if (used && table.truth(*used) != true) {
+      table.fail(
+          fmt::format("pixel {} is not marked as in use; put it in the instrument's 'mask', and "
+                      "remove the column",
+                      id));
+    }
+    if (!table.is_version1()) table.refuse_unknown_values();
+    values[place->position] = read_row();
+  }
+  const auto missing = std::find(seen.begin(), seen.end(), false);
+  if (missing != seen.end()) {
+    const auto position = static_cast<uint32_t>(missing - seen.begin());
+    throw Error("{}: there is no row for pixel {} of bank '{}' ({} of its pixels have none)", path,
+                pixels.id_of(pixels.first_bin_of(bank) + position), instrument.banks[bank].name,
+                std::count(missing, seen.end(), false));
+  }
+  return values;
+}
+
+}  // namespace
+
+std::vector<double> read_difc_file(const Instrument& instrument, uint32_t bank, TableRules rules) {
+  const std::string& path = instrument.banks[bank].calibration.table.path;
+  NumberTable table(path, id_headings(), rules);
+  // Of a unit such as "µs/Å" only the ASCII letters are compared.
+  const auto difc = table.column({"difc"}, {"us/angstrom", "usangstrom", "usa", "us", "s", "sa"});
+  if (!difc) table.fail("these headings lack 'difc'");
+  const std::array other_terms{table.column({"difa"}), table.column({"tzero", "t0"}),
+                               later_column(table, {"zero", "tofzero", "timezero"})};
+  // A calibrated DIFC replaces the one that the place gives.
+  table.ignore({"x", "y", "z", "l1", "l2", "distance", "twotheta", "2theta", "azimuth", "phi"});
+  return read_rows<double>(table, path, instrument, bank, [&] {
+    for (const std::optional<size_t>& term : other_terms) {
+      if (term && table.number(*term) != 0) table.fail("DIFA and TZERO must be 0: d is tof / DIFC");
+    }
+    const double value = table.number(*difc, /*is_large=*/true);
+    if (value < 0) table.fail("DIFC cannot be negative");
+    return value;
+  });
+}
+
+std::vector<Position> read_position_file(const Instrument& instrument, uint32_t bank,
+                                         TableRules rules) {
+  const std::string& path = instrument.banks[bank].placement.positions.path;
+  NumberTable table(path, id_headings(), rules);
+  const NumberTable::Names metres{"m", "metre", "metres", "meter", "meters"};
+  const Calibration& calibration = instrument.banks[bank].calibration;
+  if (calibration.ramp || calibration.table) table.ignore({"difc"});
+  const auto x = table.column({"x"}, metres);
+  const auto y = table.column({"y"}, metres);
+  const auto z = table.column({"z"}, metres);
+  if (x && y && z) {
+    table.ignore({"l2", "distance", "twotheta", "2theta", "azimuth", "phi"});
+    return read_rows<Position>(table, path, instrument, bank, [&] {
+      return Position{table.number(*x), table.number(*y), table.number(*z)};
+    });
+  }
+  const auto l2 = table.column({"l2", "distance"}, metres);
+  const NumberTable::Names in_degrees{"degrees", "degree", "deg"};
+  const auto angle = table.column({"twotheta", "2theta"}, in_degrees);
+  const auto azimuth = later_column(table, {"azimuth", "phi", "azimuthalangle"}, in_degrees);
+  if ((x || y || z) && !table.is_version1())
+    table.fail("these headings have some of 'x', 'y' and 'z', but not all");
+  if (!l2 || !angle) table.fail("these headings need 'x', 'y' and 'z', or 'l2' and 'two_theta'");
+  return read_rows<Position>(table, path, instrument, bank, [&] {
+    const double distance_m = table.number(*l2);
+    const double degrees = table.number(*angle);
+    if (distance_m <= 0) table.fail("l2 must be more than 0");
+    if (std::abs(degrees) > 180) table.fail("two_theta must be from -180 to 180 degrees");
+    const Position level = position_at(distance_m, degrees);
+    if (!azimuth) return level;
+    const Position turn = position_at(level[0], std::remainder(table.number(*azimuth), 360));
+    return Position{turn[2], turn[0], level[2]};
+  });
+}
+
+}  // namespace halvard

@@ -1,0 +1,188 @@
+#include "model/instrument/revision.hpp"
+
+#include <algorithm>
+#include <cmath>
+#include <cstring>
+#include <ranges>
+#include <utility>
+
+#include "base/error.hpp"
+#include "model/instrument/parts.hpp"
+#include "model/instrument/validate.hpp"
+
+namespace halvard {
+namespace {
+
+void apply_part(Instrument& instrument, const std::string& whole_name, const Part& part) {
+  const PartName name(whole_name);
+  toml::table parsed;
+  try {
+    parsed = toml::parse(part.keys, std::string_view(whole_name));
+  } catch (const toml::parse_error& error) {
+    throw Error("{}: {}", whole_name, error.description());
+  }
+  const StrictTable keys(parsed, name.kind->keys);
+  // So a part never makes a process read a file.
+  if (keys.has(name.kind->file_key) != part.table.has_value()) {
+    throw Error("{}: {}", whole_name,
+                part.table ? "it takes no table" : "a command cannot name a file; send its table");
+  }
+  name.kind->apply(instrument, {name.name, keys, part.keys.empty(),
+                                part.table ? std::optional(part.table->values) : std::nullopt});
+}
+
+void check_table(const Instrument& instrument, const std::string& whole_name,
+                 const PixelTable& table) {
+  const PartName name(whole_name);
+  const Bank& bank = instrument.banks[bank_named(instrument, name.name)];
+  const size_t count = name.kind->columns * bank.pixels();
+  if (table.values.size() != count * sizeof(double)) {
+    throw Error("{}: its table needs {} numbers, {} for each pixel, but has {}", whole_name, count,
+                name.kind->columns, table.values.size() / sizeof(double));
+  }
+  if (make_table(table.values) != table) throw Error("{}: its table is damaged", whole_name);
+  for (size_t index = 0; index < count; ++index) {
+    double value = 0;
+    std::memcpy(&value, table.values.data() + index * sizeof value, sizeof value);
+    if (std::isfinite(value) && value >= name.kind->least_value) continue;
+    throw Error("{}: number {} of its table cannot be {}", whole_name, index, value);
+  }
+}
+
+}  // namespace
+
+Instrument revised(Instrument first, const Parts& parts) {
+  for (const auto& [name, part] : parts) apply_part(first, name, part);
+  size_t sensors = 0;
+  for (const SourceSpec& source : first.sources) sensors += source.sensors.size();
+  const auto is_sensor = [](const std::string& name) { return name.starts_with("sensor/"); };
+  if (std::max<size_t>(sensors, std::ranges::count_if(parts | std::views::keys, is_sensor) / 2) >
+      kMaxSensors) {
+    throw Error("an instrument has at most {0} sensors, and has had at most twice {0}",
+                kMaxSensors);
+  }
+  return first;
+}
+
+std::optional<std::string> check_parts(const Instrument& first, const Parts& parts) {
+  size_t table_bytes = 0;
+  for (const auto& [name, part] : parts) {
+    if (name.size() + part.keys.size() > kMaxPartKeyBytes) {
+      return fmt::format("{:.100}: a part has at most {} bytes of keys", name, kMaxPartKeyBytes);
+    }
+    if (part.table) table_bytes += part.table->values.size();
+  }
+  if (table_bytes > kMaxTableBytes) {
+    return fmt::format("one change has at most {} numbers in its tables",
+                       kMaxTableBytes / sizeof(double));
+  }
+  try {
+    revised(first, parts);
+    for (const auto& [name, part] : parts) {
+      if (part.table) check_table(first, name, *part.table);
+    }
+  } catch (const Error& error) {
+    return error.what();
+  }
+  return std::nullopt;
+}
+
+void revise(Revision& revision, const Parts& parts, bool from_file) {
+  Parts next = revision.parts;
+  const auto set = [&](const std::string& name) {
+    if (const auto given = parts.find(name); given != parts.end()) {
+      next[name] = given->second;
+    } else if (from_file) {
+      next.erase(name);
+    } else {
+      next[name] = {};
+    }
+  };
+  const auto take = [&](const std::string& whole_name) {
+    set(whole_name);
+    const PartName name(whole_name);
+    if (!name.kind->outdates.empty()) set(fmt::format("{}/{}", name.kind->outdates, name.name));
+  };
+  for (const auto& [name, part] : parts) {
+    const auto filed = revision.filed.find(name);
+    if (!from_file || filed == revision.filed.end() || filed->second != part) take(name);
+  }
+  if (from_file) {
+    for (const std::string& name : revision.filed | std::views::keys) {
+      if (!parts.contains(name)) take(name);
+    }
+    revision.filed = parts;
+  }
+  if (next == revision.parts) return;
+  revision.parts = std::move(next);
+  ++revision.version;
+}
+
+PixelTable make_table(Bytes values) {
+  return {.hash = checksum(values.span()), .values = std::move(values)};
+}
+
+void collect_values(const Parts& parts, TableValues& known) {
+  for (const Part& part : parts | std::views::values) {
+    if (part.table && !part.table->values.empty()) known[part.table->hash] = part.table->values;
+  }
+}
+
+std::optional<PixelTable> fill_tables(Parts& parts, const TableValues& known) {
+  std::optional<PixelTable> missing;
+  for (Part& part : parts | std::views::values) {
+    if (!part.table || !part.table->values.empty()) continue;
+    if (const auto found = known.find(part.table->hash); found != known.end()) {
+      part.table->values = found->second;
+    } else {
+      missing = part.table;
+    }
+  }
+  return missing;
+}
+
+Parts lacking_for(const Instrument& instrument, SourceIndex source, const Parts& parts) {
+  Parts lacking;
+  if (parts.empty()) return lacking;
+  for (const PartKind& kind : part_kinds()) {
+    if (kind.file_key.empty()) continue;
+    for (const uint32_t bank : instrument.sources[source].banks) {
+      const auto part = parts.find(fmt::format("{}/{}", kind.name, instrument.banks[bank].name));
+      if (part != parts.end() && part->second.table && part->second.table->values.empty())
+        lacking.insert(*part);
+    }
+  }
+  return lacking;
+}
+
+bool SentTables::has_news(const Parts& parts) const {
+  return std::ranges::any_of(parts | std::views::values, [this](const Part& part) {
+    return part.table && !part.table->values.empty() && !hashes_.contains(part.table->hash);
+  });
+}
+
+Settings SentTables::to_send(Settings settings) {
+  const std::set<uint64_t> before = std::exchange(hashes_, {});
+  for (Part& part : settings.revision.parts | std::views::values) {
+    if (!part.table) continue;
+    const bool kept = before.contains(part.table->hash);
+    if (kept || !part.table->values.empty()) hashes_.insert(part.table->hash);
+    if (kept) part.table->values = {};
+  }
+  return settings;
+}
+
+Settings keep_values(const Settings& before, Settings now) {
+  TableValues known;
+  collect_values(before.revision.parts, known);
+  fill_tables(now.revision.parts, known);
+  return now;
+}
+
+bool lacks_values(const Parts& parts) {
+  return std::ranges::any_of(parts | std::views::values, [](const Part& part) {
+    return part.table && part.table->values.empty();
+  });
+}
+
+}  // namespace halvard

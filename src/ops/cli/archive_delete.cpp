@@ -1,0 +1,185 @@
+#include "ops/cli/archive_delete.hpp"
+
+#include <unistd.h>
+
+#include <nlohmann/json.hpp>
+#include <set>
+
+#include "base/error.hpp"
+#include "ops/cli/confirm.hpp"
+#include "ops/cli/known_runs.hpp"
+#include "ops/cli/note_order.hpp"
+#include "ops/cli/user_name.hpp"
+#include "serve/recount/ask_archivers.hpp"
+#include "storage/archive/messages.hpp"
+#include "storage/archive/stream_files.hpp"
+
+namespace halvard::cli {
+namespace {
+
+using archive::Deletion;
+
+/// A run that has just been stopped is usually audited within this time.
+constexpr Duration kAuditPatience = 5s;
+/// For one that has to save its sources' backlog first, between two signs of progress.
+constexpr Duration kBacklogPatience = 30s;
+constexpr Duration kFailurePatience = 20s;
+constexpr Duration kProgressPoll = 200ms;
+
+class DeleteCommand {
+ public:
+  DeleteCommand(const cluster::Cluster& cluster, const DeleteOptions& options)
+      : cluster_(cluster),
+        options_(options),
+        instrument_(cluster.facility.instrument(options.instrument)),
+        roster_(cluster.facility.roster()),
+        env_("archive-delete", cluster.network()),
+        runs_(env_, cluster, instrument_) {}
+
+  void delete_run() {
+    const RunId run = options_.run;
+    const auto audited = [&] { return !runs_.frame_state().runs.contains(run); };
+    env_.run_until(audited, kAuditPatience);
+    const RunPlan plan = runs_.plan_of(run);
+    if (!plan.end || (!audited() && *plan.end > runs_.frame_state().published)) {
+      throw Error("{} has no finished run {}. Stop it first", instrument_.name, run);
+    }
+    const bool exported = runs_.catalogue().find(run).notes.contains(catalogue::kExportNote);
+    if (!options_.yes && (!exported || ::isatty(STDIN_FILENO) != 0)) {
+      confirm(fmt::format("Delete the raw events of run {} of {}, which {} been exported?", run,
+                          instrument_.name, exported ? "has" : "has never"),
+              "deleted");
+    }
+    note_order(env_, cluster_, instrument_, "delete_events",
+               options_.lead_in ? "with its lead-in" : "", run);
+    const Pulse begin = options_.lead_in ? lead_in_begin(plan) : plan.begin;
+    // A run that has filled the disks can finish only once its own first events have gone.
+    for (Pulse end = begin; !audited(); env_.run_until(audited, kAuditPatience)) {
+      const auto further = [&] { return audited() || spare_before(*plan.end) > end; };
+      if (!env_.run_until(further, kBacklogPatience)) {
+        throw Error(
+            "run {} has been stopped but does not finish, so {}. `halvard status` says what "
+            "it waits for",
+            run, end == begin ? "nothing was deleted" : "only its first events are deleted");
+      }
+      if (!audited()) carry_out({{run, begin, end = spare_before(*plan.end), user_name()}});
+    }
+    carry_out({{run, begin, *plan.end, user_name()}});
+    fmt::print("deleted the raw events of run {} of {}, which freed {:.1f} MB; its totals remain\n",
+               run, instrument_.name, freed_mb_);
+  }
+
+  void delete_outside_runs() {
+    // Every run that begins before this is known.
+    const Pulse counted = runs_.frame_state().complete_before();
+    std::vector<Deletion> stretches;
+    Pulse begin;
+    const auto add_until = [&](Pulse end) {
+      if (begin < end) stretches.push_back({kNoRun, begin, end, user_name()});
+    };
+    for (const RunPlan& plan : runs_.plans()) {
+      add_until(std::min(plan.begin, counted));
+      begin = std::max(begin, plan.end.value_or(Pulse::max()));
+    }
+    add_until(counted);
+    if (!options_.yes) {
+      confirm(fmt::format("Delete the raw events of {} that are in no run?", instrument_.name),
+              "deleted");
+    }
+    note_order(env_, cluster_, instrument_, "delete_events", "outside runs");
+    carry_out(stretches);
+    fmt::print("deleted the raw events of {} that are in no run, which freed {:.1f} MB\n",
+               instrument_.name, freed_mb_);
+  }
+
+ private:
+  /// Where the last run with any pulses before `plan` ended. A cancelled run has none, and may lie
+  /// anywhere, even inside another.
+  Pulse lead_in_begin(const RunPlan& plan) {
+    if (plan.end == plan.begin) return plan.begin;
+    for (RunId run = plan.id - 1; run != kNoRun; --run) {
+      const RunPlan earlier = runs_.plan_of(run);
+      if (earlier.end != earlier.begin) return earlier.end.value_or(plan.begin);
+    }
+    return {};
+  }
+
+  /// The events before this are counted, and too old for a restart to replay.
+  Pulse spare_before(Pulse limit) const {
+    const Pulse counted = runs_.frame_state().complete_before();
+    return std::min(limit,
+                    counted - std::min(counted.value, archive::replayed_pulses(instrument_)));
+  }
+
+  std::map<Address, archive::DeleteReply> ask(const std::vector<Address>& archivers,
+                                              const std::vector<Deletion>& deletions) {
+    std::map<Address, archive::DeleteReply> replies;
+    for (const auto& [archiver, body] : recount::ask_archivers(
+             env_, archivers, Packet::of(archive::DeleteRequest{instrument_.name, deletions}))) {
+      if (const auto reply = decode<archive::DeleteReply>(body)) replies[archiver] = *reply;
+    }
+    return replies;
+  }
+
+  /// Those that are away learn of it from their partners.
+  void carry_out(const std::vector<Deletion>& deletions) {
+    std::map<Address, archive::DeleteReply> before = ask(roster_.archivers, {});
+    std::vector<Address> working;
+    for (const auto& [archiver, reply] : before) working.push_back(archiver);
+    require_a_keeper_of_each({working.begin(), working.end()}, "nothing more was deleted");
+
+    std::set<Address> done;
+    for (const Instant start = env_.now(); !working.empty(); env_.run_for(kProgressPoll)) {
+      for (const auto& [archiver, reply] : ask(std::exchange(working, {}), deletions)) {
+        const uint64_t earlier = std::exchange(before[archiver], reply).freed_bytes;
+        freed_mb_ +=
+            static_cast<double>(reply.freed_bytes - std::min(reply.freed_bytes, earlier)) / 1e6;
+        if (reply.done) {
+          done.insert(archiver);
+        } else if (reply.failure.empty() || env_.now() - start < kFailurePatience) {
+          working.push_back(archiver);
+        } else {
+          fmt::print(stderr, "{} cannot do it yet: {}\n", archiver, reply.failure);
+        }
+      }
+    }
+    if (!done.empty() && !options_.outside_runs) {
+      options_.note(cluster_, catalogue::kDeletedNote, {{"by", user_name()}});
+    }
+    require_a_keeper_of_each(done, "give the order again");
+    for (const Address& archiver : roster_.archivers) {
+      if (!done.contains(archiver)) fmt::print(stderr, "{} will follow when it can\n", archiver);
+    }
+  }
+
+  void require_a_keeper_of_each(const std::set<Address>& present,
+                                const std::string& outcome) const {
+    for (const auto& [stream, archivers] : roster_.keepers) {
+      if (!stream.starts_with(instrument_.name + "/")) continue;
+      const auto keepers = std::span(archivers).first(log::kArchiveCopies);
+      if (std::ranges::none_of(keepers,
+                               [&](const Address& one) { return present.contains(one); })) {
+        throw Error("neither {} answers for {}; {}", fmt::join(keepers, " nor "), stream, outcome);
+      }
+    }
+  }
+
+  const cluster::Cluster& cluster_;
+  const DeleteOptions& options_;
+  const Instrument& instrument_;
+  log::Roster roster_;
+  shell::RealEnv env_;
+  KnownRuns runs_;
+  double freed_mb_ = 0;
+};
+
+}  // namespace
+
+int delete_events(const cluster::Cluster& cluster, const DeleteOptions& options) {
+  if (cluster.facility.archivers == 0) throw Error("this cluster has no archiver");
+  DeleteCommand command(cluster, options);
+  options.outside_runs ? command.delete_outside_runs() : command.delete_run();
+  return 0;
+}
+
+}  // namespace halvard::cli

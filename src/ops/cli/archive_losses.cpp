@@ -1,0 +1,271 @@
+#include "ops/cli/archive_losses.hpp"
+
+#include <set>
+
+#include "base/error.hpp"
+#include "formats/summary_stream.hpp"
+#include "model/shares/stripe_names.hpp"
+#include "ops/cli/confirm.hpp"
+#include "ops/cli/known_runs.hpp"
+#include "ops/cli/note_order.hpp"
+#include "ops/cli/user_name.hpp"
+#include "pipeline/root/write_off.hpp"
+#include "serve/recount/ask_archivers.hpp"
+#include "serve/recount/lost_pulses.hpp"
+#include "serve/recount/lost_timing.hpp"
+#include "storage/archive/messages.hpp"
+
+namespace halvard::cli {
+namespace {
+
+constexpr Duration kOrderAgainAfter = 500ms;
+constexpr int kOrderTries = 60;
+
+/// What the archivers that answer say of a stream.
+struct Copies {
+  log::Ranges once;
+  log::Ranges twice;
+  Offset released;
+  log::Ranges written_off;
+  /// Those that have looked at all that they hold.
+  std::set<Address> sure;
+};
+
+/// Entries that have left the log, and are in no archive that answers.
+struct Loss {
+  std::string stream;
+  store::OffsetRange entries;
+  bool written_off = false;
+  /// Unless the stream has nothing of any run.
+  std::optional<recount::LostPulses> pulses;
+
+  /// The stream that users know it by.
+  std::string owner() const {
+    return pieces::is_stripe(stream) ? std::string(pieces::listing_stream(stream)) : stream;
+  }
+};
+
+class Losses {
+ public:
+  Losses(const cluster::Cluster& cluster, const RunChoice& choice)
+      : cluster_(cluster),
+        instrument_(cluster.facility.instrument(choice.instrument)),
+        env_("archive-check", cluster.network()) {
+    count_copies();
+    find_losses(choice);
+  }
+
+  /// Returns whether all is as well as it can be.
+  bool print() {
+    bool sound = true;
+    for (const auto& [stream, copies] : streams_) {
+      const Offset twice_end = copies.twice.empty() ? Offset::max() : copies.twice.back().end;
+      const log::Ranges due{{Offset{}, std::max(twice_end, copies.released)}};
+      const log::Ranges single = log::in_both(log::without(copies.once, copies.twice), due);
+      if (single.empty()) continue;
+      fmt::print("{} entries of {} are in only one archive.\n", log::size_of(single), stream);
+      sound = false;
+    }
+    if (losses_.empty()) {
+      if (sound) fmt::print("Nothing of {} is missing from the archives.\n", instrument_.name);
+      return sound;
+    }
+    for (const Loss& loss : losses_) {
+      fmt::print("Entries {} to {} of {} are in no archive{}", loss.entries.begin,
+                 loss.entries.end - 1, loss.stream, loss.written_off ? ", and written off" : "");
+      if (loss.pulses)
+        fmt::print(": pulses {} up to {}", loss.pulses->told.begin, loss.pulses->told.end);
+      fmt::print(".\n");
+    }
+    print_runs();
+    return sound && !any_open();
+  }
+
+  /// Whether something is left to write off.
+  bool any_open() { return !std::ranges::all_of(losses_, &Loss::written_off) || !orders().empty(); }
+
+  void require_every_keeper() const {
+    const log::Roster roster = cluster_.facility.roster();
+    for (const Loss& loss : losses_) {
+      for (const Address& archiver : roster.keepers.at(loss.stream)) {
+        if (streams_.at(loss.stream).sure.contains(archiver)) continue;
+        throw Error(
+            "{} may still have {}, so nothing was written off. Start it, or replace its host",
+            archiver, loss.stream);
+      }
+    }
+  }
+
+  void write_off() {
+    tell_roots(orders());
+    archive::DeleteRequest request{instrument_.name};
+    for (const Loss& loss : losses_) {
+      if (loss.written_off) continue;
+      // By this pulse it is forgotten if an earlier history is restored.
+      const Pulse at = loss.pulses.value_or(recount::LostPulses()).closed;
+      request.deletions.push_back({kNoRun, at, at, user_name(), loss.stream, loss.entries});
+    }
+    const auto is_done = [](const auto& reply) {
+      return decode<archive::DeleteReply>(reply.second).value_or(archive::DeleteReply()).done;
+    };
+    // The others learn of it from those.
+    repeat("the archivers", [&] {
+      return std::ranges::count_if(ask(Packet::of(request)), is_done) >=
+             ptrdiff_t{log::kArchiveCopies};
+    });
+    std::set<std::string> streams;
+    for (const auto& deletion : request.deletions) streams.insert(deletion.stream);
+    for (const std::string& stream : streams) {
+      note_order(env_, cluster_, instrument_, "write_off", stream);
+    }
+  }
+
+ private:
+  std::map<Address, Bytes> ask(const Packet& request) {
+    return recount::ask_archivers(env_, cluster_.facility.addresses("archiver"), request);
+  }
+
+  void count_copies() {
+    std::map<Address, Bytes> replies = ask(Packet::of(archive::HoldingsRequest{instrument_.name}));
+    if (replies.empty()) throw Error("no archiver answers");
+    for (const Address& archiver : cluster_.facility.addresses("archiver")) {
+      const auto reply = decode<archive::HoldingsReply>(replies[archiver]);
+      if (!reply) fmt::print("{} does not answer, so its copies are not counted.\n", archiver);
+      for (const archive::Holding& holding : reply.value_or(archive::HoldingsReply()).holdings) {
+        Copies& copies = streams_[holding.stream];
+        copies.twice = log::in_either(copies.twice, log::in_both(copies.once, holding.held));
+        copies.once = log::in_either(copies.once, holding.held);
+        copies.released = std::max(copies.released, holding.released);
+        copies.written_off = log::in_either(copies.written_off, holding.written_off);
+        if (holding.deletions) copies.sure.insert(archiver);
+      }
+    }
+  }
+
+  void find_losses(const RunChoice& choice) {
+    for (const auto& [stream, copies] : streams_) {
+      for (const store::OffsetRange& hole : log::gaps(copies.once, {Offset{}, copies.released})) {
+        losses_.push_back({stream, hole, log::gaps(copies.written_off, hole).empty()});
+      }
+    }
+    if (losses_.empty()) return;
+    history_.emplace(instrument_, recount::directories_of(cluster_, instrument_, choice.archives));
+    history_->refresh();
+    for (Loss& loss : losses_) {
+      // The frame stream has all that old summaries had.
+      if (loss.stream != instrument_.catalogue_stream() &&
+          loss.stream != summary_stream(instrument_))
+        loss.pulses = recount::lost_pulses(*history_, loss.stream, loss.entries);
+    }
+  }
+
+  KnownRuns& runs() {
+    if (!runs_) runs_.emplace(env_, cluster_, instrument_);
+    return *runs_;
+  }
+
+  void print_runs() {
+    const std::vector<RunPlan> plans = runs().plans();
+    std::map<std::string, std::set<RunId>> harmed;
+    for (const Loss& loss : losses_) {
+      if (!loss.pulses) continue;
+      std::set<RunId>& ids = harmed[loss.owner()];
+      const PulseRange told = loss.pulses->told;
+      for (const RunPlan& plan : plans) {
+        if (plan.begin < told.end && plan.end.value_or(Pulse::max()) > told.begin)
+          ids.insert(plan.id);
+      }
+    }
+    for (const auto& [stream, ids] : harmed) {
+      fmt::print("{} is incomplete for {}.\n", stream,
+                 ids.empty() ? "no run" : fmt::format("run {}", fmt::join(ids, ", ")));
+    }
+  }
+
+  /// For the losses that counting has not got past.
+  std::vector<WriteOff> orders() {
+    std::vector<WriteOff> found;
+    for (const Loss& loss : losses_) {
+      if (loss.stream == instrument_.stream_of(kTimingSource)) {
+        std::ranges::copy(
+            recount::orders_for_lost_timing(*history_, loss.entries, runs().newest(), user_name()),
+            std::back_inserter(found));
+      }
+      for (SourceIndex source = kTimingSource + 1; source < instrument_.sources.size(); ++source) {
+        if (instrument_.stream_of(source) != loss.owner()) continue;
+        const auto [told, closed] = loss.pulses.value();
+        const bool unbounded = told.end == Pulse::max();
+        if (unbounded && loss.written_off) continue;
+        found.push_back(
+            {source, {closed, unbounded ? runs().frame_state().published : told.end}, user_name()});
+      }
+    }
+    std::erase_if(found, [this](const WriteOff& order) { return is_recorded(order); });
+    return found;
+  }
+
+  bool is_recorded(const WriteOff& order) {
+    const FrameState& frame_state = runs().frame_state();
+    return frame_state.has_passed(order) || std::ranges::count(frame_state.write_offs, order) > 0;
+  }
+
+  /// All at once, since the frame stream may show none of them until the root has had each.
+  void tell_roots(std::vector<WriteOff> orders) {
+    std::vector<std::unique_ptr<Link>> links;
+    repeat("the roots", [&] {
+      std::erase_if(orders, [this](const WriteOff& order) { return is_recorded(order); });
+      links.clear();
+      for (const cluster::Process& root : cluster_.facility.processes("root", instrument_.name)) {
+        Link& link = *links.emplace_back(env_.dial(root.address()));
+        link.on_message = [](const Message& /*unexpected*/) {};
+        link.on_close = [](const std::string& /*reason*/) {};
+        link.send(root::WriteOffRequest{orders});
+      }
+      return orders.empty();
+    });
+  }
+
+  void repeat(const char* whom, const std::function<bool()>& order) {
+    for (int tries = 0; !order(); env_.run_for(kOrderAgainAfter)) {
+      if (++tries == kOrderTries)
+        throw Error("{} have not recorded the order; give it again", whom);
+    }
+  }
+
+  const cluster::Cluster& cluster_;
+  const Instrument& instrument_;
+  shell::RealEnv env_;
+  std::map<std::string, Copies> streams_;
+  std::vector<Loss> losses_;
+  std::optional<recount::History> history_;
+  std::optional<KnownRuns> runs_;
+};
+
+}  // namespace
+
+int check_copies(const cluster::Cluster& cluster, const RunChoice& choice) {
+  Losses losses(cluster, choice);
+  if (losses.print()) return 0;
+  if (losses.any_open()) {
+    fmt::print("Restore a copy, or go on without them: halvard archive write-off {}\n",
+               choice.instrument);
+  }
+  return 1;
+}
+
+int write_off_losses(const cluster::Cluster& cluster, const RunChoice& choice, bool yes) {
+  Losses losses(cluster, choice);
+  losses.print();
+  if (!losses.any_open()) {
+    fmt::print("There is nothing to write off.\n");
+    return 0;
+  }
+  losses.require_every_keeper();
+  std::fflush(stdout);
+  if (!yes) confirm("Go on without them? What is not counted yet never will be.", "written off");
+  losses.write_off();
+  fmt::print("written off; runs that had not counted them finish, and list the pulses as lost\n");
+  return 0;
+}
+
+}  // namespace halvard::cli

@@ -1,0 +1,64 @@
+#include "ops/cli/catalogue_operator.hpp"
+
+#include "base/error.hpp"
+
+namespace halvard::catalogue {
+namespace {
+
+constexpr Duration kOperatorPatience = 10s;
+
+}  // namespace
+
+Operator::Operator(shell::RealEnv& env, log::Roster roster, const Instrument& instrument)
+    : env_(env),
+      instrument_(instrument),
+      log_(log::make_client(env, std::move(roster))),
+      reader_(*log_, instrument, [] {}),
+      editor_(env, *log_, instrument) {}
+
+RunId Operator::newest() {
+  catch_up();
+  await([this] { return reader_.index().complete(); });
+  return reader_.index().last().newest;
+}
+
+Record Operator::find(RunId run) {
+  newest();
+  Search search(reader_.index(), run, 0, [] {});
+  await([&search] { return search.poll() != nullptr; });
+  refuse_lost(run, search.poll()->lost);
+  return search.poll()->record;
+}
+
+void Operator::note(RunId run, const std::string& name, const std::string& json) {
+  const auto was_lost = std::make_shared<bool>();
+  const auto change = [=](Record& record, bool lost) {
+    record.notes[name] = json;
+    *was_lost = lost;
+    return !lost;
+  };
+  const Pending saving = editor_.edit(run, change, [](const Record& /*saved*/) {});
+  await([&saving] { return !saving.waiting(); });
+  refuse_lost(run, *was_lost);
+  // The log nodes must hear of the commit before this process ends, or readers would wait for them.
+  catch_up();
+}
+
+void Operator::catch_up() {
+  bool caught_up = false;
+  const std::shared_ptr<void> waiting = reader_.catch_up([&caught_up] { caught_up = true; });
+  await([&caught_up] { return caught_up; });
+}
+
+void Operator::await(const std::function<bool()>& done) {
+  if (env_.run_until(done, kOperatorPatience)) return;
+  const std::string cause = editor_.trouble();
+  throw Error("the catalogue of {}'s runs does not answer. {}", instrument_.name,
+              cause.empty() ? "`halvard status` says why." : cause);
+}
+
+void Operator::refuse_lost(RunId run, bool lost) const {
+  if (lost) throw Error("no archive has the record of run {} of {}", run, instrument_.name);
+}
+
+}  // namespace halvard::catalogue

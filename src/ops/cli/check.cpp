@@ -1,0 +1,134 @@
+#include <fmt/format.h>
+#include <unistd.h>
+
+#include <algorithm>
+
+#include "base/error.hpp"
+#include "cluster/access/cluster.hpp"
+#include "cluster/access/descriptions.hpp"
+#include "cluster/placement/advice.hpp"
+#include "cluster/placement/load_estimate.hpp"
+#include "model/instrument/kept_tables.hpp"
+#include "model/instrument/load.hpp"
+#include "model/instrument/strict_table.hpp"
+#include "ops/cli/command.hpp"
+
+namespace halvard::cli {
+namespace {
+
+constexpr double kSecondsPerDay = 24 * 3600;
+
+struct Options {
+  std::filesystem::path file;
+  double rate = 40e6;
+  std::filesystem::path cluster;
+};
+
+void print_load(const cluster::Facility& facility, double rate) {
+  fmt::print("\nWith every instrument at {:g} M events/s, and without viewers, at most about:\n",
+             rate / 1e6);
+  fmt::print("{:20} {:>9} {:>10} {:>10} {:>10} {:>15}\n", "host", "processes", "in Gbit/s",
+             "out Gbit/s", "log MB/s", "archive GB/day");
+  const std::vector<cluster::Process> logs = facility.processes("log");
+  double most_writes = 0;
+  for (const auto& [host, load] : cluster::estimate_load(facility, rate)) {
+    fmt::print("{:20} {:9} {:10.2f} {:10.2f} {:10.1f} {:15.0f}\n", host, load.processes,
+               load.network_in * 8e-9, load.network_out * 8e-9, load.log_writes / 1e6,
+               load.archive_writes * kSecondsPerDay / 1e9);
+    const auto local = std::ranges::count(logs, host, &cluster::Process::host);
+    if (local > 0)
+      most_writes = std::max(most_writes, load.log_writes / static_cast<double>(local));
+  }
+  fmt::print("If the archive stops, the first log node fills in {:.0f} s.\n",
+             static_cast<double>(facility.log_limit_bytes) / most_writes);
+}
+
+void print_source_ports(const cluster::Facility& facility) {
+  const auto ports = [&](std::string_view role, std::string_view instrument = {}) {
+    std::vector<cluster::Process> processes = facility.processes(role, instrument);
+    processes.resize(std::min<size_t>(processes.size(), cluster::ports_of(role)));
+    return fmt::format("{} to {}", facility.port_of(processes.front()),
+                       facility.port_of(processes.back()));
+  };
+  std::vector<std::string> ingests;
+  ingests.reserve(facility.instruments.size());
+  for (const Instrument& instrument : facility.instruments) {
+    ingests.push_back(fmt::format("{} for {}", ports("ingest", instrument.name), instrument.name));
+  }
+  fmt::print("Sources must reach their ingests: {}.\n", fmt::join(ingests, ", "));
+  fmt::print("For speed, they must reach the log nodes too: {}.\n", ports("log"));
+}
+
+void print_changes(const Options& options) {
+  const cluster::Cluster running = cluster::load_cluster(options.cluster);
+  if (running.descriptions.empty())
+    throw Error("--cluster needs the client.toml in a host's data directory");
+  const std::filesystem::path scratch =
+      running.run_directory() / fmt::format("check-{}", ::getpid());
+  const std::shared_ptr<void> remover(nullptr, [&scratch](void* /*none*/) {
+    std::error_code ignored;
+    std::filesystem::remove_all(scratch, ignored);
+  });
+  toml::table facility = parse_toml_file(options.file);
+  for (toml::node& node : *facility["instrument"].as_array()) {
+    toml::table& table = *node.as_table();
+    const std::string name = table["name"].value_or("");
+    if (!cluster::keeps_description(running.data, name)) {
+      fmt::print("{}: it is new.\n", name);
+      continue;
+    }
+    keep_pixel_tables(table, scratch, [&](const toml::table& kept) {
+      return cluster::keeps_same_banks(kept, running.data).value_or(false);
+    });
+    const Parts changed = cluster::compare_description(table, running.data).unapplied;
+    if (changed.empty()) fmt::print("{}: a reload leaves its description as it is.\n", name);
+    for (const auto& [part_name, part] : changed) {
+      std::string keys = part.keys;
+      keys.erase(keys.find_last_not_of('\n') + 1);
+      std::ranges::replace(keys, '\n', ' ');
+      fmt::print("{}: a reload {} {}{}{}\n", name, keys.empty() ? "clears" : "sets", part_name,
+                 keys.empty() ? "" : " to ", keys);
+    }
+  }
+}
+
+int check(const Options& options) {
+  const cluster::Facility facility = cluster::load_facility(options.file);
+  for (const Instrument& instrument : facility.instruments) check_pixel_files(instrument);
+  fmt::print("{} is valid. Instruments: {}. Hosts: {}. Processes: {}.\n", options.file.string(),
+             facility.instruments.size(), facility.host_names().size(),
+             facility.processes().size());
+  if (!options.cluster.empty()) print_changes(options);
+  if (facility.first_port != 0) {
+    fmt::print(
+        "The hosts must reach each other on TCP ports {} to {}.\n", facility.first_port,
+        facility.first_port + (facility.instruments.size() + 1) * cluster::kPortsPerBlock - 1);
+    print_source_ports(facility);
+  }
+  for (const std::string& warning : cluster::placement_warnings(facility)) {
+    fmt::print("warning: {}\n", warning);
+  }
+  print_load(facility, options.rate);
+  return 0;
+}
+
+Action define(CLI::App& command) {
+  auto options = std::make_shared<Options>();
+  command.add_option("config", options->file, "The facility file")->required()->type_name("FILE");
+  command.add_option("--rate", options->rate, "Events a second at each instrument (default: 40M)")
+      ->transform(
+          CLI::AsNumberWithUnit(std::map<std::string, double>{{"k", 1e3}, {"m", 1e6}, {"g", 1e9}}))
+      ->check(CLI::Range(1.0, 1e12));
+  command
+      .add_option("--cluster", options->cluster,
+                  "Also say what a reload would change in this client.toml's descriptions")
+      ->type_name("FILE");
+  return [options] { return check(*options); };
+}
+
+const Subcommand kCheck("check",
+                        "Check a facility file, and estimate the disk and network that it needs",
+                        define);
+
+}  // namespace
+}  // namespace halvard::cli

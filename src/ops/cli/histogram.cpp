@@ -1,0 +1,168 @@
+#include <cstdio>
+
+#include "base/error.hpp"
+#include "model/instrument/spelling.hpp"
+#include "ops/cli/pending_changes.hpp"
+#include "ops/cli/verbs.hpp"
+
+namespace halvard::cli {
+namespace {
+
+using nlohmann::json;
+
+struct HistogramOptions {
+  std::string name;
+  std::optional<std::string> quantity;
+  std::optional<double> low;
+  std::optional<double> high;
+  std::optional<uint32_t> bins;
+  std::optional<bool> logarithmic;
+  std::optional<uint32_t> groups_per_bank;
+  std::optional<std::string> monitor;
+  std::string bank;
+  std::vector<double> rectangle;
+  bool backfill = false;
+  std::optional<uint64_t> run;
+  std::optional<uint32_t> binning;
+  std::optional<uint32_t> rows;
+  std::string normalise;
+  bool stale = false;
+};
+
+/// The histogram that is in force under this name, or null.
+json find(Call& call, const std::string& name) {
+  const json histograms = call.api->get("/state")["histograms"];
+  for (const json& histogram : histograms) {
+    if (histogram["name"] == name) return histogram;
+  }
+  return nullptr;
+}
+
+/// Sets the histogram to `body`, with the options that were given on top.
+void set(Call& call, const HistogramOptions& options, json body) {
+  if (options.quantity) body["axis"]["quantity"] = *options.quantity;
+  if (options.low) body["axis"]["low"] = *options.low;
+  if (options.high) body["axis"]["high"] = *options.high;
+  if (options.bins) body["axis"]["bins"] = *options.bins;
+  if (options.logarithmic) body["axis"]["logarithmic"] = *options.logarithmic;
+  if (options.groups_per_bank) body["groups_per_bank"] = *options.groups_per_bank;
+  if (options.monitor) body["monitor"] = *options.monitor;
+  if (!options.bank.empty()) {
+    body["region"] = {{"bank", options.bank}, {"rectangle", options.rectangle}};
+  }
+  body.update(
+      {{"command", "set_histogram"}, {"name", options.name}, {"backfill", options.backfill}});
+  const json reply = call.order(body);
+  call.print(reply, fmt::format("{} has binning {} from pulse {}", options.name,
+                                reply["histogram"].dump(), reply["at"].dump()));
+}
+
+void add(Call& call, const HistogramOptions& options) {
+  if (!find(call, options.name).is_null()) {
+    throw Error("there is a histogram '{}' already; `halvard histogram rebin` changes it",
+                options.name);
+  }
+  set(call, options, {{"if_version", 0}});
+}
+
+void rebin(Call& call, const HistogramOptions& options) {
+  json old = find(call, options.name);
+  if (old.is_null()) throw Error("{} has no histogram '{}'", call.instrument, options.name);
+  if (old["region_pixels"] != 0 && options.bank.empty()) {
+    throw Error("'{}' is of a region: give its --bank and --rectangle again", options.name);
+  }
+  if (old["axis"].is_object()) old["axis"].erase("unit");
+  old["if_version"] = old["id"];
+  for (const char* key : {"id", "groups", "region_pixels"}) old.erase(key);
+  set(call, options, old);
+}
+
+void remove(Call& call, const HistogramOptions& options) {
+  const json reply = call.order({{"command", "remove_histogram"}, {"name", options.name}});
+  call.print(reply, fmt::format("{} ends before pulse {}", options.name, reply["at"].dump()));
+}
+
+void list(Call& call) {
+  const json state = call.api->get("/state");
+  const json& histograms = state["histograms"];
+  std::vector<std::string> lines;
+  for (const json& histogram : histograms) {
+    const json& axis = histogram["axis"];
+    const std::string shape =
+        axis.is_null()
+            ? "detector image"
+            : fmt::format("{} x {} {} bins of {} from {} to {} {}", histogram["groups"].dump(),
+                          axis["bins"].dump(), axis["logarithmic"] == true ? "log" : "linear",
+                          axis["quantity"].get<std::string>(), axis["low"].get<double>(),
+                          axis["high"].get<double>(), axis["unit"].get<std::string>());
+    lines.push_back(fmt::format("{:<20} {}", histogram["name"].get<std::string>(), shape));
+  }
+  const PendingChanges pending = pending_changes(state, "histogram");
+  call.print({{"histograms", histograms}, {"pending", pending.list}},
+             fmt::format("{}{}", fmt::join(lines, "\n"), pending.lines));
+}
+
+void csv(Call& call, const HistogramOptions& options) {
+  const bool by_monitor = !options.normalise.empty() && options.normalise != "charge";
+  for (const std::string& name : {options.name, by_monitor ? options.normalise : options.name}) {
+    if (const auto cause = check_name(name)) throw Error("{}", *cause);
+  }
+  const std::string text = call.api->fetch(
+      fmt::format("/histograms/{}?format=csv&sum=run{}{}{}&normalise={}{}&stale={}", options.name,
+                  options.run ? fmt::format(":{}", *options.run) : "",
+                  options.binning ? fmt::format("&binning={}", *options.binning) : "",
+                  options.rows ? fmt::format("&rows={}", *options.rows) : "",
+                  by_monitor ? "monitor:" : "", options.normalise, options.stale));
+  fmt::print("{}", text);
+  if (std::fflush(stdout) != 0) throw Error("cannot write the CSV to the standard output");
+}
+
+void add_binning_options(CLI::App& verb, HistogramOptions& options) {
+  verb.add_option("--quantity", options.quantity, "tof, wavelength, d_spacing or q");
+  verb.add_option("--low", options.low, "The first edge, in us, angstrom or 1/angstrom");
+  verb.add_option("--high", options.high, "The last edge");
+  verb.add_option("--bins", options.bins, "How many bins")->check(whole_number());
+  // Bound to the variable itself, CLI11 would set it to false when neither is given.
+  verb.add_flag_function(
+      "--log,!--linear", [&spacing = options.logarithmic](int64_t count) { spacing = count > 0; },
+      "Logarithmic or linear bins");
+  verb.add_option("--groups-per-bank", options.groups_per_bank, "0 makes one group of all banks")
+      ->check(whole_number());
+  verb.add_option("--monitor", options.monitor, "Count this monitor instead of the banks");
+  CLI::Option* bank = verb.add_option("--bank", options.bank, "The bank of a region");
+  CLI::Option* rectangle =
+      verb.add_option("--rectangle", options.rectangle, "The region: X Y WIDTH HEIGHT, in pixels");
+  bank->needs(rectangle->expected(4)->needs(bank));
+  verb.add_flag("--backfill", options.backfill, "Also fill it from the start of the run");
+}
+
+Action define(CLI::App& command) {
+  const auto options = std::make_shared<HistogramOptions>();
+  const auto with_options = [options](void (*body)(Call&, const HistogramOptions&)) {
+    return [options, body](Call& call) { body(call, *options); };
+  };
+  Verbs verbs(command);
+  verbs.add_query("list", "List the histograms in force", list);
+  CLI::App& adding = verbs.add_order("add", "Add a histogram", with_options(add));
+  CLI::App& rebinning = verbs.add_order("rebin", "Change a histogram", with_options(rebin));
+  CLI::App& removing = verbs.add_order("remove", "Remove a histogram", with_options(remove));
+  CLI::App& saving = verbs.add_query("csv", "Print a run's totals as CSV", with_options(csv));
+  for (CLI::App* verb : {&adding, &rebinning, &removing, &saving}) {
+    verb->add_option("HISTOGRAM", options->name, "The histogram's name")->required();
+  }
+  add_binning_options(adding, *options);
+  add_binning_options(rebinning, *options);
+  saving.add_option("--run", options->run, "The run (default: the newest)")->check(whole_number());
+  saving.add_option("--binning", options->binning, "The id of one from before a rebin")
+      ->check(whole_number());
+  saving.add_option("--rows", options->rows, "Sum the groups into this many")
+      ->check(whole_number());
+  saving.add_option("--normalise", options->normalise, "`charge`, or a monitor's name");
+  saving.add_flag("--stale", options->stale, "Accept old totals, as while the log is down");
+  return verbs.action();
+}
+
+const Subcommand kHistogram("histogram", "Add, rebin, remove and save histograms", define);
+
+}  // namespace
+}  // namespace halvard::cli

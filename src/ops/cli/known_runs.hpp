@@ -1,0 +1,32 @@
+#pragma once
+
+#include "cluster/access/cluster.hpp"
+#include "ops/cli/catalogue_operator.hpp"
+#include "pipeline/frames/follower.hpp"
+
+namespace halvard::cli {
+
+/// An instrument's runs and how far it has counted, read straight from the log. Each call throws
+/// `Error` if the cluster does not answer.
+class KnownRuns {
+ public:
+  KnownRuns(shell::RealEnv& env, const cluster::Cluster& cluster, const Instrument& instrument);
+
+  /// It is up to date when this is made, and follows the frames while `env` runs.
+  const FrameState& frame_state() const { return follower_.frame_state(); }
+  catalogue::Operator& catalogue() { return catalogue_; }
+  /// The runs that have any pulses, or may get some, oldest first.
+  std::vector<RunPlan> plans();
+  /// Throws if the run is unknown.
+  RunPlan plan_of(RunId run);
+  RunId newest();
+
+ private:
+  const Instrument& instrument_;
+  std::unique_ptr<log::Client> log_;
+  std::unique_ptr<blobs::Client> blobs_;
+  Follower follower_;
+  catalogue::Operator catalogue_;
+};
+
+}  // namespace halvard::cli

@@ -1,0 +1,86 @@
+#include "base/error.hpp"
+#include "base/parse_number.hpp"
+#include "model/instrument/spelling.hpp"
+#include "ops/cli/pending_changes.hpp"
+#include "ops/cli/verbs.hpp"
+
+namespace halvard::cli {
+namespace {
+
+using nlohmann::json;
+
+struct MaskOptions {
+  std::vector<std::string> pixels;
+  uint32_t veto_mask = 0;
+};
+
+json ids_of_bank(const json& banks, const std::string& name) {
+  std::vector<std::string_view> names;
+  for (const json& bank : banks) {
+    if (bank["name"] == name) return bank["ids"];
+    names.push_back(bank["name"].get_ref<const std::string&>());
+  }
+  throw Error("'{}' is neither a pixel id, nor a range such as 100-199, nor a bank; {}", name,
+              suggest(name, names));
+}
+
+json parse_ranges(Call& call, const std::vector<std::string>& texts) {
+  json ranges = json::array();
+  json banks;
+  for (const std::string& text : texts) {
+    const size_t dash = text.find('-');
+    const auto first = parse_number<uint32_t>(text.substr(0, dash));
+    const auto last = parse_number<uint32_t>(text.substr(dash + 1));
+    if (first && last) {
+      ranges.push_back({*first, *last});
+      continue;
+    }
+    if (banks.is_null()) banks = call.api->get("")["banks"];
+    for (const json& range : ids_of_bank(banks, text)) ranges.push_back(range);
+  }
+  return ranges;
+}
+
+void set_mask(Call& call, const json& ranges) {
+  const json reply = call.order({{"command", "set_mask"}, {"mask", ranges}});
+  call.print(reply, fmt::format("the new mask holds from pulse {}", reply["at"].dump()));
+}
+
+void show(Call& call) {
+  const json state = call.api->get("/state");
+  std::string pixels;
+  for (const json& range : state["mask"]) {
+    pixels += " " + range[0].dump() + (range[0] == range[1] ? "" : "-" + range[1].dump());
+  }
+  const PendingChanges pending = pending_changes(state, "mask");
+  call.print(
+      {{"mask", state["mask"]}, {"veto_mask", state["veto_mask"]}, {"pending", pending.list}},
+      fmt::format("masked pixels:{}\nveto mask: {:#x}{}", pixels.empty() ? " none" : pixels,
+                  state["veto_mask"].get<uint32_t>(), pending.lines));
+}
+
+Action define(CLI::App& command) {
+  const auto options = std::make_shared<MaskOptions>();
+  Verbs verbs(command);
+  verbs.add_query("show", "Print the masks in force", show);
+  const auto set = [options](Call& call) { set_mask(call, parse_ranges(call, options->pixels)); };
+  verbs.add_order("set", "Mask exactly these pixels", set)
+      .add_option("PIXELS", options->pixels, "Pixel ids, ranges such as 100-199, and banks' names")
+      ->delimiter(',')
+      ->required();
+  verbs.add_order("clear", "Mask no pixel", set);
+  const auto veto = [options](Call& call) {
+    const json reply =
+        call.order({{"command", "set_veto_mask"}, {"veto_mask", options->veto_mask}});
+    call.print(reply, fmt::format("the new veto mask holds from pulse {}", reply["at"].dump()));
+  };
+  verbs.add_order("veto", "Veto the pulses that have any of these veto bits", veto)
+      .add_option("BITS", options->veto_mask, "Such as 0x3")
+      ->required();
+  return verbs.action();
+}
+
+const Subcommand kMask("mask", "Show and change the pixel and veto masks", define);
+
+}  // namespace
+}  // namespace halvard::cli

@@ -1,0 +1,173 @@
+// The commands that write and read NeXus files: export, replay and draft.
+
+#include <nlohmann/json.hpp>
+
+#include "adapters/nexus/draft.hpp"
+#include "adapters/nexus/export.hpp"
+#include "adapters/nexus/replay.hpp"
+#include "base/error.hpp"
+#include "ops/cli/cluster_option.hpp"
+#include "ops/cli/command.hpp"
+#include "ops/cli/interrupt.hpp"
+#include "ops/cli/progress_bar.hpp"
+#include "ops/cli/run_choice.hpp"
+#include "ops/cli/user_name.hpp"
+#include "sdk/client/api.hpp"
+
+namespace halvard::cli {
+namespace {
+
+constexpr Duration kRedrawInterval = 100ms;
+
+void note(const std::string& text) {
+  fmt::print(stderr, "halvard: {}\n", text);
+}
+
+/// Whether `kRedrawInterval` has passed since it last said so.
+bool is_due(Instant& last) {
+  const Instant now = std::chrono::steady_clock::now();
+  if (now < last + kRedrawInterval) return false;
+  last = now;
+  return true;
+}
+
+void print_rate(std::string_view what, uint64_t events, Instant start) {
+  const double seconds = to_seconds(std::chrono::steady_clock::now() - start);
+  fmt::print("{}: {} events in {:.2f} s ({:.3g} M events/s)\n", what, events, seconds,
+             static_cast<double>(events) / seconds / 1e6);
+}
+
+struct ExportOptions : RunChoice {
+  std::string output;
+  bool no_events = false;
+};
+
+int export_run(const cluster::Cluster& cluster, const ExportOptions& options) {
+  recount::History history = options.history(cluster);
+  const recount::Run run = options.load(cluster, history);
+  const std::atomic<bool>& interrupted = catch_interrupts();
+  const uint64_t total = options.no_events ? 0 : run.totals.tallies.saved;
+  const Instant start = std::chrono::steady_clock::now();
+  {
+    ProgressBar bar;
+    Instant drawn = start;
+    nexus::export_run(history, run, options.output, !options.no_events, [&](uint64_t events) {
+      if (interrupted) throw Error("interrupted; {} was not written", options.output);
+      if (is_due(drawn)) bar.show(events, total, fmt::format("{} events written", events));
+    });
+  }
+  print_rate("wrote " + options.output, total, start);
+  if (!options.no_events) options.note(cluster, catalogue::kExportNote, {{"by", user_name()}});
+  return 0;
+}
+
+Action define_export(CLI::App& command) {
+  const auto options = std::make_shared<ExportOptions>();
+  options->define_run(command);
+  command.add_option("--output", options->output, "The file to write")
+      ->required()
+      ->type_name("FILE");
+  command.add_flag("--no-events", options->no_events, "Write only geometry, logs and histograms");
+  options->define_archives(command);
+  return
+      [options, load = options->define_cluster(command)] { return export_run(load(), *options); };
+}
+
+void define_reading(CLI::App& command, nexus::ReadOptions& options) {
+  command.add_option("FILE", options.file, "The NeXus event file")
+      ->required()
+      ->check(CLI::ExistingFile);
+  const auto add = [&](const char* name, auto& value, const char* help) {
+    return command.add_option(name, value, help)->group("For files that are ambiguous");
+  };
+  add("--entry", options.entry, "Which NXentry to read");
+  add("--time-unit", options.time_unit, "Of event_time_offset: ns, us, ms or s");
+  add("--pulse-time-unit", options.pulse_time_unit, "Of event_time_zero: ns, us, ms or s");
+  add("--spectrum-map", options.spectrum_map,
+      "A table of Detector and Spectrum, if events carry spectra")
+      ->check(CLI::ExistingFile);
+  add("--events", options.events, "The only groups that hold a detector's events")
+      ->delimiter(',')
+      ->allow_extra_args(false);
+  add("--period", options.period, "The period to count; the pulses of the others are vetoed");
+}
+
+Settings masks_of(const cluster::Cluster& cluster, const std::string& instrument) {
+  const nlohmann::json state =
+      client::Api(client::access_to(cluster, instrument), instrument).get("/state");
+  Settings settings{.veto_mask = state["veto_mask"]};
+  for (const nlohmann::json& range : state["mask"]) settings.mask.push_back({range[0], range[1]});
+  return settings;
+}
+
+int replay(const cluster::Cluster& cluster, nexus::ReplayOptions options) {
+  options.ask_masks = [&] { return masks_of(cluster, options.instrument); };
+  const std::atomic<bool>& interrupted = catch_interrupts();
+  const Instant start = std::chrono::steady_clock::now();
+  Instant drawn = start;
+  bool run_told = false;
+  std::optional<ProgressBar> bar(std::in_place);
+  const nexus::ReplayProgress end =
+      nexus::replay(cluster, options, note, [&](const nexus::ReplayProgress& now) {
+        if (now.run != kNoRun && !std::exchange(run_told, true)) {
+          fmt::print("run {}\n", now.run);
+          std::ignore = std::fflush(stdout);
+        }
+        if (run_told == options.run && is_due(drawn)) {
+          bar->show(now.pulses, now.planned_pulses,
+                    now.trouble.empty() ? fmt::format("{} events sent", now.events)
+                                        : "waiting: " + now.trouble);
+        }
+        return !interrupted;
+      });
+  bar.reset();
+  print_rate(fmt::format("saved {} pulses from pulse {}", end.pulses, end.first_pulse), end.events,
+             start);
+  if (end.pulses < end.planned_pulses)
+    throw Error("interrupted after {} of {} pulses", end.pulses, end.planned_pulses);
+  return 0;
+}
+
+Action define_replay(CLI::App& command) {
+  const auto options = std::make_shared<nexus::ReplayOptions>();
+  define_reading(command, options->read);
+  command.add_option("--instrument", options->instrument, "Whose sources to play")
+      ->required()
+      ->type_name("NAME");
+  command.add_flag("--run", options->run, "Put exactly these pulses in a new run");
+  command.add_flag("--fast", options->fast, "As fast as it is accepted, not at the pulse rate");
+  command.add_flag("--allow-unknown", options->allow_unknown,
+                   "Play it even if most of its pixel ids are unknown");
+  command.add_flag("--ignore-masks", options->ignore_masks,
+                   "Count the pixels and pulses that the file masks, pauses or vetoes");
+  return [options, load = cluster_option(command)] { return replay(load(), *options); };
+}
+
+struct DraftOptions {
+  nexus::ReadOptions read;
+  std::string name;
+  std::string output;
+};
+
+Action define_draft(CLI::App& command) {
+  const auto options = std::make_shared<DraftOptions>();
+  define_reading(command, options->read);
+  command.add_option("--output", options->output, "The facility file to write")
+      ->required()
+      ->type_name("FILE");
+  command.add_option("--name", options->name, "The instrument's name (default: the file's own)");
+  return [options] {
+    nexus::draft(options->read, options->name, options->output, note);
+    fmt::print("wrote {}\n", options->output);
+    return 0;
+  };
+}
+
+const Subcommand kExport("export", "Write a run as a NeXus file", define_export);
+const Subcommand kReplay("replay", "Play a NeXus event file as an instrument's sources",
+                         define_replay);
+const Subcommand kDraft("draft", "Draft an instrument description from a NeXus event file",
+                        define_draft);
+
+}  // namespace
+}  // namespace halvard::cli

@@ -1,0 +1,81 @@
+#include "serve/recount/recount.hpp"
+
+#include <nlohmann/json.hpp>
+
+#include <algorithm>
+#include <future>
+
+#include "base/error.hpp"
+#include "ops/cli/command.hpp"
+#include "ops/cli/progress_bar.hpp"
+#include "ops/cli/run_choice.hpp"
+
+namespace halvard::cli {
+namespace {
+
+struct Options : RunChoice {
+  bool json = false;
+};
+
+recount::Sums count(recount::History& history, const recount::Run& run) {
+  ProgressBar bar;
+  return recount::count_run(history, run, [&](uint64_t events) {
+    bar.show(events, run.totals.tallies.saved, fmt::format("{} events recounted", events));
+  });
+}
+
+void print(const Options& options, const recount::Verdict& verdict, double seconds) {
+  for (const std::string& difference : verdict.differences) fmt::print("{}\n", difference);
+  fmt::print("run {} of {}: recounted {} events in {:.2f} s ({:.0f} M events/s)\n", options.run,
+             options.instrument, verdict.events, seconds,
+             static_cast<double>(verdict.events) / seconds / 1e6);
+  if (verdict.equal()) {
+    fmt::print("exact: all {} bins and every tally equal the run's totals\n", verdict.bins);
+  } else {
+    fmt::print("DIFFERENT from the run's totals, in {} of {} bins\n", verdict.different_bins,
+               verdict.bins);
+  }
+}
+
+int recount_run(const cluster::Cluster& cluster, const Options& options) {
+  const Instant start = std::chrono::steady_clock::now();
+  recount::History history = options.history(cluster);
+  const recount::Run run = recount::load_run(history, options.run);
+  // Late events are in no count, so they are checked meanwhile.
+  std::future<void> late = std::async(
+      std::launch::async, [&, copy = run]() mutable { options.load_late(cluster, history, copy); });
+  const recount::Verdict verdict = recount::compare(history.instrument(), run, count(history, run));
+  late.get();
+  const double seconds = to_seconds(std::chrono::steady_clock::now() - start);
+
+  const nlohmann::json json = {{"run", options.run},
+                               {"equal", verdict.equal()},
+                               {"events", verdict.events},
+                               {"bins", verdict.bins},
+                               {"different_bins", verdict.different_bins},
+                               {"differences", verdict.differences},
+                               {"seconds", seconds}};
+  if (options.json) {
+    fmt::print("{}\n", json.dump());
+  } else {
+    print(options, verdict, seconds);
+  }
+  std::fflush(stdout);
+  options.note(cluster, catalogue::kRecountNote, json);
+  return verdict.equal() ? 0 : 1;
+}
+
+Action define(CLI::App& command) {
+  const auto options = std::make_shared<Options>();
+  options->define_run(command);
+  options->define_archives(command);
+  command.add_flag("--json", options->json, "Print the verdict as JSON");
+  return
+      [options, load = options->define_cluster(command)] { return recount_run(load(), *options); };
+}
+
+const Subcommand kRecount("recount", "Count a run's raw events again, and compare every bin",
+                          define);
+
+}  // namespace
+}  // namespace halvard::cli

@@ -1,0 +1,233 @@
+#include <fmt/chrono.h>
+
+#include <map>
+#include <set>
+#include <thread>
+
+#include "base/error.hpp"
+#include "ops/cli/verbs.hpp"
+
+namespace halvard::cli {
+namespace {
+
+using nlohmann::json;
+using Clock = std::chrono::steady_clock;
+
+/// A run that is still not finished this long after its last pulse gets an explanation.
+constexpr Duration kExplainAfter = 2s;
+constexpr uint64_t kRunsAtOnce = 200;
+
+struct RunOptions {
+  std::string title;
+  double seconds = 0;
+  double charge_uah = 0;
+  uint64_t counts = 0;
+  std::string monitor;
+  bool wait = false;
+  bool no_wait = false;
+  bool stale = false;
+  uint64_t limit = std::numeric_limits<uint64_t>::max();
+  uint64_t before = 0;
+  double timeout_seconds = 0;
+};
+
+/// The sources that are connected to an ingest, with what it says is wrong.
+std::map<std::string, std::string> connected_sources(Call& call) {
+  std::map<std::string, std::string> sources;
+  const json processes = call.api->get("/health")["processes"];
+  for (const json& process : processes) {
+    if (process["role"] != "ingest") continue;
+    for (const json& source : process["parts"]) {
+      if (source["state"] == "absent") continue;
+      std::string& words = sources[source["name"].get<std::string>()];
+      for (const json& problem : source["problems"]) words += " " + problem.get<std::string>();
+    }
+  }
+  return sources;
+}
+
+/// What holds back the windows of the newest frames, in words.
+std::string explain_delay(Call& call) {
+  const json frames = call.api->get("/frames?last=1&stale=true")["frames"];
+  std::set<std::string> missing;
+  if (!frames.empty()) missing = frames.back()["missing"].get<std::set<std::string>>();
+  std::string words;
+  const json sources = call.api->get("")["sources"];
+  const std::map<std::string, std::string> connected = connected_sources(call);
+  for (const json& source : sources) {
+    const auto name = source["name"].get<std::string>();
+    if (missing.erase(name) == 0) continue;
+    if (connected.contains(name) && !connected.at(name).empty()) {
+      words += fmt::format(
+          "Source {} is connected and keeps what it has yet to send, so do not close it.{} "
+          "`halvard status` says what to do.\n",
+          name, connected.at(name));
+      continue;
+    }
+    words += fmt::format(
+        "Source {1} has not closed the run's last pulse. If it will not come back, give up what it "
+        "has not sent:\n  halvard source close {0} {1}\n",
+        call.instrument, name);
+  }
+  if (!missing.empty()) words += fmt::format("Waiting for {}.\n", fmt::join(missing, ", "));
+  const json problems = call.api->get("/state")["problems"];
+  for (const json& problem : problems) words += problem.get<std::string>() + "\n";
+  return words;
+}
+
+void await_finish(Call& call, uint64_t id, double timeout_seconds) {
+  const auto started = Clock::now();
+  auto explained = started;
+  std::string told;
+  // The gateway may not have heard of a run that has only just been started.
+  const auto known = [&] {
+    const json runs = call.api->get("/runs?limit=1&stale=true")["runs"];
+    return !runs.empty() && runs.front()["id"] >= id;
+  };
+  for (bool listed = false;; std::this_thread::sleep_for(25ms)) {
+    listed = listed || known();
+    const json run =
+        listed ? call.api->get(fmt::format("/runs/{}?stale=true", id)) : json::object();
+    if (run.value("state", "") == "finished") {
+      return call.print(
+          run, fmt::format("run {} finished with {} events in {} pulses", id,
+                           run["exposure"]["events"].dump(), run["exposure"]["pulses"].dump()));
+    }
+    if (Clock::now() - explained > kExplainAfter) {
+      explained = Clock::now();
+      const std::string words = explain_delay(call);
+      if (std::exchange(told, words) != words) fmt::print(stderr, "{}", words);
+      call.api->move_on();
+      listed = false;
+    }
+    if (timeout_seconds > 0 && to_seconds(Clock::now() - started) > timeout_seconds) {
+      throw Error("run {} has not finished after {} s; it will once every source has closed it", id,
+                  timeout_seconds);
+    }
+  }
+}
+
+void start(Call& call, const RunOptions& options) {
+  const json preset{{"seconds", options.seconds},
+                    {"charge_uah", options.charge_uah},
+                    {"counts", options.counts},
+                    {"monitor", options.monitor}};
+  const json reply =
+      call.order({{"command", "start_run"}, {"title", options.title}, {"preset", preset}});
+  if (!options.wait || !call.json) {
+    call.print(reply,
+               fmt::format("run {} starts at pulse {}", reply["run"].dump(), reply["at"].dump()));
+  }
+  if (const auto absent = reply.value("absent", std::vector<std::string>()); !absent.empty()) {
+    fmt::print(stderr,
+               "These sources are absent, and the run has nothing of them until they connect: {}\n",
+               fmt::join(absent, ", "));
+  }
+  if (!options.wait) return;
+  static_cast<void>(std::fflush(stdout));
+  await_finish(call, reply["run"], options.timeout_seconds);
+}
+
+void stop(Call& call, const RunOptions& options) {
+  const json reply = call.order({{"command", "stop_run"}});
+  if (!options.no_wait) return await_finish(call, reply["run"], options.timeout_seconds);
+  call.print(reply,
+             fmt::format("run {} stops before pulse {}", reply["run"].dump(), reply["at"].dump()));
+}
+
+/// Calls `take` with each page of the runs that the options ask for.
+void page_through(Call& call, const RunOptions& options,
+                  const std::function<void(const json&)>& take) {
+  json before = options.before != 0 ? json(options.before) : json();
+  for (uint64_t left = options.limit; left > 0;) {
+    const json page = call.api->get(
+        fmt::format("/runs?stale={}&limit={}{}", options.stale, std::min(left, kRunsAtOnce),
+                    before.is_null() ? "" : "&before=" + before.dump()));
+    take(page);
+    left -= std::min<uint64_t>(left, page["runs"].size());
+    before = page["older"];
+    if (before.is_null()) return;
+  }
+}
+
+constexpr const char* kRow =
+    "{:>5}  {:<8}  {:<19}  {:>9}  {:>14}  {:>8}  {:<9}  {:<8}  {:<7}  {}\n";
+
+void print_row(const json& run) {
+  const auto start = static_cast<std::time_t>(run["start_ns"].get<int64_t>() / 1'000'000'000);
+  std::string recount = "-";
+  if (run["recount"].is_object()) {
+    recount = run["recount"].value("equal", false) ? "equal" : "DIFFERENT";
+  }
+  uint64_t late = 0;
+  for (const json& source : run["sources"]) late += source.value("late", uint64_t{0});
+  const char* const kept = run["lost"].empty() ? "kept" : "LOST";
+  // As JSON, a title cannot send the terminal control codes.
+  fmt::print(kRow, run["id"].dump(), run["state"].get<std::string>(),
+             start != 0 ? fmt::format("{:%F %T}", fmt::gmtime(start)) : "-",
+             fmt::format("{:.1f}", run["exposure"]["seconds"].get<double>()),
+             run["exposure"]["events"].dump(), late, recount, run.contains("export") ? "yes" : "no",
+             run.contains("deleted") ? "deleted" : kept, run["title"].dump());
+}
+
+void list(Call& call, const RunOptions& options) {
+  json all{{"runs", json::array()}, {"lost", json::array()}};
+  bool headed = false;
+  page_through(call, options, [&](const json& page) {
+    if (call.json) {
+      for (const char* key : {"runs", "lost"})
+        all[key].insert(all[key].end(), page[key].begin(), page[key].end());
+      all["older"] = page["older"];
+      return;
+    }
+    if (!std::exchange(headed, true)) {
+      fmt::print(kRow, "run", "state", "start (UTC)", "seconds", "events", "late", "recount",
+                 "exported", "raw", "title");
+    }
+    std::ranges::for_each(page["runs"], print_row);
+    if (!page["lost"].empty())
+      fmt::print("No archive has the records of runs {}.\n", page["lost"].dump());
+  });
+  if (call.json) fmt::print("{}\n", all.dump());
+}
+
+Action define(CLI::App& command) {
+  const auto options = std::make_shared<RunOptions>();
+  Verbs verbs(command);
+  CLI::App& starting =
+      verbs.add_order("start", "Start a run", [options](Call& call) { start(call, *options); });
+  starting.add_option("--title", options->title, "What the run measures");
+  starting.add_option("--seconds", options->seconds, "Stop after this time")
+      ->check(CLI::PositiveNumber);
+  starting.add_option("--charge", options->charge_uah, "Stop at this proton charge, in uAh")
+      ->check(CLI::PositiveNumber);
+  CLI::Option* counts =
+      starting.add_option("--counts", options->counts, "Stop at this many detector events")
+          ->check(whole_number())
+          ->check(CLI::PositiveNumber);
+  starting.add_option("--monitor", options->monitor, "Count this monitor's events instead")
+      ->needs(counts);
+  starting.add_flag("--wait", options->wait, "Wait until the run has finished");
+
+  CLI::App& stopping = verbs.add_order("stop", "Stop the run, and wait for its final totals",
+                                       [options](Call& call) { stop(call, *options); });
+  stopping.add_flag("--no-wait", options->no_wait, "Return once the order is saved");
+  for (CLI::App* verb : {&starting, &stopping}) {
+    verb->add_option("--timeout", options->timeout_seconds, "Wait at most this many seconds")
+        ->check(CLI::PositiveNumber);
+  }
+  CLI::App& listing = verbs.add_query("list", "List the runs, newest first",
+                                      [options](Call& call) { list(call, *options); });
+  listing.add_flag("--stale", options->stale, "Accept an old list, as while the log is down");
+  for (CLI::Option* option :
+       {listing.add_option("--limit", options->limit, "List at most this many"),
+        listing.add_option("--before", options->before, "List only runs with lower ids")}) {
+    option->check(whole_number())->check(CLI::PositiveNumber);
+  }
+  return verbs.action();
+}
+
+const Subcommand kRun("run", "Start, stop and list an instrument's runs", define);
+
+}  // namespace
+}  // namespace halvard::cli

@@ -1,0 +1,80 @@
+#include "ops/cli/run_choice.hpp"
+
+#include <nlohmann/json.hpp>
+
+#include "base/error.hpp"
+#include "cluster/access/descriptions.hpp"
+#include "model/instrument/load.hpp"
+#include "model/instrument/spelling.hpp"
+#include "ops/cli/catalogue_operator.hpp"
+#include "ops/cli/cluster_option.hpp"
+#include "serve/recount/late.hpp"
+
+namespace halvard::cli {
+namespace {
+
+/// Does nothing without a running cluster. If that does not answer, it prints `otherwise`.
+void use_catalogue(const cluster::Cluster& cluster, const std::string& instrument,
+                   const char* otherwise,
+                   const std::function<void(catalogue::Operator&, Env&)>& use) {
+  if (cluster.file.empty()) return;
+  const auto stopped = [&](const cluster::Process& member) {
+    return member.host == cluster.host && !cluster.pid_of(member.address());
+  };
+  if (std::ranges::all_of(cluster.facility.processes("etcd"), stopped)) return;
+  shell::RealEnv env("note", cluster.network());
+  try {
+    catalogue::Operator runs(env, cluster.facility.roster(),
+                             cluster.facility.instrument(instrument));
+    use(runs, env);
+  } catch (const Error& error) {
+    fmt::print(stderr, "halvard: {}: {}\n", otherwise, error.what());
+  }
+}
+
+}  // namespace
+
+std::function<cluster::Cluster()> RunChoice::define_cluster(CLI::App& command) const {
+  return [this, &command, load = cluster_option(command)] {
+    // NOLINTNEXTLINE(concurrency-mt-unsafe)
+    const bool named = command.count("--cluster") > 0 || std::getenv("HALVARD_CLUSTER") != nullptr;
+    if (named || archives.empty()) return load();
+    if (const auto cause = check_name(instrument)) throw Error("{}", *cause);
+    for (const store::Path& archive : archives) {
+      const std::filesystem::path folder = cluster::descriptions_in(archive);
+      if (!cluster::keeps_description(folder, instrument)) continue;
+      return cluster::Cluster{.facility = {.instruments = {load_instrument(
+                                               cluster::first_description(folder, instrument))}}};
+    }
+    throw Error("no archive that is given describes '{}'; give --cluster too", instrument);
+  };
+}
+
+recount::Run RunChoice::load(const cluster::Cluster& cluster, recount::History& history) const {
+  recount::Run loaded = recount::load_run(history, run);
+  load_late(cluster, history, loaded);
+  return loaded;
+}
+
+void RunChoice::load_late(const cluster::Cluster& cluster, recount::History& history,
+                          recount::Run& loaded) const {
+  recount::update_late(history, loaded);
+  // The catalogue's files trail the cluster.
+  if (archives.empty())
+    use_catalogue(cluster, instrument, "late events of the last seconds may be missing",
+                  [&](catalogue::Operator& runs, Env& /*env*/) {
+                    recount::update_late(runs.find(run), loaded);
+                  });
+  if (!loaded.deleted_by) recount::await_late(history, loaded);
+}
+
+void RunChoice::note(const cluster::Cluster& cluster, const char* name, nlohmann::json text) const {
+  use_catalogue(cluster, instrument, "the list of runs will not show this",
+                [&](catalogue::Operator& runs, Env& env) {
+                  text["time_ns"] = env.wall_ns();
+                  runs.note(run, name,
+                            text.dump(-1, ' ', false, nlohmann::json::error_handler_t::replace));
+                });
+}
+
+}  // namespace halvard::cli

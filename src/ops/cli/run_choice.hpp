@@ -1,0 +1,54 @@
+#pragma once
+
+#include <nlohmann/json_fwd.hpp>
+
+#include "cluster/access/cluster.hpp"
+#include "ops/cli/command.hpp"
+#include "pipeline/catalogue/entry.hpp"
+#include "serve/recount/run.hpp"
+
+namespace halvard::cli {
+
+/// The options that name a finished run, and say where its events are.
+struct RunChoice {
+  std::string instrument;
+  RunId run = kNoRun;
+  std::vector<store::Path> archives;
+
+  void define_run(CLI::App& command) {
+    command.add_option("NAME", instrument, "The instrument")->required();
+    command.add_option("--run", run, "The finished run")
+        ->required()
+        ->check(CLI::PositiveNumber)
+        ->type_name("ID");
+  }
+
+  void define_archives(CLI::App& command) {
+    command
+        .add_option("--archive", archives,
+                    "Read only this archive, such as a backup; repeat it for several")
+        ->allow_extra_args(false)
+        ->check(CLI::ExistingDirectory);
+  }
+
+  /// As `cluster_option`. If only archives are named, the result has just their instrument.
+  std::function<cluster::Cluster()> define_cluster(CLI::App& command) const;
+
+  recount::History history(const cluster::Cluster& cluster) const {
+    const Instrument& found = cluster.facility.instrument(instrument);
+    return {found, recount::directories_of(cluster, found, archives, recount::Wait::kForAllButOne)};
+  }
+
+  /// The run, with all the late events that are tallied by now.
+  recount::Run load(const cluster::Cluster& cluster, recount::History& history) const;
+
+  /// The second half of `load`: it brings the late events up to date, and checks them.
+  void load_late(const cluster::Cluster& cluster, recount::History& history,
+                 recount::Run& loaded) const;
+
+  /// Saves a note on the run for the gateways to show, with the time. Without a running cluster
+  /// there is nobody to tell.
+  void note(const cluster::Cluster& cluster, const char* name, nlohmann::json text) const;
+};
+
+}  // namespace halvard::cli

@@ -1,0 +1,154 @@
+#include <fmt/format.h>
+
+#include <nlohmann/json.hpp>
+
+#include <algorithm>
+
+#include "base/error.hpp"
+#include "cluster/state/survey.hpp"
+#include "ops/cli/cluster_option.hpp"
+#include "ops/cli/command.hpp"
+
+namespace halvard::cli {
+namespace {
+
+using cluster::Finding;
+using Json = nlohmann::ordered_json;
+
+/// Beyond these, the text gives only counts. `--json` has everything.
+constexpr size_t kMaxProblemsShown = 40;
+constexpr size_t kMaxNamesShown = 3;
+
+Json to_json(const Finding& finding, const cluster::Facility& facility, bool metrics) {
+  const cluster::Process& process = finding.process;
+  Json entry{{"role", process.role},
+             {"name", process.role == "up" ? finding.report.name : process.name()},
+             {"instrument", process.instrument.empty() ? Json() : Json(process.instrument)},
+             {"pid", finding.pid ? Json(*finding.pid) : Json()},
+             {"state", finding.report.state},
+             {"host", process.host},
+             {"problems", finding.report.problems}};
+  if (process.role == "worker") entry["node"] = cluster::node_of(facility, process).name();
+  if (process.role == "up")
+    entry["drained"] = std::ranges::count(facility.drained, process.host) > 0;
+  if (metrics) entry["metrics"] = finding.report.metrics;
+  return entry;
+}
+
+void print_json(const cluster::Survey& survey, const cluster::Facility& facility, bool metrics) {
+  Json all{{"processes", Json::array()}, {"hosts", Json::array()}};
+  for (const Finding& one : survey.processes)
+    all["processes"].push_back(to_json(one, facility, metrics));
+  for (const Finding& one : survey.supervisors)
+    all["hosts"].push_back(to_json(one, facility, metrics));
+  fmt::print("{}\n", all.dump(-1, ' ', false, Json::error_handler_t::replace));
+}
+
+/// One line for each role of each instrument, such as `powder  worker  199 running, 1 paused`.
+void print_counts(const std::vector<Finding>& findings) {
+  size_t width = 0;
+  for (const Finding& one : findings) width = std::max(width, one.process.instrument.size());
+  for (auto next = findings.begin(); next != findings.end();) {
+    const cluster::Process& first = next->process;
+    std::map<std::string, size_t> counts;
+    for (; next != findings.end() && next->process.role == first.role &&
+           next->process.instrument == first.instrument;
+         ++next) {
+      ++counts[next->report.state];
+    }
+    std::vector<std::string> words;
+    words.reserve(counts.size());
+    for (const auto& [state, count] : counts) words.push_back(fmt::format("{} {}", count, state));
+    fmt::print("{:{}}  {:9} {}\n", first.instrument, width, first.role, fmt::join(words, ", "));
+  }
+}
+
+/// Each sentence once, after the names of those that it is about.
+void print_problems(const cluster::Survey& survey) {
+  std::vector<std::pair<std::string, std::vector<std::string>>> problems;
+  const auto add = [&](const std::string& name, const Report& report) {
+    for (const std::string& problem : report.problems) {
+      auto same = std::ranges::find(problems, problem, &decltype(problems)::value_type::first);
+      if (same == problems.end()) same = problems.insert(same, {problem, {}});
+      same->second.push_back(name);
+    }
+  };
+  for (const auto* findings : {&survey.supervisors, &survey.processes}) {
+    for (const Finding& one : *findings) {
+      add(one.report.name, one.report);
+      if (one.process.role == "node") continue;
+      for (Report part : one.report.parts) {
+        std::erase_if(part.problems, [&](const std::string& problem) {
+          return std::ranges::count(one.report.problems, part.name + ": " + problem) > 0;
+        });
+        add(one.report.name + " " + part.name, part);
+      }
+    }
+  }
+  fmt::print("\n{}", problems.empty() ? "Nothing is wrong.\n" : "");
+  for (size_t i = 0; i < std::min(problems.size(), kMaxProblemsShown); ++i) {
+    const auto& [problem, names] = problems[i];
+    const size_t shown = std::min(names.size(), kMaxNamesShown);
+    fmt::print("{}{}: {}\n", fmt::join(std::span(names).first(shown), ", "),
+               shown < names.size() ? fmt::format(" and {} more", names.size() - shown) : "",
+               problem);
+  }
+  if (problems.size() > kMaxProblemsShown) {
+    fmt::print("There are {} more problems; --json lists them all.\n",
+               problems.size() - kMaxProblemsShown);
+  }
+}
+
+struct Options {
+  std::string instrument;
+  bool json = false;
+  bool metrics = false;
+};
+
+int show_status(const cluster::Cluster& cluster, const Options& options) {
+  if (!cluster.credentials.member()) {
+    throw Error(
+        "a token cannot ask the processes themselves; see the page's health view, or use "
+        "the client.toml of a data directory");
+  }
+  std::vector<cluster::Process> processes = cluster.facility.processes();
+  if (!options.instrument.empty()) {
+    const std::string& name = cluster.facility.instrument(options.instrument).name;
+    std::erase_if(processes, [&](const cluster::Process& process) {
+      return !process.instrument.empty() && process.instrument != name;
+    });
+  }
+  shell::RealEnv env("status", cluster.network());
+  const Duration limit = 1s + processes.size() * 500us;
+  const cluster::Survey survey = cluster::survey(env, cluster, std::move(processes), limit);
+  if (std::ranges::none_of(survey.processes,
+                           [](const Finding& one) { return one.pid.has_value(); })) {
+    throw Error(
+        "no process of the cluster of {} is running or can be reached; `halvard up` starts it",
+        cluster.file.string());
+  }
+  if (options.json) {
+    print_json(survey, cluster.facility, options.metrics);
+  } else {
+    print_counts(survey.processes);
+    if (!cluster.facility.drained.empty()) {
+      fmt::print("\nDrained: {}\n", fmt::join(cluster.facility.drained, ", "));
+    }
+    print_problems(survey);
+  }
+  return 0;
+}
+
+Action define_status(CLI::App& command) {
+  auto options = std::make_shared<Options>();
+  command.add_option("instrument", options->instrument,
+                     "Only this instrument and the shared roles");
+  CLI::Option* json = command.add_flag("--json", options->json, "List every process, as JSON");
+  command.add_flag("--metrics", options->metrics, "Add each process's metrics")->needs(json);
+  return [options, load = cluster_option(command)] { return show_status(load(), *options); };
+}
+
+const Subcommand kStatus("status", "Say what is running, and what is wrong", define_status);
+
+}  // namespace
+}  // namespace halvard::cli

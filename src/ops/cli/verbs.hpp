@@ -1,0 +1,92 @@
+#pragma once
+
+#include <nlohmann/json.hpp>
+
+#include <functional>
+#include <memory>
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "ops/cli/cluster_option.hpp"
+#include "ops/cli/command.hpp"
+#include "sdk/client/api.hpp"
+
+namespace halvard::cli {
+
+/// Refuses a sign, which CLI11 would wrap round into an unsigned number.
+inline const CLI::Validator& whole_number() {
+  static const CLI::Validator kValidator(
+      [](const std::string& text) {
+        const bool digits = text.find_first_not_of("0123456789") == std::string::npos;
+        return digits ? std::string() : "'" + text + "' is not a whole number";
+      },
+      "");
+  return kValidator;
+}
+
+/// One use of a command of the form `halvard NOUN VERB INSTRUMENT`, which works through a gateway.
+struct Call {
+  std::string instrument;
+  bool json = false;
+  std::optional<uint64_t> at;
+  std::optional<client::Api> api;
+
+  /// Gives a command of docs/api.md, at the pulse that `--at` names.
+  nlohmann::json order(nlohmann::json body) {
+    if (at) body["at"] = *at;
+    return api->command(std::move(body));
+  }
+  /// Prints `answer` with `--json`, and otherwise `words`.
+  void print(const nlohmann::json& answer, const std::string& words) const {
+    fmt::print("{}\n", json ? answer.dump() : words);
+  }
+};
+
+/// The verbs of one such command. Each gets the instrument's name, `--cluster` and `--json`.
+class Verbs {
+ public:
+  using Body = std::function<void(Call&)>;
+
+  explicit Verbs(CLI::App& noun) : noun_(noun) { noun.require_subcommand(1); }
+
+  CLI::App& add_query(const char* name, const char* summary, Body body) {
+    CLI::App& verb = *noun_.add_subcommand(name, summary);
+    verb.add_option("NAME", call_->instrument, "The instrument")->required();
+    verb.add_flag("--json", call_->json, "Print JSON");
+    verbs_.push_back({&verb, cluster_option(verb), std::move(body)});
+    return verb;
+  }
+
+  CLI::App& add_order(const char* name, const char* summary, Body body) {
+    CLI::App& verb = add_query(name, summary, std::move(body));
+    verb.add_option("--at", call_->at, "Its first pulse (default: the next possible one)")
+        ->type_name("PULSE")
+        ->check(whole_number());
+    return verb;
+  }
+
+  Action action() const {
+    return [call = call_, verbs = verbs_] {
+      for (const Verb& verb : verbs) {
+        if (!verb.app->parsed()) continue;
+        call->api.emplace(client::access_to(verb.load(), call->instrument), call->instrument);
+        verb.body(*call);
+      }
+      return 0;
+    };
+  }
+
+ private:
+  struct Verb {
+    CLI::App* app;
+    std::function<cluster::Cluster()> load;
+    Body body;
+  };
+
+  CLI::App& noun_;
+  std::shared_ptr<Call> call_ = std::make_shared<Call>();
+  std::vector<Verb> verbs_;
+};
+
+}  // namespace halvard::cli

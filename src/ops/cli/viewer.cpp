@@ -1,0 +1,21 @@
+#include <fmt/core.h>
+
+#include "ops/cli/cluster_option.hpp"
+#include "ops/cli/command.hpp"
+
+namespace halvard::cli {
+namespace {
+
+Action define(CLI::App& command) {
+  return [load = cluster_option(command)] {
+    const cluster::Cluster cluster = load();
+    // A browser sends nothing after the '#', so the token reaches no server's log.
+    fmt::print("{}/#token={}\n", cluster.gateway_urls().at(0), cluster.credentials.token);
+    return 0;
+  };
+}
+
+const Subcommand kViewer("viewer", "Print the page's address, signed in with your token", define);
+
+}  // namespace
+}  // namespace halvard::cli

@@ -1,0 +1,175 @@
+#include "ops/roles/roles.hpp"
+
+#include <fcntl.h>
+#include <spdlog/spdlog.h>
+#include <sys/stat.h>
+
+#include <csignal>
+
+#include "base/error.hpp"
+#include "cluster/access/descriptions.hpp"
+#include "cluster/access/presence.hpp"
+#include "cluster/access/source_routes.hpp"
+#include "cluster/placement/places.hpp"
+#include "cluster/state/own_disk.hpp"
+#include "ops/roles/disk_watch.hpp"
+#include "ops/roles/node_process.hpp"
+#include "ops/roles/retention.hpp"
+#include "ops/supervisor/etcd_member.hpp"
+#include "ops/supervisor/spawn.hpp"
+#include "ops/supervisor/start_digests.hpp"
+#include "pipeline/ingest/ingest.hpp"
+#include "pipeline/root/root.hpp"
+#include "pipeline/tree/merger.hpp"
+#include "pipeline/worker/worker.hpp"
+#include "platform/process_setup.hpp"
+#include "platform/warm_heap.hpp"
+#include "serve/gateway/gateway.hpp"
+#include "serve/recount/services.hpp"
+#include "storage/archive/archiver.hpp"
+#include "storage/blobs/server.hpp"
+#include "storage/log/node.hpp"
+#include "storage/pieces/server.hpp"
+#include "storage/store/disk_store.hpp"
+
+namespace halvard::cluster {
+namespace {
+
+/// Workers and nodes are many, and their messages are small.
+constexpr size_t kLittleFreedMemory = size_t{4} << 20;
+constexpr size_t kLinkThreads = 2;
+constexpr Duration kOrphanCheckPause = 10s;
+
+class LogProcess final : public Role {
+ public:
+  LogProcess(shell::RealEnv& env, const Cluster& cluster)
+      : store_(open_store(env, cluster)),
+        blobs_(env, blobs::open_disk_blob_store(cluster.data_of(env.address()) / "blobs")),
+        pieces_(env, *store_, cluster.roster()),
+        node_(log::make_node(env, *store_, cluster.roster(),
+                             std::bind_front(&LogProcess::adopt, this))) {
+    env.access();
+    // Log nodes that share a machine share its cores, and are better off with one thread each.
+    if (cluster.facility.first_port != 0 && cluster.roster().near.size() == 1) {
+      env.use_link_threads(kLinkThreads);
+    }
+  }
+
+  Report report() const override {
+    Report report = node_->report();
+    blobs_.add_to(report);
+    pieces_.add_to(report);
+    return report;
+  }
+
+ private:
+  void adopt(std::unique_ptr<Link> link, const Message& first) {
+    if (pieces::is_piece_message(first.type)) return pieces_.adopt(std::move(link), first);
+    blobs_.adopt(std::move(link), first);
+  }
+
+  static std::unique_ptr<store::Store> open_store(shell::RealEnv& env, const Cluster& cluster) {
+    store::DiskOptions options{.directory = cluster.data_of(env.address()),
+                               .limit_bytes = cluster.facility.log_limit_bytes};
+    options.on_failure = [](const std::string& reason) {
+      throw Error("the disk has failed, and only a new process can use it again: {}", reason);
+    };
+    return store::open_disk_store(std::move(options), std::bind_front(&shell::RealEnv::post, &env));
+  }
+
+  std::unique_ptr<store::Store> store_;
+  blobs::Server blobs_;
+  pieces::Server pieces_;
+  std::unique_ptr<Role> node_;
+};
+
+std::unique_ptr<Role> make_archiver(Env& env, const Cluster& cluster, const Process& process) {
+  const Facility& facility = cluster.facility;
+  archive::Options options{.directory = cluster.data_of(env.address()),
+                           .instruments = facility.instruments,
+                           .roster = cluster.roster(),
+                           .limit_bytes = facility.archive_limit_bytes};
+  for (const Instrument& instrument : facility.instruments)
+    archive_description(cluster.data, options.directory, instrument.name);
+  options.kept_in_log_bytes = kept_in_log(facility, process.address());
+  options.make_offline_service = recount::make_services;
+  return archive::make_archiver(env, std::move(options));
+}
+
+/// Nobody can find or stop a process whose data directory has been deleted.
+void end_if_orphaned(shell::RealEnv& env, const shell::Descriptor& claim, Pending& timer) {
+  struct stat facts {};
+  if (::fstat(claim.get(), &facts) == 0 && facts.st_nlink == 0) env.stop();
+  timer = env.after(kOrphanCheckPause, [&] { end_if_orphaned(env, claim, timer); });
+}
+
+}  // namespace
+
+std::unique_ptr<Role> make_role(shell::RealEnv& env, const Cluster& cluster,
+                                const Process& process) {
+  const std::string& role = process.role;
+  if (role == "log") return std::make_unique<LogProcess>(env, cluster);
+  if (role == "archiver") return make_archiver(env, cluster, process);
+  if (role == "gateway") return gateway::make_gateway(env, cluster, process.index);
+  if (role == "node") return make_node_process(env, cluster, process);
+
+  const Instrument& instrument = cluster.facility.instrument(process.instrument);
+  const log::Roster roster = cluster.roster();
+  if (role == "ingest") {
+    env.access();
+    return make_ingest(env, instrument, roster);
+  }
+  if (role == "root") return std::make_unique<root::Root>(env, instrument, roster, process.index);
+  if (role == "merger")
+    return std::make_unique<tree::Merger>(env, instrument, roster, process.index);
+  return std::make_unique<worker::Worker>(env, instrument, roster, process.index);
+}
+
+void serve(const Cluster& cluster, const Address& address) {
+  own_program();
+  const std::optional<Process> process = cluster.facility.find(address);
+  if (!process || process->host != cluster.host)
+    throw Error("{} does not run on this host", address);
+  const shell::Descriptor claim = claim_presence(
+      cluster.run_directory(), address, StartDigests(cluster, "/proc/self/exe").of(*process));
+  if (!claim) throw Error("{} is already running", address);
+
+  const bool has_disk = std::ranges::count(kRolesWithDisks, process->role) > 0;
+  if (process->role == "log" || process->role == "archiver") shell::share_one_heap();
+  if (has_disk) await_own_disk(cluster, *process);
+  std::jthread warming;
+  if (process->role == "log" && cluster.exposed() && cluster.roster().near.size() == 1) {
+    warming = shell::warm_heap(store::default_cache_bytes());
+  }
+
+  if (process->role == "etcd") {
+    shell::RealEnv env(address, cluster.network());
+    const std::vector<std::string> command = prepare_etcd_member(env, cluster, *process);
+    // etcd inherits the claim, and makes its sockets in its working directory.
+    ::fcntl(claim.get(), F_SETFD, 0);
+    std::filesystem::current_path(cluster.run_directory());
+    // It does not replace the sockets that a killed member left.
+    for (const char* port : {":1", ":2"}) std::filesystem::remove(address + port);
+    // Members must reach each other directly, whatever proxy the user's shell names.
+    ::setenv("NO_PROXY", "*", 1);  // NOLINT(concurrency-mt-unsafe)
+    become(command);
+  }
+
+  const bool worker = process->role == "worker";
+  if (worker || process->role == "node") shell::retain_freed_memory(kLittleFreedMemory);
+  shell::RealEnv env(address, cluster.network());
+  for (const int signal : {SIGINT, SIGTERM}) env.on_signal(signal, [&env] { env.stop(); });
+  // Setting OpenSSL up takes long enough to make a window late, were it left to a first snapshot.
+  if (cluster.facility.first_port != 0) env.tls_client_context();
+  const std::unique_ptr<Role> role = make_role(env, cluster, *process);
+  if (!worker) env.answer_reports([&role] { return role->report(); });
+  if (cluster.facility.first_port != 0 && answers_routes(*process)) answer_routes(env, cluster);
+  Pending orphan_check;
+  end_if_orphaned(env, claim, orphan_check);
+  std::optional<DiskWatch> disk_watch;
+  if (has_disk) disk_watch.emplace(env, cluster.data_of(address));
+  if (!worker) spdlog::info("started");
+  env.run();
+}
+
+}  // namespace halvard::cluster

@@ -1,0 +1,218 @@
+#include "ops/supervisor/data_directory.hpp"
+
+#include <netdb.h>
+#include <sys/un.h>
+
+#include <algorithm>
+#include <random>
+#include <set>
+
+#include "base/error.hpp"
+#include "cluster/access/client_file.hpp"
+#include "cluster/access/credentials.hpp"
+#include "cluster/access/descriptions.hpp"
+#include "cluster/access/facility_file.hpp"
+#include "cluster/access/label.hpp"
+#include "model/instrument/filed_parts.hpp"
+#include "model/instrument/kept_tables.hpp"
+#include "model/instrument/strict_table.hpp"
+#include "ops/supervisor/first_descriptions.hpp"
+#include "platform/files.hpp"
+#include "platform/sockets.hpp"
+
+namespace halvard::cluster {
+namespace {
+
+namespace fs = std::filesystem;
+
+/// Below the kernel's own picks, so that no outgoing connection takes a port during a restart.
+constexpr uint16_t kLeastPickedPort = 20000;
+constexpr uint16_t kMostPickedPort = 32000;
+
+/// Only an address of this machine can be bound.
+bool is_this_machine(const std::string& host) {
+  const addrinfo wanted{.ai_family = AF_INET, .ai_socktype = SOCK_STREAM};
+  addrinfo* found = nullptr;
+  if (::getaddrinfo(host.c_str(), nullptr, &wanted, &found) != 0) return false;
+  const shell::Descriptor probe(::socket(AF_INET, SOCK_STREAM | SOCK_CLOEXEC, 0));
+  const bool bound = probe && ::bind(probe.get(), found->ai_addr, found->ai_addrlen) == 0;
+  ::freeaddrinfo(found);
+  return bound;
+}
+
+/// A directory that has been a host's stays that host's, so a start needs no name server.
+std::string choose_host(const Facility& facility, const std::string& asked,
+                        const std::string& earlier) {
+  std::vector<std::string> hosts = facility.host_names();
+  if (!asked.empty()) {
+    if (std::ranges::count(hosts, asked) > 0) return asked;
+    throw Error("the facility file does not name the host '{}'", asked);
+  }
+  if (std::ranges::count(hosts, earlier) > 0) return earlier;
+  std::erase_if(hosts, std::not_fn(is_this_machine));
+  if (hosts.size() == 1) return hosts.front();
+  throw Error("{} of the facility file's hosts are this machine; say which to run with --host",
+              hosts.size());
+}
+
+/// Keeps other clusters from picking a port for as long as this process lives, also while nothing
+/// listens on it. Abstract socket names are shared by the same processes as ports are.
+bool reserve(uint16_t port) {
+  static std::map<uint16_t, shell::Descriptor> reserved;
+  if (reserved.contains(port)) return true;
+  sockaddr_un name{.sun_family = AF_UNIX};
+  fmt::format_to(&name.sun_path[1], "halvard-port-{}", port);
+  shell::Descriptor socket(::socket(AF_UNIX, SOCK_STREAM | SOCK_CLOEXEC, 0));
+  if (::bind(socket.get(), reinterpret_cast<const sockaddr*>(&name), sizeof name) != 0)
+    return false;
+  reserved[port] = std::move(socket);
+  return true;
+}
+
+bool is_free(uint16_t port) {
+  try {
+    shell::listen_on_port(std::string(kLocalHost), port);
+    return true;
+  } catch (const Error&) {
+    return false;
+  }
+}
+
+/// Earlier ports are kept where they can be, so that clients and bookmarks go on working.
+void pick_ports(Cluster& cluster, const std::map<Address, uint16_t>& earlier) {
+  std::random_device random;
+  std::uniform_int_distribution<uint16_t> any_port(kLeastPickedPort, kMostPickedPort);
+  std::set<uint16_t> taken;
+  for (const auto& [address, port] : earlier) taken.insert(port);
+  for (const Process& process : cluster.facility.processes()) {
+    if (process.role != "gateway" && process.role != "ingest" && process.role != "log") continue;
+    const Address address = process.address();
+    uint16_t port = earlier.contains(address) ? earlier.at(address) : 0;
+    const bool available = port != 0 && reserve(port) && is_free(port);
+    if (!available && !cluster.pid_of(address)) port = 0;
+    for (int tries = 0; port == 0; ++tries) {
+      if (tries == 1000) throw Error("there is no free port on {}", kLocalHost);
+      port = any_port(random);
+      if (!taken.insert(port).second || !reserve(port) || !is_free(port)) port = 0;
+    }
+    cluster.ports[address] = port;
+  }
+}
+
+void check_same_cluster(const Cluster& earlier, const Cluster& cluster) {
+  const auto refuse = [&](const std::string& cause) {
+    throw Error("{} cannot be resumed: {}", cluster.data.string(), cause);
+  };
+  if (earlier.facility.first_port != cluster.facility.first_port) {
+    refuse("'first_port', and whether hosts are named at all, cannot change");
+  }
+  const std::vector<Instrument>& before = earlier.facility.instruments;
+  const std::vector<Instrument>& now = cluster.facility.instruments;
+  const auto moved = std::ranges::mismatch(before, now, {}, &Instrument::name, &Instrument::name);
+  if (moved.in1 != before.end() && moved.in2 != now.end()) {
+    refuse(
+        fmt::format("'{}' stands where '{}' stood. An instrument's place in the file decides its "
+                    "ports and its archiver, so add and remove instruments only at the end",
+                    moved.in2->name, moved.in1->name));
+  }
+  if (earlier.host != cluster.host) refuse("it belongs to the host " + earlier.host);
+  Facility placed = cluster.facility;
+  keep_places(placed, places_of(earlier.facility));
+  if (placed.logs < earlier.facility.logs || placed.archivers < earlier.facility.archivers) {
+    refuse(
+        fmt::format("saved events may be on any of its {} log nodes and {} archivers, so there "
+                    "cannot be fewer",
+                    earlier.facility.logs, earlier.facility.archivers));
+  }
+}
+
+/// Whether the cluster has recorded under this description. A host with an empty disk must ask.
+bool has_data(const Cluster& cluster, const toml::table& instrument) {
+  if (const std::optional<bool> same = keeps_same_banks(instrument, cluster.data)) return *same;
+  const std::string name = instrument["name"].value_or("");
+  const uint64_t digest = description_digest(instrument);
+  return std::ranges::any_of(ask_other_hosts(cluster), [&](const auto& answer) {
+    const auto& digests = answer.second.descriptions;
+    return digests.contains(name) && digests.at(name) == digest;
+  });
+}
+
+/// For the instruments that this host does not keep yet, and others have been told to change.
+void fetch_first_descriptions(const Cluster& cluster, const toml::table& facility,
+                              const std::function<const HostRecords&()>& others) {
+  for (const toml::node& node : *facility["instrument"].as_array()) {
+    const std::string name = (*node.as_table())["name"].value_or("");
+    if (keeps_description(cluster.data, name)) continue;
+    const Parts filed = parts_of(*node.as_table());
+    if (fetch_first_description(cluster, name, filed_digest(filed), others()))
+      note_applied(cluster.data, name, filed);
+  }
+}
+
+/// The record that this start carries on from: the directory's own, or else the other hosts'.
+HostRecord find_basis(const Cluster& cluster, const std::optional<Cluster>& earlier,
+                      const std::function<const HostRecords&()>& others) {
+  if (earlier) return record_of(*earlier);
+  HostRecord founding{.cluster = first_identity(cluster.credentials),
+                      .places = places_of(cluster.facility)};
+  return prevailing(others(), cluster.facility).value_or(std::move(founding));
+}
+
+/// Writes the host's label and its `client.toml`, which then says where each process is.
+Cluster put_in_force(Cluster cluster, toml::table description, const HostRecord& basis) {
+  keep_places(cluster.facility, basis.places);
+  const Places places = places_of(cluster.facility);
+  // The label comes first, since processes read it again when the file changes.
+  write_label(cluster.data,
+              {basis.cluster, cluster.host, basis.changes + (places == basis.places ? 0 : 1)});
+  write_client_file(cluster, std::move(description));
+  return load_cluster(cluster.file);
+}
+
+}  // namespace
+
+PreparedDirectory prepare_data_directory(const fs::path& facility_file, const fs::path& data,
+                                         const std::string& host) {
+  toml::table description = parse_toml_file(facility_file);
+  Cluster cluster{.file = data / kClientFile, .facility = load_facility(description), .data = data};
+  std::optional<Cluster> earlier;
+  if (fs::exists(cluster.file)) earlier = load_cluster(cluster.file);
+  cluster.host = choose_host(cluster.facility, host, earlier ? earlier->host : "");
+
+  fs::path credentials = cluster.facility.credentials;
+  if (credentials.empty()) {
+    credentials = data / "credentials";
+    issue_credentials(credentials, {cluster.host});
+  }
+  cluster.credentials = load_credentials(credentials, cluster.host);
+  shell::make_private_directory(cluster.address_directory());
+
+  if (earlier) check_same_cluster(*earlier, cluster);
+  std::vector<std::string> problems;
+  for (toml::node& instrument : *description["instrument"].as_array()) {
+    std::ranges::move(keep_pixel_tables(*instrument.as_table(), data / "pixels",
+                                        std::bind_front(has_data, std::cref(cluster))),
+                      std::back_inserter(problems));
+  }
+  std::optional<HostRecords> records;
+  const auto others = [&]() -> const HostRecords& {
+    return records ? *records : records.emplace(ask_other_hosts(cluster));
+  };
+  fetch_first_descriptions(cluster, description, others);
+  std::vector<Edit> edits = keep_descriptions(description, data);
+  for (const Edit& edit : edits) {
+    for (const auto& [name, part] : edit.unlike_first) {
+      if (name.starts_with("sensor/")) cluster.filed_sensors[edit.instrument][name] = part;
+    }
+  }
+  std::erase_if(edits, [](const Edit& edit) { return edit.unapplied.empty(); });
+  if (cluster.facility.first_port == 0) pick_ports(cluster, earlier.value_or(cluster).ports);
+  return {put_in_force(cluster, std::move(description), find_basis(cluster, earlier, others)),
+          problems, std::move(edits)};
+}
+
+Cluster adopt_places(const Cluster& cluster, const HostRecord& record) {
+  return put_in_force(cluster, parse_toml_file(cluster.file), record);
+}
+
+}  // namespace halvard::cluster

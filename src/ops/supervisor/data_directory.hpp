@@ -1,0 +1,30 @@
+#pragma once
+
+#include <filesystem>
+#include <string>
+#include <vector>
+
+#include "cluster/access/descriptions.hpp"
+#include "cluster/access/host_record.hpp"
+
+namespace halvard::cluster {
+
+struct PreparedDirectory {
+  Cluster cluster;
+  /// What is wrong with pixel tables that are in use all the same.
+  std::vector<std::string> table_problems;
+  /// The descriptions that have been edited since this host last applied them.
+  std::vector<Edit> edits;
+};
+
+/// Checks a facility file against what the directory already holds, picks ports, and writes
+/// `client.toml`, from which every process of this host then starts. With an empty `host` it looks
+/// for this machine among the file's. Throws `Error` if the file cannot be used.
+PreparedDirectory prepare_data_directory(const std::filesystem::path& facility_file,
+                                         const std::filesystem::path& data,
+                                         const std::string& host);
+
+/// Writes `client.toml` again, with the places of another host's record.
+Cluster adopt_places(const Cluster& cluster, const HostRecord& record);
+
+}  // namespace halvard::cluster

@@ -1,0 +1,212 @@
+#include "ops/supervisor/etcd_member.hpp"
+
+#include <spdlog/spdlog.h>
+
+#include <nlohmann/json.hpp>
+
+#include <algorithm>
+#include <array>
+#include <cstdio>
+#include <set>
+
+#include "base/error.hpp"
+#include "cluster/access/credentials.hpp"
+#include "cluster/access/host_record.hpp"
+#include "cluster/state/hindrance.hpp"
+#include "cluster/state/own_disk.hpp"
+#include "cluster/state/survey.hpp"
+#include "platform/etcd_client.hpp"
+
+namespace halvard::cluster {
+namespace {
+
+namespace fs = std::filesystem;
+using nlohmann::json;
+
+/// How long a member that has a disk waits for the others to elect a leader without it.
+constexpr Duration kElectionWait = 3s;
+constexpr Duration kProbeLimit = 400ms;
+constexpr Duration kChangeLimit = 3s;
+constexpr Duration kRetryPause = 50ms;
+
+bool has_etcd_data(const fs::path& directory) {
+  std::error_code unreadable;
+  return fs::exists(directory / "member" / "wal", unreadable);
+}
+
+/// etcd 3.6 renamed this flag, and 3.7 knows only the new name.
+std::string flag_to_skip_name_check() {
+  const std::string flag = "peer-skip-client-san-verification";
+  // NOLINTNEXTLINE(bugprone-command-processor): the command is a constant
+  const std::unique_ptr<FILE, int (*)(FILE*)> help(::popen("etcd --help 2>&1", "re"), ::pclose);
+  std::string text;
+  std::array<char, 4096> line{};
+  while (help && std::fgets(line.data(), line.size(), help.get()) != nullptr) text += line.data();
+  return (text.find("--" + flag) != std::string::npos ? "--" : "--experimental-") + flag + "=true";
+}
+
+class Member {
+ public:
+  Member(shell::RealEnv& env, const Cluster& cluster, const Process& own)
+      : env_(env), cluster_(cluster), own_(own), all_(cluster.facility.processes("etcd")) {}
+
+  std::vector<std::string> prepare() {
+    // etcd does not replace the sockets that a killed member leaves behind.
+    for (const char* port : {":1", ":2"})
+      fs::remove(cluster_.run_directory() / (own_.name() + port));
+    while (const std::optional<std::string> reason = reason_to_keep_out()) {
+      note_hindrance(cluster_, own_.address(), Hindrance{kExcludedState, *reason});
+      env_.run_for(kProbeLimit);
+    }
+    note_hindrance(cluster_, own_.address(), std::nullopt);
+    const Instant started = env_.now();
+    for (uint32_t round = 1;; ++round) {
+      bool all_listening = true;
+      for (const Process& other : all_) {
+        if (other == own_) continue;
+        // A linearizable read shows that there is a majority without this member.
+        if (call(other, "kv/range", {{"key", "AQ=="}}, kProbeLimit) && rejoin_through(other)) {
+          return command("existing");
+        }
+        all_listening = all_listening && last_call_was_sent_;
+      }
+      if (!has_etcd_data(directory())) {
+        if (never_founded()) return command("new");
+      } else if (!all_listening || env_.now() - started > kElectionWait) {
+        spdlog::info("the other members have no majority, so this one starts from its disk");
+        return command("existing");
+      }
+      if (round % 100 == 0) spdlog::warn("this member's disk is empty; waiting for the other two");
+      env_.run_for(kRetryPause);
+    }
+  }
+
+ private:
+  fs::path directory() const { return cluster_.data_of(own_.address()); }
+  bool uses_tls() const { return cluster_.facility.first_port != 0; }
+
+  std::string url(const Process& member, bool peer, bool listening = false) const {
+    if (!uses_tls()) return fmt::format("unix://{}:{}", member.name(), peer ? 2 : 1);
+    const Facility& facility = cluster_.facility;
+    return fmt::format("https://{}:{}",
+                       listening ? shell::listening_address(member.host) : member.host,
+                       peer ? facility.second_port_of(member) : facility.port_of(member));
+  }
+
+  std::optional<json> call(const Process& member, std::string_view path, const json& request,
+                           Duration limit = kChangeLimit) {
+    bool finished = false;
+    std::optional<json> result;
+    env_.etcd().call(member.index, path, request, limit,
+                     [&](const json* reply, const std::string& failure, bool sent) {
+                       finished = true;
+                       last_call_was_sent_ = sent;
+                       if (reply != nullptr) result = *reply;
+                       if (reply == nullptr && sent)
+                         spdlog::info("{} {}: {}", member.name(), path, failure);
+                     });
+    env_.run_until([&] { return finished; });
+    return result;
+  }
+
+  /// etcd itself would take in any member that has the credentials.
+  std::optional<std::string> reason_to_keep_out() const {
+    std::set<std::string> hosts;
+    for (const Process& member : all_) hosts.insert(member.host);
+    hosts.erase(own_.host);
+    if (hosts.empty()) return std::nullopt;
+    const HostRecords records = ask_hosts(cluster_, {hosts.begin(), hosts.end()}, kProbeLimit);
+    const auto ours = [&](const auto& entry) { return entry.second.cluster == cluster_.identity; };
+    if (records.empty() || std::ranges::any_of(records, ours)) return std::nullopt;
+    return "The other members' hosts belong to another cluster than this host's data directory.";
+  }
+
+  bool rejoin_through(const Process& other) {
+    // This process holds the member's place here, so whatever answers is on another machine.
+    if (call(own_, "maintenance/status", json::object(), kProbeLimit)) {
+      throw Error("{} already runs at {}, so this machine is a copy of it", own_.name(), own_.host);
+    }
+    const std::optional<json> list = call(other, "cluster/member/list", json::object());
+    if (!list) return false;
+    for (const json& entry : list->at("members")) {
+      // One that was added but never started has no name yet.
+      if (entry.value("name", "") != own_.name() && entry.at("peerURLs").at(0) != url(own_, true)) {
+        continue;
+      }
+      if (!call(other, "cluster/member/remove", {{"ID", entry.at("ID")}})) return false;
+    }
+    // The directory itself may be a mount point or a link.
+    fs::remove_all(directory() / "member");
+    spdlog::info("joining as a new member through {}", other.name());
+    return call(other, "cluster/member/add", {{"peerURLs", {url(own_, true)}}}).has_value();
+  }
+
+  /// Every host that has a member must say so. Each forgets the founding once all disks are empty.
+  bool never_founded() const {
+    std::vector<Process> remote = all_;
+    std::erase_if(remote, [&](const Process& member) { return member.host == own_.host; });
+    const std::vector<Finding> hosts = survey(env_, cluster_, remote, kProbeLimit).supervisors;
+    const auto all_say = [&](const char* metric, double value) {
+      return std::ranges::all_of(hosts, [&](const Finding& up) {
+        return up.report.metrics.contains(metric) && up.report.metrics.at(metric) == value;
+      });
+    };
+    if (etcd_disks_are_empty(cluster_) && all_say(kEmptyEtcdMetric, 1) &&
+        fs::remove(founded_marker(cluster_))) {
+      spdlog::warn("all three members' disks are empty, so etcd is founded again");
+    }
+    return !fs::exists(founded_marker(cluster_)) && all_say(kFoundedMetric, 0);
+  }
+
+  std::vector<std::string> command(const std::string& state) const {
+    std::vector<std::string> peers;
+    peers.reserve(all_.size());
+    for (const Process& member : all_) peers.push_back(member.name() + "=" + url(member, true));
+    std::vector<std::string> words{
+        "etcd", "--name=" + own_.name(), "--data-dir=" + directory().string(),
+        "--listen-client-urls=" + url(own_, false, true),
+        "--advertise-client-urls=" + url(own_, false),
+        "--listen-peer-urls=" + url(own_, true, true),
+        "--initial-advertise-peer-urls=" + url(own_, true),
+        fmt::format("--initial-cluster={}", fmt::join(peers, ",")),
+        "--initial-cluster-state=" + state,
+        fmt::format("--initial-cluster-token={:016x}", cluster_.identity),
+        "--heartbeat-interval=50", "--election-timeout=250", "--pre-vote=true",
+        // The check would refuse to add a member for five seconds after each election or restart.
+        "--strict-reconfig-check=false", "--auto-compaction-mode=periodic",
+        "--auto-compaction-retention=5m", "--snapshot-count=2000", "--max-wals=2", "--logger=zap",
+        "--log-level=error"};
+    if (!uses_tls()) return words;
+    for (const std::string prefix : {"--", "--peer-"}) {
+      words.push_back(prefix + "cert-file=" + cluster_.credentials.certificate.string());
+      words.push_back(prefix + "key-file=" + cluster_.credentials.key.string());
+      words.push_back(prefix + "trusted-ca-file=" + authority_file(cluster_.credentials).string());
+      words.push_back(prefix + "client-cert-auth=true");
+    }
+    // The certificate proves membership. A host with several addresses may call from any of them.
+    words.push_back(flag_to_skip_name_check());
+    return words;
+  }
+
+  shell::RealEnv& env_;
+  const Cluster& cluster_;
+  const Process& own_;
+  std::vector<Process> all_;
+  bool last_call_was_sent_ = false;
+};
+
+}  // namespace
+
+bool etcd_disks_are_empty(const Cluster& cluster) {
+  return std::ranges::all_of(cluster.facility.processes("etcd"), [&](const Process& member) {
+    return member.host != cluster.host || (holds_own_data(cluster, member.address()) &&
+                                           !has_etcd_data(cluster.data_of(member.address())));
+  });
+}
+
+std::vector<std::string> prepare_etcd_member(shell::RealEnv& env, const Cluster& cluster,
+                                             const Process& member) {
+  return Member(env, cluster, member).prepare();
+}
+
+}  // namespace halvard::cluster

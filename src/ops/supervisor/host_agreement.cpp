@@ -1,0 +1,87 @@
+#include "ops/supervisor/host_agreement.hpp"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+
+namespace halvard::cluster {
+
+HostAgreement::HostAgreement(shell::RealEnv& env, const Cluster& cluster,
+                             std::function<void(const HostRecord&)> adopt)
+    : env_(env), cluster_(cluster), adopt_(std::move(adopt)) {
+  env_.answer(HostRecordRequest::kType, [this](const Message& message) {
+    const auto request = decode<HostRecordRequest>(message.body).value_or(HostRecordRequest());
+    if (!request.changed_host.empty()) {
+      asking_back_ = start_asking_hosts(env_, {request.changed_host}, kHostAnswerLimit,
+                                        std::bind_front(&HostAgreement::hear, this));
+    }
+    return Packet::of(record_of(cluster_));
+  });
+}
+
+void HostAgreement::compare() {
+  std::vector<std::string> hosts = other_hosts(cluster_);
+  if (unasked_.empty()) unasked_ = hosts;
+  if (!std::exchange(first_, false)) {
+    std::erase_if(hosts, [&](const std::string& host) { return !differing_.contains(host); });
+  }
+  hosts.resize(std::min(hosts.size(), kHostsAskedAtOnce));
+  if (!unasked_.empty()) {
+    if (std::ranges::count(hosts, unasked_.back()) == 0) hosts.push_back(unasked_.back());
+    unasked_.pop_back();
+  }
+  asking_ = start_asking_hosts(env_, hosts, kHostAnswerLimit,
+                               std::bind_front(&HostAgreement::hear, this));
+}
+
+void HostAgreement::announce_change() {
+  announcing_ = start_asking_hosts(env_, other_hosts(cluster_), kHostAnswerLimit,
+                                   [](const HostRecords& /*earlier*/) {}, {cluster_.host});
+}
+
+void HostAgreement::hear(const HostRecords& records) {
+  differing_.clear();
+  HostRecord own = record_of(cluster_);
+  for (const auto& [host, record] : records) {
+    if (record.cluster == own.cluster && places_fit(cluster_.facility, record.places) &&
+        supersedes(record, own, cluster_.facility)) {
+      adopt_(record);
+      own = record_of(cluster_);
+    }
+    if (!difference(own, record).empty()) differing_[host] = record;
+  }
+}
+
+std::string HostAgreement::difference(const HostRecord& own, const HostRecord& other) const {
+  if (own.cluster != other.cluster) {
+    return "another cluster's data directory, so their processes refuse each other. Start the "
+           "host that is wrong on its own directory, or on an empty one";
+  }
+  for (const auto& [name, digest] : own.descriptions) {
+    if (!other.descriptions.contains(name) || other.descriptions.at(name) == digest) continue;
+    return fmt::format(
+        "another description of '{0}', so their processes refuse each other for it. On the host "
+        "that is wrong, stop `halvard up`, delete instruments/{0}.toml in its data directory, and "
+        "start it with the right facility file",
+        name);
+  }
+  if (own.places == other.places) return {};
+  return "other hosts for some processes. Give every host the same facility "
+         "file, and run `halvard reload --all`";
+}
+
+std::vector<std::string> HostAgreement::problems() const {
+  const HostRecord own = record_of(cluster_);
+  std::map<std::string, std::vector<std::string>> hosts;
+  for (const auto& [host, record] : differing_) hosts[difference(own, record)].push_back(host);
+  hosts.erase("");
+  std::vector<std::string> problems;
+  problems.reserve(hosts.size());
+  for (const auto& [what, names] : hosts) {
+    problems.push_back(fmt::format("Unlike this host, {} {} {}.", fmt::join(names, ", "),
+                                   names.size() == 1 ? "has" : "have", what));
+  }
+  return problems;
+}
+
+}  // namespace halvard::cluster

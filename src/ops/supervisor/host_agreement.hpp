@@ -1,0 +1,38 @@
+#pragma once
+
+#include "cluster/access/host_record.hpp"
+
+namespace halvard::cluster {
+
+/// Keeps comparing a host's record with the others', for `halvard up`.
+class HostAgreement {
+ public:
+  /// `adopt` is given a record of this cluster whose places are to replace this host's.
+  /// `cluster` outlives it, and may change.
+  HostAgreement(shell::RealEnv& env, const Cluster& cluster,
+                std::function<void(const HostRecord&)> adopt);
+
+  /// Asks a few hosts the first time. After that it asks a few that differ, and one more in turn.
+  void compare();
+  /// Has every host ask this one at once.
+  void announce_change();
+  std::vector<std::string> problems() const;
+
+ private:
+  /// What is wrong between this host and one with that record, or nothing.
+  std::string difference(const HostRecord& own, const HostRecord& other) const;
+  void hear(const HostRecords& records);
+
+  shell::RealEnv& env_;
+  const Cluster& cluster_;
+  std::function<void(const HostRecord&)> adopt_;
+  bool first_ = true;
+  /// Those whose turn has not come yet.
+  std::vector<std::string> unasked_;
+  HostRecords differing_;
+  std::shared_ptr<void> asking_;
+  std::shared_ptr<void> asking_back_;
+  std::shared_ptr<void> announcing_;
+};
+
+}  // namespace halvard::cluster

@@ -1,0 +1,45 @@
+#include "ops/supervisor/start_digests.hpp"
+
+#include <sys/stat.h>
+
+namespace halvard::cluster {
+namespace {
+
+namespace fs = std::filesystem;
+
+std::string identity_of(const fs::path& file) {
+  struct stat facts {};
+  ::stat(file.c_str(), &facts);
+  return fmt::format("{} {} {}", facts.st_ino, facts.st_size, facts.st_mtime);
+}
+
+}  // namespace
+
+StartDigests::StartDigests(const Cluster& cluster, const fs::path& program)
+    : cluster_(cluster),
+      common_(fmt::format("{} {}", identity_of(program),
+                          checksum(Bytes::copy_of(cluster.credentials.token).span()))) {
+  for (const Instrument& instrument : cluster.facility.instruments) {
+    const ProcessCounts& counts = instrument.processes;
+    instruments_[instrument.name] = fmt::format(
+        "{} {} {} {} {} {} {} {};", instrument.name, counts.workers, counts.nodes, counts.mergers,
+        counts.roots, counts.ingests, instrument.stand_in, instrument.snapshots);
+  }
+}
+
+uint32_t StartDigests::of(const Process& process) const {
+  std::string text = identity_of(cluster_.credentials.certificate);
+  if (process.role != "etcd") text += common_;
+  if (const auto route = cluster_.route(process.address())) text += std::to_string(route->port);
+  if (!process.instrument.empty()) text += instruments_.at(process.instrument);
+  if (process.role == "gateway" || process.role == "archiver") {
+    for (const auto& [name, recipe] : instruments_)
+      text += process.role == "gateway" ? recipe : name;
+  }
+  if (process.role == "gateway") text += fmt::to_string(fmt::join(cluster_.gateway_urls(), " "));
+  if (process.role == "log") text += std::to_string(cluster_.facility.log_limit_bytes);
+  if (process.role == "archiver") text += std::to_string(cluster_.facility.archive_limit_bytes);
+  return static_cast<uint32_t>(checksum(Bytes::copy_of(text).span()));
+}
+
+}  // namespace halvard::cluster

@@ -1,0 +1,22 @@
+#pragma once
+
+#include <filesystem>
+#include <string>
+
+#include "cluster/access/cluster.hpp"
+
+namespace halvard::cluster {
+
+/// A digest of all that a process reads when it starts. When it changes, the process is replaced.
+class StartDigests {
+ public:
+  StartDigests(const Cluster& cluster, const std::filesystem::path& program);
+  uint32_t of(const Process& process) const;
+
+ private:
+  const Cluster& cluster_;
+  std::string common_;
+  std::map<std::string, std::string> instruments_;
+};
+
+}  // namespace halvard::cluster

@@ -1,0 +1,65 @@
+#pragma once
+
+#include <functional>
+#include <string>
+
+#include "base/error.hpp"
+#include "platform/real_env.hpp"
+
+namespace halvard::cluster {
+
+/// An operator's order to a supervisor. Only members of the cluster can send one.
+struct SupervisorOrder {
+  static constexpr MessageType kType = 0x0601;
+
+  enum class Kind : uint8_t {
+    /// To `halvard up`: read the facility file again.
+    kReload,
+    /// To a node.
+    kReplaceWorker,
+    kDrain,
+    kUndrain,
+    /// To any `halvard up`, which tells the others.
+    kDrainHost,
+    kUndrainHost,
+    kPartEtcd,
+  };
+
+  Kind kind = Kind::kReload;
+  Address worker;
+  /// If not empty, the path on the node's host of the program that its workers run from now on.
+  std::string program;
+  std::string host;
+  /// The first pulse under a reloaded file's descriptions. Without it, the next possible one.
+  std::optional<Pulse> at;
+  MSGPACK_DEFINE(kind, worker, program, host, at)
+};
+
+struct SupervisorReply {
+  static constexpr MessageType kType = 0x0602;
+
+  /// Empty if the order is being carried out.
+  std::string error;
+  MSGPACK_DEFINE(error)
+};
+
+/// Calls `obey` for each order. An `Error` that it throws goes back to the sender.
+void take_orders(shell::RealEnv& env, std::function<void(const SupervisorOrder&)> obey);
+
+/// Runs `env` until the request is answered. Throws `Error` if it is not.
+Message exchange(shell::RealEnv& env, const Address& to, Packet request);
+
+template <class Reply, class Request>
+Reply ask(shell::RealEnv& env, const Address& to, const Request& request) {
+  const Message message = exchange(env, to, Packet::of(request));
+  std::optional<Reply> reply = decode<Reply>(message.body);
+  if (message.type != Reply::kType || !reply) throw Error("{}: its answer is malformed", to);
+  return std::move(*reply);
+}
+
+/// Runs `env` until the order is answered. Throws `Error` unless it was accepted.
+void give_order(shell::RealEnv& env, const Address& to, const SupervisorOrder& order);
+
+}  // namespace halvard::cluster
+
+MSGPACK_ADD_ENUM(halvard::cluster::SupervisorOrder::Kind)

@@ -1,0 +1,340 @@
+#include "ops/supervisor/up.hpp"
+
+#include <spdlog/spdlog.h>
+#include <sys/prctl.h>
+
+#include <algorithm>
+#include <csignal>
+#include <set>
+
+#include "base/error.hpp"
+#include "cluster/access/client_file.hpp"
+#include "cluster/access/facility_file.hpp"
+#include "cluster/access/presence.hpp"
+#include "cluster/state/hindrance.hpp"
+#include "cluster/state/own_disk.hpp"
+#include "cluster/state/survey.hpp"
+#include "ops/supervisor/data_directory.hpp"
+#include "ops/supervisor/edit_sender.hpp"
+#include "ops/supervisor/etcd_member.hpp"
+#include "ops/supervisor/first_descriptions.hpp"
+#include "ops/supervisor/host_agreement.hpp"
+#include "ops/supervisor/host_drain.hpp"
+#include "ops/supervisor/spawn.hpp"
+#include "ops/supervisor/supervisor.hpp"
+#include "ops/supervisor/supervisor_order.hpp"
+#include "platform/etcd_upkeep.hpp"
+#include "platform/process_setup.hpp"
+
+namespace halvard::cluster {
+namespace {
+
+namespace fs = std::filesystem;
+
+constexpr Duration kSurveyLimit = 1s;
+constexpr Duration kReadyPause = 50ms;
+constexpr Duration kLogGrace = 5s;
+constexpr Duration kProgressPause = 10s;
+/// A process that has ended this many times in a row is not waited for. It fails a very first
+/// start.
+constexpr uint32_t kHopelessExits = 6;
+constexpr Duration kHousekeepingPause = 2s;
+/// A log that passes this replaces its `.old` copy, and starts again.
+constexpr uintmax_t kMaxLogBytes = uintmax_t{8} << 20;
+
+std::string last_line_of(const fs::path& file) {
+  std::string text = fs::exists(file) ? shell::read_file(file) : "";
+  text.erase(text.find_last_not_of('\n') + 1);
+  return text.substr(text.rfind('\n') + 1);
+}
+
+/// As `nohup` leaves SIGHUP.
+bool is_ignored(int signal) {
+  struct sigaction action {};
+  return ::sigaction(signal, nullptr, &action) == 0 && action.sa_handler == SIG_IGN;
+}
+
+/// A copy of a host that starts on another machine would displace the original's processes.
+void refuse_to_be_a_twin(const Cluster& cluster) {
+  if (cluster.facility.first_port == 0 || ask_hosts(cluster, {cluster.host}).empty()) return;
+  throw Error(
+      "another `halvard up` already answers as {} on port {}. If this machine or its data "
+      "directory is a copy, it needs a name of its own and an empty directory",
+      cluster.host, cluster.facility.first_port);
+}
+
+class Up {
+ public:
+  Up(UpOptions options, PreparedDirectory prepared, std::function<void(const Cluster&)> on_ready)
+      : options_(std::move(options)),
+        cluster_(std::move(prepared.cluster)),
+        table_problems_(std::move(prepared.table_problems)),
+        on_ready_(std::move(on_ready)) {
+    for (const int signal : {SIGINT, SIGTERM}) env_.on_signal(signal, [this] { env_.stop(); });
+    if (!is_ignored(SIGHUP)) env_.on_signal(SIGHUP, [this] { env_.stop(); });
+    env_.answer_reports([this] { return report(); });
+    env_.answer(ObservationRequest::kType, std::bind_front(&Up::observe_for, this));
+    take_orders(env_, std::bind_front(&Up::obey, this));
+    offer_first_descriptions(env_, cluster_.data);
+    edits_.send(cluster_, std::move(prepared.edits));
+  }
+
+  void run(bool fresh, bool first) {
+    fresh_ = fresh;
+    first_ = first;
+    apply();
+    await_ready();
+    keep_house();
+    env_.run();
+  }
+
+ private:
+  fs::path logs() const { return cluster_.data / "logs"; }
+
+  void apply() {
+    own_ = cluster_.facility.processes();
+    std::erase_if(own_, [&](const Process& process) { return process.host != cluster_.host; });
+    std::vector<Process> children = own_;
+    std::erase_if(children, [](const Process& process) { return process.role == "worker"; });
+    supervisor_.supervise(cluster_, children, own_program());
+    end_strays();
+  }
+
+  void obey(const SupervisorOrder& order) {
+    if (order.kind == SupervisorOrder::Kind::kReload) {
+      PreparedDirectory again =
+          prepare_data_directory(options_.facility_file, options_.data, cluster_.host);
+      cluster_ = std::move(again.cluster);
+      table_problems_ = std::move(again.table_problems);
+      edits_.send(cluster_, std::move(again.edits), order.at);
+      spdlog::info("read {} again", options_.facility_file.string());
+    } else {
+      cluster_ = adopt_places(cluster_, record_after(cluster_, order));
+      agreement_.announce_change();
+    }
+    apply();
+  }
+
+  void adopt(const HostRecord& record) {
+    spdlog::info("taking the places of the processes from a host that has seen more changes");
+    try {
+      cluster_ = adopt_places(cluster_, record);
+    } catch (const Error& error) {
+      return spdlog::error("{}", error.what());
+    }
+    apply();
+  }
+
+  /// Those that the file no longer places here. Nodes go first, since they restart their workers.
+  void end_strays() {
+    bool any = false;
+    for (const Address& address : claimed_addresses(cluster_.run_directory())) {
+      const std::optional<Process> process = cluster_.facility.find(address);
+      if (address == kUpPresence || (process && process->host == cluster_.host)) continue;
+      if (const std::optional<int> pid = cluster_.pid_of(address)) {
+        spdlog::info("ending {}, which no longer belongs on this host", address);
+        ::kill(*pid, SIGKILL);
+        any = true;
+      }
+    }
+    if (any || supervisor_.replacements_left() > 0)
+      strays_ = env_.after(1s, [this] { end_strays(); });
+  }
+
+  void probe(const Process& process, const std::function<void(Supervisor::Condition)>& done) {
+    probe_ = start_survey(env_, cluster_, {process}, kSurveyLimit, [done](const Survey& found) {
+      const Finding& finding = found.processes.front();
+      const Report& report = finding.report;
+      const auto none = [&report](const char* metric) {
+        return !report.metrics.contains(metric) || report.metrics.at(metric) == 0;
+      };
+      done({finding.answered && report.state != "starting" && none("replacements_left") &&
+                none("log_missing_entries"),
+            !report.problems.empty()});
+    });
+  }
+
+  Report report() const {
+    Report report;
+    supervisor_.add_to(report);
+    edits_.add_to(report);
+    report.metrics["replacements_left"] += static_cast<double>(edits_.left());
+    report.metrics[kFoundedMetric] = fs::exists(founded_marker(cluster_)) ? 1 : 0;
+    report.metrics[kEmptyEtcdMetric] = etcd_disks_are_empty(cluster_) ? 1 : 0;
+    // These pass while a change goes from host to host, so they must not stop it.
+    report.parts.push_back({.name = "hosts", .problems = agreement_.problems()});
+    report.parts.push_back({.name = "tables", .problems = table_problems_});
+    return report;
+  }
+
+  Packet observe_for(const Message& message) const {
+    const auto request = decode<ObservationRequest>(message.body).value_or(ObservationRequest());
+    const std::set<Address> wanted(request.addresses.begin(), request.addresses.end());
+    Observations seen;
+    for (const Process& process : own_) {
+      const Address address = process.address();
+      if (wanted.contains(address)) seen.reports.push_back(observe(cluster_, address));
+    }
+    return Packet::of(seen);
+  }
+
+  /// A host of a larger cluster does not wait for the others, which may be started after it.
+  bool is_ready(const Finding& finding, const Survey& found) const {
+    const Process& process = finding.process;
+    if (!fresh_ && finding.pid && !finding.answered && finding.report.state != "starting")
+      return true;
+    if (finding.report.state == kExcludedState || (!first_ && is_hopeless(finding.report.name)))
+      return true;
+    if (cluster_.facility.host_names().size() > 1) {
+      return finding.answered || finding.report.state == kWaitingState ||
+             (process.role == "etcd" && finding.pid);
+    }
+    if (!finding.answered || !fresh_) return finding.answered;
+    // A log node's first complaint, that etcd is not there yet, passes by itself. Others may not.
+    if (process.role == "etcd" || (process.role == "log" && env_.now() < started_ + kLogGrace)) {
+      return finding.report.problems.empty();
+    }
+    return process.role != "root" ||
+           std::ranges::any_of(found.processes, [&](const Finding& other) {
+             return other.process.instrument == process.instrument &&
+                    other.report.state == "leader";
+           });
+  }
+
+  void await_ready() {
+    readiness_ = start_survey(env_, cluster_, own_, kSurveyLimit, [this](const Survey& found) {
+      note_founding(found);
+      std::vector<const Finding*> late;
+      for (const Finding& finding : found.processes) {
+        if (!is_ready(finding, found)) late.push_back(&finding);
+      }
+      const bool described = edits_.left() == 0 || cluster_.facility.host_names().size() > 1;
+      if (late.empty() && described) return on_ready_(cluster_);
+      for (const Finding* finding : late) give_up_if_hopeless(finding->report.name);
+      if (!late.empty() && env_.now() >= next_progress_) {
+        next_progress_ = env_.now() + kProgressPause;
+        const Report& first = late.front()->report;
+        spdlog::info("waiting for {} processes, first {} ({}). {}", late.size(), first.name,
+                     first.state, fmt::join(first.problems, " "));
+      }
+      ready_step_ = env_.after(kReadyPause + own_.size() * 200us, [this] { await_ready(); });
+    });
+  }
+
+  bool is_hopeless(const Address& address) const {
+    return supervisor_.quick_exits(address) >= kHopelessExits;
+  }
+
+  void give_up_if_hopeless(const Address& address) const {
+    if (!first_ || !is_hopeless(address)) return;
+    const fs::path log = logs() / (flat_name(address) + ".log");
+    throw Error("{} cannot start. The last line of {} is:\n{}", address, log.string(),
+                last_line_of(log));
+  }
+
+  void note_founding(const Survey& found) const {
+    const auto has_leader = [](const Finding& finding) {
+      return finding.process.role == "etcd" && finding.answered && finding.report.problems.empty();
+    };
+    if (fs::exists(founded_marker(cluster_)) || std::ranges::none_of(found.processes, has_leader))
+      return;
+    shell::write_private_file(founded_marker(cluster_), "");
+  }
+
+  std::vector<size_t> own_etcd_members() const {
+    std::vector<size_t> indices;
+    for (const Process& process : own_) {
+      if (process.role == "etcd") indices.push_back(process.index);
+    }
+    return indices;
+  }
+
+  void keep_house() {
+    house_step_ = env_.after(kHousekeepingPause, [this] { keep_house(); });
+    agreement_.compare();
+    std::error_code ignored;
+    for (const fs::directory_entry& log : fs::directory_iterator(logs(), ignored)) {
+      if (log.path().extension() != ".log" || log.file_size(ignored) < kMaxLogBytes) continue;
+      fs::copy_file(log, log.path().string() + ".old", fs::copy_options::overwrite_existing,
+                    ignored);
+      fs::resize_file(log, 0, ignored);
+    }
+    const std::vector<Process> members = cluster_.facility.processes("etcd");
+    if (fs::exists(founded_marker(cluster_)) ||
+        std::ranges::count(members, cluster_.host, &Process::host) == 0) {
+      return;
+    }
+    founding_ = start_survey(env_, cluster_, members, kSurveyLimit,
+                             [this](const Survey& found) { note_founding(found); });
+  }
+
+  UpOptions options_;
+  Cluster cluster_;
+  std::vector<std::string> table_problems_;
+  std::function<void(const Cluster&)> on_ready_;
+  shell::RealEnv env_{supervisor_address(cluster_.host), cluster_.network()};
+  Supervisor supervisor_{env_, logs(), std::bind_front(&Up::probe, this)};
+  HostAgreement agreement_{env_, cluster_, std::bind_front(&Up::adopt, this)};
+  EditSender edits_{env_};
+  std::vector<Process> own_;
+  shell::EtcdUpkeep etcd_upkeep_{env_, std::bind_front(&Up::own_etcd_members, this)};
+  /// Whether nothing was running before.
+  bool fresh_ = true;
+  /// Whether the data directory is new.
+  bool first_ = true;
+  Instant started_ = env_.now();
+  Instant next_progress_ = started_ + kProgressPause;
+  std::shared_ptr<void> readiness_;
+  std::shared_ptr<void> probe_;
+  std::shared_ptr<void> founding_;
+  Pending ready_step_;
+  Pending house_step_;
+  Pending strays_;
+};
+
+}  // namespace
+
+void run_up(UpOptions options, const std::function<void(const Cluster&)>& on_ready) {
+  own_program();
+  // A wrong file is refused before anything is made.
+  load_facility(options.facility_file);
+  options.data = fs::weakly_canonical(fs::absolute(options.data));
+  const fs::path run = options.data / "run";
+  if (!fs::exists(options.data)) shell::make_private_directory(options.data);
+  shell::make_private_directory(run);
+  const shell::Descriptor claim = claim_presence(run, kUpPresence, 0);
+  if (!claim) {
+    throw Error("{} is in use by another `halvard up` (pid {})", options.data.string(),
+                find_presence(run, kUpPresence).value_or(Presence()).pid);
+  }
+  const bool fresh = std::ranges::none_of(claimed_addresses(run), [&](const Address& address) {
+    return address != kUpPresence && find_presence(run, address);
+  });
+  if (fresh) {
+    fs::remove_all(run / "programs");
+    forget_disks_in_use(run);
+  }
+  const bool first = !fs::exists(options.data / kClientFile);
+  PreparedDirectory prepared =
+      prepare_data_directory(options.facility_file, options.data, options.host);
+  refuse_to_be_a_twin(prepared.cluster);
+  shell::make_private_directory(options.data / "logs");
+
+  // The workers of a node that dies then become this process's children, and leave no zombies.
+  ::prctl(PR_SET_CHILD_SUBREAPER, 1);
+  std::exception_ptr failure;
+  {
+    Up up(std::move(options), std::move(prepared), on_ready);
+    try {
+      up.run(fresh, first);
+    } catch (const std::exception&) {
+      // Processes that were running before are not this one's to end because of its own trouble.
+      if (!fresh) throw;
+      failure = std::current_exception();
+    }
+    end_everything(run);
+  }
+  if (failure) std::rethrow_exception(failure);
+}
+
+}  // namespace halvard::cluster

@@ -1,0 +1,68 @@
+#pragma once
+
+#include <deque>
+#include <functional>
+#include <optional>
+
+#include "model/instrument/instrument.hpp"
+#include "pipeline/catalogue/index.hpp"
+
+namespace halvard::catalogue {
+
+/// Changes records of an instrument's catalogue, in order of calling. Any member may have one: it
+/// takes the stream over when it has something to do, and again if another editor takes it.
+///
+/// Callers bound the changes under way. Dropping a `Pending` cancels only the callback, and no
+/// callback may destroy the editor.
+class Editor {
+ public:
+  /// Edits the record, or returns false to leave it alone. After a takeover it is called again, and
+  /// may find its own earlier edit there. With `lost`, any earlier record has no copy left.
+  using Change = std::function<bool(Record&, bool lost)>;
+
+  Editor(Env& env, log::Client& log, const Instrument& instrument)
+      : env_(env), log_(log), stream_(instrument.catalogue_stream()) {}
+
+  /// `done` gets the record once it is saved.
+  Pending edit(RunId run, Change change, std::function<void(const Record&)> done);
+  /// Raises `Entry::imported_before` to at least `before`. `done` gets it once it is saved.
+  Pending note_imported(RunId before, std::function<void(RunId)> done);
+  /// `done` gets the highest run that has a summary.
+  Pending find_newest(std::function<void(RunId)> done);
+  /// Why a change cannot be saved just now, as a plain sentence. Empty if none is held up.
+  std::string trouble() const;
+
+ private:
+  struct Job {
+    /// Without it, the job is about the last entry's run, which needs no reading.
+    std::optional<RunId> run;
+    std::function<bool(Entry&, bool lost)> change;
+    std::function<void(const Entry&)> done;
+    /// What it came to, which holds once the entries before `end` are committed.
+    Entry result;
+    Offset end;
+  };
+
+  Pending add(Job job, std::function<void(const Entry&)> done);
+  void open();
+  void on_fenced();
+  void advance();
+  bool apply(Job& job);
+
+  Env& env_;
+  log::Client& log_;
+  std::string stream_;
+  std::unique_ptr<log::Writer> writer_;
+  /// While the stream is open. It includes what is appended and not yet committed.
+  std::optional<Index> index_;
+  std::optional<Search> search_;
+  Offset committed_;
+  std::deque<Job> jobs_;
+  /// How many of the first jobs wait only for their commit.
+  size_t applied_ = 0;
+  Duration longest_rest_{};
+  Pending resting_;
+  Pending advancing_;
+};
+
+}  // namespace halvard::catalogue

@@ -1,0 +1,50 @@
+#pragma once
+
+// An instrument's catalogue is a stream of the log. Each entry holds one run's whole record, and
+// points to earlier entries, so that any run is a few reads away from the stream's last entry.
+
+#include <map>
+#include <optional>
+#include <string>
+
+#include "formats/frame_commit.hpp"
+
+namespace halvard::catalogue {
+
+inline constexpr uint32_t kEntryFormat = 1;
+/// As `Entry::imported_before`, it says that etcd has no more runs to give.
+inline constexpr RunId kAllImported = ~RunId{0};
+/// The note with the verdict of `halvard recount`.
+inline constexpr const char* kRecountNote = "recount";
+/// Those that say who exported the run, and who had its raw events deleted.
+inline constexpr const char* kExportNote = "export";
+inline constexpr const char* kDeletedNote = "deleted";
+
+/// All that is kept about a finished run, apart from its bins.
+struct Record {
+  /// Nothing until the run is audited.
+  std::optional<RunSummary> summary;
+  /// JSON objects, which the API shows under their names.
+  std::map<std::string, std::string> notes;
+  MSGPACK_DEFINE(summary, notes)
+};
+
+/// Where another run's id first differs from an entry's own, reading hexadecimal digits from the
+/// left: 16 times that digit's place, plus the other id's digit.
+using Branch = uint32_t;
+
+/// The head of an entry of the stream, which has no body.
+struct Entry {
+  uint32_t format = kEntryFormat;
+  RunId run = kNoRun;
+  Record record;
+  /// For each branch, the latest entry about any of its runs.
+  std::map<Branch, Offset> branches;
+  /// The highest run that has a summary.
+  RunId newest = kNoRun;
+  /// Version 0.1 catalogued runs in etcd. Those before this one have been copied from there.
+  RunId imported_before = 0;
+  MSGPACK_DEFINE(format, run, record, branches, newest, imported_before)
+};
+
+}  // namespace halvard::catalogue

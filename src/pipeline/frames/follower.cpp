@@ -1,0 +1,113 @@
+#include "pipeline/frames/follower.hpp"
+
+#include <spdlog/spdlog.h>
+
+namespace halvard {
+namespace {
+
+constexpr uint32_t kCheckpointFormat = 1;
+/// The log nodes may not have answered in time at the start. A replay from the very first commit
+/// could take hours, so it looks for a checkpoint again after this many.
+constexpr uint64_t kLookAgainAfter = 512;
+
+struct Checkpoint {
+  uint32_t format = kCheckpointFormat;
+  FrameState frame_state;
+  std::map<RunId, Counts> totals;
+  MSGPACK_DEFINE(format, frame_state, totals)
+};
+
+std::string blob_name(const Instrument& instrument) {
+  return instrument.name + "/book";
+}
+
+}  // namespace
+
+Follower::Follower(Env& env, log::Client& log, blobs::Client& blobs, const Instrument& instrument,
+                   Events events, bool with_bins)
+    : env_(env),
+      log_(log),
+      blobs_(blobs),
+      instrument_(instrument),
+      events_(std::move(events)),
+      with_bins_(with_bins) {
+  restore(Offset::max().value);
+}
+
+const Totals* Follower::totals(RunId run) const {
+  const auto found = totals_.find(run);
+  return found == totals_.end() ? nullptr : &found->second;
+}
+
+void Follower::restore(uint64_t at_most) {
+  restoring_ = blobs_.get(blob_name(instrument_), at_most, [this](std::optional<blobs::Blob> blob) {
+    if (!blob || blob->version == 0) return follow();
+    found_checkpoint_ = true;
+    const bool following = reader_ || !reading_;
+    if (following && blob->version < frame_state_.next.value + kLookAgainAfter) return;
+    std::optional<Checkpoint> saved = decode<Checkpoint>(blob->data);
+    std::map<RunId, Totals> totals;
+    const bool usable = saved && saved->format <= kCheckpointFormat &&
+                        std::ranges::all_of(saved->totals, [&](const auto& run) {
+                          return !with_bins_ || totals[run.first].add(run.second);
+                        });
+    if (!usable) return restore(blob->version - 1);
+    reader_.reset();
+    totals_ = std::move(totals);
+    frame_state_ = std::move(saved->frame_state);
+    follow();
+    if (events_.on_restored) events_.on_restored();
+  });
+}
+
+void Follower::set_reading(bool reading) {
+  if (std::exchange(reading_, reading) != reading) reading ? follow() : reader_.reset();
+}
+
+void Follower::follow() {
+  if (reader_ || !reading_) return;
+  reader_ = log_.read({instrument_.frame_stream(), frame_state_.next, {.whole = with_bins_}},
+                      [this](const log::Delivery& entry) { apply(entry); });
+}
+
+void Follower::apply(const log::Delivery& entry) {
+  if (entry.offset != frame_state_.next) return;
+  const auto stop = [&] {
+    spdlog::error("cannot read entry {} of {}: it is malformed, or from a newer release",
+                  entry.offset, instrument_.frame_stream());
+    reader_.reset();
+  };
+  const std::optional<Commit> commit = decode<Commit>(entry.head);
+  const std::optional<CommitBody> body =
+      with_bins_ ? decode<CommitBody>(Bytes::join(entry.parts)) : CommitBody();
+  if (!commit || !body || commit->format > kCommitFormat) return stop();
+  if (events_.on_commit) events_.on_commit(*commit, *body);
+
+  RunId run = kNoRun;
+  if (commit->frame) run = commit->frame->window.run;
+  if (commit->backfilled) run = commit->backfilled->run;
+  for (const Counts& counts : body->counts) {
+    if (run != kNoRun && !totals_[run].add(counts)) return stop();
+  }
+  if (commit->retired) totals_.erase(commit->retired->plan.id);
+  frame_state_.apply(*commit);
+  if (!found_checkpoint_ && frame_state_.next.value % kLookAgainAfter == 0)
+    restore(Offset::max().value);
+  if (events_.on_applied) events_.on_applied(*commit, *body);
+}
+
+void Follower::checkpoint() {
+  if (saving_.waiting()) return;
+  auto data = std::make_shared<Bytes>();
+  saving_ = env_.offload(
+      [data, frame_state = frame_state_, totals = totals_] {
+        Checkpoint checkpoint{.frame_state = frame_state};
+        for (const auto& [run, bins] : totals) checkpoint.totals[run] = bins.to_counts();
+        *data = encode(checkpoint);
+      },
+      [this, data, version = frame_state_.next.value] {
+        saving_ = blobs_.put(blob_name(instrument_), {version, *data}, [](bool /*saved*/) {});
+      });
+}
+
+}  // namespace halvard

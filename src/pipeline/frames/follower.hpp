@@ -1,0 +1,66 @@
+#pragma once
+
+#include <functional>
+#include <map>
+#include <memory>
+
+#include "model/instrument/instrument.hpp"
+#include "pipeline/frames/frame_state.hpp"
+#include "storage/blobs/client.hpp"
+#include "storage/log/client.hpp"
+
+namespace halvard {
+
+/// Keeps an instrument's frame state and run totals: restores the newest checkpoint, and then
+/// applies every later commit of the frame stream, for ever.
+class Follower {
+ public:
+  struct Events {
+    /// A commit has arrived. Neither the frame state nor the totals include it yet.
+    std::function<void(const Commit&, const CommitBody&)> on_commit;
+    /// Now they do.
+    std::function<void(const Commit&, const CommitBody&)> on_applied;
+    /// The frame state and the totals have jumped ahead to a checkpoint.
+    std::function<void()> on_restored;
+  };
+
+  /// Without `with_bins` it reads only the commits' heads, so it has the frame state but no totals.
+  Follower(Env& env, log::Client& log, blobs::Client& blobs, const Instrument& instrument,
+           Events events, bool with_bins = true);
+
+  const FrameState& frame_state() const { return frame_state_; }
+  /// The bins of a run that is in the frame state and has any, or null.
+  const Totals* totals(RunId run) const;
+  /// Empty where `totals` is null.
+  Totals copy_of_totals(RunId run) const {
+    return totals_.contains(run) ? totals_.at(run) : Totals();
+  }
+  /// Saves the present state in the background, unless a save is under way.
+  void checkpoint();
+
+  /// The stream's writer need not read its own entries back. It turns reading off, and applies each
+  /// one as it commits.
+  void set_reading(bool reading);
+  /// Ignores any but the next entry.
+  void apply(const log::Delivery& entry);
+
+ private:
+  void restore(uint64_t at_most);
+  void follow();
+
+  Env& env_;
+  log::Client& log_;
+  blobs::Client& blobs_;
+  const Instrument& instrument_;
+  Events events_;
+  bool with_bins_;
+  FrameState frame_state_;
+  std::map<RunId, Totals> totals_;
+  std::unique_ptr<log::Reader> reader_;
+  bool reading_ = true;
+  bool found_checkpoint_ = false;
+  Pending restoring_;
+  Pending saving_;
+};
+
+}  // namespace halvard

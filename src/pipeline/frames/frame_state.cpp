@@ -1,0 +1,163 @@
+#include "pipeline/frames/frame_state.hpp"
+
+#include <algorithm>
+#include <ranges>
+
+#include "model/instrument/instrument.hpp"
+#include "pipeline/frames/run_gaps.hpp"
+
+namespace halvard {
+namespace {
+
+template <class T>
+T& grown_to(std::vector<T>& items, size_t index) {
+  if (items.size() <= index) items.resize(index + 1);
+  return items[index];
+}
+
+/// The sources that are in `frame` and were not in `before`, its window's last frame if it had one.
+std::vector<SourceIndex> newly_heard(const Frame& frame, const Frame* before) {
+  std::vector<SourceIndex> heard;
+  for (SourceIndex source = 0; source < frame.tallies.size(); ++source) {
+    const auto lacks = [source](const Frame& one) {
+      return std::ranges::count(one.unheard, source) > 0;
+    };
+    if (!lacks(frame) && (before == nullptr || lacks(*before))) heard.push_back(source);
+  }
+  return heard;
+}
+
+/// A window's pulses count with its first frame, a source's with its first share, and its events
+/// as they are covered.
+Exposure added_by(const Commit& commit, const Frame& frame, bool first,
+                  const std::vector<SourceIndex>& heard) {
+  const Exposure so_far = exposure_of(frame);
+  Exposure added = first ? so_far : Exposure{.live = std::vector<Live>(so_far.live.size())};
+  for (const SourceIndex source : heard) added.live[source] = so_far.live[source];
+  added.tallies.clear();
+  for (const Coverage& cover : commit.covers)
+    grown_to(added.tallies, cover.source) += cover.tallies;
+  return added;
+}
+
+HistogramSpan* span_of(RunSummary& run, HistogramId id) {
+  const auto found =
+      std::ranges::find(run.histograms, id, [](const HistogramSpan& span) { return span.spec.id; });
+  return found == run.histograms.end() ? nullptr : &*found;
+}
+
+void extend(RunSummary& run, const Window& window, const Settings& settings) {
+  run.plan.id = window.run;
+  run.plan.begin = window.run_begin;
+  if (!window.pulses.empty()) {
+    if (run.exposure.pulses == 0) run.start_ns = window.pulses.front().time_ns;
+    run.end_ns = window.pulses.back().time_ns;
+  }
+  for (const HistogramSpec& spec : settings.histograms) {
+    if (HistogramSpan* span = span_of(run, spec.id)) {
+      span->end = window.end;
+    } else {
+      run.histograms.push_back({spec, window.begin, window.end, {}, run.exposure});
+    }
+  }
+}
+
+void advance(FrameState& frame_state, const Coverage& cover, Pulse end) {
+  std::vector<Pulse>& frontier = grown_to(frame_state.frontier, cover.source);
+  if (frontier.size() != cover.share_count) {
+    frontier.assign(cover.share_count, frontier.empty() ? Pulse{} : Pulse(frontier.front()));
+  }
+  for (const Share share : cover.shares) grown_to(frontier, share.value) = end;
+  for (const Reading& reading : cover.readings) {
+    grown_to(frame_state.readings, cover.source)[reading.name] = reading;
+  }
+}
+
+/// Late events go to the runs of their own pulses, whichever run they came in.
+void tally_late(FrameState& frame_state, const Frame& frame, SourceIndex source) {
+  const auto gaps = frame.gaps.find(source);
+  if (gaps == frame.gaps.end()) return;
+  LateEvents late{frame_state.next - 1,
+                  source,
+                  {frame.window.begin, frame.window.end},
+                  gaps->second.late_by_pulse};
+  for (RunSummary& run : frame_state.runs | std::views::values) {
+    if (run.totals_at || !late.add_to(run)) continue;
+    late.by_pulse.erase(late.by_pulse.lower_bound(run.plan.begin),
+                        late.by_pulse.lower_bound(run.plan.end.value_or(Pulse::max())));
+  }
+  if (!late.by_pulse.empty()) frame_state.late.push_back(std::move(late));
+}
+
+/// The window stands for lost ones, which may have been of any run.
+void note_lost_timing(FrameState& frame_state, const Window& window) {
+  for (RunSummary& run : frame_state.runs | std::views::values) {
+    const PulseRange lost{std::max(window.begin, run.plan.begin),
+                          std::min(window.end, run.plan.end.value_or(Pulse::max()))};
+    if (lost.begin < lost.end) add_range(run.lost[kTimingSource], lost);
+  }
+}
+
+void apply_frame(FrameState& frame_state, const Commit& commit, const Frame& frame) {
+  const Window& window = frame.window;
+  const bool first = window.end > frame_state.published;
+  if (first) frame_state.published = window.end;
+  if (first && std::ranges::count(frame.lost, kTimingSource) > 0)
+    note_lost_timing(frame_state, window);
+  for (const Coverage& cover : commit.covers) advance(frame_state, cover, window.end);
+  const std::vector<SourceIndex> heard = newly_heard(frame, frame_state.open.find(window.begin));
+  frame_state.open.update(frame);
+  for (const SourceIndex source : heard) tally_late(frame_state, frame, source);
+  if (window.run == kNoRun) return;
+  RunSummary& run = frame_state.runs[window.run];
+  if (first) extend(run, window, frame_state.settings);
+  const Exposure added = added_by(commit, frame, first, heard);
+  run.exposure += added;
+  for (const SourceIndex source : heard) list_gaps(run, frame, source);
+  for (const SourceIndex source : frame.lost)
+    add_range(run.lost[source], {window.begin, window.end});
+  for (HistogramSpan& span : run.histograms) {
+    if (window.begin < span.end)
+      (window.begin < span.begin ? span.earlier : span.exposure) += added;
+  }
+}
+
+void apply_backfill(FrameState& frame_state, const Backfill& backfill) {
+  std::erase(frame_state.backfills, backfill);
+  const auto run = frame_state.runs.find(backfill.run);
+  if (run == frame_state.runs.end()) return;
+  if (HistogramSpan* span = span_of(run->second, backfill.histogram.id)) {
+    span->exposure += std::exchange(span->earlier, {});
+    span->begin = run->second.plan.begin;
+    span->backfilled = true;
+  }
+}
+
+}  // namespace
+
+void FrameState::apply(const Commit& commit) {
+  ++next;
+  timing_next = std::max(timing_next, commit.timing_next);
+  window_at = std::max(window_at, commit.window_at);
+  for (const RunPlan& plan : commit.runs) runs[plan.id].plan = plan;
+  backfills.insert(backfills.end(), commit.backfills.begin(), commit.backfills.end());
+  if (commit.settings) settings = *commit.settings;
+  if (commit.frame && commit.provisional) guessed = commit.frame->window.begin;
+  if (commit.frame && !commit.provisional) apply_frame(*this, commit, *commit.frame);
+  if (commit.backfilled) apply_backfill(*this, *commit.backfilled);
+  if (commit.abandoned) std::erase(backfills, *commit.abandoned);
+  if (commit.finished) runs[commit.finished->plan.id] = *commit.finished;
+  std::erase_if(late, [&](const LateEvents& one) { return one.at < commit.late_catalogued; });
+  if (commit.retired) runs.erase(commit.retired->plan.id);
+  if (commit.write_off) write_offs.push_back(*commit.write_off);
+  std::erase_if(write_offs, [this](const WriteOff& order) { return has_passed(order); });
+}
+
+bool FrameState::has_passed(const WriteOff& order) const {
+  if (order.source == kTimingSource) return window_at >= order.resume_at;
+  const bool counted = order.source < frontier.size() && !frontier[order.source].empty();
+  return (counted ? std::ranges::min(frontier[order.source]) : complete_before()) >=
+         order.pulses.end;
+}
+
+}  // namespace halvard

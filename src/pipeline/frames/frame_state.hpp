@@ -1,0 +1,50 @@
+#pragma once
+
+#include <map>
+#include <optional>
+#include <vector>
+
+#include "compute/fold/totals.hpp"
+#include "pipeline/frames/late_events.hpp"
+#include "pipeline/frames/open_windows.hpp"
+
+namespace halvard {
+
+/// An instrument's state after some prefix of its frame stream, without the bins. It is a pure
+/// function of the commits, so the roots and every gateway hold the same one.
+struct FrameState {
+  /// The offset of the next commit.
+  Offset next;
+  /// By source and share, the first pulse not yet counted.
+  std::vector<std::vector<Pulse>> frontier;
+  /// The end of the newest published window.
+  Pulse published;
+  OpenWindows open;
+  /// The first pulse of the last provisional frame.
+  std::optional<Pulse> guessed;
+  /// Those of the newest published window.
+  Settings settings;
+  /// Runs that are planned, going on, or finished but not yet retired.
+  std::map<RunId, RunSummary> runs;
+  std::vector<Backfill> backfills;
+  /// By source, each sensor's last reading before the frontier.
+  std::vector<std::map<std::string, Reading>> readings;
+  Offset timing_next;
+  /// The entry of the timing stream that holds the newest published window, or follows a write-off.
+  Offset window_at;
+  /// Those that may be of finished runs, until they are in the catalogue.
+  std::vector<LateEvents> late;
+  /// Those that the frontier has not passed.
+  std::vector<WriteOff> write_offs;
+
+  void apply(const Commit& commit);
+  /// Whether every share of the source has passed these pulses.
+  bool has_passed(const WriteOff& order) const;
+  /// Every window before this pulse has had its last frame.
+  Pulse complete_before() const { return open.empty() ? published : open.oldest().window.begin; }
+
+  MSGPACK_DEFINE(next, frontier, published, open, guessed, settings, runs, backfills, readings,
+                 timing_next, window_at, late, write_offs)
+};
+
+}  // namespace halvard

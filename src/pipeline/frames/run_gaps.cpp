@@ -1,0 +1,48 @@
+#include "pipeline/frames/run_gaps.hpp"
+
+#include "model/instrument/instrument.hpp"
+
+namespace halvard {
+namespace {
+
+/// The source's latest gap if it ends at `pulse`, or else `gaps.end()`.
+auto gap_ending_at(std::vector<RunGap>& gaps, SourceIndex source, Pulse pulse) {
+  const auto own = std::ranges::equal_range(gaps, source, {}, &RunGap::source);
+  return !own.empty() && own.back().pulses.end == pulse ? own.end() - 1 : gaps.end();
+}
+
+void begin_gap(std::vector<RunGap>& gaps, const RunGap& gap) {
+  const auto own = std::ranges::equal_range(gaps, gap.source, {}, &RunGap::source);
+  if (std::ssize(own) >= kMaxListedGaps) {
+    gaps.erase(std::ranges::min_element(
+        own, {}, [](const RunGap& one) { return one.pulses.end - one.pulses.begin; }));
+  }
+  gaps.insert(std::ranges::upper_bound(gaps, gap.source, {}, &RunGap::source), gap);
+}
+
+}  // namespace
+
+void list_gaps(RunSummary& run, const Frame& frame, SourceIndex source) {
+  std::vector<RunGap>& gaps = run.gaps;
+  const Window& window = frame.window;
+  const bool timing = source == kTimingSource;
+  PulseRanges missed;
+  if (const auto own = frame.gaps.find(source); own != frame.gaps.end()) {
+    missed = own->second.not_live;
+    if (own->second.omissions.count > 0) run.omissions[source].add(own->second.omissions);
+  } else if (timing && window.pulses.empty() && window.records_gaps) {
+    missed = {{window.begin, window.end}};
+  } else if (timing && !window.pulses.empty() && window.pulses.front().skipped > 0) {
+    const auto brief = gap_ending_at(gaps, source, window.begin);
+    if (brief != gaps.end()) gaps.erase(brief);
+  }
+  for (const PulseRange& range : missed) {
+    if (const auto gap = gap_ending_at(gaps, source, range.begin); gap != gaps.end()) {
+      gap->pulses.end = range.end;
+    } else if (timing || !window.pulses.empty()) {
+      begin_gap(gaps, {source, range});
+    }
+  }
+}
+
+}  // namespace halvard

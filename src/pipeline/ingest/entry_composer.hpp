@@ -1,0 +1,83 @@
+#pragma once
+
+#include <functional>
+#include <optional>
+#include <string>
+
+#include "formats/log_entry.hpp"
+#include "pipeline/ingest/admission.hpp"
+#include "pipeline/ingest/given_order.hpp"
+#include "pipeline/ingest/state.hpp"
+#include "pipeline/ingest/timeline.hpp"
+#include "pipeline/ingest/writer_task.hpp"
+
+namespace halvard::ingest {
+
+/// A command's answer is remembered while it is among this many, and for this many entries: about
+/// an hour of timing. After that, its ticket gets a repeat refused. Clocks play no part.
+inline constexpr size_t kMaxAnswers = 128;
+inline constexpr uint64_t kAnswerEntries = 200'000;
+/// Answers travel in every entry, so only this many of the latest keep the cause of a refusal.
+inline constexpr size_t kAnswersWithCauses = 8;
+
+/// Composes one stream's entries. Each change of state is written, with the state after it, as one
+/// entry; so whichever entries survive a takeover, the last of them is a sound place to go on from.
+/// Nothing that it returns may be told to anyone before the entries so far have committed.
+class EntryComposer {
+ public:
+  struct Outlet {
+    std::function<void(log::Entry)> append;
+    std::function<int64_t()> wall_ns;
+  };
+
+  /// `state` is that of the entry before `next`, or nothing for a new stream.
+  EntryComposer(const Instrument& instrument, SourceIndex source, std::optional<StreamState> state,
+                Offset next, Outlet outlet);
+  EntryComposer(const EntryComposer&) = delete;
+  EntryComposer& operator=(const EntryComposer&) = delete;
+
+  const StreamState& state() const { return state_; }
+  Offset next() const { return next_; }
+  Standing standing() const;
+
+  /// Writes an entry that changes nothing. If it commits, this writer is not stale.
+  void probe();
+  void begin_session(uint64_t id);
+  /// Records that windows wait for the source from `from` on.
+  void join(Pulse from, Era era = 0);
+  /// Follows a restart of timing, which ends the source's life if it has joined.
+  void follow_restart(Era era);
+  /// Saves or refuses the session's next parcel.
+  void take(source::Parcel parcel, Admission verdict);
+
+  /// Where the timing stream's settings are, while they still have to be read back.
+  std::optional<Offset> missing_settings() const;
+  void restore_settings(Settings settings);
+  /// False while the answer depends on settings that are missing. The order must then wait.
+  bool can_obey(const WriterTask& order) const;
+  CommandReply obey(const WriterTask& order);
+
+ private:
+  CommandReply carry_out(const Command& command, Record& record);
+  CommandReply restart_timing(const std::string& by, Record& record);
+  void forget_answers();
+  void begin_next_era();
+  void note(Pulse pulse, uint64_t events, uint64_t items);
+  void sign_off(std::string why);
+  void write(Record record, log::Entry entry);
+  void complete_listing(pieces::Listing& listing, Pulse reach);
+  void append(Record record, log::Entry entry);
+
+  const Instrument& instrument_;
+  bool has_events_;
+  StreamState state_;
+  Offset next_;
+  /// Whether a record since the last that woke readers lists pieces.
+  bool listed_since_wake_ = false;
+  /// It goes into the next entry.
+  std::optional<GivenOrder> given_;
+  Outlet outlet_;
+  std::optional<Timeline> timeline_;
+};
+
+}  // namespace halvard::ingest

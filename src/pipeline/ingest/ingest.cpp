@@ -1,0 +1,228 @@
+#include "pipeline/ingest/ingest.hpp"
+
+#include <map>
+#include <utility>
+
+#include "model/instrument/joining.hpp"
+#include "model/instrument/names.hpp"
+#include "pipeline/ingest/etcd_echo.hpp"
+#include "pipeline/ingest/intake.hpp"
+#include "pipeline/ingest/log_echo.hpp"
+#include "pipeline/ingest/planning.hpp"
+#include "storage/log/chain.hpp"
+#include "storage/log/roster_watch.hpp"
+
+namespace halvard {
+namespace ingest {
+namespace {
+
+/// A link is closed if it has more commands than this under way, or leaves this much unread.
+constexpr size_t kMaxLinkCommands = 2 * kMaxWaitingOrders;
+constexpr size_t kMaxUnreadBytes = size_t{64} << 20;
+
+std::vector<Address> other_ingests(const Instrument& instrument, const Address& self) {
+  std::vector<Address> others = ingest_addresses(instrument);
+  std::erase(others, self);
+  return others;
+}
+
+class Ingest final : public Role {
+ public:
+  Ingest(Env& env, Instrument instrument, log::Roster roster)
+      : env_(env),
+        instrument_(std::move(instrument)),
+        roster_(std::move(roster)),
+        log_(log::make_client(env, roster_)),
+        writer_finder_(env, other_ingests(instrument_, env.address()), streams_),
+        context_{env, instrument_, roster_, writer_finder_, timing_, sensors_} {
+    for (SourceIndex source = 0; source < instrument_.sources.size(); ++source) {
+      streams_.push_back(std::make_unique<Stream>(env, *log_, instrument_, source, timing_));
+      log_->prepare_to_write(instrument_.stream_of(source));
+    }
+    timing_reader_ = log_->read(
+        {.stream = instrument_.stream_of(kTimingSource), .from = Pulse::max(), .lazy = true},
+        [this](const log::Delivery& entry) { follow_timing(entry); });
+    env.listen([this](std::unique_ptr<Link> link) { accept(std::move(link)); });
+  }
+
+  Report report() const override {
+    Report report{.name = env_.address()};
+    for (const auto& stream : streams_) {
+      const Report& part = report.parts.emplace_back(stream->report());
+      for (const std::string& problem : part.problems) {
+        report.problems.push_back(fmt::format("{}: {}", part.name, problem));
+      }
+    }
+    report.metrics["commands_total"] = static_cast<double>(commands_);
+    return report;
+  }
+
+ private:
+  /// A source, a giver of commands, or another ingest.
+  struct Peer {
+    std::unique_ptr<Link> link;
+    std::unique_ptr<Intake> intake;
+    std::map<uint64_t, std::unique_ptr<WriterFinder::Errand>> commands;
+    std::map<uint64_t, Pending> forwards;
+  };
+
+  void follow_roster() {
+    echo_.follow(roster_);
+    for (auto& [id, peer] : peers_) {
+      if (peer.intake) peer.intake->on_roster_change();
+    }
+  }
+
+  void accept(std::unique_ptr<Link> link) {
+    const uint64_t id = ++last_peer_;
+    link->on_message = [this, id](const Message& message) {
+      if (!receive(id, message)) peers_.extract(id);
+    };
+    link->on_close = [this, id](const std::string&) { peers_.extract(id); };
+    peers_[id].link = std::move(link);
+  }
+
+  /// Returns false if the link is to be closed.
+  bool receive(uint64_t id, const Message& message) {
+    Peer& peer = peers_.at(id);
+    const bool understood = dispatch(
+        message,
+        [&](source::Parcel parcel) {
+          if (peer.intake) peer.intake->take(std::move(parcel));
+        },
+        [&](const source::Ping& ping) { answer(id, ping); },
+        [&](const source::Open& open) { open_source(peer, open); },
+        [&](Command command) { take_command(peer, std::move(command)); },
+        [&](Forward forward) { take_forward(peer, std::move(forward)); });
+    if (!understood) {
+      peer.link->send(source::Rejected{
+          fmt::format("a message of type {:#06x} is malformed or unknown", message.type)});
+    }
+    return understood && peer.commands.size() + peer.forwards.size() <= kMaxLinkCommands &&
+           peer.link->backlog_bytes() <= kMaxUnreadBytes;
+  }
+
+  void answer(uint64_t id, const source::Ping& ping) {
+    const Peer& peer = peers_.at(id);
+    peer.link->send(peer.intake ? peer.intake->pong() : source::Pong{});
+    if (!ping.stamp || !peer.link->peer_may(Right::kSend, instrument_.name)) return;
+    const auto reply = [this, id, answer = source::LogReached{*ping.stamp}] {
+      if (const auto found = peers_.find(id); found != peers_.end())
+        found->second.link->send(answer);
+    };
+    if (peer.intake) return echo_.ask(reply);
+    // A standby is of use only if it could take the stream over.
+    echo_.ask([this, reply] { etcd_echo_.ask(reply); });
+  }
+
+  std::optional<std::string> check_right(const Link& link, Right right, const char* deed) const {
+    if (link.peer_may(right, instrument_.name)) return std::nullopt;
+    return fmt::format("{} may not {} {}", link.peer_name(), deed, instrument_.name);
+  }
+
+  void open_source(Peer& peer, const source::Open& open) {
+    auto cause = check_right(*peer.link, Right::kSend, "send data to");
+    if (!cause) cause = check_source_name(instrument_, open.source);
+    if (!cause && open.session == 0) cause = "a source needs a session";
+    if (cause) return peer.link->send(source::Rejected{*cause});
+
+    const int64_t now = env_.now().time_since_epoch().count();
+    if (!open.stamp || open.patience_ns < 0 || *open.stamp < now - open.patience_ns) {
+      return peer.link->send(source::Challenge{now});
+    }
+    const SourceIndex source = *instrument_.find_source(open.source);
+    peer.intake.reset();
+    peer.intake = std::make_unique<Intake>(context_, *peer.link, *streams_[source], source, open);
+  }
+
+  /// The stream that a checked command goes into.
+  SourceIndex stream_of(const Command& command) const {
+    return command.kind == Command::Kind::kCloseSource ? *instrument_.find_source(command.name)
+                                                       : kTimingSource;
+  }
+
+  void take_command(Peer& peer, Command command) {
+    if (!command.wants_ticket) ++commands_;
+    Link& link = *peer.link;
+    // The cluster's own processes pass on the name of whoever they act for.
+    if (command.by.empty() || !link.peer_is_member()) {
+      command.by = link.peer_name();
+    }
+    auto cause = overrides_sources(command)
+                     ? check_right(link, Right::kAdminister, "close a source of")
+                     : check_right(link, Right::kSteer, "steer");
+    if (!cause) cause = check_command(instrument_, command);
+    if (cause) return link.send(CommandReply{.id = command.id, .error = *cause});
+
+    const uint64_t id = command.id;
+    if (peer.commands.contains(id)) return;
+    const SourceIndex stream = stream_of(command);
+    peer.commands[id] = std::make_unique<WriterFinder::Errand>(
+        writer_finder_, WriterTask{stream, std::move(command)},
+        [&peer, id](const CommandReply& reply) {
+          peer.link->send(reply);
+          peer.commands.erase(id);
+        });
+  }
+
+  bool sound(const WriterTask& order) const {
+    if (order.join) {
+      return order.stream == kTimingSource && order.command.kind == Command().kind &&
+             order.join->source != kTimingSource && order.join->source < streams_.size();
+    }
+    return !check_command(instrument_, order.command) && order.stream == stream_of(order.command);
+  }
+
+  void take_forward(Peer& peer, Forward forward) {
+    const uint64_t ticket = forward.ticket;
+    if (!peer.link->peer_is_member() || !sound(forward.order) ||
+        !streams_[forward.order.stream]->held() || streams_[forward.order.stream]->congested()) {
+      return peer.link->send(Forwarded{ticket});
+    }
+    peer.link->send(Accepted{ticket});
+    Stream& stream = *streams_[forward.order.stream];
+    peer.forwards[ticket] =
+        stream.submit(std::move(forward.order), [&peer, ticket](std::optional<CommandReply> reply) {
+          peer.link->send(Forwarded{ticket, std::move(reply)});
+          peer.forwards.erase(ticket);
+        });
+  }
+
+  void follow_timing(const log::Delivery& entry) {
+    const std::optional<Record> record = decode<Record>(entry.head);
+    if (!record) return;
+    if (record->settings) sensors_.take(record->settings->revision);
+    const bool moved = record->closed != in_era(timing_.era, timing_.closed);
+    if (!moved && record->idle == timing_.idle) return;
+    timing_ = {Pulse{id_of(record->closed)}, era_of(record->closed), record->idle, env_.now()};
+    for (auto& [id, peer] : peers_) {
+      if (peer.intake) peer.intake->on_timing();
+    }
+  }
+
+  Env& env_;
+  Instrument instrument_;
+  log::Roster roster_;
+  log::RosterWatch roster_watch_{env_, roster_, [this] { follow_roster(); }};
+  std::unique_ptr<log::Client> log_;
+  LogEcho echo_{env_, roster_, instrument_.stream_of(kTimingSource)};
+  EtcdEcho etcd_echo_{env_, log::chain_key(instrument_.stream_of(kTimingSource))};
+  std::vector<std::unique_ptr<Stream>> streams_;
+  WriterFinder writer_finder_;
+  TimingView timing_;
+  KnownSensors sensors_{env_, *log_, instrument_};
+  Context context_;
+  std::unique_ptr<log::Reader> timing_reader_;
+  std::map<uint64_t, Peer> peers_;
+  uint64_t last_peer_ = 0;
+  uint64_t commands_ = 0;
+};
+
+}  // namespace
+}  // namespace ingest
+
+std::unique_ptr<Role> make_ingest(Env& env, Instrument instrument, log::Roster roster) {
+  return std::make_unique<ingest::Ingest>(env, std::move(instrument), std::move(roster));
+}
+
+}  // namespace halvard

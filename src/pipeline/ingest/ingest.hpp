@@ -1,0 +1,17 @@
+#pragma once
+
+#include <memory>
+#include <vector>
+
+#include "model/instrument/instrument.hpp"
+#include "runtime/env.hpp"
+#include "runtime/role.hpp"
+#include "storage/log/client.hpp"
+
+namespace halvard {
+
+/// The role that checks what sources send and saves it in the log, cuts windows, and records
+/// commands. It keeps nothing but what is in the log, so any ingest can take any stream over.
+std::unique_ptr<Role> make_ingest(Env& env, Instrument instrument, log::Roster roster);
+
+}  // namespace halvard

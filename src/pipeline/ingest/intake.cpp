@@ -1,0 +1,278 @@
+#include "pipeline/ingest/intake.hpp"
+
+#include <utility>
+
+#include "storage/pieces/receipts.hpp"
+
+namespace halvard::ingest {
+namespace {
+
+constexpr Duration kHoldPoll = 20ms;
+/// A source that has left this much unread gets no more ticks.
+constexpr size_t kMaxTickBacklog = size_t{64} << 10;
+/// A pulse's time may be old, as in a backlog. One this far in the future means a wrong clock.
+constexpr Duration kClockTolerance = 60s;
+
+}  // namespace
+
+Intake::Intake(const Context& context, Link& link, Stream& stream, SourceIndex source,
+               const source::Open& open)
+    : context_(context),
+      link_(link),
+      stream_(stream),
+      source_(source),
+      open_(open),
+      fresh_writer_(!stream.held()) {
+  stream_.attach(*this);
+  on_progress();
+}
+
+Intake::~Intake() {
+  stream_.detach(*this);
+}
+
+void Intake::on_progress() {
+  if (stream_.entry_composer() == nullptr) return;
+  if (phase_ == Phase::kOpening) confirm();
+  if (phase_ == Phase::kConfirming && stream_.committed(confirmed_by_)) admit();
+  if (phase_ == Phase::kSending) acknowledge();
+}
+
+/// Nothing is concluded from the state until it is known to be both committed and the newest.
+void Intake::confirm() {
+  if (stream_.congested()) return;
+  EntryComposer& entry_composer = *stream_.entry_composer();
+  if (era_is_over()) entry_composer.follow_restart(context_.timing.era);
+  const uint64_t incumbent = entry_composer.state().session.id;
+  if (incumbent != open_.session && !open_.established) {
+    if (incumbent != 0 && incumbent != open_.replaces) {
+      link_.send(source::Challenge{context_.env.now().time_since_epoch().count(), incumbent});
+      leave();
+      return stream_.detach(*this);
+    }
+    entry_composer.begin_session(open_.session);
+  } else if (!fresh_writer_) {
+    entry_composer.probe();
+  }
+  confirmed_by_ = entry_composer.next();
+  phase_ = Phase::kConfirming;
+}
+
+void Intake::admit() {
+  const EntryComposer& entry_composer = *stream_.entry_composer();
+  const StreamState& state = entry_composer.state();
+  if (state.session.id != open_.session) {
+    return reject(fmt::format("another source has connected as '{}'", open_.source));
+  }
+  if (state.joined || !state.session.ended.empty()) {
+    phase_ = Phase::kSending;
+    last_sequence_ = state.session.settled.through;
+    welcome();
+    return send_tick();
+  }
+  phase_ = Phase::kJoining;
+  joining_ = std::make_unique<WriterFinder::Errand>(
+      context_.writer_finder, WriterTask{.join = Join{source_, state.signed_off + 1}},
+      [this](const CommandReply& reply) {
+        stream_.entry_composer()->join(reply.at, reply.era);
+        confirmed_by_ = stream_.entry_composer()->next();
+        phase_ = Phase::kConfirming;
+      });
+}
+
+void Intake::welcome() {
+  const StreamState& state = stream_.entry_composer()->state();
+  source::Welcome welcome{state.session.settled, stream_.entry_composer()->standing(),
+                          state.session.ended, context_.instrument.stream_of(source_)};
+  const auto layout = context_.roster.layouts.find(welcome.stream);
+  if (layout != context_.roster.layouts.end() &&
+      stream_.counts().life_without_pieces != state.life) {
+    welcome.life = state.life;
+    layout_ = welcome.layout = layout->second;
+  }
+  link_.send(welcome);
+}
+
+void Intake::on_roster_change() {
+  const auto layout = context_.roster.layouts.find(context_.instrument.stream_of(source_));
+  if (phase_ != Phase::kSending || !layout_ || layout == context_.roster.layouts.end() ||
+      layout->second == *layout_) {
+    return;
+  }
+  on_dropped();
+  stream_.detach(*this);
+}
+
+void Intake::take(source::Parcel parcel) {
+  // Parcels that crossed with `Dropped` are sent again after the next `Welcome`.
+  if (phase_ != Phase::kSending) return;
+  if (parcel.sequence != ++last_sequence_) {
+    return reject(fmt::format("parcel {} came where {} was due", parcel.sequence, last_sequence_));
+  }
+  if (unacknowledged_bytes_ >= source::kMaxFlightBytes || parcel.settled >= parcel.sequence ||
+      parcel.sequence - parcel.settled > source::kMaxFlightParcels ||
+      arrivals_.size() + written_.size() >= source::kMaxFlightParcels) {
+    return reject("too much was sent without waiting for acknowledgements");
+  }
+  const size_t weight = weight_of(parcel.batch);
+  unacknowledged_bytes_ += weight;
+  arrivals_.push_back({std::move(parcel), context_.env.now(), weight, context_.timing.closed});
+  drain();
+}
+
+bool Intake::era_is_over() const {
+  return source_ != kTimingSource && stream_.entry_composer()->state().era < context_.timing.era;
+}
+
+void Intake::drain() {
+  if (era_is_over()) {
+    // The source learns what has happened when it opens again.
+    stream_.entry_composer()->follow_restart(context_.timing.era);
+    on_dropped();
+    return stream_.detach(*this);
+  }
+  holding_.clear();
+  while (!arrivals_.empty()) {
+    Arrival& next = arrivals_.front();
+    const bool early =
+        !next.verdict && !context_.sensors.can_judge(source_, next.parcel.batch.readings, next.at);
+    if (!early && !next.verdict && !judge_arrival(next)) return;
+    if (early || (next.verdict->refusal.empty() && hold(next))) {
+      if (!retrying_.waiting()) retrying_ = context_.env.after(kHoldPoll, [this] { drain(); });
+      return;
+    }
+    write(std::move(next));
+    arrivals_.pop_front();
+  }
+}
+
+bool Intake::judge_arrival(Arrival& arrival) {
+  const StreamState& state = stream_.entry_composer()->state();
+  const Batch& batch = arrival.parcel.batch;
+  std::optional<pieces::Listing> listing =
+      pieces::list(batch.manifest, context_.instrument.stream_of(source_),
+                   {state.life, arrival.parcel.sequence}, context_.roster);
+  if (!listing) {
+    // The events are sound for all we know, so they are asked for whole instead of being refused.
+    stream_.complain(
+        "Its pieces came without the receipts of two log nodes, so it now sends whole batches, "
+        "which is slower. See that every host has the same operator token.");
+    stream_.counts().life_without_pieces = state.life;
+    on_dropped();
+    stream_.detach(*this);
+    return false;
+  }
+  arrival.verdict = judge(context_.sensors.instrument(), source_, state, batch);
+  arrival.verdict->listing = std::move(*listing);
+  return true;
+}
+
+bool Intake::hold(Arrival& arrival) {
+  const Batch& batch = arrival.parcel.batch;
+  if (source_ != kTimingSource) {
+    const StreamState& state = stream_.entry_composer()->state();
+    const Instant now = context_.env.now();
+    if (!pace_ || pace_->at < context_.timing.moved_at) pace_ = {now, state.closed};
+    const Lead lead = judge_lead(context_.instrument, state, batch, context_.timing,
+                                 {arrival.at, arrival.timing}, *pace_, now);
+    if (lead.refused) {
+      arrival.verdict->refusal = lead.cause;
+      return false;
+    }
+    holding_ = lead.cause;
+    if (!holding_.empty() && !batch.jump && now - arrival.at > kTimingSilence) {
+      stream_.complain(holding_ + " If timing is right, this source's pulse counter runs fast.");
+    }
+  }
+  if (holding_.empty() && batch.has_events() && !stream_.has_room()) {
+    holding_ = stream_.trouble();
+  }
+  return !holding_.empty();
+}
+
+void Intake::write(Arrival arrival) {
+  const Admission& verdict = *arrival.verdict;
+  StreamCounts& counts = stream_.counts();
+  if (verdict.refusal.empty()) {
+    counts.events += verdict.index.events;
+    counts.bytes += arrival.parcel.batch.blocks.size();
+  } else {
+    ++counts.refused_batches;
+    counts.refused_events += verdict.index.events;
+    const bool goes_back =
+        source_ == kTimingSource && !arrival.parcel.batch.pulses.empty() &&
+        reach_of(arrival.parcel.batch) < stream_.entry_composer()->state().closed;
+    stream_.complain(fmt::format(
+        "A batch was refused: {}.{}", verdict.refusal,
+        goes_back ? " If its pulse IDs have begun again, use `halvard timing restart`." : ""));
+  }
+  for (const PulseInfo& info : arrival.parcel.batch.pulses) {
+    if (info.time_ns > context_.env.wall_ns() + kClockTolerance.count()) {
+      stream_.complain(fmt::format(
+          "Pulse {} has a time in the future: a clock is wrong. Counts do not depend on it.",
+          info.pulse));
+    }
+  }
+  const uint64_t sequence = arrival.parcel.sequence;
+  stream_.entry_composer()->take(std::move(arrival.parcel), std::move(*arrival.verdict));
+  written_.push_back({stream_.entry_composer()->next(), sequence, arrival.at, arrival.weight});
+}
+
+void Intake::acknowledge() {
+  source::Ack ack;
+  for (; !written_.empty() && stream_.committed(written_.front().end); written_.pop_front()) {
+    ack.through = written_.front().sequence;
+    unacknowledged_bytes_ -= written_.front().weight;
+    ++stream_.counts().acknowledgements;
+    stream_.counts().acknowledgement_time += context_.env.now() - written_.front().arrived_at;
+  }
+  if (ack.through == 0) return;
+  ack.refusals = stream_.entry_composer()->state().session.settled.refusals;
+  link_.send(ack);
+}
+
+source::Pong Intake::pong() const {
+  if (!holding_.empty()) return {written_.empty(), holding_};
+  if (phase_ == Phase::kJoining) return {false, "The timing stream has not recorded the join yet."};
+  return {false, stream_.trouble()};
+}
+
+void Intake::on_timing() {
+  if (phase_ != Phase::kSending) return;
+  drain();
+  if (phase_ == Phase::kSending) send_tick();
+}
+
+void Intake::send_tick() {
+  const Instrument& instrument = context_.instrument;
+  if (instrument.sources[source_].kind != SourceKind::kSensors ||
+      link_.backlog_bytes() > kMaxTickBacklog)
+    return;
+  const Pulse closed = context_.timing.closed_in(stream_.entry_composer()->state().era);
+  const uint64_t left = instrument.window_pulses - closed.value % instrument.window_pulses;
+  link_.send(source::Tick{closed, closed + (context_.timing.idle ? 0 : left),
+                          static_cast<int64_t>(1e9 / instrument.pulse_hz)});
+}
+
+void Intake::on_dropped() {
+  link_.send(source::Dropped{});
+  leave();
+}
+
+void Intake::reject(std::string reason) {
+  stream_.complain(fmt::format("A connection was turned away: {}.", reason));
+  link_.send(source::Rejected{std::move(reason)});
+  leave();
+  stream_.detach(*this);
+}
+
+void Intake::leave() {
+  phase_ = Phase::kOver;
+  joining_.reset();
+  retrying_.cancel();
+  arrivals_.clear();
+  written_.clear();
+  holding_.clear();
+}
+
+}  // namespace halvard::ingest

@@ -1,0 +1,36 @@
+#include "pipeline/ingest/known_sensors.hpp"
+
+#include <algorithm>
+
+#include "pipeline/ingest/saved_description.hpp"
+
+namespace halvard::ingest {
+
+void KnownSensors::take(const Revision& revision) {
+  if (revision.version <= version_) return;
+  version_ = revision.version;
+  described_ = revised(first_, revision.parts);
+}
+
+bool KnownSensors::can_judge(SourceIndex source, const std::vector<Reading>& readings,
+                             Instant arrived) {
+  const SourceSpec& spec = described_.sources[source];
+  const auto known = [&spec](const Reading& reading) {
+    return std::ranges::find(spec.sensors, reading.name, &Sensor::name) != spec.sensors.end();
+  };
+  if (spec.kind != SourceKind::kSensors || arrived <= fresh_at_ ||
+      std::ranges::all_of(readings, known)) {
+    if (!asking_) fetching_.reset();
+    return true;
+  }
+  if (std::exchange(asking_, true)) return false;
+  fetching_ = fetch_revision(log_, first_.stream_of(kTimingSource),
+                             [this, began = env_.now()](const Revision& revision) {
+                               take(revision);
+                               fresh_at_ = began;
+                               asking_ = false;
+                             });
+  return false;
+}
+
+}  // namespace halvard::ingest

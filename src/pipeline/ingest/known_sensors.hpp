@@ -1,0 +1,38 @@
+#pragma once
+
+#include <functional>
+#include <memory>
+
+#include "formats/source_record.hpp"
+#include "model/instrument/instrument.hpp"
+#include "runtime/env.hpp"
+#include "storage/log/client.hpp"
+
+namespace halvard::ingest {
+
+/// The description that readings are checked against. It follows the timing stream, but may trail
+/// it, so a reading is refused as unknown only after the stream has been asked.
+class KnownSensors {
+ public:
+  /// `first` outlives it.
+  KnownSensors(Env& env, log::Client& log, const Instrument& first)
+      : env_(env), log_(log), first_(first), described_(first) {}
+
+  const Instrument& instrument() const { return described_; }
+  void take(const Revision& revision);
+  /// Whether these readings, which came at `arrived`, can be judged now. If not, ask again soon.
+  bool can_judge(SourceIndex source, const std::vector<Reading>& readings, Instant arrived);
+
+ private:
+  Env& env_;
+  log::Client& log_;
+  const Instrument& first_;
+  Instrument described_;
+  uint64_t version_ = 0;
+  /// It knows every change that was made before this.
+  Instant fresh_at_ = Instant::min();
+  bool asking_ = false;
+  std::shared_ptr<void> fetching_;
+};
+
+}  // namespace halvard::ingest

@@ -1,0 +1,249 @@
+#include "pipeline/ingest/planning.hpp"
+
+#include <algorithm>
+#include <cmath>
+
+#include "base/error.hpp"
+#include "model/instrument/histogram.hpp"
+#include "model/instrument/joining.hpp"
+#include "model/instrument/revision.hpp"
+#include "model/instrument/spelling.hpp"
+#include "model/instrument/validate.hpp"
+#include "pipeline/ingest/timeline.hpp"
+
+namespace halvard::ingest {
+namespace {
+
+using Kind = Command::Kind;
+
+template <class... Args>
+CommandReply refuse(fmt::format_string<Args...> text, Args&&... args) {
+  return {.error = fmt::format(text, std::forward<Args>(args)...)};
+}
+
+bool changes_masks(const Command& command) {
+  return command.kind == Kind::kSetMask || command.kind == Kind::kSetVetoMask;
+}
+
+const std::string& histogram_named_by(const Command& command) {
+  return command.kind == Kind::kSetHistogram ? command.histogram.name : command.name;
+}
+
+std::optional<std::string> check_preset(const Instrument& instrument, const Preset& preset) {
+  for (const double amount : {preset.seconds, preset.charge_uah}) {
+    if (!std::isfinite(amount) || amount < 0) return fmt::format("a preset cannot be {}", amount);
+  }
+  if (preset.monitor.empty()) return std::nullopt;
+  const auto source = instrument.find_source(preset.monitor);
+  if (source && instrument.sources[*source].kind == SourceKind::kMonitor) return std::nullopt;
+  return fmt::format("there is no monitor '{:.64}'", preset.monitor);
+}
+
+CommandReply start_run(Pulse closed, const Command& command, TimingState& state, Record& record) {
+  Pulse begin = command.at.value_or(closed);
+  if (!state.runs.empty()) {
+    const RunPlan& last = state.runs.back();
+    if (!last.end) return refuse("run {} has not been stopped", last.id);
+    if (command.at && begin < *last.end) {
+      return refuse("run {} goes on until pulse {}", last.id, *last.end);
+    }
+    begin = std::max(begin, *last.end);
+  }
+  if (state.runs.size() >= kMaxPlanned) return refuse("{} runs are planned already", kMaxPlanned);
+  state.runs.push_back({.id = ++state.last_run,
+                        .title = command.name,
+                        .begin = begin,
+                        .preset = command.preset,
+                        .started_by = command.by,
+                        .waits_for_pulse = !command.at});
+  record.runs.push_back(state.runs.back());
+  return {.at = begin, .run = state.last_run};
+}
+
+CommandReply stop_run(Pulse closed, const Command& command, TimingState& state, Record& record) {
+  const Pulse at = command.at.value_or(closed);
+  const auto run = std::ranges::find_if(state.runs, [&](const RunPlan& plan) {
+    return command.run == kNoRun ? plan.end.value_or(at) >= at : plan.id == command.run;
+  });
+  if (run == state.runs.end()) {
+    if (command.run > state.last_run) return refuse("there is no run {}", command.run);
+    if (command.run != kNoRun) return refuse("run {} has already stopped", command.run);
+    return command.at ? refuse("no run is going on at pulse {}", at) : refuse("no run is going on");
+  }
+  if (run->end && *run->end < at) return refuse("run {} stops at pulse {}", run->id, *run->end);
+  if (command.at && at < run->begin) {
+    return refuse("run {} does not begin until pulse {}", run->id, run->begin);
+  }
+  CommandReply reply{.at = at, .run = run->id};
+  // The root finishes an empty run at once, so its plan must not change again.
+  const bool cancelled = at <= run->begin;
+  run->begin = std::min(run->begin, at);
+  run->end = at;
+  run->stopped_by = command.by;
+  record.runs.push_back(*run);
+  if (cancelled) state.runs.erase(run);
+  return reply;
+}
+
+std::optional<std::string> check_version(const Settings& settings, const Command& command,
+                                         const TimingState& state) {
+  if (!command.if_version) return std::nullopt;
+  if (changes_masks(command)) {
+    if (command.if_version == state.mask_version) return std::nullopt;
+    return "the mask has been changed since this edit began; look at it again, and repeat the edit";
+  }
+  const std::string& name = histogram_named_by(command);
+  const auto found = std::ranges::find(settings.histograms, name, &HistogramSpec::name);
+  if (command.if_version == (found == settings.histograms.end() ? 0 : found->id)) return {};
+  return fmt::format(
+      "the histogram '{}' has been changed since this edit began; look at it again, and repeat the "
+      "edit",
+      name);
+}
+
+std::optional<std::string> check_revised(const Instrument& first, const Settings& settings) {
+  try {
+    return check_settings(revised(first, settings.revision.parts), settings);
+  } catch (const Error& error) {
+    return error.what();
+  }
+}
+
+/// In pixel ranges.
+size_t planned_size(const Command& step) {
+  const size_t parts = step.parts.empty() ? 0 : encode(step.parts).size() / sizeof(PixelRange);
+  return step.mask.size() + step.histogram.region.size() + parts;
+}
+
+CommandReply plan_settings(const Instrument& instrument, Settings settings, Pulse closed,
+                           Command command, TimingState& state) {
+  const Pulse at = command.at.value_or(closed);
+  command.at = at;
+  if (const auto cause = check_version(settings, command, state)) return refuse("{}", *cause);
+  if (const auto kept = binning_kept_by(command, settings, state); kept && at == closed) {
+    return {.at = state.forming.begin, .histogram = *kept};
+  }
+  CommandReply reply{.at = at};
+  const bool sets_mask = changes_masks(command);
+  const bool sets_histogram = command.kind == Kind::kSetHistogram;
+  if (sets_histogram) reply.histogram = command.histogram.id = state.last_histogram + 1;
+  std::vector<Command> planned = state.planned;
+  const uint64_t id = command.id;
+  planned.insert(std::ranges::upper_bound(planned, command.at, {}, &Command::at),
+                 std::move(command));
+
+  size_t ahead = 0;
+  size_t ranges = 0;
+  // A run keeps the totals of every binning that it has had. Any run may come to span the changes
+  // that are still ahead, so each of them adds its bins, whatever it replaces.
+  const bool in_mid_run = !state.runs.empty() && state.runs.front().begin < closed &&
+                          closed < state.runs.front().end.value_or(Pulse::max());
+  uint64_t kept_bins = (in_mid_run ? state.run_ended_bins : 0) + bins_in(instrument, settings);
+  for (const Command& step : planned) {
+    auto cause = change_settings(settings, step);
+    if (!cause) cause = check_revised(instrument, settings);
+    if (cause && step.id == id) return refuse("{}", *cause);
+    if (cause) return refuse("the change planned for pulse {} would fail: {}", *step.at, *cause);
+    if (!in_mid_run && *step.at <= closed) {
+      kept_bins = bins_in(instrument, settings);
+    } else if (step.kind == Kind::kSetHistogram) {
+      kept_bins += shape_of(instrument, step.histogram).size();
+    }
+    if (*step.at > closed) {
+      ++ahead;
+      ranges += planned_size(step);
+    }
+  }
+  if (sets_histogram && kept_bins > kMaxTotalBins) {
+    if (in_mid_run) {
+      return refuse("run {} keeps as many earlier binnings as it can; stop it first",
+                    state.runs.front().id);
+    }
+    return refuse("the present and planned histograms would have {} bins, and the limit is {}",
+                  kept_bins, kMaxTotalBins);
+  }
+  if (ahead > kMaxPlanned || ranges > kMaxPlannedRanges) {
+    return refuse("at most {} changes, with {} pixel ranges in all, can be planned ahead",
+                  kMaxPlanned, kMaxPlannedRanges);
+  }
+  state.planned = std::move(planned);
+  if (sets_mask) ++state.mask_version;
+  state.last_histogram = std::max(state.last_histogram, reply.histogram);
+  return reply;
+}
+
+}  // namespace
+
+bool changes_settings(const Command& command) {
+  return command.kind == Kind::kSetHistogram || command.kind == Kind::kRemoveHistogram ||
+         command.kind == Kind::kSetDescription || changes_masks(command);
+}
+
+std::optional<std::string> check_command(const Instrument& instrument, const Command& command) {
+  if (command.id == 0) return "a command needs an id";
+  if (command.at >= kPulseLimit) return fmt::format("pulse IDs are below {}", kPulseLimit);
+  if (std::max({command.name.size(), command.by.size(), command.histogram.name.size(),
+                command.histogram.monitor.size(), command.preset.monitor.size(),
+                command.noted.size()}) > kMaxTitleBytes) {
+    return fmt::format("a title or a name has at most {} bytes", kMaxTitleBytes);
+  }
+  if (!command.parts.empty() && command.kind != Kind::kSetDescription) {
+    return "only a change of the description has parts";
+  }
+  switch (command.kind) {
+    case Kind::kStartRun:
+      return check_preset(instrument, command.preset);
+    case Kind::kSetHistogram:
+      return check_histogram_form(instrument, command.histogram);
+    case Kind::kSetDescription:
+      return check_parts(instrument, command.parts);
+    case Kind::kSetMask:
+      return check_ranges(instrument, command.mask);
+    case Kind::kCloseSource:
+      if (command.at) return "a source is closed at once, not at a stated pulse";
+      return check_source_name(instrument, command.name);
+    case Kind::kRestartTiming:
+      if (command.at) return "timing is restarted at once, not at a stated pulse";
+      return std::nullopt;
+    case Kind::kStopRun:
+    case Kind::kRemoveHistogram:
+    case Kind::kSetVetoMask:
+    case Kind::kNote:
+      return std::nullopt;
+  }
+  return "this kind of command is not known";
+}
+
+void end_plans(Pulse closed, const std::string& by, TimingState& state, Record& record) {
+  for (const RunPlan& run : std::vector(state.runs)) {
+    if (run.end && *run.end <= closed) continue;
+    stop_run(closed, {.by = by, .run = run.id}, state, record);
+  }
+  for (Command& change : state.planned) change.at = std::min(*change.at, closed);
+}
+
+Ordered ordered_in(const TimingState& state, Pulse closed) {
+  const auto ahead = std::ranges::upper_bound(state.runs, closed, {}, &RunPlan::begin);
+  Ordered ordered{.settings_version = state.settings_version,
+                  .settings_at = state.settings_at,
+                  .mask_version = state.mask_version,
+                  .last_run = ahead == state.runs.end() ? state.last_run : ahead->id - 1,
+                  .runs_end = state.runs_end};
+  for (const Command& change : state.planned) {
+    ordered.planned.push_back({change.at->value, static_cast<uint8_t>(change.kind),
+                               histogram_named_by(change), change.by});
+  }
+  return ordered;
+}
+
+CommandReply plan(const Instrument& instrument, const std::optional<Settings>& settings,
+                  Pulse closed, Command command, TimingState& state, Record& record) {
+  if (command.at && *command.at < closed) {
+    return refuse("pulse {} has passed: the next possible one is {}", *command.at, closed);
+  }
+  if (command.kind == Kind::kStartRun) return start_run(closed, command, state, record);
+  if (command.kind == Kind::kStopRun) return stop_run(closed, command, state, record);
+  return plan_settings(instrument, *settings, closed, std::move(command), state);
+}
+
+}  // namespace halvard::ingest

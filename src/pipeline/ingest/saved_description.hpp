@@ -1,0 +1,32 @@
+#pragma once
+
+// A revision's tables are bodies of entries of the timing stream, so they are replicated, archived
+// and repaired as it is. Readers that take only heads never see them.
+
+#include <functional>
+#include <memory>
+
+#include "formats/commands.hpp"
+#include "model/instrument/revision.hpp"
+#include "storage/log/client.hpp"
+
+namespace halvard {
+
+/// Leaves the command's tables named but without values. `save` writes one and says where, and is
+/// not called for one that `present` has.
+Command save_tables(Command command, const Revision& present,
+                    const std::function<Offset(Bytes)>& save);
+
+// Dropping the result of these cancels them. `on_gone` is as in `log::ReadOptions`.
+
+/// Gives the tables their values, one after another. At least one lacks them.
+[[nodiscard]] std::shared_ptr<void> fetch_tables(log::Client& log, const std::string& timing_stream,
+                                                 Parts parts, std::function<void(Parts)> done,
+                                                 std::function<void(const std::string&)> on_gone);
+
+/// The revision in force, which is at least as new as any that was before this call.
+[[nodiscard]] std::shared_ptr<void> fetch_revision(log::Client& log,
+                                                   const std::string& timing_stream,
+                                                   std::function<void(const Revision&)> done);
+
+}  // namespace halvard

@@ -1,0 +1,205 @@
+#include "pipeline/ingest/stream.hpp"
+
+#include <spdlog/spdlog.h>
+
+#include <utility>
+
+namespace halvard::ingest {
+namespace {
+
+/// How long a source's mistake stays among the problems in the report.
+constexpr Duration kComplaintMemory = 30s;
+
+}  // namespace
+
+Stream::Stream(Env& env, log::Client& log, const Instrument& instrument, SourceIndex source,
+               const TimingView& timing)
+    : env_(env), log_(log), instrument_(instrument), source_(source), timing_(timing) {}
+
+bool Stream::congested() const {
+  return (entry_composer_ && writer_->uncommitted_bytes() > kMaxUncommittedBytes) ||
+         queued_.size() + obeyed_.size() >= kMaxWaitingOrders;
+}
+
+std::string Stream::trouble() const {
+  if (!writer_ || !damage_.empty()) return damage_;
+  std::string trouble = writer_->trouble();
+  if (trouble.empty() && entry_composer_ && !writer_->has_room()) {
+    trouble = "The log nodes' disks are full, so events are held back.";
+  }
+  return trouble;
+}
+
+void Stream::attach(Guest& guest) {
+  if (guest_ != &guest) drop_guest();
+  guest_ = &guest;
+  offset_ = {};
+  if (!writer_) take_over();
+}
+
+void Stream::detach(const Guest& guest) {
+  if (guest_ != &guest) return;
+  guest_ = nullptr;
+  // The source has gone elsewhere, and finishing this takeover would undo the one there.
+  if (!entry_composer_) lose();
+}
+
+void Stream::drop_guest() {
+  if (guest_ != nullptr) std::exchange(guest_, nullptr)->on_dropped();
+}
+
+Pending Stream::submit(WriterTask order, Done done) {
+  auto [handle, guarded] = Pending::guard(std::move(done));
+  queued_.push_back({std::move(order), std::move(guarded)});
+  if (!writer_) take_over();
+  obey_queued();
+  return std::move(handle);
+}
+
+void Stream::take_over() {
+  ++counts_.takeovers;
+  writer_ =
+      log_.write(instrument_.stream_of(source_),
+                 {.on_open = [this](Offset next,
+                                    const std::optional<log::Entry>& last) { opened(next, last); },
+                  .on_committed = [this](Offset end) { advance(end); },
+                  .on_fenced = [this] { lose(); }});
+}
+
+void Stream::opened(Offset next, const std::optional<log::Entry>& last) {
+  std::optional<StreamState> state;
+  if (last) {
+    state = decode<StreamState>(last->state);
+    if (!state || state->format > kStateFormat ||
+        state->timing.has_value() != (source_ == kTimingSource)) {
+      damage_ = fmt::format("The last entry of {} is in a format that this version cannot read.",
+                            instrument_.stream_of(source_));
+      return;
+    }
+  }
+  spdlog::debug("{} took over {} at entry {}", env_.address(), instrument_.stream_of(source_),
+                next);
+  committed_ = next;
+  const auto append = [this](log::Entry entry) {
+    writer_->append(std::move(entry));
+    if (source_ == kTimingSource) return;
+    offset_.see(entry_composer_->state().closed, entry_composer_->state().era, timing_,
+                instrument_.pulse_hz, env_.now());
+  };
+  entry_composer_ = std::make_unique<EntryComposer>(
+      instrument_, source_, std::move(state), next,
+      EntryComposer::Outlet{append, [this] { return env_.wall_ns(); }});
+  if (const auto at = entry_composer_->missing_settings()) read_settings(*at);
+  obey_queued();
+  if (guest_ != nullptr) guest_->on_progress();
+}
+
+void Stream::read_settings(Offset at) {
+  const auto on_gone = [this](const std::string& sentence) {
+    damage_ = "Commands that change settings wait until the present ones can be read. " + sentence;
+  };
+  const log::ReadOptions options{
+      .stream = instrument_.stream_of(source_), .from = at, .on_gone = on_gone};
+  settings_reader_ = log_.read(options, [this, at](const log::Delivery& entry) {
+    std::optional<Record> record = decode<Record>(entry.head);
+    if (record && record->settings) {
+      damage_.clear();
+      entry_composer_->restore_settings(std::move(*record->settings));
+      obey_queued();
+    } else {
+      damage_ = fmt::format("Entry {} of the timing stream lacks the settings.", at);
+    }
+    settings_reader_.reset();
+  });
+}
+
+void Stream::obey_queued() {
+  if (!entry_composer_) return;
+  for (auto queued = queued_.begin(); queued != queued_.end();) {
+    const WriterTask& order = queued->order;
+    if (!entry_composer_->can_obey(order)) {
+      ++queued;
+      continue;
+    }
+    const bool was_open = entry_composer_->state().session.ended.empty();
+    CommandReply reply = entry_composer_->obey(order);
+    obeyed_.push_back({entry_composer_->next(), std::move(reply), std::move(queued->done)});
+    // The source learns what has happened when it opens again.
+    if (was_open && !entry_composer_->state().session.ended.empty()) drop_guest();
+    queued = queued_.erase(queued);
+  }
+}
+
+void Stream::advance(Offset end) {
+  committed_ = end;
+  if (guest_ != nullptr) guest_->on_progress();
+  while (!obeyed_.empty() && committed(obeyed_.front().end)) {
+    const Obeyed obeyed = std::move(obeyed_.front());
+    obeyed_.pop_front();
+    obeyed.done(obeyed.reply);
+  }
+}
+
+void Stream::lose() {
+  writer_.reset();
+  entry_composer_.reset();
+  settings_reader_.reset();
+  damage_.clear();
+  const auto queued = std::exchange(queued_, {});
+  const auto obeyed = std::exchange(obeyed_, {});
+  drop_guest();
+  for (const Obeyed& each : obeyed) each.done(std::nullopt);
+  for (const Queued& each : queued) each.done(std::nullopt);
+}
+
+void Stream::complain(std::string complaint) {
+  if (counts_.complaint.empty() || env_.now() - counts_.complained_at > kComplaintMemory) {
+    spdlog::warn("{}: {}", instrument_.stream_of(source_), complaint);
+  }
+  counts_.complaint = std::move(complaint);
+  counts_.complained_at = env_.now();
+}
+
+Report Stream::report() const {
+  const auto number = [](uint64_t count) { return static_cast<double>(count); };
+  Report report{.name = instrument_.sources[source_].name, .state = "absent"};
+  report.metrics = {
+      {"source_takeovers_total", number(counts_.takeovers)},
+      {"source_events_total", number(counts_.events)},
+      {"source_bytes_total", number(counts_.bytes)},
+      {"source_refused_batches_total", number(counts_.refused_batches)},
+      {"source_refused_events_total", number(counts_.refused_events)},
+      {"source_acknowledgements_total", number(counts_.acknowledgements)},
+      {"source_acknowledgement_seconds_total", to_seconds(counts_.acknowledgement_time)},
+  };
+  if (guest_ != nullptr) report.state = entry_composer_ ? "connected" : "opening";
+  if (guest_ != nullptr && entry_composer_) {
+    const Pulse closed = entry_composer_->state().closed;
+    const Pulse timing_closed = timing_.closed_in(entry_composer_->state().era);
+    if (source_ != kTimingSource && timing_closed != Pulse{}) {
+      const uint64_t lead = std::max(timing_closed, closed) - timing_closed;
+      const double seconds = number(lead) / instrument_.pulse_hz;
+      report.metrics["source_watermark_lead_seconds"] = seconds;
+      if (lead > allowed_lead(instrument_)) {
+        report.problems.push_back(fmt::format(
+            "It is {:.0f} s ahead of timing. Unless timing is away, its pulse counter is wrong: "
+            "mend it, and use `halvard timing restart` so that it can send the present pulse.",
+            seconds));
+      }
+    }
+    if (const auto pulses = offset_.pulses()) report.metrics["source_offset_pulses"] = *pulses;
+    report.metrics["source_watermark"] = number(closed.value);
+    report.metrics["source_watermark_lag_seconds"] =
+        number(std::max(timing_closed, closed) - closed) / instrument_.pulse_hz;
+    report.metrics["source_uncommitted_bytes"] = number(writer_->uncommitted_bytes());
+  }
+  if (guest_ != nullptr || !queued_.empty() || !obeyed_.empty()) {
+    if (std::string cause = trouble(); !cause.empty()) report.problems.push_back(std::move(cause));
+  }
+  if (!counts_.complaint.empty() && env_.now() - counts_.complained_at <= kComplaintMemory) {
+    report.problems.push_back(counts_.complaint);
+  }
+  return report;
+}
+
+}  // namespace halvard::ingest

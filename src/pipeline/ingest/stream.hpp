@@ -1,0 +1,110 @@
+#pragma once
+
+#include <deque>
+#include <functional>
+#include <list>
+#include <memory>
+#include <optional>
+
+#include "pipeline/ingest/entry_composer.hpp"
+#include "pipeline/ingest/lead.hpp"
+#include "pipeline/ingest/pulse_offset.hpp"
+#include "runtime/role.hpp"
+#include "storage/log/client.hpp"
+
+namespace halvard::ingest {
+
+/// Nothing more is taken on while a stream has this much uncommitted. Parcels alone stay below it.
+inline constexpr size_t kMaxUncommittedBytes = size_t{96} << 20;
+inline constexpr size_t kMaxWaitingOrders = 256;
+
+/// What has happened to one stream at this ingest, for its report.
+struct StreamCounts {
+  uint64_t takeovers = 0;
+  uint64_t events = 0;
+  uint64_t bytes = 0;
+  uint64_t refused_batches = 0;
+  uint64_t refused_events = 0;
+  uint64_t acknowledgements = 0;
+  Duration acknowledgement_time{};
+  /// The latest thing that the source did wrong.
+  std::string complaint;
+  Instant complained_at;
+  /// A life whose receipts did not hold.
+  uint64_t life_without_pieces = 0;
+};
+
+/// This ingest's hold on one source's stream: the log writer, if it has one, and who waits on it.
+/// It takes the stream over only when told to, and never takes it back by itself.
+class Stream {
+ public:
+  /// The one source connection that may write.
+  class Guest {
+   public:
+    virtual ~Guest() = default;
+    /// The stream has opened, or more of it has committed.
+    virtual void on_progress() = 0;
+    /// It is no longer the guest.
+    virtual void on_dropped() = 0;
+  };
+  /// Gets nothing if the stream was lost before the answer was safe.
+  using Done = std::function<void(std::optional<CommandReply>)>;
+
+  Stream(Env& env, log::Client& log, const Instrument& instrument, SourceIndex source,
+         const TimingView& timing);
+
+  /// Whether it has a writer, open or opening. That writer may be stale without knowing it.
+  bool held() const { return writer_ != nullptr; }
+  /// Null until the writer has opened.
+  EntryComposer* entry_composer() { return entry_composer_.get(); }
+  bool committed(Offset end) const { return committed_ >= end; }
+  bool has_room() const { return writer_->has_room(); }
+  bool congested() const;
+  std::string trouble() const;
+
+  /// Both take the stream over, unless it is held.
+  void attach(Guest& guest);
+  Pending submit(WriterTask order, Done done);
+  void detach(const Guest& guest);
+
+  StreamCounts& counts() { return counts_; }
+  void complain(std::string complaint);
+  Report report() const;
+
+ private:
+  struct Queued {
+    WriterTask order;
+    Done done;
+  };
+  struct Obeyed {
+    Offset end;
+    CommandReply reply;
+    Done done;
+  };
+
+  void take_over();
+  void opened(Offset next, const std::optional<log::Entry>& last);
+  void read_settings(Offset at);
+  void obey_queued();
+  void advance(Offset end);
+  void lose();
+  void drop_guest();
+
+  Env& env_;
+  log::Client& log_;
+  const Instrument& instrument_;
+  SourceIndex source_;
+  const TimingView& timing_;
+  std::unique_ptr<log::Writer> writer_;
+  std::unique_ptr<EntryComposer> entry_composer_;
+  std::unique_ptr<log::Reader> settings_reader_;
+  Offset committed_;
+  std::string damage_;
+  Guest* guest_ = nullptr;
+  std::list<Queued> queued_;
+  std::deque<Obeyed> obeyed_;
+  StreamCounts counts_;
+  PulseOffset offset_;
+};
+
+}  // namespace halvard::ingest

@@ -1,0 +1,305 @@
+#include "pipeline/root/gathering.hpp"
+
+#include <spdlog/spdlog.h>
+
+#include <ranges>
+
+namespace halvard::root {
+namespace {
+
+/// A source whose windows come this many times faster than real time is catching up, unless none
+/// has come for the second number of windows' time.
+constexpr int kHurryingFactor = 4;
+constexpr int kLongestHitchWindows = 3;
+
+}  // namespace
+
+Gathering::Gathering(Context& context, const FrameState& frame_state, tree::PeerGroup& peers,
+                     Events events)
+    : context_(context),
+      frame_state_(frame_state),
+      peers_(peers),
+      events_(std::move(events)),
+      counts_check_(context.instrument, frame_state),
+      held_(frame_state),
+      progress_(context.instrument.sources.size()),
+      sources_(progress_.size()),
+      timing_(
+          context, frame_state.published, frame_state.window_at, [this] { changed(); },
+          std::bind_front(&Gathering::take_record, this)) {
+  peers_.accepts = [this](const tree::Delta& delta) { return accepts(delta); };
+  // The frame state may be about to move on by much, which nobody need fold again.
+  for (SourceIndex source = kTimingSource + 1; source < sources_.size(); ++source) {
+    resume_after(source, context.instrument.window_period() / 2);
+  }
+}
+
+void Gathering::lead() {
+  leading_ = true;
+  if (commands_end_ > frame_state_.timing_next)
+    timing_.restart(frame_state_.published, frame_state_.window_at);
+  for (SourceIndex source = kTimingSource + 1; source < sources_.size(); ++source) {
+    if (sources_[source].received.empty() || held_.any_partly_published(source)) resume(source);
+  }
+}
+
+void Gathering::restart() {
+  timing_.restart(frame_state_.published, frame_state_.window_at);
+  for (SourceIndex source = kTimingSource + 1; source < sources_.size(); ++source) resume(source);
+}
+
+void Gathering::resume_after(SourceIndex source, Duration delay) {
+  sources_[source].received.clear();
+  sources_[source].resuming = context_.env.after(delay, [this, source] {
+    resume(source);
+    changed();
+  });
+}
+
+void Gathering::resume(SourceIndex source) {
+  held_.drop(source);
+  std::vector<Pulse>& frontier = progress_[source].frontier;
+  frontier =
+      source < frame_state_.frontier.size() ? frame_state_.frontier[source] : std::vector<Pulse>();
+  if (frontier.empty()) frontier = {frame_state_.complete_before()};
+  // The stream can be cut into a new number of shares only where all the old ones stand level.
+  if (const Pulse level = lowest(source); level == std::ranges::max(frontier)) {
+    frontier.assign(std::max(context_.instrument.sources[source].shares, 1U), level);
+  }
+  subscribe(source);
+}
+
+void Gathering::subscribe(SourceIndex source) {
+  const std::vector<Pulse>& frontier = progress_[source].frontier;
+  progress_[source].closed = lowest(source);
+  Source& from = sources_[source] = {.received = frontier};
+  if (context_.instrument.sources[source].shares == 0) {
+    from.sensors = std::make_unique<Assembler>(context_, ShareSet{source}, lowest(source),
+                                               [this] { changed(); });
+    return;
+  }
+  from.events = std::make_unique<tree::Gatherer>(
+      context_,
+      tree::Subscribe{ShareSet::all(source, static_cast<uint32_t>(frontier.size())), frontier},
+      peers_, [this, source](tree::Delta delta) {
+        gather(source, std::move(delta));
+        changed();
+      });
+}
+
+void Gathering::on_published(const Commit& commit) {
+  if (commit.write_off && commit.write_off->source == kTimingSource) return restart();
+  if (!commit.frame || commit.provisional) return;
+  held_.on_published(commit.frame->window.begin);
+  for (const Coverage& cover : commit.covers) follow(cover, commit.frame->window.end);
+  keep_up();
+}
+
+void Gathering::follow(const Coverage& cover, Pulse end) {
+  if (cover.source >= sources_.size()) return;
+  const Instrument& instrument = context_.instrument;
+  Source& source = sources_[cover.source];
+  std::vector<Pulse>& frontier = progress_[cover.source].frontier;
+  const bool gathered = !source.received.empty();
+  const Pulse behind = gathered ? std::min(end, std::ranges::min(source.received)) : end;
+  const auto in_flight = static_cast<uint64_t>(instrument.close_delay / instrument.window_period());
+  const bool backlog = std::max(known_, frame_state_.published) >
+                       behind + (kBacklogWindows + in_flight) * instrument.window_pulses;
+  if (backlog || cover.lost || (gathered && frontier.size() != cover.share_count)) {
+    if (gathered) held_.drop(cover.source);
+    source = {.backlog = true};
+    // If the leader gets no further, this root may.
+    resume_after(cover.source, kLongestWait);
+  } else if (std::exchange(source.backlog, false)) {
+    resume_after(cover.source, instrument.window_period() / 2);
+  } else if (gathered) {
+    for (const Share share : cover.shares) {
+      frontier.at(share.value) = std::max(frontier.at(share.value), end);
+    }
+  }
+}
+
+const TimedWindow* Gathering::next_window() {
+  while (const TimedWindow* next = timing_.front()) {
+    counts_check_.expect(*next->settings);
+    if (next->window.begin >= frame_state_.published) return next;
+    timing_.pop();
+  }
+  return nullptr;
+}
+
+void Gathering::keep_up() {
+  std::ignore = next_window();
+  take_readings();
+  throttle(0);
+}
+
+void Gathering::changed() {
+  if (!leading_) keep_up();
+  events_.on_change();
+}
+
+void Gathering::take_record(Offset offset, const Record& record) {
+  if (record.settings) counts_check_.expect(*record.settings);
+  if (!record.windows.empty()) {
+    const Window& newest = record.windows.back();
+    known_ = newest.end;
+    followed_ = newest.pulses.empty() ? std::nullopt : std::optional(newest);
+    followed_at_ = context_.env.now();
+  }
+  if (record.idle) followed_.reset();
+  if (!record.runs.empty() || !record.backfills.empty()) commands_end_ = offset + 1;
+  events_.on_record(offset, record);
+}
+
+bool Gathering::accepts(const tree::Delta& delta) {
+  const bool closed =
+      delta.begin < frame_state_.published && frame_state_.open.find(delta.begin) == nullptr;
+  if (closed || counts_check_.accepts(delta.begin, delta.counts)) return true;
+  ++refused_;
+  spdlog::warn(
+      "a delta for pulse {} is malformed, or in a binning that this root has not read "
+      "yet; it is asked for again",
+      delta.begin);
+  return false;
+}
+
+void Gathering::gather(SourceIndex source, tree::Delta delta, std::vector<Reading> readings,
+                       bool lost) {
+  Source& from = sources_[source];
+  if (from.received.empty()) return;
+  std::vector<Pulse>& frontier = progress_[source].frontier;
+  delta.stamps.gathered_ns = context_.env.wall_ns();
+  HeldDeltas::Held held{{source, std::move(delta.shares), static_cast<uint32_t>(frontier.size()),
+                         delta.counts.tallies, std::move(readings), lost},
+                        std::move(delta)};
+  if (leading_ && held_.standing(held) == HeldDeltas::Standing::kPartlyPublished) {
+    return resume_after(source, {});
+  }
+  const Pulse before = lowest(source);
+  for (const Share share : held.cover.shares) {
+    from.received[share.value] = held.delta.end;
+    frontier[share.value] = std::max(frontier[share.value], held.delta.end);
+  }
+  if (lowest(source) > before) {
+    const Instant now = context_.env.now();
+    const Duration period = context_.instrument.window_period();
+    from.hurrying_until =
+        std::clamp(from.hurrying_until, now, now + kLongestHitchWindows * period) +
+        period / kHurryingFactor;
+  }
+  held_.add(std::move(held));
+}
+
+void Gathering::take_readings() {
+  for (SourceIndex source = 0; source < sources_.size(); ++source) {
+    const auto& sensors = sources_[source].sensors;
+    // Readings are cheap to get, so they are not taken far ahead of the frames.
+    while (sensors && progress_[source].closed <= frame_state_.published) {
+      std::optional<WindowInput> input = sensors->take();
+      if (!input) break;
+      progress_[source].closed = input->window.end;
+      gather(source,
+             {input->window.begin,
+              input->window.end,
+              {Share{0}},
+              {},
+              {input->ingested_ns},
+              std::move(input->gaps)},
+             std::move(input->readings));
+    }
+  }
+}
+
+void Gathering::write_off(SourceIndex source, const std::function<const Window*()>& next_window) {
+  if (sources_[source].received.empty()) resume(source);
+  const std::vector<Pulse>& frontier = progress_[source].frontier;
+  while (const Window* window = next_window()) {
+    tree::Delta nothing{window->begin, window->end};
+    for (Share share; share.value < frontier.size(); ++share) {
+      if (frontier[share.value] < window->end) nothing.shares.push_back(share);
+    }
+    // What has been counted stays, and its charge with it.
+    if (nothing.shares.size() == frontier.size() && sources_[source].events) {
+      nothing.gaps.not_live = {{window->begin, window->end}};
+    }
+    gather(source, std::move(nothing), {}, true);
+  }
+  subscribe(source);
+}
+
+void Gathering::throttle(size_t unsaved_bytes) {
+  const bool full = held_.bytes() + unsaved_bytes > kMaxWaitingBytes;
+  for (SourceIndex source = 0; source < sources_.size(); ++source) {
+    // A source that is behind the frames may be what makes room, so it goes on if the log keeps up.
+    if (const auto& events = sources_[source].events) {
+      const bool makes_room = leading_ && lowest(source) < frame_state_.published &&
+                              unsaved_bytes < kMaxWaitingBytes / 2;
+      events->set_paused(full && !makes_room);
+    }
+  }
+}
+
+const std::vector<Progress>& Gathering::progress() {
+  for (SourceIndex source = 0; source < sources_.size(); ++source) {
+    if (sources_[source].events) progress_[source].closed = sources_[source].events->available();
+  }
+  return progress_;
+}
+
+bool Gathering::is_complete(Pulse end) const {
+  return std::ranges::all_of(progress_, [end](const Progress& source) {
+    return source.frontier.empty() || std::ranges::min(source.frontier) >= end;
+  });
+}
+
+bool Gathering::is_in_the_log(Pulse end) const {
+  return std::ranges::all_of(sources_, [&](const Source& source) {
+    return !source.events || source.events->available() >= end;
+  });
+}
+
+bool Gathering::is_catching_up(Pulse end) const {
+  for (SourceIndex source = kTimingSource + 1; source < sources_.size(); ++source) {
+    if (context_.env.now() < sources_[source].hurrying_until && lowest(source) < end) return true;
+  }
+  return false;
+}
+
+void Gathering::describe(Readiness& readiness) const {
+  const Instrument& instrument = context_.instrument;
+  readiness.gathered_before = known_;
+  for (const Source& source : sources_ | std::views::drop(kTimingSource + 1)) {
+    if (source.received.empty()) readiness.gathered_before.reset();
+    if (!readiness.gathered_before) break;
+    readiness.gathered_before =
+        std::min(*readiness.gathered_before, std::ranges::min(source.received));
+  }
+  if (followed_) readiness.window_at = followed_at_;
+  if (const std::optional<Pulse> oldest = held_.oldest();
+      oldest && *oldest < frame_state_.published) {
+    readiness.owed = {oldest->value, instrument.window_period()};
+  } else if (const TimedWindow* next = timing_.front()) {
+    readiness.owed = {next->window.begin.value, instrument.close_delay + kLatestPartial};
+  } else if (commands_end_ > frame_state_.timing_next) {
+    readiness.owed = {frame_state_.timing_next.value};
+  }
+}
+
+std::optional<CommitBody> Gathering::bins_of(const Commit& commit) const {
+  std::optional<CommitBody> body = held_.bins_of(commit);
+  const auto fits = [&](const Counts& counts) {
+    return counts_check_.accepts(commit.frame->window.begin, counts);
+  };
+  const bool sound =
+      body && has_published_tallies(commit, *body) && std::ranges::all_of(body->counts, fits);
+  return sound ? body : std::nullopt;
+}
+
+void Gathering::add_to(Report& report) const {
+  for (const Source& source : sources_) {
+    if (source.events) source.events->add_to(report);
+  }
+}
+
+}  // namespace halvard::root

@@ -1,0 +1,231 @@
+#include "pipeline/root/publisher.hpp"
+
+#include <spdlog/spdlog.h>
+
+#include "pipeline/root/write_off.hpp"
+
+namespace halvard::root {
+namespace {
+
+/// After this many frames, input gets its turn.
+constexpr uint64_t kFramesPerTurn = 128;
+/// After this many provisional frames, one stands for the second number of windows.
+constexpr uint32_t kPromptProvisionalFrames = 600;
+constexpr int kWindowsPerSlowFrame = 10;
+
+}  // namespace
+
+Publisher::Publisher(Context& context, Gathering& gathering, Appender& appender,
+                     size_t max_open_windows)
+    : context_(context),
+      gathering_(gathering),
+      appender_(appender),
+      frame_state_(appender.frame_state()),
+      max_open_windows_(max_open_windows),
+      event_problems_(context.instrument),
+      published_at_(context.env.now()) {
+  gathering.lead();
+}
+
+void Publisher::write_off(const WriteOff& order) {
+  const bool of_timing = order.source == kTimingSource;
+  if (order.source >= context_.instrument.sources.size() || frame_state_.has_passed(order) ||
+      std::ranges::count(frame_state_.write_offs, order) > 0 ||
+      (of_timing &&
+       (frame_state_.published < order.pulses.begin || gathering_.next_window() != nullptr))) {
+    return;
+  }
+  spdlog::warn("{} has written off pulses {} up to {} of {}", order.by, order.pulses.begin,
+               order.pulses.end, context_.instrument.sources[order.source].name);
+  appender_.append(of_timing ? compose_without_timing(context_.instrument, frame_state_, order)
+                             : Commit{.write_off = order});
+  // Nodes may have counted windows that this root cannot read.
+  if (of_timing) gathering_.restart();
+  advance();
+}
+
+const Window* Publisher::next_written_off(const WriteOff& order) const {
+  const Frame* next = frame_state_.open.find(gathering_.lowest(order.source));
+  const bool covered = next != nullptr && next->window.end > order.pulses.begin &&
+                       next->window.begin < order.pulses.end;
+  return covered ? &next->window : nullptr;
+}
+
+void Publisher::skip_written_off() {
+  for (const WriteOff& order : frame_state_.write_offs) {
+    if (next_written_off(order) == nullptr) continue;
+    gathering_.write_off(order.source, [&] { return next_written_off(order); });
+  }
+  advance();
+}
+
+void Publisher::take_commands(Offset offset, const Record& record) {
+  if (offset >= frame_state_.timing_next && (!record.runs.empty() || !record.backfills.empty())) {
+    appender_.append(
+        {.runs = record.runs, .backfills = record.backfills, .timing_next = offset + 1});
+  }
+  if (!record.windows.empty()) provisional_frames_ = 0;
+}
+
+Instant Publisher::deadline(const TimedWindow& next) const {
+  // While a backlog is being worked off, its windows are not late for being old.
+  return std::max(next.known_at + context_.instrument.close_delay + patience_.value(),
+                  published_at_ + context_.instrument.window_period() / 2);
+}
+
+void Publisher::advance() {
+  const uint64_t turn_end = frames_ + kFramesPerTurn;
+  const auto may_publish = [&] { return has_room() && frames_ < turn_end; };
+  do {
+    gathering_.take_readings();
+    while (may_publish() && !frame_state_.open.empty() &&
+           gathering_.is_complete(frame_state_.open.oldest().window.end)) {
+      publish(Window(frame_state_.open.oldest().window), nullptr);
+    }
+  } while (may_publish() && publish_next());
+  if (frames_ >= turn_end && !next_turn_.waiting()) {
+    next_turn_ = context_.env.after({}, [this] { advance(); });
+  }
+  publish_provisional();
+  // A source that turns out to be only a little late may always be, as over a slow network.
+  if (awaited_ && gathering_.is_complete(awaited_->first)) {
+    const Duration waited = context_.env.now() - awaited_->second;
+    if (waited < kLatestPartial) patience_.observe(waited);
+    awaited_.reset();
+  }
+  batch_corrections();
+  gathering_.throttle(appender_.unsaved_bytes());
+  arm_timer();
+  const auto is_due = [this](const WriteOff& order) { return next_written_off(order) != nullptr; };
+  // It replaces subscriptions, one of which may be calling.
+  if (!skipping_.waiting() && std::ranges::any_of(frame_state_.write_offs, is_due)) {
+    skipping_ = context_.env.after({}, [this] { skip_written_off(); });
+  }
+}
+
+void Publisher::batch_corrections() {
+  const HeldDeltas& held = gathering_.held();
+  if (held.oldest().value_or(Pulse::max()) >= frame_state_.published) return;
+  if (has_room() && (held.windows() > kMaxGatheredCorrections ||
+                     held.bytes() > Gathering::kMaxWaitingBytes / 4)) {
+    publish_corrections(frame_state_.published);
+  } else if (!correcting_.waiting()) {
+    correcting_ = context_.env.after(context_.instrument.window_period(), [this] {
+      publish_corrections(frame_state_.published);
+      advance();
+    });
+  }
+}
+
+// Publishing ahead of a source that is catching up would cost a correction for each such source in
+// each window, and complete none any sooner.
+bool Publisher::is_crowded(const Window& next) const {
+  if (gathering_.held().bytes() > Gathering::kMaxWaitingBytes / 2) return true;
+  const ptrdiff_t in_flight = context_.instrument.close_delay / context_.instrument.window_period();
+  return !gathering_.is_catching_up(next.end) &&
+         gathering_.held().has_more_windows_than(kMaxGatheredWindows + in_flight, next.begin);
+}
+
+bool Publisher::publish_next() {
+  const TimedWindow* next = gathering_.next_window();
+  if (next == nullptr || at_limit()) return false;
+  const Instant now = context_.env.now();
+  const Duration waited = now - next->known_at - context_.instrument.close_delay;
+  const bool complete = gathering_.is_complete(next->window.end);
+  if (!complete && now < deadline(*next) && !is_crowded(next->window)) return false;
+  // A window that waits for a source says nothing about how long the tree takes, but one that waits
+  // for the tree alone is a sign that the deadline is too short for this cluster.
+  if (complete || gathering_.is_in_the_log(next->window.end)) {
+    patience_.observe(std::max(waited, Duration{}));
+  } else if (!awaited_) {
+    awaited_ = {next->window.end, now - waited};
+  }
+  const TimedWindow timed = gathering_.pop_window();
+  publish_corrections(timed.window.begin);
+  publish(timed.window, &timed);
+  published_at_ = now;
+  return true;
+}
+
+void Publisher::publish_corrections(Pulse before) {
+  const HeldDeltas& held = gathering_.held();
+  while (held.oldest().value_or(before) < before) {
+    publish(Window(frame_state_.open.find(held.oldest().value())->window), nullptr);
+  }
+}
+
+void Publisher::publish(const Window& window, const TimedWindow* first) {
+  const Gathered gathered = gathering_.take(window.begin);
+  Commit commit =
+      compose(context_.instrument, frame_state_, window, gathered, gathering_.progress());
+  if (first != nullptr) {
+    commit.window_at = first->offset;
+    if (first->settings->version != frame_state_.settings.version)
+      commit.settings = *first->settings;
+  }
+  ++frames_;
+  if (commit.frame && commit.frame->complete)
+    event_problems_.see(*commit.frame, context_.env.now());
+  if (commit.frame && !commit.frame->complete && !commit.hidden) ++partial_frames_;
+  appender_.append(std::move(commit), gathered.body);
+}
+
+std::optional<Instant> Publisher::provisional_due() const {
+  const std::optional<Window>& followed = gathering_.followed();
+  if (!followed || followed->end != frame_state_.published) return std::nullopt;
+  const Duration period = context_.instrument.window_period();
+  if (provisional_frames_ == 0) return gathering_.followed_at() + period + patience_.value();
+  const bool prompt = provisional_frames_ < kPromptProvisionalFrames;
+  return provisional_at_ + (prompt ? 1 : kWindowsPerSlowFrame) * period;
+}
+
+void Publisher::publish_provisional() {
+  const Instant now = context_.env.now();
+  if (now < provisional_due().value_or(Instant::max())) return;
+  ++provisional_frames_;
+  provisional_at_ = now;
+  if (appender_.has_uncommitted() || !has_room()) return;
+  ++frames_;
+  ++partial_frames_;
+  appender_.append(
+      compose_provisional(context_.instrument, frame_state_, gathering_.followed().value()));
+}
+
+void Publisher::arm_timer() {
+  std::optional<Instant> due;
+  if (const TimedWindow* next = gathering_.next_window()) {
+    if (has_room() && !at_limit()) due = deadline(*next);
+  } else {
+    due = provisional_due();
+  }
+  if (!due) return timer_.cancel();
+  if (timer_.waiting() && timer_due_ == *due) return;
+  timer_due_ = *due;
+  timer_ = context_.env.after(*due - context_.env.now(), [this] { advance(); });
+}
+
+void Publisher::add_to(Report& report) const {
+  report.metrics["frames_total"] = static_cast<double>(frames_);
+  report.metrics["partial_frames_total"] = static_cast<double>(partial_frames_);
+  report.metrics["incomplete_windows"] = static_cast<double>(frame_state_.open.size());
+  report.metrics["refused_deltas_total"] = static_cast<double>(gathering_.refused());
+  const bool timing_silent = provisional_frames_ > 0 && gathering_.followed();
+  report.metrics["timing_silent"] = timing_silent ? 1 : 0;
+  if (timing_silent) {
+    report.problems.emplace_back("the timing source is silent; windows wait until it returns");
+  }
+  if (frame_state_.open.size() > 2) {
+    report.problems.push_back(
+        fmt::format("{} windows are incomplete for want of {}; they are corrected when it arrives",
+                    frame_state_.open.size(), fmt::join(frame_state_.open.newest().missing, ", ")));
+  }
+  event_problems_.add_to(report, context_.env.now());
+  if (at_limit()) {
+    report.problems.emplace_back(
+        "no more windows may be incomplete, so new frames wait; bring back what is missing, or "
+        "close it with `halvard source close`");
+  }
+  gathering_.add_to(report);
+}
+
+}  // namespace halvard::root

@@ -1,0 +1,73 @@
+#pragma once
+
+#include "pipeline/root/appender.hpp"
+#include "pipeline/root/event_problems.hpp"
+#include "pipeline/root/gathering.hpp"
+
+namespace halvard::root {
+
+/// Decides when the leader publishes what it has gathered. A window is published as soon as it is
+/// complete, or as partial at its deadline and again as the rest comes in. Windows are first
+/// published in order, and each share's windows are committed in order.
+class Publisher {
+ public:
+  /// With more windows than this gathered in part, beyond those that are still in flight, the
+  /// oldest goes out as it is, unless what it lacks is catching up.
+  static constexpr ptrdiff_t kMaxGatheredWindows = 16;
+  /// Corrections that leave their windows partial are batched, up to this many windows.
+  static constexpr size_t kMaxGatheredCorrections = 256;
+
+  /// With `max_open_windows` incomplete, no new one is published until the oldest completes.
+  Publisher(Context& context, Gathering& gathering, Appender& appender, size_t max_open_windows);
+
+  /// Publishes whatever is due. Call it when something has been gathered or committed.
+  void advance();
+  /// Takes each record of the timing stream.
+  void take_commands(Offset offset, const Record& record);
+  /// Records the order, and carries it out once the source's shares have come to its pulses. One
+  /// for the timing system is ignored until every window before them is published.
+  void write_off(const WriteOff& order);
+  /// Whether new windows wait because too many are incomplete.
+  bool at_limit() const { return frame_state_.open.size() >= max_open_windows_; }
+  /// False while new frames wait for the log to save earlier ones.
+  bool has_room() const { return appender_.unsaved_bytes() < Gathering::kMaxWaitingBytes / 2; }
+  void add_to(Report& report) const;
+
+ private:
+  /// The source's next window, if it has been published and the order covers it.
+  const Window* next_written_off(const WriteOff& order) const;
+  void skip_written_off();
+  Instant deadline(const TimedWindow& next) const;
+  bool is_crowded(const Window& next) const;
+  bool publish_next();
+  void batch_corrections();
+  void publish_corrections(Pulse before);
+  void publish(const Window& window, const TimedWindow* first);
+  /// When a frame is to say that the timing system is late, if it owes a window.
+  std::optional<Instant> provisional_due() const;
+  void publish_provisional();
+  void arm_timer();
+
+  Context& context_;
+  Gathering& gathering_;
+  Appender& appender_;
+  const FrameState& frame_state_;
+  size_t max_open_windows_;
+  EventProblems event_problems_;
+  Patience patience_{kPartialAfter, kLatestPartial};
+  /// The end of a window that went out without a late source, and when it was due.
+  std::optional<std::pair<Pulse, Instant>> awaited_;
+  Instant published_at_;
+  /// Since the last window.
+  uint32_t provisional_frames_ = 0;
+  Instant provisional_at_;
+  uint64_t frames_ = 0;
+  uint64_t partial_frames_ = 0;
+  Pending timer_;
+  Instant timer_due_;
+  Pending correcting_;
+  Pending next_turn_;
+  Pending skipping_;
+};
+
+}  // namespace halvard::root

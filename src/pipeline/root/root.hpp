@@ -1,0 +1,90 @@
+#pragma once
+
+#include "pipeline/frames/follower.hpp"
+#include "pipeline/root/published_state.hpp"
+#include "pipeline/root/publisher.hpp"
+#include "pipeline/root/run_controller.hpp"
+#include "runtime/new_links.hpp"
+
+namespace halvard::root {
+
+/// Gathers every window, follows the summary and frame streams, and writes both while it leads. A
+/// standby has the leader's frame state from the summaries, and its bins from the tree. So it
+/// publishes as soon as it has fenced the summary stream, and saves bins once it has the frame
+/// stream too.
+class Root : public Role {
+ public:
+  /// With this many windows incomplete, no new one is published until the oldest completes.
+  static constexpr size_t kMaxOpenWindows = 200'000;
+
+  Root(Env& env, const Instrument& instrument, const log::Roster& roster, uint32_t index,
+       size_t max_open_windows = kMaxOpenWindows);
+  Report report() const override;
+
+ private:
+  struct Stream {
+    std::unique_ptr<log::Writer> writer;
+    /// Once the writer is open, the offset of its first append.
+    std::optional<Offset> opened_at;
+  };
+  /// What a root needs to lead. It has it once the frame stream's frame state has come near the
+  /// summaries.
+  struct Prepared {
+    explicit Prepared(Root& root);
+
+    PublishedState published;
+    Gathering gathering;
+  };
+  struct Term {
+    explicit Term(Root& root);
+
+    /// The frame stream's offset of its first commit.
+    Offset first;
+    FrameSaver saver;
+    Appender appender;
+    Publisher publisher;
+    /// It starts with the saver.
+    std::optional<RunController> controller;
+    Pending idle;
+  };
+
+  void stand_by();
+  void step_down();
+  void take_over(std::string_view why);
+  void open_frames();
+  void on_summary(const SummaryHead& head);
+  void on_saved(const Commit* commit);
+  /// Does whatever a change in either stream allows.
+  void advance();
+  void read_summaries();
+  void lead_if_ready();
+  void save_if_ready();
+  void inform_watch();
+  std::optional<LeaderProgress> progress() const;
+  void admit(std::unique_ptr<Link> link, const Message& first);
+
+  Context context_;
+  /// Bins have links of their own, so that nothing waits behind them.
+  std::unique_ptr<log::Client> bins_log_;
+  uint32_t index_;
+  size_t max_open_windows_;
+  std::unique_ptr<blobs::Client> blobs_;
+  Follower follower_;
+  RecentSummaries recent_;
+  /// The frame stream's offset after the newest summary that is known.
+  Offset summarised_;
+  Offset checkpoint_at_;
+  uint64_t takeovers_ = 0;
+  bool has_seen_a_leader_ = false;
+  tree::PeerGroup peers_;
+  std::unique_ptr<Prepared> prepared_;
+  LeaderWatch::Waits waits_;
+  std::unique_ptr<LeaderWatch> watch_;
+  Stream summaries_;
+  Stream frames_;
+  ProgressSender progress_;
+  std::unique_ptr<Term> term_;
+  NewLinks new_links_;
+};
+
+}  // namespace halvard::root

@@ -1,0 +1,124 @@
+#include "pipeline/root/run_controller.hpp"
+
+#include <spdlog/spdlog.h>
+
+#include "base/planted.hpp"
+#include "model/instrument/joining.hpp"
+#include "pipeline/ingest/command_client.hpp"
+#include "pipeline/root/counts_check.hpp"
+
+namespace halvard::root {
+namespace {
+
+constexpr Duration kRetryDelay = 500ms;
+
+bool has_reached_preset(const Instrument& instrument, const RunSummary& run) {
+  const Preset& preset = run.plan.preset;
+  uint64_t counts = 0;
+  const size_t sources = std::min(run.exposure.tallies.size(), instrument.sources.size());
+  for (size_t source = 0; source < sources; ++source) {
+    const SourceSpec& spec = instrument.sources[source];
+    if (preset.monitor.empty() ? spec.kind == SourceKind::kDetector : spec.name == preset.monitor) {
+      counts += run.exposure.tallies[source].counted();
+    }
+  }
+  return preset.counts > 0 && counts >= preset.counts;
+}
+
+}  // namespace
+
+RunController::RunController(Context& context, Appender& appender, const Follower& follower)
+    : context_(context),
+      appender_(appender),
+      follower_(follower),
+      commands_(make_command_client(context.env, ingest_addresses(context.instrument))),
+      auditor_(context, appender, follower) {
+  advance();
+}
+
+void RunController::advance() {
+  if (!stopping_.waiting()) enforce_presets();
+  if (!backfilling_) backfill();
+  if (!finishing_.waiting()) finish();
+  auditor_.advance();
+}
+
+void RunController::enforce_presets() {
+  const FrameState& frame_state = follower_.frame_state();
+  for (const auto& [id, run] : frame_state.runs) {
+    const bool goes_on = frame_state.published + 2 * context_.instrument.window_pulses <
+                         run.plan.end.value_or(Pulse::max());
+    if (!goes_on || !has_reached_preset(context_.instrument, run)) continue;
+    stopping_ = commands_->send({.kind = Command::Kind::kStopRun, .by = "preset", .run = id},
+                                [this](const CommandReply& /*reply*/) {
+                                  stopping_ =
+                                      context_.env.after(kRetryDelay, [this] { advance(); });
+                                });
+    return;
+  }
+}
+
+void RunController::backfill() {
+  const FrameState& frame_state = appender_.frame_state();
+  if (frame_state.backfills.empty()) return;
+  const Backfill order = frame_state.backfills.front();
+  const auto run = frame_state.runs.find(order.run);
+  const bool moot = run == frame_state.runs.end() || run->second.totals_at ||
+                    run->second.plan.end.value_or(Pulse::max()) <= order.end;
+  if (moot) return appender_.append({.backfilled = order});
+  // Waiting for its first live window means that it has its span, and that no source is behind.
+  if (frame_state.complete_before() <= order.end) return;
+  if (std::ranges::none_of(run->second.histograms, [&](const HistogramSpan& span) {
+        return span.spec.id == order.histogram.id && span.begin == order.end;
+      })) {
+    return appender_.append({.backfilled = order});
+  }
+  backfilling_ =
+      sum_all_shares(context_, {{}, order.run, run->second.plan.begin, order.end, order.histogram},
+                     [this, order](std::optional<tree::SumReply> sum) {
+                       if (sum) commit_backfill(order, std::move(*sum));
+                       backfilling_.reset();
+                     });
+}
+
+void RunController::commit_backfill(const Backfill& order, tree::SumReply sum) {
+  const auto is_ordered = [&](const HistogramCounts& histogram) {
+    return fits(histogram, context_.instrument, order.histogram);
+  };
+  if (sum.gone) {
+    spdlog::error("run {}: '{}' cannot be backfilled, since earlier events are gone", order.run,
+                  order.histogram.name);
+    appender_.append({.abandoned = order});
+  } else if (std::ranges::all_of(sum.counts.histograms, is_ordered)) {
+    // The run's tallies have these events already.
+    sum.counts.tallies = {};
+    appender_.append({.backfilled = order}, {{std::move(sum.counts)}});
+  }
+}
+
+// The totals hold only what is in the frame stream, so a run ends by that stream's frame state.
+void RunController::finish() {
+  const FrameState& saved =
+      planted(Bug::kRunFinishedBeforeItsBins) ? appender_.frame_state() : follower_.frame_state();
+  for (const auto& [id, run] : saved.runs) {
+    const auto ahead = appender_.frame_state().runs.find(id);
+    const auto fills = [id = id](const Backfill& order) { return order.run == id; };
+    if (ahead == appender_.frame_state().runs.end() || ahead->second.totals_at || !run.plan.end ||
+        ahead->second.plan != run.plan || std::ranges::any_of(saved.backfills, fills) ||
+        (saved.complete_before() < *run.plan.end && *run.plan.end > run.plan.begin)) {
+      continue;
+    }
+    auto counts = std::make_shared<Counts>();
+    finishing_ = context_.env.offload(
+        [counts, totals = follower_.copy_of_totals(id)] { *counts = totals.to_counts(); },
+        [this, counts, summary = run]() mutable {
+          summary.totals_at = appender_.frame_state().next;
+          summary.late = appender_.frame_state().runs.at(summary.plan.id).late;
+          appender_.append({.finished = summary}, {{std::move(*counts)}});
+          advance();
+        });
+    return;
+  }
+}
+
+}  // namespace halvard::root

@@ -1,0 +1,41 @@
+#pragma once
+
+#include "formats/commands.hpp"
+#include "pipeline/frames/follower.hpp"
+#include "pipeline/ingest/command_client.hpp"
+#include "pipeline/root/appender.hpp"
+#include "pipeline/root/auditor.hpp"
+#include "pipeline/tree/sum.hpp"
+#include "pipeline/windows/context.hpp"
+#include "runtime/role.hpp"
+
+namespace halvard::root {
+
+/// Sees runs through, beside the frames: stops one at its count preset, backfills histograms,
+/// commits final totals, and has them audited.
+/// Every step is decided from the frame state, so a new root carries on where the old one stopped.
+class RunController {
+ public:
+  RunController(Context& context, Appender& appender, const Follower& follower);
+
+  /// Call it whenever the follower has applied a commit.
+  void advance();
+  void add_to(Report& report) const { auditor_.add_to(report); }
+
+ private:
+  void enforce_presets();
+  void backfill();
+  void commit_backfill(const Backfill& order, tree::SumReply sum);
+  void finish();
+
+  Context& context_;
+  Appender& appender_;
+  const Follower& follower_;
+  std::unique_ptr<CommandClient> commands_;
+  Pending stopping_;
+  std::unique_ptr<tree::SumQuery> backfilling_;
+  Pending finishing_;
+  Auditor auditor_;
+};
+
+}  // namespace halvard::root

@@ -1,0 +1,50 @@
+#include "pipeline/tree/gatherer.hpp"
+
+#include "storage/pieces/plan.hpp"
+
+namespace halvard::tree {
+
+Gatherer::Gatherer(Context& context, const Subscribe& subscription, PeerGroup& peers,
+                   const std::function<void(Delta)>& on_delta,
+                   const std::function<void()>& on_working)
+    : context_(context), watermarks_(context, subscription.set.source, [this] {
+        available_at_ = context_.env.now();
+        for (RouteReader& route_reader : route_readers_) route_reader.set_available(available());
+      }) {
+  const auto stripes = pieces::stripe_nodes(context.instrument, subscription.set.source,
+                                            context.pieces.roster().logs.size());
+  for (Route& route : routes(context.instrument, subscription.set, peers.level, stripes)) {
+    route_readers_.emplace_back(context.env, std::move(route), subscription, peers,
+                                context.instrument.stand_in,
+                                RouteReader::Events{on_delta, on_working});
+  }
+}
+
+void Gatherer::set_paused(bool paused) {
+  if (std::exchange(paused_, paused) == paused) return;
+  for (RouteReader& route_reader : route_readers_) route_reader.set_paused(paused);
+}
+
+void Gatherer::skip_to(Pulse pulse) {
+  for (RouteReader& route_reader : route_readers_) route_reader.skip_to(pulse);
+}
+
+void Gatherer::add_to(Report& report) const {
+  double& stand_ins = report.metrics["stand_ins"];
+  for (const RouteReader& route_reader : route_readers_) {
+    const std::string& source = context_.instrument.sources[route_reader.route().set.source].name;
+    const Address& home = route_reader.route().children.front();
+    const auto other = route_reader.stand_in();
+    if (other) ++stand_ins;
+    if (route_reader.stalled_for() > kLongestWait) {
+      report.problems.push_back(fmt::format(
+          "{}'s part of {} is not arriving; it is being asked for again", home, source));
+    } else if (other && route_reader.is_home_unwell()) {
+      report.parts.push_back({home, kLateChild});
+      report.problems.push_back(
+          fmt::format("{} was late or is away; {} computes its part of {}", home, *other, source));
+    }
+  }
+}
+
+}  // namespace halvard::tree

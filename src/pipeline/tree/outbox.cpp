@@ -1,0 +1,77 @@
+#include "pipeline/tree/outbox.hpp"
+
+#include <spdlog/spdlog.h>
+
+namespace halvard::tree {
+
+Outbox::Outbox(Env& env, Link& parent, const Subscribe& subscription, Duration hold,
+               std::function<void()> on_broken)
+    : env_(env),
+      parent_(parent),
+      hold_(hold),
+      on_broken_(std::move(on_broken)),
+      sent_(subscription) {}
+
+void Outbox::add(Delta piece, Instant available_at) {
+  if (sent_.fit(piece) == Frontier::Fit::kDuplicate) return;
+  Held& held = held_.try_emplace(piece.begin, Held{.due = available_at + hold_}).first->second;
+  if (std::ranges::count(held.pieces, piece.shares, &Delta::shares) > 0) return;
+  held.pieces.push_back(std::move(piece));
+  flush();
+}
+
+void Outbox::skip_to(Pulse pulse) {
+  sent_.skip_to(pulse);
+  held_.erase(held_.begin(), held_.lower_bound(pulse));
+  flush();
+}
+
+void Outbox::say_working() {
+  if (parent_.backlog_bytes() == 0) parent_.send(Working{});
+}
+
+void Outbox::flush() {
+  std::optional<Instant> wake;
+  for (auto at = held_.begin(); at != held_.end();) {
+    auto& [pieces, due] = at->second;
+    const auto ready = std::ranges::partition(
+        pieces, [&](const Delta& piece) { return sent_.fit(piece) != Frontier::Fit::kNext; });
+    size_t shares = 0;
+    for (const Delta& piece : ready) shares += piece.shares.size();
+    if (shares > 0 && (shares >= sent_.count_at(at->first) || env_.now() >= due)) {
+      send({ready.begin(), ready.end()});
+      pieces.erase(ready.begin(), ready.end());
+    } else if (shares > 0) {
+      wake = std::min(wake.value_or(due), due);
+    }
+    at = pieces.empty() ? held_.erase(at) : std::next(at);
+  }
+  if (!wake) {
+    timer_.cancel();
+  } else if (!timer_.waiting() || *wake < timer_due_) {
+    timer_due_ = *wake;
+    timer_ = env_.after(*wake - env_.now(), [this] { flush(); });
+  }
+}
+
+void Outbox::send(std::span<Delta> pieces) {
+  Delta sum{.begin = pieces.front().begin, .end = pieces.front().end, .gaps = pieces.front().gaps};
+  std::vector<Counts> parts;
+  for (Delta& piece : pieces) {
+    sum.shares.insert(sum.shares.end(), piece.shares.begin(), piece.shares.end());
+    sum.stamps.raise(piece.stamps);
+    parts.push_back(std::move(piece.counts));
+  }
+  std::optional<Counts> counts = merge(parts);
+  if (!counts) {
+    spdlog::error("a malformed delta for pulse {} ends its subscription", sum.begin);
+    breaking_ = env_.after({}, on_broken_);
+    return;
+  }
+  sum.counts = std::move(*counts);
+  std::ranges::sort(sum.shares);
+  sent_.advance(sum);
+  parent_.send(sum);
+}
+
+}  // namespace halvard::tree

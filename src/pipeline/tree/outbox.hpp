@@ -1,0 +1,50 @@
+#pragma once
+
+#include <map>
+
+#include "pipeline/tree/frontier.hpp"
+#include "runtime/env.hpp"
+
+namespace halvard::tree {
+
+/// A child's side of one subscription. It sums the pieces of each window and sends them up, every
+/// share's windows in order. A late piece is waited for only briefly, and then travels by itself.
+class Outbox {
+ public:
+  /// Past this backlog, the child stops producing until the link has drained.
+  static constexpr size_t kMaxBacklogBytes = size_t{1} << 20;
+
+  /// `on_broken` is called from a timer if pieces cannot be summed; the subscription must then end.
+  Outbox(Env& env, Link& parent, const Subscribe& subscription, Duration hold,
+         std::function<void()> on_broken);
+
+  /// Windows may come in any order. A piece that it has had before is ignored.
+  /// The hold counts from `available_at`, when the log was known to have the whole window.
+  void add(Delta piece, Instant available_at);
+  void skip_to(Pulse pulse);
+  void say_working();
+  bool congested() const { return parent_.backlog_bytes() > kMaxBacklogBytes; }
+  /// The first pulse that it has not sent for every share.
+  Pulse next() const { return sent_.lowest(); }
+
+ private:
+  struct Held {
+    std::vector<Delta> pieces;
+    Instant due;
+  };
+
+  void flush();
+  void send(std::span<Delta> pieces);
+
+  Env& env_;
+  Link& parent_;
+  Duration hold_;
+  std::function<void()> on_broken_;
+  Frontier sent_;
+  std::map<Pulse, Held> held_;
+  Pending timer_;
+  Instant timer_due_;
+  Pending breaking_;
+};
+
+}  // namespace halvard::tree

@@ -1,0 +1,210 @@
+#include "pipeline/tree/route_reader.hpp"
+
+#include "base/planted.hpp"
+#include "runtime/back_off.hpp"
+
+namespace halvard::tree {
+
+RouteReader::RouteReader(Env& env, Route route, const Subscribe& from, PeerGroup& peers,
+                         bool stand_in, Events events)
+    : env_(env),
+      route_(std::move(route)),
+      peers_(peers),
+      may_stand_in_(stand_in && route_.children.size() > 1),
+      events_(std::move(events)),
+      frontier_(Frontier(from).subscription(route_.set)) {
+  peers_.route_readers.push_back(this);
+  open(0);
+  for (size_t child = 0; child < std::min(route_.children.size(), 1 + kMaxStandIns); ++child) {
+    peers_.spares.keep(env, route_.children[child]);
+  }
+}
+
+RouteReader::~RouteReader() {
+  std::erase(peers_.route_readers, this);
+}
+
+void RouteReader::set_available(Pulse end) {
+  while (!available_.empty() && available_.back().first >= end) available_.pop_back();
+  if (available_.size() == kMaxAvailable) available_.pop_front();
+  available_.emplace_back(end, env_.now());
+  watch();
+}
+
+void RouteReader::set_paused(bool paused) {
+  paused_ = paused;
+  for (const Feed& feed : feeds_) feed.link->set_reading(!paused);
+  for (auto& [end, since] : available_) since = env_.now();
+  watch();
+}
+
+void RouteReader::skip_to(Pulse pulse) {
+  if (pulse <= frontier_.lowest()) return;
+  frontier_.skip_to(pulse);
+  on_progress();
+}
+
+std::optional<Address> RouteReader::stand_in() const {
+  const auto found = std::ranges::find_if(feeds_, &Feed::child);
+  if (found == feeds_.end() || (!hedge_ && env_.now() - progress_at_ > kSilence)) return {};
+  return route_.children[found->child];
+}
+
+bool RouteReader::has(size_t child) const {
+  return std::ranges::count(feeds_, child, &Feed::child) > 0;
+}
+
+void RouteReader::open(size_t child) {
+  Feed& feed = feeds_.emplace_back(child, peers_.spares.take(env_, route_.children[child]),
+                                   frontier_.lowest());
+  feed.link->on_message = [this, &feed](const Message& message) {
+    const bool understood = dispatch(
+        message, [&](Delta delta) { receive(feed, std::move(delta)); },
+        [&](Working /*working*/) {
+          working_until_ = env_.now() + kLongestWait;
+          if (events_.on_working) events_.on_working();
+        });
+    if (!understood) lose(feed.child);
+  };
+  feed.link->on_close = [this, child](const std::string& /*reason*/) { lose(child); };
+  feed.link->send(frontier_.subscription(route_.set));
+  if (paused_) feed.link->set_reading(false);
+}
+
+void RouteReader::close(size_t child) {
+  feeds_.remove_if([child](const Feed& feed) { return feed.child == child; });
+}
+
+// If the stand-ins' links close too, the hedge paces further tries.
+void RouteReader::lose(size_t child) {
+  close(child);
+  if (child == 0) {
+    redialling_ =
+        env_.after(doubled(kLeastWait, home_redials_++, kRedialInterval), [this] { open(0); });
+  }
+  if ((feeds_.empty() || (child != 0 && hedge_)) && lost_++ <= kMaxStandIns) ask_another();
+}
+
+// The first stand-in keeps its place: a new one would start from nothing, and under overload none
+// would ever finish.
+void RouteReader::ask_another() {
+  shared_until_ = env_.now() + kLongestWait;
+  // A link that has died in silence is noticed only when something is sent.
+  for (const Feed& feed : feeds_) feed.link->send(Skip{frontier_.lowest()});
+  const size_t others = may_stand_in_ ? route_.children.size() - 1 : 0;
+  for (size_t tried = 0; tried < others; ++tried) {
+    const size_t child = 1 + asked_++ % others;
+    if (has(child)) continue;
+    if (feeds_.size() - (has(0) ? 1 : 0) == kMaxStandIns) {
+      close(std::find_if(feeds_.rbegin(), feeds_.rend(), std::mem_fn(&Feed::child))->child);
+    }
+    return open(child);
+  }
+}
+
+void RouteReader::receive(Feed& feed, Delta delta) {
+  const size_t child = feed.child;
+  const Frontier::Fit fit = frontier_.fit(delta);
+  if (fit == Frontier::Fit::kUnusable) {
+    close(child);
+    return open(child);
+  }
+  const bool is_next = fit == Frontier::Fit::kNext;
+  if (is_next && peers_.accepts && !peers_.accepts(delta)) return lose(child);
+  const Pulse owed = frontier_.lowest();
+  if (is_next) frontier_.advance(delta);
+  feed.next = std::max(feed.next, std::min(delta.end, frontier_.lowest()));
+  if (child == 0) {
+    home_redials_ = 0;
+    // A home that is late and still first may only have been held up with the parent itself.
+    const bool late = is_late(delta.begin);
+    if (feeds_.size() > 1 && delta.end <= frontier_.lowest() && !(late && is_next)) note_home(late);
+  }
+  if (frontier_.lowest() > owed) {
+    if (!is_late(owed)) {
+      asked_ = 0;
+      if (hedge_) hedge_->finish();
+    }
+    last_delay_ = age_of(owed);
+    // Of the stand-ins, the quickest stays, or else the first.
+    const auto first = std::ranges::find_if(feeds_, &Feed::child);
+    const size_t kept = child != 0 || first == feeds_.end() ? child : first->child;
+    feeds_.remove_if([kept](const Feed& other) { return other.child != 0 && other.child != kept; });
+    on_progress();
+  }
+  if (is_next || planted(Bug::kDeltaAddedTwice)) events_.on_delta(std::move(delta));
+}
+
+void RouteReader::note_home(bool late) {
+  if (late) {
+    windows_to_return_ = kWindowsToReturn;
+    ++late_windows_;
+  } else if (windows_to_return_ > 0) {
+    --windows_to_return_;
+  } else {
+    feeds_.remove_if(std::mem_fn(&Feed::child));
+    late_windows_ = 0;
+  }
+}
+
+void RouteReader::on_progress() {
+  progress_at_ = env_.now();
+  lost_ = 0;
+  for (Feed& feed : feeds_) {
+    if (feed.next >= frontier_.lowest() || !is_late(feed.next)) continue;
+    feed.next = frontier_.lowest();
+    feed.link->send(Skip{feed.next});
+    if (feed.child == 0) note_home(true);
+  }
+  hedge_.reset();
+  watch();
+}
+
+void RouteReader::watch() {
+  if (paused_ || available_.empty() || frontier_.lowest() >= available_.back().first) {
+    return hedge_.reset();
+  }
+  if (hedge_) return;
+  waiting_since_ = env_.now();
+  shared_until_ = env_.now() + kLongestWait;
+  const auto is_excused = [this](Instant /*since*/) {
+    if (feeds_.empty()) return false;
+    return env_.now() < working_until_ ||
+           (env_.now() < shared_until_ && !trails_siblings(age_of(frontier_.lowest())));
+  };
+  hedge_.emplace(env_, peers_.usual, peers_.budget,
+                 Hedge::Work{.moved_since = is_excused,
+                             .ask_another = [this] { ask_another(); },
+                             .unattended = [this] { return feeds_.empty(); }});
+}
+
+Duration RouteReader::age_of(Pulse pulse) const {
+  const auto found =
+      std::ranges::upper_bound(available_, pulse, {}, &std::pair<Pulse, Instant>::first);
+  return found == available_.end() ? Duration{} : env_.now() - found->second;
+}
+
+// A cause that most route readers share, or all of one source's, is not the child's, and a stand-in
+// would only add to the load.
+bool RouteReader::trails_siblings(Duration age) const {
+  std::vector<Duration> delays;
+  std::optional<Duration> quickest_of_source;
+  for (const RouteReader* route_reader : peers_.route_readers) {
+    if (route_reader->route_.children.front() == route_.children.front()) continue;
+    const Duration other = delays.emplace_back(route_reader->delay());
+    if (route_reader->route_.set.source == route_.set.source) {
+      quickest_of_source = std::min(quickest_of_source.value_or(other), other);
+    }
+  }
+  if (delays.empty()) return age > 2 * last_delay_;
+  const auto median = delays.begin() + (std::ssize(delays) - 1) / 2;
+  std::ranges::nth_element(delays, median);
+  return age > 2 * std::max(*median, quickest_of_source.value_or(Duration{}));
+}
+
+bool RouteReader::is_late(Pulse pulse) const {
+  const Duration age = age_of(pulse);
+  return age > peers_.usual.value() && trails_siblings(age);
+}
+
+}  // namespace halvard::tree

@@ -1,0 +1,111 @@
+#pragma once
+
+#include <deque>
+#include <list>
+
+#include "pipeline/tree/frontier.hpp"
+#include "pipeline/tree/peer_group.hpp"
+
+namespace halvard::tree {
+
+/// A parent's side of one route. It passes on each window of each share exactly once and in order,
+/// from whichever child delivers it first. The home child is always subscribed, so that its
+/// workers' totals stay whole. When a window is late, a hedge subscribes a stand-in too, which
+/// stays until the home keeps up again.
+class RouteReader {
+ public:
+  /// The home and this many stand-ins are subscribed at most.
+  static constexpr size_t kMaxStandIns = 2;
+  /// A home that a stand-in has had to cover for must be in time for so many windows before it is
+  /// left alone. Hosts are slow in bursts, and each burst that finds no stand-in costs a hedge.
+  static constexpr uint32_t kWindowsToReturn = 10;
+
+  struct Events {
+    std::function<void(Delta)> on_delta;
+    /// If set, it hears of each `Working`.
+    std::function<void()> on_working;
+  };
+
+  /// `peers` outlives it.
+  RouteReader(Env& env, Route route, const Subscribe& from, PeerGroup& peers, bool stand_in,
+              Events events);
+  ~RouteReader();
+  RouteReader(const RouteReader&) = delete;
+  RouteReader& operator=(const RouteReader&) = delete;
+
+  /// The log holds every window before `end`.
+  void set_available(Pulse end);
+  /// While paused, nothing is passed on and nobody is late.
+  void set_paused(bool paused);
+  /// No window before `pulse` is wanted any more.
+  void skip_to(Pulse pulse);
+
+  /// For how long it has owed a window without making progress.
+  Duration stalled_for() const { return hedge_ ? env_.now() - waiting_since_ : Duration{}; }
+  const Route& route() const { return route_; }
+  /// The child that stands in, if any does and windows are coming.
+  std::optional<Address> stand_in() const;
+  /// Whether the home is away, or has been late for more than one burst's worth of windows.
+  bool is_home_unwell() const { return !has(0) || late_windows_ >= kWindowsToReturn; }
+
+ private:
+  /// Of so many windows it remembers when they became available. Older ones count as the oldest.
+  static constexpr size_t kMaxAvailable = 64;
+
+  struct Feed {
+    /// Its position in the route; 0 is the home.
+    size_t child = 0;
+    std::unique_ptr<Link> link;
+    /// It has sent, or been told to skip, all before this.
+    Pulse next;
+  };
+
+  void open(size_t child);
+  void close(size_t child);
+  bool has(size_t child) const;
+  void lose(size_t child);
+  void ask_another();
+  void receive(Feed& feed, Delta delta);
+  void note_home(bool late);
+  void on_progress();
+  void watch();
+
+  /// How long ago the window that holds `pulse` became available, or zero if it has not.
+  Duration age_of(Pulse pulse) const;
+  /// That of the window that it owes, or of its last one if that took longer.
+  Duration delay() const { return std::max(last_delay_, age_of(frontier_.lowest())); }
+  bool trails_siblings(Duration age) const;
+  bool is_late(Pulse pulse) const;
+
+  Env& env_;
+  Route route_;
+  PeerGroup& peers_;
+  bool may_stand_in_;
+  Events events_;
+  Frontier frontier_;
+  /// When the log was first known to hold all before each of these pulses, in rising order.
+  std::deque<std::pair<Pulse, Instant>> available_;
+  bool paused_ = false;
+  /// The stand-ins are in the order in which they were asked.
+  std::list<Feed> feeds_;
+  /// Stand-ins asked since a window was last in time, so that a route reader of slow ones moves on.
+  size_t asked_ = 0;
+  /// Links lost since the last progress.
+  size_t lost_ = 0;
+  uint32_t home_redials_ = 0;
+  uint32_t windows_to_return_ = 0;
+  /// For how many windows the home has been late since it was last left alone.
+  uint32_t late_windows_ = 0;
+  Duration last_delay_{};
+  Instant progress_at_;
+  Instant waiting_since_;
+  /// Until then, it is not late unless it trails its siblings.
+  Instant shared_until_;
+  /// A child is getting on with a large window, so it is not late before this.
+  Instant working_until_;
+  /// Present while it owes a window.
+  std::optional<Hedge> hedge_;
+  Pending redialling_;
+};
+
+}  // namespace halvard::tree

@@ -1,0 +1,150 @@
+#include "pipeline/tree/worker_group.hpp"
+
+#include <algorithm>
+#include <ranges>
+
+#include "model/instrument/names.hpp"
+#include "runtime/durations.hpp"
+
+namespace halvard::tree {
+
+WorkerGroup::WorkerGroup(Env& env, Replayer& replayer, bool stand_in,
+                         std::function<void()> on_empty)
+    : env_(env),
+      replayer_(replayer),
+      may_stand_in_(stand_in),
+      on_empty_(std::move(on_empty)),
+      usual_fold_(kLeastWait, kLongestWait),
+      usual_sum_(kSilence, kSilence) {}
+
+void WorkerGroup::enlist(uint32_t index, std::unique_ptr<Link> link) {
+  link->on_message = [this, index](const Message& message) { receive(index, message); };
+  link->on_close = [this, index](const std::string& /*reason*/) { dismiss(index); };
+  forget(index);
+  members_[index] = {.link = std::move(link), .report = {worker_name(index)}};
+  place_all();
+}
+
+void WorkerGroup::forget(uint32_t index) {
+  if (const auto member = members_.extract(index)) replayer_.forget(*member.mapped().link);
+}
+
+void WorkerGroup::dismiss(uint32_t index) {
+  forget(index);
+  members_.empty() ? on_empty_() : place_all();
+}
+
+WorkerGroup::Ticket WorkerGroup::submit(Job job) {
+  const uint64_t id = next_id_++;
+  std::visit([id](auto& task) { task.id = id; }, job.task);
+  Work& work = jobs_[id];
+  static_cast<Job&>(work) = std::move(job);
+  // A sum may come to any node, so one that waited for its home worker could wait for ever.
+  const bool is_sum = std::holds_alternative<worker::SumTask>(work.task);
+  if (may_stand_in_ || is_sum) {
+    const auto ask_another = [this, id] {
+      for (auto& [index, member] : members_) member.late = member.late || member.holds(id);
+      place_all();
+    };
+    work.hedge.emplace(
+        env_, is_sum ? usual_sum_ : usual_fold_, budget_,
+        Hedge::Work{std::bind_front(&WorkerGroup::is_excused, this, id), ask_another});
+  }
+  place(id, work);
+  return {nullptr, [this, id](void* /*nothing*/) { withdraw(id); }};
+}
+
+void WorkerGroup::withdraw(uint64_t id) {
+  jobs_.erase(id);
+  for (auto& [index, member] : members_) {
+    if (member.sums.erase(id) > 0) member.link->send(worker::CancelSum{id});
+    if (member.is_idle()) member.late = false;
+  }
+}
+
+// While every worker owes a fold, the machine is short of cores, and a sibling would be no quicker.
+bool WorkerGroup::is_excused(uint64_t id, Instant since) const {
+  const auto members = members_ | std::views::values;
+  return std::ranges::none_of(members, [](const Member& one) { return one.folds.empty(); }) ||
+         std::ranges::any_of(
+             members, [&](const Member& one) { return one.holds(id) && one.active_at > since; });
+}
+
+void WorkerGroup::place(uint64_t id, Work& job) {
+  const auto home = members_.find(job.home);
+  if (home != members_.end() && !home->second.holds(id) && home->second.has_room()) {
+    give(job.home, id, job);
+  }
+  const auto attends = [id](const auto& item) {
+    return item.second.holds(id) && !item.second.late;
+  };
+  if (!job.hedge || members_.empty() || std::ranges::any_of(members_, attends)) return;
+  // The same share keeps going to the same sibling, which can then take over its totals.
+  auto sibling = std::next(members_.begin(), static_cast<ptrdiff_t>(job.home % members_.size()));
+  for (size_t tried = 0; tried < members_.size(); ++tried) {
+    if (!sibling->second.late && sibling->second.has_room()) {
+      ++stand_in_tasks_;
+      return give(sibling->first, id, job);
+    }
+    if (++sibling == members_.end()) sibling = members_.begin();
+  }
+}
+
+void WorkerGroup::place_all() {
+  for (auto& [id, job] : jobs_) place(id, job);
+}
+
+void WorkerGroup::give(uint32_t index, uint64_t id, Job& job) {
+  Member& member = members_.at(index);
+  if (member.is_idle()) member.active_at = env_.now();
+  if (const auto* task = std::get_if<worker::Task>(&job.task)) {
+    if (std::exchange(member.settings_version, job.settings->version) != job.settings->version ||
+        member.tables.has_news(job.settings->revision.parts)) {
+      member.link->send(worker::UseSettings{member.tables.to_send(*job.settings)});
+    }
+    member.link->send(*task);
+    if (task->more) ++part_tasks_;
+    member.folds.insert(id);
+  } else {
+    member.link->send(std::get<worker::SumTask>(job.task));
+    member.sums.insert(id);
+  }
+}
+
+void WorkerGroup::receive(uint32_t index, const Message& message) {
+  Member& member = members_.at(index);
+  const bool was_blocked = member.late || member.passed_over;
+  member.late = member.passed_over = false;
+  member.active_at = env_.now();
+  const bool understood = dispatch(
+      message, [&](worker::Result result) { accept(member, std::move(result)); },
+      [&](Report report) { member.report = std::move(report); }, [](Working /*working*/) {});
+  if (!understood && !replayer_.handle(*member.link, message)) return dismiss(index);
+  if (was_blocked) place_all();
+}
+
+void WorkerGroup::accept(Member& member, worker::Result result) {
+  member.folds.erase(result.id);
+  member.sums.erase(result.id);
+  auto job = jobs_.extract(result.id);
+  if (job.empty()) return;
+  if (job.mapped().hedge) job.mapped().hedge->finish();
+  job.mapped().done(std::move(result));
+}
+
+void WorkerGroup::add_to(Report& report) const {
+  report.metrics["stand_in_tasks_total"] = static_cast<double>(stand_in_tasks_);
+  report.metrics["window_parts_total"] = static_cast<double>(part_tasks_);
+  for (const auto& [index, member] : members_) {
+    Report& part = report.parts.emplace_back(member.report);
+    if (env_.now() - member.active_at > (member.folds.empty() ? kSilence : kLongestWait) &&
+        !member.is_idle()) {
+      part.state = "late";
+      part.problems.push_back(fmt::format(
+          "{} is not answering; {}", part.name,
+          may_stand_in_ ? "another worker computes its shares" : "its shares wait for it"));
+    }
+  }
+}
+
+}  // namespace halvard::tree

@@ -1,0 +1,98 @@
+#pragma once
+
+#include <map>
+#include <set>
+#include <variant>
+
+#include "model/instrument/revision.hpp"
+#include "pipeline/tree/replayer.hpp"
+#include "pipeline/worker/messages.hpp"
+#include "runtime/hedge.hpp"
+
+namespace halvard::tree {
+
+/// A node's workers. It gives each task to its home worker, and also to a sibling when that one is
+/// late or away. The first answer counts.
+class WorkerGroup {
+ public:
+  /// A worker with this many unanswered tasks gets no more. It makes up its totals from the log.
+  static constexpr size_t kMaxUnanswered = 64;
+  /// Nor does one that has left this much unread.
+  static constexpr size_t kMaxUnreadBytes = size_t{64} << 20;
+  static constexpr double kSavedHedges = 16;
+
+  struct Job {
+    std::variant<worker::Task, worker::SumTask> task;
+    std::shared_ptr<const Settings> settings;
+    uint32_t home = 0;
+    std::function<void(worker::Result)> done;
+  };
+
+  /// Owns a job: dropping it withdraws the job.
+  using Ticket = std::shared_ptr<void>;
+
+  /// `on_empty` is called when the last worker has gone.
+  WorkerGroup(Env& env, Replayer& replayer, bool stand_in, std::function<void()> on_empty);
+
+  void enlist(uint32_t index, std::unique_ptr<Link> link);
+  /// `job.done` is called once, never from inside this call. The worker group outlives the ticket.
+  [[nodiscard]] Ticket submit(Job job);
+  bool empty() const { return members_.empty(); }
+  void add_to(Report& report) const;
+
+ private:
+  struct Member {
+    /// If not, the jobs are placed again when it next answers.
+    bool has_room() {
+      const bool full = folds.size() >= kMaxUnanswered ||
+                        (!folds.empty() && link->backlog_bytes() >= kMaxUnreadBytes);
+      passed_over = passed_over || full;
+      return !full;
+    }
+
+    bool holds(uint64_t id) const { return folds.contains(id) || sums.contains(id); }
+    bool is_idle() const { return folds.empty() && sums.empty(); }
+
+    std::unique_ptr<Link> link;
+    uint64_t settings_version = 0;
+    SentTables tables;
+    std::set<uint64_t> folds;
+    std::set<uint64_t> sums;
+    /// When it last said anything, or was given work while it had none.
+    Instant active_at;
+    /// A hedge has passed it over, and it has said nothing since.
+    bool late = false;
+    bool passed_over = false;
+    Report report;
+  };
+
+  struct Work : Job {
+    /// Absent if only its home may do it.
+    std::optional<Hedge> hedge;
+  };
+
+  bool is_excused(uint64_t id, Instant since) const;
+  void place(uint64_t id, Work& job);
+  void place_all();
+  void give(uint32_t index, uint64_t id, Job& job);
+  void receive(uint32_t index, const Message& message);
+  void accept(Member& member, worker::Result result);
+  void forget(uint32_t index);
+  void dismiss(uint32_t index);
+  void withdraw(uint64_t id);
+
+  Env& env_;
+  Replayer& replayer_;
+  bool may_stand_in_;
+  std::function<void()> on_empty_;
+  Patience usual_fold_;
+  Patience usual_sum_;
+  HedgeBudget budget_{kSavedHedges};
+  std::map<uint32_t, Member> members_;
+  std::map<uint64_t, Work> jobs_;
+  uint64_t next_id_ = 1;
+  uint64_t stand_in_tasks_ = 0;
+  uint64_t part_tasks_ = 0;
+};
+
+}  // namespace halvard::tree

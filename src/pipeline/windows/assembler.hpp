@@ -1,0 +1,127 @@
+#pragma once
+
+#include <map>
+
+#include "compute/fold/folder.hpp"
+#include "model/shares/share_set.hpp"
+#include "pipeline/windows/event_reader.hpp"
+#include "pipeline/windows/timing_feed.hpp"
+
+namespace halvard {
+
+/// Where to read both of a share's inputs from, to see every pulse from `cut` on.
+struct ResumePoint {
+  Pulse cut;
+  Offset stream;
+  Offset timing;
+  MSGPACK_DEFINE(cut, stream, timing)
+};
+
+/// All that one source has in one window, for some of its shares; or one part of it, if it is
+/// large.
+struct WindowInput {
+  Window window;
+  std::shared_ptr<const Settings> settings;
+  /// For each share, in the order asked for.
+  std::vector<std::vector<PulseBlocks>> blocks;
+  size_t bytes = 0;
+  std::vector<Reading> readings;
+  /// Present if both streams have a barrier at the window's end.
+  std::optional<ResumePoint> barrier;
+  int64_t ingested_ns = 0;
+  Gaps gaps;
+  /// How many parts of the window came before. Where they are cut may differ between readers.
+  uint32_t part = 0;
+  /// Whether another part follows. Only the last has the readings, the barrier and the gaps.
+  bool more = false;
+};
+
+struct AssemblerOptions {
+  std::optional<ResumePoint> resume;
+  size_t buffer_bytes = size_t{8} << 20;
+  /// As in `log::ReadOptions`, but for each of the streams. It must not destroy the assembler.
+  std::function<void(const std::string&)> on_gone;
+  /// As in `pieces::Fetcher::Request`.
+  bool background = false;
+};
+
+/// Aligns a source's stream with the timing stream. A window comes out once a record of the source
+/// has closed it, and never on a timeout, so what comes out is a pure function of the log.
+class Assembler {
+ public:
+  /// Reading pauses past this or `buffer_bytes`, unless it is needed to close the next window.
+  static constexpr size_t kMaxBufferedPulses = 4096;
+  /// A pulse is handed out only in its window's turn, and once the source has closed it. Past this
+  /// many parts of other pulses, the latest are dropped, and read again when they can be used.
+  static constexpr size_t kMaxBufferedParts = 16;
+  /// Of a window with more readings than its source's part of this, only each sensor's last comes
+  /// out, so that a frame fits an entry. The rest are tallied in `Gaps::unlisted`.
+  static constexpr size_t kMaxWindowReadings = size_t{1} << 18;
+
+  /// Starts at the window that begins at `from`. With no shares, only heads are read.
+  /// `on_change` is called when `take` may have something new.
+  Assembler(Context& context, const ShareSet& shares, Pulse from, std::function<void()> on_change,
+            const AssemblerOptions& options = {});
+
+  [[nodiscard]] std::optional<WindowInput> take();
+
+ private:
+  struct PulseData {
+    std::vector<EventReader::Parts> entries;
+    std::vector<Reading> readings;
+    /// Only its tallies.
+    Gaps gaps;
+    size_t bytes = 0;
+  };
+
+  void read(std::variant<Offset, Pulse> from);
+  void note_deleted(Pulse pulse);
+  void absorb(Offset offset, Record record, EventReader::Parts parts);
+  bool has_closed(const Window& window) const;
+  /// Whether the source was live is known for the window's pulses before this.
+  Pulse settled_end(const Window& window) const;
+  void drop_latest(const Window& window);
+  bool must_read_again(const Window& window) const;
+  bool has_part(const Window& window) const;
+  void fill(WindowInput& input);
+  void finish(WindowInput& input);
+  PulseRanges take_not_live(const Window& window);
+  void move_pulse(Pulse pulse, PulseData& data, WindowInput& input);
+  void thin_readings();
+  void throttle();
+
+  Context& context_;
+  ShareSet shares_;
+  bool has_events_;
+  std::function<void(const std::string&)> on_gone_;
+  bool background_;
+  size_t buffer_bytes_;
+  Pulse from_;
+  std::function<void()> on_change_;
+  std::map<Pulse, PulseData> pulses_;
+  size_t buffered_bytes_ = 0;
+  /// Nothing from this pulse on is kept.
+  Pulse dropped_from_ = Pulse::max();
+  /// The first pulse whose events were deleted. Its window never comes out.
+  Pulse deleted_from_ = Pulse::max();
+  /// Of the next window's parts so far.
+  uint32_t parts_ = 0;
+  Gaps tallies_;
+  std::vector<Reading> readings_;
+  size_t readings_seen_ = 0;
+  std::map<Pulse, Offset> barriers_;
+  PulseRanges not_live_;
+  /// The marks of the last record read, and the highest of any. They differ after reading again.
+  Pulse closed_;
+  uint64_t signed_off_ = 0;
+  Pulse most_closed_;
+  uint64_t most_signed_off_ = 0;
+  /// When the last record read was ingested, and the first to give each watermark that is ahead.
+  int64_t received_ns_ = 0;
+  std::map<Pulse, int64_t> closed_ns_;
+  bool paused_ = false;
+  TimingFeed timing_;
+  std::unique_ptr<log::Reader> reader_;
+};
+
+}  // namespace halvard

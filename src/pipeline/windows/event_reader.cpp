@@ -1,0 +1,101 @@
+#include "pipeline/windows/event_reader.hpp"
+
+#include <spdlog/spdlog.h>
+
+#include "storage/pieces/cutting.hpp"
+
+namespace halvard {
+
+EventReader::EventReader(Context& context, log::ReadOptions options, Pulse from,
+                         std::function<void(Offset, Record, Parts)> on_record, bool background)
+    : context_(context),
+      options_(std::move(options)),
+      from_(from),
+      background_(background),
+      on_record_(std::move(on_record)),
+      records_(read_records(*context.log, options_, std::bind_front(&EventReader::take, this))) {
+  context.pieces.prepare(options_.stream, options_.slice);
+}
+
+void EventReader::set_paused(bool paused) {
+  if (std::exchange(paused_, paused) == paused) return;
+  if (paused) return records_->set_paused(true);
+  resuming_ = context_.env.after({}, [this] { deliver(); });
+}
+
+void EventReader::take(Offset offset, Record record, std::vector<Bytes> parts) {
+  const log::Slice& slice = options_.slice;
+  Waiting& waiting = waiting_.emplace_back(Waiting{offset, std::move(record)});
+  waiting.events = waiting.record.events * slice.shares.size() / slice.share_count;
+  waiting_events_ += waiting.events;
+  if (waiting.record.listing.pieces.empty()) {
+    waiting.deleted = waiting.record.events > 0 && parts.empty();
+    for (size_t part = 0; part < std::min(parts.size(), slice.shares.size()); ++part) {
+      waiting.runs[0].emplace_back(part, std::move(parts[part]));
+    }
+  } else if (waiting.record.pulse >= from_) {
+    fetch(waiting);
+  }
+  deliver();
+}
+
+void EventReader::fetch(Waiting& waiting) {
+  const Record& record = waiting.record;
+  for (pieces::Portion& portion :
+       pieces::portions_of(record.listing.pieces, record.listing.phase, options_.slice)) {
+    const uint32_t stripe = portion.stripe;
+    const pieces::Listed& piece = record.listing.pieces[stripe];
+    waiting.fetching[stripe] = context_.pieces.fetch(
+        {.fetch = {.name = {options_.stream, record.listing.mark, stripe, piece.hash},
+                   .ranges = std::move(portion.ranges),
+                   .number = record.listing.number(stripe)},
+         .keepers = piece.keepers,
+         .on_parts =
+             [this, &waiting, stripe, places = std::move(portion.parts)](std::vector<Bytes> parts) {
+               for (size_t run = 0; run < parts.size(); ++run) {
+                 waiting.runs[stripe].emplace_back(places[run], std::move(parts[run]));
+               }
+               waiting.fetching.erase(stripe);
+               deliver();
+             },
+         .on_gone =
+             [this, &waiting](bool deleted) {
+               if (deleted) {
+                 waiting.deleted = true;
+                 waiting.fetching.clear();
+                 return deliver();
+               }
+               const std::string sentence = fmt::format(
+                   "Events of pulse {} of stream {} are on no log node, and in no archive.",
+                   waiting.record.pulse, options_.stream);
+               if (!options_.on_gone) return spdlog::error("{}", sentence);
+               options_.on_gone(sentence);
+             },
+         .reader_from = from_,
+         .background = background_});
+  }
+}
+
+void EventReader::deliver() {
+  const std::weak_ptr<void> alive = life_;
+  while (!paused_ && !waiting_.empty() && waiting_.front().fetching.empty()) {
+    Waiting next = std::move(waiting_.front());
+    waiting_.pop_front();
+    waiting_events_ -= next.events;
+    records_ahead_ = std::min(records_ahead_ + 1, kMaxRecords);
+    Parts parts(options_.slice.shares.size());
+    for (auto& [stripe, runs] : next.runs) {
+      for (auto& [part, blocks] : runs) {
+        if (!blocks.empty()) parts[part].push_back(std::move(blocks));
+      }
+    }
+    if (next.deleted) parts.clear();
+    const auto on_record = on_record_;
+    on_record(next.offset, std::move(next.record), std::move(parts));
+    if (alive.expired()) return;
+  }
+  records_->set_paused(paused_ || waiting_.size() >= records_ahead_ ||
+                       waiting_events_ >= kMaxEvents);
+}
+
+}  // namespace halvard

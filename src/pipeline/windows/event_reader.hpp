@@ -1,0 +1,61 @@
+#pragma once
+
+#include <deque>
+
+#include "pipeline/windows/context.hpp"
+#include "storage/log/record_reader.hpp"
+
+namespace halvard {
+
+/// Reads a source's records with the blocks of some shares, whether those are in the record's entry
+/// or in the pieces that it lists. Records come in order, each once.
+class EventReader final : public log::Reader {
+ public:
+  /// It fetches this far ahead of the record that is due: one further with each that it delivers.
+  /// What it has asked for cannot be taken back, and many readers are dropped soon after they
+  /// start.
+  static constexpr size_t kFirstRecords = 16;
+  static constexpr size_t kMaxRecords = 256;
+  static constexpr uint64_t kMaxEvents = uint64_t{1} << 19;
+
+  /// For each share, its blocks in one or more runs. Empty if the record's events were deleted.
+  using Parts = std::vector<std::vector<Bytes>>;
+
+  /// Events of pulses before `from` are left out. `on_record` may destroy the reader.
+  EventReader(Context& context, log::ReadOptions options, Pulse from,
+              std::function<void(Offset, Record, Parts)> on_record, bool background = false);
+
+  void set_paused(bool paused) override;
+  void set_lazy(bool lazy) override { records_->set_lazy(lazy); }
+
+ private:
+  struct Waiting {
+    Offset offset;
+    Record record;
+    /// About how many of its events are for this reader.
+    uint64_t events = 0;
+    bool deleted = false;
+    /// By stripe, each run of blocks with its share's place.
+    std::map<uint32_t, std::vector<std::pair<size_t, Bytes>>> runs;
+    std::map<uint32_t, pieces::Fetcher::Ticket> fetching;
+  };
+
+  void take(Offset offset, Record record, std::vector<Bytes> parts);
+  void fetch(Waiting& waiting);
+  void deliver();
+
+  Context& context_;
+  log::ReadOptions options_;
+  Pulse from_;
+  bool background_;
+  std::function<void(Offset, Record, Parts)> on_record_;
+  std::deque<Waiting> waiting_;
+  size_t records_ahead_ = kFirstRecords;
+  uint64_t waiting_events_ = 0;
+  std::shared_ptr<void> life_ = std::make_shared<bool>();
+  bool paused_ = false;
+  Pending resuming_;
+  std::unique_ptr<log::Reader> records_;
+};
+
+}  // namespace halvard

@@ -1,0 +1,44 @@
+#include "pipeline/worker/worker_context.hpp"
+
+#include <spdlog/spdlog.h>
+
+#include <array>
+
+namespace halvard::worker {
+namespace {
+
+/// For one source: the live settings, and those of a replay or a backfill.
+constexpr ptrdiff_t kMaxTablesPerSource = 2;
+
+}  // namespace
+
+std::optional<Counts> add_part(std::optional<Counts> earlier, std::optional<Counts> part) {
+  if (!earlier || !part) return part;
+  return merge(std::array{std::move(*earlier), std::move(*part)});
+}
+
+std::optional<Counts> WorkerContext::fold(SourceIndex source, const Settings& settings,
+                                          std::span<const PulseBlocks> blocks,
+                                          const std::optional<HistogramSpec>& only) {
+  const HistogramId only_id = only ? only->id : 0;
+  const auto found = std::ranges::find_if(tables_, [&](const Tables& tables) {
+    return tables.source == source && tables.settings.version == settings.version &&
+           tables.only == only_id;
+  });
+  if (found != tables_.end()) {
+    tables_.splice(tables_.begin(), tables_, found);
+  } else {
+    ptrdiff_t kept = 0;
+    tables_.remove_if([&](const Tables& tables) {
+      return tables.source == source && ++kept >= kMaxTablesPerSource;
+    });
+    Settings used = settings;
+    if (only) used.histograms = {*only};
+    tables_.emplace_front(instrument, source, std::move(used), only_id);
+  }
+  std::optional<Counts> counts = tables_.front().folder.fold(blocks);
+  if (!counts) spdlog::error("malformed events in {}", instrument.stream_of(source));
+  return counts;
+}
+
+}  // namespace halvard::worker

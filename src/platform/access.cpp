@@ -1,0 +1,104 @@
+#include "platform/access.hpp"
+
+#include <fmt/format.h>
+#include <openssl/rand.h>
+#include <openssl/sha.h>
+#include <spdlog/spdlog.h>
+
+#include <algorithm>
+#include <array>
+
+#include "base/check.hpp"
+#include "base/error.hpp"
+#include "platform/files.hpp"
+
+namespace halvard::shell {
+namespace {
+
+/// The copy on disk.
+struct Cached {
+  uint32_t format = 1;
+  int64_t revision = 0;
+  Bytes table;
+  uint64_t sum = 0;
+
+  uint64_t right_sum() const { return checksum(table.span(), static_cast<uint64_t>(revision)); }
+  MSGPACK_DEFINE(format, revision, table, sum)
+};
+
+}  // namespace
+
+std::string make_token() {
+  std::array<uint8_t, 24> bits{};
+  HALVARD_CHECK(RAND_bytes(bits.data(), bits.size()) == 1);
+  return fmt::format("{:02x}", fmt::join(bits, ""));
+}
+
+std::string token_digest(std::string_view token) {
+  std::array<uint8_t, SHA256_DIGEST_LENGTH> digest{};
+  SHA256(reinterpret_cast<const uint8_t*>(token.data()), token.size(), digest.data());
+  return fmt::format("{:02x}", fmt::join(digest, ""));
+}
+
+Access::Access(Env& env, std::string_view operator_token, std::filesystem::path cache)
+    : env_(env), operator_digest_(token_digest(operator_token)), cache_(std::move(cache)) {
+  if (std::filesystem::exists(cache_)) {
+    const auto cached = decode<Cached>(Bytes::copy_of(read_file(cache_)));
+    if (cached && cached->format == Cached().format && cached->sum == cached->right_sum()) {
+      table_ =
+          TokenTable::from({kTokensKey, cached->table, cached->revision}).value_or(TokenTable());
+    }
+  }
+  refresh();
+}
+
+std::optional<Principal> Access::check(std::string_view token) const {
+  if (token.empty()) return std::nullopt;
+  // Digests are compared, so the time taken says nothing about a token.
+  const std::string digest = token_digest(token);
+  if (digest == operator_digest_) return Principal{"operator", {{Right::kAdminister, "*"}}};
+  const std::scoped_lock lock(table_mutex_);
+  const auto found = table_.by_digest.find(digest);
+  if (unreadable_ || found == table_.by_digest.end()) return std::nullopt;
+  return found->second;
+}
+
+void Access::refresh() {
+  refreshing_ = env_.meta().get(kTokensKey, [this](const std::optional<MetaValue>& stored) {
+    refreshing_ = env_.after(kTokenRefresh, [this] { refresh(); });
+    if (stored) take(*stored);
+  });
+}
+
+void Access::take(const MetaValue& stored) {
+  const std::optional<TokenTable> theirs = TokenTable::from(stored);
+  const std::scoped_lock lock(table_mutex_);
+  if (!std::exchange(unreadable_, !theirs) && !theirs) {
+    spdlog::error("the list of tokens is unreadable, so only the operator's token works");
+  }
+  if (!theirs || theirs == table_) return;
+  const TokenTable before = table_;
+  table_.merge(*theirs);
+  if (table_ != before) save_copy();
+  if (table_ == theirs) return;
+  // After a stale read this only meets a conflict.
+  restoring_ =
+      env_.meta().swap(kTokensKey, stored.revision, encode(table_), [](const SwapResult&) {});
+}
+
+void Access::save_copy() {
+  if (cache_.empty()) return;
+  Cached cached{.table = encode(table_)};
+  cached.sum = cached.right_sum();
+  saving_ = env_.offload(
+      [file = cache_, bytes = encode(cached)] {
+        try {
+          write_private_file(file, bytes.text());
+        } catch (const Error& error) {
+          spdlog::warn("{}", error.what());
+        }
+      },
+      [] {});
+}
+
+}  // namespace halvard::shell

@@ -1,0 +1,40 @@
+#pragma once
+
+#include <nlohmann/json.hpp>
+
+#include <memory>
+#include <string>
+
+#include "base/time.hpp"
+#include "sdk/client/access.hpp"
+
+namespace halvard::client {
+
+/// Blocking calls to one instrument's HTTP API (docs/api.md), at whichever gateway answers.
+/// Each throws an `Error` with the gateway's words if it is refused, or if `patience` runs out.
+class Api {
+ public:
+  Api(Access access, const std::string& instrument, Duration patience = 15s);
+  ~Api();
+
+  /// `path` follows `/api/instruments/NAME`, as in `/runs`.
+  std::string fetch(const std::string& path);
+  nlohmann::json get(const std::string& path);
+  /// Takes effect once, however often it has to be sent.
+  nlohmann::json command(nlohmann::json body);
+  /// Asks another gateway next, since one that is cut off from the log has no news.
+  void move_on();
+
+ private:
+  class Connection;
+
+  std::string call(const std::string& path, const std::string& body);
+
+  Access access_;
+  std::string prefix_;
+  Duration patience_;
+  size_t current_ = 0;
+  std::unique_ptr<Connection> connection_;
+};
+
+}  // namespace halvard::client

@@ -1,0 +1,407 @@
+#include "sdk/source/core.hpp"
+
+#include <algorithm>
+#include <deque>
+#include <numeric>
+#include <utility>
+
+#include "compute/events/blocks.hpp"
+#include "formats/source_messages.hpp"
+#include "sdk/source/flight_limit.hpp"
+#include "sdk/source/ingest_selector.hpp"
+#include "sdk/source/joiner.hpp"
+#include "storage/pieces/sender.hpp"
+
+namespace halvard {
+namespace {
+
+using namespace source;
+
+// Every reader asks for each piece by itself, but gets inline batches by the hundred. So while more
+// than so many batches wait, one must be so many times the least piece to go as pieces.
+constexpr size_t kBacklogBatches = 64;
+constexpr size_t kBacklogLeastPieces = 16;
+
+class Core final : public SourceCore {
+ public:
+  Core(Env& env, SourceOptions options, SourceEvents events)
+      : env_(env),
+        options_(std::move(options)),
+        events_(std::move(events)),
+        session_(env.random() | 1) {
+    // Names that differ in their last digit, as banks' do, spread evenly over the ingests.
+    const size_t first = std::accumulate(options_.name.begin(), options_.name.end(), size_t{0});
+    ingest_selector_ = std::make_unique<IngestSelector>(
+        env, options_.ingests, first,
+        IngestSelector::Events{
+            [this] { open(); }, [this](const Message& message) { receive(message); },
+            [this] {
+              return established_ ? options_.outlasts_refusal : options_.outlasts_first_refusal;
+            }});
+  }
+
+  bool has_room() const override {
+    return buffered_bytes_ + joiner_.weight() < options_.buffer_bytes;
+  }
+
+  /// Small batches are joined only while an earlier one is unanswered, so that needs no timer.
+  uint64_t send(Batch batch) override {
+    bool joined = joiner_.add(batch);
+    const bool released = !joined && release_joined();
+    if (released) joined = joiner_.add(batch);
+    const uint64_t number = ++last_number_;
+    if (!joined) push(number, std::move(batch));
+    if (joined && (joiner_.finished() || waiting_.empty())) joined = !release_joined();
+    if (!joined || released) proceed();
+    return number;
+  }
+
+  void abandon(const std::string& reason) override { end(reason, highest_sent_); }
+
+  bool ended() const override { return ended_.has_value(); }
+  std::string trouble() const override {
+    const std::string own = ingest_selector_ ? ingest_selector_->trouble() : "";
+    return own.empty() && sender_ ? sender_->trouble() : own;
+  }
+  uint64_t switches() const override {
+    return ingest_selector_ ? ingest_selector_->switches() : final_switches_;
+  }
+
+ private:
+  struct Waiting {
+    /// Of the first batch in it, or 0 for a watermark of the library's own.
+    uint64_t number = 0;
+    Batch batch;
+    size_t weight = 0;
+    /// For each of the batches that were joined into it.
+    std::vector<uint64_t> events;
+    Pulse pulse;
+    /// Why the batch is too large to send. An empty one keeps its place.
+    std::optional<std::string> too_large;
+    Instant sent_at;
+    /// Of its parcel, which is light if its events went as pieces.
+    size_t sent_weight = 0;
+  };
+
+  void push(uint64_t number, Batch batch, std::vector<uint64_t> events = {}) {
+    if (events.empty()) {
+      events = {events::index_blocks(batch.blocks.span()).value_or(events::BlockIndex{}).events};
+    }
+    const Pulse pulse = batch.pulse;
+    std::optional<std::string> too_large = check_size(batch);
+    if (too_large) batch = {};
+    batch.manifest = {};
+    if (established_) stamp(batch);
+    const size_t weight = weight_of(batch);
+    buffered_bytes_ += weight;
+    waiting_.push_back(
+        {number, std::move(batch), weight, std::move(events), pulse, std::move(too_large)});
+  }
+
+  /// Returns whether there were any batches, which are the latest.
+  bool release_joined() {
+    if (joiner_.empty()) return false;
+    auto [batch, events] = joiner_.take();
+    const uint64_t first = last_number_ + 1 - events.size();
+    push(first, std::move(batch), std::move(events));
+    return true;
+  }
+
+  void proceed() {
+    if (ended_) {
+      timer_ = env_.after({}, [this] { end(*ended_, 0); });
+    } else {
+      transmit();
+    }
+  }
+
+  void send_watermark(Pulse closed) {
+    push(0, Batch{.closed = closed});
+    proceed();
+  }
+
+  void open() {
+    if (ended_) return;
+    attached_ = false;
+    ingest_selector_->expect(0);
+    round_trip_ = {};
+    send_open(std::nullopt);
+  }
+
+  void send_open(std::optional<int64_t> stamp) {
+    opened_at_ = env_.now();
+    const Duration patience =
+        std::min(ingest_selector_->least_stay() + 2 * round_trip_, kLongestWait);
+    ingest_selector_->send(
+        Open{options_.name, session_, established_, stamp, patience.count(), replaces_});
+  }
+
+  void receive(const Message& message) {
+    if (ended_) return;
+    const bool understood = dispatch(
+        message, [&](const Ack& ack) { acknowledged(ack); },
+        [&](const Tick& tick) { follow(tick); },
+        [&](const Challenge& challenge) {
+          if (challenge.incumbent == 0) {
+            round_trip_ = env_.now() - opened_at_;
+          } else {
+            replaces_ = challenge.incumbent;
+          }
+          send_open(challenge.stamp);
+        },
+        [&](const Welcome& welcome) { welcomed(welcome); },
+        [&](const Dropped&) {
+          attached_ = false;
+          ingest_selector_->retry();
+        },
+        [&](const Rejected& rejected) { fail(rejected.reason, highest_sent_); });
+    if (!understood) fail("the ingest sent a message that is not understood", highest_sent_);
+  }
+
+  void welcomed(const Welcome& welcome) {
+    ingest_selector_->satisfied();
+    in_flight_ = 0;
+    in_flight_bytes_ = 0;
+    flight_limit_ = {};
+    if (!settle(welcome.settled)) return;
+    highest_sent_ = settled_;
+    if (!welcome.ended.empty()) return fail(welcome.ended, 0);
+    attached_ = true;
+    closed_ = std::max(closed_, welcome.standing.closed);
+    for (const auto& open : welcome.standing.open) stamped_ = std::max(stamped_, open.pulse);
+    least_piece_bytes_ = welcome.layout.least_piece_bytes;
+    if (welcome.life == 0 || welcome.layout.stripes.empty()) {
+      sender_.reset();
+    } else if (sender_) {
+      sender_->set_layout(welcome.layout);
+    } else {
+      offered_ = settled_;
+      sender_.emplace(env_, welcome.stream, welcome.life, welcome.layout, [this] { transmit(); });
+    }
+    if (!std::exchange(established_, true)) {
+      for (Waiting& waiting : waiting_) stamp(waiting.batch);
+      if (events_.on_ready) events_.on_ready(welcome.standing);
+    }
+    transmit();
+  }
+
+  void acknowledged(const Ack& ack) {
+    if (in_flight_ > 0) ingest_selector_->satisfied(env_.now() - waiting_.front().sent_at);
+    if (settle(ack)) transmit();
+  }
+
+  /// Returns false if the life has ended.
+  bool settle(const Ack& ack) {
+    if (ack.through > highest_sent_ || ack.through < settled_) {
+      fail(fmt::format("the log has batch {} as this source's last, but {} were acknowledged",
+                       ack.through, settled_),
+           highest_sent_);
+    }
+    while (!ended_ && settled_ < ack.through) {
+      const auto refusal = std::ranges::find(ack.refusals, settled_ + 1, &Refusal::sequence);
+      if (refusal != ack.refusals.end()) {
+        pop(Outcome::kRefused, refusal->reason);
+        continue;
+      }
+      const bool signed_off = waiting_.front().batch.sign_off;
+      pop(Outcome::kSaved, "");
+      if (signed_off) end("the source has signed off", 0);
+    }
+    return !ended_;
+  }
+
+  void pop(Outcome::Fate fate, const std::string& reason) {
+    const Waiting done = std::move(waiting_.front());
+    waiting_.pop_front();
+    ++settled_;
+    buffered_bytes_ -= done.weight;
+    if (sender_) sender_->forget_through(settled_);
+    if (in_flight_ > 0) {
+      flight_limit_.observe(env_.now(), env_.now() - done.sent_at, done.sent_weight,
+                            in_flight_bytes_);
+      --in_flight_;
+      in_flight_bytes_ -= done.sent_weight;
+    }
+    if (done.number == 0 || !events_.on_outcome) return;
+    for (uint64_t number = done.number; const uint64_t events : done.events) {
+      untold_.push_back({number++, done.too_large ? Outcome::kRefused : fate,
+                         done.too_large.value_or(reason), done.pulse, events});
+    }
+    tell_outcomes();
+  }
+
+  /// Keeps their order even if a callback abandons the source.
+  void tell_outcomes() {
+    while (!untold_.empty()) {
+      const Outcome outcome = std::move(untold_.front());
+      untold_.pop_front();
+      events_.on_outcome(outcome);
+    }
+  }
+
+  /// Pieces need no ingest, so they also go while it changes.
+  void offer_pieces() {
+    if (!sender_ || ended_) return;
+    offered_ = std::max(offered_, settled_);
+    const size_t least_bytes =
+        waiting_.size() > kBacklogBatches ? kBacklogLeastPieces * least_piece_bytes_ : 0;
+    while (offered_ - settled_ < std::min(waiting_.size(), kMaxFlightParcels) &&
+           sender_->has_room()) {
+      const Batch& batch = waiting_[offered_++ - settled_].batch;
+      // A damaged batch goes inline, for ingest to refuse. So does a sign-off, so that one record
+      // both saves it and ends the life.
+      if (batch.blocks.size() > least_bytes && !batch.late && !batch.sign_off &&
+          batch.checksum == checksum_of(batch)) {
+        sender_->offer(offered_, batch.blocks, waiting_.size());
+      }
+    }
+  }
+
+  /// Nothing while its pieces are on their way.
+  std::optional<Parcel> parcel_for(uint64_t sequence, const Batch& batch) const {
+    using Progress = pieces::Sender::Progress;
+    const Progress progress = sender_ ? sender_->progress(sequence) : Progress::kInline;
+    if (progress == Progress::kWaiting) return std::nullopt;
+    Parcel parcel{sequence, settled_, batch};
+    if (progress == Progress::kStored) {
+      parcel.batch.blocks = {};
+      parcel.batch.manifest = sender_->manifest(sequence);
+    }
+    return parcel;
+  }
+
+  void transmit() {
+    if (waiting_.empty()) release_joined();
+    offer_pieces();
+    if (!attached_) return;
+    while (in_flight_ < std::min(waiting_.size(), kMaxFlightParcels) &&
+           in_flight_bytes_ < flight_limit_.bytes()) {
+      Waiting& next = waiting_[in_flight_];
+      const uint64_t sequence = settled_ + in_flight_ + 1;
+      const std::optional<Parcel> parcel = parcel_for(sequence, next.batch);
+      if (!parcel || (sender_ && sequence > offered_)) break;
+      ++in_flight_;
+      next.sent_at = env_.now();
+      next.sent_weight = weight_of(parcel->batch);
+      in_flight_bytes_ += next.sent_weight;
+      highest_sent_ = sequence;
+      ingest_selector_->send(*parcel);
+    }
+    if (in_flight_ > 0) ingest_selector_->expect(in_flight_bytes_);
+  }
+
+  /// Parcels up to `in_doubt_through` may be in the log.
+  void end(const std::string& reason, uint64_t in_doubt_through) {
+    attached_ = false;
+    if (!ended_) {
+      ended_ = reason;
+      final_switches_ = ingest_selector_->switches();
+      // The line may be making this call.
+      hanging_up_ = env_.after({}, [this] {
+        ingest_selector_.reset();
+        sender_.reset();
+      });
+    }
+    timer_.cancel();
+    tell_outcomes();
+    while (!waiting_.empty() || release_joined()) {
+      pop(settled_ < in_doubt_through ? Outcome::kInDoubt : Outcome::kRefused, *ended_);
+    }
+  }
+
+  void fail(const std::string& reason, uint64_t in_doubt_through) {
+    end(reason, in_doubt_through);
+    if (events_.on_failed) events_.on_failed(reason);
+  }
+
+  /// Closes the next window just before the timing system does, so that no frame waits for this
+  /// source's round trip. A reading in that last half period is stamped one pulse late.
+  void follow(const Tick& tick) {
+    if (!options_.follow_timing || tick.period_ns <= 0) return;
+    tick_ = tick;
+    ticked_at_ = env_.now();
+    close_before(tick.closed);
+    const Duration period(tick.period_ns);
+    if (tick.next <= tick.closed) return nudge_after(kNudgeInterval);
+    timer_ = env_.after(period * (tick.next - tick.closed) - period / 2, [this, period] {
+      close_before(tick_.next);
+      nudge_after(period / 2 + ingest_selector_->least_stay());
+    });
+  }
+
+  /// A source that follows timing has nothing to send until a `Tick` comes, and so would never
+  /// notice that its ingest has stopped. When one is overdue it sends an empty batch.
+  void nudge_after(Duration delay) {
+    timer_ = env_.after(delay, [this] {
+      closed_ = std::max(closed_, tick_.closed);
+      if (waiting_.empty()) send_watermark(closed_);
+      nudge_after(kNudgeInterval);
+    });
+  }
+
+  void close_before(Pulse pulse) {
+    if (pulse <= closed_ || waiting_.size() >= kMaxFlightParcels) return;
+    closed_ = pulse;
+    send_watermark(pulse);
+  }
+
+  /// A guess at the pulse begins again with each tick, but no reading may go before an older one.
+  void stamp(Batch& batch) {
+    if (!options_.follow_timing) return;
+    Pulse now = tick_.closed;
+    if (tick_.period_ns > 0) {
+      now = std::min(now + (env_.now() - ticked_at_).count() / tick_.period_ns, tick_.next);
+    }
+    for (Reading& reading : batch.readings) {
+      if (reading.pulse == Pulse{}) reading.pulse = stamped_ = std::max({now, closed_, stamped_});
+    }
+  }
+
+  Env& env_;
+  SourceOptions options_;
+  SourceEvents events_;
+  uint64_t session_;
+  uint64_t replaces_ = 0;
+  std::unique_ptr<IngestSelector> ingest_selector_;
+  bool established_ = false;
+  bool attached_ = false;
+  std::optional<std::string> ended_;
+  Instant opened_at_;
+  Duration round_trip_{};
+  uint64_t final_switches_ = 0;
+
+  /// The first has the sequence number after `settled_`, and the first `in_flight_` are on the
+  /// link.
+  std::deque<Waiting> waiting_;
+  /// The batches after those.
+  Joiner joiner_;
+  std::deque<Outcome> untold_;
+  uint64_t settled_ = 0;
+  uint64_t highest_sent_ = 0;
+  uint64_t last_number_ = 0;
+  size_t buffered_bytes_ = 0;
+  size_t in_flight_ = 0;
+  size_t in_flight_bytes_ = 0;
+  FlightLimit flight_limit_;
+  std::optional<pieces::Sender> sender_;
+  /// The last batch that it has been shown.
+  uint64_t offered_ = 0;
+  uint64_t least_piece_bytes_ = 0;
+
+  Tick tick_;
+  Instant ticked_at_;
+  /// As far as following the timing system has closed.
+  Pulse closed_;
+  /// The latest pulse that a reading was given, or that an earlier life left open.
+  Pulse stamped_;
+  Pending timer_;
+  Pending hanging_up_;
+};
+
+}  // namespace
+
+std::unique_ptr<SourceCore> make_source_core(Env& env, SourceOptions options, SourceEvents events) {
+  return std::make_unique<Core>(env, std::move(options), std::move(events));
+}
+
+}  // namespace halvard

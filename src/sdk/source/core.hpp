@@ -1,0 +1,63 @@
+#pragma once
+
+#include <functional>
+#include <memory>
+#include <string>
+#include <vector>
+
+#include "formats/batch.hpp"
+#include "runtime/env.hpp"
+
+namespace halvard {
+
+struct SourceOptions {
+  /// Its name in the instrument's description.
+  std::string name;
+  /// The instrument's ingests, as from `ingest_addresses`.
+  std::vector<Address> ingests;
+  /// There is no room while this much is unacknowledged.
+  size_t buffer_bytes = kDefaultBufferBytes;
+  /// As in `Source::Options`.
+  bool follow_timing = true;
+  /// Once it has joined, it keeps its batches and keeps trying while its token is refused, as the
+  /// token may be replaced.
+  bool outlasts_refusal = false;
+  /// It does so before it has joined, too.
+  bool outlasts_first_refusal = false;
+};
+
+/// Any of these may be empty. They may send, but must not destroy the source.
+struct SourceEvents {
+  /// Called once, when the source has joined. Batches sent earlier wait for this.
+  std::function<void(const Standing&)> on_ready;
+  std::function<void(const Outcome&)> on_outcome;
+  /// The source can go no further: it is unknown or not allowed, another has taken its name, or an
+  /// operator has closed it. Every batch has had its outcome.
+  std::function<void(const std::string& reason)> on_failed;
+};
+
+/// One life of a source, with no I/O of its own. It keeps each batch until its fate is known, moves
+/// to another ingest when its own is late, and resends; each batch is saved at most once.
+/// A life that ends without `sign_off` leaves windows waiting for the next one.
+class SourceCore {
+ public:
+  virtual ~SourceCore() = default;
+
+  /// The caller holds back while this is false. Room comes with an outcome.
+  virtual bool has_room() const = 0;
+  /// Returns the batch's number. Once the life is over, it is refused.
+  virtual uint64_t send(Batch batch) = 0;
+  /// Stops for good. Every batch that is still waiting gets its outcome from inside this call.
+  virtual void abandon(const std::string& reason) = 0;
+
+  /// Whether the life is over. Outcomes from then on are the library's own, and not the log's.
+  virtual bool ended() const = 0;
+  /// Why nothing is being acknowledged, as a plain sentence. Empty if all is well.
+  virtual std::string trouble() const = 0;
+  /// How often it has turned to another ingest.
+  virtual uint64_t switches() const = 0;
+};
+
+std::unique_ptr<SourceCore> make_source_core(Env& env, SourceOptions options, SourceEvents events);
+
+}  // namespace halvard

@@ -1,0 +1,112 @@
+#pragma once
+
+#include <functional>
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "runtime/durations.hpp"
+#include "runtime/patience.hpp"
+#include "sdk/source/ingest_link.hpp"
+
+namespace halvard::source {
+
+/// A source's connection to whichever ingest serves it, with a link to a standby kept warm.
+///
+/// A move costs a takeover, so what is duplicated when an answer is late is a ping: both ingests
+/// are asked to reach the log. The source moves only if the standby does so much better. In an
+/// overload, or while the log is slow or away, it does not. There is no timer while no answer is
+/// due.
+class IngestSelector {
+ public:
+  struct Events {
+    /// What was sent before is void: start again with an `Open`.
+    std::function<void()> on_turn;
+    std::function<void(const Message&)> on_message;
+    /// Whether to keep trying although every ingest refuses the link.
+    std::function<bool()> outlasts_refusal;
+  };
+
+  /// It starts with `ingests[first % size]`.
+  IngestSelector(Env& env, std::vector<Address> ingests, size_t first, Events events);
+
+  template <class T>
+  void send(const T& message) {
+    if (active_.link) active_.link->send(message);
+  }
+
+  /// An answer is due, with `bytes` on their way. Does nothing if one is due already.
+  void expect(size_t bytes);
+  /// The ingest did what was expected. If that was to save a parcel, `took` is how long it took.
+  void satisfied(std::optional<Duration> took = {});
+  /// The ingest lost the stream. Starts again on the same link, after a pause if this recurs.
+  void retry();
+
+  /// It stays with a silent ingest for longer than this.
+  Duration least_stay() const { return usual_.value() + kLeastWait; }
+  std::string trouble() const { return trouble_; }
+  uint64_t switches() const { return switches_; }
+
+ private:
+  /// One stretch of waiting for the active ingest.
+  struct Wait {
+    Instant since;
+    /// What the bytes on their way add to each limit.
+    Duration allowance{};
+    /// When the ingest last said anything, and when it last got a step further.
+    Instant heard_at;
+    Instant stepped_at;
+    /// Whether it has answered a ping.
+    bool reached_log = false;
+    std::optional<Instant> standby_answered_at;
+    /// Of the standby's round trips.
+    Duration quickest{};
+    /// How many pings the standby has answered since the active ingest last did.
+    size_t standby_lead = 0;
+    /// The ingest has held a parcel back on purpose.
+    bool held = false;
+  };
+  /// Counts events that each come within `kLongestWait` of the one before.
+  struct Run {
+    size_t count = 0;
+    Instant last_at;
+
+    size_t at(Instant now) const { return now - last_at < kLongestWait ? count : 0; }
+    void add(Instant now) { *this = {at(now) + 1, now}; }
+  };
+
+  const Address& active_address() const { return ingests_[active_.index]; }
+  void connect();
+  void keep_standby();
+  void receive(const Message& message);
+  void on_close(const std::string& reason);
+  void ping_both();
+  void watch();
+  void compare();
+  void on_standby_answer();
+  void leave(std::string why);
+  void pause_then(size_t repeats, std::function<void()> action);
+
+  Env& env_;
+  std::vector<Address> ingests_;
+  Events events_;
+  IngestLink active_;
+  IngestLink standby_;
+  Patience usual_{kLeastWait, kLongestWait};
+  std::optional<Wait> wait_;
+  Instant compared_at_;
+  /// By how many the comparisons that the active ingest lost outnumber the others.
+  size_t comparisons_lost_ = 0;
+  Run moves_;
+  Run drops_;
+  /// Ingests in a row that were left without an answer, and that turned the credentials away.
+  size_t failures_ = 0;
+  size_t refusals_ = 0;
+
+  std::string trouble_;
+  uint64_t switches_ = 0;
+  /// For the next ping while it waits, or for the end of a pause.
+  Pending timer_;
+};
+
+}  // namespace halvard::source

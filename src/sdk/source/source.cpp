@@ -1,0 +1,330 @@
+#include "sdk/source/source.hpp"
+
+#include <algorithm>
+#include <condition_variable>
+#include <deque>
+#include <future>
+#include <mutex>
+#include <thread>
+#include <utility>
+
+#include "base/error.hpp"
+#include "cluster/access/cluster.hpp"
+#include "cluster/access/cluster_file.hpp"
+#include "model/instrument/joining.hpp"
+#include "pipeline/ingest/admission.hpp"
+#include "platform/real_env.hpp"
+#include "sdk/source/core.hpp"
+#include "sdk/source/spooled_core.hpp"
+
+namespace halvard {
+namespace {
+
+constexpr uint64_t kLeastSpoolBytes = uint64_t{1} << 20;
+
+shell::Network network_following_token(const cluster::Cluster& cluster) {
+  shell::Network network = cluster.network();
+  network.current_token = [file = std::make_shared<cluster::ClusterFile>(cluster)] {
+    return file->current()->credentials.token;
+  };
+  return network;
+}
+
+source::SpoolOptions::Kind kind_of(const Instrument& instrument, const std::string& name) {
+  const SourceSpec& spec = *std::ranges::find(instrument.sources, name, &SourceSpec::name);
+  if (spec.has_events()) return source::SpoolOptions::kEvents;
+  return spec.kind == SourceKind::kTiming ? source::SpoolOptions::kTiming
+                                          : source::SpoolOptions::kReadings;
+}
+
+}  // namespace
+
+struct Source::State {
+  using Lock = std::unique_lock<std::mutex>;
+
+  State(const cluster::Cluster& cluster, const Instrument& instrument, const std::string& name,
+        Options given)
+      : options(std::move(given)),
+        label(fmt::format("{}/{}", instrument.name, name)),
+        kind(kind_of(instrument, name)),
+        env("source", network_following_token(cluster)),
+        core(make_core(instrument, name)),
+        thread([this] { run(); }) {}
+
+  ~State() { stop(); }
+
+  bool spools() const { return !options.spool.empty(); }
+
+  std::unique_ptr<SourceCore> make_core(const Instrument& instrument, const std::string& name) {
+    SourceOptions own{.name = name,
+                      .ingests = ingest_addresses(instrument),
+                      .buffer_bytes = options.buffer_bytes,
+                      .follow_timing = options.follow_timing,
+                      .outlasts_refusal = options.await_new_token,
+                      .outlasts_first_refusal = options.await_new_token && spools()};
+    SourceEvents events{[this](const Standing& given) { on_ready(given); },
+                        [this](const Outcome& outcome) { on_outcome(outcome); },
+                        [this](const std::string& reason) { fail(reason); }};
+    if (!spools()) return make_source_core(env, std::move(own), std::move(events));
+    if (options.spool_bytes < kLeastSpoolBytes) {
+      throw Error("a spool holds at least {} bytes, not {}", kLeastSpoolBytes, options.spool_bytes);
+    }
+    standing.emplace();
+    auto made =
+        source::make_spooled_core(env, source::open_spool_directory(options.spool, label),
+                                  {options.spool_bytes, kind, [this] { on_spool_change(); }},
+                                  std::move(own), std::move(events));
+    spool = made.get();
+    totals.spooled_bytes = spool->disk_bytes();
+    return made;
+  }
+
+  void stop() {
+    if (!thread.joinable()) return;
+    env.post([this] {
+      stopping = true;
+      env.stop();
+    });
+    thread.join();
+    core->abandon("the source was closed");
+  }
+
+  void run() {
+    while (!stopping) {
+      try {
+        env.run();
+      } catch (const std::exception& error) {
+        fail(error.what());
+        env.post([this, reason = std::string(error.what())] { core->abandon(reason); });
+      }
+    }
+  }
+
+  void hand_over() {
+    Lock lock(mutex);
+    std::vector<Batch> batches = std::exchange(sent, {});
+    lock.unlock();
+    for (Batch& batch : batches) {
+      if (spool != nullptr) handed_bytes += weight_of(batch);
+      core->send(std::move(batch));
+    }
+  }
+
+  /// With a spool, a batch leaves the buffer when it is on disk or dropped, too.
+  void on_spool_change() {
+    const Lock lock(mutex);
+    totals.buffered_bytes += spool->memory_bytes();
+    totals.buffered_bytes -= std::exchange(handed_bytes, spool->memory_bytes());
+    totals.spooled_bytes = spool->disk_bytes();
+    backlog_settled = backlog_settled || spool->backlog_settled();
+    changed.notify_all();
+  }
+
+  void on_ready(const Standing& given) {
+    if (spools()) return;
+    const Lock lock(mutex);
+    standing = given;
+    left_by_spool = source::read_spool_cursor(given.cursor);
+    if (left_by_spool) standing->cursor = {};
+    changed.notify_all();
+  }
+
+  /// The ingest takes a source with a cursor to miss nothing. So a life with no spool, after one
+  /// with a spool, clears that cursor, and declares what the ingest would have assumed.
+  void succeed_spool(Batch& batch) {
+    const PulseRange missed{standing->closed, ingest::reach_of(batch)};
+    if (!left_by_spool || missed.empty()) return;
+    if (kind == source::SpoolOptions::kEvents &&
+        left_by_spool->state != source::SpoolCursor::kSignedOff) {
+      batch.lost.push_back(missed);
+    }
+    if (!batch.cursor) batch.cursor.emplace();
+    left_by_spool.reset();
+  }
+
+  void on_outcome(const Outcome& outcome) {
+    if (options.on_outcome) options.on_outcome(outcome);
+    if (options.after_outcomes && !std::exchange(among_outcomes, true)) {
+      env.post([this] {
+        among_outcomes = false;
+        options.after_outcomes();
+      });
+    }
+    const Lock lock(mutex);
+    settled = std::max(settled, outcome.number);
+    if (!spools()) {
+      totals.buffered_bytes -= weights.front();
+      weights.pop_front();
+    }
+    if (outcome.fate == Outcome::kSaved) {
+      ++totals.saved_batches;
+      totals.saved_events += outcome.events;
+    } else if (outcome.fate != Outcome::kSpooled) {
+      if (totals.lost_batches++ == 0) totals.first_loss = outcome.reason;
+      totals.lost_events += outcome.events;
+      // Neither a declared loss nor an earlier life's mistake is a reason to stop this one.
+      const bool silent =
+          !options.on_outcome && outcome.fate != Outcome::kLost && outcome.number > 0;
+      if (silent && !untold_loss) untold_loss = outcome.reason;
+    }
+    totals.switches = core->switches();
+    changed.notify_all();
+  }
+
+  void fail(const std::string& reason) {
+    const Lock lock(mutex);
+    if (!failure) failure = reason;
+    changed.notify_all();
+  }
+
+  /// Returns whether `done` came true. Throws if the source fails or has a loss to tell of.
+  bool wait(Lock& lock, Duration limit, const std::function<bool()>& done) {
+    const auto over = [&] { return failure || untold_loss || done(); };
+    if (limit == Duration::max()) {
+      changed.wait(lock, over);
+    } else {
+      changed.wait_for(lock, limit, over);
+    }
+    if (failure) throw Error("{}: {}", label, *failure);
+    if (untold_loss) {
+      throw Error("{}: a batch was not saved: {}", label, *std::exchange(untold_loss, {}));
+    }
+    return done();
+  }
+
+  const Options options;
+  const std::string label;
+  const source::SpoolOptions::Kind kind;
+
+  std::mutex mutex;
+  std::condition_variable changed;
+  std::optional<Standing> standing;
+  std::optional<source::SpoolCursor> left_by_spool;
+  std::optional<std::string> failure;
+  std::optional<std::string> untold_loss;
+  /// Of each batch without an outcome, whether or not the source's thread has it yet. A spool
+  /// keeps its own count.
+  std::deque<size_t> weights;
+  /// Those that the thread does not have yet. It is woken once for all of them.
+  std::vector<Batch> sent;
+  uint64_t settled = 0;
+  /// Nothing that earlier lives spooled is left.
+  bool backlog_settled = !spools();
+  SourceTotals totals;
+
+  // Only the source's thread touches these, apart from `env.post`.
+  shell::RealEnv env;
+  /// The core, if it has a spool, and the weight that it has been given and not let go of.
+  source::SpooledCore* spool = nullptr;
+  size_t handed_bytes = 0;
+  std::unique_ptr<SourceCore> core;
+  bool stopping = false;
+  bool among_outcomes = false;
+  std::thread thread;
+};
+
+Source::Source(const std::filesystem::path& cluster_file, const std::string& instrument,
+               const std::string& name, Options options)
+    : Source(cluster::load_cluster(cluster_file), instrument, name, std::move(options)) {}
+
+Source::Source(const cluster::Cluster& cluster, const std::string& instrument,
+               const std::string& name, Options options) {
+  const Instrument& described = cluster.facility.instrument(instrument);
+  if (auto cause = check_source_name(described, name)) throw Error("{}", *cause);
+  state_ = std::make_unique<State>(cluster, described, name, std::move(options));
+  const Duration limit = state_->options.connect_limit;
+  State::Lock lock(state_->mutex);
+  if (state_->wait(lock, limit, [&] { return state_->standing.has_value(); })) return;
+  lock.unlock();
+  throw Error("{} could not join in {} s: {}", state_->label, to_seconds(limit), trouble());
+}
+
+Source::~Source() {
+  // Here, and not as the state is destroyed, because the last outcomes may call back into this.
+  state_->stop();
+}
+
+const Standing& Source::standing() const {
+  return *state_->standing;
+}
+
+uint64_t Source::send(Batch batch) {
+  return try_send(batch, Duration::max());
+}
+
+uint64_t Source::try_send(Batch& batch, Duration limit) {
+  State& state = *state_;
+  if (batch.cursor && state.spools()) {
+    throw Error("{}: a source with a spool has no cursors: it resumes from the spool", state.label);
+  }
+  State::Lock lock(state.mutex);
+  uint64_t& buffered_bytes = state.totals.buffered_bytes;
+  const auto has_room = [&] {
+    return buffered_bytes == 0 || buffered_bytes < state.options.buffer_bytes;
+  };
+  if (!state.wait(lock, limit, has_room)) return 0;
+  state.succeed_spool(batch);
+  const size_t weight = weight_of(batch);
+  buffered_bytes += weight;
+  if (!state.spools()) state.weights.push_back(weight);
+  if (state.sent.empty()) state.env.post([&state] { state.hand_over(); });
+  state.sent.push_back(std::move(batch));
+  return ++state.totals.sent_batches;
+}
+
+uint64_t Source::send_events(Pulse pulse, std::span<const uint32_t> pixels,
+                             std::span<const int32_t> tofs_ns, bool last) {
+  std::vector<Batch> batches = event_batches(pulse, pixels, tofs_ns);
+  if (last) batches.back().closed = pulse + 1;
+  uint64_t number = 0;
+  for (Batch& batch : batches) number = send(std::move(batch));
+  return number;
+}
+
+uint64_t Source::send_pulse(const PulseInfo& pulse, bool jump) {
+  return send({.pulses = {pulse}, .closed = pulse.pulse + 1, .jump = jump});
+}
+
+uint64_t Source::send_reading(Reading reading) {
+  return send({.readings = {std::move(reading)}});
+}
+
+uint64_t Source::close_through(Pulse pulse) {
+  return send({.closed = pulse + 1});
+}
+
+uint64_t Source::declare_loss(Pulse first, Pulse last) {
+  return send({.lost = {{first, last + 1}}});
+}
+
+bool Source::flush(Duration limit) {
+  State::Lock lock(state_->mutex);
+  const uint64_t last = state_->totals.sent_batches;
+  return state_->wait(lock, limit,
+                      [&] { return state_->settled >= last && state_->backlog_settled; });
+}
+
+bool Source::sign_off(Duration limit) {
+  Batch batch{.sign_off = true};
+  return try_send(batch, limit) != 0 && flush(limit);
+}
+
+void Source::abandon(const std::string& reason) {
+  state_->fail(reason);
+  state_->env.post([state = state_.get(), reason] { state->core->abandon(reason); });
+}
+
+SourceTotals Source::totals() const {
+  const State::Lock lock(state_->mutex);
+  return state_->totals;
+}
+
+std::string Source::trouble() const {
+  if (std::this_thread::get_id() == state_->thread.get_id()) return state_->core->trouble();
+  const auto answer = std::make_shared<std::promise<std::string>>();
+  auto future = answer->get_future();
+  state_->env.post([state = state_.get(), answer] { answer->set_value(state->core->trouble()); });
+  return future.get();
+}
+
+}  // namespace halvard

@@ -1,0 +1,82 @@
+#include "sdk/source/spool_format.hpp"
+
+#include <bit>
+#include <cstring>
+
+#include "base/error.hpp"
+
+namespace halvard::source {
+namespace {
+
+constexpr std::string_view kFrameMark = "HSPL";
+/// Not UTF-8, so no cursor that is text begins with it.
+constexpr std::string_view kCursorMark = "\xffHSPL";
+
+static_assert(std::endian::native == std::endian::little);
+struct [[gnu::packed]] FrameHead {
+  std::array<char, 4> mark{'H', 'S', 'P', 'L'};
+  uint32_t version = kSpoolVersion;
+  uint32_t length = 0;
+  uint64_t sum = 0;
+};
+
+std::optional<FrameHead> head_at(const Bytes& bytes, size_t start) {
+  if (bytes.size() - start < sizeof(FrameHead)) return std::nullopt;
+  if (!bytes.text().substr(start).starts_with(kFrameMark)) return std::nullopt;
+  FrameHead head;
+  std::memcpy(&head, bytes.data() + start, sizeof head);
+  return head;
+}
+
+std::optional<Bytes> content_at(const Bytes& bytes, size_t start, uint64_t seed) {
+  const std::optional<FrameHead> head = head_at(bytes, start);
+  if (!head || head->version != kSpoolVersion) return std::nullopt;
+  if (head->length > bytes.size() - start - sizeof(FrameHead)) return std::nullopt;
+  Bytes content = bytes.slice(start + sizeof(FrameHead), head->length);
+  if (checksum(content.span(), seed) != head->sum) return std::nullopt;
+  return content;
+}
+
+}  // namespace
+
+Rope spool_frame(Bytes content, uint64_t seed) {
+  const FrameHead head{.length = static_cast<uint32_t>(content.size()),
+                       .sum = checksum(content.span(), seed)};
+  return {Bytes::copy_of(std::bit_cast<std::array<uint8_t, sizeof head>>(head)),
+          std::move(content)};
+}
+
+std::vector<SpoolRecord> read_spool_records(const Bytes& bytes, uint64_t spool) {
+  std::vector<SpoolRecord> records;
+  for (size_t start = 0; start < bytes.size();) {
+    if (const std::optional<Bytes> content = content_at(bytes, start, spool)) {
+      if (auto record = decode<SpoolRecord>(*content)) records.push_back(std::move(*record));
+      start += sizeof(FrameHead) + content->size();
+    } else {
+      start = bytes.text().find(kFrameMark, start + 1);
+    }
+  }
+  return records;
+}
+
+SpoolIdentity read_spool_identity(const Bytes& bytes) {
+  if (const auto head = head_at(bytes, 0); head && head->version != kSpoolVersion) {
+    throw Error("it has format {}, and this program reads format {}", uint32_t{head->version},
+                kSpoolVersion);
+  }
+  std::optional<SpoolIdentity> identity =
+      decode<SpoolIdentity>(content_at(bytes, 0, 0).value_or(Bytes()));
+  if (!identity) throw Error("its file 'identity' is damaged");
+  return *identity;
+}
+
+Bytes write_spool_cursor(const SpoolCursor& cursor) {
+  return Bytes::join(Rope{Bytes::copy_of(kCursorMark), encode(cursor)});
+}
+
+std::optional<SpoolCursor> read_spool_cursor(const Bytes& bytes) {
+  if (!bytes.text().starts_with(kCursorMark)) return std::nullopt;
+  return decode<SpoolCursor>(bytes.slice(kCursorMark.size(), bytes.size() - kCursorMark.size()));
+}
+
+}  // namespace halvard::source

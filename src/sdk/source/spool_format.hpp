@@ -1,0 +1,90 @@
+#pragma once
+
+// What a spool keeps on disk. Every file is a row of frames:
+//
+//   "HSPL", version (4 bytes), length (4), checksum (8), and `length` bytes of MessagePack.
+//
+// Numbers are little-endian. The checksum is seeded with the spool's id, so that nothing inside a
+// batch, and no file of another spool, can pass for a frame.
+
+#include <compare>
+#include <cstdint>
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "formats/batch.hpp"
+
+namespace halvard::source {
+
+inline constexpr uint32_t kSpoolVersion = 1;
+
+/// Orders all batches that ever went through one spool.
+struct SpoolPlace {
+  /// Counts the times that the spool was opened.
+  uint64_t life = 0;
+  uint64_t number = 0;
+  auto operator<=>(const SpoolPlace&) const = default;
+  MSGPACK_DEFINE(life, number)
+};
+
+struct SpoolRecord {
+  /// Of the last batch that it stands for.
+  SpoolPlace place;
+  /// If not 0, `batch` is the library's declaration that so many batches did not fit.
+  uint64_t dropped = 0;
+  /// The source had not joined yet, so it could not know which pulses were closed.
+  bool before_joining = false;
+  Batch batch;
+  MSGPACK_DEFINE(place, dropped, before_joining, batch)
+
+  /// Whether no batch lies between `earlier` and this record.
+  bool follows(SpoolPlace earlier) const {
+    return place == SpoolPlace{earlier.life, earlier.number + std::max<uint64_t>(dropped, 1)};
+  }
+};
+
+/// The one frame of the file `identity`, whose checksum has no seed.
+struct SpoolIdentity {
+  uint64_t id = 0;
+  /// Such as `powder/bank1`.
+  std::string source;
+  uint64_t life = 0;
+  /// The spool that the cluster's cursor named, or 0 for none, before this one sent anything.
+  /// Once a batch of its own is saved, it is `id`.
+  std::optional<uint64_t> predecessor;
+  MSGPACK_DEFINE(id, source, life, predecessor)
+};
+
+/// The cursor of each batch from a spool. The cluster saves it in one step with the batch.
+struct SpoolCursor {
+  enum State : uint8_t {
+    kWhole,
+    /// Batches before this one are missing, and the loss is not declared yet.
+    kBroken,
+    kSignedOff,
+  };
+
+  uint64_t spool = 0;
+  SpoolPlace place;
+  uint8_t state = kWhole;
+  /// The most pulses by which a batch's events have been behind those of an earlier batch.
+  uint64_t disorder = 0;
+  MSGPACK_DEFINE(spool, place, state, disorder)
+};
+
+/// The parts of one frame, to be written one after the other.
+Rope spool_frame(Bytes content, uint64_t seed);
+
+/// The records of all sound frames, in order. It passes over damage and a torn end, which show as
+/// places that are missing. Safe on any input.
+std::vector<SpoolRecord> read_spool_records(const Bytes& bytes, uint64_t spool);
+
+/// Throws `Error` if it is damaged, or of a version that this program does not know.
+SpoolIdentity read_spool_identity(const Bytes& bytes);
+
+Bytes write_spool_cursor(const SpoolCursor& cursor);
+/// Nothing if it is a program's own cursor.
+std::optional<SpoolCursor> read_spool_cursor(const Bytes& bytes);
+
+}  // namespace halvard::source

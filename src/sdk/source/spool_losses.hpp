@@ -1,0 +1,59 @@
+#pragma once
+
+#include <deque>
+#include <string_view>
+
+#include "sdk/source/spool_format.hpp"
+#include "sdk/source/spooled_core.hpp"
+
+namespace halvard::source {
+
+/// Makes `declaration` also stand for `dropped`: its pulses are lost, its events are counted, and
+/// its watermark holds.
+void add_dropped(Batch& declaration, const Batch& dropped, SpoolOptions::Kind kind,
+                 std::string_view cause);
+
+/// Sees to it that no pulse which may lack events is closed without being declared lost.
+///
+/// Where a record does not follow the one before, as after a crash or damage, nobody knows what lay
+/// between. The next watermark then declares lost every pulse from the saved watermark up to the
+/// highest that has been told about, or that a missing batch can have had, given how far out of
+/// order this source has been. Such a batch travels alone, since it needs the true watermark
+/// and may be refused.
+class SpoolLosses {
+ public:
+  SpoolLosses(SpoolOptions::Kind kind, const Standing& standing, uint64_t spool);
+
+  /// Gives the next record's batch its cursor, and any loss that it must declare. Returns false,
+  /// and changes nothing, if it must wait for earlier outcomes.
+  [[nodiscard]] bool prepare(SpoolRecord& record);
+  /// The outcome of the oldest prepared record.
+  void settle(bool saved);
+
+ private:
+  struct Unsettled {
+    Pulse closed;
+    Pulse reach;
+    bool declares_loss = false;
+    /// Of its events, unless they may be late.
+    std::optional<Pulse> pulse;
+  };
+
+  void declare_break(Batch& batch) const;
+
+  SpoolOptions::Kind kind_;
+  uint64_t spool_;
+  Pulse closed_at_joining_;
+  /// As far as is saved: the watermark, and the end of the pulses that were told about.
+  Pulse closed_;
+  Pulse reach_;
+  /// The highest pulse with events, and as in `SpoolCursor`.
+  Pulse highest_;
+  uint64_t disorder_ = 0;
+  /// Of the last record. Nothing at the start of a stream, where the ingest knows what is missing.
+  std::optional<SpoolPlace> last_;
+  bool broken_ = false;
+  std::deque<Unsettled> unsettled_;
+};
+
+}  // namespace halvard::source

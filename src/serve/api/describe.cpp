@@ -1,0 +1,317 @@
+#include "serve/api/describe.hpp"
+
+#include <array>
+
+#include "model/instrument/histogram.hpp"
+#include "serve/api/json_object.hpp"
+
+namespace halvard::gateway {
+namespace {
+
+template <class T>
+Json or_null(const std::optional<T>& value) {
+  return value ? Json(*value) : Json();
+}
+
+Tallies sum_of(const std::vector<Tallies>& tallies) {
+  Tallies sum;
+  for (const Tallies& source : tallies) sum += source;
+  return sum;
+}
+
+Json monitor_counts(const Instrument& instrument, const std::vector<Tallies>& tallies) {
+  Json counts = Json::object();
+  for (size_t source = 0; source < instrument.sources.size(); ++source) {
+    if (instrument.sources[source].kind != SourceKind::kMonitor) continue;
+    const Tallies its = source < tallies.size() ? tallies[source] : Tallies{};
+    counts[instrument.sources[source].name] = its.counted();
+  }
+  return counts;
+}
+
+Json value_of(const Reading& reading) {
+  return reading.valid ? Json(reading.value) : Json();
+}
+
+/// The detectors and monitors that are known not to be live for one of the frame's pulses.
+Json absent_from(const Instrument& instrument, const Frame& frame, const Exposure& exposure) {
+  Json absent = Json::array();
+  for (const auto& [source, gaps] : frame.gaps) {
+    if (source < instrument.sources.size() && exposure.of(source).pulses < exposure.pulses) {
+      absent.push_back(instrument.sources[source].name);
+    }
+  }
+  return absent;
+}
+
+Json describe_sources(const Instrument& instrument, const RunSummary& run) {
+  const Exposure& exposure = run.exposure;
+  Json sources = Json::object();
+  for (SourceIndex source = 0; source < instrument.sources.size(); ++source) {
+    if (!instrument.sources[source].has_events()) continue;
+    const Live live = exposure.of(source);
+    const Tallies tallies = exposure.tallies_of(source);
+    sources[instrument.sources[source].name] =
+        json_object({{"pulses", live.pulses},
+                     {"good_pulses", live.good_pulses},
+                     {"seconds", live.seconds(instrument.pulse_hz)},
+                     {"charge_uah", live.charge_uah},
+                     {"events", tallies.saved},
+                     {"counts", tallies.counted()},
+                     {"vetoed", tallies.vetoed},
+                     {"masked", tallies.masked},
+                     {"unknown", tallies.unknown},
+                     {"undeclared", tallies.undeclared},
+                     {"not_live", tallies.not_live},
+                     {"late", run.late_of(source)},
+                     {"left_out", live.left_out}});
+  }
+  return sources;
+}
+
+std::vector<RunGap> lost_in(const RunSummary& run) {
+  std::vector<RunGap> lost;
+  for (const auto& [source, ranges] : run.lost) {
+    for (const PulseRange& pulses : ranges) lost.push_back({source, pulses});
+  }
+  return lost;
+}
+
+Json describe_gaps(const Instrument& instrument, const std::vector<RunGap>& stretches) {
+  Json gaps = Json::array();
+  for (const auto& [source, pulses] : stretches) {
+    if (source >= instrument.sources.size()) continue;
+    gaps.push_back({{"source", instrument.sources[source].name},
+                    {"first_pulse", id_of(pulses.begin)},
+                    {"last_pulse", id_of(pulses.end - 1)}});
+  }
+  return gaps;
+}
+
+Json describe_omissions(const Instrument& instrument, const RunSummary& run) {
+  Json omissions = Json::array();
+  for (const auto& [source, its] : run.omissions) {
+    if (source >= instrument.sources.size()) continue;
+    omissions.push_back({{"source", instrument.sources[source].name},
+                         {"count", its.count},
+                         {"latest", its.latest}});
+  }
+  return omissions;
+}
+
+Json describe_readings(const Frame& frame) {
+  Json readings = Json::array();
+  for (const Reading& reading : frame.readings) {
+    int64_t time_ns = reading.time_ns;
+    const auto pulse = std::ranges::find(frame.window.pulses, reading.pulse, &PulseInfo::pulse);
+    if (time_ns == 0 && pulse != frame.window.pulses.end()) time_ns = pulse->time_ns;
+    readings.push_back({{"pulse", id_of(reading.pulse)},
+                        {"name", reading.name},
+                        {"value", value_of(reading)},
+                        {"time_ns", time_ns}});
+  }
+  return readings;
+}
+
+const char* state_of(const RunSummary& run, Pulse published) {
+  if (run.totals_at) return "finished";
+  if (run.plan.end && *run.plan.end <= published) return "stopping";
+  return run.plan.begin < published ? "running" : "planned";
+}
+
+/// When the window was due to close, on the timing system's clock.
+std::optional<int64_t> close_ns(const Instrument& instrument, const Window& window) {
+  if (window.pulses.empty()) return std::nullopt;
+  // Unsigned, because a source may state any time at all.
+  return static_cast<int64_t>(static_cast<uint64_t>(window.pulses.back().time_ns) +
+                              static_cast<uint64_t>(1e9 / instrument.pulse_hz) +
+                              static_cast<uint64_t>(instrument.close_delay.count()));
+}
+
+}  // namespace
+
+Json run_or_null(RunId run) {
+  return run == kNoRun ? Json() : Json(run);
+}
+
+Json describe(const Instrument& instrument) {
+  constexpr std::array kKinds{"timing", "detector", "monitor", "sensors"};
+  Json banks = Json::array();
+  for (const Bank& bank : instrument.banks) {
+    banks.push_back({{"name", bank.name},
+                     {"width", bank.width},
+                     {"height", bank.height},
+                     {"source", nullptr},
+                     {"ids", describe(bank.ids)},
+                     {"id_order", bank.id_order.words()},
+                     {"alternating", bank.id_order.alternating}});
+  }
+  Json sources = Json::array();
+  Json monitors = Json::array();
+  Json sensors = Json::array();
+  for (const SourceSpec& source : instrument.sources) {
+    sources.push_back(
+        {{"name", source.name}, {"kind", kKinds.at(static_cast<size_t>(source.kind))}});
+    if (source.kind == SourceKind::kMonitor) monitors.push_back(source.name);
+    for (const uint32_t bank : source.banks) banks[bank]["source"] = source.name;
+    for (const Sensor& sensor : source.sensors) {
+      sensors.push_back({{"name", sensor.name}, {"unit", sensor.unit}, {"source", source.name}});
+    }
+  }
+  return {{"name", instrument.name},
+          {"pulse_hz", instrument.pulse_hz},
+          {"window_pulses", instrument.window_pulses},
+          {"close_delay_ns", instrument.close_delay.count()},
+          {"banks", std::move(banks)},
+          {"sources", std::move(sources)},
+          {"monitors", std::move(monitors)},
+          {"sensors", std::move(sensors)}};
+}
+
+Json describe(const Instrument& instrument, const Frame& frame, bool provisional,
+              int64_t served_ns) {
+  const Window& window = frame.window;
+  const Exposure exposure = exposure_of(frame);
+  const Tallies all = sum_of(frame.tallies);
+  Gaps uncounted;
+  for (const auto& [source, gaps] : frame.gaps) uncounted.add(gaps);
+  Json incomplete = Json::array();
+  for (const SourceIndex source : frame.incomplete_sources) {
+    if (source < instrument.sources.size()) incomplete.push_back(instrument.sources[source].name);
+  }
+  Json in_force = Json::object();
+  for (const Reading& reading : frame.in_force) in_force[reading.name] = value_of(reading);
+  // The viewer client finds a frame's number by the order of the first two keys.
+  return {{"type", "frame"},
+          {"seq", frame.seq},
+          {"run", run_or_null(window.run)},
+          {"era", era_of(window.begin)},
+          {"first_pulse", id_of(window.begin)},
+          {"last_pulse", id_of(window.end - 1)},
+          {"complete", frame.complete},
+          {"correction", frame.correction},
+          {"provisional", provisional},
+          {"missing", frame.missing},
+          {"incomplete_sources", std::move(incomplete)},
+          {"events", all.saved},
+          {"run_events", frame.run_events},
+          {"vetoed", all.vetoed},
+          {"masked", all.masked},
+          {"unknown", all.unknown},
+          {"undeclared", all.undeclared},
+          {"not_live", all.not_live},
+          {"late", uncounted.late},
+          {"left_out", uncounted.left_out},
+          {"absent", absent_from(instrument, frame, exposure)},
+          {"seconds", exposure.seconds(instrument.pulse_hz)},
+          {"time_ns", window.pulses.empty() ? Json() : Json(window.pulses.front().time_ns)},
+          {"close_ns", or_null(close_ns(instrument, window))},
+          {"description_version", window.revision},
+          {"pulses", exposure.pulses},
+          {"good_pulses", exposure.good_pulses},
+          {"charge_uah", exposure.charge_uah},
+          {"monitors", monitor_counts(instrument, frame.tallies)},
+          {"readings", describe_readings(frame)},
+          {"unlisted_readings", uncounted.unlisted},
+          {"in_force", std::move(in_force)},
+          {"stamps",
+           {{"ingested_ns", frame.stamps.ingested_ns},
+            {"read_ns", frame.stamps.read_ns},
+            {"folded_ns", frame.stamps.folded_ns},
+            {"gathered_ns", frame.stamps.gathered_ns},
+            {"served_ns", served_ns}}}};
+}
+
+Json describe(const Instrument& instrument, const HistogramSpec& spec) {
+  Json axis;
+  if (spec.axis) {
+    axis = {{"quantity", quantity_name(spec.axis->quantity)},
+            {"unit", unit_of(spec.axis->quantity)},
+            {"low", spec.axis->low},
+            {"high", spec.axis->high},
+            {"bins", spec.axis->bins},
+            {"logarithmic", spec.axis->logarithmic}};
+  }
+  uint64_t region_pixels = 0;
+  for (const PixelRange& range : spec.region) region_pixels += 1ULL + range.last - range.first;
+  return json_object({{"id", spec.id},
+                      {"name", spec.name},
+                      {"groups", shape_of(instrument, spec).groups},
+                      {"groups_per_bank", spec.groups_per_bank},
+                      {"monitor", spec.monitor.empty() ? Json() : Json(spec.monitor)},
+                      {"region_pixels", region_pixels},
+                      {"axis", std::move(axis)}});
+}
+
+Json describe(const Instrument& instrument, const Exposure& exposure) {
+  const Tallies all = sum_of(exposure.tallies);
+  uint64_t counts = 0;
+  for (SourceIndex source = 0; source < instrument.sources.size(); ++source) {
+    if (instrument.sources[source].kind != SourceKind::kDetector) continue;
+    counts += exposure.tallies_of(source).counted();
+  }
+  return json_object({{"pulses", exposure.pulses},
+                      {"good_pulses", exposure.good_pulses},
+                      {"seconds", exposure.seconds(instrument.pulse_hz)},
+                      {"charge_uah", exposure.charge_uah},
+                      {"events", all.saved},
+                      {"counts", counts},
+                      {"masked", all.masked},
+                      {"unknown", all.unknown},
+                      {"undeclared", all.undeclared},
+                      {"monitors", monitor_counts(instrument, exposure.tallies)},
+                      {"first_description", exposure.first_revision},
+                      {"last_description", exposure.last_revision}});
+}
+
+Json describe(const Instrument& instrument, const RunSummary& run, Pulse published) {
+  const RunPlan& plan = run.plan;
+  Json histograms = Json::array();
+  for (const HistogramSpan& span : run.histograms) {
+    Json& histogram = histograms.emplace_back(describe(instrument, span.spec));
+    histogram["first_pulse"] = id_of(span.begin);
+    histogram["last_pulse"] = id_of(span.end - 1);
+  }
+  constexpr std::array kAudits{"pending", "equal", "different", "impossible"};
+  return json_object({{"id", plan.id},
+                      {"title", plan.title},
+                      {"state", state_of(run, published)},
+                      {"era", era_of(plan.begin)},
+                      {"first_pulse", id_of(plan.begin)},
+                      {"last_pulse", plan.end ? Json(id_of(*plan.end - 1)) : Json()},
+                      {"start_ns", run.start_ns},
+                      {"end_ns", run.end_ns},
+                      {"started_by", plan.started_by},
+                      {"stopped_by", plan.stopped_by},
+                      {"preset",
+                       {{"seconds", plan.preset.seconds},
+                        {"charge_uah", plan.preset.charge_uah},
+                        {"counts", plan.preset.counts},
+                        {"monitor", plan.preset.monitor}}},
+                      {"exposure", describe(instrument, run.exposure)},
+                      {"sources", describe_sources(instrument, run)},
+                      {"gaps", describe_gaps(instrument, run.gaps)},
+                      {"lost", describe_gaps(instrument, lost_in(run))},
+                      {"omissions", describe_omissions(instrument, run)},
+                      {"histograms", std::move(histograms)},
+                      {"audit", kAudits.at(static_cast<size_t>(run.audit))},
+                      {"recount", nullptr}});
+}
+
+Json describe(const std::vector<PixelRange>& ranges) {
+  Json list = Json::array();
+  for (const PixelRange& range : ranges) list.push_back({range.first, range.last});
+  return list;
+}
+
+Json describe(const Report& report) {
+  Json parts = Json::array();
+  for (const Report& part : report.parts) parts.push_back(describe(part));
+  return {{"name", report.name},
+          {"state", report.state},
+          {"problems", report.problems},
+          {"metrics", report.metrics},
+          {"parts", std::move(parts)}};
+}
+
+}  // namespace halvard::gateway

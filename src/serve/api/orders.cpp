@@ -1,0 +1,176 @@
+#include "serve/api/orders.hpp"
+
+#include <algorithm>
+#include <array>
+
+#include "base/error.hpp"
+#include "model/instrument/histogram.hpp"
+#include "model/instrument/pixels.hpp"
+#include "model/instrument/reach.hpp"
+#include "model/instrument/revision.hpp"
+#include "model/instrument/spelling.hpp"
+#include "model/instrument/validate.hpp"
+#include "serve/api/description.hpp"
+#include "serve/api/limits.hpp"
+#include "serve/api/shape.hpp"
+
+namespace halvard::gateway {
+namespace {
+
+using Kind = Command::Kind;
+
+struct Form {
+  std::string_view name;
+  Kind kind;
+  std::array<std::string_view, 7> keys;
+};
+
+constexpr std::array kForms{
+    Form{"start_run", Kind::kStartRun, {"title", "preset"}},
+    Form{"stop_run", Kind::kStopRun, {"run"}},
+    Form{"set_histogram",
+         Kind::kSetHistogram,
+         {"name", "axis", "groups_per_bank", "monitor", "region", "backfill", "if_version"}},
+    Form{"remove_histogram", Kind::kRemoveHistogram, {"name", "if_version"}},
+    Form{"set_mask", Kind::kSetMask, {"mask", "shapes", "if_version"}},
+    Form{"set_veto_mask", Kind::kSetVetoMask, {"veto_mask", "if_version"}},
+    Form{"close_source", Kind::kCloseSource, {"name"}},
+    Form{"restart_timing", Kind::kRestartTiming, {}},
+    Form{"set_description", Kind::kSetDescription, {"parts"}},
+};
+
+const Form& form_of(const Json& json) {
+  if (!json.is_object() || !json.contains("command")) {
+    throw Refusal(Status::kBadRequest, "the body must be a JSON object with a 'command'");
+  }
+  const auto name = value_as<std::string>(json["command"], "command").substr(0, kMaxNameLength);
+  std::vector<std::string_view> names;
+  for (const Form& form : kForms) {
+    if (form.name == name) return form;
+    names.push_back(form.name);
+  }
+  throw Refusal(Status::kBadRequest, "there is no command '{}'; {}", name, suggest(name, names));
+}
+
+Preset parse_preset(const Json& json) {
+  const Fields fields(json, "a preset", {"seconds", "charge_uah", "counts", "monitor"});
+  return {.seconds = fields.get("seconds", 0.0),
+          .charge_uah = fields.get("charge_uah", 0.0),
+          .counts = fields.get<uint64_t>("counts", 0),
+          .monitor = fields.get<std::string>("monitor", "")};
+}
+
+Axis parse_axis(const Json& json) {
+  const Fields fields(json, "an axis", {"quantity", "unit", "low", "high", "bins", "logarithmic"});
+  const std::optional<Quantity> quantity = parse_quantity(fields.get<std::string>("quantity"));
+  if (!quantity) {
+    throw Refusal(Status::kBadRequest, "'quantity' must be tof, wavelength, d_spacing or q");
+  }
+  const std::string unit(unit_of(*quantity));
+  if (fields.get("unit", unit) != unit) {
+    throw Refusal(Status::kBadRequest, "the unit of {} is {}", quantity_name(*quantity), unit);
+  }
+  return {.quantity = *quantity,
+          .low = fields.get<double>("low"),
+          .high = fields.get<double>("high"),
+          .bins = fields.get<uint32_t>("bins"),
+          .logarithmic = fields.get("logarithmic", false)};
+}
+
+HistogramSpec parse_histogram(const Instrument& instrument, const Fields& fields) {
+  HistogramSpec spec{.name = fields.get<std::string>("name"),
+                     .groups_per_bank = fields.get<uint32_t>("groups_per_bank", 0),
+                     .monitor = fields.get<std::string>("monitor", "")};
+  if (const Json* axis = fields.find("axis")) spec.axis = parse_axis(*axis);
+  if (const Json* region = fields.find("region")) {
+    spec.region = pixels_in(instrument, parse_shape(instrument, *region));
+    if (spec.region.empty()) throw Refusal(Status::kBadRequest, "the region holds no pixel");
+  }
+  std::optional<std::string> cause = check_histogram(instrument, spec);
+  try {
+    if (!cause) cause = check_reach(instrument, spec);
+  } catch (const Error& unreadable) {
+    throw Refusal(Status::kUnavailable, "{:.500}", unreadable.what());
+  }
+  if (cause) throw Refusal(Status::kBadRequest, "{:.500}", *cause);
+  return spec;
+}
+
+std::vector<PixelRange> parse_mask(const Instrument& instrument, const Fields& fields) {
+  const Json* ids = fields.find("mask");
+  const Json* shapes = fields.find("shapes");
+  if (ids == nullptr && shapes == nullptr) {
+    throw Refusal(Status::kBadRequest, "'mask' is missing; an empty list masks nothing");
+  }
+  const Json none = Json::array();
+  std::vector<PixelRange> mask;
+  for (const Json& range : list_of(ids != nullptr ? *ids : none, "mask", 0, kMaxRanges)) {
+    list_of(range, "a range of the mask", 2, 2);
+    mask.push_back({value_as<uint32_t>(range[0], "pixel"), value_as<uint32_t>(range[1], "pixel")});
+  }
+  for (const Json& shape : list_of(shapes != nullptr ? *shapes : none, "shapes", 0, kMaxShapes)) {
+    if (mask.size() > kMaxRanges) break;
+    std::ranges::copy(pixels_in(instrument, parse_shape(instrument, shape)),
+                      std::back_inserter(mask));
+  }
+  if (const auto cause = check_ranges(instrument, mask)) {
+    throw Refusal(Status::kBadRequest, "the mask: {}", *cause);
+  }
+  return normalise(std::move(mask));
+}
+
+}  // namespace
+
+std::string_view command_name(Command::Kind kind) {
+  const auto* form = std::ranges::find(kForms, kind, &Form::kind);
+  return form == kForms.end() ? "unknown" : form->name;
+}
+
+bool needs_description(const Json& json) {
+  const Kind kind = form_of(json).kind;
+  return kind == Kind::kSetHistogram || kind == Kind::kSetDescription;
+}
+
+Command parse_command(const Instrument& instrument, const Json& json, const Settings& settings) {
+  const Form& form = form_of(json);
+  std::vector<std::string_view> keys{"command", "id", "at", "ticket"};
+  std::ranges::remove_copy(form.keys, std::back_inserter(keys), std::string_view());
+  const Fields fields(json, form.name, keys);
+
+  Command command{.kind = form.kind, .id = fields.get<uint64_t>("id", 0)};
+  if (const auto at = fields.maybe<uint64_t>("at")) command.at = Pulse{*at};
+  if (const auto ticket = fields.maybe<uint64_t>("ticket")) command.ticket = Offset{*ticket};
+  command.if_version = fields.maybe<uint64_t>("if_version");
+  switch (form.kind) {
+    case Kind::kStartRun:
+      command.name = fields.get<std::string>("title", "");
+      if (const Json* preset = fields.find("preset")) command.preset = parse_preset(*preset);
+      break;
+    case Kind::kStopRun:
+      command.run = fields.get<RunId>("run", kNoRun);
+      break;
+    case Kind::kSetHistogram:
+      command.histogram = parse_histogram(revised(instrument, settings.revision.parts), fields);
+      command.backfill = fields.get("backfill", false);
+      break;
+    case Kind::kSetMask:
+      command.mask = parse_mask(instrument, fields);
+      break;
+    case Kind::kSetVetoMask:
+      command.veto_mask = fields.get<uint32_t>("veto_mask");
+      break;
+    case Kind::kRemoveHistogram:
+    case Kind::kCloseSource:
+      command.name = fields.get<std::string>("name");
+      break;
+    case Kind::kSetDescription:
+      command.parts = parse_parts(instrument, settings, fields.require("parts"));
+      break;
+    case Kind::kRestartTiming:
+    case Kind::kNote:
+      break;
+  }
+  return command;
+}
+
+}  // namespace halvard::gateway

@@ -1,0 +1,74 @@
+#pragma once
+
+#include <cstdint>
+#include <limits>
+#include <optional>
+#include <string>
+
+#include "serve/api/shape.hpp"
+
+namespace halvard::gateway {
+
+/// Which windows a view sums.
+struct Span {
+  enum class Kind : uint8_t {
+    /// The newest windows that hold `number` pulses.
+    kSliding,
+    /// Run `number`, or with `kNoRun` the newest.
+    kRun,
+    /// The windows that begin at or after `from`, and before `to`.
+    kRange,
+  };
+  Kind kind = Kind::kSliding;
+  uint64_t number = 1;
+  Pulse from;
+  Pulse to = Pulse::max();
+
+  bool bounded() const { return to != Pulse::max(); }
+  auto operator<=>(const Span&) const = default;
+};
+
+/// What a CSV file's counts are divided by.
+struct Normalisation {
+  bool by_charge = false;
+  std::optional<SourceIndex> by_monitor;
+};
+
+/// What a caller wants to see; docs/api.md gives the meaning of each field.
+struct View {
+  static constexpr uint32_t kAll = std::numeric_limits<uint32_t>::max();
+
+  std::string histogram;
+  Span span;
+  /// Of a range's pulses, which are plain IDs until `place_in_era`.
+  std::optional<Era> era;
+  std::optional<HistogramId> binning;
+  std::optional<uint32_t> bank;
+  uint32_t x = 0;
+  uint32_t y = 0;
+  uint32_t width = kAll;
+  uint32_t height = kAll;
+  uint32_t columns = kAll;
+  uint32_t rows = kAll;
+  bool coarse = false;
+  std::optional<Shape> region;
+  /// Wants the pixels that were masked during the sum, and not its cells.
+  bool mask = false;
+  /// How many of a region's windows to list.
+  uint32_t windows = 50;
+
+  /// A download may be as large as the histogram.
+  bool download = false;
+  std::optional<Normalisation> csv;
+
+  /// Puts a range in its era, or else in `present`.
+  void place_in_era(Era present);
+  /// Equal for live views that give the same pictures.
+  std::string key() const;
+};
+
+/// These throw a `Refusal` for what the caller got wrong.
+View parse_view(const Instrument& instrument, const Json& json);
+Normalisation parse_normalisation(const Instrument& instrument, std::string_view text);
+
+}  // namespace halvard::gateway

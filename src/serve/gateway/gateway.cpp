@@ -1,0 +1,298 @@
+#include "serve/gateway/gateway.hpp"
+
+#include <array>
+
+#include "cluster/access/gateway_urls.hpp"
+#include "cluster/facility/gateway_order.hpp"
+#include "model/instrument/revision.hpp"
+#include "model/instrument/spelling.hpp"
+#include "serve/api/describe.hpp"
+#include "serve/api/description.hpp"
+#include "serve/gateway/health.hpp"
+#include "serve/gateway/instrument_service.hpp"
+#include "serve/http/page.hpp"
+#include "serve/http/poll.hpp"
+#include "serve/http/server.hpp"
+
+namespace halvard::gateway {
+namespace {
+
+/// In the order of `Right`.
+constexpr std::array kRightNames{"watch", "steer", "send", "administer"};
+
+/// The state says why the log is stuck, so it is given even if the log cannot confirm it.
+Work give_state(Env& /*env*/, LiveState& live, const Request& /*request*/, const Respond& respond) {
+  const auto give = [&live, respond](const std::string& /*doubt*/) {
+    respond(json_response(live.state()));
+  };
+  return live.confirm(false, give, LiveState::Awaited::kRuns);
+}
+
+Work give_revision(Env& /*env*/, LiveState& live, const Request& /*request*/,
+                   const Respond& respond) {
+  const auto give = [&live, respond](const std::string& doubt) {
+    respond(doubt.empty() ? json_response(describe(live.settings().revision))
+                          : error_response(Status::kUnavailable, doubt));
+  };
+  return live.confirm(false, give, LiveState::Awaited::kOrders);
+}
+
+class Gateway final : public Role, Site {
+ public:
+  Gateway(shell::RealEnv& env, const cluster::Cluster& cluster, uint32_t index)
+      : cluster_(cluster),
+        access_(env.access()),
+        urls_(cluster.gateway_urls()),
+        exposed_(cluster.exposed()),
+        health_(env, cluster),
+        page_(page_directories(), urls_) {
+    for (const Instrument& instrument : cluster.facility.instruments) {
+      const bool own = cluster::is_own_gateway(cluster.facility, instrument, index);
+      services_.push_back(std::make_unique<InstrumentService>(
+          env, cluster, static_cast<Site&>(*this), instrument, own));
+    }
+    const cluster::Process self = cluster.facility.processes("gateway").at(index);
+    name_ = self.name();
+    server_ = make_server(env, cluster.web_route(self), exposed_, SiteCheck(urls_), *this);
+  }
+
+  Report report() const override {
+    Report report{.name = name_,
+                  .metrics = {{"gateway_connections", traffic.connections.load()},
+                              {"gateway_viewers", traffic.viewers.load()},
+                              {"gateway_requests_total", traffic.requests.load()},
+                              {"gateway_refused_total", traffic.refused.load()},
+                              {"sent_to_viewer_bytes_total", traffic.sent_bytes.load()}}};
+    for (const auto& service : services_) report.parts.push_back(service->report());
+    return report;
+  }
+
+ private:
+  /// On loopback, a caller without a token is nobody, who may watch.
+  shell::Principal identify(const std::string& token) const {
+    if (token.empty() && !exposed_) return {.grants = {{Right::kWatch, "*"}}};
+    if (auto principal = access_.check(token)) return *principal;
+    throw Refusal(Status::kUnauthorised, "{}",
+                  token.empty() ? "a token is needed" : "the token is wrong or has been revoked");
+  }
+
+  bool is_valid(const std::string& token) override { return access_.check(token).has_value(); }
+
+  bool takes_tables(std::string_view target, const std::string& token) override {
+    if (!target.ends_with("/description/changes")) return false;
+    const std::optional<shell::Principal> principal = access_.check(token);
+    return principal && std::ranges::any_of(services_, [&](const auto& service) {
+             return principal->may(Right::kSteer, service->instrument().name);
+           });
+  }
+
+  void require(Right right, const std::string& token, const Instrument& instrument) override {
+    const shell::Principal principal = identify(token);
+    if (principal.may(right, instrument.name)) return;
+    const char* wanted = kRightNames.at(static_cast<size_t>(right));
+    if (token.empty()) {
+      throw Refusal(Status::kUnauthorised, "a token is needed to {} {}", wanted, instrument.name);
+    }
+    throw Refusal(Status::kForbidden, "{}'s token does not have the right to {} {}", principal.name,
+                  wanted, instrument.name);
+  }
+
+  InstrumentService& service_for(const Request& request) {
+    const std::vector<std::string>& path = request.path;
+    if (path.size() < 3 || path[0] != "api" || path[1] != "instruments") throw not_found(request);
+    std::vector<std::string_view> names;
+    for (const auto& service : services_) {
+      names.emplace_back(service->instrument().name);
+      if (names.back() == path[2]) return *service;
+    }
+    const std::string name = path[2].substr(0, kMaxNameLength);
+    throw Refusal(Status::kNotFound, "there is no instrument '{}'{}", name,
+                  exposed_ ? "" : "; " + suggest(name, names));
+  }
+
+  static Refusal not_found(const Request& request) {
+    return {Status::kNotFound, "there is no /{:.200}",
+            fmt::to_string(fmt::join(request.path, "/"))};
+  }
+
+  std::function<void(std::shared_ptr<Upgrade>)> admitter_for(const Request& request) override {
+    if (request.path.size() != 4 || request.path[3] != "live") throw not_found(request);
+    return std::bind_front(&InstrumentService::admit, &service_for(request));
+  }
+
+  /// An address under `/api/instruments/NAME`.
+  struct Route {
+    std::string_view name;
+    /// Whether one more part follows the name.
+    bool has_argument = false;
+    std::string_view method = "GET";
+    Right right = Right::kWatch;
+    Work (*answer)(Gateway&, InstrumentService&, const Request&, Respond) = nullptr;
+  };
+
+  template <auto Method>
+  static Work by_requests(Gateway& /*self*/, InstrumentService& service, const Request& request,
+                          Respond respond) {
+    return std::invoke(Method, service.requests(), request, std::move(respond));
+  }
+
+  template <auto Task>
+  static Work by_live_state(Gateway& /*self*/, InstrumentService& service, const Request& request,
+                            Respond respond) {
+    const auto task = [request](Env& env, LiveState& live, const Respond& finish) {
+      return Task(env, live, request, finish);
+    };
+    return service.serve(task, std::move(respond));
+  }
+
+  template <auto Method>
+  static Work by_gateway(Gateway& self, InstrumentService& service, const Request& request,
+                         Respond respond) {
+    return std::invoke(Method, self, service, request, std::move(respond));
+  }
+
+  /// Null if the instrument has no such address.
+  static const Route* route_for(const std::vector<std::string>& path) {
+    static constexpr std::array kRoutes{
+        Route{.name = "", .answer = by_gateway<&Gateway::description>},
+        Route{.name = "health", .answer = by_gateway<&Gateway::health>},
+        Route{.name = "state", .answer = by_live_state<give_state>},
+        Route{.name = "description", .answer = by_live_state<give_revision>},
+        Route{.name = "description",
+              .has_argument = true,
+              .method = "POST",
+              .right = Right::kSteer,
+              .answer = by_gateway<&Gateway::change_description>},
+        Route{.name = "frames", .answer = by_live_state<poll_frames>},
+        Route{.name = "runs", .answer = by_requests<&InstrumentRequests::runs>},
+        Route{
+            .name = "runs", .has_argument = true, .answer = by_requests<&InstrumentRequests::run>},
+        Route{.name = "histograms",
+              .has_argument = true,
+              .answer = by_requests<&InstrumentRequests::picture>},
+        Route{.name = "orders", .answer = by_requests<&InstrumentRequests::orders>},
+        Route{.name = "ticket",
+              .right = Right::kSteer,
+              .answer = by_requests<&InstrumentRequests::ticket>},
+        Route{.name = "commands",
+              .method = "POST",
+              .right = Right::kSteer,
+              .answer = by_gateway<&Gateway::command>}};
+    const std::string name = path.size() > 3 ? path[3] : "";
+    const auto* found = std::ranges::find_if(kRoutes, [&](const Route& route) {
+      return route.name == name && (route.has_argument ? path.size() == 5 : path.size() <= 4);
+    });
+    return found == kRoutes.end() ? nullptr : found;
+  }
+
+  Work handle(const Request& request, Respond respond) override {
+    const std::vector<std::string>& path = request.path;
+    const bool of_api = !path.empty() && path[0] == "api";
+    const Route* route = of_api ? route_for(path) : nullptr;
+    const std::string_view method = route != nullptr ? route->method : "GET";
+    if ((request.method == "HEAD" ? "GET" : request.method) != method) {
+      throw Refusal(Status::kWrongMethod, "this address takes only {}", method);
+    }
+    if (path.size() == 1 && path[0] == "metrics") return metrics(request, std::move(respond));
+    if (!of_api) {
+      respond(page_.serve(path));
+      return nullptr;
+    }
+    if (path.size() == 2 && path[1] == "cluster") {
+      return overview(identify(request.token), respond);
+    }
+    InstrumentService& service = service_for(request);
+    require(route != nullptr ? route->right : Right::kWatch, request.token, service.instrument());
+    if (route == nullptr) throw not_found(request);
+    return route->answer(*this, service, request, std::move(respond));
+  }
+
+  Work health(InstrumentService& service, const Request& /*request*/, const Respond& respond) {
+    return health_.describe(service.instrument().name,
+                            [respond](const Bytes& json) { respond({.body = {json}}); });
+  }
+
+  Work description(InstrumentService& service, const Request& request, const Respond& respond) {
+    const Instrument& instrument = service.instrument();
+    const shell::Principal principal = identify(request.token);
+    Json json;
+    json["gateways"] = cluster::gateway_urls_for(cluster_, instrument);
+    Json& rights = json["rights"] = Json::array();
+    for (size_t right = 0; right < kRightNames.size(); ++right) {
+      if (principal.may(static_cast<Right>(right), instrument.name)) {
+        rights.push_back(kRightNames.at(right));
+      }
+    }
+    const auto task = [json](Env& /*env*/, LiveState& live, const Respond& finish) -> Work {
+      Json whole = describe(revised(live.instrument(), live.settings().revision.parts));
+      whole.update(json);
+      finish(json_response(whole));
+      return nullptr;
+    };
+    return service.serve(task, respond);
+  }
+
+  Work change_description(InstrumentService& service, const Request& request, Respond respond) {
+    if (request.path.back() != "changes") throw not_found(request);
+    return command(service, request, std::move(respond));
+  }
+
+  Work overview(const shell::Principal& principal, const Respond& respond) {
+    const auto answer = std::make_shared<Json>(
+        Json{{"gateways", urls_},
+             {"user", principal.name.empty() ? Json() : Json(principal.name)},
+             {"instruments", Json::array()}});
+    const auto asking = std::make_shared<std::vector<Work>>();
+    for (const auto& service : services_) {
+      if (!principal.may(Right::kWatch, service->instrument().name)) continue;
+      answer->at("instruments").push_back(nullptr);
+      const auto fill_in = [answer, respond, index = asking->size()](Json overview) {
+        Json& all = answer->at("instruments");
+        all[index] = std::move(overview);
+        if (std::none_of(all.begin(), all.end(), std::mem_fn(&Json::is_null))) {
+          respond(json_response(*answer));
+        }
+      };
+      asking->push_back(service->describe(&LiveState::overview, fill_in));
+    }
+    if (asking->empty()) respond(json_response(*answer));
+    return asking;
+  }
+
+  Work command(InstrumentService& service, const Request& request, Respond respond) {
+    return service.requests().command(request.body, identify(request.token), std::move(respond));
+  }
+
+  Work metrics(const Request& request, Respond respond) {
+    const shell::Principal principal = identify(request.token);
+    std::vector<std::string> instruments;
+    for (const auto& service : services_) {
+      const std::string& name = service->instrument().name;
+      if (principal.may(Right::kWatch, name)) instruments.push_back(name);
+    }
+    if (instruments.empty()) throw Refusal(Status::kForbidden, "metrics need the right to watch");
+    return health_.metrics(
+        std::move(instruments), [respond = std::move(respond)](const Bytes& text) {
+          respond({.content_type = "text/plain; version=0.0.4; charset=utf-8", .body = {text}});
+        });
+  }
+
+  const cluster::Cluster& cluster_;
+  shell::Access& access_;
+  std::string name_;
+  std::vector<std::string> urls_;
+  bool exposed_;
+  Health health_;
+  Page page_;
+  std::vector<std::unique_ptr<InstrumentService>> services_;
+  std::unique_ptr<Server> server_;
+};
+
+}  // namespace
+
+std::unique_ptr<Role> make_gateway(shell::RealEnv& env, const cluster::Cluster& cluster,
+                                   uint32_t index) {
+  return std::make_unique<Gateway>(env, cluster, index);
+}
+
+}  // namespace halvard::gateway

@@ -1,0 +1,224 @@
+#include "serve/gateway/instrument_requests.hpp"
+
+#include "serve/api/describe.hpp"
+#include "serve/api/orders.hpp"
+#include "serve/gateway/absent_sources.hpp"
+#include "serve/gateway/order_history.hpp"
+
+namespace halvard::gateway {
+namespace {
+
+/// A command on its way from a request's body.
+struct ParsedCommand {
+  std::string body;
+  shell::Principal giver;
+  Command command;
+  std::optional<Response> refused;
+  std::optional<Json> json;
+  std::optional<FetchedSettings> in_force;
+  /// It is to be read again, with `in_force`.
+  bool needs_settings = false;
+
+  void read(const Instrument& instrument) {
+    try {
+      if (!json) json = parse_json(std::exchange(body, {}));
+      needs_settings = !in_force && needs_description(*json);
+      if (needs_settings) return;
+      const FetchedSettings fetched = in_force.value_or(FetchedSettings());
+      if (!fetched.failure.empty()) throw Refusal(Status::kUnavailable, "{}", fetched.failure);
+      command = parse_command(instrument, *std::exchange(json, {}), fetched.settings);
+      command.by = giver.name;
+      if (overrides_sources(command) && !giver.may(Right::kAdminister, instrument.name)) {
+        throw Refusal(
+            Status::kForbidden, "{} needs the right to administer {}",
+            command.kind == Command::Kind::kCloseSource ? "closing a source" : "restarting timing",
+            instrument.name);
+      }
+    } catch (const Refusal& refusal) {
+      refused = error_response(refusal.status(), refusal.what());
+    }
+  }
+};
+
+/// A command's steps, which end if this is dropped.
+struct Steps {
+  Pending next;
+  Pending noting;
+  Work fetching;
+  Work finding_absent;
+};
+
+Response response_to(const CommandReply& reply, Json answer = Json::object()) {
+  if (!reply.error.empty()) {
+    return error_response(reply.in_doubt ? Status::kUnavailable : Status::kConflict, reply.error);
+  }
+  answer.update({{"at", reply.at.value},
+                 {"run", run_or_null(reply.run)},
+                 {"histogram", reply.histogram != 0 ? Json(reply.histogram) : Json()}});
+  return json_response(answer);
+}
+
+/// It has the command's id, so that a repeat is noted once.
+Command note_of(const Command& command, const CommandReply& reply) {
+  return {.kind = Command::Kind::kNote,
+          .id = reply.id,
+          .by = command.by,
+          .at = reply.at,
+          .name = command.name,
+          .noted = std::string(command_name(command.kind))};
+}
+
+std::function<void(Answer)> passing_json_to(Respond respond) {
+  return [respond = std::move(respond)](const Answer& answer) {
+    const bool found = answer.status == Status::kOk;
+    respond(found ? Response{.body = {answer.body}}
+                  : error_response(answer.status, answer.body.text()));
+  };
+}
+
+}  // namespace
+
+std::shared_ptr<void> InstrumentRequests::take_ticket(Load share) {
+  if (load_.count + share.count > kMaxDownloads || load_.bytes > kMaxDownloadBytes) {
+    throw Refusal(Status::kUnavailable, "too many downloads of {} are under way",
+                  instrument_->name);
+  }
+  load_.count += share.count;
+  load_.bytes += share.bytes;
+  return {this, [this, share](void* /*self*/) {
+            load_.count -= share.count;
+            load_.bytes -= share.bytes;
+          }};
+}
+
+Work InstrumentRequests::picture(const Request& request, Respond respond) {
+  Json query = query_as_json(request, {"sum", "bank", "format", "normalise"});
+  const auto format = query.value<std::string>("format", "binary");
+  const auto normalise = query.value<std::string>("normalise", "");
+  const auto after = value_as<uint64_t>(query.value("after", Json(0U)), "after");
+  const auto stale = value_as<bool>(query.value("stale", Json(false)), "stale");
+  for (const char* key : {"format", "normalise", "after", "stale"}) query.erase(key);
+  query["histogram"] = request.path.back();
+  View view = parse_view(*instrument_, query);
+  view.download = true;
+  if (format == "csv") {
+    if (view.mask) throw Refusal(Status::kBadRequest, "a mask has no CSV form");
+    view.csv = parse_normalisation(*instrument_, normalise);
+  } else if (format != "binary" || !normalise.empty()) {
+    throw Refusal(Status::kBadRequest, "'format' is binary or csv, and only csv can be normalised");
+  }
+  auto done = [this, view, respond = std::move(respond),
+               ticket = take_ticket({.count = 1})](const Answer& answer) {
+    try {
+      respond(download(view, answer));
+    } catch (const Refusal& refusal) {
+      respond(error_response(refusal.status(), refusal.what()));
+    }
+  };
+  return ask_({.view = std::move(view), .seq = after, .stale = stale}, std::move(done));
+}
+
+Response InstrumentRequests::download(const View& view, const Answer& answer) {
+  if (answer.status != Status::kOk) return error_response(answer.status, answer.body.text());
+  Response response{.ticket = take_ticket({.bytes = answer.body.size()})};
+  if (!view.csv) {
+    response.content_type = "application/octet-stream";
+    response.body = {Bytes(std::vector<uint8_t>(sizeof(uint32_t))), answer.body};
+    return response;
+  }
+  // Both names have passed `check_name`. A run's title never goes into a file name.
+  response.headers["Content-Disposition"] = fmt::format(
+      R"(attachment; filename="{}-{}-{}.csv")", instrument_->name, view.histogram, answer.extent);
+  response.content_type = "text/csv; charset=utf-8";
+  response.body = {answer.body};
+  return response;
+}
+
+Work InstrumentRequests::run(const Request& request, Respond respond) {
+  const auto run = parse_number<RunId>(request.path.back());
+  if (!run) throw Refusal(Status::kNotFound, "there is no run '{:.200}'", request.path.back());
+  const Json query = query_as_json(request, {});
+  const Fields fields(query, "the query", {"stale"});
+  return ask_({.run = run, .stale = fields.get("stale", false)},
+              passing_json_to(std::move(respond)));
+}
+
+Work InstrumentRequests::runs(const Request& request, Respond respond) {
+  const Json query = query_as_json(request, {});
+  const Fields fields(query, "the query", {"before", "limit", "stale"});
+  const RunPage page{fields.maybe<RunId>("before"), fields.get("limit", RunPage().limit)};
+  if (page.limit == 0 || page.limit > kMaxRunsAtOnce) {
+    throw Refusal(Status::kBadRequest, "'limit' must be from 1 to {}", kMaxRunsAtOnce);
+  }
+  return ask_({.page = page, .stale = fields.get("stale", false)},
+              passing_json_to(std::move(respond)));
+}
+
+Work InstrumentRequests::orders(const Request& request, Respond respond) {
+  if (!log_) log_ = log::make_client(env_, cluster_.roster());
+  return read_order_history(env_, *log_, *commands_, *instrument_, request,
+                            [respond = std::move(respond), ticket = take_ticket({.count = 1})](
+                                Response response) { respond(std::move(response)); });
+}
+
+Work InstrumentRequests::ticket(const Request& request, Respond respond) {
+  const Json query = query_as_json(request, {"source"});
+  const auto source = Fields(query, "the query", {"source"}).maybe<std::string>("source");
+  // Any command for the same stream will do.
+  const Command command{.kind = source ? Command::Kind::kCloseSource : Command::Kind::kStopRun,
+                        .name = source.value_or(""),
+                        .wants_ticket = true};
+  return std::make_shared<Pending>(
+      commands_->send(command, [respond = std::move(respond)](const CommandReply& reply) {
+        respond(reply.error.empty() ? json_response({{"ticket", reply.ticket.value}})
+                                    : response_to(reply));
+      }));
+}
+
+Work InstrumentRequests::command(const std::string& body, const shell::Principal& giver,
+                                 Respond respond) {
+  Allowance& rate =
+      command_rates_.try_emplace(giver.name, kCommandsPerSecond, kCommandBurst).first->second;
+  if (!rate.take(env_.now())) {
+    throw Refusal(Status::kTooManyRequests, "over {} commands a second", kCommandsPerSecond);
+  }
+  // A large mask takes tens of milliseconds to read, which no frame should wait for.
+  const auto order = std::make_shared<ParsedCommand>(ParsedCommand{.body = body, .giver = giver});
+  const auto steps = std::make_shared<Steps>();
+  auto read = [order, wanted = std::weak_ptr(steps), instrument = instrument_] {
+    if (!wanted.expired()) order->read(*instrument);
+  };
+  auto answer = [this, order, &finding = steps->finding_absent, &noting = steps->noting,
+                 respond](const CommandReply& reply) {
+    if (order->command.kind == Command::Kind::kCloseSource && reply.error.empty()) {
+      // It went into the source's own stream, and the history is in timing's.
+      noting = commands_->send(note_of(order->command, reply),
+                               [respond, reply](const CommandReply& noted) {
+                                 respond(response_to(noted.error.empty() ? reply : noted));
+                               });
+      return;
+    }
+    if (order->command.kind != Command::Kind::kStartRun || !reply.error.empty()) {
+      return respond(response_to(reply));
+    }
+    finding = find_absent_sources(env_, cluster_, *instrument_,
+                                  [respond, reply](const std::vector<std::string>& absent) {
+                                    respond(response_to(reply, {{"absent", absent}}));
+                                  });
+  };
+  auto send = [this, order, &next = steps->next, respond = std::move(respond), answer] {
+    if (order->refused) return respond(*order->refused);
+    next = commands_->send(order->command, answer);
+  };
+  auto read_again = [this, order, &next = steps->next, read, send](FetchedSettings settings) {
+    order->in_force = std::move(settings);
+    next = env_.offload(read, send);
+  };
+  steps->next = env_.offload(read, [this, order, &fetching = steps->fetching, read_again, send] {
+    if (!order->needs_settings) return send();
+    fetching = fetch_settings_(read_again);
+  });
+  return steps;
+}
+
+}  // namespace halvard::gateway

@@ -1,0 +1,67 @@
+#pragma once
+
+#include <map>
+#include <memory>
+
+#include "cluster/access/cluster.hpp"
+#include "formats/commands.hpp"
+#include "pipeline/ingest/command_client.hpp"
+#include "platform/access.hpp"
+#include "platform/real_env.hpp"
+#include "serve/api/limits.hpp"
+#include "serve/api/question.hpp"
+#include "serve/http/http.hpp"
+#include "storage/log/client.hpp"
+
+namespace halvard::gateway {
+
+/// Answers the HTTP requests about one instrument's pictures and runs, and takes its
+/// commands. The caller has checked the right to watch. Every method may throw a `Refusal`.
+class InstrumentRequests {
+ public:
+  using FetchSettings = std::function<Work(std::function<void(FetchedSettings)>)>;
+
+  /// `cluster` outlives it.
+  InstrumentRequests(shell::RealEnv& env, const cluster::Cluster& cluster,
+                     const Instrument& instrument, Ask ask, FetchSettings fetch_settings)
+      : env_(env),
+        cluster_(cluster),
+        ask_(std::move(ask)),
+        fetch_settings_(std::move(fetch_settings)),
+        instrument_(std::make_shared<const Instrument>(instrument)),
+        commands_(make_command_client(env, cluster.facility.addresses("ingest", instrument.name))) {
+  }
+
+  /// These two take the histogram or run that the path ends in.
+  Work picture(const Request& request, Respond respond);
+  Work run(const Request& request, Respond respond);
+  Work runs(const Request& request, Respond respond);
+  Work orders(const Request& request, Respond respond);
+  /// The caller has checked the right to steer.
+  Work ticket(const Request& request, Respond respond);
+  /// The caller has checked that `giver` may steer.
+  Work command(const std::string& body, const shell::Principal& giver, Respond respond);
+
+ private:
+  /// The downloads that are being made or sent.
+  struct Load {
+    size_t count = 0;
+    size_t bytes = 0;
+  };
+  std::shared_ptr<void> take_ticket(Load share);
+  Response download(const View& view, const Answer& answer);
+
+  shell::RealEnv& env_;
+  const cluster::Cluster& cluster_;
+  Ask ask_;
+  FetchSettings fetch_settings_;
+  /// For work in the background, which may outlive this object.
+  std::shared_ptr<const Instrument> instrument_;
+  std::unique_ptr<CommandClient> commands_;
+  /// Null until the history of orders is first asked for.
+  std::unique_ptr<log::Client> log_;
+  std::map<std::string, Allowance> command_rates_;
+  Load load_;
+};
+
+}  // namespace halvard::gateway

@@ -1,0 +1,113 @@
+#include "serve/gateway/order_history.hpp"
+
+#include "pipeline/ingest/command_client.hpp"
+#include "pipeline/ingest/given_order.hpp"
+#include "serve/api/describe.hpp"
+#include "serve/api/orders.hpp"
+
+namespace halvard::gateway {
+namespace {
+
+constexpr uint64_t kUsualOrdersAtOnce = 20;
+constexpr uint64_t kMaxOrdersAtOnce = 100;
+/// After this long a page ends early, well before its client gives up.
+constexpr Duration kOrderPagePatience = 2s;
+
+Json describe_order(const GivenOrder& order) {
+  const bool noted = order.kind == Command::Kind::kNote;
+  return {{"command", noted ? order.noted : std::string(command_name(order.kind))},
+          {"detail", order.detail},
+          {"run", run_or_null(order.run)},
+          {"by", order.by},
+          {"time_ns", order.time_ns},
+          {"era", order.era},
+          {"at", order.at.value}};
+}
+
+class OrderPage {
+ public:
+  OrderPage(Env& env, log::Client& log, std::string stream, uint64_t limit, Respond respond)
+      : log_(log),
+        stream_(std::move(stream)),
+        limit_(limit),
+        respond_(std::move(respond)),
+        giving_up_(env.after(kOrderPagePatience, [this] {
+          if (!orders_.empty()) return finish();
+          answer(error_response(Status::kUnavailable, "the timing stream does not answer"));
+        })) {}
+
+  void read_newest(CommandClient& commands) {
+    asking_ = commands.send({.kind = Command::Kind::kStopRun, .wants_ticket = true},
+                            [this](const CommandReply& reply) {
+                              if (reply.error.empty()) return read_from(reply.last_order);
+                              answer(error_response(Status::kUnavailable, reply.error));
+                            });
+  }
+
+  void read_from(std::optional<Offset> entry) {
+    next_ = entry;
+    if (!next_ || orders_.size() == limit_) return finish();
+    const auto on_gone = [this](const std::string& /*sentence*/) {
+      next_.reset();
+      finish(true);
+    };
+    reader_ =
+        log_.read({.stream = stream_, .from = *next_, .slice = {.whole = true}, .on_gone = on_gone},
+                  [this](const log::Delivery& found) { take(found); });
+  }
+
+ private:
+  void take(const log::Delivery& found) {
+    const auto order = decode<GivenOrder>(Bytes::join(found.parts));
+    if (!order || order->entry != found.offset) {
+      return answer(error_response(Status::kBadRequest, "'from' must be the 'older' of a page"));
+    }
+    orders_.push_back(describe_order(*order));
+    read_from(order->previous);
+  }
+
+  void finish(bool lost = false) {
+    answer(json_response(
+        {{"orders", orders_}, {"older", next_ ? Json(next_->value) : Json()}, {"lost", lost}}));
+  }
+
+  void answer(Response response) {
+    giving_up_.cancel();
+    asking_.cancel();
+    const std::unique_ptr<log::Reader> finished = std::move(reader_);
+    std::exchange(respond_, {})(std::move(response));
+  }
+
+  log::Client& log_;
+  std::string stream_;
+  uint64_t limit_;
+  Respond respond_;
+  Json orders_ = Json::array();
+  std::optional<Offset> next_;
+  std::unique_ptr<log::Reader> reader_;
+  Pending asking_;
+  Pending giving_up_;
+};
+
+}  // namespace
+
+Work read_order_history(Env& env, log::Client& log, CommandClient& commands,
+                        const Instrument& instrument, const Request& request, Respond respond) {
+  const Json query = query_as_json(request, {});
+  const Fields fields(query, "the query", {"from", "limit"});
+  const auto from = fields.maybe<uint64_t>("from");
+  const uint64_t limit = fields.get("limit", kUsualOrdersAtOnce);
+  if (limit == 0 || limit > kMaxOrdersAtOnce) {
+    throw Refusal(Status::kBadRequest, "'limit' must be from 1 to {}", kMaxOrdersAtOnce);
+  }
+  auto page = std::make_shared<OrderPage>(env, log, instrument.stream_of(kTimingSource), limit,
+                                          std::move(respond));
+  if (from) {
+    page->read_from(Offset{*from});
+  } else {
+    page->read_newest(commands);
+  }
+  return page;
+}
+
+}  // namespace halvard::gateway

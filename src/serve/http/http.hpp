@@ -1,0 +1,61 @@
+#pragma once
+
+#include <functional>
+#include <map>
+#include <memory>
+#include <string>
+#include <vector>
+
+#include "base/codec.hpp"
+#include "serve/api/fields.hpp"
+
+namespace halvard::gateway {
+
+struct Request {
+  std::string method;
+  /// Decoded, and split at its slashes.
+  std::vector<std::string> path;
+  std::map<std::string, std::string> query;
+  std::string token;
+  std::string body;
+};
+
+struct Response {
+  Status status = Status::kOk;
+  std::string content_type = "application/json";
+  Rope body;
+  std::map<std::string, std::string> headers;
+  /// Kept until the response has been sent.
+  std::shared_ptr<void> ticket;
+};
+
+/// Call it once, at once or later.
+using Respond = std::function<void(Response)>;
+/// The work on a request. Dropping it abandons the request.
+using Work = std::shared_ptr<void>;
+
+Response json_response(const Json& json);
+Response error_response(Status status, std::string_view cause);
+
+/// Fills in the path and query from a request line's target. Throws a `Refusal`.
+void parse_target(std::string_view target, Request& request);
+
+/// A query as the JSON object that it stands for. Only `texts` stay text.
+Json query_as_json(const Request& request, const std::vector<std::string_view>& texts);
+
+/// Keeps foreign pages out: they cannot set `Origin`, and after rebinding a name of their own to
+/// this machine they cannot set `Host`.
+class SiteCheck {
+ public:
+  explicit SiteCheck(const std::vector<std::string>& gateway_urls);
+
+  /// `origin` is empty unless a browser sent the request. Throws a `Refusal`.
+  void check(std::string_view host, std::string_view origin) const;
+
+ private:
+  std::vector<std::string> hosts_;
+  std::vector<std::string> origins_;
+  std::string scheme_;
+};
+
+}  // namespace halvard::gateway

@@ -1,0 +1,224 @@
+#include <boost/algorithm/string/predicate.hpp>
+#include <boost/asio/write.hpp>
+#include <boost/beast/core/flat_buffer.hpp>
+#include <boost/beast/http.hpp>
+#include <boost/beast/websocket/rfc6455.hpp>
+
+#include <sstream>
+
+#include "serve/api/limits.hpp"
+#include "serve/http/session.hpp"
+
+namespace halvard::gateway {
+namespace {
+
+namespace asio = boost::asio;
+namespace http = boost::beast::http;
+using boost::system::error_code;
+
+constexpr size_t kReadBytes = 16 << 10;
+
+std::string token_of(const HttpRequest& message) {
+  const std::string authorization(message[http::field::authorization]);
+  const bool bearer = boost::istarts_with(authorization, "Bearer ");
+  return bearer ? authorization.substr(authorization.find(' ') + 1) : authorization;
+}
+
+class HttpSession final : public Session {
+ public:
+  HttpSession(SessionGroup& group, const SiteCheck& check, client::Stream stream)
+      : Session(group), check_(check), stream_(std::move(stream)) {}
+
+  void start() {
+    close_after(kRequestTime);
+    stream_.accept(then([this] { read(); }));
+  }
+
+ private:
+  void release() override {
+    stream_.close();
+    abandon_work();
+    response_.ticket.reset();
+  }
+
+  void abandon_work() {
+    work_.reset();
+    answering_.cancel();
+    overdue_.cancel();
+  }
+
+  void read() {
+    close_after(kRequestTime);
+    keep_alive_ = false;
+    origin_.clear();
+    parser_.emplace();
+    parser_->header_limit(kMaxHeadBytes);
+    parser_->body_limit(body_limit_ = UINT64_MAX);
+    http::async_read_header(stream_, buffer_, *parser_, parsed([this] { read_body(); }));
+  }
+
+  std::function<void(error_code, size_t)> parsed(std::function<void()> next) {
+    return [this, self = shared_from_this(), next = std::move(next)](error_code error,
+                                                                     size_t /*bytes*/) {
+      if (!closed()) error ? refuse(error) : next();
+    };
+  }
+
+  void read_body() {
+    if (parser_->is_done()) return serve();
+    const bool tables =
+        group().site.takes_tables(std::string(parser_->get().target()), token_of(parser_->get()));
+    parser_->body_limit(body_limit_ = tables ? kMaxTableBodyBytes : kMaxBodyBytes);
+    if (parser_->content_length().value_or(0) > body_limit_) return refuse(http::error::body_limit);
+    const bool large = parser_->content_length().value_or(kMaxBodyBytes) > kMaxAnonymousBodyBytes;
+    if (large && !group().site.is_valid(token_of(parser_->get()))) {
+      return send(error_response(Status::kUnauthorised, "a body this large needs a valid token"));
+    }
+    http::async_read(stream_, buffer_, *parser_, parsed([this] { serve(); }));
+  }
+
+  void refuse(error_code error) {
+    if (error == http::error::body_limit) {
+      send(error_response(Status::kBodyTooLarge,
+                          fmt::format("a request's body may have {} bytes", body_limit_)));
+    } else if (error == http::error::header_limit) {
+      send(error_response(Status::kHeadTooLarge,
+                          fmt::format("a request's head may have {} bytes", kMaxHeadBytes)));
+    } else if (error != http::error::end_of_stream &&
+               error.category() == make_error_code(http::error::bad_method).category()) {
+      send(error_response(Status::kBadRequest, "this is not HTTP: " + error.message()));
+    } else {
+      close();
+    }
+  }
+
+  void serve() {
+    ++traffic().requests;
+    metered([this] {
+      try {
+        dispatch(parser_->get());
+      } catch (const Refusal& refusal) {
+        send(error_response(refusal.status(), refusal.what()));
+      }
+    });
+  }
+
+  void dispatch(HttpRequest& message) {
+    const std::string origin(message[http::field::origin]);
+    check_.check(std::string(message[http::field::host]), origin);
+    origin_ = origin;
+    if (!requests_.take(group().env.now())) {
+      throw Refusal(Status::kTooManyRequests, "over {} requests a second", kRequestsPerSecond);
+    }
+    keep_alive_ = message.keep_alive();
+    Request request{.method = std::string(message.method_string()),
+                    .body = std::move(message.body())};
+    parse_target(std::string(message.target()), request);
+    request.token = token_of(message);
+
+    if (message.method() == http::verb::options) {
+      return send({.status = Status::kNoContent,
+                   .headers = {{"Access-Control-Allow-Methods", "GET, POST"},
+                               {"Access-Control-Allow-Headers", "Authorization, Content-Type"},
+                               {"Access-Control-Max-Age", "600"}}});
+    }
+    if (!boost::beast::websocket::is_upgrade(message)) return await(request);
+    const auto door = group().site.admitter_for(request);
+    door(std::make_shared<Upgrade>(Upgrade{std::move(stream_).loosen(), std::move(message),
+                                           request.token, count_connection(traffic())}));
+    close();
+  }
+
+  void await(const Request& request) {
+    stay_open();
+    auto [handle, respond] =
+        Pending::guard(std::function([this](Response response) { send(std::move(response)); }));
+    answering_ = std::move(handle);
+    work_ = group().site.handle(request, std::move(respond));
+    if (!answering_.waiting()) return;
+    overdue_ = group().env.after(kAnswerTime, [this] {
+      send(error_response(Status::kUnavailable, "the frames for this did not come from the log"));
+    });
+    // A caller that hangs up frees what its request holds.
+    stream_.next_layer().async_wait(client::Stream::Socket::wait_read,
+                                    [this, self = shared_from_this()](error_code error) {
+                                      if (!error && !closed() && answering_.waiting() &&
+                                          hung_up(stream_.next_layer().native_handle()))
+                                        close();
+                                    });
+  }
+
+  std::string head_of(const Response& response, size_t length) const {
+    http::response<http::empty_body> head(static_cast<http::status>(response.status), 11);
+    head.keep_alive(keep_alive_);
+    if (response.status != Status::kNoContent) head.content_length(length);
+    head.set(http::field::content_type, response.content_type);
+    head.set(http::field::cache_control, "no-store");
+    head.set("X-Content-Type-Options", "nosniff");
+    if (!origin_.empty()) {
+      head.set(http::field::access_control_allow_origin, origin_);
+      head.set(http::field::access_control_expose_headers, "Content-Disposition");
+    }
+    for (const auto& [name, value] : response.headers) head.set(name, value);
+    std::ostringstream text;
+    text << head.base();
+    return text.str();
+  }
+
+  void send(Response response) {
+    answering_.cancel();
+    overdue_.cancel();
+    if (response.status >= Status::kBadRequest) ++traffic().refused;
+    response_ = std::move(response);
+    size_t length = 0;
+    for (const Bytes& piece : response_.body) length += piece.size();
+    Bytes head = Bytes::copy_of(head_of(response_, length));
+    if (parser_->get().method() == http::verb::head) response_.body.clear();
+    response_.body.insert(response_.body.begin(), std::move(head));
+    std::vector<asio::const_buffer> buffers;
+    for (const Bytes& piece : response_.body) buffers.emplace_back(piece.data(), piece.size());
+    traffic().sent_bytes += length;
+    close_after(kStuckTime);
+    asio::async_write(stream_, buffers, then([this] { finish(); }));
+  }
+
+  void finish() {
+    abandon_work();
+    response_ = {};
+    if (keep_alive_) return after_rest([this] { read(); });
+    // Closing with bytes unread would reset the connection, and the caller might lose the answer.
+    error_code ignored;
+    stream_.next_layer().shutdown(client::Stream::Socket::shutdown_send, ignored);
+    close_after(1s);
+    discard();
+  }
+
+  void discard() {
+    buffer_.clear();
+    stream_.next_layer().async_read_some(buffer_.prepare(kReadBytes), then([this] { discard(); }));
+  }
+
+  const SiteCheck& check_;
+  client::Stream stream_;
+  boost::beast::flat_buffer buffer_{kMaxBodyBytes};
+  std::optional<http::request_parser<http::string_body>> parser_;
+  uint64_t body_limit_ = 0;
+  Allowance requests_{kRequestsPerSecond, kRequestsPerSecond};
+  bool keep_alive_ = false;
+  /// The page that asked, if it is one of ours.
+  std::string origin_;
+  Work work_;
+  Pending answering_;
+  Pending overdue_;
+  Response response_;
+};
+
+}  // namespace
+
+void start_http_session(SessionGroup& group, const SiteCheck& check, client::Stream stream) {
+  const auto session = std::make_shared<HttpSession>(group, check, std::move(stream));
+  group.sessions.insert(session);
+  session->start();
+}
+
+}  // namespace halvard::gateway

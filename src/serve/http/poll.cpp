@@ -1,0 +1,102 @@
+#include "serve/http/poll.hpp"
+
+namespace halvard::gateway {
+namespace {
+
+constexpr size_t kMaxFramesAtOnce = 1000;
+constexpr double kMaxWaitSeconds = 10;
+/// Frames that exist are waited for this long, whatever the caller's `wait`.
+constexpr Duration kLogPatience = 2s;
+/// For the rest of a backlog, or for the log to say whether it has the caller's last frame.
+constexpr Duration kBriefWait = 100ms;
+
+Response frames_response(const std::vector<Bytes>& frames, uint64_t seq, bool rewound = false) {
+  std::string text = R"({"frames":[)";
+  for (const Bytes& frame : frames) {
+    if (&frame != frames.data()) text += ',';
+    text += frame.text();
+  }
+  text += fmt::format(R"(],"seq":{}{}}})", seq, rewound ? R"(,"rewound":true)" : "");
+  return {.body = {Bytes::copy_of(text)}};
+}
+
+Response last_frames(const Feed& feed, size_t count) {
+  const auto& recent = feed.recent();
+  std::vector<Bytes> frames;
+  for (size_t at = recent.size() - std::min(count, recent.size()); at < recent.size(); ++at) {
+    frames.push_back(recent[at].json);
+  }
+  return frames_response(frames, feed.newest());
+}
+
+/// A request for frames that waits until there are some.
+class Poll {
+ public:
+  Poll(Env& env, Feed& feed, std::optional<uint64_t> after, Duration wait, Respond respond)
+      : env_(env),
+        feed_(feed),
+        respond_(std::move(respond)),
+        cursor_(feed, after, [this] { collect(); }) {
+    const bool behind = !feed.located() || after.value_or(feed.newest()) < feed.newest();
+    if (after > feed.newest()) wait = std::max(wait, kBriefWait);
+    deadline_ = env.after(behind ? std::max(wait, kLogPatience) : wait, [this] { finish(); });
+    collect();
+  }
+
+ private:
+  void collect() {
+    if (!deadline_.waiting()) return;
+    if (cursor_.take_rewind()) {
+      deadline_.cancel();
+      return respond_(frames_response({}, feed_.newest(), true));
+    }
+    const bool had_none = frames_.empty();
+    while (frames_.size() < kMaxFramesAtOnce) {
+      std::optional<Bytes> frame = cursor_.take();
+      if (!frame) break;
+      frames_.push_back(std::move(*frame));
+    }
+    if (frames_.empty()) return;
+    if (frames_.size() == kMaxFramesAtOnce || cursor_.position() >= feed_.newest()) return finish();
+    if (had_none) deadline_ = env_.after(kBriefWait, [this] { finish(); });
+  }
+
+  void finish() {
+    deadline_.cancel();
+    try {
+      if (frames_.empty()) cursor_.check();
+      const std::optional<uint64_t> seq = cursor_.position();
+      if (!seq) throw Refusal(Status::kUnavailable, "this gateway has yet to catch up");
+      respond_(frames_response(frames_, *seq));
+    } catch (const Refusal& refusal) {
+      respond_(error_response(refusal.status(), refusal.what()));
+    }
+  }
+
+  Env& env_;
+  Feed& feed_;
+  Respond respond_;
+  Feed::Cursor cursor_;
+  std::vector<Bytes> frames_;
+  Pending deadline_;
+};
+
+}  // namespace
+
+Work poll_frames(Env& env, LiveState& live, const Request& request, const Respond& respond) {
+  Feed& feed = live.feed();
+  const Json query = query_as_json(request, {});
+  const Fields fields(query, "the query", {"last", "stale", "after", "wait"});
+  if (const auto last = fields.maybe<size_t>("last")) {
+    const auto done = [&feed, count = *last, respond](const std::string& doubt) {
+      respond(doubt.empty() ? last_frames(feed, count)
+                            : error_response(Status::kUnavailable, doubt));
+    };
+    return live.confirm(fields.get("stale", false), done);
+  }
+  const double wait = std::clamp(fields.get("wait", 0.0), 0.0, kMaxWaitSeconds);
+  return std::make_shared<Poll>(env, feed, fields.maybe<uint64_t>("after"),
+                                std::chrono::duration_cast<Duration>(wait * 1s), respond);
+}
+
+}  // namespace halvard::gateway

@@ -1,0 +1,114 @@
+#pragma once
+
+#include <boost/beast/http/message.hpp>
+#include <boost/beast/http/string_body.hpp>
+
+#include <memory>
+#include <set>
+
+#include "sdk/client/stream.hpp"
+#include "serve/api/limits.hpp"
+#include "serve/http/server.hpp"
+
+namespace halvard::gateway {
+
+class Session;
+
+/// What the connections of one thread share. Destroying it closes them.
+struct SessionGroup {
+  ~SessionGroup();
+
+  Env& env;
+  Site& site;
+  Pacer pacer;
+  std::set<std::shared_ptr<Session>> sessions;
+};
+
+/// Counts as one of the gateway's connections until it is dropped.
+inline std::shared_ptr<void> count_connection(Traffic& traffic) {
+  ++traffic.connections;
+  return {&traffic, [](Traffic* counted) { --counted->connections; }};
+}
+
+/// One connection. Unfinished operations may keep it alive after `close`, and even after its server
+/// has gone, so every handler first looks at `closed`.
+class Session : public std::enable_shared_from_this<Session> {
+ public:
+  explicit Session(SessionGroup& group)
+      : group_(group), counted_(count_connection(group.site.traffic)) {}
+  virtual ~Session() = default;
+
+  void close() {
+    if (std::exchange(closed_, true)) return;
+    const auto self = shared_from_this();
+    deadline_.cancel();
+    resting_.cancel();
+    release();
+    counted_.reset();
+    group_.sessions.erase(self);
+  }
+
+ protected:
+  /// Closes the socket, and lets go of everything that belongs to the server.
+  virtual void release() = 0;
+
+  SessionGroup& group() { return group_; }
+  Traffic& traffic() { return group_.site.traffic; }
+  bool closed() const { return closed_; }
+  void close_after(Duration delay) {
+    deadline_ = group_.env.after(delay, [this] { close(); });
+  }
+  void stay_open() { deadline_.cancel(); }
+
+  /// Runs `work`, which a caller asked for, and notes what it cost.
+  void metered(const std::function<void()>& work) {
+    const Instant began = group_.env.now();
+    work();
+    const Instant now = group_.env.now();
+    rested_ = now + group_.pacer.charge(began, now);
+  }
+  /// Calls `next` when it is this connection's turn again.
+  void after_rest(const std::function<void()>& next) {
+    const Duration rest = rested_ - group_.env.now();
+    if (rest <= Duration()) return next();
+    resting_ = group_.env.after(rest, next);
+  }
+
+  /// A completion handler that closes on an error, and otherwise calls `next` if still open.
+  auto then(std::function<void()> next) {
+    return [self = shared_from_this(), next = std::move(next)](boost::system::error_code error,
+                                                               size_t /*bytes*/ = 0) {
+      if (error) self->close();
+      if (!self->closed_) next();
+    };
+  }
+
+ private:
+  SessionGroup& group_;
+  std::shared_ptr<void> counted_;
+  bool closed_ = false;
+  Pending deadline_;
+  Instant rested_;
+  Pending resting_;
+};
+
+inline SessionGroup::~SessionGroup() {
+  while (!sessions.empty()) (*sessions.begin())->close();
+}
+
+using HttpRequest = boost::beast::http::request<boost::beast::http::string_body>;
+
+struct Upgrade {
+  client::Stream::Loose stream;
+  HttpRequest request;
+  /// The one in the request's headers.
+  std::string token;
+  std::shared_ptr<void> counted;
+};
+
+void start_http_session(SessionGroup& group, const SiteCheck& check, client::Stream stream);
+
+/// Whether the peer has closed its end, though some of its bytes may be unread.
+bool hung_up(int socket);
+
+}  // namespace halvard::gateway

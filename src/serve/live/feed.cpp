@@ -1,0 +1,202 @@
+#include "serve/live/feed.hpp"
+
+#include <algorithm>
+
+#include "formats/summary_stream.hpp"
+#include "serve/api/describe.hpp"
+
+namespace halvard::gateway {
+namespace {
+
+/// So many cursors read the log at once. One more takes the place of one that has stopped reading.
+constexpr size_t kMaxOldReaders = 64;
+constexpr size_t kMaxOldBuffered = 1000;
+
+}  // namespace
+
+Feed::Feed(Env& env, log::Client& log, const Instrument& instrument, std::function<void()> on_frame)
+    : env_(env),
+      log_(log),
+      instrument_(instrument),
+      on_frame_(std::move(on_frame)),
+      summaries_(log, summary_stream(instrument),
+                 [this](const log::Delivery& entry) {
+                   has_summaries_ = true;
+                   if (auto head = decode<SummaryHead>(entry.head))
+                     on_commit(head->at, head->commit);
+                 }),
+      frames_(log, instrument.frame_stream(),
+              [this](const log::Delivery& entry) {
+                newest_saved_ = entry.offset.value + 1;
+                on_commit(entry.offset, entry.head);
+              }),
+      locating_(catch_up([this] { locate(); })) {}
+
+std::shared_ptr<void> Feed::catch_up(std::function<void()> done) {
+  if (located_ && has_summaries_) return summaries_.catch_up(std::move(done));
+  struct Both {
+    std::shared_ptr<void> summaries;
+    std::shared_ptr<void> frames;
+    int unfinished = 2;
+  };
+  const auto both = std::make_shared<Both>();
+  const auto arrive = [&unfinished = both->unfinished, done = std::move(done)] {
+    if (--unfinished == 0) done();
+  };
+  both->summaries = summaries_.catch_up(arrive);
+  both->frames = frames_.catch_up(arrive);
+  return both;
+}
+
+Duration Feed::patience() const {
+  return std::max<Duration>(1s, 3 * instrument_.window_period());
+}
+
+bool Feed::live() const {
+  return last_live_ && env_.now() - *last_live_ < patience();
+}
+
+Feed::Summary Feed::summarise(Offset at, const std::optional<Commit>& commit) const {
+  Summary summary{.seq = at.value + 1, .arrived = env_.now()};
+  if (!commit || !commit->frame || commit->hidden) return summary;
+  const Frame& frame = *commit->frame;
+  const Exposure exposure = exposure_of(frame);
+  summary.json =
+      Bytes::copy_of(to_text(describe(instrument_, frame, commit->provisional, env_.wall_ns())));
+  summary.begin = frame.window.begin;
+  summary.complete = frame.complete;
+  summary.pulses = exposure.periods();
+  summary.events = frame.events();
+  summary.charge_uah = exposure.charge_uah;
+  return summary;
+}
+
+void Feed::on_commit(Offset at, const Bytes& encoded) {
+  if (at.value < newest_) return;
+  const std::optional<Commit> commit = decode<Commit>(encoded);
+  Summary summary = summarise(at, commit);
+  if (std::exchange(newest_, summary.seq) != at.value) {
+    held_after_ = at.value;
+    recent_.clear();
+  }
+  if (commit && commit->frame && !summary.json.empty()) {
+    if (commit->provisional) {
+      pulses_overdue_ = true;
+    } else if (commit->frame->window.end > published_) {
+      published_ = commit->frame->window.end;
+      pulses_overdue_ = false;
+      if (located_) last_live_ = env_.now();
+    }
+    recent_.push_back(std::move(summary));
+  }
+  if (recent_.size() > kKept) {
+    held_after_ = recent_.front().seq;
+    recent_.pop_front();
+  }
+  wake_all();
+  on_frame_();
+}
+
+void Feed::locate() {
+  located_ = newest_saved_;
+  for (Cursor* cursor : cursors_) cursor->position_ = cursor->position_.value_or(newest_);
+  wake_all();
+}
+
+void Feed::wake_all() {
+  for (const bool leading : {true, false}) {
+    for (auto next = cursors_.begin(); next != cursors_.end();) {
+      Cursor* const cursor = *next;
+      if (cursor->leading_ == leading) {
+        const auto on_more = cursor->on_more_;
+        on_more();
+      }
+      next = cursors_.upper_bound(cursor);
+    }
+  }
+}
+
+bool Feed::make_room_for_old_reader() {
+  if (old_readers_.size() < kMaxOldReaders) return true;
+  Cursor* const idlest = std::ranges::min(old_readers_, {}, [](const Cursor* cursor) {
+    return std::pair(!cursor->full_, cursor->taken_at_);
+  });
+  if (!idlest->full_) return false;
+  idlest->stop_reading_old();
+  return true;
+}
+
+Feed::Cursor::Cursor(Feed& feed, std::optional<uint64_t> after, std::function<void()> on_more)
+    : feed_(feed), position_(after), on_more_(std::move(on_more)) {
+  if (!position_ && feed_.located_) position_ = feed_.newest_;
+  feed_.cursors_.insert(this);
+  if (!after || *after <= feed_.newest_) return;
+  checking_ = feed_.catch_up([this] {
+    if (position_ <= feed_.newest_) return;
+    position_ = feed_.newest_;
+    rewound_ = true;
+    std::function<void()>{on_more_}();
+  });
+}
+
+Feed::Cursor::~Cursor() {
+  feed_.cursors_.erase(this);
+  stop_reading_old();
+}
+
+std::optional<Bytes> Feed::Cursor::take() {
+  if (!position_) return std::nullopt;
+  while (*position_ < feed_.held_after_) {
+    read_old();
+    if (old_.empty()) return std::nullopt;
+    Summary summary = std::move(old_.front());
+    old_.pop_front();
+    position_ = summary.seq;
+    if (!summary.json.empty()) return std::move(summary.json);
+  }
+  stop_reading_old();
+  if (*position_ >= feed_.newest_) return std::nullopt;
+  const auto next = std::ranges::upper_bound(feed_.recent_, *position_, {}, &Summary::seq);
+  if (next == feed_.recent_.end()) {
+    position_ = feed_.newest_;
+    return std::nullopt;
+  }
+  position_ = next->seq;
+  return next->json;
+}
+
+void Feed::Cursor::check() const {
+  if (!gone_.empty()) throw Refusal(Status::kGone, "{}", gone_);
+}
+
+void Feed::Cursor::set_full(bool full) {
+  full_ = full;
+  reader_->set_paused(full);
+}
+
+void Feed::Cursor::stop_reading_old() {
+  if (!reader_) return;
+  reader_.reset();
+  old_.clear();
+  full_ = false;
+  feed_.old_readers_.erase(this);
+}
+
+void Feed::Cursor::read_old() {
+  taken_at_ = feed_.env_.now();
+  if (reader_ && old_.empty()) set_full(false);
+  if (reader_ || !feed_.make_room_for_old_reader()) return;
+  feed_.old_readers_.insert(this);
+  reader_ =
+      feed_.log_.read({.stream = feed_.instrument_.frame_stream(),
+                       .from = Offset{*position_},
+                       .on_gone = [this](const std::string& cause) { gone_ = cause; }},
+                      [this](const log::Delivery& entry) {
+                        old_.push_back(feed_.summarise(entry.offset, decode<Commit>(entry.head)));
+                        if (old_.size() >= kMaxOldBuffered) set_full(true);
+                        const auto on_more = on_more_;
+                        on_more();
+                      });
+}
+
+}  // namespace halvard::gateway

@@ -1,0 +1,125 @@
+#pragma once
+
+#include <deque>
+#include <functional>
+#include <map>
+#include <memory>
+#include <optional>
+#include <set>
+#include <vector>
+
+#include "formats/frame_commit.hpp"
+#include "model/instrument/instrument.hpp"
+#include "storage/log/tail.hpp"
+
+namespace halvard::gateway {
+
+/// An instrument's frames without their bins, each turned into JSON once. New ones come from the
+/// summary stream, so none waits for bins to cross the network, and old ones from the frame stream.
+class Feed {
+ public:
+  /// How many summaries stay in memory. A cursor that is further back reads the log.
+  static constexpr size_t kKept = 3000;
+
+  struct Summary {
+    uint64_t seq = 0;
+    Bytes json;
+    Instant arrived;
+    Pulse begin;
+    bool complete = false;
+    /// With the skipped ones that count as time.
+    uint64_t pulses = 0;
+    uint64_t events = 0;
+    double charge_uah = 0;
+  };
+
+  /// A reader's place. It holds no backlog, so a slow reader costs nothing and misses nothing.
+  class Cursor {
+   public:
+    /// Without `after`, it starts now. `on_more` may destroy any cursor.
+    Cursor(Feed& feed, std::optional<uint64_t> after, std::function<void()> on_more);
+    ~Cursor();
+    Cursor(const Cursor&) = delete;
+    Cursor& operator=(const Cursor&) = delete;
+
+    /// Every frame up to this one has been taken. Nothing until the feed knows where now is.
+    std::optional<uint64_t> position() const { return position_; }
+    /// True once, if `after` has turned out to be past the stream's end, as when the cluster has
+    /// been restored from a copy. The position is then the newest frame.
+    bool take_rewind() { return std::exchange(rewound_, false); }
+    std::optional<Bytes> take();
+    /// Throws a `Refusal` if its next frame is in neither the log nor the archive.
+    void check() const;
+    /// Leading cursors hear of a frame before the others do.
+    void set_leading(bool leading) { leading_ = leading; }
+
+   private:
+    friend class Feed;
+    void read_old();
+    void set_full(bool full);
+    void stop_reading_old();
+
+    Feed& feed_;
+    std::optional<uint64_t> position_;
+    std::function<void()> on_more_;
+    std::string gone_;
+    bool leading_ = false;
+    bool rewound_ = false;
+    std::shared_ptr<void> checking_;
+    std::unique_ptr<log::Reader> reader_;
+    /// With empty JSON for a commit that is not shown.
+    std::deque<Summary> old_;
+    /// The log has filled `old_` faster than it was taken.
+    bool full_ = false;
+    Instant taken_at_;
+  };
+
+  /// `on_frame` is called after the cursors have been told of a commit.
+  Feed(Env& env, log::Client& log, const Instrument& instrument, std::function<void()> on_frame);
+
+  /// As `Tail::catch_up`.
+  std::shared_ptr<void> catch_up(std::function<void()> done);
+  /// What `newest_saved` was when it first caught up. Until then it may be any old number.
+  std::optional<uint64_t> located() const { return located_; }
+  /// The number of the newest commit.
+  uint64_t newest() const { return newest_; }
+  /// That of the newest one whose bins are in the frame stream.
+  uint64_t newest_saved() const { return newest_saved_; }
+  /// Whether a new window has come within `patience`.
+  bool live() const;
+  Duration patience() const;
+  /// Whether a frame has said that the timing system is late, and no new window has come since.
+  bool pulses_overdue() const { return pulses_overdue_; }
+  const std::deque<Summary>& recent() const { return recent_; }
+  void wake_all();
+
+ private:
+  Summary summarise(Offset at, const std::optional<Commit>& commit) const;
+  void on_commit(Offset at, const Bytes& encoded);
+  void locate();
+  bool make_room_for_old_reader();
+
+  Env& env_;
+  log::Client& log_;
+  const Instrument& instrument_;
+  std::function<void()> on_frame_;
+  /// Every shown frame after `held_after_`.
+  std::deque<Summary> recent_;
+  uint64_t held_after_ = 0;
+  uint64_t newest_ = 0;
+  uint64_t newest_saved_ = 0;
+  /// Until then, the frame stream may be ahead: it can be older than the summary stream.
+  bool has_summaries_ = false;
+  std::optional<uint64_t> located_;
+  std::optional<Instant> last_live_;
+  /// The end of the newest real window.
+  Pulse published_;
+  bool pulses_overdue_ = false;
+  std::set<Cursor*> cursors_;
+  std::set<Cursor*> old_readers_;
+  log::Tail summaries_;
+  log::Tail frames_;
+  std::shared_ptr<void> locating_;
+};
+
+}  // namespace halvard::gateway

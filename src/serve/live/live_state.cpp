@@ -1,0 +1,279 @@
+#include "serve/live/live_state.hpp"
+
+#include <ranges>
+
+#include "pipeline/ingest/saved_description.hpp"
+#include "serve/api/describe.hpp"
+#include "serve/api/orders.hpp"
+
+namespace halvard::gateway {
+namespace {
+
+constexpr Duration kHeartbeat = 500ms;
+/// While frames flow, a heartbeat goes out straight after one, so that it never delays the next.
+constexpr Duration kEarlyHeartbeat = 350ms;
+constexpr Duration kInterest = 5s;
+constexpr Duration kDiagnosisInterval = 900ms;
+/// A frame that the query engine has not taken in after this long shows that it is held up.
+constexpr Duration kBinsPatience = 500ms;
+constexpr Duration kStartTime = 1s;
+/// How long a request waits for the log. While no frames come, that is within a client's first try.
+constexpr Duration kSurveyPatience = 400ms;
+constexpr Duration kLiveSurveyPatience = 1s;
+
+}  // namespace
+
+LiveState::LiveState(Env& env, log::Client& log, const Instrument& instrument, Ask ask,
+                     Diagnose diagnose)
+    : env_(env),
+      log_(log),
+      instrument_(instrument),
+      ask_(ask),
+      diagnose_(std::move(diagnose)),
+      feed_(env, log, instrument, [this] { on_frame(); }),
+      shared_views_(std::move(ask)),
+      status_{.settings = std::make_shared<const Settings>(instrument.settings)},
+      started_(env.now()) {
+  beating_ = env_.after(kHeartbeat, [this] { beat(); });
+}
+
+void LiveState::follow_orders(log::Client& log, std::function<void(const Orders&)> on_orders) {
+  orders_.emplace(env_, log, instrument_, [this, on_orders = std::move(on_orders)] {
+    on_orders(orders());
+    if (informed_ && signature() != signature_) beat();
+  });
+}
+
+const Orders& LiveState::orders() const {
+  static const Orders kNone;
+  return orders_ ? orders_->orders() : kNone;
+}
+
+std::shared_ptr<void> LiveState::confirm(bool stale, std::function<void(std::string)> done,
+                                         Awaited awaited) {
+  if (stale) {
+    done({});
+    return nullptr;
+  }
+  struct Race {
+    std::shared_ptr<void> catching_up;
+    std::shared_ptr<void> ordering;
+    int unfinished = 1;
+    Pending deadline;
+  };
+  const auto race = std::make_shared<Race>();
+  const auto finish = [&race = *race, done = std::move(done)](std::string doubt) {
+    race = {};
+    done(std::move(doubt));
+  };
+  const auto arrive = [&race = *race, finish] {
+    if (--race.unfinished == 0) finish({});
+  };
+  race->catching_up = feed_.catch_up(arrive);
+  if (orders_ && awaited != Awaited::kFrames) {
+    ++race->unfinished;
+    race->ordering = orders_->catch_up(awaited == Awaited::kRuns, arrive);
+  }
+  race->deadline = env_.after(feed_.live() ? kLiveSurveyPatience : kSurveyPatience,
+                              [this, finish] { finish(explain_doubt()); });
+  return race;
+}
+
+std::shared_ptr<void> LiveState::fetch_settings(std::function<void(FetchedSettings)> done) {
+  const auto steps = std::make_shared<std::array<std::shared_ptr<void>, 2>>();
+  const auto fetch = [this, &fetching = steps->back(),
+                      done = std::move(done)](const std::string& /*doubt*/) {
+    if (!lacks_values(settings().revision.parts)) return done({settings()});
+    const auto finish = [done, settings = settings()](Parts parts) {
+      FetchedSettings fetched{settings};
+      fetched.settings.revision.parts = std::move(parts);
+      done(std::move(fetched));
+    };
+    fetching = fetch_tables(log_, instrument_.stream_of(kTimingSource), settings().revision.parts,
+                            finish, [done](const std::string& cause) { done({.failure = cause}); });
+  };
+  steps->front() = confirm(false, fetch, Awaited::kOrders);
+  return steps;
+}
+
+std::string LiveState::explain_doubt() {
+  last_wanted_ = env_.now();
+  return fmt::format(
+      "the log cannot tell this gateway which frame of {} is the newest, so only a stale answer "
+      "can be had{}{}",
+      instrument_.name, stall_ ? ". " : "", stall_.value_or(""));
+}
+
+std::shared_ptr<void> LiveState::ask(Question question, std::function<void(Answer)> done) {
+  struct Steps {
+    std::shared_ptr<void> confirming;
+    std::shared_ptr<void> asking;
+  };
+  const auto steps = std::make_shared<Steps>();
+  const bool stale = question.stale;
+  steps->confirming = confirm(
+      stale,
+      [this, &asking = steps->asking, question = std::move(question),
+       done = std::move(done)](std::string doubt) {
+        Question passed = question;
+        passed.seq = std::max(passed.seq, passed.stale ? feed_.newest_saved() : feed_.newest());
+        passed.requested = true;
+        passed.doubt = std::move(doubt);
+        if (!passed.stale) passed.runs_end = orders().ordered.runs_end;
+        asking = ask_(std::move(passed), done);
+      },
+      Awaited::kOrders);
+  return steps;
+}
+
+void LiveState::set_status(EngineStatus status) {
+  informed_ = informed_ || (feed_.located() && status.seq >= *feed_.located());
+  if (!informed_) return;
+  status_ = std::move(status);
+  if (signature() != signature_) beat();
+  if (orders_) orders_->set_in_frame_state(status_.timing_next);
+}
+
+bool LiveState::bins_behind() const {
+  const auto& recent = feed_.recent();
+  const auto next = std::ranges::upper_bound(recent, status_.seq, {}, &Feed::Summary::seq);
+  return !informed_ || (next != recent.end() && env_.now() - next->arrived > kBinsPatience);
+}
+
+std::string LiveState::signature() const {
+  const Ordered& ordered = orders().ordered;
+  const RunPlan plan = status_.run ? status_.run->plan : RunPlan();
+  return fmt::format("{} {} {} {} {} {} {} {} {} {} {} {} {}", ordered.settings_version,
+                     ordered.mask_version, ordered.planned.size(), era_of(orders().at), informed_,
+                     bins_behind(), feed_.live(), status_.settings->version, status_.last_run,
+                     plan.id, plan.end.value_or(Pulse()),
+                     plan.end && *plan.end <= status_.published, fmt::join(problems(), " "));
+}
+
+void LiveState::on_frame() {
+  if (!feed_.live() && feed_.located() && feed_.pulses_overdue()) {
+    // A survey may find a deeper cause, and must find out when this one is over.
+    last_wanted_ = env_.now();
+    if (!stall_) stall_ = explain_overdue_pulses();
+  }
+  if (env_.now() - last_beat_ >= kEarlyHeartbeat || (feed_.live() && stall_)) beat();
+}
+
+Symptoms LiveState::symptoms() const {
+  const Duration waited = static_cast<int64_t>(status_.open_windows) * instrument_.window_period();
+  const bool long_wait = !feed_.live() || waited > feed_.patience();
+  return {feed_.pulses_overdue(), long_wait ? status_.missing : std::vector<std::string>()};
+}
+
+std::vector<std::string> LiveState::problems() const {
+  if (!feed_.live()) return stall_ ? std::vector{*stall_} : std::vector<std::string>();
+  const std::vector<std::string> missing = symptoms().missing;
+  return missing.empty() ? std::vector<std::string>() : std::vector{explain_missing(missing)};
+}
+
+void LiveState::beat() {
+  last_beat_ = env_.now();
+  beating_ = env_.after(kHeartbeat, [this] { beat(); });
+  if (feed_.live()) {
+    stall_.reset();
+    diagnosing_.reset();
+  } else if (last_beat_ - last_wanted_ < kInterest && !diagnosing_ &&
+             last_beat_ - last_diagnosis_ > kDiagnosisInterval) {
+    last_diagnosis_ = last_beat_;
+    diagnosing_ = diagnose_([this](const cluster::Survey& found) {
+      stall_ = explain_stall(found, symptoms());
+      diagnosing_.reset();
+    });
+  }
+  if (!informed_ && last_beat_ - started_ < kStartTime) return;
+  std::string now = signature();
+  if (std::exchange(signature_, now) != now) ++state_message_.version;
+  ++state_message_.beat;
+  state_message_.json = {};
+  feed_.wake_all();
+}
+
+const LiveState::StateMessage& LiveState::state_message() {
+  if (state_message_.beat != 0 && state_message_.json.empty()) {
+    state_message_.json = Bytes::copy_of(to_text(state()));
+  }
+  return state_message_;
+}
+
+Json LiveState::describe_run() const {
+  return status_.run ? describe(instrument_, *status_.run, status_.published) : Json();
+}
+
+Json LiveState::state() {
+  last_wanted_ = env_.now();
+  const Settings& settings = this->settings();
+  Json pending = Json::array();
+  for (const PlannedChange& change : orders().ordered.planned) {
+    pending.push_back({{"at", change.pulse_id},
+                       {"command", command_name(static_cast<Command::Kind>(change.kind))},
+                       {"name", change.name.empty() ? Json() : Json(change.name)},
+                       {"by", change.by}});
+  }
+  Json histograms = Json::array();
+  for (const HistogramSpec& spec : settings.histograms) {
+    histograms.push_back(describe(instrument_, spec));
+  }
+  std::vector<std::string> causes = problems();
+  if (!informed_ && causes.empty()) {
+    causes.emplace_back("This gateway is still catching up with the frames.");
+  }
+  // The viewer client reads the first two keys by their order.
+  return {{"type", "state"},
+          {"behind", bins_behind()},
+          {"live", feed_.live()},
+          {"problems", std::move(causes)},
+          {"run", describe_run()},
+          {"last_run", run_or_null(status_.last_run)},
+          {"histograms", std::move(histograms)},
+          {"mask", describe(settings.mask)},
+          {"veto_mask", settings.veto_mask},
+          {"mask_version", orders().ordered.mask_version},
+          {"description_version", settings.revision.version},
+          {"pending", std::move(pending)},
+          {"era", era_of(orders().at)}};
+}
+
+Json LiveState::overview() {
+  const Instant now = last_wanted_ = env_.now();
+  std::map<Pulse, const Feed::Summary*, std::greater<>> windows;
+  for (const Feed::Summary& summary : feed_.recent() | std::views::reverse) {
+    if (now - summary.arrived > 10s) break;
+    windows.emplace(summary.begin, &summary);
+  }
+  double complete = 0;
+  double seconds = 0;
+  double events = 0;
+  double charge_uah = 0;
+  for (const Feed::Summary* window : windows | std::views::values) {
+    complete += window->complete ? 1 : 0;
+    if (seconds > 0.999 || !feed_.live()) continue;
+    seconds += static_cast<double>(window->pulses) / instrument_.pulse_hz;
+    events += static_cast<double>(window->events);
+    charge_uah += window->charge_uah;
+  }
+  return {{"name", instrument_.name},
+          {"run", describe_run()},
+          {"live", feed_.live()},
+          {"events_per_s", seconds > 0 ? events / seconds : 0},
+          {"beam_ua", seconds > 0 ? charge_uah * 3600 / seconds : 0},
+          {"complete_share", windows.empty() ? 1 : complete / static_cast<double>(windows.size())},
+          {"problems", problems()}};
+}
+
+void LiveState::add_metrics(std::map<std::string, double>& metrics) const {
+  const uint64_t newest = feed_.newest();
+  metrics["gateway_seq"] = static_cast<double>(newest);
+  metrics["gateway_bins_behind_frames"] =
+      static_cast<double>(newest - std::min(newest, status_.seq));
+  metrics["gateway_views"] = static_cast<double>(shared_views_.views());
+  metrics["gateway_pictures_painted_total"] = static_cast<double>(shared_views_.painted());
+  metrics["gateway_window_bytes"] = static_cast<double>(status_.window_bytes);
+  metrics["gateway_sum_bytes"] = static_cast<double>(status_.sum_bytes);
+}
+
+}  // namespace halvard::gateway

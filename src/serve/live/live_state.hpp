@@ -1,0 +1,97 @@
+#pragma once
+
+#include <functional>
+#include <string>
+#include <vector>
+
+#include "serve/live/feed.hpp"
+#include "serve/live/order_feed.hpp"
+#include "serve/live/shared_views.hpp"
+#include "serve/live/stall.hpp"
+
+namespace halvard::gateway {
+
+/// All that viewers see of one instrument, on the thread that serves its WebSockets.
+class LiveState {
+ public:
+  /// Surveys the processes that could be why no frames come.
+  using Diagnose = std::function<std::shared_ptr<void>(std::function<void(cluster::Survey)>)>;
+
+  /// The state as sent to viewers. `beat` rises with every heartbeat, and `edition` whenever more
+  /// has changed than the running totals.
+  struct StateMessage {
+    Bytes json;
+    uint64_t beat = 0;
+    uint64_t version = 0;
+  };
+
+  /// What `confirm` waits for: each includes the one before.
+  enum class Awaited : uint8_t { kFrames, kOrders, kRuns };
+
+  LiveState(Env& env, log::Client& log, const Instrument& instrument, Ask ask, Diagnose diagnose);
+
+  /// From now on, answers include the commands that were answered before they were asked for.
+  /// `on_orders` must pass them to the query engine, ahead of any later question.
+  void follow_orders(log::Client& log, std::function<void(const Orders&)> on_orders);
+  /// Takes the query engine's news.
+  void set_status(EngineStatus status);
+
+  const Instrument& instrument() const { return instrument_; }
+  Feed& feed() { return feed_; }
+  SharedViews& shared_views() { return shared_views_; }
+  /// Calls back once the feed has every frame that any gateway has shown by now, or else with the
+  /// cause of its doubt. If `stale` will do, it calls back from inside this call.
+  std::shared_ptr<void> confirm(bool stale, std::function<void(std::string doubt)> done,
+                                Awaited awaited = Awaited::kFrames);
+  /// Asks the query engine, after `confirm`.
+  std::shared_ptr<void> ask(Question question, std::function<void(Answer)> done);
+
+  /// As last ordered, as far as it knows.
+  const Settings& settings() const { return orders().settings_or(*status_.settings); }
+  /// Gives them with their tables' values, after `confirm`.
+  std::shared_ptr<void> fetch_settings(std::function<void(FetchedSettings)> done);
+
+  // Calling any of the next three keeps the diagnosis of a stall going.
+
+  /// Empty until the query engine has caught up, or has been given time to.
+  const StateMessage& state_message();
+  Json state();
+  Json overview();
+
+  void add_metrics(std::map<std::string, double>& metrics) const;
+
+ private:
+  std::string explain_doubt();
+  const Orders& orders() const;
+  Json describe_run() const;
+  void beat();
+  void on_frame();
+  Symptoms symptoms() const;
+  std::vector<std::string> problems() const;
+  bool bins_behind() const;
+  std::string signature() const;
+
+  Env& env_;
+  log::Client& log_;
+  const Instrument& instrument_;
+  Ask ask_;
+  Diagnose diagnose_;
+  Feed feed_;
+  std::optional<OrderFeed> orders_;
+  SharedViews shared_views_;
+  EngineStatus status_;
+  /// Whether the query engine has caught up, so that its news is not of long ago.
+  bool informed_ = false;
+  /// Why the instrument is not live.
+  std::optional<std::string> stall_;
+  StateMessage state_message_;
+  std::string signature_;
+  Instant started_;
+  Instant last_beat_;
+  Instant last_wanted_;
+  Instant last_diagnosis_;
+  Pending beating_;
+  std::shared_ptr<void> diagnosing_;
+};
+
+}  // namespace halvard::gateway

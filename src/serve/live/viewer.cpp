@@ -1,0 +1,133 @@
+#include "serve/live/viewer.hpp"
+
+namespace halvard::gateway {
+namespace {
+
+constexpr uint32_t kPicturesAhead = 2;
+constexpr size_t kMaxRepeatedStateBytes = 8 << 10;
+constexpr size_t kMaxUnsentErrors = 1024;
+
+Outgoing text_message(const Json& json) {
+  return {.body = Bytes::copy_of(to_text(json))};
+}
+
+}  // namespace
+
+Bytes error_message(std::optional<uint32_t> view, Status status, std::string_view cause) {
+  return text_message({{"type", "error"},
+                       {"id", view ? Json(*view) : Json()},
+                       {"status", static_cast<int>(status)},
+                       {"error", cause}})
+      .body;
+}
+
+Viewer::Viewer(Env& env, LiveState& live, std::optional<uint64_t> after, double picture_bytes_per_s,
+               std::function<void()> on_more)
+    : env_(env),
+      live_(live),
+      on_more_(std::move(on_more)),
+      cursor_(live.feed(), after, [this] { on_more_(); }),
+      picture_bytes_(picture_bytes_per_s, picture_bytes_per_s / 2) {}
+
+void Viewer::receive(const Json& message) {
+  const Fields fields(message, "a message", {"type", "id", "view"});
+  const auto type = fields.get<std::string>("type");
+  if (type != "view" && type != "ack") {
+    throw Refusal(Status::kBadRequest, "after 'subscribe', a message's type is 'view' or 'ack'");
+  }
+  const auto id = fields.get<uint32_t>("id");
+  if (type == "ack") {
+    const auto found = views_.find(id);
+    if (found != views_.end() && found->second.unacknowledged > 0) --found->second.unacknowledged;
+    return;
+  }
+  try {
+    set_view(id, fields.find("view"));
+  } catch (const Refusal& refusal) {
+    if (errors_.size() >= kMaxUnsentErrors) throw;
+    errors_.push_back(error_message(id, refusal.status(), refusal.what()));
+  }
+  // A viewer takes frames from two gateways and pictures from one. So each gateway starts with a
+  // different half of the viewers, and all have the frame in half the time.
+  cursor_.set_leading(!views_.empty());
+}
+
+void Viewer::set_view(uint32_t id, const Json* json) {
+  views_.erase(id);
+  if (json == nullptr) return;
+  if (views_.size() >= kMaxViewsPerViewer) {
+    throw Refusal(Status::kTooManyRequests, "a viewer may have {} views", kMaxViewsPerViewer);
+  }
+  views_.emplace(id, Watched{.view = parse_view(live_.instrument(), *json)});
+}
+
+std::optional<Outgoing> Viewer::next() {
+  if (cursor_.position() && !std::exchange(greeted_, true)) {
+    return text_message({{"type", "hello"}, {"seq", *cursor_.position()}});
+  }
+  if (cursor_.take_rewind())
+    return text_message({{"type", "rewound"}, {"seq", cursor_.position().value_or(0)}});
+  // A first state goes before any backlog of frames, and later ones after it.
+  if (beat_ == 0) {
+    if (auto state_message = next_state()) return state_message;
+  }
+  if (auto frame = cursor_.take()) return Outgoing{.body = std::move(*frame)};
+  if (auto state_message = next_state()) return state_message;
+  if (errors_.empty()) return next_picture();
+  Outgoing error{.body = std::move(errors_.front())};
+  errors_.pop_front();
+  return error;
+}
+
+std::optional<Outgoing> Viewer::next_state() {
+  const LiveState::StateMessage& state_message = live_.state_message();
+  if (std::exchange(beat_, state_message.beat) == state_message.beat) return std::nullopt;
+  const bool changed = std::exchange(version_, state_message.version) != state_message.version;
+  if (changed || state_message.json.size() <= kMaxRepeatedStateBytes)
+    return Outgoing{state_message.json};
+  return text_message({{"type", "beat"}});
+}
+
+std::optional<Outgoing> Viewer::next_picture() {
+  // A gateway that is behind what the viewer has seen elsewhere shows it nothing.
+  const Feed& feed = live_.feed();
+  if (!feed.located() || cursor_.position().value_or(0) > feed.newest()) return std::nullopt;
+  auto view = views_.upper_bound(last_view_);
+  for (size_t tried = 0; tried < views_.size(); ++tried, ++view) {
+    if (view == views_.end()) view = views_.begin();
+    const uint32_t id = view->first;
+    try {
+      if (auto picture = picture_of(id, view->second)) {
+        last_view_ = id;
+        return picture;
+      }
+    } catch (const Refusal& refusal) {
+      views_.erase(view);
+      return Outgoing{error_message(id, refusal.status(), refusal.what())};
+    }
+  }
+  return std::nullopt;
+}
+
+std::optional<Outgoing> Viewer::picture_of(uint32_t id, Watched& watched) {
+  if (watched.unacknowledged >= kPicturesAhead) return std::nullopt;
+  const uint64_t newest = live_.feed().newest();
+  if (auto view = std::exchange(watched.view, std::nullopt)) {
+    watched.subscription = std::make_unique<SharedViews::Subscription>(
+        live_.shared_views(), std::move(*view), newest, on_more_);
+  }
+  const Answer* answer = watched.subscription->peek(newest);
+  if (answer == nullptr || answer->seq > cursor_.position().value_or(0)) return std::nullopt;
+  if (answer->status != Status::kOk) {
+    watched.subscription->pop();
+    return Outgoing{error_message(id, answer->status, answer->body.text())};
+  }
+  if (!picture_bytes_.take(env_.now(), static_cast<double>(answer->body.size()))) {
+    return std::nullopt;
+  }
+  watched.subscription->pop();
+  ++watched.unacknowledged;
+  return Outgoing{answer->body, id};
+}
+
+}  // namespace halvard::gateway

@@ -1,0 +1,64 @@
+#pragma once
+
+#include <deque>
+#include <functional>
+#include <map>
+#include <memory>
+#include <optional>
+
+#include "serve/api/limits.hpp"
+#include "serve/live/live_state.hpp"
+
+namespace halvard::gateway {
+
+/// A WebSocket message on its way out.
+struct Outgoing {
+  Bytes body;
+  /// A picture is binary, and its view's id goes before the body. Anything else is text.
+  std::optional<uint32_t> picture_of;
+};
+
+/// The message that tells of a refusal: of one view, or of the whole connection.
+Bytes error_message(std::optional<uint32_t> view, Status status, std::string_view cause);
+
+/// The gateway's side of one subscribed WebSocket. Nothing queues here: whenever the socket can
+/// take a message, `next` says which matters most.
+class Viewer {
+ public:
+  /// `on_more` says that `next` may have something. It must not destroy the viewer.
+  Viewer(Env& env, LiveState& live, std::optional<uint64_t> after, double picture_bytes_per_s,
+         std::function<void()> on_more);
+
+  /// These two throw a `Refusal` if the connection should end.
+  void receive(const Json& message);
+  void check() const { cursor_.check(); }
+  std::optional<Outgoing> next();
+
+ private:
+  struct Watched {
+    /// Until it has a subscription.
+    std::optional<View> view;
+    std::unique_ptr<SharedViews::Subscription> subscription;
+    uint32_t unacknowledged = 0;
+  };
+
+  void set_view(uint32_t id, const Json* json);
+  std::optional<Outgoing> next_state();
+  std::optional<Outgoing> next_picture();
+  std::optional<Outgoing> picture_of(uint32_t id, Watched& watched);
+
+  Env& env_;
+  LiveState& live_;
+  std::function<void()> on_more_;
+  Feed::Cursor cursor_;
+  bool greeted_ = false;
+  uint64_t beat_ = 0;
+  uint64_t version_ = 0;
+  std::map<uint32_t, Watched> views_;
+  /// Views take turns, starting after this one.
+  uint32_t last_view_ = 0;
+  Allowance picture_bytes_;
+  std::deque<Bytes> errors_;
+};
+
+}  // namespace halvard::gateway

@@ -1,0 +1,182 @@
+#include "serve/pictures/binnings.hpp"
+
+#include <algorithm>
+#include <ranges>
+
+#include "model/instrument/spelling.hpp"
+#include "serve/api/limits.hpp"
+
+namespace halvard::gateway {
+namespace {
+
+constexpr size_t kMaxStretches = 256;
+
+bool is_meant(const View& view, const HistogramSpec& spec) {
+  return spec.name == view.histogram && view.binning.value_or(spec.id) == spec.id;
+}
+
+const HistogramSpec* meant_in(const Settings& settings, const View& view) {
+  const auto found = std::ranges::find_if(settings.histograms, std::bind_front(is_meant, view));
+  return found == settings.histograms.end() ? nullptr : &*found;
+}
+
+}  // namespace
+
+Binnings::Binnings(Env& env, log::Client& log, const Instrument& instrument,
+                   const FrameState& frame_state, const Orders& orders,
+                   std::function<void()> on_ready)
+    : log_(log),
+      instrument_(instrument),
+      frame_state_(frame_state),
+      orders_(orders),
+      on_ready_(std::move(on_ready)),
+      heads_(env, log, instrument, false) {}
+
+void Binnings::note(const Commit& commit) {
+  if (!commit.frame || commit.provisional) return;
+  const Window& window = commit.frame->window;
+  if (window.settings_version == newest().version) learn(newest(), window.begin, window.end);
+}
+
+const Settings& Binnings::newest() const {
+  return frame_state_.settings.version != 0 ? frame_state_.settings : instrument_.settings;
+}
+
+const Settings& Binnings::of_version(uint64_t version) const {
+  for (const Stretch& stretch : stretches_) {
+    if (stretch.settings.version == version) return stretch.settings;
+  }
+  return newest();
+}
+
+/// Versions only rise, so one that was in force at two pulses was also in between.
+void Binnings::learn(const Settings& settings, Pulse begin, Pulse end) {
+  for (Stretch& stretch : stretches_) {
+    if (stretch.settings.version != settings.version) continue;
+    stretch.begin = std::min(stretch.begin, begin);
+    stretch.end = std::max(stretch.end, end);
+    return;
+  }
+  stretches_.push_back({begin, end, settings});
+  if (stretches_.size() > kMaxStretches) stretches_.pop_front();
+}
+
+const HistogramSpec* Binnings::find(const View& view) {
+  if (view.span.bounded() && view.span.from < frame_state_.published) return find_in_range(view);
+  const Settings& ordered = orders_.settings_or(newest());
+  if (const HistogramSpec* spec = meant_in(ordered, view)) return spec;
+  if (!view.binning) {
+    std::vector<std::string_view> names;
+    for (const HistogramSpec& spec : ordered.histograms) names.emplace_back(spec.name);
+    throw Refusal(Status::kNotFound, "there is no histogram '{}'; {}", view.histogram,
+                  suggest(view.histogram, names));
+  }
+  if (const HistogramSpec* spec = meant_in(newest(), view)) return spec;
+  for (const Stretch& stretch : stretches_) {
+    if (const HistogramSpec* spec = meant_in(stretch.settings, view)) return spec;
+  }
+  for (const RunSummary& run : frame_state_.runs | std::views::values) {
+    for (const HistogramSpan& span : run.histograms) {
+      if (is_meant(view, span.spec)) return &span.spec;
+    }
+  }
+  throw Refusal(Status::kNotFound, "no binning {} of '{}' is known here; ask for it in its run",
+                *view.binning, view.histogram);
+}
+
+const HistogramSpec* Binnings::not_yet_shown(const View& view) const {
+  const HistogramSpec* spec = meant_in(orders_.settings_or(newest()), view);
+  const bool shown =
+      spec == nullptr || std::ranges::count(newest().histograms, spec->id, &HistogramSpec::id) > 0;
+  return shown ? nullptr : spec;
+}
+
+const HistogramSpec* Binnings::find_in_range(const View& view) {
+  const Pulse last = std::min(view.span.to, frame_state_.published) - 1;
+  if (!knows(last)) return nullptr;
+  const Stretch* best = nullptr;
+  for (const Stretch& stretch : stretches_) {
+    const bool overlaps = stretch.begin <= last && stretch.end > view.span.from;
+    if (!overlaps || meant_in(stretch.settings, view) == nullptr) continue;
+    if (best == nullptr || stretch.begin > best->begin) best = &stretch;
+  }
+  if (best != nullptr) return meant_in(best->settings, view);
+  if (!knows(view.span.from)) return nullptr;
+  throw Refusal(Status::kNotFound, "there was no {}histogram '{}' at pulse {} or {}",
+                view.binning ? "such binning of a " : "", view.histogram, view.span.from, last);
+}
+
+std::vector<const Settings*> Binnings::in_force(Pulse begin, Pulse end) {
+  if (!knows(begin) || !knows(end - 1)) return {};
+  std::vector<const Stretch*> found;
+  for (const Stretch& stretch : stretches_) {
+    if (stretch.begin < end && stretch.end > begin) found.push_back(&stretch);
+  }
+  std::ranges::sort(found, {}, &Stretch::begin);
+  if (found.back()->settings.version - found.front()->settings.version >= kMaxStretches / 2) {
+    throw Refusal(Status::kBadRequest, "the settings changed over {} times during these pulses",
+                  kMaxStretches / 2 - 1);
+  }
+  std::vector<const Settings*> versions;
+  const Stretch* before = nullptr;
+  for (const Stretch* stretch : found) {
+    if (before != nullptr && before->end < stretch->begin &&
+        before->settings.version + 1 < stretch->settings.version) {
+      // Another version may lie between them. Each look-up halves the pulses where it could.
+      (void)knows(before->end + (stretch->begin - before->end) / 2);
+      return {};
+    }
+    versions.push_back(&stretch->settings);
+    before = stretch;
+  }
+  return versions;
+}
+
+bool Binnings::knows(Pulse pulse) {
+  const auto holds = [pulse](const Stretch& one) { return one.begin <= pulse && pulse < one.end; };
+  if (std::ranges::any_of(stretches_, holds)) return true;
+  if (const auto found = look_ups_.find(pulse); found != look_ups_.end()) {
+    if (found->second.failure.empty()) return false;
+    throw Refusal(Status::kUnavailable, "{}", look_ups_.extract(found).mapped().failure);
+  }
+  if (look_ups_.size() >= kMaxReplays) {
+    std::erase_if(look_ups_, [](const auto& item) { return !item.second.failure.empty(); });
+    return false;
+  }
+  const auto on_entry = [this, pulse](const log::Delivery& entry) {
+    const std::optional<Commit> commit = decode<Commit>(entry.head);
+    if (!commit || !commit->frame || commit->provisional) return;
+    if (commit->frame->window.end > pulse) on_window(pulse, commit->frame->window);
+  };
+  look_ups_[pulse].reader = heads_.read(pulse, {on_entry, on_gone(pulse)});
+  return false;
+}
+
+void Binnings::on_window(Pulse pulse, const Window& window) {
+  const auto finish = [this, pulse, window](const Settings& settings) {
+    learn(settings, std::min(pulse, window.begin), window.end);
+    on_ready_();
+    look_ups_.erase(Pulse(pulse));
+  };
+  const Settings& known = of_version(window.settings_version);
+  if (known.version == window.settings_version) return finish(known);
+  look_ups_[pulse].reader =
+      log_.read({.stream = instrument_.stream_of(kTimingSource),
+                 .from = window.settings_at,
+                 .on_gone = on_gone(pulse)},
+                [finish, version = window.settings_version](const log::Delivery& entry) {
+                  const std::optional<Record> record = decode<Record>(entry.head);
+                  if (record && record->settings && record->settings->version == version) {
+                    finish(*record->settings);
+                  }
+                });
+}
+
+std::function<void(const std::string&)> Binnings::on_gone(Pulse pulse) {
+  return [this, pulse](const std::string& cause) {
+    look_ups_[pulse].failure = cause;
+    on_ready_();
+  };
+}
+
+}  // namespace halvard::gateway

@@ -1,0 +1,264 @@
+#include "serve/pictures/picture.hpp"
+
+#include <algorithm>
+#include <bit>
+#include <cmath>
+#include <cstring>
+#include <numeric>
+#include <utility>
+
+#include "model/instrument/histogram.hpp"
+#include "serve/api/describe.hpp"
+#include "serve/api/limits.hpp"
+#include "serve/pictures/divisors.hpp"
+
+namespace halvard::gateway {
+namespace {
+
+static_assert(std::endian::native == std::endian::little);
+
+/// A coarse view of up to this many cells is exact all the same.
+constexpr size_t kAlwaysExactCells = 4096;
+
+uint32_t divide_up(uint32_t number, uint32_t by) {
+  return static_cast<uint32_t>((uint64_t{number} + by - 1) / by);
+}
+
+size_t cells_in(const std::vector<Tile>& tiles) {
+  return tiles.empty() ? 0 : tiles.back().offset + size_t{tiles.back().columns} * tiles.back().rows;
+}
+
+/// Adds the part of `tile.grid` that the view wants, if there is any.
+void add_tile(Tile tile, const View& view, std::vector<Tile>& tiles) {
+  if (view.x >= tile.grid.width || view.y >= tile.grid.height) return;
+  tile.x = view.x;
+  tile.y = view.y;
+  tile.width = std::min(view.width, tile.grid.width - view.x);
+  tile.height = std::min(view.height, tile.grid.height - view.y);
+  tile.step_x = divide_up(tile.width, view.columns);
+  tile.step_y = divide_up(tile.height, view.rows);
+  tile.columns = divide_up(tile.width, tile.step_x);
+  tile.rows = divide_up(tile.height, tile.step_y);
+  tile.offset = cells_in(tiles);
+  tiles.push_back(tile);
+}
+
+std::vector<Tile> tiles_of(const Instrument& instrument, const View& view,
+                           const HistogramSpec& spec) {
+  std::vector<Tile> tiles;
+  if (!spec.axis) {
+    uint32_t origin = 0;
+    for (uint32_t index = 0; index < instrument.banks.size(); ++index) {
+      const Bank& bank = instrument.banks[index];
+      if (view.bank.value_or(index) == index) {
+        add_tile({.bank = index, .origin = origin, .grid = bank.grid()}, view, tiles);
+      }
+      origin += bank.width * bank.height;
+    }
+    return tiles;
+  }
+  const HistogramShape shape = shape_of(instrument, spec);
+  if (!view.bank) {
+    add_tile({.grid = {shape.bins, shape.groups}}, view, tiles);
+    return tiles;
+  }
+  const uint32_t groups = spec.groups_per_bank;
+  if (shape.groups != groups * instrument.banks.size()) {
+    throw Refusal(Status::kBadRequest, "histogram '{}' is not grouped by bank", spec.name);
+  }
+  add_tile(
+      {.bank = view.bank, .origin = *view.bank * groups * shape.bins, .grid = {shape.bins, groups}},
+      view, tiles);
+  return tiles;
+}
+
+/// A step that is known when compiling makes the inner loop vanish.
+template <uint32_t kStep>
+void join_steps(const uint64_t* bins, uint32_t width, uint32_t any_step, uint64_t* cells) {
+  const uint32_t step = kStep != 0 ? kStep : any_step;
+  const uint32_t whole = width / step;
+  for (uint32_t cell = 0; cell < whole; ++cell, bins += step) {
+    cells[cell] = std::reduce(bins, bins + step);
+  }
+  if (width % step != 0) cells[whole] = std::reduce(bins, bins + width % step);
+}
+
+/// A tile's part of one axis of its grid.
+struct TileSide {
+  uint32_t first = 0;
+  uint32_t size = 0;
+  uint32_t step = 0;
+  uint32_t cells = 0;
+};
+
+/// It goes by the grid's lines, since the bins of a line lie together.
+void reduce_tile(const Tile& tile, const DenseBins& bins, uint64_t* cells) {
+  const IdOrder order = tile.grid.order;
+  TileSide along{tile.x, tile.width, tile.step_x, tile.columns};
+  TileSide across{tile.y, tile.height, tile.step_y, tile.rows};
+  if (order.by_column) std::swap(along, across);
+  auto* join = join_steps<0>;
+  if (along.step == 1) join = join_steps<1>;
+  if (along.step == 2) join = join_steps<2>;
+  if (along.step == 3) join = join_steps<3>;
+  if (along.step == 4) join = join_steps<4>;
+  std::vector<uint64_t> sums(along.size);
+  std::vector<uint64_t> column(order.by_column ? along.cells : 0);
+  for (uint32_t cell = 0; cell < across.cells; ++cell) {
+    std::ranges::fill(sums, 0);
+    const uint32_t first = cell * across.step;
+    // The sums are turned round to run as each line does, and at last to rise.
+    bool falling = false;
+    for (uint32_t step = first; step < std::min(first + across.step, across.size); ++step) {
+      const uint32_t line = across.first + step;
+      if (std::exchange(falling, tile.grid.falls(line)) != tile.grid.falls(line))
+        std::ranges::reverse(sums);
+      bins.add_to(tile.origin + tile.grid.first_position(line, along.first, along.size), sums);
+    }
+    if (falling) std::ranges::reverse(sums);
+    join(sums.data(), along.size, along.step,
+         order.by_column ? column.data() : cells + size_t{cell} * tile.columns);
+    for (size_t row = 0; row < column.size(); ++row) cells[row * tile.columns + cell] = column[row];
+  }
+}
+
+struct Figures {
+  uint64_t total = 0;
+  uint64_t low = 0;
+  uint64_t high = 0;
+};
+
+Figures figures_of(std::span<const uint64_t> values) {
+  uint64_t total = 0;
+  uint64_t high = 0;
+  // Less one, so that 0 wraps round and is never the least.
+  uint64_t below_low = std::numeric_limits<uint64_t>::max();
+  for (const uint64_t value : values) {
+    total += value;
+    high = std::max(high, value);
+    below_low = std::min(below_low, value - 1);
+  }
+  return {total, below_low + 1, high};
+}
+
+template <class Number>
+void narrow(std::span<const uint64_t> values, uint8_t* out) {
+  for (const uint64_t value : values) {
+    const auto number = static_cast<Number>(value);
+    std::memcpy(out, &number, sizeof number);
+    out += sizeof number;
+  }
+}
+
+/// A table by the leading bits of a float, which are nearly its logarithm, saves one for each cell.
+void write_log8(std::span<const uint64_t> values, const Figures& figures, uint8_t* out) {
+  const auto key_of = [](uint64_t value) {
+    const auto capped = static_cast<int64_t>(std::min(value, uint64_t{1} << 62));
+    return std::bit_cast<uint32_t>(static_cast<float>(capped)) >> 16;
+  };
+  const double low = std::log(static_cast<double>(figures.low));
+  const double range = std::log(static_cast<double>(figures.high)) - low;
+  std::vector<uint8_t> levels(key_of(figures.high) + 1);
+  for (uint32_t key = key_of(figures.low); key < levels.size(); ++key) {
+    const double value = std::log(static_cast<double>(std::bit_cast<float>(key << 16)));
+    const double share = range > 0 ? std::clamp((value - low) / range, 0.0, 1.0) : 0;
+    levels[key] = static_cast<uint8_t>(1 + std::lround(254 * share));
+  }
+  levels.back() = 255;
+  const uint8_t* table = levels.data();
+  for (const uint64_t value : values) *out++ = table[key_of(value)];
+}
+
+/// As text, because a JSON object for each of 20 banks is slow to make.
+std::string describe_tiles(const Instrument& instrument, const std::vector<Tile>& tiles) {
+  std::string list;
+  for (const Tile& tile : tiles) {
+    fmt::format_to(std::back_inserter(list),
+                   R"({}{{"bank":{},"x":{},"y":{},"width":{},"height":{},"step_x":{},"step_y":{},)"
+                   R"("columns":{},"rows":{},"offset":{}}})",
+                   list.empty() ? "" : ",",
+                   tile.bank ? to_text(instrument.banks[*tile.bank].name) : "null", tile.x, tile.y,
+                   tile.width, tile.height, tile.step_x, tile.step_y, tile.columns, tile.rows,
+                   tile.offset);
+  }
+  return list;
+}
+
+/// The header's length and the header, followed by room for the cells.
+std::vector<uint8_t> begin_picture(std::string text, size_t cell_bytes) {
+  text.resize((text.size() + 7) / 8 * 8, ' ');
+  const auto length = static_cast<uint32_t>(text.size());
+  std::vector<uint8_t> bytes(sizeof length + length + cell_bytes);
+  std::memcpy(bytes.data(), &length, sizeof length);
+  std::ranges::copy(text, bytes.begin() + sizeof length);
+  return bytes;
+}
+
+}  // namespace
+
+std::vector<Tile> plan_tiles(const Instrument& instrument, const View& view,
+                             const HistogramSpec& spec) {
+  std::vector<Tile> tiles = tiles_of(instrument, view, spec);
+  if (tiles.empty())
+    throw Refusal(Status::kBadRequest, "the rectangle lies outside '{}'", spec.name);
+  if (cells_in(tiles) > kMaxCells && (!view.download || view.csv)) {
+    throw Refusal(Status::kBadRequest, "{} cells are more than {}; ask for fewer columns or rows",
+                  cells_in(tiles), kMaxCells);
+  }
+  return tiles;
+}
+
+void reduce(const Summed& summed, Cells& cells) {
+  cells.values.resize(cells_in(cells.tiles));
+  for (const Tile& tile : cells.tiles)
+    reduce_tile(tile, summed.bins, cells.values.data() + tile.offset);
+}
+
+Bytes encode_picture(const Instrument& instrument, const Summed& summed, const Cells& cells,
+                     bool coarse, uint64_t seq) {
+  const Figures figures = figures_of(cells.values);
+  const size_t bits = std::bit_ceil(std::max<size_t>(8, std::bit_width(figures.high)));
+  const bool log8 = coarse && bits > 8 && cells.values.size() > kAlwaysExactCells;
+  const Extent& extent = summed.extent;
+  const bool empty = extent.empty();
+  const Json header{{"seq", seq},
+                    {"histogram", describe(instrument, summed.spec)},
+                    {"run", run_or_null(extent.run)},
+                    {"first_run", run_or_null(extent.first_run)},
+                    {"last_run", run_or_null(extent.last_run)},
+                    {"era", empty ? Json() : Json(era_of(extent.begin))},
+                    {"last_era", empty ? Json() : Json(era_of(extent.end - 1))},
+                    {"first_pulse", empty ? Json() : Json(id_of(extent.begin))},
+                    {"last_pulse", empty ? Json() : Json(id_of(extent.end - 1))},
+                    {"complete", extent.complete},
+                    {"exposure", describe(instrument, extent.exposure)},
+                    {"divisors", describe_divisors(instrument, summed.spec, extent.exposure)},
+                    {"dtype", log8 ? "log8" : fmt::format("u{}", bits)},
+                    {"total", figures.total},
+                    {"low", figures.low},
+                    {"high", figures.high}};
+  std::string text = to_text(header);
+  text.pop_back();
+  text += fmt::format(R"(,"tiles":[{}]}})", describe_tiles(instrument, cells.tiles));
+  const size_t cell_bytes = cells.values.size() * (log8 ? 1 : bits / 8);
+  std::vector<uint8_t> bytes = begin_picture(std::move(text), cell_bytes);
+  uint8_t* out = bytes.data() + bytes.size() - cell_bytes;
+  if (log8) {
+    write_log8(cells.values, figures, out);
+  } else if (bits == 8) {
+    narrow<uint8_t>(cells.values, out);
+  } else if (bits == 16) {
+    narrow<uint16_t>(cells.values, out);
+  } else if (bits == 32) {
+    narrow<uint32_t>(cells.values, out);
+  } else {
+    narrow<uint64_t>(cells.values, out);
+  }
+  return Bytes(std::move(bytes));
+}
+
+Bytes encode_picture(const Json& header) {
+  return Bytes(begin_picture(to_text(header), 0));
+}
+
+}  // namespace halvard::gateway

@@ -1,0 +1,50 @@
+#pragma once
+
+#include <optional>
+#include <span>
+#include <string>
+#include <vector>
+
+#include "serve/pictures/sum.hpp"
+
+namespace halvard::gateway {
+
+/// A rectangle of a histogram's bins, and the cells that it is reduced to.
+struct Tile {
+  std::optional<uint32_t> bank;
+  /// The first bin of the whole that it is a part of, and how that is laid out.
+  uint32_t origin = 0;
+  PixelGrid grid;
+  uint32_t x = 0;
+  uint32_t y = 0;
+  uint32_t width = 0;
+  uint32_t height = 0;
+  uint32_t step_x = 1;
+  uint32_t step_y = 1;
+  uint32_t columns = 0;
+  uint32_t rows = 0;
+  /// Its first cell.
+  size_t offset = 0;
+
+  auto operator<=>(const Tile&) const = default;
+};
+
+/// A view of a sum, as numbers.
+struct Cells {
+  std::vector<Tile> tiles;
+  std::vector<uint64_t> values;
+};
+
+/// Throws a `Refusal` if the view is empty or too large.
+std::vector<Tile> plan_tiles(const Instrument& instrument, const View& view,
+                             const HistogramSpec& spec);
+/// Fills in the values of `cells`' tiles, reusing its memory.
+void reduce(const Summed& summed, Cells& cells);
+
+/// A picture as docs/api.md defines it, without the view's id.
+Bytes encode_picture(const Instrument& instrument, const Summed& summed, const Cells& cells,
+                     bool coarse, uint64_t seq);
+/// The same for a picture without cells.
+Bytes encode_picture(const Json& header);
+
+}  // namespace halvard::gateway

@@ -1,0 +1,107 @@
+#include "serve/pictures/recent_windows.hpp"
+
+#include "serve/api/limits.hpp"
+
+namespace halvard::gateway {
+namespace {
+
+/// For the short windows where runs start and stop, and for skipped pulse IDs.
+constexpr uint64_t kSpareWindows = 8;
+constexpr Duration kRecallPatience = 3s;
+
+/// Returns its bytes.
+size_t drop_oldest(RecentWindows::Windows& windows) {
+  size_t bytes = 0;
+  for (const auto& delta : windows.begin()->second) bytes += delta->bytes();
+  windows.erase(windows.begin());
+  return bytes;
+}
+
+}  // namespace
+
+RecentWindows::RecentWindows(Env& env, log::Client& log, const Instrument& instrument,
+                             const FrameState& frame_state, size_t max_bytes,
+                             std::function<void()> on_ready)
+    : env_(env),
+      log_(log),
+      instrument_(instrument),
+      frame_state_(frame_state),
+      max_bytes_(max_bytes),
+      on_ready_(std::move(on_ready)) {}
+
+RecentWindows::Deltas RecentWindows::add(const std::shared_ptr<const Delta>& delta) {
+  windows_[delta->begin].push_back(delta);
+  bytes_ += delta->bytes();
+  Deltas window = windows_[delta->begin];
+  trim();
+  return window;
+}
+
+void RecentWindows::trim() {
+  const size_t wanted =
+      std::max<size_t>(kLeast, wanted_pulses_ / instrument_.window_pulses + kSpareWindows);
+  const size_t most = kMaxSlidingSeconds * 1s / instrument_.window_period() + kSpareWindows;
+  while (windows_.size() > 1) {
+    const bool complete = windows_.begin()->second.back()->complete;
+    if (windows_.size() <= (complete ? wanted : std::max(wanted, most)) && bytes_ <= max_bytes_)
+      break;
+    bytes_ -= drop_oldest(windows_);
+    begin_ = windows_.begin()->first;
+  }
+}
+
+void RecentWindows::restart() {
+  windows_.clear();
+  bytes_ = 0;
+  begin_ = frame_state_.published;
+  wanted_pulses_ = 0;
+  recall_.reset();
+}
+
+bool RecentWindows::reach_back(uint64_t pulses) {
+  uint64_t held = 0;
+  for (const auto& [first, deltas] : windows_) held += deltas.back()->exposure.periods();
+  if (recall_ && held < pulses) return false;
+  const bool tried = pulses <= wanted_pulses_;
+  wanted_pulses_ = std::max(wanted_pulses_, pulses);
+  if (tried || held >= pulses || begin_ == Pulse()) return true;
+
+  const uint64_t lacking = pulses - held + kSpareWindows * instrument_.window_pulses;
+  recall_ = {.begin = begin_ - std::min(lacking, begin_.value), .end = begin_};
+  recall_->reader = log_.read(
+      {.stream = instrument_.frame_stream(), .from = recall_->begin, .slice = {.whole = true}},
+      [this](const log::Delivery& entry) { on_recalled(entry); });
+  recall_->deadline = env_.after(kRecallPatience, [this] { end_recall(false); });
+  return false;
+}
+
+/// It reads as far as the frame state, since any later commit may correct one of these windows.
+void RecentWindows::on_recalled(const log::Delivery& entry) {
+  const std::optional<Contents> contents = contents_of(entry);
+  if (!contents || entry.offset >= frame_state_.next) return end_recall(false);
+  Recall& recall = *recall_;
+  const auto delta = delta_of(contents->commit, contents->body, frame_state_.settings);
+  if (delta && delta->begin >= recall.begin && delta->begin < recall.end) {
+    recall.windows[delta->begin].push_back(delta);
+    recall.bytes += delta->bytes();
+  }
+  while (!recall.windows.empty() && bytes_ + recall.bytes > max_bytes_) {
+    recall.bytes -= drop_oldest(recall.windows);
+    recall.begin = recall.windows.empty() ? recall.end : recall.windows.begin()->first;
+  }
+  if (entry.offset + 1 == frame_state_.next) end_recall(true);
+}
+
+void RecentWindows::end_recall(bool whole) {
+  // If windows have been dropped meanwhile, these would leave a gap.
+  if (whole && recall_->end == begin_) {
+    windows_.merge(recall_->windows);
+    bytes_ += recall_->bytes;
+    begin_ = recall_->begin;
+    trim();
+  }
+  recall_.reset();
+  on_ready_();
+}
+
+}  // namespace halvard::gateway

@@ -1,0 +1,251 @@
+#include "serve/pictures/sums.hpp"
+
+#include <algorithm>
+#include <ranges>
+
+#include "model/instrument/histogram.hpp"
+#include "serve/api/limits.hpp"
+
+namespace halvard::gateway {
+namespace {
+
+/// For the windows of a long sliding sum, which a script may ask for again and again.
+constexpr Duration kWindowLinger = 120s;
+/// Reading through this many commits, or bytes, costs about as much as a new reader.
+constexpr uint64_t kLeastSkip = 64;
+constexpr uint64_t kLeastSkipBytes = uint64_t{4} << 20;
+
+/// It takes them to be as large as the one before.
+bool worth_skipping(uint64_t commits, const Delta* before) {
+  return commits > kLeastSkip || (before != nullptr && commits * before->bytes() > kLeastSkipBytes);
+}
+
+}  // namespace
+
+Sums::Sums(Env& env, log::Client& log, const Instrument& instrument, const Follower& follower,
+           const Binnings& binnings, size_t window_bytes, std::function<void()> on_ready)
+    : env_(env),
+      instrument_(instrument),
+      follower_(follower),
+      frame_state_(follower.frame_state()),
+      binnings_(binnings),
+      on_ready_(std::move(on_ready)),
+      recent_(env, log, instrument, frame_state_, window_bytes, on_ready_),
+      past_(env, log, instrument, true) {}
+
+/// The follower jumps when it restores a checkpoint, and then nothing held here is whole.
+void Sums::notice_restore(Offset next) {
+  if (std::exchange(next_, frame_state_.next) == next) return;
+  recent_.restart();
+  corrections_.restart(frame_state_);
+  held_.clear();
+  regions_.clear();
+}
+
+void Sums::add(const Commit& commit, const CommitBody& body) {
+  notice_restore(frame_state_.next - 1);
+  const auto delta = delta_of(commit, body, frame_state_.settings);
+  if (!delta) return;
+  corrections_.note(*delta);
+  for (auto& [key, held] : held_) {
+    // After any other kind of commit, a run's totals are copied from the follower again.
+    if (held.totals && !held.loading && held.seq + 1 == delta->seq && !commit.backfilled) {
+      if (delta->run == key.second.number) delta->add_to(key.first, held.totals->bins);
+      held.seq = delta->seq;
+    }
+    if (!held.sum || held.loading || held.seq >= delta->seq) continue;
+    held.sum->add(delta);
+    held.seq = delta->seq;
+  }
+  if (delta->begin >= recent_.begin()) keep(delta);
+}
+
+void Sums::keep(const std::shared_ptr<const Delta>& delta) {
+  const RecentWindows::Deltas window = recent_.add(delta);
+  for (auto& [key, region] : regions_) region.counts.update(window);
+  for (auto& [key, held] : held_) {
+    if (held.sum) held.sum->drop_before(recent_.begin());
+  }
+}
+
+void Sums::sweep() {
+  const Instant now = env_.now();
+  std::erase_if(held_, [now](const auto& item) {
+    const Span& span = item.first.second;
+    const bool costly = span.kind == Span::Kind::kRange && !span.bounded() && !item.second.loading;
+    return now - item.second.used > (costly ? kLongLinger : kLinger);
+  });
+  std::erase_if(regions_, [now](const auto& item) { return now - item.second.used > kLinger; });
+  for (const auto& [key, held] : held_) {
+    if (key.second.kind == Span::Kind::kSliding) longest_ = std::max(longest_, key.second.number);
+  }
+  if (now < next_shrinking_) return;
+  next_shrinking_ = now + kWindowLinger;
+  recent_.limit_to(std::exchange(longest_, 0));
+}
+
+size_t Sums::sum_bytes() const {
+  size_t bytes = 0;
+  for (const auto& [key, held] : held_) bytes += held.bytes;
+  for (const auto& [key, region] : regions_) bytes += region.counts.bytes();
+  return bytes;
+}
+
+void Sums::make_room(size_t bytes) {
+  // A fixed range is wanted once, so it need not linger.
+  std::erase_if(held_,
+                [](const auto& item) { return item.first.second.bounded() && item.second.served; });
+  if (sum_bytes() + bytes <= kMaxSumBytes && held_.size() + regions_.size() < kMaxViews) return;
+  throw Refusal(Status::kUnavailable, "this gateway holds as many sums for {} as it may",
+                instrument_.name);
+}
+
+Sums::Held& Sums::hold(const HistogramSpec& spec, const Span& span) {
+  notice_restore(frame_state_.next);
+  auto found = held_.find({spec.id, span});
+  if (found == held_.end()) {
+    const size_t bytes = size_t{shape_of(instrument_, spec).size()} * sizeof(uint64_t);
+    make_room(bytes);
+    found = held_.emplace(std::pair(spec.id, span), Held{.bytes = bytes}).first;
+  }
+  Held& held = found->second;
+  // One that has failed is left to be swept, and is then tried afresh.
+  if (!held.failure.empty()) throw Refusal(Status::kUnavailable, "{}", held.failure);
+  held.used = env_.now();
+  return held;
+}
+
+/// Gives `take` the commits from `from` on until it returns false, unless enough reads are going
+/// on. It may skip some, by raising `held.seq`.
+void Sums::read(Held& held, std::variant<Offset, Pulse> from,
+                std::function<bool(const Commit&, const CommitBody&)> take) {
+  held.loading = true;
+  const auto reading = [](const auto& item) { return item.second.reader != nullptr; };
+  if (held.reader || std::cmp_greater_equal(std::ranges::count_if(held_, reading), kMaxReplays)) {
+    return;
+  }
+  const auto on_gone = [this, &held](const std::string& cause) {
+    held.failure = cause;
+    on_ready_();
+  };
+  const auto on_entry = [this, &held, take = std::move(take)](const log::Delivery& entry) {
+    const std::optional<Contents> contents = contents_of(entry);
+    held.seq = entry.offset.value + 1;
+    if (!contents) {
+      held.failure = fmt::format("frame {} cannot be decoded", held.seq);
+    } else if (take(contents->commit, contents->body)) {
+      if (held.seq == entry.offset.value + 1) return;
+      held.reader.reset();
+      return read(held, Offset{held.seq}, take);
+    }
+    held.loading = false;
+    on_ready_();
+    held.reader.reset();
+  };
+  held.reader = past_.read(from, {on_entry, on_gone});
+}
+
+const Summed* Sums::of_windows(const HistogramSpec& spec, const Span& span) {
+  Held& held = hold(spec, span);
+  if (!held.sum) {
+    if (span.kind == Span::Kind::kSliding && !recent_.reach_back(span.number)) return nullptr;
+    held.sum.emplace(spec, shape_of(instrument_, spec).size(), span);
+    held.loading = span.kind == Span::Kind::kRange && span.from < recent_.begin();
+    if (!held.loading) fill_from_memory(*held.sum, span);
+  }
+  if (held.loading) {
+    read(held, span.from, [this, &held, span](const Commit& commit, const CommitBody& body) {
+      const uint64_t version = commit.frame ? commit.frame->window.settings_version : 0;
+      const auto delta = delta_of(commit, body, binnings_.of_version(version));
+      if (delta) held.sum->add(delta);
+      if (held.sum->settled()) return false;
+      if (held.sum->has_all_windows()) {
+        corrections_.recall(Offset{held.seq - 1}, delta.get());
+        const Offset next = corrections_.next_for(span, Offset{held.seq}, frame_state_.next);
+        if (next.value > held.seq && worth_skipping(next.value - held.seq, delta.get())) {
+          held.seq = next.value;
+        }
+      }
+      return held.seq < frame_state_.next.value;
+    });
+    return nullptr;
+  }
+  held.served = true;
+  held.sum->reach(frame_state_.published);
+  const Summed& summed = held.sum->summed();
+  if (summed.extent.empty() && held.sum->settled()) {
+    throw Refusal(Status::kNotFound,
+                  "counts are kept by whole windows, and none begins in pulses {}-{}; windows "
+                  "begin at multiples of {}, and where a command takes effect",
+                  span.from, span.to - 1, instrument_.window_pulses);
+  }
+  return &summed;
+}
+
+void Sums::fill_from_memory(Sum& sum, const Span& span) {
+  const RecentWindows::Windows& windows = recent_.windows();
+  auto window = windows.lower_bound(span.from);
+  if (span.kind == Span::Kind::kSliding) {
+    window = windows.end();
+    for (uint64_t pulses = 0; pulses < span.number && window != windows.begin();) {
+      pulses += (--window)->second.back()->exposure.periods();
+    }
+    sum.drop_before(window == windows.end() ? recent_.begin() : window->first);
+  }
+  for (; window != windows.end() && window->first < span.to; ++window) {
+    for (const auto& delta : window->second) sum.add(delta);
+  }
+}
+
+const Summed* Sums::of_run(const HistogramSpan& histogram, const RunSummary& run) {
+  const RunId id = run.plan.id;
+  Held& held = hold(histogram.spec, {.kind = Span::Kind::kRun, .number = id});
+  const uint64_t changed = run.totals_at ? run.totals_at->value + 1 : frame_state_.next.value;
+  if (held.totals && held.totals->changed == changed && !held.loading) return &*held.totals;
+  const bool in_step = held.totals && held.seq == frame_state_.next.value && !run.totals_at;
+  if (!held.totals) held.totals = {.bins = DenseBins(shape_of(instrument_, histogram.spec).size())};
+  Summed& summed = *held.totals;
+
+  summed.spec = histogram.spec;
+  summed.changed = changed;
+  const bool complete = !frame_state_.open.any_of(id) && run.lost.empty();
+  summed.extent = {histogram.begin, histogram.end, id, complete, histogram.exposure};
+  if (const Totals* totals = follower_.totals(id)) {
+    if (!in_step) summed.bins.assign(*totals, summed.spec.id);
+    held.seq = frame_state_.next.value;
+  } else if (run.totals_at) {
+    read(held, *run.totals_at, [&held, &summed](const Commit& /*commit*/, const CommitBody& body) {
+      Totals totals;
+      const auto add = [&totals](const Counts& counts) { return totals.add(counts); };
+      if (std::ranges::all_of(body.counts, add)) {
+        summed.bins.assign(totals, summed.spec.id);
+      } else {
+        held.failure = "the run's totals cannot be decoded";
+      }
+      return false;
+    });
+    return nullptr;
+  }
+  return &summed;
+}
+
+const RegionCounts& Sums::of_region(const HistogramSpec& image, const View& view) {
+  notice_restore(frame_state_.next);
+  auto key = std::pair(image.id, View{.region = view.region}.key());
+  auto found = regions_.find(key);
+  if (found == regions_.end()) {
+    if (image.axis) throw Refusal(Status::kBadRequest, "'{}' is not an image", image.name);
+    RegionCounts counts(image.id, bins_in(instrument_, *view.region));
+    make_room(counts.bytes());
+    const RecentWindows::Windows& windows = recent_.windows();
+    const auto history = static_cast<ptrdiff_t>(std::min(RecentWindows::kLeast, windows.size()));
+    for (auto window = std::prev(windows.end(), history); window != windows.end(); ++window) {
+      counts.update(window->second);
+    }
+    found = regions_.emplace(std::move(key), Region{.counts = std::move(counts)}).first;
+  }
+  found->second.used = env_.now();
+  return found->second.counts;
+}
+
+}  // namespace halvard::gateway

@@ -1,0 +1,85 @@
+#pragma once
+
+#include <functional>
+#include <map>
+#include <memory>
+
+#include "pipeline/frames/follower.hpp"
+#include "serve/pictures/binnings.hpp"
+#include "serve/pictures/corrections.hpp"
+#include "serve/pictures/past_frames.hpp"
+#include "serve/pictures/recent_windows.hpp"
+#include "serve/pictures/region.hpp"
+#include "serve/pictures/sum.hpp"
+
+namespace halvard::gateway {
+
+/// The sums and regions of an instrument that someone is looking at. Each is made when first
+/// wanted, from memory or else from the frame stream, and dropped when unused.
+class Sums {
+ public:
+  /// `on_ready` is called when a sum that was being read from the log can be had.
+  Sums(Env& env, log::Client& log, const Instrument& instrument, const Follower& follower,
+       const Binnings& binnings, size_t window_bytes, std::function<void()> on_ready);
+
+  /// Call it with each commit, once the follower has applied it.
+  void add(const Commit& commit, const CommitBody& body);
+  /// Drops what nobody has asked for lately.
+  void sweep();
+
+  // Null means not yet. A result lasts until the next call. They may throw a `Refusal`.
+  const Summed* of_windows(const HistogramSpec& spec, const Span& span);
+  const Summed* of_run(const HistogramSpan& histogram, const RunSummary& run);
+  const RegionCounts& of_region(const HistogramSpec& image, const View& view);
+
+  size_t sum_bytes() const;
+  size_t window_bytes() const { return recent_.bytes(); }
+
+ private:
+  struct Held {
+    /// The most that it can take.
+    size_t bytes = 0;
+    Instant used;
+    /// Until it has been read from the log as far as the follower has come.
+    bool loading = false;
+    std::shared_ptr<void> reader;
+    /// The last frame that it has been given.
+    uint64_t seq = 0;
+    std::optional<Sum> sum;
+    /// A run's totals, in place of a sum.
+    std::optional<Summed> totals;
+    bool served = false;
+    std::string failure;
+  };
+  struct Region {
+    Instant used;
+    RegionCounts counts;
+  };
+
+  void notice_restore(Offset next);
+  void keep(const std::shared_ptr<const Delta>& delta);
+  Held& hold(const HistogramSpec& spec, const Span& span);
+  void fill_from_memory(Sum& sum, const Span& span);
+  void make_room(size_t bytes);
+  void read(Held& held, std::variant<Offset, Pulse> from,
+            std::function<bool(const Commit&, const CommitBody&)> take);
+
+  Env& env_;
+  const Instrument& instrument_;
+  const Follower& follower_;
+  const FrameState& frame_state_;
+  const Binnings& binnings_;
+  std::function<void()> on_ready_;
+
+  Offset next_;
+  RecentWindows recent_;
+  PastFrames past_;
+  Corrections corrections_;
+  /// The longest sliding sum, in pulses, since `recent_` was last limited.
+  uint64_t longest_ = 0;
+  Instant next_shrinking_;
+  std::map<std::pair<HistogramId, Span>, Held> held_;
+  std::map<std::pair<HistogramId, std::string>, Region> regions_;
+};
+
+}  // namespace halvard::gateway

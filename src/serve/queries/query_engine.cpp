@@ -1,0 +1,272 @@
+#include "serve/queries/query_engine.hpp"
+
+#include <algorithm>
+#include <ranges>
+
+#include "serve/api/describe.hpp"
+#include "serve/api/masks.hpp"
+#include "serve/pictures/csv.hpp"
+#include "serve/pictures/divisors.hpp"
+
+namespace halvard::gateway {
+namespace {
+
+constexpr Duration kTick = 250ms;
+/// How long it paints before it lets the next frame in.
+constexpr Duration kPaintingTurn = 1ms;
+/// How long a question waits for a root that may be away, if it can be answered without.
+constexpr Duration kRootPatience = 1s;
+constexpr int kMaxCsvAtOnce = 2;
+constexpr size_t kMaxSharedBytes = 64 << 20;
+
+uint64_t version_of(std::initializer_list<uint64_t> parts) {
+  const auto* bytes = reinterpret_cast<const uint8_t*>(parts.begin());
+  return checksum({bytes, parts.size() * sizeof(uint64_t)}) | 1;
+}
+
+}  // namespace
+
+QueryEngine::QueryEngine(Env& env, log::Client& log, blobs::Client& blobs,
+                         const Instrument& instrument, std::optional<size_t> window_bytes,
+                         std::function<void(EngineStatus)> on_status)
+    : env_(env),
+      instrument_(instrument),
+      on_status_(std::move(on_status)),
+      with_bins_(window_bytes.has_value()),
+      follower_(env, log, blobs, instrument,
+                {.on_applied = [this](const Commit& commit,
+                                      const CommitBody& body) { on_applied(commit, body); }},
+                with_bins_),
+      runs_(env, log, instrument, follower_.frame_state(), orders_, [this] { make_all_due(); }),
+      binnings_(env, log, instrument, follower_.frame_state(), orders_, [this] { make_all_due(); }),
+      sums_(env, log, instrument, follower_, binnings_, window_bytes.value_or(0),
+            [this] { make_all_due(); }) {
+  ticking_ = env_.after(0ms, [this] { tick(); });
+}
+
+void QueryEngine::on_applied(const Commit& commit, const CommitBody& body) {
+  binnings_.note(commit);
+  runs_.note(commit);
+  tell_status();
+  if (with_bins_) sums_.add(commit, body);
+  make_all_due();
+}
+
+void QueryEngine::tick() {
+  ticking_ = env_.after(kTick, [this] { tick(); });
+  sums_.sweep();
+  tell_status();
+  // Looking at a question again also keeps its sum alive while the instrument is idle.
+  make_all_due();
+  if (sums_.sum_bytes() != 0) return;
+  cells_ = {};
+  pictures_.clear();
+}
+
+void QueryEngine::tell_status() {
+  const FrameState& frame_state = follower_.frame_state();
+  const Settings& settings = binnings_.newest();
+  if (!told_settings_ || told_settings_->version != settings.version) {
+    told_settings_ = std::make_shared<const Settings>(settings);
+  }
+  const RunSummary* run = runs_.current();
+  on_status_({.seq = frame_state.next.value,
+              .published = frame_state.published,
+              .open_windows = frame_state.open.size(),
+              .missing = frame_state.open.empty() ? std::vector<std::string>()
+                                                  : frame_state.open.oldest().missing,
+              .run = run != nullptr ? std::optional(*run) : std::nullopt,
+              .last_run = runs_.newest(),
+              .settings = told_settings_,
+              .window_bytes = sums_.window_bytes(),
+              .sum_bytes = sums_.sum_bytes(),
+              .timing_next = frame_state.timing_next});
+}
+
+void QueryEngine::set_orders(Orders orders) {
+  orders_ = std::move(orders);
+  tell_status();
+  make_all_due();
+}
+
+std::shared_ptr<void> QueryEngine::ask(Question question, std::function<void(Answer)> done) {
+  if (question.view)
+    question.view->place_in_era(era_of(std::max(orders_.at, follower_.frame_state().published)));
+  const QuestionId id = ++last_id_;
+  make_due(id,
+           open_[id] = {
+               .question = std::move(question), .done = std::move(done), .asked_at = env_.now()});
+  return {this, [this, id](void* /*self*/) { open_.erase(id); }};
+}
+
+void QueryEngine::make_due(QuestionId id, Open& open) {
+  if (open.formatting.waiting() || std::exchange(open.due, true)) return;
+  (open.question.requested ? due_requests_ : due_views_).push_back(id);
+  if (!working_.waiting()) working_ = env_.after(0ms, [this] { work(); });
+}
+
+void QueryEngine::make_all_due() {
+  for (auto& [id, open] : open_) make_due(id, open);
+}
+
+void QueryEngine::work() {
+  const Instant end = env_.now() + kPaintingTurn;
+  // Each turn paints a live view too, so that requests never starve them.
+  for (bool view_had_turn = false; env_.now() < end || !view_had_turn;) {
+    view_had_turn = view_had_turn || due_requests_.empty() || env_.now() >= end;
+    std::deque<QuestionId>& due = view_had_turn ? due_views_ : due_requests_;
+    if (due.empty()) break;
+    const QuestionId id = due.front();
+    due.pop_front();
+    const auto found = open_.find(id);
+    if (found == open_.end()) continue;
+    Open& open = found->second;
+    open.due = false;
+    std::optional<Answer> reply;
+    try {
+      reply = answer(id, open);
+    } catch (const Refusal& refusal) {
+      const Bytes cause = Bytes::copy_of(std::string_view(refusal.what()));
+      reply = {.status = refusal.status(), .body = cause, .version = checksum(cause.span()) | 1};
+    }
+    if (!reply || reply->version == open.question.known_version) continue;
+    reply->seq = follower_.frame_state().next.value;
+    open_.extract(found).mapped().done(std::move(*reply));
+  }
+  if (due_requests_.empty() && due_views_.empty()) return;
+  working_ = env_.after(0ms, [this] { work(); });
+}
+
+// The newest frame's bins may wait for a root to return, and a finished run does not need them.
+bool QueryEngine::awaits_frames(Open& open) {
+  return follower_.frame_state().next.value < open.question.seq &&
+         (env_.now() - open.asked_at < kRootPatience || !open.runs->names_finished_run());
+}
+
+// If the root is away for long, a list or an older run is still worth giving. The run before the
+// ordered one is never passed off as the newest.
+bool QueryEngine::awaits_ordered_runs(Open& open) {
+  const Question& question = open.question;
+  const bool of_runs = !question.view || question.view->span.kind == Span::Kind::kRun;
+  if (!of_runs || follower_.frame_state().timing_next >= question.runs_end) return false;
+  if (env_.now() - open.asked_at < kRootPatience) return true;
+  const RunId ordered = orders_.ordered.last_run;
+  const RunId named = question.view ? question.view->span.number : question.run.value_or(kNoRun);
+  if (runs_.newest() < ordered &&
+      (named == kNoRun ? question.view.has_value() : named > runs_.newest())) {
+    throw Refusal(Status::kUnavailable, "run {} has been ordered, but no root has taken it up yet",
+                  ordered);
+  }
+  return false;
+}
+
+std::optional<Answer> QueryEngine::answer(QuestionId id, Open& open) {
+  const uint64_t seq = follower_.frame_state().next.value;
+  const Question& question = open.question;
+  if (!open.runs) open.runs = std::make_unique<RunQuery>(runs_, question);
+  if (!question.doubt.empty() && !open.runs->names_finished_run()) {
+    throw Refusal(Status::kUnavailable, "{}", question.doubt);
+  }
+  if (awaits_frames(open) || awaits_ordered_runs(open)) return std::nullopt;
+  if (!question.view) {
+    const std::optional<Json> json = open.runs->describe();
+    if (!json) return std::nullopt;
+    return Answer{.body = Bytes::copy_of(to_text(*json))};
+  }
+  const View& view = *question.view;
+  if (view.span.kind == Span::Kind::kRun && !view.region) {
+    const RunSummary* run = open.runs->summary();
+    const Summed* summed = run != nullptr ? sum_of_run(view, *run) : nullptr;
+    return summed != nullptr ? paint(id, open, *summed) : std::nullopt;
+  }
+  const HistogramSpec* spec = binnings_.find(view);
+  if (spec == nullptr) return std::nullopt;
+  if (view.region) {
+    const RegionCounts& counts = sums_.of_region(*spec, view);
+    const uint64_t version = version_of({spec->id, counts.changed()});
+    if (version == open.question.known_version) return std::nullopt;
+    return Answer{.body = encode_picture(counts.describe(seq, view.windows)), .version = version};
+  }
+  const Summed* summed = sums_.of_windows(*spec, view.span);
+  return summed != nullptr ? paint(id, open, *summed) : std::nullopt;
+}
+
+std::optional<Answer> QueryEngine::paint(QuestionId id, Open& open, const Summed& summed) {
+  const View& view = *open.question.view;
+  const uint64_t seq = follower_.frame_state().next.value;
+  const Extent& extent = summed.extent;
+  if (view.mask) return mask_of(open.question, extent);
+  const uint64_t version =
+      version_of({summed.spec.id, extent.run, summed.changed, extent.complete ? 1U : 0U});
+  if (version == open.question.known_version) return std::nullopt;
+  cells_.tiles = plan_tiles(instrument_, view, summed.spec);
+  if (!view.csv) return Answer{.body = picture_of(view, summed), .version = version};
+
+  if (writing_csv_.use_count() > kMaxCsvAtOnce) return std::nullopt;
+  const auto divisors = divisors_for(*view.csv, instrument_, summed.spec, extent.exposure);
+  reduce(summed, cells_);
+  const auto text = std::make_shared<std::string>();
+  open.formatting = env_.offload(
+      [text, counted = writing_csv_, instrument = instrument_, spec = summed.spec,
+       cells = std::move(cells_),
+       divisors] { *text = encode_csv(instrument, spec, cells, divisors); },
+      [this, id, text, seq, name = extent.name()] {
+        const Bytes body(text, {reinterpret_cast<const uint8_t*>(text->data()), text->size()});
+        open_.extract(id).mapped().done({.body = body, .seq = seq, .extent = name});
+      });
+  return std::nullopt;
+}
+
+std::optional<Answer> QueryEngine::mask_of(const Question& question, const Extent& extent) {
+  const std::vector<const Settings*> in_force = extent.empty()
+                                                    ? std::vector{&binnings_.newest()}
+                                                    : binnings_.in_force(extent.begin, extent.end);
+  if (in_force.empty()) return std::nullopt;
+  const uint64_t version = version_of({in_force.front()->version, in_force.back()->version});
+  if (version == question.known_version) return std::nullopt;
+  const Masked masked = masked_under(in_force);
+  const Json header{{"seq", follower_.frame_state().next.value},
+                    {"masked", describe(masked.throughout)},
+                    {"partly_masked", describe(masked.partly)}};
+  return Answer{.body = encode_picture(header), .version = version};
+}
+
+Bytes QueryEngine::picture_of(const View& view, const Summed& summed) {
+  const uint64_t seq = follower_.frame_state().next.value;
+  if (std::exchange(pictures_seq_, seq) != seq || picture_bytes_ > kMaxSharedBytes) {
+    pictures_.clear();
+    picture_bytes_ = 0;
+  }
+  // The newest run is not known by its span alone: it may change when the catalogue is read.
+  Span span = view.span;
+  if (span.kind == Span::Kind::kRun) span.number = summed.extent.run;
+  Bytes& picture = pictures_[{summed.spec.id, span, view.coarse, cells_.tiles}];
+  if (picture.empty()) {
+    reduce(summed, cells_);
+    picture = encode_picture(instrument_, summed, cells_, view.coarse, seq);
+    picture_bytes_ += picture.size() + cells_.tiles.size() * sizeof(Tile);
+  }
+  return picture;
+}
+
+const Summed* QueryEngine::sum_of_run(const View& view, const RunSummary& run) {
+  // A binning that was ordered during the run is the one meant, though no frame has had it yet.
+  const HistogramSpec* ordered = binnings_.not_yet_shown(view);
+  if (ordered != nullptr && run.plan.end.value_or(Pulse::max()) > orders_.at) {
+    return sums_.of_run({.spec = *ordered, .begin = orders_.at, .end = orders_.at}, run);
+  }
+  for (const HistogramSpan& span : run.histograms | std::views::reverse) {
+    if (span.spec.name == view.histogram && view.binning.value_or(span.spec.id) == span.spec.id) {
+      return sums_.of_run(span, run);
+    }
+  }
+  if (run.histograms.empty()) {
+    // It has had no pulses, so its sum is empty in whichever binning is in force.
+    const Pulse begin = run.plan.begin;
+    return sums_.of_run({.spec = *binnings_.find(view), .begin = begin, .end = begin}, run);
+  }
+  throw Refusal(Status::kNotFound, "run {} has no such binning of a histogram '{}'", run.plan.id,
+                view.histogram);
+}
+
+}  // namespace halvard::gateway

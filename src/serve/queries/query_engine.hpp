@@ -1,0 +1,79 @@
+#pragma once
+
+#include <deque>
+#include <functional>
+#include <map>
+#include <memory>
+
+#include "serve/api/question.hpp"
+#include "serve/pictures/picture.hpp"
+#include "serve/pictures/sums.hpp"
+#include "serve/queries/run_query.hpp"
+
+namespace halvard::gateway {
+
+/// Follows an instrument's bins and runs, and answers questions about them. It paints only in
+/// answer to a question, and in short turns, so that it keeps up with the frames under any load.
+class QueryEngine {
+ public:
+  /// `window_bytes` bounds the memory for recent windows. Without it, no bins are read, and no
+  /// question may have a view. `on_status` is called after every commit, and a few times a second.
+  QueryEngine(Env& env, log::Client& log, blobs::Client& blobs, const Instrument& instrument,
+              std::optional<size_t> window_bytes, std::function<void(EngineStatus)> on_status);
+
+  void set_orders(Orders orders);
+  /// As `Ask`. The handle must go before the query engine does.
+  std::shared_ptr<void> ask(Question question, std::function<void(Answer)> done);
+
+ private:
+  using QuestionId = uint64_t;
+  struct Open {
+    Question question;
+    std::function<void(Answer)> done;
+    Instant asked_at;
+    bool due = false;
+    std::unique_ptr<RunQuery> runs;
+    Pending formatting;
+  };
+
+  void on_applied(const Commit& commit, const CommitBody& body);
+  void tick();
+  void tell_status();
+  void make_due(QuestionId id, Open& open);
+  void make_all_due();
+  void work();
+  bool awaits_frames(Open& open);
+  bool awaits_ordered_runs(Open& open);
+  /// Nothing if the question has to wait. These throw a `Refusal`.
+  std::optional<Answer> answer(QuestionId id, Open& open);
+  std::optional<Answer> paint(QuestionId id, Open& open, const Summed& summed);
+  std::optional<Answer> mask_of(const Question& question, const Extent& extent);
+  Bytes picture_of(const View& view, const Summed& summed);
+  const Summed* sum_of_run(const View& view, const RunSummary& run);
+
+  Env& env_;
+  const Instrument& instrument_;
+  std::function<void(EngineStatus)> on_status_;
+  bool with_bins_;
+  Orders orders_;
+  Follower follower_;
+  Runs runs_;
+  Binnings binnings_;
+  Sums sums_;
+  std::shared_ptr<const Settings> told_settings_;
+  QuestionId last_id_ = 0;
+  std::map<QuestionId, Open> open_;
+  std::deque<QuestionId> due_requests_;
+  std::deque<QuestionId> due_views_;
+  Cells cells_;
+  /// The pictures since the last commit. Views of different sizes often come to the same tiles.
+  std::map<std::tuple<HistogramId, Span, bool, std::vector<Tile>>, Bytes> pictures_;
+  uint64_t pictures_seq_ = 0;
+  size_t picture_bytes_ = 0;
+  /// Each CSV file that is being written in the background holds a copy.
+  std::shared_ptr<bool> writing_csv_ = std::make_shared<bool>();
+  Pending working_;
+  Pending ticking_;
+};
+
+}  // namespace halvard::gateway

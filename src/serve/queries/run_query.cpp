@@ -1,0 +1,140 @@
+#include "serve/queries/run_query.hpp"
+
+#include "serve/api/describe.hpp"
+#include "serve/api/json_object.hpp"
+
+namespace halvard::gateway {
+namespace {
+
+constexpr Duration kFreshnessPatience = 1s;
+/// Long enough for a reader to turn from a silent archiver to another.
+constexpr Duration kReadingPatience = 8s;
+/// A page ends early once its summaries are this large.
+constexpr size_t kMaxPageBytes = size_t{8} << 20;
+
+}  // namespace
+
+RunId RunQuery::named_run() const {
+  const std::optional<View>& view = question_.view;
+  const bool of_run = view && view->span.kind == Span::Kind::kRun && !view->region;
+  return of_run ? view->span.number : question_.run.value_or(kNoRun);
+}
+
+bool RunQuery::names_finished_run() {
+  const RunId id = named_run();
+  if (id == kNoRun) return false;
+  if (const RunSummary* run = runs_.at_hand(id)) return run->totals_at.has_value();
+  // Every run in the catalogue is finished, but reading it may take a while.
+  const catalogue::Search::Found* found = search(id, 0);
+  return found == nullptr || found->record.summary;
+}
+
+// Notes do not pass through the frame stream, so only the catalogue can say that none is newer.
+bool RunQuery::await_freshness() {
+  if (question_.stale || !question_.doubt.empty()) return true;
+  if (!catching_up_) {
+    catching_up_ = runs_.catalogue_.catch_up([this] {
+      caught_up_ = runs_.in_step_ = true;
+      runs_.on_news_();
+    });
+    freshness_deadline_ = runs_.env_.after(kFreshnessPatience, runs_.on_news_);
+  }
+  return (caught_up_ && knows_every_run()) || !freshness_deadline_.waiting();
+}
+
+bool RunQuery::knows_every_run() const {
+  return runs_.in_step_ && runs_.catalogue_.index().complete();
+}
+
+bool RunQuery::await_every_run() {
+  if (knows_every_run()) return true;
+  if (!await_freshness()) return false;
+  refuse_for_now();
+}
+
+void RunQuery::refuse_for_now() const {
+  const bool importing = runs_.in_step_ && !runs_.catalogue_.index().complete();
+  throw Refusal(Status::kUnavailable, "past runs are not known yet: {}",
+                importing ? "no root has finished setting up their catalogue"
+                          : "no log node or archiver gives their catalogue");
+}
+
+const catalogue::Search::Found* RunQuery::search(RunId run, size_t earlier) {
+  if (!search_ || search_->run() != run || search_->outdated()) {
+    search_.emplace(runs_.catalogue_.index(), run, earlier, runs_.on_news_);
+    reading_since_ = runs_.env_.now();
+  }
+  const catalogue::Search::Found* found = search_->poll();
+  const Duration patience = question_.doubt.empty() ? kReadingPatience : kFreshnessPatience;
+  if (found == nullptr && runs_.env_.now() - reading_since_ > patience) refuse_for_now();
+  return found;
+}
+
+const RunSummary* RunQuery::summary() {
+  const bool of_newest = question_.view && named_run() == kNoRun;
+  const RunId id = of_newest ? runs_.newest() : named_run();
+  if (const RunSummary* run = runs_.at_hand(id)) return run;
+  if (of_newest && !question_.stale && !await_every_run()) return nullptr;
+  const catalogue::Search::Found* found = search(id, 0);
+  if (found == nullptr) return nullptr;
+  if (found->record.summary) return &*found->record.summary;
+  const std::string& name = runs_.instrument_.name;
+  if (found->lost)
+    throw Refusal(Status::kGone, "no archive has the record of run {} of {}", id, name);
+  if (!await_every_run()) return nullptr;
+  if (id == kNoRun) throw Refusal(Status::kNotFound, "{} has had no run yet", name);
+  throw Refusal(Status::kNotFound, "{} has no run {}", name, id);
+}
+
+Json RunQuery::describe(const RunSummary& run, const catalogue::Record& record) const {
+  // Only the catalogue has the late events that came after the run finished.
+  const bool same = record.summary && record.summary->totals_at == run.totals_at;
+  RunSummary shown = run;
+  if (same) shown.late = record.summary->late;
+  Json json = gateway::describe(runs_.instrument_, shown, runs_.frame_state_.published);
+  for (const auto& [name, text] : record.notes) {
+    if (Json note = Json::parse(text, nullptr, false); note.is_object())
+      json[name] = std::move(note);
+  }
+  return json;
+}
+
+std::optional<Json> RunQuery::describe() {
+  if (!question_.run) return describe_page();
+  // A run that is not finished has no notes, so watching it does not depend on the catalogue.
+  const RunSummary* run = runs_.at_hand(*question_.run);
+  if (run != nullptr && !run->totals_at) return describe(*run, {});
+  const catalogue::Search::Found* found = await_freshness() ? search(*question_.run, 0) : nullptr;
+  if (found == nullptr) return std::nullopt;
+  run = summary();
+  return run != nullptr ? std::optional(describe(*run, found->record)) : std::nullopt;
+}
+
+// Runs are numbered without gaps, so a page is a range of ids.
+std::optional<Json> RunQuery::describe_page() {
+  if (!next_) {
+    if (!question_.stale && !(await_freshness() && await_every_run())) return std::nullopt;
+    const RunId past_all = runs_.highest() + 1;
+    next_ = std::clamp<RunId>(question_.page.before.value_or(past_all), 1, past_all) - 1;
+    ids_left_ = question_.page.limit;
+  }
+  RunId& id = *next_;
+  for (; id != kNoRun && ids_left_ > 0 && listed_bytes_ < kMaxPageBytes; --id, --ids_left_) {
+    const RunSummary* run = runs_.at_hand(id);
+    const catalogue::Search::Found none;
+    const auto* found = run != nullptr && !run->totals_at ? &none : search(id, ids_left_ - 1);
+    if (found == nullptr) return std::nullopt;
+    if (run == nullptr && found->record.summary) run = &*found->record.summary;
+    if (run != nullptr) {
+      listed_.push_back(describe(*run, found->record));
+      listed_bytes_ += encode(*run).size();
+    } else if (found->lost) {
+      lost_.push_back(id);
+    }
+  }
+  return json_object({{"runs", std::move(listed_)},
+                      {"older", id == kNoRun ? Json() : Json(id + 1)},
+                      {"lost", lost_}});
+}
+
+}  // namespace halvard::gateway

@@ -1,0 +1,54 @@
+#pragma once
+
+#include <memory>
+#include <optional>
+
+#include "serve/api/fields.hpp"
+#include "serve/api/question.hpp"
+#include "serve/queries/runs.hpp"
+
+namespace halvard::gateway {
+
+/// Finds the runs that one question is about. Its methods give nothing while it waits for the log,
+/// and are called again after the runs' `on_news`. They may throw a `Refusal`.
+class RunQuery {
+ public:
+  /// Both outlive it.
+  RunQuery(Runs& runs, const Question& question) : runs_(runs), question_(question) {}
+
+  /// Whether the question names a run by its id, and that run is known to be finished.
+  bool names_finished_run();
+  /// The run that the question names, or else the newest. It lasts until the next call.
+  const RunSummary* summary();
+  /// The run, or the page of runs, that the question asks for.
+  std::optional<Json> describe();
+
+ private:
+  RunId named_run() const;
+  // These two return whether the wait is over.
+  bool await_freshness();
+  bool await_every_run();
+  bool knows_every_run() const;
+  [[noreturn]] void refuse_for_now() const;
+  const catalogue::Search::Found* search(RunId run, size_t earlier);
+  Json describe(const RunSummary& run, const catalogue::Record& record) const;
+  std::optional<Json> describe_page();
+
+  Runs& runs_;
+  const Question& question_;
+
+  bool caught_up_ = false;
+  std::shared_ptr<void> catching_up_;
+  Pending freshness_deadline_;
+  std::optional<catalogue::Search> search_;
+  Instant reading_since_;
+
+  /// The page so far, and the next run for it.
+  Json listed_ = Json::array();
+  Json lost_ = Json::array();
+  size_t listed_bytes_ = 0;
+  size_t ids_left_ = 0;
+  std::optional<RunId> next_;
+};
+
+}  // namespace halvard::gateway

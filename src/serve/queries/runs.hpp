@@ -1,0 +1,50 @@
+#pragma once
+
+#include <functional>
+#include <map>
+
+#include "model/instrument/instrument.hpp"
+#include "pipeline/catalogue/reader.hpp"
+#include "pipeline/frames/frame_state.hpp"
+#include "runtime/env.hpp"
+#include "serve/api/question.hpp"
+
+namespace halvard::gateway {
+
+/// An instrument's runs: those in its frame state, and the older ones in its catalogue.
+class Runs {
+ public:
+  /// `on_news` is called whenever a `RunQuery` that was waiting may be able to go on.
+  Runs(Env& env, log::Client& log, const Instrument& instrument, const FrameState& frame_state,
+       const Orders& orders, std::function<void()> on_news);
+
+  /// Remembers a run that leaves the frame state.
+  void note(const Commit& commit);
+
+  /// The run that is going on, or else planned, or else the newest that is stopping.
+  const RunSummary* current() const;
+  /// The newest run that has begun or begins at the next pulse, or `kNoRun`.
+  RunId newest() const;
+
+ private:
+  friend class RunQuery;
+
+  /// A summary that needs no reading of the catalogue, or null.
+  const RunSummary* at_hand(RunId run) const;
+  /// The highest id of any run, planned ones included.
+  RunId highest() const;
+
+  Env& env_;
+  const Instrument& instrument_;
+  const FrameState& frame_state_;
+  const Orders& orders_;
+  std::function<void()> on_news_;
+  catalogue::Reader catalogue_;
+  /// A run may leave the frame state before the reader of the catalogue has it.
+  std::map<RunId, RunSummary> just_retired_;
+  /// Whether the catalogue has been read as far as every run that is not at hand.
+  bool in_step_ = false;
+  std::shared_ptr<void> starting_;
+};
+
+}  // namespace halvard::gateway

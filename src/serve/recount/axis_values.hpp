@@ -1,0 +1,23 @@
+#pragma once
+
+#include "compute/events/blocks.hpp"
+#include "model/instrument/instrument.hpp"
+
+namespace halvard::recount {
+
+/// By event of a block: its pixel's flight path for a wavelength, and otherwise its DIFC. All are
+/// set, also those past the last event.
+using Divisors = std::array<double, events::kBlockEvents>;
+
+/// By event of a block.
+struct AxisValues {
+  std::array<double, events::kBlockEvents> values;
+  /// A bin at or near the value's own, or -1 if it is not on the axis.
+  std::array<int32_t, events::kBlockEvents> guesses;
+};
+
+/// `scale` is the bins for each unit of the axis, or of its logarithm.
+void find_axis_values(const Axis& axis, double scale, const events::Block& block,
+                      const Divisors& divisors, AxisValues& found);
+
+}  // namespace halvard::recount

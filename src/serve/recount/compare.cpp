@@ -1,0 +1,160 @@
+#include <algorithm>
+#include <cmath>
+#include <numeric>
+
+#include "compute/fold/totals.hpp"
+#include "serve/recount/recount.hpp"
+
+namespace halvard::recount {
+namespace {
+
+constexpr uint64_t kBinsNamed = 5;
+/// Charges are floating-point sums, whose last digits depend on the order of adding.
+constexpr double kChargeTolerance = 1e-9;
+
+class Comparison {
+ public:
+  Comparison(const Instrument& instrument, const Run& run, const Sums& sums)
+      : instrument_(instrument), run_(run), sums_(sums) {}
+
+  Verdict judge() {
+    if (!totals_.add(run_.totals)) verdict_.differences.emplace_back("the totals are malformed");
+    if (!verdict_.equal()) return verdict_;
+    Tallies all;
+    for (const Tallies& source : sums_.tallies) all += source;
+    verdict_.events = all.saved;
+    check_tallies("the run", all, run_.totals.tallies);
+    check_exposure("the run", {run_.begin(), run_.end()}, sums_.tallies, run_.summary.exposure);
+    check_spans();
+    for (size_t index = 0; index < sums_.histograms.size(); ++index) {
+      check_histogram(run_.summary.histograms[index], sums_.histograms[index]);
+    }
+    return verdict_;
+  }
+
+ private:
+  template <class Number>
+  void check(const std::string& what, Number recounted, Number committed) {
+    if (recounted == committed) return;
+    verdict_.differences.push_back(
+        fmt::format("{}: {} in the recount, {} in the totals", what, recounted, committed));
+  }
+
+  void check_tallies(const std::string& whose, const Tallies& recounted, const Tallies& committed) {
+    check("saved events of " + whose, recounted.saved, committed.saved);
+    check("vetoed events of " + whose, recounted.vetoed, committed.vetoed);
+    check("events with unknown pixels of " + whose, recounted.unknown, committed.unknown);
+    check("masked events of " + whose, recounted.masked, committed.masked);
+    check("events in undeclared pulses of " + whose, recounted.undeclared, committed.undeclared);
+    check("events in lost pulses of " + whose, recounted.not_live, committed.not_live);
+  }
+
+  /// The declared pulses in `span`, other than those in `not_live`.
+  Live pulses_in(PulseRange span, const PulseRanges& not_live) const {
+    Live live;
+    for (const Window& window : run_.windows) {
+      for (const PulseInfo& pulse : window.pulses) {
+        if (!span.contains(pulse.pulse) || contains(not_live, pulse.pulse)) continue;
+        ++live.pulses;
+        live.skipped += pulse.skipped;
+        live.good_pulses += pulse.vetoed ? 0 : 1;
+        live.charge_uah += pulse.vetoed ? 0 : pulse.charge_uah;
+      }
+    }
+    return live;
+  }
+
+  void check_live(const std::string& whose, const Live& recounted, const Live& committed) {
+    check("pulses of " + whose, recounted.pulses, committed.pulses);
+    check("good pulses of " + whose, recounted.good_pulses, committed.good_pulses);
+    check("skipped pulses of " + whose, recounted.skipped, committed.skipped);
+    check("events left out of " + whose, recounted.left_out, committed.left_out);
+    if (!(std::abs(recounted.charge_uah - committed.charge_uah) <=
+          kChargeTolerance * std::abs(recounted.charge_uah))) {
+      check("proton charge of " + whose, recounted.charge_uah, committed.charge_uah);
+    }
+  }
+
+  void check_exposure(const std::string& whose, PulseRange span,
+                      const std::vector<Tallies>& tallies, const Exposure& committed) {
+    const Live whole = pulses_in(span, {});
+    check_live(whose, whole, committed.whole());
+    for (SourceIndex source = 0; source < tallies.size(); ++source) {
+      const std::string name = fmt::format("{} in {}", instrument_.sources[source].name, whose);
+      check_tallies(name, tallies[source], committed.tallies_of(source));
+      if (committed.live.empty() || !instrument_.sources[source].has_events()) continue;
+      const auto away = sums_.not_live.find(source);
+      Live live = away == sums_.not_live.end() ? whole : pulses_in(span, away->second);
+      if (const auto found = sums_.uncounted.find(source); found != sums_.uncounted.end()) {
+        for (const auto& [at, gaps] : found->second) {
+          if (span.contains(at)) live += {.left_out = gaps.left_out};
+        }
+      }
+      check_live(name, live, committed.of(source));
+    }
+  }
+
+  /// The recount bins by the totals' own spans, so these must hold what the timing stream ordered.
+  void check_spans() {
+    const std::vector<HistogramSpan>& spans = run_.summary.histograms;
+    for (const Window& window : run_.windows) {
+      for (const HistogramSpec& spec : run_.settings.at(window.settings_version).histograms) {
+        const bool covered = std::ranges::any_of(spans, [&](const HistogramSpan& span) {
+          return span.spec == spec && span.begin <= window.begin && window.end <= span.end;
+        });
+        if (covered) continue;
+        verdict_.differences.push_back(
+            fmt::format("histogram {} was in force at pulse {}, but not in the totals", spec.name,
+                        window.begin));
+        return;
+      }
+    }
+    for (const HistogramCounts& counts : run_.totals.histograms) {
+      if (std::ranges::count(spans, counts.id, [](const auto& span) { return span.spec.id; }) !=
+          1) {
+        verdict_.differences.push_back(
+            fmt::format("the totals hold a histogram, number {}, that the run had not", counts.id));
+      }
+    }
+  }
+
+  void check_histogram(const HistogramSpan& span, const Histogram& recounted) {
+    const std::string name = "histogram " + span.spec.name;
+    const auto found =
+        std::ranges::find(run_.totals.histograms, span.spec.id, &HistogramCounts::id);
+    const auto size = static_cast<uint32_t>(recounted.bins.size());
+    const HistogramCounts committed =
+        found == run_.totals.histograms.end() ? HistogramCounts{.size = size} : *found;
+    check_exposure(name, {span.begin, span.end}, recounted.tallies, span.exposure);
+    check("binned events of " + name, std::reduce(recounted.bins.begin(), recounted.bins.end()),
+          committed.binned);
+    check("events outside " + name, recounted.outside, committed.outside);
+    check("bins of " + name, size, committed.size);
+    if (size != committed.size) return;
+
+    std::vector<uint64_t> bins(size);
+    totals_.read(span.spec.id, 0, bins);
+    uint64_t different = 0;
+    for (uint32_t bin = 0; bin < size; ++bin) {
+      if (bins[bin] != recounted.bins[bin] && ++different <= kBinsNamed) {
+        check(fmt::format("bin {} of {}", bin, name), recounted.bins[bin], bins[bin]);
+      }
+    }
+    verdict_.bins += size;
+    verdict_.different_bins += different;
+  }
+
+  const Instrument& instrument_;
+  const Run& run_;
+  const Sums& sums_;
+  Totals totals_;
+  Verdict verdict_;
+};
+
+}  // namespace
+
+Verdict compare(const Instrument& instrument, const Run& run, const Sums& sums) {
+  return Comparison(instrument, run, sums).judge();
+}
+
+}  // namespace halvard::recount

@@ -1,0 +1,47 @@
+#pragma once
+
+// Walking the entries of a `History`, with their heads decoded.
+
+#include <functional>
+
+#include "base/codec.hpp"
+#include "base/error.hpp"
+#include "serve/recount/history.hpp"
+#include "storage/store/store.hpp"
+
+namespace halvard::recount {
+
+inline constexpr Duration kRetryDelay = 200ms;
+/// The files trail the cluster by a second or two, and by more on a busy machine.
+inline constexpr Duration kFilesTrailBy = 5s;
+
+template <class Head>
+Head head_of(const log::Entry& entry, const std::string& stream) {
+  std::optional<Head> head = decode<Head>(entry.head);
+  if (!head || head->format > Head().format) {
+    throw Error("entry {} of {} has a format that this program cannot read", entry.offset, stream);
+  }
+  return std::move(*head);
+}
+
+/// Visits the entries of `range` until `visit` returns true, and returns whether it did.
+template <class Head>
+bool find_entry(History& history, const std::string& stream, store::OffsetRange range,
+                const std::function<bool(Head&, const log::Entry&)>& visit,
+                Detail detail = Detail::kWhole) {
+  while (range.begin < range.end) {
+    for (const log::Entry& entry : history.read(stream, range.begin, range.end, detail)) {
+      Head head = head_of<Head>(entry, stream);
+      if (visit(head, entry)) return true;
+      ++range.begin;
+    }
+  }
+  return false;
+}
+
+inline store::OffsetRange from_pulse(const History& history, const std::string& stream,
+                                     Pulse pulse) {
+  return {history.seek(stream, pulse), history.end(stream)};
+}
+
+}  // namespace halvard::recount

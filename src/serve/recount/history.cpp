@@ -1,0 +1,364 @@
+#include "serve/recount/history.hpp"
+
+#include <algorithm>
+#include <future>
+#include <system_error>
+#include <thread>
+
+#include "base/error.hpp"
+#include "model/shares/stripe_names.hpp"
+#include "serve/recount/remote_archives.hpp"
+#include "storage/archive/stream_files.hpp"
+#include "storage/log/chain.hpp"
+#include "storage/store/catalog.hpp"
+
+namespace halvard::recount {
+namespace {
+
+using store::FileSystem;
+
+constexpr size_t kReadBytes = ReadRequest::kMaxBytes;
+/// Pieces on other hosts' log nodes reach the archive within about a second of being listed.
+constexpr int kArchivingTries = 12;
+constexpr Duration kArchivingPause = 250ms;
+
+struct LogNode {
+  Directory directory;
+  std::map<std::string, log::View> views;
+  store::Catalog catalog{0, [](const store::JournalFile&) {}};
+};
+
+LogNode list_log_node(const Directory& place) {
+  LogNode node{place};
+  FileSystem& files = *place.files;
+  const store::Path& directory = place.path;
+  // The notes come first, so that the files that follow hold all that they call committed.
+  node.views =
+      log::saved_views(store::load_value<store::Notes>(files, directory / store::kNotesFile)
+                           .value_or(store::Notes()));
+  for (const store::JournalFile& file : store::list_journal(files, directory)) {
+    try {
+      node.catalog.hold_all(file, store::survey_file(files, directory, file).contents);
+    } catch (const std::system_error&) {
+      // It has just been trimmed, or it is unreadable. Another directory has its entries.
+      continue;
+    }
+  }
+  return node;
+}
+
+std::shared_ptr<archive::StreamFiles> list_stream(const Directory& place,
+                                                  const std::string& stream) {
+  try {
+    return std::make_shared<archive::StreamFiles>(
+        place.files, archive::stream_directory(place.path, stream), FileSystem::Mode::kRead,
+        archive::StreamFiles::Limits());
+  } catch (const std::system_error& error) {
+    fmt::print(stderr, "{}; the other archives may do\n", error.what());
+    return nullptr;
+  }
+}
+
+}  // namespace
+
+void refuse_piece(const std::string& stripe, Offset number) {
+  throw Error(
+      "entry {} of {} is not the piece that was saved: its events are deleted or of another "
+      "history",
+      number, stripe);
+}
+
+struct History::Listing {
+  std::vector<LogNode> logs;
+  std::map<std::string, log::View> views;
+  std::vector<Directory> places;
+  std::shared_ptr<RemoteArchives> remote;
+  /// By stream, its files in each of `places`. Listing reads the newest chunk, so each copy of a
+  /// stripe is listed only when it is first needed.
+  using Opening = std::shared_future<std::shared_ptr<archive::StreamFiles>>;
+  mutable std::map<std::string, std::vector<Opening>> archives;
+  mutable std::mutex opening;
+
+  Listing(const Instrument& instrument, const Directories& directories, std::optional<Wait> survey)
+      : places(directories.archives), remote(directories.remote) {
+    std::vector<std::future<LogNode>> nodes;
+    for (const Directory& directory : directories.logs) {
+      nodes.push_back(std::async(std::launch::async, list_log_node, directory));
+    }
+    for (auto& node : nodes) {
+      for (const auto& [stream, view] : logs.emplace_back(node.get()).views) {
+        views[stream].merge(view);
+      }
+    }
+    // The archives come last, so that they hold whatever the log nodes had trimmed.
+    for (const std::string& stream : archive::streams_of(instrument)) open(stream);
+    if (remote && survey) remote->survey(*survey);
+    for (const std::string& stream : archive::streams_of(instrument)) archives_of(stream);
+  }
+
+  const std::vector<Opening>& open(const std::string& stream) const {
+    const std::lock_guard lock(opening);
+    const auto [found, is_new] = archives.try_emplace(stream);
+    for (const Directory& directory : is_new ? std::span(places) : std::span<const Directory>()) {
+      const auto when = pieces::is_stripe(stream) ? std::launch::deferred : std::launch::async;
+      found->second.push_back(std::async(when, list_stream, directory, stream));
+    }
+    return found->second;
+  }
+
+  std::vector<archive::StreamFiles*> archives_of(const std::string& stream) const {
+    std::vector<archive::StreamFiles*> found;
+    for (const Opening& files : std::vector(open(stream))) {
+      if (files.get()) found.push_back(files.get().get());
+    }
+    return found;
+  }
+
+  std::vector<log::Entry> read_journals(const store::SegmentId& id, Offset from, Offset end) const {
+    for (const LogNode& node : logs) {
+      std::vector<store::Place> found = node.catalog.places(id, from, kReadBytes);
+      std::erase_if(found, [end](const store::Place& place) { return place.offset >= end; });
+      if (found.empty()) continue;
+      const store::JournalFile& file = node.catalog.file_of(*node.catalog.find(id, from));
+      std::vector<log::Entry> entries =
+          store::read_entries(*node.directory.files, node.directory.path, file, id, found);
+      if (!entries.empty()) return entries;
+    }
+    return {};
+  }
+
+  /// A log node's entry counts only under the epoch that the chain gives its offset, and only
+  /// below the commit point: the rest may be a fenced writer's.
+  std::vector<log::Entry> read_logs(const std::string& stream, Offset from, Offset end) const {
+    const auto view = views.find(stream);
+    if (view == views.end()) return {};
+    const auto& [chain, committed, archived] = view->second;
+    const log::Segment* const segment = chain.segment_at(from);
+    if (segment == nullptr) return {};
+    return read_journals({stream, segment->epoch}, from,
+                         std::min({end, committed, chain.end_of(*segment)}));
+  }
+
+  std::vector<log::Entry> read(const std::string& stream, Offset from, Offset end,
+                               Detail detail) const {
+    const auto trim = [](std::vector<log::Entry> entries) {
+      entries.erase(std::ranges::find_if(entries, &log::Entry::deleted), entries.end());
+      return entries;
+    };
+    std::vector<log::Entry> entries;
+    for (const Opening& files : std::vector(open(stream))) {
+      if (entries.empty() && files.get()) entries = trim(files.get()->read(from, kReadBytes, end));
+    }
+    if (entries.empty() && remote) {
+      entries = trim(remote->read(stream, {from, end}, detail));
+      if (!entries.empty()) return entries;
+    }
+    if (entries.empty()) entries = read_logs(stream, from, end);
+    if (detail == Detail::kDigest) digest(entries);
+    return entries;
+  }
+
+  /// Whether two copies differ in the last entry that both hold.
+  bool is_disputed(const std::string& stream) const {
+    struct Copy {
+      log::Ranges held;
+      std::function<std::vector<log::Entry>(Offset)> digest_at;
+    };
+    std::vector<Copy> copies;
+    for (archive::StreamFiles* files : archives_of(stream)) {
+      copies.push_back({files->held(), [files](Offset offset) {
+                          std::vector<log::Entry> entries = files->read(offset, 1);
+                          digest(entries);
+                          return entries;
+                        }});
+    }
+    for (const auto& [archiver, held] : held_remotely(stream)) {
+      copies.push_back(
+          {held, std::bind_front(&RemoteArchives::digest_at, remote, archiver, stream)});
+    }
+    for (auto one = copies.begin(); one != copies.end(); ++one) {
+      for (auto other = copies.begin(); other != one; ++other) {
+        const log::Ranges both = log::in_both(one->held, other->held);
+        if (both.empty()) continue;
+        const std::vector<log::Entry> first = one->digest_at(both.back().end - 1);
+        const std::vector<log::Entry> second = other->digest_at(both.back().end - 1);
+        if (!first.empty() && !second.empty() && archive::differ(first[0], second[0])) return true;
+      }
+    }
+    return false;
+  }
+
+  std::map<Address, log::Ranges> held_remotely(const std::string& stream) const {
+    return remote ? remote->held(stream) : std::map<Address, log::Ranges>();
+  }
+
+  /// The latest committed entry on a log node that is known not to pass `pulse`.
+  Offset seek_logs(const std::string& stream, Pulse pulse) const {
+    const auto view = views.find(stream);
+    if (view == views.end()) return {};
+    const auto& [chain, committed, archived] = view->second;
+    Offset latest;
+    for (const log::Segment& segment : chain.segments) {
+      const Offset end = std::min(committed, chain.end_of(segment));
+      for (const LogNode& node : logs) {
+        const auto index = node.catalog.segments().find({stream, segment.epoch});
+        if (index == node.catalog.segments().end()) continue;
+        index->second.for_each([&](Offset offset, const store::Slot& slot) {
+          if (offset >= segment.begin && offset < end && slot.reach <= pulse) {
+            latest = std::max(latest, offset);
+          }
+        });
+      }
+    }
+    return latest;
+  }
+};
+
+History::History(const Instrument& instrument, Directories directories)
+    : instrument_(instrument), directories_(std::move(directories)) {
+  list({.archives = directories_.archives, .remote = directories_.remote}, std::nullopt);
+}
+
+void History::refresh(Wait wait) {
+  list(directories_, wait);
+}
+
+void History::list(const Directories& directories, std::optional<Wait> survey) {
+  try {
+    auto fresh = std::make_shared<Listing>(instrument_, directories, survey);
+    const std::lock_guard lock(mutex_);
+    listing_ = std::move(fresh);
+  } catch (const std::system_error& error) {
+    throw Error("{}", error.what());
+  }
+}
+
+std::shared_ptr<History::Listing> History::listing() const {
+  const std::lock_guard lock(mutex_);
+  return listing_;
+}
+
+Offset History::end(const std::string& stream) const {
+  const std::shared_ptr<Listing> seen = listing();
+  const auto view = seen->views.find(stream);
+  return std::max(archived(stream), view == seen->views.end() ? Offset{} : view->second.committed);
+}
+
+Offset History::archived(const std::string& stream) const {
+  const std::shared_ptr<Listing> seen = listing();
+  Offset end;
+  for (const archive::StreamFiles* archive : seen->archives_of(stream)) {
+    end = std::max(end, archive->end());
+  }
+  for (const auto& [archiver, held] : seen->held_remotely(stream)) {
+    if (!held.empty()) end = std::max(end, held.back().end);
+  }
+  return end;
+}
+
+std::optional<std::string> History::disputed_stream() const {
+  const std::shared_ptr<Listing> seen = listing();
+  std::map<std::string, std::future<bool>> checks;
+  for (const std::string& stream : archive::streams_of(instrument_)) {
+    checks[stream] = std::async(std::launch::async, &Listing::is_disputed, seen, stream);
+  }
+  for (auto& [stream, disputed] : checks) {
+    if (disputed.get()) return stream;
+  }
+  return std::nullopt;
+}
+
+Offset History::seek(const std::string& stream, Pulse pulse) const {
+  const std::shared_ptr<Listing> seen = listing();
+  Offset latest = seen->seek_logs(stream, pulse);
+  for (archive::StreamFiles* archive : seen->archives_of(stream)) {
+    latest = std::max(latest, archive->last_within(pulse).value_or(Offset{}));
+  }
+  if (!seen->remote) return latest;
+  return std::max(latest, seen->remote->last_within(stream, pulse).value_or(Offset{}));
+}
+
+std::vector<log::Entry> History::read(const std::string& stream, Offset from, Offset end,
+                                      Detail detail) {
+  const std::shared_ptr<Listing> seen = listing();
+  std::vector<log::Entry> entries = seen->read(stream, from, end, detail);
+  if (!entries.empty()) return entries;
+
+  // On a running cluster it may have moved to the archive since the directories were listed.
+  if (const std::lock_guard lock(refreshing_); listing() == seen) refresh(Wait::kForAll);
+  entries = listing()->read(stream, from, end, detail);
+  if (entries.empty()) {
+    throw Error(
+        "entry {} of {} is missing or damaged in the archive and on this host's log nodes{}", from,
+        stream, directories_.silence());
+  }
+  return entries;
+}
+
+std::optional<log::Entry> History::find(const std::string& stream, Offset offset) const {
+  const std::shared_ptr<Listing> seen = listing();
+  std::vector<log::Entry> entries = seen->read_logs(stream, offset, offset + 1);
+  for (archive::StreamFiles* archive : seen->archives_of(stream)) {
+    if (entries.empty()) entries = archive->read(offset, 1);
+  }
+  if (entries.empty() && seen->remote)
+    entries = seen->remote->read(stream, {offset, offset + 1}, Detail::kWhole);
+  return entries.empty() ? std::nullopt : std::optional(std::move(entries.front()));
+}
+
+std::vector<log::Entry> History::read_stripe(const std::string& stripe, pieces::Mark mark,
+                                             store::OffsetRange numbers) {
+  const auto [number, end] = numbers;
+  const Offset sequence{mark.sequence};
+  for (int tries = 0;; ++tries) {
+    const std::shared_ptr<Listing> seen = listing();
+    std::vector<log::Entry> entries = seen->read(stripe, number, end, Detail::kWhole);
+    if (entries.empty())
+      entries = seen->read_journals({stripe, Epoch{mark.life}}, sequence, sequence + 1);
+    if (!entries.empty()) return entries;
+    if (tries > (number < archived(stripe) ? 0 : kArchivingTries)) {
+      throw Error(
+          "entry {} of {} is missing or damaged in the archive and on this host's log nodes{}",
+          number, stripe, directories_.silence());
+    }
+    if (tries > 0) std::this_thread::sleep_for(kArchivingPause);
+    if (const std::lock_guard lock(refreshing_); listing() == seen) refresh(Wait::kForAll);
+  }
+}
+
+std::vector<Bytes> History::read_pieces(const std::string& stream,
+                                        std::span<const pieces::Listing> listings) {
+  std::vector<std::vector<Bytes>> parts;
+  std::map<uint32_t, Offset> ends;
+  for (const pieces::Listing& listing : listings) {
+    parts.emplace_back(listing.pieces.size());
+    for (uint32_t stripe = 0; stripe < listing.pieces.size(); ++stripe)
+      ends[stripe] = listing.end(stripe);
+  }
+  const auto read_one = [&](uint32_t stripe, Offset end) {
+    const std::string name = pieces::stripe_stream(stream, stripe);
+    std::vector<log::Entry> entries;
+    Offset first;
+    for (size_t index = 0; index < listings.size(); ++index) {
+      const pieces::Listing& listing = listings[index];
+      if (stripe >= listing.pieces.size()) continue;
+      const Offset number = listing.number(stripe);
+      if (number - first >= entries.size()) {
+        entries = read_stripe(name, listing.mark, {number, end});
+        first = number;
+      }
+      const Bytes& blocks = parts[index][stripe] = entries[number - first].body;
+      if (checksum(blocks.span()) != listing.pieces[stripe].hash) refuse_piece(name, number);
+    }
+  };
+  // Each stripe may be on another disk or host.
+  std::vector<std::future<void>> reading;
+  for (const auto& [stripe, end] : ends)
+    reading.push_back(std::async(std::launch::async, read_one, stripe, end));
+  for (std::future<void>& one : reading) one.get();
+  std::vector<Bytes> all;
+  for (const std::vector<Bytes>& own : parts) all.push_back(Bytes::join(own));
+  return all;
+}
+
+}  // namespace halvard::recount

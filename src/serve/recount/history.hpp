@@ -1,0 +1,97 @@
+#pragma once
+
+#include <map>
+#include <memory>
+#include <mutex>
+#include <span>
+#include <string>
+#include <vector>
+
+#include "formats/log_entry.hpp"
+#include "formats/piece_listing.hpp"
+#include "model/instrument/instrument.hpp"
+#include "serve/recount/archiver_links.hpp"
+#include "storage/log/ranges.hpp"
+#include "storage/store/file_system.hpp"
+
+namespace halvard::cluster {
+struct Cluster;
+}
+
+namespace halvard::recount {
+
+class RemoteArchives;
+
+struct Directory {
+  store::Path path;
+  std::shared_ptr<store::FileSystem> files = store::local_file_system();
+};
+
+/// Where to look. Any of them may be missing or damaged, as long as one has each entry.
+struct Directories {
+  std::vector<Directory> logs;
+  std::vector<Directory> archives;
+  /// The running archivers, if any are on other hosts.
+  std::shared_ptr<RemoteArchives> remote;
+
+  /// What to add to an error that they may explain.
+  std::string silence() const;
+};
+
+/// The `given` archives alone, if there are any. Otherwise the cluster's directories on this host,
+/// and over the network those of the instrument's other archivers that answer. Throws `Error` if
+/// there are none.
+Directories directories_of(const cluster::Cluster& cluster, const Instrument& instrument,
+                           const std::vector<store::Path>& given = {}, Wait wait = Wait::kForAll);
+
+/// For a stripe's entry whose checksum is not the one that its record lists.
+[[noreturn]] void refuse_piece(const std::string& stripe, Offset number);
+
+/// An instrument's committed entries, read straight from the files of log nodes and archivers,
+/// which may be running or not, and from other hosts' archivers. It changes nothing. Any number of
+/// threads may use it at once.
+class History {
+ public:
+  /// `instrument` outlives it. It leaves the log nodes' busy disks alone until the first `refresh`.
+  History(const Instrument& instrument, Directories directories);
+
+  const Instrument& instrument() const { return instrument_; }
+  const Directories& directories() const { return directories_; }
+
+  /// Looks again at what the directories hold.
+  void refresh(Wait wait = Wait::kForAllButOne);
+  /// How far the stream is known to be committed, and how far it is archived.
+  Offset end(const std::string& stream) const;
+  Offset archived(const std::string& stream) const;
+  /// A stream of which two archives hold different histories, if there is one.
+  std::optional<std::string> disputed_stream() const;
+  /// An entry at or before the first whose reach passes `pulse`, or the stream's end.
+  Offset seek(const std::string& stream, Pulse pulse) const;
+  /// Consecutive entries from `from`: at least one, and none from `end` on. Throws `Error` if no
+  /// directory has an intact copy of the first.
+  std::vector<log::Entry> read(const std::string& stream, Offset from, Offset end,
+                               Detail detail = Detail::kWhole);
+  /// The entry, or that which stands for it if it was deleted. It looks no further than it has.
+  std::optional<log::Entry> find(const std::string& stream, Offset offset) const;
+  /// The blocks of the pieces that each of a source's records lists, end to end. They are empty for
+  /// a record without pieces. Throws `Error` if no directory has an intact copy of one.
+  std::vector<Bytes> read_pieces(const std::string& stream,
+                                 std::span<const pieces::Listing> listings);
+  /// As `read`, from the piece of the batch `mark`. It does not check them against their records.
+  std::vector<log::Entry> read_stripe(const std::string& stripe, pieces::Mark mark,
+                                      store::OffsetRange numbers);
+
+ private:
+  struct Listing;
+
+  void list(const Directories& directories, std::optional<Wait> survey);
+  std::shared_ptr<Listing> listing() const;
+
+  const Instrument& instrument_;
+  Directories directories_;
+  std::mutex refreshing_;
+  mutable std::mutex mutex_;
+  std::shared_ptr<Listing> listing_;
+};
+
+}  // namespace halvard::recount

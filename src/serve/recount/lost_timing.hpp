@@ -1,0 +1,15 @@
+#pragma once
+
+#include "formats/frame_commit.hpp"
+#include "serve/recount/history.hpp"
+#include "storage/store/store.hpp"
+
+namespace halvard::recount {
+
+/// The orders with which counting passes a hole in the timing stream: one for each source, since
+/// nothing can be counted without its window. The timing system's is the last. There are none while
+/// no later entry can be read. `known_run` is the newest run that the roots are known to have.
+std::vector<WriteOff> orders_for_lost_timing(const History& history, store::OffsetRange hole,
+                                             RunId known_run, const std::string& by);
+
+}  // namespace halvard::recount

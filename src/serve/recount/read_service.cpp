@@ -1,0 +1,86 @@
+#include "serve/recount/read_service.hpp"
+
+#include <algorithm>
+
+namespace halvard::recount {
+
+/// An instrument's part of the archive, as of the last survey. Only the disk's thread touches it.
+struct ReadService::View {
+  std::shared_ptr<archive::Directory> directory;
+  std::string instrument;
+  std::map<std::string, std::unique_ptr<archive::StreamFiles>> streams;
+
+  ArchiveSummary survey() {
+    ArchiveSummary found;
+    for (const auto& [stream, files] : directory->streams) {
+      if (!stream.starts_with(instrument + "/")) continue;
+      found.held[stream] = (streams[stream] = files->reader())->held();
+    }
+    found.deletions = archive::load_deletions(*directory->files, directory->path, instrument).all;
+    return found;
+  }
+
+  ReadReply read(const ReadRequest& request) const {
+    if (request.totals_of) {
+      return {.offset = marked_totals(*directory->files, directory->path, instrument,
+                                      *request.totals_of)};
+    }
+    if (!streams.contains(request.stream)) return {};
+    archive::StreamFiles& files = *streams.at(request.stream);
+    if (request.last_within) return {.offset = files.last_within(*request.last_within)};
+    ReadReply reply{files.read(request.offsets.begin, ReadRequest::kMaxBytes, request.offsets.end)};
+    if (request.digests) digest(reply.entries);
+    return reply;
+  }
+};
+
+void ReadService::adopt(std::unique_ptr<Link> link, const Message& first) {
+  const std::optional<SurveyRequest> opening = decode<SurveyRequest>(first.body);
+  if (!opening || std::ranges::count(instruments_, opening->instrument, &Instrument::name) == 0)
+    return;
+  const auto caller = callers_.insert(
+      callers_.begin(),
+      {std::move(link), std::make_shared<View>(View{directory_, opening->instrument})});
+  const auto take = [this, caller](const Message& message) {
+    auto& requests = caller->requests;
+    if (requests.size() == kMaxOpenReads ||
+        !dispatch(
+            message, [&](const SurveyRequest& /*again*/) { requests.emplace_back(); },
+            [&](ReadRequest request) { requests.emplace_back(std::move(request)); })) {
+      callers_.erase(caller);
+    } else if (!serving_.waiting()) {
+      serve_next();
+    }
+  };
+  caller->link->on_close = [this, caller](const std::string& /*reason*/) {
+    callers_.erase(caller);
+  };
+  caller->link->on_message = take;
+  take(first);
+}
+
+void ReadService::serve_next() {
+  const auto next =
+      std::ranges::find_if(callers_, [](const Caller& one) { return !one.requests.empty(); });
+  if (next == callers_.end()) return;
+  callers_.splice(callers_.end(), callers_, next);
+  const std::optional<ReadRequest>& request = next->requests.front();
+  // It stays empty after a failure, and another copy serves.
+  const auto reply =
+      std::make_shared<Packet>(request ? Packet::of(ReadReply()) : Packet::of(ArchiveSummary()));
+  serving_ = archive::attempt(
+      env_,
+      [view = next->view, request, reply] {
+        *reply = request ? Packet::of(view->read(*request)) : Packet::of(view->survey());
+      },
+      [this, view = next->view, reply](const std::string& /*failure*/) {
+        const auto caller = std::ranges::find(callers_, view, &Caller::view);
+        if (caller != callers_.end()) {
+          caller->requests.pop_front();
+          caller->link->send_packet(std::move(*reply));
+        }
+        serve_next();
+      });
+}
+
+}  // namespace halvard::recount

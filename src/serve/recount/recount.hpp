@@ -1,0 +1,38 @@
+#pragma once
+
+#include <string>
+#include <vector>
+
+#include "serve/recount/counter.hpp"
+#include "serve/recount/run.hpp"
+
+namespace halvard::recount {
+
+/// It is told the events so far about ten times a second, on the caller's thread.
+using Progress = std::function<void(uint64_t)>;
+
+/// Counts the run's raw events into any histograms. If archivers run on other hosts, those that
+/// hold the pieces count them, and this machine's cores count what none has. Throws `Error` if any
+/// events cannot be read.
+Sums count_run(History& history, const Run& run, std::vector<HistogramSpan> histograms,
+               const Progress& progress);
+/// Into those that it was recorded with.
+inline Sums count_run(History& history, const Run& run, const Progress& progress) {
+  return count_run(history, run, run.summary.histograms, progress);
+}
+
+struct Verdict {
+  uint64_t events = 0;
+  /// How many bins were compared, and how many of them differ.
+  uint64_t bins = 0;
+  uint64_t different_bins = 0;
+  /// Plain sentences. Only the first few bins of a histogram get one.
+  std::vector<std::string> differences;
+
+  bool equal() const { return differences.empty(); }
+};
+
+/// Compares every bin and tally, and the pulses and charge, with those that the root committed.
+Verdict compare(const Instrument& instrument, const Run& run, const Sums& sums);
+
+}  // namespace halvard::recount

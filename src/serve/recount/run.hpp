@@ -1,0 +1,85 @@
+#pragma once
+
+// Reading a finished run offline:
+//   History history(instrument, directories_of(cluster));
+//   const Run run = load_run(history, id);
+//   read_source(history, run, source, visit);
+// Everything here throws `Error` with the cause.
+
+#include <functional>
+#include <map>
+#include <vector>
+
+#include "formats/frame_commit.hpp"
+#include "serve/recount/history.hpp"
+#include "storage/store/store.hpp"
+
+namespace halvard::recount {
+
+struct Run {
+  /// As the root committed them. `plan.end` is set, and `audit` is still pending.
+  RunSummary summary;
+  Counts totals;
+
+  // From the timing stream.
+  /// They tile the run's pulses, in order.
+  std::vector<Window> windows;
+  /// By version, those of every window.
+  std::map<uint64_t, Settings> settings;
+
+  /// By source, the entries that may tell of the run. Empty for sources whose events are deleted
+  /// or written off.
+  std::vector<store::OffsetRange> entries;
+  /// By source, the run's pulses that it was not live for. They are looked for in full only where
+  /// the totals say that there are any, and the source's events are not deleted.
+  std::vector<PulseRanges> not_live;
+  /// Who had its raw events deleted. If set, only sensors can be read.
+  std::optional<std::string> deleted_by;
+  /// All of the instrument's pulses whose raw events were deleted.
+  PulseRanges deleted;
+
+  Pulse begin() const { return summary.plan.begin; }
+  Pulse end() const { return *summary.plan.end; }
+  /// `pulse` is one of the run's.
+  const Window& window_of(Pulse pulse) const;
+  bool vetoed(Pulse pulse) const;
+  bool undeclared(Pulse pulse) const;
+  /// Whether the source's events of this pulse reach the histograms, unless masked or unknown.
+  bool is_binned(SourceIndex source, Pulse pulse) const;
+  /// The part of `pulses` that is in the run, and in windows that record gaps.
+  PulseRange recorded_part(PulseRange pulses) const;
+};
+
+/// Waits up to `patience` for a run that has been stopped to finish and reach the disks.
+Run load_run(History& history, RunId id, Duration patience = 30s);
+
+/// Throws if some of the run was written off before it was counted, and names the pulses.
+void refuse_if_lost(const Instrument& instrument, const Run& run);
+
+/// Part of a source's stream. Several can be read at once, on different threads.
+struct Stretch {
+  SourceIndex source = 0;
+  Offset begin;
+  Offset end;
+};
+
+/// The stretches, in order, that hold all that a detector, monitor or sensor source gave to the
+/// run. Each has about so many `events`, which by default are a few large reads from a disk.
+std::vector<Stretch> stretches_of(const Run& run, SourceIndex source, double events = 2e6);
+
+using Visit = std::function<void(const Record& record, const Bytes& blocks)>;
+
+/// Visits the entries that have events or readings of the run, in the order saved, which need not
+/// be that of their pulses. What belongs to other pulses is left out of `record` and `blocks`.
+/// The pieces that a record lists are not read. `on_gaps` gets those that tell of gaps, without
+/// their blocks. With `kDigest`, a `BodyDigest` stands for the blocks.
+void read_stretch(History& history, const Run& run, const Stretch& stretch, const Visit& visit,
+                  const Visit& on_gaps = {}, Detail detail = Detail::kWhole);
+/// The same for all of a source's stretches, with their pieces as `blocks`, on this thread, while
+/// others read ahead.
+void read_source(History& history, const Run& run, SourceIndex source, const Visit& visit);
+
+/// Each sensor's last reading before the run.
+std::vector<Reading> readings_before(History& history, const Run& run);
+
+}  // namespace halvard::recount

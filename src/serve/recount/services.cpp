@@ -1,0 +1,42 @@
+#include "serve/recount/services.hpp"
+
+#include "serve/recount/count_service.hpp"
+#include "serve/recount/read_service.hpp"
+
+namespace halvard::recount {
+namespace {
+
+class Services final : public archive::OfflineService {
+ public:
+  Services(Env& env, std::shared_ptr<archive::Directory> directory,
+           const std::vector<Instrument>& instruments)
+      : reading_(env, directory, instruments), counting_(env, std::move(directory), instruments) {}
+
+  bool serves(MessageType first) const override {
+    return first == SurveyRequest::kType || first == CountRules::kType;
+  }
+
+  void adopt(std::unique_ptr<Link> link, const Message& first) override {
+    if (first.type == SurveyRequest::kType) return reading_.adopt(std::move(link), first);
+    counting_.adopt(std::move(link), first);
+  }
+
+  void add_to(Report& report) const override {
+    report.metrics["archive_recounted_events_total"] =
+        static_cast<double>(counting_.counted_events());
+  }
+
+ private:
+  ReadService reading_;
+  CountService counting_;
+};
+
+}  // namespace
+
+std::unique_ptr<archive::OfflineService> make_services(
+    Env& env, std::shared_ptr<archive::Directory> directory,
+    const std::vector<Instrument>& instruments) {
+  return std::make_unique<Services>(env, std::move(directory), instruments);
+}
+
+}  // namespace halvard::recount

@@ -1,0 +1,337 @@
+#include "storage/archive/archiver.hpp"
+
+#include <algorithm>
+#include <set>
+
+#include "runtime/new_links.hpp"
+#include "storage/archive/repair.hpp"
+#include "storage/archive/served_store.hpp"
+#include "storage/archive/stripe_service.hpp"
+#include "storage/log/roster_watch.hpp"
+#include "storage/store/faults.hpp"
+
+namespace halvard::archive {
+namespace {
+
+constexpr Duration kTick = 1s;
+/// The streams are secured once a tick, in this many groups, so that the disk meets no burst.
+constexpr size_t kTurns = 10;
+constexpr size_t kMaxTicksKept = 600;
+/// More than a log node's reserve, so that on a shared disk the archive stops first.
+constexpr uint64_t kLeftToOthersBytes = uint64_t{2} << 30;
+/// What has no events may take this much of that.
+constexpr uint64_t kReserveBytes = uint64_t{512} << 20;
+/// The alarm comes when less than this part of the archive is free, or this little time is left.
+constexpr double kLowFraction = 0.2;
+constexpr double kLowSeconds = 120;
+
+bool is_within(const std::string& stream, const std::string& parent) {
+  return stream == parent || stream.starts_with(parent + "/");
+}
+
+bool has_events(const Instrument& instrument, const std::string& stream) {
+  for (SourceIndex source = 0; source < instrument.sources.size(); ++source) {
+    if (is_within(stream, instrument.stream_of(source))) {
+      return instrument.sources[source].has_events();
+    }
+  }
+  return false;
+}
+
+std::set<std::string> catalogues_of(const std::vector<Instrument>& instruments) {
+  std::set<std::string> streams;
+  for (const Instrument& instrument : instruments) streams.insert(instrument.catalogue_stream());
+  return streams;
+}
+
+class Archiver : public Role {
+ public:
+  Archiver(Env& env, Options options)
+      : env_(env),
+        options_(std::move(options)),
+        directory_(open_directory(options_.file_system, options_.directory, options_.roster.keepers,
+                                  env.address(), options_.chunk_limits)),
+        served_(make_served_store(env, directory_, std::bind_front(&Archiver::shown_end, this),
+                                  catalogues_of(options_.instruments))),
+        port_(log::make_archive_port(env, *served_, options_.roster)),
+        log_(log::make_client(env, options_.roster)),
+        stripes_(env, options_.roster, *port_, *log_, *served_),
+        new_links_(env, std::bind_front(&Archiver::admit, this)),
+        context_{env, *port_, *log_, directory_} {
+    if (options_.make_offline_service)
+      offline_ = options_.make_offline_service(env, directory_, options_.instruments);
+    set_room(directory_->files->free_bytes(directory_->path));
+    for (const Instrument& instrument : options_.instruments) add_streams(instrument);
+    port_->on_other = std::bind_front(&Archiver::on_message, this);
+    port_->is_filling = [this](const std::string& stream) {
+      const auto keeper = keepers_.find(stream);
+      return keeper != keepers_.end() && keeper->second.filling();
+    };
+    take_turn(0);
+  }
+
+  /// Whether it would keep the same streams with the same partners under that roster.
+  bool fits(const log::Roster& roster) const {
+    return std::ranges::all_of(roster.keepers, [&](const auto& item) {
+      const auto& [stream, archivers] = item;
+      return keepers_.contains(stream) ? archivers == options_.roster.keepers.at(stream)
+                                       : std::ranges::count(archivers, env_.address()) == 0;
+    });
+  }
+
+  std::weak_ptr<Directory> directory() const { return directory_; }
+
+  Report report() const override {
+    Report report{.name = env_.address()};
+    const auto room = static_cast<double>(context_.room_bytes);
+    if (std::ranges::any_of(keepers_, [](const auto& keeper) { return keeper.second.starved(); })) {
+      report.problems.emplace_back(
+          "The archive is full. The log keeps new events until it is full too, and then sources "
+          "are held back. Free space, or use `halvard archive delete`.");
+    } else if (context_.nearly_full || room < kLowSeconds * bytes_per_second_) {
+      report.problems.push_back(fmt::format(
+          "The archive is nearly full: {:.1f} GB left, filling at {:.1f} MB/s. Free space, or use "
+          "`halvard archive delete`.",
+          room / 1e9, bytes_per_second_ / 1e6));
+    }
+    report.metrics = {
+        {"archive_used_bytes", static_cast<double>(directory_->bytes())},
+        {"archive_free_bytes", room},
+        {"archive_written_bytes_total", static_cast<double>(context_.written_bytes)},
+        {"archive_repaired_entries_total", static_cast<double>(repair_.repaired_entries())},
+        {"archive_scrub_passes_total", static_cast<double>(scrubber_.passes())}};
+    if (offline_) offline_->add_to(report);
+    for (const auto& [stream, keeper] : keepers_) keeper.add_to(report);
+    if (!std::ranges::all_of(keepers_, [](const auto& one) { return one.second.confirmed(); })) {
+      report.problems.emplace_back(
+          "Since it started, recent entries may have only one copy, until it has caught up.");
+    }
+    for (const auto& [instrument, deleter] : deleters_) {
+      const std::string failure = deleter.progress().failure;
+      if (failure.empty()) continue;
+      report.problems.push_back(
+          fmt::format("Deleting events of {} fails, and is tried again: {}.", instrument, failure));
+    }
+    if (has_set_aside_) {
+      report.problems.push_back(fmt::format(
+          "It held entries of another history than the log's, as after a restore. They are in {}. "
+          "Move that away or delete it.",
+          directory_->set_aside().string()));
+    }
+    return report;
+  }
+
+ private:
+  void add_streams(const Instrument& instrument) {
+    std::vector<std::string> with_events;
+    for (const auto& [name, files] : directory_->streams) {
+      if (has_events(instrument, name)) with_events.push_back(name);
+    }
+    for (const auto& [name, files] : directory_->streams) {
+      if (!is_within(name, instrument.name)) continue;
+      Deleter& deleter =
+          deleters_.try_emplace(instrument.name, env_, directory_, instrument.name, with_events)
+              .first->second;
+      std::unique_ptr<Feed> feed = stripes_.make_feed(name);
+      if (!feed) feed = make_log_feed(*port_, name);
+      keepers_.try_emplace(
+          name, Stream{context_, name, instrument, has_events(instrument, name), *files, deleter,
+                       std::move(feed),
+                       Partners(env_.address(), options_.roster.keepers.at(name), env_.now())});
+    }
+  }
+
+  Offset shown_end(const std::string& stream) const {
+    const auto keeper = keepers_.find(stream);
+    return keeper == keepers_.end() ? Offset{} : keeper->second.check().shown_end();
+  }
+
+  /// As in `Holding`.
+  std::optional<uint64_t> deletions_to_share(const std::string& instrument) const {
+    for (const auto& [name, keeper] : keepers_) {
+      if (is_within(name, instrument) && !keeper.check().done()) return std::nullopt;
+    }
+    return deleters_.at(instrument).digest();
+  }
+
+  void admit(std::unique_ptr<Link> link, const Message& first) {
+    if (offline_ && offline_->serves(first.type)) {
+      context_.idleness.end();
+      return offline_->adopt(std::move(link), first);
+    }
+    if (pieces::is_piece_message(first.type)) return stripes_.adopt(std::move(link), first);
+    const Link& accepted = *link;
+    port_->accept(std::move(link));
+    // A copy, since it may destroy the link.
+    std::function(accepted.on_message)(first);
+  }
+
+  bool on_message(Link& link, const Message& message) {
+    const auto add = [this](const std::string& instrument, const std::vector<Deletion>& deletions) {
+      const auto deleter = deleters_.find(instrument);
+      if (deleter == deleters_.end()) return DeleteReply{.done = true};
+      context_.idleness.end();
+      deleter->second.add(deletions);
+      return deleter->second.progress();
+    };
+    return dispatch(
+        message, [this](Holding holding) { hear(std::move(holding)); },
+        [&](const KnownDeletions& known) { add(known.instrument, known.all); },
+        [&](const HoldingsRequest& request) {
+          context_.idleness.end();
+          link.send(holdings_of(request.instrument));
+        },
+        [&](const DeleteRequest& order) { link.send(add(order.instrument, order.deletions)); });
+  }
+
+  HoldingsReply holdings_of(const std::string& instrument) const {
+    HoldingsReply reply;
+    for (const auto& [name, keeper] : keepers_) {
+      if (!is_within(name, instrument)) continue;
+      const Deleter& deleter = deleters_.at(instrument);
+      Holding& holding = reply.holdings.emplace_back(keeper.holding());
+      holding.written_off = deleter.deletions().written_off(name);
+      if (keeper.check().done()) holding.deletions = deleter.digest();
+    }
+    return reply;
+  }
+
+  void hear(Holding holding) {
+    const auto keeper = keepers_.find(holding.stream);
+    if (keeper == keepers_.end()) return;
+    Stream& stream = keeper->second.stream();
+    if (holding.deletions && holding.deletions != stream.deleter.digest()) {
+      owed_deletions_.emplace(holding.from, stream.instrument.name);
+    }
+    stream.partners.hear(std::move(holding), env_.now());
+  }
+
+  void take_turn(size_t turn) {
+    tick_ = env_.after(kTick / kTurns, [this, turn] { take_turn((turn + 1) % kTurns); });
+    size_t place = 0;
+    for (auto& [name, keeper] : keepers_) {
+      keeper.advance(place++ % kTurns == turn, deletions_to_share(keeper.stream().instrument.name));
+    }
+    repair_.advance();
+    if (turn + 1 == kTurns) tick();
+  }
+
+  void tick() {
+    const auto written = context_.written_bytes - std::exchange(counted_, context_.written_bytes);
+    bytes_per_second_ += (static_cast<double>(written) / to_seconds(kTick) - bytes_per_second_) / 8;
+    move_horizon(env_.now());
+    context_.idleness.tick();
+    if (!measuring_.waiting()) measure();
+    for (const auto& [archiver, instrument] : std::exchange(owed_deletions_, {})) {
+      if (!deletions_to_share(instrument)) continue;
+      port_->send(archiver,
+                  Packet::of(KnownDeletions{instrument, deleters_.at(instrument).deletions().all}));
+    }
+  }
+
+  /// The log is left its share of recent entries.
+  void move_horizon(Instant now) {
+    const uint64_t kept = options_.kept_in_log_bytes;
+    while (!ticks_.empty() && (context_.written_bytes - ticks_.front().second > kept ||
+                               ticks_.size() > kMaxTicksKept)) {
+      ticks_.pop_front();
+      context_.horizon = ticks_.empty() ? now : ticks_.front().first;
+    }
+    ticks_.emplace_back(now, context_.written_bytes);
+  }
+
+  /// It runs behind the writes that were queued before it, and those queued since are not counted
+  /// yet, so the limit can be passed by a second's writes.
+  void measure() {
+    const auto found = std::make_shared<std::pair<uint64_t, bool>>();
+    measuring_ = attempt(
+        env_,
+        [directory = directory_, found] {
+          *found = {directory->files->free_bytes(directory->path),
+                    !directory->files->list(directory->set_aside()).empty()};
+        },
+        [this, found](const std::string& /*failure*/) {
+          set_room(found->first);
+          has_set_aside_ = found->second;
+        });
+  }
+
+  void set_room(uint64_t free_bytes) {
+    const uint64_t limit = options_.limit_bytes > 0 ? options_.limit_bytes : UINT64_MAX;
+    const uint64_t used = directory_->bytes();
+    context_.room_bytes = std::min(free_bytes - std::min(free_bytes, kLeftToOthersBytes),
+                                   limit - std::min(limit, used));
+    context_.reserve_bytes = free_bytes - std::min(free_bytes, kLeftToOthersBytes - kReserveBytes);
+    context_.nearly_full = static_cast<double>(context_.room_bytes) <
+                           kLowFraction * static_cast<double>(used + context_.room_bytes);
+  }
+
+  Env& env_;
+  Options options_;
+  std::shared_ptr<Directory> directory_;
+  std::unique_ptr<store::Store> served_;
+  std::unique_ptr<log::ArchivePort> port_;
+  std::unique_ptr<log::Client> log_;
+  StripeService stripes_;
+  std::unique_ptr<OfflineService> offline_;
+  NewLinks new_links_;
+  Context context_;
+  /// By instrument, and by stream.
+  std::map<std::string, Deleter> deleters_;
+  Keepers keepers_;
+  Repair repair_{env_, keepers_};
+  Scrubber scrubber_{env_, directory_};
+  /// The archivers that know other deletions, and of which instrument.
+  std::set<std::pair<Address, std::string>> owed_deletions_;
+  bool has_set_aside_ = false;
+
+  /// The times of the ticks since the horizon, and the bytes written by then.
+  std::deque<std::pair<Instant, uint64_t>> ticks_;
+  uint64_t counted_ = 0;
+  double bytes_per_second_ = 0;
+  Pending tick_;
+  Pending measuring_;
+};
+
+/// Opens the directory afresh when hosts have come or gone, if that changes its streams.
+class ArchiverProcess final : public Role {
+ public:
+  ArchiverProcess(Env& env, Options options)
+      : env_(env), options_(std::move(options)), archiver_(std::in_place, env, options_) {}
+
+  Report report() const override {
+    return archiver_ ? archiver_->report() : Report{.name = env_.address(), .state = "starting"};
+  }
+
+ private:
+  void follow_roster() {
+    if (!archiver_ || archiver_->fits(options_.roster)) return;
+    const std::weak_ptr<Directory> directory = archiver_->directory();
+    archiver_.reset();
+    env_.listen([](std::unique_ptr<Link> /*link*/) {});
+    open_after(directory);
+  }
+
+  /// Work in the background may still have it locked.
+  void open_after(const std::weak_ptr<Directory>& directory) {
+    opening_ = env_.after(kTick / kTurns, [this, directory] {
+      if (!directory.expired()) return open_after(directory);
+      archiver_.emplace(env_, options_);
+    });
+  }
+
+  Env& env_;
+  Options options_;
+  std::optional<Archiver> archiver_;
+  log::RosterWatch roster_watch_{env_, options_.roster, [this] { follow_roster(); }};
+  Pending opening_;
+};
+
+}  // namespace
+
+std::unique_ptr<Role> make_archiver(Env& env, Options options) {
+  if (!options.file_system) options.file_system = store::file_system_for(options.directory);
+  return std::make_unique<ArchiverProcess>(env, std::move(options));
+}
+
+}  // namespace halvard::archive

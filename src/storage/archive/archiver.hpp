@@ -1,0 +1,36 @@
+#pragma once
+
+#include <memory>
+#include <vector>
+
+#include "runtime/role.hpp"
+#include "storage/archive/feed.hpp"
+#include "storage/archive/offline_service.hpp"
+#include "storage/archive/stream_files.hpp"
+#include "storage/log/client.hpp"
+
+namespace halvard::archive {
+
+struct Options {
+  Path directory;
+  std::vector<Instrument> instruments;
+  /// Its `keepers` name the streams to archive. Each name begins with its instrument's. A stream
+  /// has events if it is that of a source with events, or is named as that and a slash and more.
+  log::Roster roster;
+  /// The most that the archive may take. With 0, what its disk has.
+  uint64_t limit_bytes = 0;
+  /// How much of what is archived the log nodes are left to keep, at most, over all its streams.
+  uint64_t kept_in_log_bytes = uint64_t{4} << 30;
+  StreamFiles::Limits chunk_limits;
+  /// If null, the local one, with the switch of `storage/store/faults.hpp`.
+  std::shared_ptr<FileSystem> file_system;
+  /// It may be empty.
+  MakeOfflineService make_offline_service;
+};
+
+/// The role that copies committed entries to the archive, lets the log trim those that two archives
+/// have, serves them to readers from then on, and makes lost copies again. Throws `Error` if the
+/// directory cannot be used.
+std::unique_ptr<Role> make_archiver(Env& env, Options options);
+
+}  // namespace halvard::archive

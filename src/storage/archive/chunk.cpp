@@ -1,0 +1,255 @@
+#include "storage/archive/chunk.hpp"
+
+#include <algorithm>
+#include <charconv>
+#include <system_error>
+
+#include "storage/archive/compression.hpp"
+
+namespace halvard::archive {
+namespace {
+
+using Mode = FileSystem::Mode;
+
+/// Packed events do not compress, so only entries with hardly any are compressed.
+constexpr size_t kMaxCompressedEventBytes = 256;
+/// Reading one entry decompresses its whole record, and damage costs all of it.
+constexpr size_t kMaxRecordPlainBytes = size_t{256} << 10;
+constexpr size_t kMaxCompressedEntryBytes = kMaxRecordPlainBytes / 16;
+
+std::string data_name(const Chunk& chunk) {
+  if (chunk.number == 0) return fmt::format("{:015}.entries", chunk.offsets.begin);
+  return fmt::format("{:015}-{}.entries", chunk.offsets.begin, chunk.number);
+}
+
+std::string table_name(const Chunk& chunk) {
+  const std::string stem = fmt::format("{:015}-{}-{}-{}", chunk.offsets.begin, chunk.offsets.end,
+                                       chunk.reach.value, chunk.bytes);
+  if (chunk.number == 0) return stem + ".table";
+  return fmt::format("{}-{}-{}.table", stem, chunk.number, chunk.last_reach.value);
+}
+
+/// Takes as many numbers as a name has. The caller checks them by making the name again.
+void parse_numbers(std::string_view name, std::initializer_list<uint64_t*> numbers) {
+  const char* next = name.data();
+  const char* const end = next + name.size();
+  for (uint64_t* number : numbers) {
+    next = std::from_chars(next, end, *number).ptr;
+    if (next != end) ++next;
+  }
+}
+
+bool compresses(const log::Entry& entry) {
+  const size_t bytes = entry.head.size() + entry.state.size() + entry.body.size();
+  return bytes <= kMaxCompressedEntryBytes &&
+         (entry.block_ends.empty() || entry.body.size() <= kMaxCompressedEventBytes);
+}
+
+/// The encodings of the first few of `entries` that can share a record.
+std::vector<Bytes> compressible_run(std::span<const log::Entry> entries) {
+  std::vector<Bytes> run;
+  Offset next = entries.front().offset;
+  for (size_t bytes = 0; const log::Entry& entry : entries) {
+    if (entry.offset != next || !compresses(entry) || bytes >= kMaxRecordPlainBytes) break;
+    bytes += run.emplace_back(encode(entry)).size();
+    next = entry.end();
+  }
+  return run;
+}
+
+/// `run` is what `payload` was compressed from, if it was.
+void add_rows(Table& table, std::span<const log::Entry> entries, std::span<const Bytes> run,
+              uint64_t position, const Rope& payload) {
+  for (size_t index = 0; index < entries.size(); ++index) {
+    table.push_back({store::place_of(entries[index], position, payload), entries[index].deleted,
+                     static_cast<uint32_t>(run.empty() ? 0 : run[index].size())});
+  }
+}
+
+/// Stops before the first that is not a `T`.
+template <class T>
+std::vector<T> decode_each(std::span<const Bytes> encodings) {
+  std::vector<T> values;
+  for (const Bytes& encoding : encodings) {
+    std::optional<T> value = decode<T>(encoding);
+    if (!value) break;
+    values.push_back(std::move(*value));
+  }
+  return values;
+}
+
+struct RecordContents {
+  std::vector<log::Entry> entries;
+  /// Their encodings, if they were compressed.
+  std::vector<Bytes> run;
+};
+
+RecordContents contents_of(const Bytes& payload) {
+  if (std::optional<log::Entry> entry = decode<log::Entry>(payload)) return {{std::move(*entry)}};
+  std::vector<Bytes> run = decompress(payload).value_or(std::vector<Bytes>());
+  return {decode_each<log::Entry>(run), std::move(run)};
+}
+
+std::vector<store::Place> records_of(std::span<const Row> rows) {
+  std::vector<store::Place> places;
+  for (const Row& row : rows) {
+    if (places.empty() || places.back().position != row.position) places.push_back(row);
+  }
+  return places;
+}
+
+void describe(Chunk& chunk, const Table& table) {
+  chunk.offsets.end = table.back().end();
+  chunk.reach = table.front().reach;
+  chunk.last_reach = table.back().reach;
+}
+
+}  // namespace
+
+std::span<const Row> select_rows(std::span<const Row> table, OffsetRange range, size_t max_bytes) {
+  const auto first = std::ranges::upper_bound(table, range.begin, {}, &Row::end);
+  auto last = first;
+  for (size_t bytes = 0;
+       last != table.end() && last->offset <= range.begin && range.begin < range.end;
+       range.begin = last++->end()) {
+    bytes += last->plain_length > 0 ? last->plain_length : last->length;
+    if (last != first && bytes > max_bytes) break;
+  }
+  return {first, last};
+}
+
+Path ChunkFiles::data_path(const Chunk& chunk) const {
+  return directory_ / data_name(chunk);
+}
+
+/// A chunk that is copied to another stream's directory, or renamed, fails its checksums.
+uint64_t ChunkFiles::salt_of(const Chunk& chunk) const {
+  const Path name = directory_.parent_path().filename() / directory_.filename() / data_name(chunk);
+  return checksum(Bytes::copy_of(name.string()).span());
+}
+
+ChunkFiles::Listing ChunkFiles::list() const {
+  std::vector<Chunk> all;
+  std::multimap<Chunk::Key, Chunk> tables;
+  for (const std::string& name : files_->list(directory_)) {
+    Chunk data;
+    parse_numbers(name, {&data.offsets.begin.value, &data.number});
+    if (name == data_name(data)) all.push_back(data);
+    Chunk told;
+    parse_numbers(name, {&told.offsets.begin.value, &told.offsets.end.value, &told.reach.value,
+                         &told.bytes, &told.number, &told.last_reach.value});
+    if (name == table_name(told)) tables.emplace(told.key(), told);
+  }
+  Listing listing;
+  for (const Chunk& chunk : all) {
+    if (tables.count(chunk.key()) == 1) {
+      listing.finished.push_back(tables.find(chunk.key())->second);
+    } else {
+      listing.unfinished.push_back(chunk);
+    }
+  }
+  return listing;
+}
+
+Table ChunkFiles::scan(Chunk& chunk) const {
+  Table table;
+  const std::unique_ptr<store::File> file = files_->open(data_path(chunk), Mode::kRead);
+  const Bytes bytes = file->read(0, file->size());
+  store::scan_records(bytes, salt_of(chunk), [&](uint64_t position, const Bytes& payload) {
+    const auto [entries, run] = contents_of(payload);
+    add_rows(table, entries, run, position, {payload});
+  });
+  chunk.bytes = bytes.size();
+  if (!table.empty()) describe(chunk, table);
+  return table;
+}
+
+std::optional<Table> ChunkFiles::load_table(const Chunk& chunk) const {
+  const std::optional<Bytes> payload = store::load_record(*files_, directory_ / table_name(chunk));
+  if (!payload) return std::nullopt;
+  const std::optional<std::vector<Bytes>> rows = decompress(*payload);
+  return rows ? decode_each<Row>(*rows) : decode<Table>(*payload);
+}
+
+std::vector<log::Entry> ChunkFiles::read(const Chunk& chunk, std::span<const Row> rows) const {
+  std::vector<log::Entry> entries;
+  const auto take = [&](const store::Place& place, const Bytes& payload) {
+    for (log::Entry& entry : contents_of(payload).entries) {
+      if (entries.size() < rows.size() && entry.offset == rows[entries.size()].offset) {
+        entries.push_back(std::move(entry));
+      }
+    }
+    return entries.size() < rows.size() && rows[entries.size()].position != place.position;
+  };
+  store::read_records(*files_->open(data_path(chunk), Mode::kRead), salt_of(chunk),
+                      records_of(rows), take);
+  return entries;
+}
+
+Draft ChunkFiles::begin(const log::Entry& first, uint64_t number) const {
+  const Chunk chunk{.offsets = {first.offset, first.offset}, .number = number};
+  files_->make_directory(directory_);
+  Draft draft{files_->open(data_path(chunk), Mode::kWrite), chunk};
+  files_->sync_directory(directory_);
+  return draft;
+}
+
+void ChunkFiles::append(Draft& draft, std::span<const log::Entry>& entries, size_t max_bytes,
+                        size_t max_rows) const {
+  thread_local store::Batch batch;
+  batch.start(salt_of(draft.chunk), draft.chunk.bytes);
+  do {
+    std::vector<Bytes> run =
+        compressible_run(entries.first(std::min(entries.size(), max_rows - draft.table.size())));
+    if (run.size() == 1) run.clear();
+    const Rope payload = run.empty() ? encode_rope(entries.front()) : compress(run);
+    const size_t count = std::max<size_t>(run.size(), 1);
+    add_rows(draft.table, entries.first(count), run, batch.add(payload), payload);
+    entries = entries.subspan(count);
+  } while (!entries.empty() && entries.front().offset == draft.table.back().end() &&
+           batch.end() - draft.chunk.bytes < max_bytes && draft.table.size() < max_rows);
+  batch.write_to(*draft.file);
+  draft.chunk.bytes = batch.end();
+  describe(draft.chunk, draft.table);
+}
+
+void ChunkFiles::verify(Draft& draft, size_t batch_bytes) const {
+  draft.file->sync();
+  while (draft.secured < draft.table.size()) {
+    const std::span<const Row> rows =
+        select_rows(draft.table, {draft.table[draft.secured].offset, Offset::max()}, batch_bytes);
+    // By its name, which shows that the file is still there.
+    if (read(draft.chunk, rows).size() != rows.size()) {
+      throw std::system_error(
+          std::make_error_code(std::errc::io_error),
+          data_path(draft.chunk).string() + " does not read back as it was written");
+    }
+    draft.secured += rows.size();
+  }
+}
+
+void ChunkFiles::sync(const Chunk& chunk) const {
+  files_->open(data_path(chunk), Mode::kWrite)->sync();
+  files_->sync_directory(directory_);
+}
+
+void ChunkFiles::save_table(const Chunk& chunk, const Table& table) const {
+  std::vector<Bytes> rows;
+  for (const Row& row : table) rows.push_back(encode(row));
+  store::save_record(*files_, directory_ / table_name(chunk), compress(rows));
+}
+
+void ChunkFiles::remove(const Chunk& chunk) const {
+  files_->remove(directory_ / table_name(chunk));
+  files_->remove(data_path(chunk));
+}
+
+void ChunkFiles::move(const Chunk& chunk, const Path& directory) const {
+  files_->make_directory(directory);
+  files_->remove(directory_ / table_name(chunk));
+  files_->rename(data_path(chunk), directory / data_name(chunk));
+  files_->sync_directory(directory);
+  files_->sync_directory(directory_);
+}
+
+}  // namespace halvard::archive

@@ -1,0 +1,78 @@
+#include "storage/archive/deletions.hpp"
+
+#include <algorithm>
+
+#include "formats/source_record.hpp"
+#include "storage/archive/marks.hpp"
+
+namespace halvard::archive {
+namespace {
+
+constexpr const char* kDeletionsFile = "deletions";
+
+/// The first release's, without the fields that followed these.
+struct ReleasedDeletion {
+  Deletion order;
+  MSGPACK_DEFINE(order.run, order.begin, order.end, order.by)
+};
+
+}  // namespace
+
+bool Deletions::add(const Deletion& deletion) {
+  const auto place = std::ranges::lower_bound(all, deletion.key(), {}, &Deletion::key);
+  if (place != all.end() && place->key() == deletion.key()) return false;
+  all.insert(place, deletion);
+  pending.push_back(deletion);
+  return true;
+}
+
+uint64_t Deletions::digest() const {
+  uint64_t sum = 0;
+  for (Deletion one : all) {
+    one.by.clear();
+    sum = checksum(encode(one).span(), sum);
+  }
+  return sum;
+}
+
+log::Ranges Deletions::written_off(const std::string& stream) const {
+  log::Ranges entries;
+  for (const Deletion& one : all) {
+    if (one.stream == stream) entries = log::in_either(entries, {one.entries});
+  }
+  return entries;
+}
+
+bool Deletions::strip(log::Entry& entry) const {
+  if (all.empty() || entry.body.empty()) return false;
+  const std::optional<Record> record = decode<Record>(entry.head);
+  if (!record) return false;
+  const auto later = std::ranges::upper_bound(all, record->pulse, {}, &Deletion::end);
+  if (std::none_of(later, all.end(),
+                   [&](const Deletion& one) { return one.begin <= record->pulse; }))
+    return false;
+  entry.body = {};
+  entry.block_ends.clear();
+  return true;
+}
+
+Deletions load_deletions(FileSystem& files, const Path& archive, const std::string& instrument) {
+  const Path directory = marks_directory(archive, instrument);
+  if (auto saved = store::load_value<Deletions>(files, directory / kDeletionsFile)) return *saved;
+  // The first release wrote a file for each, and left holes where the chunks had been.
+  Deletions deletions;
+  for (const std::string& name : files.list(directory)) {
+    if (!name.ends_with(".deleted")) continue;
+    if (const auto one = store::load_value<ReleasedDeletion>(files, directory / name)) {
+      deletions.add(one->order);
+    }
+  }
+  return deletions;
+}
+
+void save_deletions(FileSystem& files, const Path& archive, const std::string& instrument,
+                    const Deletions& deletions) {
+  save_mark(files, marks_directory(archive, instrument) / kDeletionsFile, encode_rope(deletions));
+}
+
+}  // namespace halvard::archive

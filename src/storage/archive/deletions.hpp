@@ -1,0 +1,52 @@
+#pragma once
+
+// What operators have had deleted. Every archiver of an instrument keeps the whole list, so that
+// neither repair nor the log brings those events back.
+
+#include <string>
+#include <vector>
+
+#include "storage/archive/chunk.hpp"
+#include "storage/log/ranges.hpp"
+
+namespace halvard::archive {
+
+/// An order to delete the raw events of pulses that have been counted, or to do without entries
+/// that are lost.
+struct Deletion {
+  /// The run that they belong to, if any.
+  RunId run = kNoRun;
+  Pulse begin;
+  /// One past the last.
+  Pulse end;
+  std::string by;
+  /// If it names a stream, it covers no pulses, and writes these entries off.
+  std::string stream;
+  OffsetRange entries;
+  MSGPACK_DEFINE(run, begin, end, by, stream, entries)
+
+  auto key() const { return std::tuple(end, begin, run, stream, entries.begin, entries.end); }
+};
+
+/// In the order of their keys, each once.
+struct Deletions {
+  std::vector<Deletion> all;
+  /// Those that this archive has yet to carry out.
+  std::vector<Deletion> pending;
+  MSGPACK_DEFINE(all, pending)
+
+  /// Returns whether it is new, and then it is pending.
+  bool add(const Deletion& deletion);
+  /// The same number in every archive that knows the same deletions.
+  uint64_t digest() const;
+  log::Ranges written_off(const std::string& stream) const;
+  /// Takes the events out of an entry of a source, if they are deleted. Returns whether it did.
+  bool strip(log::Entry& entry) const;
+};
+
+/// Both block. A list that is missing or damaged is empty, until a partner sends its own.
+Deletions load_deletions(FileSystem& files, const Path& archive, const std::string& instrument);
+void save_deletions(FileSystem& files, const Path& archive, const std::string& instrument,
+                    const Deletions& deletions);
+
+}  // namespace halvard::archive

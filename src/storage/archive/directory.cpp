@@ -1,0 +1,50 @@
+#include "storage/archive/directory.hpp"
+
+#include <algorithm>
+#include <system_error>
+
+#include "base/error.hpp"
+
+namespace halvard::archive {
+
+uint64_t Directory::bytes() const {
+  uint64_t sum = 0;
+  for (const auto& [name, stream] : streams) sum += stream->bytes();
+  return sum;
+}
+
+std::shared_ptr<Directory> open_directory(
+    std::shared_ptr<FileSystem> files, const Path& path,
+    const std::map<std::string, std::vector<Address>>& keepers, const Address& own,
+    StreamFiles::Limits limits) {
+  try {
+    files->make_directory(path);
+    auto directory = std::make_shared<Directory>(Directory{files, path, files->lock(path)});
+    for (const auto& [stream, archivers] : keepers) {
+      auto opened = std::make_unique<StreamFiles>(files, stream_directory(path, stream),
+                                                  FileSystem::Mode::kWrite, limits);
+      if (std::ranges::count(archivers, own) > 0 || opened->bytes() > 0) {
+        directory->streams[stream] = std::move(opened);
+      }
+    }
+    return directory;
+  } catch (const std::system_error& error) {
+    throw Error("{}", error.what());
+  }
+}
+
+Pending attempt(Env& env, std::function<void()> work,
+                std::function<void(const std::string&)> done) {
+  const auto failure = std::make_shared<std::string>();
+  return env.offload(
+      [work = std::move(work), failure] {
+        try {
+          work();
+        } catch (const std::runtime_error& error) {
+          *failure = error.what();
+        }
+      },
+      [done = std::move(done), failure] { done(*failure); });
+}
+
+}  // namespace halvard::archive

@@ -1,0 +1,33 @@
+#pragma once
+
+#include <map>
+#include <memory>
+
+#include "runtime/env.hpp"
+#include "storage/archive/stream_files.hpp"
+
+namespace halvard::archive {
+
+/// An archive's directory, as its one archiver has it open. Background work shares it.
+struct Directory {
+  std::shared_ptr<FileSystem> files;
+  Path path;
+  std::shared_ptr<void> lock;
+  std::map<std::string, std::unique_ptr<StreamFiles>> streams;
+
+  uint64_t bytes() const;
+  /// Where entries of another history are moved.
+  Path set_aside() const { return path / "set-aside"; }
+};
+
+/// Opens the streams that `keepers` gives to `own`, and any other of them that has entries there.
+/// Blocks, and throws `Error` if the directory cannot be used.
+std::shared_ptr<Directory> open_directory(
+    std::shared_ptr<FileSystem> files, const Path& path,
+    const std::map<std::string, std::vector<Address>>& keepers, const Address& own,
+    StreamFiles::Limits limits);
+
+/// Runs `work` in the background, and then `done` with what it threw, or with an empty text.
+Pending attempt(Env& env, std::function<void()> work, std::function<void(const std::string&)> done);
+
+}  // namespace halvard::archive

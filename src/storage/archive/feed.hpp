@@ -1,0 +1,36 @@
+#pragma once
+
+#include "storage/log/archive_port.hpp"
+
+namespace halvard::archive {
+
+/// Where one stream's entries wait until two archives have them. It says which offsets exist, and
+/// so which belong in the stream's keepers: all from 0.
+class Feed {
+ public:
+  virtual ~Feed() = default;
+
+  /// The final entries that it still keeps. Both ends may be out of date, and only ever rise. Those
+  /// before it have been released. Nothing until it knows.
+  virtual std::optional<store::OffsetRange> kept() const = 0;
+  /// Is past all that follows from the first `records` entries of its stream in the log. Nothing
+  /// until it knows that those are committed.
+  virtual std::optional<Offset> end_by(Offset records) const = 0;
+  /// Delivers each entry from `from` on, in order, as it becomes final.
+  virtual std::unique_ptr<log::Reader> follow(Offset from,
+                                              std::function<void(log::Entry)> on_entry) = 0;
+  /// `range` lies within `kept`.
+  virtual Pending fetch(store::OffsetRange range, log::OnFetched done) = 0;
+  /// Two archives durably hold every entry before `end`. Each archiver that has to do with the
+  /// stream calls it at its start and then at least once a second, and the highest counts.
+  virtual void release(Offset end) = 0;
+  /// Two archives hold every entry before `end` just now. They may be released only later.
+  virtual void set_secured(Offset /*end*/) {}
+  /// Whether it is short of room, so that all that can be released should be.
+  virtual bool full() = 0;
+};
+
+/// For a stream that has a chain in the log.
+std::unique_ptr<Feed> make_log_feed(log::ArchivePort& port, std::string stream);
+
+}  // namespace halvard::archive

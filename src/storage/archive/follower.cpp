@@ -1,0 +1,90 @@
+#include "storage/archive/follower.hpp"
+
+#include <spdlog/spdlog.h>
+
+#include "formats/log_slicing.hpp"
+
+namespace halvard::archive {
+namespace {
+
+/// Entries are written when they are secured, or sooner once there are this many bytes.
+constexpr size_t kWriteBytes = size_t{2} << 20;
+constexpr Duration kStalledAfter = 5s;
+
+}  // namespace
+
+void Follower::follow(Offset kept_from) {
+  if (resting_ || writing_.waiting() || (reader_ && next_ >= kept_from)) return;
+  stop();
+  const log::Ranges written = stream_.files.written();
+  next_ = written_ = std::max(kept_from, written.empty() ? Offset{} : written.back().end);
+  reader_ = stream_.feed->follow(next_, [this](log::Entry entry) { take(std::move(entry)); });
+}
+
+void Follower::stop() {
+  reader_.reset();
+  waiting_.clear();
+  waiting_bytes_ = 0;
+  starved_ = false;
+}
+
+void Follower::take(log::Entry entry) {
+  next_ = entry.offset + 1;
+  if (stream_.has_events) stream_.context.idleness.note_events(entry.body.size());
+  waiting_bytes_ += log::weight(entry);
+  waiting_.push_back(std::move(entry));
+  if (waiting_bytes_ >= kWriteBytes && !starved_) write();
+  if (waiting_bytes_ >= kMaxWaitingBytes) reader_->set_paused(true);
+}
+
+void Follower::secure() {
+  const bool idle =
+      waiting_.empty() && !writing_.waiting() && stream_.files.written() == stream_.files.held();
+  if (!std::exchange(resting_, false) && idle) failure_.clear();
+  securing_ = true;
+  write();
+}
+
+void Follower::write() {
+  if (writing_.waiting()) return;
+  // As many as there is room for, so that deleted events pass a full archive.
+  starved_ = !stream_.admit(waiting_);
+  const auto end =
+      starved_ ? std::ranges::find_if(waiting_, [](const auto& one) { return !one.body.empty(); })
+               : waiting_.end();
+  std::vector<log::Entry> entries;
+  if (stream_.admit({waiting_.begin(), end})) {
+    entries.assign(std::move_iterator(waiting_.begin()), std::move_iterator(end));
+    waiting_.erase(waiting_.begin(), end);
+  }
+  waiting_bytes_ = 0;
+  for (const log::Entry& entry : waiting_) waiting_bytes_ += log::weight(entry);
+  if (reader_) reader_->set_paused(waiting_bytes_ >= kMaxWaitingBytes);
+
+  const bool secure = std::exchange(securing_, false);
+  if (entries.empty() && (!secure || stream_.files.written() == stream_.files.held())) return;
+  const Offset written = entries.empty() ? written_ : entries.back().end();
+  writing_since_ = stream_.context.env.now();
+  writing_ = stream_.write(std::move(entries), secure, [=, this](const std::string& failure) {
+    written_ = written;
+    // Only a sync shows that the disk works again.
+    if (secure && failure.empty()) failure_.clear();
+    on_written(failure);
+  });
+}
+
+void Follower::on_written(const std::string& failure) {
+  if (failure.empty()) {
+    if (securing_ || (waiting_bytes_ >= kWriteBytes && !starved_)) write();
+    return;
+  }
+  if (failure != std::exchange(failure_, failure)) spdlog::error("{}", failure);
+  stop();
+  resting_ = true;
+}
+
+bool Follower::stalled() const {
+  return writing_.waiting() && stream_.context.env.now() - writing_since_ > kStalledAfter;
+}
+
+}  // namespace halvard::archive

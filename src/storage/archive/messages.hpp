@@ -1,0 +1,72 @@
+#pragma once
+
+// What archivers tell each other, and how an operator has them delete.
+
+#include "runtime/env.hpp"
+#include "storage/archive/deletions.hpp"
+#include "storage/log/ranges.hpp"
+
+namespace halvard::archive {
+
+/// Sent each second and after each change, to the stream's keepers, its spare, and any other
+/// archiver that has lately sent one.
+struct Holding {
+  static constexpr MessageType kType = 0x0212;
+  Address from;
+  std::string stream;
+  /// Durable, and of the log's own history.
+  log::Ranges held;
+  /// Whether it takes itself for a keeper, which never gives an entry up.
+  bool keeps = false;
+  /// False while it cannot take new entries, other than for lack of room.
+  bool working = false;
+  /// The digest of the instrument's deletions, once it is known to have the log's own history.
+  std::optional<uint64_t> deletions;
+  /// The entries before this have left the log, so only an archive can have them.
+  Offset released;
+  /// Only for an operator.
+  log::Ranges written_off;
+  MSGPACK_DEFINE(from, stream, held, keeps, working, deletions, released, written_off)
+};
+
+/// Answers a `Holding` with another digest.
+struct KnownDeletions {
+  static constexpr MessageType kType = 0x0213;
+  std::string instrument;
+  std::vector<Deletion> all;
+  MSGPACK_DEFINE(instrument, all)
+};
+
+/// An operator asks for the `Holding` of each of an instrument's streams.
+struct HoldingsRequest {
+  static constexpr MessageType kType = 0x0216;
+  std::string instrument;
+  MSGPACK_DEFINE(instrument)
+};
+
+struct HoldingsReply {
+  static constexpr MessageType kType = 0x0217;
+  std::vector<Holding> holdings;
+  MSGPACK_DEFINE(holdings)
+};
+
+/// An operator sends it again and again, to learn how far it has got.
+struct DeleteRequest {
+  static constexpr MessageType kType = 0x0214;
+  std::string instrument;
+  std::vector<Deletion> deletions;
+  MSGPACK_DEFINE(instrument, deletions)
+};
+
+struct DeleteReply {
+  static constexpr MessageType kType = 0x0215;
+  /// Whether it has carried out all the deletions that it knows, and has them on its disk.
+  bool done = false;
+  /// By all of the instrument's deletions since the process started.
+  uint64_t freed_bytes = 0;
+  /// Why it is not getting on, if it is not. It keeps trying.
+  std::string failure;
+  MSGPACK_DEFINE(done, freed_bytes, failure)
+};
+
+}  // namespace halvard::archive

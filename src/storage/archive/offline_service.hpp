@@ -1,0 +1,23 @@
+#pragma once
+
+#include "runtime/role.hpp"
+#include "storage/archive/directory.hpp"
+
+namespace halvard::archive {
+
+/// What an archiver does for commands that work on finished runs. It changes no file.
+class OfflineService {
+ public:
+  virtual ~OfflineService() = default;
+
+  /// Whether a link that begins with such a message is its own.
+  virtual bool serves(MessageType first) const = 0;
+  virtual void adopt(std::unique_ptr<Link> link, const Message& first) = 0;
+  virtual void add_to(Report& report) const = 0;
+};
+
+/// The instruments outlive the result.
+using MakeOfflineService = std::function<std::unique_ptr<OfflineService>(
+    Env&, std::shared_ptr<Directory>, const std::vector<Instrument>&)>;
+
+}  // namespace halvard::archive

@@ -1,0 +1,109 @@
+#include "storage/archive/repair.hpp"
+
+#include <algorithm>
+
+#include "formats/log_slicing.hpp"
+
+namespace halvard::archive {
+namespace {
+
+/// The scrubber reads this much, and rests this long: 10 MiB a second, or 0.9 TB a day.
+constexpr size_t kScrubBytes = size_t{1} << 20;
+constexpr Duration kScrubRest = 100ms;
+constexpr Duration kPassRest = 5s;
+/// What a read costs the disk, however little it brings.
+constexpr size_t kLeastReadBytes = size_t{64} << 10;
+
+}  // namespace
+
+void Repair::advance() {
+  if (work_.waiting() || std::exchange(requested_, true)) return;
+  step_.reset();
+  step_ = credit_.request([this] {
+    requested_ = false;
+    if (!start_any()) step_.reset();
+  });
+}
+
+bool Repair::start_any() {
+  auto next = keepers_.upper_bound(last_stream_);
+  for (size_t left = keepers_.size(); left > 0; --left, ++next) {
+    if (next == keepers_.end()) next = keepers_.begin();
+    if (start(next->second)) return true;
+  }
+  return false;
+}
+
+bool Repair::start(StreamKeeper& keeper) {
+  Stream& stream = keeper.stream();
+  const Context& context = stream.context;
+  if ((stream.has_events ? context.room_bytes : context.reserve_bytes) < kMaxWaitingBytes / 2) {
+    return false;
+  }
+  Offset& cursor = cursors_[stream.name];
+  const log::Ranges holes = log::without(keeper.repairable(), {{Offset{}, cursor}});
+  cursor = {};
+  if (holes.empty()) return false;
+  last_stream_ = stream.name;
+  cursor = holes.front().end;
+  stream.fetch(holes.front(), work_, [this, &stream, &cursor](auto entries) {
+    if (!entries || entries->empty() || !stream.admit(*entries)) return;
+    stream.context.idleness.end();
+    cursor = entries->back().end();
+    const uint64_t count = cursor - entries->front().offset;
+    work_ = stream.write(std::move(*entries), false, [this, count](const std::string& failure) {
+      if (!failure.empty()) return;
+      repaired_entries_ += count;
+      advance();
+    });
+  });
+  return true;
+}
+
+struct Scrubber::Cursor {
+  std::shared_ptr<Directory> directory;
+  decltype(Directory::streams)::iterator stream;
+  Offset offset;
+
+  void read_some() {
+    for (size_t bytes = 0; bytes < kScrubBytes && stream != directory->streams.end();) {
+      StreamFiles& files = *stream->second;
+      const std::optional<Extent> extent = files.extent_from(offset);
+      if (!extent) {
+        ++stream;
+        offset = {};
+        continue;
+      }
+      const std::vector<log::Entry> entries =
+          files.read(offset = std::max(offset, extent->offsets.begin), kScrubBytes);
+      offset = entries.empty() ? offset + 1 : entries.back().end();
+      bytes += kLeastReadBytes;
+      for (const log::Entry& entry : entries) bytes += log::weight(entry);
+    }
+  }
+};
+
+// It starts anywhere, so that restarts leave no part unread for ever.
+Scrubber::Scrubber(Env& env, std::shared_ptr<Directory> directory)
+    : env_(env), cursor_(std::make_shared<Cursor>(Cursor{std::move(directory)})) {
+  auto& streams = cursor_->directory->streams;
+  if (streams.empty()) return;
+  cursor_->stream =
+      std::next(streams.begin(), static_cast<ptrdiff_t>(env.random() % streams.size()));
+  cursor_->offset = Offset{env.random() % (cursor_->stream->second->end().value + 1)};
+  step_ = env_.after(kScrubRest, [this] { step(); });
+}
+
+void Scrubber::step() {
+  step_ = attempt(
+      env_, [cursor = cursor_] { cursor->read_some(); },
+      [this](const std::string& /*failure*/) {
+        auto& streams = cursor_->directory->streams;
+        const bool passed = cursor_->stream == streams.end();
+        if (passed) cursor_->stream = streams.begin();
+        passes_ += passed ? 1 : 0;
+        step_ = env_.after(passed ? kPassRest : kScrubRest, [this] { step(); });
+      });
+}
+
+}  // namespace halvard::archive

@@ -1,0 +1,54 @@
+#pragma once
+
+#include "runtime/background_credit.hpp"
+#include "storage/archive/stream_keeper.hpp"
+
+namespace halvard::archive {
+
+using Keepers = std::map<std::string, StreamKeeper>;
+
+/// Fills the holes of an archiver's streams, in turn and one fetch at a time. It rests for as long
+/// as it works, which leaves the disk and the network to live traffic.
+class Repair {
+ public:
+  Repair(Env& env, Keepers& keepers) : keepers_(keepers), credit_(env, 0.5, 0.5) {}
+
+  /// Starts if it is idle and there is work.
+  void advance();
+  uint64_t repaired_entries() const { return repaired_entries_; }
+
+ private:
+  bool start_any();
+  bool start(StreamKeeper& keeper);
+
+  Keepers& keepers_;
+  std::string last_stream_;
+  /// Where to look next in each stream, so that a hole that cannot be filled holds up no other.
+  std::map<std::string, Offset> cursors_;
+  uint64_t repaired_entries_ = 0;
+  BackgroundCredit credit_;
+  /// A fetch and its write. While `requested_`, it has not started.
+  BackgroundCredit::Step step_;
+  bool requested_ = false;
+  Pending work_;
+};
+
+/// Reads all that an archive holds, again and again. What fails to read leaves a hole for `Repair`.
+class Scrubber {
+ public:
+  Scrubber(Env& env, std::shared_ptr<Directory> directory);
+
+  uint64_t passes() const { return passes_; }
+
+ private:
+  struct Cursor;
+
+  void step();
+
+  Env& env_;
+  std::shared_ptr<Cursor> cursor_;
+  uint64_t passes_ = 0;
+  Pending step_;
+};
+
+}  // namespace halvard::archive

@@ -1,0 +1,177 @@
+#include "storage/archive/served_store.hpp"
+
+#include <algorithm>
+#include <deque>
+
+#include "base/check.hpp"
+#include "formats/log_slicing.hpp"
+#include "storage/log/archive_port.hpp"
+#include "storage/log/ranges.hpp"
+
+namespace halvard::archive {
+namespace {
+
+using store::SegmentId;
+
+/// What has been read stays in memory within these limits, and for that long after the last read.
+constexpr size_t kMaxKeptBytes = size_t{512} << 20;
+constexpr size_t kMaxKeptReads = 256;
+constexpr Duration kKeptFor = 10s;
+/// About a page of runs.
+constexpr size_t kSearchReadBytes = size_t{128} << 10;
+
+class ServedStore : public store::Store {
+ public:
+  ServedStore(Env& env, std::shared_ptr<Directory> directory, ShownEnd shown_end,
+              std::set<std::string> searched)
+      : env_(env),
+        directory_(std::move(directory)),
+        shown_end_(std::move(shown_end)),
+        searched_(std::move(searched)) {}
+
+  Pending read(const SegmentId& segment, Offset from, size_t max_bytes,
+               std::function<void(std::vector<log::Entry>)> done) override {
+    auto [handle, guarded] = Pending::guard(std::move(done));
+    if (searched_.contains(segment.stream)) max_bytes = std::min(max_bytes, kSearchReadBytes);
+    queue_.push_back({segment, from, max_bytes, std::move(guarded), handle.watch()});
+    if (!serving_.waiting()) serving_ = env_.after({}, [this] { serve(); });
+    return std::move(handle);
+  }
+
+  std::vector<SegmentId> segments() const override {
+    std::vector<SegmentId> ids;
+    for (const auto& [stream, files] : directory_->streams)
+      ids.push_back(log::archive_segment(stream));
+    return ids;
+  }
+
+  std::vector<OffsetRange> held(const SegmentId& segment) const override {
+    const StreamFiles* const files = find(segment);
+    if (files == nullptr) return {};
+    return log::without(files->held(), {{shown_end_(segment.stream), Offset::max()}});
+  }
+
+  /// It may answer with an earlier entry, if only the disk knows the exact one.
+  std::optional<Offset> seek(const SegmentId& segment, Pulse pulse) const override {
+    const StreamFiles* const files = find(segment);
+    return files != nullptr ? files->seek(pulse) : std::nullopt;
+  }
+
+  void append(const SegmentId&, log::Entry, std::function<void(store::WriteStatus)>) override {
+    refuse();
+  }
+  void trim(const SegmentId&, Offset) override { refuse(); }
+  void set_note(const std::string&, Bytes) override { refuse(); }
+  const store::Notes& notes() const override { return notes_; }
+  size_t unsynced_bytes() const override { return 0; }
+  store::Space space() const override { return store::Space::kFull; }
+  uint64_t used_bytes() const override { return directory_->bytes(); }
+  uint64_t free_bytes() const override { return 0; }
+
+ private:
+  struct Request {
+    SegmentId segment;
+    Offset from;
+    size_t max_bytes = 0;
+    std::function<void(std::vector<log::Entry>)> done;
+    std::weak_ptr<const void> wanted;
+  };
+
+  struct Kept {
+    std::string stream;
+    std::vector<log::Entry> entries;
+    size_t bytes = 0;
+  };
+
+  /// Answers what it can from memory. It goes to the disk for one read at a time, so that however
+  /// many readers there are, archiving waits for only one.
+  void serve() {
+    for (Request& request : std::exchange(queue_, {})) {
+      if (request.wanted.expired()) continue;
+      if (std::vector<log::Entry> entries = recall(request); !entries.empty()) {
+        request.done(std::move(entries));
+      } else if (!reading_.waiting()) {
+        load(std::move(request));
+      } else {
+        queue_.push_back(std::move(request));
+      }
+    }
+  }
+
+  std::vector<log::Entry> recall(const Request& request) const {
+    const auto kept = std::ranges::find_if(kept_, [&](const Kept& read) {
+      return read.entries.front().offset <= request.from &&
+             request.from <= read.entries.back().offset && read.stream == request.segment.stream;
+    });
+    std::vector<log::Entry> entries;
+    if (kept == kept_.end()) return entries;
+    size_t bytes = 0;
+    for (const log::Entry& entry :
+         std::span(kept->entries).subspan(request.from - kept->entries.front().offset)) {
+      bytes += log::weight(entry);
+      if (!entries.empty() && bytes > request.max_bytes) break;
+      entries.push_back(entry);
+    }
+    return entries;
+  }
+
+  void load(Request request) {
+    const auto entries = std::make_shared<std::vector<log::Entry>>();
+    reading_ = env_.offload(
+        [directory = directory_, files = find(request.segment), from = request.from,
+         end = shown_end_(request.segment.stream), max_bytes = request.max_bytes, entries] {
+          if (files != nullptr) *entries = files->read(from, max_bytes, end);
+        },
+        [this, request, entries] {
+          if (!entries->empty() && std::ranges::none_of(*entries, &log::Entry::deleted)) {
+            keep({request.segment.stream, *entries});
+          }
+          request.done(std::move(*entries));
+          serve();
+        });
+  }
+
+  void keep(Kept read) {
+    for (const log::Entry& entry : read.entries) read.bytes += log::weight(entry);
+    kept_bytes_ += kept_.emplace_front(std::move(read)).bytes;
+    for (; kept_bytes_ > kMaxKeptBytes || kept_.size() > kMaxKeptReads; kept_.pop_back()) {
+      kept_bytes_ -= kept_.back().bytes;
+    }
+    forgetting_ = env_.after(kKeptFor, [this] {
+      kept_.clear();
+      kept_bytes_ = 0;
+    });
+  }
+
+  static void refuse() { fail_invariant("readers do not change the archive", __FILE__, __LINE__); }
+
+  StreamFiles* find(const SegmentId& segment) const {
+    const auto stream = directory_->streams.find(segment.stream);
+    return stream == directory_->streams.end() ? nullptr : stream->second.get();
+  }
+
+  Env& env_;
+  std::shared_ptr<Directory> directory_;
+  ShownEnd shown_end_;
+  std::set<std::string> searched_;
+  store::Notes notes_;
+  /// At most one for each read that the log's sessions have under way.
+  std::deque<Request> queue_;
+  Pending serving_;
+  Pending reading_;
+  /// Newest first.
+  std::deque<Kept> kept_;
+  size_t kept_bytes_ = 0;
+  Pending forgetting_;
+};
+
+}  // namespace
+
+std::unique_ptr<store::Store> make_served_store(Env& env, std::shared_ptr<Directory> directory,
+                                                ShownEnd shown_end,
+                                                std::set<std::string> searched) {
+  return std::make_unique<ServedStore>(env, std::move(directory), std::move(shown_end),
+                                       std::move(searched));
+}
+
+}  // namespace halvard::archive

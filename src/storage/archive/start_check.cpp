@@ -1,0 +1,31 @@
+#include "storage/archive/start_check.hpp"
+
+#include "model/shares/stripe_names.hpp"
+
+namespace halvard::archive {
+
+StartCheck::StartCheck(Stream& stream)
+    : stream_(stream),
+      survey_(stream.context.log.survey(pieces::is_stripe(stream.name)
+                                            ? std::string(pieces::listing_stream(stream.name))
+                                            : stream.name,
+                                        [this](Offset bound) { records_ = bound; })) {}
+
+void StartCheck::advance() {
+  if (!end_) end_ = stream_.feed->end_by(records_);
+  if (done_ || !end_) return;
+  survey_.reset();
+  const Partners& partners = stream_.partners;
+  const Offset kept_from = stream_.feed->kept().value_or(OffsetRange()).begin;
+  log::Ranges held = stream_.files.held();
+  log::Ranges due{{kept_from, Offset::max()}};
+  if (!partners.is_keeper()) {
+    // A keeper that it stood in for may not have heard yet what has left the log.
+    if (kept_from > Offset{} && !partners.heard_all()) return;
+    held = partners.held_twice(held);
+    due = log::in_either(due, partners.held_by_any());
+  }
+  done_ = log::without(due, log::in_either(held, {{*end_, Offset::max()}})).empty();
+}
+
+}  // namespace halvard::archive

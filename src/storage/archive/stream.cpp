@@ -1,0 +1,67 @@
+#include "storage/archive/stream.hpp"
+
+#include "formats/frame_commit.hpp"
+#include "formats/log_slicing.hpp"
+#include "storage/archive/marks.hpp"
+
+namespace halvard::archive {
+namespace {
+
+void mark_finished_runs(const Directory& directory, const std::string& instrument,
+                        std::span<const log::Entry> entries) {
+  for (const log::Entry& entry : entries) {
+    const std::optional<Commit> commit = decode<Commit>(entry.head);
+    if (!commit || !commit->finished) continue;
+    save_mark(*directory.files, finish_mark(directory.path, instrument, commit->finished->plan.id),
+              encode_rope(entry.offset));
+  }
+}
+
+}  // namespace
+
+void Stream::fetch(OffsetRange range, Pending& handle, log::OnFetched done) {
+  log::OnFetched ask_partner = [this, range, &handle, done](auto from_feed) {
+    if (from_feed && !from_feed->empty()) return done(std::move(from_feed));
+    const std::optional<Address> holder = partners.holder_of(range.begin, context.env.random());
+    if (!holder) return done(partners.heard_all() ? from_feed : std::nullopt);
+    handle = context.port.fetch_from(*holder, name, range, done);
+  };
+  const OffsetRange kept = feed->kept().value_or(OffsetRange());
+  if (log::contains({kept}, range.begin)) {
+    handle = feed->fetch({range.begin, std::min(range.end, kept.end)}, std::move(ask_partner));
+  } else {
+    handle = context.env.after({}, std::bind_front(ask_partner, std::vector<log::Entry>()));
+  }
+}
+
+bool Stream::admit(std::span<log::Entry> entries) const {
+  size_t bytes = 0;
+  size_t event_bytes = 0;
+  for (log::Entry& entry : entries) {
+    if (has_events && !deleter.deletions().strip(entry)) event_bytes += entry.body.size();
+    bytes += log::weight(entry);
+  }
+  return event_bytes <= context.room_bytes && bytes <= context.reserve_bytes;
+}
+
+Pending Stream::write(std::vector<log::Entry> entries, bool secure,
+                      std::function<void(const std::string&)> done) {
+  size_t bytes = 0;
+  for (const log::Entry& entry : entries) bytes += log::weight(entry);
+  context.room_bytes -= std::min(context.room_bytes, bytes);
+  context.reserve_bytes -= std::min(context.reserve_bytes, bytes);
+  context.written_bytes += bytes;
+  return attempt(
+      context.env,
+      [directory = context.directory, &files = files, entries = std::move(entries), secure,
+       hurried = bytes >= kMaxWaitingBytes * 3 / 4, instrument = instrument.name,
+       frames = name == instrument.frame_stream()] {
+        if (frames) mark_finished_runs(*directory, instrument, entries);
+        files.set_hurried(hurried);
+        files.write(entries);
+        if (secure) files.secure();
+      },
+      std::move(done));
+}
+
+}  // namespace halvard::archive

@@ -1,0 +1,52 @@
+#pragma once
+
+#include "storage/archive/deleter.hpp"
+#include "storage/archive/feed.hpp"
+#include "storage/archive/idleness.hpp"
+#include "storage/archive/partners.hpp"
+
+namespace halvard::archive {
+
+/// What all of an archiver's streams share.
+struct Context {
+  Env& env;
+  log::ArchivePort& port;
+  log::Client& log;
+  std::shared_ptr<Directory> directory;
+  int64_t started_ns = env.wall_ns();
+  /// How much more the archive may take of events, and of anything. Frames and timing go on past
+  /// its limit, so that a run can be stopped, finished and deleted there.
+  uint64_t room_bytes = 0;
+  uint64_t reserve_bytes = 0;
+  bool nearly_full = false;
+  uint64_t written_bytes = 0;
+  Idleness idleness;
+  /// The log has no space for what was archived by this time. It is one moment for all streams,
+  /// because they share the log's files.
+  Instant horizon = Instant::min();
+};
+
+/// One stream in one archiver: its files, and the two ways to get entries for them.
+struct Stream {
+  Context& context;
+  std::string name;
+  const Instrument& instrument;
+  bool has_events = false;
+  StreamFiles& files;
+  Deleter& deleter;
+  std::unique_ptr<Feed> feed;
+  Partners partners;
+
+  /// Asks the feed if it keeps the first entry, and failing that an archiver that has it.
+  void fetch(OffsetRange range, Pending& handle, log::OnFetched done);
+  /// Takes deleted events out, and returns whether the archive has room for what is left.
+  bool admit(std::span<log::Entry> entries) const;
+  /// Writes admitted entries in the background. With `secure`, all that is written is then held.
+  Pending write(std::vector<log::Entry> entries, bool secure,
+                std::function<void(const std::string& failure)> done);
+};
+
+/// With this much waiting for the disk, a stream takes no more, and the feed keeps the rest.
+inline constexpr size_t kMaxWaitingBytes = size_t{16} << 20;
+
+}  // namespace halvard::archive

@@ -1,0 +1,172 @@
+#include "storage/archive/stream_keeper.hpp"
+
+#include <spdlog/spdlog.h>
+
+namespace halvard::archive {
+namespace {
+
+constexpr size_t kMaxLossesNamed = 5;
+
+}  // namespace
+
+StreamKeeper::StreamKeeper(Stream stream) : stream_(std::move(stream)) {
+  // What is old by its pulses goes at once, so that an archiver that keeps restarting still trims.
+  if (const std::optional<Chunk> last = stream_.files.chunk_for(Pulse::max())) {
+    const uint64_t kept = std::min(last->reach.value, replayed_pulses(stream_.instrument));
+    aged_ = stream_.files.chunk_for(last->reach - kept).value_or(Chunk()).offsets.begin;
+  }
+  stream_.feed->release({});
+}
+
+void StreamKeeper::advance(bool secure, std::optional<uint64_t> deletions) {
+  const Instant now = stream_.context.env.now();
+  stream_.partners.review(now);
+  const std::optional<OffsetRange> kept = stream_.feed->kept();
+  check_.advance();
+  const Offset released = released_;
+  if (kept && check_.done()) {
+    start_check_.advance();
+    const bool on_duty = stream_.partners.on_duty();
+    if (secure && stream_.context.idleness.secures()) follower_.secure();
+    on_duty ? follower_.follow(kept->begin) : follower_.stop();
+    if (secure && on_duty) marks_.push_back({now, stream_.files.end()});
+    if (on_duty) released_ = std::max(released_, releasable(kept->begin));
+    if (!on_duty) stream_.feed->set_secured({});
+    if (!on_duty && !dropping_.waiting()) drop_surplus();
+  }
+  // The answer also brings what the check waits for.
+  if (secure || released_ > released || !check_.done()) stream_.feed->release(released_);
+  announce(secure, deletions);
+}
+
+Offset StreamKeeper::releasable(Offset kept_from) {
+  const Context& context = stream_.context;
+  const Instrument& instrument = stream_.instrument;
+  const Duration kept(static_cast<int64_t>(1e9 * static_cast<double>(replayed_pulses(instrument)) /
+                                           instrument.pulse_hz));
+  const Instant aged_by = std::max(context.env.now() - kept, context.horizon);
+  for (; !marks_.empty() && marks_.front().time <= aged_by; marks_.pop_front()) {
+    aged_ = std::max(aged_, marks_.front().end);
+  }
+  const Offset safe = log::run_end(stream_.partners.held_twice(stream_.files.held()), kept_from);
+  stream_.feed->set_secured(safe);
+  return stream_.feed->full() ? safe : std::min(safe, aged_);
+}
+
+Holding StreamKeeper::holding() const {
+  return {.from = stream_.context.env.address(),
+          .stream = stream_.name,
+          .held = log::without(stream_.files.held(), {{check_.shown_end(), Offset::max()}}),
+          .keeps = stream_.partners.is_keeper(),
+          .working = check_.done() && stream_.feed->kept() && follower_.failure().empty() &&
+                     !follower_.stalled(),
+          .released = stream_.feed->kept().value_or(OffsetRange()).begin};
+}
+
+void StreamKeeper::announce(bool always, std::optional<uint64_t> deletions) {
+  Holding news = holding();
+  if (std::exchange(announced_, news.held) == news.held && !always) return;
+  news.deletions = deletions;
+  const Packet packet = Packet::of(news);
+  for (const Address& archiver : stream_.partners.audience()) {
+    stream_.context.port.send(archiver, packet);
+  }
+}
+
+void StreamKeeper::drop_surplus() {
+  const log::Ranges safe = stream_.partners.held_by_both_keepers();
+  if (log::in_both(stream_.files.held(), safe).empty()) return;
+  dropping_ = attempt(
+      stream_.context.env,
+      [directory = stream_.context.directory, &files = stream_.files, safe] {
+        files.secure();
+        for (const OffsetRange& range : safe) {
+          for (auto extent = files.extent_from(range.begin);
+               extent && extent->offsets.end <= range.end;
+               extent = files.extent_from(extent->offsets.end)) {
+            if (extent->offsets.begin >= range.begin) return files.remove(*extent);
+          }
+        }
+      },
+      [](const std::string& failure) {
+        if (!failure.empty()) spdlog::error("{}", failure);
+      });
+}
+
+log::Ranges StreamKeeper::missing(const log::Ranges& present) const {
+  const std::optional<OffsetRange> kept = stream_.feed->kept();
+  const Partners& partners = stream_.partners;
+  if (!kept || !check_.done() || !partners.on_duty()) return {};
+  const log::Ranges holes =
+      log::gaps(present, {Offset{}, std::max(kept->begin, stream_.files.end())});
+  return partners.is_keeper() ? holes : log::without(holes, partners.held_twice({}));
+}
+
+log::Ranges StreamKeeper::obtainable() const {
+  const Offset kept_from = stream_.feed->kept().value_or(OffsetRange()).begin;
+  return log::in_either(stream_.partners.held_by_any(), {{kept_from, Offset::max()}});
+}
+
+log::Ranges StreamKeeper::repairable() const {
+  if (stream_.has_events && stream_.deleter.busy()) return {};
+  // A spare keeps its room for its own streams.
+  if (!stream_.partners.is_keeper() && stream_.context.nearly_full) return {};
+  const log::Ranges holes = log::without(missing(stream_.files.written()), {follower_.unwritten()});
+  return log::in_both(holes, obtainable());
+}
+
+bool StreamKeeper::filling() const {
+  return !check_.done() || !stream_.partners.heard_all() ||
+         !log::in_both(missing(stream_.files.held()), obtainable()).empty();
+}
+
+void StreamKeeper::add_to(Report& report) const {
+  const std::string& name = stream_.name;
+  std::vector<std::string>& problems = report.problems;
+  const std::optional<OffsetRange> kept = stream_.feed->kept();
+  if (!kept) {
+    problems.push_back(fmt::format("It has not heard from the log nodes of {}.", name));
+  } else if (!check_.done()) {
+    problems.push_back(fmt::format(
+        "It has {} entries of {} and the log has {}. It shows them once they are found to agree.",
+        stream_.files.end(), name, kept->end));
+  }
+  if (!follower_.failure().empty()) {
+    problems.push_back(fmt::format("Archiving {} fails, and the log keeps it meanwhile: {}.", name,
+                                   follower_.failure()));
+  }
+  if (follower_.stalled()) {
+    problems.push_back(
+        fmt::format("The archive's disk has stalled. The log keeps {} meanwhile.", name));
+  }
+  const Partners& partners = stream_.partners;
+  const bool leaves = !partners.on_duty() &&
+                      log::without(stream_.files.held(), partners.held_by_both_keepers()).empty();
+  report.metrics["archive_streams_needed"] += leaves ? 0 : 1;
+  report.metrics["archive_damaged_total"] += static_cast<double>(stream_.files.damaged());
+  if (stream_.has_events && stream_.deleter.busy()) return;
+
+  const log::Ranges written_off =
+      log::without(stream_.deleter.deletions().written_off(name), obtainable());
+  const log::Ranges holes = log::without(missing(stream_.files.held()), written_off);
+  const log::Ranges lost =
+      stream_.partners.heard_all() ? log::without(holes, obtainable()) : log::Ranges();
+  report.metrics["archive_missing_entries"] += static_cast<double>(log::size_of(holes));
+  report.metrics["archive_lost_entries"] += static_cast<double>(log::size_of(lost));
+  if (holes != lost) {
+    problems.push_back(fmt::format("It lacks {} entries of {}, and is copying them.",
+                                   log::size_of(holes) - log::size_of(lost), name));
+  }
+  for (const OffsetRange& range : std::span(lost).first(std::min(lost.size(), kMaxLossesNamed))) {
+    const auto [first, last] = stream_.files.reach_around(range);
+    problems.push_back(fmt::format(
+        "Entries {0} to {1} of {2}, from pulse {3}{4}, are in no archive that answers. `halvard "
+        "archive "
+        "check {5}` names the runs. If no copy can be restored, `halvard archive write-off {5}` "
+        "goes on without them.",
+        range.begin, range.end - 1, name, first,
+        last == Pulse::max() ? " on" : fmt::format(" to {}", last), stream_.instrument.name));
+  }
+}
+
+}  // namespace halvard::archive

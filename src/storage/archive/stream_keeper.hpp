@@ -1,0 +1,65 @@
+#pragma once
+
+#include <deque>
+
+#include "runtime/role.hpp"
+#include "storage/archive/follower.hpp"
+#include "storage/archive/history_check.hpp"
+#include "storage/archive/start_check.hpp"
+
+namespace halvard::archive {
+
+/// Does this archiver's part in keeping one stream on two disks. As a keeper, it wants every entry.
+/// Standing in, it wants those that two others do not have. Otherwise it gives up what both keepers
+/// have.
+class StreamKeeper {
+ public:
+  explicit StreamKeeper(Stream stream);
+  StreamKeeper(const StreamKeeper&) = delete;
+  StreamKeeper& operator=(const StreamKeeper&) = delete;
+
+  /// Call it several times a second, and with `secure` once a second. `deletions` is as in
+  /// `Holding`.
+  void advance(bool secure, std::optional<uint64_t> deletions);
+
+  Stream& stream() { return stream_; }
+  const HistoryCheck& check() const { return check_; }
+  /// Without its `deletions`.
+  Holding holding() const;
+  /// As `StartCheck::done`.
+  bool confirmed() const { return start_check_.done(); }
+  bool starved() const { return follower_.starved(); }
+  /// The entries that belong here, are not here, and can be fetched.
+  log::Ranges repairable() const;
+  /// Whether it may yet show old entries that it does not show now.
+  bool filling() const;
+  void add_to(Report& report) const;
+
+ private:
+  /// The files ended at `end` at that time.
+  struct Mark {
+    Instant time;
+    Offset end;
+  };
+
+  log::Ranges missing(const log::Ranges& present) const;
+  log::Ranges obtainable() const;
+  Offset releasable(Offset kept_from);
+  void announce(bool always, std::optional<uint64_t> deletions);
+  void drop_surplus();
+
+  Stream stream_;
+  Follower follower_{stream_};
+  HistoryCheck check_{stream_};
+  StartCheck start_check_{stream_};
+  log::Ranges announced_;
+  Pending dropping_;
+
+  /// One for each second that the log still keeps.
+  std::deque<Mark> marks_;
+  /// The log need not keep the entries before this for its readers.
+  Offset aged_;
+  Offset released_;
+};
+
+}  // namespace halvard::archive

@@ -1,0 +1,164 @@
+#include "storage/archive/stripe_feed.hpp"
+
+#include "base/planted.hpp"
+#include "compute/events/blocks.hpp"
+#include "runtime/durations.hpp"
+
+namespace halvard::archive {
+namespace {
+
+/// How many pieces are fetched ahead of the one that is due.
+constexpr size_t kPiecesAhead = 16;
+
+}  // namespace
+
+class StripeFeed::Reader final : public log::Reader {
+ public:
+  Reader(StripeFeed& feed, Offset from, std::function<void(log::Entry)> on_entry)
+      : feed_(feed), next_(from), on_entry_(std::move(on_entry)) {
+    feed_.reader_ = this;
+    resuming_ = feed_.env_.after({}, [this] { advance(); });
+  }
+  ~Reader() override {
+    if (feed_.reader_ == this) feed_.reader_ = nullptr;
+  }
+  Reader(const Reader&) = delete;
+  Reader& operator=(const Reader&) = delete;
+
+  void set_paused(bool paused) override {
+    if (std::exchange(paused_, paused) && !paused) {
+      resuming_ = feed_.env_.after({}, [this] { advance(); });
+    }
+  }
+  void set_lazy(bool /*lazy*/) override {}
+
+  void advance() {
+    while (!paused_ && !ahead_.empty() && !ahead_.front().fetching) {
+      std::optional<log::Entry> entry = std::move(ahead_.front().entry);
+      ahead_.pop_front();
+      if (entry) on_entry_(std::move(*entry));
+    }
+    next_ = std::max(next_, feed_.index_.begin());
+    for (; ahead_.size() < kPiecesAhead && next_ < feed_.index_.end(); ++next_) {
+      if (feed_.index_.at(next_).gone) continue;
+      Slot& slot = ahead_.emplace_back();
+      slot.fetching =
+          feed_.fetch_piece(next_, false, [this, &slot](std::optional<log::Entry> entry) {
+            slot = {std::nullopt, std::move(entry)};
+            advance();
+          });
+    }
+  }
+
+ private:
+  struct Slot {
+    std::optional<pieces::Fetcher::Ticket> fetching;
+    std::optional<log::Entry> entry;
+  };
+
+  StripeFeed& feed_;
+  Offset next_;
+  std::function<void(log::Entry)> on_entry_;
+  std::deque<Slot> ahead_;
+  bool paused_ = false;
+  Pending resuming_;
+};
+
+StripeFeed::StripeFeed(Env& env, log::ArchivePort& port, log::Client& log, pieces::Fetcher& fetcher,
+                       std::string stream, uint32_t stripe)
+    : env_(env),
+      port_(port),
+      fetcher_(fetcher),
+      stream_(std::move(stream)),
+      stripe_(stripe),
+      index_(log, stream_, stripe, [this] {
+        if (reader_ != nullptr) reader_->advance();
+      }) {}
+
+std::optional<store::OffsetRange> StripeFeed::kept() const {
+  if (!index_.ready()) return std::nullopt;
+  return store::OffsetRange{index_.begin(), index_.end()};
+}
+
+std::optional<Offset> StripeFeed::end_by(Offset records) const {
+  if (!index_.ready() || index_.records_read() < records) return std::nullopt;
+  return index_.end();
+}
+
+std::unique_ptr<log::Reader> StripeFeed::follow(Offset from,
+                                                std::function<void(log::Entry)> on_entry) {
+  return std::make_unique<Reader>(*this, from, std::move(on_entry));
+}
+
+Pending StripeFeed::fetch(store::OffsetRange range, log::OnFetched done) {
+  auto [handle, answer] = Pending::guard(std::move(done));
+  const auto call = fetches_.emplace(fetches_.end());
+  const auto finish = [this, call,
+                       answer = answer](std::optional<std::vector<log::Entry>> entries) {
+    fetches_.erase(call);
+    answer(std::move(entries));
+  };
+  call->first = fetch_piece(range.begin, true, [finish](std::optional<log::Entry> entry) {
+    finish(entry ? std::vector{std::move(*entry)} : std::vector<log::Entry>());
+  });
+  call->second = env_.after(pieces::kMostPatience, [finish] { finish(std::nullopt); });
+  return std::move(handle);
+}
+
+pieces::Fetcher::Ticket StripeFeed::fetch_piece(
+    Offset number, bool keepers_only, std::function<void(std::optional<log::Entry>)> done) {
+  const StripeIndex::Piece piece = index_.at(number);
+  const auto on_parts = [piece, number, done](std::vector<Bytes> parts) {
+    events::BlockIndex blocks =
+        events::index_blocks(parts[0].span()).value_or(events::BlockIndex{});
+    Record record{.closed = piece.closed, .pulse = piece.pulse, .events = blocks.events};
+    record.received_ns = piece.received_ns;
+    record.listing = {.mark = piece.mark, .pieces = {piece.listed}};
+    done(log::Entry{.offset = number,
+                    .reach = piece.reach,
+                    .head = encode(record),
+                    .body = std::move(parts[0]),
+                    .block_ends = std::move(blocks.ends)});
+  };
+  const auto on_gone = [this, number, keepers_only, done](bool /*deleted*/) {
+    if (!keepers_only && number >= index_.begin()) index_.at(number).gone = true;
+    done(std::nullopt);
+  };
+  return fetcher_.fetch({.fetch = {.name = {stream_, piece.mark, stripe_, piece.listed.hash},
+                                   .ranges = {{0, piece.listed.blocks}},
+                                   .number = number,
+                                   .to_archive = true},
+                         .keepers = piece.listed.keepers,
+                         .on_parts = on_parts,
+                         .on_gone = on_gone,
+                         .keepers_only = keepers_only,
+                         .background = true});
+}
+
+void StripeFeed::release(Offset end) {
+  index_.raise(
+      {.end = planted(Bug::kReleasedUnarchived) ? index_.end() : std::min(end, index_.end())});
+  if (index_.ready()) return;
+  // This releases nothing, and asks where the source's stream ends.
+  port_.release(stream_, {});
+  start();
+}
+
+bool StripeFeed::full() {
+  return env_.now() < full_until_;
+}
+
+pieces::Release StripeFeed::exchange(const pieces::Release& known, bool full) {
+  heard_ = true;
+  if (full) full_until_ = env_.now() + pieces::kMostPatience;
+  index_.learn(known);
+  start();
+  return index_.release();
+}
+
+void StripeFeed::start() {
+  const std::optional<store::OffsetRange> records = port_.in_log(stream_);
+  if (heard_ && records) index_.start(records->end);
+}
+
+}  // namespace halvard::archive

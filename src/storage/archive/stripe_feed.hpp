@@ -1,0 +1,55 @@
+#pragma once
+
+#include <list>
+
+#include "storage/archive/feed.hpp"
+#include "storage/archive/stripe_index.hpp"
+#include "storage/pieces/fetcher.hpp"
+
+namespace halvard::archive {
+
+/// One stripe's listed pieces, as the entries of a stream: the source's records say which there
+/// are, and the log nodes that keep them give the blocks. An entry's head is a `Record` that lists
+/// its one piece.
+class StripeFeed final : public Feed {
+ public:
+  /// The references outlive it.
+  StripeFeed(Env& env, log::ArchivePort& port, log::Client& log, pieces::Fetcher& fetcher,
+             std::string stream, uint32_t stripe);
+
+  std::optional<store::OffsetRange> kept() const override;
+  std::optional<Offset> end_by(Offset records) const override;
+  std::unique_ptr<log::Reader> follow(Offset from,
+                                      std::function<void(log::Entry)> on_entry) override;
+  Pending fetch(store::OffsetRange range, log::OnFetched done) override;
+  void release(Offset end) override;
+  void set_secured(Offset end) override { secured_ = end; }
+  bool full() override;
+
+  /// Takes what a log node knows, and returns what that may go by.
+  pieces::Release exchange(const pieces::Release& known, bool full);
+  pieces::Progress progress() const { return index_.progress(secured_); }
+
+ private:
+  class Reader;
+
+  /// `done` gets nothing if none of the hosts that are asked has the piece.
+  pieces::Fetcher::Ticket fetch_piece(Offset number, bool keepers_only,
+                                      std::function<void(std::optional<log::Entry>)> done);
+  void start();
+
+  Env& env_;
+  log::ArchivePort& port_;
+  pieces::Fetcher& fetcher_;
+  std::string stream_;
+  uint32_t stripe_;
+  StripeIndex index_;
+  Offset secured_;
+  bool heard_ = false;
+  Instant full_until_;
+  Reader* reader_ = nullptr;
+  /// Each `fetch` under way, with the time limit that ends it.
+  std::list<std::pair<pieces::Fetcher::Ticket, Pending>> fetches_;
+};
+
+}  // namespace halvard::archive

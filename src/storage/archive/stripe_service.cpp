@@ -1,0 +1,98 @@
+#include "storage/archive/stripe_service.hpp"
+
+#include "model/shares/stripe_names.hpp"
+#include "runtime/durations.hpp"
+#include "storage/pieces/cutting.hpp"
+#include "storage/pieces/plan.hpp"
+
+namespace halvard::archive {
+namespace {
+
+/// Readers go through a stripe in order, and the archive remembers what it has read.
+constexpr size_t kReadAheadBytes = size_t{1} << 20;
+
+}  // namespace
+
+StripeService::StripeService(Env& env, const log::Roster& roster, log::ArchivePort& port,
+                             log::Client& log, store::Store& archive)
+    : env_(env),
+      port_(port),
+      archive_(archive),
+      log_(log),
+      fetcher_(env, roster),
+      callers_(env, std::bind_front(&StripeService::handle, this)),
+      log_nodes_(env, {.on_message = [this](const Address&, const Message& message) {
+                   return dispatch(message,
+                                   [this](const pieces::Releases& known) { exchange(known); });
+                 }}) {
+  ask_about_leftovers();
+}
+
+void StripeService::ask_about_leftovers() {
+  asking_ = env_.after(pieces::kReviewInterval, [this] { ask_about_leftovers(); });
+  const log::Roster& roster = fetcher_.roster();
+  for (const auto& [stripe, feed] : feeds_) {
+    // It has none once its instrument has left the facility file.
+    const std::vector<Address>& archivers = pieces::archivers_of(roster, stripe);
+    if (archivers.empty() || std::ranges::count(archivers, env_.address()) != 0) continue;
+    const pieces::Layout& layout = roster.layouts.find(pieces::listing_stream(stripe))->second;
+    for (const Address& keeper : layout.stripes.at(pieces::stripe_of(stripe)).keepers) {
+      log_nodes_.send(keeper, Packet::of(pieces::Releases{{{stripe, {}}}}));
+    }
+  }
+}
+
+pieces::Releases StripeService::exchange(const pieces::Releases& known) {
+  pieces::Releases answer;
+  for (const auto& [stripe, release] : known.stripes) {
+    const auto feed = feeds_.find(stripe);
+    if (feed == feeds_.end()) continue;
+    answer.stripes[stripe] = feed->second->exchange(release, known.full);
+    answer.progress[stripe] = feed->second->progress();
+  }
+  return answer;
+}
+
+std::unique_ptr<Feed> StripeService::make_feed(const std::string& stream) {
+  if (!pieces::is_stripe(stream)) return nullptr;
+  auto feed = std::make_unique<StripeFeed>(env_, port_, log_, fetcher_,
+                                           std::string(pieces::listing_stream(stream)),
+                                           pieces::stripe_of(stream));
+  feeds_[stream] = feed.get();
+  return feed;
+}
+
+bool StripeService::handle(pieces::Callers::Id id, Link& link, const Message& message) {
+  bool accepted = true;
+  const bool understood = dispatch(
+      message,
+      [&](pieces::Fetch request) { accepted = callers_.keep(id, fetch(link, std::move(request))); },
+      [&](const pieces::Releases& known) { link.send(exchange(known)); });
+  return understood && accepted;
+}
+
+Pending StripeService::fetch(Link& link, pieces::Fetch request) {
+  const std::string stripe = pieces::stripe_stream(request.name.stream, request.name.stripe);
+  const Offset number = request.number;
+  // The read sees the archive as it was at some time between now and the answer.
+  const bool was_filling = port_.is_filling(stripe);
+  const auto answer = [this, &link, stripe, was_filling,
+                       request = std::move(request)](const std::vector<log::Entry>& entries) {
+    pieces::Fetched fetched{request.id};
+    const log::Entry* const entry = entries.empty() ? nullptr : &entries.front();
+    const std::optional<Record> record = entry ? decode<Record>(entry->head) : std::nullopt;
+    const bool held = record && record->listing.pieces.size() == 1 &&
+                      record->listing.mark == request.name.mark &&
+                      record->listing.pieces[0].hash == request.name.hash;
+    if (held) fetched.parts = pieces::cut_ranges(*entry, request.ranges);
+    if (entry != nullptr && (entry->deleted > 0 || (held && fetched.parts.empty()))) {
+      fetched.lack = pieces::Lack::kDeleted;
+    } else if (!held && (was_filling || port_.is_filling(stripe))) {
+      fetched.lack = pieces::Lack::kUnsure;
+    }
+    link.send(fetched);
+  };
+  return archive_.read(log::archive_segment(stripe), number, kReadAheadBytes, answer);
+}
+
+}  // namespace halvard::archive

@@ -1,0 +1,42 @@
+#pragma once
+
+#include "storage/archive/stripe_feed.hpp"
+#include "storage/pieces/callers.hpp"
+
+namespace halvard::archive {
+
+/// An archiver's side of the protocol of pieces. It makes the stripes' feeds, tells log nodes what
+/// they may drop, and serves archived pieces to readers.
+class StripeService {
+ public:
+  /// `archive` has the `log::archive_segment`s. The references outlive it, and it outlives its
+  /// feeds.
+  StripeService(Env& env, const log::Roster& roster, log::ArchivePort& port, log::Client& log,
+                store::Store& archive);
+
+  /// Null if the stream is not a stripe.
+  std::unique_ptr<Feed> make_feed(const std::string& stream);
+  /// Takes a link whose first message `is_piece_message`.
+  void adopt(std::unique_ptr<Link> link, const Message& first) {
+    callers_.adopt(std::move(link), first);
+  }
+
+ private:
+  bool handle(pieces::Callers::Id id, Link& link, const Message& message);
+  /// Log nodes turn only to a stripe's own archivers. One that has old pieces left asks them.
+  void ask_about_leftovers();
+  pieces::Releases exchange(const pieces::Releases& known);
+  Pending fetch(Link& link, pieces::Fetch request);
+
+  Env& env_;
+  log::ArchivePort& port_;
+  store::Store& archive_;
+  log::Client& log_;
+  pieces::Fetcher fetcher_;
+  pieces::Callers callers_;
+  pieces::Links log_nodes_;
+  std::map<std::string, StripeFeed*> feeds_;
+  Pending asking_;
+};
+
+}  // namespace halvard::archive

@@ -1,0 +1,77 @@
+#include "storage/log/abandoned_streams.hpp"
+
+#include <spdlog/spdlog.h>
+
+#include "storage/log/writer.hpp"
+
+namespace halvard::log {
+namespace {
+
+/// A writer that is stuck says so every half second. Nodes wait unequally, so that one goes first.
+constexpr uint64_t kLeastTicksToWait = 2;
+/// A claim that has not been made by then is given up, lest it displace a writer that came since.
+constexpr uint64_t kTicksToClaim = 4;
+
+}  // namespace
+
+AbandonedStreams::AbandonedStreams(Peers& peers, Holder& holder)
+    : Listener(peers, peers.env().random()), holder_(holder) {
+  const Peer* self = peers.find(env().address());
+  ticks_to_wait_ = kLeastTicksToWait + (self != nullptr ? self->index() % kCopies : 0);
+  tick_ = env().after(kTick, [this] { tick(); });
+}
+
+void AbandonedStreams::tick() {
+  tick_ = env().after(kTick, [this] { tick(); });
+  for (const auto& [name, stream] : holder_.streams()) check(stream.replica.view);
+}
+
+bool AbandonedStreams::unfinished(const View& view) const {
+  return view.chain.recovering() ||
+         contains(holder_.store().held({view.chain.stream, view.chain.open_epoch()}),
+                  view.committed);
+}
+
+void AbandonedStreams::on_reply(Peer& peer, Reply reply) {
+  const auto* described = std::get_if<Described>(&reply);
+  if (described == nullptr || peer.address() == env().address()) return;
+  holder_.learn(described->view);
+  const Chain& chain = holder_.replica(described->view.chain.stream).view.chain;
+  // Of a live writer's commits, only its members hear.
+  if (chain.recovering() || chain.lists(peer.address()) || chain.lists(env().address())) {
+    watches_[chain.stream].confirmed = true;
+  }
+}
+
+void AbandonedStreams::check(const View& view) {
+  Watch& watch = watches_[view.chain.stream];
+  const bool moved = watch.owner != view.chain.owner || watch.committed != view.committed;
+  watch.owner = view.chain.owner;
+  watch.committed = view.committed;
+  const bool stuck = !moved && unfinished(view);
+  watch.quiet_ticks = std::exchange(watch.confirmed, false) && stuck ? watch.quiet_ticks + 1 : 0;
+  if (stuck) peers().broadcast(view.chain, Describe{id(), view.chain.stream});
+
+  if (watch.writer) {
+    const bool claimed = view.chain.owner != watch.replaced_owner;
+    const bool still_due =
+        watch.quiet_ticks > ticks_to_wait_ && watch.quiet_ticks < ticks_to_wait_ + kTicksToClaim;
+    if (view.chain.open_epoch() == watch.replaced_epoch && (claimed || still_due)) return;
+    watch.writer.reset();
+    watch.quiet_ticks = 0;
+  } else if (watch.quiet_ticks >= ticks_to_wait_) {
+    spdlog::debug("recovering stream {}, whose writer has gone", view.chain.stream);
+    watch.replaced_owner = view.chain.owner;
+    watch.replaced_epoch = view.chain.open_epoch();
+    const auto let_go = [&watch](const auto&... /*how*/) { watch.writer.reset(); };
+    watch.writer =
+        make_writer(peers(), view.chain.stream, {.on_open = let_go, .on_fenced = let_go});
+  }
+}
+
+std::string AbandonedStreams::trouble(const std::string& stream) const {
+  const auto watch = watches_.find(stream);
+  return watch != watches_.end() && watch->second.writer ? watch->second.writer->trouble() : "";
+}
+
+}  // namespace halvard::log

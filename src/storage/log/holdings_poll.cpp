@@ -1,0 +1,138 @@
+#include "storage/log/holdings_poll.hpp"
+
+#include <algorithm>
+#include <map>
+
+#include "storage/log/placement.hpp"
+#include "storage/log/recovery_rule.hpp"
+
+namespace halvard::log {
+namespace {
+
+constexpr Duration kRestBeforeAskingAll = 4 * kLeastWait;
+
+/// Asks a stream's nodes what they hold, again and again. It claims nothing, so it fences nobody.
+class HoldingsPoll final : Peers::Listener {
+ public:
+  HoldingsPoll(Peers& peers, View& known, std::function<void(Offset)> on_bound)
+      : Listener(peers, peers.env().random()),
+        on_bound_(std::move(on_bound)),
+        first_nodes_(preferred_nodes(peers.roster(), known.chain.stream)),
+        known_(known),
+        view_(known) {
+    first_nodes_.resize(std::min(first_nodes_.size(), kCopies));
+    repeat(kLeastWait);
+  }
+
+ private:
+  struct Witness {
+    std::shared_ptr<void> link;
+    /// The epoch that it has been asked about, until it answers.
+    std::optional<Epoch> asked;
+  };
+
+  void repeat(Duration rest) {
+    repeat_ = env().after(rest, [this, rest] { repeat(std::min(2 * rest, kRetryPause)); });
+    ask_all();
+    if (!knows_quorums() && !asking_etcd_.waiting()) ask_etcd();
+    if (rest >= kRestBeforeAskingAll && !knows_quorums()) ask_each(peers().roster().logs);
+  }
+
+  // With spare nodes, a writer can move to a quorum that shares no member with the old one, whose
+  // members may never hear of that. Only etcd, or all nodes together, can rule it out.
+  bool knows_quorums() const {
+    const size_t nodes = peers().roster().logs.size();
+    return nodes <= kCopies || etcd_agreed_ || answers_.size() == nodes;
+  }
+
+  void ask_etcd() {
+    const auto on_value = [this](const std::optional<MetaValue>& value) {
+      if (!value) return;
+      const std::optional<View> stored = value->revision == 0 ? View() : load_view(value->value);
+      // An etcd that is behind the nodes may have lost changes.
+      if (!stored || view_.chain.newer_than(stored->chain)) return;
+      etcd_agreed_ = true;
+      if (learn(*stored)) ask_all();
+      conclude();
+    };
+    asking_etcd_ = env().meta().get_latest(chain_key(view_.chain.stream), on_value);
+  }
+
+  /// Returns whether the chain changed.
+  bool learn(const View& view) {
+    const Epoch epoch = view_.chain.open_epoch();
+    const bool moved = view_.merge(view);
+    known_.merge(view_);
+    if (view_.chain.open_epoch() != epoch) answers_.clear();
+    return moved;
+  }
+
+  void ask_all() {
+    ask_each(first_nodes_);
+    ask_each(view_.chain.nodes());
+  }
+
+  void ask_each(const std::vector<Address>& nodes) {
+    for (const Address& node : nodes) {
+      if (Peer* peer = peers().find(node)) ask(*peer);
+    }
+  }
+
+  void ask(Peer& peer) {
+    Witness& witness = witnesses_[&peer];
+    if (!witness.link) witness.link = peers().hold(peer);
+    if (witness.asked || !peer.connected()) return;
+    witness.asked = view_.chain.open_epoch();
+    peer.send(Fence{id(), view_});
+  }
+
+  void on_link_change(Peer& peer) override {
+    const auto found = witnesses_.find(&peer);
+    if (found == witnesses_.end()) return;
+    found->second.asked.reset();
+    ask(peer);
+  }
+
+  void on_reply(Peer& peer, Reply reply) override {
+    auto* holdings = std::get_if<Holdings>(&reply);
+    if (holdings == nullptr) return;
+    const std::optional<Epoch> asked = std::exchange(witnesses_[&peer].asked, std::nullopt);
+    const bool moved = learn(holdings->view);
+    if (asked == view_.chain.open_epoch()) {
+      answers_[peer.address()] = std::move(*holdings);
+    } else {
+      ask(peer);
+    }
+    if (moved) ask_all();
+    conclude();
+  }
+
+  void conclude() {
+    if (!knows_quorums()) return;
+    const std::optional<Offset> bound = end_bound(view_, answers_, first_nodes_);
+    if (!bound || *bound >= lowest_) return;
+    lowest_ = *bound;
+    // The callback may destroy this survey, so it runs from a copy.
+    std::function<void(Offset)>{on_bound_}(*bound);
+  }
+
+  std::function<void(Offset)> on_bound_;
+  std::vector<Address> first_nodes_;
+  View& known_;
+  /// Other surveys change `known_`, but the answers go with this one.
+  View view_;
+  std::map<const Peer*, Witness> witnesses_;
+  Answers answers_;
+  Offset lowest_ = Offset::max();
+  bool etcd_agreed_ = false;
+  Pending asking_etcd_;
+  Pending repeat_;
+};
+
+}  // namespace
+
+std::shared_ptr<void> make_survey(Peers& peers, View& known, std::function<void(Offset)> on_bound) {
+  return std::make_shared<HoldingsPoll>(peers, known, std::move(on_bound));
+}
+
+}  // namespace halvard::log

@@ -1,0 +1,120 @@
+#include "storage/pieces/plan.hpp"
+
+#include <algorithm>
+#include <ranges>
+
+#include "model/instrument/names.hpp"
+#include "model/shares/tree_plan.hpp"
+#include "storage/log/placement.hpp"
+
+namespace halvard::pieces {
+namespace {
+
+/// With so many to choose from, a source finds three quick hosts though several are slow.
+constexpr size_t kLeastHosts = 8;
+
+/// The third keeper is one of this many. So a log node passes pieces to few others, and a host that
+/// joins changes few stripes.
+constexpr size_t kThirdKeepers = 8;
+
+template <class T>
+void add_once(std::vector<T>& list, const T& item) {
+  if (std::ranges::count(list, item) == 0) list.push_back(item);
+}
+
+}  // namespace
+
+// The first two keep the archive's copies. They are neighbours in the ring, so that of all pairs of
+// machines only a few share anything for good. The third keeps a piece for seconds.
+std::array<size_t, kCopies> keepers_from(size_t home, const log::Roster& roster, size_t turn) {
+  const size_t choices = std::min(kThirdKeepers, log::ring_of(roster).size() - 2);
+  return log::copies_from(roster, home, turn % 2 == 0, 2 + turn / 2 % choices);
+}
+
+uint32_t detector_shares(const Instrument& instrument) {
+  uint32_t shares = 0;
+  for (const SourceSpec& source : instrument.sources) {
+    if (source.kind == SourceKind::kDetector) shares += source.shares;
+  }
+  return shares;
+}
+
+uint32_t home_node(const Instrument& instrument, SourceIndex source, Share share) {
+  const uint32_t worker =
+      tree::home_worker(instrument, source, instrument.sources[source].shares, share);
+  return node_of_worker(worker, instrument.processes.workers, instrument.processes.nodes);
+}
+
+std::vector<Share> stripe_starts(const Instrument& instrument, SourceIndex source, size_t logs) {
+  const SourceSpec& spec = instrument.sources[source];
+  const size_t among = std::max(detector_shares(instrument), spec.shares);
+  const size_t fair = (spec.shares * std::min(logs, kStripesPerInstrument) + among - 1) / among;
+  const size_t count = std::min<size_t>(fair, spec.shares);
+
+  std::vector<Share> units;
+  for (Share share; share.value < spec.shares; ++share) {
+    if (share.value == 0 ||
+        home_node(instrument, source, share) != home_node(instrument, source, share - 1)) {
+      units.push_back(share);
+    }
+  }
+  // With more stripes than nodes, the widest are halved. So none lies across two nodes.
+  while (units.size() < count) {
+    const auto width = [&](size_t unit) {
+      return (unit + 1 < units.size() ? units[unit + 1].value : spec.shares) - units[unit].value;
+    };
+    const size_t widest = std::ranges::max(std::views::iota(size_t{0}, units.size()), {}, width);
+    units.insert(units.begin() + static_cast<ptrdiff_t>(widest + 1),
+                 units[widest] + width(widest) / 2);
+  }
+  std::vector<Share> starts(count);
+  for (size_t stripe = 0; stripe < count; ++stripe)
+    starts[stripe] = units[stripe * units.size() / count];
+  return starts;
+}
+
+std::vector<std::vector<uint32_t>> stripe_nodes(const Instrument& instrument, SourceIndex source,
+                                                size_t logs) {
+  const std::vector<Share> starts = stripe_starts(instrument, source, logs);
+  std::vector<std::vector<uint32_t>> nodes;
+  for (Share share; share.value < instrument.sources[source].shares; ++share) {
+    if (std::ranges::binary_search(starts, share)) nodes.emplace_back();
+    add_once(nodes.back(), home_node(instrument, source, share));
+  }
+  return nodes;
+}
+
+void plan_stripes(log::Roster& roster, const Instrument& instrument,
+                  std::span<const std::optional<size_t>> beside, size_t turn) {
+  const std::vector<Address>& logs = roster.logs;
+  if (logs.size() < kCopies || roster.archivers.empty()) return;
+  const std::vector<size_t> ring = log::ring_of(roster);
+  size_t dealt = turn;
+  for (SourceIndex source = 0; source < instrument.sources.size(); ++source) {
+    if (!instrument.sources[source].has_events()) continue;
+    const std::string stream = instrument.stream_of(source);
+    Layout& layout = roster.layouts[stream] = {instrument.sources[source].shares};
+    size_t home = 0;
+    for (const Share share : stripe_starts(instrument, source, logs.size())) {
+      const uint32_t node = home_node(instrument, source, share);
+      home = (node < beside.size() ? beside[node] : std::nullopt)
+                 .value_or(ring[dealt++ % ring.size()]);
+      Stripe stripe{share};
+      for (const size_t log : keepers_from(home, roster, turn)) stripe.keepers.push_back(logs[log]);
+      for (const Address& keeper : stripe.keepers) add_once(layout.hosts, keeper);
+      layout.stripes.push_back(stripe);
+    }
+    const auto seat = static_cast<size_t>(std::ranges::find(ring, home) - ring.begin());
+    for (size_t step = 0; step < ring.size() && layout.hosts.size() < kLeastHosts; ++step) {
+      add_once(layout.hosts, logs[ring[(seat + step) % ring.size()]]);
+    }
+  }
+}
+
+const std::vector<Address>& archivers_of(const log::Roster& roster, const std::string& stripe) {
+  static const std::vector<Address> none;
+  const auto found = roster.keepers.find(stripe);
+  return found == roster.keepers.end() ? none : found->second;
+}
+
+}  // namespace halvard::pieces

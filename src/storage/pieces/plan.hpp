@@ -1,0 +1,41 @@
+#pragma once
+
+#include <array>
+#include <optional>
+#include <span>
+
+#include "model/instrument/instrument.hpp"
+#include "storage/log/client.hpp"
+
+namespace halvard::pieces {
+
+/// An instrument's detectors have about one stripe for each log node, and at most this many.
+inline constexpr size_t kStripesPerInstrument = 16;
+
+/// The first share of each of a source's stripes. A stripe is the shares of one or more whole
+/// nodes, if there are enough. Their number never falls, since neither log nodes nor shares do.
+std::vector<Share> stripe_starts(const Instrument& instrument, SourceIndex source, size_t logs);
+
+/// For each of those stripes, the nodes that are home to its shares.
+std::vector<std::vector<uint32_t>> stripe_nodes(const Instrument& instrument, SourceIndex source,
+                                                size_t logs);
+
+/// The places in `roster.logs` of a stripe's keepers, if the first is at `home`.
+std::array<size_t, kCopies> keepers_from(size_t home, const log::Roster& roster, size_t turn);
+
+uint32_t detector_shares(const Instrument& instrument);
+
+/// The node that is home to a share.
+uint32_t home_node(const Instrument& instrument, SourceIndex source, Share share);
+
+/// Adds the layout of each of an instrument's streams of events to `roster`. Without archivers
+/// there are no stripes. `beside` has, for each node, the place in `roster.logs` of a log node on
+/// its machine, if that is known. `turn` differs between instruments, and spreads them over the log
+/// nodes.
+void plan_stripes(log::Roster& roster, const Instrument& instrument,
+                  std::span<const std::optional<size_t>> beside, size_t turn);
+
+/// Those that keep a stripe, and then the one that stands in for them.
+const std::vector<Address>& archivers_of(const log::Roster& roster, const std::string& stripe);
+
+}  // namespace halvard::pieces

@@ -1,0 +1,309 @@
+#include "storage/pieces/sender.hpp"
+
+#include <fmt/ranges.h>
+
+#include <algorithm>
+
+#include "base/planted.hpp"
+#include "compute/events/blocks.hpp"
+#include "formats/log_slicing.hpp"
+#include "runtime/durations.hpp"
+
+namespace halvard::pieces {
+namespace {
+
+/// What may be on its way to the hosts: for each stripe, and at least.
+constexpr size_t kFlightBytesPerStripe = size_t{1} << 20;
+constexpr size_t kLeastFlightBytes = size_t{4} << 20;
+/// Pieces that are far ahead would only stand in the way of the records of earlier ones.
+constexpr size_t kFlightPiecesPerStripe = 16;
+/// With more than so many on their way, the source has a backlog.
+constexpr size_t kLivePiecesPerStripe = 4;
+/// A host with this much queued for it is sent nothing more, since that cannot be taken back.
+constexpr size_t kMaxQueuedBytes = size_t{16} << 20;
+/// The budget holds a whole batch's pieces, and so many more.
+constexpr size_t kSpareHedges = 8;
+
+}  // namespace
+
+bool Sender::Piece::lacks_hosts() const {
+  const auto awaited = std::ranges::count_if(attempts, [this](const auto& item) {
+    const auto& [host, attempt] = item;
+    return !attempt.answered() && (attempt.relayed > 0 || std::ranges::count(route, host) != 0);
+  });
+  return receipts(attempts) + static_cast<size_t>(awaited) < kQuorum;
+}
+
+void Sender::Piece::stop_awaiting(const Address& host) {
+  const auto attempt = attempts.find(host);
+  if (attempt == attempts.end()) return;
+  // What a relay had yet to pass on is lost with it.
+  if (relayed_by(host)) route.clear();
+  if (attempt->second.answered()) return;
+  attempt->second = {};
+  std::erase(route, host);
+}
+
+Sender::Sender(Env& env, std::string stream, uint64_t life, Layout layout,
+               std::function<void()> on_change)
+    : env_(env),
+      stream_(std::move(stream)),
+      life_(life),
+      on_change_(std::move(on_change)),
+      usual_(kLeastPatience, kMostPatience),
+      budget_(static_cast<double>(layout.stripes.size() + kSpareHedges)),
+      delays_(env, kLeastPatience),
+      links_(env, {.greeting =
+                       [this] {
+                         const uint64_t first = cuts_.empty() ? unsent_ : cuts_.begin()->first;
+                         return Packet::of(Watch{stream_, {life_, first}, unsent_});
+                       },
+                   .on_message = std::bind_front(&Sender::receive, this),
+                   .on_change = [this](const Address& host) { on_link_change(host); }}) {
+  set_layout(std::move(layout));
+}
+
+void Sender::set_layout(Layout layout) {
+  if (layout == layout_) return;
+  layout_ = std::move(layout);
+  ranking_.set_layout(layout_);
+  for (const Address& host : layout_.hosts) links_.dial(host);
+}
+
+bool Sender::has_room() const {
+  const size_t flight = std::max(kLeastFlightBytes, layout_.stripes.size() * kFlightBytesPerStripe);
+  return unstored_bytes_ < flight &&
+         unstored_pieces_ < layout_.stripes.size() * kFlightPiecesPerStripe &&
+         bytes_ < kMaxUnsettledBytes / 4;
+}
+
+void Sender::offer(uint64_t sequence, const Bytes& blocks, size_t waiting) {
+  const std::vector<Stripe>& stripes = layout_.stripes;
+  if (stripes.empty() || blocks.size() < stripes.size() * layout_.least_piece_bytes) return;
+  const std::optional<events::BlockIndex> index = events::index_blocks(blocks.span());
+  if (!index || index->ends.empty()) return;
+  unsent_ = sequence + 1;
+  Cut& cut = cuts_[sequence];
+  cut.phase = std::exchange(blocks_, blocks_ + index->ends.size());
+  cut.bytes = blocks.size();
+  cut.offered_at = env_.now();
+  bytes_ += cut.bytes;
+  unstored_bytes_ += cut.bytes;
+  unstored_pieces_ += stripes.size();
+
+  const auto first_block = [&](size_t stripe) {
+    const Share share =
+        stripe < stripes.size() ? stripes[stripe].first_share : Share{layout_.shares};
+    return log::first_block(index->ends.size(), cut.phase, share, layout_.shares);
+  };
+  for (uint32_t stripe = 0; stripe < stripes.size(); ++stripe) {
+    const uint32_t begin = first_block(stripe);
+    const uint32_t end = first_block(stripe + 1);
+    Piece& piece = cut.pieces.emplace_back();
+    piece.blocks = log::blocks_between(blocks, index->ends, begin, end);
+    piece.label = {{stream_, {life_, sequence}, stripe, checksum(piece.blocks.span())},
+                   end - begin,
+                   events::index_blocks(piece.blocks.span()).value_or(events::BlockIndex{}).events};
+    piece.backlog = waiting > layout_.backlog_batches;
+    send(piece);
+    hedge(piece);
+  }
+  call_hosts_behind();
+}
+
+void Sender::send(Piece& piece) {
+  std::vector<Address> route =
+      ranking_.route(piece.label.name.stripe, piece.attempts, [this](const Address& host) {
+        return links_.up(host) && links_.backlog_bytes(host) < kMaxQueuedBytes;
+      });
+  if (route.empty()) return;
+  if (piece.backlog && piece.attempts.empty() && route.size() > kQuorum) route.resize(kQuorum);
+  for (const Address& host : route) piece.attempts.try_emplace(host);
+  ++piece.attempts[route.front()].relayed;
+  delays_.asked(route.front(), piece.sequence());
+  links_.send(
+      route.front(),
+      Packet::of(Put{piece.label, {route.begin() + 1, route.end()}, piece.blocks, piece.backlog}));
+  if (piece.first_route.empty()) piece.first_route = route;
+  piece.route = std::move(route);
+  piece.sent_at = env_.now();
+}
+
+void Sender::hedge(Piece& piece) {
+  // With a backlog, the queue is the source's own or everyone's, and a duplicate only adds to it.
+  const auto moved_since = [this, &piece](Instant since) {
+    return unstored_pieces_ > layout_.stripes.size() * kLivePiecesPerStripe &&
+           !piece.route.empty() &&
+           relays_.moved_since(piece.route.front(), piece.sequence(), since);
+  };
+  const auto send_again = [this, &piece] {
+    if (!piece.route.empty()) {
+      const Address& relay = piece.route.front();
+      // It may answer promptly, and yet pass nothing on. The piece will take about this long.
+      delays_.passed_on(relay, 2 * (env_.now() - piece.sent_at));
+      if (!has_answered(piece.attempts, relay)) call(relay);
+    }
+    if (!planted(Bug::kNoHedge)) send(piece);
+    on_change_();
+  };
+  const auto unattended = [&piece] { return piece.lacks_hosts(); };
+  piece.hedge.emplace(env_, usual_, budget_, Hedge::Work{moved_since, send_again, unattended});
+}
+
+void Sender::call(const Address& host) {
+  ranking_.doubt(host);
+  links_.send(host, Packet::of(Echo{unsent_ - 1}));
+}
+
+// They are sent no pieces, so nothing else would show that they are well, or that a link is dead.
+void Sender::call_hosts_behind() {
+  if (env_.now() - called_at_ < kReviewInterval) return;
+  called_at_ = env_.now();
+  for (const Address& host : layout_.hosts) {
+    if (ranking_.is_behind(host)) call(host);
+  }
+}
+
+bool Sender::receive(const Address& host, const Message& message) {
+  return dispatch(
+      message, [&](const Receipt& receipt) { take(host, receipt); },
+      [&](const NotPassedOn& missed) { take(host, missed); },
+      [&](const Echo& echo) {
+        delays_.answered(host, echo.sequence);
+        ranking_.trust(host);
+      });
+}
+
+Sender::Piece* Sender::find(uint64_t sequence, uint32_t stripe) {
+  const auto cut = cuts_.find(sequence);
+  return cut == cuts_.end() || stripe >= cut->second.pieces.size() ? nullptr
+                                                                   : &cut->second.pieces[stripe];
+}
+
+void Sender::take(const Address& host, const Receipt& receipt) {
+  const bool refused = receipt.signature == 0;
+  refused ? delays_.failed(host) : delays_.answered(host, receipt.sequence);
+  Piece* const piece = find(receipt.sequence, receipt.stripe);
+  if (piece == nullptr || piece->attempts[host].signature != 0) return;
+  // The others are not to blame for the time that the relay took.
+  if (piece->relayed_by(host) && !refused) {
+    for (const Address& other : piece->route) {
+      delays_.asked(other, receipt.sequence);
+      piece->attempts[other].passed_to = true;
+    }
+  }
+  const bool was_stored = piece->stored();
+  piece->attempts[host].signature = receipt.signature;
+  piece->attempts[host].refused = refused;
+  if (was_stored) return;
+  if (piece->stored()) {
+    // A piece that a duplicate has saved does not say how long the usual one takes.
+    const std::vector<Address>& first = piece->first_route;
+    if (std::ranges::count(first, host) != 0 && has_answered(piece->attempts, first.front())) {
+      piece->hedge->finish();
+    }
+    piece->hedge.reset();
+    // A relay whose own sending is slow still answers promptly.
+    if (!piece->route.empty()) {
+      delays_.passed_on(piece->route.front(), env_.now() - piece->sent_at);
+      relays_.answered(piece->route.front(), receipt.sequence);
+    }
+    leave_flight(*piece);
+  } else if (piece->lacks_hosts()) {
+    send(*piece);
+  }
+  if (piece->stored() || refused) on_change_();
+}
+
+void Sender::take(const Address& relay, const NotPassedOn& missed) {
+  // Enough for another keeper to relay in its place, and too little for it to lose its copies.
+  delays_.passed_on(relay, usual_.value());
+  Piece* const piece = find(missed.sequence, missed.stripe);
+  if (piece == nullptr || !piece->relayed_by(relay)) return;
+  std::erase_if(piece->route, [&](const Address& host) {
+    return host != relay && std::ranges::count(missed.hosts, host) != 0;
+  });
+  if (piece->lacks_hosts()) send(*piece);
+}
+
+void Sender::leave_flight(const Piece& piece) {
+  unstored_bytes_ -= piece.blocks.size();
+  --unstored_pieces_;
+}
+
+void Sender::on_link_change(const Address& host) {
+  const bool up = links_.up(host);
+  if (!up) delays_.failed(host);
+  ranking_.trust(host);
+  for (auto& [sequence, cut] : cuts_) {
+    for (Piece& piece : cut.pieces) {
+      if (piece.stored()) continue;
+      const bool lost_relay = !up && piece.relayed_by(host);
+      if (!up) piece.stop_awaiting(host);
+      if (lost_relay || piece.lacks_hosts()) send(piece);
+      // The waits that grew while the host was away say nothing of it now.
+      if (up) hedge(piece);
+    }
+  }
+  on_change_();
+}
+
+Sender::Progress Sender::progress(uint64_t sequence) const {
+  const auto cut = cuts_.find(sequence);
+  if (cut == cuts_.end()) return Progress::kInline;
+  const auto& pieces = cut->second.pieces;
+  const auto waiting = std::ranges::find_if_not(pieces, &Piece::stored);
+  if (waiting == pieces.end()) return Progress::kStored;
+  const auto answering = std::ranges::count_if(layout_.hosts, [&](const Address& host) {
+    return !has_answered(waiting->attempts, host) && links_.up(host) &&
+           delays_.silence(host) < Links::kAliveInterval;
+  });
+  return receipts(waiting->attempts) + static_cast<size_t>(answering) >= kQuorum
+             ? Progress::kWaiting
+             : Progress::kInline;
+}
+
+Manifest Sender::manifest(uint64_t sequence) const {
+  const Cut& cut = cuts_.at(sequence);
+  Manifest manifest{.phase = cut.phase};
+  for (const Piece& piece : cut.pieces) {
+    std::vector<Copy> copies;
+    for (const auto& [host, attempt] : piece.attempts) {
+      if (attempt.signature != 0 || std::ranges::count(piece.route, host) != 0) {
+        copies.push_back({host, attempt.signature});
+      }
+    }
+    std::ranges::stable_sort(copies, {}, [](const Copy& copy) { return copy.signature == 0; });
+    copies.resize(std::min(copies.size(), kCopies));
+    const Label& label = piece.label;
+    manifest.pieces.push_back({label.name.hash, label.blocks, label.events, std::move(copies)});
+  }
+  return manifest;
+}
+
+void Sender::forget_through(uint64_t sequence) {
+  for (; !cuts_.empty() && cuts_.begin()->first <= sequence; cuts_.erase(cuts_.begin())) {
+    const Cut& cut = cuts_.begin()->second;
+    bytes_ -= cut.bytes;
+    for (const Piece& piece : cut.pieces) {
+      if (!piece.stored()) leave_flight(piece);
+    }
+  }
+}
+
+std::string Sender::trouble() const {
+  std::set<Address> awaited;
+  for (const auto& [sequence, cut] : cuts_) {
+    if (env_.now() - cut.offered_at < kReviewInterval || !awaited.empty()) break;
+    for (const Piece& piece : cut.pieces) {
+      for (const auto& [host, attempt] : piece.attempts) {
+        if (!piece.stored() && attempt.signature == 0) awaited.insert(host);
+      }
+    }
+  }
+  if (awaited.empty()) return {};
+  return fmt::format("Events are saved once two log nodes have them, and {} did not answer.",
+                     fmt::join(awaited, ", "));
+}
+
+}  // namespace halvard::pieces

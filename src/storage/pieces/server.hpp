@@ -1,0 +1,56 @@
+#pragma once
+
+#include <map>
+
+#include "runtime/role.hpp"
+#include "storage/log/roster_watch.hpp"
+#include "storage/pieces/callers.hpp"
+#include "storage/pieces/journal.hpp"
+#include "storage/pieces/links.hpp"
+#include "storage/pieces/trimmer.hpp"
+
+namespace halvard::pieces {
+
+/// A log node's side of the protocol: it checks, passes on and syncs pieces, signs receipts for
+/// them, and serves them to readers. It knows only the streams whose pieces come to it.
+class Server {
+ public:
+  Server(Env& env, store::Store& store, log::Roster roster);
+
+  /// Takes a link whose first message `is_piece_message`.
+  void adopt(std::unique_ptr<Link> link, const Message& first) {
+    callers_.adopt(std::move(link), first);
+  }
+  void add_to(Report& report) const;
+
+ private:
+  bool handle(Callers::Id id, Link& link, const Message& message);
+  bool may_send(const Link& link, const std::string& stream) const;
+  void watch(Callers::Id id, Link& link, const Watch& request);
+  bool put(Link& link, Put request);
+  void send_receipt(const Label& label, bool synced);
+  Receipt receipt_for(const Label& label, bool synced) const;
+  Pending fetch(Link& link, Fetch request);
+
+  Env& env_;
+  store::Store& store_;
+  log::Roster roster_;
+  Journal journal_;
+  RestartCheck restart_;
+  Trimmer trimmer_;
+  log::RosterWatch roster_watch_{env_, roster_, [this] {
+                                   trimmer_.note_own_stripes();
+                                   restart_.forget_removed_streams();
+                                 }};
+  Callers callers_;
+  Links others_;
+  /// By stream, the links that watch it, and for which life.
+  std::map<std::string, std::map<Callers::Id, uint64_t>> watchers_;
+  /// Until then, it counts as taking in a backlog.
+  Instant busy_until_;
+  uint64_t refused_ = 0;
+  uint64_t not_passed_on_ = 0;
+  uint64_t bytes_served_ = 0;
+};
+
+}  // namespace halvard::pieces

@@ -1,0 +1,40 @@
+#pragma once
+
+#include "storage/log/client.hpp"
+#include "storage/pieces/journal.hpp"
+#include "storage/pieces/links.hpp"
+#include "storage/pieces/remembered_releases.hpp"
+#include "storage/pieces/restart_check.hpp"
+#include "storage/pieces/unbegun_lives.hpp"
+
+namespace halvard::pieces {
+
+/// Asks the archivers which pieces a log node may drop, and drops them.
+class Trimmer {
+ public:
+  /// The references outlive it.
+  Trimmer(Env& env, const log::Roster& roster, store::Store& store, Journal& journal,
+          RestartCheck& restart);
+
+  /// For those of the stripes that are its own.
+  Releases known(const Releases& asked) const;
+  /// For when the roster has changed.
+  void note_own_stripes() { remembered_.note_own_stripes(); }
+  void add_to(Report& report) const;
+
+ private:
+  void ask();
+  void take(const Address& archiver, const Releases& answer);
+
+  Env& env_;
+  const log::Roster& roster_;
+  store::Store& store_;
+  Journal& journal_;
+  RestartCheck& restart_;
+  RememberedReleases remembered_;
+  UnbegunLives unbegun_;
+  Links archivers_;
+  Pending asking_;
+};
+
+}  // namespace halvard::pieces

@@ -1,0 +1,133 @@
+#include "storage/store/journal_writer.hpp"
+
+#include <random>
+#include <system_error>
+
+namespace halvard::store {
+namespace {
+
+/// A batch is about this large at most, so that a backlog is acknowledged as it drains.
+constexpr size_t kMaxBatchBytes = size_t{6} << 20;
+
+uint64_t random_salt() {
+  std::random_device device;
+  return uint64_t{device()} << 32 | device();
+}
+
+bool means_full(const std::system_error& error) {
+  return error.code() == std::errc::no_space_on_device || error.code().value() == EDQUOT;
+}
+
+}  // namespace
+
+JournalWriter::JournalWriter(JournalUpkeep& journal_upkeep, uint32_t first_number,
+                             uint64_t file_bytes, Finished finished)
+    : journal_upkeep_(journal_upkeep), file_bytes_(file_bytes), finished_(std::move(finished)) {
+  next_name_.number = first_number - 1;
+  prepare();
+  thread_ = std::jthread([this] { work(); });
+}
+
+JournalWriter::~JournalWriter() {
+  {
+    const std::lock_guard lock(mutex_);
+    stopping_ = true;
+  }
+  changed_.notify_one();
+}
+
+void JournalWriter::submit(Write write) {
+  {
+    const std::lock_guard lock(mutex_);
+    queue_.push(std::move(write));
+  }
+  changed_.notify_one();
+}
+
+void JournalWriter::wait_until_idle(Duration limit) {
+  std::unique_lock lock(mutex_);
+  rested_.wait_for(lock, limit, [this] { return !busy_; });
+}
+
+void JournalWriter::work() {
+  std::vector<Write> writes;
+  for (;;) {
+    {
+      std::unique_lock lock(mutex_);
+      busy_ = !queue_.empty();
+      if (!busy_) rested_.notify_all();
+      changed_.wait(lock, [this] { return stopping_ || !queue_.empty(); });
+      if (stopping_) return;
+      busy_ = true;
+      writes = queue_.take(kMaxBatchBytes);
+    }
+    for (Write& write : writes) place(std::move(write));
+    writes.clear();
+    flush();
+  }
+}
+
+void JournalWriter::place(Write write) {
+  if (write.status == WriteStatus::kSynced && failure_.empty()) {
+    const Rope payload = encode_rope(write.stored);
+    const size_t length = record_bytes(payload);
+    try {
+      if (!file_ || (batch_.end() > 0 && batch_.end() + length > file_bytes_)) rotate();
+      if (length > file_bytes_) file_->reserve(round_up(length, kBlockBytes));
+      write.file = name_;
+      write.place = place_of(write.stored.entry, batch_.add(payload), payload);
+    } catch (const std::system_error& error) {
+      write.status = WriteStatus::kFull;
+      if (!means_full(error)) failure_ = error.what();
+    }
+  }
+  batched_.push_back(std::move(write));
+}
+
+void JournalWriter::flush() {
+  if (batched_.empty()) return;
+  const Instant start = std::chrono::steady_clock::now();
+  try {
+    if (failure_.empty() && !batch_.empty()) {
+      batch_.write_to(*file_);
+      file_->sync();
+    }
+  } catch (const std::system_error& error) {
+    failure_ = error.what();
+  }
+  for (Write& write : batched_) {
+    if (!failure_.empty()) write.status = WriteStatus::kFailed;
+    if (write.status == WriteStatus::kSynced)
+      contents_[write.stored.segment].push_back(write.place);
+  }
+  finished_(std::exchange(batched_, {}), std::chrono::steady_clock::now() - start, failure_);
+}
+
+void JournalWriter::rotate() {
+  flush();
+  if (!failure_.empty()) return;
+  std::unique_ptr<File> next = take_next();
+  if (file_) journal_upkeep_.save_table(name_, std::exchange(contents_, {}));
+  file_ = std::move(next);
+  name_ = next_name_;
+  batch_.start(name_.salt, 0);
+  prepare();
+}
+
+std::unique_ptr<File> JournalWriter::take_next() {
+  try {
+    if (next_file_.valid()) return next_file_.get();
+  } catch (const std::system_error& error) {
+    // The disk was full then, which may be long ago.
+    if (!means_full(error)) throw;
+  }
+  return journal_upkeep_.create(next_name_);
+}
+
+void JournalWriter::prepare() {
+  next_name_ = {next_name_.number + 1, random_salt()};
+  next_file_ = std::async(std::launch::async,
+                          [this, name = next_name_] { return journal_upkeep_.create(name); });
+}
+
+}  // namespace halvard::store
