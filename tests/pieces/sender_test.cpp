@@ -126,6 +126,19 @@ TEST_F(PieceSender, AKeeperWhosePiecesWereLostGetsItsCopiesAgain) {
   EXPECT_EQ(play(60).receipts["log-2"], 60U);
 }
 
+TEST_F(PieceSender, ADeadLinkToAHostBehindTheRelayCostsABacklogOneWait) {
+  world.kill("log-1", true);
+  world.restart("log-1");
+  played = {};
+  while (sender.has_room()) {
+    offered_at[++sequence] = world.now();
+    sender.offer(sequence, blocks, SIZE_MAX);
+  }
+  ASSERT_EQ(played.passed_to, (Counts{{"log-1", offered_at.size()}}));
+  world.run_for(2 * kHedged);
+  EXPECT_EQ(offered_at.size(), 0U);
+}
+
 TEST_F(PieceSender, PiecesLostWithTheirLinksGoAgainAsSoonAsAHostIsBack) {
   Layout three = logs.roster().layouts.at(kStream);
   three.hosts.resize(kCopies);

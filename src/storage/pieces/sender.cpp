@@ -142,6 +142,13 @@ void Sender::hedge(Piece& piece) {
       // It may answer promptly, and yet pass nothing on. The piece will take about this long.
       delays_.passed_on(relay, 2 * (env_.now() - piece.sent_at));
       if (!has_answered(piece.attempts, relay)) call(relay);
+      // The others are sent nothing from here, so a link that has died in silence would go
+      // unnoticed.
+      for (const Address& host : piece.route) {
+        if (host != relay && !has_answered(piece.attempts, host)) {
+          links_.send(host, Packet::of(Greet{}));
+        }
+      }
     }
     if (!planted(Bug::kNoHedge)) send(piece);
     on_change_();
