@@ -46,3 +46,6 @@ took over a second to reach the viewer. The harness waited 200 ms, saw a book wi
 
 `Cluster::finish` now waits until every run whose start was answered is retired, within the same limit. The judge is unchanged, so a run
 that is really lost still fails. The `EmptyRun` test pauses the roots for a second, and gave both messages before the change.
+
+The first form of that wait (9f762f0) asked whether a viewer had seen the run retired. Viewers that restart skip commits, so it failed three
+sound storms in about 2,000. It now reads the summaries, and `UnseenRun` tests that.

@@ -263,24 +263,42 @@ bool Cluster::is_complete() {
   });
 }
 
+// A frame state has no runs both after the last is retired and before a root has heard of it. And
+// viewers that restart skip commits, so the summaries are read.
+bool Cluster::await_started_runs(Duration limit) {
+  std::set<RunId> awaited;
+  for (const auto& [command, reply] : orders_) {
+    if (command.kind == Command::Kind::kStartRun && !retired_.contains(reply.run)) {
+      awaited.insert(reply.run);
+    }
+  }
+  if (awaited.empty()) return true;
+  const auto client = log::make_client(operator_, logs_.roster());
+  const auto summaries =
+      client->read({summary_stream(instrument_), Offset{}}, [&](const log::Delivery& entry) {
+        const Commit commit =
+            decode<Commit>(decode<SummaryHead>(entry.head).value().commit).value();
+        if (commit.retired) awaited.erase(commit.retired->plan.id);
+      });
+  return world_.run_until([&] { return awaited.empty(); }, limit);
+}
+
 std::optional<Duration> Cluster::finish(Duration limit) {
   const Instant from = world_.now();
   if (!world_.run_until([&] { return is_complete(); }, limit)) return std::nullopt;
   const Duration taken = world_.now() - from;
   const auto answered = [&] { return std::ranges::none_of(commanding_, &Pending::waiting); };
-  // The frame state has no runs both after the last is retired and before a root has heard of it.
-  const auto is_retired = [&](const Order& order) {
-    return order.command.kind != Command::Kind::kStartRun || retired_.contains(order.reply.run);
-  };
   const auto audited = [&] {
-    return world_.find<Viewer>("gateway-0")->follower.frame_state().runs.empty() &&
-           std::ranges::all_of(orders_, is_retired);
+    return world_.find<Viewer>("gateway-0")->follower.frame_state().runs.empty();
   };
   bool settled = world_.run_until(answered, limit);
   command({.kind = Command::Kind::kStopRun});
   settled = settled && world_.run_until(answered, limit);
   world_.run_for(200ms);
-  if (!settled || !world_.run_until([&] { return audited() && is_complete(); }, limit)) {
+  const auto await_audit = [&] {
+    return world_.run_until([&] { return audited() && is_complete(); }, limit);
+  };
+  if (!settled || !await_audit() || !await_started_runs(limit) || !await_audit()) {
     violations_.emplace_back("commands were not answered, or runs not finished and audited");
     for (const auto& [id, run] : world_.find<Viewer>("gateway-0")->follower.frame_state().runs) {
       violations_.push_back(fmt::format("run {} from {} to {} is {}", id, run.plan.begin,

@@ -81,6 +81,8 @@ class Cluster {
   /// Returns the commit's offset in the frame stream.
   Offset show_summary(const log::Delivery& entry);
   bool is_complete();
+  /// Waits until every run whose start was answered is retired.
+  bool await_started_runs(Duration limit);
   bool first_era_is_saved() const;
 
   std::mt19937_64 random_;

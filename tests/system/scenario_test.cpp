@@ -41,8 +41,24 @@ TEST(EmptyRun, IsFinishedThoughNoRootHearsOfItUntilItHasStopped) {
   world.after(1s, [&] { world.heal(); });
   cluster.command({.kind = Kind::kStartRun});
   EXPECT_TRUE(cluster.finish(30s));
-  EXPECT_EQ(cluster.retired().size(), 1U);
   EXPECT_THAT(cluster.verdict(), IsEmpty());
+  EXPECT_EQ(cluster.retired().size(), 1U);
+}
+
+TEST(UnseenRun, IsFinishedThoughViewersRestartAfterIt) {
+  Cluster cluster(usual_seed(), 30);
+  ASSERT_TRUE(cluster.start());
+  sim::World& world = cluster.world();
+  for (const Address& viewer : cluster.processes().at("gateway")) world.kill(viewer);
+  cluster.command({.kind = Kind::kStartRun});
+  world.run_for(100ms);
+  cluster.command({.kind = Kind::kStopRun});
+  world.run_for(20s);
+  world.heal();
+  EXPECT_TRUE(cluster.finish(30s));
+  ASSERT_THAT(cluster.retired(), IsEmpty());
+  EXPECT_THAT(cluster.verdict(), IsEmpty());
+  EXPECT_EQ(cluster.retired().size(), 1U);
 }
 
 TEST(WithoutStandIns, ARunIsAuditedThoughANodeIsGone) {
