@@ -139,3 +139,14 @@ Two other changes were rejected by argument:
 
 - A lower least retransmission timeout. TCP restarts its window after so long a silence, which would then be before each window's delta.
 - Forcing delayed acknowledgements. A host's messages already explain about 6,400 of its 7,000 packets a second.
+
+## Narrow storms that healed late
+
+At a7a8575, 15 of 25,000 seeds of `storm_main --narrow` left windows incomplete 5.0 to 6.9 s after healing. Ten were looked at. Any change
+to the messages draws a different storm from a seed, so a seed that passes afterwards is weak evidence.
+
+| cause | evidence | outcome |
+| --- | --- | --- |
+| Pieces lost with a link waited on the hedge's budget | The four whose frames were read advanced in steps of 2 s, the hedge's longest wait. Eight pass with 20c39ac alone. | Mended there. |
+| The link to a host behind the relay had died in silence | In 2006643 a restarted log node was passed pieces, and never sent the source a receipt. The source wrote only to relays, so it did not notice. | A hedge now greets the route's other hosts, as the fetcher's does. Its test left 7 pieces waiting before. |
+| The simulator's ports stay narrow after healing | A turn that is on a wire keeps the end that the old rate gave it. Some port was booked for 2.6 s more in 2005877, and for 6.2, 3.0 and 1.1 s in the three late seeds of about 2,000 at 9f762f0. | Left. It makes the storm harsher than it says, and `World::set_bandwidth` should time those turns afresh. |
