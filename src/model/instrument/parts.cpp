@@ -45,14 +45,16 @@ void apply_monitor(Instrument& instrument, const PartInput& part) {
 
 void apply_sensor(Instrument& instrument, const PartInput& part) {
   if (const auto cause = check_name(part.name)) throw Error("a sensor's name: {}", *cause);
-  SourceSpec* home = part.removed ? nullptr
-                                  : &source_named(instrument, SourceKind::kSensors,
-                                                  part.keys.name("source", kDefaultSensorSource));
+  const SourceSpec* home = nullptr;
+  if (!part.removed) {
+    const std::string name = part.keys.name("source", kDefaultSensorSource);
+    home = &source_named(instrument, SourceKind::kSensors, name);
+  }
   for (SourceSpec& source : instrument.sources) {
     const auto old = std::ranges::find(source.sensors, part.name, &Sensor::name);
     if (&source == home) {
-      (old == source.sensors.end() ? source.sensors.emplace_back() : *old) = {
-          std::string(part.name), part.keys.text("unit", "")};
+      Sensor& sensor = old == source.sensors.end() ? source.sensors.emplace_back() : *old;
+      sensor = {std::string(part.name), part.keys.text("unit", "")};
     } else if (old != source.sensors.end()) {
       source.sensors.erase(old);
     }
