@@ -95,3 +95,70 @@ Log nodes with a machine each kept 4 GB, which does not fit beside an archive on
 3. A replaced merger or root often costs 0.5 to 1 s. `tree::Brake` may be why.
 4. Bins cross the network eight times, and each gateway's host takes in 85 MB/s more. Those four hosts were always among the slow.
 5. A slow host keeps its roots and ingests. Two instruments that we looked at were the worst of their runs for that reason.
+
+# After the handling of lateness was rewritten
+
+The list above was worked off side by side: [standing-in-by-hedge.md](standing-in-by-hedge.md), [two-roots.md](two-roots.md),
+[log-two-of-three.md](log-two-of-three.md), [ranking-hosts.md](ranking-hosts.md), [own-gateways.md](own-gateways.md),
+[priorities.md](priorities.md) and [link-threads.md](link-threads.md). These were the runs of 90 s before it, at f71fc58 and earlier:
+
+| faults | median instrument's p50 | p99: best, median and worst instrument | max |
+| --- | --- | --- | --- |
+| 17 of all three kinds | 126 | 259, 445, 15,545 | 15,824 |
+| 19 of all three kinds | 88 | 202, 414, 2,467 | 2,591 |
+| 19 of all three kinds | 101 | 249, 422, 1,747 | 2,564 |
+| 18 pauses | 98 | 229, 440, 1,333 | 1,748 |
+| 18 pauses | 100 | 232, 418, 1,031 | 1,257 |
+| The probe, 6 pauses | 27 | 44, 58, 77 | 98 |
+| The probe, 6 pauses | 31 | 49, 60, 72 | 85 |
+| None | 78 | 114, 156, 341 | 387 |
+| None | 89 | 129, 220, 943 | 1,548 |
+
+## A simulated facility, to compare designs in
+
+Machines were dear and noisy, and one machine has no slow hosts. `facility_main` runs one instrument on the hosts that placement gives it,
+with one queue for each host, a tenth of the events, and the other instruments as bursts in those queues. Before the rewrite it gave a p50
+of 58 to 120 ms and a p99 of 239 to 405, where machines gave 78 to 126 and a median instrument's 414 to 445. After it, 38 to 47 and a
+median of 92, against the machines' 48 to 60 and 93 to 129. It has no CPU time, so it missed the log node's busy thread.
+
+Its first version drew slow hosts from the world's random numbers, so any change of protocol moved a seed's p50 by 10 to 20 ms.
+
+## What a slow host is
+
+We had taken slow hosts for full tunnels. Their kernels say that the hypervisor was holding 0.7 to 3.9 of their 8 cores. So every wake-up of a
+thread is late there, on local hops too. It strikes the generators' machines as well, and nothing in the cluster can get round that.
+
+## Steps on 48 machines
+
+Each row is another set of machines, so only large differences mean anything.
+
+| commit | what was new | faults | p50 | worst p99 | hosts' cores |
+| --- | --- | --- | --- | --- | --- |
+| 7db06d8 | Hedged tree, two roots, readers on two nodes, own gateways | 6 pauses in 30 s | 78 | 291 | 158 |
+| 45dabcc | Early fetch, link threads, the new way of changing ingest | 11 of all kinds in 60 s | 97 | 1,325 | 176 |
+| 6e8610e | No move to a standby without etcd; lost links void their pieces | 15 to 19 of all kinds in 90 s | 48 to 60 | 140 to 572 | 161 to 166 |
+
+The 1,325 was one source that left a working ingest when a host with an etcd member lost power, and then waited 1.9 s for its takeover.
+
+## Congestion control: no gain
+
+The machines use BBR, which paces. A piece is three packets here and one in the probe, so we expected CUBIC to shorten both of a piece's hops.
+One set of machines at 45dabcc, 10 s each without faults, in this order:
+
+| | p50 | worst p99 | source to ingest, p50 |
+| --- | --- | --- | --- |
+| BBR, the machines' first run | 73 | 671 | 33 |
+| CUBIC | 75 | 189 | 33 |
+| BBR | 72 | 177 | 30 |
+| BBR, 40 stripes | 82 | 233 | 37 |
+| CUBIC | 59 | 201 | 27 |
+| The probe | 21 | 139 | 13 |
+
+The two CUBIC runs differ by more than either does from BBR, so sockets keep the system's choice.
+
+## What is next
+
+1. Find the three stalls that are not explained. The 572 came when one host was cut off, and the 803 among pauses. Both were mostly after ingest.
+2. Fold a piece when it lands, and add the delta once its record commits. Fetching and folding after the commit is half of the usual wait.
+3. A hot bank. Stripes are dealt by shares and not by traffic, so two stripes carry 80% of such an instrument.
+4. At the load of 24 hosts the tunnel is 77 to 84% busy, so fewer hosts need fewer bytes or packets.

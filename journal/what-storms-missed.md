@@ -97,3 +97,17 @@ five log nodes or more and a seek to just that entry, which is why so few seeds 
 A node that cannot find the place now says how far its own entries rule it out, and the reader passes that on.
 Starting at the earlier entry would have needed no new field, but a node cannot tell whether the next entry is the
 place or thousands before it, or trimmed. `AReaderFindsAPulseWhereItsStreamMovedToThreeOtherNodes` fails without the change.
+
+## 100,000 seeds of each, after the handling of lateness was rewritten
+
+At a7a8575, from seed 2,000,000. They took 320 cores about eight minutes, and were not repeated after the fixes.
+
+| simulation | seeds | failed | cause |
+| --- | --- | --- | --- |
+| The log | 100,000 | 2 | A reader could not find a pulse where its stream had changed nodes (c9e5866) |
+| Pieces | 100,800 | 5 | A starting archiver denied a piece (8335f0f); a sign-off took two records (7f1c73a) |
+| Plain, meddling and restarting storms | 24,960 each | 0 | |
+| Lingering storms | 1,280 | 0 | |
+| Narrow storms | 24,960 | 17 | Two were judged too early (9f762f0). Fifteen healed in 5.0 to 6.9 s; see [priorities.md](priorities.md) |
+
+None lost or miscounted an event. A few hundred seeds, which is what each change had been given, had shown none of them.
