@@ -101,3 +101,9 @@ each live window twice and starves both. A strict priority for the live subscrip
 was not tried. When the backlog is at the sources, as after any outage of the log or the network, it gains nothing,
 since a stream is written in order. It also broke a promise: a window's counts went backward when its corrections
 followed its preview. **The backlog stays in order.**
+
+## One order must free both streams
+
+Opening the frame stream only after the summary stream broke `halvard log give-up --stream NAME/frames`: while the first recovery waited
+for a lost log node, there was no second one to order. A root that has heard no leader needs both streams before it leads, so it now opens
+both at once. A standby that takes over still opens them in turn, and may ask for the order twice.

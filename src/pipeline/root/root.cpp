@@ -80,7 +80,7 @@ void Root::take_over(std::string_view why) {
     summaries_.opened_at = next;
     if (last) summarised_ = std::max(summarised_, decode<SummaryHead>(last->head).value().at + 1);
     // Opening them in turn leaves both with the same one of two roots that try at once.
-    open_frames();
+    if (!frames_.writer) open_frames();
     advance();
   };
   const auto on_committed = [this](Offset end) {
@@ -89,6 +89,8 @@ void Root::take_over(std::string_view why) {
   };
   summaries_.writer = context_.log->write(summary_stream(context_.instrument),
                                           {on_open, on_committed, [this] { step_down(); }});
+  // One that needs both streams to lead recovers both at once, so that one order frees both.
+  if (!has_seen_a_leader_) open_frames();
   progress_.note_step();
 }
 
