@@ -38,3 +38,14 @@ A fourth host was then destroyed, and the other six recounted and exported all r
 15 of 16 recounts and 13 exports succeeded. None failed, and the unfinished ones were all on one host, which had eight to do.
 
 A first try ended unjudged on the check's own mistake: it expected a status while every host was down. It now waits.
+
+## Again at a7a8575
+
+Seed 1401 ran for 240 s with `--outside` on seven separate machines. **It passed, `every_pulse_once` included.**
+
+The faults were a pause, two partitions, two single losses of power and one of all seven, on disks that drop unsynced
+writes. Repair took 12 s after the total loss of power. Then two hosts were destroyed and replaced in turn, and repaired
+in 10 and 50 s. With a host gone, a recount took 0.9 s and an export 1.2 s.
+
+There were 263,337,623 events, 15 runs and 5,531 frames, 816 of them partial. The median wait was 43 ms.
+There were 508 refusals, for up to 6.7 s.

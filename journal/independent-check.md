@@ -649,6 +649,33 @@ which probably left a Python client at the third gateway, since a client stays w
 | `APace` | **Looser:** the credit is tested, but no unit test has a replay give way to a late window, or go on with the beam off. |
 | `model/check` | **Looser:** two reboots with two moves is now only in `--large`. It is safe in 27.9 M states, which took 179 s. Three reboots with two moves is no longer searched. |
 
+## The tenth check: on idle machines, at 84b7e60 and 9cd79de
+
+Each seed had its own virtual machine of 8 cores, with `--rate 800000 --longest-pause 4`. A change to a root's cold start (9cd79de)
+landed meanwhile, so the seeds that there was time for ran on both commits. Figures are of the later run.
+
+| seed | what | faults | events | median wait | 84b7e60 | 9cd79de |
+| --- | --- | --- | --- | --- | --- | --- |
+| 1001 | disks for 90 s | 7 | 84 M | 18 ms | passed | not run |
+| 1002 | spread: links for 100 s | 24 | 91 M | 15 ms | passed | not run |
+| 1003 | handovers | | | | **two faults did not fire; stopped unjudged** | not run |
+| 1004 | everything killed, a disk lost after a backlog, processes | 26 | 97 M | 12 ms | passed | passed |
+| 1005 | spread: a host gone, every log and archive disk emptied | 5 | 26 M | 9 ms | passed | passed |
+| 1006 | gaps | 16 | 52 M | 11 ms | passed | passed |
+| 1007 | a full archive | 3 | 88 M | 11 ms | passed | passed |
+| 1008 | both ingests and two log nodes die together | 4 | 15 M | 11 ms | passed | passed |
+| 1009 | the other handovers: a root's one copy left, a backlog that loses a disk | 6 | 28 M | 14 ms | not run | passed |
+
+**Seed 1003 would have failed `faults_fired`.** `leaders_die:both` and `leaders_die:one` each struck 60 times, and no root was seen to save
+another's bins. Probably an idle machine saves them before the kill lands, but that was not shown. It was stopped after 8 minutes and
+not run again, so this check says nothing of inherited bins or an unasked gateway. `--tamper` and `interface.py` were not run.
+
+A first start used an older program by mistake, and was stopped after two minutes. Seeds 1005 to 1008 had passed on it, and the rest were unjudged.
+
+**`Cluster::finish` (9f762f0, 28a4e4e) is as strict,** from reading. The old wait comes first with its old limit, the time to correct windows is
+taken before it, and the judge is unchanged. A run that is never retired fails both the wait and the judge. Only a run that no viewer
+has heard of gets more time: two further waits, each with the whole limit.
+
 ## The SANS2D test
 
 `tests/nexus` names the run's two banks by their first detector id, where the known answers say
