@@ -69,3 +69,9 @@ would rest on an analysis of rounding, and the recount is there to be plain.
 On one host its time is that of the thread that writes the file, and most of that is the kernel's. The check that a
 block's ids are of one bank now takes 64 at a time. Three alternating exports of the same run from `--archive` took 5.5,
 4.8 and 4.7 s before, and 4.4, 5.0 and 4.1 s after, with about 0.6 core-s less. c06fc0c was not run again.
+
+## A recount that came too soon
+
+Once, just after a host had been replaced, a recount called an entry of the timing stream missing. We could not repeat it in twelve tries. By
+reading, it was on other hosts' log nodes and not yet secured in an archive, which is all that other hosts now show. Reads of pieces already
+waited up to 3 s for that, so every read now shares their loop.

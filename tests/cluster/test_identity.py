@@ -53,7 +53,8 @@ def test_another_clusters_directories_are_left_alone_and_the_rest_carries_on(sta
     put_in_place(cluster, "log-1", cluster.data / "etcd-0")
     assert "belongs to etcd-0 of this cluster" in objection(cluster, "log-1")
     for name in names:
-        shutil.rmtree(cluster.data / name)
+        # In one step, since its process takes the directory as soon as it is empty.
+        (cluster.data / name).rename(cluster.directory / f"foreign-{name}")
     cluster.wait_for_health()
     cluster.check_run(1, generator.ledger())
 

@@ -126,9 +126,8 @@ INSTANTIATE_TEST_SUITE_P(WhileDown, EveryCopyLost,
 TEST_F(EveryCopyLost, OfEventsWhoseBinsWereNeverSavedIsWrittenOff) {
   const Address leader = cluster.leader().value();
   kill("root");
-  bool losing = true;
   world.tamper(leader, [&](Message& message) {
-    if (!losing || message.type != log::Append::kType) return;
+    if (message.type != log::Append::kType) return;
     if (decode<log::Append>(message.body)->segment.stream == cluster.instrument().frame_stream()) {
       message = {log::Ping::kType, encode(log::Ping())};
     }
@@ -138,7 +137,7 @@ TEST_F(EveryCopyLost, OfEventsWhoseBinsWereNeverSavedIsWrittenOff) {
   const Frame shown = cluster.arrivals().back().second;
   ASSERT_TRUE(shown.complete);
   kill("root");
-  losing = false;
+  world.tamper(leader, {});
   lose_the_sources_archives();
   give(orders());
   expect_a_later_run_whole();

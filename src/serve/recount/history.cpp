@@ -18,7 +18,7 @@ namespace {
 using store::FileSystem;
 
 constexpr size_t kReadBytes = ReadRequest::kMaxBytes;
-/// Pieces on other hosts' log nodes reach the archive within about a second of being listed.
+/// What is on other hosts' log nodes reaches the archive within about a second.
 constexpr int kArchivingTries = 12;
 constexpr Duration kArchivingPause = 250ms;
 
@@ -278,21 +278,28 @@ Offset History::seek(const std::string& stream, Pulse pulse) const {
   return std::max(latest, seen->remote->last_within(stream, pulse).value_or(Offset{}));
 }
 
+std::vector<log::Entry> History::await(const std::string& stream, Offset from, const Look& look) {
+  for (int tries = 0;; ++tries) {
+    const std::shared_ptr<Listing> seen = listing();
+    std::vector<log::Entry> entries = look(*seen);
+    if (!entries.empty()) return entries;
+    // Other hosts show only what they have secured, and an archiver may still be filling a hole.
+    const bool may_come = directories_.remote || from >= archived(stream);
+    if (tries > (may_come ? kArchivingTries : 0)) {
+      throw Error(
+          "entry {} of {} is missing or damaged in the archive and on this host's log nodes{}",
+          from, stream, directories_.silence());
+    }
+    if (tries > 0) std::this_thread::sleep_for(kArchivingPause);
+    // On a running cluster it may have moved to the archive since the directories were listed.
+    if (const std::lock_guard lock(refreshing_); listing() == seen) refresh(Wait::kForAll);
+  }
+}
+
 std::vector<log::Entry> History::read(const std::string& stream, Offset from, Offset end,
                                       Detail detail) {
-  const std::shared_ptr<Listing> seen = listing();
-  std::vector<log::Entry> entries = seen->read(stream, from, end, detail);
-  if (!entries.empty()) return entries;
-
-  // On a running cluster it may have moved to the archive since the directories were listed.
-  if (const std::lock_guard lock(refreshing_); listing() == seen) refresh(Wait::kForAll);
-  entries = listing()->read(stream, from, end, detail);
-  if (entries.empty()) {
-    throw Error(
-        "entry {} of {} is missing or damaged in the archive and on this host's log nodes{}", from,
-        stream, directories_.silence());
-  }
-  return entries;
+  return await(stream, from,
+               [&](const Listing& seen) { return seen.read(stream, from, end, detail); });
 }
 
 std::optional<log::Entry> History::find(const std::string& stream, Offset offset) const {
@@ -308,22 +315,12 @@ std::optional<log::Entry> History::find(const std::string& stream, Offset offset
 
 std::vector<log::Entry> History::read_stripe(const std::string& stripe, pieces::Mark mark,
                                              store::OffsetRange numbers) {
-  const auto [number, end] = numbers;
   const Offset sequence{mark.sequence};
-  for (int tries = 0;; ++tries) {
-    const std::shared_ptr<Listing> seen = listing();
-    std::vector<log::Entry> entries = seen->read(stripe, number, end, Detail::kWhole);
-    if (entries.empty())
-      entries = seen->read_journals({stripe, Epoch{mark.life}}, sequence, sequence + 1);
+  return await(stripe, numbers.begin, [&](const Listing& seen) {
+    std::vector<log::Entry> entries = seen.read(stripe, numbers.begin, numbers.end, Detail::kWhole);
     if (!entries.empty()) return entries;
-    if (tries > (number < archived(stripe) ? 0 : kArchivingTries)) {
-      throw Error(
-          "entry {} of {} is missing or damaged in the archive and on this host's log nodes{}",
-          number, stripe, directories_.silence());
-    }
-    if (tries > 0) std::this_thread::sleep_for(kArchivingPause);
-    if (const std::lock_guard lock(refreshing_); listing() == seen) refresh(Wait::kForAll);
-  }
+    return seen.read_journals({stripe, Epoch{mark.life}}, sequence, sequence + 1);
+  });
 }
 
 std::vector<Bytes> History::read_pieces(const std::string& stream,

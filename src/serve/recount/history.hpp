@@ -1,5 +1,6 @@
 #pragma once
 
+#include <functional>
 #include <map>
 #include <memory>
 #include <mutex>
@@ -83,6 +84,10 @@ class History {
 
  private:
   struct Listing;
+  using Look = std::function<std::vector<log::Entry>(const Listing&)>;
+
+  /// Gives what `look` finds from `from` on, once it finds any. Throws `Error` if that is too long.
+  std::vector<log::Entry> await(const std::string& stream, Offset from, const Look& look);
 
   void list(const Directories& directories, std::optional<Wait> survey);
   std::shared_ptr<Listing> listing() const;

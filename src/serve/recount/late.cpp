@@ -33,14 +33,15 @@ void update_late(History& history, Run& run) {
 }
 
 void await_late(History& history, const Run& run) {
-  for (Duration waited{};; waited += kRetryDelay) {
+  const auto until = std::chrono::steady_clock::now() + kFilesTrailBy;
+  while (true) {
     try {
       for (const auto& [source, tally] : run.summary.late) {
         read_late(history, run, source, [](Pulse, const Bytes&) {});
       }
       return;
     } catch (const Error&) {
-      if (waited >= kFilesTrailBy) throw;
+      if (std::chrono::steady_clock::now() >= until) throw;
     }
     std::this_thread::sleep_for(kRetryDelay);
     history.refresh();
