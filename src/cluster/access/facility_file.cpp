@@ -240,9 +240,8 @@ Facility load_facility(const std::filesystem::path& file) {
 
 std::string to_toml(const toml::table& table) {
   std::ostringstream text;
-  text << toml::toml_formatter(table, toml::format_flags::allow_unicode_strings |
-                                          toml::format_flags::allow_multi_line_strings)
-       << '\n';
+  // The library's strings of several lines lose a leading newline when they are read back.
+  text << toml::toml_formatter(table, toml::format_flags::allow_unicode_strings) << '\n';
   return std::move(text).str();
 }
 
