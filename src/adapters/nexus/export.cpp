@@ -101,10 +101,9 @@ Node write_entry(const Node& root, const recount::Run& run) {
   return entry;
 }
 
-void write_file(recount::History& history, const recount::Run& run, const fs::path& file,
+void write_file(recount::History& history, const recount::Run& run, const Node& root,
                 bool with_events, const ExportProgress& progress) {
   const Instrument instrument = described_for(history.instrument(), run);
-  const Node root = Node::create(file);
   const Node entry = write_entry(root, run);
   const std::vector<Node> detectors =
       write_geometry(entry, instrument, lasting_mask(instrument, run));
@@ -124,7 +123,6 @@ void write_file(recount::History& history, const recount::Run& run, const fs::pa
   }
   write_sources(entry, detectors, monitors, instrument, run);
   if (with_events) write_events(entry, detectors, monitors, history, run, progress);
-  root.flush();
 }
 
 /// Sends a file to the disk as it grows, and out of the page cache. Otherwise a large export would
@@ -172,9 +170,11 @@ void export_run(recount::History& history, const recount::Run& run, const fs::pa
   const fs::path partial = fmt::format("{}.{}.partial", file.string(), ::getpid());
   try {
     WriteBehind behind(partial);
-    write_file(history, run, partial, with_events, [&](uint64_t events) {
-      behind.note(events);
-      progress(events);
+    Node::create(partial, [&](const Node& root) {
+      write_file(history, run, root, with_events, [&](uint64_t events) {
+        behind.note(events);
+        progress(events);
+      });
     });
     behind.wait();
     shell::sync_path(partial);

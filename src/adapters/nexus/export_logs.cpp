@@ -1,9 +1,13 @@
 #include <algorithm>
 #include <cmath>
+#include <set>
+#include <utility>
 
+#include "adapters/nexus/contents.hpp"
 #include "adapters/nexus/export.hpp"
 #include "adapters/nexus/layout.hpp"
 #include "adapters/nexus/units.hpp"
+#include "model/instrument/revision.hpp"
 
 namespace halvard::nexus {
 namespace {
@@ -34,40 +38,102 @@ void write_pulse_logs(const Node& logs, const recount::Run& run) {
       for_pulses<uint64_t>(run, [](const PulseInfo& pulse) { return id_of(pulse.pulse); }));
 }
 
-void write_sensor_logs(const Node& logs, const Instrument& instrument, recount::History& history,
-                       const recount::Run& run) {
-  std::map<std::string, std::vector<std::pair<double, double>>> series;
-  const auto keep = [&](const std::vector<Reading>& readings) {
-    for (const Reading& reading : readings) {
-      const int64_t time_ns =
-          reading.time_ns != 0 ? reading.time_ns : time_of_pulse(instrument, run, reading.pulse);
-      series[reading.name].emplace_back(log_time(run, time_ns),
-                                        reading.valid ? reading.value : NAN);
+/// A reading's time and value, and the unit that its sensor had at its pulse.
+struct Point {
+  double time = 0;
+  double value = 0;
+  std::optional<std::string> unit;
+};
+
+/// Tells which unit each sensor had under each version of the description.
+class SensorUnits {
+ public:
+  explicit SensorUnits(const Instrument& first) : first_(first) {}
+
+  std::optional<std::string> find(const Revision& revision, const std::string& name) {
+    const auto [units, is_new] = units_.try_emplace(revision.version);
+    if (is_new) {
+      Parts parts = revision.parts;
+      std::erase_if(parts, [](const auto& part) { return !part.first.starts_with("sensor/"); });
+      const Instrument described = revised(first_, parts);
+      for (const SourceSpec& source : described.sources) {
+        for (const Sensor& sensor : source.sensors) units->second[sensor.name] = sensor.unit;
+      }
     }
+    const auto unit = units->second.find(name);
+    return unit == units->second.end() ? std::nullopt : std::optional(unit->second);
+  }
+
+ private:
+  const Instrument& first_;
+  std::map<uint64_t, std::map<std::string, std::string>> units_;
+};
+
+std::map<std::string, std::vector<Point>> read_points(const Instrument& instrument,
+                                                      recount::History& history,
+                                                      const recount::Run& run) {
+  std::map<std::string, std::vector<Point>> series;
+  SensorUnits units(history.instrument());
+  const auto keep = [&](const Reading& reading, const std::optional<std::string>& unit) {
+    const int64_t time_ns =
+        reading.time_ns != 0 ? reading.time_ns : time_of_pulse(instrument, run, reading.pulse);
+    series[reading.name].push_back(
+        {log_time(run, time_ns), reading.valid ? reading.value : NAN, unit});
   };
-  keep(readings_before(history, run));
+  for (const Reading& reading : readings_before(history, run)) {
+    const std::optional<Revision> revision = revision_before(history, run, reading.pulse);
+    keep(reading, revision ? units.find(*revision, reading.name) : "unknown");
+  }
   for (SourceIndex source = 0; source < instrument.sources.size(); ++source) {
     if (instrument.sources[source].kind != SourceKind::kSensors) continue;
-    read_source(history, run, source,
-                [&](const Record& record, const Bytes&) { keep(record.readings); });
+    read_source(history, run, source, [&](const Record& record, const Bytes&) {
+      for (const Reading& reading : record.readings) {
+        const Settings& settings = run.settings.at(run.window_of(reading.pulse).settings_version);
+        keep(reading, units.find(settings.revision, reading.name));
+      }
+    });
   }
+  return series;
+}
+
+/// It has the points in this unit, and no value from where the sensor goes on in another.
+void write_sensor_log(const Node& log, const recount::Run& run, const std::vector<Point>& points,
+                      const std::string& unit) {
+  std::vector<double> times;
+  std::vector<double> values;
+  std::vector<int32_t> valid;
+  bool was_own = false;
+  for (const Point& point : points) {
+    const bool own = point.unit == unit;
+    if (!std::exchange(was_own, own) && !own) continue;
+    times.push_back(point.time);
+    values.push_back(own ? point.value : NAN);
+    valid.push_back(std::isnan(values.back()) ? 0 : 1);
+  }
+  write_log_times(log, run, times);
+  log.add("value", values).set("units", unit);
+  if (std::ranges::count(valid, 0) > 0) log.add("value_valid", valid);
+}
+
+void write_sensor_logs(const Node& logs, const Instrument& instrument, recount::History& history,
+                       const recount::Run& run) {
+  std::map<std::string, std::vector<Point>> series = read_points(instrument, history, run);
+  std::set<std::pair<std::string, std::string>> other_units;
   for (const SourceSpec& source : instrument.sources) {
     for (const Sensor& sensor : source.sensors) {
-      auto& points = series[sensor.name];
-      std::ranges::stable_sort(points, {}, &std::pair<double, double>::first);
-      std::vector<double> times;
-      std::vector<double> values;
-      std::vector<int32_t> valid;
-      for (const auto& [time, value] : points) {
-        valid.push_back(std::isnan(value) ? 0 : 1);
-        times.push_back(time);
-        values.push_back(value);
+      std::vector<Point>& points = series[sensor.name];
+      std::ranges::stable_sort(points, {}, &Point::time);
+      for (Point& point : points) {
+        if (!point.unit) point.unit = sensor.unit;
+        if (*point.unit != sensor.unit) other_units.emplace(sensor.name, *point.unit);
       }
-      const Node log = add_named_group(logs, sensor.name, "NXlog");
-      write_log_times(log, run, times);
-      log.add("value", values).set("units", sensor.unit);
-      if (std::ranges::count(valid, 0) > 0) log.add("value_valid", valid);
+      write_sensor_log(add_named_group(logs, sensor.name, "NXlog"), run, points, sensor.unit);
     }
+  }
+  // These come last, so that none takes a sensor's name.
+  for (const auto& [sensor, unit] : other_units) {
+    const std::string name = plain_name(fmt::format("{}_in_{}", sensor, unit));
+    write_sensor_log(add_named_group(logs, name, "NXlog"), run, series[sensor], unit);
   }
 }
 

@@ -92,6 +92,15 @@ std::string first_of(const std::vector<std::string>& texts) {
 
 }  // namespace
 
+std::optional<std::string>& Node::Id::failed_close() {
+  thread_local std::optional<std::string> cause;
+  return cause;
+}
+
+void Node::Id::note_failed_close() {
+  if (!failed_close()) failed_close() = last_cause();
+}
+
 Node::Node(int64_t id, std::string path) : id_(std::make_shared<Id>(id)), path_(std::move(path)) {}
 
 int64_t Node::id() const {
@@ -132,13 +141,24 @@ bool Node::is_being_written() const {
   return (intent & H5F_ACC_SWMR_READ) != 0;
 }
 
-Node Node::create(const std::filesystem::path& file) {
+void Node::create(const std::filesystem::path& file,
+                  const std::function<void(const Node& root)>& fill) {
   prepare_library();
+  Id::failed_close().reset();
   const Id access(H5Pcreate(H5P_FILE_ACCESS));
   H5Pset_cache(access, 0, 1, 0, 1);
-  const Id created(H5Fcreate(file.c_str(), H5F_ACC_TRUNC, H5P_DEFAULT, access));
-  if (created < 0) throw Error("cannot create {}: {}", file.string(), last_cause());
-  return {H5Oopen(created, "/", H5P_DEFAULT), ""};
+  // Small datasets are then written at once, so that a failure names them.
+  H5Pset_sieve_buf_size(access, 0);
+  {
+    const Id created(H5Fcreate(file.c_str(), H5F_ACC_TRUNC, H5P_DEFAULT, access));
+    if (created < 0) throw Error("cannot create {}: {}", file.string(), last_cause());
+    const Node root(H5Oopen(created, "/", H5P_DEFAULT), "");
+    fill(root);
+    root.checked(H5Fflush(created, H5F_SCOPE_GLOBAL), "write");
+  }
+  if (const auto& cause = Id::failed_close()) {
+    throw Error("cannot write {}: {}", file.string(), *cause);
+  }
 }
 
 std::pair<uint64_t, uint64_t> Node::identity() const {
@@ -344,10 +364,6 @@ const Node& Node::set_numbers(const char* attribute, const std::vector<double>& 
               "add an attribute"));
   checked(H5Awrite(made, H5T_NATIVE_DOUBLE, numbers.data()), "write an attribute");
   return *this;
-}
-
-void Node::flush() const {
-  checked(H5Fflush(id(), H5F_SCOPE_GLOBAL), "write");
 }
 
 }  // namespace halvard::nexus

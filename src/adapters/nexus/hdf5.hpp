@@ -2,6 +2,7 @@
 
 #include <cstdint>
 #include <filesystem>
+#include <functional>
 #include <memory>
 #include <optional>
 #include <span>
@@ -32,7 +33,10 @@ class Node {
 
   /// It may be one that a writer is sharing (SWMR).
   static Node open(const std::filesystem::path& file);
-  static Node create(const std::filesystem::path& file);
+  /// Makes a file, and closes it once `fill` has returned and kept none of its nodes. Throws unless
+  /// all of it was written.
+  static void create(const std::filesystem::path& file,
+                     const std::function<void(const Node& root)>& fill);
 
   const std::string& path() const { return path_; }
   std::string name() const { return path_.substr(path_.rfind('/') + 1); }
@@ -108,8 +112,6 @@ class Node {
   const Node& set(const char* attribute, const std::string& text) const;
   const Node& set_texts(const char* attribute, const std::vector<std::string>& texts) const;
   const Node& set_numbers(const char* attribute, const std::vector<double>& numbers) const;
-  /// Writes out the whole file. A failure to do so while closing could not be reported.
-  void flush() const;
 
  private:
   class Id;

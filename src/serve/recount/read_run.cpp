@@ -100,4 +100,24 @@ std::vector<Reading> readings_before(History& history, const Run& run) {
   return readings;
 }
 
+std::optional<Revision> revision_before(History& history, const Run& run, Pulse pulse) {
+  if (run.settings.begin()->second.revision.version == 0) return Revision();
+  const std::string stream = history.instrument().stream_of(kTimingSource);
+  std::optional<Offset> at;
+  const auto take = [&](Record& record, const log::Entry&) {
+    const auto window = std::ranges::upper_bound(record.windows, pulse, {}, &Window::end);
+    if (window != record.windows.end()) at = window->settings_at;
+    return at.has_value();
+  };
+  try {
+    find_entry<Record>(history, stream, from_pulse(history, stream, pulse), take);
+    if (!at) return std::nullopt;
+    const auto record = head_of<Record>(history.read(stream, *at, *at + 1).front(), stream);
+    return record.settings ? std::optional(record.settings->revision) : std::nullopt;
+  } catch (const Error&) {
+    // Damage from before the run must not keep it from being read.
+    return std::nullopt;
+  }
+}
+
 }  // namespace halvard::recount

@@ -81,5 +81,8 @@ void read_source(History& history, const Run& run, SourceIndex source, const Vis
 
 /// Each sensor's last reading before the run.
 std::vector<Reading> readings_before(History& history, const Run& run);
+/// The description, without its tables, at a pulse before a run that has pulses. Nothing if the
+/// timing stream can no longer tell.
+std::optional<Revision> revision_before(History& history, const Run& run, Pulse pulse);
 
 }  // namespace halvard::recount
