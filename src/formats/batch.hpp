@@ -59,8 +59,13 @@ struct Batch {
   bool without_ids = false;
   /// The library's own. On the way to ingest, it takes the place of blocks that went as pieces.
   pieces::Manifest manifest;
+  /// It is one of the batches of `event_batches`, and not the last. Unless it has a cursor, no
+  /// `Standing` counts it before the last is saved, and a later life that repeats it adds nothing.
+  bool continued = false;
+  /// The library's own. It replaces the saved cursor if the batch is refused.
+  std::optional<Bytes> cursor_if_refused;
   MSGPACK_DEFINE(pulse, blocks, checksum, readings, pulses, closed, jump, cursor, sign_off, lost,
-                 left_out, late, without_ids, omission, manifest)
+                 left_out, late, without_ids, omission, manifest, continued, cursor_if_refused)
 
   bool has_events() const { return !blocks.empty() || !manifest.pieces.empty(); }
 };
@@ -101,7 +106,11 @@ struct Standing {
   Bytes cursor;
   /// Who ordered the source closed, if that is how its last life ended.
   std::string closed_by;
-  MSGPACK_DEFINE(closed, open, cursor, closed_by)
+  /// How often timing had been restarted.
+  Era era = 0;
+  /// When its last reading was saved, by the ingest's clock. 0 if that is not known.
+  int64_t last_reading_ns = 0;
+  MSGPACK_DEFINE(closed, open, cursor, closed_by, era, last_reading_ns)
 };
 
 /// What became of a batch. Each batch gets exactly one, in the order of sending.

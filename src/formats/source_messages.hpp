@@ -140,7 +140,11 @@ struct Tick {
   /// Where the window under way is due to end. The same as `closed` while timing is idle.
   Pulse next;
   int64_t period_ns = 0;
-  MSGPACK_DEFINE(closed, next, period_ns)
+  /// How long the ingest has known it.
+  int64_t age_ns = 0;
+  /// The timing system's time for the last pulse before `closed`, or 0 if it gave none.
+  int64_t time_ns = 0;
+  MSGPACK_DEFINE(closed, next, period_ns, age_ns, time_ns)
 };
 
 }  // namespace halvard::source
