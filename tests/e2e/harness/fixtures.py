@@ -6,6 +6,8 @@ from .cluster import Cluster
 from .experiment import Experiment
 from .hosts import Hosts
 from .program import PROGRAM, ROOT
+from .stepped import FACILITY as STEPPED_FACILITY
+from .stepped import Stepped
 
 
 @pytest.hookimpl(tryfirst=True)
@@ -83,3 +85,10 @@ def loopback_hosts(start_cluster):
     for up in hosts.ups.values():
         with contextlib.suppress(ProcessLookupError):
             up.stop()
+
+
+@pytest.fixture
+def stepped(start_cluster):
+    """A tiny instrument that has had one window."""
+    with contextlib.closing(Stepped(start_cluster(text=STEPPED_FACILITY))) as played:
+        yield played
