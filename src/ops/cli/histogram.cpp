@@ -121,13 +121,12 @@ void add_binning_options(CLI::App& verb, HistogramOptions& options) {
   verb.add_option("--quantity", options.quantity, "tof, wavelength, d_spacing or q");
   verb.add_option("--low", options.low, "The first edge, in us, angstrom or 1/angstrom");
   verb.add_option("--high", options.high, "The last edge");
-  verb.add_option("--bins", options.bins, "How many bins")->check(whole_number());
+  verb.add_option("--bins", options.bins, "How many bins");
   // Bound to the variable itself, CLI11 would set it to false when neither is given.
   verb.add_flag_function(
       "--log,!--linear", [&spacing = options.logarithmic](int64_t count) { spacing = count > 0; },
       "Logarithmic or linear bins");
-  verb.add_option("--groups-per-bank", options.groups_per_bank, "0 makes one group of all banks")
-      ->check(whole_number());
+  verb.add_option("--groups-per-bank", options.groups_per_bank, "0 makes one group of all banks");
   verb.add_option("--monitor", options.monitor, "Count this monitor instead of the banks");
   CLI::Option* bank = verb.add_option("--bank", options.bank, "The bank of a region");
   CLI::Option* rectangle =
@@ -152,11 +151,9 @@ Action define(CLI::App& command) {
   }
   add_binning_options(adding, *options);
   add_binning_options(rebinning, *options);
-  saving.add_option("--run", options->run, "The run (default: the newest)")->check(whole_number());
-  saving.add_option("--binning", options->binning, "The id of one from before a rebin")
-      ->check(whole_number());
-  saving.add_option("--rows", options->rows, "Sum the groups into this many")
-      ->check(whole_number());
+  saving.add_option("--run", options->run, "The run (default: the newest)");
+  saving.add_option("--binning", options->binning, "The id of one from before a rebin");
+  saving.add_option("--rows", options->rows, "Sum the groups into this many");
   saving.add_option("--normalise", options->normalise, "`charge`, or a monitor's name");
   saving.add_flag("--stale", options->stale, "Accept old totals, as while the log is down");
   return verbs.action();

@@ -6,6 +6,7 @@
 #include <map>
 
 #include "ops/cli/command.hpp"
+#include "ops/cli/whole_numbers.hpp"
 #include "platform/process_setup.hpp"
 
 namespace halvard::cli {
@@ -31,6 +32,7 @@ int run(int argc, char** argv) {
     if (definition.summary.empty()) command->group("");
     actions[command] = definition.define(*command);
   }
+  read_whole_numbers_as_decimal(app);
   CLI11_PARSE(app, argc, argv);
   return actions.at(app.get_subcommands().front())();
 }

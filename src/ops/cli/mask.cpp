@@ -76,6 +76,7 @@ Action define(CLI::App& command) {
   };
   verbs.add_order("veto", "Veto the pulses that have any of these veto bits", veto)
       .add_option("BITS", options->veto_mask, "Such as 0x3")
+      ->type_name("BITS")
       ->required();
   return verbs.action();
 }

@@ -33,9 +33,8 @@ Action define_orders(CLI::App& command) {
   };
   Verbs verbs(command);
   CLI::App& verb = verbs.add_query("list", "List the orders, newest first", list);
-  verb.add_option("--limit", page->limit, "At most this many (default 20)")->check(whole_number());
-  verb.add_option("--from", page->from, "Where an earlier list said to go on")
-      ->check(whole_number());
+  verb.add_option("--limit", page->limit, "At most this many (default 20)");
+  verb.add_option("--from", page->from, "Where an earlier list said to go on");
   return verbs.action();
 }
 

@@ -203,7 +203,6 @@ Action define(CLI::App& command) {
       ->check(CLI::PositiveNumber);
   CLI::Option* counts =
       starting.add_option("--counts", options->counts, "Stop at this many detector events")
-          ->check(whole_number())
           ->check(CLI::PositiveNumber);
   starting.add_option("--monitor", options->monitor, "Count this monitor's events instead")
       ->needs(counts);
@@ -222,7 +221,7 @@ Action define(CLI::App& command) {
   for (CLI::Option* option :
        {listing.add_option("--limit", options->limit, "List at most this many"),
         listing.add_option("--before", options->before, "List only runs with lower ids")}) {
-    option->check(whole_number())->check(CLI::PositiveNumber);
+    option->check(CLI::PositiveNumber);
   }
   return verbs.action();
 }

@@ -14,17 +14,6 @@
 
 namespace halvard::cli {
 
-/// Refuses a sign, which CLI11 would wrap round into an unsigned number.
-inline const CLI::Validator& whole_number() {
-  static const CLI::Validator kValidator(
-      [](const std::string& text) {
-        const bool digits = text.find_first_not_of("0123456789") == std::string::npos;
-        return digits ? std::string() : "'" + text + "' is not a whole number";
-      },
-      "");
-  return kValidator;
-}
-
 /// One use of a command of the form `halvard NOUN VERB INSTRUMENT`, which works through a gateway.
 struct Call {
   std::string instrument;
@@ -61,8 +50,7 @@ class Verbs {
   CLI::App& add_order(const char* name, const char* summary, Body body) {
     CLI::App& verb = add_query(name, summary, std::move(body));
     verb.add_option("--at", call_->at, "Its first pulse (default: the next possible one)")
-        ->type_name("PULSE")
-        ->check(whole_number());
+        ->type_name("PULSE");
     return verb;
   }
 
