@@ -94,8 +94,10 @@ def test_each_bank_is_divided_by_what_it_was_live_for(gappy):
     assert summed.counts.tolist() == [[250]]
     with pytest.raises(halvard.HalvardError, match=r"'all' cannot .*whole for 20, brief for 5"):
         summed.normalised()
-    while_both_lived = gappy.histogram("all", pulses=(100, 103))
-    np.testing.assert_allclose(while_both_lived.normalised(), [[40]])
+    while_two_lived = gappy.histogram("all", pulses=(100, 103))
+    assert while_two_lived.counts.tolist() == [[80]]
+    with pytest.raises(halvard.HalvardError, match="whole for 4, brief for 4, dead for 0"):
+        while_two_lived.normalised()
 
 
 SCIPP = """

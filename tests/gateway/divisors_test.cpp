@@ -40,12 +40,17 @@ TEST(Divisors, ASumOverBanksWithDifferentChargesIsRefusedByName) {
   EXPECT_EQ(divisors_of(instrument(), kSummed, uneven()).summed.charge_uah, 0);
 }
 
-TEST(Divisors, ASumOverBanksHasTheChargeOfAllThatHadAny) {
-  for (const Live& left : {Live{4, 4, 4}, Live{}}) {
-    Exposure even = uneven();
-    even.live[1] = left;
-    EXPECT_THAT(divisors_for({.by_charge = true}, instrument(), kSummed, even), ElementsAre(4));
-  }
+TEST(Divisors, ASumOverBanksHasTheChargeThatEachHad) {
+  Exposure even = uneven();
+  even.live[1] = {4, 4, 4};
+  EXPECT_THAT(divisors_for({.by_charge = true}, instrument(), kSummed, even), ElementsAre(4));
+}
+
+TEST(Divisors, ASumOverBanksOfWhichOneWasAwayThroughoutIsRefused) {
+  Exposure lacking = uneven();
+  lacking.live[1] = {};
+  EXPECT_THAT([&] { divisors_for({.by_charge = true}, instrument(), kSummed, lacking); },
+              testing::ThrowsMessage<Refusal>(testing::HasSubstr("left for 0, right for 4")));
 }
 
 TEST(Divisors, AMonitorsHistogramHasTheMonitorsCharge) {

@@ -26,20 +26,19 @@ inline std::vector<SourceIndex> sources_of(const Instrument& instrument,
   return sources;
 }
 
-/// The amount that all of them had who had any, unless they differ. The others added no counts.
+/// The amount that each of them had, unless they differ.
 template <class Amount>
 std::optional<double> common_amount(const std::vector<SourceIndex>& sources,
                                     const Exposure& exposure, Amount amount_of) {
   // Equal charges that were summed in another order.
   constexpr double kRounding = 1e-9;
-  double common = 0;
+  std::optional<double> common;
   for (const SourceIndex source : sources) {
     const double amount = amount_of(exposure.of(source));
-    if (amount <= 0) continue;
-    if (common > 0 && std::abs(amount - common) > kRounding * common) return std::nullopt;
+    if (common && std::abs(amount - *common) > kRounding * *common) return std::nullopt;
     common = amount;
   }
-  return common;
+  return common.value_or(0);
 }
 
 }  // namespace halvard
