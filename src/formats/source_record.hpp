@@ -69,8 +69,10 @@ struct RunPlan {
   std::string stopped_by;
   /// It was ordered for no stated pulse, so `begin` moves on to the first that timing declares.
   bool waits_for_pulse = false;
+  /// It was stopped while it was planned for a later pulse, so it never became the newest run.
+  bool cancelled = false;
   bool operator==(const RunPlan&) const = default;
-  MSGPACK_DEFINE(id, title, begin, end, preset, started_by, stopped_by, waits_for_pulse)
+  MSGPACK_DEFINE(id, title, begin, end, preset, started_by, stopped_by, waits_for_pulse, cancelled)
 };
 
 /// An order to fill a histogram that was added at `end` from the start of its run.

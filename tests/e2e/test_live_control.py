@@ -146,5 +146,5 @@ def test_restarted_gateways_give_old_pulses_in_the_binning_of_their_time(cluster
         assert told["histogram"]["axis"]["bins"] == bins
         assert told["exposure"] == header["exposure"] and told["exposure"]["pulses"] == 30
         assert again.sum() > 0 and (again == counts).all()
-    with pytest.raises(halvard.RefusedError, match="there was no histogram 'late' at pulse"):
+    with pytest.raises(halvard.RefusedError, match="there was no histogram 'late' in pulses"):
         halvard.connect(cluster.name, cluster.client_file).histogram("late", pulses=(0, 10))

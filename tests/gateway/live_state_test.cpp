@@ -48,16 +48,20 @@ class Screen {
       if (message->picture_of) {
         pictures.push_back(split_picture(message->body).first);
         EXPECT_TRUE(frames.empty() || pictures.back()["seq"] <= frames.back());
-        send(R"({"type":"ack","id":1})");
+        if (acknowledges) send(R"({"type":"ack","id":1})");
       } else if (const Json json = Json::parse(message->body.text()); json["type"] == "frame") {
         frames.push_back(json["seq"]);
       } else if (json["type"] == "rewound") {
         rewound_to.push_back(json["seq"]);
+      } else if (json["type"] == "state") {
+        state = json;
       }
     }
   }
 
   bool stuck = false;
+  bool acknowledges = true;
+  Json state;
   std::vector<uint64_t> frames;
   std::vector<uint64_t> rewound_to;
   std::vector<Json> pictures;
@@ -358,6 +362,74 @@ TEST_F(LiveStateTest, AFinishedRunIsAnsweredForWithoutTheLog) {
   world_.run_for(1s);
   EXPECT_THAT(statuses, testing::ElementsAre(testing::Pair(3, Status::kOk),
                                              testing::Pair(4, Status::kUnavailable)));
+}
+
+TEST_F(LiveStateTest, ALargeStateFollowsItsRunsTotals) {
+  Settings settings = toy().settings;
+  settings.version += 1;
+  for (uint32_t id = 1000; id < 4000; id += 2) settings.mask.push_back({id, id});
+  SimulatedGateway& gateway = start_gateway();
+  const Screen screen(gateway, std::nullopt, nullptr, kPictureBytesPerSecond);
+  for (uint64_t window = 0; window < 50; ++window) {
+    Commit commit = frame_commit(window + 1, window, true);
+    commit.frame.value().window.run = 1;
+    if (window == 0) commit.settings = settings;
+    append(commit);
+  }
+  ASSERT_GT(to_text(screen.state).size(), 8 << 10);
+  EXPECT_GE(screen.state["run"]["exposure"]["pulses"], 6 * 44);
+}
+
+constexpr const char* kCorner =
+    R"({"histogram": "image", "region": {"bank": "wide", "rectangle": [0, 0, 5, 1]}})";
+constexpr const char* kCornersHistory = R"({"histogram": "image", "windows": 18000,
+    "region": {"bank": "wide", "rectangle": [0, 0, 5, 1]}})";
+
+TEST_F(LiveStateTest, ARegionIsCountedWhileItsViewerIsBusy) {
+  SimulatedGateway& gateway = start_gateway();
+  publish(1);
+  Screen busy(gateway, std::nullopt, kCorner);
+  busy.acknowledges = false;
+  publish(100);
+  ASSERT_EQ(busy.pictures.size(), 2);
+  const Screen history(gateway, std::nullopt, kCornersHistory);
+  world_.run_for(1s);
+  EXPECT_EQ(history.pictures.at(0)["windows"].size(), 101);
+}
+
+TEST_F(LiveStateTest, ARegionsWindowIsCorrectedAfterItHasLeftMemory) {
+  SimulatedGateway& gateway = start_gateway();
+  publish_for(0, true, 0);
+  const Screen screen(gateway, std::nullopt, kCorner);
+  world_.run_for(1s);
+  constexpr uint64_t kWindows = 700;
+  for (uint64_t window = 1; window < kWindows; ++window) publish_for(window, false, 1);
+  for (uint64_t window = 1; window < kWindows; ++window) publish_for(window, true, 9);
+  world_.run_for(1s);
+  const Screen history(gateway, std::nullopt, kCornersHistory);
+  world_.run_for(1s);
+  const Json& windows = history.pictures.at(0)["windows"];
+  ASSERT_EQ(windows.size(), kWindows);
+  for (size_t window = 1; window < kWindows; ++window) {
+    ASSERT_EQ(windows[window]["counts"], 6) << window;
+    ASSERT_EQ(windows[window]["complete"], true);
+  }
+}
+
+TEST_F(LiveStateTest, LargeFramesAreHeldAndReadBackByTheirBytes) {
+  SimulatedGateway& gateway = start_gateway();
+  constexpr uint64_t kWindows = 80;
+  for (uint64_t window = 0; window < kWindows; ++window) {
+    Commit commit = frame_commit(window + 1, window, true);
+    commit.frame.value().missing.assign(1, std::string(size_t{1} << 20, 'x'));
+    append(commit);
+  }
+  size_t bytes = 0;
+  for (const Feed::Summary& held : gateway.live.feed().recent()) bytes += held.json.size();
+  EXPECT_LE(bytes, size_t{64} << 20);
+  const Screen screen(gateway, 0);
+  world_.run_for(5s);
+  EXPECT_EQ(screen.frames, from_to(1, kWindows));
 }
 
 TEST_F(LiveStateTest, AGatewayThatIsBehindTheViewerShowsItNothing) {

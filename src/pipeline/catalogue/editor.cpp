@@ -85,9 +85,15 @@ bool Editor::apply(Job& job) {
                                .record = found->record,
                                .branches = found->branches,
                                .newest = last.newest,
-                               .imported_before = last.imported_before};
+                               .imported_before = last.imported_before,
+                               .newest_if_cancelled = last.newest_if_cancelled};
   if (job.change(entry, found->lost)) {
-    if (entry.record.summary) entry.newest = std::max(entry.newest, entry.run);
+    if (const std::optional<RunSummary>& summary = entry.record.summary) {
+      const RunId begun =
+          std::max(entry.newest_begun(), summary->plan.cancelled ? kNoRun : entry.run);
+      entry.newest = std::max(entry.newest, entry.run);
+      entry.newest_if_cancelled = begun == entry.newest ? std::nullopt : std::optional(begun);
+    }
     const Bytes head = encode(entry);
     index_->add(writer_->append({.wakes = true, .head = head}), head);
   }

@@ -44,7 +44,11 @@ struct Entry {
   RunId newest = kNoRun;
   /// Version 0.1 catalogued runs in etcd. Those before this one have been copied from there.
   RunId imported_before = 0;
-  MSGPACK_DEFINE(format, run, record, branches, newest, imported_before)
+  /// The highest run that has a summary and was not cancelled, unless that is `newest`.
+  std::optional<RunId> newest_if_cancelled;
+
+  RunId newest_begun() const { return newest_if_cancelled.value_or(newest); }
+  MSGPACK_DEFINE(format, run, record, branches, newest, imported_before, newest_if_cancelled)
 };
 
 }  // namespace halvard::catalogue

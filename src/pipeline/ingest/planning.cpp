@@ -76,12 +76,13 @@ CommandReply stop_run(Pulse closed, const Command& command, TimingState& state, 
   }
   CommandReply reply{.at = at, .run = run->id};
   // The root finishes an empty run at once, so its plan must not change again.
-  const bool cancelled = at <= run->begin;
+  const bool empty = at <= run->begin;
+  run->cancelled = empty && run->begin > closed;
   run->begin = std::min(run->begin, at);
   run->end = at;
   run->stopped_by = command.by;
   record.runs.push_back(*run);
-  if (cancelled) state.runs.erase(run);
+  if (empty) state.runs.erase(run);
   return reply;
 }
 

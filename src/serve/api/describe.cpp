@@ -119,6 +119,13 @@ const char* state_of(const RunSummary& run, Pulse published) {
   return run.plan.begin < published ? "running" : "planned";
 }
 
+/// That of an empty run is one before its first, and so -1 at the start of an era.
+Json last_pulse_of(const RunPlan& plan) {
+  if (!plan.end) return {};
+  if (*plan.end > plan.begin) return id_of(*plan.end - 1);
+  return static_cast<int64_t>(id_of(plan.begin)) - 1;
+}
+
 /// When the window was due to close, on the timing system's clock.
 std::optional<int64_t> close_ns(const Instrument& instrument, const Window& window) {
   if (window.pulses.empty()) return std::nullopt;
@@ -191,6 +198,7 @@ Json describe(const Instrument& instrument, const Frame& frame, bool provisional
           {"complete", frame.complete},
           {"correction", frame.correction},
           {"provisional", provisional},
+          {"written_off", frame.given_up},
           {"missing", frame.missing},
           {"incomplete_sources", std::move(incomplete)},
           {"events", all.saved},
@@ -278,7 +286,7 @@ Json describe(const Instrument& instrument, const RunSummary& run, Pulse publish
                       {"state", state_of(run, published)},
                       {"era", era_of(plan.begin)},
                       {"first_pulse", id_of(plan.begin)},
-                      {"last_pulse", plan.end ? Json(id_of(*plan.end - 1)) : Json()},
+                      {"last_pulse", last_pulse_of(plan)},
                       {"start_ns", run.start_ns},
                       {"end_ns", run.end_ns},
                       {"started_by", plan.started_by},

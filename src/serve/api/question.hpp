@@ -49,6 +49,8 @@ struct Question {
   Offset runs_end;
   /// Someone waits for this one answer, so it goes before the live views, which can skip a picture.
   bool requested = false;
+  /// It gets no answer but a refusal, and keeps its region counted while it is open.
+  bool only_keeps = false;
 };
 
 struct Answer {

@@ -4,6 +4,8 @@ namespace halvard::gateway {
 namespace {
 
 constexpr size_t kMaxFramesAtOnce = 1000;
+/// An answer takes no more frames once it is this large.
+constexpr size_t kMaxBytesAtOnce = size_t{4} << 20;
 constexpr double kMaxWaitSeconds = 10;
 /// Frames that exist are waited for this long, whatever the caller's `wait`.
 constexpr Duration kLogPatience = 2s;
@@ -44,6 +46,8 @@ class Poll {
   }
 
  private:
+  bool is_full() const { return frames_.size() >= kMaxFramesAtOnce || bytes_ >= kMaxBytesAtOnce; }
+
   void collect() {
     if (!deadline_.waiting()) return;
     if (cursor_.take_rewind()) {
@@ -51,13 +55,14 @@ class Poll {
       return respond_(frames_response({}, feed_.newest(), true));
     }
     const bool had_none = frames_.empty();
-    while (frames_.size() < kMaxFramesAtOnce) {
+    while (!is_full()) {
       std::optional<Bytes> frame = cursor_.take();
       if (!frame) break;
+      bytes_ += frame->size();
       frames_.push_back(std::move(*frame));
     }
     if (frames_.empty()) return;
-    if (frames_.size() == kMaxFramesAtOnce || cursor_.position() >= feed_.newest()) return finish();
+    if (is_full() || cursor_.position() >= feed_.newest()) return finish();
     if (had_none) deadline_ = env_.after(kBriefWait, [this] { finish(); });
   }
 
@@ -78,6 +83,7 @@ class Poll {
   Respond respond_;
   Feed::Cursor cursor_;
   std::vector<Bytes> frames_;
+  size_t bytes_ = 0;
   Pending deadline_;
 };
 

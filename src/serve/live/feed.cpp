@@ -11,6 +11,7 @@ namespace {
 /// So many cursors read the log at once. One more takes the place of one that has stopped reading.
 constexpr size_t kMaxOldReaders = 64;
 constexpr size_t kMaxOldBuffered = 1000;
+constexpr size_t kMaxOldBytes = size_t{4} << 20;
 
 }  // namespace
 
@@ -78,6 +79,7 @@ void Feed::on_commit(Offset at, const Bytes& encoded) {
   if (std::exchange(newest_, summary.seq) != at.value) {
     held_after_ = at.value;
     recent_.clear();
+    recent_bytes_ = 0;
   }
   if (commit && commit->frame && !summary.json.empty()) {
     if (commit->provisional) {
@@ -87,10 +89,12 @@ void Feed::on_commit(Offset at, const Bytes& encoded) {
       pulses_overdue_ = false;
       if (located_) last_live_ = env_.now();
     }
+    recent_bytes_ += summary.json.size();
     recent_.push_back(std::move(summary));
   }
-  if (recent_.size() > kKept) {
+  while (recent_.size() > kKept || (recent_.size() > 1 && recent_bytes_ > kKeptBytes)) {
     held_after_ = recent_.front().seq;
+    recent_bytes_ -= recent_.front().json.size();
     recent_.pop_front();
   }
   wake_all();
@@ -151,6 +155,7 @@ std::optional<Bytes> Feed::Cursor::take() {
     if (old_.empty()) return std::nullopt;
     Summary summary = std::move(old_.front());
     old_.pop_front();
+    old_bytes_ -= summary.json.size();
     position_ = summary.seq;
     if (!summary.json.empty()) return std::move(summary.json);
   }
@@ -178,6 +183,7 @@ void Feed::Cursor::stop_reading_old() {
   if (!reader_) return;
   reader_.reset();
   old_.clear();
+  old_bytes_ = 0;
   full_ = false;
   feed_.old_readers_.erase(this);
 }
@@ -193,7 +199,10 @@ void Feed::Cursor::read_old() {
                        .on_gone = [this](const std::string& cause) { gone_ = cause; }},
                       [this](const log::Delivery& entry) {
                         old_.push_back(feed_.summarise(entry.offset, decode<Commit>(entry.head)));
-                        if (old_.size() >= kMaxOldBuffered) set_full(true);
+                        old_bytes_ += old_.back().json.size();
+                        if (old_.size() >= kMaxOldBuffered || old_bytes_ >= kMaxOldBytes) {
+                          set_full(true);
+                        }
                         const auto on_more = on_more_;
                         on_more();
                       });

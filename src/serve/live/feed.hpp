@@ -18,8 +18,9 @@ namespace halvard::gateway {
 /// summary stream, so none waits for bins to cross the network, and old ones from the frame stream.
 class Feed {
  public:
-  /// How many summaries stay in memory. A cursor that is further back reads the log.
+  /// How many summaries stay in memory, if they fit. A cursor that is further back reads the log.
   static constexpr size_t kKept = 3000;
+  static constexpr size_t kKeptBytes = size_t{64} << 20;
 
   struct Summary {
     uint64_t seq = 0;
@@ -69,6 +70,7 @@ class Feed {
     std::unique_ptr<log::Reader> reader_;
     /// With empty JSON for a commit that is not shown.
     std::deque<Summary> old_;
+    size_t old_bytes_ = 0;
     /// The log has filled `old_` faster than it was taken.
     bool full_ = false;
     Instant taken_at_;
@@ -105,6 +107,7 @@ class Feed {
   std::function<void()> on_frame_;
   /// Every shown frame after `held_after_`.
   std::deque<Summary> recent_;
+  size_t recent_bytes_ = 0;
   uint64_t held_after_ = 0;
   uint64_t newest_ = 0;
   uint64_t newest_saved_ = 0;

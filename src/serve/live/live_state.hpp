@@ -17,7 +17,7 @@ class LiveState {
   /// Surveys the processes that could be why no frames come.
   using Diagnose = std::function<std::shared_ptr<void>(std::function<void(cluster::Survey)>)>;
 
-  /// The state as sent to viewers. `beat` rises with every heartbeat, and `edition` whenever more
+  /// The state as sent to viewers. `beat` rises with every heartbeat, and `version` whenever more
   /// has changed than the running totals.
   struct StateMessage {
     Bytes json;

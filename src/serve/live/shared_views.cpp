@@ -41,6 +41,11 @@ const Answer* SharedViews::Subscription::peek(uint64_t newest) {
   if (recent && shared.latest->version != shown_version_) return &*shared.latest;
   if (shared.asking && (recent || shared.insisting)) return nullptr;
 
+  if (shared.view.region && !shared.keeping) {
+    shared.keeping =
+        shared_views_.ask_({.view = shared.view, .seq = newest, .only_keeps = true},
+                           [&shared](const Answer& /*refusal*/) { shared.keeping.reset(); });
+  }
   shared.insisting = !recent;
   shared.asking = shared_views_.ask_(
       {.view = shared.view, .seq = newest, .known_version = recent ? shown_version_ : 0},

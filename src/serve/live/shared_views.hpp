@@ -26,6 +26,8 @@ class SharedViews {
     View view;
     std::optional<Answer> latest;
     std::shared_ptr<void> asking;
+    /// A region goes on being counted while no viewer is ready for its picture.
+    std::shared_ptr<void> keeping;
     /// Whether the open question is answered even if nothing has changed.
     bool insisting = false;
     std::set<Subscription*> subscriptions;

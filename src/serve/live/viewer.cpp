@@ -27,7 +27,8 @@ Viewer::Viewer(Env& env, LiveState& live, std::optional<uint64_t> after, double 
       live_(live),
       on_more_(std::move(on_more)),
       cursor_(live.feed(), after, [this] { on_more_(); }),
-      picture_bytes_(picture_bytes_per_s, picture_bytes_per_s / 2) {}
+      picture_bytes_(picture_bytes_per_s, picture_bytes_per_s / 2),
+      state_bytes_(picture_bytes_per_s / 4, picture_bytes_per_s / 8) {}
 
 void Viewer::receive(const Json& message) {
   const Fields fields(message, "a message", {"type", "id", "view"});
@@ -83,9 +84,11 @@ std::optional<Outgoing> Viewer::next_state() {
   const LiveState::StateMessage& state_message = live_.state_message();
   if (std::exchange(beat_, state_message.beat) == state_message.beat) return std::nullopt;
   const bool changed = std::exchange(version_, state_message.version) != state_message.version;
-  if (changed || state_message.json.size() <= kMaxRepeatedStateBytes)
-    return Outgoing{state_message.json};
-  return text_message({{"type", "beat"}});
+  const Bytes& json = state_message.json;
+  const bool sent = changed || json.size() <= kMaxRepeatedStateBytes ||
+                    (json.text() != state_.text() &&
+                     state_bytes_.take(env_.now(), static_cast<double>(json.size())));
+  return sent ? Outgoing{state_ = json} : text_message({{"type", "beat"}});
 }
 
 std::optional<Outgoing> Viewer::next_picture() {

@@ -54,10 +54,14 @@ class Viewer {
   bool greeted_ = false;
   uint64_t beat_ = 0;
   uint64_t version_ = 0;
+  /// The last one that was sent.
+  Bytes state_;
   std::map<uint32_t, Watched> views_;
   /// Views take turns, starting after this one.
   uint32_t last_view_ = 0;
   Allowance picture_bytes_;
+  /// For large states in which only the running totals are new, so that they leave pictures room.
+  Allowance state_bytes_;
   std::deque<Bytes> errors_;
 };
 

@@ -72,6 +72,9 @@ const HistogramSpec* Binnings::find(const View& view) {
                   suggest(view.histogram, names));
   }
   if (const HistogramSpec* spec = meant_in(newest(), view)) return spec;
+  if (view.span.kind == Span::Kind::kRange && view.span.from < frame_state_.published) {
+    return find_in_range(view);
+  }
   for (const Stretch& stretch : stretches_) {
     if (const HistogramSpec* spec = meant_in(stretch.settings, view)) return spec;
   }
@@ -93,43 +96,50 @@ const HistogramSpec* Binnings::not_yet_shown(const View& view) const {
 
 const HistogramSpec* Binnings::find_in_range(const View& view) {
   const Pulse last = std::min(view.span.to, frame_state_.published) - 1;
-  if (!knows(last)) return nullptr;
-  const Stretch* best = nullptr;
-  for (const Stretch& stretch : stretches_) {
-    const bool overlaps = stretch.begin <= last && stretch.end > view.span.from;
-    if (!overlaps || meant_in(stretch.settings, view) == nullptr) continue;
-    if (best == nullptr || stretch.begin > best->begin) best = &stretch;
-  }
-  if (best != nullptr) return meant_in(best->settings, view);
-  if (!knows(view.span.from)) return nullptr;
-  throw Refusal(Status::kNotFound, "there was no {}histogram '{}' at pulse {} or {}",
+  const HistogramSpec* spec = nullptr;
+  const auto lacks_it = [&](const Settings& settings) {
+    spec = meant_in(settings, view);
+    return spec == nullptr;
+  };
+  if (!walk_back(view.span.from, last, lacks_it) || spec != nullptr) return spec;
+  throw Refusal(Status::kNotFound, "there was no {}histogram '{}' in pulses {}-{}",
                 view.binning ? "such binning of a " : "", view.histogram, view.span.from, last);
 }
 
 std::vector<const Settings*> Binnings::in_force(Pulse begin, Pulse end) {
-  if (!knows(begin) || !knows(end - 1)) return {};
-  std::vector<const Stretch*> found;
-  for (const Stretch& stretch : stretches_) {
-    if (stretch.begin < end && stretch.end > begin) found.push_back(&stretch);
-  }
-  std::ranges::sort(found, {}, &Stretch::begin);
-  if (found.back()->settings.version - found.front()->settings.version >= kMaxStretches / 2) {
-    throw Refusal(Status::kBadRequest, "the settings changed over {} times during these pulses",
-                  kMaxStretches / 2 - 1);
-  }
   std::vector<const Settings*> versions;
-  const Stretch* before = nullptr;
-  for (const Stretch* stretch : found) {
-    if (before != nullptr && before->end < stretch->begin &&
-        before->settings.version + 1 < stretch->settings.version) {
-      // Another version may lie between them. Each look-up halves the pulses where it could.
-      (void)knows(before->end + (stretch->begin - before->end) / 2);
-      return {};
-    }
-    versions.push_back(&stretch->settings);
-    before = stretch;
-  }
+  const auto list = [&versions](const Settings& settings) {
+    versions.push_back(&settings);
+    return true;
+  };
+  if (!walk_back(begin, end - 1, list)) return {};
+  std::ranges::reverse(versions);
   return versions;
+}
+
+bool Binnings::walk_back(Pulse first, Pulse last,
+                         const std::function<bool(const Settings&)>& visit) {
+  if (!knows(last)) return false;
+  std::vector<const Stretch*> known;
+  for (const Stretch& stretch : stretches_) {
+    if (stretch.begin <= last && stretch.end > first) known.push_back(&stretch);
+  }
+  std::ranges::sort(known, std::greater(), &Stretch::begin);
+  const Stretch* later = nullptr;
+  for (const Stretch* stretch : known) {
+    if (later != nullptr && stretch->end < later->begin &&
+        stretch->settings.version + 1 < later->settings.version) {
+      // Another version may lie between them. Each look-up halves the pulses where it could.
+      return knows(stretch->end + (later->begin - stretch->end) / 2);
+    }
+    if (known.front()->settings.version - stretch->settings.version >= kMaxStretches / 2) {
+      throw Refusal(Status::kBadRequest, "the settings changed over {} times during these pulses",
+                    kMaxStretches / 2 - 1);
+    }
+    if (!visit(stretch->settings)) return true;
+    later = stretch;
+  }
+  return knows(first);
 }
 
 bool Binnings::knows(Pulse pulse) {

@@ -53,6 +53,9 @@ class Binnings {
   std::function<void(const std::string&)> on_gone(Pulse pulse);
   void on_window(Pulse pulse, const Window& window);
   const HistogramSpec* find_in_range(const View& view);
+  /// Visits each version in force from `last` back to `first`, until `visit` returns false.
+  /// Returns false if it has come to pulses that it must look up.
+  bool walk_back(Pulse first, Pulse last, const std::function<bool(const Settings&)>& visit);
 
   log::Client& log_;
   const Instrument& instrument_;

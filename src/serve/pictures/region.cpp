@@ -10,20 +10,32 @@ void RegionCounts::update(std::span<const std::shared_ptr<const Delta>> window) 
   const auto has_image = [this](const auto& delta) { return delta->has(image_); };
   if (std::ranges::none_of(window, has_image)) return;
 
-  Point point{.begin = newest.begin, .complete = newest.complete};
-  const auto before = newest.begin > latest_ ? points_.rend()
-                                             : std::ranges::find(points_.rbegin(), points_.rend(),
-                                                                 newest.begin, &Point::begin);
+  const std::optional<uint64_t> before = take_counts(newest.begin);
+  uint64_t counts = before.value_or(0);
+  for (const auto& delta : before ? window.last(1) : window) {
+    counts += delta->count_in(image_, runs_);
+  }
+  add(newest, counts);
+}
+
+void RegionCounts::correct(const Delta& delta) {
+  if (const std::optional<uint64_t> before = take_counts(delta.begin)) {
+    add(delta, *before + delta.count_in(image_, runs_));
+  }
+}
+
+std::optional<uint64_t> RegionCounts::take_counts(Pulse begin) {
+  if (begin > latest_) return std::nullopt;
+  const auto point = std::ranges::find(points_.rbegin(), points_.rend(), begin, &Point::begin);
+  if (point == points_.rend()) return std::nullopt;
+  const uint64_t counts = point->counts;
+  points_.erase(std::next(point).base());
+  return counts;
+}
+
+void RegionCounts::add(const Delta& newest, uint64_t counts) {
   latest_ = std::max(latest_, newest.begin);
-  if (before != points_.rend()) {
-    point.counts = before->counts;
-    points_.erase(std::next(before).base());
-    window = window.last(1);
-  }
-  for (const auto& delta : window) {
-    point.counts += delta->count_in(image_, runs_);
-  }
-  points_.push_back(point);
+  points_.push_back({newest.begin, counts, newest.complete});
   if (points_.size() > kWindows) points_.pop_front();
   changed_ = std::max(changed_, newest.seq);
 }

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <deque>
+#include <optional>
 #include <vector>
 
 #include "serve/api/fields.hpp"
@@ -18,6 +19,8 @@ class RegionCounts {
 
   /// `window` is all the deltas of one window so far, of which the last is new.
   void update(std::span<const std::shared_ptr<const Delta>> window);
+  /// Takes one more delta of a window, if it lists that window.
+  void correct(const Delta& delta);
   /// The last frame that changed it.
   uint64_t changed() const { return changed_; }
   size_t bytes() const { return runs_.size() * sizeof(BinRun) + kWindows * sizeof(Point); }
@@ -30,6 +33,10 @@ class RegionCounts {
     uint64_t counts = 0;
     bool complete = false;
   };
+
+  /// Removes the point of that window, and returns its counts.
+  std::optional<uint64_t> take_counts(Pulse begin);
+  void add(const Delta& newest, uint64_t counts);
 
   HistogramId image_;
   std::vector<BinRun> runs_;

@@ -57,7 +57,8 @@ void Sums::add(const Commit& commit, const CommitBody& body) {
     held.sum->add(delta);
     held.seq = delta->seq;
   }
-  if (delta->begin >= recent_.begin()) keep(delta);
+  if (delta->begin >= recent_.begin()) return keep(delta);
+  for (auto& [key, region] : regions_) region.counts.correct(*delta);
 }
 
 void Sums::keep(const std::shared_ptr<const Delta>& delta) {

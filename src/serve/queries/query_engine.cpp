@@ -143,21 +143,15 @@ bool QueryEngine::awaits_frames(Open& open) {
          (env_.now() - open.asked_at < kRootPatience || !open.runs->names_finished_run());
 }
 
-// If the root is away for long, a list or an older run is still worth giving. The run before the
-// ordered one is never passed off as the newest.
+// Only a finished run is sure to be as it was before the commands that no root has taken up.
 bool QueryEngine::awaits_ordered_runs(Open& open) {
   const Question& question = open.question;
   const bool of_runs = !question.view || question.view->span.kind == Span::Kind::kRun;
   if (!of_runs || follower_.frame_state().timing_next >= question.runs_end) return false;
   if (env_.now() - open.asked_at < kRootPatience) return true;
-  const RunId ordered = orders_.ordered.last_run;
-  const RunId named = question.view ? question.view->span.number : question.run.value_or(kNoRun);
-  if (runs_.newest() < ordered &&
-      (named == kNoRun ? question.view.has_value() : named > runs_.newest())) {
-    throw Refusal(Status::kUnavailable, "run {} has been ordered, but no root has taken it up yet",
-                  ordered);
-  }
-  return false;
+  if (open.runs->names_finished_run()) return false;
+  throw Refusal(Status::kUnavailable,
+                "a run's start or stop has been ordered, but no root has taken it up yet");
 }
 
 std::optional<Answer> QueryEngine::answer(QuestionId id, Open& open) {
@@ -184,7 +178,7 @@ std::optional<Answer> QueryEngine::answer(QuestionId id, Open& open) {
   if (view.region) {
     const RegionCounts& counts = sums_.of_region(*spec, view);
     const uint64_t version = version_of({spec->id, counts.changed()});
-    if (version == open.question.known_version) return std::nullopt;
+    if (question.only_keeps || version == question.known_version) return std::nullopt;
     return Answer{.body = encode_picture(counts.describe(seq, view.windows)), .version = version};
   }
   const Summed* summed = sums_.of_windows(*spec, view.span);
@@ -252,7 +246,9 @@ Bytes QueryEngine::picture_of(const View& view, const Summed& summed) {
 const Summed* QueryEngine::sum_of_run(const View& view, const RunSummary& run) {
   // A binning that was ordered during the run is the one meant, though no frame has had it yet.
   const HistogramSpec* ordered = binnings_.not_yet_shown(view);
-  if (ordered != nullptr && run.plan.end.value_or(Pulse::max()) > orders_.at) {
+  const auto is_ordered = [&](const HistogramSpan& span) { return span.spec.id == ordered->id; };
+  if (ordered != nullptr && run.plan.end.value_or(Pulse::max()) > orders_.at &&
+      std::ranges::none_of(run.histograms, is_ordered)) {
     return sums_.of_run({.spec = *ordered, .begin = orders_.at, .end = orders_.at}, run);
   }
   for (const HistogramSpan& span : run.histograms | std::views::reverse) {

@@ -33,6 +33,7 @@ bool RunQuery::names_finished_run() {
 bool RunQuery::await_freshness() {
   if (question_.stale || !question_.doubt.empty()) return true;
   if (!catching_up_) {
+    uncatalogued_ = runs_.frame_state_.late;
     catching_up_ = runs_.catalogue_.catch_up([this] {
       caught_up_ = runs_.in_step_ = true;
       runs_.on_news_();
@@ -87,10 +88,13 @@ const RunSummary* RunQuery::summary() {
 }
 
 Json RunQuery::describe(const RunSummary& run, const catalogue::Record& record) const {
-  // Only the catalogue has the late events that came after the run finished.
+  // Late events that came after the run finished are in the catalogue, or on their way there.
   const bool same = record.summary && record.summary->totals_at == run.totals_at;
   RunSummary shown = run;
   if (same) shown.late = record.summary->late;
+  if (run.totals_at) {
+    for (const LateEvents& late : uncatalogued_) late.add_to(shown);
+  }
   Json json = gateway::describe(runs_.instrument_, shown, runs_.frame_state_.published);
   for (const auto& [name, text] : record.notes) {
     if (Json note = Json::parse(text, nullptr, false); note.is_object())

@@ -37,6 +37,8 @@ class RunQuery {
   Runs& runs_;
   const Question& question_;
 
+  /// As they were when the catalogue was asked for its end, so that none is in neither.
+  std::vector<LateEvents> uncatalogued_;
   bool caught_up_ = false;
   std::shared_ptr<void> catching_up_;
   Pending freshness_deadline_;

@@ -39,27 +39,41 @@ const RunSummary* Runs::at_hand(RunId run) const {
 
 const RunSummary* Runs::current() const {
   const RunSummary* stopping = nullptr;
+  const RunId begun = newest();
   for (const RunSummary& run : frame_state_.runs | std::views::values) {
-    if (run.totals_at) continue;
-    const bool succeeded = run.plan.id < orders_.ordered.last_run && run.plan.end;
+    if (run.totals_at || run.plan.cancelled) continue;
+    const bool succeeded = run.plan.id < begun && run.plan.end;
     if (!succeeded && run.plan.end.value_or(Pulse::max()) > frame_state_.published) return &run;
     stopping = &run;
   }
   return stopping;
 }
 
+bool Runs::has_begun(const RunSummary& run) const {
+  const RunPlan& plan = run.plan;
+  if (plan.cancelled) return false;
+  if (run.totals_at || plan.begin < frame_state_.published) return true;
+  // The orders' last run may be one whose cancelling has yet to reach the frame state.
+  const bool plan_is_current = frame_state_.timing_next >= orders_.ordered.runs_end;
+  return plan.id <= orders_.ordered.last_run && (plan_is_current || plan.begin <= orders_.at);
+}
+
 RunId Runs::newest() const {
-  RunId newest = catalogue_.index().last().newest;
-  if (!just_retired_.empty()) newest = std::max(newest, just_retired_.rbegin()->first);
-  for (const auto& [id, run] : frame_state_.runs) {
-    const bool begun = run.plan.begin < frame_state_.published || id <= orders_.ordered.last_run;
-    if (begun || run.totals_at) newest = std::max(newest, id);
+  RunId newest = catalogue_.index().last().newest_begun();
+  for (const auto* runs : {&frame_state_.runs, &just_retired_}) {
+    for (const auto& [id, run] : *runs) {
+      if (has_begun(run)) newest = std::max(newest, id);
+    }
   }
   return newest;
 }
 
 RunId Runs::highest() const {
-  return std::max(newest(), frame_state_.runs.empty() ? kNoRun : frame_state_.runs.rbegin()->first);
+  RunId highest = catalogue_.index().last().newest;
+  for (const auto* runs : {&frame_state_.runs, &just_retired_}) {
+    if (!runs->empty()) highest = std::max(highest, runs->rbegin()->first);
+  }
+  return highest;
 }
 
 }  // namespace halvard::gateway

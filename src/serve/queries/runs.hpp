@@ -31,6 +31,7 @@ class Runs {
 
   /// A summary that needs no reading of the catalogue, or null.
   const RunSummary* at_hand(RunId run) const;
+  bool has_begun(const RunSummary& run) const;
   /// The highest id of any run, planned ones included.
   RunId highest() const;
 

@@ -1,0 +1,113 @@
+"""Answers that must not depend on which gateway gives them, or on what it holds in memory."""
+
+import signal
+
+import halvard
+import pytest
+from harness.program import PATIENCE, wait_for
+
+
+def restart_gateways(cluster):
+    for gateway in cluster.status("gateway"):
+        cluster.signal(gateway, signal.SIGKILL)
+        cluster.wait_for_death(gateway)
+
+
+def cancel(cluster, run):
+    cluster.api("commands", {"command": "stop_run", "run": run})
+    assert cluster.audited_run(run)["exposure"]["pulses"] == 0
+
+
+def test_a_cancelled_run_never_becomes_the_newest(stepped):
+    instrument, cluster = stepped.instrument, stepped.cluster
+    running = instrument.start_run()
+    cluster.api("commands", {"command": "stop_run", "at": stepped.pulse + 24})
+    stepped.play(12)
+    stepped.shown()
+    cancel(cluster, instrument.start_run(at=stepped.pulse + 100))
+    planned = instrument.start_run(at=stepped.pulse + 200)
+    state = instrument.state()
+    assert (state["run"]["id"], state["last_run"]) == (running, running)
+    assert instrument.histogram("image").counts.sum() == 120
+
+    stepped.play(18)
+    cluster.audited_run(running)
+    cancel(cluster, planned)
+    restart_gateways(cluster)
+    totals = instrument.histogram("image")
+    assert (totals.run, totals.counts.sum()) == (running, 240)
+    assert [run.id for run in instrument.runs()] == [3, 2, 1]
+
+    # One that was to begin at once is the newest, though it is stopped before any pulse.
+    empty = instrument.start_run()
+    cancel(cluster, empty)
+    assert instrument.histogram("image").run == empty
+
+
+def test_a_finished_run_has_every_late_event_that_a_frame_has_shown(stepped):
+    run = stepped.count(6)
+    stepped.cluster.audited_run(run.id)
+    frames = stepped.instrument.windows(timeout=PATIENCE)
+    for sent in range(1, 21):
+        stepped.bank.send_events(run.first_pulse, [1], [1000], late=True)
+        stepped.play(6)
+        next(frame for frame in frames if frame.late)
+        assert stepped.instrument.run(run.id).sources["a"].late == sent
+
+
+def test_runs_are_not_told_of_without_the_commands_that_were_answered(stepped):
+    instrument, cluster = stepped.instrument, stepped.cluster
+    finished = stepped.count(6).id
+    cluster.audited_run(finished)
+    running = instrument.start_run()
+    stepped.play(6)
+    stepped.shown()
+    hasty = stepped.connect(patience=3)
+    with cluster.paused(*cluster.status("root")):
+        cluster.api("commands", {"command": "stop_run"})
+        planned = instrument.start_run(at=stepped.pulse + 6)
+        for ask in (hasty.runs, lambda: hasty.run(running), lambda: hasty.run(planned)):
+            with pytest.raises(halvard.UnavailableError):
+                ask()
+        assert instrument.run(finished).state == "finished"
+    assert instrument.run(running).last_pulse == stepped.pulse - 1
+
+
+def test_a_new_gateway_finds_a_binning_in_the_middle_of_a_range(stepped):
+    instrument = stepped.instrument
+    stepped.play(30)
+    added = instrument.set_histogram("fine", halvard.Axis("tof", 0, 1000, 4))
+    stepped.play(30)
+    instrument.set_histogram("fine", halvard.Axis("tof", 0, 1000, 8))
+    stepped.play(12)
+    instrument.remove_histogram("fine")
+    stepped.play(30)
+    # New gateways begin at a checkpoint, of which there is one after each run.
+    for _ in range(3):
+        stepped.cluster.audited_run(stepped.count(600).id)
+    for first in (600, added):
+        restart_gateways(stepped.cluster)
+        totals = instrument.histogram("fine", pulses=(first, stepped.pulse - 13))
+        assert (totals.axis.bins, totals.counts.sum()) == (8, 120)
+
+
+def test_padded_numbers_are_decimal(stepped):
+    cluster = stepped.cluster
+    for pulses in [6] * 9 + [12]:
+        stepped.count(pulses)
+
+    def csv_of(run):
+        return cluster.run("histogram", "csv", "x", "image", "--run", run).stdout
+
+    assert csv_of("010") == csv_of("10") != csv_of("8")
+    cluster.audited_run(10)
+    cluster.run("archive", "delete", "x", "--run", "010", "--yes")
+    wait_for(lambda: stepped.instrument.run(10).deleted, "the deletion's note")
+    assert not stepped.instrument.run(8).deleted
+    for bits, meant in (("010", 10), ("0x10", 16)):
+        cluster.run("mask", "veto", "x", bits)
+        assert stepped.instrument.state()["veto_mask"] == meant
+    for wrong in ("0xa", "", "-1", "1e1", str(2**64)):
+        refused = cluster.run("recount", "x", "--run", wrong, check=False)
+        assert refused.returncode != 0
+        assert "not a whole number" in refused.stderr
