@@ -15,6 +15,8 @@ def windows(readings, firsts, unlisted):
         yield SimpleNamespace(
             first_pulse=first,
             last_pulse=first + 5,
+            seconds=0.1,
+            complete=True,
             readings=own,
             unlisted_readings=int(first == unlisted),
             in_force={"t": in_force},
@@ -25,7 +27,7 @@ def windows(readings, firsts, unlisted):
 def steady_at(readings, silence_is_steady=False, firsts=range(0, 120, 6), unlisted=None):
     frames = windows(readings, firsts, unlisted)
     try:
-        window = first_steady(frames, "t", (299, 301), 12, silence_is_steady)
+        window = first_steady(frames, "t", (299, 301), 0.2, 60, silence_is_steady)
     except halvard.HalvardError:
         return None
     return window.first_pulse
@@ -58,3 +60,17 @@ def test_a_leap_in_pulse_ids_is_no_time_held():
 
 def test_readings_that_a_frame_does_not_list_may_have_been_anything():
     assert steady_at({2: 300, 8: 300, 14: 300, 20: 300}, unlisted=6) == 18
+
+
+def test_a_shown_window_of_skipped_ids_is_no_time_held():
+    before, after = windows({2: 300, 6001: 300}, [0, 6000], None)
+    skipped = SimpleNamespace(**vars(after) | {"first_pulse": 6, "last_pulse": 5999})
+    skipped.seconds, skipped.readings = 0, [halvard.Reading(5000, "t", 300, 0)]
+    with pytest.raises(halvard.HalvardError):
+        first_steady(iter([before, skipped, after]), "t", (299, 301), 0.2, 60, False)
+
+
+def test_the_hold_begins_anew_after_a_window_that_is_written_off():
+    frames = list(windows(dict.fromkeys(range(0, 60, 6), 300), range(0, 60, 6), None))
+    frames[1].complete = False
+    assert first_steady(iter(frames), "t", (299, 301), 0.2, 60, False).first_pulse == 24

@@ -11,6 +11,7 @@ import threading
 import time
 import tomllib
 import urllib.parse
+import weakref
 from collections.abc import Mapping, Sequence
 from pathlib import Path
 from typing import Any
@@ -26,8 +27,12 @@ class NoAnswerError(UnavailableError):
     """One gateway could not be reached, or was silent."""
 
 
+class TooOftenError(UnavailableError):
+    """A gateway takes no more requests just now."""
+
+
 class Gateways:
-    """Several threads may use one of these at once."""
+    """Several threads may use one of these at once, and so may forked processes."""
 
     def __init__(self, urls: Sequence[str], token: str, authority: str, patience: float) -> None:
         self._urls = [urllib.parse.urlsplit(url) for url in urls]
@@ -43,6 +48,12 @@ class Gateways:
         """The gateway that the next request goes to first."""
         self._lock = threading.Lock()
         self._idle: list[list[http.client.HTTPConnection]] = [[] for _ in self._urls]
+        _IN_USE.add(self)
+
+    def leave_parent(self) -> None:
+        """In a forked child. On a shared connection, each would read the other's answers."""
+        self._lock = threading.Lock()
+        self.close()
 
     @classmethod
     def from_file(cls, file: str | os.PathLike[str] | None, patience: float) -> Gateways:
@@ -81,21 +92,30 @@ class Gateways:
         deadline: float = math.inf,
     ) -> bytes:
         """A POST if there is a `body`. It may be sent twice, so it must be idempotent."""
-        deadline = min(deadline, time.monotonic() + self.patience)
+        out_of_patience = time.monotonic() + self.patience
         limit = FIRST_TRY
-        failure = None
+        failure: UnavailableError | None = None
         while True:
             for index in dict.fromkeys([self.current, *self.order]):
+                left = deadline - time.monotonic()
+                if failure and left <= 0:
+                    break
                 try:
-                    answer = self.ask(index, path, query or {}, limit, body)
+                    answer = self.ask(
+                        index, path, query or {}, min(limit, max(left, FIRST_TRY)), body
+                    )
+                except TooOftenError as error:
+                    failure = error
+                    break
                 except UnavailableError as error:
                     failure = more_telling(failure, error)
                 else:
                     self.current = index
                     return answer
-            if time.monotonic() >= deadline:
+            else:
+                limit = min(2 * limit, self.patience)
+            if time.monotonic() >= min(deadline, out_of_patience):
                 raise UnavailableError(str(failure))
-            limit = min(2 * limit, self.patience)
             time.sleep(BETWEEN_ROUNDS)
 
     def ask(
@@ -115,6 +135,8 @@ class Gateways:
             raise NoAnswerError(f"no gateway answers ({place}: {error})") from error
         if status == http.HTTPStatus.SERVICE_UNAVAILABLE:
             raise UnavailableError(_cause_in(answer))
+        if status == http.HTTPStatus.TOO_MANY_REQUESTS:
+            raise TooOftenError(_cause_in(answer))
         if status != http.HTTPStatus.OK:
             raise RefusedError(_cause_in(answer), status)
         return answer
@@ -143,6 +165,18 @@ class Gateways:
         if url.scheme == "https":
             return http.client.HTTPSConnection(url.netloc, context=self._trust)
         return http.client.HTTPConnection(url.netloc)
+
+
+_IN_USE: weakref.WeakSet[Gateways] = weakref.WeakSet()
+
+
+def _leave_parent() -> None:
+    for gateways in _IN_USE:
+        gateways.leave_parent()
+
+
+if hasattr(os, "register_at_fork"):
+    os.register_at_fork(after_in_child=_leave_parent)
 
 
 def more_telling(earlier: UnavailableError | None, later: UnavailableError) -> UnavailableError:

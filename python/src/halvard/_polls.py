@@ -4,6 +4,8 @@ from __future__ import annotations
 
 import itertools
 import json
+import math
+import os
 import queue
 import threading
 import time
@@ -29,15 +31,27 @@ class Polls:
         # Gateways that are cut off from the log have no news, so the others are asked in turn.
         self._others = itertools.cycle(gateways.order[_FOLLOWED:])
         self._other: int | None = None
+        self._process = os.getpid()
 
-    def next(self, after: int, wait: float) -> Json:
-        """As `GET /frames?after=&wait=`, from whichever gateway answers first."""
+    def next(self, after: int, wait: float, until: float = math.inf) -> Json | None:
+        """As `GET /frames?after=&wait=`, from whichever gateway answers first, if any does
+        before the moment `until`."""
+        if self._process != os.getpid():
+            # A forked child has none of the threads.
+            self._process = os.getpid()
+            self._forget_polls()
         deadline = time.monotonic() + self._gateways.patience
         failure = None
         while True:
             for index in self._followed():
                 self._ask(index, after, wait)
-            index, outcome = self._outcomes.get()
+            left = until - time.monotonic()
+            try:
+                index, outcome = self._outcomes.get(
+                    timeout=min(max(0, left), threading.TIMEOUT_MAX)
+                )
+            except queue.Empty:
+                return None
             asked = self._asked.pop(index)
             if isinstance(outcome, UnavailableError):
                 limit = 2 * self._limits.get(index, FIRST_TRY)
@@ -70,11 +84,14 @@ class Polls:
     def _note_answer(self, index: int, answer: Json) -> None:
         if answer.get("rewound"):
             # Polls that are under way may bring frames from before the restore.
-            self._asked, self._outcomes = {}, queue.SimpleQueue()
+            self._forget_polls()
         if not answer["frames"]:
             self._other = next(self._others, None)
         elif index != self._other:
             self._gateways.current = index
+
+    def _forget_polls(self) -> None:
+        self._asked, self._outcomes = {}, queue.SimpleQueue()
 
     def _ask(self, index: int, after: int, wait: float) -> None:
         if index in self._asked:

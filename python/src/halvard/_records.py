@@ -110,11 +110,18 @@ class Frame:
     histograms: Mapping[str, Histogram] = field(default_factory=dict, repr=False, compare=False)
     """Those that were asked for."""
     description_version: int = 0
+    written_off: bool = False
+    """It lacks only what has been written off, so no correction follows."""
 
     @property
     def start(self) -> tuple[int, int]:
         """Its era and first pulse, which put windows in order."""
         return self.era, self.first_pulse
+
+    @property
+    def end(self) -> tuple[int, int]:
+        """Its era, and the pulse after its last."""
+        return self.era, self.last_pulse + 1
 
     def __getitem__(self, histogram: str) -> Histogram:
         return self.histograms[histogram]

@@ -4,43 +4,37 @@ from __future__ import annotations
 
 import dataclasses
 import json
-import math
 import time
 import urllib.parse
 from collections.abc import Iterator, Sequence
 from typing import Any
 
-from ._errors import HalvardError, UnavailableError, log
+from ._errors import HalvardError, RefusedError, UnavailableError, log
 from ._gateways import Gateways
 from ._histogram import Histogram
 from ._polls import Polls
 from ._records import Frame, Json, Run
-from ._windows import complete_in_order, first_steady
+from ._stream import Deadline, Stream
+from ._windows import Start, final_in_order, first_steady
 
-# Seconds for which a gateway holds a request for frames.
-_POLL = 0.5
-_LEAST_TRYING = 2.0
+# Seconds for finding out why the time ran out.
+_EXPLAINING = 1.0
 _ORDERS_A_PAGE = 100
 _RUNS_A_PAGE = 100
-
-
-def _timed_out(problems: Sequence[str]) -> TimeoutError:
-    return TimeoutError(" ".join(["the time ran out.", *problems]))
+# How many frames are read at first, and at most, in one step back.
+_SHORT_STEP = 8
+_LONG_STEP = 512
 
 
 def _histogram_path(name: str) -> str:
     return "/histograms/" + urllib.parse.quote(name, safe="")
 
 
-def deadline_after(timeout: float | None) -> float:
-    return math.inf if timeout is None else time.monotonic() + timeout
-
-
 class Viewer:
     """The part of `Instrument` that needs only the right to watch.
 
     An iterator of frames starts when its method is called, or after the frame whose `seq` is
-    `after`. It raises `TimeoutError` if no frame comes for `timeout` seconds.
+    `after`. It raises `TimeoutError` if it has nothing to yield for `timeout` seconds.
     """
 
     def __init__(self, name: str, gateways: Gateways) -> None:
@@ -58,17 +52,33 @@ class Viewer:
     def _get(self, path: str, **query: Any) -> Any:
         return json.loads(self._gateways.request(self._path + path, query))
 
-    def _await(self, path: str, deadline: float, **query: Any) -> bytes:
+    def _await(self, path: str, deadline: Deadline, **query: Any) -> bytes:
         """For loops and waits, which outlast a stopped log for as long as a gateway says why."""
         while True:
             try:
-                # Even with no time left, a gateway that is merely slow gets a few tries.
-                until = max(deadline, time.monotonic() + _LEAST_TRYING)
-                return self._gateways.request(self._path + path, query, deadline=until)
+                return self._gateways.request(self._path + path, query, deadline=deadline.last_try)
             except UnavailableError:
-                problems = self.state()["problems"]
-                if time.monotonic() >= deadline:
-                    raise _timed_out(problems) from None
+                if deadline.passed or not self._answers_by(deadline):
+                    raise self._timed_out() from None
+
+    def _answers_by(self, deadline: Deadline) -> bool:
+        try:
+            self._gateways.request(self._path + "/state", deadline=deadline.at)
+        except UnavailableError:
+            if not deadline.passed:
+                raise
+        return not deadline.passed
+
+    def _get_briefly(self, path: str, **query: Any) -> Any:
+        until = time.monotonic() + _EXPLAINING
+        return json.loads(self._gateways.request(self._path + path, query, deadline=until))
+
+    def _timed_out(self) -> TimeoutError:
+        try:
+            problems = self._get_briefly("/state")["problems"]
+        except UnavailableError as error:
+            problems = [str(error)]
+        return TimeoutError(" ".join(["the time ran out.", *problems]))
 
     def state(self) -> Json:
         """Whether frames are coming and if not why, and the run, histograms and mask in force."""
@@ -86,23 +96,53 @@ class Viewer:
 
     def summaries(self, after: int | None = None, timeout: float | None = None) -> Iterator[Frame]:
         """Every frame once and in order, partial ones and corrections too, without bins."""
-        batches = self._batches(
-            self._now(deadline_after(timeout)) if after is None else after, timeout
-        )
-        return (frame for batch in batches for frame in batch)
+        deadline = Deadline(timeout)
+        stream = self._stream(self._now(deadline) if after is None else after, deadline)
+        return self._loop(iter(stream), (), deadline)
 
     def frames(self, *histograms: str, timeout: float | None = None) -> Iterator[Frame]:
         """The newest window each time, which may be partial. A slow loop skips windows."""
-        return self._newest(self._now(deadline_after(timeout)), histograms, timeout)
+        deadline = Deadline(timeout)
+        newest = self._newest(self._stream(self._now(deadline), deadline), deadline)
+        return self._loop(newest, histograms, deadline)
 
     def windows(
         self, *histograms: str, after: int | None = None, timeout: float | None = None
     ) -> Iterator[Frame]:
-        """Every window once it is complete, in order of pulse. A slow loop only falls behind."""
-        complete = complete_in_order(self.summaries(after, timeout))
-        return (self._with_bins(frame, histograms, timeout) for frame in complete)
+        """Every window once it is complete, in order of pulse. A slow loop only falls behind.
 
-    def _now(self, deadline: float) -> int:
+        With the `seq` of a window that it has yielded as `after`, it goes on with the next.
+        """
+        deadline = Deadline(timeout)
+        if after is None:
+            final = self._final_from_now(deadline)
+        else:
+            final = self._final_after(after, deadline)
+        return self._loop(self._complete(final), histograms, deadline)
+
+    def _loop(
+        self, frames: Iterator[Frame], histograms: Sequence[str], deadline: Deadline
+    ) -> Iterator[Frame]:
+        begun = False
+        deadline.renew()
+        for frame in frames:
+            try:
+                filled = self._with_bins(frame, histograms, deadline)
+            except RefusedError as error:
+                # The first windows may be from before a histogram that has just been ordered.
+                if begun or error.status != 404 or not self._are_ordered(histograms, deadline):
+                    raise
+                continue
+            begun = True
+            yield filled
+            deadline.renew()
+
+    def _are_ordered(self, histograms: Sequence[str], deadline: Deadline) -> bool:
+        state = json.loads(self._await("/state", deadline))
+        planned = [one for one in state["pending"] if one["command"] == "set_histogram"]
+        return set(histograms) <= {one["name"] for one in state["histograms"] + planned}
+
+    def _now(self, deadline: Deadline) -> int:
         return self._learn_newest(json.loads(self._await("/frames", deadline, last=0))["seq"])
 
     def _learn_newest(self, seq: int) -> int:
@@ -110,59 +150,82 @@ class Viewer:
         self._pictured = min(self._pictured, seq)
         return seq
 
-    def _polls(self) -> Polls:
-        return Polls(self._gateways, self._path + "/frames")
+    def _stream(self, after: int, deadline: Deadline) -> Stream:
+        polls = Polls(self._gateways, self._path + "/frames")
+        return Stream(polls, after, deadline, self._timed_out, self._note_rewind)
 
-    def _batches(
-        self,
-        after: int,
-        timeout: float | None,
-        deadline: float = math.inf,
-        polls: Polls | None = None,
-    ) -> Iterator[list[Frame]]:
-        polls = polls or self._polls()
-        quiet_until = deadline_after(timeout)
-        while True:
-            left = min(quiet_until, deadline) - time.monotonic()
-            answer = polls.next(after, round(max(0, min(_POLL, left)), 3))
-            if answer.get("rewound"):
-                log.warning(
-                    "%s was restored from a copy: its frames end at %d, not %d",
-                    *(self.name, self._learn_newest(answer["seq"]), after),
-                )
-            after = answer["seq"]
-            if answer["frames"]:
-                yield [Frame.from_json(frame) for frame in answer["frames"]]
-                quiet_until = deadline_after(timeout)
-            if time.monotonic() >= min(quiet_until, deadline):
-                raise _timed_out(self.state()["problems"])
+    def _note_rewind(self, end: int, expected: int) -> None:
+        log.warning(
+            "%s was restored from a copy: its frames end at %d, not %d",
+            *(self.name, self._learn_newest(end), expected),
+        )
 
-    def _newest(
-        self, after: int, histograms: Sequence[str], timeout: float | None
-    ) -> Iterator[Frame]:
+    def _backwards(self, seq: int, deadline: Deadline) -> Iterator[Frame]:
+        """The frames up to `seq`, which the log has reached, newest first."""
+        step = _SHORT_STEP
+        while seq > 0:
+            first = max(0, seq - step)
+            stream = self._stream(first, deadline)
+            frames: list[Frame] = []
+            while stream.after < seq:
+                frames += stream.poll()
+            yield from (frame for frame in reversed(frames) if frame.seq <= seq)
+            seq, step = first, min(2 * step, _LONG_STEP)
+
+    def _final_from_now(self, deadline: Deadline) -> Iterator[Frame]:
+        newest = json.loads(self._await("/frames", deadline, last=1))
+        last = next(map(Frame.from_json, newest["frames"]), None)
+        guessed = last.start if last and last.provisional else None
+        stream = self._stream(self._learn_newest(newest["seq"]), deadline)
+        return final_in_order(iter(stream), guessed=guessed)
+
+    def _final_after(self, after: int, deadline: Deadline) -> Iterator[Frame]:
+        start: Start | None = None
+        stream = self._stream(max(0, after - 1), deadline)
+        last = None
+        while stream.after == after - 1:
+            last = next(iter(stream.poll()), None)
+        # A restore may have taken the log back.
+        after = min(after, stream.after)
+        if last and last.seq == after and last.complete:
+            start = last.end
+            if last.correction:
+                # Later windows may have been published before this one was complete.
+                firsts = (one for one in self._backwards(after, deadline) if not one.correction)
+                after = next((one.seq for one in firsts if one.start <= last.start), 0)
+        yield from final_in_order(iter(self._stream(after, deadline)), start)
+
+    def _complete(self, final: Iterator[Frame]) -> Iterator[Frame]:
+        for window in final:
+            if window.complete:
+                yield window
+            else:
+                log.warning("the window of pulse %d is written off", window.first_pulse)
+
+    def _newest(self, stream: Stream, deadline: Deadline) -> Iterator[Frame]:
         shown = (0, 0)
-        polls = self._polls()
         while True:
             # After a long pause in the loop, only the last few frames matter.
-            after = max(after, self._now(deadline_after(timeout)) - 50)
-            batch = next(self._batches(after, timeout, polls=polls))
-            if batch[0].seq <= after:
+            before = stream.after = max(stream.after, self._now(deadline) - 50)
+            batch = stream.poll()
+            if stream.after < before:
                 shown = (0, 0)
-            after = batch[-1].seq
             real = [one for one in batch if not one.provisional and one.start >= shown]
             if real:
                 frame = max(real, key=lambda one: (one.start, one.seq))
                 shown = frame.start
-                yield self._with_bins(frame, histograms, timeout)
+                yield frame
 
-    def _with_bins(self, frame: Frame, names: Sequence[str], timeout: float | None) -> Frame:
+    def _with_bins(self, frame: Frame, names: Sequence[str], deadline: Deadline) -> Frame:
+        if not names:
+            return frame
         span = f"pulses:{frame.first_pulse}-{frame.last_pulse}"
         bins = {}
         for name in names:
             # Any gateway that has this frame will do.
             picture = self._await(
                 _histogram_path(name),
-                deadline_after(timeout),
+                deadline.anew(),
                 sum=span,
                 era=frame.era,
                 after=max(self._pictured, frame.seq),
@@ -245,40 +308,58 @@ class Viewer:
                 break
         return orders
 
-    def _await_run(self, run: int, deadline: float) -> Run:
+    def _await_run(self, run: int, deadline: Deadline) -> Run:
         return Run.from_json(json.loads(self._await(f"/runs/{run}", deadline)))
 
     # Waiting. Each raises `TimeoutError` after `timeout` seconds.
 
     def wait_for_run(self, run: int, timeout: float | None = None) -> Run:
         """Waits until the run has finished, so that its totals are final and durable."""
-        deadline = deadline_after(timeout)
-        while True:
-            found = self._await_run(run, deadline)
-            if found.state == "finished":
-                return found
-            if time.monotonic() >= deadline:
-                newest = self._get("/frames", last=1, stale=True)["frames"]
-                missing = ", ".join(newest[0]["missing"]) if newest else ""
-                why = f"; waiting for {missing}" if missing else ""
-                raise TimeoutError(f"run {run} has not finished after {timeout} s{why}")
+        deadline = Deadline(timeout)
+        while (found := self._await_run(run, deadline)).state != "finished":
+            if deadline.passed:
+                raise TimeoutError(f"run {run} has not finished after {timeout} s{self._lack()}")
             time.sleep(0.05)
+        return found
+
+    def _lack(self) -> str:
+        try:
+            newest = self._get_briefly("/frames", last=1, stale=True)["frames"]
+        except UnavailableError as error:
+            return f"; {error}"
+        missing = ", ".join(newest[0]["missing"]) if newest else ""
+        return f"; waiting for {missing}" if missing else ""
 
     def wait_for_counts(self, events: int, timeout: float | None = None) -> Frame:
-        """Waits until the current run has this many saved events, and returns that frame."""
-        run = None
-        deadline = deadline_after(timeout)
-        for batch in self._batches(self._now(deadline), None, deadline):
+        """Waits until the current run has this many saved events, and returns a frame that says so.
+
+        The current run is the one going on or planned at the call, or else the next to begin.
+        """
+        deadline = Deadline(timeout)
+        stream = self._stream(self._now(deadline), deadline)
+        # Unlike the state, a list of runs is given only by a gateway that has caught up.
+        listed = json.loads(self._await("/runs", deadline, limit=1))["runs"]
+        current = json.loads(self._await("/state", deadline))["run"]
+        run = current["id"] if current else None
+        highest = listed[0]["id"] if listed else 0
+
+        def shows_them(frame: Frame) -> bool:
+            return frame.run == run and frame.run_events >= events and not frame.provisional
+
+        if current and current["exposure"]["events"] >= max(events, 1):
+            return next(filter(shows_them, self._backwards(self._now(deadline), deadline)))
+        while True:
+            batch = stream.poll()
             for frame in batch:
-                if frame.run is not None and frame.run_events >= events:
+                if run is None and (frame.run or 0) > highest:
+                    run = frame.run
+                if run is not None and shows_them(frame):
                     return frame
-                run = run or frame.run
-            if run is not None and batch[-1].run != run:
+            if run is not None and (not batch or batch[-1].run != run):
                 ended = self._await_run(run, deadline)
                 total = ended.exposure.events
-                if ended.state == "finished" and total < events:
+                if ended.state == "finished" and total < max(events, 1):
                     raise HalvardError(f"run {run} finished with only {total} events")
-        raise AssertionError("frames never end")
 
     def wait_for_reading(
         self,
@@ -301,17 +382,15 @@ class Viewer:
         sensors = [one["name"] for one in self.description["sensors"]]
         if sensor not in sensors:
             raise HalvardError(f"{self.name} has no sensor '{sensor}'; it has {sensors}")
-        deadline = deadline_after(timeout)
-        batches = self._batches(self._now(deadline), None, deadline)
-        frames = complete_in_order(frame for batch in batches for frame in batch)
-        hold_pulses = hold * self.description["pulse_hz"]
+        frames = self._final_from_now(Deadline(timeout))
         silence_is_steady = on_change or hold == 0
         try:
             return first_steady(
                 frames,
                 sensor,
                 (value - tolerance, value + tolerance),
-                hold_pulses,
+                hold,
+                self.description["pulse_hz"],
                 silence_is_steady,
             )
         except TimeoutError as error:

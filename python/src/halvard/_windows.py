@@ -8,12 +8,18 @@ from collections.abc import Iterator
 from ._errors import HalvardError
 from ._records import Frame
 
+Start = tuple[int, int]
 
-def complete_in_order(frames: Iterator[Frame]) -> Iterator[Frame]:
-    """The last frame of each window that is first published among `frames`, in order of pulse."""
-    waiting: dict[tuple[int, int], Frame] = {}
-    guessed = None
-    next_start = None
+
+def final_in_order(
+    frames: Iterator[Frame], next_start: Start | None = None, guessed: Start | None = None
+) -> Iterator[Frame]:
+    """The last frame of each window, complete or written off, in order of pulse.
+
+    It begins at `next_start`, or else with the first window that is first published among
+    `frames`. `guessed` is the window of a provisional frame just before them.
+    """
+    waiting: dict[Start, Frame] = {}
     seq = 0
     for frame in frames:
         if frame.seq <= seq:
@@ -29,33 +35,41 @@ def complete_in_order(frames: Iterator[Frame]) -> Iterator[Frame]:
             continue
         # Windows are first published in order, which the dictionary keeps.
         waiting[frame.start] = frame
-        while waiting and (oldest := next(iter(waiting.values()))).complete:
+        while waiting and _is_final(oldest := next(iter(waiting.values()))):
             del waiting[oldest.start]
-            next_start = (oldest.era, oldest.last_pulse + 1)
+            next_start = oldest.end
             yield oldest
+
+
+def _is_final(frame: Frame) -> bool:
+    return frame.complete or frame.written_off
 
 
 def first_steady(
     windows: Iterator[Frame],
     sensor: str,
     band: tuple[float, float],
-    hold_pulses: float,
+    hold: float,
+    pulse_hz: float,
     silence_is_steady: bool,
 ) -> Frame:
-    """The first window by whose end the sensor has been within `band` for `hold_pulses`."""
-    # Pulses are counted as they pass, since their IDs may leap.
+    """The first window by whose end the sensor has been within `band` for `hold` seconds."""
+    # Time is counted in the pulse periods that each window lasts, since IDs may leap.
     passed = 0
     since = None
     for window in windows:
+        end = passed + round(window.seconds * pulse_hz)
         seen = [
-            (passed + one.pulse - window.first_pulse, one.value)
+            (max(passed, end - (window.last_pulse + 1 - one.pulse)), one.value)
             for one in window.readings
             if one.name == sensor
         ]
-        end = passed + window.last_pulse + 1 - window.first_pulse
         if window.unlisted_readings and seen:
             # Any of those before the last may have been outside the band.
             seen = [(passed, math.nan), seen[-1]]
+        if not window.complete:
+            # So may any that were lost.
+            seen = [(end, math.nan)]
         if silence_is_steady:
             seen.insert(0, (passed, window.in_force.get(sensor, math.nan)))
             seen.append((end, seen[-1][1]))
@@ -65,6 +79,6 @@ def first_steady(
                 since = None
             elif since is None:
                 since = pulse
-        if seen and since is not None and seen[-1][0] - since >= hold_pulses:
+        if seen and since is not None and seen[-1][0] - since >= hold * pulse_hz:
             return window
     raise HalvardError(f"the frames ended before {sensor} was steady")

@@ -1,0 +1,72 @@
+"""One loop's place among an instrument's frames, and its time limit."""
+
+from __future__ import annotations
+
+import math
+import time
+from collections.abc import Callable, Iterator
+
+from ._polls import Polls
+from ._records import Frame
+
+# Seconds for which a gateway holds a request for frames.
+_POLL = 0.5
+# Even with no time left, a gateway that is merely slow gets a few tries.
+_LEAST_TRYING = 2.0
+
+
+class Deadline:
+    def __init__(self, timeout: float | None) -> None:
+        self._timeout = math.inf if timeout is None else timeout
+        self.renew()
+
+    def renew(self) -> None:
+        now = time.monotonic()
+        self.at = now + self._timeout
+        self.last_try = max(self.at, now + _LEAST_TRYING)
+        """Until when an answer is waited for."""
+
+    def anew(self) -> Deadline:
+        return Deadline(self._timeout)
+
+    @property
+    def passed(self) -> bool:
+        return time.monotonic() >= self.at
+
+
+class Stream:
+    """The frames after `after`. Frames do not renew the deadline: its owner knows which count."""
+
+    def __init__(
+        self,
+        polls: Polls,
+        after: int,
+        deadline: Deadline,
+        timed_out: Callable[[], TimeoutError],
+        on_rewind: Callable[[int, int], None],
+    ) -> None:
+        self.after = after
+        self._polls = polls
+        self._deadline = deadline
+        self._timed_out = timed_out
+        self._on_rewind = on_rewind
+        self._polled_under: float | None = None
+
+    def poll(self) -> list[Frame]:
+        """The next few, or none. Each deadline allows one poll, however short it is."""
+        deadline = self._deadline
+        if deadline.passed and self._polled_under == deadline.at:
+            raise self._timed_out()
+        self._polled_under = deadline.at
+        wait = round(max(0, min(_POLL, deadline.at - time.monotonic())), 3)
+        answer = self._polls.next(self.after, wait, deadline.last_try)
+        if answer is None:
+            raise self._timed_out()
+        if answer.get("rewound"):
+            self._on_rewind(answer["seq"], self.after)
+        self.after = answer["seq"]
+        return [Frame.from_json(frame) for frame in answer["frames"]]
+
+    def __iter__(self) -> Iterator[Frame]:
+        while True:
+            yield from self.poll()

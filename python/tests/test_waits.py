@@ -1,0 +1,101 @@
+"""Waits and loops end on what they are for, and when their time is up."""
+
+import itertools
+import time
+from concurrent.futures import ThreadPoolExecutor
+
+import halvard
+import pytest
+from harness.program import PATIENCE
+
+
+def test_a_count_that_the_run_has_reached_is_not_waited_for(stepped):
+    run = stepped.instrument.start_run()
+    stepped.play(12)
+    stepped.timing.sign_off()
+    stepped.shown()
+    frame = stepped.instrument.wait_for_counts(100, timeout=PATIENCE / 4)
+    assert (frame.run, frame.run_events) == (run, 120)
+
+
+def test_the_counts_of_the_run_before_end_no_wait(stepped):
+    instrument = stepped.instrument
+    instrument.start_run(seconds=1)
+    stepped.play(66, bank=False)
+    stepped.shown(complete=False)
+    second = instrument.start_run()
+    with ThreadPoolExecutor() as pool:
+        waiting = pool.submit(stepped.connect().wait_for_counts, 300, PATIENCE)
+        time.sleep(1)
+        stepped.play(6)
+        stepped.shown()
+        stepped.play(30)
+        assert waiting.result().run == second
+
+
+def test_a_run_that_ends_short_ends_the_wait_though_no_frame_follows(stepped):
+    stepped.instrument.start_run()
+    stepped.play(6)
+    stepped.timing.sign_off()
+    stepped.shown()
+    waiter = stepped.connect()
+    with ThreadPoolExecutor() as pool:
+        polled = pool.submit(waiter.wait_for_counts, 1000, PATIENCE / 4)
+        time.sleep(2)
+        stepped.instrument.stop_run(timeout=PATIENCE)
+        with pytest.raises(halvard.HalvardError, match="only 60 events"):
+            polled.result()
+
+
+@pytest.mark.parametrize("loop", ["frames", "windows"])
+@pytest.mark.timeout(PATIENCE)
+def test_provisional_frames_do_not_put_a_timeout_off(stepped, loop):
+    stepped.shown()
+    with pytest.raises(TimeoutError):
+        next(getattr(stepped.instrument, loop)(timeout=2))
+    assert any(one["provisional"] for one in stepped.cluster.api("frames", last=5)["frames"])
+
+
+def test_a_timeout_holds_while_no_gateway_answers(stepped):
+    instrument = stepped.connect(patience=3 * PATIENCE)
+    run = instrument.start_run()
+    frames = instrument.summaries(after=1 + stepped.shown()["seq"], timeout=1)
+    with stepped.cluster.paused(*stepped.cluster.status("gateway")):
+        for wait in (lambda: next(frames), lambda: instrument.wait_for_run(run, 1)):
+            began = time.monotonic()
+            with pytest.raises(TimeoutError, match="no gateway answers"):
+                wait()
+            assert time.monotonic() - began < 20
+
+
+@pytest.mark.parametrize("loop", ["frames", "windows"])
+def test_a_loop_over_a_new_histogram_begins_at_its_first_window(stepped, loop):
+    instrument = stepped.instrument
+    stepped.shown()
+    first = instrument.set_histogram("fine", halvard.Axis("tof", 0, 1000, 4), at=stepped.pulse + 12)
+    frames = getattr(instrument, loop)("fine", timeout=PATIENCE)
+    stepped.play(12)
+    stepped.shown()
+    with ThreadPoolExecutor() as pool:
+        looping = pool.submit(next, frames)
+        time.sleep(1)
+        stepped.play(6)
+        assert looping.result().first_pulse == first
+
+
+def test_a_loop_over_no_histogram_is_refused(stepped):
+    windows = stepped.instrument.windows("nothing", timeout=PATIENCE)
+    stepped.play(6)
+    with pytest.raises(halvard.RefusedError, match="nothing"):
+        next(windows)
+
+
+def test_windows_resume_exactly_after_any_that_was_corrected(stepped):
+    windows = stepped.instrument.windows(after=stepped.shown()["seq"], timeout=PATIENCE)
+    stepped.play(120, bank=False)
+    stepped.shown(complete=False)
+    stepped.play(12)
+    seen = list(itertools.islice(windows, 22))
+    assert seen[0].correction
+    for window, following in itertools.pairwise(seen):
+        assert next(stepped.instrument.windows(after=window.seq, timeout=PATIENCE)) == following
