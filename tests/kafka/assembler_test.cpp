@@ -127,6 +127,37 @@ TEST(Assembler, AddsAHeldPartitionsEventsToTheirOwnPulsesWhileThoseAreOpen) {
   EXPECT_EQ(added.open.detectors, Pulse{301});
 }
 
+TEST(Assembler, RemembersEveryOpenPulseHoweverTheirTimesJitter) {
+  constexpr uint64_t kPulses = kMaxOpenPulses - 1;
+  Rig rig;
+  const auto time_of = [](uint64_t pulse) { return at(pulse + (pulse * 7 % 5 * 0.11)); };
+  for (uint64_t pulse = 0; pulse < kPulses; ++pulse) rig.event(kEventsA, time_of(pulse));
+  const Step held{.now_ns = kNowNs, .horizon_ns = kNowNs, .complete_ns = {0, kNeverNs}};
+  ASSERT_EQ(rig.close(held).pulses.size(), kPulses);
+  EXPECT_LT(encode(rig.assembler().checkpoint()).size(), kMaxCursorBytes / 4);
+  rig.restart();
+  for (uint64_t pulse = 0; pulse < kPulses; ++pulse) rig.event(kEventsB, time_of(pulse));
+  const Yield added = rig.close(kNowNs);
+  ASSERT_EQ(added.additions.size(), kPulses);
+  for (uint64_t pulse = 0; pulse < kPulses; ++pulse) {
+    ASSERT_EQ(added.additions[pulse].pulse, Pulse{pulse + 1});
+  }
+  EXPECT_LT(encode(rig.assembler().checkpoint()).size(), 5000);
+}
+
+TEST(Assembler, KeepsAllChargeOfPulsesThatComeTooFastAndSaysSo) {
+  for (const double spacing : {0.25, 0.499, 0.7}) {
+    Rig rig(true);
+    for (int pulse = 0; pulse < 100; ++pulse) rig.put(kEventsA, pu00(at(pulse * spacing), 0.25));
+    const Yield yield = rig.close(kNowNs);
+    double charge_uah = 0;
+    for (const NumberedPulse& pulse : yield.pulses) charge_uah += pulse.info.charge_uah;
+    EXPECT_EQ(charge_uah, 25);
+    EXPECT_THAT(incidents(yield), testing::Contains(Pair("pulse_rate", testing::_)));
+    EXPECT_FALSE(yield.omissions.empty());
+  }
+}
+
 TEST(Assembler, NumbersNoMorePulsesThanASourceMayHaveOpen) {
   Rig rig;
   rig.events(0, 5000);

@@ -10,7 +10,7 @@
 
 #include "adapters/kafka/assembler.hpp"
 #include "adapters/kafka/batches.hpp"
-#include "adapters/kafka/resume.hpp"
+#include "adapters/kafka/repetition.hpp"
 #include "base/error.hpp"
 #include "compute/events/blocks.hpp"
 #include "kafka/fixture.hpp"
@@ -89,7 +89,8 @@ class Trial {
       extents.push_back({place.partition, 0, std::ssize(topics_[extents.size()])});
     }
     return resume(instrument_, config_, extents,
-                  {read_cursor(instrument_, standings_[kTimingSource].cursor), Pulse{1}});
+                  {read_cursor(instrument_, standings_[kTimingSource].cursor), Pulse{1}})
+        .cursor;
   }
 
   /// One life of the bridge. Returns false if it crashes.
@@ -242,24 +243,29 @@ TEST(Crashes, APulseOfSeveralBatchesGoesOnAfterThoseThatWereSaved) {
 TEST(Resume, RefusesWhatCouldLoseOrRepeatEvents) {
   const Instrument instrument = test_instrument();
   Config config = test_config(false);
-  Cursor cursor = resume(instrument, config, {{{"events", 0}, 5, 50}}, {});
+  Cursor cursor = resume(instrument, config, {{{"events", 0}, 5, 50}}, {}).cursor;
   ASSERT_EQ(cursor.checkpoint.places.at(0).next, 50);
   cursor.checkpoint.places[0].hold(40, {41, 42, 43, 44});
   cursor.step = Step{{60}, kNowNs, kStartNs};
   const Cursor saved = read_cursor(instrument, encode(cursor));
 
   const Cursor grown =
-      resume(instrument, config, {{{"events", 0}, 5, 70}, {{"events", 1}, 0, 9}}, {saved});
+      resume(instrument, config, {{{"events", 0}, 5, 70}, {{"events", 1}, 0, 9}}, {saved}).cursor;
   EXPECT_EQ(grown.checkpoint.places.at(1).next, 0) << "a new partition is read from its start";
   EXPECT_THROW(resume(instrument, config, {{{"events", 0}, 41, 70}}, {saved}), Error);
   EXPECT_THROW(resume(instrument, config, {{{"events", 0}, 0, 3}}, {saved}), Error);
   EXPECT_THROW(resume(instrument, config, {{{"events", 0}, 0, 99, true}}, {saved}), Error);
   EXPECT_THROW(read_cursor(instrument, Bytes::copy_of("another's")), Error);
 
-  const Cursor skipped = resume(instrument, config, {{{"events", 0}, 41, 70}}, {saved, {}, true});
+  const Resumed lossy = resume(instrument, config, {{{"events", 0}, 41, 70}}, {saved, {}, true});
+  EXPECT_FALSE(is_repeated(config, lossy, {}));
+  Cursor skipped = lossy.cursor;
+  Yield yield;
+  give_up_step(skipped.step.value_or(Step{}), Pulse{1}, yield, skipped.checkpoint.progress);
+  note_loss(instrument, config, lossy.losses.at(0), skipped.checkpoint);
   EXPECT_EQ(skipped.checkpoint.places.at(0).first(), 41);
   EXPECT_THAT(skipped.checkpoint.places.at(0).skipped(), testing::ElementsAre(41, 42, 43, 44));
-  EXPECT_GT(skipped.checkpoint.progress.closed_ns, kStartNs);
+  EXPECT_EQ(skipped.checkpoint.progress.closed_ns, kStartNs + 1) << "all that the step took";
   config.names.clear();
   EXPECT_THROW(resume(instrument, config, {{{"events", 0}, 5, 70}}, {saved}), Error);
 }

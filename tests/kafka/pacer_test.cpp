@@ -117,5 +117,66 @@ TEST_F(Pacing, GivesProducersTimeToComeBackAfterAnOutage) {
   EXPECT_EQ(shown(), 19 - 3);
 }
 
+TEST_F(Pacing, TakesItsOwnAbsenceForNoSilence) {
+  pulses(kEventsA, 0, 20);
+  pulses(kEventsB, 0, 20);
+  now += 50s;
+  pacer.note_absence(50s, now, now + grace_after(50s));
+  pulses(kEventsA, 21, 520);
+  now += 9s;
+  EXPECT_EQ(shown(), 19 - 3);
+  now += 30s;
+  EXPECT_EQ(open(), 19 - 3);
+}
+
+TEST_F(Pacing, GoesOnAlthoughEveryStepIsAnAbsence) {
+  for (int first = 0; first < 600; first += 30) {
+    now += 3s;
+    pacer.note_absence(3s, now, now + grace_after(3s));
+    pulses(kEventsA, first, first + 29);
+    pulses(kEventsB, first, first + 29);
+  }
+  EXPECT_GT(open(), 500);
+}
+
+TEST_F(Pacing, BelievesNoLeapWhileThePartitionHasMoreToSay) {
+  for (const int64_t stamp_lead : {0, 80}) {
+    pacer = Pacer(test_config(false), test_places(), now, now);
+    pacer.set_ends({1, 0, 0, 0});
+    pulses(kEventsB, 0, 600);
+    pulses(kEventsA, 0, 20);
+    for (int wild = 0; wild < 100; ++wild) {
+      pacer.note(kEventsA, kStartNs + (100 * kPeriodNs), kStartNs + ((20 + stamp_lead) * kPeriodNs),
+                 now, now_ns);
+    }
+    EXPECT_EQ(open(), 20 - 3);
+    pulses(kEventsA, 21, 30);
+    EXPECT_EQ(open(), 29 - 3);
+    pulses(kEventsA, 200, 599);
+    EXPECT_EQ(open(), 598 - 3) << "a real gap is believed in the end";
+  }
+}
+
+TEST_F(Pacing, WaitsForUnreadReadingsAlthoughOneSensorsClockIsFast) {
+  const int64_t fast_ns = now_ns + Duration(3600s).count();
+  pacer.note(kMotion, fast_ns, fast_ns, now, now_ns);
+  pacer.note(kMotion, fast_ns + 1, fast_ns + 1, now, now_ns);
+  pulses(kEventsA, 0, 600);
+  pulses(kEventsB, 0, 600);
+  pacer.set_ends({1, 1, 1, 0});
+  EXPECT_EQ(pacer.next_to_read(), kMotion);
+  EXPECT_LT(shown(), 0);
+}
+
+TEST_F(Pacing, AFewMessagesFromAFastClockCloseNothing) {
+  now_ns = kStartNs + (21 * kPeriodNs);
+  const int64_t fast_ns = now_ns + Duration(3600s).count();
+  for (const size_t lane : {kEventsA, kEventsB}) {
+    pulses(lane, 0, 20);
+    for (int count = 0; count < 5; ++count) pacer.note(lane, fast_ns, fast_ns, now, now_ns);
+  }
+  EXPECT_EQ(open(), 19 - 3);
+}
+
 }  // namespace
 }  // namespace halvard::kafka

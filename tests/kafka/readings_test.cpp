@@ -92,6 +92,47 @@ TEST(Readings, AreNotValuesWhileTheSensorIsDisconnected) {
   EXPECT_THAT(readings(rig.close(at(9))), ElementsAre("0 80", "2 invalid", "6 80"));
 }
 
+TEST(Readings, FromAFastClockDoNotMakeTheCursorGrow) {
+  Rig rig;
+  std::vector<std::string> found;
+  for (int pulse = 0; pulse < 2000; ++pulse) {
+    rig.put(kMotion, f144("temperature", at(90'000 + pulse), -1), at(90'000 + pulse));
+    rig.event(kEventsA, at(pulse), at(pulse));
+    rig.put(kMotion, f144("temperature", at(pulse), pulse), at(pulse));
+    rig.put(kMotion, al00("temperature", at(pulse), pulse % 2 * kInvalidAlarm), at(pulse));
+    if (pulse % 500 == 100) {
+      // An alarm that is older than others which have taken effect still waits for its turn.
+      rig.put(kMotion, ep01("temperature", at(pulse - 50), true), at(pulse));
+      EXPECT_THAT(rig.close(at(pulse - 3)).pulses, IsEmpty());
+      rig.restart();
+    }
+    std::ranges::copy(readings(rig.close(at(pulse - 2))), std::back_inserter(found));
+    ASSERT_LT(encode(rig.assembler().checkpoint()).size(), 500);
+  }
+  ASSERT_EQ(found.size(), 1998);
+  for (int pulse = 0; pulse < 1998; ++pulse) {
+    ASSERT_EQ(found[pulse],
+              pulse % 2 == 0 ? fmt::format("{0} {0}", pulse) : fmt::format("{} invalid", pulse));
+  }
+}
+
+TEST(Readings, ThatAreHeldGiveWayBeforeTheCursorIsFull) {
+  Rig rig;
+  rig.put(kMotion, f144("temperature", at(90'000), 1), at(90'000));
+  rig.put(kMotion, al00("temperature", at(90'000), 0), at(90'000));
+  size_t reported = 0;
+  for (int pulse = 0; pulse < 100; ++pulse) {
+    for (int wild = 0; wild < 400; ++wild) {
+      rig.put(kMotion, f144("temperature", at(200'000 + wild), 1), at(pulse));
+      rig.put(kMotion, f144("another instrument's", at(pulse), 1), at(pulse));
+    }
+    rig.event(kEventsA, at(pulse), at(pulse));
+    reported += rig.close(at(pulse)).incidents.size();
+    ASSERT_LT(encode(rig.assembler().checkpoint()).size(), kMaxCursorBytes / 4);
+  }
+  EXPECT_EQ(reported, 40'002);
+}
+
 TEST(Readings, OfTheMostSensorsFitInACursor) {
   Instrument instrument = test_instrument();
   std::vector<Sensor>& sensors = instrument.sources.back().sensors;

@@ -6,6 +6,7 @@
 #include <cmath>
 
 #include "adapters/kafka/assembler.hpp"
+#include "adapters/kafka/resume.hpp"
 #include "kafka/fixture.hpp"
 #include "kafka/messages.hpp"
 
@@ -44,8 +45,13 @@ class Rig {
     return assembler_->close(step);
   }
   /// Goes on with a new assembler, from what a cursor holds.
-  void restart() {
-    const Checkpoint saved = decode<Checkpoint>(encode(assembler_->checkpoint())).value();
+  void restart(const std::optional<Loss>& loss = {}) {
+    Checkpoint saved = decode<Checkpoint>(encode(assembler_->checkpoint())).value();
+    if (loss) {
+      note_loss(instrument_, config_, *loss, saved);
+      ends_[loss->place] = saved.places[loss->place].next;
+      topics_[loss->place].resize(ends_[loss->place]);
+    }
     assembler_.emplace(instrument_, config_, saved);
     for (size_t lane = 0; lane < ends_.size(); ++lane) {
       for (int64_t offset = saved.places[lane].first(); offset < ends_[lane]; ++offset) {

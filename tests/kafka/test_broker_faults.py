@@ -101,9 +101,10 @@ def test_pulses_that_kafka_deleted_unread_are_not_live(cluster, kafka):
     beam.play(60)
     run = cluster.audited_run(1)
     (gap,) = run["gaps"]
-    assert (gap["source"], gap["last_pulse"]) == ("monitor", 60)
+    # Pulse 61 is the first that is left, and deleted ones may have been up to disorder_ms later.
+    assert (gap["source"], gap["last_pulse"]) == ("monitor", 67)
     assert run["sources"]["bank1"]["charge_uah"] == 25
-    live = [beam.pulses[p] for p in range(100) if not gap["first_pulse"] <= p + 1 <= 60]
+    live = [beam.pulses[p] for p in range(100) if not gap["first_pulse"] <= p + 1 <= 67]
     assert run["sources"]["monitor"]["charge_uah"] == len(live) / 4
     assert run["sources"]["monitor"]["counts"] == 4 * sum(len(pixels) > 0 for pixels in live)
 

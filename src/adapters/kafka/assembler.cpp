@@ -21,12 +21,16 @@ Assembler::Assembler(const Instrument& instrument, const Config& config, Checkpo
       state_(std::move(checkpoint)),
       held_(state_.places),
       times_(progress_, period_ns_),
-      readings_(instrument, progress_, held_),
+      readings_(instrument, state_, held_),
       runs_(instrument, config, state_, held_),
       splitter_(instrument) {}
 
 std::optional<int64_t> Assembler::restore(const Record& record) {
-  if (held_.is_skipped(record.origin)) return std::nullopt;
+  // Of those that are skipped, `Readings` wants to know which are alarms.
+  if (held_.is_skipped(record.origin) &&
+      !std::holds_alternative<ValidityMessage>(decoder_.decode(record.value))) {
+    return std::nullopt;
+  }
   restoring_ = true;
   const auto time_ns = dispatch(record);
   restoring_ = false;
@@ -41,8 +45,11 @@ std::optional<int64_t> Assembler::take(const Record& record) {
   place.replaced_ns = 0;
   const auto time_ns = dispatch(record);
   if (!time_ns) return std::nullopt;
-  // The first message after a loss says where that ends.
-  if (place.lost_until_ns > *time_ns) place.lost_until_ns = *time_ns;
+  // The first message after a loss says where that ends, unless it is stale.
+  const int64_t margin_ns = place.lost_margin_ns;
+  if (margin_ns == 0 || *time_ns + margin_ns >= place.lost_from_ns) {
+    place.lost_until_ns = std::min(place.lost_until_ns, *time_ns + margin_ns);
+  }
   place.pulse_ns = *time_ns;
   return time_ns;
 }
@@ -165,12 +172,17 @@ size_t Assembler::held_bytes() const {
   return event_bytes_ + ((parts_.size() + runs_.size() + readings_.size()) * kEntryBytes);
 }
 
-std::vector<HeldTime> Assembler::held_times() const {
+std::vector<HeldTime> Assembler::data_times() const {
   std::vector<HeldTime> times;
   for (const auto& [key, part] : parts_) {
     times.push_back({std::get<Origin>(key), std::get<0>(key), part.written_ns});
   }
   readings_.list(times);
+  return times;
+}
+
+std::vector<HeldTime> Assembler::held_times() const {
+  std::vector<HeldTime> times = data_times();
   runs_.list(times);
   return times;
 }
@@ -185,8 +197,9 @@ int64_t Assembler::held_until(size_t partition, int64_t limit_ns) const {
 }
 
 Checkpoint Assembler::checkpoint() {
+  readings_.sum_up_validity();
   held_.update(held_times(), state_.places);
-  readings_.save(progress_);
+  readings_.save();
   return state_;
 }
 

@@ -33,6 +33,7 @@ class Assembler {
 
   /// Only between steps.
   Checkpoint checkpoint();
+  const Progress& progress() const { return progress_; }
   size_t held_bytes() const;
   /// The time up to which a step must go, to be done with this partition's messages so far. Times
   /// after `limit_ns` are not considered.
@@ -57,14 +58,21 @@ class Assembler {
   const TopicUse& use_of(Origin origin) const;
   SourceIndex source_of(Origin origin) const;
   const std::string& name_of(const std::string& source) const;
+  /// Of events, pulses and readings, and then of runs as well.
+  std::vector<HeldTime> data_times() const;
   std::vector<HeldTime> held_times() const;
 
+  void note_losses();
   void add_to_numbered_pulses();
   std::optional<int64_t> next_pulse_time(const Step& step) const;
   ByKind<Pulse> open_after(const Step& step) const;
   bool has_room(const Step& step, int64_t time_ns) const;
   void number_pulse(const Step& step, int64_t time_ns);
+  ByKind<bool> lost_at(int64_t time_ns, bool has_messages) const;
+  void check_rate(const NumberedPulse& pulse, bool merged, Origin origin);
   void drop_wild_times(const Step& step);
+  void unpin(const Step& step);
+  void drop(const HeldTime& held, const std::string& cause);
   void sum_up_omissions();
   Part extract_part(std::map<Key, Part>::iterator entry);
 

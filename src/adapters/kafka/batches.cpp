@@ -60,6 +60,8 @@ std::vector<Batch> all_batches(const SourceSpec& spec, SourceIndex source, Pulse
       if (omission->source == source) batches.push_back(batch_of(*omission));
     }
   };
+  const PulseRange lost_open = for_kind(spec.kind, yield.lost_open, {});
+  if (!lost_open.empty()) batches.push_back({.lost = {lost_open}});
   std::map<std::pair<Pulse, bool>, std::vector<const Piece*>> additions;
   for (const auto& [pulse, piece, late] : yield.additions) {
     if (piece.source == source) additions[{pulse, late}].push_back(&piece);
@@ -69,9 +71,7 @@ std::vector<Batch> all_batches(const SourceSpec& spec, SourceIndex source, Pulse
   for (const NumberedPulse& pulse : yield.pulses) {
     if (pulse.info.pulse < from) continue;
     add_omissions(pulse.info.pulse);
-    if (spec.kind == SourceKind::kDetector
-            ? pulse.lost.detectors
-            : spec.kind == SourceKind::kMonitor && pulse.lost.monitors) {
+    if (for_kind(spec.kind, pulse.lost, false)) {
       batches.push_back({.lost = {{pulse.info.pulse, pulse.info.pulse + 1}}});
     }
     std::vector<const Piece*> pieces;
@@ -101,12 +101,16 @@ std::vector<Batch> batches_for(const Instrument& instrument, SourceIndex source,
     batch.cursor = encode(SourceCursor{step.id, index + 1});
     // An operator may have closed the source while the bridge was away.
     batch.late = batch.late || (!batch.blocks.empty() && batch.pulse < standing.closed);
-    std::erase_if(batch.lost, [&](const PulseRange& one) { return one.begin < standing.closed; });
+    for (PulseRange& lost : batch.lost) lost.begin = std::max(lost.begin, standing.closed);
+    std::erase_if(batch.lost, [](const PulseRange& lost) { return lost.end <= lost.begin; });
     std::erase_if(batch.readings, [&](const Reading& one) { return one.pulse < standing.closed; });
   }
   const auto saved = decode<SourceCursor>(standing.cursor);
   if (saved && saved->step == step.id && step.id != 0) {
-    batches.erase(batches.begin(), batches.begin() + std::min(saved->batches, batches.size()));
+    // A bridge that knew other sensors may have cut their batches elsewhere.
+    const auto is_new = [&](const Batch& batch) { return batch.closed > standing.closed; };
+    const auto counted = batches.begin() + std::min(saved->batches, batches.size());
+    batches.erase(batches.begin(), std::find_if(batches.begin(), counted, is_new));
   }
   return batches;
 }

@@ -8,6 +8,7 @@
 #include "adapters/kafka/assembler.hpp"
 #include "adapters/kafka/bridge_sources.hpp"
 #include "adapters/kafka/pacer.hpp"
+#include "adapters/kafka/repetition.hpp"
 #include "adapters/kafka/reports.hpp"
 #include "adapters/kafka/survey.hpp"
 #include "base/error.hpp"
@@ -19,10 +20,8 @@ namespace {
 constexpr Duration kStepPeriod = 20ms;
 constexpr Duration kReadWait = 100ms;
 constexpr Duration kSummaryPeriod = 60s;
-/// After this long away from Kafka, a topic may have been recreated and filled again unseen.
-constexpr Duration kLongAbsence = 2s;
-/// By default librdkafka's producers wait up to this long between attempts to reconnect.
-constexpr Duration kProducerBackoff = 10s;
+/// With no step for this long, the cursor lets go of the last one's messages.
+constexpr Duration kSettleAfter = 1s;
 constexpr size_t kMaxStepBytes = size_t{64} << 20;
 constexpr size_t kMaxStepMessages = 20'000;
 /// Beyond the first, only the partition that keeps pulses open is read. The second is an error.
@@ -32,6 +31,8 @@ constexpr size_t kMaxHeldBytes = size_t{4} << 30;
 Instant now() {
   return std::chrono::steady_clock::now();
 }
+
+using Delivery = BridgeSources::Delivery;
 
 /// What a bridge is started with.
 struct Handover {
@@ -44,30 +45,40 @@ struct Handover {
 /// The bridge for as long as Kafka answers, and has the same partitions.
 class Bridge {
  public:
-  Bridge(const cluster::Cluster& cluster, const Instrument& instrument, const Config& config,
+  Bridge(const Instrument& instrument, const Config& config, BridgeSources& bridge_sources,
          const Handover& handover, const std::atomic<bool>& stop)
-      : config_(config),
+      : instrument_(instrument),
+        config_(config),
         stop_(stop),
+        skip_lost_(handover.skip_lost),
+        saw_outage_(handover.after_outage),
         consumer_(config.properties),
-        bridge_sources_(cluster, instrument, config, stop),
-        cursor_(load_cursor(instrument, handover)),
+        bridge_sources_(bridge_sources),
+        resumed_(load_cursor(handover)),
         assembler_(instrument, config, cursor_.checkpoint),
-        pacer_(config, cursor_.checkpoint.places, now(),
-               now() + (handover.after_outage ? kProducerBackoff : Duration{})) {
+        pacer_(config, cursor_.checkpoint.places, now(), now() + first_grace(),
+               cursor_.checkpoint.progress.closed_ns) {
     for (const Place& place : cursor_.checkpoint.places) partitions_.push_back(place.partition);
+    note_grace();
   }
 
-  /// Finishes what the last bridge began. Returns false if a partition went missing, or another
-  /// source has since used later pulses, so that a new bridge must take over.
+  /// Finishes what the last bridge began. Returns false if a partition went missing, messages were
+  /// lost, or another source has since used later pulses, so that a new bridge must take over.
   bool recover() {
-    consumer_.start(cursor_.checkpoint.places);
-    for (size_t partition = 0; partition < partitions_.size(); ++partition) {
-      if (!reread(partition)) return false;
+    std::vector<Place> places = cursor_.checkpoint.places;
+    for (const Loss& loss : resumed_.losses) {
+      if (loss.cause == Loss::kPassedOver) continue;
+      places[loss.place].held.clear();
+      places[loss.place].next = loss.replaced() ? cursor_.step->ends[loss.place] : loss.beginning;
     }
-    if (cursor_.step) {
-      deliver(assembler_.close(*cursor_.step));
-    } else {
+    consumer_.start(places);
+    for (size_t partition = 0; partition < partitions_.size(); ++partition) {
+      if (!reread(partition, places[partition].first())) return false;
+    }
+    if (!cursor_.step) {
       bridge_sources_.declare_unsent(cursor_.checkpoint.progress);
+    } else if (!finish_step(*cursor_.step)) {
+      return false;
     }
     settle();
     return cursor_.checkpoint.progress.next_pulse >= bridge_sources_.first_free();
@@ -77,12 +88,11 @@ class Bridge {
   Handover follow() {
     Reports::ready(partitions_.size(), cursor_.checkpoint.progress.next_pulse);
     Instant summary_at = now() + kSummaryPeriod;
-    Instant asked_at = now();
     bool answered = true;
     bool was_stalled = false;
     while (!stop_ && !consumer_.disturbed()) {
-      if (now() - asked_at > kLongAbsence && !find_replaced().empty()) break;
-      const Instant began = asked_at = now();
+      if (now() - asked_at_ > kLongAbsence && !come_back()) break;
+      const Instant began = asked_at_ = now();
       const int64_t now_ns = system_ns();
       const auto ends = consumer_.ends(partitions_);
       // This comes second, so it has every partition with a message from before those ends.
@@ -92,6 +102,7 @@ class Bridge {
           !std::ranges::equal(pacer_.positions(), *ends, std::less_equal())) {
         break;
       }
+      cursor_.answered_ns = now_ns;
       pacer_.set_ends(*ends);
       pacer_.set_stalled(layout->stalled, began);
       const bool stalled = std::ranges::count(layout->stalled, true) > 0;
@@ -100,7 +111,7 @@ class Bridge {
       }
       if (began >= summary_at) {
         summary_at = began + kSummaryPeriod;
-        reports_.summarise(bridge_sources_.saved_events());
+        summarise();
       }
       if (!step(began, now_ns)) std::this_thread::sleep_until(began + kStepPeriod);
     }
@@ -111,25 +122,80 @@ class Bridge {
     } else {
       if (!answered) spdlog::warn("Waiting for Kafka: {}.", consumer_.trouble());
       handover.skip_lost = finish_replaced();
+      handover.after_outage = handover.after_outage || saw_outage_;
       if (!answered) spdlog::info("Kafka answers again.");
     }
-    reports_.summarise(bridge_sources_.saved_events());
+    summarise();
     return handover;
   }
 
  private:
-  Cursor load_cursor(const Instrument& instrument, const Handover& handover) {
-    const Cursor saved = read_cursor(instrument, bridge_sources_.saved_cursor());
-    const auto extents = survey(config_, saved.checkpoint.places, !handover.follows, stop_);
-    return resume(instrument, config_, extents,
-                  {saved, bridge_sources_.first_free(), handover.skip_lost, system_ns()});
+  Resumed load_cursor(const Handover& handover) {
+    const Cursor saved = read_cursor(instrument_, bridge_sources_.saved_cursor());
+    const auto extents = ask_kafka(saved.checkpoint.places, !handover.follows);
+    if (stop_) throw Interrupted{};
+    if (!saved.checkpoint.places.empty()) {
+      absence_ = Duration(std::abs(system_ns() - saved.answered_ns));
+    }
+    return resume(instrument_, config_, extents,
+                  {saved, bridge_sources_.first_free(), skip_lost_, system_ns(), handover.follows});
   }
 
-  /// Reads the checkpoint's held messages, and those of the step after it.
-  bool reread(size_t partition) {
+  /// Another bridge may take over while this one waits for the brokers.
+  std::vector<Extent> ask_kafka(const std::vector<Place>& places, bool must_exist) {
+    return survey(config_, places, must_exist, [&] {
+      if (stop_) throw Interrupted{};
+      bridge_sources_.check();
+      saw_outage_ = true;
+    });
+  }
+
+  Duration next_grace(Duration absence) {
+    return std::exchange(saw_outage_, false) ? kProducerBackoff : grace_after(absence);
+  }
+
+  /// It goes on with what the last bridge was giving.
+  Duration first_grace() {
+    const Duration left(cursor_.grace_until_ns - system_ns());
+    return std::max(next_grace(absence_), std::min(left, kProducerBackoff));
+  }
+
+  void note_grace() {
+    cursor_.grace_until_ns = system_ns() + (pacer_.quiet_from() - now()).count();
+  }
+
+  /// After a while away from Kafka. Returns whether it still has the same partitions.
+  bool come_back() {
+    if (!find_replaced().empty()) return false;
+    const Duration absence = now() - asked_at_;
+    pacer_.note_absence(absence, now(), now() + next_grace(absence));
+    note_grace();
+    return true;
+  }
+
+  /// Returns false, having saved the cursor, if that no longer fits this bridge's assembler.
+  bool finish_step(const Step& step) {
+    Yield yield = assembler_.close(step);
+    const bool repeated = is_repeated(
+        config_, resumed_, result_of(instrument_, config_, yield, assembler_.progress()));
+    if (!repeated && resumed_.other_settings && !skip_lost_) refuse_other_settings();
+    Checkpoint after = assembler_.checkpoint();
+    if (!repeated) {
+      spdlog::warn("Sources are not live for the pulses that the last bridge left unsaved.");
+      give_up_step(step, bridge_sources_.declared(), yield, after.progress);
+    }
+    deliver(yield, repeated ? Delivery::kAllButCursor : Delivery::kAllButCursorAndEvents);
+    if (repeated && resumed_.losses.empty()) return true;
+    for (const Loss& loss : resumed_.losses) note_loss(instrument_, config_, loss, after);
+    save(std::move(after));
+    return false;
+  }
+
+  /// Reads the checkpoint's held messages from `first`, and those of the step after it.
+  bool reread(size_t partition, int64_t first) {
     const Place& place = cursor_.checkpoint.places[partition];
     const int64_t end = cursor_.step ? cursor_.step->ends[partition] : place.next;
-    for (int64_t next = place.first(); next < end;) {
+    for (int64_t next = first; next < end;) {
       if (stop_) throw Interrupted{};
       auto message = consumer_.read(partition, kReadWait);
       if (consumer_.disturbed()) return false;
@@ -157,7 +223,11 @@ class Bridge {
     const int64_t allowed_ns = std::exchange(last_horizon_ns_, step.horizon_ns);
     step.horizon_ns = std::min(step.horizon_ns, allowed_ns);
     const Yield yield = assembler_.close(step);
-    if (step.ends == before && yield.empty()) return false;
+    if (step.ends == before && yield.empty()) {
+      if (cursor_.step && began - stepped_at_ > kSettleAfter) rest();
+      return false;
+    }
+    stepped_at_ = began;
     begin(std::move(step), yield);
     if (assembler_.held_bytes() > kMaxHeldBytes) {
       throw Error("open pulses hold over {} GiB: lower disorder_ms", kMaxHeldBytes >> 30U);
@@ -187,13 +257,13 @@ class Bridge {
     const Record record{{partition, message.offset}, message.written_ns, message.value};
     if (!held) reports_.count_message();
     const auto time_ns = held ? assembler_.restore(record) : assembler_.take(record);
-    pacer_.note(partition, time_ns, message.written_ns, now(), system_ns());
+    pacer_.note(partition, time_ns, message.written_ns, now(), system_ns(), message.value.size());
   }
 
   /// The partitions that are gone, or that others have taken the place of.
   std::vector<size_t> find_replaced() {
     const std::vector<Place> places = assembler_.checkpoint().places;
-    const std::vector<Extent> extents = survey(config_, places, false, stop_);
+    const std::vector<Extent> extents = ask_kafka(places, false);
     std::vector<size_t> replaced;
     for (size_t partition = 0; partition < places.size(); ++partition) {
       const auto extent = std::ranges::find(extents, partitions_[partition], &Extent::partition);
@@ -219,36 +289,62 @@ class Bridge {
   }
 
   void begin(Step step, const Yield& yield) {
+    step.result = result_of(instrument_, config_, yield, assembler_.progress());
     step.id = checksum(encode(step).span()) | 1U;
     cursor_.step = std::move(step);
     cursor_.orders_given = 0;
-    deliver(yield);
+    deliver(yield, Delivery::kAll);
   }
 
   /// Incidents are told before their step is saved, so a crash may repeat one but not hide it.
-  void deliver(const Yield& yield) {
+  void deliver(const Yield& yield, Delivery delivery) {
     reports_.tell(yield.incidents, partitions_);
-    reports_.tell(bridge_sources_.deliver(cursor_, yield), partitions_);
+    bridge_sources_.deliver(cursor_, yield, delivery, [&](const Incident& refused) {
+      reports_.tell({refused}, partitions_);
+    });
+  }
+
+  void summarise() {
+    summarised_events_ = bridge_sources_.saved_events();
+    reports_.summarise(summarised_events_ - saved_before_);
+  }
+
+  /// Kafka may delete the last step's messages while the topics are quiet.
+  void rest() {
+    settle();
+    if (bridge_sources_.saved_events() != summarised_events_) summarise();
   }
 
   /// Saves a cursor with no step to finish.
-  void settle() {
-    cursor_.checkpoint = assembler_.checkpoint();
+  void settle() { save(assembler_.checkpoint()); }
+  void save(Checkpoint checkpoint) {
+    cursor_.checkpoint = std::move(checkpoint);
     cursor_.step.reset();
     bridge_sources_.save(cursor_);
   }
 
+  const Instrument& instrument_;
   const Config& config_;
   const std::atomic<bool>& stop_;
+  const bool skip_lost_;
+  /// Whether the brokers have been seen to be away, since producers were last given time for that.
+  bool saw_outage_;
+  /// How long no bridge had heard from the brokers when this one began.
+  Duration absence_{};
   Consumer consumer_;
-  BridgeSources bridge_sources_;
-  Cursor cursor_;
+  BridgeSources& bridge_sources_;
+  Resumed resumed_;
+  Cursor& cursor_ = resumed_.cursor;
+  Instant asked_at_ = now();
+  Instant stepped_at_;
   Assembler assembler_;
   Pacer pacer_;
   std::vector<Partition> partitions_;
   std::map<size_t, Consumer::Message> overshoots_;
   int64_t last_horizon_ns_ = 0;
   Reports reports_;
+  const uint64_t saved_before_ = bridge_sources_.saved_events();
+  uint64_t summarised_events_ = saved_before_;
 };
 
 }  // namespace
@@ -256,8 +352,9 @@ class Bridge {
 void run_bridge(const cluster::Cluster& cluster, const Instrument& instrument, const Config& config,
                 bool skip_lost, const std::atomic<bool>& stop) {
   try {
+    BridgeSources bridge_sources(cluster, instrument, config, stop);
     for (Handover handover{skip_lost}; !stop;) {
-      Bridge bridge(cluster, instrument, config, handover, stop);
+      Bridge bridge(instrument, config, bridge_sources, handover, stop);
       if (bridge.recover()) handover = bridge.follow();
     }
   } catch (const Interrupted&) {

@@ -28,7 +28,7 @@ void run(const std::vector<std::string>& words) {
   if (words.size() < 3) throw Error("run this program as 'halvard bridge'");
   const cluster::Cluster cluster = cluster::load_cluster(words[0]);
   const Instrument instrument = cluster.instrument_to_send(words[1]);
-  const Config config = load_config(words[2], instrument);
+  const Config config = load_config(words[2], instrument, cluster.facility.instrument(words[1]));
   const bool skip_lost = words.size() > 3 && words[3] == "--skip-lost";
   shell::start_logging("bridge");
   check_scram(config.properties);

@@ -28,17 +28,17 @@ BridgeSources::BridgeSources(const cluster::Cluster& cluster, const Instrument& 
     if (!plays(config, spec.kind)) continue;
     sources_[index] = std::make_unique<Source>(cluster, instrument.name, spec.name,
                                                Source::Options{.follow_timing = false});
-    if (const std::string& by = sources_[index]->standing().closed_by; !by.empty()) {
-      spdlog::warn("{} closed {}. What it had not saved of the pulses before {} is late.", by,
-                   spec.name, sources_[index]->standing().closed);
+    const Standing& standing = standings_[index] = sources_[index]->standing();
+    if (!standing.closed_by.empty()) {
+      spdlog::warn("{} closed {}. What it had not saved of the pulses before {} is late.",
+                   standing.closed_by, spec.name, standing.closed);
     }
   }
 }
 
 Pulse BridgeSources::first_free() const {
   Pulse first{1};
-  for (const auto& [index, source] : sources_) {
-    const Standing& standing = source->standing();
+  for (const auto& [index, standing] : standings_) {
     first = std::max(first, standing.closed);
     if (!standing.open.empty()) first = std::max(first, standing.open.back().pulse + 1);
   }
@@ -50,44 +50,80 @@ void BridgeSources::save(const Cursor& cursor) {
   send_timing({{.cursor = encode(cursor)}});
 }
 
-std::vector<Incident> BridgeSources::deliver(Cursor& cursor, const Yield& yield) {
+void BridgeSources::deliver(Cursor& cursor, const Yield& yield, Delivery delivery,
+                            const Tell& tell) {
   const Pulse first = yield.pulses.empty() ? Pulse{} : yield.pulses.front().info.pulse;
-  Pulse sent = sources_.at(kTimingSource)->standing().closed;
+  Pulse sent = declared();
   // Format 1 gave all of a step's orders before any of its pulses, and kept no count.
   if (cursor.step->id == 0 && !yield.pulses.empty() && first < sent) {
     cursor.orders_given = yield.orders.size();
   }
   flush_all();
-  std::vector<Incident> refusals;
   // Each order goes between the pulses, so that a backlog's runs are not all planned at once.
-  while (true) {
+  for (bool saved = delivery != Delivery::kAll;; saved = false) {
     const bool ordering = cursor.orders_given < yield.orders.size();
     const Pulse end = ordering ? *yield.orders[cursor.orders_given].command.at : Pulse::max();
     std::vector<Batch> batches = timing_batches(yield, sent, end);
-    if (batches.empty()) batches.emplace_back();
-    batches.front().cursor = encode(cursor);
+    if (batches.empty() && !saved) batches.emplace_back();
+    if (!saved) batches.front().cursor = encode(cursor);
     send_timing(std::move(batches));
     if (!ordering) break;
     sent = std::max(sent, end);
     const auto& [origin, command] = yield.orders[cursor.orders_given];
     const std::string refusal = give_next_order(cursor, command);
-    if (!refusal.empty()) refusals.push_back({origin, "run", refusal});
+    if (!refusal.empty()) tell({origin, "run", refusal});
   }
-  for (const auto& [index, source] : sources_) {
-    if (index == kTimingSource) continue;
-    for (Batch& batch : batches_for(instrument_, index, source->standing(), *cursor.step, yield)) {
-      send(*source, std::move(batch));
+  // Those of sensors come last, because each of their batches is waited for.
+  for (const bool events : {true, false}) {
+    if (events && delivery == Delivery::kAllButCursorAndEvents) continue;
+    for (const auto& [index, standing] : standings_) {
+      if (index == kTimingSource || instrument_.sources[index].has_events() != events) continue;
+      for (Batch& batch : batches_for(instrument_, index, standing, *cursor.step, yield)) {
+        if (batch.readings.empty()) {
+          send(index, std::move(batch));
+        } else {
+          send_readings(index, std::move(batch), yield, tell);
+        }
+      }
     }
   }
-  return refusals;
+}
+
+/// The description in force may lack a sensor that the bridge knows. A batch is refused whole, so
+/// it goes again without that sensor's readings, and nothing follows it until it is saved.
+void BridgeSources::send_readings(SourceIndex index, Batch batch, const Yield& yield,
+                                  const Tell& tell) {
+  while (true) {
+    std::string name;
+    try {
+      send(index, batch);
+      return flush(*sources_.at(index));
+    } catch (const Error& error) {
+      const auto refused = std::ranges::find_if(batch.readings, [&](const Reading& reading) {
+        const std::string_view cause = error.what();
+        return cause.find(fmt::format("has no sensor '{}'", reading.name)) != std::string::npos;
+      });
+      if (refused == batch.readings.end()) throw;
+      name = refused->name;
+    }
+    const auto cause = fmt::format("a reading of '{}' came while that was no sensor", name);
+    const Pulse first = yield.pulses.front().info.pulse;
+    std::erase_if(batch.readings, [&](const Reading& reading) {
+      if (reading.name != name) return false;
+      const NumberedPulse& pulse = yield.pulses[reading.pulse - first];
+      const auto place = std::ranges::find(pulse.readings, reading) - pulse.readings.begin();
+      tell({pulse.reading_origins[place], "unknown_source", cause, reading.time_ns});
+      return true;
+    });
+    send(index, {.omission = shortened(cause)});
+  }
 }
 
 /// One at a time, so that nothing follows a refused cursor.
 void BridgeSources::send_timing(std::vector<Batch> batches) {
-  Source& timing = *sources_.at(kTimingSource);
   for (Batch& batch : batches) {
-    send(timing, std::move(batch));
-    flush(timing);
+    send(kTimingSource, std::move(batch));
+    flush(*sources_.at(kTimingSource));
   }
 }
 
@@ -103,20 +139,23 @@ std::string BridgeSources::give_next_order(Cursor& cursor, Command command) {
   cursor.started = reply.error.empty() ? std::optional(reply.run) : std::nullopt;
   if (!reply.error.empty() && notes_in_ != kTimingSource) {
     const auto cause = fmt::format("Kafka's run '{}' did not start: {}", command.name, reply.error);
-    send(*sources_.at(notes_in_), {.omission = shortened(cause)});
+    send(notes_in_, {.omission = shortened(cause)});
   }
   return reply.error;
 }
 
 void BridgeSources::declare_unsent(const Progress& progress) {
-  for (const auto& [index, source] : sources_) {
-    const Pulse closed = source->standing().closed;
+  for (const auto& [index, standing] : standings_) {
+    const Pulse closed = standing.closed;
     const Pulse open = open_for(instrument_.sources[index].kind, progress.open);
-    if (closed >= open || open == Pulse::max()) continue;
-    // A new source begins with a bare watermark, so that it is live before its first event.
-    Batch batch{.closed = open, .jump = true};
+    if (open == Pulse::max()) continue;
+    const Bytes cursor = standing.cursor.empty() ? encode(SourceCursor{}) : standing.cursor;
+    // A life begins with a bare watermark, so that it is live before its first event.
+    if (closed != Pulse{}) send(index, {.closed = closed, .jump = true, .cursor = cursor});
+    if (closed >= open) continue;
+    Batch batch{.closed = open, .jump = true, .cursor = cursor};
     if (closed != Pulse{}) batch.lost = {{closed, open}};
-    send(*source, std::move(batch));
+    send(index, std::move(batch));
   }
 }
 
@@ -127,9 +166,13 @@ void BridgeSources::sign_off(const Progress& progress) {
     if (open_for(instrument_.sources[index].kind, progress.open) < progress.next_pulse) {
       continue;
     }
-    send(*source, {.sign_off = true});
+    send(index, {.sign_off = true});
     flush(*source);
   }
+}
+
+void BridgeSources::check() {
+  for (const auto& [index, source] : sources_) std::ignore = source->flush({});
 }
 
 uint64_t BridgeSources::saved_events() const {
@@ -138,7 +181,11 @@ uint64_t BridgeSources::saved_events() const {
   return events;
 }
 
-void BridgeSources::send(Source& source, Batch batch) {
+void BridgeSources::send(SourceIndex index, Batch batch) {
+  Standing& standing = standings_.at(index);
+  standing.closed = std::max(standing.closed, batch.closed);
+  if (batch.cursor) standing.cursor = *batch.cursor;
+  Source& source = *sources_.at(index);
   while (source.try_send(batch, kLongWait) == 0) keep_waiting(source.trouble());
 }
 

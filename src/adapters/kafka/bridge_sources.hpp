@@ -1,6 +1,7 @@
 #pragma once
 
 #include <atomic>
+#include <functional>
 #include <map>
 #include <memory>
 
@@ -16,29 +17,39 @@ namespace halvard::kafka {
 /// Thrown out of a wait when the bridge is told to stop. The next bridge finishes what is left.
 struct Interrupted {};
 
-/// The bridge's sources, and its way of giving commands.
+/// The bridge's sources, and its way of giving commands. A process joins only once, so that it can
+/// never displace its own successor.
 class BridgeSources {
  public:
+  using Tell = std::function<void(const Incident&)>;
+  /// Which part of a step is still to be saved.
+  enum class Delivery : uint8_t { kAll, kAllButCursor, kAllButCursorAndEvents };
+
   BridgeSources(const cluster::Cluster& cluster, const Instrument& instrument, const Config& config,
                 const std::atomic<bool>& stop);
 
-  const Bytes& saved_cursor() const { return sources_.at(kTimingSource)->standing().cursor; }
+  const Bytes& saved_cursor() const { return standings_.at(kTimingSource).cursor; }
+  /// The first pulse that timing has not closed.
+  Pulse declared() const { return standings_.at(kTimingSource).closed; }
   /// The first pulse that no source has closed or told about.
   Pulse first_free() const;
 
   /// Waits until all that was sent is saved, and then until the cursor is.
   void save(const Cursor& cursor);
-  /// Saves the cursor of a step, and sends what the step yields. Returns the refused orders.
-  std::vector<Incident> deliver(Cursor& cursor, const Yield& yield);
+  /// Saves the cursor of a step, and sends what the step yields. `tell` gets what is refused.
+  void deliver(Cursor& cursor, const Yield& yield, Delivery delivery, const Tell& tell);
   /// With no step to finish, a source has lost the closed pulses that it has not sent.
   void declare_unsent(const Progress& progress);
   /// A source whose pulses are not all closed stays, so that the next bridge can add to them.
   void sign_off(const Progress& progress);
 
+  /// Throws `Error` if a source has failed, as when another bridge has taken over.
+  void check();
   uint64_t saved_events() const;
 
  private:
-  void send(Source& source, Batch batch);
+  void send(SourceIndex index, Batch batch);
+  void send_readings(SourceIndex index, Batch batch, const Yield& yield, const Tell& tell);
   void flush(Source& source);
   void flush_all();
   /// Called each time that a wait has gone on for a while.
@@ -52,6 +63,8 @@ class BridgeSources {
   const SourceIndex notes_in_;
   const std::atomic<bool>& stop_;
   std::map<SourceIndex, std::unique_ptr<Source>> sources_;
+  /// Where each will stand once all that was sent is saved.
+  std::map<SourceIndex, Standing> standings_;
   shell::RealEnv env_;
   std::unique_ptr<CommandClient> commands_;
 };

@@ -12,6 +12,12 @@ namespace {
 
 /// A silence up to this long is taken for pulses with no events.
 constexpr int64_t kMaxEmptyNs = Duration(60s).count();
+/// Two pu00s whose times differ by more than this, or by an eighth of a period, are two pulses'.
+constexpr int64_t kMaxRepeatNs = Duration(1ms).count();
+/// The rate is measured over this many pulses, and jitter cannot shorten them by over a period.
+constexpr int64_t kRatePulses = 16;
+/// With more numbers than this in `Place::held`, the cursor is on its way to being too large.
+constexpr size_t kMaxHeldNumbers = 2000;
 
 template <class Map>
 int64_t first_time(const Map& held) {
@@ -30,12 +36,10 @@ Yield Assembler::close(const Step& step) {
   for (size_t partition = 0; partition < state_.places.size(); ++partition) {
     Place& place = state_.places[partition];
     place.next = step.ends[partition];
-    if (!std::exchange(place.newly_lost, false)) continue;
-    const Origin origin{partition, -1};
-    const auto cause = fmt::format("Kafka lost messages of '{}' that may not have been read",
-                                   place.partition.topic);
-    report(Incident{origin, "lost", cause, 0, 0, source_of(origin)});
+    // One fast clock must not hide a successor's messages.
+    if (place.written_ns - kMaxClockLeadNs > step.now_ns) place.written_ns = step.now_ns;
   }
+  note_losses();
   add_to_numbered_pulses();
   runs_.match_stops();
   numbered_written_ns_ = 0;
@@ -52,10 +56,31 @@ Yield Assembler::close(const Step& step) {
   }
   runs_.expire_stops(step.horizon_ns, yield_);
   drop_wild_times(step);
+  if (step.format >= 3) unpin(step);
   yield_.open = open_after(step);
   yield_.was_open = std::exchange(progress_.open, yield_.open);
   sum_up_omissions();
+  times_.save();
   return std::exchange(yield_, {});
+}
+
+void Assembler::note_losses() {
+  for (size_t partition = 0; partition < state_.places.size(); ++partition) {
+    Place& place = state_.places[partition];
+    if (!std::exchange(place.newly_lost, false)) continue;
+    const Origin origin{partition, -1};
+    const auto cause = fmt::format("Kafka lost messages of '{}' that may not have been read",
+                                   place.partition.topic);
+    report(Incident{origin, "lost", cause, 0, 0, source_of(origin)});
+    if (place.lost_margin_ns == 0) continue;
+    // Pulses may have been kept open for the very messages that are lost.
+    const auto last = times_.find_or_earlier(place.lost_until_ns - period_ns_);
+    const auto lose = [&](Pulse open, PulseRange& lost) {
+      lost = {open, std::max(lost.end, last ? *last + 1 : open)};
+    };
+    if (use_of(origin).detectors) lose(progress_.open.detectors, yield_.lost_open.detectors);
+    if (use_of(origin).monitors) lose(progress_.open.monitors, yield_.lost_open.monitors);
+  }
 }
 
 Assembler::Part Assembler::extract_part(std::map<Key, Part>::iterator entry) {
@@ -129,24 +154,27 @@ void Assembler::number_pulse(const Step& step, int64_t time_ns) {
                       .declared = step.id == 0 || !config_.uses(&TopicUse::timing)};
   progress_.closed_ns = std::max(progress_.closed_ns, time_ns + (period_ns_ / 2));
   std::optional<Origin> first;
+  // The charge of each of the facility's pulses, of which there is one unless they come too fast.
+  std::vector<std::pair<int64_t, double>> charges;
+  const int64_t repeat_ns = step.format >= 3 ? std::min(kMaxRepeatNs, period_ns_ / 8) : kNeverNs;
   while (first_time(parts_) < progress_.closed_ns) {
     if (!first) first = std::get<Origin>(parts_.begin()->first);
     Part part = extract_part(parts_.begin());
     numbered_written_ns_ = std::max(numbered_written_ns_, part.written_ns);
     if (part.header) {
       // A repeated header must not add its charge again.
-      pulse.info.charge_uah = std::max(pulse.info.charge_uah, part.header->charge_uah);
+      if (charges.empty() || part.header->time_ns - charges.back().first > repeat_ns) {
+        charges.emplace_back(part.header->time_ns, 0);
+      }
+      charges.back().second = std::max(charges.back().second, part.header->charge_uah);
       pulse.info.veto_bits |= part.header->veto_bits;
       pulse.declared = true;
     }
     std::ranges::move(part.pieces, std::back_inserter(pulse.pieces));
   }
-  for (const Place& place : state_.places) {
-    if (time_ns + (period_ns_ / 2) >= place.lost_until_ns || (first && !place.surely_lost))
-      continue;
-    const TopicUse& use = config_.topics.at(place.partition.topic);
-    pulse.lost = {pulse.lost.detectors || use.detectors, pulse.lost.monitors || use.monitors};
-  }
+  for (const auto& [header_ns, charge_uah] : charges) pulse.info.charge_uah += charge_uah;
+  pulse.lost = lost_at(time_ns, first.has_value());
+  if (step.format >= 3) check_rate(pulse, charges.size() > 1, first.value_or(Origin{0, -1}));
   if (first && !pulse.declared) {
     report(Incident{*first, "no_timing", "its pulse has no pu00, so it is tallied apart", time_ns});
   }
@@ -154,31 +182,77 @@ void Assembler::number_pulse(const Step& step, int64_t time_ns) {
   yield_.pulses.push_back(std::move(pulse));
 }
 
+ByKind<bool> Assembler::lost_at(int64_t time_ns, bool has_messages) const {
+  ByKind<bool> lost;
+  for (const Place& place : state_.places) {
+    if (time_ns + (period_ns_ / 2) >= place.lost_until_ns) continue;
+    const bool unread = place.lost_from_ns != 0 && time_ns - (period_ns_ / 2) > place.lost_from_ns;
+    if (has_messages && !place.surely_lost && !unread) continue;
+    const TopicUse& use = config_.topics.at(place.partition.topic);
+    lost = {lost.detectors || use.detectors, lost.monitors || use.monitors};
+  }
+  return lost;
+}
+
+void Assembler::check_rate(const NumberedPulse& pulse, bool merged, Origin origin) {
+  const PulseInfo& info = pulse.info;
+  Anchor& from = progress_.rate_from;
+  bool too_fast = merged;
+  if (from.time_ns == 0 || info.pulse >= from.pulse + kRatePulses) {
+    too_fast = too_fast || info.time_ns - from.time_ns < (kRatePulses - 1) * period_ns_;
+    from = {info.pulse, info.time_ns};
+  }
+  if (!too_fast) return;
+  const auto cause = fmt::format(
+      "pulses come faster than pulse_hz, which is {}, so some may be joined and seconds are wrong",
+      instrument_.pulse_hz);
+  report(Incident{origin, "pulse_rate", cause, info.time_ns, 0, kTimingSource});
+}
+
 /// A time in the future is held, and not refused, since any clock may be slow. It is wild only once
 /// the stream itself contradicts it: a message that was written no earlier has a far earlier pulse.
 void Assembler::drop_wild_times(const Step& step) {
   if (numbered_written_ns_ == 0) return;
-  for (const HeldTime& held : held_times()) {
+  for (const HeldTime& held : data_times()) {
     const int64_t present_ns = std::max({progress_.last_pulse_ns, held.written_ns, step.now_ns});
-    if (held.time_ns - kMaxClockLeadNs <= present_ns || held.written_ns > numbered_written_ns_ ||
-        held_.is_skipped(held.origin)) {
-      continue;
+    if (held.time_ns - kMaxClockLeadNs > present_ns && held.written_ns <= numbered_written_ns_) {
+      drop(held, "a message's time is far ahead of later messages'");
     }
-    held_.skip(held.origin);
-    Incident incident{
-        held.origin,  "bad_time", "a message's time is far ahead of later messages'",
-        held.time_ns, 0,          readings_.drop(held).value_or(source_of(held.origin))};
-    for (auto entry = parts_.begin(); entry != parts_.end();) {
-      const auto next = std::next(entry);
-      if (std::get<Origin>(entry->first) == held.origin) {
-        const Part part = extract_part(entry);
-        incident.events += events_in(part.pieces);
-        if (!part.pieces.empty()) incident.omitted_from = part.pieces.front().source;
-      }
-      entry = next;
-    }
-    report(incident);
   }
+}
+
+/// Behind a held message, the cursor lists each that was dropped. Before that list is too long to
+/// save, those that are held for a time in the future go too.
+void Assembler::unpin(const Step& step) {
+  readings_.sum_up_validity();
+  const int64_t present_ns = std::max(progress_.last_pulse_ns, step.now_ns);
+  for (size_t partition = 0; partition < state_.places.size(); ++partition) {
+    if (2 * held_.skipped_in(partition) <= kMaxHeldNumbers) continue;
+    held_.update(held_times(), state_.places);
+    if (state_.places[partition].held.size() <= kMaxHeldNumbers) continue;
+    for (const HeldTime& held : data_times()) {
+      if (held.origin.partition == partition && held.time_ns - kMaxClockLeadNs > present_ns) {
+        drop(held, "a message's time is far ahead, and it can be held no longer");
+      }
+    }
+  }
+}
+
+void Assembler::drop(const HeldTime& held, const std::string& cause) {
+  if (held_.is_skipped(held.origin)) return;
+  held_.skip(held.origin);
+  const SourceIndex source = readings_.drop(held).value_or(source_of(held.origin));
+  Incident incident{held.origin, "bad_time", cause, held.time_ns, 0, source};
+  for (auto entry = parts_.begin(); entry != parts_.end();) {
+    const auto next = std::next(entry);
+    if (std::get<Origin>(entry->first) == held.origin) {
+      const Part part = extract_part(entry);
+      incident.events += events_in(part.pieces);
+      if (!part.pieces.empty()) incident.omitted_from = part.pieces.front().source;
+    }
+    entry = next;
+  }
+  report(incident);
 }
 
 /// One that has no usable time is put where its partition has come to.

@@ -34,11 +34,17 @@ void read_topics(const StrictTable& file, Config& config) {
   }
 }
 
-void read_names(const StrictTable& file, const Instrument& instrument, Config& config) {
+void read_names(const StrictTable& file, const Instrument& instrument, const Instrument& first,
+                Config& config) {
   std::vector<std::string_view> known;
   for (const SourceSpec& source : instrument.sources) {
     if (source.kind == SourceKind::kMonitor) known.emplace_back(source.name);
     for (const Sensor& sensor : source.sensors) known.emplace_back(sensor.name);
+  }
+  for (const SourceSpec& source : first.sources) {
+    for (const Sensor& sensor : source.sensors) {
+      if (std::ranges::count(known, sensor.name) == 0) known.emplace_back(sensor.name);
+    }
   }
   for (const auto& [key, node] : file.table("names")) {
     const auto name = node.value<std::string>();
@@ -89,7 +95,8 @@ bool Config::uses(bool TopicUse::*kind) const {
   return std::ranges::any_of(topics, [&](const auto& topic) { return topic.second.*kind; });
 }
 
-Config load_config(const std::filesystem::path& file, const Instrument& instrument) {
+Config load_config(const std::filesystem::path& file, const Instrument& instrument,
+                   const Instrument& first) {
   const toml::table document = parse_toml_file(file);
   const StrictTable top(document, {"brokers", "disorder_ms", "idle_ms", "from_beginning",
                                    "instrument_name", "topics", "names", "publish", "librdkafka"});
@@ -100,7 +107,7 @@ Config load_config(const std::filesystem::path& file, const Instrument& instrume
   if (top.has("instrument_name")) config.instrument_name = top.text("instrument_name");
   config.from_beginning = top.flag("from_beginning", false);
   read_topics(top, config);
-  read_names(top, instrument, config);
+  read_names(top, instrument, first, config);
   if (config.uses(&TopicUse::readings)) check_sensors(top, instrument);
   read_properties(top.table("librdkafka"), "", config.properties);
   config.properties["bootstrap.servers"] = top.text("brokers");

@@ -55,8 +55,10 @@ struct Config {
   bool uses(bool TopicUse::*kind) const;
 };
 
-/// Throws `Error`, naming the line.
-Config load_config(const std::filesystem::path& file, const Instrument& instrument);
+/// Throws `Error`, naming the line. It may still name a sensor that only the `first` description
+/// has.
+Config load_config(const std::filesystem::path& file, const Instrument& instrument,
+                   const Instrument& first);
 
 /// The source in whose record a loss from this topic is noted, if the message does not say whose.
 SourceIndex first_source_of(const Instrument& instrument, const TopicUse& use);

@@ -30,4 +30,11 @@ std::set<int64_t> Place::skipped() const {
   return offsets;
 }
 
+void Progress::close_all() {
+  open = {next_pulse, next_pulse};
+  anchors.clear();
+  earlier_anchors.clear();
+  rate_from = {};
+}
+
 }  // namespace halvard::kafka

@@ -20,7 +20,7 @@
 
 namespace halvard::kafka {
 
-inline constexpr uint32_t kCursorFormat = 2;
+inline constexpr uint32_t kCursorFormat = 3;
 inline constexpr int64_t kNeverNs = std::numeric_limits<int64_t>::max();
 
 struct Partition {
@@ -60,10 +60,16 @@ struct Place {
   int64_t replaced_ns = 0;
   /// If messages were lost, pulses before this time may lack them.
   int64_t lost_until_ns = 0;
-  /// Whether some surely were. If not, only pulses with no message at all are in doubt.
+  /// Whether some surely were. If not, only pulses with no message at all are in doubt, and those
+  /// after `lost_from_ns` unless that is 0.
   bool surely_lost = false;
   /// Whether that is still to be reported.
   bool newly_lost = false;
+  int64_t lost_from_ns = 0;
+  /// How much later than a message that is left a lost one's pulse may be.
+  int64_t lost_margin_ns = 0;
+  /// See `Progress::validity_ns`.
+  int64_t validity_end = 0;
 
   /// Holds the offsets from `first` up to `next`, apart from `skipped`.
   void hold(int64_t first, const std::set<int64_t>& skipped);
@@ -71,7 +77,7 @@ struct Place {
   int64_t first() const;
   std::set<int64_t> skipped() const;
   MSGPACK_DEFINE(partition, next, held, last, written_ns, pulse_ns, replaced_ns, lost_until_ns,
-                 surely_lost, newly_lost)
+                 surely_lost, newly_lost, lost_from_ns, lost_margin_ns, validity_end)
 };
 
 struct LastReading {
@@ -131,8 +137,18 @@ struct Progress {
   ByKind<Pulse> open;
   /// Whether a run's start has ever named this instrument.
   bool named = false;
+  /// Those before `anchors`, as `PulseTimes` packs them.
+  std::vector<int64_t> earlier_anchors;
+  /// An alarm or a connection's state has taken effect if it is before this time and before its
+  /// place's `validity_end`.
+  int64_t validity_ns = 0;
+  /// The pulse from which the rate is being measured.
+  Anchor rate_from;
+
+  /// No pulse so far takes more events, and when they were is forgotten.
+  void close_all();
   MSGPACK_DEFINE(next_pulse, last_pulse_ns, closed_ns, readings_by_name, run, sensors, anchors,
-                 open, named)
+                 open, named, earlier_anchors, validity_ns, rate_from)
 };
 
 /// The state between two steps.
@@ -140,6 +156,19 @@ struct Checkpoint {
   std::vector<Place> places;
   Progress progress;
   MSGPACK_DEFINE(places, progress)
+};
+
+/// What a step came to. A new bridge may lack some of its messages, or know other sensors, and
+/// tells by this whether it has come to the same.
+struct StepResult {
+  /// Of all that it yields, apart from what goes to sources of sensors.
+  uint64_t digest = 0;
+  size_t orders = 0;
+  // As in `Progress`.
+  int64_t last_pulse_ns = 0;
+  int64_t closed_ns = 0;
+  std::optional<Job> run;
+  MSGPACK_DEFINE(digest, orders, last_pulse_ns, closed_ns, run)
 };
 
 struct Step {
@@ -155,7 +184,11 @@ struct Step {
   int64_t silent_ns = 0;
   /// Tells it from other steps in the sources' own cursors. It is 0 in format 1.
   uint64_t id = 1;
-  MSGPACK_DEFINE(ends, now_ns, horizon_ns, complete_ns, silent_ns, id)
+  /// The format whose rules it was made by, and is to be finished by.
+  uint32_t format = kCursorFormat;
+  /// Before format 3 there is none.
+  std::optional<StepResult> result;
+  MSGPACK_DEFINE(ends, now_ns, horizon_ns, complete_ns, silent_ns, id, format, result)
 };
 
 struct Cursor {
@@ -169,7 +202,12 @@ struct Cursor {
   size_t orders_given = 0;
   /// The run that the last start began: nothing if it was refused, and `kNoRun` in format 1.
   std::optional<RunId> started = kNoRun;
-  MSGPACK_DEFINE(format, fingerprint, checkpoint, step, orders_given, started)
+  /// By the bridge's clock: when the brokers last answered, and until when producers were being
+  /// given time to reconnect.
+  int64_t answered_ns = 0;
+  int64_t grace_until_ns = 0;
+  MSGPACK_DEFINE(format, fingerprint, checkpoint, step, orders_given, started, answered_ns,
+                 grace_until_ns)
 };
 
 /// The cursor of each other source: how much of a step it has saved.

@@ -24,6 +24,9 @@ class HeldMessages {
   }
 
   void skip(Origin origin) { skipped_[origin.partition].insert(origin.offset); }
+  /// For one that `Progress` now tells of.
+  void unskip(Origin origin) { skipped_[origin.partition].erase(origin.offset); }
+  size_t skipped_in(size_t partition) const { return skipped_[partition].size(); }
   bool is_skipped(Origin origin) const {
     return skipped_[origin.partition].contains(origin.offset);
   }

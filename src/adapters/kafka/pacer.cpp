@@ -6,16 +6,45 @@
 
 namespace halvard::kafka {
 
+namespace {
+
+/// A leap is believed once so many messages in a row bear it out, or so many bytes of them.
+constexpr size_t kLeapMessages = 256;
+constexpr size_t kLeapBytes = size_t{8} << 20;
+
+}  // namespace
+
+/// A producer doubles its wait at each attempt, and adds up to half by chance.
+Duration grace_after(Duration absence) {
+  return absence <= kLongAbsence ? Duration{} : std::min(absence + (absence / 2), kProducerBackoff);
+}
+
 Pacer::Pacer(const Config& config, const std::vector<Place>& places, Instant now,
-             Instant quiet_from)
-    : config_(config), quiet_from_(quiet_from) {
+             Instant quiet_from, int64_t closed_ns)
+    : config_(config), graces_{{quiet_from}} {
   for (const Place& place : places) {
+    const int64_t last_ns = std::min(place.pulse_ns, place.written_ns);
     lanes_.push_back({.use = config.topics.at(place.partition.topic),
                       .next = place.next,
                       .end = place.next,
-                      .last_ns = std::min(place.pulse_ns, place.written_ns),
+                      .last_ns = last_ns,
+                      .sure_ns = std::min(last_ns, closed_ns),
+                      .told_at = now,
                       .heard_at = quiet_from});
     note_present(place.written_ns, now);
+  }
+}
+
+/// Only what came after the absence began is held up, so a bridge that is slow all the time goes
+/// on.
+void Pacer::note_absence(Duration absence, Instant now, Instant quiet_from) {
+  const Instant until = std::max(quiet_from, this->quiet_from());
+  std::erase_if(graces_, [&](const Grace& grace) { return grace.until <= now; });
+  graces_.push_back({until, newest_ns()});
+  const Duration unseen = absence - std::min(absence, kLongAbsence);
+  for (Lane& lane : lanes_) {
+    lane.heard_at = std::max(lane.heard_at, std::min(lane.heard_at + unseen, now));
+    if (lane.stalled_at) *lane.stalled_at += unseen;
   }
 }
 
@@ -41,7 +70,7 @@ void Pacer::advance(size_t partition, int64_t next) {
 }
 
 void Pacer::note(size_t partition, std::optional<int64_t> time_ns, int64_t written_ns, Instant now,
-                 int64_t now_ns) {
+                 int64_t now_ns, size_t bytes) {
   note_present(written_ns, now);
   if (!time_ns) return;
   // A time that neither clock has reached must not close the pulses before it.
@@ -49,10 +78,41 @@ void Pacer::note(size_t partition, std::optional<int64_t> time_ns, int64_t writt
   const int64_t told_ns =
       *time_ns - kMaxClockLeadNs > clock_ns ? written_ns : std::min(*time_ns, clock_ns);
   Lane& lane = lanes_[partition];
+  lane.heard_at = std::max(lane.heard_at, now);
+  const int64_t pair_ns = std::min({lane.last_ns, told_ns, written_ns});
+  const int64_t near_ns = lane.sure_ns == 0 ? now_ns : lane.sure_ns + config_.disorder.count();
+  if (pair_ns > lane.sure_ns && pair_ns <= near_ns) {
+    lane.sure_ns = pair_ns;
+    lane.leap = {};
+  }
+  note_leap(lane, told_ns, bytes);
+  // Nor must a producer whose own clock is fast. If it is the bridge's that is slow, the messages
+  // before have shown that.
+  const int64_t expected_ns = std::max(lane.last_ns + (now - lane.told_at).count(), lane.sure_ns);
+  if ((lane.last_ns != 0 || !lane.use.has_pulses()) &&
+      told_ns - kMaxClockLeadNs > std::max(now_ns, expected_ns)) {
+    return;
+  }
   lane.reached_ns = std::max(lane.reached_ns, std::min(lane.last_ns, told_ns));
   lane.last_ns = told_ns;
-  lane.heard_at = std::max(lane.heard_at, now);
+  lane.told_at = now;
   note_present(told_ns, now);
+}
+
+/// Older times neither bear it out nor contradict it, since sensors repeat those for ever.
+void Pacer::note_leap(Lane& lane, int64_t time_ns, size_t bytes) const {
+  if (time_ns <= lane.sure_ns) return;
+  Leap& leap = lane.leap;
+  if (time_ns < leap.least_ns) leap.least_ns = leap.reached_ns = time_ns;
+  const int64_t pair_ns = std::min(std::exchange(leap.last_ns, time_ns), time_ns);
+  if (pair_ns <= leap.reached_ns + config_.disorder.count()) {
+    leap.reached_ns = std::max(leap.reached_ns, pair_ns);
+  }
+  ++leap.messages;
+  leap.bytes += bytes;
+  if (leap.messages >= kLeapMessages || (leap.messages > 2 && leap.bytes >= kLeapBytes)) {
+    lane.sure_ns = std::exchange(leap, {}).reached_ns;
+  }
 }
 
 void Pacer::note_present(int64_t time_ns, Instant now) {
@@ -65,7 +125,7 @@ std::optional<size_t> Pacer::next_to_read() const {
   std::optional<size_t> found;
   for (size_t partition = 0; partition < lanes_.size(); ++partition) {
     const Lane& lane = lanes_[partition];
-    if (lane.next < lane.end && (!found || lane.reached_ns < lanes_[*found].reached_ns)) {
+    if (lane.next < lane.end && (!found || lane.read_ns() < lanes_[*found].read_ns())) {
       found = partition;
     }
   }
@@ -73,20 +133,24 @@ std::optional<size_t> Pacer::next_to_read() const {
 }
 
 bool Pacer::unread(const Lane& lane, Instant now) const {
-  return lane.next < lane.end || (lane.use.runs && now < quiet_from_) ||
-         (lane.stalled_at && now < *lane.stalled_at + config_.idle);
+  return lane.next < lane.end || (lane.stalled_at && now < *lane.stalled_at + config_.idle);
 }
 
 int64_t Pacer::closable(const Lane& lane, Instant now, Duration patience) const {
   const bool awaited = lane.use.has_pulses() && now < lane.heard_at + patience;
+  int64_t reached_ns = awaited || unread(lane, now) ? lane.read_ns() : kNeverNs;
+  for (const Grace& grace : graces_) {
+    if (now >= grace.until) continue;
+    reached_ns = std::min(reached_ns, std::max(lane.read_ns(), grace.from_ns));
+  }
   // A pulse exactly `disorder` behind may still come.
-  return awaited || unread(lane, now) ? lane.reached_ns - config_.disorder.count() - 1 : kNeverNs;
+  return reached_ns == kNeverNs ? kNeverNs : reached_ns - config_.disorder.count() - 1;
 }
 
 int64_t Pacer::newest_ns() const {
   int64_t newest_ns = 0;
   for (const Lane& lane : lanes_) {
-    if (lane.use.has_pulses()) newest_ns = std::max(newest_ns, lane.reached_ns);
+    if (lane.use.has_pulses()) newest_ns = std::max(newest_ns, lane.read_ns());
   }
   return newest_ns;
 }

@@ -9,12 +9,26 @@
 
 namespace halvard::kafka {
 
+/// After this long away from Kafka, the brokers may have been down, or a topic recreated, unseen.
+inline constexpr Duration kLongAbsence = 2s;
+/// By default librdkafka's producers wait up to this long between attempts to reconnect.
+inline constexpr Duration kProducerBackoff = 10s;
+
+/// How long producers may yet take to reconnect, if the brokers were down for all of an absence.
+Duration grace_after(Duration absence);
+
 /// Decides which partition to read, and how far pulses may be numbered and closed. It decides only
 /// when things happen, so none of it is saved.
 class Pacer {
  public:
-  /// No partition counts as silent before `quiet_from`.
-  Pacer(const Config& config, const std::vector<Place>& places, Instant now, Instant quiet_from);
+  /// No partition counts as silent before `quiet_from`. Pulses are numbered up to `closed_ns`.
+  Pacer(const Config& config, const std::vector<Place>& places, Instant now, Instant quiet_from,
+        int64_t closed_ns = 0);
+
+  /// The bridge has not asked the brokers for this long, which is no silence of the producers'.
+  void note_absence(Duration absence, Instant now, Instant quiet_from);
+  /// Until when producers are being given time to reconnect.
+  Instant quiet_from() const { return graces_.back().until; }
 
   /// Where the brokers say that each partition ends.
   void set_ends(const std::vector<int64_t>& ends);
@@ -24,7 +38,7 @@ class Pacer {
   void advance(size_t partition, int64_t next);
   /// It had a message, which may tell of a time. `now_ns` is the bridge's clock.
   void note(size_t partition, std::optional<int64_t> time_ns, int64_t written_ns, Instant now,
-            int64_t now_ns);
+            int64_t now_ns, size_t bytes = 0);
 
   /// Of the partitions with unread messages, the one that is furthest behind.
   std::optional<size_t> next_to_read() const;
@@ -35,6 +49,22 @@ class Pacer {
   std::vector<int64_t> positions() const;
 
  private:
+  /// A run of messages that all lie beyond what is sure.
+  struct Leap {
+    int64_t least_ns = kNeverNs;
+    /// How far it has come from there by small steps.
+    int64_t reached_ns = 0;
+    int64_t last_ns = 0;
+    size_t messages = 0;
+    size_t bytes = 0;
+  };
+
+  /// Until then, any partition may be lacking messages from after that time.
+  struct Grace {
+    Instant until;
+    int64_t from_ns = 0;
+  };
+
   struct Lane {
     TopicUse use;
     int64_t next = 0;
@@ -42,10 +72,19 @@ class Pacer {
     int64_t last_ns = 0;
     /// The latest time that two messages in a row have reached, so that one alone moves nothing.
     int64_t reached_ns = 0;
+    /// A time that it reached by small steps, or that a great many messages bear out. In a backlog
+    /// no clock shows a time to be wild, so only this counts while there is more to read.
+    int64_t sure_ns = 0;
+    Leap leap;
+    /// When `last_ns` was set.
+    Instant told_at;
     Instant heard_at;
     std::optional<Instant> stalled_at;
+
+    int64_t read_ns() const { return next < end ? std::min(sure_ns, reached_ns) : reached_ns; }
   };
 
+  void note_leap(Lane& lane, int64_t time_ns, size_t bytes) const;
   /// Whether it is known to have, or may be hiding, messages that have not been read.
   bool unread(const Lane& lane, Instant now) const;
   /// The time up to which a lane lets pulses be closed, or `kNeverNs` after this much silence.
@@ -57,7 +96,8 @@ class Pacer {
   void note_present(int64_t time_ns, Instant now);
 
   Config config_;
-  Instant quiet_from_;
+  /// Never empty.
+  std::vector<Grace> graces_;
   std::vector<Lane> lanes_;
   /// The facility's time as messages tell it, less the steady clock.
   std::optional<Duration> present_;

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <optional>
+#include <vector>
 
 #include "adapters/kafka/cursor.hpp"
 
@@ -9,8 +10,8 @@ namespace halvard::kafka {
 /// Remembers in little space when the numbered pulses were.
 class PulseTimes {
  public:
-  /// It keeps its state in `progress`.
-  PulseTimes(Progress& progress, int64_t period_ns) : progress_(progress), period_ns_(period_ns) {}
+  /// It keeps its state in `progress`, which `save` brings up to date.
+  PulseTimes(Progress& progress, int64_t period_ns);
 
   /// Gives the next ID to a pulse at this time.
   Pulse number(int64_t time_ns);
@@ -18,6 +19,8 @@ class PulseTimes {
   std::optional<Pulse> find(int64_t time_ns) const;
   /// That pulse, or else the last before the time. Nothing if it is before all that are remembered.
   std::optional<Pulse> find_or_earlier(int64_t time_ns) const;
+  /// Forgets the oldest pulses, but none that is open. Call it at the end of each step.
+  void save();
 
  private:
   /// Where the time falls by its anchor, and the first pulse that is not that anchor's.
@@ -25,6 +28,7 @@ class PulseTimes {
 
   Progress& progress_;
   int64_t period_ns_;
+  std::vector<Anchor> anchors_;
 };
 
 }  // namespace halvard::kafka

@@ -1,5 +1,6 @@
 #include "adapters/kafka/readings.hpp"
 
+#include <algorithm>
 #include <cmath>
 #include <cstring>
 
@@ -23,8 +24,9 @@ bool same_value(double one, double other) {
 
 }  // namespace
 
-Readings::Readings(const Instrument& instrument, const Progress& progress, HeldMessages& held)
-    : held_(held) {
+Readings::Readings(const Instrument& instrument, Checkpoint& checkpoint, HeldMessages& held)
+    : checkpoint_(checkpoint), held_(held), applied_before_ns_(checkpoint.progress.validity_ns) {
+  const Progress& progress = checkpoint.progress;
   std::map<uint64_t, PackedSensor> saved;
   const auto bytes = progress.sensors.span();
   for (size_t at = 0; at + sizeof(PackedSensor) <= bytes.size(); at += sizeof(PackedSensor)) {
@@ -74,7 +76,34 @@ void Readings::take(const Record& record, const std::string& sensor,
                     const ValidityMessage& message) {
   const bool dated =
       is_date(message.time_ns) && message.time_ns - kMaxClockLeadNs <= record.written_ns;
-  waiting_[{dated ? message.time_ns : record.written_ns, sensor}].validity[record.origin] = message;
+  const int64_t time_ns = dated ? message.time_ns : record.written_ns;
+  const auto [partition, offset] = record.origin;
+  if (held_.is_skipped(record.origin)) {
+    // One that was dropped for its time has not taken effect.
+    if (time_ns - kMaxClockLeadNs <= checkpoint_.progress.closed_ns) {
+      note_applied(record.origin, time_ns);
+    }
+  } else if (time_ns >= checkpoint_.progress.validity_ns ||
+             offset >= checkpoint_.places[partition].validity_end) {
+    waiting_[{time_ns, sensor}].validity[record.origin] = message;
+  }
+}
+
+void Readings::note_applied(Origin origin, int64_t time_ns) {
+  held_.skip(origin);
+  applied_.push_back(origin);
+  applied_before_ns_ = std::max(applied_before_ns_, time_ns + 1);
+}
+
+void Readings::sum_up_validity() {
+  const auto has_validity = [](const auto& entry) { return !entry.second.validity.empty(); };
+  if (std::any_of(waiting_.begin(), waiting_.lower_bound({applied_before_ns_, ""}), has_validity)) {
+    return;
+  }
+  checkpoint_.progress.validity_ns = applied_before_ns_;
+  for (Place& place : checkpoint_.places) place.validity_end = place.next;
+  for (const Origin origin : applied_) held_.unskip(origin);
+  applied_.clear();
 }
 
 void Readings::release(int64_t before_ns, NumberedPulse& pulse) {
@@ -86,7 +115,7 @@ void Readings::release(int64_t before_ns, NumberedPulse& pulse) {
     const bool was_valid = state.faults == 0;
     for (const auto& [origin, message] : validity) {
       state.faults = message.valid ? state.faults & ~message.cause : state.faults | message.cause;
-      held_.skip(origin);
+      note_applied(origin, time_ns);
     }
     if (value) state.last = {time_ns, value->number};
     const bool valid = state.faults == 0;
@@ -95,6 +124,7 @@ void Readings::release(int64_t before_ns, NumberedPulse& pulse) {
       const bool usable = valid && !std::isnan(state.last.value);
       pulse.readings.push_back({pulse.info.pulse, sensor, usable ? state.last.value : 0,
                                 std::max(time_ns, state.last.time_ns), usable});
+      pulse.reading_origins.push_back(value ? value->origin : validity.rbegin()->first);
     }
   }
 }
@@ -102,11 +132,14 @@ void Readings::release(int64_t before_ns, NumberedPulse& pulse) {
 std::optional<SourceIndex> Readings::drop(const HeldTime& message) {
   for (auto entry = waiting_.lower_bound({message.time_ns, ""});
        entry != waiting_.end() && entry->first.first == message.time_ns; ++entry) {
-    std::optional<Value>& value = entry->second.value;
-    if (!value || value->origin != message.origin) continue;
+    auto& [value, validity] = entry->second;
+    if (value && value->origin == message.origin) {
+      value.reset();
+    } else if (validity.erase(message.origin) == 0) {
+      continue;
+    }
     const SourceIndex source = source_of(entry->first.second);
-    value.reset();
-    if (entry->second.validity.empty()) waiting_.erase(entry);
+    if (!value && validity.empty()) waiting_.erase(entry);
     return source;
   }
   return std::nullopt;
@@ -121,7 +154,8 @@ void Readings::list(std::vector<HeldTime>& times) const {
   }
 }
 
-void Readings::save(Progress& progress) const {
+void Readings::save() const {
+  Progress& progress = checkpoint_.progress;
   std::vector<PackedSensor> packed;
   for (const auto& [name, state] : sensors_) {
     if (state.last.time_ns == 0 && state.faults == 0) continue;

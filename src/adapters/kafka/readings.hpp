@@ -17,7 +17,8 @@ inline constexpr size_t kMaxSensors = 2000;
 /// stream says that it is invalid or disconnected, its reading is marked as not valid.
 class Readings {
  public:
-  Readings(const Instrument& instrument, const Progress& progress, HeldMessages& held);
+  /// It keeps its state in `checkpoint`, which `save` brings up to date.
+  Readings(const Instrument& instrument, Checkpoint& checkpoint, HeldMessages& held);
 
   bool has(const std::string& sensor) const { return sensors_.contains(sensor); }
   SourceIndex source_of(const std::string& sensor) const { return sensors_.at(sensor).source; }
@@ -28,14 +29,17 @@ class Readings {
   void take(const Record& record, const std::string& sensor, const ValidityMessage& message);
   /// Gives the pulse those before this time, as far as a pulse can hold them.
   void release(int64_t before_ns, NumberedPulse& pulse);
-  /// Forgets the values of this message, and returns their source.
+  /// Forgets what this message told, and returns its source.
   std::optional<SourceIndex> drop(const HeldTime& message);
 
   /// Of the earliest that is held, or `kNeverNs`.
   int64_t first_ns() const { return waiting_.empty() ? kNeverNs : waiting_.begin()->first.first; }
   size_t size() const { return waiting_.size(); }
   void list(std::vector<HeldTime>& times) const;
-  void save(Progress& progress) const;
+  /// Lets one time stand for the alarms that have taken effect, so that none is skipped by its
+  /// offset. Only between steps.
+  void sum_up_validity();
+  void save() const;
 
  private:
   struct State {
@@ -57,7 +61,13 @@ class Readings {
     std::map<Origin, ValidityMessage> validity;
   };
 
+  void note_applied(Origin origin, int64_t time_ns);
+
+  Checkpoint& checkpoint_;
   HeldMessages& held_;
+  /// The alarms that are skipped by their offsets, and a time after all that have taken effect.
+  std::vector<Origin> applied_;
+  int64_t applied_before_ns_;
   std::map<std::string, State> sensors_;
   /// By time and sensor.
   std::map<std::pair<int64_t, std::string>, Change> waiting_;

@@ -19,28 +19,35 @@ uint64_t fingerprint(const Instrument& instrument, const Config& config) {
   return checksum(settings.span());
 }
 
-int64_t first_offset(const Config& config, const Extent& extent, bool topic_known) {
+int64_t present_offset(const Config& config, const Extent& extent) {
   const TopicUse& use = config.topics.at(extent.partition.topic);
-  if (topic_known || config.from_beginning) return extent.beginning;
   if (use.has_pulses() || use.runs) return extent.end;
   return std::max(extent.beginning, extent.end - kReadingsLookBack);
 }
 
-/// Gives the cursor the places of `extents`, in their order.
-void match_places(const Config& config, const std::vector<Extent>& extents, Cursor& cursor) {
+/// Gives the cursor the places of `extents`, in their order. Returns what new ones pass over.
+std::vector<Loss> match_places(const Config& config, const std::vector<Extent>& extents,
+                               int64_t now_ns, Cursor& cursor) {
   const std::vector<Place> saved = std::exchange(cursor.checkpoint.places, {});
   std::set<std::string> topics;
   for (const Place& place : saved) topics.insert(place.partition.topic);
   std::vector<int64_t> ends;
+  std::vector<Loss> losses;
   for (const Extent& extent : extents) {
     const auto old = std::ranges::find(saved, extent.partition, &Place::partition);
     const bool known = old != saved.end();
-    const int64_t first = first_offset(config, extent, topics.contains(extent.partition.topic));
+    const bool whole = config.from_beginning || topics.contains(extent.partition.topic);
+    const int64_t first = whole ? extent.beginning : present_offset(config, extent);
+    // One that is read whole and is empty does not say when it last had a message.
+    if (!known && first > 0 && !(whole && first == extent.end)) {
+      losses.push_back({ends.size(), Loss::kPassedOver, first, now_ns});
+    }
     const Place& place =
         cursor.checkpoint.places.emplace_back(known ? *old : Place{extent.partition, first});
     ends.push_back(known && cursor.step ? cursor.step->ends.at(old - saved.begin()) : place.next);
   }
   if (cursor.step) cursor.step->ends = std::move(ends);
+  return losses;
 }
 
 /// Where the bridge had read up to.
@@ -61,27 +68,6 @@ std::optional<std::string> find_loss(const Extent& extent, const Cursor& cursor,
       number, name, extent.beginning, extent.end, first, read_end(cursor, index));
 }
 
-void skip_loss(const Extent& extent, bool replaced, int64_t now_ns, Place& place) {
-  place.lost_until_ns = now_ns;
-  place.surely_lost = !replaced;
-  place.newly_lost = true;
-  place.last = {};
-  if (replaced) place.replaced_ns = place.written_ns;
-  const int64_t first = std::max(place.first(), extent.beginning);
-  const std::set<int64_t> skipped = place.skipped();
-  if (replaced || place.next < extent.beginning) place.next = extent.beginning;
-  place.hold(first, skipped);
-}
-
-/// The step cannot be repeated as it was, so its pulses count as closed. Whatever Kafka still has
-/// is read again, and is reported if it belongs to them.
-void give_up_step(const Instrument& instrument, const Step& step, Progress& progress) {
-  const auto period_ns = static_cast<int64_t>(1e9 / instrument.pulse_hz);
-  progress.closed_ns = std::max(progress.closed_ns, step.horizon_ns + period_ns);
-  progress.last_pulse_ns = 0;
-  progress.anchors.clear();
-}
-
 }  // namespace
 
 Cursor read_cursor(const Instrument& instrument, const Bytes& saved) {
@@ -90,6 +76,7 @@ Cursor read_cursor(const Instrument& instrument, const Bytes& saved) {
     throw Error("the cursor of {}'s timing source was saved by another program, or a later bridge",
                 instrument.name);
   }
+  if (cursor->step) cursor->step->format = std::min(cursor->step->format, cursor->format);
   if (std::exchange(cursor->format, kCursorFormat) == 1) {
     Progress& progress = cursor->checkpoint.progress;
     progress.open = {progress.next_pulse, progress.next_pulse};
@@ -101,35 +88,65 @@ Cursor read_cursor(const Instrument& instrument, const Bytes& saved) {
   return *cursor;
 }
 
-Cursor resume(const Instrument& instrument, const Config& config,
-              const std::vector<Extent>& extents, const Resumption& from) {
-  Cursor cursor = from.saved;
+Resumed resume(const Instrument& instrument, const Config& config,
+               const std::vector<Extent>& extents, const Resumption& from) {
+  Resumed resumed{from.saved};
+  auto& [cursor, losses, other_settings] = resumed;
   const uint64_t present = fingerprint(instrument, config);
-  if (cursor.step && cursor.fingerprint != present) {
-    throw Error(
-        "the last bridge did not stop cleanly, and had other topics or names: start it as it was, "
-        "stop it with SIGINT, and then change them");
-  }
+  other_settings = cursor.step && cursor.fingerprint != present;
+  if (other_settings && !cursor.step->result && !from.skip_lost) refuse_other_settings();
   cursor.fingerprint = present;
-  match_places(config, extents, cursor);
-  Progress& progress = cursor.checkpoint.progress;
-  bool lost = false;
+  losses = match_places(config, extents, from.now_ns, cursor);
   for (size_t index = 0; index < extents.size(); ++index) {
     const auto loss = find_loss(extents[index], cursor, index);
     if (!loss) continue;
     if (!from.skip_lost) throw Error("{}. To go on without what is lost, use --skip-lost", *loss);
     spdlog::warn("Going on without lost messages: {}.", *loss);
-    skip_loss(extents[index], extents[index].replaces(read_end(cursor, index)), from.now_ns,
-              cursor.checkpoint.places[index]);
-    lost = true;
+    Loss::Cause cause = Loss::kDeleted;
+    if (extents[index].replaces(read_end(cursor, index))) {
+      cause = from.was_reading ? Loss::kReplacedWhileRead : Loss::kReplaced;
+    }
+    losses.push_back({index, cause, extents[index].beginning, from.now_ns});
   }
-  if (lost && cursor.step) give_up_step(instrument, *std::exchange(cursor.step, {}), progress);
-  if (!cursor.step && progress.next_pulse < from.first_free) {
+  if (cursor.step) return resumed;
+  for (const Loss& loss : losses) note_loss(instrument, config, loss, cursor.checkpoint);
+  losses.clear();
+  Progress& progress = cursor.checkpoint.progress;
+  if (progress.next_pulse < from.first_free) {
     progress.next_pulse = from.first_free;
-    progress.open = {from.first_free, from.first_free};
-    progress.anchors.clear();
+    progress.close_all();
   }
-  return cursor;
+  return resumed;
+}
+
+void refuse_other_settings() {
+  throw Error(
+      "the last bridge did not stop cleanly, and had other topics or names: start it as it was, "
+      "stop it with SIGINT, and then change them. To go on without what it had not saved, use "
+      "--skip-lost");
+}
+
+void note_loss(const Instrument& instrument, const Config& config, const Loss& loss,
+               Checkpoint& checkpoint) {
+  Place& place = checkpoint.places[loss.place];
+  const auto period_ns = static_cast<int64_t>(1e9 / instrument.pulse_hz);
+  // A loss that an earlier bridge noted may not be over yet.
+  const bool was_lost = place.surely_lost && place.lost_until_ns > checkpoint.progress.closed_ns;
+  place.surely_lost = was_lost || loss.cause != Loss::kReplacedWhileRead;
+  place.lost_margin_ns = place.surely_lost ? config.disorder.count() + period_ns : 0;
+  place.lost_from_ns = std::max<int64_t>(std::min(place.pulse_ns, place.written_ns), 1);
+  place.lost_until_ns = loss.now_ns + (place.surely_lost ? period_ns : 0);
+  if (loss.cause == Loss::kPassedOver) return;
+  place.newly_lost = true;
+  place.last = {};
+  const int64_t first = std::max(place.first(), loss.beginning);
+  const std::set<int64_t> skipped = place.skipped();
+  if (loss.replaced()) {
+    place.replaced_ns = place.written_ns;
+    place.validity_end = 0;
+  }
+  if (loss.replaced() || place.next < loss.beginning) place.next = loss.beginning;
+  place.hold(first, skipped);
 }
 
 }  // namespace halvard::kafka

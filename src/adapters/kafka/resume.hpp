@@ -29,6 +29,35 @@ struct Resumption {
   bool skip_lost = false;
   /// The bridge's clock.
   int64_t now_ns = 0;
+  /// Whether this process was reading the topics until they were replaced.
+  bool was_reading = false;
+};
+
+/// Messages of one place that the bridge goes on without.
+struct Loss {
+  enum Cause : uint8_t {
+    kDeleted,
+    kReplaced,
+    kReplacedWhileRead,
+    /// They are from before where a new place begins.
+    kPassedOver,
+  };
+
+  size_t place = 0;
+  Cause cause = kDeleted;
+  /// The partition's first offset.
+  int64_t beginning = 0;
+  int64_t now_ns = 0;
+
+  bool replaced() const { return cause == kReplaced || cause == kReplacedWhileRead; }
+};
+
+struct Resumed {
+  Cursor cursor;
+  /// If the cursor has a step, that is first repeated with what is left, and these are noted after.
+  std::vector<Loss> losses;
+  /// Whether the step was made with other topics or names.
+  bool other_settings = false;
 };
 
 /// Throws `Error` if it is not a bridge's. It is given the present format.
@@ -36,7 +65,14 @@ Cursor read_cursor(const Instrument& instrument, const Bytes& saved);
 
 /// Where to go on from, with one place for each extent. Throws `Error` if going on could lose or
 /// repeat events.
-Cursor resume(const Instrument& instrument, const Config& config,
-              const std::vector<Extent>& extents, const Resumption& from);
+Resumed resume(const Instrument& instrument, const Config& config,
+               const std::vector<Extent>& extents, const Resumption& from);
+
+/// Throws the `Error` for a step that cannot be repeated with these topics or names.
+[[noreturn]] void refuse_other_settings();
+
+/// Makes the pulses that may lack these messages not live, and moves the place on.
+void note_loss(const Instrument& instrument, const Config& config, const Loss& loss,
+               Checkpoint& checkpoint);
 
 }  // namespace halvard::kafka

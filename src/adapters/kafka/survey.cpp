@@ -5,7 +5,7 @@
 #include <algorithm>
 #include <thread>
 
-#include "adapters/kafka/bridge_sources.hpp"
+#include "adapters/kafka/yield.hpp"
 
 namespace halvard::kafka {
 namespace {
@@ -57,16 +57,16 @@ std::optional<std::vector<Extent>> try_survey(Consumer& consumer, const Config& 
 }  // namespace
 
 std::vector<Extent> survey(const Config& config, const std::vector<Place>& places, bool must_exist,
-                           const std::atomic<bool>& stop) {
+                           const std::function<void()>& waiting) {
   std::optional<Consumer> consumer;
-  for (int tries = 0; !stop; ++tries) {
+  for (int tries = 0;; ++tries) {
     if (!consumer || consumer->started()) consumer.emplace(config.properties);
     const bool last_try = must_exist && tries >= kTriesForMissingTopic;
     if (auto extents = try_survey(*consumer, config, places, last_try)) return *extents;
     if (tries == 0) spdlog::warn("Waiting for Kafka: {}.", consumer->trouble());
+    waiting();
     std::this_thread::sleep_for(kAskAgainWait);
   }
-  throw Interrupted{};
 }
 
 }  // namespace halvard::kafka

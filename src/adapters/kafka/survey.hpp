@@ -1,6 +1,6 @@
 #pragma once
 
-#include <atomic>
+#include <functional>
 #include <vector>
 
 #include "adapters/kafka/client.hpp"
@@ -9,9 +9,9 @@
 namespace halvard::kafka {
 
 /// What Kafka holds of each of the bridge's partitions, and whether it still has the last messages
-/// that `places` read. It asks until the brokers answer, and throws `Interrupted` on `stop`. With
-/// `must_exist`, it throws `Error` for a topic that stays missing.
+/// that `places` read. It asks until the brokers answer, and calls `waiting` each time that they do
+/// not, which may throw. With `must_exist`, it throws `Error` for a topic that stays missing.
 std::vector<Extent> survey(const Config& config, const std::vector<Place>& places, bool must_exist,
-                           const std::atomic<bool>& stop);
+                           const std::function<void()>& waiting);
 
 }  // namespace halvard::kafka

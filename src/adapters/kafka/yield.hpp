@@ -9,6 +9,7 @@
 
 #include "adapters/kafka/cursor.hpp"
 #include "adapters/kafka/splitter.hpp"
+#include "base/pulse_ranges.hpp"
 #include "formats/commands.hpp"
 
 namespace halvard::kafka {
@@ -21,10 +22,15 @@ constexpr bool is_date(int64_t time_ns) {
   return time_ns >= 315'532'800'000'000'000 && time_ns < 4'102'444'800'000'000'000;
 }
 
+template <class T>
+T for_kind(SourceKind kind, const ByKind<T>& values, T otherwise) {
+  if (kind == SourceKind::kDetector) return values.detectors;
+  return kind == SourceKind::kMonitor ? values.monitors : otherwise;
+}
+
 /// The first pulse that such a source keeps open for events.
 inline Pulse open_for(SourceKind kind, const ByKind<Pulse>& open) {
-  if (kind == SourceKind::kDetector) return open.detectors;
-  return kind == SourceKind::kMonitor ? open.monitors : Pulse::max();
+  return for_kind(kind, open, Pulse::max());
 }
 
 struct Record {
@@ -68,6 +74,8 @@ struct NumberedPulse {
   ByKind<bool> lost;
   std::vector<Piece> pieces;
   std::vector<Reading> readings;
+  /// The message of each reading.
+  std::vector<Origin> reading_origins;
 };
 
 /// Events of a pulse that an earlier step numbered.
@@ -90,6 +98,8 @@ struct Yield {
   /// The first pulse that still takes events, before the step and after it.
   ByKind<Pulse> was_open;
   ByKind<Pulse> open;
+  /// Pulses that were numbered and open when it turned out that Kafka lost some of their events.
+  ByKind<PulseRange> lost_open;
   std::vector<RunOrder> orders;
   std::vector<Incident> incidents;
   std::vector<Omission> omissions;

@@ -1,0 +1,16 @@
+# A sensor added with `reload --at` stopped the Kafka bridge for good
+
+**Found by.** An independent test of the connectors, by a model.
+
+**How it showed.** A bridge was started before the pulse from which its new sensor was in force. It exited at
+the first reading, and so did every restart. It is the timing source, so that pulse never came.
+
+**Cause.** The bridge takes the file's sensors, in force or not, and a refused reading was fatal.
+
+**Fix.** That of [the removed sensor](removed_sensor_wedges_bridge.md): such readings are reported and left
+out. Nothing is remembered of a refusal, so the first reading after the change is taken.
+
+**Cost.** See there.
+
+**Test.** `test_readings_of_sensors_that_are_not_in_force_cost_only_themselves`, in
+`tests/kafka/test_restarts.py`.

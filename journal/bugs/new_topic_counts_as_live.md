@@ -1,0 +1,15 @@
+# A new topic was live for a backlog that it never read
+
+**Found by.** An independent test of the connectors, by a model.
+
+**How it showed.** A monitor's topic was added across a stop of 4 s. The monitor had 4 counts a µAh for 10.
+
+**Cause.** A new topic is read from its end, and the others from the cursor. Its source closed the backlog's
+pulses as empty.
+
+**Fix.** What a new partition passes over is a loss like any other. That includes the first pulses of a first
+bridge, and with `from_beginning` a topic that Kafka keeps for less long than the others.
+
+**Cost.** Such sources are not live for up to `disorder_ms` more than they need be.
+
+**Test.** `Losses.IncludeWhatANewPlacePassesOver`.

@@ -1,0 +1,125 @@
+"""What changes under a bridge, or between one and the next."""
+
+import signal
+import time
+
+import numpy as np
+import pytest
+from harness import wait_for
+
+from .beam import Beam, bridge_file, plan, said, start, time_of
+from .facility import ev44, f144
+
+PATIENT = "disorder_ms = 100\nidle_ms = 600000"
+FIELD = '[[instrument.sensor]]\nname = "field"\nunit = "T"\n'
+
+
+def wait_for_pulse(cluster, pulse):
+    def reached():
+        return any(
+            frame["last_pulse"] >= pulse for frame in cluster.api("frames", last=1)["frames"]
+        )
+
+    wait_for(reached, f"a frame of pulse {pulse}")
+
+
+def expire(kafka, topic, partition=0, megabytes=7):
+    for _ in range(megabytes):
+        kafka.send(topic, bytes(900_000), partition)
+        kafka.flush()
+
+
+def readings(cluster):
+    frames = [frame for frame in cluster.frames() if frame["complete"]]
+    return {(one["name"], one["value"]) for frame in frames for one in frame["readings"]}
+
+
+def test_readings_of_sensors_that_are_not_in_force_cost_only_themselves(cluster, kafka):
+    text = cluster.config.read_text()
+    assert FIELD in text
+    file = bridge_file(cluster, kafka, PATIENT)
+    bridge, beam = start(cluster, file), Beam(kafka)
+    plan(kafka, "run", 0, 200)
+
+    def play(*sensors):
+        pulse = len(beam.pulses) + 5
+        for sensor in ("temperature", *sensors):
+            kafka.send("motion", f144(sensor, time_of(pulse), pulse))
+        kafka.flush()
+        beam.play(40)
+        wait_for_pulse(cluster, pulse + 15)
+        return {("temperature", pulse)}
+
+    expected = play("field") | {("field", 5)}
+    cluster.config.write_text(text.replace(FIELD, ""))
+    cluster.run("reload")
+    expected |= play() | play("t_julabo")
+    (refused,) = wait_for(lambda: said(bridge, "unknown_source"), "the report")
+    assert (refused["topic"], refused["offset"]) == ("motion", 4)
+
+    # A killed bridge is followed by one with the same file, and then by one with a corrected file.
+    bridge.stop(signal.SIGKILL)
+    bridge = start(cluster, file)
+    expected |= play()
+    bridge.stop(signal.SIGKILL)
+    file.write_text(file.read_text().replace('t_julabo = "field"', ""))
+    cluster.config.write_text(text.replace(FIELD, '[[instrument.sensor]]\nname = "new"\n'))
+    cluster.run("reload", "--at", 100_000)
+    bridge = start(cluster, file)
+    expected |= play("new") | play()
+    run = beam.check(cluster, 1, 0, 200)
+    assert "'new' came while that was no sensor" in str(run["omissions"])
+    wait_for(lambda: readings(cluster) == expected, "the other readings")
+
+
+@pytest.mark.parametrize("topic", ["motion", "monitors"])
+def test_after_a_kill_only_what_kafka_lost_is_left_out(cluster, kafka, topic):
+    file = bridge_file(cluster, kafka, PATIENT, timing=True)
+    bridge, beam = start(cluster, file), Beam(kafka, timing=True)
+    plan(kafka, "run", 0, 100)
+    kafka.send("motion", f144("temperature", time_of(39), 80))
+    beam.play(42)
+    wait_for_pulse(cluster, 29)
+    bridge.stop(signal.SIGKILL)
+    expire(kafka, topic)
+    beam.play(80)
+    start(cluster, file, "--skip-lost")
+    run = cluster.audited_run(1)
+    assert run["exposure"]["charge_uah"] == 25
+    assert ("monitor" in {gap["source"] for gap in run["gaps"]}) == (topic == "monitors")
+    if topic == "motion":
+        assert not beam.check(cluster, 1, 0, 100)["gaps"]
+    gaps = [gap for gap in run["gaps"] if gap["source"] == "bank1"]
+    lost = {p - 1 for gap in gaps for p in range(gap["first_pulse"], gap["last_pulse"] + 1)}
+    live = np.concatenate([beam.pulses[p] for p in range(100) if p not in lost])
+    assert run["sources"]["bank1"]["counts"] == np.count_nonzero(live < 10_000)
+
+
+def test_a_quiet_bridge_needs_none_of_the_messages_that_it_has_saved(cluster, kafka):
+    file = bridge_file(cluster, kafka, "idle_ms = 200")
+    bridge = start(cluster, file)
+    kafka.send("events", ev44("efu", [time_of(0)], [0], [1] * 112_000, [1] * 112_000))
+    kafka.flush()
+    wait_for(lambda: said(bridge, "summary"), "the bridge to rest")
+    bridge.stop(signal.SIGKILL)
+    expire(kafka, "events", megabytes=5)
+    first = kafka.kcat("-C", "-t", "events", "-p", 0, "-o", "beginning", "-c", 1, "-f", "%o")
+    assert first == b"1"
+    start(cluster, file)
+
+
+def test_a_bridge_that_starts_in_an_outage_takes_over_and_waits_for_the_runs(cluster, kafka):
+    file = bridge_file(cluster, kafka, PATIENT)
+    first, beam = start(cluster, file), Beam(kafka)
+    kafka.set_brokers("down")
+    wait_for(lambda: "Waiting for Kafka" in first.errors(), "the first to notice")
+    second = cluster.spawn("bridge", "small", file)
+    assert (first.wait(check=False), "another source" in first.errors()) == (1, True)
+    wait_for(lambda: "Waiting for Kafka" in second.errors(), "the second to notice")
+    kafka.set_brokers("up")
+    wait_for(lambda: said(second, "ready"), "the second to be ready")
+    beam.play(100)
+    # The producer of runs takes longer to reconnect.
+    time.sleep(1)
+    plan(kafka, "run", 10, 80)
+    beam.check(cluster, 1, 10, 80)
