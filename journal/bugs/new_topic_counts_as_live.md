@@ -4,6 +4,9 @@
 
 **How it showed.** A monitor's topic was added across a stop of 4 s. The monitor had 4 counts a µAh for 10.
 
+A second test, also by a model, showed the same with `from_beginning`, where Kafka had kept the timing topic for
+longer than the events (`from-beginning-credits-expired-events`).
+
 **Cause.** A new topic is read from its end, and the others from the cursor. Its source closed the backlog's
 pulses as empty.
 

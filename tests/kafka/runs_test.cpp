@@ -26,6 +26,27 @@ TEST(Runs, CutsBackToBackRunsAtTheirTimesNotAtTheirArrival) {
   EXPECT_THAT(incidents(yield), ElementsAre(Pair("run", 3)));
 }
 
+TEST(Runs, WithOneIdEachKeepTheirOwnStopInABacklog) {
+  Rig rig;
+  for (const int first : {1, 5}) {
+    rig.put(kRuns, pl72("run", kStartMs + (100 * first)), at(first));
+    rig.put(kRuns, run_stop("run", kStartMs + (100 * (first + 2))), at(first + 2));
+  }
+  rig.events(0, 9);
+  EXPECT_THAT(orders(rig.close(at(9))), ElementsAre("run 2", "stop 4", "run 6", "stop 8"));
+}
+
+TEST(Runs, AStartThatIsSentAgainEndsNoLaterRun) {
+  Rig rig;
+  rig.put(kRuns, pl72("first", kStartMs));
+  rig.put(kRuns, pl72("second", kStartMs + 300));
+  rig.events(0, 9);
+  EXPECT_THAT(orders(rig.close(at(5))), ElementsAre("first 1", "stop 4", "second 4"));
+  rig.restart();
+  rig.put(kRuns, pl72("first", kStartMs));
+  EXPECT_THAT(orders(rig.close(at(9))), IsEmpty());
+}
+
 TEST(Runs, StopsARunWhoseProducersAreSilent) {
   Rig rig;
   rig.put(kRuns, pl72("run", kStartMs));

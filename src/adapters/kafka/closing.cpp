@@ -41,7 +41,7 @@ Yield Assembler::close(const Step& step) {
   }
   note_losses();
   add_to_numbered_pulses();
-  runs_.match_stops();
+  runs_.begin(step);
   numbered_written_ns_ = 0;
   while (true) {
     const auto pulse_ns = next_pulse_time(step);

@@ -144,11 +144,13 @@ struct Progress {
   int64_t validity_ns = 0;
   /// The pulse from which the rate is being measured.
   Anchor rate_from;
+  /// A hash of each of the latest starts that were ordered.
+  std::vector<uint64_t> begun;
 
   /// No pulse so far takes more events, and when they were is forgotten.
   void close_all();
   MSGPACK_DEFINE(next_pulse, last_pulse_ns, closed_ns, readings_by_name, run, sensors, anchors,
-                 open, named, earlier_anchors, validity_ns, rate_from)
+                 open, named, earlier_anchors, validity_ns, rate_from, begun)
 };
 
 /// The state between two steps.

@@ -7,6 +7,8 @@
 namespace halvard::kafka {
 namespace {
 
+constexpr size_t kRememberedStarts = 32;
+
 bool have_ids(const Job& one, const Job& other) {
   return !one.id.empty() && !other.id.empty();
 }
@@ -70,11 +72,33 @@ bool Runs::is_awaited(const Job& stop) const {
   });
 }
 
+bool Runs::is_a_successors(const Job& stop) const {
+  return format_ >= 3 && std::ranges::any_of(starts_, [&](const auto& start) {
+           const Job& run = start.second.job;
+           return stops(stop, run) && run.start_ns < stop.stop.time_ns &&
+                  run.stop.written_ns <= stop.stop.written_ns;
+         });
+}
+
+bool Runs::is_repeat(const Job& job) {
+  std::vector<uint64_t>& begun = progress_.begun;
+  const uint64_t hash = checksum(encode(std::pair(job.name, job.id)).span(), job.start_ns);
+  if (std::ranges::count(begun, hash) > 0) return format_ >= 3;
+  if (begun.size() == kRememberedStarts) begun.erase(begun.begin());
+  begun.push_back(hash);
+  return false;
+}
+
+void Runs::begin(const Step& step) {
+  format_ = step.format;
+  match_stops();
+}
+
 void Runs::match_stops() {
   std::optional<Job>& open = progress_.run;
   for (auto entry = stops_.begin(); open && entry != stops_.end();) {
     const Job& stop = entry->second;
-    if (!stops(stop, *open) || (!have_ids(stop, *open) && is_awaited(stop))) {
+    if (!stops(stop, *open) || (have_ids(stop, *open) ? is_a_successors(stop) : is_awaited(stop))) {
       ++entry;
       continue;
     }
@@ -109,10 +133,14 @@ void Runs::pass(Yield& yield) {
     yield.incidents.push_back(of_another_instrument(origin, other_instrument, time_ns));
     return;
   }
-  if (open && have_ids(*open, job) && open->id == job.id) return;
-  if (open) stop(origin, time_ns, yield);
-  open = job;
-  order(Command::Kind::kStartRun, origin, time_ns, title, yield);
+  const bool going_on = open && have_ids(*open, job) && open->id == job.id;
+  if (!going_on && !is_repeat(job)) {
+    if (open) stop(origin, time_ns, yield);
+    open = job;
+    order(Command::Kind::kStartRun, origin, time_ns, title, yield);
+  } else if (format_ < 3) {
+    return;
+  }
   match_stops();
 }
 

@@ -25,8 +25,8 @@ class Runs {
 
   /// Returns why it is passed over, if it is.
   std::optional<Incident> take(const Record& record, const RunMessage& message, bool restoring);
-  /// Gives the open run the stops that are its own. Call it before `next_ns`.
-  void match_stops();
+  /// Call it for each step, before `next_ns`.
+  void begin(const Step& step);
   /// The time of the next start or stop, or `kNeverNs`.
   int64_t next_ns() const;
   /// Orders that start or stop at the next pulse.
@@ -48,7 +48,13 @@ class Runs {
   /// A time and a message.
   using Key = std::pair<int64_t, Origin>;
 
+  /// Gives the open run the stops that are its own.
+  void match_stops();
   bool is_awaited(const Job& stop) const;
+  /// Whether a start that is still to come has taken over the stop's id.
+  bool is_a_successors(const Job& stop) const;
+  /// Whether this very start has been ordered before. It is remembered if not.
+  bool is_repeat(const Job& job);
   void stop(Origin origin, int64_t time_ns, Yield& yield);
   void order(Command::Kind kind, Origin origin, int64_t time_ns, const std::string& title,
              Yield& yield);
@@ -58,6 +64,8 @@ class Runs {
   const std::vector<Place>& places_;
   Progress& progress_;
   HeldMessages& held_;
+  /// Of the step under way.
+  uint32_t format_ = kCursorFormat;
   /// By the time at which they start.
   std::map<Key, Start> starts_;
   /// By the time at which they were written.
