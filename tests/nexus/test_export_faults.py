@@ -1,4 +1,4 @@
-"""Exports of runs in which a unit changes, and to a disk that fails for a moment."""
+"""Exports of changing units and large ids, and to a disk that fails for a moment."""
 
 import subprocess
 
@@ -81,3 +81,24 @@ def test_one_failed_write_fails_the_export(start_cluster, tmp_path):
         assert "INJECTED" in trace.read_text()
         assert (failed.returncode, b"No space left" in failed.stderr) == (1, True), write
         assert (set(tmp_path.iterdir()), file.read_bytes()) == ({file, trace}, good)
+
+
+def test_numbers_from_two_to_the_31st_are_not_stored_as_uint32(start_cluster, tmp_path):
+    """scippnexus would clamp them."""
+    cluster = start_cluster(text=INSTRUMENT.replace("first_id = 1", f"first_id = {2**31 - 1}"))
+    plan(cluster, 0, 20)
+    timing, bank = join(cluster, "timing", "a")
+    for pulse in range(24):
+        bank.send_events(pulse, [2**31, 2**32 - 1], [1000, 2000], last=True)
+        timing.send_pulse(pulse, time_ns=10**18 + pulse * 50_000_000, charge_uah=1)
+    for source in (timing, bank):
+        source.sign_off()
+    cluster.audited_run(1)
+    cluster.run("export", "x", "--run", 1, "--output", tmp_path / "run.nxs")
+    with h5py.File(tmp_path / "run.nxs") as root:
+        names = []
+        root.visit(names.append)
+        unsigned = [name for name in names if getattr(root[name], "dtype", None) == np.uint32]
+        assert not [name for name in unsigned if np.any(root[name][()] >= 2**31)]
+        assert list(root["entry/a_events/event_id"]) == [2**31] * 20
+        assert list(root["entry/rejected_events/a/event_id"]) == [2**32 - 1] * 20

@@ -15,7 +15,7 @@ inline constexpr size_t kChunkEvents = size_t{1} << 17;
 template <class T>
 class Column {
  public:
-  explicit Column(const char* name) : name_(name) {}
+  Column(const char* name, Number stored) : name_(name), stored_(stored) {}
 
   template <class GetGroup>
   void add(std::span<const T> values, GetGroup group) {
@@ -24,20 +24,21 @@ class Column {
       buffer_.insert(buffer_.end(), values.begin(), values.begin() + count);
       values = values.subspan(count);
       if (buffer_.size() < kChunkEvents) return;
-      if (!dataset_) dataset_ = group().add_dataset(name_, number_of<T>(), {0}, kChunkEvents);
+      if (!dataset_) dataset_ = group().add_dataset(name_, stored_, {0}, kChunkEvents);
       dataset_->append(buffer_);
       buffer_.clear();
     }
   }
 
   Node finish(const Node& group) {
-    if (!dataset_) return group.add(name_, buffer_);
+    if (!dataset_) return group.add(name_, buffer_, {buffer_.size()}, stored_);
     dataset_->append(buffer_);
     return *dataset_;
   }
 
  private:
   const char* name_;
+  Number stored_;
   std::vector<T> buffer_;
   std::optional<Node> dataset_;
 };
@@ -45,8 +46,8 @@ class Column {
 /// The fields of an NXevent_data. Its group is made when it is first needed.
 class EventGroup {
  public:
-  EventGroup(std::function<Node()> make_group, bool has_ids)
-      : make_group_(std::move(make_group)), has_ids_(has_ids) {}
+  EventGroup(std::function<Node()> make_group, bool has_ids, Number id_type = Number::kUint32)
+      : make_group_(std::move(make_group)), has_ids_(has_ids), ids_("event_id", id_type) {}
 
   uint64_t events() const { return events_; }
 
@@ -81,8 +82,8 @@ class EventGroup {
   std::function<Node()> make_group_;
   bool has_ids_;
   std::optional<Node> group_;
-  Column<uint32_t> ids_{"event_id"};
-  Column<int32_t> tofs_{"event_time_offset"};
+  Column<uint32_t> ids_;
+  Column<int32_t> tofs_{"event_time_offset", Number::kInt32};
   std::vector<uint64_t> index_;
   uint64_t events_ = 0;
 };

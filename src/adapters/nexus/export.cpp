@@ -36,7 +36,7 @@ void write_axes(const Node& data, const Instrument& instrument, const HistogramS
     std::vector<uint32_t> ids;
     for (const Bank& bank : instrument.banks)
       std::ranges::copy(pixel_ids(bank), std::back_inserter(ids));
-    data.add(axes.emplace_back("detector_number"), ids);
+    data.add(axes.emplace_back("detector_number"), ids, {ids.size()}, id_type_of(instrument));
   }
   data.set("signal", "counts").set_texts("axes", axes);
 }

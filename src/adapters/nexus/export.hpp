@@ -18,6 +18,8 @@ void export_run(recount::History& history, const recount::Run& run,
 
 // Its parts.
 
+/// How pixel ids are stored. scippnexus loads uint32 as int32, and clamps what does not fit.
+Number id_type_of(const Instrument& instrument);
 /// Writes the instrument and the sample, and returns the NXdetector of each bank.
 std::vector<Node> write_geometry(const Node& entry, const Instrument& instrument,
                                  const std::vector<PixelRange>& mask);

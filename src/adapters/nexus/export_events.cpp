@@ -53,7 +53,7 @@ class EventWriter {
             entry_.add_link(name, group);
             return group;
           },
-          true);
+          true, id_type_);
     }
     write(source, true);
   }
@@ -82,9 +82,13 @@ class EventWriter {
   /// Entries come in the order saved, so a pulse is held until its source has closed it.
   void write(SourceIndex source, bool has_ids) {
     const std::string& name = history_.instrument().sources[source].name;
+    // An id that no bank has may be of any size.
+    const Number apart_type =
+        run_.summary.exposure.tallies_of(source).unknown > 0 ? Number::kInt64 : id_type_;
     const auto in = [&](const char* parent) {
       return EventGroup(
-          [&, parent] { return entry_.child(parent).add_group(name, "NXevent_data"); }, has_ids);
+          [&, parent] { return entry_.child(parent).add_group(name, "NXevent_data"); }, has_ids,
+          apart_type);
     };
     Apart apart{in(kRejectedEvents), in(kMaskedEvents), {in(kUndeclaredEvents)}, {in(kLateEvents)}};
     std::multimap<Pulse, Bytes> open;
@@ -197,6 +201,7 @@ class EventWriter {
   std::vector<uint64_t> times_ns_;
   std::optional<Node> times_;
   /// By bank, those of the source being written.
+  const Number id_type_ = id_type_of(history_.instrument());
   std::map<uint32_t, EventGroup> groups_;
   uint64_t events_ = 0;
   events::Block block_;

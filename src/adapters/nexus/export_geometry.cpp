@@ -90,6 +90,15 @@ std::vector<PixelRange> lasting_mask(const Instrument& instrument, const recount
   return mask;
 }
 
+Number id_type_of(const Instrument& instrument) {
+  for (const Bank& bank : instrument.banks) {
+    for (const auto& range : bank.ids) {
+      if (std::max(range.first, range.last) > uint32_t{INT32_MAX}) return Number::kInt64;
+    }
+  }
+  return Number::kUint32;
+}
+
 std::vector<Node> write_geometry(const Node& entry, const Instrument& instrument,
                                  const std::vector<PixelRange>& mask) {
   place_on_beam(entry.add_group("sample", "NXsample"), 0);
@@ -105,7 +114,8 @@ std::vector<Node> write_geometry(const Node& entry, const Instrument& instrument
     const Bank& bank = instrument.banks[number];
     const Node& detector = detectors.emplace_back(add_named_group(group, bank.name, "NXdetector"));
     detector.add_text("local_name", bank.name);
-    detector.add("detector_number", bank.grid().by_row(pixel_ids(bank)), {bank.height, bank.width});
+    detector.add("detector_number", bank.grid().by_row(pixel_ids(bank)), {bank.height, bank.width},
+                 id_type_of(instrument));
     if (!masks[number].empty())
       detector.add("pixel_mask", bank.grid().by_row(masks[number]), {bank.height, bank.width});
     if (const auto offsets = write_pixel_values(detector, instrument, number)) {

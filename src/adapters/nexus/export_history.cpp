@@ -92,8 +92,8 @@ void write_history(const Node& history, const Instrument& first, const recount::
     group.add_scalar("first_pulse", id_of(begin));
     group.add_scalar("end_pulse", id_of(end));
     group.add_scalar("description_version", settings->revision.version);
-    group.add_scalar("veto_mask", settings->veto_mask);
-    std::vector<uint32_t> mask;
+    group.add_scalar("veto_mask", int64_t{settings->veto_mask});
+    std::vector<int64_t> mask;
     for (const PixelRange& range : normalise(settings->mask))
       mask.insert(mask.end(), {range.first, range.last});
     group.add("mask", mask, {mask.size() / 2, 2});

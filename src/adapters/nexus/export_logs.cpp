@@ -32,7 +32,7 @@ void write_pulse_logs(const Node& logs, const recount::Run& run) {
     return log.add("value", values);
   };
   add(kRawChargeLog, for_pulses<double>(run, &PulseInfo::charge_uah)).set("units", "uAh");
-  add(kVetoBitsLog, for_pulses<uint32_t>(run, &PulseInfo::veto_bits));
+  add(kVetoBitsLog, for_pulses<int64_t>(run, &PulseInfo::veto_bits));
   add(kVetoedLog, for_pulses<int32_t>(run, &PulseInfo::vetoed));
   add(kPulseIdLog,
       for_pulses<uint64_t>(run, [](const PulseInfo& pulse) { return id_of(pulse.pulse); }));

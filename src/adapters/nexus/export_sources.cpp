@@ -73,7 +73,7 @@ void write_sources(const Node& entry, const std::vector<Node>& detectors,
       write_live(detectors[bank], live);
       first_ids.push_back(instrument.banks[bank].ids.front().first);
     }
-    group.add(kBankIds, first_ids);
+    group.add(kBankIds, first_ids, {first_ids.size()}, id_type_of(instrument));
   }
   for (const auto& [source, monitor] : monitors) write_live(monitor, exposure.of(source));
 }

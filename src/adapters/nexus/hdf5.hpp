@@ -89,8 +89,9 @@ class Node {
   Node add_text(const std::string& name, const std::string& text) const;
   /// An empty shape makes a scalar.
   template <class T>
-  Node add(const std::string& name, const std::vector<T>& values, const Shape& shape) const {
-    Node dataset = add_dataset(name, number_of<T>(), shape, 0);
+  Node add(const std::string& name, const std::vector<T>& values, const Shape& shape,
+           Number stored = number_of<T>()) const {
+    Node dataset = add_dataset(name, stored, shape, 0);
     dataset.transfer(number_of<T>(), nullptr, values.data(), std::nullopt, values.size());
     return dataset;
   }
