@@ -68,6 +68,58 @@ TEST_F(PixelFile, ReadsAlikeHoweverItWasSaved) {
   }
 }
 
+std::string in_utf16(std::string_view ascii) {
+  std::string text = "\xFF\xFE";
+  for (const char letter : ascii) text.append({letter, '\0'});
+  return text;
+}
+
+TEST_F(PixelFile, ReadsTheEncodingsOfWindows) {
+  for (const std::string& table : {
+           in_utf16("id\tdifc\r\n7\t1500.5\r\n8\t2000\r\n"),
+           std::string("\uFEFF# id difc\r\n7 1500.5\r\n8 2000\r\n"),
+           std::string("\uFEFF,id,difc\r\n1,7,1500.5\r\n2,8,2000\r\n"),
+           std::string("id;DIFC (\xB5s/\xC5)\r\n7;1500,5\r\n8;2000\r\n"),
+       }) {
+    EXPECT_THAT(difc_of(keep("difc_file", table, false)), ElementsAre(1500.5, 2000)) << table;
+  }
+  EXPECT_THAT([&] { difc_from("difc_file", in_utf16("id,difc\n7,1\n8,2\n").substr(2)); },
+              ThrowsMessage<Error>(HasSubstr("not UTF-8")));
+}
+
+TEST_F(PixelFile, ATitleIsNotTakenForTheHeadings) {
+  for (const char* table : {
+           "DIFC for each pixel\nid,difc\n7,1500.5\n8,2000\n",
+           "DIFC for each pixel\n# id difc\n7 1500.5\n8 2000\n",
+           "# Pixel constants\n# id difc\n7 1500.5\n8 2000\n",
+           "# id difc\n# DIFC of each pixel, 5 ms frames\n7 1500.5\n8 2000\n",
+           "# pixel by pixel, id after id\nid,difc\n7,1500.5,\n8,2000,\n",
+       }) {
+    EXPECT_THAT(difc_of(keep("difc_file", table, false)), ElementsAre(1500.5, 2000)) << table;
+  }
+}
+
+TEST_F(PixelFile, NoOtherUnitPassesForMetres) {
+  const std::vector<std::pair<std::string, std::string>> cases{
+      {"id,x (µm),y,z\n7,4,0,0\n", "'x (µm)' must be in m"},
+      {"id,x (мм),y,z\n7,4,0,0\n", "must be in m"},
+      {"id,x (毫米),y,z\n7,4,0,0\n", "must be in m"},
+      {"id,x,y,z,unit\n7,4,0,0,mm\n", ":2: the column 'unit' is not one that is applied"},
+      {"# id x y z\n#  - mm mm mm\n7 4 0 0\n", ":2: this line says 'mm', but 'x' must be in m"},
+      {"Places in millimetres\nid,x,y,z\n7,4,0,0\n", ":1: this line says 'millimetres'"},
+      {"# angles [rad]\nid,l2,two_theta\n7,4,1\n", ":1: this line says 'rad'"},
+      {"id,x,y,z\n7,40000,0,0\n", ":2: 40000 is over 10000 m"},
+  };
+  for (const auto& item : cases) {
+    EXPECT_THAT([&] { difc_from("position_file", item.first); },
+                ThrowsMessage<Error>(HasSubstr(item.second)));
+  }
+  for (const char* table : {"# 8 mm tubes\nid,x,y,z,unit\n7,4,0,0,m\n8,4,0,0,m\n",
+                            "# from mm\nid,x (m),y (m),z (m)\n7,4,0,0\n8,4,0,0\n"}) {
+    EXPECT_NEAR(difc_from("position_file", table)[1], 7149.653214, 1e-5) << table;
+  }
+}
+
 TEST_F(PixelFile, AnglesAndPlacesGiveTheSameDifc) {
   const auto near = ::testing::DoubleNear(7149.653214, 1e-5);
   EXPECT_THAT(difc_from("position_file", "id,l2,two_theta\n7,4,90\n8,4,-90"),
@@ -106,6 +158,10 @@ TEST_F(PixelFile, WhatIsWrongOrAmbiguousIsNamed) {
       {"id,l2,difc,group\n7,1500,1\n", ":2: this row has 3 values for 4 headings"},
       {"id,difc,offset\n7,1,0.01\n", ":2: the column 'offset' is not one that is applied"},
       {"id,difc,masked\n7,1,no\n8,1,TRUE\n", ":3: the column 'masked' is not one"},
+      {"id;difc;masked\n7;1;WAHR\n", ":2: the column 'masked' is not one"},
+      {"id;difc;offset\n7;1;1,5%\n", ":2: the column 'offset' is not one"},
+      {"id,difc,comment\n7,5,000.75,\n", ":2: this row has 4 values for 3 headings"},
+      {"id,ΔDIFC\n7,1\n", ":1: these headings lack 'difc'"},
       {"id,difc,use\n7,1,1\n8,1,0\n", ":3: pixel 8 is not marked as in use"},
       {"id,difc (ns/A)\n7,1\n", ":1: 'difc (ns/A)' must be in us/angstrom"},
   };
@@ -134,6 +190,16 @@ TEST_F(PixelFile, OnlyRecordedDataKeepsTheReadingsOfVersion1) {
     EXPECT_THAT(problems_, ElementsAre(HasSubstr("pixels.csv:2: "))) << table;
     EXPECT_THROW(keep("difc_file", table, false), Error) << table;
   }
+}
+
+TEST_F(PixelFile, RecordedDataKeepsTheReadingsOfVersion2) {
+  // Version 1 refuses this table for its unit between spaces, and the current rules the text.
+  const char* table = "id l2 (m) masked difc\n7 1 FALSCH 1.5\n8 1 WAHR 2\n";
+  const Instrument kept = keep("difc_file", table, true);
+  EXPECT_THAT(kept.banks[0].calibration.table.path, HasSubstr("/pixels2-"));
+  EXPECT_THAT(difc_of(kept), ElementsAre(1.5, 2));
+  EXPECT_THAT(problems_, ElementsAre(HasSubstr("pixels.csv:2: the column 'masked'")));
+  EXPECT_THROW(keep("difc_file", table, false), Error);
 }
 
 TEST_F(PixelFile, ATableThatVersion1ReadOtherwiseIsKeptApart) {

@@ -1,7 +1,9 @@
 #include "model/instrument/kept_tables.hpp"
 
 #include <algorithm>
+#include <array>
 #include <fstream>
+#include <map>
 #include <optional>
 #include <sstream>
 
@@ -17,8 +19,11 @@ namespace {
 
 namespace fs = std::filesystem;
 
+constexpr std::array kAllRules{TableRules::kVersion1, TableRules::kVersion2, TableRules::kCurrent};
+
 std::string copy_name(TableRules rules, uint64_t sum) {
-  return fmt::format("pixels{}-{:016x}.csv", rules == TableRules::kVersion1 ? "" : "2", sum);
+  constexpr std::array kMarks{"", "2", "3"};
+  return fmt::format("pixels{}-{:016x}.csv", kMarks.at(static_cast<size_t>(rules)), sum);
 }
 
 /// One bank's use of one table.
@@ -29,8 +34,8 @@ struct TableUse {
   uint64_t sum = 0;
   /// Why the current rules refuse it.
   std::optional<std::string> refusal;
-  /// Whether they give the values that version 1 gives.
-  bool reads_alike = false;
+  /// For all rules that accept it, the oldest that give the same values.
+  std::map<TableRules, TableRules> kept_as;
 };
 
 template <class Read>
@@ -39,15 +44,32 @@ TableUse examine(toml::value<std::string>& entry, const fs::path& original, Read
   if (!(content << std::ifstream(original).rdbuf()))
     fail_at(entry, fmt::format("cannot read {}", original.string()));
   TableUse use{&entry.get(), original, checksum(Bytes::copy_of(content.view()).span())};
-  bool accepted = false;
-  try {
-    const auto values = read(TableRules::kCurrent);
-    accepted = true;
-    use.reads_alike = values == read(TableRules::kVersion1);
-  } catch (const Error& error) {
-    if (!accepted) use.refusal = error.what();
+  std::map<TableRules, decltype(read(TableRules::kCurrent))> values;
+  for (const TableRules rules : kAllRules) {
+    try {
+      const auto& read_so = values.emplace(rules, read(rules)).first->second;
+      use.kept_as[rules] = std::ranges::find_if(values, [&](const auto& older) {
+                             return older.second == read_so;
+                           })->first;
+    } catch (const Error& error) {
+      if (rules == TableRules::kCurrent) use.refusal = error.what();
+    }
   }
   return use;
+}
+
+bool all_accepted(const std::vector<TableUse>& uses, TableRules rules) {
+  return std::ranges::all_of(uses,
+                             [rules](const TableUse& use) { return use.kept_as.contains(rules); });
+}
+
+bool is_read_rightly(const TableUse& use, TableRules rules) {
+  return !use.refusal && use.kept_as.at(rules) == use.kept_as.at(TableRules::kCurrent);
+}
+
+void name_copies(const std::vector<TableUse>& uses, const fs::path& folder, TableRules rules) {
+  for (const TableUse& use : uses)
+    *use.entry = fs::absolute(folder / copy_name(use.kept_as.at(rules), use.sum));
 }
 
 std::vector<TableUse> examine_all(toml::table& description, const Instrument& instrument) {
@@ -86,8 +108,10 @@ std::string problem_with(const TableUse& use, const std::string& instrument) {
 TableRules rules_of(const fs::path& table) {
   const std::string name = table.filename();
   const uint64_t sum = std::strtoull(name.c_str() + name.find('-') + 1, nullptr, 16);
-  return name == copy_name(TableRules::kVersion1, sum) ? TableRules::kVersion1
-                                                       : TableRules::kCurrent;
+  for (const TableRules rules : kAllRules) {
+    if (name == copy_name(rules, sum)) return rules;
+  }
+  return TableRules::kCurrent;
 }
 
 std::vector<std::string> keep_pixel_tables(
@@ -95,23 +119,25 @@ std::vector<std::string> keep_pixel_tables(
     const std::function<bool(const toml::table&)>& has_data) {
   const Instrument instrument = load_instrument(description);
   const std::vector<TableUse> uses = examine_all(description, instrument);
-  std::optional<std::string> refusal;
-  for (const TableUse& use : uses) {
-    *use.entry = fs::absolute(folder / copy_name(TableRules::kVersion1, use.sum));
-    if (!refusal) refusal = use.refusal;
-  }
-  if (!refusal) refusal = check_reach(instrument);
-  const bool recorded =
-      (refusal || !std::ranges::all_of(uses, &TableUse::reads_alike)) && has_data(description);
-  if (refusal && !recorded) throw Error("{}", *refusal);
+  const auto refused = std::ranges::find_if(uses, [](const auto& use) { return !!use.refusal; });
+  const std::optional<std::string> refusal =
+      refused != uses.end() ? refused->refusal : check_reach(instrument);
+
+  const auto recorded_under = [&](TableRules rules) {
+    if (!all_accepted(uses, rules)) return false;
+    const auto is_right = [rules](const TableUse& use) { return is_read_rightly(use, rules); };
+    if (!refusal && std::ranges::all_of(uses, is_right)) return false;
+    name_copies(uses, folder, rules);
+    return has_data(description);
+  };
+  const auto* const recorded = std::ranges::find_if(kAllRules, recorded_under);
+  if (refusal && recorded == kAllRules.end()) throw Error("{}", *refusal);
+  const TableRules rules = recorded == kAllRules.end() ? TableRules::kCurrent : *recorded;
+  name_copies(uses, folder, rules);
 
   std::vector<std::string> problems;
   for (const TableUse& use : uses) {
-    if (!use.reads_alike && recorded) {
-      problems.push_back(problem_with(use, instrument.name));
-    } else if (!use.reads_alike) {
-      *use.entry = fs::absolute(folder / copy_name(TableRules::kCurrent, use.sum));
-    }
+    if (!is_read_rightly(use, rules)) problems.push_back(problem_with(use, instrument.name));
     make_copy(use);
   }
   return problems;

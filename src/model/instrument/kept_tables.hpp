@@ -2,9 +2,9 @@
 
 // A data directory keeps a copy of each pixel table, so that editing an original changes no bin.
 // A copy's name comes from its content, and from the rules that it is read by:
-// `pixels-CHECKSUM.csv` by those of version 1, and `pixels2-CHECKSUM.csv` by the current ones. A
-// new table gets the first name whenever both give the same values, so that hosts agree on its name
-// whichever version first saw it.
+// `pixels-CHECKSUM.csv` by those of version 1, `pixels2-CHECKSUM.csv` by those of version 2, and
+// `pixels3-CHECKSUM.csv` by the current ones. A new table gets the name of the oldest that give the
+// same values, so that hosts agree on its name whichever version first saw it.
 
 #include <toml++/toml.h>
 
@@ -21,8 +21,8 @@ TableRules rules_of(const std::filesystem::path& table);
 
 /// Checks the pixel tables and axes of one parsed `[[instrument]]`, copies the tables into
 /// `folder`, and points `description` at the copies. Throws `Error` if something is wrong, unless
-/// `has_data` says that data was recorded under the description as version 1 kept it. Its tables
-/// then keep the values that they had, and the result says what is wrong with each.
+/// `has_data` says that data was recorded under the description as an earlier version kept it. Its
+/// tables then keep the values that they had, and the result says what is wrong with each.
 std::vector<std::string> keep_pixel_tables(toml::table& description,
                                            const std::filesystem::path& folder,
                                            const std::function<bool(const toml::table&)>& has_data);

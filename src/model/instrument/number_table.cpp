@@ -3,9 +3,10 @@
 #include <fmt/format.h>
 
 #include <algorithm>
-#include <cctype>
 #include <charconv>
 #include <cmath>
+#include <sstream>
+#include <utility>
 
 #include "base/error.hpp"
 
@@ -13,27 +14,13 @@ namespace halvard {
 namespace {
 
 constexpr size_t kMaxTitleLines = 200;
-constexpr size_t kMaxLineBytes = 65'536;
 constexpr size_t kShownCharacters = 40;
+constexpr std::string_view kBetweenWords = ",;:|=/()[]_";
 
 std::string_view trim(std::string_view text) {
   constexpr std::string_view kPadding = " \t\r\"'";
   text.remove_prefix(std::min(text.find_first_not_of(kPadding), text.size()));
   return text.substr(0, text.find_last_not_of(kPadding) + 1);
-}
-
-/// "Two-Theta" becomes "twotheta".
-std::string letters_of(std::string_view text) {
-  std::string letters;
-  for (const char letter : text) {
-    const auto code = static_cast<unsigned char>(letter);
-    if (std::isalnum(code) != 0) letters += static_cast<char>(std::tolower(code));
-  }
-  return letters;
-}
-
-bool is_among(std::string_view text, const NumberTable::Names& names) {
-  return std::ranges::find(names, letters_of(text)) != names.end();
 }
 
 /// A spreadsheet's error, such as #N/A or #DIV/0!, is a value that is wrong, and no comment.
@@ -48,61 +35,107 @@ size_t unit_start(std::string_view heading) {
   return std::min(heading.find_first_of("(["), heading.size());
 }
 
-}  // namespace
-
-NumberTable::NumberTable(std::filesystem::path path, const Names& key, TableRules rules)
-    : path_(std::move(path)), rules_(rules), file_(path_) {
-  if (!file_ || !std::filesystem::is_regular_file(path_)) {
-    throw Error("cannot read {}", path_.string());
-  }
-  while (line_number_ < kMaxTitleLines && next_line()) {
-    // numpy and gnuplot write the headings as a comment.
-    if (line_.starts_with('#')) line_.erase(0, 1);
-    for (const char separator : {'\t', ';', ',', '|', ' '}) {
-      separator_ = separator;
-      split();
-      take_headings();
-      if (headings_.size() > 1 && column(key)) return;
-    }
-  }
-  throw Error("{}: found no row of headings with '{}'; the file must be UTF-8 text", path_.string(),
-              key.front());
+std::string_view name_in(std::string_view heading) {
+  return heading.substr(0, unit_start(heading));
 }
 
-void NumberTable::take_headings() {
-  headings_.clear();
-  bool in_unit = false;
-  for (const std::string_view cell : cells_) {
-    // Between spaces, a unit in brackets belongs to the heading before it.
-    if (separator_ == ' ' && !is_version1() && !headings_.empty() &&
-        (in_unit || unit_start(cell) == 0)) {
-      headings_.back().append(" ").append(cell);
-    } else {
-      headings_.emplace_back(cell);
-    }
-    const std::string& heading = headings_.back();
-    in_unit = unit_start(heading) < heading.size() && heading.find_first_of(")]") == heading.npos;
+bool is_number(std::string_view text) {
+  return text.find_first_not_of("0123456789+-.,eE\u2212") == text.npos &&
+         text.substr(0, text.find_first_of("eE")).find_first_of("0123456789") != text.npos;
+}
+
+}  // namespace
+
+NumberTable::NumberTable(std::filesystem::path path, const Names& key, TableRules rules,
+                         const Names& others)
+    : rules_(rules), text_(std::move(path), rules) {
+  const size_t headings_line = find_headings(key, others);
+  text_.rewind();
+  while (text_.line_number() < headings_line) text_.next_line(line_);
+  take_headings(key);
+}
+
+bool NumberTable::is_among(std::string_view text, const Names& names) const {
+  return std::ranges::find(names, text_.letters_of(text)) != names.end();
+}
+
+/// Of the lines that have `key`, it takes one that the first row fits, and then one with most of
+/// `others`. Earlier rules took the first.
+size_t NumberTable::find_headings(const Names& key, const Names& others) {
+  std::vector<std::string> lines;
+  std::vector<size_t> candidates;
+  // Whether `row` has a number under the key of the headings in `candidate`, and is as wide.
+  const auto match = [&](size_t candidate, const std::string& row) {
+    line_ = lines[candidate];
+    take_headings(key);
+    line_ = row;
+    split();
+    const bool is_row = !is_comment(trim(row)) && is_number(cell(find(key).value_or(0)));
+    return std::pair(is_row,
+                     is_row && cells_.size() <= headings_.size() && width_ >= headings_.size());
+  };
+  std::string line;
+  while (lines.size() < kMaxTitleLines && text_.next_line(line)) {
+    if (std::ranges::any_of(candidates, [&](size_t one) { return match(one, line).first; })) break;
+    line_ = lines.emplace_back(line);
+    if (!take_headings(key)) continue;
+    if (!is_current()) return lines.size();
+    candidates.push_back(lines.size() - 1);
   }
-  heading_cells_.assign(cells_.begin(), cells_.end());
-  known_.assign(headings_.size(), false);
+  if (candidates.empty()) {
+    throw Error("{}: found no row of headings with '{}'; the file must be UTF-8 text",
+                text_.path().string(), key.front());
+  }
+  const size_t best = std::ranges::max(candidates, {}, [&](size_t one) {
+    // Only comments may stand between the headings and the rows.
+    const bool is_last =
+        std::all_of(lines.begin() + static_cast<ptrdiff_t>(one) + 1, lines.end(),
+                    [&](const std::string& below) {
+                      return is_comment(trim(below)) || text_.letters_of(below).empty();
+                    });
+    const bool fits = match(one, line).second && is_last;
+    return std::pair(fits, std::ranges::count_if(others, [&](std::string_view name) {
+                       return find({name}).has_value();
+                     }));
+  });
+  preface_ = std::move(lines);
+  preface_[best].clear();
+  return best + 1;
+}
+
+bool NumberTable::take_headings(const Names& key) {
+  // numpy and gnuplot write the headings as a comment.
+  if (line_.starts_with('#')) line_.erase(0, 1);
+  for (const char separator : {'\t', ';', ',', '|', ' '}) {
+    separator_ = separator;
+    split();
+    headings_.clear();
+    bool in_unit = false;
+    for (const std::string_view cell : cells_) {
+      // Between spaces, a unit in brackets belongs to the heading before it.
+      if (separator_ == ' ' && !is_version1() && !headings_.empty() &&
+          (in_unit || unit_start(cell) == 0)) {
+        headings_.back().append(" ").append(cell);
+      } else {
+        headings_.emplace_back(cell);
+      }
+      const std::string& heading = headings_.back();
+      in_unit = unit_start(heading) < heading.size() && heading.find_first_of(")]") == heading.npos;
+    }
+    heading_cells_.assign(cells_.begin(), cells_.end());
+    heading_width_ = width_;
+    uses_.assign(headings_.size(), Use::kUnknown);
+    if (headings_.size() > 1 && find(key)) return true;
+  }
+  return false;
 }
 
 void NumberTable::fail(std::string_view cause) const {
-  throw Error("{}:{}: {}", path_.string(), line_number_, cause);
+  fail_at(text_.line_number(), cause);
 }
 
-bool NumberTable::next_line() {
-  ++line_number_;
-  line_.clear();
-  std::streambuf& text = *file_.rdbuf();
-  int letter = text.sbumpc();
-  if (letter == EOF) return false;
-  for (; letter != EOF && letter != '\n' && letter != '\r'; letter = text.sbumpc()) {
-    if (line_.size() == kMaxLineBytes) fail("this line is too long for a table");
-    line_ += static_cast<char>(letter);
-  }
-  if (letter == '\r' && text.sgetc() == '\n') text.sbumpc();
-  return true;
+void NumberTable::fail_at(size_t line_number, std::string_view cause) const {
+  throw Error("{}:{}: {}", text_.path().string(), line_number, cause);
 }
 
 void NumberTable::split() {
@@ -123,71 +156,108 @@ void NumberTable::split() {
   while (!cells_.empty() && cells_.back().empty()) cells_.pop_back();
 }
 
-std::optional<size_t> NumberTable::column(const Names& names, const Names& units) {
-  std::optional<size_t> found;
+std::optional<size_t> NumberTable::find(const Names& names) const {
   for (size_t index = 0; index < headings_.size(); ++index) {
-    const std::string_view heading = headings_[index];
-    if (!is_among(heading.substr(0, unit_start(heading)), names)) continue;
-    if (found) fail(fmt::format("'{}' and '{}' name the same column", headings_[*found], heading));
-    const std::string_view unit = heading.substr(unit_start(heading));
-    if (!units.empty() && !letters_of(unit).empty() && !is_among(unit, units)) {
-      fail(fmt::format("'{}' must be in {}", heading, units.front()));
-    }
-    found = index;
-    known_[index] = true;
+    if (is_among(name_in(headings_[index]), names)) return index;
   }
+  return std::nullopt;
+}
+
+std::optional<size_t> NumberTable::column(const Names& names, const Unit& unit) {
+  const std::optional<size_t> found = find(names);
+  if (!found) return found;
+  const std::string_view heading = headings_[*found];
+  for (size_t index = *found + 1; index < headings_.size(); ++index) {
+    if (is_among(name_in(headings_[index]), names))
+      fail(fmt::format("'{}' and '{}' name the same column", heading, headings_[index]));
+  }
+  const std::string_view stated = heading.substr(unit_start(heading));
+  if (text_.letters_of(stated).empty()) {
+    refuse_rival(heading, unit);
+  } else if (!unit.names.empty() && !is_among(stated, unit.names)) {
+    fail(fmt::format("'{}' must be in {}", heading, unit.names.front()));
+  }
+  uses_[*found] = Use::kApplied;
+  units_.insert(units_.end(), unit.names.begin(), unit.names.end());
   return found;
+}
+
+void NumberTable::refuse_rival(std::string_view heading, const Unit& unit) const {
+  for (size_t index = 0; index < preface_.size(); ++index) {
+    std::string line = preface_[index];
+    std::ranges::replace_if(
+        line, [](char letter) { return kBetweenWords.find(letter) != kBetweenWords.npos; }, ' ');
+    std::istringstream words(line);
+    // After a number it is some measurement's, as in "5 mm tubes".
+    for (std::string before, word; words >> word; before = word) {
+      if (!is_among(word, unit.rivals) || is_number(before)) continue;
+      fail_at(
+          index + 1,
+          fmt::format("this line says '{0}', but '{1}' must be in {2}; convert the table, or if "
+                      "it is in {2}, head the column '{1} ({2})'",
+                      word, heading, unit.names.front()));
+    }
+  }
 }
 
 void NumberTable::ignore(const Names& names) {
   for (size_t index = 0; index < headings_.size(); ++index) {
-    const std::string_view heading = headings_[index];
+    const std::string letters = text_.letters_of(headings_[index]);
     // pandas writes its row numbers first, under no heading.
-    if (is_among(heading.substr(0, unit_start(heading)), names) ||
-        (index == 0 && heading.empty()) || letters_of(heading).starts_with("note") ||
-        letters_of(heading).starts_with("unnamed0"))
-      known_[index] = true;
+    if (is_among(name_in(headings_[index]), names) || (index == 0 && headings_[0].empty()) ||
+        letters.starts_with("note") || letters.starts_with("unnamed0"))
+      uses_[index] = std::max(uses_[index], Use::kIgnored);
   }
 }
 
 std::optional<bool> NumberTable::truth(size_t column) const {
-  const std::string_view cell = column < cells_.size() ? cells_[column] : "";
-  if (is_among(cell, {"true", "yes", "y", "on"})) return true;
-  if (is_among(cell, {"false", "no", "n", "off"})) return false;
-  const std::string_view mantissa = cell.substr(0, cell.find_first_of("eE"));
-  if (cell.find_first_not_of("0123456789+-.,eE\u2212") != cell.npos ||
-      mantissa.find_first_of("0123456789") == cell.npos)
-    return std::nullopt;
-  return mantissa.find_first_of("123456789") != cell.npos;
+  const std::string_view text = cell(column);
+  if (is_number(text))
+    return text.substr(0, text.find_first_of("eE")).find_first_of("123456789") != text.npos;
+  if (is_among(text, {"true", "yes", "y", "on"})) return true;
+  if (is_among(text, {"false", "no", "n", "off"})) return false;
+  return std::nullopt;
 }
 
 void NumberTable::refuse_unknown_values() const {
   for (size_t index = 0; index < cells_.size(); ++index) {
-    if (known_[index] || !truth(index).value_or(false)) continue;
+    const std::string_view text = cells_[index];
+    if (uses_[index] != Use::kUnknown || !truth(index).value_or(is_current() && !text.empty()))
+      continue;
+    if (is_among(name_in(headings_[index]), {"unit", "units"}) && is_among(text, units_)) continue;
     fail(
         fmt::format("the column '{0}' is not one that is applied, and its {1:?} might change the "
                     "result; remove it, or head it 'note_{0}'",
-                    headings_[index], cells_[index].substr(0, kShownCharacters)));
+                    headings_[index], text.substr(0, kShownCharacters)));
+  }
+}
+
+void NumberTable::check_width() const {
+  bool too_wide = cells_.size() > headings_.size();
+  // An empty cell more is harmless, unless a comma has cut a number in two and moved the rest on.
+  if (!too_wide && is_current() && separator_ == ',' && width_ > heading_width_) {
+    for (size_t index = 1; index < cells_.size(); ++index)
+      too_wide = too_wide || (uses_[index] != Use::kApplied && is_number(cells_[index]));
+  }
+  if (too_wide || (width_ < headings_.size() && !is_version1())) {
+    fail(fmt::format("this row has {} values for {} headings: {}", width_, headings_.size(),
+                     fmt::join(headings_, " | ")));
   }
 }
 
 bool NumberTable::next_row() {
-  while (next_line()) {
+  while (text_.next_line(line_)) {
     if (is_comment(trim(line_))) continue;
     split();
     if (cells_.empty() || std::ranges::equal(cells_, heading_cells_)) continue;
-    if (cells_.size() > headings_.size() || (width_ < headings_.size() && !is_version1())) {
-      fail(fmt::format("this row has {} values for {} headings: {}", cells_.size(),
-                       headings_.size(), fmt::join(headings_, " | ")));
-    }
+    check_width();
     return true;
   }
   if (!doubtful_.empty() && !decimal_mark_is_certain_) {
-    line_number_ = doubtful_line_;
-    fail(fmt::format(
-        "the {} in '{}' may mark decimals or thousands; write no thousands separator, or a fourth "
-        "decimal",
-        decimal_mark_ == '.' ? "point" : "comma", doubtful_));
+    fail_at(doubtful_line_,
+            fmt::format("the {} in '{}' may mark decimals or thousands; write no thousands "
+                        "separator, or a fourth decimal",
+                        decimal_mark_ == '.' ? "point" : "comma", doubtful_));
   }
   return false;
 }
@@ -208,7 +278,7 @@ void NumberTable::note_decimal_mark(std::string_view cell, bool is_large) {
     decimal_mark_is_certain_ = true;
   } else if (doubtful_.empty()) {
     doubtful_ = cell;
-    doubtful_line_ = line_number_;
+    doubtful_line_ = text_.line_number();
   }
 }
 

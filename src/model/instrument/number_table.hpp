@@ -2,17 +2,14 @@
 
 #include <cstdint>
 #include <filesystem>
-#include <fstream>
 #include <optional>
 #include <string>
 #include <string_view>
 #include <vector>
 
-namespace halvard {
+#include "model/instrument/table_text.hpp"
 
-/// Version 1 let short rows pass, took a unit between spaces for a heading and every point for a
-/// decimal mark, and passed over the columns that it did not apply. Data was recorded that way.
-enum class TableRules : uint8_t { kVersion1, kCurrent };
+namespace halvard {
 
 /// Reads a text table of numbers as spreadsheets and scripts save it: cut by commas, semicolons,
 /// tabs or spaces, with or without quotes, titles, comments, empty rows and decimal commas.
@@ -22,14 +19,22 @@ class NumberTable {
   /// The headings a column may have, in lower case and without punctuation. The first is shown.
   using Names = std::vector<std::string_view>;
 
-  /// Skips to the first row that has the heading `key`.
-  NumberTable(std::filesystem::path path, const Names& key,
-              TableRules rules = TableRules::kCurrent);
+  struct Unit {
+    Names names;
+    /// Others that a title or comment may state.
+    Names rivals;
+  };
+
+  /// Skips to the row of headings, which has `key`. Where a title has that word too, `others` tell
+  /// them apart.
+  NumberTable(std::filesystem::path path, const Names& key, TableRules rules = TableRules::kCurrent,
+              const Names& others = {});
 
   bool is_version1() const { return rules_ == TableRules::kVersion1; }
+  bool is_current() const { return rules_ == TableRules::kCurrent; }
 
-  /// Throws if the heading appears twice, or states a unit in brackets that is not in `units`.
-  std::optional<size_t> column(const Names& names, const Names& units = {});
+  /// Throws if the heading appears twice, or if it or the text above the rows states another unit.
+  std::optional<size_t> column(const Names& names, const Unit& unit = {});
   /// Says that these columns cannot change the result. Nor can one whose heading begins with
   /// "note".
   void ignore(const Names& names);
@@ -40,27 +45,40 @@ class NumberTable {
   double number(size_t column, bool is_large = false);
   /// Whether a cell says yes or is a number other than 0. Nothing if it is other text, or empty.
   std::optional<bool> truth(size_t column) const;
-  /// Throws if this row has such a value in a column that was neither asked for nor ignored.
+  /// Throws if this row has anything but 0 or no in a column that was neither asked for nor
+  /// ignored.
   void refuse_unknown_values() const;
   [[noreturn]] void fail(std::string_view cause) const;
 
  private:
-  bool next_line();
+  enum class Use : uint8_t { kUnknown, kIgnored, kApplied };
+
+  bool is_among(std::string_view text, const Names& names) const;
+  std::string_view cell(size_t column) const {
+    return column < cells_.size() ? cells_[column] : "";
+  }
+  std::optional<size_t> find(const Names& names) const;
   void split();
-  void take_headings();
+  bool take_headings(const Names& key);
+  size_t find_headings(const Names& key, const Names& others);
+  void refuse_rival(std::string_view heading, const Unit& unit) const;
+  void check_width() const;
+  [[noreturn]] void fail_at(size_t line_number, std::string_view cause) const;
   void note_decimal_mark(std::string_view cell, bool is_large);
 
-  std::filesystem::path path_;
   TableRules rules_;
-  std::ifstream file_;
-  size_t line_number_ = 0;
+  TableText text_;
+  /// The lines above the first row, with the headings' own left empty.
+  std::vector<std::string> preface_;
   std::string line_;
   char separator_ = ',';
   std::vector<std::string> headings_;
   /// The headings as they were cut, to tell a row that repeats them.
   std::vector<std::string> heading_cells_;
-  /// By column, whether it was asked for or ignored.
-  std::vector<bool> known_;
+  size_t heading_width_ = 0;
+  std::vector<Use> uses_;
+  /// Those of the columns that were asked for.
+  Names units_;
   /// Without the empty ones at the end, which `width_` counts.
   std::vector<std::string_view> cells_;
   size_t width_ = 0;

@@ -6,6 +6,7 @@
 
 #include "base/error.hpp"
 #include "model/instrument/geometry.hpp"
+#include "model/instrument/load_banks.hpp"
 #include "model/instrument/pixels.hpp"
 
 namespace halvard {
@@ -17,8 +18,8 @@ NumberTable::Names id_headings() {
 
 /// A column that version 1 did not look for.
 std::optional<size_t> later_column(NumberTable& table, const NumberTable::Names& names,
-                                   const NumberTable::Names& units = {}) {
-  return table.is_version1() ? std::nullopt : table.column(names, units);
+                                   const NumberTable::Unit& unit = {}) {
+  return table.is_version1() ? std::nullopt : table.column(names, unit);
 }
 
 template <class Value, class ReadRow>
@@ -31,6 +32,10 @@ std::vector<Value> read_rows(NumberTable& table, const std::string& path,
   table.ignore({"index",    "number",         "name",  "comment", "comments", "date",     "bank",
                 "module",   "panel",          "tube",  "row",     "column",   "col",      "group",
                 "spectrum", "spectrumnumber", "dasid", "chi2",    "error",    "difcerror"});
+  if (table.is_current()) {
+    table.ignore({"by", "author", "operator", "description", "label", "remark", "remarks", "serial",
+                  "serialnumber", "timestamp", "bankname"});
+  }
   std::vector<Value> values(instrument.banks[bank].pixels());
   std::vector<bool> seen(values.size());
   while (table.next_row()) {
@@ -65,9 +70,12 @@ std::vector<Value> read_rows(NumberTable& table, const std::string& path,
 
 std::vector<double> read_difc_file(const Instrument& instrument, uint32_t bank, TableRules rules) {
   const std::string& path = instrument.banks[bank].calibration.table.path;
-  NumberTable table(path, id_headings(), rules);
-  // Of a unit such as "µs/Å" only the ASCII letters are compared.
-  const auto difc = table.column({"difc"}, {"us/angstrom", "usangstrom", "usa", "us", "s", "sa"});
+  NumberTable table(path, id_headings(), rules, {"difc"});
+  NumberTable::Unit unit{{"us/angstrom", "usangstrom", "usangstr\u00F6m", "usa", "us"},
+                         {"ns", "ms", "nanoseconds", "milliseconds", "nm"}};
+  // Earlier rules saw only the ASCII letters of "µs/Å".
+  if (!table.is_current()) unit.names.insert(unit.names.end(), {"s", "sa"});
+  const auto difc = table.column({"difc"}, unit);
   if (!difc) table.fail("these headings lack 'difc'");
   const std::array other_terms{table.column({"difa"}), table.column({"tzero", "t0"}),
                                later_column(table, {"zero", "tofzero", "timezero"})};
@@ -86,8 +94,18 @@ std::vector<double> read_difc_file(const Instrument& instrument, uint32_t bank, 
 std::vector<Position> read_position_file(const Instrument& instrument, uint32_t bank,
                                          TableRules rules) {
   const std::string& path = instrument.banks[bank].placement.positions.path;
-  NumberTable table(path, id_headings(), rules);
-  const NumberTable::Names metres{"m", "metre", "metres", "meter", "meters"};
+  NumberTable table(path, id_headings(), rules,
+                    {"x", "y", "z", "l2", "distance", "twotheta", "2theta"});
+  const NumberTable::Unit metres{
+      {"m", "metre", "metres", "meter", "meters"},
+      {"mm", "cm", "um", "millimetres", "millimeters", "millimetre", "millimeter", "centimetres",
+       "centimeters", "centimetre", "centimeter", "microns", "inch", "inches", "\u043C\u043C"}};
+  const auto length = [&table](size_t column) {
+    const double value = table.number(column);
+    if (std::abs(value) > kMaxDistanceM && table.is_current())
+      table.fail(fmt::format("{} is over {} m; lengths must be in metres", value, kMaxDistanceM));
+    return value;
+  };
   const Calibration& calibration = instrument.banks[bank].calibration;
   if (calibration.ramp || calibration.table) table.ignore({"difc"});
   const auto x = table.column({"x"}, metres);
@@ -96,18 +114,18 @@ std::vector<Position> read_position_file(const Instrument& instrument, uint32_t 
   if (x && y && z) {
     table.ignore({"l2", "distance", "twotheta", "2theta", "azimuth", "phi"});
     return read_rows<Position>(table, path, instrument, bank, [&] {
-      return Position{table.number(*x), table.number(*y), table.number(*z)};
+      return Position{length(*x), length(*y), length(*z)};
     });
   }
   const auto l2 = table.column({"l2", "distance"}, metres);
-  const NumberTable::Names in_degrees{"degrees", "degree", "deg"};
+  const NumberTable::Unit in_degrees{{"degrees", "degree", "deg"}, {"rad", "radian", "radians"}};
   const auto angle = table.column({"twotheta", "2theta"}, in_degrees);
   const auto azimuth = later_column(table, {"azimuth", "phi", "azimuthalangle"}, in_degrees);
   if ((x || y || z) && !table.is_version1())
     table.fail("these headings have some of 'x', 'y' and 'z', but not all");
   if (!l2 || !angle) table.fail("these headings need 'x', 'y' and 'z', or 'l2' and 'two_theta'");
   return read_rows<Position>(table, path, instrument, bank, [&] {
-    const double distance_m = table.number(*l2);
+    const double distance_m = length(*l2);
     const double degrees = table.number(*angle);
     if (distance_m <= 0) table.fail("l2 must be more than 0");
     if (std::abs(degrees) > 180) table.fail("two_theta must be from -180 to 180 degrees");
