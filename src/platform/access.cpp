@@ -15,6 +15,10 @@
 namespace halvard::shell {
 namespace {
 
+/// Each covers a refresh and the next. One that fails asks twice, for about a second each time.
+constexpr Duration kVouchedFor = 2500ms;
+constexpr Duration kExcusedFor = 6s;
+
 /// The copy on disk.
 struct Cached {
   uint32_t format = 1;
@@ -63,11 +67,45 @@ std::optional<Principal> Access::check(std::string_view token) const {
   return found->second;
 }
 
+bool Access::is_current() const {
+  const std::scoped_lock lock(table_mutex_);
+  return vouched_ && asked_at_ && Clock::now() - *asked_at_ < kVouchedFor;
+}
+
+bool Access::has_asked() const {
+  const std::scoped_lock lock(table_mutex_);
+  return asked_at_ && Clock::now() - *asked_at_ < (vouched_ ? kVouchedFor : kExcusedFor);
+}
+
+bool Access::is_revoked(std::string_view token) const {
+  const std::string digest = token_digest(token);
+  const std::scoped_lock lock(table_mutex_);
+  return table_.revoked.contains(digest);
+}
+
 void Access::refresh() {
-  refreshing_ = env_.meta().get(kTokensKey, [this](const std::optional<MetaValue>& stored) {
-    refreshing_ = env_.after(kTokenRefresh, [this] { refresh(); });
-    if (stored) take(*stored);
-  });
+  const Clock::time_point began = Clock::now();
+  refreshing_ =
+      env_.meta().get_latest(kTokensKey, [=, this](const std::optional<MetaValue>& latest) {
+        if (latest) {
+          take(*latest);
+          return end_refresh(began, true);
+        }
+        // A member without a quorum may still know more than this process does.
+        refreshing_ =
+            env_.meta().get(kTokensKey, [=, this](const std::optional<MetaValue>& stored) {
+              if (stored) take(*stored);
+              end_refresh(began, false);
+            });
+      });
+}
+
+void Access::end_refresh(Clock::time_point began, bool vouched) {
+  const Duration rest = std::max<Duration>(0s, kTokenRefresh - (Clock::now() - began));
+  refreshing_ = env_.after(rest, [this] { refresh(); });
+  const std::scoped_lock lock(table_mutex_);
+  asked_at_ = began;
+  vouched_ = vouched;
 }
 
 void Access::take(const MetaValue& stored) {

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <chrono>
 #include <filesystem>
 #include <mutex>
 #include <optional>
@@ -26,9 +27,18 @@ class Access {
   /// Nothing if the token is empty, wrong or revoked. It costs a microsecond: a long-lived
   /// connection should ask again about once a second. Any thread may call it.
   std::optional<Principal> check(std::string_view token) const;
+  /// Whether etcd has vouched for its list just now. If not, a token that it lacks may be new.
+  bool is_current() const;
+  /// Whether it has asked etcd just now, with or without an answer. If not, as after a pause, it
+  /// is about to learn of revocations.
+  bool has_asked() const;
+  bool is_revoked(std::string_view token) const;
 
  private:
+  using Clock = std::chrono::steady_clock;
+
   void refresh();
+  void end_refresh(Clock::time_point began, bool vouched);
   void take(const MetaValue& stored);
   void save_copy();
 
@@ -38,6 +48,9 @@ class Access {
   mutable std::mutex table_mutex_;
   TokenTable table_;
   bool unreadable_ = false;
+  /// When the last refresh that has ended began, and whether a quorum of etcd answered it.
+  std::optional<Clock::time_point> asked_at_;
+  bool vouched_ = false;
   Pending refreshing_;
   Pending restoring_;
   Pending saving_;

@@ -72,6 +72,10 @@ class Gateway final : public Role, Site {
   shell::Principal identify(const std::string& token) const {
     if (token.empty() && !exposed_) return {.grants = {{Right::kWatch, "*"}}};
     if (auto principal = access_.check(token)) return *principal;
+    if (!token.empty() && !access_.is_current() && !access_.is_revoked(token)) {
+      throw Refusal(Status::kUnavailable,
+                    "this gateway does not know the token, and cannot ask etcd whether it is new");
+    }
     throw Refusal(Status::kUnauthorised, "{}",
                   token.empty() ? "a token is needed" : "the token is wrong or has been revoked");
   }
@@ -88,6 +92,9 @@ class Gateway final : public Role, Site {
 
   void require(Right right, const std::string& token, const Instrument& instrument) override {
     const shell::Principal principal = identify(token);
+    if (right != Right::kWatch && !token.empty() && !access_.has_asked()) {
+      throw Refusal(Status::kUnavailable, "this gateway has yet to learn which tokens are revoked");
+    }
     if (principal.may(right, instrument.name)) return;
     const char* wanted = kRightNames.at(static_cast<size_t>(right));
     if (token.empty()) {
