@@ -9,6 +9,8 @@ function(join_folders target)
   list(FILTER joined EXCLUDE REGEX "/src/(compute/.*|serve/(pictures/dense_bins|recount/axis_values)\\.cpp)$")
   # These are slow enough by themselves.
   list(FILTER joined EXCLUDE REGEX "/src/(sdk/client/(api|socket)|serve/http/[a-z]*_session)\\.cpp$")
+  # This one's header clashes with Asio's.
+  list(FILTER joined EXCLUDE REGEX "/src/serve/http/taken_bytes\\.cpp$")
   # The shared library has its own copies of these.
   list(FILTER joined EXCLUDE REGEX "/src/(formats/batch|sdk/source/source)\\.cpp$")
   foreach(source ${joined})

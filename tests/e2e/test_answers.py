@@ -61,14 +61,17 @@ def test_runs_are_not_told_of_without_the_commands_that_were_answered(stepped):
     cluster.audited_run(finished)
     running = instrument.start_run()
     stepped.play(6)
+    stepped.timing.sign_off()
     stepped.shown()
-    hasty = stepped.connect(patience=3)
+    # The roots must not be paused between a frame and its bins.
+    instrument.histogram("image")
     with cluster.paused(*cluster.status("root")):
         cluster.api("commands", {"command": "stop_run"})
         planned = instrument.start_run(at=stepped.pulse + 6)
-        for ask in (hasty.runs, lambda: hasty.run(running), lambda: hasty.run(planned)):
-            with pytest.raises(halvard.UnavailableError):
-                ask()
+        for path in ("runs", f"runs/{running}", f"runs/{planned}"):
+            with pytest.raises(halvard.UnavailableError) as refusal:
+                instrument._gateways.ask(0, f"/api/instruments/x/{path}", {}, PATIENCE)
+            assert "no gateway answers" not in str(refusal.value)
         assert instrument.run(finished).state == "finished"
     assert instrument.run(running).last_pulse == stepped.pulse - 1
 
@@ -111,3 +114,32 @@ def test_padded_numbers_are_decimal(stepped):
         refused = cluster.run("recount", "x", "--run", wrong, check=False)
         assert refused.returncode != 0
         assert "not a whole number" in refused.stderr
+
+
+def test_a_partial_csv_says_so(stepped):
+    def said():
+        return stepped.cluster.run("histogram", "csv", "x", "image").stderr
+
+    stepped.instrument.start_run()
+    stepped.play(6, bank=False)
+    stepped.shown(complete=False)
+    assert "partial" in said()
+    stepped.play(6)
+    stepped.shown()
+    assert said() == ""
+
+
+def test_one_change_may_calibrate_every_bank(start_cluster):
+    banks = ", ".join(
+        f'{{ name = "b{k}", width = 2, height = 1, first_id = {2 * k + 1}, source = "tubes" }}'
+        for k in range(1024)
+    )
+    text = f"""[[instrument]]
+name = "x"
+pulse_hz = 60
+processes = {{ workers = 1, nodes = 1 }}
+bank = [{banks}]
+"""
+    instrument = halvard.connect("x", start_cluster(text=text).client_file, patience=PATIENCE)
+    instrument.load_calibration(range(1, 2049), [5000.0] * 2048)
+    assert len(instrument.changes()["parts"]) == 1024

@@ -92,17 +92,20 @@ class Gateways:
         deadline: float = math.inf,
     ) -> bytes:
         """A POST if there is a `body`. It may be sent twice, so it must be idempotent."""
-        out_of_patience = time.monotonic() + self.patience
+        began = time.monotonic()
         limit = FIRST_TRY
         failure: UnavailableError | None = None
         while True:
+            # However many gateways make a round long, the first has time for a slow answer.
+            first_limit = max(limit, min(time.monotonic() - began, self.patience))
             for index in dict.fromkeys([self.current, *self.order]):
                 left = deadline - time.monotonic()
                 if failure and left <= 0:
                     break
+                wanted = first_limit if index == self.current else limit
                 try:
                     answer = self.ask(
-                        index, path, query or {}, min(limit, max(left, FIRST_TRY)), body
+                        index, path, query or {}, min(wanted, max(left, FIRST_TRY)), body
                     )
                 except TooOftenError as error:
                     failure = error
@@ -114,7 +117,7 @@ class Gateways:
                     return answer
             else:
                 limit = min(2 * limit, self.patience)
-            if time.monotonic() >= min(deadline, out_of_patience):
+            if time.monotonic() >= min(deadline, began + self.patience):
                 raise UnavailableError(str(failure))
             time.sleep(BETWEEN_ROUNDS)
 

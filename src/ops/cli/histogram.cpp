@@ -102,18 +102,27 @@ void list(Call& call) {
              fmt::format("{}{}", fmt::join(lines, "\n"), pending.lines));
 }
 
+/// The largest file takes a gateway several seconds to make.
+constexpr Duration kCsvPatience = 60s;
+
 void csv(Call& call, const HistogramOptions& options) {
   const bool by_monitor = !options.normalise.empty() && options.normalise != "charge";
   for (const std::string& name : {options.name, by_monitor ? options.normalise : options.name}) {
     if (const auto cause = check_name(name)) throw Error("{}", *cause);
   }
-  const std::string text = call.api->fetch(
+  call.api->set_patience(kCsvPatience);
+  const client::Api::File file = call.api->download(
       fmt::format("/histograms/{}?format=csv&sum=run{}{}{}&normalise={}{}&stale={}", options.name,
                   options.run ? fmt::format(":{}", *options.run) : "",
                   options.binning ? fmt::format("&binning={}", *options.binning) : "",
                   options.rows ? fmt::format("&rows={}", *options.rows) : "",
                   by_monitor ? "monitor:" : "", options.normalise, options.stale));
-  fmt::print("{}", text);
+  if (file.disposition.ends_with(R"(-partial.csv")")) {
+    fmt::print(stderr,
+               "halvard: these counts are partial: some events of their pulses are still to come, "
+               "or lost\n");
+  }
+  fmt::print("{}", file.body);
   if (std::fflush(stdout) != 0) throw Error("cannot write the CSV to the standard output");
 }
 

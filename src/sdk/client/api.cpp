@@ -28,6 +28,7 @@ struct Reply {
   /// 0 if there was none, and then `body` says why.
   unsigned status = 0;
   std::string body;
+  std::string disposition;
 };
 
 std::string cause_of(const Reply& reply) {
@@ -82,7 +83,8 @@ class Api::Connection {
     }
     kept_ = !result && parser.keep_alive();
     if (result) return {.body = fmt::format("{}: {}", url_.authority, stream_.explain(result))};
-    return {parser.get().result_int(), std::move(parser.get().body())};
+    return {parser.get().result_int(), std::move(parser.get().body()),
+            std::string(parser.get()[http::field::content_disposition])};
   }
 
  private:
@@ -104,6 +106,10 @@ Api::Api(Access access, const std::string& instrument, Duration patience)
 Api::~Api() = default;
 
 std::string Api::fetch(const std::string& path) {
+  return download(path).body;
+}
+
+Api::File Api::download(const std::string& path) {
   return call(path, "");
 }
 
@@ -123,7 +129,7 @@ nlohmann::json Api::command(nlohmann::json body) {
   } catch (const nlohmann::json::type_error&) {
     throw Error("titles and names must be UTF-8 text");
   }
-  return nlohmann::json::parse(call("/commands", text));
+  return nlohmann::json::parse(call("/commands", text).body);
 }
 
 void Api::move_on() {
@@ -131,25 +137,28 @@ void Api::move_on() {
   current_ = (current_ + 1) % access_.urls.size();
 }
 
-std::string Api::call(const std::string& path, const std::string& body) {
+Api::File Api::call(const std::string& path, const std::string& body) {
   http::request<http::string_body> request(body.empty() ? http::verb::get : http::verb::post,
                                            prefix_ + path, 11, body);
   if (!access_.token.empty()) request.set(http::field::authorization, "Bearer " + access_.token);
   request.set(http::field::content_type, "application/json");
   request.prepare_payload();
 
-  const auto deadline = std::chrono::steady_clock::now() + patience_;
+  const auto began = std::chrono::steady_clock::now();
+  const auto deadline = began + patience_;
   std::string cause;
   bool explained = false;
   // Each round waits twice as long, so a paused gateway costs little and a slow answer still comes.
   for (Duration limit = kFirstTry;; limit = std::min(2 * limit, patience_)) {
+    // However many gateways make a round long, the first has time for a slow answer.
+    Duration least = std::min<Duration>(std::chrono::steady_clock::now() - began, patience_);
     for (const size_t gateway : in_order_from(current_, access_.urls.size())) {
       if (std::exchange(current_, gateway) != gateway) connection_.reset();
       if (!connection_ || !connection_->usable()) {
         connection_ = std::make_unique<Connection>(parse_url(access_.urls[current_]), access_);
       }
-      Reply reply = connection_->exchange(request, limit);
-      if (reply.status == 200) return std::move(reply.body);
+      Reply reply = connection_->exchange(request, std::max(limit, std::exchange(least, {})));
+      if (reply.status == 200) return {std::move(reply.body), std::move(reply.disposition)};
       if (reply.status != 0 && reply.status != 503) throw Error("{}", cause_of(reply));
       explained = explained || reply.status != 0;
       if (reply.status != 0) cause = cause_of(reply);

@@ -14,21 +14,29 @@ namespace halvard::client {
 /// Each throws an `Error` with the gateway's words if it is refused, or if `patience` runs out.
 class Api {
  public:
+  struct File {
+    std::string body;
+    /// Its `Content-Disposition`.
+    std::string disposition;
+  };
+
   Api(Access access, const std::string& instrument, Duration patience = 15s);
   ~Api();
 
   /// `path` follows `/api/instruments/NAME`, as in `/runs`.
   std::string fetch(const std::string& path);
+  File download(const std::string& path);
   nlohmann::json get(const std::string& path);
   /// Takes effect once, however often it has to be sent.
   nlohmann::json command(nlohmann::json body);
   /// Asks another gateway next, since one that is cut off from the log has no news.
   void move_on();
+  void set_patience(Duration patience) { patience_ = patience; }
 
  private:
   class Connection;
 
-  std::string call(const std::string& path, const std::string& body);
+  File call(const std::string& path, const std::string& body);
 
   Access access_;
   std::string prefix_;

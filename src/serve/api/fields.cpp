@@ -8,16 +8,14 @@ namespace halvard::gateway {
 namespace {
 
 constexpr int kMaxDepth = 8;
-/// An ordered object takes time quadratic in its keys.
-constexpr int kMaxKeys = 1024;
 
 }  // namespace
 
-Json parse_json(std::string_view text) {
+Json parse_json(std::string_view text, int max_keys) {
   int keys = 0;
-  const auto check = [&keys](int depth, Json::parse_event_t event, Json& /*value*/) {
+  const auto check = [&keys, max_keys](int depth, Json::parse_event_t event, Json& /*value*/) {
     if (event == Json::parse_event_t::key || event == Json::parse_event_t::object_start) ++keys;
-    if (depth > kMaxDepth || keys > kMaxKeys) {
+    if (depth > kMaxDepth || keys > max_keys) {
       throw Refusal(Status::kBadRequest, "the JSON is nested too deeply, or has too many keys");
     }
     return true;

@@ -16,7 +16,8 @@ namespace halvard::gateway {
 using Json = nlohmann::ordered_json;
 
 /// Throws a `Refusal` if it is not JSON, or is nested or wide beyond any real request.
-Json parse_json(std::string_view text);
+/// Objects count as keys too. An ordered object takes time quadratic in its keys.
+Json parse_json(std::string_view text, int max_keys = 1024);
 /// Bytes that are not UTF-8 become U+FFFD.
 std::string to_text(const Json& json);
 

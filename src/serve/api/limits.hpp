@@ -34,6 +34,8 @@ inline constexpr size_t kMaxSumBytes = size_t{2} << 30;
 inline constexpr size_t kMaxPictureBytes = size_t{1} << 30;
 inline constexpr size_t kMaxDownloads = 256;
 inline constexpr size_t kMaxDownloadBytes = size_t{1} << 30;
+/// Enough for a place and a calibration of every bank, and for every sensor, in one change.
+inline constexpr int kMaxCommandKeys = 20'000;
 inline constexpr size_t kMaxRunsAtOnce = 1000;
 inline constexpr size_t kMaxReplays = 4;
 inline constexpr uint32_t kMaxSlidingSeconds = 60;

@@ -21,7 +21,7 @@ struct ParsedCommand {
 
   void read(const Instrument& instrument) {
     try {
-      if (!json) json = parse_json(std::exchange(body, {}));
+      if (!json) json = parse_json(std::exchange(body, {}), kMaxCommandKeys);
       needs_settings = !in_force && needs_description(*json);
       if (needs_settings) return;
       const FetchedSettings fetched = in_force.value_or(FetchedSettings());

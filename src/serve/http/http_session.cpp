@@ -178,7 +178,7 @@ class HttpSession final : public Session {
     std::vector<asio::const_buffer> buffers;
     for (const Bytes& piece : response_.body) buffers.emplace_back(piece.data(), piece.size());
     traffic().sent_bytes += length;
-    close_after(kStuckTime);
+    close_if_stuck(stream_.next_layer().native_handle());
     asio::async_write(stream_, buffers, then([this] { finish(); }));
   }
 

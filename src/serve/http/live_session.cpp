@@ -86,7 +86,10 @@ class LiveSession final : public Session {
 
   void check(Instant now) {
     checked_ = now;
-    if (sending_ && now - sending_since_ > kStuckTime) return close_after(0s);
+    const uint64_t taken =
+        sending_ ? bytes_taken(socket_.next_layer().next_layer().native_handle()) : taken_;
+    if (std::exchange(taken_, taken) != taken) moved_at_ = now;
+    if (sending_ && now - moved_at_ > kStuckTime) return close_after(0s);
     try {
       group().site.require(Right::kWatch, token_, live_.instrument());
       if (viewer_) viewer_->check();
@@ -101,7 +104,7 @@ class LiveSession final : public Session {
     if (sending_) return;
     sending_ = ending_ ? std::exchange(last_message_, std::nullopt) : viewer_->next();
     if (!sending_) return;
-    sending_since_ = now;
+    moved_at_ = now;
     const std::optional<uint32_t>& view = sending_->picture_of;
     const std::array buffers{asio::const_buffer(view ? &*view : nullptr, view ? sizeof *view : 0),
                              asio::const_buffer(sending_->body.data(), sending_->body.size())};
@@ -126,7 +129,9 @@ class LiveSession final : public Session {
   size_t free_messages_ = 0;
   std::optional<Viewer> viewer_;
   std::optional<Outgoing> sending_;
-  Instant sending_since_;
+  /// When `sending_` was begun, or the peer was last seen to have taken more of it.
+  Instant moved_at_;
+  uint64_t taken_ = 0;
   Instant checked_;
   bool ending_ = false;
   std::optional<Outgoing> last_message_;

@@ -9,6 +9,7 @@
 #include "sdk/client/stream.hpp"
 #include "serve/api/limits.hpp"
 #include "serve/http/server.hpp"
+#include "serve/http/taken_bytes.hpp"
 
 namespace halvard::gateway {
 
@@ -58,6 +59,8 @@ class Session : public std::enable_shared_from_this<Session> {
   void close_after(Duration delay) {
     deadline_ = group_.env.after(delay, [this] { close(); });
   }
+  /// Closes once the peer has taken no bytes for `kStuckTime`.
+  void close_if_stuck(int socket) { watch_progress(socket, {}, group_.env.now()); }
   void stay_open() { deadline_.cancel(); }
 
   /// Runs `work`, which a caller asked for, and notes what it cost.
@@ -84,6 +87,14 @@ class Session : public std::enable_shared_from_this<Session> {
   }
 
  private:
+  void watch_progress(int socket, std::optional<uint64_t> before, Instant since) {
+    deadline_ = group_.env.after(1s, [=, this] {
+      const uint64_t taken = bytes_taken(socket);
+      if (taken != before) return watch_progress(socket, taken, group_.env.now());
+      group_.env.now() - since >= kStuckTime ? close() : watch_progress(socket, taken, since);
+    });
+  }
+
   SessionGroup& group_;
   std::shared_ptr<void> counted_;
   bool closed_ = false;

@@ -1,0 +1,76 @@
+"""Answers that take long to make, or to read."""
+
+import contextlib
+import http.server
+import re
+import socket
+import threading
+import time
+import urllib.parse
+
+import pytest
+from halvard._gateways import Gateways
+from harness.program import PATIENCE
+
+
+class Slow(http.server.BaseHTTPRequestHandler):
+    def do_GET(self):
+        time.sleep(5)
+        with contextlib.suppress(OSError):
+            self.send_response(200)
+            self.send_header("Content-Length", "6")
+            self.end_headers()
+            self.wfile.write(b"counts")
+
+
+@pytest.fixture
+def slow_gateway():
+    with http.server.ThreadingHTTPServer(("127.0.0.1", 0), Slow) as server:
+        threading.Thread(target=server.serve_forever).start()
+        yield f"http://127.0.0.1:{server.server_port}"
+        server.shutdown()
+
+
+def test_python_gets_a_slow_answer_among_many_gateways(slow_gateway):
+    assert Gateways([slow_gateway] * 12, "", "", 10).request("/") == b"counts"
+
+
+def test_a_command_gets_a_slow_answer_among_many_gateways(start_cluster, slow_gateway):
+    cluster = start_cluster()
+    token = cluster.directory / "ana.toml"
+    cluster.run("token", "create", "ana", "--watch", "small", "--output", token)
+    port = urllib.parse.urlsplit(slow_gateway).port
+    ports = "".join(f"gateway-{index} = {port}\n" for index in range(12))
+    text, replaced = re.subn(r"(?m)^(gateway-\d = \d+\n)+", ports, token.read_text())
+    assert replaced == 1
+    token.write_text(f"{text}\n[cluster]\ngateways = 12\n")
+    assert cluster.run("histogram", "csv", "small", "image", "--cluster", token).stdout == "counts"
+
+
+def test_a_download_that_is_read_steadily_is_not_cut_off(start_cluster):
+    cluster = start_cluster(
+        text="""[[instrument]]
+name = "x"
+pulse_hz = 60
+processes = { workers = 1, nodes = 1 }
+bank = [{ name = "a", width = 1024, height = 2048, first_id = 1 }]
+histogram = [{ name = "image" }]
+"""
+    )
+    whole = len(cluster.fetch("histograms/image", format="csv"))
+    url = urllib.parse.urlsplit(cluster.client["gateways"][0])
+    with socket.socket() as link:
+        link.setsockopt(socket.SOL_SOCKET, socket.SO_RCVBUF, 64 << 10)
+        link.settimeout(PATIENCE)
+        link.connect((url.hostname, url.port))
+        head = f"GET /api/instruments/x/histograms/image?format=csv HTTP/1.1\r\nHost: {url.netloc}"
+        link.sendall(f"{head}\r\nConnection: close\r\n\r\n".encode())
+        received = len(link.recv(1))
+        # A gateway closes a connection that takes nothing for 60 s.
+        slow_until = time.monotonic() + 65
+        while piece := link.recv(32 << 10):
+            received += len(piece)
+            if time.monotonic() < slow_until:
+                assert received < whole / 2
+                time.sleep(0.25)
+    assert received > whole
