@@ -114,6 +114,25 @@ def test_scipp_gets_the_charge_of_each_bank(cluster):
     np.testing.assert_allclose(image + brief + banks, [20, 0, 20, np.nan, 20, 20, 20, np.nan])
 
 
+ADDED = """
+import halvard
+one = halvard.connect("gappy").histogram("image", run=1).to_scipp("whole")
+both = one + one
+key = "proton_charge"
+print(key in both.coords and both.coords[key].value / one.coords[key].value)
+"""
+
+
+class ExposureOfOneRunError(Exception):
+    pass
+
+
+@pytest.mark.xfail(raises=ExposureOfOneRunError, strict=True, reason="scipp never adds coordinates")
+def test_added_runs_do_not_keep_one_runs_exposure(cluster):
+    if run_with_scipp(cluster, ADDED).strip() not in ("False", "2.0"):
+        raise ExposureOfOneRunError
+
+
 def test_a_client_carries_on_after_a_restore_and_says_so(cluster, gappy, tmp_path, caplog):
     cluster.stop()
     subprocess.run(["cp", "-a", cluster.data, tmp_path / "copy"], check=True)
