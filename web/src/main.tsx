@@ -12,7 +12,7 @@ import "./style.css";
 import "./pages.css";
 
 const OVERVIEW_POLL_MS = 1000;
-/** A description changes only with a restart or with a token's rights. */
+/** A description changes only with a restart, a token's rights or the sensors. */
 const DESCRIPTION_POLL_MS = 5000;
 
 /** The instrument of the address, or else the only one. */

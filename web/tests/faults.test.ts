@@ -195,23 +195,34 @@ test("the page says when frames stop coming", async (t) => {
   await shows(connection(page), "Live");
 });
 
-test("without two log nodes the banner names them, and a sent command cannot be cancelled", async (t) => {
+test("without two log nodes the banner names them, and a command says that it has not gone", async (t) => {
   const page = await openLive(t, browser, `${cluster.signedIn}&sum=run`);
   await page.getByRole("link", { name: "Setup" }).click();
   await press(page, "Change the vetoes");
   await page.getByRole("textbox").fill("0x7");
   await whilePaused((await cluster.processes("log")).slice(0, 2), async () => {
     await press(page, "Apply");
-    await shows(page.getByRole("dialog"), "has been sent and cannot be taken back");
+    await shows(page.getByRole("dialog"), "waits for the cluster");
     assert.equal(await page.getByRole("button", { name: "Cancel" }).count(), 0);
     await press(page, "Close");
+    await shows(page.getByRole("log"), "has not been sent yet");
     await shows(
       page.getByRole("alert"),
       /^The log nodes log-0 and log-1 are down[^.]*\. What was saved is safe[^.]*\.$/,
     );
   });
-  await shows(page.getByRole("log"), "The vetoes change at pulse");
+  await shows(page.getByRole("log"), /^The vetoes change at pulse/);
   await shows(connection(page), "Live");
+});
+
+test("a command that has been sent cannot be cancelled", async (t) => {
+  const page = await openLive(t, browser, `${cluster.signedIn}&sum=run`);
+  await page.route("**/commands", () => undefined);
+  await page.getByRole("link", { name: "Setup" }).click();
+  await press(page, "Change the vetoes");
+  await press(page, "Apply");
+  await shows(page.getByRole("dialog"), "has been sent and cannot be taken back");
+  assert.equal(await page.getByRole("button", { name: "Cancel" }).count(), 0);
 });
 
 test("controls answer while data lags", async (t) => {

@@ -29,11 +29,16 @@ class Attempt {
         done_(std::move(done)),
         links_(ingests.size()),
         turn_(first) {
+    const bool only_asks = command_.wants_ticket;
     command_.wants_ticket = command_.wants_ticket || needs_ticket_;
-    giving_up_ = env.after(kGiveUp, [this] {
+    giving_up_ = env.after(kGiveUp, [this, only_asks] {
+      const std::string cause = last_failure_.empty() ? "" : " (" + last_failure_ + ")";
       const std::string error =
-          fmt::format("no ingest recorded the command in {} s{}; it may yet take effect",
-                      to_seconds(kGiveUp), last_failure_.empty() ? "" : " (" + last_failure_ + ")");
+          only_asks
+              ? fmt::format("no ingest could write to the log in {} s{}", to_seconds(kGiveUp),
+                            cause)
+              : fmt::format("no ingest recorded the command in {} s{}; it may yet take effect",
+                            to_seconds(kGiveUp), cause);
       finish(turn_, {.id = command_.id, .error = error, .in_doubt = true});
     });
     ask_next();

@@ -33,7 +33,9 @@ class OrderPage {
         respond_(std::move(respond)),
         giving_up_(env.after(kOrderPagePatience, [this] {
           if (!orders_.empty()) return finish();
-          answer(error_response(Status::kUnavailable, "the timing stream does not answer"));
+          answer(error_response(Status::kUnavailable,
+                                "the log does not give the orders: no ingest can write the timing "
+                                "stream, or no log node reads it"));
         })) {}
 
   void read_newest(CommandClient& commands) {

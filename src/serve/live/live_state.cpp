@@ -134,6 +134,11 @@ void LiveState::set_status(EngineStatus status) {
   if (orders_) orders_->set_in_frame_state(status_.timing_next);
 }
 
+// Without a cause it would pass for idle.
+bool LiveState::is_live() const {
+  return feed_.live() || (undecided_ && !stall_);
+}
+
 bool LiveState::bins_behind() const {
   const auto& recent = feed_.recent();
   const auto next = std::ranges::upper_bound(recent, status_.seq, {}, &Feed::Summary::seq);
@@ -143,10 +148,10 @@ bool LiveState::bins_behind() const {
 std::string LiveState::signature() const {
   const Ordered& ordered = orders().ordered;
   const RunPlan plan = status_.run ? status_.run->plan : RunPlan();
-  return fmt::format("{} {} {} {} {} {} {} {} {} {} {} {} {}", ordered.settings_version,
+  return fmt::format("{} {} {} {} {} {} {} {} {} {} {} {} {} {}", ordered.settings_version,
                      ordered.mask_version, ordered.planned.size(), era_of(orders().at), informed_,
-                     bins_behind(), feed_.live(), status_.settings->version, status_.last_run,
-                     plan.id, plan.end.value_or(Pulse()),
+                     bins_behind(), feed_.live(), is_live(), status_.settings->version,
+                     status_.last_run, plan.id, plan.end.value_or(Pulse()),
                      plan.end && *plan.end <= status_.published, fmt::join(problems(), " "));
 }
 
@@ -182,9 +187,11 @@ void LiveState::beat() {
     last_diagnosis_ = last_beat_;
     diagnosing_ = diagnose_([this](const cluster::Survey& found) {
       stall_ = explain_stall(found, symptoms());
+      undecided_ = false;
       diagnosing_.reset();
     });
   }
+  undecided_ = feed_.live() || (undecided_ && diagnosing_);
   if (!informed_ && last_beat_ - started_ < kStartTime) return;
   std::string now = signature();
   if (std::exchange(signature_, now) != now) ++state_message_.version;
@@ -225,7 +232,7 @@ Json LiveState::state() {
   // The viewer client reads the first two keys by their order.
   return {{"type", "state"},
           {"behind", bins_behind()},
-          {"live", feed_.live()},
+          {"live", is_live()},
           {"problems", std::move(causes)},
           {"run", describe_run()},
           {"last_run", run_or_null(status_.last_run)},
@@ -258,7 +265,7 @@ Json LiveState::overview() {
   }
   return {{"name", instrument_.name},
           {"run", describe_run()},
-          {"live", feed_.live()},
+          {"live", is_live()},
           {"events_per_s", seconds > 0 ? events / seconds : 0},
           {"beam_ua", seconds > 0 ? charge_uah * 3600 / seconds : 0},
           {"complete_share", windows.empty() ? 1 : complete / static_cast<double>(windows.size())},

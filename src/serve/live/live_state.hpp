@@ -68,6 +68,7 @@ class LiveState {
   void on_frame();
   Symptoms symptoms() const;
   std::vector<std::string> problems() const;
+  bool is_live() const;
   bool bins_behind() const;
   std::string signature() const;
 
@@ -84,6 +85,8 @@ class LiveState {
   bool informed_ = false;
   /// Why the instrument is not live.
   std::optional<std::string> stall_;
+  /// It was live, and whether it is now idle or stalled is still being found out.
+  bool undecided_ = false;
   StateMessage state_message_;
   std::string signature_;
   Instant started_;

@@ -11,6 +11,8 @@ namespace {
 
 /// For the windows of a long sliding sum, which a script may ask for again and again.
 constexpr Duration kWindowLinger = 120s;
+/// A region's counts cannot be read from the log, so it outlasts an outage of its viewers.
+constexpr Duration kRegionLinger = 60s;
 /// Reading through this many commits, or bytes, costs about as much as a new reader.
 constexpr uint64_t kLeastSkip = 64;
 constexpr uint64_t kLeastSkipBytes = uint64_t{4} << 20;
@@ -76,13 +78,17 @@ void Sums::sweep() {
     const bool costly = span.kind == Span::Kind::kRange && !span.bounded() && !item.second.loading;
     return now - item.second.used > (costly ? kLongLinger : kLinger);
   });
-  std::erase_if(regions_, [now](const auto& item) { return now - item.second.used > kLinger; });
+  drop_regions_unused_for(kRegionLinger);
   for (const auto& [key, held] : held_) {
     if (key.second.kind == Span::Kind::kSliding) longest_ = std::max(longest_, key.second.number);
   }
   if (now < next_shrinking_) return;
   next_shrinking_ = now + kWindowLinger;
   recent_.limit_to(std::exchange(longest_, 0));
+}
+
+void Sums::drop_regions_unused_for(Duration time) {
+  std::erase_if(regions_, [&](const auto& item) { return env_.now() - item.second.used > time; });
 }
 
 size_t Sums::sum_bytes() const {
@@ -96,7 +102,11 @@ void Sums::make_room(size_t bytes) {
   // A fixed range is wanted once, so it need not linger.
   std::erase_if(held_,
                 [](const auto& item) { return item.first.second.bounded() && item.second.served; });
-  if (sum_bytes() + bytes <= kMaxSumBytes && held_.size() + regions_.size() < kMaxViews) return;
+  const auto fits = [&] {
+    return sum_bytes() + bytes <= kMaxSumBytes && held_.size() + regions_.size() < kMaxViews;
+  };
+  if (!fits()) drop_regions_unused_for(kLinger);
+  if (fits()) return;
   throw Refusal(Status::kUnavailable, "this gateway holds as many sums for {} as it may",
                 instrument_.name);
 }

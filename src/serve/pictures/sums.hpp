@@ -60,6 +60,7 @@ class Sums {
   void keep(const std::shared_ptr<const Delta>& delta);
   Held& hold(const HistogramSpec& spec, const Span& span);
   void fill_from_memory(Sum& sum, const Span& span);
+  void drop_regions_unused_for(Duration time);
   void make_room(size_t bytes);
   void read(Held& held, std::variant<Offset, Pulse> from,
             std::function<bool(const Commit&, const CommitBody&)> take);

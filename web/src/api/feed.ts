@@ -288,13 +288,14 @@ function deliver(id: number, watch: Watch): void {
 }
 
 /**
- * A gateway keeps a sum of many windows only while someone watches it. So every gateway is asked
- * for one cell of it, and none has to read the log when it takes over.
+ * A gateway keeps a sum of many windows, or counts a region, only while someone watches it. So
+ * every gateway is asked for one cell or window of it, and has it when it takes over.
  */
-function warm(link: Link, id: number, { histogram, sum, era, mask }: View, wanted = true): void {
-  if (!link.greeted || mask || !/^(since|last):/.test(sum ?? "")) return;
-  const view = wanted ? { histogram, sum, era, width: 1, height: 1 } : null;
-  send(link, { type: "view", id: id + SPARE_VIEW, view });
+function warm(link: Link, id: number, whole: View, wanted = true): void {
+  const { histogram, sum, era, mask, region } = whole;
+  if (!link.greeted || mask || !(region || /^(since|last):/.test(sum ?? ""))) return;
+  const least = region ? { region, windows: 1 } : { sum, era, width: 1, height: 1 };
+  send(link, { type: "view", id: id + SPARE_VIEW, view: wanted ? { histogram, ...least } : null });
 }
 
 function send(link: Link | null, message: object): void {

@@ -1,5 +1,5 @@
 import { signal } from "@preact/signals";
-import { notify } from "../model/notices";
+import { dismiss, dismissErrors, notify, type Notice } from "../model/notices";
 import type { Command, CommandReply } from "./types";
 
 const TOKEN_KEY = "halvard-token";
@@ -10,15 +10,30 @@ const BETWEEN_ROUNDS_MS = 100;
 export const PATIENCE_MS = 60_000;
 /** For what is asked for again and again, so that the page soon says when that fails. */
 const POLL_PATIENCE_MS = 3000;
+/** A command that has not left the page by then says so. */
+const UNSENT_NOTICE_MS = 1000;
+const UNSENT = "The command has not been sent yet. It will not be if you leave this page.";
 
 /** Kept for this tab only, and out of the address, so that a shared link carries no rights. */
 export const token = signal(sessionStorage.getItem(TOKEN_KEY));
 /** Why the gateway will not let this viewer watch. */
 export const refusal = signal<string | null>(null);
+/** How many commands wait for their tickets. */
+export const unsent = signal(0);
 
 export function setToken(value: string | null): void {
-  if (value === null) sessionStorage.removeItem(TOKEN_KEY);
-  else sessionStorage.setItem(TOKEN_KEY, value);
+  // No header could carry it.
+  if (value !== null && !/^[!-~]+$/.test(value)) {
+    setToken(null);
+    notify("bad", "You are not signed in: the token has characters that no token has.");
+    return;
+  }
+  if (value === null) {
+    sessionStorage.removeItem(TOKEN_KEY);
+  } else {
+    sessionStorage.setItem(TOKEN_KEY, value);
+    dismissErrors();
+  }
   refusal.value = null;
   token.value = value;
 }
@@ -82,8 +97,14 @@ interface Reply {
   headers: Headers;
 }
 
+/** What makes a request a step of a command. With a body, it is a POST. */
+interface Steering {
+  body?: string;
+}
+
 /** Gives up on a gateway whose answer has not begun after `limitMs`. */
-async function exchange(url: string, limitMs: number, body?: string): Promise<Reply> {
+async function exchange(url: string, limitMs: number, steering?: Steering): Promise<Reply> {
+  const body = steering?.body;
   const bearer = token.peek();
   const headers = new Headers();
   if (bearer !== null) headers.set("Authorization", `Bearer ${bearer}`);
@@ -99,21 +120,28 @@ async function exchange(url: string, limitMs: number, body?: string): Promise<Re
     timer = setTimeout(() => abort.abort(), file ? PATIENCE_MS : limitMs);
     if (response.ok) return { content: await response.blob(), headers: response.headers };
     const { error } = (await response.json()) as { error: string };
-    if (response.status === 401) rejectToken(bearer, error);
+    // Steering needs a token also where watching does not.
+    if (response.status === 401 && !(steering && bearer === null)) rejectToken(bearer, error);
     throw response.status === 503 ? new Unavailable(error) : new Refused(response.status, error);
   } finally {
     clearTimeout(timer);
   }
 }
 
-/** Asks each gateway in turn until one answers. With a body, the request is a POST. */
-export async function request(path: string, patienceMs: number, body?: string): Promise<Reply> {
-  const deadline = performance.now() + patienceMs;
+/** Asks each gateway in turn until one answers. */
+export async function request(
+  path: string,
+  patienceMs: number,
+  steering?: Steering,
+): Promise<Reply> {
+  const began = performance.now();
   let cause = "No gateway answers.";
   for (let limitMs = FIRST_TRY_MS; ; limitMs = Math.min(2 * limitMs, patienceMs)) {
-    for (const origin of gateways) {
+    // However many gateways make a round long, the first has time for a slow answer.
+    const firstLimitMs = Math.max(limitMs, Math.min(performance.now() - began, patienceMs));
+    for (const [place, origin] of gateways.entries()) {
       try {
-        const reply = await exchange(origin + path, limitMs, body);
+        const reply = await exchange(origin + path, place === 0 ? firstLimitMs : limitMs, steering);
         preferGateways([origin]);
         return reply;
       } catch (error) {
@@ -121,7 +149,7 @@ export async function request(path: string, patienceMs: number, body?: string): 
         if (error instanceof Unavailable) cause = error.message;
       }
     }
-    if (performance.now() >= deadline) throw new Unavailable(cause);
+    if (performance.now() >= began + patienceMs) throw new Unavailable(cause);
     await new Promise((resolve) => setTimeout(resolve, BETWEEN_ROUNDS_MS));
   }
 }
@@ -129,9 +157,25 @@ export async function request(path: string, patienceMs: number, body?: string): 
 export async function getJson<Answer>(
   path: string,
   patienceMs = POLL_PATIENCE_MS,
-  body?: string,
+  steering?: Steering,
 ): Promise<Answer> {
-  return JSON.parse(await (await request(path, patienceMs, body)).content.text()) as Answer;
+  return JSON.parse(await (await request(path, patienceMs, steering)).content.text()) as Answer;
+}
+
+async function getTicket(path: string): Promise<number> {
+  let notice: Notice | undefined;
+  const timer = setTimeout(() => (notice = notify("warn", UNSENT)), UNSENT_NOTICE_MS);
+  unsent.value++;
+  try {
+    return (await getJson<{ ticket: number }>(path, PATIENCE_MS, {})).ticket;
+  } catch (error) {
+    if (error instanceof Refused) throw error;
+    throw new Unavailable(`The command was not sent. ${describeError(error)}`);
+  } finally {
+    unsent.value--;
+    clearTimeout(timer);
+    if (notice) dismiss(notice);
+  }
 }
 
 /** Gives a command. However often it has to be sent, it takes effect once. */
@@ -140,10 +184,10 @@ export async function giveCommand(instrument: string, command: Command): Promise
   const path = instrumentPath(instrument);
   const query =
     command.command === "close_source" ? `?source=${encodeURIComponent(command.name)}` : "";
-  const { ticket } = await getJson<{ ticket: number }>(`${path}/ticket${query}`, PATIENCE_MS);
+  const ticket = await getTicket(`${path}/ticket${query}`);
   const body = JSON.stringify({ ...command, ticket, id: Number(random >> 12n) + 1 });
   try {
-    return await getJson(`${path}/commands`, PATIENCE_MS, body);
+    return await getJson(`${path}/commands`, PATIENCE_MS, { body });
   } catch (error) {
     if (error instanceof Refused) throw error;
     throw new Unavailable(`${describeError(error)} The command may still take effect.`);

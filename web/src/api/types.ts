@@ -230,6 +230,9 @@ export interface Extent {
   last_run: number | null;
   first_pulse: Pulse | null;
   last_pulse: Pulse | null;
+  /** Those of the first and the last pulse. */
+  era: number | null;
+  last_era: number | null;
   complete: boolean;
 }
 

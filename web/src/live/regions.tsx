@@ -189,9 +189,8 @@ function RegionDialog(props: {
 }
 
 function OneRegion({ session, regions }: Props) {
-  const [chosen, setChosen] = useState<number | null>(null);
   const [question, setQuestion] = useState<Question | null>(null);
-  const region = regions.find(({ index }) => index === chosen) ?? regions.at(-1);
+  const region = regions.find(({ index }) => index === route.value.region) ?? regions.at(-1);
   const recorded = session.histograms.value?.find(({ name }) => name === region?.histogram);
   const { loading, downloads } = useSpectrum(
     session,
@@ -209,7 +208,7 @@ function OneRegion({ session, regions }: Props) {
         label="Region"
         options={regions.map(({ index }) => [index, regionName(index)])}
         value={region.index}
-        onChange={setChosen}
+        onChange={(index) => adjust({ region: index })}
       />
       <BinningMenu session={session} name={recorded?.name} />
       <button {...steering} onClick={() => setQuestion("mask")}>

@@ -93,12 +93,21 @@ function spectraOf(session: Session) {
   );
 }
 
+/** Past pulses keep the binning of their time, which one cell of their sum tells. */
+function useShownAxis(session: Session, histogram: Histogram | undefined): Axis | undefined {
+  const past = histogram && session.sum.value.startsWith("pulses:");
+  const cell = past ? { ...session.viewOf(histogram.name), width: 1, height: 1 } : null;
+  const { value, error } = usePicture(session, cell);
+  return (past && error === null ? value?.histogram : histogram)?.axis ?? undefined;
+}
+
 export function Spectrum({ session }: { session: Session }) {
   const { range, counts = "linear" } = route.value;
   const histogram = chosenSpectrum(session);
   const bank = histogram?.groups_per_bank ? route.value.bank : undefined;
-  const part = histogram && range && binsWithin(histogram.axis, range);
-  const view = histogram ? { histogram: histogram.name, bank, ...part } : null;
+  const axis = useShownAxis(session, histogram);
+  const part = axis && range && binsWithin(axis, range);
+  const view = histogram && (part || !range) ? { histogram: histogram.name, bank, ...part } : null;
   const { loading, downloads } = useSpectrum(session, view);
   const controls = histogram && (
     <>

@@ -58,7 +58,11 @@ export function Toolbar({ session }: { session: Session }) {
           onChange={(event) => setSeconds(event.currentTarget)}
         />
       )}
-      <button title="Count from now, on this page only. No data is touched." onClick={clear}>
+      <button
+        title="Count from now, on this page only. No data is touched."
+        disabled={session.cutOff()}
+        onClick={clear}
+      >
         Clear my view
       </button>
       <span class="muted apart">Normalise</span>

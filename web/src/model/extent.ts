@@ -15,6 +15,8 @@ export function extentOf(slots: Slot[]): Extent {
     last_run,
     first_pulse: slots[0]?.first ?? null,
     last_pulse: slots.at(-1)?.last ?? null,
+    era: slots[0]?.era ?? null,
+    last_era: slots.at(-1)?.era ?? null,
     complete: slots.every(({ standing }) => standing !== "partial"),
   };
 }
@@ -37,9 +39,10 @@ function runsOf({ run, first_run, last_run }: Extent): string[] {
 }
 
 export function describeExtent(extent: Extent, figures: string[] = []): string {
-  const { first_pulse, last_pulse, complete } = extent;
+  const { first_pulse, last_pulse, era, last_era, complete } = extent;
   if (first_pulse === null) return "No pulses yet";
-  const pulses = `pulses ${first_pulse}–${last_pulse}`;
+  const eras = era === last_era ? "" : ` of eras ${era}–${last_era}`;
+  const pulses = `pulses ${first_pulse}–${last_pulse}${eras}`;
   return [...runsOf(extent), ...figures, pulses, ...(complete ? [] : ["partial"])].join(" · ");
 }
 

@@ -1,4 +1,4 @@
-import type { Frame, Pulse } from "../api/types";
+import type { Frame, Pulse, Sensor } from "../api/types";
 
 /** Half an hour at ten windows a second. The oldest are forgotten. */
 export const HISTORY_WINDOWS = 18_000;
@@ -34,7 +34,22 @@ const NOTHING: readonly string[] = [];
 export class History {
   readonly slots: Slot[] = [];
 
-  constructor(private readonly sensorNames: readonly string[]) {}
+  constructor(private sensors: readonly Sensor[]) {}
+
+  /** A sensor that is new, or has a new unit, has no value in the windows so far. */
+  setSensors(sensors: readonly Sensor[]): void {
+    const places = sensors.map(({ name, unit }) =>
+      this.sensors.findIndex((old) => old.name === name && old.unit === unit),
+    );
+    this.sensors = sensors;
+    for (const slot of this.slots) slot.sensors = places.map((at) => slot.sensors[at] ?? null);
+  }
+
+  /** For when the frames that would correct them have been missed. */
+  forgetPartial(): void {
+    const final = this.slots.filter(({ standing }) => standing !== "partial");
+    this.slots.splice(0, this.slots.length, ...final);
+  }
 
   add(frame: Frame): void {
     const index = this.position(frame);
@@ -74,7 +89,7 @@ export class History {
 
   private toSlot(frame: Frame, known: Slot | undefined): Slot {
     const whole = frame.correction || known ? "corrected" : "complete";
-    const sensors = this.sensorNames.map((name) => {
+    const sensors = this.sensors.map(({ name }) => {
       const reading = frame.readings.findLast((candidate) => candidate.name === name);
       const value = reading ? reading.value : frame.in_force[name];
       return typeof value === "number" ? value : null;

@@ -13,14 +13,18 @@ export interface Loading<Value> {
 const NOTHING_YET = { value: null, error: null };
 
 /** Fetches `path` again and again. The last answer stays through an error or a change of token. */
-export function usePolled<Answer>(path: string | null, periodMs: number): Loading<Answer> {
+export function usePolled<Answer>(
+  path: string | null,
+  periodMs: number,
+  patienceMs?: number,
+): Loading<Answer> {
   const [result, setResult] = useState<Loading<Answer>>(NOTHING_YET);
   useLayoutEffect(() => () => setResult(NOTHING_YET), [path]);
   useLayoutEffect(() => {
     let ended = false;
     let timer: number | undefined;
     const poll = async (from: string) => {
-      const update = await getJson<Answer>(from).then(
+      const update = await getJson<Answer>(from, patienceMs).then(
         (value) => ({ value, error: null }),
         (error: unknown) => ({ error: describeError(error) }),
       );

@@ -21,9 +21,10 @@ export function dismissErrors(): void {
 }
 
 /** Good news goes away by itself, and takes earlier errors with it. A warning stays. */
-export function notify(tone: Tone, text: string): void {
+export function notify(tone: Tone, text: string): Notice {
   const notice = { tone, text };
   if (tone === "good") dismissErrors();
   notices.value = [...notices.value, notice].slice(-MAX_NOTICES);
   if (tone === "good") setTimeout(() => dismiss(notice), GOOD_NEWS_MS);
+  return notice;
 }

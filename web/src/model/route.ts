@@ -43,6 +43,8 @@ const fields = {
   minutes: z.literal([1, 5, 30]),
   sensors: z.array(z.string()),
   regions: z.array(region).check(z.maxLength(MAX_REGIONS)),
+  /** The index of the one whose spectrum is shown. */
+  region: whole,
   against: z.string(),
 };
 

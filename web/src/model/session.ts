@@ -1,4 +1,4 @@
-import { batch, computed, signal } from "@preact/signals";
+import { batch, computed, signal, type Signal } from "@preact/signals";
 import { Feed, type Connection } from "../api/feed";
 import {
   describeError,
@@ -54,8 +54,7 @@ export class Session {
   readonly connection = signal<Connection>("connecting");
   readonly gateway = signal<string | null>(null);
   readonly hasSpare = signal(false);
-  /** They change with the token, which must not cost the page what it has counted. */
-  readonly rights = signal<string[]>([]);
+  private readonly described: Signal<Description>;
   /** The frame with the highest `seq` of any that belongs to a run. */
   readonly runFrame = signal<Frame | null>(null);
   readonly feed: Feed;
@@ -82,15 +81,15 @@ export class Session {
     return [...newest].map(([name, histogram]) => this.earlierBinning(name) ?? histogram);
   });
 
-  constructor(readonly description: Description) {
-    const sensors = description.sensors.map((sensor) => sensor.name);
-    this.history = new History(sensors);
-    this.rights.value = description.rights;
+  constructor(description: Description) {
+    this.described = signal(description);
+    this.history = new History(description.sensors);
     this.shownRun = new ShownRun(description.name, this.state, this.sum);
     this.feed = new Feed(description.name, originsOf(description.gateways), {
       onStart: () => {
         // After a long outage the page cannot be told of a restore, so nothing may rest on old numbers.
         this.runFrame.value = null;
+        this.history.forgetPartial();
         void this.fetchBacklog();
       },
       onRewound: () => {
@@ -109,6 +108,16 @@ export class Session {
           this.hasSpare.value = spare;
         }),
     });
+  }
+
+  get description(): Description {
+    return this.described.value;
+  }
+
+  /** Takes new rights and sensors, which must not cost the page what it has counted. */
+  redescribe(description: Description): void {
+    this.history.setSensors(description.sensors);
+    this.described.value = description;
   }
 
   close(): void {
@@ -183,7 +192,7 @@ export class Session {
   }
 
   may(right: "steer" | "administer"): boolean {
-    return this.rights.value.includes(right);
+    return this.description.rights.includes(right);
   }
 
   banksOf(sources: readonly string[]): string[] {

@@ -46,13 +46,20 @@ function forgotten(report: Report): Report {
   };
 }
 
+/** Whether what a healthy source sends would be saved. If not, its lateness says nothing of it. */
+function takesInput(processes: Report[]): boolean {
+  const down = (wanted: string) =>
+    processes.filter(({ role }) => role === wanted).map(({ state }) => DOWN.includes(state));
+  return down("ingest").includes(false) && down("log").filter(Boolean).length < 2;
+}
+
 /** Each source as the ingest that writes its stream reports it. */
 function sourcesOf(session: Session, processes: Report[], missing: string[]): Report[] {
   const reported = processes.filter(({ role }) => role === "ingest").flatMap(({ parts }) => parts);
   return session.description.sources.map(({ name }) => {
     const candidates = reported.filter((part) => part.name === name);
     const found = candidates.find(({ state }) => state !== "absent") ?? candidates[0];
-    const unknown = { name, state: "absent", problems: [], metrics: {}, parts: [] };
+    const unknown = { name, state: UNKNOWN, problems: [], metrics: {}, parts: [] };
     return found ?? withLateness(unknown, missing);
   });
 }
@@ -126,7 +133,7 @@ function Problems({ reports }: { reports: Report[] }) {
   for (const { name, state, problems } of reports) {
     const amiss = problems.length === 0 && [...DOWN, ...STRUGGLING].includes(state);
     for (const problem of amiss ? [state] : problems) {
-      affected.set(problem, [...(affected.get(problem) ?? []), name]);
+      affected.set(problem, [...new Set(affected.get(problem)).add(name)]);
     }
   }
   if (affected.size === 0) return <p class="good">Nothing is wrong.</p>;
@@ -170,7 +177,11 @@ export function HealthPage({ session }: { session: Session }) {
   const { value, error: failure } = usePolled<{ processes: Report[] }>(path, POLL_MS);
   const error = session.cutOff() ? "No gateway answers." : failure;
   const [chosen, onChoose] = useState<string | null>(null);
-  const missing = namesIn(session.openWindows(), (slot) => slot.missing);
+  const saving = takesInput(value?.processes ?? []);
+  const isSource = (name: string) => session.description.sources.some((one) => one.name === name);
+  const missing = namesIn(session.openWindows(), (slot) => slot.missing).filter(
+    (name) => saving || !isSource(name),
+  );
   const processes = (value?.processes ?? []).map((report) =>
     error === null ? withLateness(report, missing) : forgotten(report),
   );
@@ -211,7 +222,9 @@ export function HealthPage({ session }: { session: Session }) {
         </Panel>
         <Panel title="Details">
           <Details report={all.find(({ name }) => name === chosen)} />
-          {silent && session.may("administer") && <SignOff session={session} name={silent.name} />}
+          {silent && !error && session.may("administer") && (
+            <SignOff session={session} name={silent.name} />
+          )}
         </Panel>
       </div>
     </main>

@@ -1,6 +1,7 @@
 import { useMemo } from "preact/hooks";
 import type { Axis, Histogram, Quantity, Shape } from "../api/types";
 import { withUnit } from "../model/format";
+import { notify } from "../model/notices";
 import { QUANTITIES } from "../model/physics";
 import type { Session } from "../model/session";
 import { Dialog, Field, type Answers } from "../parts/controls";
@@ -104,6 +105,10 @@ export function HistogramDialog({ session, start, region, onSaved, onClose }: Pr
   }, []);
   const save = async (answers: Answers) => {
     const name = answers("name");
+    if (!rebinning && session.state.value?.histograms.some((one) => one.name === name)) {
+      notify("bad", `There is a histogram '${name}' already.`);
+      return false;
+    }
     const monitor = answers("monitor") || undefined;
     const groups_per_bank = monitor ? 0 : Number(answers("groups"));
     const backfill = answers("backfill") !== "";

@@ -93,11 +93,9 @@ function Content({ session }: { session: Session }) {
 
 export function InstrumentPage(props: { description: Description; bar: TopBarProps }) {
   const { description, bar } = props;
-  const identity = JSON.stringify({ ...description, rights: null });
+  const identity = JSON.stringify({ ...description, rights: null, sensors: null });
   const session = useMemo(() => new Session(description), [identity]);
-  useLayoutEffect(() => {
-    session.rights.value = description.rights;
-  }, [session, description.rights.join()]);
+  useLayoutEffect(() => session.redescribe(description), [session, JSON.stringify(description)]);
   useLayoutEffect(() => () => session.close(), [session]);
   return (
     <>

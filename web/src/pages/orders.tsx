@@ -6,6 +6,8 @@ import type { Session } from "../model/session";
 import { Panel } from "../parts/panel";
 
 const POLL_MS = 10_000;
+/** A gateway takes 2 s to say that the log does not answer, and tries must grow past that. */
+const ORDERS_PATIENCE_MS = 10_000;
 
 interface Order {
   command: string;
@@ -44,7 +46,7 @@ export function OrdersPage({ session }: { session: Session }) {
   const [trail, setTrail] = useState<number[]>([]);
   const query = trail.length > 0 ? `?from=${trail.at(-1)}` : "";
   const path = `${instrumentPath(session.description.name)}/orders${query}`;
-  const { value, error } = usePolled<PageOfOrders>(path, POLL_MS);
+  const { value, error } = usePolled<PageOfOrders>(path, POLL_MS, ORDERS_PATIENCE_MS);
   const older = value?.older ?? null;
   return (
     <main class="sheet">

@@ -1,5 +1,6 @@
 import type { ComponentChildren } from "preact";
 import { useLayoutEffect, useRef, useState } from "preact/hooks";
+import { unsent } from "../api/http";
 import { dismiss, notices, type Tone } from "../model/notices";
 
 export const NEEDS_STEER =
@@ -111,7 +112,9 @@ export function Dialog({ title, action, onSubmit, onClose, children }: DialogPro
         {children}
         {busy && (
           <p class="warn">
-            The command has been sent and cannot be taken back. Its answer will follow.
+            {unsent.value > 0
+              ? "The command waits for the cluster, and is sent as soon as that answers."
+              : "The command has been sent and cannot be taken back. Its answer will follow."}
           </p>
         )}
         <footer>

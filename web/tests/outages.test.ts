@@ -1,0 +1,137 @@
+// What the page says during an outage, and what it has afterwards.
+
+import assert from "node:assert/strict";
+import { after, before, test } from "node:test";
+import { setTimeout as sleep } from "node:timers/promises";
+import type { Browser, Page } from "playwright-core";
+import { coverageOf, download, launch, open, panel, shows } from "./browser";
+import { Cluster, eventually, example, whilePaused } from "./cluster";
+
+let cluster: Cluster;
+let browser: Browser;
+before(async () => {
+  // A stand-in would hide a paused worker.
+  const text = (await example("small")).replace('name = "small"', "$&\nstand_in = false");
+  cluster = await Cluster.start(text);
+  browser = await launch();
+  cluster.spawn("generate", "small", "--rate", "10k", "--run");
+});
+after(async () => {
+  await cluster.close();
+  await browser.close();
+});
+
+const badge = (page: Page) => page.locator(".top-bar").getByRole("status");
+const twoLogNodes = async () => (await cluster.processes("log")).slice(0, 2);
+const REGION = `regions=${JSON.stringify([{ index: 0, shape: { bank: "bank1", rectangle: [0, 0, 9, 9] } }])}`;
+
+/** The first and the last pulse of each window that the regions' plot has. */
+async function countedWindows(page: Page): Promise<[first: number, last: number][]> {
+  const { content } = await download(panel(page, "Regions against time"), "CSV");
+  const [heading = [], ...rows] = content
+    .toString()
+    .trim()
+    .split("\n")
+    .map((row) => row.split(","));
+  const cell = (row: string[], name: string) => Number(row[heading.indexOf(name)]);
+  return rows.map((row) => [cell(row, "first_pulse"), cell(row, "last_pulse")]);
+}
+
+async function countsAtLeast(page: Page, windows: number) {
+  return eventually(async () => {
+    const counted = await countedWindows(page);
+    assert(counted.length >= windows);
+    return counted;
+  });
+}
+
+test("a source is not blamed, or offered for signing off, while nothing can be saved", async (t) => {
+  const page = await open(t, browser, `${cluster.signedIn}&tab=health`);
+  await panel(page, "Sources")
+    .getByRole("button", { name: /^timing connected/ })
+    .click();
+  for (const victims of [await cluster.processes("ingest"), await twoLogNodes()]) {
+    await whilePaused(victims, async () => {
+      await shows(panel(page, "Problems"), victims[0]?.name ?? assert.fail());
+      await shows(badge(page), "Stalled");
+      assert.doesNotMatch(await panel(page, "Sources").innerText(), /absent/);
+      assert.equal(await page.getByRole("button", { name: "Sign it off" }).count(), 0);
+    });
+    await shows(badge(page), "Live");
+  }
+});
+
+test("an outage is never shown as idle", async (t) => {
+  const page = await open(t, browser, cluster.url);
+  await shows(badge(page), "Live");
+  const words = await badge(page).evaluateHandle((element) => {
+    const seen: string[] = [];
+    const all = { subtree: true, childList: true, characterData: true };
+    new MutationObserver(() => seen.push(element.textContent)).observe(element, all);
+    return seen;
+  });
+  await whilePaused(await cluster.processes("root"), async () => {
+    await shows(badge(page), "Stalled");
+    assert(!(await words.jsonValue()).includes("Idle"));
+  });
+  await shows(badge(page), "Live");
+});
+
+test("the orders name the log when it is down", async (t) => {
+  await whilePaused(await twoLogNodes(), async () => {
+    const page = await open(t, browser, `${cluster.url}#tab=orders`);
+    await panel(page, "Orders").getByText("the log does not give the orders").waitFor({
+      timeout: 60_000,
+    });
+  });
+});
+
+test("regions keep their counts through a pause of both gateways, and a new sensor", async (t) => {
+  const page = await open(t, browser, `${cluster.url}#${REGION}`);
+  await shows(badge(page), "Live");
+  await eventually(async () =>
+    assert.match((await badge(page).getAttribute("title")) ?? "", /ready/),
+  );
+  await shows(panel(page, "Regions against time"), "A: 81 pixels");
+  const earlier = await countsAtLeast(page, 40);
+  await whilePaused(await cluster.processes("gateway"), async () => {
+    await shows(badge(page), "Disconnected");
+    await sleep(4000);
+  });
+  const unbroken = async (windows: number) => {
+    const counted = await countsAtLeast(page, windows);
+    assert.deepEqual(counted[0], earlier[0]);
+    counted.slice(1).forEach(([first], index) => assert.equal(first - 1, counted[index]?.[1]));
+  };
+  await eventually(() => unbroken(earlier.length + 60));
+  await cluster.command("small", {
+    command: "set_description",
+    parts: { "sensor/pressure": { unit: "bar" } },
+  });
+  await shows(page.getByRole("group", { name: "Sensors" }), "pressure");
+  await eventually(() => unbroken(earlier.length + 60));
+});
+
+test("after an outage too long to replay, no window stays partial", async (t) => {
+  const page = await open(t, browser, cluster.url);
+  await page.clock.install();
+  await page.reload();
+  await shows(coverageOf(page), /^Run 1 · [1-9]/);
+  // By then the frames that corrected them would be too old for a new page to fetch.
+  await page.route("**/frames?last=*", (route) => route.fulfill({ json: { frames: [] } }));
+  const windows = page.getByLabel("Windows' state");
+  const gateways = await cluster.processes("gateway");
+  const worker = await cluster.process("worker", "worker-000");
+  await whilePaused([worker], async () => {
+    await shows(windows, /\d\d windows partial/);
+    await whilePaused(gateways, async () => {
+      await shows(badge(page), "Disconnected");
+      process.kill(worker.pid, "SIGCONT");
+      await page.clock.fastForward(70_000);
+      // Every link that was dialled before then has been given up.
+      await sleep(6000);
+    });
+  });
+  await shows(badge(page), "Live");
+  await shows(windows, "All complete");
+});
