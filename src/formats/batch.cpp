@@ -28,6 +28,7 @@ std::vector<Batch> event_batches(Pulse pulse, std::span<const uint32_t> pixels,
     const size_t pixel_count = pixels.empty() ? 0 : kMaxBatchEvents;
     batches.push_back(
         event_batch(pulse, pixels.first(pixel_count), tofs_ns.first(kMaxBatchEvents)));
+    batches.back().continued = true;
     pixels = pixels.subspan(pixel_count);
     tofs_ns = tofs_ns.subspan(kMaxBatchEvents);
   }

@@ -91,7 +91,8 @@ TEST_F(Admission, RefusesWhatPassesALimit) {
   expect_refused(left, "left", {.cursor = Bytes(std::vector<uint8_t>(kMaxCursorBytes + 1))},
                  "cursor");
   expect_refused(left, "left", {.blocks = Bytes(std::vector<uint8_t>(kMaxBatchBytes))}, "bytes");
-  expect_refused(timing, "timing", {.closed = Pulse::max(), .jump = true}, "pulse IDs are below");
+  expect_refused(timing, "timing", {.closed = Pulse::max(), .jump = true},
+                 "pulse IDs are below 9007199254740992");
   Batch many;
   for (uint64_t pulse = 0; pulse < kMaxOpenPulses; ++pulse) many.pulses.push_back({{1006 + pulse}});
   EXPECT_EQ(rig.send(timing, many).fate, Outcome::kSaved);
@@ -126,6 +127,42 @@ TEST_F(Admission, ASourceFollowsAJumpThatLaggingTimingTellsOfLater) {
   rig.play(timing, 1006, 1100);
   rig.play(timing, 5'000'000, 5'000'006);
   EXPECT_EQ(left.outcomes.at(2).fate, Outcome::kSaved);
+}
+
+TEST_F(Admission, AWatermarkThatItsSourceGoesBackOnIsRefused) {
+  for (uint64_t pulse = 1006; pulse < 1066; ++pulse) {
+    left.core->send(tagged_batch(pulse, 1, 1, pulse + 1));
+    if (pulse == 1020) left.core->send({.closed = {1021 + 512}});
+    rig.play(timing, pulse, pulse + 1);
+  }
+  ASSERT_EQ(left.outcomes.size(), 62);
+  for (const Outcome& outcome : left.outcomes) {
+    EXPECT_EQ(outcome.fate, outcome.number == 17 ? Outcome::kRefused : Outcome::kSaved);
+  }
+}
+
+TEST_F(Admission, ALeapThatAnOutageExplainsWaitsForTimingsBacklog) {
+  uint64_t pulse = 1006;
+  for (const bool restarts : {false, true}) {
+    rig.world.cut("timing-2", "*");
+    rig.play(timing, pulse, pulse + 3600);
+    pulse += 3600;
+    for (const Address& ingest : rig.ingests) {
+      if (restarts) rig.world.kill(ingest);
+      rig.world.restart(ingest);
+    }
+    const uint64_t number = left.core->send(tagged_batch(pulse, 1, 1, pulse + 1));
+    rig.play(timing, pulse, pulse + 600);
+    rig.world.set_bandwidth("timing-2", 200'000);
+    rig.world.mend("timing-2", "*");
+    rig.play(timing, pulse + 600, pulse + 1800);
+    pulse += 1800;
+    EXPECT_EQ(left.outcomes.at(number - 1).reason, "");
+    rig.send(left, {.closed = {pulse}});
+  }
+  left.core->send(tagged_batch(pulse + 3600, 1));
+  rig.play(timing, pulse, pulse + 30);
+  EXPECT_THAT(left.outcomes.back().reason, HasSubstr("wild"));
 }
 
 TEST_F(Admission, AnAnnouncedJumpWaitsLongerForTiming) {

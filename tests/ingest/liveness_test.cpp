@@ -40,9 +40,14 @@ TEST_F(Liveness, BeginsWithTheFirstPulseThatIsToldAboutInAnyOrder) {
 }
 
 TEST_F(Liveness, AQuietSourceIsLiveFromItsJoin) {
-  live({});
   live({{.closed = {100}}});
   EXPECT_EQ(not_live(), ranges({}));
+}
+
+TEST_F(Liveness, ALifeThatOnlyJoinedVouchesForNothing) {
+  live({});
+  live({{.closed = {100}}, {.closed = {110}}});
+  EXPECT_EQ(not_live(), ranges({{0, 100}}));
 }
 
 TEST_F(Liveness, ARestartLosesWhatItSkipsAndThePulsesLeftOpen) {
@@ -54,15 +59,55 @@ TEST_F(Liveness, ARestartLosesWhatItSkipsAndThePulsesLeftOpen) {
 
 TEST_F(Liveness, ARestartThatGoesOnWhereItStoppedLosesNothing) {
   live({whole(0), begun(1)});
-  live({whole(2)});
+  live({whole(1), whole(2)});
   live({{.closed = {4}}, whole(9)});
   EXPECT_EQ(not_live(), ranges({}));
 }
 
+TEST_F(Liveness, APulseThatWasLeftOpenIsLostUnlessTheNextLifeTakesItUp) {
+  live({whole(0), begun(1)});
+  live({whole(2), begun(3)});
+  live({{.closed = {4}}, whole(4), begun(5)});
+  live({{.sign_off = true}});
+  EXPECT_EQ(not_live(), ranges({{1, 2}, {3, 4}, {5, 6}}));
+}
+
+TEST_F(Liveness, AnOldCursorHidesNoCrashOfALifeWithoutOne) {
+  live({whole(0), {.cursor = Bytes::copy_of("a trial")}, {.sign_off = true}});
+  live({whole(1)});
+  live({whole(30), {.cursor = Bytes::copy_of("another")}});
+  live({whole(31)});
+  live({{.closed = {60}}});
+  EXPECT_EQ(not_live(), ranges({{2, 30}, {32, 60}}));
+}
+
 TEST_F(Liveness, ASourceWithACursorIsTakenToResume) {
   live({whole(0), {.cursor = Bytes::copy_of("here")}});
-  live({whole(30)});
+  Batch next = whole(30);
+  next.cursor = Bytes::copy_of("further");
+  live({next});
   EXPECT_EQ(not_live(), ranges({}));
+}
+
+TEST_F(Liveness, ASplitCallThatIsMadeAgainCountsOnce) {
+  Batch part = tagged_batch(0, 1, 100);
+  part.continued = true;
+  live({part});
+  live({part, part});
+  EXPECT_THAT(rig.connect("left").standing->open, testing::ElementsAre(OpenPulse{{0}, 0}));
+  live({part, part, whole(0)});
+  EXPECT_EQ(not_live(), ranges({}));
+  uint64_t events = 0;
+  for (const Seen& seen : rig.stream("left")) events += seen.record.events;
+  EXPECT_EQ(events, 201);
+}
+
+TEST_F(Liveness, ASplitCallThatIsNeverEndedLosesItsPulse) {
+  Batch part = tagged_batch(1, 1, 100);
+  part.continued = true;
+  live({whole(0), part});
+  live({tagged_batch(1, 2, 1, 2)});
+  EXPECT_EQ(not_live(), ranges({{1, 2}}));
 }
 
 TEST_F(Liveness, ADeclaredLossOutlivesItsLife) {

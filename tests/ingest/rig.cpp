@@ -39,10 +39,15 @@ Life::Life(Env& env, const Instrument& instrument, SourceOptions options) {
                            [this](const std::string& reason) { failure = reason; }});
 }
 
-IngestRig::IngestRig(uint64_t seed, uint32_t ingest_count)
+IngestRig::IngestRig(uint64_t seed, uint32_t ingest_count,
+                     const std::function<void(Instrument&)>& adjust)
     : world(seed),
       logs(world),
-      instrument(ingest_instrument(ingest_count)),
+      instrument([&] {
+        Instrument made = ingest_instrument(ingest_count);
+        if (adjust) adjust(made);
+        return made;
+      }()),
       ingests(ingest_addresses(instrument)),
       observer_(world.add_client("observer")),
       log_(log::make_client(observer_, logs.roster())),

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <functional>
 #include <memory>
 #include <optional>
 #include <string>
@@ -40,7 +41,8 @@ struct Seen {
 /// Log nodes, ingests, and a reader of every source's stream.
 class IngestRig {
  public:
-  explicit IngestRig(uint64_t seed, uint32_t ingests = 2);
+  explicit IngestRig(uint64_t seed, uint32_t ingests = 2,
+                     const std::function<void(Instrument&)>& adjust = {});
 
   /// Starts a source in a process of its own, and waits until it has joined or failed.
   Life& connect(const std::string& name, SourceOptions options = {.follow_timing = false});

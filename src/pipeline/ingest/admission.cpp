@@ -61,7 +61,7 @@ Cause check_losses(const StreamState& state, const Batch& batch) {
   size_t open_losses = state.liveness.open_losses();
   for (const PulseRange& lost : batch.lost) {
     if (lost.empty()) return fmt::format("the loss from pulse {} holds no pulse", lost.begin);
-    if (lost.end > kPulseLimit) return fmt::format("pulse IDs are below {}", kPulseLimit);
+    if (lost.end > kPulseLimit) return fmt::format("pulse IDs are below {}", kPulseLimit.value);
     if (lost.begin < state.closed) {
       return fmt::format("pulse {} is closed, so it can no longer be declared lost", lost.begin);
     }
@@ -80,7 +80,8 @@ Cause check_pulses(const StreamState& state, const Batch& batch) {
 
   const Pulse highest = std::max(batch.closed, items.empty() ? Pulse{} : items.rbegin()->first);
   if (highest >= kPulseLimit) {
-    return fmt::format("pulse {} is wild: pulse IDs are below {}", highest, kPulseLimit);
+    return fmt::format("pulse {} is wild: pulse IDs are below {}", highest.value,
+                       kPulseLimit.value);
   }
   if (!items.empty() && items.begin()->first < state.closed) {
     return fmt::format("pulse {} is closed: this source's first open pulse is {}",

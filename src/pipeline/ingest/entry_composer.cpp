@@ -38,9 +38,14 @@ EntryComposer::EntryComposer(const Instrument& instrument, SourceIndex source,
 }
 
 Standing EntryComposer::standing() const {
-  Standing standing{
-      .closed = state_.closed, .cursor = state_.cursor, .closed_by = state_.closed_by};
-  for (const OpenEntry& entry : state_.open) standing.open.push_back(entry.saved);
+  Standing standing{.closed = state_.closed,
+                    .cursor = state_.cursor,
+                    .closed_by = state_.closed_by,
+                    .era = state_.era,
+                    .last_reading_ns = state_.last_reading_ns};
+  for (const OpenEntry& entry : state_.open) {
+    standing.open.emplace_back(entry.saved).events -= entry.split.events();
+  }
   return standing;
 }
 
@@ -53,7 +58,8 @@ void EntryComposer::begin_session(uint64_t id) {
   // The clock only keeps a cluster that is restored from a copy from using a number twice.
   const auto clock_us = static_cast<uint64_t>(std::max<int64_t>(outlet_.wall_ns(), 0)) / 1000;
   if (has_events_) state_.life = std::max(state_.life + 1, clock_us);
-  if (state_.cursor.empty()) state_.liveness.restart(state_.closed, state_.told_end());
+  state_.liveness.restart(state_.told_end(), !state_.cursor.empty());
+  for (OpenEntry& entry : state_.open) entry.split.begin_life();
   // No window waits for the timing system, so it needs no join.
   state_.joined = state_.joined || timeline_;
   write({}, {});
@@ -91,6 +97,11 @@ void EntryComposer::take(source::Parcel parcel, Admission verdict) {
   std::erase_if(settled.refusals,
                 [&](const source::Refusal& refusal) { return refusal.sequence <= parcel.settled; });
   Record record{.gaps_at = state_.closed};
+  Batch& batch = parcel.batch;
+  // A copy, because a slice would keep the whole message alive.
+  const std::optional<Bytes>& cursor =
+      verdict.refusal.empty() ? batch.cursor : batch.cursor_if_refused;
+  if (cursor && cursor->size() <= kMaxCursorBytes) state_.cursor = Bytes::copy_of(cursor->span());
   if (!verdict.refusal.empty()) {
     settled.refusals.push_back({parcel.sequence, std::move(verdict.refusal)});
     // No window waits for a source that has left.
@@ -98,50 +109,63 @@ void EntryComposer::take(source::Parcel parcel, Admission verdict) {
     return write(std::move(record), {});
   }
 
-  Batch& batch = parcel.batch;
   record.gaps.left_out = batch.left_out;
   if (!batch.omission.empty()) record.gaps.omissions = {1, std::move(batch.omission)};
   if (is_late(state_, batch)) {
     record.pulse = batch.pulse;
     record.gaps.late = verdict.index.events;
-  } else if (batch.has_events()) {
+  } else if (batch.has_events() && note_events(batch, verdict.index.events)) {
     record.pulse = batch.pulse;
     record.events = verdict.index.events;
     record.listing = std::move(verdict.listing);
-    note(batch.pulse, record.events, 0);
+  } else {
+    verdict.index = {};
   }
-  for (const Reading& reading : batch.readings) note(reading.pulse, 0, 1);
+  for (const Reading& reading : batch.readings) ++open_entry(reading.pulse).saved.items;
+  if (!batch.readings.empty()) state_.last_reading_ns = outlet_.wall_ns();
   record.readings = std::move(batch.readings);
   for (const PulseInfo& info : batch.pulses) {
-    note(info.pulse, 0, 1);
+    ++open_entry(info.pulse).saved.items;
     auto& declared = state_.timing->declared;
     declared.insert(std::ranges::upper_bound(declared, info.pulse, {}, &PulseInfo::pulse), info);
     state_.timing->idle = false;
   }
-  // A copy, because a slice would keep the whole message alive.
-  if (batch.cursor) state_.cursor = Bytes::copy_of(batch.cursor->span());
   if (batch.sign_off && has_events_) batch.closed = std::max(batch.closed, state_.told_end());
   state_.liveness.take(batch, {state_.closed, batch.closed});
+  for (const OpenEntry& entry : state_.open) {
+    if (entry.saved.pulse >= batch.closed) break;
+    if (entry.split.events() > 0) state_.liveness.lose({entry.saved.pulse, entry.saved.pulse + 1});
+  }
   state_.closed = std::max(state_.closed, batch.closed);
   state_.closed_by.clear();
   if (batch.sign_off) sign_off("the source has signed off");
 
   const uint64_t phase = std::exchange(state_.blocks, state_.blocks + verdict.index.ends.size());
   write(std::move(record), {.wakes = batch.sign_off,
-                            .body = std::move(batch.blocks),
+                            .body = verdict.index.ends.empty() ? Bytes() : std::move(batch.blocks),
                             .block_ends = std::move(verdict.index.ends),
                             .phase = phase});
   // Only a record without pieces can say that the life is over.
   if (batch.sign_off && !batch.manifest.pieces.empty()) write({}, {});
 }
 
-void EntryComposer::note(Pulse pulse, uint64_t events, uint64_t items) {
+OpenEntry& EntryComposer::open_entry(Pulse pulse) {
   auto entry = first_from(state_.open, pulse);
   if (entry == state_.open.end() || entry->saved.pulse != pulse) {
     entry = state_.open.insert(entry, {{.pulse = pulse}, next_});
   }
-  entry->saved.events += events;
-  entry->saved.items += items;
+  return *entry;
+}
+
+bool EntryComposer::note_events(const Batch& batch, uint64_t events) {
+  OpenEntry& entry = open_entry(batch.pulse);
+  if (!batch.continued || batch.closed > batch.pulse || (batch.cursor && !batch.cursor->empty())) {
+    entry.split.finish();
+  } else if (!entry.split.add(batch.checksum, events)) {
+    return false;
+  }
+  entry.saved.events += events;
+  return true;
 }
 
 /// The count rises even if no join is recorded here, since the timing stream may have one already.

@@ -62,7 +62,9 @@ class EntryComposer {
   CommandReply restart_timing(const std::string& by, Record& record);
   void forget_answers();
   void begin_next_era();
-  void note(Pulse pulse, uint64_t events, uint64_t items);
+  OpenEntry& open_entry(Pulse pulse);
+  /// Returns false if they only repeat what an earlier life saved.
+  bool note_events(const Batch& batch, uint64_t events);
   void sign_off(std::string why);
   void write(Record record, log::Entry entry);
   void complete_listing(pieces::Listing& listing, Pulse reach);

@@ -192,9 +192,7 @@ class Ingest final : public Role {
     const std::optional<Record> record = decode<Record>(entry.head);
     if (!record) return;
     if (record->settings) sensors_.take(record->settings->revision);
-    const bool moved = record->closed != in_era(timing_.era, timing_.closed);
-    if (!moved && record->idle == timing_.idle) return;
-    timing_ = {Pulse{id_of(record->closed)}, era_of(record->closed), record->idle, env_.now()};
+    if (!timing_.follow(instrument_, *record, env_.now(), env_.wall_ns())) return;
     for (auto& [id, peer] : peers_) {
       if (peer.intake) peer.intake->on_timing();
     }

@@ -173,8 +173,11 @@ bool Intake::hold(Arrival& arrival) {
     const StreamState& state = stream_.entry_composer()->state();
     const Instant now = context_.env.now();
     if (!pace_ || pace_->at < context_.timing.moved_at) pace_ = {now, state.closed};
-    const Lead lead = judge_lead(context_.instrument, state, batch, context_.timing,
-                                 {arrival.at, arrival.timing}, *pace_, now);
+    Lead lead = judge_lead(context_.instrument, state, batch, context_.timing,
+                           {arrival.at, arrival.timing}, *pace_, now);
+    if (!lead.refused && closes_early(context_.instrument, state, batch, context_.timing, now)) {
+      lead = doubt(arrival, std::move(lead));
+    }
     if (lead.refused) {
       arrival.verdict->refusal = lead.cause;
       return false;
@@ -188,6 +191,23 @@ bool Intake::hold(Arrival& arrival) {
     holding_ = stream_.trouble();
   }
   return !holding_.empty();
+}
+
+Lead Intake::doubt(const Arrival& arrival, Lead lead) const {
+  const Batch& batch = arrival.parcel.batch;
+  const StreamState& state = stream_.entry_composer()->state();
+  if (std::any_of(std::next(arrivals_.begin()), arrivals_.end(),
+                  [&](const Arrival& later) { return belies(later.parcel.batch, batch, state); })) {
+    return {fmt::format("pulse {} is wild: timing is at {}, and this source went on with earlier "
+                        "pulses",
+                        batch.closed - 1, context_.timing.closed),
+            true};
+  }
+  if (lead.cause.empty() && context_.env.now() - arrival.at < doubt_span(context_.instrument)) {
+    return {fmt::format("The close of pulse {} is waiting for the timing system, which is at {}.",
+                        batch.closed - 1, context_.timing.closed)};
+  }
+  return lead;
 }
 
 void Intake::write(Arrival arrival) {
@@ -248,10 +268,12 @@ void Intake::send_tick() {
   if (instrument.sources[source_].kind != SourceKind::kSensors ||
       link_.backlog_bytes() > kMaxTickBacklog)
     return;
-  const Pulse closed = context_.timing.closed_in(stream_.entry_composer()->state().era);
+  const TimingView& timing = context_.timing;
+  const Pulse closed = timing.closed_in(stream_.entry_composer()->state().era);
   const uint64_t left = instrument.window_pulses - closed.value % instrument.window_pulses;
-  link_.send(source::Tick{closed, closed + (context_.timing.idle ? 0 : left),
-                          static_cast<int64_t>(1e9 / instrument.pulse_hz)});
+  link_.send(source::Tick{closed, closed + (timing.idle ? 0 : left),
+                          static_cast<int64_t>(1e9 / instrument.pulse_hz),
+                          (context_.env.now() - timing.moved_at).count(), timing.time_ns});
 }
 
 void Intake::on_dropped() {

@@ -69,6 +69,8 @@ class Intake final : public Stream::Guest {
   bool judge_arrival(Arrival& arrival);
   /// Whether the parcel has to wait. If it has waited long enough, its verdict becomes a refusal.
   bool hold(Arrival& arrival);
+  /// What becomes of `lead` if the first arrival closes pulses early.
+  Lead doubt(const Arrival& arrival, Lead lead) const;
   void write(Arrival arrival);
   void acknowledge();
   void send_tick();

@@ -8,26 +8,49 @@ namespace halvard::ingest {
 namespace {
 
 // A pulse ID far ahead may be a jump that the timing stream has not told of yet, so it waits.
-// It is wild once timing has gone on without jumping, or after `kTimingSilence`.
+// It is wild once timing has gone on without jumping, or after `kTimingSilence`, unless
+// timing may be that far behind.
 constexpr Duration kWildWait = 200ms;
 constexpr Duration kAnnouncedJumpWait = 60s;
 /// How many pulses apart two sources may be from delays alone.
 constexpr uint64_t kUsualSkew = 64;
-/// How much faster than `pulse_hz` says, by this host's clock, real pulses may come.
-constexpr double kRateTolerance = 1.01;
-
-uint64_t pulses_in(const Instrument& instrument, Duration time) {
-  return static_cast<uint64_t>(to_seconds(time) * instrument.pulse_hz * kRateTolerance);
-}
+/// A watermark that rises by no more, or is no further ahead of timing, is not doubted.
+constexpr uint64_t kUsualStep = 8;
 
 }  // namespace
+
+bool closes_early(const Instrument& instrument, const StreamState& state, const Batch& batch,
+                  const TimingView& view, Instant now) {
+  const Pulse timing = view.closed_in(state.era);
+  const Duration still = now - view.moved_at;
+  const uint64_t passed = pulses_in(instrument, still);
+  const bool runs = !view.idle && timing != Pulse{} &&
+                    passed < instrument.window_pulses + pulses_in(instrument, kTimingSilence);
+  return runs && !batch.jump && batch.closed > std::max(state.reach, timing + passed) + kUsualStep;
+}
+
+Duration doubt_span(const Instrument& instrument) {
+  const std::chrono::duration<double> two_periods(2 / instrument.pulse_hz);
+  return std::max<Duration>(1s, std::chrono::duration_cast<Duration>(two_periods));
+}
+
+bool belies(const Batch& later, const Batch& leap, const StreamState& state) {
+  const PulseRange leapt{state.closed, leap.closed - kUsualStep};
+  return (later.has_events() && !later.late && leapt.contains(later.pulse)) ||
+         (later.closed > state.closed && leapt.contains(later.closed)) ||
+         std::ranges::any_of(later.readings,
+                             [&](const Reading& one) { return leapt.contains(one.pulse); });
+}
 
 Lead judge_lead(const Instrument& instrument, const StreamState& state, const Batch& batch,
                 const TimingView& view, ArrivalTime arrival, PaceStart pace, Instant now) {
   const Pulse timing = view.closed_in(state.era);
+  // The log shows only whole windows of timing, which may be anywhere in the next.
+  const uint64_t lead = allowed_lead(instrument) + (view.idle ? 0 : instrument.window_pulses - 1);
   const Pulse reach = reach_of(batch);
-  const auto wait_or_refuse = [&](bool refused) -> Lead {
-    if (!refused) {
+  const auto wait_or_refuse = [&](bool overdue, Pulse least_timing) -> Lead {
+    if (!overdue ||
+        (timing != Pulse{} && view.may_hide(instrument, least_timing, arrival.at, now))) {
       return {fmt::format("Pulse {} is waiting for the timing system to jump there.", reach - 1)};
     }
     return {fmt::format("pulse {} is wild: this source is at pulse {}, and timing at {}", reach - 1,
@@ -35,11 +58,11 @@ Lead judge_lead(const Instrument& instrument, const StreamState& state, const Ba
             true};
   };
   const Duration waited = now - arrival.at;
-  if (reach > std::max(state.closed, timing) + allowed_lead(instrument)) {
+  if (reach > std::max(state.closed + allowed_lead(instrument), timing + lead)) {
     Duration limit = kTimingSilence;
     if (timing > arrival.timing && timing > state.reach) limit = kWildWait;
     if (batch.jump) limit = kAnnouncedJumpWait;
-    return wait_or_refuse(waited >= limit);
+    return wait_or_refuse(waited >= limit, reach - lead);
   }
 
   // Small steps add up. Timing may be the one that is behind, and then waiting loses nothing.
@@ -53,14 +76,15 @@ Lead judge_lead(const Instrument& instrument, const StreamState& state, const Ba
                     reach - 1, timing)};
   }
   if (view.idle || timing == Pulse{}) return {};
-  if (still < kTimingSilence && reach > timing + allowed_lead(instrument)) {
+  if (still < kTimingSilence && reach > timing + lead) {
     return {fmt::format("Pulse {} is waiting for the timing system, which is at pulse {}.",
                         reach - 1, timing)};
   }
   // A source that was level with timing cannot have events of a pulse that is yet to come.
   const bool leaps = batch.has_events() && !batch.jump && state.reach <= timing + kUsualSkew &&
                      batch.pulse > std::max(present, state.reach) + kUsualSkew;
-  return leaps ? wait_or_refuse(std::min(waited, still) >= kTimingSilence) : Lead{};
+  if (!leaps) return {};
+  return wait_or_refuse(std::min(waited, still) >= kTimingSilence, batch.pulse - kUsualSkew);
 }
 
 }  // namespace halvard::ingest

@@ -9,22 +9,9 @@
 #include "base/time.hpp"
 #include "model/instrument/instrument.hpp"
 #include "pipeline/ingest/state.hpp"
+#include "pipeline/ingest/timing_view.hpp"
 
 namespace halvard::ingest {
-
-/// Timing that has not moved for this long stands still.
-inline constexpr Duration kTimingSilence = 3s;
-
-/// Where the timing stream stands, as read from the log.
-struct TimingView {
-  /// Its watermark, if it is in that era, and otherwise 0.
-  Pulse closed_in(Era other) const { return other == era ? closed : Pulse{}; }
-
-  Pulse closed;
-  Era era = 0;
-  bool idle = true;
-  Instant moved_at;
-};
 
 /// When a batch came, and where the timing stream stood then.
 struct ArrivalTime {
@@ -43,6 +30,15 @@ struct Lead {
   std::string cause;
   bool refused = false;
 };
+
+/// Whether the batch's watermark leaps over pulses that a running timing system has not reached.
+/// It may be right, as timing may lag, but what the source sends next can show it to be wrong.
+bool closes_early(const Instrument& instrument, const StreamState& state, const Batch& batch,
+                  const TimingView& view, Instant now);
+/// How long such a batch waits for what comes next.
+Duration doubt_span(const Instrument& instrument);
+/// Whether a source that sends `later` cannot have meant the watermark of `leap`.
+bool belies(const Batch& later, const Batch& leap, const StreamState& state);
 
 /// Holds a batch of any source but the timing system against the timing stream.
 Lead judge_lead(const Instrument& instrument, const StreamState& state, const Batch& batch,

@@ -1,41 +1,69 @@
 #include "pipeline/ingest/liveness.hpp"
 
 namespace halvard::ingest {
+namespace {
 
-void Liveness::join(PulseRange away) {
-  add_range(lost_, away);
-  starting_ = true;
-  first_.reset();
-  unbroken_at_.reset();
+void note_first(std::optional<Pulse>& first, const Batch& batch, PulseRange closing) {
+  if (batch.has_events() && batch.pulse >= closing.begin) {
+    first = std::min(batch.pulse, first.value_or(batch.pulse));
+  }
 }
 
-void Liveness::restart(Pulse closed, Pulse told_end) {
-  // A life that only joined is as good as none.
-  if (starting_ && told_end == closed && !unbroken_at_) return;
+}  // namespace
+
+void Liveness::join(PulseRange away) {
+  lose(away);
+  begin(std::nullopt);
+}
+
+void Liveness::restart(Pulse told_end, bool has_cursor) {
+  if (has_cursor && !cursor_is_stale_) {
+    presumed_ = {told_end};
+  } else {
+    begin(told_end);
+  }
+}
+
+void Liveness::begin(std::optional<Pulse> left_open_end) {
   starting_ = true;
   first_.reset();
-  unbroken_at_ = std::min(told_end, unbroken_at_.value_or(told_end));
+  left_open_end_ = left_open_end;
+  cursor_is_stale_ = true;
+  presumed_.reset();
 }
 
 void Liveness::take(const Batch& batch, PulseRange closing) {
-  for (const PulseRange& lost : batch.lost) add_range(lost_, lost);
+  for (const PulseRange& lost : batch.lost) lose(lost);
+  follow_cursor(batch, closing);
   if (starting_) find_start(batch, closing);
 }
 
-void Liveness::find_start(const Batch& batch, PulseRange closing) {
-  if (batch.has_events() && batch.pulse >= closing.begin) {
-    first_ = std::min(batch.pulse, first_.value_or(batch.pulse));
+void Liveness::follow_cursor(const Batch& batch, PulseRange closing) {
+  if (batch.cursor) cursor_is_stale_ = batch.cursor->empty();
+  if (batch.cursor && !cursor_is_stale_) {
+    presumed_.reset();
+    // A jump to where it stands says that it goes on from there.
+    if (batch.jump && closing.begin == closing.end && !batch.has_events()) starting_ = false;
   }
+  if (!presumed_) return;
+  note_first(presumed_->first, batch, closing);
+  // Whoever resumes from cursors gives one before closing a pulse that has events.
+  if (!cursor_is_stale_ && presumed_->first.value_or(closing.end) >= closing.end) return;
+  const Presumed life = *presumed_;
+  begin(life.told_end);
+  first_ = life.first;
+}
+
+void Liveness::find_start(const Batch& batch, PulseRange closing) {
+  note_first(first_, batch, closing);
   if (closing.empty()) return;
-  // With no events to go by, a watermark that leaps after a restart skips what was missed.
-  const bool skips = unbroken_at_ && closing.end > closing.begin + 1;
-  Pulse start = first_.value_or(skips ? closing.end : closing.begin);
-  if (start <= unbroken_at_) start = closing.begin;
-  add_range(lost_, {closing.begin, std::min(start, closing.end)});
-  if (start > closing.end) return;
-  starting_ = false;
-  first_.reset();
-  unbroken_at_.reset();
+  // With no events to go by, a watermark after a crash vouches for one pulse that nobody had begun.
+  const bool skips =
+      left_open_end_ && (closing.end > closing.begin + 1 || closing.begin < *left_open_end_);
+  const Pulse start = first_.value_or(skips ? closing.end : closing.begin);
+  lose({closing.begin, std::min(start, closing.end)});
+  if (left_open_end_ && start > closing.begin) lose({closing.begin, *left_open_end_});
+  starting_ = start > closing.end;
 }
 
 }  // namespace halvard::ingest

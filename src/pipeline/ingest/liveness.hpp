@@ -1,7 +1,10 @@
 #pragma once
 
 // Which pulses a detector or monitor was live for. It is live for a pulse that it closed itself,
-// unless it declared the pulse lost, or the pulse lies before the first that its life told about.
+// unless it declared the pulse lost, or no life vouches for it: the pulse lies before the first
+// that its life told about, or a life that died left it open and the next did not take it up.
+//
+// A life that resumes from a cursor vouches for all that came after that cursor.
 
 #include "formats/batch.hpp"
 
@@ -12,17 +15,28 @@ class Liveness {
  public:
   /// Windows wait for the source from `away.end` on.
   void join(PulseRange away);
-  /// A new life replaces one that did not sign off, and has no cursor to resume from. The earlier
-  /// lives told about nothing from `told_end` on, and left pulses open if that is after `closed`.
-  void restart(Pulse closed, Pulse told_end);
+  /// A new life replaces one that did not sign off. The earlier lives told about nothing from
+  /// `told_end` on.
+  void restart(Pulse told_end, bool has_cursor);
   /// `batch` is saved, and closes the pulses `closing`.
   void take(const Batch& batch, PulseRange closing);
+  void lose(PulseRange pulses) { add_range(lost_, pulses); }
   /// Returns the pulses before `closed` that it was not live for, each once.
   PulseRanges take_closed(Pulse closed) { return take_before(lost_, closed); }
   /// How many stretches of open pulses are lost.
   size_t open_losses() const { return lost_.size(); }
 
  private:
+  /// A life that had a cursor to resume from, and has not shown yet whether it uses cursors.
+  struct Presumed {
+    Pulse told_end;
+    /// The lowest pulse of which it has sent events.
+    std::optional<Pulse> first;
+    MSGPACK_DEFINE(told_end, first)
+  };
+
+  void begin(std::optional<Pulse> left_open_end);
+  void follow_cursor(const Batch& batch, PulseRange closing);
   void find_start(const Batch& batch, PulseRange closing);
 
   PulseRanges lost_;
@@ -30,11 +44,14 @@ class Liveness {
   bool starting_ = false;
   /// While starting, the lowest pulse of which this life has sent events.
   std::optional<Pulse> first_;
-  /// After a restart, a life that starts by this pulse has missed nothing.
-  std::optional<Pulse> unbroken_at_;
+  /// While starting after a crash, the end of the pulses that were left open.
+  std::optional<Pulse> left_open_end_;
+  /// The saved cursor is from before the last join, or from before a life that gave none.
+  bool cursor_is_stale_ = false;
+  std::optional<Presumed> presumed_;
 
  public:
-  MSGPACK_DEFINE(lost_, starting_, first_, unbroken_at_)
+  MSGPACK_DEFINE(lost_, starting_, first_, left_open_end_, cursor_is_stale_, presumed_)
 };
 
 }  // namespace halvard::ingest

@@ -11,6 +11,7 @@
 #include "formats/source_messages.hpp"
 #include "formats/source_record.hpp"
 #include "pipeline/ingest/liveness.hpp"
+#include "pipeline/ingest/split_events.hpp"
 
 namespace halvard::ingest {
 
@@ -74,7 +75,8 @@ struct OpenEntry {
   OpenPulse saved;
   /// The first entry that tells about the pulse.
   Offset first;
-  MSGPACK_DEFINE(saved, first)
+  SplitEvents split;
+  MSGPACK_DEFINE(saved, first, split)
 };
 
 struct Answer {
@@ -113,6 +115,8 @@ struct StreamState {
   /// As in `pieces::Listing`: the latest life's number, and the pieces so far.
   uint64_t life = 0;
   std::vector<uint64_t> pieces_listed;
+  /// As in a `Standing`.
+  int64_t last_reading_ns = 0;
 
   /// One past the last pulse that the source has closed or told about. Closing `kPulseLimit`
   /// would end the era.
@@ -121,7 +125,7 @@ struct StreamState {
   }
   MSGPACK_DEFINE(format, session, cursor, closed, open, signed_off, joined, closed_by, reach,
                  recorded, blocks, answers, timing, liveness, era, answers_from, life,
-                 pieces_listed)
+                 pieces_listed, last_reading_ns)
 };
 
 }  // namespace halvard::ingest

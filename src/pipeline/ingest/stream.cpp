@@ -180,7 +180,7 @@ Report Stream::report() const {
       const uint64_t lead = std::max(timing_closed, closed) - timing_closed;
       const double seconds = number(lead) / instrument_.pulse_hz;
       report.metrics["source_watermark_lead_seconds"] = seconds;
-      if (lead > allowed_lead(instrument_)) {
+      if (lead >= allowed_lead(instrument_) + instrument_.window_pulses) {
         report.problems.push_back(fmt::format(
             "It is {:.0f} s ahead of timing. Unless timing is away, its pulse counter is wrong: "
             "mend it, and use `halvard timing restart` so that it can send the present pulse.",

@@ -1,0 +1,48 @@
+#pragma once
+
+#include <optional>
+
+#include "base/time.hpp"
+#include "formats/source_record.hpp"
+#include "model/instrument/instrument.hpp"
+
+namespace halvard::ingest {
+
+/// Timing that has not moved for this long stands still.
+inline constexpr Duration kTimingSilence = 3s;
+
+/// How many pulses can come in `time`, which may be negative.
+uint64_t pulses_in(const Instrument& instrument, Duration time);
+
+/// Where the timing stream stands, as read from the log, and how far the present may be beyond.
+class TimingView {
+ public:
+  /// Takes the stream's next record. Returns whether timing has moved, started or stopped.
+  bool follow(const Instrument& instrument, const Record& record, Instant now, int64_t wall_ns);
+
+  /// Its watermark, if it is in that era, and otherwise 0.
+  Pulse closed_in(Era other) const { return other == era ? closed : Pulse{}; }
+  /// Whether timing may have passed `pulse` by `moment`, and be yet to tell of it, as after an
+  /// outage.
+  bool may_hide(const Instrument& instrument, Pulse pulse, Instant moment, Instant now) const;
+
+  Pulse closed;
+  Era era = 0;
+  bool idle = true;
+  Instant moved_at;
+  /// As in a `Tick`.
+  int64_t time_ns = 0;
+
+ private:
+  void keep_pace(const Instrument& instrument, uint64_t step, Instant now);
+
+  bool read_ = false;
+  /// The time since it last ran steadily that its pulses do not account for. Nothing if unknown.
+  std::optional<Duration> lag_ = Duration{};
+  /// How much it has lately gained on the clock.
+  Duration gain_{};
+  std::optional<Instant> hurried_at_;
+  Instant steady_since_;
+};
+
+}  // namespace halvard::ingest
