@@ -52,6 +52,15 @@ TEST_P(Failover, AKilledIngestCostsLittle) {
   expect_all_saved_once();
 }
 
+TEST_P(Failover, AnIdleSourceLeavesASilentlyDeadIngestAsSoonAsItSends) {
+  play(1s);
+  rig.world.kill(rig.serving("left"), true);
+  rig.world.run_for(2s);
+  EXPECT_LT(play(1s), 300ms);
+  EXPECT_GT(left.core->switches(), 0);
+  expect_all_saved_once();
+}
+
 TEST_P(Failover, AnIngestPausedEveryFiveSecondsCostsLittleAndStealsNothing) {
   play(1s);
   for (int round = 0; round < 4; ++round) {

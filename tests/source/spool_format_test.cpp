@@ -1,9 +1,12 @@
 #include <gmock/gmock.h>
 #include <unistd.h>
 
+#include <climits>
+
 #include "base/error.hpp"
 #include "platform/files.hpp"
 #include "sdk/source/spool_disk.hpp"
+#include "sdk/source/spool_losses.hpp"
 
 namespace halvard::source {
 namespace {
@@ -78,6 +81,31 @@ TEST(SpoolFormat, ADirectoryServesOneSourceAtATimeAndSaysWhatIsWrongWithIt) {
   std::filesystem::remove(directory / "identity");
   refusal("small/bank1", "is missing");
   std::filesystem::remove_all(directory);
+}
+
+TEST(SpoolFormat, ADirectoryOpensThoughNoFileCanBeAddedToIt) {
+  // Its identity has the longest path that there can be, which leaves no room for a draft's.
+  const auto top = std::filesystem::temp_directory_path() / fmt::format("full-{}", getpid());
+  std::filesystem::path directory = top;
+  const size_t length = PATH_MAX - sizeof("/identity");
+  while (length - directory.native().size() > 200) directory /= std::string(100, 'd');
+  std::filesystem::create_directories(directory);
+  open_spool_directory(top / "short", "small/bank1");
+  directory /= std::string(length - directory.native().size() - 1, 'd');
+  std::filesystem::rename(top / "short", directory);
+  EXPECT_THROW(shell::write_private_file(directory / "identity", "a draft"), Error);
+
+  EXPECT_EQ(open_spool_directory(directory, "small/bank1")->at_opening().identity.life, 2);
+  EXPECT_EQ(open_spool_directory(directory, "small/bank1")->at_opening().identity.life, 3);
+  std::filesystem::remove_all(top);
+}
+
+TEST(DroppedTiming, KeepsNoWildId) {
+  Batch declaration;
+  for (const uint64_t closed : {7, 5'000'000, 9, 0}) {
+    add_dropped(declaration, {.closed = {closed}}, SpoolOptions::kTiming, "");
+  }
+  EXPECT_EQ(declaration.closed, Pulse{9});
 }
 
 }  // namespace

@@ -1,11 +1,12 @@
 #include <gmock/gmock.h>
 
 #include <map>
+#include <msgpack/adaptor/cpp11/tuple.hpp>
 
-#include "base/error.hpp"
 #include "compute/events/blocks.hpp"
 #include "ingest/rig.hpp"
 #include "sdk/source/spooled_core.hpp"
+#include "source/memory_spool.hpp"
 
 namespace halvard::sim {
 namespace {
@@ -13,48 +14,6 @@ namespace {
 using namespace source;
 using testing::HasSubstr;
 using testing::IsEmpty;
-
-/// What outlasts a life.
-struct Files {
-  uint64_t bytes() const {
-    uint64_t sum = 0;
-    for (const auto& [number, text] : segments) sum += text.size();
-    return sum;
-  }
-
-  SpoolIdentity identity{.id = 5};
-  std::map<uint64_t, std::string> segments;
-  uint64_t writes = 0;
-  uint64_t most_bytes = 0;
-  bool failing = false;
-};
-
-class MemoryDisk final : public SpoolDisk {
- public:
-  explicit MemoryDisk(Files& files) : files_(files) {
-    ++files.identity.life;
-    found_.identity = files.identity;
-    for (const auto& [number, text] : files.segments) found_.segments[number] = text.size();
-  }
-
-  const Contents& at_opening() const override { return found_; }
-  void save(const SpoolIdentity& identity) override { files_.identity = identity; }
-  void write(uint64_t segment, uint64_t offset, const Rope& parts) override {
-    if (files_.failing) throw Error("no space left");
-    files_.segments[segment].resize(offset);
-    files_.segments[segment] += Bytes::join(parts).text();
-    ++files_.writes;
-    files_.most_bytes = std::max(files_.most_bytes, files_.bytes());
-  }
-  Bytes read(uint64_t segment, uint64_t offset, uint64_t size) override {
-    return Bytes::copy_of(files_.segments.at(segment).substr(offset, size));
-  }
-  void remove(uint64_t segment) override { files_.segments.erase(segment); }
-
- private:
-  Files& files_;
-  Contents found_;
-};
 
 /// Each pulse has three packets, of which the last comes after the next pulse's first.
 class Spooling : public testing::TestWithParam<uint64_t> {
@@ -67,7 +26,7 @@ class Spooling : public testing::TestWithParam<uint64_t> {
     if (std::exchange(started, true)) return rig.world.restart("readout");
     rig.world.add("readout", [this](Env& env) -> std::shared_ptr<void> {
       return std::shared_ptr(make_spooled_core(
-          env, std::make_shared<MemoryDisk>(files), {limit},
+          env, std::make_shared<MemorySpool>(files), {limit},
           {.name = "left", .ingests = rig.ingests, .buffer_bytes = 16 << 10},
           {.on_outcome = [this](const Outcome& outcome) { note(outcome); },
            .on_failed = [this](const std::string& reason) { failure = reason; }}));
@@ -103,10 +62,19 @@ class Spooling : public testing::TestWithParam<uint64_t> {
     }
   }
 
+  void settle() {
+    EXPECT_TRUE(rig.world.run_until([&] { return outcomes.size() == sent; }, 60s)) << failure;
+  }
+
+  void close() {
+    core()->abandon("closed");
+    rig.world.kill("readout");
+  }
+
   /// Requires each packet to be saved once or its pulse declared lost, and returns those pulses.
   PulseRanges finish() {
     sent = core()->send({.closed = {tag / 3 + 2}});
-    EXPECT_TRUE(rig.world.run_until([&] { return outcomes.size() == sent; }, 60s)) << failure;
+    settle();
     rig.world.run_for(1s);
     std::vector<uint32_t> pixels;
     std::vector<int32_t> tofs_ns;
@@ -127,7 +95,7 @@ class Spooling : public testing::TestWithParam<uint64_t> {
     return gaps.not_live;
   }
 
-  Files files;
+  SpoolFiles files;
   IngestRig rig{GetParam()};
   uint64_t limit = 1 << 20;
   bool started = false;
@@ -224,6 +192,174 @@ TEST_P(Spooling, ASpoolThatWasPassedOverIsRefusedAndKept) {
   EXPECT_THAT(failure, HasSubstr("has run without this spool"));
   EXPECT_EQ(files.bytes(), bytes);
   EXPECT_GT(bytes, 0);
+}
+
+TEST_P(Spooling, WhatItDroppedIsTalliedThoughItWasClosedMeanwhile) {
+  limit = 32 << 10;
+  start();
+  play(30);
+  set_away(true);
+  play(600);
+  close();
+  uint64_t lost = 0;
+  for (const Outcome& outcome : outcomes) lost += outcome.fate == Outcome::kLost ? kEvents : 0;
+  set_away(false);
+  start();
+  rig.world.run_for(1s);
+  finish();
+  EXPECT_GT(lost, 0);
+  EXPECT_EQ(gaps.left_out, lost);
+}
+
+TEST_P(Spooling, ADiskThatCannotBeReadCostsOnlyItsBacklog) {
+  start();
+  play(30);
+  set_away(true);
+  play(300);
+  files.unreadable = files.failing = true;
+  set_away(false);
+  play(2400);
+  EXPECT_THAT(finish(), testing::Not(IsEmpty()));
+  EXPECT_GT(files.failed_reads, 0);
+  EXPECT_TRUE(saved.contains(tag - 1));
+}
+
+TEST_P(Spooling, ABatchThatWasRefusedIsNeverSentAgain) {
+  start();
+  sent = core()->send(tagged_batch(5000, 1, kEvents, 5001));
+  core()->send(tagged_batch(0, 2, kEvents));
+  rig.world.run_for(200ms);
+  rig.world.cut("readout", "*");
+  sent = core()->send(tagged_batch(5001, 3, kEvents));
+  rig.world.run_for(200ms);
+  const auto segments = files.segments;
+  rig.world.mend("readout", "*");
+  settle();
+  ASSERT_EQ(outcomes.back().fate, Outcome::kRefused);
+  rig.world.kill("readout");
+  files.segments = segments;
+  rig.play(rig.connect("timing"), 4990, 5010);
+  start();
+  rig.world.run_for(5s);
+  Gaps all;
+  for (const Seen& seen : rig.stream("left")) {
+    EXPECT_TRUE(seen.record.events == 0 || seen.record.pulse == Pulse{0});
+    all.add(seen.record.gaps);
+  }
+  EXPECT_EQ(all.left_out, 2 * kEvents);
+}
+
+TEST_P(Spooling, ASpoolFromBeforeARestartOfTimingIsRefusedAndKept) {
+  rig.play(rig.connect("timing"), 0, 6);
+  start();
+  play(60);
+  set_away(true);
+  play(60);
+  rig.world.kill("readout");
+  set_away(false);
+  ASSERT_EQ(rig.command({.kind = Command::Kind::kRestartTiming}).error, "");
+  const auto segments = files.segments;
+  start();
+  play(3);
+  ASSERT_TRUE(rig.world.run_until([&] { return !failure.empty(); }, 10s));
+  EXPECT_THAT(failure, HasSubstr("timing was restarted"));
+  EXPECT_EQ(files.segments, segments);
+  for (const Seen& seen : rig.stream("left")) {
+    EXPECT_TRUE(seen.record.events == 0 || era_of(seen.record.pulse) == 0);
+  }
+}
+
+TEST_P(Spooling, ASpoolThatWasEmptyWhenItWasPassedOverIsStillGood) {
+  start();
+  play(30);
+  settle();
+  close();
+  rig.send(rig.connect("left"), {.cursor = Bytes::copy_of("a trial")});
+  start();
+  set_away(true);
+  play(60);
+  close();
+  set_away(false);
+  start();
+  finish();
+  EXPECT_EQ(saved.size(), 90);
+}
+
+TEST_P(Spooling, EventsFromJustBeforeItsJoinAreSavedAsLate) {
+  rig.play(rig.connect("timing"), 60, 72);
+  start();
+  rig.world.run_for(1s);
+  sent = core()->send(tagged_batch(65, 1, kEvents, 66));
+  settle();
+  EXPECT_EQ(outcomes.back().reason, "");
+  rig.world.run_for(1s);
+  EXPECT_EQ(rig.stream("left").back().record.gaps.late, kEvents);
+}
+
+TEST_P(Spooling, ALifeThatOnlyJoinedVouchesForNothing) {
+  start();
+  core()->send(tagged_batch(0, 1, kEvents, 1));
+  sent = core()->send({.sign_off = true});
+  settle();
+  for (int life = 0; life < 2; ++life) {
+    rig.world.kill("readout");
+    start();
+    rig.world.run_for(1s);
+  }
+  tag = 3 * 240;
+  EXPECT_EQ(finish(), (PulseRanges{{{1}, {242}}}));
+}
+
+TEST_P(Spooling, AFirstWatermarkVouchesForNothing) {
+  start();
+  set_away(true);
+  core()->send({.closed = {240}});
+  rig.world.run_for(1s);
+  set_away(false);
+  tag = 3 * 240;
+  EXPECT_EQ(finish(), (PulseRanges{{{0}, {240}}}));
+}
+
+TEST_P(Spooling, ADamagedPulseIsDeclaredThoughItsWatermarkLags) {
+  start();
+  for (; tag < 60; ++tag) {
+    if (tag == 30) {
+      close();
+      set_away(true);
+      start();
+    }
+    pulse_of[tag] = tag;
+    core()->send(tagged_batch(tag, tag, kEvents));
+    core()->send({.closed = {tag}});
+    rig.world.run_for(20ms);
+  }
+  close();
+  std::string& text = files.segments.begin()->second;
+  const size_t at = text.find(tagged_batch(45, 45, kEvents).blocks.text());
+  ASSERT_NE(at, std::string::npos);
+  text[at] = static_cast<char>(text[at] ^ 1);
+  set_away(false);
+  start();
+  tag = 3 * 60;
+  finish();
+  EXPECT_FALSE(saved.contains(45));
+}
+
+TEST_P(Spooling, ASpoolOfTheLastReleaseIsSentWhole) {
+  const auto identity =
+      std::tuple(files.identity.id, std::string("left"), 1, std::optional<uint64_t>(0));
+  files.identity = decode<SpoolIdentity>(encode(identity)).value();
+  for (; tag < 9; ++tag) {
+    pulse_of[tag] = tag / 3;
+    const Batch batch = tagged_batch(tag / 3, tag, kEvents, (tag + 1) / 3);
+    const auto fields = std::tuple(batch.pulse, batch.blocks, batch.checksum, batch.readings,
+                                   batch.pulses, batch.closed);
+    const auto record = std::tuple(SpoolPlace{1, tag + 1}, 0, true, fields);
+    files.segments[0] += Bytes::join(spool_frame(encode(record), files.identity.id)).text();
+  }
+  start();
+  EXPECT_EQ(finish().front().begin, Pulse{3});
+  EXPECT_EQ(saved.size(), 9);
 }
 
 TEST_P(Spooling, EachPacketIsSavedOnceOrDeclaredThroughCrashesOutagesAndTornFiles) {

@@ -10,6 +10,7 @@
 #include "sdk/source/flight_limit.hpp"
 #include "sdk/source/ingest_selector.hpp"
 #include "sdk/source/joiner.hpp"
+#include "sdk/source/timing_follower.hpp"
 #include "storage/pieces/sender.hpp"
 
 namespace halvard {
@@ -38,30 +39,40 @@ class Core final : public SourceCore {
             [this] {
               return established_ ? options_.outlasts_refusal : options_.outlasts_first_refusal;
             }});
+    if (!options_.follow_timing) return;
+    follower_.emplace(env, options_.buffer_bytes / 2,
+                      TimingFollower::Outlet{[this](Batch batch) { accept(std::move(batch)); },
+                                             [this](Pulse closed) { send_watermark(closed); },
+                                             [this] { return waiting_.size(); },
+                                             [this] { return ingest_selector_->least_stay(); },
+                                             options_.has_backlog});
   }
 
   bool has_room() const override {
-    return buffered_bytes_ + joiner_.weight() < options_.buffer_bytes;
+    const size_t held = joiner_.weight() + (follower_ ? follower_->weight() : 0);
+    return buffered_bytes_ + held < options_.buffer_bytes;
   }
 
-  /// Small batches are joined only while an earlier one is unanswered, so that needs no timer.
-  uint64_t send(Batch batch) override {
-    bool joined = joiner_.add(batch);
-    const bool released = !joined && release_joined();
-    if (released) joined = joiner_.add(batch);
-    const uint64_t number = ++last_number_;
-    if (!joined) push(number, std::move(batch));
-    if (joined && (joiner_.finished() || waiting_.empty())) joined = !release_joined();
-    if (!joined || released) proceed();
-    return number;
+  uint64_t send_aged(Batch batch, Duration age) override {
+    if (follower_ && !ended_) {
+      follower_->take(std::move(batch), env_.now() - age);
+    } else {
+      accept(std::move(batch));
+    }
+    return ++last_number_;
+  }
+
+  void hurry() override {
+    if (follower_ && !ended_) follower_->hurry();
   }
 
   void abandon(const std::string& reason) override { end(reason, highest_sent_); }
 
   bool ended() const override { return ended_.has_value(); }
   std::string trouble() const override {
-    const std::string own = ingest_selector_ ? ingest_selector_->trouble() : "";
-    return own.empty() && sender_ ? sender_->trouble() : own;
+    std::string cause = ingest_selector_ ? ingest_selector_->trouble() : "";
+    if (cause.empty() && sender_) cause = sender_->trouble();
+    return cause.empty() && follower_ ? follower_->trouble() : cause;
   }
   uint64_t switches() const override {
     return ingest_selector_ ? ingest_selector_->switches() : final_switches_;
@@ -83,6 +94,17 @@ class Core final : public SourceCore {
     size_t sent_weight = 0;
   };
 
+  /// Small batches are joined only while an earlier one is unanswered, so that needs no timer.
+  void accept(Batch batch) {
+    bool joined = joiner_.add(batch);
+    const bool released = !joined && release_joined();
+    if (released) joined = joiner_.add(batch);
+    const uint64_t number = ++last_accepted_;
+    if (!joined) push(number, std::move(batch));
+    if (joined && (joiner_.finished() || waiting_.empty())) joined = !release_joined();
+    if (!joined || released) proceed();
+  }
+
   void push(uint64_t number, Batch batch, std::vector<uint64_t> events = {}) {
     if (events.empty()) {
       events = {events::index_blocks(batch.blocks.span()).value_or(events::BlockIndex{}).events};
@@ -91,7 +113,6 @@ class Core final : public SourceCore {
     std::optional<std::string> too_large = check_size(batch);
     if (too_large) batch = {};
     batch.manifest = {};
-    if (established_) stamp(batch);
     const size_t weight = weight_of(batch);
     buffered_bytes_ += weight;
     waiting_.push_back(
@@ -102,7 +123,7 @@ class Core final : public SourceCore {
   bool release_joined() {
     if (joiner_.empty()) return false;
     auto [batch, events] = joiner_.take();
-    const uint64_t first = last_number_ + 1 - events.size();
+    const uint64_t first = last_accepted_ + 1 - events.size();
     push(first, std::move(batch), std::move(events));
     return true;
   }
@@ -140,7 +161,9 @@ class Core final : public SourceCore {
     if (ended_) return;
     const bool understood = dispatch(
         message, [&](const Ack& ack) { acknowledged(ack); },
-        [&](const Tick& tick) { follow(tick); },
+        [&](const Tick& tick) {
+          if (follower_) follower_->on_tick(tick);
+        },
         [&](const Challenge& challenge) {
           if (challenge.incumbent == 0) {
             round_trip_ = env_.now() - opened_at_;
@@ -167,8 +190,7 @@ class Core final : public SourceCore {
     highest_sent_ = settled_;
     if (!welcome.ended.empty()) return fail(welcome.ended, 0);
     attached_ = true;
-    closed_ = std::max(closed_, welcome.standing.closed);
-    for (const auto& open : welcome.standing.open) stamped_ = std::max(stamped_, open.pulse);
+    if (follower_) follower_->on_welcome(welcome.standing);
     least_piece_bytes_ = welcome.layout.least_piece_bytes;
     if (welcome.life == 0 || welcome.layout.stripes.empty()) {
       sender_.reset();
@@ -178,15 +200,16 @@ class Core final : public SourceCore {
       offered_ = settled_;
       sender_.emplace(env_, welcome.stream, welcome.life, welcome.layout, [this] { transmit(); });
     }
-    if (!std::exchange(established_, true)) {
-      for (Waiting& waiting : waiting_) stamp(waiting.batch);
-      if (events_.on_ready) events_.on_ready(welcome.standing);
-    }
+    if (!std::exchange(established_, true) && events_.on_ready) events_.on_ready(welcome.standing);
     transmit();
   }
 
   void acknowledged(const Ack& ack) {
-    if (in_flight_ > 0) ingest_selector_->satisfied(env_.now() - waiting_.front().sent_at);
+    if (in_flight_ > 0) {
+      const Duration took = env_.now() - waiting_.front().sent_at;
+      ingest_selector_->satisfied(took);
+      if (follower_) follower_->on_answer(took);
+    }
     if (settle(ack)) transmit();
   }
 
@@ -302,6 +325,7 @@ class Core final : public SourceCore {
         sender_.reset();
       });
     }
+    if (follower_) follower_->stop();
     timer_.cancel();
     tell_outcomes();
     while (!waiting_.empty() || release_joined()) {
@@ -312,49 +336,6 @@ class Core final : public SourceCore {
   void fail(const std::string& reason, uint64_t in_doubt_through) {
     end(reason, in_doubt_through);
     if (events_.on_failed) events_.on_failed(reason);
-  }
-
-  /// Closes the next window just before the timing system does, so that no frame waits for this
-  /// source's round trip. A reading in that last half period is stamped one pulse late.
-  void follow(const Tick& tick) {
-    if (!options_.follow_timing || tick.period_ns <= 0) return;
-    tick_ = tick;
-    ticked_at_ = env_.now();
-    close_before(tick.closed);
-    const Duration period(tick.period_ns);
-    if (tick.next <= tick.closed) return nudge_after(kNudgeInterval);
-    timer_ = env_.after(period * (tick.next - tick.closed) - period / 2, [this, period] {
-      close_before(tick_.next);
-      nudge_after(period / 2 + ingest_selector_->least_stay());
-    });
-  }
-
-  /// A source that follows timing has nothing to send until a `Tick` comes, and so would never
-  /// notice that its ingest has stopped. When one is overdue it sends an empty batch.
-  void nudge_after(Duration delay) {
-    timer_ = env_.after(delay, [this] {
-      closed_ = std::max(closed_, tick_.closed);
-      if (waiting_.empty()) send_watermark(closed_);
-      nudge_after(kNudgeInterval);
-    });
-  }
-
-  void close_before(Pulse pulse) {
-    if (pulse <= closed_ || waiting_.size() >= kMaxFlightParcels) return;
-    closed_ = pulse;
-    send_watermark(pulse);
-  }
-
-  /// A guess at the pulse begins again with each tick, but no reading may go before an older one.
-  void stamp(Batch& batch) {
-    if (!options_.follow_timing) return;
-    Pulse now = tick_.closed;
-    if (tick_.period_ns > 0) {
-      now = std::min(now + (env_.now() - ticked_at_).count() / tick_.period_ns, tick_.next);
-    }
-    for (Reading& reading : batch.readings) {
-      if (reading.pulse == Pulse{}) reading.pulse = stamped_ = std::max({now, closed_, stamped_});
-    }
   }
 
   Env& env_;
@@ -375,10 +356,13 @@ class Core final : public SourceCore {
   std::deque<Waiting> waiting_;
   /// The batches after those.
   Joiner joiner_;
+  /// It holds the batches after those.
+  std::optional<TimingFollower> follower_;
   std::deque<Outcome> untold_;
   uint64_t settled_ = 0;
   uint64_t highest_sent_ = 0;
   uint64_t last_number_ = 0;
+  uint64_t last_accepted_ = 0;
   size_t buffered_bytes_ = 0;
   size_t in_flight_ = 0;
   size_t in_flight_bytes_ = 0;
@@ -388,12 +372,6 @@ class Core final : public SourceCore {
   uint64_t offered_ = 0;
   uint64_t least_piece_bytes_ = 0;
 
-  Tick tick_;
-  Instant ticked_at_;
-  /// As far as following the timing system has closed.
-  Pulse closed_;
-  /// The latest pulse that a reading was given, or that an earlier life left open.
-  Pulse stamped_;
   Pending timer_;
   Pending hanging_up_;
 };

@@ -24,6 +24,8 @@ struct SourceOptions {
   bool outlasts_refusal = false;
   /// It does so before it has joined, too.
   bool outlasts_first_refusal = false;
+  /// Whether the caller has batches still to send that were taken before now. It may be empty.
+  std::function<bool()> has_backlog;
 };
 
 /// Any of these may be empty. They may send, but must not destroy the source.
@@ -46,7 +48,11 @@ class SourceCore {
   /// The caller holds back while this is false. Room comes with an outcome.
   virtual bool has_room() const = 0;
   /// Returns the batch's number. Once the life is over, it is refused.
-  virtual uint64_t send(Batch batch) = 0;
+  uint64_t send(Batch batch) { return send_aged(std::move(batch), {}); }
+  /// The same for a batch whose readings were taken `age` ago.
+  virtual uint64_t send_aged(Batch batch, Duration age) = 0;
+  /// Someone waits for the outcomes so far, so readings wait no longer for timing that stands.
+  virtual void hurry() = 0;
   /// Stops for good. Every batch that is still waiting gets its outcome from inside this call.
   virtual void abandon(const std::string& reason) = 0;
 

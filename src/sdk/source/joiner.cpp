@@ -17,7 +17,7 @@ constexpr size_t kEnoughEvents = 32'768;
 bool can_be_joined(const Batch& batch) {
   const bool tells_more = !batch.readings.empty() || !batch.pulses.empty() || batch.jump ||
                           batch.sign_off || !batch.lost.empty() || batch.left_out > 0 ||
-                          !batch.omission.empty();
+                          !batch.omission.empty() || batch.continued;
   return !batch.blocks.empty() && batch.blocks.size() <= kSmallBytes && !tells_more &&
          batch.pulse < kPulseLimit - 1 && batch.closed <= batch.pulse + 1 && !check_size(batch) &&
          batch.checksum == checksum_of(batch);
@@ -49,6 +49,7 @@ bool Joiner::add(const Batch& batch) {
       batch.closed != Pulse{} && batch.closed != std::exchange(closed_, batch.closed);
   whole.closed = std::max(whole.closed, batch.closed);
   if (batch.cursor) whole.cursor = batch.cursor;
+  if (batch.cursor_if_refused) whole.cursor_if_refused = batch.cursor_if_refused;
   joined_.events.push_back(tofs_ns_.size() - before);
   weight_ += weight_of(batch);
   return true;

@@ -112,15 +112,20 @@ std::optional<Batch> BatchReader::next() {
 }
 
 std::optional<Batch> BatchReader::read() {
-  if ((input_ >> std::ws).eof()) return std::nullopt;
-  if (!input_.getline(line_.data(), static_cast<std::streamsize>(line_.size()))) {
-    throw Error("its line is longer than {} bytes", kMaxLineBytes);
+  static const json flush{{"flush", true}};
+  json object;
+  while (true) {
+    if ((input_ >> std::ws).eof()) return std::nullopt;
+    if (!input_.getline(line_.data(), static_cast<std::streamsize>(line_.size()))) {
+      throw Error("its line is longer than {} bytes", kMaxLineBytes);
+    }
+    object = json::parse(line_.data(), line_.data() + input_.gcount() - (input_.eof() ? 0 : 1));
+    if (object != flush) break;
+    on_flush_();
   }
-  const json object =
-      json::parse(line_.data(), line_.data() + input_.gcount() - (input_.eof() ? 0 : 1));
   static const std::vector<std::string_view> keys{
       "pulse",  "events",   "pixels", "readings", "pulses",   "closed", "jump",
-      "cursor", "sign_off", "lost",   "left_out", "omission", "late"};
+      "cursor", "sign_off", "lost",   "left_out", "omission", "late",   "continued"};
   const Fields fields(object, keys);
   Batch batch;
   if (const auto events = fields.get<uint64_t>("events", 0); events > 0) {
@@ -137,6 +142,7 @@ std::optional<Batch> BatchReader::read() {
   batch.left_out = fields.get<uint64_t>("left_out", 0);
   batch.omission = fields.get<std::string>("omission", "");
   batch.late = fields.get<bool>("late", false);
+  batch.continued = fields.get<bool>("continued", false);
   batch.closed = {fields.get<uint64_t>("closed", 0)};
   batch.jump = fields.get<bool>("jump", false);
   batch.sign_off = fields.get<bool>("sign_off", false);

@@ -4,6 +4,7 @@
 // little-endian arrays. Each answer is a line of JSON.
 
 #include <cstdint>
+#include <functional>
 #include <istream>
 #include <optional>
 #include <string>
@@ -17,8 +18,10 @@ inline constexpr size_t kMaxLineBytes = size_t{2} << 20;
 
 class BatchReader {
  public:
-  /// `input` outlives it.
-  explicit BatchReader(std::istream& input) : input_(input), line_(kMaxLineBytes) {}
+  /// `input` outlives it. `on_flush` is called for each line that says its writer is waiting.
+  explicit BatchReader(
+      std::istream& input, std::function<void()> on_flush = [] {})
+      : input_(input), on_flush_(std::move(on_flush)), line_(kMaxLineBytes) {}
 
   /// Nothing at the end of the input. Throws `Error`, naming the batch and the cause.
   std::optional<Batch> next();
@@ -27,6 +30,7 @@ class BatchReader {
   std::optional<Batch> read();
 
   std::istream& input_;
+  std::function<void()> on_flush_;
   uint64_t number_ = 0;
   std::vector<char> line_;
   std::vector<uint32_t> pixels_;

@@ -1,6 +1,7 @@
 #include "sdk/source/source.hpp"
 
 #include <algorithm>
+#include <atomic>
 #include <condition_variable>
 #include <deque>
 #include <future>
@@ -41,6 +42,10 @@ source::SpoolOptions::Kind kind_of(const Instrument& instrument, const std::stri
 
 struct Source::State {
   using Lock = std::unique_lock<std::mutex>;
+  struct Given {
+    Batch batch;
+    Instant at;
+  };
 
   State(const cluster::Cluster& cluster, const Instrument& instrument, const std::string& name,
         Options given)
@@ -55,11 +60,15 @@ struct Source::State {
 
   bool spools() const { return !options.spool.empty(); }
 
+  bool follows_timing() const {
+    return options.follow_timing && kind == source::SpoolOptions::kReadings;
+  }
+
   std::unique_ptr<SourceCore> make_core(const Instrument& instrument, const std::string& name) {
     SourceOptions own{.name = name,
                       .ingests = ingest_addresses(instrument),
                       .buffer_bytes = options.buffer_bytes,
-                      .follow_timing = options.follow_timing,
+                      .follow_timing = follows_timing(),
                       .outlasts_refusal = options.await_new_token,
                       .outlasts_first_refusal = options.await_new_token && spools()};
     SourceEvents events{[this](const Standing& given) { on_ready(given); },
@@ -86,10 +95,12 @@ struct Source::State {
       env.stop();
     });
     thread.join();
+    core_thread = std::this_thread::get_id();
     core->abandon("the source was closed");
   }
 
   void run() {
+    core_thread = std::this_thread::get_id();
     while (!stopping) {
       try {
         env.run();
@@ -102,11 +113,11 @@ struct Source::State {
 
   void hand_over() {
     Lock lock(mutex);
-    std::vector<Batch> batches = std::exchange(sent, {});
+    std::vector<Given> batches = std::exchange(sent, {});
     lock.unlock();
-    for (Batch& batch : batches) {
+    for (auto& [batch, given_at] : batches) {
       if (spool != nullptr) handed_bytes += weight_of(batch);
-      core->send(std::move(batch));
+      core->send_aged(std::move(batch), env.now() - given_at);
     }
   }
 
@@ -116,6 +127,7 @@ struct Source::State {
     totals.buffered_bytes += spool->memory_bytes();
     totals.buffered_bytes -= std::exchange(handed_bytes, spool->memory_bytes());
     totals.spooled_bytes = spool->disk_bytes();
+    spool_drops = spool->has_room() && spool->memory_bytes() >= options.buffer_bytes;
     backlog_settled = backlog_settled || spool->backlog_settled();
     changed.notify_all();
   }
@@ -124,22 +136,24 @@ struct Source::State {
     if (spools()) return;
     const Lock lock(mutex);
     standing = given;
-    left_by_spool = source::read_spool_cursor(given.cursor);
-    if (left_by_spool) standing->cursor = {};
+    if (const auto cursor = source::read_spool_cursor(given.cursor)) {
+      standing->cursor = {};
+      left_by_spool = true;
+      owes_loss =
+          kind == source::SpoolOptions::kEvents && cursor->state != source::SpoolCursor::kSignedOff;
+    }
     changed.notify_all();
   }
 
-  /// The ingest takes a source with a cursor to miss nothing. So a life with no spool, after one
-  /// with a spool, clears that cursor, and declares what the ingest would have assumed.
+  /// A life with no spool, after one with a spool, clears that cursor, so that the spool is known
+  /// to be outdated. If it has cursors of its own, the ingest takes it to resume, so it declares a
+  /// loss.
   void succeed_spool(Batch& batch) {
+    if (!left_by_spool) return;
+    if (!batch.cursor && totals.saved_batches == 0 && !gave_cursor) batch.cursor.emplace();
+    gave_cursor = gave_cursor || (batch.cursor && !batch.cursor->empty());
     const PulseRange missed{standing->closed, ingest::reach_of(batch)};
-    if (!left_by_spool || missed.empty()) return;
-    if (kind == source::SpoolOptions::kEvents &&
-        left_by_spool->state != source::SpoolCursor::kSignedOff) {
-      batch.lost.push_back(missed);
-    }
-    if (!batch.cursor) batch.cursor.emplace();
-    left_by_spool.reset();
+    if (!missed.empty() && std::exchange(owes_loss, false)) batch.lost.push_back(missed);
   }
 
   void on_outcome(const Outcome& outcome) {
@@ -199,14 +213,19 @@ struct Source::State {
   std::mutex mutex;
   std::condition_variable changed;
   std::optional<Standing> standing;
-  std::optional<source::SpoolCursor> left_by_spool;
+  bool left_by_spool = false;
+  bool owes_loss = false;
+  bool gave_cursor = false;
+  /// The spool's disk fails, so it drops batches instead of holding the program up.
+  bool spool_drops = false;
+  bool signing_off = false;
   std::optional<std::string> failure;
   std::optional<std::string> untold_loss;
   /// Of each batch without an outcome, whether or not the source's thread has it yet. A spool
   /// keeps its own count.
   std::deque<size_t> weights;
   /// Those that the thread does not have yet. It is woken once for all of them.
-  std::vector<Batch> sent;
+  std::vector<Given> sent;
   uint64_t settled = 0;
   /// Nothing that earlier lives spooled is left.
   bool backlog_settled = !spools();
@@ -220,6 +239,7 @@ struct Source::State {
   std::unique_ptr<SourceCore> core;
   bool stopping = false;
   bool among_outcomes = false;
+  std::atomic<std::thread::id> core_thread;
   std::thread thread;
 };
 
@@ -254,21 +274,24 @@ uint64_t Source::send(Batch batch) {
 
 uint64_t Source::try_send(Batch& batch, Duration limit) {
   State& state = *state_;
+  const Instant given_at = std::chrono::steady_clock::now();
   if (batch.cursor && state.spools()) {
     throw Error("{}: a source with a spool has no cursors: it resumes from the spool", state.label);
   }
   State::Lock lock(state.mutex);
   uint64_t& buffered_bytes = state.totals.buffered_bytes;
   const auto has_room = [&] {
-    return buffered_bytes == 0 || buffered_bytes < state.options.buffer_bytes;
+    return buffered_bytes == 0 || buffered_bytes < state.options.buffer_bytes ||
+           (state.spool_drops && state.sent.empty());
   };
   if (!state.wait(lock, limit, has_room)) return 0;
   state.succeed_spool(batch);
+  state.signing_off = state.signing_off || batch.sign_off;
   const size_t weight = weight_of(batch);
   buffered_bytes += weight;
   if (!state.spools()) state.weights.push_back(weight);
   if (state.sent.empty()) state.env.post([&state] { state.hand_over(); });
-  state.sent.push_back(std::move(batch));
+  state.sent.push_back({std::move(batch), given_at});
   return ++state.totals.sent_batches;
 }
 
@@ -300,13 +323,19 @@ uint64_t Source::declare_loss(Pulse first, Pulse last) {
 bool Source::flush(Duration limit) {
   State::Lock lock(state_->mutex);
   const uint64_t last = state_->totals.sent_batches;
-  return state_->wait(lock, limit,
-                      [&] { return state_->settled >= last && state_->backlog_settled; });
+  const auto done = [&] { return state_->settled >= last && state_->backlog_settled; };
+  if (state_->follows_timing() && !done()) {
+    state_->env.post([state = state_.get()] { state->core->hurry(); });
+  }
+  return state_->wait(lock, limit, done);
 }
 
 bool Source::sign_off(Duration limit) {
+  State::Lock lock(state_->mutex);
+  const bool sent = state_->signing_off;
+  lock.unlock();
   Batch batch{.sign_off = true};
-  return try_send(batch, limit) != 0 && flush(limit);
+  return (sent || try_send(batch, limit) != 0) && flush(limit);
 }
 
 void Source::abandon(const std::string& reason) {
@@ -319,8 +348,15 @@ SourceTotals Source::totals() const {
   return state_->totals;
 }
 
+bool Source::failed() const {
+  const State::Lock lock(state_->mutex);
+  return state_->failure.has_value();
+}
+
 std::string Source::trouble() const {
-  if (std::this_thread::get_id() == state_->thread.get_id()) return state_->core->trouble();
+  if (failed()) return *state_->failure;
+  // The last outcomes are given by the thread that closes the source, once its own has ended.
+  if (std::this_thread::get_id() == state_->core_thread) return state_->core->trouble();
   const auto answer = std::make_shared<std::promise<std::string>>();
   auto future = answer->get_future();
   state_->env.post([state = state_.get(), answer] { answer->set_value(state->core->trouble()); });

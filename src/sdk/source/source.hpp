@@ -102,7 +102,9 @@ class Source {
   void abandon(const std::string& reason);
 
   SourceTotals totals() const;
-  /// Why nothing is being acknowledged, as a plain sentence. Empty if all is well.
+  bool failed() const;
+  /// Why it has failed, or nothing is being acknowledged, as a plain sentence. Empty if all is
+  /// well.
   std::string trouble() const;
 
  private:

@@ -5,9 +5,11 @@
 #include <unistd.h>
 
 #include <random>
+#include <thread>
 
 #include "base/error.hpp"
 #include "base/parse_number.hpp"
+#include "base/time.hpp"
 #include "platform/files.hpp"
 
 namespace halvard::source {
@@ -15,13 +17,21 @@ namespace {
 
 namespace fs = std::filesystem;
 
+/// The life before may still be writing its last batches.
+constexpr Duration kLockPatience = 2s;
+constexpr size_t kSectorBytes = 512;
+
 class SpoolDirectory final : public SpoolDisk {
  public:
   SpoolDirectory(fs::path directory, const std::string& source) : directory_(std::move(directory)) {
     fs::create_directories(directory_);
     shell::sync_path(directory_ / "..");
     lock_ = open_file(directory_, O_RDONLY | O_DIRECTORY);
-    if (flock(lock_.get(), LOCK_EX | LOCK_NB) != 0) throw Error("another source is using it");
+    const Instant give_up_at = std::chrono::steady_clock::now() + kLockPatience;
+    while (flock(lock_.get(), LOCK_EX | LOCK_NB) != 0) {
+      if (std::chrono::steady_clock::now() > give_up_at) throw Error("another source is using it");
+      std::this_thread::sleep_for(10ms);
+    }
     for (const fs::directory_entry& entry : fs::directory_iterator(directory_)) {
       const auto number = parse_number<uint64_t>(entry.path().stem().string());
       if (number && entry.path() == path_of(*number)) found_.segments[*number] = entry.file_size();
@@ -43,8 +53,20 @@ class SpoolDirectory final : public SpoolDisk {
   const Contents& at_opening() const override { return found_; }
 
   void save(const SpoolIdentity& identity) override {
-    shell::write_private_file(directory_ / "identity",
-                              Bytes::join(spool_frame(encode(identity), 0)).text());
+    const fs::path path = directory_ / "identity";
+    const Bytes bytes = Bytes::join(spool_frame(encode(identity), 0));
+    try {
+      shell::write_private_file(path, bytes.text());
+    } catch (const Error&) {
+      // A spool on a full disk must still open, or it could never be emptied. One sector is
+      // written whole or not at all, and what follows the frame is ignored.
+      const shell::Descriptor file(open(path.c_str(), O_WRONLY | O_CLOEXEC));
+      if (!file || bytes.size() > kSectorBytes ||
+          transfer(pwrite, file, bytes.data(), bytes.size(), 0) != std::ssize(bytes.span()) ||
+          fdatasync(file.get()) != 0) {
+        throw;
+      }
+    }
   }
 
   void write(uint64_t segment, uint64_t offset, const Rope& parts) override {

@@ -33,10 +33,12 @@ struct SpoolRecord {
   SpoolPlace place;
   /// If not 0, `batch` is the library's declaration that so many batches did not fit.
   uint64_t dropped = 0;
-  /// The source had not joined yet, so it could not know which pulses were closed.
-  bool before_joining = false;
+  /// It keeps a place in the format.
+  bool unused = false;
   Batch batch;
-  MSGPACK_DEFINE(place, dropped, before_joining, batch)
+  /// When its readings were taken, by the source's clock. 0 if that is not known.
+  int64_t taken_ns = 0;
+  MSGPACK_DEFINE(place, dropped, unused, batch, taken_ns)
 
   /// Whether no batch lies between `earlier` and this record.
   bool follows(SpoolPlace earlier) const {
@@ -51,12 +53,20 @@ struct SpoolIdentity {
   std::string source;
   uint64_t life = 0;
   /// The spool that the cluster's cursor named, or 0 for none, before this one sent anything.
-  /// Once a batch of its own is saved, it is `id`.
+  /// Once a batch of its own has an outcome, it is `id`. Nothing if none of its records can have
+  /// been sent.
   std::optional<uint64_t> predecessor;
-  MSGPACK_DEFINE(id, source, life, predecessor)
+  /// As of the last life that joined.
+  std::optional<Era> era;
+  /// The end of the last life that left no record without an outcome.
+  SpoolPlace drained;
+  /// When it was last opened with no such record, by the source's clock.
+  int64_t empty_ns = 0;
+  MSGPACK_DEFINE(id, source, life, predecessor, era, drained, empty_ns)
 };
 
-/// The cursor of each batch from a spool. The cluster saves it in one step with the batch.
+/// The cursor of each batch from a spool. The cluster saves it in one step with the batch, or with
+/// its refusal.
 struct SpoolCursor {
   enum State : uint8_t {
     kWhole,
@@ -70,7 +80,9 @@ struct SpoolCursor {
   uint8_t state = kWhole;
   /// The most pulses by which a batch's events have been behind those of an earlier batch.
   uint64_t disorder = 0;
-  MSGPACK_DEFINE(spool, place, state, disorder)
+  /// The most pulses with events that a watermark has left open.
+  uint64_t overhang = 0;
+  MSGPACK_DEFINE(spool, place, state, disorder, overhang)
 };
 
 /// The parts of one frame, to be written one after the other.

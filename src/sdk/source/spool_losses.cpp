@@ -9,7 +9,9 @@ namespace halvard::source {
 
 void add_dropped(Batch& declaration, const Batch& dropped, SpoolOptions::Kind kind,
                  std::string_view cause) {
-  declaration.closed = std::max(declaration.closed, dropped.closed);
+  // Timing's declaration is believed however far it goes, so a wild ID must not stay in it.
+  const bool replaces = kind == SpoolOptions::kTiming && dropped.closed != Pulse{};
+  declaration.closed = replaces ? dropped.closed : std::max(declaration.closed, dropped.closed);
   declaration.jump = declaration.jump || dropped.jump || kind == SpoolOptions::kTiming;
   if (kind != SpoolOptions::kTiming) declaration.omission = cause;
   if (kind != SpoolOptions::kEvents) return;
@@ -33,10 +35,12 @@ SpoolLosses::SpoolLosses(SpoolOptions::Kind kind, const Standing& standing, uint
   if (!standing.open.empty()) highest_ = standing.open.back().pulse;
   if (standing.cursor.empty()) return;
   const SpoolCursor cursor = read_spool_cursor(standing.cursor).value_or(SpoolCursor{});
+  disorder_ = std::min<uint64_t>(cursor.disorder, kMaxOpenPulses);
+  overhang_ = std::min<uint64_t>(cursor.overhang, kMaxOpenPulses);
   if (cursor.state == SpoolCursor::kSignedOff) return;
+  has_begun_ = true;
   last_ = cursor.spool == spool ? cursor.place : SpoolPlace{};
   broken_ = cursor.state == SpoolCursor::kBroken;
-  disorder_ = std::min<uint64_t>(cursor.disorder, kMaxOpenPulses);
 }
 
 bool SpoolLosses::prepare(SpoolRecord& record) {
@@ -45,24 +49,34 @@ bool SpoolLosses::prepare(SpoolRecord& record) {
   const bool broken = broken_ || !record.follows(last_.value_or(SpoolPlace{record.place.life, 0}));
   const bool mends =
       broken && (batch.closed > closed_ || batch.sign_off || kind_ != SpoolOptions::kEvents);
-  const bool declares_loss = mends || record.dropped > 0;
+  const bool begins = !has_begun_ && ingest::reach_of(batch) > closed_;
+  // The program does not know where it joined, so a first watermark vouches for nothing.
+  const bool skips = begins && kind_ == SpoolOptions::kEvents && !batch.has_events();
+  const bool declares_loss = mends || skips || record.dropped > 0;
   if (!unsettled_.empty() && (declares_loss || unsettled_.back().declares_loss)) return false;
 
-  if (record.before_joining && batch.has_events() && batch.pulse < closed_at_joining_) {
-    batch.late = true;
-  }
-  if (declares_loss || record.before_joining) {
-    PulseRanges lost;
-    for (const PulseRange& range : batch.lost) add_range(lost, range);
-    take_before(lost, declares_loss ? closed_ : closed_at_joining_);
-    batch.lost = std::move(lost);
-  }
+  // The program has no standing, so it cannot know which pulses were closed before it began.
+  if (batch.has_events() && batch.pulse < closed_at_joining_) batch.late = true;
+  const Pulse first_open = declares_loss ? closed_ : closed_at_joining_;
+  std::erase_if(batch.lost,
+                [&](const PulseRange& range) { return !range.empty() && range.end <= first_open; });
+  for (PulseRange& range : batch.lost) range.begin = std::max(range.begin, first_open);
+  // The spool resumes between the parts of a split call.
+  batch.continued = false;
   if (mends) declare_break(batch);
+  if (skips && !mends && batch.closed > closed_) batch.lost.push_back({closed_, batch.closed});
+  has_begun_ = has_begun_ || begins;
+  // Within one life, only the spool can have made timing's IDs leap.
+  if (mends && kind_ == SpoolOptions::kTiming && last_ && last_->life == record.place.life) {
+    batch.jump = true;
+  }
   last_ = record.place;
   broken_ = broken && !mends;
   SpoolCursor::State state = broken_ ? SpoolCursor::kBroken : SpoolCursor::kWhole;
   if (batch.sign_off) state = SpoolCursor::kSignedOff;
-  batch.cursor = write_spool_cursor({spool_, record.place, state, disorder_});
+  batch.cursor = write_spool_cursor({spool_, record.place, state, disorder_, overhang_});
+  state = broken || declares_loss ? SpoolCursor::kBroken : SpoolCursor::kWhole;
+  batch.cursor_if_refused = write_spool_cursor({spool_, record.place, state, disorder_, overhang_});
   unsettled_.push_back({batch.closed, ingest::reach_of(batch), declares_loss});
   if (batch.has_events() && !batch.late) unsettled_.back().pulse = batch.pulse;
   return true;
@@ -73,7 +87,10 @@ void SpoolLosses::declare_break(Batch& batch) const {
   if (kind_ == SpoolOptions::kEvents) {
     const Pulse told = std::max(reach_, ingest::reach_of(batch));
     const Pulse after_break = batch.has_events() && !batch.late ? batch.pulse + 1 : told;
-    add_range(batch.lost, {closed_, std::max(told, after_break + disorder_)});
+    PulseRanges lost;
+    for (const PulseRange& range : batch.lost) add_range(lost, range);
+    add_range(lost, {closed_, std::max({told, after_break + disorder_, batch.closed + overhang_})});
+    batch.lost = std::move(lost);
   }
   if (kind_ != SpoolOptions::kTiming && batch.omission.empty()) {
     batch.omission = "the source was stopped, or its spool was damaged";
@@ -84,11 +101,14 @@ void SpoolLosses::settle(bool saved) {
   const Unsettled batch = unsettled_.front();
   unsettled_.pop_front();
   if (saved) {
-    closed_ = std::max(closed_, batch.closed);
     reach_ = std::max(reach_, batch.reach);
-    if (!batch.pulse) return;
-    highest_ = std::max(highest_, *batch.pulse);
-    disorder_ = std::max<uint64_t>(disorder_, highest_ - *batch.pulse);
+    if (batch.pulse) {
+      highest_ = std::max(highest_, *batch.pulse);
+      disorder_ = std::max<uint64_t>(disorder_, highest_ - *batch.pulse);
+    }
+    if (batch.closed <= closed_) return;
+    closed_ = batch.closed;
+    if (highest_ >= closed_) overhang_ = std::max(overhang_, highest_ + 1 - closed_);
   } else if (batch.declares_loss) {
     broken_ = true;
   }

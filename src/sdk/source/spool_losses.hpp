@@ -18,8 +18,8 @@ void add_dropped(Batch& declaration, const Batch& dropped, SpoolOptions::Kind ki
 /// Where a record does not follow the one before, as after a crash or damage, nobody knows what lay
 /// between. The next watermark then declares lost every pulse from the saved watermark up to the
 /// highest that has been told about, or that a missing batch can have had, given how far out of
-/// order this source has been. Such a batch travels alone, since it needs the true watermark
-/// and may be refused.
+/// order this source has been, and how far ahead of its watermark. Such a batch travels alone,
+/// since it needs the true watermark and may be refused.
 class SpoolLosses {
  public:
   SpoolLosses(SpoolOptions::Kind kind, const Standing& standing, uint64_t spool);
@@ -27,6 +27,8 @@ class SpoolLosses {
   /// Gives the next record's batch its cursor, and any loss that it must declare. Returns false,
   /// and changes nothing, if it must wait for earlier outcomes.
   [[nodiscard]] bool prepare(SpoolRecord& record);
+  /// Batches are missing before the next record, even if it seems to follow.
+  void note_break() { broken_ = true; }
   /// The outcome of the oldest prepared record.
   void settle(bool saved);
 
@@ -50,9 +52,12 @@ class SpoolLosses {
   /// The highest pulse with events, and as in `SpoolCursor`.
   Pulse highest_;
   uint64_t disorder_ = 0;
+  uint64_t overhang_ = 0;
   /// Of the last record. Nothing at the start of a stream, where the ingest knows what is missing.
   std::optional<SpoolPlace> last_;
   bool broken_ = false;
+  /// Whether it has told of an open pulse since it joined.
+  bool has_begun_ = false;
   std::deque<Unsettled> unsettled_;
 };
 

@@ -11,6 +11,8 @@ namespace {
 /// Space comes back a segment at a time, so a small spool has small ones.
 constexpr uint64_t kLeastSegments = 16;
 constexpr uint64_t kLargestSegmentBytes = uint64_t{16} << 20;
+constexpr uint64_t kReservedPart = 64;
+constexpr uint64_t kMostReservedBytes = uint64_t{64} << 10;
 
 }  // namespace
 
@@ -57,10 +59,14 @@ SpoolQueue::SpoolQueue(Env& env, std::shared_ptr<SpoolDisk> disk, Limits limits,
   }
 }
 
+uint64_t SpoolQueue::usable_bytes() const {
+  return limits_.disk_bytes - std::min(limits_.disk_bytes / kReservedPart, kMostReservedBytes);
+}
+
 bool SpoolQueue::has_room(size_t weight) const {
   const uint64_t wanted = memory_bytes_ + weight;
   return in_memory_.empty() || wanted <= limits_.memory_bytes ||
-         (write_error_.empty() && disk_bytes_ + wanted <= limits_.disk_bytes);
+         (write_error_.empty() && disk_bytes_ + wanted <= usable_bytes());
 }
 
 void SpoolQueue::push(SpoolRecord record) {
@@ -87,7 +93,7 @@ std::shared_ptr<SpoolQueue::Write> SpoolQueue::plan_write(SpoolPlace through,
   for (const SpoolRecord& record : in_memory_) {
     const size_t weight = weight_of(record.batch);
     total += weight;
-    if (record.place > through || total > limits_.disk_bytes) break;
+    if (record.place > through || total > usable_bytes()) break;
     const bool starts_segment = size > 0 && size + weight > full;
     if (starts_segment) {
       ++segment;
@@ -201,7 +207,12 @@ void SpoolQueue::read_ahead() {
     for (Stretch& stretch : *stretches) {
       // What cannot be read now may be later, and cannot be replaced. So it is tried again.
       read_error_ = stretch.error;
-      if (!read_error_.empty()) break;
+      if (read_error_.empty()) {
+        unreadable_since_.reset();
+      } else {
+        if (!unreadable_since_) unreadable_since_ = env_.now();
+        if (env_.now() - *unreadable_since_ < kSpoolReadPatience) break;
+      }
       Segment& segment = segments_.at(stretch.segment);
       segment.read = stretch.end;
       if (!segment.last)
@@ -212,6 +223,7 @@ void SpoolQueue::read_ahead() {
     }
     read_step_ = env_.after(read_error_.empty() ? Duration{} : kSpoolInterval, [this] {
       reading_ = false;
+      if (!has_unread()) read_error_.clear();
       forget_through(forgotten_);
       on_change_();
     });
@@ -240,16 +252,39 @@ void SpoolQueue::forget_through(SpoolPlace place) {
       [] {});
 }
 
-SpoolPlace SpoolQueue::close() {
+void SpoolQueue::stop() {
   write_step_.cancel();
   read_step_.cancel();
   write_planned_ = reading_ = true;
+}
+
+SpoolPlace SpoolQueue::close() {
+  stop();
   if (in_memory_.empty()) return written_;
   // In segments of its own, since a write may be under way. A reader skips what is there twice.
   const auto write = plan_write(in_memory_.back().place, newest_ + 1);
   write->perform(*disk_);
   finish(*write);
+  write_declarations();
   return written_;
+}
+
+/// The next life finds batches missing there, and declares their pulses lost. So those that were
+/// never sent can be joined, keeping only the number of their events.
+void SpoolQueue::write_declarations() {
+  std::vector<SpoolRecord> records;
+  for (SpoolRecord record : in_memory_) {
+    if (record.dropped == 0) continue;
+    if (!records.empty() && records.back().place > taken_ &&
+        records.back().batch.left_out + record.batch.left_out <= UINT32_MAX) {
+      record.batch.left_out += records.back().batch.left_out;
+      records.pop_back();
+    }
+    records.push_back(std::move(record));
+  }
+  if (records.empty()) return;
+  const uint64_t last = segments_.empty() ? newest_ : std::max(newest_, segments_.rbegin()->first);
+  Write{{{last + 1, 0, std::move(records)}}}.perform(*disk_);
 }
 
 }  // namespace halvard::source

@@ -11,6 +11,8 @@ namespace halvard::source {
 
 /// A record goes to disk once it has waited for an outcome for one to two of these.
 inline constexpr Duration kSpoolInterval = 50ms;
+/// Records that cannot be read for this long are given up, as every window waits for them.
+inline constexpr Duration kSpoolReadPatience = 5s;
 
 /// The records that have no outcome yet: the newest in memory, and the rest on disk. A record can
 /// be taken as soon as it is pushed, so nothing waits for the disk while the cluster keeps up.
@@ -38,12 +40,15 @@ class SpoolQueue {
   /// Whether every record has been taken.
   bool exhausted() const;
 
-  /// Writes what is only in memory, as far as it fits, and waits for the disk. Returns the place of
-  /// the last record that is on disk. Nothing more is written afterwards.
+  /// Writes what is only in memory, as far as it fits, and waits for the disk. Returns the place up
+  /// to which every record is on disk. Declarations of dropped batches beyond it are written too.
   SpoolPlace close();
+  /// Nothing more is written or read.
+  void stop();
 
   size_t memory_bytes() const { return memory_bytes_; }
   uint64_t disk_bytes() const { return disk_bytes_; }
+  bool writes_fail() const { return !write_error_.empty(); }
   /// Why the disk is failing. Empty if it is not.
   const std::string& trouble() const { return write_error_.empty() ? read_error_ : write_error_; }
 
@@ -58,8 +63,11 @@ class SpoolQueue {
   struct Write;
 
   std::shared_ptr<Write> plan_write(SpoolPlace through, uint64_t first_segment) const;
+  /// What may be written before closing. The rest is kept for declarations.
+  uint64_t usable_bytes() const;
   void schedule();
   void write_waiting();
+  void write_declarations();
   void finish(const Write& write);
   void read_ahead();
   void release_through(SpoolPlace place);
@@ -88,6 +96,7 @@ class SpoolQueue {
   SpoolPlace due_;
   std::string write_error_;
   std::string read_error_;
+  std::optional<Instant> unreadable_since_;
   bool write_planned_ = false;
   bool writing_ = false;
   bool reading_ = false;

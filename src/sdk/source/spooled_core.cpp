@@ -6,6 +6,7 @@
 #include <deque>
 #include <utility>
 
+#include "base/check.hpp"
 #include "base/error.hpp"
 #include "sdk/source/spool_losses.hpp"
 #include "sdk/source/spool_queue.hpp"
@@ -14,6 +15,7 @@ namespace halvard::source {
 namespace {
 
 constexpr std::string_view kFull = "the source's spool was full";
+constexpr std::string_view kDamaged = "it was damaged in the source's spool";
 
 /// For a note that only guards against misuse, and so is not worth a failure.
 void save_if_possible(SpoolDisk& disk, const SpoolIdentity& identity) {
@@ -34,22 +36,34 @@ class Spooled final : public SpooledCore {
         spool_(std::move(spool)),
         events_(std::move(events)),
         buffer_bytes_(options.buffer_bytes),
+        clock_offset_(Duration(env.wall_ns()) - env.now().time_since_epoch()),
         // Half of the buffer, so that a full spool drops batches before a full buffer stops them.
         queue_(env, disk_, {spool_.bytes, buffer_bytes_ / 2}, [this] { feed(); }),
-        core_(make_source_core(env, std::move(options),
+        core_(make_source_core(env, with_backlog(std::move(options)),
                                {[this](const Standing& standing) { join(standing); },
                                 [this](const Outcome& outcome) { settle(outcome); },
-                                [this](const std::string& reason) { fail(reason); }})) {}
+                                [this](const std::string& reason) { fail(reason); }})) {
+    queue_.forget_through(identity_.drained);
+    inherits_ = !disk_->at_opening().segments.empty() &&
+                (identity_.drained.life == 0 || identity_.drained.life + 1 != identity_.life);
+    if (inherits_) return;
+    identity_.predecessor.reset();
+    identity_.empty_ns = env.wall_ns();
+    save_if_possible(*disk_, identity_);
+  }
 
-  bool has_room() const override { return queue_.memory_bytes() < buffer_bytes_; }
+  bool has_room() const override {
+    return queue_.memory_bytes() < buffer_bytes_ || queue_.writes_fail();
+  }
 
-  uint64_t send(Batch batch) override {
+  uint64_t send_aged(Batch batch, Duration age) override {
     const SpoolPlace place{identity_.life, ++last_number_};
     if (ended_) {
       tell_through(place.number, {.fate = Outcome::kRefused, .reason = *ended_});
     } else if (batch.sign_off || queue_.has_room(weight_of(batch))) {
       declare_dropped();
-      queue_.push({.place = place, .before_joining = !losses_, .batch = std::move(batch)});
+      queue_.push(
+          {.place = place, .batch = std::move(batch), .taken_ns = (wall_time() - age).count()});
     } else {
       if (dropped_ && dropped_->batch.left_out > UINT32_MAX - kMaxBatchEvents) declare_dropped();
       if (!dropped_) dropped_.emplace();
@@ -61,10 +75,13 @@ class Spooled final : public SpooledCore {
     return place.number;
   }
 
+  void hurry() override { core_->hurry(); }
+
   void abandon(const std::string& reason) override {
     if (ended_) return;
     ended_ = reason;
     declare_dropped();
+    if (sent_.empty() && queue_.exhausted()) note_drained();
     const SpoolPlace kept = queue_.close();
     core_->abandon(reason);
     const auto tell_unsettled = [&](uint64_t through) {
@@ -103,28 +120,62 @@ class Spooled final : public SpooledCore {
     uint64_t dropped = 0;
     uint64_t dropped_events = 0;
     bool signs_off = false;
+    /// It stands in for the last batches, which could not be read back.
+    bool damaged = false;
 
     Outcome loss() const {
       return {.fate = Outcome::kLost, .reason = std::string(kFull), .events = dropped_events};
     }
   };
 
+  SourceOptions with_backlog(SourceOptions options) {
+    options.has_backlog = [this] { return dropped_ || !queue_.exhausted(); };
+    return options;
+  }
+
+  /// Setting the clock during this life does not move its readings.
+  Duration wall_time() const { return env_.now().time_since_epoch() + clock_offset_; }
+
+  /// Why what earlier lives left must not be sent, given the spool that the cluster's cursor names.
+  std::optional<std::string_view> check_inherited(const Standing& standing, uint64_t named) const {
+    if (!inherits_) return std::nullopt;
+    if (identity_.era && identity_.era != standing.era) {
+      return "timing was restarted since its spool was written, so the spool's pulse IDs no longer "
+             "hold";
+    }
+    if (named == identity_.id) return std::nullopt;
+    if (identity_.predecessor && identity_.predecessor != named) {
+      return "it has run without this spool since the spool was written, so nobody knows which of "
+             "its batches are saved";
+    }
+    if (standing.last_reading_ns > identity_.empty_ns) {
+      return "it has run without this spool since the spool was written, so the spool's readings "
+             "would replace newer ones";
+    }
+    return std::nullopt;
+  }
+
+  /// Nothing more is written to it, and nothing of this life has been sent.
+  void refuse_spool(std::string_view cause) {
+    ended_ = fmt::format("{}: move the spool away, and start with an empty one", cause);
+    queue_.stop();
+    core_->abandon(*ended_);
+    tell_through(last_number_, {.fate = Outcome::kRefused, .reason = *ended_});
+    if (events_.on_failed) events_.on_failed(*ended_);
+  }
+
   void join(const Standing& standing) {
     const std::optional<SpoolCursor> cursor = read_spool_cursor(standing.cursor);
     const uint64_t named = cursor ? cursor->spool : 0;
-    if (named == identity_.id) {
-      if (cursor->place.life >= identity_.life) {
-        return fail("its spool is an old copy: move it away, and start with an empty one");
-      }
-      queue_.forget_through(cursor->place);
-    } else if (identity_.predecessor != named) {
-      if (identity_.predecessor && !disk_->at_opening().segments.empty()) {
-        return fail(
-            "it has run without this spool since the spool was written, so nobody knows which of "
-            "its batches are saved: move the spool away, and start with an empty one");
-      }
+    if (named == identity_.id && cursor->place.life >= identity_.life) {
+      return refuse_spool("its spool is an old copy");
+    }
+    if (const auto cause = check_inherited(standing, named)) return refuse_spool(*cause);
+    if (named == identity_.id) queue_.forget_through(cursor->place);
+    if (identity_.predecessor != named || identity_.era != standing.era) {
       identity_.predecessor = named;
-      disk_->save(identity_);
+      identity_.era = standing.era;
+      save_if_possible(*disk_, identity_);
     }
     losses_.emplace(spool_.kind, standing, identity_.id);
     if (events_.on_ready) events_.on_ready(standing);
@@ -148,9 +199,29 @@ class Spooled final : public SpooledCore {
       queue_.take_through(record->place);
       sent_.push_back(
           {record->place, record->dropped, record->batch.left_out, record->batch.sign_off});
-      core_->send(std::move(record->batch));
+      const Duration age = wall_time() - Duration(record->taken_ns);
+      core_->send_aged(std::move(record->batch), std::max(age, Duration{}));
+    }
+    if (losses_ && !ended_ && !dropped_ && sent_.empty() && told_ < last_number_ &&
+        queue_.exhausted()) {
+      declare_damaged_end();
     }
     if (spool_.on_change) spool_.on_change();
+  }
+
+  /// No later record shows that these are missing, and their outcomes are owed.
+  void declare_damaged_end() {
+    SpoolRecord record{.place = {identity_.life, last_number_}};
+    losses_->note_break();
+    HALVARD_CHECK(losses_->prepare(record));
+    sent_.push_back({.place = record.place, .damaged = true});
+    core_->send(std::move(record.batch));
+  }
+
+  /// Spent segments are removed in the background, so some may outlast this life.
+  void note_drained() {
+    identity_.drained = {identity_.life, last_number_};
+    save_if_possible(*disk_, identity_);
   }
 
   void settle(Outcome outcome) {
@@ -160,16 +231,15 @@ class Spooled final : public SpooledCore {
     if (core_->ended()) return;
     losses_->settle(outcome.fate == Outcome::kSaved);
     queue_.forget_through(sent.place);
-    if (outcome.fate == Outcome::kSaved && identity_.predecessor != identity_.id) {
-      identity_.predecessor = identity_.id;
-      saving_ = env_.offload(
-          [disk = disk_, identity = identity_] { save_if_possible(*disk, identity); }, [] {});
+    if (std::exchange(identity_.predecessor, identity_.id) != identity_.id) {
+      save_if_possible(*disk_, identity_);
     }
+    const Outcome damage{.fate = Outcome::kLost, .reason = std::string(kDamaged)};
     if (sent.dropped > 0) outcome = sent.loss();
+    if (sent.damaged) outcome = damage;
     if (!drops_.empty() && drops_.front().place == sent.place) drops_.pop_front();
     if (sent.place.life == identity_.life) {
-      tell_through(sent.place.number - std::max<uint64_t>(sent.dropped, 1),
-                   {.fate = Outcome::kLost, .reason = "it was damaged in the source's spool"});
+      tell_through(sent.place.number - std::max<uint64_t>(sent.dropped, 1), damage);
       tell_through(sent.place.number, outcome);
     } else if (events_.on_outcome) {
       outcome.number = 0;
@@ -177,6 +247,7 @@ class Spooled final : public SpooledCore {
     }
     if (sent.signs_off && outcome.fate == Outcome::kSaved) {
       queue_.forget_through({identity_.life, last_number_});
+      note_drained();
       ended_ = "the source has signed off";
       tell_through(last_number_, {.fate = Outcome::kRefused, .reason = *ended_});
     }
@@ -201,9 +272,12 @@ class Spooled final : public SpooledCore {
   Env& env_;
   std::shared_ptr<SpoolDisk> disk_;
   SpoolIdentity identity_;
+  /// Whether earlier lives may have left records that have no outcome.
+  bool inherits_ = false;
   SpoolOptions spool_;
   SourceEvents events_;
   size_t buffer_bytes_;
+  Duration clock_offset_;
   SpoolQueue queue_;
   std::unique_ptr<SourceCore> core_;
   /// From joining on.
@@ -214,7 +288,6 @@ class Spooled final : public SpooledCore {
   std::optional<SpoolRecord> dropped_;
   /// This life's declarations of such batches that are not settled.
   std::deque<Sent> drops_;
-  Pending saving_;
   uint64_t last_number_ = 0;
   uint64_t told_ = 0;
   std::optional<std::string> ended_;

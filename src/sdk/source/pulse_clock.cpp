@@ -1,0 +1,120 @@
+#include "sdk/source/pulse_clock.hpp"
+
+#include <algorithm>
+#include <cmath>
+
+namespace halvard::source {
+namespace {
+
+/// Ticks that keep their pace for this long are no backlog.
+constexpr Duration kSteadySpan = 500ms;
+/// By how much the delay of ticks may vary without being a silence or a burst.
+constexpr Duration kTickJitter = 150ms;
+/// So many silences in a row are the pace of a timing system that is slower than described.
+constexpr size_t kUsualSilences = 3;
+/// How far the true rate of pulses may be from the described one.
+constexpr double kRateError = 0.02;
+/// Keeps sums of durations from overflowing after a leap of IDs or a wild time.
+constexpr Duration kLongestSpan = std::chrono::years(50);
+
+Duration time_between(int64_t earlier_ns, int64_t later_ns) {
+  Duration::rep between = 0;
+  if (__builtin_sub_overflow(later_ns, earlier_ns, &between)) return kLongestSpan;
+  return std::clamp(Duration(between), -kLongestSpan, kLongestSpan);
+}
+
+}  // namespace
+
+bool PulseClock::hear(const Tick& tick, Instant now, int64_t wall_ns) {
+  Mark mark{tick.closed, now - Duration(tick.age_ns), tick.time_ns, tick.next <= tick.closed};
+  if (tick.period_ns <= 0 || tick.closed < latest_.closed) return false;
+  if (!marks_.empty() && tick.closed == latest_.closed && mark.idle == marks_.back().idle) {
+    return false;
+  }
+  const Instant heard_at = mark.at;
+  const Duration expected_gap = length_of(latest_.next - latest_.closed);
+  latest_ = tick;
+  if (marks_.empty() || marks_.back().idle) {
+    pace_ = {heard_at};
+  } else {
+    date_after(marks_.back(), mark);
+    keep_pace(mark, heard_at, expected_gap);
+  }
+  heard_at_ = heard_at;
+  if (!trusted_) {
+    marks_.clear();
+    const Duration old = std::chrono::abs(time_between(tick.time_ns, wall_ns - tick.age_ns));
+    const Duration age(tick.age_ns);
+    const bool in_long_window = age >= kSteadySpan && age < length_of(tick.next - tick.closed);
+    trusted_ = mark.idle || old <= period() + kTickJitter || in_long_window;
+  }
+  marks_.push_back(mark);
+  return true;
+}
+
+Duration PulseClock::length_of(uint64_t pulses) const {
+  if (latest_.period_ns <= 0) return {};
+  return period() * static_cast<int64_t>(std::min<uint64_t>(pulses, kLongestSpan / period()));
+}
+
+void PulseClock::date_after(const Mark& last, Mark& mark) const {
+  Duration step = length_of(mark.pulse - last.pulse);
+  if (last.time_ns != 0 && mark.time_ns == 0) {
+    if (__builtin_add_overflow(last.time_ns, step.count(), &mark.time_ns)) mark.time_ns = 0;
+  } else if (last.time_ns != 0 && time_between(last.time_ns, mark.time_ns) >= period() / 2) {
+    step = time_between(last.time_ns, mark.time_ns);
+  }
+  mark.at = std::clamp(mark.at, last.at, last.at + step);
+}
+
+void PulseClock::keep_pace(Mark& mark, Instant heard_at, Duration expected_gap) {
+  const Duration gap = heard_at - heard_at_;
+  const Duration lateness = heard_at - mark.at;
+  silences_ = gap > expected_gap + kTickJitter ? silences_ + 1 : 0;
+  const bool breaks_silence = silences_ > 0 && silences_ < kUsualSilences;
+  const bool catches_up =
+      trusted_ ? lateness < pace_.first_lateness - kTickJitter : gap < expected_gap / 2;
+  if (breaks_silence || catches_up) pace_ = {heard_at, lateness, lateness};
+  pace_.least_lateness = std::min(pace_.least_lateness, lateness);
+  if (heard_at - pace_.since < kSteadySpan) return;
+  mark.at += pace_.least_lateness;
+  pace_ = {heard_at, heard_at - mark.at, heard_at - mark.at};
+  if (!trusted_) marks_.clear();
+  trusted_ = true;
+}
+
+void PulseClock::forget_before(Pulse pulse) {
+  while (marks_.size() > 1 && marks_[1].pulse < pulse) marks_.pop_front();
+}
+
+std::optional<Instant> PulseClock::window_end() const {
+  if (marks_.empty() || marks_.back().idle) return std::nullopt;
+  return marks_.back().at + length_of(latest_.next - latest_.closed);
+}
+
+bool PulseClock::covers(Instant moment) const {
+  return trusted_ && !marks_.empty() && moment < window_end().value_or(Instant::max());
+}
+
+Pulse PulseClock::pulse_at(Instant moment) const {
+  if (marks_.empty()) return {};
+  const auto next = std::ranges::upper_bound(marks_, moment, {}, &Mark::at);
+  if (next == marks_.begin()) {
+    const uint64_t earlier = (next->at - moment + period() - Duration(1)) / period();
+    return next->pulse - std::min(earlier, next->pulse.value);
+  }
+  const Mark& mark = *std::prev(next);
+  if (mark.idle) return mark.pulse;
+  double pulses = to_seconds(moment - mark.at) / to_seconds(period());
+  if (next == marks_.end()) {
+    return std::min(mark.pulse + static_cast<uint64_t>(pulses), latest_.next);
+  }
+  if (next->pulse == mark.pulse) return mark.pulse;
+  // Ticks are missed while the source has no ingest, and a slightly wrong rate would add up.
+  const double rate =
+      to_seconds(length_of(next->pulse - mark.pulse)) / to_seconds(next->at - mark.at);
+  if (std::abs(rate - 1) < kRateError) pulses *= rate;
+  return std::min(mark.pulse + static_cast<uint64_t>(pulses), next->pulse - 1);
+}
+
+}  // namespace halvard::source

@@ -1,0 +1,65 @@
+#pragma once
+
+#include <deque>
+#include <optional>
+
+#include "base/time.hpp"
+#include "formats/source_messages.hpp"
+
+namespace halvard::source {
+
+/// Tells which pulse was under way at a moment on this process's clock.
+///
+/// A tick may come late by any amount, as from the backlog of an outage. So it is dated from the
+/// tick before: by the time that the timing system says has passed, or else by the pulses between
+/// them, and never later than it came. Ticks that keep their pace are no backlog, so whatever
+/// lateness they all share is an error of those dates, and is taken out.
+class PulseClock {
+ public:
+  /// Returns whether timing has moved, started or stopped. A tick that goes back is ignored.
+  bool hear(const Tick& tick, Instant now, int64_t wall_ns);
+  /// Timing is known to have no backlog, so the latest tick's date is as good as it will get.
+  void trust() { trusted_ = true; }
+  /// Frees what is needed only for pulses before `pulse`.
+  void forget_before(Pulse pulse);
+
+  const Tick& latest() const { return latest_; }
+  bool trusted() const { return trusted_; }
+  /// When the window under way is due to end. Nothing while timing is idle.
+  std::optional<Instant> window_end() const;
+  /// Whether `pulse_at(moment)` is final.
+  bool covers(Instant moment) const;
+  /// It goes no further than the end of the window under way, as timing may have stopped.
+  Pulse pulse_at(Instant moment) const;
+
+ private:
+  struct Mark {
+    Pulse pulse;
+    /// When that pulse began.
+    Instant at;
+    /// As in a `Tick`.
+    int64_t time_ns = 0;
+    bool idle = false;
+  };
+  /// The ticks since the last silence or burst, and by how much they came after their dates.
+  struct Pace {
+    Instant since;
+    Duration first_lateness{};
+    Duration least_lateness{};
+  };
+
+  Duration period() const { return Duration(latest_.period_ns); }
+  Duration length_of(uint64_t pulses) const;
+  void date_after(const Mark& last, Mark& mark) const;
+  void keep_pace(Mark& mark, Instant heard_at, Duration expected_gap);
+
+  Tick latest_;
+  Instant heard_at_;
+  std::deque<Mark> marks_;
+  /// The first ticks may be from the middle of a backlog, with nothing to date them by.
+  bool trusted_ = false;
+  Pace pace_;
+  size_t silences_ = 0;
+};
+
+}  // namespace halvard::source

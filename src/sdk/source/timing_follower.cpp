@@ -1,0 +1,135 @@
+#include "sdk/source/timing_follower.hpp"
+
+#include <algorithm>
+#include <utility>
+
+#include "runtime/durations.hpp"
+
+namespace halvard::source {
+namespace {
+
+/// A timing system that has a backlog finds an ingest that works well within this.
+constexpr Duration kStandstill = 2 * kLongestWait;
+
+bool lacks_pulse(const Reading& reading) {
+  return reading.pulse == Pulse{};
+}
+
+}  // namespace
+
+void TimingFollower::take(Batch batch, Instant taken_at) {
+  weight_ += weight_of(batch);
+  held_.push_back({std::move(batch), taken_at});
+  release();
+}
+
+void TimingFollower::hurry() {
+  hurried_ = !held_.empty() || has_backlog();
+  release();
+}
+
+void TimingFollower::stop() {
+  timer_.cancel();
+  while (!held_.empty()) pass_first();
+}
+
+void TimingFollower::on_welcome(const Standing& standing) {
+  closed_ = std::max(closed_, standing.closed);
+  for (const OpenPulse& open : standing.open) stamped_ = std::max(stamped_, open.pulse);
+}
+
+void TimingFollower::on_tick(const Tick& tick) {
+  // An ingest that has just started has not read where timing stands.
+  const bool unread = tick.closed == Pulse{} && closed_ > tick.next;
+  if (!unread && clock_.hear(tick, env_.now(), env_.wall_ns())) answers_.reset();
+  advance();
+}
+
+void TimingFollower::on_answer(Duration took) {
+  const Instant now = env_.now();
+  tick_delay_ = std::min(tick_delay_, 2 * took);
+  if (!answers_ || now - answers_->last_at > 2 * kNudgeInterval) answers_ = {now};
+  answers_->last_at = now;
+}
+
+std::string TimingFollower::trouble() const {
+  if (held_.empty() || !timing_stands()) return "";
+  return fmt::format("readings are waiting for the timing system, which is silent at pulse {}",
+                     clock_.latest().closed);
+}
+
+bool TimingFollower::timing_stands() const {
+  return answers_ && answers_->last_at - answers_->first_at >= kStandstill &&
+         env_.now() - answers_->last_at <= 2 * kNudgeInterval;
+}
+
+Instant TimingFollower::as_heard(Instant moment) const {
+  if (tick_delay_ == Duration::max()) return moment;
+  return moment + std::min(tick_delay_, Duration(clock_.latest().period_ns / 4));
+}
+
+void TimingFollower::release() {
+  if (held_.empty()) return;
+  const bool stands = timing_stands();
+  if (stands) clock_.trust();
+  hurried_ = hurried_ || held_.back().batch.sign_off || weight_ >= most_bytes_;
+  while (!held_.empty()) {
+    Batch& batch = held_.front().batch;
+    if (std::ranges::any_of(batch.readings, lacks_pulse)) {
+      const Instant moment = as_heard(held_.front().taken_at);
+      if (!clock_.covers(moment) && !(stands && hurried_)) return;
+      stamped_ = std::max({clock_.pulse_at(moment), closed_, stamped_});
+      Pulse first = std::min(stamped_, clock_.latest().closed);
+      for (Reading& reading : batch.readings) {
+        if (lacks_pulse(reading)) reading.pulse = stamped_;
+        first = std::min(first, reading.pulse);
+      }
+      // A backlog may span more pulses than a source can have open.
+      batch.closed = std::max(batch.closed, first);
+      clock_.forget_before(first);
+    }
+    pass_first();
+  }
+  hurried_ = hurried_ && has_backlog();
+}
+
+void TimingFollower::pass_first() {
+  Batch batch = std::move(held_.front().batch);
+  held_.pop_front();
+  weight_ -= weight_of(batch);
+  outlet_.send(std::move(batch));
+}
+
+/// The window under way is closed as it ends by this process's clock, without waiting for its tick,
+/// so that no frame waits for this source's round trip.
+void TimingFollower::advance() {
+  release();
+  const Tick& tick = clock_.latest();
+  const std::optional<Instant> end = clock_.window_end();
+  const Duration left = end ? *end - as_heard(env_.now()) : Duration::max();
+  const bool ended = left <= Duration{};
+  const Pulse wanted = ended ? tick.next : tick.closed;
+  const bool unplaced = has_backlog() || (!held_.empty() && !clock_.trusted());
+  if (wanted > closed_ && !unplaced && outlet_.unanswered() < kMaxFlightParcels) {
+    closed_ = wanted;
+    clock_.forget_before(closed_);
+    outlet_.send_watermark(closed_);
+  }
+  if (end && !ended) {
+    timer_ = env_.after(left, [this] { advance(); });
+  } else {
+    nudge_after(end ? outlet_.patience() : kNudgeInterval);
+  }
+}
+
+/// A source that follows timing has nothing to send until a `Tick` comes, and so would never
+/// notice that its ingest has stopped. When one is overdue it sends an empty batch.
+void TimingFollower::nudge_after(Duration delay) {
+  timer_ = env_.after(delay, [this] {
+    advance();
+    if (outlet_.unanswered() == 0) outlet_.send_watermark(closed_);
+    nudge_after(kNudgeInterval);
+  });
+}
+
+}  // namespace halvard::source

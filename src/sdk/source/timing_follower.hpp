@@ -1,0 +1,90 @@
+#pragma once
+
+#include <deque>
+#include <functional>
+#include <string>
+
+#include "runtime/env.hpp"
+#include "sdk/source/pulse_clock.hpp"
+
+namespace halvard::source {
+
+/// Stamps a source's readings with the pulses during which they were taken, and sends its
+/// watermarks. A reading waits here, with all batches after it, until a tick has placed it, and no
+/// watermark passes it meanwhile.
+///
+/// While timing is silent, nobody can tell whether it has stopped or will come back with a backlog.
+/// So readings go on waiting, unless their outcome is needed and the cluster has long been
+/// answering. Timing is then taken to stand where it was last heard of.
+class TimingFollower {
+ public:
+  struct Outlet {
+    /// Gets every batch, in order.
+    std::function<void(Batch)> send;
+    std::function<void(Pulse)> send_watermark;
+    /// How many batches and watermarks have been sent and have no outcome.
+    std::function<size_t()> unanswered;
+    /// How long an ingest may be silent before it is late.
+    std::function<Duration()> patience;
+    /// Whether batches that were taken earlier are still to be given to `take`. It may be empty.
+    std::function<bool()> has_backlog;
+  };
+
+  /// Outcomes are needed once `most_bytes` wait.
+  TimingFollower(Env& env, size_t most_bytes, Outlet outlet)
+      : env_(env), most_bytes_(most_bytes), outlet_(std::move(outlet)) {}
+
+  void take(Batch batch, Instant taken_at);
+  /// Someone waits for the outcomes of the batches so far.
+  void hurry();
+  /// The life is over. It gives up the batches that wait, and does nothing more.
+  void stop();
+
+  void on_welcome(const Standing& standing);
+  void on_tick(const Tick& tick);
+  /// The log has answered, `took` after it was asked.
+  void on_answer(Duration took);
+
+  /// Of the batches that wait.
+  size_t weight() const { return weight_; }
+  /// Empty unless readings have waited for long.
+  std::string trouble() const;
+
+ private:
+  struct Held {
+    Batch batch;
+    Instant taken_at;
+  };
+  struct Answers {
+    Instant first_at;
+    Instant last_at;
+  };
+
+  bool has_backlog() const { return outlet_.has_backlog && outlet_.has_backlog(); }
+  bool timing_stands() const;
+  /// The clock's dates are those at which ticks come, which is a little after their pulses.
+  Instant as_heard(Instant moment) const;
+  void release();
+  void pass_first();
+  void advance();
+  void nudge_after(Duration delay);
+
+  Env& env_;
+  size_t most_bytes_;
+  Outlet outlet_;
+  PulseClock clock_;
+  std::deque<Held> held_;
+  size_t weight_ = 0;
+  bool hurried_ = false;
+  /// How long a tick is on its way at the least: about one round trip of this source's to be saved,
+  /// and another to be read.
+  Duration tick_delay_ = Duration::max();
+  /// The log's unbroken answers since timing last moved.
+  std::optional<Answers> answers_;
+  Pulse closed_;
+  /// The latest pulse that a reading was given, or that an earlier life left open.
+  Pulse stamped_;
+  Pending timer_;
+};
+
+}  // namespace halvard::source

@@ -1,0 +1,240 @@
+// Which pulses the library gives to readings, against when they were really taken.
+
+#include <gmock/gmock.h>
+
+#include "ingest/rig.hpp"
+#include "sdk/source/spooled_core.hpp"
+#include "source/memory_spool.hpp"
+
+namespace halvard::sim {
+namespace {
+
+using testing::HasSubstr;
+
+constexpr uint64_t kFirst = 960'000;
+
+/// A timing system in real time, and a thermometer whose every value is the pulse under way.
+class Thermometer {
+ public:
+  explicit Thermometer(double pulse_hz = 60, uint32_t window_pulses = 6)
+      : rig(1, 2,
+            [&](Instrument& instrument) {
+              instrument.pulse_hz = pulse_hz;
+              instrument.window_pulses = window_pulses;
+              instrument.barrier_pulses = 10 * window_pulses;
+            }),
+        period_(static_cast<int64_t>(1e9 / pulse_hz)),
+        timing_(rig.connect("timing")),
+        began_(rig.world.now()) {
+    declare(0);
+    rig.world.run_for(2s);
+  }
+
+  void start(bool spooled = false) {
+    spooled_ = spooled;
+    if (std::exchange(started_, true)) return rig.world.restart("thermometer");
+    rig.world.add("thermometer", [this](Env& env) -> std::shared_ptr<void> {
+      SourceOptions options{.name = "sensors", .ingests = rig.ingests};
+      SourceEvents events{
+          .on_outcome = [](const Outcome& outcome) { EXPECT_EQ(outcome.reason, ""); },
+          .on_failed = [this](const std::string& reason) { failure = reason; }};
+      if (!spooled_) return std::shared_ptr(make_source_core(env, options, events));
+      return std::shared_ptr<SourceCore>(
+          source::make_spooled_core(env, std::make_shared<MemorySpool>(files),
+                                    {1 << 20, source::SpoolOptions::kReadings}, options, events));
+    });
+    rig.world.run_for(1us);
+  }
+
+  SourceCore& core() { return *rig.world.find<SourceCore>("thermometer"); }
+  uint64_t now() const { return kFirst + (rig.world.now() - began_) / period_; }
+
+  void read(int times, Duration interval, size_t at_once = 1) {
+    for (; times > 0; --times) {
+      const Reading reading{.name = "temperature", .value = static_cast<double>(now())};
+      core().send({.readings = std::vector(at_once, reading)});
+      taken_ += at_once;
+      rig.world.run_for(interval);
+    }
+  }
+
+  /// Waits until so much of a window has passed.
+  void wait_for_phase(double part) {
+    const Duration window = period_ * rig.instrument.window_pulses;
+    const Duration wanted = std::chrono::duration_cast<Duration>(window * part);
+    rig.world.run_for((wanted + window - (rig.world.now() - began_) % window) % window);
+  }
+
+  /// Requires every reading to be saved, within `error` pulses, and every window to be closed.
+  void expect_stamps_within(double error) {
+    rig.world.run_for(4s + rig.instrument.window_period());
+    size_t saved = 0;
+    for (const Seen& seen : rig.stream("sensors")) {
+      for (const Reading& reading : seen.record.readings) {
+        ASSERT_NEAR(static_cast<double>(reading.pulse.value), reading.value, error);
+        ++saved;
+      }
+    }
+    EXPECT_EQ(saved, taken_);
+    EXPECT_GE(rig.stream("sensors").back().record.closed, rig.windows().back().begin);
+  }
+
+  void set_log_paused(bool paused) {
+    for (size_t node = 0; node < rig.logs.size(); ++node) {
+      rig.world.set_paused(rig.logs.address(node), paused);
+    }
+  }
+
+  SpoolFiles files;
+  std::string failure;
+  IngestRig rig;
+  bool timing_runs = true;
+  bool tells_time = true;
+
+ private:
+  void declare(uint64_t index) {
+    rig.world.after(period_, [this, index] {
+      const Duration time = (began_ + period_ * index).time_since_epoch() + World::kWallOffset;
+      const Pulse pulse{kFirst + index};
+      if (timing_runs) {
+        timing_.core->send({.pulses = {{pulse, tells_time ? time.count() : 0}},
+                            .closed = pulse + 1,
+                            .jump = true});
+      }
+      declare(index + 1);
+    });
+  }
+
+  Duration period_;
+  Life& timing_;
+  Instant began_;
+  bool started_ = false;
+  bool spooled_ = false;
+  size_t taken_ = 0;
+};
+
+TEST(Stamps, HoldThroughAPauseOfTheLog) {
+  for (const bool tells_time : {true, false}) {
+    Thermometer beam;
+    beam.tells_time = tells_time;
+    beam.start();
+    beam.read(20, 103ms);
+    beam.set_log_paused(true);
+    beam.read(60, 103ms);
+    beam.set_log_paused(false);
+    beam.read(40, 103ms);
+    beam.expect_stamps_within(1);
+  }
+}
+
+TEST(Stamps, HoldWhileTimingAloneIsCutOffOrDead) {
+  for (const bool dead : {false, true}) {
+    Thermometer beam;
+    beam.start();
+    beam.read(20, 103ms);
+    if (!dead) beam.rig.world.cut("timing-0", "*");
+    beam.timing_runs = !dead;
+    beam.read(120, 103ms);
+    EXPECT_THAT(beam.core().trouble(), HasSubstr("waiting for the timing system"));
+    beam.rig.world.heal();
+    beam.timing_runs = true;
+    beam.read(40, 103ms);
+    beam.expect_stamps_within(1);
+  }
+}
+
+TEST(Stamps, OfABusySourceDoNotCrowdOnePulseInAnOutage) {
+  Thermometer beam;
+  beam.start();
+  beam.read(10, 100ms, 1000);
+  beam.set_log_paused(true);
+  beam.read(100, 100ms, 1000);
+  beam.set_log_paused(false);
+  beam.expect_stamps_within(1);
+}
+
+TEST(Stamps, HoldThroughAnOutageOfMorePulsesThanCanBeOpen) {
+  Thermometer beam;
+  beam.start();
+  beam.read(60, 17ms);
+  beam.set_log_paused(true);
+  beam.read(kMaxOpenPulses + 500, 17ms);
+  beam.set_log_paused(false);
+  beam.rig.world.run_for(10s);
+  beam.expect_stamps_within(1);
+}
+
+TEST(Stamps, InTheLastPulseOfAWindowStayInIt) {
+  Thermometer beam(5, 2);
+  beam.start();
+  beam.rig.world.run_for(2s);
+  beam.wait_for_phase(0.875);
+  beam.read(16, 400ms);
+  beam.expect_stamps_within(0);
+}
+
+TEST(Stamps, AreRightJustAfterJoiningInTheMiddleOfAWindow) {
+  Thermometer beam(60, 60);
+  beam.wait_for_phase(0.55);
+  beam.start();
+  beam.read(5, 20ms);
+  beam.expect_stamps_within(1);
+}
+
+TEST(Stamps, AreNotWildInWindowsOfOverTenSeconds) {
+  Thermometer beam(60, 960);
+  beam.rig.world.run_for(16s);
+  beam.start();
+  beam.read(34, 1s);
+  beam.expect_stamps_within(1);
+}
+
+TEST(Stamps, FromASpoolAreThoseOfWhenTheyWereTaken) {
+  Thermometer beam;
+  beam.start(true);
+  beam.read(10, 103ms);
+  beam.rig.world.cut("thermometer", "*");
+  beam.read(30, 203ms);
+  beam.rig.world.kill("thermometer");
+  beam.rig.world.run_for(6s);
+  beam.rig.world.mend("thermometer", "*");
+  beam.start(true);
+  beam.read(10, 103ms);
+  beam.expect_stamps_within(1);
+}
+
+TEST(Stamps, AreGivenWhileTimingStandsIfSomeoneWaitsForThem) {
+  Thermometer beam;
+  beam.start();
+  beam.read(10, 103ms);
+  beam.timing_runs = false;
+  const uint64_t stopped_at = beam.now();
+  beam.rig.world.run_for(1s);
+  beam.read(1, 1ms);
+  beam.core().hurry();
+  beam.rig.world.run_for(8s);
+  const std::vector<Seen>& stream = beam.rig.stream("sensors");
+  const auto last = std::ranges::find_if(stream.rbegin(), stream.rend(), [](const Seen& seen) {
+    return !seen.record.readings.empty();
+  });
+  EXPECT_GT(last->record.readings[0].value, stopped_at + 50);
+  EXPECT_NEAR(last->record.readings[0].pulse.value, stopped_at, 6);
+}
+
+TEST(ASpoolOfReadings, IsRefusedAfterALifeWithoutIt) {
+  Thermometer beam;
+  beam.start(true);
+  beam.rig.world.cut("thermometer", "*");
+  beam.read(3, 200ms);
+  beam.rig.world.kill("thermometer");
+  beam.rig.world.mend("thermometer", "*");
+  beam.start(false);
+  beam.read(3, 500ms);
+  beam.rig.world.kill("thermometer");
+  beam.start(true);
+  beam.rig.world.run_for(2s);
+  EXPECT_THAT(beam.failure, HasSubstr("has run without this spool"));
+}
+
+}  // namespace
+}  // namespace halvard::sim
