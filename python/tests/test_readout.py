@@ -2,6 +2,7 @@
 
 import multiprocessing
 import signal
+import subprocess
 import sys
 from pathlib import Path
 
@@ -101,6 +102,49 @@ def test_closing_in_an_outage_says_that_the_spool_has_the_rest(cluster, tmp_path
     connect(cluster, "bank1", spool=tmp_path).close()
     with connect(cluster, "bank1") as third:
         assert (third.standing.closed, first.lost_events) == (1, 0)
+
+
+def test_a_program_that_dies_leaves_nothing_to_hold_its_spool_or_to_join(cluster, tmp_path):
+    def start(*options):
+        words = [cluster.program, "send", "small", "bank1", "--wait=600", *options]
+        pipes = {"stdin": subprocess.PIPE, "stdout": subprocess.PIPE}
+        return subprocess.Popen([*words, f"--cluster={cluster.client_file}"], **pipes)
+
+    with cluster.paused(*cluster.status("ingest")):
+        joining, spooling = start(), start(f"--spool={tmp_path}")
+        spooling.stdin.write(b'{"closed": 7}\n')
+        spooling.stdin.flush()
+        wait_for(lambda: spooled_bytes(tmp_path), "a write")
+        for child in (joining, spooling):
+            child.stdin.close()
+            child.stdout.close()
+        try:
+            wait_for(lambda: None not in (joining.poll(), spooling.poll()), "both to end")
+        finally:
+            joining.kill()
+            spooling.kill()
+    connect(cluster, "bank1", spool=tmp_path).close()
+    with connect(cluster, "bank1") as third:
+        assert third.standing.closed == 7
+
+
+def test_a_callback_hears_what_was_refused_of_an_earlier_life(cluster, tmp_path):
+    outcomes = []
+    with cluster.paused(*cluster.status("ingest")):
+        first = connect(cluster, "bank1", spool=tmp_path, timeout=1, on_outcome=outcomes.append)
+        first.send_events(0, None, [1, 2])
+        first.close()
+    connect(cluster, "bank1", spool=tmp_path, on_outcome=outcomes.append).close()
+    told = [(one.batch, one.fate, one.events) for one in outcomes]
+    assert told == [(1, "spooled", 2), (0, "refused", 2)]
+
+
+def test_a_callback_may_ask_for_trouble_while_its_source_is_destroyed(cluster, tmp_path):
+    words = [READOUT.with_name("giving_up_main"), cluster.client_file, tmp_path]
+    with cluster.paused(*cluster.status("ingest")):
+        said = subprocess.run(words, capture_output=True, text=True, timeout=60, check=True)
+    # Its three tries to sign off are one batch.
+    assert [line.split()[0] for line in said.stdout.splitlines()] == ["1", "2"]
 
 
 def test_a_life_without_the_spool_declares_what_it_skips(cluster, tmp_path):

@@ -1,6 +1,7 @@
 """The Python source against a real cluster."""
 
 import signal
+import sys
 
 import numpy as np
 import pytest
@@ -71,6 +72,56 @@ def test_the_next_life_learns_what_is_saved(connect):
         assert second.standing.cursor == "line 2: größe"
 
 
+def test_a_large_call_that_a_crash_cut_short_counts_once_when_it_is_made_again(cluster, connect):
+    cluster.run("run", "start", "small", "--at", 0)
+    pixels, tofs_ns = np.ones(MAX_BATCH_EVENTS + 9, np.uint32), np.arange(MAX_BATCH_EVENTS + 9)
+    first = connect("bank1")
+    write = first._write
+
+    def die_before_the_last_part(parts, events):
+        if events < MAX_BATCH_EVENTS:
+            raise ZeroDivisionError
+        return write(parts, events)
+
+    first._write = die_before_the_last_part
+    with pytest.raises(ZeroDivisionError), first:
+        first.send_events(0, pixels, tofs_ns, last=True, cursor="1")
+    assert first.saved_events == MAX_BATCH_EVENTS
+
+    with connect("bank1") as second, connect("timing") as timing:
+        assert (second.standing.closed, second.standing.cursor) == (0, "")
+        second.send_events(0, pixels, tofs_ns, last=True, cursor="1")
+        timing.send_pulse(0, charge_uah=1)
+    cluster.run("run", "stop", "small")
+    assert cluster.audited_run(1)["exposure"]["events"] == pixels.size
+    assert cluster.bins("image", "run:1")[0].sum() == pixels.size
+
+
+def test_an_idle_source_that_is_displaced_says_so(connect):
+    first = connect("bank1")
+    with connect("bank1"):
+        wait_for(lambda: "another source has connected" in first.trouble(), "the cause")
+        with pytest.raises(SourceError, match="another source has connected"):
+            first.flush()
+    first.close()
+
+
+def test_a_callback_may_exit_and_may_send_into_a_full_buffer(connect):
+    with connect("bank1", on_outcome=lambda _: sys.exit(3)) as bank:
+        bank.close_through(0)
+        with pytest.raises(SystemExit):
+            bank.flush(30)
+        bank._on_outcome = lambda _: None
+
+    def send_many(outcome):
+        for _ in range(20_000 if outcome.batch == 1 else 0):
+            bank.send_events(5, [1], [1])
+
+    with connect("bank2", on_outcome=send_many, buffer_bytes=1 << 18) as bank:
+        bank.close_through(0)
+        wait_for(lambda: bank.saved_events == 20_000, "what the callback sent")
+
+
 def test_mistakes_are_named_and_the_source_goes_on(cluster, connect):
     with pytest.raises(SourceError, match="no source 'bank7'"):
         connect("bank7")
@@ -81,6 +132,8 @@ def test_mistakes_are_named_and_the_source_goes_on(cluster, connect):
             bank.send_events(5, [-1], [1])
         with pytest.raises(ValueError, match="2 pixels but 1"):
             bank.send_events(5, [1, 2], [1])
+        with pytest.raises(ValueError, match="masked"):
+            bank.send_events(5, np.ma.array([1, 2], mask=[0, 1]), [1, 2])
         bank.close_through(5)
         bank.send_events(5, [1], [1])
         with pytest.raises(SourceError, match="pulse 5 is closed"):

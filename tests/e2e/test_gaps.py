@@ -156,6 +156,28 @@ def test_events_of_undeclared_pulses_are_tallied_apart(beam):
     assert beam.gaps(record, "timing") == [(60, 179)]
 
 
+def test_events_that_are_in_no_bin_are_counted_once_and_exported(beam, tmp_path):
+    run = beam.start_at_first(seconds=0.3)
+    bank = beam.play("bank1", range(7))
+    beam.send(bank, "bank1", [7], last=False)
+    bank.close()
+    beam.play("bank1", range(8, 24))
+    beam.declare([pulse for pulse in range(24) if pulse != 14])
+
+    record = beam.record(run)
+    assert (record["exposure"]["events"], record["exposure"]["undeclared"]) == (180, 10)
+    assert record["sources"]["bank1"]["not_live"] == 10
+    assert beam.cluster.bins("image", f"run:{run}")[0].sum() == 160
+    frames = [one for one in beam.cluster.frames() if one["complete"] and one["run"] == run]
+    tallies = [(one["events"], one["not_live"], one["undeclared"]) for one in frames]
+    assert tallies == [(60, 0, 0), (60, 10, 0), (20, 0, 0), (10, 0, 10), (30, 0, 0)]
+    beam.cluster.run("export", "small", "--run", run, "--output", tmp_path / "a.nxs")
+    names = []
+    with h5py.File(tmp_path / "a.nxs") as root:
+        root.visit(names.append)
+        assert sum(root[name].size for name in names if name.endswith("/event_id")) == 180
+
+
 def test_a_run_ordered_while_timing_is_off_begins_with_its_first_pulse(beam):
     bank = beam.play("bank1", range(300))
     run = beam.start(preset={"seconds": 1})["run"]

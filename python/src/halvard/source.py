@@ -13,13 +13,15 @@ import json
 import math
 import operator
 import os
+import queue
+import select
 import shutil
 import subprocess
 import threading
 import time
 import weakref
 from collections import deque
-from collections.abc import Callable
+from collections.abc import Callable, Iterator
 from dataclasses import dataclass
 from types import TracebackType
 from typing import IO, Any, Literal, cast
@@ -36,6 +38,7 @@ MAX_CURSOR_BYTES = 64 << 10
 # More than a batch, and each of its events, take of the buffer once they are packed.
 _BATCH_BYTES = 512
 _EVENT_BYTES = 9
+_FLUSH_STEP = 0.25
 _PIXEL_TYPE = np.dtype("<u4")
 _TOF_TYPE = np.dtype("<i4")
 _tells_of_saving = operator.methodcaller("startswith", b'{"type":"saved"')
@@ -91,6 +94,8 @@ def _finite(name: str, value: float) -> float:
 
 def _column(name: str, values: ArrayLike, dtype: np.dtype[Any]) -> NDArray[Any]:
     """`values` as `dtype`, unless that would change one of them."""
+    if isinstance(values, np.ma.MaskedArray) and np.any(values.mask):
+        raise ValueError(f"{name} has masked values: send only the others, as from compressed()")
     array = np.asarray(values)
     if array.ndim != 1:
         raise ValueError(f"{name} must have one dimension, not {array.ndim}")
@@ -178,7 +183,13 @@ class Source:
         self.saved_events = 0
         self.lost_events = 0
         _sources.add(self)
-        self.standing = self._join()
+        try:
+            self.standing = self._join()
+        except BaseException:
+            # It has no batches yet, and must not join later in place of another life.
+            with self._process:
+                self._process.kill()
+            raise
         self._listener = threading.Thread(target=self._listen, daemon=True)
         self._listener.start()
 
@@ -194,9 +205,9 @@ class Source:
     ) -> int:
         """Sends events of one pulse. A monitor has no `pixels`. `last` also closes the pulse.
 
-        `cursor` is saved in one step with the events (with the last 4 M of them, if there are
-        more), and comes back in the next life's `standing`. With `late`, events of a pulse that is
-        closed are saved and tallied as late, instead of being refused.
+        `cursor` is saved with the events, and comes back in the next life's `standing`. With
+        `late`, events of a pulse that is closed are saved and tallied as late, instead of being
+        refused.
         """
         pulse = _whole("pulse", pulse)
         columns = [_column("tofs_ns", tofs_ns, _TOF_TYPE)]
@@ -216,7 +227,8 @@ class Source:
         with self._sending:
             while count > MAX_BATCH_EVENTS:
                 parts = [column[:MAX_BATCH_EVENTS] for column in columns]
-                self._write([b"%b%d}\n" % (start, MAX_BATCH_EVENTS), *parts], MAX_BATCH_EVENTS)
+                line = b'%b%d,"continued":true}\n' % (start, MAX_BATCH_EVENTS)
+                self._write([line, *parts], MAX_BATCH_EVENTS)
                 columns = [column[MAX_BATCH_EVENTS:] for column in columns]
                 count -= MAX_BATCH_EVENTS
             return self._write([b"%b%d%b\n" % (start, count, end), *columns], count)
@@ -252,7 +264,7 @@ class Source:
         return 0
 
     def trouble(self) -> str:
-        """Why nothing is being acknowledged, as a plain sentence. Empty if all is well."""
+        """Why it has ended, or nothing is acknowledged, as a sentence. Empty if all is well."""
         return self._ended or self._trouble
 
     def send_pulse(
@@ -312,10 +324,20 @@ class Source:
 
     def flush(self, timeout: float | None = None) -> None:
         """Waits for the outcome of every batch so far, or raises `TimeoutError`."""
+        deadline = time.monotonic() + (math.inf if timeout is None else timeout)
         with self._changed:
             last = self._settled + len(self._unsettled)
-            done = self._changed.wait_for(lambda: self._settled >= last, timeout)
+        while True:
+            with self._changed:
+                step = min(deadline - time.monotonic(), _FLUSH_STEP)
+                done = self._changed.wait_for(lambda: self._settled >= last, step)
+            if done or time.monotonic() >= deadline:
+                break
+            self._tell_of_waiting()
+        with self._changed:
             self._raise_untold()
+            if self._ended is not None and not self._closing:
+                raise SourceError(self._ended)
         if not done:
             raise TimeoutError(f"the cluster has not acknowledged everything in {timeout} s")
 
@@ -357,6 +379,19 @@ class Source:
             self.sign_off()
         else:
             self.close()
+
+    def _tell_of_waiting(self) -> None:
+        """Readings then wait no longer for a timing system that stands. This never blocks."""
+        if not self._sending.acquire(blocking=False):
+            return
+        try:
+            with contextlib.suppress(OSError, ValueError):
+                pipe = select.poll()
+                pipe.register(self._input, select.POLLOUT)
+                if pipe.poll(0):
+                    os.write(self._input.fileno(), b'{"flush":true}\n')
+        finally:
+            self._sending.release()
 
     def _wait_for_room(self, timeout: float) -> bool:
         def has_room() -> bool:
@@ -425,8 +460,9 @@ class Source:
                     self._input.close()
                 if not isinstance(error, BrokenPipeError):
                     raise
-                self._listener.join()
-                raise SourceError(self._ended) from None
+                if threading.current_thread() is not self._listener:
+                    self._listener.join()
+                raise SourceError(self._ended or "the source has ended") from None
         return number
 
     def _raise_untold(self) -> None:
@@ -434,11 +470,25 @@ class Source:
         if error is not None:
             raise error
 
+    def _chunks(self) -> Iterator[bytes]:
+        """A callback may wait to send, and `halvard send` makes room only if it can write."""
+        if self._on_outcome is None:
+            return iter(self._output.read1, b"")
+        chunks: queue.SimpleQueue[bytes] = queue.SimpleQueue()
+
+        def read() -> None:
+            while chunk := self._output.read1():
+                chunks.put(chunk)
+            chunks.put(b"")
+
+        threading.Thread(target=read, daemon=True).start()
+        return iter(chunks.get, b"")
+
     def _listen(self) -> None:
         reason = None
         unfinished = b""
         with self._output:
-            while chunk := self._output.read1():
+            for chunk in self._chunks():
                 *lines, unfinished = (unfinished + chunk).split(b"\n")
                 for saved, run in itertools.groupby(lines, _tells_of_saving):
                     if saved:
@@ -451,6 +501,8 @@ class Source:
                             self._take_status(line)
                         elif line["batch"] > 0:
                             self._settle(line["type"], line["reason"])
+                        elif line["type"] == "refused":
+                            self._tell_of_earlier_life(line)
         exit_reason = self._exit_reason()
         with self._changed:
             self._ended = reason or exit_reason
@@ -478,14 +530,24 @@ class Source:
             self._settled += batches
             self._changed.notify_all()
 
+    def _call_back(self, outcome: Outcome) -> BaseException | None:
+        try:
+            if self._on_outcome is not None:
+                self._on_outcome(outcome)
+        except BaseException as raised:  # Even `sys.exit` must not end the listener.
+            return raised
+        return None
+
+    def _tell_of_earlier_life(self, line: dict[str, Any]) -> None:
+        error = self._call_back(Outcome(0, "refused", line["events"], line["reason"]))
+        with self._changed:
+            self._untold = self._untold or error
+
     def _settle(self, fate: Fate, reason: str) -> None:
         outcome = Outcome(self._settled + 1, fate, self._unsettled[0], reason)
         error: BaseException | None = None
         if self._on_outcome is not None:
-            try:
-                self._on_outcome(outcome)
-            except Exception as raised:
-                error = raised
+            error = self._call_back(outcome)
         elif fate == "spooled":
             error = SourceError(f"batch {outcome.batch} waits in the spool for the next life")
         elif fate in ("refused", "in_doubt"):

@@ -1,9 +1,12 @@
 #include <fcntl.h>
+#include <poll.h>
 #include <unistd.h>
 
+#include <array>
 #include <csignal>
+#include <ext/stdio_filebuf.h>
 #include <future>
-#include <iostream>
+#include <istream>
 #include <thread>
 
 #include "base/error.hpp"
@@ -18,7 +21,9 @@ namespace {
 
 constexpr int kPipeBytes = 1 << 20;
 constexpr size_t kRetainedBytes = size_t{64} << 20;
-constexpr Duration kStatusInterval = 20ms;
+constexpr size_t kInputBytes = size_t{64} << 10;
+constexpr Duration kLookInterval = 20ms;
+constexpr Duration kOrphanGrace = 250ms;
 
 struct Arguments {
   std::string instrument;
@@ -46,30 +51,64 @@ void say(const std::string& line) {
   flush_lines();
 }
 
-/// Writes a line whenever the source's status has changed, for as long as it lives.
-class StatusWriter {
+/// Calls `action` on a thread of its own, again and again, for as long as it lives.
+class Repeater {
  public:
-  explicit StatusWriter(const Source& source)
-      : thread_([&source, ended = end_.get_future()] {
-          source::SourceStatus said;
+  explicit Repeater(std::function<void()> action)
+      : thread_([action = std::move(action), ended = end_.get_future()] {
           do {
-            const SourceTotals totals = source.totals();
-            const source::SourceStatus status{source.trouble(), totals.sent_batches,
-                                              totals.buffered_bytes, totals.spooled_bytes};
-            if (status != std::exchange(said, status)) say(source::status_line(status));
-          } while (ended.wait_for(kStatusInterval) == std::future_status::timeout);
+            action();
+          } while (ended.wait_for(kLookInterval) == std::future_status::timeout);
         }) {}
-  ~StatusWriter() { end_.set_value(); }
-  StatusWriter(const StatusWriter&) = delete;
-  StatusWriter& operator=(const StatusWriter&) = delete;
+  ~Repeater() { end_.set_value(); }
+  Repeater(const Repeater&) = delete;
+  Repeater& operator=(const Repeater&) = delete;
 
  private:
   std::promise<void> end_;
   std::jthread thread_;
 };
 
+/// Standard input, which ends early if the source fails while it has nothing to read.
+class InputWhileAlive final : public __gnu_cxx::stdio_filebuf<char> {
+ public:
+  explicit InputWhileAlive(const Source& source)
+      : stdio_filebuf(dup(STDIN_FILENO), std::ios::in, kInputBytes), source_(source) {}
+
+ private:
+  int_type underflow() override {
+    pollfd input{STDIN_FILENO, POLLIN};
+    while (gptr() == egptr() && poll(&input, 1, kLookInterval / 1ms) == 0) {
+      if (source_.failed()) return traits_type::eof();
+    }
+    return stdio_filebuf::underflow();
+  }
+
+  const Source& source_;
+};
+
+/// Whether the program at the other end of both pipes has gone, and has left nothing to read.
+bool is_orphan() {
+  std::array ends{pollfd{STDIN_FILENO, POLLIN}, pollfd{STDOUT_FILENO, 0}};
+  return poll(ends.data(), ends.size(), 0) == 2 && ends[0].revents == POLLHUP;
+}
+
+/// An orphan's batches are safe in its spool, for which the next life is waiting.
+bool flush_at_end(Source& source, Duration limit, bool spools) {
+  if (!spools) return source.flush(limit);
+  for (Duration waited{}; waited < limit; waited += kOrphanGrace) {
+    if (source.flush(kOrphanGrace)) return true;
+    if (is_orphan()) break;
+  }
+  return false;
+}
+
 void relay(const cluster::Cluster& cluster, const Arguments& arguments) {
   const std::chrono::seconds wait(arguments.wait_seconds);
+  // An orphan that went on to join would displace the source that was started in its place.
+  std::optional<Repeater> watch(std::in_place, [] {
+    if (is_orphan()) std::_Exit(1);
+  });
   Source source(cluster, arguments.instrument, arguments.source,
                 {.buffer_bytes = arguments.buffer_bytes,
                  .follow_timing = !arguments.own_watermarks,
@@ -83,18 +122,28 @@ void relay(const cluster::Cluster& cluster, const Arguments& arguments) {
                  .after_outcomes = flush_lines,
                  .spool = arguments.spool,
                  .spool_bytes = arguments.spool_bytes});
+  watch.reset();
   say(source::ready_line(source.standing()));
-  std::optional<StatusWriter> status;
-  if (arguments.status) status.emplace(source);
+  std::optional<Repeater> status_writer;
+  if (arguments.status) {
+    status_writer.emplace([&source, said = source::SourceStatus()]() mutable {
+      const SourceTotals totals = source.totals();
+      const source::SourceStatus status{source.trouble(), totals.sent_batches,
+                                        totals.buffered_bytes, totals.spooled_bytes};
+      if (status != std::exchange(said, status)) say(source::status_line(status));
+    });
+  }
 
-  source::BatchReader reader(std::cin);
+  InputWhileAlive buffer(source);
+  std::istream input(&buffer);
+  source::BatchReader reader(input, [&source] { std::ignore = source.flush({}); });
   std::optional<std::string> failure;
   try {
     while (std::optional<Batch> batch = reader.next()) source.send(std::move(*batch));
   } catch (const Error& error) {
     failure = error.what();
   }
-  if (!source.flush(wait)) {
+  if (!flush_at_end(source, wait, !arguments.spool.empty())) {
     failure = fmt::format("gave up after {} s: {}", arguments.wait_seconds, source.trouble());
   }
   if (failure) throw Error("{}", *failure);
@@ -128,7 +177,6 @@ Action define(CLI::App& command) {
   command.add_flag("--status", arguments->status,
                    "Also tell of trouble, and how full the buffer is");
   return [arguments, load = cluster_option(command)] {
-    std::ios::sync_with_stdio(false);
     std::signal(SIGPIPE, SIG_IGN);
     // It fails, harmlessly, on what is not a pipe.
     fcntl(STDIN_FILENO, F_SETPIPE_SZ, kPipeBytes);
