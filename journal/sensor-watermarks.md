@@ -14,6 +14,7 @@ The first puts a second commit in series with timing's, on every frame; and when
 streams and fails, the two recoveries add up. The second costs accuracy: a reading in the last half
 period of a window is stamped one pulse late. The library never runs more than one window ahead of
 timing, so a wrong local clock cannot close much. A source that needs exact pulses stamps its own.
+That half period was [given up later](bugs/reading_in_next_window.md).
 
 Following has one trap. A source notices a paused ingest by a missing acknowledgement, and a follower
 sends nothing until the ingest tells it of the next window. Pausing the ingest at 50 moments of a
