@@ -207,6 +207,8 @@ void Site::add_archivers() {
       return std::shared_ptr<Role>(archive::make_archiver(env, {.directory = "archive",
                                                                 .instruments = {instrument_},
                                                                 .roster = logs_.roster(),
+                                                                .limit_bytes = archive_limit_bytes,
+                                                                .chunk_limits = chunk_limits,
                                                                 .file_system = archives_[host]}));
     });
     world_.tamper(address, [this](const Message& message) {
@@ -219,6 +221,10 @@ void Site::add_archivers() {
 
 std::vector<Address> Site::processes_on(size_t host) const {
   return {logs_.address(host), logs_.roster().archivers[host]};
+}
+
+std::vector<Address> Site::ingests() const {
+  return ingest_addresses(instrument_);
 }
 
 void Site::replace_source() {
@@ -293,14 +299,15 @@ std::set<uint64_t> Site::blocks_on(size_t host) {
   return blocks;
 }
 
-size_t Site::fewest_copies() {
+size_t Site::fewest_copies(PulseRange deleted) {
   std::map<uint64_t, size_t> copies;
   for (size_t host = 0; host < logs_.size(); ++host) {
     for (const uint64_t block : blocks_on(host)) ++copies[block];
   }
   size_t fewest = logs_.size();
   for (const auto& [block, batch] : batch_of_) {
-    if (batch < acknowledged()) fewest = std::min(fewest, copies[block]);
+    if (batch < acknowledged() && !deleted.contains(events_[batch].pulse))
+      fewest = std::min(fewest, copies[block]);
   }
   return fewest;
 }

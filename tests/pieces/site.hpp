@@ -5,6 +5,7 @@
 #include "formats/batch.hpp"
 #include "log/log_nodes.hpp"
 #include "model/instrument/instrument.hpp"
+#include "storage/archive/stream_files.hpp"
 #include "store/memory_file_system.hpp"
 
 namespace halvard::pieces {
@@ -31,6 +32,7 @@ class Site {
   const std::string& stream() const { return stream_; }
   const Layout& layout() const { return logs_.roster().layouts.at(stream_); }
   std::vector<Address> processes_on(size_t host) const;
+  std::vector<Address> ingests() const;
   /// The detector's newest process.
   const Address& source() const { return source_; }
   /// Starts another process as the detector, whatever the last one is doing.
@@ -45,7 +47,8 @@ class Site {
   /// The last batch that the detector was told is saved, counted from 1.
   size_t acknowledged() const { return saved_.empty() ? 0 : *saved_.rbegin() + 1; }
   /// The least number of hosts that have a block of an acknowledged batch intact on a disk.
-  size_t fewest_copies();
+  /// It leaves out the batches of `deleted`.
+  size_t fewest_copies(PulseRange deleted = {});
   /// Whether every log node and archiver is alive, and complains of nothing.
   bool is_clean();
   /// Whether the reader's present life has had every block that is not refused.
@@ -54,6 +57,10 @@ class Site {
   std::vector<std::string>& violations() { return violations_; }
   /// How often each thing of note has happened.
   std::map<std::string, uint64_t>& seen() { return seen_; }
+
+  /// For archivers that start from now on.
+  uint64_t archive_limit_bytes = 0;
+  archive::StreamFiles::Limits chunk_limits;
 
  private:
   class Player;

@@ -21,6 +21,9 @@ class Feed {
                                               std::function<void(log::Entry)> on_entry) = 0;
   /// `range` lies within `kept`.
   virtual Pending fetch(store::OffsetRange range, log::OnFetched done) = 0;
+  /// Whether an archived entry is the one that belongs at its offset, if it can tell without a
+  /// fetch.
+  virtual std::optional<bool> recognises(const log::Entry& /*entry*/) const { return std::nullopt; }
   /// Two archives durably hold every entry before `end`. Each archiver that has to do with the
   /// stream calls it at its start and then at least once a second, and the highest counts.
   virtual void release(Offset end) = 0;

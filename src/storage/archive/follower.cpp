@@ -29,7 +29,7 @@ void Follower::stop() {
 }
 
 void Follower::take(log::Entry entry) {
-  next_ = entry.offset + 1;
+  next_ = entry.end();
   if (stream_.has_events) stream_.context.idleness.note_events(entry.body.size());
   waiting_bytes_ += log::weight(entry);
   waiting_.push_back(std::move(entry));

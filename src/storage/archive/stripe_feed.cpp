@@ -10,6 +10,12 @@ namespace {
 /// How many pieces are fetched ahead of the one that is due.
 constexpr size_t kPiecesAhead = 16;
 
+log::Entry stand_in(const StripeIndex::Piece& deleted, store::OffsetRange wanted) {
+  return {.offset = wanted.begin,
+          .reach = deleted.reach,
+          .deleted = std::min(wanted.end, deleted.numbers.end) - wanted.begin};
+}
+
 }  // namespace
 
 class StripeFeed::Reader final : public log::Reader {
@@ -33,20 +39,10 @@ class StripeFeed::Reader final : public log::Reader {
   void set_lazy(bool /*lazy*/) override {}
 
   void advance() {
-    while (!paused_ && !ahead_.empty() && !ahead_.front().fetching) {
+    for (fetch_ahead(); !paused_ && !ahead_.empty() && !ahead_.front().fetching; fetch_ahead()) {
       std::optional<log::Entry> entry = std::move(ahead_.front().entry);
       ahead_.pop_front();
       if (entry) on_entry_(std::move(*entry));
-    }
-    next_ = std::max(next_, feed_.index_.begin());
-    for (; ahead_.size() < kPiecesAhead && next_ < feed_.index_.end(); ++next_) {
-      if (feed_.index_.at(next_).gone) continue;
-      Slot& slot = ahead_.emplace_back();
-      slot.fetching =
-          feed_.fetch_piece(next_, false, [this, &slot](std::optional<log::Entry> entry) {
-            slot = {std::nullopt, std::move(entry)};
-            advance();
-          });
     }
   }
 
@@ -55,6 +51,26 @@ class StripeFeed::Reader final : public log::Reader {
     std::optional<pieces::Fetcher::Ticket> fetching;
     std::optional<log::Entry> entry;
   };
+
+  void fetch_ahead() {
+    next_ = std::max(next_, feed_.index_.begin());
+    while (ahead_.size() < kPiecesAhead) {
+      const StripeIndex::Piece* const piece = feed_.index_.from(next_);
+      if (piece == nullptr) return;
+      const Offset first = std::max(std::exchange(next_, piece->numbers.end), piece->numbers.begin);
+      if (piece->gone) continue;
+      Slot& slot = ahead_.emplace_back();
+      if (piece->deleted) {
+        slot.entry = stand_in(*piece, {first, next_});
+        continue;
+      }
+      slot.fetching =
+          feed_.fetch_piece(*piece, false, [this, &slot](std::optional<log::Entry> entry) {
+            slot = {std::nullopt, std::move(entry)};
+            advance();
+          });
+    }
+  }
 
   StripeFeed& feed_;
   Offset next_;
@@ -91,6 +107,12 @@ std::unique_ptr<log::Reader> StripeFeed::follow(Offset from,
 }
 
 Pending StripeFeed::fetch(store::OffsetRange range, log::OnFetched done) {
+  const StripeIndex::Piece* const piece = index_.find(range.begin);
+  if (piece == nullptr || piece->deleted) {
+    std::vector<log::Entry> entries;
+    if (piece != nullptr) entries.push_back(stand_in(*piece, range));
+    return env_.after({}, std::bind_front(std::move(done), std::move(entries)));
+  }
   auto [handle, answer] = Pending::guard(std::move(done));
   const auto call = fetches_.emplace(fetches_.end());
   const auto finish = [this, call,
@@ -98,7 +120,7 @@ Pending StripeFeed::fetch(store::OffsetRange range, log::OnFetched done) {
     fetches_.erase(call);
     answer(std::move(entries));
   };
-  call->first = fetch_piece(range.begin, true, [finish](std::optional<log::Entry> entry) {
+  call->first = fetch_piece(*piece, true, [finish](std::optional<log::Entry> entry) {
     finish(entry ? std::vector{std::move(*entry)} : std::vector<log::Entry>());
   });
   call->second = env_.after(pieces::kMostPatience, [finish] { finish(std::nullopt); });
@@ -106,8 +128,9 @@ Pending StripeFeed::fetch(store::OffsetRange range, log::OnFetched done) {
 }
 
 pieces::Fetcher::Ticket StripeFeed::fetch_piece(
-    Offset number, bool keepers_only, std::function<void(std::optional<log::Entry>)> done) {
-  const StripeIndex::Piece piece = index_.at(number);
+    const StripeIndex::Piece& piece, bool keepers_only,
+    std::function<void(std::optional<log::Entry>)> done) {
+  const Offset number = piece.numbers.begin;
   const auto on_parts = [piece, number, done](std::vector<Bytes> parts) {
     events::BlockIndex blocks =
         events::index_blocks(parts[0].span()).value_or(events::BlockIndex{});
@@ -121,7 +144,7 @@ pieces::Fetcher::Ticket StripeFeed::fetch_piece(
                     .block_ends = std::move(blocks.ends)});
   };
   const auto on_gone = [this, number, keepers_only, done](bool /*deleted*/) {
-    if (!keepers_only && number >= index_.begin()) index_.at(number).gone = true;
+    if (!keepers_only) index_.note_gone(number);
     done(std::nullopt);
   };
   return fetcher_.fetch({.fetch = {.name = {stream_, piece.mark, stripe_, piece.listed.hash},
@@ -133,6 +156,15 @@ pieces::Fetcher::Ticket StripeFeed::fetch_piece(
                          .on_gone = on_gone,
                          .keepers_only = keepers_only,
                          .background = true});
+}
+
+std::optional<bool> StripeFeed::recognises(const log::Entry& entry) const {
+  const StripeIndex::Piece* const piece = index_.find(entry.offset);
+  const std::optional<Record> record = decode<Record>(entry.head);
+  if (piece == nullptr || piece->deleted || !record) return std::nullopt;
+  const pieces::Listing& listing = record->listing;
+  return record->received_ns == piece->received_ns && listing.mark == piece->mark &&
+         listing.pieces.size() == 1 && listing.pieces[0].hash == piece->listed.hash;
 }
 
 void StripeFeed::release(Offset end) {

@@ -22,6 +22,7 @@ class StripeFeed final : public Feed {
   std::unique_ptr<log::Reader> follow(Offset from,
                                       std::function<void(log::Entry)> on_entry) override;
   Pending fetch(store::OffsetRange range, log::OnFetched done) override;
+  std::optional<bool> recognises(const log::Entry& entry) const override;
   void release(Offset end) override;
   void set_secured(Offset end) override { secured_ = end; }
   bool full() override;
@@ -34,7 +35,7 @@ class StripeFeed final : public Feed {
   class Reader;
 
   /// `done` gets nothing if none of the hosts that are asked has the piece.
-  pieces::Fetcher::Ticket fetch_piece(Offset number, bool keepers_only,
+  pieces::Fetcher::Ticket fetch_piece(const StripeIndex::Piece& piece, bool keepers_only,
                                       std::function<void(std::optional<log::Entry>)> done);
   void start();
 

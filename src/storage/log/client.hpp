@@ -75,6 +75,15 @@ class Writer {
   virtual std::string trouble() const = 0;
 };
 
+/// Entries that have left the log, and that no archive will give.
+struct Gap {
+  /// The first entry that may be there again.
+  Offset end;
+  /// Whether they were deleted on purpose. If so, `reach` is between theirs and the next entry's.
+  bool deleted = false;
+  Pulse reach;
+};
+
 struct ReadOptions {
   std::string stream;
   /// From a pulse, reading starts at or before the first entry whose reach passes it. If there is
@@ -89,6 +98,9 @@ struct ReadOptions {
   std::function<void(const std::string&)> on_gone;
   /// Its entries come a little after those of the readers that a frame waits for.
   bool background = false;
+  /// For a reader from an offset that can do without some entries. It is called in place of
+  /// `on_gone`, once all before the gap are delivered.
+  std::function<void(const Gap&)> on_gap;
 };
 
 /// Delivers a stream's committed entries in order, each once, from whichever replica or archiver

@@ -266,7 +266,10 @@ struct Missing {
   Lack lack = Lack::kForNow;
   /// No entry before this passes the pulse that was sought.
   Offset seek_floor;
-  MSGPACK_DEFINE(id, turn, offset, lack, seek_floor)
+  /// With `offset`: where the stretch ends of which `lack` is true, and its reach if it is deleted.
+  Offset until;
+  Pulse reach;
+  MSGPACK_DEFINE(id, turn, offset, lack, seek_floor, until, reach)
 };
 
 using Reply = std::variant<Stored, Described, Holdings, Fetched, Notice, Batch, Missing>;

@@ -17,6 +17,12 @@ inline Offset run_end(const Ranges& ranges, Offset offset) {
   return range != ranges.end() && range->begin <= offset ? range->end : offset;
 }
 
+/// The first offset from `offset` on that is in the set, or the highest of all.
+inline Offset next_held(const Ranges& ranges, Offset offset) {
+  const auto range = std::ranges::upper_bound(ranges, offset, {}, &store::OffsetRange::end);
+  return range == ranges.end() ? Offset::max() : std::max(offset, range->begin);
+}
+
 inline bool contains(const Ranges& ranges, Offset offset) {
   return run_end(ranges, offset) > offset;
 }

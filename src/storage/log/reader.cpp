@@ -22,6 +22,7 @@ class QuorumReader final : public Reader, Peers::Listener {
       : Listener(peers, peers.env().random()),
         on_entry_(std::make_shared<std::function<void(Item)>>(std::move(on_entry))),
         on_gone_(std::exchange(options.on_gone, {})),
+        on_gap_(std::exchange(options.on_gap, {})),
         subscriptions_(peers, id(), std::move(options), kVerbatim,
                        [this] { return !buffer_.empty(); }) {
     HALVARD_CHECK(well_formed(subscriptions_.options().slice));
@@ -58,7 +59,9 @@ class QuorumReader final : public Reader, Peers::Listener {
   }
 
   void report_gone() {
-    if (std::exchange(gone_reported_, true)) return;
+    // The sources are asked again once the entries before the gap are delivered.
+    if ((on_gap_ && !buffer_.empty()) || std::exchange(gone_reported_, true)) return;
+    if (on_gap_) return std::exchange(on_gap_, {})(subscriptions_.sources().gap());
     const ReadOptions& options = subscriptions_.options();
     const std::string sentence = fmt::format(
         "{} of stream {} has left the log, and is not in the archive: it was deleted or lost.",
@@ -116,6 +119,7 @@ class QuorumReader final : public Reader, Peers::Listener {
   std::shared_ptr<std::function<void(Item)>> on_entry_;
   std::shared_ptr<void> life_ = std::make_shared<bool>();
   std::function<void(const std::string&)> on_gone_;
+  std::function<void(const Gap&)> on_gap_;
   Subscriptions subscriptions_;
   /// These two are bounded by the credit that the serving node has.
   Offers<Item> offers_;

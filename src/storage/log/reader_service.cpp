@@ -211,12 +211,13 @@ bool ReaderService::serve_next(Subscription& subscription) {
   subscription.read = (served_streams_.store().*read)(
       {chain.stream, epoch}, range.begin, max_bytes,
       [this, &subscription, range, epoch](std::vector<Entry> entries) {
-        const bool deleted = !entries.empty() && entries.front().deleted > 0;
+        std::optional<Entry> deleted;
+        if (!entries.empty() && entries.front().deleted > 0) deleted = entries.front();
         entries.erase(std::ranges::find_if(entries, &Entry::deleted), entries.end());
         keep_before(range.end, entries);
         subscription.replica->add_recent(range, epoch, kWholeReadBytes, entries);
         if (entries.empty()) {
-          send_missing(subscription, deleted ? std::optional(Lack::kDeleted) : std::nullopt);
+          send_missing(subscription, deleted);
         } else {
           send_batch(subscription, std::move(entries));
         }
@@ -271,17 +272,28 @@ bool ReaderService::send_copies(Subscription& subscription, Offset from) {
   return true;
 }
 
-void ReaderService::send_missing(Subscription& subscription, std::optional<Lack> known) {
+void ReaderService::send_missing(Subscription& subscription, const std::optional<Entry>& deleted) {
   Subscribe& request = subscription.request;
-  const auto lack = served_streams_.is_archive() ? lack_in_archive : lack_in_log;
-  if (!known && served_streams_.filling(request.stream)) known = Lack::kForNow;
-  const Offset floor =
-      request.seek ? subscription.replica->seek_floor(served_streams_.store(), *request.seek)
-                   : Offset{};
-  link_->send(Missing{
-      request.id, std::exchange(request.turn, 0),
-      request.seek ? std::nullopt : std::optional(request.from),
-      known ? *known : lack(served_streams_.store(), *subscription.replica, request), floor});
+  const store::Store& store = served_streams_.store();
+  const Replica& replica = *subscription.replica;
+  Missing missing{.id = request.id, .turn = std::exchange(request.turn, 0)};
+  if (request.seek) {
+    missing.seek_floor = replica.seek_floor(store, *request.seek);
+  } else {
+    missing.offset = request.from;
+  }
+  if (deleted) {
+    missing.lack = Lack::kDeleted;
+    missing.until = deleted->end();
+    missing.reach = deleted->reach;
+  } else if (!served_streams_.is_archive()) {
+    missing.lack = lack_in_log(store, replica, request);
+    missing.until = replica.view.kept_from();
+  } else if (!served_streams_.filling(request.stream)) {
+    missing.lack = lack_in_archive(store, replica, request);
+    missing.until = next_held(store.held(archive_segment(request.stream)), request.from);
+  }
+  link_->send(missing);
   subscription.due = ready_end(subscription);
 }
 

@@ -84,7 +84,8 @@ class ReaderService {
   void resume();
   bool serve_next(Subscription& subscription);
   void send_batch(Subscription& subscription, std::vector<Entry> entries);
-  void send_missing(Subscription& subscription, std::optional<Lack> known = {});
+  /// `deleted` is the entry that stands for the next one, if there is such.
+  void send_missing(Subscription& subscription, const std::optional<Entry>& deleted = {});
   /// Sends the due entries from `from` on, if they are small and at hand. Returns whether it did.
   bool send_copies(Subscription& subscription, Offset from);
   void notify(Subscription& subscription, size_t coming_bytes = 0);

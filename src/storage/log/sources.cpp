@@ -22,6 +22,7 @@ Sources::Sources(Peers& peers, uint64_t id, const ReadOptions& options, bool arc
     : peers_(peers),
       id_(id),
       stream_(options.stream),
+      archiver_(archiver),
       home_(home_seat(peers.roster(), options, archiver, peers.env().address())) {
   follow_roster();
 }
@@ -34,7 +35,14 @@ void Sources::follow_roster() {
   }
   for (Source& source : sources_) source.rank = rank_of(*source.peer);
   for (size_t seat = 0; seat < std::min(kCopies, preferred_.size()); ++seat) add(*preferred_[seat]);
-  if (peers_.roster().keepers.contains(stream_)) keepers_ = peers_.archivers(stream_);
+  if (const auto listed = peers_.roster().keepers.find(stream_);
+      listed != peers_.roster().keepers.end()) {
+    keepers_.clear();
+    for (const Address& address : listed->second) {
+      if (Peer* const peer = peers_.find(address); may_have_archived(*peer))
+        keepers_.push_back(peer);
+    }
+  }
   lacking_.clear();
 }
 
@@ -61,15 +69,15 @@ void Sources::add(Peer& peer) {
                       .member = rank < kCopies && !peer.archiver()});
 }
 
-bool Sources::other_archiver(const Peer& peer) const {
-  return peer.archiver() && peer.address() != peers_.env().address();
+bool Sources::may_have_archived(const Peer& peer) const {
+  return peer.archiver() && !(archiver_ && peer.address() == peers_.env().address());
 }
 
 void Sources::add_archivers() {
   const bool all = lacking_.size() == keepers_.size() || stuck_ticks_ > kTicksUntilAllArchivers;
   for (Peer* keeper : keepers_) add(*keeper);
   for (Peer& peer : peers_.all()) {
-    if (all && other_archiver(peer)) add(peer);
+    if (all && may_have_archived(peer)) add(peer);
   }
 }
 
@@ -125,7 +133,10 @@ Offset Sources::committed_in(Epoch epoch) const {
 
 // One source is asked at a time, so an archiver that answers after a log node was also asked after.
 // The order matters: an archive may still get an entry while the log has it.
-void Sources::note_missing(Source& source, Lack lack) {
+void Sources::note_missing(Source& source, const Missing& missing) {
+  const Lack lack = missing.lack;
+  if (lack == Lack::kForGood) lost_until_ = std::min(lost_until_, missing.until);
+  if (lack == Lack::kDeleted) deleted_ = Gap{missing.until, true, missing.reach};
   source.tried = true;
   if (lack == Lack::kForNow) peers_.read_delays().failed(source.peer->address());
   if (std::ranges::count(keepers_, source.peer) > 0 && (lack == Lack::kForGood || trimmed_)) {
@@ -140,8 +151,8 @@ void Sources::note_missing(Source& source, Lack lack) {
 
 bool Sources::gone() const {
   const auto saying = [&](Lack lack) { return std::ranges::count(sources_, lack, &Source::lack); };
-  const auto archivers =
-      std::ranges::count_if(peers_.all(), [&](const Peer& peer) { return other_archiver(peer); });
+  const auto archivers = std::ranges::count_if(
+      peers_.all(), [&](const Peer& peer) { return may_have_archived(peer); });
   return saying(Lack::kDeleted) > 0 ||
          (saying(Lack::kForGood) > 0 &&
           saying(Lack::kForGood) + saying(Lack::kNotReached) == archivers);
@@ -150,6 +161,8 @@ bool Sources::gone() const {
 void Sources::note_progress() {
   stuck_ticks_ = 0;
   trimmed_ = false;
+  deleted_.reset();
+  lost_until_ = Offset::max();
   lacking_.clear();
   for (Source& source : sources_) source.lack = Lack::kForNow;
   forgive();

@@ -59,6 +59,8 @@ class Sources {
   /// Whether the log has trimmed the next entry, and an archiver has since said that it was
   /// deleted, or all that they lack it and one that it has gone on without it.
   bool gone() const;
+  /// Which entries are gone with it.
+  Gap gap() const { return deleted_.value_or(Gap{lost_until_}); }
   /// How far the entries that the writer of `epoch` wrote are known to be committed.
   Offset committed_in(Epoch epoch) const;
   /// Whether committed entries have not come for the longest wait.
@@ -66,7 +68,7 @@ class Sources {
 
   void learn(Source& from, std::vector<Address> named);
   void add_archivers();
-  void note_missing(Source& source, Lack lack);
+  void note_missing(Source& source, const Missing& missing);
   void note_progress();
   /// Lets all be tried again.
   void forgive();
@@ -79,12 +81,14 @@ class Sources {
   void add(Peer& peer);
   std::set<Address> slow() const;
   static bool better(const Source& one, const Source& other, const std::set<Address>& slow);
-  bool other_archiver(const Peer& peer) const;
+  bool may_have_archived(const Peer& peer) const;
   bool named(const Peer& peer) const;
 
   Peers& peers_;
   uint64_t id_;
   std::string stream_;
+  /// It reads for its process's archive, which therefore lacks the entries.
+  bool archiver_;
   uint64_t roster_changes_ = 0;
   std::vector<Peer*> preferred_;
   std::vector<Peer*> keepers_;
@@ -93,6 +97,8 @@ class Sources {
   /// What has been said of the next entry.
   bool trimmed_ = false;
   std::set<const Peer*> lacking_;
+  std::optional<Gap> deleted_;
+  Offset lost_until_ = Offset::max();
   /// Ticks for which committed entries have not come, and ticks spent scouting.
   int64_t stuck_ticks_ = 0;
   size_t scouting_ticks_ = 0;

@@ -53,8 +53,7 @@ bool Subscriptions::on_missing(Source& source, const Missing& missing) {
     sources_.forgive();
   }
   // Another node's batch may have moved this reader on since it asked.
-  const Lack lack = missing.offset == next_ ? missing.lack : Lack::kForNow;
-  if (!turn_.stopping) sources_.note_missing(source, lack);
+  if (!turn_.stopping) sources_.note_missing(source, missing.offset == next_ ? missing : Missing());
   serving_ = nullptr;
   find_server();
   // The next node gets a whole wait.
