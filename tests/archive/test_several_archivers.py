@@ -121,6 +121,12 @@ def test_archivers_count_their_own_pieces_and_any_one_can_be_done_without(spread
     assert "another description" in result.stderr
     assert "DIFFERENT" in result.stdout
 
+    # A facility file may have been edited since, so with that the archivers' description counts.
+    edited = spread.config.with_name("edited.toml")
+    edited.write_text(spread.config.read_text().replace("distance = 1 ", "distance = 2 "))
+    assert edited.read_text() != spread.config.read_text()
+    assert recounted(spread, 1, "--cluster", edited) == events
+
     with spread.paused(spread.process("archiver", name="archiver-1")):
         assert recounted(spread, 1) == events
 

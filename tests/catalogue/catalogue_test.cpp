@@ -5,6 +5,7 @@
 #include "gateway/toy.hpp"
 #include "log/actors.hpp"
 #include "log/log_nodes.hpp"
+#include "pipeline/catalogue/deletion_notes.hpp"
 #include "pipeline/catalogue/importer.hpp"
 #include "serve/queries/run_query.hpp"
 #include "storage/log/messages.hpp"
@@ -218,6 +219,35 @@ TEST_F(CatalogueTest, LostRunsAreNamedAndReturnWithTheArchive) {
   for (const auto& [offset, entry] : backup.entries.begin()->second) entries.emplace(offset, entry);
   world.restart("archiver");
   EXPECT_EQ(all_runs(100).size(), 42);
+}
+
+TEST_F(CatalogueTest, TheArchiversDeletionsAreNotedOnceTheirRunsHaveFinished) {
+  const auto finish = [this](RunId run) {
+    change(*root, run, [run](Record& record) {
+      record.summary = summary_of(run);
+      record.summary->plan.begin = Pulse{run * 100};
+      record.summary->plan.end = Pulse{run * 100 + 50};
+    });
+    settle();
+  };
+  finish_runs(1, 3);
+  for (const RunId run : {1, 2, 3}) finish(run);
+  note(*root, 3, kDeletedNote, 7);
+  settle();
+  const auto archiver = start();
+  DeletionNotes notes(archiver->env, *archiver->log, toy());
+  notes.take({{1, Pulse{100}, Pulse{150}, "ada"},
+              {2, Pulse{160}, Pulse{170}, "another history"},
+              {3, Pulse{300}, Pulse{350}, "ada"},
+              {4, Pulse{350}, Pulse{420}, "bo"}});
+  world.run_for(10s);
+  finish(4);
+  world.run_for(10s);
+  std::map<RunId, Json> runs = all_runs(10);
+  EXPECT_EQ(runs[1]["deleted"]["by"], "ada");
+  EXPECT_FALSE(runs[2].contains("deleted"));
+  EXPECT_EQ(runs[3]["deleted"], (Json{{"value", 7}}));
+  EXPECT_EQ(runs[4]["deleted"]["by"], "bo");
 }
 
 }  // namespace

@@ -18,6 +18,7 @@ def test_it_opens_whole_and_gains_its_second_copy(start_cluster):
         assert verdict["events"] == events
     assert cluster.audited_run(1)["exposure"]["events"] == EVENTS[1]
     assert "were deleted by" in cluster.run("recount", "small", "--run", 1, check=False).stderr
+    wait_for(lambda: "deleted" in cluster.api("runs/1"), "the list to show the deletion")
 
     cluster.wait_for_health()
     wait_for(

@@ -10,6 +10,7 @@
 #include "ops/bench/meter.hpp"
 #include "ops/bench/step.hpp"
 #include "platform/real_env.hpp"
+#include "platform/scratch.hpp"
 
 namespace halvard::bench {
 namespace {
@@ -22,28 +23,6 @@ constexpr const char* kLedger = "ledger.jsonl";
 constexpr Duration kPoll = 50ms;
 /// For a cluster to start, and for a run to finish after its last pulse.
 constexpr Duration kPatience = 120s;
-
-class Scratch {
- public:
-  explicit Scratch(const fs::path& parent) {
-    std::string name = fs::absolute(parent) / "halvard-XXXXXX";
-    if (mkdtemp(name.data()) == nullptr) {
-      throw Error("cannot make a directory in {}: {}", parent.string(), std::strerror(errno));
-    }
-    path_ = name;
-  }
-  ~Scratch() {
-    std::error_code ignored;
-    fs::remove_all(path_, ignored);
-  }
-  Scratch(const Scratch&) = delete;
-  Scratch& operator=(const Scratch&) = delete;
-
-  const fs::path& path() const { return path_; }
-
- private:
-  fs::path path_;
-};
 
 /// Waits, while watching for signals and for a disk that fills up.
 class Waiter {
@@ -163,7 +142,7 @@ template <class Measure>
 auto with_cluster(const Trial& trial, const fs::path& scratch, fs::path records,
                   const Measure& measure) {
   const fs::path config = find_config(trial.config);
-  const Scratch directory(scratch);
+  const shell::Scratch directory(scratch);
   if (records.empty()) records = directory.path() / "records";
   fs::create_directories(records);
   if (!fs::is_empty(records)) throw Error("{} is not empty", records.string());

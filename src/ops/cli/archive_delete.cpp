@@ -50,8 +50,6 @@ class DeleteCommand {
                           instrument_.name, exported ? "has" : "has never"),
               "deleted");
     }
-    note_order(env_, cluster_, instrument_, "delete_events",
-               options_.lead_in ? "with its lead-in" : "", run);
     const Pulse begin = options_.lead_in ? lead_in_begin(plan) : plan.begin;
     // A run that has filled the disks can finish only once its own first events have gone.
     for (Pulse end = begin; !audited(); env_.run_until(audited, kAuditPatience)) {
@@ -86,7 +84,6 @@ class DeleteCommand {
       confirm(fmt::format("Delete the raw events of {} that are in no run?", instrument_.name),
               "deleted");
     }
-    note_order(env_, cluster_, instrument_, "delete_events", "outside runs");
     carry_out(stretches);
     fmt::print("deleted the raw events of {} that are in no run, which freed {:.1f} MB\n",
                instrument_.name, freed_mb_);
@@ -122,11 +119,20 @@ class DeleteCommand {
   }
 
   /// Those that are away learn of it from their partners.
-  void carry_out(const std::vector<Deletion>& deletions) {
+  void carry_out(std::vector<Deletion> deletions) {
+    if (!deletions.empty() && deletions.back().begin < deletions.back().end) {
+      const std::optional<log::Landmark> landmark = runs_.landmark_of(deletions.back().end);
+      for (Deletion& one : deletions) one.landmark = landmark;
+    }
     std::map<Address, archive::DeleteReply> before = ask(roster_.archivers, {});
     std::vector<Address> working;
     for (const auto& [archiver, reply] : before) working.push_back(archiver);
     require_a_keeper_of_each({working.begin(), working.end()}, "nothing more was deleted");
+    if (!std::exchange(in_history_, true)) {
+      const char* const with_run = options_.lead_in ? "with its lead-in" : "";
+      note_order(env_, cluster_, instrument_, "delete_events",
+                 options_.outside_runs ? "outside runs" : with_run, options_.run);
+    }
 
     std::set<Address> done;
     for (const Instant start = env_.now(); !working.empty(); env_.run_for(kProgressPoll)) {
@@ -144,7 +150,7 @@ class DeleteCommand {
       }
     }
     if (!done.empty() && !options_.outside_runs) {
-      options_.note(cluster_, catalogue::kDeletedNote, {{"by", user_name()}});
+      options_.note(cluster_, catalogue::kDeletedNote, {{"by", user_name()}}, nullptr);
     }
     require_a_keeper_of_each(done, "give the order again");
     for (const Address& archiver : roster_.archivers) {
@@ -170,6 +176,8 @@ class DeleteCommand {
   log::Roster roster_;
   shell::RealEnv env_;
   KnownRuns runs_;
+  /// Whether the history of orders has been told.
+  bool in_history_ = false;
   double freed_mb_ = 0;
 };
 

@@ -20,12 +20,16 @@ namespace {
 
 constexpr Duration kOrderAgainAfter = 500ms;
 constexpr int kOrderTries = 60;
+/// For archivers that have just started to hear from the log.
+constexpr Duration kStartPatience = 5s;
 
 /// What the archivers that answer say of a stream.
 struct Copies {
   log::Ranges once;
   log::Ranges twice;
   Offset released;
+  /// Whether any has heard from the log, and so `released` means anything.
+  bool known = false;
   log::Ranges written_off;
   /// Those that have looked at all that they hold.
   std::set<Address> sure;
@@ -57,7 +61,12 @@ class Losses {
 
   /// Returns whether all is as well as it can be.
   bool print() {
-    bool sound = true;
+    const std::vector<std::string> unseen = unchecked_streams();
+    for (const std::string& stream : unseen) {
+      fmt::print("{} could not be checked, as none of its archivers has heard from the log.\n",
+                 stream);
+    }
+    bool sound = unseen.empty();
     for (const auto& [stream, copies] : streams_) {
       const Offset twice_end = copies.twice.empty() ? Offset::max() : copies.twice.back().end;
       const log::Ranges due{{Offset{}, std::max(twice_end, copies.released)}};
@@ -125,12 +134,41 @@ class Losses {
     return recount::ask_archivers(env_, cluster_.facility.addresses("archiver"), request);
   }
 
+  /// Those of which no archiver that answers knows what has left the log.
+  std::vector<std::string> unchecked_streams() const {
+    std::vector<std::string> found;
+    const log::Roster roster = cluster_.facility.roster();
+    for (const auto& [stream, archivers] : roster.keepers) {
+      const auto copies = streams_.find(stream);
+      if (stream.starts_with(instrument_.name + "/") &&
+          (copies == streams_.end() || !copies->second.known)) {
+        found.push_back(stream);
+      }
+    }
+    return found;
+  }
+
   void count_copies() {
+    std::vector<Address> silent = ask_for_holdings();
+    for (const Instant start = env_.now();
+         !unchecked_streams().empty() && env_.now() - start < kStartPatience;
+         silent = ask_for_holdings()) {
+      env_.run_for(kOrderAgainAfter);
+    }
+    for (const Address& archiver : silent) {
+      fmt::print("{} does not answer, so its copies are not counted.\n", archiver);
+    }
+  }
+
+  /// Returns the archivers that do not answer.
+  std::vector<Address> ask_for_holdings() {
     std::map<Address, Bytes> replies = ask(Packet::of(archive::HoldingsRequest{instrument_.name}));
     if (replies.empty()) throw Error("no archiver answers");
+    std::vector<Address> silent;
+    streams_.clear();
     for (const Address& archiver : cluster_.facility.addresses("archiver")) {
       const auto reply = decode<archive::HoldingsReply>(replies[archiver]);
-      if (!reply) fmt::print("{} does not answer, so its copies are not counted.\n", archiver);
+      if (!reply) silent.push_back(archiver);
       for (const archive::Holding& holding : reply.value_or(archive::HoldingsReply()).holdings) {
         Copies& copies = streams_[holding.stream];
         copies.twice = log::in_either(copies.twice, log::in_both(copies.once, holding.held));
@@ -138,8 +176,10 @@ class Losses {
         copies.released = std::max(copies.released, holding.released);
         copies.written_off = log::in_either(copies.written_off, holding.written_off);
         if (holding.deletions) copies.sure.insert(archiver);
+        copies.known = copies.known || holding.knows_log;
       }
     }
+    return silent;
   }
 
   void find_losses(const RunChoice& choice) {

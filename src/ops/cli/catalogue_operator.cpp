@@ -23,11 +23,25 @@ RunId Operator::newest() {
 }
 
 Record Operator::find(RunId run) {
+  const std::optional<Record> record = find_unless_lost(run);
+  refuse_lost(run, !record);
+  return record.value();
+}
+
+std::optional<Record> Operator::find_unless_lost(RunId run) {
   newest();
   Search search(reader_.index(), run, 0, [] {});
   await([&search] { return search.poll() != nullptr; });
-  refuse_lost(run, search.poll()->lost);
-  return search.poll()->record;
+  return search.poll()->lost ? std::nullopt : std::optional(search.poll()->record);
+}
+
+bool Operator::is_in_history(const log::Landmark& landmark) {
+  using Finding = log::LandmarkCheck::Finding;
+  std::optional<Finding> finding;
+  const log::LandmarkCheck check(*log_, instrument_.frame_stream(), landmark,
+                                 [&finding](Finding found) { finding = found; });
+  await([&finding] { return finding.has_value(); });
+  return finding == Finding::kPresent;
 }
 
 void Operator::note(RunId run, const std::string& name, const std::string& json) {

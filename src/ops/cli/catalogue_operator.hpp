@@ -3,6 +3,7 @@
 #include "pipeline/catalogue/editor.hpp"
 #include "pipeline/catalogue/reader.hpp"
 #include "platform/real_env.hpp"
+#include "storage/log/landmark.hpp"
 
 namespace halvard::catalogue {
 
@@ -14,6 +15,10 @@ class Operator {
 
   /// Empty if the run has no record yet.
   Record find(RunId run);
+  /// The same, but nothing in place of an error if the record is lost.
+  std::optional<Record> find_unless_lost(RunId run);
+  /// Whether the cluster's frame stream has that entry.
+  bool is_in_history(const log::Landmark& landmark);
   /// The highest run that has a summary.
   RunId newest();
   /// Saves `json`, an object, in place of any earlier note of that name.

@@ -1,17 +1,20 @@
 #include "ops/cli/known_runs.hpp"
 
 #include "base/error.hpp"
+#include "formats/source_record.hpp"
 
 namespace halvard::cli {
 namespace {
 
 constexpr Duration kFramesPatience = 30s;
+constexpr Duration kLandmarkPatience = 10s;
 
 }  // namespace
 
 KnownRuns::KnownRuns(shell::RealEnv& env, const cluster::Cluster& cluster,
                      const Instrument& instrument)
-    : instrument_(instrument),
+    : env_(env),
+      instrument_(instrument),
       log_(log::make_client(env, cluster.facility.roster())),
       blobs_(blobs::make_client(env, cluster.facility.addresses("log"))),
       follower_(env, *log_, *blobs_, instrument, {}),
@@ -40,10 +43,37 @@ RunId KnownRuns::newest() {
 
 std::vector<RunPlan> KnownRuns::plans() {
   std::vector<RunPlan> plans;
+  // The lost ones at the end of `plans` wait for the next run's beginning.
+  size_t bounded = 0;
+  Pulse earliest;
   for (RunId run = 1, last = newest(); run <= last; ++run) {
-    if (RunPlan plan = plan_of(run); plan.end != plan.begin) plans.push_back(std::move(plan));
+    if (!frame_state().runs.contains(run) && !catalogue_.find_unless_lost(run)) {
+      plans.push_back({.id = run, .begin = earliest});
+    } else if (RunPlan plan = plan_of(run); plan.end != plan.begin) {
+      for (RunPlan& lost : std::span(plans).subspan(bounded)) lost.end = plan.begin;
+      earliest = plan.end.value_or(plan.begin);
+      plans.push_back(std::move(plan));
+      bounded = plans.size();
+    }
   }
   return plans;
+}
+
+std::optional<log::Landmark> KnownRuns::landmark_of(Pulse end) {
+  if (end == Pulse{}) return std::nullopt;
+  std::optional<log::Landmark> found;
+  bool gone = false;
+  const auto reader = log_->read(
+      {.stream = instrument_.stream_of(kTimingSource),
+       .from = end - 1,
+       .on_gone = [&gone](const std::string& /*sentence*/) { gone = true; }},
+      [&](const log::Delivery& entry) {
+        const std::optional<Record> record = decode<Record>(entry.head);
+        if (found || !record || record->windows.empty() || record->windows.back().end < end) return;
+        found = log::Landmark::of(entry.offset, entry.head);
+      });
+  env_.run_until([&] { return found || gone; }, kLandmarkPatience);
+  return found;
 }
 
 }  // namespace halvard::cli

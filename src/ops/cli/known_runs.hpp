@@ -15,13 +15,17 @@ class KnownRuns {
   /// It is up to date when this is made, and follows the frames while `env` runs.
   const FrameState& frame_state() const { return follower_.frame_state(); }
   catalogue::Operator& catalogue() { return catalogue_; }
-  /// The runs that have any pulses, or may get some, oldest first.
+  /// The runs that have any pulses, or may get some, oldest first. One whose record is lost is
+  /// given all the pulses between its neighbours.
   std::vector<RunPlan> plans();
   /// Throws if the run is unknown.
   RunPlan plan_of(RunId run);
   RunId newest();
+  /// The entry of the timing stream that closes the pulses before `end`, unless it is out of reach.
+  std::optional<log::Landmark> landmark_of(Pulse end);
 
  private:
+  shell::RealEnv& env_;
   const Instrument& instrument_;
   std::unique_ptr<log::Client> log_;
   std::unique_ptr<blobs::Client> blobs_;

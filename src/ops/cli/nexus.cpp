@@ -43,7 +43,8 @@ struct ExportOptions : RunChoice {
 };
 
 int export_run(const cluster::Cluster& cluster, const ExportOptions& options) {
-  recount::History history = options.history(cluster);
+  RunChoice::Saved saved = options.open(cluster);
+  recount::History& history = saved.history;
   const recount::Run run = options.load(cluster, history);
   const std::atomic<bool>& interrupted = catch_interrupts();
   const uint64_t total = options.no_events ? 0 : run.totals.tallies.saved;
@@ -57,7 +58,8 @@ int export_run(const cluster::Cluster& cluster, const ExportOptions& options) {
     });
   }
   print_rate("wrote " + options.output, total, start);
-  if (!options.no_events) options.note(cluster, catalogue::kExportNote, {{"by", user_name()}});
+  if (!options.no_events)
+    options.note(cluster, catalogue::kExportNote, {{"by", user_name()}}, &run);
   return 0;
 }
 

@@ -39,7 +39,8 @@ void print(const Options& options, const recount::Verdict& verdict, double secon
 
 int recount_run(const cluster::Cluster& cluster, const Options& options) {
   const Instant start = std::chrono::steady_clock::now();
-  recount::History history = options.history(cluster);
+  RunChoice::Saved saved = options.open(cluster);
+  recount::History& history = saved.history;
   const recount::Run run = recount::load_run(history, options.run);
   // Late events are in no count, so they are checked meanwhile.
   std::future<void> late = std::async(
@@ -61,7 +62,7 @@ int recount_run(const cluster::Cluster& cluster, const Options& options) {
     print(options, verdict, seconds);
   }
   std::fflush(stdout);
-  options.note(cluster, catalogue::kRecountNote, json);
+  options.note(cluster, catalogue::kRecountNote, json, &run);
   return verdict.equal() ? 0 : 1;
 }
 

@@ -8,6 +8,7 @@
 #include "model/instrument/spelling.hpp"
 #include "ops/cli/catalogue_operator.hpp"
 #include "ops/cli/cluster_option.hpp"
+#include "serve/recount/archived_instrument.hpp"
 #include "serve/recount/late.hpp"
 
 namespace halvard::cli {
@@ -50,6 +51,13 @@ std::function<cluster::Cluster()> RunChoice::define_cluster(CLI::App& command) c
   };
 }
 
+RunChoice::Saved RunChoice::open(const cluster::Cluster& cluster) const {
+  recount::Directories directories = recount::directories_of(
+      cluster, cluster.facility.instrument(instrument), archives, recount::Wait::kForAllButOne);
+  const auto described = recount::archived_instrument(cluster, instrument, archives, directories);
+  return {described, {*described, std::move(directories)}};
+}
+
 recount::Run RunChoice::load(const cluster::Cluster& cluster, recount::History& history) const {
   recount::Run loaded = recount::load_run(history, run);
   load_late(cluster, history, loaded);
@@ -68,9 +76,13 @@ void RunChoice::load_late(const cluster::Cluster& cluster, recount::History& his
   if (!loaded.deleted_by) recount::await_late(history, loaded);
 }
 
-void RunChoice::note(const cluster::Cluster& cluster, const char* name, nlohmann::json text) const {
+void RunChoice::note(const cluster::Cluster& cluster, const char* name, nlohmann::json text,
+                     const recount::Run* read) const {
   use_catalogue(cluster, instrument, "the list of runs will not show this",
                 [&](catalogue::Operator& runs, Env& env) {
+                  if (read != nullptr && !runs.is_in_history(read->landmark)) {
+                    throw Error("the cluster does not have this run {}, as after a restore", run);
+                  }
                   text["time_ns"] = env.wall_ns();
                   runs.note(run, name,
                             text.dump(-1, ' ', false, nlohmann::json::error_handler_t::replace));

@@ -34,10 +34,12 @@ struct RunChoice {
   /// As `cluster_option`. If only archives are named, the result has just their instrument.
   std::function<cluster::Cluster()> define_cluster(CLI::App& command) const;
 
-  recount::History history(const cluster::Cluster& cluster) const {
-    const Instrument& found = cluster.facility.instrument(instrument);
-    return {found, recount::directories_of(cluster, found, archives, recount::Wait::kForAllButOne)};
-  }
+  /// The run's streams, with the description that they were saved under.
+  struct Saved {
+    std::shared_ptr<const Instrument> instrument;
+    recount::History history;
+  };
+  Saved open(const cluster::Cluster& cluster) const;
 
   /// The run, with all the late events that are tallied by now.
   recount::Run load(const cluster::Cluster& cluster, recount::History& history) const;
@@ -47,8 +49,9 @@ struct RunChoice {
                  recount::Run& loaded) const;
 
   /// Saves a note on the run for the gateways to show, with the time. Without a running cluster
-  /// there is nobody to tell.
-  void note(const cluster::Cluster& cluster, const char* name, nlohmann::json text) const;
+  /// there is nobody to tell. With `read`, it is saved only if the cluster's run is that one.
+  void note(const cluster::Cluster& cluster, const char* name, nlohmann::json text,
+            const recount::Run* read) const;
 };
 
 }  // namespace halvard::cli

@@ -309,7 +309,7 @@ std::optional<log::Entry> History::find(const std::string& stream, Offset offset
     if (entries.empty()) entries = archive->read(offset, 1);
   }
   if (entries.empty() && seen->remote)
-    entries = seen->remote->read(stream, {offset, offset + 1}, Detail::kWhole);
+    entries = seen->remote->read(stream, {offset, Offset::max()}, Detail::kWhole);
   return entries.empty() ? std::nullopt : std::optional(std::move(entries.front()));
 }
 

@@ -73,6 +73,7 @@ class History {
   std::vector<log::Entry> read(const std::string& stream, Offset from, Offset end,
                                Detail detail = Detail::kWhole);
   /// The entry, or that which stands for it if it was deleted. It looks no further than it has.
+  /// One that stands for several may begin at `offset`.
   std::optional<log::Entry> find(const std::string& stream, Offset offset) const;
   /// The blocks of the pieces that each of a source's records lists, end to end. They are empty for
   /// a record without pieces. Throws `Error` if no directory has an intact copy of one.

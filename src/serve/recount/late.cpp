@@ -62,6 +62,12 @@ uint64_t read_late(History& history, const Run& run, SourceIndex source,
     deleted = deleted || may_be_gone;
     store::OffsetRange rest = from_pulse(history, stream, came_in.begin);
     while (rest.begin < rest.end) {
+      // The late events may lie just behind a stretch that was deleted.
+      const std::optional<log::Entry> next = history.find(stream, rest.begin);
+      if (next && next->deleted > 0) {
+        rest.begin = next->end();
+        continue;
+      }
       std::vector<log::Entry> entries;
       try {
         entries = history.read(stream, rest.begin, rest.end);

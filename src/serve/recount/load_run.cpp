@@ -54,9 +54,6 @@ void load_totals(History& history, RunId id, Run& run) {
       std::ranges::copy(survey->deletions, std::back_inserter(deletions));
     }
   }
-  const auto deletion = std::ranges::find(deletions, id, &archive::Deletion::run);
-  if (deletion != deletions.end()) run.deleted_by = deletion->by;
-  for (const archive::Deletion& one : deletions) add_range(run.deleted, {one.begin, one.end});
   const auto take = [&](Commit& commit, const log::Entry& entry) {
     if (!commit.finished || commit.finished->plan.id != id) return false;
     const std::optional<CommitBody> body = decode<CommitBody>(Bytes::copy_of(entry.body.span()));
@@ -64,6 +61,7 @@ void load_totals(History& history, RunId id, Run& run) {
       throw Error("the totals of run {}, entry {} of {}, are malformed", id, entry.offset, stream);
     }
     run.summary = std::move(*commit.finished);
+    run.landmark = log::Landmark::of(entry.offset, entry.head);
     run.totals = body->counts.front();
     return true;
   };
@@ -75,6 +73,10 @@ void load_totals(History& history, RunId id, Run& run) {
   if (!found)
     throw Unfinished("{} has no finished run {}{}", instrument, id,
                      history.directories().silence());
+  for (const archive::Deletion& one : deletions) {
+    add_range(run.deleted, {one.begin, one.end});
+    if (!run.deleted_by && one.is_of(id, {run.begin(), run.end()})) run.deleted_by = one.by;
+  }
 }
 
 void load_windows(History& history, Run& run) {

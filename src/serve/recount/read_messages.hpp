@@ -4,6 +4,7 @@
 // requests are answered in order. The archiver answers from its own index, so only the entries that
 // are wanted cross the network.
 
+#include "cluster/access/descriptions.hpp"
 #include "runtime/message.hpp"
 #include "storage/archive/deletions.hpp"
 
@@ -50,7 +51,9 @@ struct ReadRequest {
   /// Either asks for an offset instead: as in `StreamFiles::last_within`, or of a run's totals.
   std::optional<Pulse> last_within;
   std::optional<RunId> totals_of;
-  MSGPACK_DEFINE(stream, offsets, digests, last_within, totals_of)
+  /// Asks for the instrument's first description instead.
+  bool description = false;
+  MSGPACK_DEFINE(stream, offsets, digests, last_within, totals_of, description)
 };
 
 /// It is empty if the archiver lacks what was asked for, or cannot read it.
@@ -58,7 +61,8 @@ struct ReadReply {
   static constexpr MessageType kType = 0x0226;
   std::vector<log::Entry> entries;
   std::optional<Offset> offset;
-  MSGPACK_DEFINE(entries, offset)
+  std::optional<cluster::DescriptionFiles> description;
+  MSGPACK_DEFINE(entries, offset, description)
 };
 
 /// Where an archive says that the frame stream has a run's totals, or 0 if its mark is damaged.

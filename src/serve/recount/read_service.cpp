@@ -21,6 +21,10 @@ struct ReadService::View {
   }
 
   ReadReply read(const ReadRequest& request) const {
+    if (request.description) {
+      return {.description = cluster::read_description_files(
+                  cluster::descriptions_in(directory->path), instrument)};
+    }
     if (request.totals_of) {
       return {.offset = marked_totals(*directory->files, directory->path, instrument,
                                       *request.totals_of)};

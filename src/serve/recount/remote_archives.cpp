@@ -82,6 +82,20 @@ std::vector<log::Entry> RemoteArchives::read(const std::string& stream, store::O
   return entries;
 }
 
+std::optional<cluster::DescriptionFiles> RemoteArchives::description() {
+  ArchiverLinks::Question question{
+      {.description = true}, {}, [](const Address& /*from*/, const ReadReply& reply) {
+        return reply.description.has_value();
+      }};
+  for (const auto& [address, survey] : surveys()) {
+    if (!survey->held.empty()) question.archivers.push_back(address);
+  }
+  for (ReadReply& reply : ask(std::move(question))) {
+    if (reply.description) return std::move(reply.description);
+  }
+  return std::nullopt;
+}
+
 std::vector<log::Entry> RemoteArchives::digest_at(const Address& archiver,
                                                   const std::string& stream, Offset offset) {
   std::vector<ReadReply> replies =

@@ -36,6 +36,8 @@ class RemoteArchives {
                                     Offset offset);
   /// As `marked_totals`.
   std::optional<Offset> totals_of(RunId run);
+  /// The instrument's first one.
+  std::optional<cluster::DescriptionFiles> description();
 
  private:
   std::vector<ReadReply> ask(ArchiverLinks::Question question);

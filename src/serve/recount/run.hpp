@@ -12,6 +12,7 @@
 
 #include "formats/frame_commit.hpp"
 #include "serve/recount/history.hpp"
+#include "storage/log/landmark.hpp"
 #include "storage/store/store.hpp"
 
 namespace halvard::recount {
@@ -20,6 +21,8 @@ struct Run {
   /// As the root committed them. `plan.end` is set, and `audit` is still pending.
   RunSummary summary;
   Counts totals;
+  /// The entry of the frame stream that has them.
+  log::Landmark landmark;
 
   // From the timing stream.
   /// They tile the run's pulses, in order.

@@ -44,13 +44,20 @@ std::set<std::string> catalogues_of(const std::vector<Instrument>& instruments) 
   return streams;
 }
 
+/// Numbers begin at the time, so that none is used again on a new disk or after a restore, which
+/// would let one chunk overwrite another in a backup.
+StreamFiles::Limits numbered_from_now(const Env& env, StreamFiles::Limits limits) {
+  limits.numbers_after = static_cast<uint64_t>(env.wall_ns() / 1'000'000);
+  return limits;
+}
+
 class Archiver : public Role {
  public:
   Archiver(Env& env, Options options)
       : env_(env),
         options_(std::move(options)),
         directory_(open_directory(options_.file_system, options_.directory, options_.roster.keepers,
-                                  env.address(), options_.chunk_limits)),
+                                  env.address(), numbered_from_now(env, options_.chunk_limits))),
         served_(make_served_store(env, directory_, std::bind_front(&Archiver::shown_end, this),
                                   catalogues_of(options_.instruments))),
         port_(log::make_archive_port(env, *served_, options_.roster)),
@@ -107,7 +114,11 @@ class Archiver : public Role {
           "Since it started, recent entries may have only one copy, until it has caught up.");
     }
     for (const auto& [instrument, deleter] : deleters_) {
-      const std::string failure = deleter.progress().failure;
+      if (!deleter.checked()) {
+        report.problems.push_back(fmt::format(
+            "It has not found its deletions of {} in the log's history yet.", instrument));
+      }
+      const std::string& failure = deleter.failure();
       if (failure.empty()) continue;
       report.problems.push_back(
           fmt::format("Deleting events of {} fails, and is tried again: {}.", instrument, failure));
@@ -122,16 +133,30 @@ class Archiver : public Role {
   }
 
  private:
+  struct Listener {
+    DeletionsListener tell;
+    /// The digest of what it was last told.
+    std::optional<uint64_t> told;
+  };
+
   void add_streams(const Instrument& instrument) {
     std::vector<std::string> with_events;
     for (const auto& [name, files] : directory_->streams) {
       if (has_events(instrument, name)) with_events.push_back(name);
     }
+    const auto elsewhere = [this](const std::string& name) {
+      return keepers_.at(name).elsewhere();
+    };
+    if (options_.make_deletions_listener &&
+        directory_->streams.contains(instrument.catalogue_stream())) {
+      listeners_[instrument.name] = {options_.make_deletions_listener(env_, *log_, instrument)};
+    }
     for (const auto& [name, files] : directory_->streams) {
       if (!is_within(name, instrument.name)) continue;
-      Deleter& deleter =
-          deleters_.try_emplace(instrument.name, env_, directory_, instrument.name, with_events)
-              .first->second;
+      Deleter& deleter = deleters_
+                             .try_emplace(instrument.name, env_, *log_, directory_, instrument,
+                                          with_events, elsewhere)
+                             .first->second;
       std::unique_ptr<Feed> feed = stripes_.make_feed(name);
       if (!feed) feed = make_log_feed(*port_, name);
       keepers_.try_emplace(
@@ -151,7 +176,8 @@ class Archiver : public Role {
     for (const auto& [name, keeper] : keepers_) {
       if (is_within(name, instrument) && !keeper.check().done()) return std::nullopt;
     }
-    return deleters_.at(instrument).digest();
+    const Deleter& deleter = deleters_.at(instrument);
+    return deleter.checked() ? std::optional(deleter.digest()) : std::nullopt;
   }
 
   void admit(std::unique_ptr<Link> link, const Message& first) {
@@ -227,6 +253,11 @@ class Archiver : public Role {
       port_->send(archiver,
                   Packet::of(KnownDeletions{instrument, deleters_.at(instrument).deletions().all}));
     }
+    for (auto& [instrument, listener] : listeners_) {
+      const std::optional<uint64_t> digest = deletions_to_share(instrument);
+      if (!digest || std::exchange(listener.told, digest) == digest) continue;
+      listener.tell(deleters_.at(instrument).deletions().all);
+    }
   }
 
   /// The log is left its share of recent entries.
@@ -279,6 +310,8 @@ class Archiver : public Role {
   /// By instrument, and by stream.
   std::map<std::string, Deleter> deleters_;
   Keepers keepers_;
+  /// By instrument.
+  std::map<std::string, Listener> listeners_;
   Repair repair_{env_, keepers_};
   Scrubber scrubber_{env_, directory_};
   /// The archivers that know other deletions, and of which instrument.

@@ -4,12 +4,16 @@
 #include <vector>
 
 #include "runtime/role.hpp"
+#include "storage/archive/deletions.hpp"
 #include "storage/archive/feed.hpp"
 #include "storage/archive/offline_service.hpp"
 #include "storage/archive/stream_files.hpp"
 #include "storage/log/client.hpp"
 
 namespace halvard::archive {
+
+/// Is given all of an instrument's deletions, at the start and after each change.
+using DeletionsListener = std::function<void(const std::vector<Deletion>&)>;
 
 struct Options {
   Path directory;
@@ -26,6 +30,9 @@ struct Options {
   std::shared_ptr<FileSystem> file_system;
   /// It may be empty.
   MakeOfflineService make_offline_service;
+  /// For each instrument whose catalogue it archives. It may be empty. The references outlive the
+  /// result.
+  std::function<DeletionsListener(Env&, log::Client&, const Instrument&)> make_deletions_listener;
 };
 
 /// The role that copies committed entries to the archive, lets the log trim those that two archives

@@ -128,7 +128,15 @@ uint64_t ChunkFiles::salt_of(const Chunk& chunk) const {
   return checksum(Bytes::copy_of(name.string()).span());
 }
 
-ChunkFiles::Listing ChunkFiles::list() const {
+std::optional<uint64_t> ChunkFiles::size_of(const Chunk& chunk) const {
+  try {
+    return files_->open(data_path(chunk), Mode::kRead)->size();
+  } catch (const std::system_error&) {
+    return std::nullopt;
+  }
+}
+
+ChunkFiles::Listing ChunkFiles::list(bool measure) const {
   std::vector<Chunk> all;
   std::multimap<Chunk::Key, Chunk> tables;
   for (const std::string& name : files_->list(directory_)) {
@@ -142,11 +150,13 @@ ChunkFiles::Listing ChunkFiles::list() const {
   }
   Listing listing;
   for (const Chunk& chunk : all) {
-    if (tables.count(chunk.key()) == 1) {
-      listing.finished.push_back(tables.find(chunk.key())->second);
-    } else {
-      listing.unfinished.push_back(chunk);
+    const std::optional<uint64_t> bytes = measure ? size_of(chunk) : std::nullopt;
+    std::vector<Chunk> fitting;
+    for (auto [told, end] = tables.equal_range(chunk.key()); told != end; ++told) {
+      (!measure || bytes == told->second.bytes ? fitting : listing.misfits).push_back(told->second);
     }
+    fitting.size() == 1 ? listing.finished.push_back(fitting.front())
+                        : listing.unfinished.push_back(chunk);
   }
   return listing;
 }
@@ -239,14 +249,18 @@ void ChunkFiles::save_table(const Chunk& chunk, const Table& table) const {
   store::save_record(*files_, directory_ / table_name(chunk), compress(rows));
 }
 
-void ChunkFiles::remove(const Chunk& chunk) const {
+void ChunkFiles::remove_table(const Chunk& chunk) const {
   files_->remove(directory_ / table_name(chunk));
+}
+
+void ChunkFiles::remove(const Chunk& chunk) const {
+  remove_table(chunk);
   files_->remove(data_path(chunk));
 }
 
 void ChunkFiles::move(const Chunk& chunk, const Path& directory) const {
   files_->make_directory(directory);
-  files_->remove(directory_ / table_name(chunk));
+  remove_table(chunk);
   files_->rename(data_path(chunk), directory / data_name(chunk));
   files_->sync_directory(directory);
   files_->sync_directory(directory_);

@@ -18,7 +18,7 @@ struct Chunk {
   /// Of its first entry.
   Pulse reach;
   uint64_t bytes = 0;
-  /// Counts the stream's chunks as they are begun. Where two overlap, the higher number holds. The
+  /// Rises as the stream's chunks are begun. Where two overlap, the higher number holds. The
   /// first release wrote only 0, and no `last_reach`.
   uint64_t number = 0;
   Pulse last_reach = Pulse::max();
@@ -60,10 +60,14 @@ class ChunkFiles {
 
   struct Listing {
     std::vector<Chunk> finished;
-    /// Only their keys are known. A chunk with several tables, as a backup may have, is among them.
+    /// Only their keys are known.
     std::vector<Chunk> unfinished;
+    /// What the tables say that do not fit their chunks. Copying a backup back leaves such.
+    std::vector<Chunk> misfits;
   };
-  Listing list() const;
+  /// With `measure`, a table counts only if its chunk has the size that it says. Otherwise, only if
+  /// the chunk has no other.
+  Listing list(bool measure) const;
 
   /// Finds the intact entries of a chunk, and if there are any, fills in the rest of `chunk`.
   Table scan(Chunk& chunk) const;
@@ -79,11 +83,13 @@ class ChunkFiles {
   void verify(Draft& draft, size_t batch_bytes) const;
   void sync(const Chunk& chunk) const;
   void save_table(const Chunk& chunk, const Table& table) const;
+  void remove_table(const Chunk& chunk) const;
   void remove(const Chunk& chunk) const;
   void move(const Chunk& chunk, const Path& directory) const;
 
  private:
   Path data_path(const Chunk& chunk) const;
+  std::optional<uint64_t> size_of(const Chunk& chunk) const;
   uint64_t salt_of(const Chunk& chunk) const;
 
   std::shared_ptr<FileSystem> files_;

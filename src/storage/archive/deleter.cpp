@@ -5,82 +5,38 @@
 #include <algorithm>
 #include <system_error>
 
-#include "formats/source_record.hpp"
+#include "model/shares/stripe_names.hpp"
 
 namespace halvard::archive {
 namespace {
 
 constexpr Duration kRetryDelay = 1s;
+constexpr Duration kPartnersPoll = 100ms;
+/// One step reads and writes a chunk at most.
+constexpr Duration kStepStalledAfter = 15s;
 
-/// One walk over the part of a stream that a deletion concerns.
-///
-/// Chunks well inside it go, and one entry stands for them. Those at its edges keep their entries
-/// without the events, so that a reader of the pulses before or after never meets a gap.
-struct Walk {
-  StreamFiles* files = nullptr;
-  Deletion order;
-  /// The first walk only removes, which works on a full disk.
-  bool writes = false;
-
-  std::optional<Offset> cursor;
-  /// No entry from the cursor on tells about a pulse before this.
-  Pulse closed;
-
-  /// Returns whether there may be more.
-  bool advance() {
-    if (!cursor) {
-      if (writes) files->secure();
-      const std::optional<Chunk> first = files->chunk_for(order.begin);
-      cursor = first && first->reach <= order.begin ? first->offsets.begin : Offset{};
-    }
-    const std::optional<Extent> extent = files->extent_from(*cursor);
-    if (!extent || closed >= order.end) return false;
-    const bool hole = *cursor < extent->offsets.begin;
-    const OffsetRange offsets =
-        hole ? OffsetRange{*cursor, extent->offsets.begin} : extent->offsets;
-    cursor = offsets.end;
-
-    // Only what follows can show that a hole is inside, so a chunk is judged by that too.
-    const Pulse reach = files->reach_around({offsets.end, offsets.end}).second;
-    const bool inside = closed >= order.begin && reach <= order.end && offsets.end < files->end();
-    if (inside && !hole) files->remove(*extent);
-    if (inside && writes) {
-      const log::Entry gap{
-          .offset = offsets.begin, .reach = reach, .deleted = offsets.end - offsets.begin};
-      files->replace({&gap, 1});
-    }
-    if (!inside && !hole) visit_edge(*extent);
-    return true;
-  }
-
-  void visit_edge(const Extent& extent) {
-    for (const log::Entry& first : files->read(extent.offsets.begin, 1)) {
-      closed = std::max(closed, decode<Record>(first.head).value_or(Record()).closed);
-    }
-    if (!writes) return;
-    std::vector<log::Entry> entries = files->read_all(extent.offsets);
-    const Deletions only{{order}};
-    // The rest of a chunk that was being replaced before a crash must go too.
-    bool changed = extent.offsets != extent.chunk.offsets;
-    for (log::Entry& entry : entries) changed = only.strip(entry) || changed;
-    if (changed) files->replace(entries);
-  }
-};
+bool has_gained_old_entries(const log::Ranges& now, const log::Ranges& then) {
+  const log::Ranges gained = log::without(now, then);
+  return !gained.empty() && (then.empty() || gained.front().begin < then.back().end);
+}
 
 }  // namespace
 
 struct Deleter::Job {
   std::shared_ptr<Directory> directory;
+  std::shared_ptr<Grounds> grounds;
   std::string instrument;
   Deletions deletions;
-  std::deque<Walk> walks;
+  /// Each with its stream.
+  std::deque<std::pair<std::string, DeletionWalk>> walks;
   bool begun = false;
+  bool waits = false;
   bool finished = false;
   uint64_t freed_bytes = 0;
 
   void save() const { save_deletions(*directory->files, directory->path, instrument, deletions); }
 
-  void advance() {
+  void advance(const std::optional<log::Ranges>& elsewhere) {
     if (!std::exchange(begun, true)) {
       try {
         save();
@@ -89,26 +45,72 @@ struct Deleter::Job {
       }
     } else if (walks.empty()) {
       deletions.pending.clear();
+      for (const auto& [stream, ground] : *grounds) {
+        deletions.walked[stream] = ground.files->held();
+      }
       save();
       finished = true;
     } else {
-      const StreamFiles& files = *walks.front().files;
+      DeletionWalk& walk = walks.front().second;
+      const StreamFiles& files = *walk.ground().files;
       const uint64_t before = files.bytes();
-      if (!walks.front().advance()) walks.pop_front();
+      const DeletionWalk::Step step = walk.advance(deletions, elsewhere);
+      waits = step == DeletionWalk::Step::kWaitsForPartners;
+      if (step == DeletionWalk::Step::kOver) walks.pop_front();
       freed_bytes += before - std::min(before, files.bytes());
     }
   }
 };
 
-Deleter::Deleter(Env& env, std::shared_ptr<Directory> directory, std::string instrument,
-                 std::vector<std::string> streams)
+Deleter::Deleter(Env& env, log::Client& log, std::shared_ptr<Directory> directory,
+                 const Instrument& instrument, const std::vector<std::string>& streams,
+                 Elsewhere elsewhere)
     : env_(env),
+      log_(log),
       directory_(std::move(directory)),
-      instrument_(std::move(instrument)),
-      streams_(std::move(streams)),
-      deletions_(load_deletions(*directory_->files, directory_->path, instrument_)),
+      instrument_(instrument),
+      elsewhere_(std::move(elsewhere)),
+      deletions_(load_deletions(*directory_->files, directory_->path, instrument.name)),
       digest_(deletions_.digest()) {
-  if (!deletions_.pending.empty()) start();
+  for (const std::string& stream : streams) {
+    StreamFiles& files = *directory_->streams.at(stream);
+    (*grounds_)[stream] = {&files, !pieces::is_stripe(stream)};
+    if (!deletions_.all.empty() &&
+        has_gained_old_entries(files.held(), deletions_.walked[stream])) {
+      restored_.insert(stream);
+    }
+  }
+  due_ = !deletions_.pending.empty() || !restored_.empty();
+  for (const Deletion& one : deletions_.all) {
+    if (one.landmark) unchecked_.insert(*one.landmark);
+  }
+  check_next();
+}
+
+// A list is of one history, so the latest landmark that is present answers for all before it.
+void Deleter::check_next() {
+  using Finding = log::LandmarkCheck::Finding;
+  check_.reset();
+  if (checked()) return due_ ? start() : void();
+  const log::Landmark latest = *unchecked_.rbegin();
+  check_.emplace(log_, instrument_.stream_of(kTimingSource), latest,
+                 [this, latest](Finding finding) {
+                   if (finding == Finding::kBeyondEnd) return;
+                   if (finding == Finding::kAbsent) {
+                     forget([&latest](const Deletion& one) { return one.landmark == latest; });
+                   }
+                   unchecked_.erase(latest);
+                   if (finding == Finding::kPresent) unchecked_.clear();
+                   check_next();
+                 });
+}
+
+DeleteReply Deleter::progress() const {
+  DeleteReply reply{checked() && !busy(), freed_bytes_, failure_};
+  if (!checked()) reply.failure = "it has not found its earlier deletions in the log's history yet";
+  if (busy() && env_.now() - working_since_ > kStepStalledAfter)
+    reply.failure = "its disk has stalled";
+  return reply;
 }
 
 void Deleter::add(const std::vector<Deletion>& deletions) {
@@ -118,23 +120,29 @@ void Deleter::add(const std::vector<Deletion>& deletions) {
 }
 
 void Deleter::forget_after(Pulse pulse) {
-  const auto later = [pulse](const Deletion& one) { return one.end > pulse; };
-  std::erase_if(deletions_.pending, later);
-  if (std::erase_if(deletions_.all, later) > 0) on_change();
+  forget([pulse](const Deletion& one) { return !one.landmark && one.end > pulse; });
+}
+
+void Deleter::forget(const std::function<bool(const Deletion&)>& undone) {
+  std::erase_if(deletions_.pending, undone);
+  if (std::erase_if(deletions_.all, undone) > 0) on_change();
 }
 
 void Deleter::on_change() {
   digest_ = deletions_.digest();
-  if (!busy()) start();
+  due_ = true;
+  if (checked() && !busy()) start();
 }
 
 void Deleter::start() {
-  const auto job = std::make_shared<Job>(Job{directory_, instrument_, deletions_});
+  due_ = false;
+  const auto job = std::make_shared<Job>(Job{directory_, grounds_, instrument_.name, deletions_});
   for (const bool writes : {false, true}) {
-    for (const Deletion& order : deletions_.pending) {
-      if (order.begin == order.end) continue;
-      for (const std::string& stream : streams_) {
-        job->walks.push_back({directory_->streams.at(stream).get(), order, writes});
+    for (auto& [stream, ground] : *grounds_) {
+      for (const Deletion& order :
+           restored_.contains(stream) ? deletions_.all : deletions_.pending) {
+        if (order.begin == order.end) continue;
+        job->walks.emplace_back(stream, DeletionWalk(ground, order, writes));
       }
     }
   }
@@ -142,22 +150,32 @@ void Deleter::start() {
 }
 
 void Deleter::step(const std::shared_ptr<Job>& job) {
+  std::optional<log::Ranges> elsewhere;
+  if (job->begun && !job->walks.empty()) elsewhere = elsewhere_(job->walks.front().first);
+  working_since_ = env_.now();
   working_ = attempt(
-      env_, [job] { job->advance(); },
+      env_, [job, elsewhere] { job->advance(elsewhere); },
       [this, job](const std::string& failure) {
         freed_bytes_ += std::exchange(job->freed_bytes, 0);
         if (!failure.empty()) {
           if (std::exchange(failure_, failure) != failure) spdlog::error("deleting: {}", failure);
           working_ = env_.after(kRetryDelay, [this] { start(); });
-          return;
+        } else if (job->waits) {
+          working_ = env_.after(kPartnersPoll, [this, job] { step(job); });
+        } else {
+          job->finished ? finish(*job) : step(job);
         }
-        if (!job->finished) return step(job);
-        failure_.clear();
-        std::erase_if(deletions_.pending, [&](const Deletion& one) {
-          return std::ranges::binary_search(job->deletions.all, one.key(), {}, &Deletion::key);
-        });
-        if (job->deletions.digest() != digest_) start();
       });
+}
+
+void Deleter::finish(const Job& job) {
+  failure_.clear();
+  restored_.clear();
+  deletions_.walked = job.deletions.walked;
+  std::erase_if(deletions_.pending, [&](const Deletion& one) {
+    return std::ranges::binary_search(job.deletions.all, one.key(), {}, &Deletion::key);
+  });
+  if (due_) start();
 }
 
 }  // namespace halvard::archive

@@ -1,5 +1,8 @@
 #pragma once
 
+#include <set>
+
+#include "storage/archive/deletion_walk.hpp"
 #include "storage/archive/directory.hpp"
 #include "storage/archive/messages.hpp"
 
@@ -7,38 +10,65 @@ namespace halvard::archive {
 
 /// Keeps one instrument's `Deletions` on the disk and carries them out, a chunk at a time so that
 /// archiving goes on. It frees space before it needs any.
+///
+/// The list that it finds at its start may be of a history that a restore has undone, and the
+/// chunks may be a backup's. So it first checks the landmarks, and then walks such chunks' streams
+/// again.
 class Deleter {
  public:
+  /// What the log and the other archivers can give of a stream. Nothing while that is not known.
+  using Elsewhere = std::function<std::optional<log::Ranges>(const std::string& stream)>;
+
   /// `streams` are those of the directory that have the instrument's events.
-  Deleter(Env& env, std::shared_ptr<Directory> directory, std::string instrument,
-          std::vector<std::string> streams);
+  Deleter(Env& env, log::Client& log, std::shared_ptr<Directory> directory,
+          const Instrument& instrument, const std::vector<std::string>& streams,
+          Elsewhere elsewhere);
+  Deleter(const Deleter&) = delete;
+  Deleter& operator=(const Deleter&) = delete;
 
   void add(const std::vector<Deletion>& deletions);
-  /// Forgets those that end after `pulse`, which belong to another history.
+  /// Of those without a landmark, forgets the ones that end after `pulse`, as another history's.
   void forget_after(Pulse pulse);
 
+  /// Until then, nothing may be done because of `deletions`.
+  bool checked() const { return unchecked_.empty(); }
   const Deletions& deletions() const { return deletions_; }
   uint64_t digest() const { return digest_; }
   /// While it is, holes in the streams may be its own.
   bool busy() const { return working_.waiting(); }
-  DeleteReply progress() const { return {!busy(), freed_bytes_, failure_}; }
+  DeleteReply progress() const;
+  const std::string& failure() const { return failure_; }
 
  private:
   struct Job;
+  using Grounds = std::map<std::string, DeletionWalk::Ground>;
 
+  void check_next();
+  void forget(const std::function<bool(const Deletion&)>& undone);
   void on_change();
   void start();
   void step(const std::shared_ptr<Job>& job);
+  void finish(const Job& job);
 
   Env& env_;
+  log::Client& log_;
   std::shared_ptr<Directory> directory_;
-  std::string instrument_;
-  std::vector<std::string> streams_;
+  const Instrument& instrument_;
+  Elsewhere elsewhere_;
+  /// By stream. Only background work touches what they hold.
+  std::shared_ptr<Grounds> grounds_ = std::make_shared<Grounds>();
   Deletions deletions_;
   uint64_t digest_ = 0;
+  /// Whether the disk lags behind `deletions_`, or has chunks that they have not been applied to.
+  bool due_ = false;
+  /// The streams with such chunks.
+  std::set<std::string> restored_;
+  std::set<log::Landmark> unchecked_;
+  std::optional<log::LandmarkCheck> check_;
   uint64_t freed_bytes_ = 0;
   std::string failure_;
   Pending working_;
+  Instant working_since_;
 };
 
 }  // namespace halvard::archive

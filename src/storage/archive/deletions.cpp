@@ -30,6 +30,7 @@ uint64_t Deletions::digest() const {
   uint64_t sum = 0;
   for (Deletion one : all) {
     one.by.clear();
+    one.landmark.reset();
     sum = checksum(encode(one).span(), sum);
   }
   return sum;
@@ -43,14 +44,19 @@ log::Ranges Deletions::written_off(const std::string& stream) const {
   return entries;
 }
 
-bool Deletions::strip(log::Entry& entry) const {
+bool Deletions::covers(Pulse pulse) const {
+  return std::any_of(std::ranges::upper_bound(all, pulse, {}, &Deletion::end), all.end(),
+                     [pulse](const Deletion& one) { return one.begin <= pulse; });
+}
+
+bool Deletions::covers(const log::Entry& entry) const {
   if (all.empty() || entry.body.empty()) return false;
   const std::optional<Record> record = decode<Record>(entry.head);
-  if (!record) return false;
-  const auto later = std::ranges::upper_bound(all, record->pulse, {}, &Deletion::end);
-  if (std::none_of(later, all.end(),
-                   [&](const Deletion& one) { return one.begin <= record->pulse; }))
-    return false;
+  return record && covers(record->pulse);
+}
+
+bool Deletions::strip(log::Entry& entry) const {
+  if (!covers(entry)) return false;
   entry.body = {};
   entry.block_ends.clear();
   return true;

@@ -3,10 +3,13 @@
 // What operators have had deleted. Every archiver of an instrument keeps the whole list, so that
 // neither repair nor the log brings those events back.
 
+#include <map>
 #include <string>
 #include <vector>
 
+#include "base/pulse_ranges.hpp"
 #include "storage/archive/chunk.hpp"
+#include "storage/log/landmark.hpp"
 #include "storage/log/ranges.hpp"
 
 namespace halvard::archive {
@@ -23,8 +26,15 @@ struct Deletion {
   /// If it names a stream, it covers no pulses, and writes these entries off.
   std::string stream;
   OffsetRange entries;
-  MSGPACK_DEFINE(run, begin, end, by, stream, entries)
+  /// An entry of the timing stream by which its pulses had passed. In a history without that entry
+  /// the order was never given.
+  std::optional<log::Landmark> landmark;
+  MSGPACK_DEFINE(run, begin, end, by, stream, entries, landmark)
 
+  /// Whether it is of that run, and not of another that had its number before a restore.
+  bool is_of(RunId id, PulseRange pulses) const {
+    return run == id && begin <= pulses.begin && (end > pulses.begin || end == pulses.end);
+  }
   auto key() const { return std::tuple(end, begin, run, stream, entries.begin, entries.end); }
 };
 
@@ -33,13 +43,18 @@ struct Deletions {
   std::vector<Deletion> all;
   /// Those that this archive has yet to carry out.
   std::vector<Deletion> pending;
-  MSGPACK_DEFINE(all, pending)
+  /// By stream, what was held when they were last carried out. A backup may have filled the holes.
+  std::map<std::string, log::Ranges> walked;
+  MSGPACK_DEFINE(all, pending, walked)
 
   /// Returns whether it is new, and then it is pending.
   bool add(const Deletion& deletion);
   /// The same number in every archive that knows the same deletions.
   uint64_t digest() const;
   log::Ranges written_off(const std::string& stream) const;
+  bool covers(Pulse pulse) const;
+  /// Whether an entry of a source has events that are deleted.
+  bool covers(const log::Entry& entry) const;
   /// Takes the events out of an entry of a source, if they are deleted. Returns whether it did.
   bool strip(log::Entry& entry) const;
 };

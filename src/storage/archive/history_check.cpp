@@ -2,10 +2,14 @@
 
 #include <spdlog/spdlog.h>
 
+#include "model/shares/stripe_names.hpp"
 #include "storage/archive/marks.hpp"
 
 namespace halvard::archive {
 namespace {
+
+/// So many tries, spread over a stretch, have found nothing to compare before it is given up.
+constexpr size_t kMaxMisses = 128;
 
 void remove_finish_marks(const Directory& directory, const std::string& instrument, Offset from) {
   FileSystem& files = *directory.files;
@@ -21,66 +25,117 @@ void remove_finish_marks(const Directory& directory, const std::string& instrume
 
 }  // namespace
 
-Offset HistoryCheck::shown_end() const {
-  if (done()) return Offset::max();
-  return differs_ && !proven_ ? Offset{} : agreed_;
+void HistoryCheck::advance(std::optional<Offset> log_end) {
+  log_end_ = log_end;
+  const std::optional<OffsetRange> kept = stream_.feed->kept();
+  if (done_ || step_.waiting() || !kept) return;
+  const Offset top = std::min(differs_.value_or(end_), kept->end);
+  const log::Ranges open = log::in_both(log::gaps(unknown_, {proven_, top}), stream_.files.held());
+  const log::Ranges in_log = log::in_both(open, {*kept});
+  if (!in_log.empty()) return try_one_of(in_log, top);
+  asked_log_ = true;
+  const log::Ranges at_partners = log::in_both(open, stream_.partners.held_by_any());
+  if (!at_partners.empty()) return try_one_of(at_partners, top);
+  if (open.empty() || stream_.partners.settled()) conclude(*kept);
 }
 
-void HistoryCheck::advance() {
-  const std::optional<OffsetRange> kept = stream_.feed->kept();
-  if (done() || step_.waiting() || !kept) return;
-  if (differs_ == agreed_) return set_aside();
-  const Offset end = std::min(end_, kept->end);
-  if (end <= agreed_) return;
-  const Offset offset = differs_ ? agreed_ + (*differs_ - agreed_) / 2 : end - 1;
-  stream_.fetch({offset, offset + 1}, step_, [this, offset](const auto& theirs) {
-    if (!theirs) return;
-    // Nobody else has it, so there is no other history to clash with.
-    if (theirs->empty() || theirs->front().deleted > 0) {
-      agreed_ = offset + 1;
-    } else {
-      compare(offset, theirs->front());
+void HistoryCheck::try_one_of(const log::Ranges& candidates, Offset top) {
+  if (misses_ >= kMaxMisses) {
+    misses_ = 0;
+    unknown_ = log::in_either(unknown_, candidates);
+    return;
+  }
+  const OffsetRange widest =
+      std::ranges::max(candidates, {}, [](const OffsetRange& one) { return one.end - one.begin; });
+  const Offset offset = !differs_ && candidates.back().end == top
+                            ? top - 1
+                            : widest.begin + (widest.end - widest.begin) / 2;
+  const auto own = std::make_shared<std::vector<log::Entry>>();
+  step_ =
+      stream_.context.env.offload([directory = stream_.context.directory, &files = stream_.files,
+                                   offset, own] { *own = files.read(offset, 1); },
+                                  [this, offset, own] { compare(offset, *own); });
+}
+
+void HistoryCheck::compare(Offset offset, const std::vector<log::Entry>& own) {
+  if (own.empty()) return note_no_verdict({offset, offset + 1});
+  if (const std::optional<bool> same = stream_.feed->recognises(own.front())) {
+    return note_verdict(offset, *same, own.front().reach);
+  }
+  stream_.fetch({offset, offset + 1}, step_, [this, offset, ours = own.front()](const auto& reply) {
+    if (!reply && ours.deleted == 0) return;
+    if (!reply || reply->empty()) return note_no_verdict({offset, ours.end()});
+    const log::Entry& theirs = reply->front();
+    const Pulse reach = std::min(ours.reach, theirs.reach);
+    if (ours.deleted == 0 && theirs.deleted == 0) {
+      return note_verdict(offset, !differ(ours, theirs), reach);
     }
+    reaches_[offset] = reach;
+    note_no_verdict({offset, std::max(ours.end(), theirs.end())});
   });
 }
 
-void HistoryCheck::compare(Offset offset, const log::Entry& theirs) {
-  const auto own = std::make_shared<std::vector<log::Entry>>();
-  step_ = stream_.context.env.offload(
-      [directory = stream_.context.directory, &files = stream_.files, offset, own] {
-        *own = files.read(offset, 1);
-      },
-      [this, offset, theirs, own] {
-        const bool readable = !own->empty() && own->front().deleted == 0;
-        if (readable && differ(own->front(), theirs)) {
-          differs_ = offset;
-          reach_ = own->front().reach;
-        } else {
-          agreed_ = offset + 1;
-          proven_ = proven_ || readable;
-        }
-        advance();
-      });
+void HistoryCheck::note_verdict(Offset offset, bool same, Pulse reach) {
+  if (same) {
+    proven_ = offset + 1;
+  } else {
+    differs_ = offset;
+    reaches_[offset] = reach;
+    uncontested_ = {};
+  }
+  misses_ = 0;
+  advance(log_end_);
 }
 
-void HistoryCheck::set_aside() {
-  const Offset from = proven_ ? agreed_ : Offset{};
+void HistoryCheck::note_no_verdict(OffsetRange offsets) {
+  unknown_ = log::in_either(unknown_, {offsets});
+  ++misses_;
+  advance(log_end_);
+}
+
+void HistoryCheck::conclude(OffsetRange kept) {
+  // The log has only now written entries that this archive had deleted already.
+  if (!differs_ && log_end_ && proven_ <= *log_end_ && *log_end_ < kept.end && kept.end < end_) {
+    differs_ = kept.end;
+  }
+  if (!differs_) {
+    uncontested_ = kept.begin;
+    done_ = kept.end >= end_;
+    return;
+  }
+  // The log keeps its last entry. So if even its first differs, the histories parted before that,
+  // and nothing can be taken on trust. Pieces can, since each is read by its checksum.
+  const bool stripe = pieces::is_stripe(stream_.name);
+  if (!stripe && *differs_ <= kept.begin) return set_aside(proven_);
+  // Of what is not proven, it keeps what nobody else can give. Had the log trimmed entries of a new
+  // history, a partner would have them.
+  const log::Ranges obtainable =
+      log::in_either(stream_.partners.held_by_any(), {{kept.begin, Offset::max()}});
+  const log::Ranges only_here = log::gaps(obtainable, {proven_, *differs_});
+  needs_partners_ = !only_here.empty() && !stripe && !stream_.partners.all_shown();
+  if (!needs_partners_) set_aside(only_here.empty() ? proven_ : only_here.back().end);
+}
+
+void HistoryCheck::set_aside(Offset from) {
   Context& context = stream_.context;
-  stream_.deleter.forget_after(proven_ ? reach_ : Pulse{});
+  uncontested_ = from;
+  const auto first = reaches_.lower_bound(from);
+  const Pulse reach = first == reaches_.end() ? Pulse::max() : first->second;
+  stream_.deleter.forget_after(from == Offset{} ? Pulse{} : reach);
   const Path aside = context.directory->set_aside() / std::to_string(context.started_ns);
   step_ = attempt(
       context.env,
-      [directory = context.directory, &files = stream_.files, from,
+      [directory = context.directory, &files = stream_.files, from, reach,
        to = stream_directory(aside, stream_.name), instrument = stream_.instrument.name,
        frames = stream_.name == stream_.instrument.frame_stream()] {
         if (frames) remove_finish_marks(*directory, instrument, from);
-        files.set_aside(from, to);
+        files.set_aside(from, reach, to);
       },
       [this, from, aside](const std::string& failure) {
         if (!failure.empty()) return spdlog::error("{}", failure);
         spdlog::warn("entries {} to {} of {} are of another history, and are now in {}", from,
                      end_ - 1, stream_.name, aside.string());
-        agreed_ = end_;
+        done_ = true;
       });
 }
 

@@ -9,30 +9,48 @@ namespace halvard::archive {
 /// their writer's state, so two histories that agree on one entry agree on all before it.
 ///
 /// It compares the last entry that both sides have. If that differs, it searches for the first that
-/// does, and moves the rest out of the way, untouched.
+/// does, and moves the rest out of the way, untouched. An entry that either side has deleted or
+/// lost proves nothing, and the search goes round it.
 class HistoryCheck {
  public:
-  explicit HistoryCheck(Stream& stream) : stream_(stream), end_(stream.files.end()) {}
+  explicit HistoryCheck(Stream& stream)
+      : stream_(stream), end_(stream.files.end()), done_(end_ == Offset{}) {}
 
-  /// Takes the next step, if it can.
-  void advance();
-  bool done() const { return agreed_ >= end_; }
+  /// Takes the next step, if it can. `log_end` is past all that was committed at the start.
+  void advance(std::optional<Offset> log_end);
+  bool done() const { return done_; }
+  /// As in `Holding`.
+  bool checking() const { return !done_ && !asked_log_; }
+  /// Whether it has found another history, and cannot tell where that begins without its partners.
+  bool needs_partners() const { return needs_partners_; }
   /// The entries before this may be shown to others.
-  Offset shown_end() const;
+  Offset shown_end() const { return done_ ? Offset::max() : std::max(proven_, uncontested_); }
 
  private:
-  void compare(Offset offset, const log::Entry& theirs);
-  void set_aside();
+  void try_one_of(const log::Ranges& candidates, Offset top);
+  void compare(Offset offset, const std::vector<log::Entry>& own);
+  void note_verdict(Offset offset, bool same, Pulse reach);
+  void note_no_verdict(OffsetRange offsets);
+  void conclude(OffsetRange kept);
+  void set_aside(Offset from);
 
   Stream& stream_;
   /// Where the entries that were found at the start end.
   Offset end_;
-  /// No entry before this is known to differ, and `proven_` says whether one was seen to agree.
-  Offset agreed_;
-  bool proven_ = false;
-  /// The first that is known to differ, and its reach.
+  std::optional<Offset> log_end_;
+  /// The entry before this has been seen to agree, and that at `differs_` is of another history.
+  Offset proven_;
   std::optional<Offset> differs_;
-  Pulse reach_;
+  /// Those that cannot be compared, and how many tries in a row have met such.
+  log::Ranges unknown_;
+  size_t misses_ = 0;
+  /// Before this, the log keeps nothing and no partner has anything else.
+  Offset uncontested_;
+  /// The lower of the two sides' reaches, at the offsets that have been tried and did not agree.
+  std::map<Offset, Pulse> reaches_;
+  bool asked_log_ = false;
+  bool needs_partners_ = false;
+  bool done_;
   Pending step_;
 };
 

@@ -26,7 +26,12 @@ struct Holding {
   Offset released;
   /// Only for an operator.
   log::Ranges written_off;
-  MSGPACK_DEFINE(from, stream, held, keeps, working, deletions, released, written_off)
+  /// It has entries that it has yet to compare with the log's, and may then show more.
+  bool checking = false;
+  /// Until it has heard from the log, `released` is 0.
+  bool knows_log = false;
+  MSGPACK_DEFINE(from, stream, held, keeps, working, deletions, released, written_off, checking,
+                 knows_log)
 };
 
 /// Answers a `Holding` with another digest.

@@ -45,6 +45,13 @@ bool Partners::heard_all() const {
          });
 }
 
+bool Partners::all_shown() const {
+  return std::ranges::all_of(archivers_, [this](const Address& archiver) {
+    const auto heard = heard_.find(archiver);
+    return archiver == own_ || (heard != heard_.end() && !heard->second.holding.checking);
+  });
+}
+
 std::vector<Address> Partners::audience() const {
   std::set<Address> all(archivers_.begin(), archivers_.end());
   for (const auto& [archiver, heard] : heard_) all.insert(archiver);

@@ -21,6 +21,10 @@ class Partners {
   bool on_duty() const { return is_keeper() || standing_in_; }
   /// Whether all that may hold the stream have spoken, or have had the time to.
   bool heard_all() const;
+  /// Whether each of the stream's archivers has spoken, and shows all that the log can vouch for.
+  bool all_shown() const;
+  /// The same, or they have had the time to.
+  bool settled() const { return waited_ || all_shown(); }
   /// Those to tell what this one holds.
   std::vector<Address> audience() const;
 

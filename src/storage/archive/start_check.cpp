@@ -11,10 +11,14 @@ StartCheck::StartCheck(Stream& stream)
                                             : stream.name,
                                         [this](Offset bound) { records_ = bound; })) {}
 
-void StartCheck::advance() {
+std::optional<Offset> StartCheck::find_end() {
   if (!end_) end_ = stream_.feed->end_by(records_);
-  if (done_ || !end_) return;
-  survey_.reset();
+  if (end_) survey_.reset();
+  return end_;
+}
+
+void StartCheck::advance() {
+  if (done_ || !find_end()) return;
   const Partners& partners = stream_.partners;
   const Offset kept_from = stream_.feed->kept().value_or(OffsetRange()).begin;
   log::Ranges held = stream_.files.held();

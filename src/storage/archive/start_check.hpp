@@ -11,6 +11,8 @@ class StartCheck {
  public:
   explicit StartCheck(Stream& stream);
 
+  /// Is past all that was committed when this archiver started. Nothing until that is known.
+  std::optional<Offset> find_end();
   /// Call it now and then.
   void advance();
   /// Whether a keeper holds all those entries again, or two archives do if it is none. One that has

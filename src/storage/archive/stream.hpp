@@ -39,7 +39,8 @@ struct Stream {
 
   /// Asks the feed if it keeps the first entry, and failing that an archiver that has it.
   void fetch(OffsetRange range, Pending& handle, log::OnFetched done);
-  /// Takes deleted events out, and returns whether the archive has room for what is left.
+  /// Takes deleted events out, and returns whether the archive has room for what is left. It takes
+  /// none that a deletion covers which may prove to be another history's.
   bool admit(std::span<log::Entry> entries) const;
   /// Writes admitted entries in the background. With `secure`, all that is written is then held.
   Pending write(std::vector<log::Entry> entries, bool secure,

@@ -34,8 +34,11 @@ StreamFiles::StreamFiles(std::shared_ptr<FileSystem> files, Path directory, File
                          Limits limits)
     : files_(std::move(files), std::move(directory)),
       writable_(mode == FileSystem::Mode::kWrite),
-      limits_(limits) {
-  const ChunkFiles::Listing listing = files_.list();
+      limits_(limits),
+      last_number_(limits.numbers_after) {
+  // A reader finds a short chunk out by reading it, but an archiver vouches for it unread.
+  const ChunkFiles::Listing listing = files_.list(writable_);
+  for (const Chunk& told : listing.misfits) files_.remove_table(told);
   for (const Chunk& chunk : listing.finished) hold(chunk, chunk.offsets);
   for (const Chunk& chunk : listing.unfinished) recover(chunk);
 }
@@ -161,11 +164,19 @@ StreamFiles::SharedTable StreamFiles::table_of(const Chunk& chunk) {
   return table;
 }
 
-void StreamFiles::give_up(OffsetRange offsets) {
+void StreamFiles::give_up(const Chunk& chunk, OffsetRange offsets) {
   if (!writable_) return;
-  const std::lock_guard lock(mutex_);
+  std::unique_lock lock(mutex_);
   index_.drop(offsets);
   ++damaged_;
+  lock.unlock();
+  try {
+    // So that the next process scans the chunk, and does not claim all of it again.
+    files_.remove_table(chunk);
+  } catch (const std::system_error&) {
+    // That process will have to meet the damage itself.
+    return;
+  }
 }
 
 std::vector<log::Entry> StreamFiles::read(Offset from, size_t max_bytes, Offset end) {
@@ -193,7 +204,7 @@ std::vector<log::Entry> StreamFiles::read(Offset from, size_t max_bytes, Offset 
     if (max_bytes > 1) return read(from, 1, end);
     if (error.code() != std::errc::io_error) bad_until = extent->offsets.end;
   }
-  give_up({from, bad_until});
+  give_up(extent->chunk, {from, bad_until});
   return {};
 }
 
@@ -336,7 +347,7 @@ void StreamFiles::remove(const Extent& extent) {
   if (unused) files_.remove(extent.chunk);
 }
 
-void StreamFiles::set_aside(Offset from, const Path& directory) {
+void StreamFiles::set_aside(Offset from, Pulse reach, const Path& directory) {
   finish_drafts([](const Chunk&) { return true; });
   // Only this thread changes the index.
   for (const auto& [key, chunk] : std::map(index_.chunks())) {
@@ -344,7 +355,13 @@ void StreamFiles::set_aside(Offset from, const Path& directory) {
     for (auto extent = extent_from(chunk.offsets.begin); extent && extent->offsets.begin < from;
          extent = extent_from(extent->offsets.end)) {
       if (extent->chunk.key() != key) continue;
-      replace(read_all({extent->offsets.begin, std::min(from, extent->offsets.end)}));
+      std::vector<log::Entry> kept =
+          read_all({extent->offsets.begin, std::min(from, extent->offsets.end)});
+      // What stands for deleted entries has the reach of their end, which is now cut off.
+      for (log::Entry& entry : kept) {
+        if (entry.deleted > 0) entry.reach = std::min(entry.reach, reach);
+      }
+      replace(kept);
     }
     files_.move(chunk, directory);
     const std::lock_guard lock(mutex_);

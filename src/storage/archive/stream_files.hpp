@@ -39,6 +39,8 @@ class StreamFiles {
   struct Limits {
     uint64_t bytes = uint64_t{64} << 20;
     size_t entries = 16384;
+    /// New chunks have higher numbers than this.
+    uint64_t numbers_after = 0;
   };
 
   /// With `kRead` it changes nothing, and an archiver may be at work in the directory.
@@ -88,7 +90,8 @@ class StreamFiles {
   /// It needs no free space, unless the extent's chunk is still open.
   void remove(const Extent& extent);
   /// Moves the chunks that go past `from` to another directory, and keeps what is before it.
-  void set_aside(Offset from, const Path& directory);
+  /// Nothing before `from` has a higher reach than `reach`.
+  void set_aside(Offset from, Pulse reach, const Path& directory);
 
  private:
   using SharedTable = std::shared_ptr<const Table>;
@@ -99,7 +102,7 @@ class StreamFiles {
   SharedTable table_in_memory(const Chunk& chunk) const;
   SharedTable table_of(const Chunk& chunk);
   void remember(const Chunk& chunk, SharedTable table);
-  void give_up(OffsetRange offsets);
+  void give_up(const Chunk& chunk, OffsetRange offsets);
   size_t batch_bytes() const;
   /// Runs `work` on the first draft, and forgets the draft if that throws.
   void change_draft(const std::function<void(Draft&)>& work);

@@ -22,7 +22,7 @@ void StreamKeeper::advance(bool secure, std::optional<uint64_t> deletions) {
   const Instant now = stream_.context.env.now();
   stream_.partners.review(now);
   const std::optional<OffsetRange> kept = stream_.feed->kept();
-  check_.advance();
+  check_.advance(start_check_.find_end());
   const Offset released = released_;
   if (kept && check_.done()) {
     start_check_.advance();
@@ -60,12 +60,15 @@ Holding StreamKeeper::holding() const {
           .keeps = stream_.partners.is_keeper(),
           .working = check_.done() && stream_.feed->kept() && follower_.failure().empty() &&
                      !follower_.stalled(),
-          .released = stream_.feed->kept().value_or(OffsetRange()).begin};
+          .released = stream_.feed->kept().value_or(OffsetRange()).begin,
+          .checking = check_.checking(),
+          .knows_log = stream_.feed->kept().has_value()};
 }
 
 void StreamKeeper::announce(bool always, std::optional<uint64_t> deletions) {
   Holding news = holding();
-  if (std::exchange(announced_, news.held) == news.held && !always) return;
+  const std::pair state(news.held, news.checking);
+  if (std::exchange(announced_, state) == state && !always) return;
   news.deletions = deletions;
   const Packet packet = Packet::of(news);
   for (const Address& archiver : stream_.partners.audience()) {
@@ -107,6 +110,11 @@ log::Ranges StreamKeeper::obtainable() const {
   return log::in_either(stream_.partners.held_by_any(), {{kept_from, Offset::max()}});
 }
 
+std::optional<log::Ranges> StreamKeeper::elsewhere() const {
+  if (!stream_.feed->kept() || !stream_.partners.settled()) return std::nullopt;
+  return obtainable();
+}
+
 log::Ranges StreamKeeper::repairable() const {
   if (stream_.has_events && stream_.deleter.busy()) return {};
   // A spare keeps its room for its own streams.
@@ -126,6 +134,11 @@ void StreamKeeper::add_to(Report& report) const {
   const std::optional<OffsetRange> kept = stream_.feed->kept();
   if (!kept) {
     problems.push_back(fmt::format("It has not heard from the log nodes of {}.", name));
+  } else if (check_.needs_partners()) {
+    problems.push_back(fmt::format(
+        "It has entries of {} from another history than the log's. It needs all three of that "
+        "stream's archivers to tell where they begin.",
+        name));
   } else if (!check_.done()) {
     problems.push_back(fmt::format(
         "It has {} entries of {} and the log has {}. It shows them once they are found to agree.",
@@ -144,16 +157,20 @@ void StreamKeeper::add_to(Report& report) const {
                       log::without(stream_.files.held(), partners.held_by_both_keepers()).empty();
   report.metrics["archive_streams_needed"] += leaves ? 0 : 1;
   report.metrics["archive_damaged_total"] += static_cast<double>(stream_.files.damaged());
-  if (stream_.has_events && stream_.deleter.busy()) return;
 
   const log::Ranges written_off =
       log::without(stream_.deleter.deletions().written_off(name), obtainable());
   const log::Ranges holes = log::without(missing(stream_.files.held()), written_off);
+  const bool deleting = stream_.has_events && stream_.deleter.busy();
   const log::Ranges lost =
-      stream_.partners.heard_all() ? log::without(holes, obtainable()) : log::Ranges();
+      stream_.partners.heard_all() && !deleting ? log::without(holes, obtainable()) : log::Ranges();
   report.metrics["archive_missing_entries"] += static_cast<double>(log::size_of(holes));
   report.metrics["archive_lost_entries"] += static_cast<double>(log::size_of(lost));
-  if (holes != lost) {
+  if (deleting && !holes.empty()) {
+    problems.push_back(fmt::format(
+        "It lacks {} entries of {}. It is deleting events, and then copies any that are to stay.",
+        log::size_of(holes), name));
+  } else if (holes != lost) {
     problems.push_back(fmt::format("It lacks {} entries of {}, and is copying them.",
                                    log::size_of(holes) - log::size_of(lost), name));
   }

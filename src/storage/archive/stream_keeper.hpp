@@ -31,6 +31,8 @@ class StreamKeeper {
   bool starved() const { return follower_.starved(); }
   /// The entries that belong here, are not here, and can be fetched.
   log::Ranges repairable() const;
+  /// As `Deleter::Elsewhere`.
+  std::optional<log::Ranges> elsewhere() const;
   /// Whether it may yet show old entries that it does not show now.
   bool filling() const;
   void add_to(Report& report) const;
@@ -52,7 +54,8 @@ class StreamKeeper {
   Follower follower_{stream_};
   HistoryCheck check_{stream_};
   StartCheck start_check_{stream_};
-  log::Ranges announced_;
+  /// The last `held` and `checking`.
+  std::pair<log::Ranges, bool> announced_;
   Pending dropping_;
 
   /// One for each second that the log still keeps.

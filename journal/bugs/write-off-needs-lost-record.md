@@ -1,0 +1,15 @@
+# `archive write-off` failed once an earlier run's record was lost
+
+**Found by.** An independent test of backups, restores and upgrades, by a model.
+
+**How it showed.** Two archivers lost their disks, and with them the catalogue. `archive check`, `write-off`
+and `delete --outside-runs` all ended with "no archive has the record of run 1".
+
+**Cause.** Each needs the pulses of every run, and stopped at the first record that was lost.
+
+**Fix.** Such a run is given all the pulses between its neighbours. Leaving it out would have let
+`--outside-runs` delete its events.
+
+**Cost.** The events just before and after such a run cannot be deleted.
+
+**Test.** `test_lost_records_of_runs_stop_neither_a_check_nor_a_deletion`, in `tests/e2e/test_restores.py`.

@@ -1,0 +1,74 @@
+#include "pipeline/catalogue/deletion_notes.hpp"
+
+#include <nlohmann/json.hpp>
+
+namespace halvard::catalogue {
+namespace {
+
+/// The command usually writes the note itself within this time.
+constexpr Duration kPassRest = 3s;
+
+bool lacks_note(const Record& record, const archive::Deletion& deletion) {
+  if (!record.summary || record.notes.contains(kDeletedNote)) return false;
+  const RunPlan& plan = record.summary->plan;
+  return deletion.is_of(plan.id, {plan.begin, plan.end.value_or(plan.begin)});
+}
+
+}  // namespace
+
+void DeletionNotes::take(const std::vector<archive::Deletion>& deletions) {
+  open_.clear();
+  for (const archive::Deletion& one : deletions) {
+    if (one.run != kNoRun && !settled_.contains(one.key())) open_.push_back(one);
+  }
+  rest();
+}
+
+void DeletionNotes::rest() {
+  step_.cancel();
+  editor_.reset();
+  search_.reset();
+  catching_up_.reset();
+  reader_.reset();
+  if (!open_.empty()) step_ = env_.after(kPassRest, [this] { begin_pass(); });
+}
+
+void DeletionNotes::begin_pass() {
+  next_ = open_.begin();
+  reader_.emplace(log_, instrument_, [] {});
+  catching_up_ = reader_->catch_up([this] { step_ = env_.after({}, [this] { advance(); }); });
+}
+
+void DeletionNotes::advance() {
+  if (next_ == open_.end()) return rest();
+  if (!search_) search_.emplace(reader_->index(), next_->run, 0, [this] { advance(); });
+  const Search::Found* const found = search_->poll();
+  if (found == nullptr) return;
+  // A run whose first events are deleted may not have finished yet.
+  const bool settled = found->lost || found->record.summary.has_value();
+  const bool lacks = lacks_note(found->record, *next_);
+  search_.reset();
+  lacks ? write() : go_on(settled);
+}
+
+void DeletionNotes::write() {
+  const nlohmann::json note{{"by", next_->by}, {"time_ns", env_.wall_ns()}};
+  const auto add = [deletion = *next_,
+                    text = note.dump(-1, ' ', false, nlohmann::json::error_handler_t::replace)](
+                       Record& record, bool /*lost*/) {
+    return lacks_note(record, deletion) && record.notes.emplace(kDeletedNote, text).second;
+  };
+  if (!editor_) editor_.emplace(env_, log_, instrument_);
+  // The log nodes must hear of the commit before the editor goes, or readers would wait for them.
+  step_ = editor_->edit(next_->run, add, [this](const Record& /*saved*/) {
+    catching_up_ = reader_->catch_up([this] { go_on(true); });
+  });
+}
+
+void DeletionNotes::go_on(bool settled) {
+  if (settled) settled_.insert(next_->key());
+  next_ = settled ? open_.erase(next_) : std::next(next_);
+  step_ = env_.after({}, [this] { advance(); });
+}
+
+}  // namespace halvard::catalogue

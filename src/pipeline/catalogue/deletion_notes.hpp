@@ -1,0 +1,46 @@
+#pragma once
+
+#include <list>
+#include <set>
+
+#include "pipeline/catalogue/editor.hpp"
+#include "pipeline/catalogue/reader.hpp"
+#include "storage/archive/deletions.hpp"
+
+namespace halvard::catalogue {
+
+/// Gives each run whose events the archivers have deleted its note, if it lacks one: because the
+/// command was interrupted, was given in version 0.1, or the catalogue has been restored since.
+/// It takes the stream over only if a note is missing, and holds nothing open while it has no work.
+class DeletionNotes {
+ public:
+  /// The references outlive it.
+  DeletionNotes(Env& env, log::Client& log, const Instrument& instrument)
+      : env_(env), log_(log), instrument_(instrument) {}
+
+  /// `deletions` are all that hold.
+  void take(const std::vector<archive::Deletion>& deletions);
+
+ private:
+  void rest();
+  void begin_pass();
+  void advance();
+  void write();
+  void go_on(bool settled);
+
+  Env& env_;
+  log::Client& log_;
+  const Instrument& instrument_;
+  /// Those whose runs have not been seen with their notes, and the one that is being looked at.
+  std::list<archive::Deletion> open_;
+  std::list<archive::Deletion>::iterator next_;
+  std::set<decltype(archive::Deletion().key())> settled_;
+
+  std::optional<Reader> reader_;
+  std::shared_ptr<void> catching_up_;
+  std::optional<Search> search_;
+  std::optional<Editor> editor_;
+  Pending step_;
+};
+
+}  // namespace halvard::catalogue

@@ -1,0 +1,75 @@
+#include "storage/archive/deletion_walk.hpp"
+
+#include <algorithm>
+
+#include "formats/source_record.hpp"
+
+namespace halvard::archive {
+
+DeletionWalk::Step DeletionWalk::advance(const Deletions& all,
+                                         const std::optional<log::Ranges>& elsewhere) {
+  StreamFiles& files = *ground_->files;
+  if (!cursor_) {
+    if (writes_) files.secure();
+    const std::optional<Chunk> first = files.chunk_for(order_.begin);
+    cursor_ = first && first->reach <= order_.begin ? first->offsets.begin : Offset{};
+  }
+  const std::optional<Extent> extent = files.extent_from(*cursor_);
+  if (!extent || closed_ >= order_.end) return Step::kOver;
+  const bool hole = *cursor_ < extent->offsets.begin;
+  const OffsetRange offsets = hole ? OffsetRange{*cursor_, extent->offsets.begin} : extent->offsets;
+
+  // Only what follows can show that a hole is inside, so a chunk is judged by that too.
+  const Pulse reach = files.reach_around({offsets.end, offsets.end}).second;
+  const bool inside = closed_ >= order_.begin && reach <= order_.end && offsets.end < files.end();
+  if (hole && inside && writes_) {
+    // What it has never seen may have late events, and so is left to repair.
+    log::Ranges unseen;
+    if (ground_->has_late_events) unseen = log::without({offsets}, ground_->removed);
+    if (!unseen.empty() && !elsewhere) return Step::kWaitsForPartners;
+    mark(log::without({offsets}, log::in_both(unseen, elsewhere.value_or(unseen))), reach);
+  } else if (!hole && inside && can_go(*extent, all)) {
+    ground_->removed = log::in_either(ground_->removed, {offsets});
+    files.remove(*extent);
+    if (writes_) mark({offsets}, reach);
+  } else if (!hole) {
+    visit_edge(*extent);
+  }
+  cursor_ = offsets.end;
+  return Step::kTaken;
+}
+
+void DeletionWalk::mark(const log::Ranges& holes, Pulse reach) {
+  for (const auto [begin, end] : holes) {
+    const log::Entry gap{.offset = begin, .reach = reach, .deleted = end - begin};
+    ground_->files->replace({&gap, 1});
+  }
+}
+
+bool DeletionWalk::can_go(const Extent& extent, const Deletions& all) {
+  // The mark of an earlier deletion stays, since a crash could leave a hole in its place.
+  const std::vector<log::Entry> first = ground_->files->read(extent.offsets.begin, 1);
+  if (!first.empty() && first.front().deleted > 0 && first.front().end() >= extent.offsets.end) {
+    return false;
+  }
+  if (!ground_->has_late_events) return true;
+  return std::ranges::all_of(
+      ground_->files->read_all(extent.offsets),
+      [&](const log::Entry& entry) { return entry.body.empty() || all.covers(entry); });
+}
+
+void DeletionWalk::visit_edge(const Extent& extent) {
+  StreamFiles& files = *ground_->files;
+  for (const log::Entry& first : files.read(extent.offsets.begin, 1)) {
+    closed_ = std::max(closed_, decode<Record>(first.head).value_or(Record()).closed);
+  }
+  if (!writes_) return;
+  std::vector<log::Entry> entries = files.read_all(extent.offsets);
+  const Deletions only{{order_}};
+  // The rest of a chunk that was being replaced before a crash must go too.
+  bool changed = extent.offsets != extent.chunk.offsets;
+  for (log::Entry& entry : entries) changed = only.strip(entry) || changed;
+  if (changed) files.replace(entries);
+}
+
+}  // namespace halvard::archive

@@ -1,0 +1,47 @@
+#pragma once
+
+#include "storage/archive/deletions.hpp"
+#include "storage/archive/stream_files.hpp"
+
+namespace halvard::archive {
+
+/// One walk over the part of a stream that a deletion concerns. It blocks.
+///
+/// Chunks well inside it go, and one entry stands for them. Those at its edges keep their entries
+/// without the events, so that a reader of the pulses before or after never meets a gap. So do
+/// those that have late events of pulses that are kept.
+class DeletionWalk {
+ public:
+  /// One stream, as all of its walks see it.
+  struct Ground {
+    StreamFiles* files = nullptr;
+    /// Whether it is a source's own stream, the only kind that has late events.
+    bool has_late_events = false;
+    /// The holes that walks have made.
+    log::Ranges removed;
+  };
+
+  enum class Step : uint8_t { kTaken, kOver, kWaitsForPartners };
+
+  /// Without `writes` it only removes, which works on a full disk. `ground` outlives it.
+  DeletionWalk(Ground& ground, Deletion order, bool writes)
+      : ground_(&ground), order_(std::move(order)), writes_(writes) {}
+
+  const Ground& ground() const { return *ground_; }
+  /// Deals with one chunk or hole. `elsewhere` is what others can give of the stream, if known.
+  Step advance(const Deletions& all, const std::optional<log::Ranges>& elsewhere);
+
+ private:
+  void mark(const log::Ranges& holes, Pulse reach);
+  bool can_go(const Extent& extent, const Deletions& all);
+  void visit_edge(const Extent& extent);
+
+  Ground* ground_;
+  Deletion order_;
+  bool writes_;
+  std::optional<Offset> cursor_;
+  /// No entry from the cursor on tells about a pulse before this, other than by late events.
+  Pulse closed_;
+};
+
+}  // namespace halvard::archive

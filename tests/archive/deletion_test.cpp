@@ -1,0 +1,99 @@
+// A deletion takes nothing but what it names, and hides nothing.
+
+#include "archive/site.hpp"
+#include "formats/source_record.hpp"
+#include "serve/recount/late.hpp"
+#include "storage/archive/deleter.hpp"
+
+namespace halvard::archive {
+namespace {
+
+class DeletionTest : public testing::Test, public Site {
+ protected:
+  /// In the middle of run 2, and at the start of a chunk.
+  static constexpr size_t kLateEntry = 200;
+
+  /// Archives three runs. One entry that came during the second has late events of the first.
+  void archive_with_late_events() {
+    for (const size_t windows : {9, 40, 9}) story.run(windows);
+    std::vector<log::Entry>& bank = story.streams[kBank];
+    Record record = decode<Record>(bank[kLateEntry].head).value();
+    record.pulse = decode<Record>(bank[0].head).value().pulse;
+    record.gaps.late = std::exchange(record.events, 0);
+    record.gaps_at = record.closed;
+    ASSERT_GT(record.gaps.late, 0U);
+    bank[kLateEntry].head = encode(record);
+    late_.events = record.gaps.late;
+    late_.came_in = {{record.closed - 12, record.closed + 12}};
+    commit();
+    ASSERT_TRUE(trimmed());
+  }
+
+  /// Whether an export of run 1 from that archive gets them.
+  bool gives_late_events(size_t archiver) {
+    recount::History history(instrument, {.archives = {{"archive", disks.at(archiver)}}});
+    recount::Run run = load_run(history, 1, Duration::zero());
+    SourceIndex source = 0;
+    while (instrument.stream_of(source) != kBank) ++source;
+    run.summary.late[source] = late_;
+    Bytes found;
+    const uint64_t gone =
+        read_late(history, run, source, [&](Pulse, const Bytes& blocks) { found = blocks; });
+    return gone == 0 && found == story.streams[kBank][kLateEntry].body;
+  }
+
+ private:
+  LateTally late_;
+};
+
+TEST_F(DeletionTest, LateEventsOfARunThatIsKeptStay) {
+  archive_with_late_events();
+  ASSERT_TRUE(give(order_to_delete(2)).done);
+  world.run_for(5s);
+  EXPECT_TRUE(gives_late_events(0) && gives_late_events(1));
+  EXPECT_FALSE(has_events(0, 9 * 7, kLateEntry - 9 * 7));
+  EXPECT_FALSE(has_events(0, kLateEntry + 1, 49 * 7 - kLateEntry - 1));
+  EXPECT_TRUE(calm(0s));
+}
+
+TEST_F(DeletionTest, AKeeperThatLackedThemWhenItDeletedStillCopiesThem) {
+  archive_with_late_events();
+  const Deletion order = order_to_delete(2);
+  world.kill(kArchivers[1]);
+  ASSERT_TRUE(give(order).done);
+  for (const Path& file : disks[1]->find("")) {
+    if (file.string().find("left/000000000000200") != std::string::npos) disks[1]->remove(file);
+  }
+  Deletions known;
+  known.add(order);
+  save_deletions(*disks[1], "archive", "story", known);
+  world.restart(kArchivers[1]);
+  world.run_for(15s);
+  EXPECT_TRUE(calm());
+  EXPECT_TRUE(gives_late_events(1));
+}
+
+TEST_F(DeletionTest, WhileItDeletesAnArchiverStillSaysWhatItLacks) {
+  ASSERT_TRUE(archive_runs({9, 40, 9}));
+  const Deletion order = order_to_delete(2);
+  faults[1].fail_sync = true;
+  restart_with(1, empty_disk());
+  ASSERT_FALSE(give(order, 1, 30).done);
+  EXPECT_GT(report(1).metrics["archive_missing_entries"], 0);
+  EXPECT_THAT(problems(1), testing::Contains(testing::HasSubstr("entries of story/left")));
+}
+
+TEST_F(DeletionTest, AnArchiverWhoseDiskHangsSaysThatItIsNotGettingOn) {
+  Env& env = world.add_client("hung");
+  const auto client = log::make_client(env, logs.roster());
+  Deleter deleter(env, *client, open_directory(empty_disk(), "archive", {}, "hung", {}), instrument,
+                  {}, {});
+  world.set_slow("hung", 3600s);
+  deleter.add({{1, Pulse{100}, Pulse{200}, "ada"}});
+  world.run_for(20s);
+  EXPECT_FALSE(deleter.progress().done);
+  EXPECT_THAT(deleter.progress().failure, testing::HasSubstr("stalled"));
+}
+
+}  // namespace
+}  // namespace halvard::archive

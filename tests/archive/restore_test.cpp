@@ -1,0 +1,156 @@
+// Backups that are copied back, and clusters that are restored under newer archives.
+
+#include "archive/site.hpp"
+#include "formats/source_record.hpp"
+
+namespace halvard::archive {
+namespace {
+
+/// As `rsync` without `--delete`.
+void copy_back(const Site::Disk& backup, const Site::Disk& disk) {
+  for (const Path& path : backup->find("")) {
+    const auto file = backup->open(path, FileSystem::Mode::kRead);
+    disk->remove(path);
+    const auto copy = disk->open(path, FileSystem::Mode::kWrite);
+    const std::shared_ptr<uint8_t> blocks = store::allocate_blocks(file->size());
+    std::ranges::copy(file->read(0, file->size()).span(), blocks.get());
+    copy->write(0, {blocks.get(), file->size()});
+    copy->sync();
+    disk->sync_directory(path.parent_path());
+  }
+}
+
+class RestoreTest : public testing::Test, public Site {
+ protected:
+  /// What an archiver that started now would claim.
+  log::Ranges claimed(size_t archiver) {
+    return StreamFiles(disks.at(archiver)->after_power_cut(0), stream_directory("archive", kBank),
+                       FileSystem::Mode::kWrite, {})
+        .held();
+  }
+
+  /// Both keepers get the archives of a future that began with this site's two runs. It had two
+  /// more, and deleted the events from the watermark of entry `first` to the end of run 3.
+  void take_undone_archives(size_t first) {
+    ASSERT_TRUE(archive_runs({10, 15}));
+    Site undone;
+    for (const size_t windows : {10, 15, 40, 5}) undone.story.run(windows);
+    for (auto& [stream, entries] : undone.story.streams) {
+      for (log::Entry& entry : std::span(entries).subspan(story.streams[stream].size())) {
+        entry.state = Bytes::copy_of("undone");
+      }
+    }
+    undone.commit();
+    ASSERT_TRUE(undone.trimmed());
+    const Pulse begin = decode<Record>(story.streams[kBank].at(first).head).value().closed;
+    ASSERT_TRUE(undone.give({kNoRun, begin, undone.order_to_delete(3).end, "ada"}).done);
+    undone.world.run_for(5s);
+    for (const size_t keeper : {0, 1}) restart_with(keeper, undone.disks.at(keeper));
+    world.run_for(3s);
+  }
+};
+
+TEST_F(RestoreTest, AChunkThatABackupShortensIsNotClaimedWhole) {
+  ASSERT_TRUE(archive_runs({2}));
+  const Disk backup = disks[0]->after_power_cut(0);
+  ASSERT_TRUE(archive_runs({10}));
+  world.kill(kArchivers[0]);
+  copy_back(backup, disks[0]);
+  EXPECT_EQ(claimed(0), (log::Ranges{{{0}, {2 * 7}}, {{25}, {12 * 7}}}));
+  world.restart(kArchivers[0]);
+  ASSERT_TRUE(calm());
+  EXPECT_TRUE(recounts(1) && recounts(2));
+}
+
+TEST_F(RestoreTest, ABackupThatSpansTheReplacementOfADiskStaysGood) {
+  chunk_entries = 1000;
+  for (int run = 0; run < 2; ++run) {
+    restart_all();
+    ASSERT_TRUE(archive_runs({5}));
+  }
+  const Disk backup = disks[0]->after_power_cut(0);
+  restart_with(0, empty_disk());
+  ASSERT_TRUE(archive_runs({5}) && calm());
+  copy_back(disks[0], backup);
+  world.kill(kArchivers[0]);
+  disks[0] = backup;
+  for (const RunId run : {1, 2, 3}) EXPECT_TRUE(recounts(run, 0));
+}
+
+TEST_F(RestoreTest, DamageThatWasFoundIsStillKnownAfterARestart) {
+  ASSERT_TRUE(archive_runs({10}));
+  damage(0, 30);
+  damage(1, 30);
+  EXPECT_FALSE(replay(Offset{}));
+  disks[0]->sync_directory(stream_directory("archive", kBank));
+  EXPECT_FALSE(log::contains(claimed(0), Offset{30}));
+}
+
+TEST_F(RestoreTest, ABackupFromBeforeADeletionDoesNotUndoIt) {
+  ASSERT_TRUE(archive_runs({9, 40, 9}));
+  const Disk backup = disks[0]->after_power_cut(0);
+  ASSERT_TRUE(give(order_to_delete(2)).done);
+  world.run_for(5s);
+  for (const size_t keeper : {0, 1}) restart_with(keeper, empty_disk());
+  world.run_for(15s);
+  ASSERT_EQ(load_deletions(*disks[0], "archive", "story").all.size(), 1U);
+  world.kill(kArchivers[0]);
+  copy_back(backup, disks[0]);
+  world.restart(kArchivers[0]);
+  world.run_for(15s);
+  EXPECT_TRUE(calm());
+  EXPECT_FALSE(has_events(0, 9 * 7, 40 * 7) || has_events(1, 9 * 7, 40 * 7));
+  EXPECT_TRUE(recounts(1) && recounts(3));
+}
+
+TEST_F(RestoreTest, WhatAnUndoneHistoryDeletedDoesNotStandForNewEvents) {
+  take_undone_archives(150);
+  ASSERT_TRUE(archive_runs({50}));
+  EXPECT_TRUE(recounts(1) && recounts(3));
+}
+
+TEST_F(RestoreTest, ANewRunIsArchivedBeforeTheLogHasPassedAnUndoneDeletion) {
+  take_undone_archives(150);
+  ASSERT_TRUE(archive_runs({5}));
+  EXPECT_TRUE(recounts(1) && recounts(3));
+}
+
+TEST_F(RestoreTest, OlderRunsStayWhenTheEventsAroundTheBackupWereDeleted) {
+  take_undone_archives(80);
+  ASSERT_TRUE(archive_runs({50}));
+  EXPECT_TRUE(recounts(1) && recounts(3));
+}
+
+TEST_F(RestoreTest, ADeletionOfOtherPulsesIsNotThatOfARunWithItsNumber) {
+  ASSERT_TRUE(archive_runs({5}));
+  ASSERT_TRUE(give({1, Pulse{100}, Pulse{200}, "ada"}).done);
+  EXPECT_TRUE(recounts(1));
+}
+
+// The spare has no entries by which it could notice the restore.
+TEST_F(RestoreTest, ADeletionThatARestoreUndidIsForgottenEvenIfItsPulsesRecur) {
+  ASSERT_TRUE(archive_runs({5, 5}));
+  const std::vector<log::Entry>& timing = story.streams[instrument.stream_of(kTimingSource)];
+  Deletion given = order_to_delete(1);
+  given.landmark = log::Landmark::of(Offset{4}, timing.at(4).head);
+  const Pulse next = order_to_delete(2).end;
+  Deletions found;
+  found.add(given);
+  for (const uint64_t offset : {timing.size() + 2, timing.size() + 1000}) {
+    found.add({.run = 3, .begin = next, .end = next + offset, .landmark = {{{offset}, 77}}});
+  }
+  world.kill(kArchivers[2]);
+  save_deletions(*disks[2], "archive", "story", found);
+  world.restart(kArchivers[2]);
+  world.run_for(5s);
+  ASSERT_TRUE(archive_runs({5}));
+  EXPECT_TRUE(calm());
+  EXPECT_TRUE(recounts(2) && recounts(3));
+  for (const Disk& disk : disks) {
+    EXPECT_THAT(load_deletions(*disk, "archive", "story").all,
+                testing::ElementsAre(testing::Field(&Deletion::run, 1)));
+  }
+}
+
+}  // namespace
+}  // namespace halvard::archive

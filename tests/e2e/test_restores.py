@@ -1,0 +1,103 @@
+"""What commands say and record around deletions, restores and other clusters' archives."""
+
+import shutil
+import signal
+
+import h5py
+from harness import wait_for
+
+LOW_LOG = "[cluster]\nlog_limit_gb = 0.03\n"
+
+
+def listed(cluster, run):
+    return cluster.api(f"runs/{run}")
+
+
+def test_the_run_of_a_later_backup_leaves_no_note_on_its_namesake(cluster, tmp_path):
+    cluster.generate(0.3)
+    cluster.audited_run(1)
+    cluster.stop()
+    monday = cluster.directory / "monday"
+    shutil.copytree(cluster.data, monday, ignore=shutil.ignore_patterns("run"))
+    cluster.start().generate(0.3)
+    tuesday = ("--archive", cluster.directory / "tuesday")
+    cluster.audited_run(2)
+    cluster.run("recount", "small", "--run", 2, "--archive", cluster.data / "archiver-0")
+    assert listed(cluster, 2)["recount"]["equal"]
+    cluster.stop()
+    (cluster.data / "archiver-0").rename(tuesday[1])
+    shutil.rmtree(cluster.data)
+    monday.rename(cluster.data)
+
+    cluster.start().audited_run(1)
+    said = cluster.run("recount", "small", "--run", 2, *tuesday)
+    cluster.generate(0.3, seed=2)
+    cluster.audited_run(2)
+    cluster.run("export", "small", "--run", 2, "--output", tmp_path / "2.nxs", *tuesday)
+    run = listed(cluster, 2)
+    assert (run["recount"], run.get("export")) == (None, None)
+    assert "the list of runs will not show this" in said.stderr
+
+
+def test_a_refused_deletion_is_not_among_the_orders(cluster):
+    cluster.generate(0.3)
+    cluster.audited_run(1)
+    order = ("archive", "delete", "small", "--run", 1, "--yes")
+    with cluster.paused(*(cluster.process(name=f"archiver-{n}") for n in (0, 1))):
+        assert "nothing more was deleted" in cluster.run(*order, check=False).stderr
+    cluster.wait_for_health()
+    assert "delet" not in cluster.run("orders", "list", "small").stdout
+    cluster.run(*order)
+    wait_for(lambda: "delet" in cluster.run("orders", "list", "small").stdout, "the order")
+
+
+def test_lost_records_of_runs_stop_neither_a_check_nor_a_deletion(start_cluster):
+    edit = {"pulse_hz = 60": "pulse_hz = 60\nbarrier_pulses = 30"}
+    cluster = start_cluster("small", edit=edit | {"[[instrument]]": LOW_LOG + "[[instrument]]"})
+    ledgers = [cluster.generate(0.3) for _ in range(3)]
+    cluster.audited_run(3)
+    cluster.generate(6, run=False, rate="2M")
+    chunks = list(cluster.data.glob("archiver-*/streams/small/_runs/*.entries"))
+    assert chunks
+    for chunk in chunks:
+        chunk.unlink()
+    for archiver in cluster.status("archiver"):
+        cluster.signal(archiver, signal.SIGKILL)
+
+    def check():
+        return cluster.run("archive", "check", "small", check=False)
+
+    wait_for(lambda: "of small/_runs are in no archive" in check().stdout, "the loss")
+    cluster.run("archive", "write-off", "small", "--yes")
+    cluster.run("archive", "delete", "small", "--outside-runs", "--yes")
+    for run, ledger in enumerate(ledgers, 1):
+        events = sum(pulse["events"] for pulse in ledger)
+        assert f"recounted {events} " in cluster.run("recount", "small", "--run", run).stdout
+
+
+def test_a_check_that_could_not_look_is_not_clean(cluster):
+    cluster.generate(0.3)
+    cluster.audited_run(1)
+    with cluster.paused(*cluster.status("log")):
+        for archiver in cluster.status("archiver"):
+            cluster.signal(archiver, signal.SIGKILL)
+            cluster.wait_for_death(archiver)
+        checked = cluster.run("archive", "check", "small", check=False)
+    assert checked.returncode == 1
+    assert "small/bank1 could not be checked" in checked.stdout
+
+
+def test_an_archive_is_read_under_its_own_description(start_cluster, tmp_path):
+    def place_of_bank(cluster, name, *options):
+        cluster.run("export", "small", "--run", 1, "--output", tmp_path / name, *options)
+        with h5py.File(tmp_path / name) as file:
+            return float(file["entry/instrument/bank1/difc"][0, 0])
+
+    old = start_cluster("small")
+    old.generate(0.3)
+    old.audited_run(1)
+    own = place_of_bank(old, "own.nxs", "--archive", old.data / "archiver-0")
+    old.stop()
+    new = start_cluster("small", edit={"moderator_distance = ": "moderator_distance = 1"})
+    assert place_of_bank(new, "again.nxs", "--archive", old.data / "archiver-0") == own
+    new.run("recount", "small", "--run", 1, "--archive", old.data / "archiver-0")
