@@ -50,7 +50,8 @@ struct Command {
   bool backfill = false;
   std::vector<PixelRange> mask;
   uint32_t veto_mask = 0;
-  /// Refuse it unless this is the masks' version, or the id of the histogram (0 for none).
+  /// Refuse it unless this is the masks' version, the id of the histogram (0 for none), or the
+  /// `filed_version` that a file was compared with.
   std::optional<uint64_t> if_version;
   /// Where its stream stood before it was first given. If an answer has been forgotten since, an
   /// unknown id may be a repeat, and is refused.
@@ -58,12 +59,15 @@ struct Command {
   /// It has no effect, and is answered with a ticket.
   bool wants_ticket = false;
   Parts parts;
-  /// `parts` are all that a facility file has unlike the first description.
+  /// `parts` are what a facility file has unlike the first description.
   bool from_file = false;
   /// What the history calls the order that a note is of.
   std::string noted;
+  /// The parts that a file changes. Those that `parts` lacks go back to the first description's.
+  /// It is empty in plans stored by 8c0f843, which are about every part.
+  std::vector<std::string> edited;
   MSGPACK_DEFINE(kind, id, by, at, name, preset, run, histogram, backfill, mask, veto_mask,
-                 if_version, ticket, wants_ticket, parts, from_file, noted)
+                 if_version, ticket, wants_ticket, parts, from_file, noted, edited)
 };
 
 struct CommandReply {
@@ -82,7 +86,9 @@ struct CommandReply {
   Offset ticket;
   /// With a ticket of the timing stream, the entry of its newest `GivenOrder`.
   std::optional<Offset> last_order;
-  MSGPACK_DEFINE(id, error, in_doubt, at, run, histogram, era, ticket, last_order)
+  /// With a ticket for a file's edit, the description once all that is planned has happened.
+  std::optional<Revision> revision;
+  MSGPACK_DEFINE(id, error, in_doubt, at, run, histogram, era, ticket, last_order, revision)
 };
 
 /// Whether it needs the right to administer, and takes effect at once.

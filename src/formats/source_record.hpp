@@ -154,7 +154,7 @@ struct Ordered {
   uint64_t settings_version = 0;
   /// As in a `Window`.
   Offset settings_at;
-  /// How many changes of the pixel and veto masks have been ordered.
+  /// It rises when a change of the pixel or veto mask is planned, and when one takes effect.
   uint64_t mask_version = 0;
   /// The newest run that is not planned for a later pulse.
   RunId last_run = kNoRun;

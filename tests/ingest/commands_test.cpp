@@ -81,6 +81,40 @@ TEST_F(Commands, ThatEditAStaleVersionAreRefused) {
   EXPECT_EQ(rig.command(edit).error, "");
 }
 
+TEST_F(Commands, ThatEditAMaskAreRefusedIfAPlannedOneHasComeIntoForceSince) {
+  rig.command({.kind = Kind::kSetMask, .at = Pulse{20}, .mask = {{1, 5}}});
+  const Command edit{.kind = Kind::kSetMask, .if_version = ordered().mask_version};
+  Command later = edit;
+  later.at = Pulse{30};
+  EXPECT_THAT(rig.command(later).error, HasSubstr("is planned for pulse 20"));
+  rig.play(timing, 12, 24);
+  EXPECT_THAT(rig.command(edit).error, HasSubstr("has been changed"));
+}
+
+TEST_F(Commands, ThatEditAHistogramAreRefusedUnlessTheyNameItsPlannedBinning) {
+  Command edit = spectrum(20);
+  edit.if_version = rig.command(spectrum(10)).histogram;
+  edit.at = Pulse{60};
+  const HistogramId planned = rig.command(edit).histogram;
+  EXPECT_THAT(rig.command(edit).error, HasSubstr("is planned for pulse 60"));
+  edit.at.reset();
+  EXPECT_THAT(rig.command(edit).error, HasSubstr("is planned for pulse 60"));
+  edit.at = Pulse{66};
+  edit.if_version = planned;
+  EXPECT_EQ(rig.command(edit).error, "");
+}
+
+TEST_F(Commands, OfAWholeFileThatAReleaseHasPlannedLeaveALaterEditInForce) {
+  const Parts first{{"sensor/a", {"source = 'sensors'"}}};
+  const Parts second{{"sensor/b", {"source = 'sensors'"}}};
+  Command edit{.kind = Kind::kSetDescription, .at = Pulse{20}, .parts = first, .from_file = true};
+  ASSERT_EQ(rig.command(edit).error, "");
+  edit = {.kind = edit.kind, .parts = second, .from_file = true, .edited = {"sensor/b"}};
+  ASSERT_EQ(rig.command(edit).error, "");
+  edit.wants_ticket = true;
+  EXPECT_EQ(rig.command(edit).revision.value().parts.size(), 2);
+}
+
 TEST_F(Commands, ThatRebinToTheSameBinsKeepTheBinningUnlessTheyAddABackfill) {
   rig.command({.kind = Kind::kStartRun});
   rig.play(timing, 12, 18);

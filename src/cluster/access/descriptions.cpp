@@ -5,6 +5,8 @@
 
 #include <algorithm>
 #include <functional>
+#include <ranges>
+#include <set>
 #include <sstream>
 
 #include "base/bytes.hpp"
@@ -12,6 +14,7 @@
 #include "cluster/access/facility_file.hpp"
 #include "model/instrument/filed_parts.hpp"
 #include "model/instrument/load.hpp"
+#include "model/instrument/reach.hpp"
 #include "model/instrument/revision.hpp"
 #include "model/instrument/strict_table.hpp"
 #include "platform/files.hpp"
@@ -107,19 +110,62 @@ bool keeps_description(const fs::path& data, const std::string& instrument) {
   return fs::exists(description_file(data, instrument));
 }
 
+Parts Edit::unapplied() const {
+  return changed_parts(applied, filed);
+}
+
 Edit compare_description(const toml::table& instrument, const fs::path& data) {
-  Edit edit{name_of(instrument), parts_of(instrument)};
-  const toml::table first = first_description(data, edit.instrument);
+  const toml::table first = first_description(data, name_of(instrument));
   check_same_instrument(first, instrument, data);
-  const Parts first_parts = parts_of(first);
-  edit.unlike_first = changed_parts(first_parts, edit.filed);
-  read_tables(instrument, edit.unlike_first);
-  if (const auto cause = check_parts(load_instrument(first), edit.unlike_first)) {
-    fail_at(instrument, fmt::format("{}: {}", edit.instrument, *cause));
+  Edit edit{name_of(instrument), parts_of(first), parts_of(instrument)};
+  edit.applied = applied_parts(data, edit.instrument).value_or(edit.first);
+  if (edit.filed == edit.first && edit.applied == edit.first) return edit;
+
+  read_tables(instrument, edit.filed);
+  Parts rewritten = changed_parts(edit.filed, edit.first);
+  read_tables(first, rewritten);
+  for (auto& [name, part] : edit.filed) {
+    if (!edit.first.contains(name)) continue;
+    if (rewritten.contains(name) && !same_part(name, rewritten.at(name), part)) continue;
+    // Its table may have been saved again, or be shared with a bank that has been edited.
+    part.keys = edit.first.at(name).keys;
   }
-  edit.unapplied =
-      changed_parts(applied_parts(data, edit.instrument).value_or(first_parts), edit.filed);
+  edit.unlike_first = changed_parts(edit.first, edit.filed);
+  edit.filed = without_values(std::move(edit.filed));
+
+  const Instrument as_first = load_instrument(first);
+  auto cause = check_parts(as_first, edit.unlike_first);
+  if (!cause) {
+    cause = check_reach(load_instrument(instrument));
+    // Data of c06fc0c may have been recorded with an axis out of reach.
+    if (cause && check_reach(as_first)) cause.reset();
+  }
+  if (cause) fail_at(instrument, fmt::format("{}: {}", edit.instrument, *cause));
   return edit;
+}
+
+Differences compare_with_reloads(const Edit& edit, const Revision& ordered) {
+  const auto part_in = [](const Parts& parts, const std::string& name) {
+    return parts.contains(name) ? parts.at(name) : Part();
+  };
+  std::set<std::string> names;
+  for (const Parts* parts : {&edit.unlike_first, &ordered.filed}) {
+    for (const std::string& name : *parts | std::views::keys) names.insert(name);
+  }
+  Differences differences;
+  for (const std::string& name : names) {
+    const Part reloaded = part_in(ordered.filed.contains(name) ? ordered.filed : edit.first, name);
+    const Part filed = part_in(edit.filed, name);
+    const Part applied = part_in(edit.applied, name);
+    if (same_part(name, filed, reloaded)) continue;
+    // Only a host that has had the newest file can be meant to go back to an earlier one.
+    const bool outdated =
+        !same_part(name, applied, reloaded) &&
+        (same_part(name, applied, filed) ||
+         std::ranges::count(ordered.superseded, part_identity(edit.unlike_first, name)) > 0);
+    (outdated ? differences.outdated : differences.edited).push_back(name);
+  }
+  return differences;
 }
 
 std::vector<Edit> keep_descriptions(toml::table& facility, const fs::path& data) {
@@ -149,13 +195,8 @@ void note_applied(const fs::path& data, const std::string& instrument, const Par
   shell::write_private_file(applied_file(data, instrument), encode(filed).text());
 }
 
-uint64_t filed_digest(const Parts& filed) {
-  return checksum(encode(filed).span());
-}
-
-std::optional<uint64_t> applied_digest(const fs::path& data, const std::string& instrument) {
-  const std::optional<Parts> parts = applied_parts(data, instrument);
-  return parts ? std::optional(filed_digest(*parts)) : std::nullopt;
+void forget_description(const fs::path& data, const std::string& instrument) {
+  fs::remove(description_file(data, instrument));
 }
 
 toml::table first_description(const fs::path& folder, const std::string& instrument) {

@@ -19,13 +19,26 @@ namespace halvard::cluster {
 /// How a facility file describes an instrument that a data directory keeps.
 struct Edit {
   std::string instrument;
-  /// All the file's parts, without tables.
+  /// The first description's parts. Here and in the next two, tables have at most their hashes.
+  Parts first;
+  /// The file's.
   Parts filed;
-  /// Those that differ from the first description, with their tables.
+  /// Those of the file that this host last knew to be in force.
+  Parts applied;
+  /// Those of the file that differ from the first description, with their tables.
   Parts unlike_first;
-  /// Those that differ from the file that this host last applied.
-  Parts unapplied;
+
+  Parts unapplied() const;
 };
+
+/// The parts in which a file differs from the files that have been reloaded anywhere.
+struct Differences {
+  std::vector<std::string> edited;
+  /// The file is older than those in these.
+  std::vector<std::string> outdated;
+};
+
+Differences compare_with_reloads(const Edit& edit, const Revision& ordered);
 
 bool keeps_description(const std::filesystem::path& data, const std::string& instrument);
 
@@ -38,10 +51,8 @@ std::vector<Edit> keep_descriptions(toml::table& facility, const std::filesystem
 
 void note_applied(const std::filesystem::path& data, const std::string& instrument,
                   const Parts& filed);
-uint64_t filed_digest(const Parts& filed);
-/// That of the file that was last applied, unless there has been no edit.
-std::optional<uint64_t> applied_digest(const std::filesystem::path& data,
-                                       const std::string& instrument);
+/// Undoes `write_description_files`.
+void forget_description(const std::filesystem::path& data, const std::string& instrument);
 
 /// A first description as a folder keeps it.
 struct DescriptionFiles {

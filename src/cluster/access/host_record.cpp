@@ -4,22 +4,15 @@
 #include <random>
 #include <ranges>
 
-#include "cluster/access/descriptions.hpp"
 #include "cluster/access/label.hpp"
 
 namespace halvard::cluster {
 
 HostRecord record_of(const Cluster& cluster) {
-  std::map<std::string, uint64_t> filed;
-  for (const Instrument& instrument : cluster.facility.instruments) {
-    if (const auto digest = applied_digest(cluster.data, instrument.name))
-      filed[instrument.name] = *digest;
-  }
   return {.cluster = cluster.identity,
           .places = places_of(cluster.facility),
           .changes = read_label(cluster.data).value_or(Label()).serial,
-          .descriptions = cluster.descriptions,
-          .filed = std::move(filed)};
+          .descriptions = cluster.descriptions};
 }
 
 bool supersedes(const HostRecord& record, const HostRecord& other, const Facility& facility) {

@@ -28,9 +28,7 @@ struct HostRecord {
   /// How often `places` has changed.
   uint64_t changes = 0;
   std::map<std::string, uint64_t> descriptions;
-  /// For each instrument whose description has been edited, `filed_digest`.
-  std::map<std::string, uint64_t> filed;
-  MSGPACK_DEFINE(cluster, places, changes, descriptions, filed)
+  MSGPACK_DEFINE(cluster, places, changes, descriptions)
 };
 
 inline constexpr Duration kHostAnswerLimit = 1s;

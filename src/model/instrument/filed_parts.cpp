@@ -5,6 +5,7 @@
 
 #include "model/instrument/load.hpp"
 #include "model/instrument/parts.hpp"
+#include "model/instrument/revision.hpp"
 
 namespace halvard {
 namespace {
@@ -42,7 +43,7 @@ Parts parts_of(const toml::table& description) {
 Parts changed_parts(const Parts& before, const Parts& now) {
   Parts changed;
   for (const auto& [name, part] : now) {
-    if (!before.contains(name) || before.at(name) != part) changed[name] = part;
+    if (!before.contains(name) || !same_part(name, before.at(name), part)) changed[name] = part;
   }
   for (const std::string& name : before | std::views::keys) {
     if (!now.contains(name)) changed[name] = {};

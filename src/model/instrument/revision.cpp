@@ -4,6 +4,7 @@
 #include <cmath>
 #include <cstring>
 #include <ranges>
+#include <sstream>
 #include <utility>
 
 #include "base/error.hpp"
@@ -12,6 +13,8 @@
 
 namespace halvard {
 namespace {
+
+constexpr size_t kMaxSuperseded = 4096;
 
 void apply_part(Instrument& instrument, const std::string& whole_name, const Part& part) {
   const PartName name(whole_name);
@@ -47,6 +50,21 @@ void check_table(const Instrument& instrument, const std::string& whole_name,
     if (std::isfinite(value) && value >= name.kind->least_value) continue;
     throw Error("{}: number {} of its table cannot be {}", whole_name, index, value);
   }
+}
+
+std::string content_of(const std::string& name, const Part& part) {
+  if (!part.table) return part.keys;
+  toml::table keys = toml::parse(part.keys);
+  keys.insert_or_assign(PartName(name).kind->file_key, std::to_string(part.table->hash));
+  return (std::ostringstream() << keys).str();
+}
+
+void supersede(Revision& revision, const std::string& name) {
+  std::vector<uint64_t>& all = revision.superseded;
+  const uint64_t identity = part_identity(revision.filed, name);
+  std::erase(all, identity);
+  if (all.size() == kMaxSuperseded) all.erase(all.begin());
+  all.push_back(identity);
 }
 
 }  // namespace
@@ -100,6 +118,7 @@ void revise(Revision& revision, const Parts& parts, bool from_file) {
   };
   const auto take = [&](const std::string& whole_name) {
     set(whole_name);
+    if (from_file) supersede(revision, whole_name);
     const PartName name(whole_name);
     if (!name.kind->outdates.empty()) set(fmt::format("{}/{}", name.kind->outdates, name.name));
   };
@@ -116,6 +135,29 @@ void revise(Revision& revision, const Parts& parts, bool from_file) {
   if (next == revision.parts) return;
   revision.parts = std::move(next);
   ++revision.version;
+}
+
+void refile(Parts& filed, const std::vector<std::string>& edited, const Parts& parts) {
+  for (const std::string& name : edited) {
+    filed.erase(name);
+    if (const auto given = parts.find(name); given != parts.end()) filed.insert(*given);
+  }
+}
+
+bool same_part(const std::string& name, const Part& one, const Part& other) {
+  // The keys name a file by its content.
+  return one.keys == other.keys || content_of(name, one) == content_of(name, other);
+}
+
+uint64_t part_identity(const Parts& unlike_first, const std::string& name) {
+  const auto part = unlike_first.find(name);
+  const std::string text =
+      part == unlike_first.end() ? name : name + '\n' + content_of(name, part->second);
+  return checksum(Bytes::copy_of(text).span());
+}
+
+uint64_t filed_version(const Revision& revision) {
+  return checksum(encode(revision.filed).span());
 }
 
 PixelTable make_table(Bytes values) {
@@ -177,6 +219,13 @@ Settings keep_values(const Settings& before, Settings now) {
   collect_values(before.revision.parts, known);
   fill_tables(now.revision.parts, known);
   return now;
+}
+
+Parts without_values(Parts parts) {
+  for (Part& part : parts | std::views::values) {
+    if (part.table) part.table->values = {};
+  }
+  return parts;
 }
 
 bool lacks_values(const Parts& parts) {

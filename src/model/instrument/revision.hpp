@@ -27,6 +27,17 @@ Instrument revised(Instrument first, const Parts& parts);
 /// so it does not undo what commands have changed since.
 void revise(Revision& revision, const Parts& parts, bool from_file);
 
+/// Makes those of `filed` that are named in `edited` as they are in `parts`, or absent.
+void refile(Parts& filed, const std::vector<std::string>& edited, const Parts& parts);
+
+/// Whether they say the same. A table counts by its values, where both are known, and not by the
+/// file that it came from.
+bool same_part(const std::string& name, const Part& one, const Part& other);
+/// A digest of what `unlike_first` says of one part, which may be nothing.
+uint64_t part_identity(const Parts& unlike_first, const std::string& name);
+/// What a file's edit gives as its `if_version`.
+uint64_t filed_version(const Revision& revision);
+
 PixelTable make_table(Bytes values);
 
 template <class Value>
@@ -43,6 +54,7 @@ void collect_values(const Parts& parts, TableValues& known);
 /// Gives the parts' tables their values. Returns one that is still without, if there is any.
 std::optional<PixelTable> fill_tables(Parts& parts, const TableValues& known);
 bool lacks_values(const Parts& parts);
+Parts without_values(Parts parts);
 /// The parts of a source's banks that have a table without values.
 Parts lacking_for(const Instrument& instrument, SourceIndex source, const Parts& parts);
 

@@ -78,8 +78,10 @@ struct Revision {
   Parts parts;
   /// The same for the facility file as it was last applied. Their tables are never fetched.
   Parts filed;
+  /// The `part_identity` of what later files have replaced in it, oldest first.
+  std::vector<uint64_t> superseded;
   bool operator==(const Revision&) const = default;
-  MSGPACK_DEFINE(version, parts, filed)
+  MSGPACK_DEFINE(version, parts, filed, superseded)
 };
 
 /// The part of an instrument that may change while it runs. It travels in the timing stream.

@@ -80,7 +80,7 @@ void print_changes(const Options& options) {
     keep_pixel_tables(table, scratch, [&](const toml::table& kept) {
       return cluster::keeps_same_banks(kept, running.data).value_or(false);
     });
-    const Parts changed = cluster::compare_description(table, running.data).unapplied;
+    const Parts changed = cluster::compare_description(table, running.data).unapplied();
     if (changed.empty()) fmt::print("{}: a reload leaves its description as it is.\n", name);
     for (const auto& [part_name, part] : changed) {
       std::string keys = part.keys;

@@ -13,7 +13,6 @@
 #include "cluster/access/descriptions.hpp"
 #include "cluster/access/facility_file.hpp"
 #include "cluster/access/label.hpp"
-#include "model/instrument/filed_parts.hpp"
 #include "model/instrument/kept_tables.hpp"
 #include "model/instrument/strict_table.hpp"
 #include "ops/supervisor/first_descriptions.hpp"
@@ -137,15 +136,13 @@ bool has_data(const Cluster& cluster, const toml::table& instrument) {
   });
 }
 
-/// For the instruments that this host does not keep yet, and others have been told to change.
+/// For the instruments that this host does not keep yet.
 void fetch_first_descriptions(const Cluster& cluster, const toml::table& facility,
                               const std::function<const HostRecords&()>& others) {
   for (const toml::node& node : *facility["instrument"].as_array()) {
     const std::string name = (*node.as_table())["name"].value_or("");
-    if (keeps_description(cluster.data, name)) continue;
-    const Parts filed = parts_of(*node.as_table());
-    if (fetch_first_description(cluster, name, filed_digest(filed), others()))
-      note_applied(cluster.data, name, filed);
+    if (!keeps_description(cluster.data, name))
+      fetch_first_description(cluster, *node.as_table(), others());
   }
 }
 
@@ -205,7 +202,6 @@ PreparedDirectory prepare_data_directory(const fs::path& facility_file, const fs
       if (name.starts_with("sensor/")) cluster.filed_sensors[edit.instrument][name] = part;
     }
   }
-  std::erase_if(edits, [](const Edit& edit) { return edit.unapplied.empty(); });
   if (cluster.facility.first_port == 0) pick_ports(cluster, earlier.value_or(cluster).ports);
   return {put_in_force(cluster, std::move(description), find_basis(cluster, earlier, others)),
           problems, std::move(edits)};

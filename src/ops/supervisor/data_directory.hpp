@@ -13,7 +13,7 @@ struct PreparedDirectory {
   Cluster cluster;
   /// What is wrong with pixel tables that are in use all the same.
   std::vector<std::string> table_problems;
-  /// The descriptions that have been edited since this host last applied them.
+  /// How the file describes each instrument that the directory already kept.
   std::vector<Edit> edits;
 };
 

@@ -3,61 +3,135 @@
 #include <spdlog/spdlog.h>
 
 #include "base/error.hpp"
-#include "pipeline/ingest/command_client.hpp"
+#include "cluster/access/host_record.hpp"
+#include "model/instrument/revision.hpp"
 
 namespace halvard::cluster {
+namespace {
 
-void EditSender::send(const Cluster& cluster, std::vector<Edit> edits, std::optional<Pulse> at) {
+/// How long a reload waits to hear whether a file that was not edited here is still in force.
+constexpr Duration kComparisonWait = 2s;
+/// Between looks at whether another host has reloaded the same file.
+constexpr Duration kComparisonPause = 5s;
+
+bool is_edited(const Edit& edit) {
+  return !edit.unapplied().empty();
+}
+
+}  // namespace
+
+void EditSender::start(const Cluster& cluster, std::vector<Edit> edits, bool fresh) {
+  std::erase_if(edits,
+                [](const Edit& edit) { return edit.unlike_first.empty() && !is_edited(edit); });
+  const bool all_stopped =
+      fresh && std::ranges::any_of(edits, is_edited) && ask_other_hosts(cluster).empty();
+  begin(cluster, std::move(edits), all_stopped);
+}
+
+void EditSender::reload(const Cluster& cluster, std::vector<Edit> edits, std::optional<Pulse> at) {
+  reloaded_ = true;
+  at_ = at;
+  begin(cluster, std::move(edits), true);
+}
+
+void EditSender::begin(const Cluster& cluster, std::vector<Edit> edits, bool orders) {
   data_ = cluster.data;
   sendings_.clear();
   for (Edit& edit : edits) {
-    Command command{.kind = Command::Kind::kSetDescription,
-                    .id = env_.random() | 1,
-                    .by = "reload",
-                    .at = at,
-                    .parts = std::move(edit.unlike_first),
-                    .from_file = true};
     auto client = make_command_client(env_, cluster.facility.addresses("ingest", edit.instrument));
-    attempt(
-        sendings_.emplace_back(Sending{std::move(edit), std::move(command), std::move(client)}));
+    const bool ordered = orders && is_edited(edit);
+    const Instant until = ordered ? Instant::max() : env_.now() + kComparisonWait;
+    ask(sendings_.emplace_back(Sending{std::move(edit), std::move(client), ordered, until}));
   }
 }
 
-void EditSender::attempt(Sending& sending) {
-  sending.answer = sending.client->send(sending.command, [this, &sending](CommandReply reply) {
-    if (reply.in_doubt) {
+void EditSender::ask(Sending& sending) {
+  sending.step = sending.client->send(
+      {.kind = Command::Kind::kSetDescription, .wants_ticket = true, .from_file = true},
+      [this, &sending](const CommandReply& reply) { compare(sending, reply); });
+}
+
+void EditSender::compare(Sending& sending, const CommandReply& reply) {
+  if (reply.in_doubt) {
+    if (sending.orders)
       spdlog::info("the description of {} waits: {}", sending.edit.instrument, reply.error);
-      return attempt(sending);
+    return ask(sending);
+  }
+  if (!reply.revision)
+    return settle(sending, reply.error.empty() ? "ingest is older" : reply.error);
+  const auto [edited, outdated] = compare_with_reloads(sending.edit, *reply.revision);
+  if (!outdated.empty()) {
+    return settle(sending, fmt::format("a newer file has changed {}. Copy that file to this host "
+                                       "and run `halvard reload` here, before any other edit",
+                                       fmt::join(outdated, ", ")));
+  }
+  if (edited.empty()) return settle(sending, "");
+  if (!sending.refusal.empty()) return settle(sending, sending.refusal);
+  if (!sending.orders) {
+    return settle(sending, fmt::format("its edit of {} waits for `halvard reload` on this host",
+                                       fmt::join(edited, ", ")));
+  }
+  Command command{.kind = Command::Kind::kSetDescription,
+                  .id = env_.random() | 1,
+                  .by = "reload",
+                  .at = at_,
+                  .if_version = filed_version(*reply.revision),
+                  .ticket = reply.ticket,
+                  .from_file = true,
+                  .edited = edited};
+  refile(command.parts, edited, sending.edit.unlike_first);
+  order(sending, command);
+}
+
+void EditSender::order(Sending& sending, const Command& command) {
+  sending.step = sending.client->send(command, [this, &sending, command](CommandReply reply) {
+    if (reply.in_doubt) return order(sending, command);
+    if (reply.error.empty()) {
+      sending.holds_from = reply.at;
+      return settle(sending, "");
     }
-    try {
-      if (reply.error.empty()) note_applied(data_, sending.edit.instrument, sending.edit.filed);
-    } catch (const Error& error) {
-      // The next start sends it again, which changes nothing.
-      spdlog::warn("{}", error.what());
-    }
-    sending.command.parts.clear();
-    sending.reply = std::move(reply);
+    // Another host may have ordered the same just now.
+    sending.refusal = std::move(reply.error);
+    ask(sending);
   });
 }
 
+void EditSender::settle(Sending& sending, std::string problem) {
+  sending.orders = false;
+  sending.awaited_until = Instant::min();
+  sending.edit.unlike_first = without_values(std::move(sending.edit.unlike_first));
+  sending.problem = std::move(problem);
+  if (!sending.problem.empty()) {
+    sending.step = env_.after(kComparisonPause, [this, &sending] { ask(sending); });
+    return;
+  }
+  try {
+    if (is_edited(sending.edit)) note_applied(data_, sending.edit.instrument, sending.edit.filed);
+  } catch (const Error& error) {
+    // The next start compares it again.
+    spdlog::warn("{}", error.what());
+  }
+}
+
 size_t EditSender::left() const {
-  return std::ranges::count_if(sendings_, [](const Sending& one) { return !one.reply; });
+  return std::ranges::count_if(
+      sendings_, [this](const Sending& one) { return env_.now() < one.awaited_until; });
 }
 
 void EditSender::add_to(Report& report) const {
   Report part{.name = kReportName, .state = ""};
   for (const Sending& sending : sendings_) {
     const std::string& name = sending.edit.instrument;
-    if (!sending.reply) continue;
-    if (sending.reply->error.empty()) {
-      part.state +=
-          fmt::format("{}: the file's description holds from pulse {}\n", name, sending.reply->at);
-    } else {
-      report.problems.push_back(fmt::format("The file's description of {} is not in force: {}.",
-                                            name, sending.reply->error));
+    if (sending.holds_from) {
+      part.state += fmt::format("{}: the file's description holds from pulse {}\n", name,
+                                *sending.holds_from);
     }
+    if (sending.problem.empty()) continue;
+    (reloaded_ ? report : part)
+        .problems.push_back(fmt::format("The file's description of {} is not in force: {}.", name,
+                                        sending.problem));
   }
-  if (!part.state.empty()) report.parts.push_back(std::move(part));
+  if (!part.state.empty() || !part.problems.empty()) report.parts.push_back(std::move(part));
 }
 
 }  // namespace halvard::cluster

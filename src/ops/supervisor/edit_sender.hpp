@@ -10,32 +10,48 @@
 
 namespace halvard::cluster {
 
-/// Puts a facility file's edited descriptions in force, for as long as that takes.
+/// Compares a facility file's descriptions with those that have been ordered on any host, and
+/// orders the edited parts. It goes on until the two agree, and meanwhile says why they do not.
 class EditSender {
  public:
   static constexpr const char* kReportName = "descriptions";
 
   explicit EditSender(Env& env) : env_(env) {}
 
+  /// It orders edits only if the whole cluster was stopped, so that a restart changes nothing.
+  /// `fresh` says that this host was. Call it before this host answers any other.
+  void start(const Cluster& cluster, std::vector<Edit> edits, bool fresh);
   /// It forgets the earlier edits.
-  void send(const Cluster& cluster, std::vector<Edit> edits, std::optional<Pulse> at = {});
+  void reload(const Cluster& cluster, std::vector<Edit> edits, std::optional<Pulse> at);
+  /// How many are worth waiting for.
   size_t left() const;
-  /// Adds the refusals to the problems, and a part whose state says what has taken effect.
+  /// Adds a reload's refusals to the problems, and a part that says what holds and what does not.
   void add_to(Report& report) const;
 
  private:
   struct Sending {
     Edit edit;
-    Command command;
     std::unique_ptr<CommandClient> client;
-    Pending answer;
-    std::optional<CommandReply> reply;
+    /// Whether the file's edits are still to be ordered.
+    bool orders = false;
+    Instant awaited_until;
+    Pending step;
+    std::optional<Pulse> holds_from;
+    std::string refusal;
+    /// Why the file's description is not in force.
+    std::string problem;
   };
 
-  void attempt(Sending& sending);
+  void begin(const Cluster& cluster, std::vector<Edit> edits, bool orders);
+  void ask(Sending& sending);
+  void compare(Sending& sending, const CommandReply& reply);
+  void order(Sending& sending, const Command& command);
+  void settle(Sending& sending, std::string problem);
 
   Env& env_;
   std::filesystem::path data_;
+  bool reloaded_ = false;
+  std::optional<Pulse> at_;
   std::list<Sending> sendings_;
 };
 

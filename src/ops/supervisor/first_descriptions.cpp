@@ -1,5 +1,7 @@
 #include "ops/supervisor/first_descriptions.hpp"
 
+#include <algorithm>
+
 #include "base/error.hpp"
 #include "cluster/access/descriptions.hpp"
 #include "model/instrument/spelling.hpp"
@@ -20,6 +22,23 @@ struct FirstDescriptionReply {
   MSGPACK_DEFINE(files)
 };
 
+DescriptionFiles ask_for_files(const Cluster& cluster, const std::string& instrument,
+                               const std::vector<std::string>& hosts) {
+  std::string failure;
+  for (const std::string& host : hosts) {
+    try {
+      shell::RealEnv env("host", cluster.network());
+      const auto reply = ask<FirstDescriptionReply>(env, supervisor_address(host),
+                                                    FirstDescriptionRequest{instrument});
+      if (!reply.files) throw Error("{} cannot read it", host);
+      return *reply.files;
+    } catch (const Error& error) {
+      failure = error.what();
+    }
+  }
+  throw Error("no host gave the first description of '{}': {}", instrument, failure);
+}
+
 }  // namespace
 
 void offer_first_descriptions(shell::RealEnv& env, const std::filesystem::path& data) {
@@ -36,26 +55,28 @@ void offer_first_descriptions(shell::RealEnv& env, const std::filesystem::path& 
   });
 }
 
-bool fetch_first_description(Cluster cluster, const std::string& instrument, uint64_t filed,
+void fetch_first_description(Cluster cluster, const toml::table& instrument,
                              const HostRecords& records) {
+  const std::string name = instrument["name"].value_or("");
+  const std::optional<HostRecord> basis = prevailing(records, cluster.facility);
+  std::map<uint64_t, std::vector<std::string>> keepers;
+  for (const auto& [host, record] : records) {
+    if (basis && record.cluster == basis->cluster && record.descriptions.contains(name))
+      keepers[record.descriptions.at(name)].push_back(host);
+  }
+  const auto most =
+      std::ranges::max_element(keepers, {}, [](const auto& one) { return one.second.size(); });
+  if (most == keepers.end() || most->first == description_digest(instrument)) return;
+
   cluster.file.clear();
   cluster.host.clear();
-  std::string failure;
-  for (const auto& [host, record] : records) {
-    if (!record.filed.contains(instrument) || record.filed.at(instrument) != filed) continue;
-    try {
-      shell::RealEnv env("host", cluster.network());
-      const auto reply = ask<FirstDescriptionReply>(env, supervisor_address(host),
-                                                    FirstDescriptionRequest{instrument});
-      if (!reply.files) throw Error("{} cannot read it", host);
-      write_description_files(cluster.data, instrument, *reply.files);
-      return true;
-    } catch (const Error& error) {
-      failure = error.what();
-    }
+  write_description_files(cluster.data, name, ask_for_files(cluster, name, most->second));
+  try {
+    compare_description(instrument, cluster.data);
+  } catch (const Error&) {
+    // It is another instrument. The hosts then tell of their disagreement.
+    forget_description(cluster.data, name);
   }
-  if (failure.empty()) return false;
-  throw Error("no host gave the first description of '{}': {}", instrument, failure);
 }
 
 }  // namespace halvard::cluster

@@ -1,7 +1,9 @@
 #pragma once
 
 // A host with an empty disk may have only an edited facility file. It gets the first description,
-// under which the oldest pulses are still counted, from a host that has applied the same file.
+// under which the oldest pulses are still counted, from the hosts that keep it.
+
+#include <toml++/toml.h>
 
 #include "cluster/access/host_record.hpp"
 
@@ -10,9 +12,9 @@ namespace halvard::cluster {
 /// Has a `halvard up` give them to other hosts.
 void offer_first_descriptions(shell::RealEnv& env, const std::filesystem::path& data);
 
-/// Puts one into the cluster's data directory, if one of `records` has this `filed_digest`.
-/// Returns whether it did. Throws `Error` if no such host gives it.
-bool fetch_first_description(Cluster cluster, const std::string& instrument, uint64_t filed,
+/// Puts the one that most of `records` have into the cluster's data directory, if `instrument` is
+/// an edit of it. Throws `Error` if none of those hosts gives it.
+void fetch_first_description(Cluster cluster, const toml::table& instrument,
                              const HostRecords& records);
 
 }  // namespace halvard::cluster

@@ -65,7 +65,8 @@ void refuse_to_be_a_twin(const Cluster& cluster) {
 
 class Up {
  public:
-  Up(UpOptions options, PreparedDirectory prepared, std::function<void(const Cluster&)> on_ready)
+  Up(UpOptions options, PreparedDirectory prepared, bool fresh,
+     std::function<void(const Cluster&)> on_ready)
       : options_(std::move(options)),
         cluster_(std::move(prepared.cluster)),
         table_problems_(std::move(prepared.table_problems)),
@@ -76,7 +77,7 @@ class Up {
     env_.answer(ObservationRequest::kType, std::bind_front(&Up::observe_for, this));
     take_orders(env_, std::bind_front(&Up::obey, this));
     offer_first_descriptions(env_, cluster_.data);
-    edits_.send(cluster_, std::move(prepared.edits));
+    edits_.start(cluster_, std::move(prepared.edits), fresh);
   }
 
   void run(bool fresh, bool first) {
@@ -106,7 +107,7 @@ class Up {
           prepare_data_directory(options_.facility_file, options_.data, cluster_.host);
       cluster_ = std::move(again.cluster);
       table_problems_ = std::move(again.table_problems);
-      edits_.send(cluster_, std::move(again.edits), order.at);
+      edits_.reload(cluster_, std::move(again.edits), order.at);
       spdlog::info("read {} again", options_.facility_file.string());
     } else {
       cluster_ = adopt_places(cluster_, record_after(cluster_, order));
@@ -324,7 +325,7 @@ void run_up(UpOptions options, const std::function<void(const Cluster&)>& on_rea
   ::prctl(PR_SET_CHILD_SUBREAPER, 1);
   std::exception_ptr failure;
   {
-    Up up(std::move(options), std::move(prepared), on_ready);
+    Up up(std::move(options), std::move(prepared), fresh, on_ready);
     try {
       up.run(fresh, first);
     } catch (const std::exception&) {

@@ -211,6 +211,8 @@ CommandReply EntryComposer::obey(const WriterTask& order) {
   if (command.wants_ticket) {
     reply.ticket = next_;
     if (timeline_) reply.last_order = state_.timing->last_order;
+    if (command.from_file)
+      reply.revision = ordered_revision(*timeline_->settings(), *state_.timing);
   } else if (known != state_.answers.end()) {
     reply = known->reply;
   } else if (command.ticket && *command.ticket < state_.answers_from) {

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <cmath>
+#include <tuple>
 
 #include "base/error.hpp"
 #include "model/instrument/histogram.hpp"
@@ -19,10 +20,6 @@ using Kind = Command::Kind;
 template <class... Args>
 CommandReply refuse(fmt::format_string<Args...> text, Args&&... args) {
   return {.error = fmt::format(text, std::forward<Args>(args)...)};
-}
-
-bool changes_masks(const Command& command) {
-  return command.kind == Kind::kSetMask || command.kind == Kind::kSetVetoMask;
 }
 
 const std::string& histogram_named_by(const Command& command) {
@@ -86,20 +83,63 @@ CommandReply stop_run(Pulse closed, const Command& command, TimingState& state, 
   return reply;
 }
 
+bool is_about_histogram(const Command& command) {
+  return command.kind == Kind::kSetHistogram || command.kind == Kind::kRemoveHistogram;
+}
+
+/// A planned change that `edit` would replace unseen, or that names what `edit` would replace.
+const Command* crossed_plan(const Command& edit, const TimingState& state) {
+  const Command* crossed = nullptr;
+  for (const Command& step : state.planned) {
+    const bool same =
+        is_about_histogram(edit)
+            ? is_about_histogram(step) && histogram_named_by(step) == histogram_named_by(edit)
+            : changes_masks(edit) && step.kind == edit.kind;
+    if (same && (step.at <= edit.at || step.if_version)) crossed = &step;
+  }
+  return crossed;
+}
+
 std::optional<std::string> check_version(const Settings& settings, const Command& command,
                                          const TimingState& state) {
   if (!command.if_version) return std::nullopt;
-  if (changes_masks(command)) {
-    if (command.if_version == state.mask_version) return std::nullopt;
-    return "the mask has been changed since this edit began; look at it again, and repeat the edit";
+  if (command.from_file) {
+    if (command.if_version == filed_version(ordered_revision(settings, state))) return {};
+    return "another file was reloaded at the same time";
   }
   const std::string& name = histogram_named_by(command);
+  const std::string subject =
+      changes_masks(command) ? "the mask" : fmt::format("the histogram '{}'", name);
+  if (const Command* step = crossed_plan(command, state)) {
+    const bool follows = step->kind == Kind::kSetHistogram && step->at <= command.at &&
+                         command.if_version == step->histogram.id;
+    if (follows) return std::nullopt;
+    return fmt::format("a change of {} is planned for pulse {}; repeat the edit after that",
+                       subject, *step->at);
+  }
   const auto found = std::ranges::find(settings.histograms, name, &HistogramSpec::name);
-  if (command.if_version == (found == settings.histograms.end() ? 0 : found->id)) return {};
+  const HistogramId id = found == settings.histograms.end() ? 0 : found->id;
+  if (command.if_version == (changes_masks(command) ? state.mask_version : id)) return {};
   return fmt::format(
-      "the histogram '{}' has been changed since this edit began; look at it again, and repeat the "
-      "edit",
-      name);
+      "{} has been changed since this edit began; look at it again, and repeat the edit", subject);
+}
+
+/// The newest file has the last word, so what it changes leaves the edits planned for later.
+void withdraw_from_later_edits(const Command& edit, std::vector<Command>& planned) {
+  std::vector<Command> kept;
+  for (Command& step : planned) {
+    if (step.from_file && step.at > edit.at) {
+      if (step.edited.empty()) {
+        refile(step.parts, edit.edited, edit.parts);
+      } else {
+        refile(step.parts, edit.edited, {});
+        for (const std::string& name : edit.edited) std::erase(step.edited, name);
+        if (step.edited.empty()) continue;
+      }
+    }
+    kept.push_back(std::move(step));
+  }
+  planned = std::move(kept);
 }
 
 std::optional<std::string> check_revised(const Instrument& first, const Settings& settings) {
@@ -129,6 +169,7 @@ CommandReply plan_settings(const Instrument& instrument, Settings settings, Puls
   const bool sets_histogram = command.kind == Kind::kSetHistogram;
   if (sets_histogram) reply.histogram = command.histogram.id = state.last_histogram + 1;
   std::vector<Command> planned = state.planned;
+  withdraw_from_later_edits(command, planned);
   const uint64_t id = command.id;
   planned.insert(std::ranges::upper_bound(planned, command.at, {}, &Command::at),
                  std::move(command));
@@ -168,7 +209,8 @@ CommandReply plan_settings(const Instrument& instrument, Settings settings, Puls
                   kMaxPlanned, kMaxPlannedRanges);
   }
   state.planned = std::move(planned);
-  if (sets_mask) ++state.mask_version;
+  // It rises again when the change takes effect.
+  if (sets_mask && at > closed) ++state.mask_version;
   state.last_histogram = std::max(state.last_histogram, reply.histogram);
   return reply;
 }
@@ -188,9 +230,10 @@ std::optional<std::string> check_command(const Instrument& instrument, const Com
                 command.noted.size()}) > kMaxTitleBytes) {
     return fmt::format("a title or a name has at most {} bytes", kMaxTitleBytes);
   }
-  if (!command.parts.empty() && command.kind != Kind::kSetDescription) {
+  if ((!command.parts.empty() || command.from_file) && command.kind != Kind::kSetDescription) {
     return "only a change of the description has parts";
   }
+  if (!command.edited.empty() && !command.from_file) return "only a file's edit names its parts";
   switch (command.kind) {
     case Kind::kStartRun:
       return check_preset(instrument, command.preset);
@@ -235,6 +278,11 @@ Ordered ordered_in(const TimingState& state, Pulse closed) {
                                histogram_named_by(change), change.by});
   }
   return ordered;
+}
+
+Revision ordered_revision(Settings settings, const TimingState& state) {
+  for (const Command& step : state.planned) std::ignore = change_settings(settings, step);
+  return std::move(settings.revision);
 }
 
 CommandReply plan(const Instrument& instrument, const std::optional<Settings>& settings,

@@ -27,6 +27,9 @@ void end_plans(Pulse closed, const std::string& by, TimingState& state, Record& 
 
 Ordered ordered_in(const TimingState& state, Pulse closed);
 
+/// The description once every planned change has been made.
+Revision ordered_revision(Settings settings, const TimingState& state);
+
 /// Puts a checked command into the plan, at a pulse from `closed` on, and notes changed runs in
 /// `record`. If it answers with an error, it has changed nothing.
 /// `settings` must be there for a command that changes them.

@@ -34,6 +34,10 @@ TimingState first_timing_state(const Instrument& instrument) {
   return state;
 }
 
+bool changes_masks(const Command& command) {
+  return command.kind == Command::Kind::kSetMask || command.kind == Command::Kind::kSetVetoMask;
+}
+
 std::optional<std::string> change_settings(Settings& settings, const Command& command) {
   std::vector<HistogramSpec>& histograms = settings.histograms;
   if (command.kind == Command::Kind::kSetHistogram) {
@@ -48,6 +52,10 @@ std::optional<std::string> change_settings(Settings& settings, const Command& co
                          suggest(command.name, names));
     }
     histograms.erase(old);
+  } else if (!command.edited.empty()) {
+    Parts filed = settings.revision.filed;
+    refile(filed, command.edited, command.parts);
+    revise(settings.revision, filed, /*from_file=*/true);
   } else if (command.kind == Command::Kind::kSetDescription) {
     revise(settings.revision, command.parts, command.from_file);
   } else if (command.kind == Command::Kind::kSetMask) {
@@ -180,6 +188,7 @@ void Timeline::apply_settings(Offset offset, Record& record) {
     if (binning_kept_by(command, *settings_, state_)) continue;
     // The whole plan was tried out when the command was accepted.
     HALVARD_CHECK(!change_settings(*settings_, command));
+    if (changes_masks(command)) ++state_.mask_version;
     if (command.kind != Command::Kind::kSetHistogram || !in_mid_run) continue;
     if (command.backfill) {
       record.backfills.push_back({run->id, command.histogram, at});

@@ -10,6 +10,8 @@ namespace halvard::ingest {
 /// The timing stream's state before its first entry.
 TimingState first_timing_state(const Instrument& instrument);
 
+bool changes_masks(const Command& command);
+
 /// Makes the change of settings that `command` orders. Returns why it cannot, if it cannot.
 [[nodiscard]] std::optional<std::string> change_settings(Settings& settings,
                                                          const Command& command);
