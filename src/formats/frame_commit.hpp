@@ -164,6 +164,16 @@ struct RunSummary {
                  late, lost)
 };
 
+/// From `at` on, a source has a sensor of this name, or no longer has it. A sensor that gets
+/// another unit ends and begins.
+struct SensorChange {
+  SourceIndex source = 0;
+  std::string name;
+  Pulse at;
+  bool begins = false;
+  MSGPACK_DEFINE(source, name, at, begins)
+};
+
 struct Commit {
   uint32_t format = kCommitFormat;
   /// A frame. `covers` and the body's counts match one to one, and add to its window and its run.
@@ -171,7 +181,8 @@ struct Commit {
   std::vector<Coverage> covers;
   /// The frame only says that the timing system is late. Its window is a guess at the next one.
   bool provisional = false;
-  /// The frame is for a skipped stretch of pulse IDs with nothing in it. Viewers are not shown it.
+  /// The frame is for a skipped stretch of pulse IDs with nothing in it, and is its only one.
+  /// Viewers are not shown it.
   bool hidden = false;
   /// Present when the frame's window is the first with these settings.
   std::optional<Settings> settings;
@@ -195,8 +206,13 @@ struct Commit {
   /// state.
   Offset late_catalogued;
   std::optional<WriteOff> write_off;
+  /// They come before the first frame under their description.
+  std::vector<SensorChange> sensors;
+  /// With `backfilled`: the binning need not have been in any window of the run.
+  bool opens_span = false;
   MSGPACK_DEFINE(format, frame, covers, provisional, hidden, settings, runs, backfills, timing_next,
-                 backfilled, finished, retired, window_at, abandoned, late_catalogued, write_off)
+                 backfilled, finished, retired, window_at, abandoned, late_catalogued, write_off,
+                 sensors, opens_span)
 };
 
 struct CommitBody {

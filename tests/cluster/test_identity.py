@@ -141,7 +141,7 @@ def test_a_host_with_another_description_or_data_or_a_twin_is_kept_out(loopback_
     hosts, cluster = loopback_hosts, loopback_hosts.cluster
     hosts.describe([1, 2, 3], fronts=[9, 4])
     edited = cluster.directory / "edited.toml"
-    edited.write_text(cluster.config.read_text().replace("\ndistance = 1", "\ndistance = 1.1"))
+    edited.write_text(cluster.config.read_text().replace("first_id = 10001", "first_id = 10002"))
     hosts.ups[4] = hosts.start(4, edited)
     hosts.start_all(1, 2, 3)
     hosts.says(f"{hosts.stem}4 has another description of 'small'")

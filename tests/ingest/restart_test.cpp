@@ -84,6 +84,30 @@ TEST_F(PulseIds, LeaveNothingPlannedForAnEraThatHasEnded) {
   EXPECT_TRUE(record.ordered.value().planned.empty());
 }
 
+TEST_F(PulseIds, ThatBeginAgainWaitForNoSourceThatIsAway) {
+  left.core.reset();
+  rig.world.run_for(1s);
+  restart();
+  rig.play(rig.connect("timing"), 6, 126);
+  const Record& last = rig.stream("left").back().record;
+  EXPECT_EQ(last.closed, in_era(1, {}));
+  EXPECT_EQ(last.signed_off, rig.windows().back().joins.at(*rig.instrument.find_source("left")));
+}
+
+TEST_F(PulseIds, ThatAreSkippedBeforeARunAreNoTimeOfIt) {
+  rig.command({.kind = Kind::kStartRun, .at = Pulse{1060}, .preset = {.seconds = 1}});
+  rig.play(timing, 1062, 1128);
+  uint64_t periods = 0;
+  Pulse end;
+  for (const Window& window : rig.windows()) {
+    if (window.run == kNoRun) continue;
+    for (const PulseInfo& pulse : window.pulses) periods += 1 + pulse.skipped;
+    end = window.end;
+  }
+  EXPECT_EQ(periods, 60);
+  EXPECT_EQ(end, Pulse{1120});
+}
+
 TEST_F(PulseIds, ThatLeapAheadInStepsOfUnderTenSecondsShutNoBankOut) {
   for (uint64_t pulse = 1540; pulse < 20'000; pulse += 540) {
     left.core->send(tagged_batch(pulse, 1, 1, pulse + 1));

@@ -134,6 +134,8 @@ class Judge {
     Shown& shown = windows_[window.begin];
     expect(!shown.frame.complete, name + " follows a complete one");
     expect(shown.frame.events() <= frame.events(), name + " goes backward");
+    expect(!seen.commit.hidden || (frame.complete && shown.frame.seq == 0),
+           name + " is hidden, though its window has other frames");
     shown.frame = frame;
     add_decoded(shown.bins, seen.body);
     if (seen.commit.provisional) return;
@@ -175,7 +177,9 @@ class Judge {
       const uint64_t skipped = info.pulse - std::exchange(last_declared_, info.pulse) - 1;
       // After the timing system has signed off, no skipped ID counts as time.
       const bool left = script_.pulses.at(info.pulse).away.contains(kTimingSource);
-      expect(info.skipped == (skipped < kPulseHz ? skipped : 0) || (left && info.skipped == 0),
+      const uint64_t own =
+          window.run == kNoRun ? skipped : std::min(skipped, info.pulse - window.run_begin);
+      expect(info.skipped == (skipped < kPulseHz ? own : 0) || (left && info.skipped == 0),
              name + " has the wrong length");
     }
   }

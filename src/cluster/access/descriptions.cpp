@@ -134,13 +134,12 @@ Edit compare_description(const toml::table& instrument, const fs::path& data) {
   edit.filed = without_values(std::move(edit.filed));
 
   const Instrument as_first = load_instrument(first);
-  auto cause = check_parts(as_first, edit.unlike_first);
-  if (!cause) {
-    cause = check_reach(load_instrument(instrument));
-    // Data of c06fc0c may have been recorded with an axis out of reach.
-    if (cause && check_reach(as_first)) cause.reset();
+  if (const auto cause = check_parts(as_first, edit.unlike_first)) {
+    fail_at(instrument, fmt::format("{}: {}", edit.instrument, *cause));
   }
-  if (cause) fail_at(instrument, fmt::format("{}: {}", edit.instrument, *cause));
+  // Data of c06fc0c may have been recorded with an axis out of reach.
+  if (const auto cause = check_reach(load_instrument(instrument)); cause && !check_reach(as_first))
+    fail_at(instrument, *cause);
   return edit;
 }
 

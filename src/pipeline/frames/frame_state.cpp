@@ -122,10 +122,14 @@ void apply_frame(FrameState& frame_state, const Commit& commit, const Frame& fra
   }
 }
 
-void apply_backfill(FrameState& frame_state, const Backfill& backfill) {
+void apply_backfill(FrameState& frame_state, const Backfill& backfill, bool opens_span) {
   std::erase(frame_state.backfills, backfill);
   const auto run = frame_state.runs.find(backfill.run);
   if (run == frame_state.runs.end()) return;
+  if (opens_span && span_of(run->second, backfill.histogram.id) == nullptr) {
+    run->second.histograms.push_back(
+        {backfill.histogram, backfill.end, backfill.end, {}, run->second.exposure});
+  }
   if (HistogramSpan* span = span_of(run->second, backfill.histogram.id)) {
     span->exposure += std::exchange(span->earlier, {});
     span->begin = run->second.plan.begin;
@@ -142,9 +146,10 @@ void FrameState::apply(const Commit& commit) {
   for (const RunPlan& plan : commit.runs) runs[plan.id].plan = plan;
   backfills.insert(backfills.end(), commit.backfills.begin(), commit.backfills.end());
   if (commit.settings) settings = *commit.settings;
+  for (const SensorChange& change : commit.sensors) sensors.add(change, complete_before());
   if (commit.frame && commit.provisional) guessed = commit.frame->window.begin;
   if (commit.frame && !commit.provisional) apply_frame(*this, commit, *commit.frame);
-  if (commit.backfilled) apply_backfill(*this, *commit.backfilled);
+  if (commit.backfilled) apply_backfill(*this, *commit.backfilled, commit.opens_span);
   if (commit.abandoned) std::erase(backfills, *commit.abandoned);
   if (commit.finished) runs[commit.finished->plan.id] = *commit.finished;
   std::erase_if(late, [&](const LateEvents& one) { return one.at < commit.late_catalogued; });

@@ -7,6 +7,7 @@
 #include "compute/fold/totals.hpp"
 #include "pipeline/frames/late_events.hpp"
 #include "pipeline/frames/open_windows.hpp"
+#include "pipeline/frames/sensor_lives.hpp"
 
 namespace halvard {
 
@@ -36,6 +37,8 @@ struct FrameState {
   std::vector<LateEvents> late;
   /// Those that the frontier has not passed.
   std::vector<WriteOff> write_offs;
+  /// Which of `readings` are in force.
+  SensorLives sensors;
 
   void apply(const Commit& commit);
   /// Whether every share of the source has passed these pulses.
@@ -44,7 +47,7 @@ struct FrameState {
   Pulse complete_before() const { return open.empty() ? published : open.oldest().window.begin; }
 
   MSGPACK_DEFINE(next, frontier, published, open, guessed, settings, runs, backfills, readings,
-                 timing_next, window_at, late, write_offs)
+                 timing_next, window_at, late, write_offs, sensors)
 };
 
 }  // namespace halvard

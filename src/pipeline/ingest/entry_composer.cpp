@@ -203,6 +203,13 @@ CommandReply EntryComposer::obey(const WriterTask& order) {
     return {.at = state_.timing->forming.begin, .era = state_.era};
   }
 
+  if (order.restart) {
+    // The timing stream may have a join that this one has not.
+    state_.joined = state_.joined || (state_.era < *order.restart && state_.session.ended.empty());
+    follow_restart(*order.restart);
+    return {.era = state_.era};
+  }
+
   const Command& command = order.command;
   const auto known = std::ranges::find(state_.answers, command.id,
                                        [](const Answer& answer) { return answer.reply.id; });

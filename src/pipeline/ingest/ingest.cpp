@@ -9,6 +9,7 @@
 #include "pipeline/ingest/intake.hpp"
 #include "pipeline/ingest/log_echo.hpp"
 #include "pipeline/ingest/planning.hpp"
+#include "pipeline/ingest/stragglers.hpp"
 #include "storage/log/chain.hpp"
 #include "storage/log/roster_watch.hpp"
 
@@ -166,6 +167,10 @@ class Ingest final : public Role {
   }
 
   bool sound(const WriterTask& order) const {
+    if (order.restart) {
+      return !order.join && order.stream != kTimingSource && order.stream < streams_.size() &&
+             order.restart <= kLastEra;
+    }
     if (order.join) {
       return order.stream == kTimingSource && order.command.kind == Command().kind &&
              order.join->source != kTimingSource && order.join->source < streams_.size();
@@ -192,6 +197,7 @@ class Ingest final : public Role {
     const std::optional<Record> record = decode<Record>(entry.head);
     if (!record) return;
     if (record->settings) sensors_.take(record->settings->revision);
+    stragglers_.follow(era_of(record->closed));
     if (!timing_.follow(instrument_, *record, env_.now(), env_.wall_ns())) return;
     for (auto& [id, peer] : peers_) {
       if (peer.intake) peer.intake->on_timing();
@@ -207,6 +213,7 @@ class Ingest final : public Role {
   EtcdEcho etcd_echo_{env_, log::chain_key(instrument_.stream_of(kTimingSource))};
   std::vector<std::unique_ptr<Stream>> streams_;
   WriterFinder writer_finder_;
+  Stragglers stragglers_{env_, *log_, instrument_, writer_finder_};
   TimingView timing_;
   KnownSensors sensors_{env_, *log_, instrument_};
   Context context_;

@@ -150,6 +150,27 @@ std::optional<std::string> check_revised(const Instrument& first, const Settings
   }
 }
 
+/// A backfill over pulses that cannot be binned would add their charge and none of their counts.
+std::optional<std::string> check_backfill(const Instrument& first, Settings settings,
+                                          const Command& command, const TimingState& state) {
+  const auto run = std::ranges::find_if(state.runs, [&](const RunPlan& plan) {
+    return plan.begin < command.at && command.at < plan.end.value_or(Pulse::max());
+  });
+  if (command.kind != Kind::kSetHistogram || !command.backfill || run == state.runs.end())
+    return {};
+  MissingGeometry lacked = run == state.runs.begin() ? state.run_lacked : MissingGeometry();
+  for (const Command& step : state.planned) {
+    if (step.kind != Kind::kSetDescription || step.at > command.at) continue;
+    if (step.at > run->begin) lacked.add(revised(first, settings.revision.parts));
+    std::ignore = change_settings(settings, step);
+  }
+  if (!lacked.hinders(first, command.histogram)) return std::nullopt;
+  return fmt::format(
+      "'{}' cannot be backfilled, since earlier pulses of run {} lack the geometry that it needs; "
+      "add it without a backfill",
+      command.histogram.name, run->id);
+}
+
 /// In pixel ranges.
 size_t planned_size(const Command& step) {
   const size_t parts = step.parts.empty() ? 0 : encode(step.parts).size() / sizeof(PixelRange);
@@ -164,6 +185,8 @@ CommandReply plan_settings(const Instrument& instrument, Settings settings, Puls
   if (const auto kept = binning_kept_by(command, settings, state); kept && at == closed) {
     return {.at = state.forming.begin, .histogram = *kept};
   }
+  if (const auto cause = check_backfill(instrument, settings, command, state))
+    return refuse("{}", *cause);
   CommandReply reply{.at = at};
   const bool sets_mask = changes_masks(command);
   const bool sets_histogram = command.kind == Kind::kSetHistogram;

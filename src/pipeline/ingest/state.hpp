@@ -10,6 +10,7 @@
 #include "formats/commands.hpp"
 #include "formats/source_messages.hpp"
 #include "formats/source_record.hpp"
+#include "model/instrument/missing_geometry.hpp"
 #include "pipeline/ingest/liveness.hpp"
 #include "pipeline/ingest/split_events.hpp"
 
@@ -53,10 +54,12 @@ struct TimingState {
   uint64_t revision = 0;
   /// The entry of the newest `GivenOrder`.
   std::optional<Offset> last_order;
+  /// Under the first run's earlier descriptions.
+  MissingGeometry run_lacked;
   MSGPACK_DEFINE(forming, declared, joins, idle, settings_version, settings_at, veto_mask, restate,
                  last_histogram, planned, runs, last_run, run_pulses, run_charge_uah,
                  run_ended_bins, last_pulse, run_partial_histograms, mask_version, runs_end,
-                 revision, last_order)
+                 revision, last_order, run_lacked)
 };
 
 /// The source's latest life.

@@ -162,6 +162,7 @@ void Timeline::cut(Record& record) {
     state_.run_charge_uah = 0;
     state_.run_ended_bins = 0;
     state_.run_partial_histograms.clear();
+    state_.run_lacked = {};
   }
 }
 
@@ -186,11 +187,14 @@ void Timeline::apply_settings(Offset offset, Record& record) {
     const Command command = std::move(state_.planned.front());
     state_.planned.erase(state_.planned.begin());
     if (binning_kept_by(command, *settings_, state_)) continue;
+    if (in_mid_run && command.kind == Command::Kind::kSetDescription)
+      state_.run_lacked.add(revised(instrument_, settings_->revision.parts));
     // The whole plan was tried out when the command was accepted.
     HALVARD_CHECK(!change_settings(*settings_, command));
     if (changes_masks(command)) ++state_.mask_version;
     if (command.kind != Command::Kind::kSetHistogram || !in_mid_run) continue;
-    if (command.backfill) {
+    // The run may have been ordered after the backfill was, so that nothing refused it.
+    if (command.backfill && !state_.run_lacked.hinders(instrument_, command.histogram)) {
       record.backfills.push_back({run->id, command.histogram, at});
     } else {
       state_.run_partial_histograms.push_back(command.histogram.id);
@@ -213,11 +217,13 @@ void Timeline::take_pulse(PulseInfo info, Record& record) {
   info.vetoed = (info.veto_bits & state_.veto_mask) != 0;
   const uint64_t skipped = state_.last_pulse ? info.pulse - *state_.last_pulse - 1 : 0;
   const bool brief = static_cast<double>(skipped) < instrument_.pulse_hz;
-  info.skipped = brief ? static_cast<uint32_t>(skipped) : 0;
+  const RunPlan* within = run_at(info.pulse);
+  const uint64_t own = within != nullptr ? std::min(skipped, info.pulse - within->begin) : skipped;
+  info.skipped = brief ? static_cast<uint32_t>(own) : 0;
   state_.last_pulse = info.pulse;
   state_.forming.pulses.push_back(info);
   ++state_.forming.end;
-  if (run_at(info.pulse) == nullptr) return;
+  if (within == nullptr) return;
 
   RunPlan& run = state_.runs.front();
   state_.run_pulses += 1 + info.skipped;

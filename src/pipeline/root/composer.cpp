@@ -1,5 +1,6 @@
 #include "pipeline/root/composer.hpp"
 
+#include <ranges>
 #include <set>
 
 #include "model/instrument/names.hpp"
@@ -22,6 +23,11 @@ Frame first_frame(const Instrument& instrument, const Window& window) {
     frame.unheard.push_back(source);
   }
   return frame;
+}
+
+bool is_blank(const Frame& frame) {
+  return frame.window.pulses.empty() && frame.events() == 0 && frame.readings.empty() &&
+         std::ranges::none_of(frame.gaps | std::views::values, &Gaps::has_tallies);
 }
 
 void name_missing(const Instrument& instrument, const std::vector<Progress>& progress,
@@ -78,14 +84,15 @@ Commit compose(const Instrument& instrument, const FrameState& frame_state, cons
     frame.readings.insert(frame.readings.end(), cover.readings.begin(), cover.readings.end());
     if (cover.source < frame_state.readings.size()) {
       for (const auto& [name, reading] : frame_state.readings[cover.source]) {
-        frame.in_force.push_back(reading);
+        if (frame_state.sensors.holds(cover.source, reading, window.begin))
+          frame.in_force.push_back(reading);
       }
     }
   }
   std::ranges::stable_sort(frame.readings, {}, &Reading::pulse);
   name_missing(instrument, progress, frame);
-  const bool hidden = window.pulses.empty() && frame.events() == 0 && frame.readings.empty() &&
-                      frame.lost.empty() && frame_state.guessed != window.begin;
+  // All of a window's frames are shown, or none, so only one that is its first and last is hidden.
+  const bool hidden = !frame.correction && frame.complete && is_blank(frame);
   return {.frame = std::move(frame), .covers = gathered.covers, .hidden = hidden};
 }
 

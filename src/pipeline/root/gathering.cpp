@@ -144,7 +144,7 @@ void Gathering::take_record(Offset offset, const Record& record) {
   if (!record.windows.empty()) {
     const Window& newest = record.windows.back();
     known_ = newest.end;
-    followed_ = newest.pulses.empty() ? std::nullopt : std::optional(newest);
+    followed_ = newest;
     followed_at_ = context_.env.now();
   }
   if (record.idle) followed_.reset();
@@ -275,7 +275,7 @@ void Gathering::describe(Readiness& readiness) const {
     readiness.gathered_before =
         std::min(*readiness.gathered_before, std::ranges::min(source.received));
   }
-  if (followed_) readiness.window_at = followed_at_;
+  if (followed_ && !followed_->pulses.empty()) readiness.window_at = followed_at_;
   if (const std::optional<Pulse> oldest = held_.oldest();
       oldest && *oldest < frame_state_.published) {
     readiness.owed = {oldest->value, instrument.window_period()};

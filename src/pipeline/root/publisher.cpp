@@ -12,6 +12,8 @@ constexpr uint64_t kFramesPerTurn = 128;
 /// After this many provisional frames, one stands for the second number of windows.
 constexpr uint32_t kPromptProvisionalFrames = 600;
 constexpr int kWindowsPerSlowFrame = 10;
+/// After a stretch of skipped IDs, timing is given as long as they last, up to this.
+constexpr Duration kLongestSkip = 2s;
 
 }  // namespace
 
@@ -155,6 +157,12 @@ void Publisher::publish_corrections(Pulse before) {
 }
 
 void Publisher::publish(const Window& window, const TimedWindow* first) {
+  if (first != nullptr) {
+    std::vector<SensorChange> changes =
+        sensor_changes(context_.instrument, frame_state_.settings.revision,
+                       first->settings->revision, window.begin);
+    if (!changes.empty()) appender_.append({.sensors = std::move(changes)});
+  }
   const Gathered gathered = gathering_.take(window.begin);
   Commit commit =
       compose(context_.instrument, frame_state_, window, gathered, gathering_.progress());
@@ -166,7 +174,7 @@ void Publisher::publish(const Window& window, const TimedWindow* first) {
   ++frames_;
   if (commit.frame && commit.frame->complete)
     event_problems_.see(*commit.frame, context_.env.now());
-  if (commit.frame && !commit.frame->complete && !commit.hidden) ++partial_frames_;
+  if (commit.frame && !commit.frame->complete) ++partial_frames_;
   appender_.append(std::move(commit), gathered.body);
 }
 
@@ -174,7 +182,14 @@ std::optional<Instant> Publisher::provisional_due() const {
   const std::optional<Window>& followed = gathering_.followed();
   if (!followed || followed->end != frame_state_.published) return std::nullopt;
   const Duration period = context_.instrument.window_period();
-  if (provisional_frames_ == 0) return gathering_.followed_at() + period + patience_.value();
+  if (provisional_frames_ == 0) {
+    // Timing may close a stretch before its time has passed.
+    const uint64_t skipped = followed->pulses.empty() ? followed->end - followed->begin : 0;
+    const std::chrono::duration<double> lasts(static_cast<double>(skipped) /
+                                              context_.instrument.pulse_hz);
+    const auto ahead = lasts < kLongestSkip ? duration_cast<Duration>(lasts) : kLongestSkip;
+    return gathering_.followed_at() + ahead + period + patience_.value();
+  }
   const bool prompt = provisional_frames_ < kPromptProvisionalFrames;
   return provisional_at_ + (prompt ? 1 : kWindowsPerSlowFrame) * period;
 }
@@ -212,7 +227,8 @@ void Publisher::add_to(Report& report) const {
   const bool timing_silent = provisional_frames_ > 0 && gathering_.followed();
   report.metrics["timing_silent"] = timing_silent ? 1 : 0;
   if (timing_silent) {
-    report.problems.emplace_back("the timing source is silent; windows wait until it returns");
+    report.problems.emplace_back(
+        "no pulses reach the log from the timing source; windows wait until they do");
   }
   if (frame_state_.open.size() > 2) {
     report.problems.push_back(

@@ -25,6 +25,19 @@ bool has_reached_preset(const Instrument& instrument, const RunSummary& run) {
   return preset.counts > 0 && counts >= preset.counts;
 }
 
+/// Whether the run is gone, or went on in another binning that was ordered for the same pulse.
+bool is_moot(const FrameState& frame_state, const Backfill& order) {
+  const auto found = frame_state.runs.find(order.run);
+  if (found == frame_state.runs.end()) return true;
+  const RunSummary& run = found->second;
+  const Pulse end = run.plan.end.value_or(Pulse::max());
+  if (run.totals_at || end < order.end) return true;
+  return std::min(end, frame_state.published) > order.end &&
+         std::ranges::none_of(run.histograms, [&](const HistogramSpan& span) {
+           return span.spec.id == order.histogram.id && span.begin == order.end;
+         });
+}
+
 }  // namespace
 
 RunController::RunController(Context& context, Appender& appender, const Follower& follower)
@@ -37,7 +50,7 @@ RunController::RunController(Context& context, Appender& appender, const Followe
 }
 
 void RunController::advance() {
-  if (!stopping_.waiting()) enforce_presets();
+  enforce_presets();
   if (!backfilling_) backfill();
   if (!finishing_.waiting()) finish();
   auditor_.advance();
@@ -45,16 +58,17 @@ void RunController::advance() {
 
 void RunController::enforce_presets() {
   const FrameState& frame_state = follower_.frame_state();
+  std::erase_if(stopping_, [](const auto& stop) { return !stop.second.waiting(); });
   for (const auto& [id, run] : frame_state.runs) {
     const bool goes_on = frame_state.published + 2 * context_.instrument.window_pulses <
                          run.plan.end.value_or(Pulse::max());
-    if (!goes_on || !has_reached_preset(context_.instrument, run)) continue;
-    stopping_ = commands_->send({.kind = Command::Kind::kStopRun, .by = "preset", .run = id},
-                                [this](const CommandReply& /*reply*/) {
-                                  stopping_ =
-                                      context_.env.after(kRetryDelay, [this] { advance(); });
-                                });
-    return;
+    if (!goes_on || stopping_.contains(id) || !has_reached_preset(context_.instrument, run))
+      continue;
+    stopping_[id] = commands_->send({.kind = Command::Kind::kStopRun, .by = "preset", .run = id},
+                                    [this, id = id](const CommandReply& /*reply*/) {
+                                      stopping_[id] =
+                                          context_.env.after(kRetryDelay, [this] { advance(); });
+                                    });
   }
 }
 
@@ -62,17 +76,9 @@ void RunController::backfill() {
   const FrameState& frame_state = appender_.frame_state();
   if (frame_state.backfills.empty()) return;
   const Backfill order = frame_state.backfills.front();
+  if (is_moot(frame_state, order)) return appender_.append({.backfilled = order});
+  if (frame_state.complete_before() < order.end) return;
   const auto run = frame_state.runs.find(order.run);
-  const bool moot = run == frame_state.runs.end() || run->second.totals_at ||
-                    run->second.plan.end.value_or(Pulse::max()) <= order.end;
-  if (moot) return appender_.append({.backfilled = order});
-  // Waiting for its first live window means that it has its span, and that no source is behind.
-  if (frame_state.complete_before() <= order.end) return;
-  if (std::ranges::none_of(run->second.histograms, [&](const HistogramSpan& span) {
-        return span.spec.id == order.histogram.id && span.begin == order.end;
-      })) {
-    return appender_.append({.backfilled = order});
-  }
   backfilling_ =
       sum_all_shares(context_, {{}, order.run, run->second.plan.begin, order.end, order.histogram},
                      [this, order](std::optional<tree::SumReply> sum) {
@@ -85,14 +91,16 @@ void RunController::commit_backfill(const Backfill& order, tree::SumReply sum) {
   const auto is_ordered = [&](const HistogramCounts& histogram) {
     return fits(histogram, context_.instrument, order.histogram);
   };
-  if (sum.gone) {
+  if (is_moot(appender_.frame_state(), order)) {
+    appender_.append({.backfilled = order});
+  } else if (sum.gone) {
     spdlog::error("run {}: '{}' cannot be backfilled, since earlier events are gone", order.run,
                   order.histogram.name);
     appender_.append({.abandoned = order});
   } else if (std::ranges::all_of(sum.counts.histograms, is_ordered)) {
     // The run's tallies have these events already.
     sum.counts.tallies = {};
-    appender_.append({.backfilled = order}, {{std::move(sum.counts)}});
+    appender_.append({.backfilled = order, .opens_span = true}, {{std::move(sum.counts)}});
   }
 }
 

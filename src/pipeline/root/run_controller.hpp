@@ -1,5 +1,7 @@
 #pragma once
 
+#include <map>
+
 #include "formats/commands.hpp"
 #include "pipeline/frames/follower.hpp"
 #include "pipeline/ingest/command_client.hpp"
@@ -32,7 +34,8 @@ class RunController {
   Appender& appender_;
   const Follower& follower_;
   std::unique_ptr<CommandClient> commands_;
-  Pending stopping_;
+  /// By run, the stop at its preset, or the rest before that is tried again.
+  std::map<RunId, Pending> stopping_;
   std::unique_ptr<tree::SumQuery> backfilling_;
   Pending finishing_;
   Auditor auditor_;

@@ -11,7 +11,7 @@ class WorkerSumService : public ParentService {
  public:
   WorkerSumService(Context& context, WorkerGroup& worker_group, Link& parent,
                    const SumRequest& request)
-      : answer_(context.env, parent),
+      : answer_(context.env, parent, [&worker_group] { return worker_group.is_silent(); }),
         collector_(context.env, request.set.shares.size(),
                    [this](const std::optional<SumReply>& sum) { answer_.finish(sum); }) {
     for (const Share share : request.set.shares) {

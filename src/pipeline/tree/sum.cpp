@@ -60,12 +60,13 @@ void SumQuery::ask_again(Part& part, Duration delay) {
   part.timer = env_.after(delay, [this, &part] { ask(part); });
 }
 
-SumAnswer::SumAnswer(Env& env, Link& parent) : env_(env), parent_(parent) {
+SumAnswer::SumAnswer(Env& env, Link& parent, std::function<bool()> is_stalled)
+    : env_(env), parent_(parent), is_stalled_(std::move(is_stalled)) {
   say_working();
 }
 
 void SumAnswer::say_working() {
-  if (parent_.backlog_bytes() == 0) parent_.send(Working{});
+  if (parent_.backlog_bytes() == 0 && !(is_stalled_ && is_stalled_())) parent_.send(Working{});
   timer_ = env_.after(kLongestWait, [this] { say_working(); });
 }
 

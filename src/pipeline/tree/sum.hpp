@@ -50,7 +50,8 @@ class SumQuery {
 /// A child's side of a sum: it says that it is working, until it has the answer.
 class SumAnswer {
  public:
-  SumAnswer(Env& env, Link& parent);
+  /// While `is_stalled`, it says nothing either.
+  SumAnswer(Env& env, Link& parent, std::function<bool()> is_stalled = {});
   /// With nothing, it falls silent, and the parent asks someone else.
   void finish(const std::optional<SumReply>& sum);
 
@@ -59,6 +60,7 @@ class SumAnswer {
 
   Env& env_;
   Link& parent_;
+  std::function<bool()> is_stalled_;
   Pending timer_;
 };
 

@@ -62,6 +62,12 @@ void WorkerGroup::withdraw(uint64_t id) {
   }
 }
 
+bool WorkerGroup::is_silent() const {
+  return std::ranges::all_of(members_ | std::views::values, [this](const Member& member) {
+    return !member.is_idle() && env_.now() - member.active_at > kSilence;
+  });
+}
+
 // While every worker owes a fold, the machine is short of cores, and a sibling would be no quicker.
 bool WorkerGroup::is_excused(uint64_t id, Instant since) const {
   const auto members = members_ | std::views::values;

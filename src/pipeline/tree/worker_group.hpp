@@ -38,6 +38,8 @@ class WorkerGroup {
   /// `job.done` is called once, never from inside this call. The worker group outlives the ticket.
   [[nodiscard]] Ticket submit(Job job);
   bool empty() const { return members_.empty(); }
+  /// Whether every worker has work, and none has been heard for long.
+  bool is_silent() const;
   void add_to(Report& report) const;
 
  private:

@@ -78,7 +78,8 @@ void TimingFeed::resolve_settings() {
     }
     fetching_tables_.reset();
     queue_.front().settings = known->second;
-  } else if (!settings_reader_) {
+  } else if (!settings_reader_ && !fetching_tables_) {
+    // A fetch of tables has a copy of its settings, so it needs no reader if they are forgotten.
     settings_reader_ =
         read_records(*context_.log,
                      {.stream = context_.instrument.stream_of(kTimingSource),
@@ -94,13 +95,15 @@ void TimingFeed::resolve_settings() {
 }
 
 void TimingFeed::resolve_tables(Settings settings, const Parts& fetched) {
-  TableValues values;
+  TableValues values = last_tables_;
   collect_values(fetched, values);
   for (const auto& [version, known] : context_.settings)
     collect_values(known->revision.parts, values);
   fill_tables(settings.revision.parts, values);
   Parts lacking = lacking_for(context_.instrument, source_, settings.revision.parts);
   if (lacking.empty()) {
+    last_tables_.clear();
+    collect_values(settings.revision.parts, last_tables_);
     remember(settings);
     queue_.front().settings = context_.settings[settings.version] =
         std::make_shared<const Settings>(settings);

@@ -3,6 +3,7 @@
 #include <deque>
 
 #include "formats/source_record.hpp"
+#include "model/instrument/revision.hpp"
 #include "pipeline/windows/context.hpp"
 
 namespace halvard {
@@ -54,6 +55,8 @@ class TimingFeed {
   std::unique_ptr<log::Reader> settings_reader_;
   SourceIndex source_ = kTimingSource;
   std::shared_ptr<void> fetching_tables_;
+  /// A feed that is far behind finds its last settings forgotten, and mostly needs these again.
+  TableValues last_tables_;
 };
 
 }  // namespace halvard

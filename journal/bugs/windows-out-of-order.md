@@ -1,0 +1,18 @@
+# A skipped ID's window came after later ones, and had no picture
+
+Also found as `skipped-window-has-no-picture`.
+
+**Found by.** Three independent tests, of the Python client, of clients' histories and of runs, each by a
+model.
+
+**How it showed.** Timing skipped an ID for which a late bank had events. `windows()` yielded that window
+after later ones, and asking for its picture later got 404.
+
+**Cause.** Its first, partial frame was empty and so hidden. Viewers first met it as a correction, and a sum
+that read the log took the range for settled without it.
+
+**Fix.** A partial frame is never hidden (`partial-window-never-corrected.md`).
+
+**Cost.** As there.
+
+**Test.** `test_a_skipped_window_that_a_late_bank_fills_is_shown_in_order` in `tests/e2e/test_skipped_ids.py`.

@@ -1,0 +1,67 @@
+#include "pipeline/frames/sensor_lives.hpp"
+
+#include <algorithm>
+#include <set>
+#include <tuple>
+
+#include "model/instrument/revision.hpp"
+
+namespace halvard {
+namespace {
+
+/// Each one's source, name and unit.
+using SensorSet = std::set<std::tuple<SourceIndex, std::string, std::string>>;
+
+SensorSet sensors_under(const Instrument& first, const Revision& revision) {
+  const Instrument instrument = revised(first, revision.parts);
+  SensorSet sensors;
+  for (SourceIndex source = 0; source < instrument.sources.size(); ++source) {
+    for (const Sensor& sensor : instrument.sources[source].sensors)
+      sensors.emplace(source, sensor.name, sensor.unit);
+  }
+  return sensors;
+}
+
+}  // namespace
+
+std::vector<SensorChange> sensor_changes(const Instrument& first, const Revision& before,
+                                         const Revision& now, Pulse at) {
+  std::vector<SensorChange> changes;
+  if (before.version == now.version) return changes;
+  const auto add = [&](const SensorSet& these, const SensorSet& unless, bool begins) {
+    for (const auto& sensor : these) {
+      if (!unless.contains(sensor))
+        changes.push_back({std::get<0>(sensor), std::get<1>(sensor), at, begins});
+    }
+  };
+  const SensorSet old = sensors_under(first, before);
+  const SensorSet present = sensors_under(first, now);
+  add(old, present, /*begins=*/false);
+  add(present, old, /*begins=*/true);
+  return changes;
+}
+
+void SensorLives::add(const SensorChange& change, Pulse oldest_open) {
+  std::vector<SensorChange>& changes = changes_[{change.source, change.name}];
+  changes.push_back(change);
+  auto first_needed = changes.begin();
+  for (auto one = changes.begin(); one != changes.end() && one->at <= oldest_open; ++one) {
+    if (!one->begins) first_needed = one;
+  }
+  changes.erase(changes.begin(), first_needed);
+}
+
+bool SensorLives::holds(SourceIndex source, const Reading& reading, Pulse pulse) const {
+  const auto found = changes_.find({source, reading.name});
+  if (found == changes_.end()) return true;
+  bool exists = true;
+  for (const SensorChange& change : found->second) {
+    if (change.at > pulse) break;
+    // A new sensor's first reading may be stamped a little before it began, so only ends count.
+    if (!change.begins && reading.pulse < change.at) return false;
+    exists = change.begins;
+  }
+  return exists;
+}
+
+}  // namespace halvard

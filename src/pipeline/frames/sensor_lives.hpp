@@ -1,0 +1,34 @@
+#pragma once
+
+#include <map>
+#include <msgpack/adaptor/pair.hpp>
+#include <string>
+#include <utility>
+#include <vector>
+
+#include "formats/frame_commit.hpp"
+#include "model/instrument/instrument.hpp"
+
+namespace halvard {
+
+/// What becomes of the sensors when the description `now` replaces `before` at a pulse.
+std::vector<SensorChange> sensor_changes(const Instrument& first, const Revision& before,
+                                         const Revision& now, Pulse at);
+
+/// When sensors were removed, moved or given another unit. A source that is behind still fills in
+/// windows from before such a change, so readings are judged by window and not dropped.
+class SensorLives {
+ public:
+  /// No window before `oldest_open` will be asked about again.
+  void add(const SensorChange& change, Pulse oldest_open);
+  /// Whether a source's last reading of a name is of the sensor that has that name at `pulse`.
+  bool holds(SourceIndex source, const Reading& reading, Pulse pulse) const;
+
+  MSGPACK_DEFINE(changes_)
+
+ private:
+  /// By source and name, in order.
+  std::map<std::pair<SourceIndex, std::string>, std::vector<SensorChange>> changes_;
+};
+
+}  // namespace halvard

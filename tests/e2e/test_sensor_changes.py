@@ -1,0 +1,38 @@
+"""Which readings are in force once a sensor has been removed, moved or given another unit."""
+
+from harness.by_hand import ByHand
+
+FURNACE = {'unit = "T"': 'unit = "T"\nsource = "furnace"'}
+
+
+def test_a_moved_sensor_has_only_the_readings_of_its_new_source(start_cluster):
+    with ByHand(start_cluster(edit=FURNACE), "sample", "furnace") as beam:
+        beam.sources["sample"].send_reading("temperature", 4.2, pulse=beam.pulse)
+        assert beam.play(12)["in_force"] == {"temperature": 4.2}
+        beam.small.add_sensor("temperature", "K", source="furnace")
+        assert beam.play(6)["in_force"] == {}
+        beam.sources["furnace"].send_reading("temperature", 900, pulse=beam.pulse)
+        assert beam.play(12)["in_force"] == {"temperature": 900}
+
+
+def test_a_removed_sensor_leaves_no_reading_but_to_the_windows_before(cluster):
+    with ByHand(cluster, "sample") as beam:
+        sample = beam.sources["sample"]
+        sample.send_reading("temperature", 300, pulse=beam.pulse)
+        sample.send_reading("field", 2, pulse=beam.pulse)
+        beam.play(12)
+        # The sensors' source is behind while the change is published.
+        beam.declare(612, 618)
+        beam.small.remove_sensor("temperature")
+        beam.declare(618, 624)
+        beam.frame(first_pulse=618, provisional=False)
+        beam.count(612, 624)
+        beam.pulse = 624
+        assert beam.play(6)["in_force"] == {"field": 2}
+        assert beam.frame(first_pulse=612, complete=True)["in_force"]["temperature"] == 300
+
+        beam.small.add_sensor("temperature", "K")
+        beam.small.add_sensor("field", "T")
+        assert beam.play(6)["in_force"] == {"field": 2}
+        beam.small.add_sensor("field", "mT")
+        assert beam.play(6)["in_force"] == {}

@@ -1,0 +1,40 @@
+"""The windows of pulse IDs that timing does not declare."""
+
+from harness import wait_for
+from harness.by_hand import EVENTS_PER_PULSE, ByHand
+
+
+def test_a_skipped_window_that_a_late_bank_fills_is_shown_in_order(cluster):
+    with ByHand(cluster) as beam:
+        beam.play(12)
+        beam.timing.send_pulse(612, charge_uah=1)
+        beam.declare(614, 630)
+        beam.frame(last_pulse=629, provisional=False)
+        beam.count(612, 630)
+        beam.frame(last_pulse=629, complete=True)
+    firsts = list(dict.fromkeys(frame["first_pulse"] for frame in cluster.frames()))
+    assert firsts == sorted(firsts)
+    assert [one["complete"] for one in cluster.frames() if one["first_pulse"] == 613] == [
+        False,
+        True,
+    ]
+    assert cluster.bins("image", "pulses:613-613")[1]["exposure"]["events"] == EVENTS_PER_PULSE
+
+
+def test_an_empty_skipped_window_is_corrected_though_timing_is_late_again(cluster):
+    with ByHand(cluster) as beam:
+        beam.play(12)
+        beam.frame(first_pulse=612, provisional=True)
+        beam.declare(630, 642)
+        beam.frame(first_pulse=612, provisional=False, complete=False)
+        beam.frame(first_pulse=642, provisional=True)
+        beam.count(630, 642)
+        beam.frame(first_pulse=612, complete=True)
+
+
+def test_timing_that_falls_silent_after_a_skipped_id_is_reported(cluster):
+    with ByHand(cluster) as beam:
+        beam.play(12)
+        beam.timing.close_through(612)
+        assert beam.frame(first_pulse=613, provisional=True)["missing"] == ["timing"]
+        wait_for(lambda: "from the timing source" in cluster.run("status").stdout, "the problem")
