@@ -70,6 +70,18 @@ def test_a_shown_window_of_skipped_ids_is_no_time_held():
         first_steady(iter([before, skipped, after]), "t", (299, 301), 0.2, 60, False)
 
 
+def test_time_without_beam_is_held_as_far_as_ids_and_the_sensors_clock_agree():
+    def steady(ns_per_pulse):
+        frames = list(windows({}, range(0, 120, 6), None))
+        for one in frames:
+            time_ns = one.first_pulse * ns_per_pulse
+            one.seconds, one.readings = 0, [halvard.Reading(one.first_pulse, "t", 300, time_ns)]
+        return first_steady(iter(frames), "t", (299, 301), 0.2, 60, False).first_pulse
+
+    assert steady(10**9 // 60) == steady(10**12) == 12
+    assert steady(10**9 // 120) == 24
+
+
 def test_the_hold_begins_anew_after_a_window_that_is_written_off():
     frames = list(windows(dict.fromkeys(range(0, 60, 6), 300), range(0, 60, 6), None))
     frames[1].complete = False

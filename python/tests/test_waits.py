@@ -6,7 +6,7 @@ from concurrent.futures import ThreadPoolExecutor
 
 import halvard
 import pytest
-from harness.program import PATIENCE
+from harness.program import PATIENCE, wait_for
 
 
 def test_a_count_that_the_run_has_reached_is_not_waited_for(stepped):
@@ -31,6 +31,16 @@ def test_the_counts_of_the_run_before_end_no_wait(stepped):
         stepped.shown()
         stepped.play(30)
         assert waiting.result().run == second
+
+
+def test_a_run_that_is_still_stopping_is_not_the_current_one(stepped):
+    instrument = stepped.instrument
+    instrument.start_run(seconds=1)
+    stepped.play(30)
+    stepped.play(42, bank=False)
+    wait_for(lambda: instrument.run(1).state == "stopping", "the run to stop")
+    with pytest.raises(TimeoutError):
+        instrument.wait_for_counts(100, timeout=2)
 
 
 def test_a_run_that_ends_short_ends_the_wait_though_no_frame_follows(stepped):

@@ -340,6 +340,8 @@ class Viewer:
         # Unlike the state, a list of runs is given only by a gateway that has caught up.
         listed = json.loads(self._await("/runs", deadline, limit=1))["runs"]
         current = json.loads(self._await("/state", deadline))["run"]
+        if current and current["state"] == "stopping":
+            current = None
         run = current["id"] if current else None
         highest = listed[0]["id"] if listed else 0
 

@@ -6,7 +6,7 @@ import math
 from collections.abc import Iterator
 
 from ._errors import HalvardError
-from ._records import Frame
+from ._records import Frame, Reading
 
 Start = tuple[int, int]
 
@@ -57,13 +57,20 @@ def first_steady(
     # Time is counted in the pulse periods that each window lasts, since IDs may leap.
     passed = 0
     since = None
+    before: tuple[int, Reading] | None = None
     for window in windows:
         end = passed + round(window.seconds * pulse_hz)
-        seen = [
-            (max(passed, end - (window.last_pulse + 1 - one.pulse)), one.value)
-            for one in window.readings
-            if one.name == sensor
-        ]
+        seen = []
+        for one in (one for one in window.readings if one.name == sensor):
+            at = max(passed, end - (window.last_pulse + 1 - one.pulse))
+            if before:
+                # Pulses that timing does not declare, as without beam, last no time. They count
+                # as far as both the IDs and the sensor's clock have gone on.
+                by_clock = round((one.time_ns - before[1].time_ns) * pulse_hz / 1e9)
+                at = max(at, before[0] + max(0, min(one.pulse - before[1].pulse, by_clock)))
+            before = (at, one)
+            seen.append((at, one.value))
+            end = max(end, at)
         if window.unlisted_readings and seen:
             # Any of those before the last may have been outside the band.
             seen = [(passed, math.nan), seen[-1]]
