@@ -10,6 +10,7 @@
 
 #include <atomic>
 #include <list>
+#include <map>
 #include <random>
 
 #include "base/error.hpp"
@@ -69,7 +70,7 @@ struct RealEnv::State {
   EtcdStore meta{loop, etcd};
   std::optional<Access> access;
   std::optional<Listener> listener;
-  std::optional<asio::thread_pool> background;
+  std::map<std::string, asio::thread_pool> lanes;
 };
 
 RealEnv::RealEnv(Address address, Network network)
@@ -176,12 +177,19 @@ Pending RealEnv::after(Duration delay, std::function<void()> callback) {
 }
 
 Pending RealEnv::offload(std::function<void()> work, std::function<void()> done) {
-  if (!state_->background) {
-    asio::post(state_->background.emplace(1),
+  return offload_in("", std::move(work), std::move(done));
+}
+
+Pending RealEnv::offload_in(const std::string& lane, std::function<void()> work,
+                            std::function<void()> done) {
+  const auto [entry, is_new] = state_->lanes.try_emplace(lane, 1);
+  asio::thread_pool& thread = entry->second;
+  if (is_new) {
+    asio::post(thread,
                [] { ::setpriority(PRIO_PROCESS, static_cast<id_t>(::gettid()), kBackgroundNice); });
   }
   auto guarded = Pending::guard(std::move(done));
-  asio::post(*state_->background, [&loop = state_->loop, work = std::move(work),
+  asio::post(thread, [&loop = state_->loop, work = std::move(work),
                                    done = std::move(guarded.second)]() mutable {
     try {
       std::exchange(work, nullptr)();

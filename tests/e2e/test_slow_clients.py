@@ -1,8 +1,11 @@
 """Answers that take long to make, or to read."""
 
 import contextlib
+import http.client
 import http.server
+import json
 import re
+import select
 import socket
 import threading
 import time
@@ -74,3 +77,36 @@ histogram = [{ name = "image" }]
                 assert received < whole / 2
                 time.sleep(0.25)
     assert received > whole
+
+
+def test_costly_commands_hold_back_no_other_instrument(start_cluster):
+    cluster = start_cluster(
+        text="""[[instrument]]
+name = "x"
+pulse_hz = 60
+processes = { workers = 1, nodes = 1 }
+bank = [{ name = "a", width = 2, height = 1, first_id = 1 }]
+[[instrument]]
+name = "big"
+pulse_hz = 60
+moderator_distance = 20
+processes = { workers = 1, nodes = 1 }
+bank = [{ name = "a", width = 4096, height = 4000, first_id = 1, distance = 2, two_theta = [2, 9] }]
+"""
+    )
+    gateway = Gateways(cluster.client["gateways"][:1], cluster.client["token"], "", PATIENCE)
+    # It is out of reach, which takes a look at every pixel.
+    axis = {"quantity": "d_spacing", "low": 0, "high": 1e5, "bins": 100}
+    costly = json.dumps({"command": "set_histogram", "name": "d", "axis": axis})
+    headers = {"Authorization": f"Bearer {cluster.client['token']}"}
+    with contextlib.ExitStack() as stack:
+        links = []
+        for _ in range(95):
+            link = http.client.HTTPConnection(cluster.client["gateways"][0].split("//")[1])
+            stack.callback(link.close)
+            link.request("POST", "/api/instruments/big/commands", costly, headers)
+            links.append(link)
+        assert links[0].getresponse().status == http.HTTPStatus.BAD_REQUEST
+        gateway.ask(0, "/api/instruments/x/commands", {}, PATIENCE, {"command": "start_run"})
+        answered, _, _ = select.select([link.sock for link in links[1:]], [], [], 0)
+        assert len(answered) < 80

@@ -182,7 +182,9 @@ Work InstrumentRequests::command(const std::string& body, const shell::Principal
   if (!rate.take(env_.now())) {
     throw Refusal(Status::kTooManyRequests, "over {} commands a second", kCommandsPerSecond);
   }
-  // A large mask takes tens of milliseconds to read, which no frame should wait for.
+  // A large mask takes tens of milliseconds to read, which no frame should wait for. Nor
+  // should another instrument's commands, or another user's.
+  const std::string lane = fmt::format("{}/{}", instrument_->name, giver.name);
   const auto order = std::make_shared<ParsedCommand>(ParsedCommand{.body = body, .giver = giver});
   const auto steps = std::make_shared<Steps>();
   auto read = [order, wanted = std::weak_ptr(steps), instrument = instrument_] {
@@ -210,11 +212,11 @@ Work InstrumentRequests::command(const std::string& body, const shell::Principal
     if (order->refused) return respond(*order->refused);
     next = commands_->send(order->command, answer);
   };
-  auto read_again = [this, order, &next = steps->next, read, send](FetchedSettings settings) {
+  auto read_again = [this, order, &next = steps->next, lane, read, send](FetchedSettings settings) {
     order->in_force = std::move(settings);
-    next = env_.offload(read, send);
+    next = env_.offload_in(lane, read, send);
   };
-  steps->next = env_.offload(read, [this, order, &fetching = steps->fetching, read_again, send] {
+  steps->next = env_.offload_in(lane, read, [this, order, &fetching = steps->fetching, read_again, send] {
     if (!order->needs_settings) return send();
     fetching = fetch_settings_(read_again);
   });
