@@ -91,7 +91,9 @@ struct Parcel {
   /// The source knows what became of every parcel up to this one.
   uint64_t settled = 0;
   Batch batch;
-  MSGPACK_DEFINE(sequence, settled, batch)
+  /// The longest time of flight among some of its events, which ingest may not get to see.
+  std::optional<int32_t> sampled_flight_ns;
+  MSGPACK_DEFINE(sequence, settled, batch, sampled_flight_ns)
 };
 
 /// Is answered at once with a `Pong`, and with `LogReached` after a round trip to the log.

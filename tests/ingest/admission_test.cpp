@@ -55,6 +55,23 @@ TEST_F(Admission, SavesEventsAsTheyWereSent) {
   EXPECT_EQ(seen.record.closed, Pulse{1001});
 }
 
+TEST(LongFlights, ADetectorWhoseTimesStayWithinOnePeriodIsReported) {
+  IngestRig rig(1, 2, [](Instrument& instrument) { instrument.longest_flight_time = 30ms; });
+  rig.play(rig.connect("timing"), 1000, 1006);
+  const auto problems_after = [&](const std::string& source, uint32_t pixel, int32_t longest_ns) {
+    Life& life = rig.connect(source);
+    std::vector<int32_t> tofs_ns(1000);
+    for (size_t at = 0; at < tofs_ns.size(); ++at) tofs_ns[at] = longest_ns / 1000 * at;
+    for (int batch = 0; batch < 120; ++batch)
+      rig.send(life, event_batch({1010}, std::vector(tofs_ns.size(), pixel), tofs_ns));
+    return rig.world.find<Role>(rig.serving(source))->report().problems;
+  };
+  EXPECT_THAT(problems_after("right", 1000, 20'000'000), testing::IsEmpty());
+  EXPECT_THAT(problems_after("monitor", 0, 5'000'000), testing::IsEmpty());
+  EXPECT_THAT(problems_after("left", 0, 16'600'000),
+              ElementsAre(HasSubstr("left: Its times of flight stay within one period")));
+}
+
 TEST_F(Admission, RefusesDamagedEvents) {
   Batch batch = tagged_batch(1000, 7, 700, 1001);
   batch.blocks = batch.blocks.slice(0, batch.blocks.size() - 1);

@@ -251,6 +251,17 @@ bool unpack_next(std::span<const uint8_t>& blocks, Block& block) {
   return true;
 }
 
+std::optional<int32_t> sample_longest_flight(std::span<const uint8_t> blocks, uint64_t turn) {
+  const std::optional<BlockIndex> index = index_blocks(blocks);
+  if (!index || index->ends.empty()) return std::nullopt;
+  // Events are sorted, so turns that follow each other must pick blocks that lie far apart.
+  const size_t pick = ((turn * 0x9E3779B97F4A7C15) >> 32) % index->ends.size();
+  blocks = blocks.subspan(pick == 0 ? 0 : index->ends[pick - 1]);
+  Block& block = scratch_block();
+  if (!unpack_next(blocks, block)) return std::nullopt;
+  return std::ranges::max(std::span(block.tofs_ns).first(block.events));
+}
+
 bool unpack(std::span<const uint8_t> blocks, std::vector<uint32_t>& pixels,
             std::vector<int32_t>& tofs_ns) {
   Block& block = scratch_block();

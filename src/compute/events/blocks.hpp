@@ -29,6 +29,10 @@ struct BlockIndex {
 [[nodiscard]] bool unpack(std::span<const uint8_t> blocks, std::vector<uint32_t>& pixels,
                           std::vector<int32_t>& tofs_ns);
 
+/// The longest time of flight in one of the blocks, which `turn` picks. Nothing if there are none,
+/// or they are malformed.
+std::optional<int32_t> sample_longest_flight(std::span<const uint8_t> blocks, uint64_t turn);
+
 /// A block's stair, where it alone tells the pixels. It starts in the first event's pixel, and the
 /// pixel changes whenever the height reaches a multiple of 2^`time_bits`.
 struct PixelStair {

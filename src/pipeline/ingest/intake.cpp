@@ -216,6 +216,10 @@ void Intake::write(Arrival arrival) {
   if (verdict.refusal.empty()) {
     counts.events += verdict.index.events;
     counts.bytes += arrival.parcel.batch.blocks.size();
+    // A monitor may stand so near the moderator that its flights are short.
+    const std::optional<int32_t>& flight_ns = arrival.parcel.sampled_flight_ns;
+    if (flight_ns && context_.instrument.sources[source_].kind == SourceKind::kDetector)
+      stream_.flights().see(context_.instrument, *flight_ns, arrival.at);
   } else {
     ++counts.refused_batches;
     counts.refused_events += verdict.index.events;

@@ -7,6 +7,7 @@
 #include <optional>
 
 #include "pipeline/ingest/entry_composer.hpp"
+#include "pipeline/ingest/flight_watch.hpp"
 #include "pipeline/ingest/lead.hpp"
 #include "pipeline/ingest/pulse_offset.hpp"
 #include "runtime/role.hpp"
@@ -68,6 +69,7 @@ class Stream {
   void detach(const Guest& guest);
 
   StreamCounts& counts() { return counts_; }
+  FlightWatch& flights() { return flights_; }
   void complain(std::string complaint);
   Report report() const;
 
@@ -105,6 +107,7 @@ class Stream {
   std::deque<Obeyed> obeyed_;
   StreamCounts counts_;
   PulseOffset offset_;
+  FlightWatch flights_;
 };
 
 }  // namespace halvard::ingest

@@ -285,7 +285,8 @@ class Core final : public SourceCore {
     using Progress = pieces::Sender::Progress;
     const Progress progress = sender_ ? sender_->progress(sequence) : Progress::kInline;
     if (progress == Progress::kWaiting) return std::nullopt;
-    Parcel parcel{sequence, settled_, batch};
+    Parcel parcel{sequence, settled_, batch,
+                  events::sample_longest_flight(batch.blocks.span(), sequence)};
     if (progress == Progress::kStored) {
       parcel.batch.blocks = {};
       parcel.batch.manifest = sender_->manifest(sequence);

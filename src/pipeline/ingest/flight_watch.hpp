@@ -1,0 +1,50 @@
+#pragma once
+
+#include <fmt/core.h>
+
+#include <optional>
+#include <string>
+
+#include "base/time.hpp"
+#include "model/instrument/instrument.hpp"
+
+namespace halvard::ingest {
+
+/// Notices a detector whose times of flight stay within one period, though the description says
+/// that flights last well beyond it. Its readout may count from the latest pulse, and then every
+/// slow neutron gets a wrong wavelength.
+class FlightWatch {
+ public:
+  static constexpr uint64_t kLeastSamples = 100;
+
+  /// Takes a parcel's `sampled_flight_ns`.
+  void see(const Instrument& instrument, int32_t flight_ns, Instant now) {
+    ++samples_;
+    // A readout that counts from the latest pulse may overshoot by its jitter.
+    if (flight_ns > 1.02e9 / instrument.pulse_hz) ++long_samples_;
+    seen_at_ = now;
+  }
+
+  std::optional<std::string> problem(const Instrument& instrument, Instant now) const {
+    const double period_ms = 1e3 / instrument.pulse_hz;
+    const double stated_ms = to_seconds(instrument.longest_flight_time) * 1e3;
+    if (stated_ms < 1.25 * period_ms || samples_ < kLeastSamples ||
+        long_samples_ * kLeastSamples >= samples_ || now - seen_at_ > kMemory) {
+      return std::nullopt;
+    }
+    return fmt::format(
+        "Its times of flight stay within one period, {:.4g} ms, though longest_flight_time_ms is "
+        "{:g}. If it counts them from the latest pulse, slow neutrons are in wrong bins: it must "
+        "count from the pulse that made each.",
+        period_ms, stated_ms);
+  }
+
+ private:
+  static constexpr Duration kMemory = 30s;
+
+  uint64_t samples_ = 0;
+  uint64_t long_samples_ = 0;
+  Instant seen_at_;
+};
+
+}  // namespace halvard::ingest
