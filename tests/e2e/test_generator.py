@@ -5,7 +5,7 @@ import time
 
 import numpy as np
 import pytest
-from harness import wait_for
+from harness import halvard, wait_for
 
 SENT = np.dtype(
     [("pulse", "<u8"), ("source", "<u4"), ("veto_bits", "<u4"), ("pixel", "<u4"), ("tof_ns", "<i4")]
@@ -133,3 +133,9 @@ def test_a_refused_run_leaves_no_source_to_wait_for(cluster):
         done = cluster.run("generate", "small", "--seconds", 1, *options, check=False)
         assert done.returncode != 0
         assert cause in done.stderr
+
+
+def test_no_option_takes_nan():
+    for command in (("run", "start", "small"), ("chaos",)):
+        refused = halvard(*command, "--seconds", "nan", check=False)
+        assert "--seconds: 'nan' is not a number" in refused.stderr

@@ -2,6 +2,7 @@
 
 #include <fmt/core.h>
 
+#include <cmath>
 #include <set>
 #include <string>
 
@@ -26,6 +27,12 @@ std::string drop_padding(std::string& text) {
   return {};
 }
 
+std::string refuse_nan(const std::string& text) {
+  double number = 0;
+  const bool is_nan = CLI::detail::lexical_cast(text, number) && std::isnan(number);
+  return is_nan || text.empty() ? fmt::format("'{}' is not a number", text) : "";
+}
+
 void read_as_decimal(CLI::Option& option) {
   const std::string described = option.get_type_name();
   const std::string type = described.substr(0, described.find(':'));
@@ -35,6 +42,8 @@ void read_as_decimal(CLI::Option& option) {
     option.transform(CLI::Validator(respell<int64_t>, ""));
   } else if (std::set<std::string>{"UINT", "ID", "PULSE", "SEQ"}.contains(type)) {
     option.transform(CLI::Validator(respell<uint64_t>, ""));
+  } else if (type == "FLOAT" || type == "SECONDS") {
+    option.check(CLI::Validator(refuse_nan, ""));
   }
 }
 
