@@ -3,6 +3,7 @@
 import h5py
 import numpy as np
 import pytest
+from harness import halvard
 from harness.nexus_files import PULSES, SECONDS, add_events, add_log, draw_events, group, write
 
 INSTRUMENT = """
@@ -80,3 +81,18 @@ def test_only_sources_with_a_group_get_the_charge(cluster, tmp_path, change, abs
         for source in ("a", "b", "third", "beam"):
             charge = root["entry/sources"][source]["proton_charge"][()]
             assert charge == (0 if source in absent else PULSES), source
+
+
+def test_the_draft_of_an_export_spreads_no_sources_gap_to_another(start_cluster, tmp_path):
+    banks = ", ".join(
+        f'{{ name = "b{n}", width = 4, height = 1, first_id = {4 * n + 1} }}' for n in range(9)
+    )
+    cluster = start_cluster(text=INSTRUMENT[: INSTRUMENT.index("bank = ")] + f"bank = [{banks}]")
+    file = write(tmp_path / "a.nxs", EVENTS, lambda data: data.parent.move("events", "b0_events"))
+    cluster.run("replay", file, "--instrument", "x", "--run", "--fast")
+    cluster.audited_run(1)
+    cluster.run("export", "x", "--run", 1, "--output", tmp_path / "b.nxs")
+    halvard("draft", tmp_path / "b.nxs", "--output", tmp_path / "b.toml")
+    again = start_cluster(text=(tmp_path / "b.toml").read_text())
+    again.run("replay", tmp_path / "b.nxs", "--instrument", "x", "--run", "--fast")
+    assert again.audited_run(1)["exposure"]["counts"] == EVENTS[0].size

@@ -20,6 +20,7 @@ from harness.nexus_files import (
     replace,
     write,
 )
+from harness.replays import Played, refusal
 
 EVENTS = PULSE, PIXEL, TOF_US = draw_events(1, 64)
 EVERY = np.arange(PULSES)
@@ -40,22 +41,6 @@ def cluster(start_shared_cluster):
     return start_shared_cluster(text=INSTRUMENT)
 
 
-class Played:
-    """A file's run, as its record and its export have it."""
-
-    def __init__(self, cluster, file, *options):
-        played = cluster.run("replay", file, "--instrument", "plain", "--run", "--fast", *options)
-        run = int(played.stdout.split()[1])
-        self.said, self.record = played.stderr, cluster.audited_run(run)
-        self.file = file.with_name(f"run{run}.nxs")
-        cluster.run("export", "plain", "--run", run, "--output", self.file)
-        self.image = self["image_histogram/counts"]
-
-    def __getitem__(self, path):
-        with h5py.File(self.file) as root:
-            return root["entry"][path][()].tolist()
-
-
 def image_of(kept):
     return np.bincount(PIXEL[kept] - 1, minlength=64).tolist()
 
@@ -65,12 +50,6 @@ def play(cluster, tmp_path):
     return lambda change, *options: Played(
         cluster, write(tmp_path / "a.nxs", EVENTS, change), *options
     )
-
-
-def refusal(cluster, file):
-    refused = cluster.run("replay", file, "--instrument", "plain", "--run", check=False)
-    assert (refused.returncode, refused.stdout) == (1, "")
-    return refused.stderr
 
 
 @pytest.mark.sanitized
@@ -258,8 +237,7 @@ def test_readings_are_scaled_and_invalid_ones_are_no_values(play, mark):
 
     run = play(add_heater)
     readings = np.array([run["DASlogs/heater/time"], run["DASlogs/heater/value"]]).T
-    # The reading in force at the start may be an earlier test's copy of one of these.
-    assert np.unique(readings[np.isfinite(readings[:, 1])], axis=0).tolist() == [[0, 80], [0.6, 82]]
+    assert readings[np.isfinite(readings[:, 1])].tolist() == [[0, 80], [0.6, 82]]
     assert readings[np.equal(run["DASlogs/heater/value_valid"], 0), 0].tolist() == [0.3]
 
 

@@ -2,12 +2,14 @@
 
 import tomllib
 
+import h5py
 import numpy as np
 import pytest
 from harness import ROOT, halvard
 from harness.nexus_files import (
     PULSES,
     add_events,
+    add_log,
     draw_events,
     field,
     group,
@@ -137,3 +139,40 @@ def test_a_cut_file_is_refused_and_no_file_is_overwritten(tmp_path):
     file.write_bytes(file.read_bytes()[:5000])
     refused = halvard("draft", file, "--output", tmp_path / "draft.toml", check=False)
     assert "truncated file" in refused.stderr
+
+
+@pytest.mark.parametrize(("hz", "written"), [(50 / 3, 16.667), (60.002, 60)])
+def test_a_rate_is_rounded_only_by_its_jitter(tmp_path, hz, written):
+    def retime(data):
+        replace(data, "event_time_zero", np.arange(PULSES) / hz, units="s")
+
+    assert draft(write(tmp_path / "a.nxs", EVENTS, retime), tmp_path)["pulse_hz"] == written
+
+
+def test_a_unit_in_latin_1_is_kept(tmp_path):
+    def add(data):
+        add_log(data.parent, "wavelength", [0], [1.5], units=np.bytes_(b"\xc5"))
+
+    assert draft(write(tmp_path / "a.nxs", EVENTS, add), tmp_path)["sensor"][0]["unit"] == "\u00c5"
+
+
+@pytest.mark.parametrize("kind", ["i4", "u4"])
+def test_an_index_of_32_bits_may_wrap(tmp_path, kind):
+    each = 200_000_000
+
+    def enlarge(data):
+        group(data.parent, "tube", "NXdetector")["detector_number"] = [1]
+        del data["event_id"], data["event_time_offset"]
+        # The space is taken at once and never filled, so the file has a hole there.
+        layout = h5py.h5p.create(h5py.h5p.DATASET_CREATE)
+        layout.set_alloc_time(h5py.h5d.ALLOC_TIME_EARLY)
+        layout.set_fill_time(h5py.h5d.FILL_TIME_NEVER)
+        space = h5py.h5s.create_simple((PULSES * each,))
+        h5py.h5d.create(data.id, b"event_time_offset", h5py.h5t.NATIVE_UINT8, space, layout)
+        data["event_time_offset"].attrs["units"] = "ms"
+        replace(data, "event_index", (np.arange(PULSES) * each).astype(kind))
+        data.parent.move("events", "tube/events")
+
+    file = write(tmp_path / "a.nxs", EVENTS, enlarge)
+    assert "event_index" not in halvard("draft", file, "--output", tmp_path / "a.toml").stderr
+    file.unlink()

@@ -5,7 +5,16 @@ import tomllib
 import numpy as np
 import pytest
 from harness import halvard
-from harness.nexus_files import add_carriage, add_panel, draw_events, field, replace, write
+from harness.nexus_files import (
+    ALONG_BEAM,
+    add_carriage,
+    add_panel,
+    draw_events,
+    field,
+    group,
+    replace,
+    write,
+)
 
 
 def drafted(tmp_path, change):
@@ -63,3 +72,90 @@ def test_the_draft_masks_what_the_file_does(tmp_path):
         add_panel(entry)["pixel_mask"] = mask.reshape(4, 16)
 
     assert drafted(tmp_path, add)[0]["mask"] == [[2, 11], 21]
+
+
+def add_source(entry, vector, metres=20.0):
+    source = group(entry["instrument"], "source", "NXsource")
+    source["depends_on"] = "place"
+    field(source, "place", metres, units="m", **(ALONG_BEAM | {"vector": vector}))
+
+
+def test_places_are_measured_from_a_sloping_beam(tmp_path):
+    sine, cosine = np.sin(0.1), np.cos(0.1)
+
+    def add(entry):
+        add_panel(entry)
+        add_source(entry, [0, sine, -cosine])
+
+    instrument = drafted(tmp_path, add)[0]
+    assert instrument["moderator_distance"] == pytest.approx(20)
+    place = [0.075, 4 * sine - 0.015 * cosine, 4 * cosine + 0.015 * sine]
+    assert instrument["bank"][0]["first_pixel"] == pytest.approx(place)
+
+
+@pytest.mark.parametrize("metres", [20, 300])
+def test_the_drafts_axes_end_where_the_flights_do(tmp_path, metres):
+    def add(entry):
+        add_panel(entry)["place"].attrs["vector"] = [1, 0, 0]
+        add_source(entry, [0, 0, -1], metres)
+
+    ends = {one["name"]: one.get("range") for one in drafted(tmp_path, add)[0]["histogram"]}
+    wavelength = 3.956e-3 * 50_000 / (metres + 4)
+    assert ends["wavelength"][1] == pytest.approx(wavelength, rel=0.1)
+    assert ends["d_spacing"][1] == pytest.approx(wavelength / 2**0.5, rel=0.1)
+
+
+def square(entry):
+    """The ids rise along y."""
+    bank = add_panel(entry, (8, 8))
+    replace(bank, "x_pixel_offset", np.arange(8) * -0.01, units="m")
+    replace(bank, "y_pixel_offset", np.arange(8) * 0.02, units="m")
+    return bank
+
+
+@pytest.mark.parametrize(
+    "mark",
+    [
+        lambda bank: bank.attrs.update(x_pixel_offset_indices=0),
+        lambda bank: bank.attrs.update(axes=["x_pixel_offset", "y_pixel_offset"]),
+        lambda bank: bank["y_pixel_offset"].attrs.update(axis=2),
+    ],
+)
+def test_a_square_detector_runs_the_way_that_it_says(tmp_path, mark):
+    (bank,) = drafted(tmp_path, lambda entry: mark(square(entry)))[0]["bank"]
+    assert bank["id_order"] == ["up", "right"]
+    assert bank["row_step"] == pytest.approx([0, 0.02, 0])
+
+
+def placed_as_a_whole(entry):
+    bank = add_panel(entry)
+    del bank["depends_on"]
+    field(bank, "distance", 1.0, units="m")
+    field(bank, "polar_angle", 60.0, units="deg")
+
+
+def long_vector(entry):
+    add_panel(entry)["place"].attrs["vector"] = [1.5, 0, 2]
+
+
+@pytest.mark.parametrize(
+    ("change", "cause"),
+    [
+        (square, "it is square"),
+        (placed_as_a_whole, "place it as a whole"),
+        (long_vector, "its vector has the length 2.5"),
+    ],
+)
+def test_places_with_two_readings_are_left_out(tmp_path, change, cause):
+    instrument, said = drafted(tmp_path, change)
+    assert cause in said
+    assert not {"first_pixel", "position_file"} & set(instrument["bank"][0])
+
+
+def test_a_gap_between_tubes_stays_where_it_is(tmp_path):
+    def add(entry):
+        add_panel(entry)["x_pixel_offset"][:, 8:] -= 0.002
+
+    (bank,) = drafted(tmp_path, add)[0]["bank"]
+    x = np.loadtxt(tmp_path / bank["position_file"], delimiter=",", skiprows=1)[:16, 1]
+    assert -np.diff(x) == pytest.approx([0.01] * 7 + [0.012] + [0.01] * 7)

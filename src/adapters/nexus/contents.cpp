@@ -27,6 +27,13 @@ class Walk {
   Contents take() { return std::move(contents_); }
 
  private:
+  /// A linked file gets a new number each time that it is opened, so each is kept open.
+  std::pair<uint64_t, uint64_t> identity_of(const Node& node) {
+    const std::pair<uint64_t, uint64_t> identity = node.identity();
+    files_.emplace(identity.first, node);
+    return identity;
+  }
+
   /// Writers link one set of events into several groups, or link the group itself.
   void add_events(const Node& group, const std::string& component) {
     const std::optional<Node> offsets = time_offsets_of(group);
@@ -36,13 +43,13 @@ class Walk {
       return;
     }
     std::vector<EventGroupPlace>& all = contents_.event_groups;
-    const auto [known, is_new] = events_.emplace(offsets->identity(), all.size());
+    const auto [known, is_new] = events_.emplace(identity_of(*offsets), all.size());
     EventGroupPlace& kept =
         is_new ? all.emplace_back(EventGroupPlace{group, component}) : all[known->second];
     kept.paths.push_back(group.path());
     const auto rank = [](const Node& one, const std::string& its) {
-      return std::tuple(one.find("event_index").has_value(), monitor_of(one).has_value(),
-                        its == "NXdetector", !its.empty());
+      return std::tuple(one.find("event_index").has_value(), its == "NXmonitor",
+                        its == "NXdetector", monitor_of(one).has_value(), !its.empty());
     };
     if (rank(group, component) > rank(kept.group, kept.component)) {
       kept.group = group;
@@ -58,7 +65,7 @@ class Walk {
     if (kind == "NXtransformations") return;
     if (kind.starts_with("NX") && std::ranges::count(kContainers, kind) == 0) component = kind;
     add_events(group, component);
-    if (!seen_.insert(group.identity()).second) return;
+    if (!seen_.insert(identity_of(group)).second) return;
     if (kind == "NXlog" || (kind.empty() && group.find("value"))) contents_.logs.push_back(group);
     if (kind == "NXdetector") contents_.detectors.push_back(group);
     if (kind == "NXmoderator" && find_any(group, {"depends_on", "distance"}))
@@ -75,6 +82,7 @@ class Walk {
 
   Contents contents_;
   const Note& note_;
+  std::map<uint64_t, Node> files_;
   std::set<std::pair<uint64_t, uint64_t>> seen_;
   /// Positions in `event_groups`, by the identity of their times of flight.
   std::map<std::pair<uint64_t, uint64_t>, size_t> events_;
@@ -102,15 +110,31 @@ std::optional<Node> pixel_numbers_of(const Node& detector) {
   return find_any(detector, {"spectrum_index", "detector_number", "pixel_id"});
 }
 
+std::string without_events_suffix(std::string name) {
+  constexpr std::string_view kSuffix = "_events";
+  if (name.ends_with(kSuffix) && name != kSuffix) name.resize(name.size() - kSuffix.size());
+  return name;
+}
+
 std::optional<Node> monitor_of(const Node& group) {
-  const Node parent = group.parent();
-  const std::optional<Node> namesake =
-      parent.find(group.name().substr(0, group.name().rfind("_events")));
-  for (const Node& candidate : {group, parent, namesake.value_or(group)}) {
-    if (candidate.attribute("NX_class") == "NXmonitor") return candidate;
-  }
-  if (group.name().starts_with("monitor") && !group.name().ends_with("_events")) return group;
-  return std::nullopt;
+  const auto is = [](const Node& node, std::string_view kind) {
+    return node.attribute("NX_class") == kind;
+  };
+  Node parent = group.parent();
+  if (is(group, "NXmonitor")) return group;
+  if (is(parent, "NXmonitor")) return parent;
+  const std::string stem = without_events_suffix(name_of(group));
+  if (is(group, "NXdetector") || (is(parent, "NXdetector") && stem == name_of(parent)))
+    return std::nullopt;
+  std::optional<Node> namesake = parent.find(without_events_suffix(group.name()));
+  if (namesake && is(*namesake, "NXmonitor")) return namesake;
+  return group.name().starts_with("monitor") ? std::optional(group) : std::nullopt;
+}
+
+Node required_field(const Node& group, const char* name) {
+  const std::optional<Node> field = group.find(name);
+  if (!field || !field->holds_numbers()) group.fail(fmt::format("it has events, but no {}", name));
+  return *field;
 }
 
 std::string plain_name(std::string text) {

@@ -44,8 +44,11 @@ std::optional<Node> event_ids_of(const Node& group);
 /// The ids that a detector's events carry.
 std::optional<Node> pixel_numbers_of(const Node& detector);
 /// The NXmonitor that a group of events is, is in, or is named after as in `monitor_1_events`.
-/// Failing that, the group itself if it is called a monitor.
+/// Failing that, the group itself if it is called a monitor. An NXdetector's own events have none.
 std::optional<Node> monitor_of(const Node& group);
+std::string without_events_suffix(std::string name);
+/// Throws `Error` unless a group of events has these numbers.
+Node required_field(const Node& group, const char* name);
 
 /// A name that passes `check_name`, from a group's own or from any text.
 std::string name_of(const Node& group);

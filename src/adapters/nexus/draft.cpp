@@ -11,8 +11,9 @@
 
 #include "adapters/nexus/id_ranges.hpp"
 #include "adapters/nexus/layout.hpp"
-#include "adapters/nexus/places.hpp"
+#include "adapters/nexus/movement.hpp"
 #include "base/error.hpp"
+#include "model/instrument/geometry.hpp"
 #include "model/instrument/histogram.hpp"
 #include "model/instrument/load.hpp"
 #include "model/instrument/spelling.hpp"
@@ -24,6 +25,8 @@ namespace fs = std::filesystem;
 
 /// A bank is written as a flat panel if no pixel is further than this from its place on one.
 constexpr double kPanelToleranceM = 1e-6;
+/// In angstrom. Pixels near the beam reach much further, where there is little to see.
+constexpr double kLongestDSpacing = 10;
 constexpr size_t kRangesPerLine = 4;
 constexpr size_t kMaxDraftSensors = 1024;
 /// Each source costs the cluster some work in every pulse, however few its events.
@@ -93,6 +96,18 @@ std::string ids_text(const DraftBank& bank) {
   return text;
 }
 
+/// To three digits if only jitter lies between, so that a round rate stays round.
+double round_rate(double hz) {
+  const double rounded = std::stod(fmt::format("{:.3g}", hz));
+  return std::abs(rounded - hz) < 5e-4 * hz ? rounded : std::stod(fmt::format("{:.5g}", hz));
+}
+
+/// Up to two digits.
+double round_up(double value) {
+  const double step = std::pow(10.0, std::floor(std::log10(value)) - 1);
+  return std::stod(fmt::format("{:.2g}", std::ceil(value / step) * step));
+}
+
 /// As a TOML string.
 std::string toml_text(const std::string& text) {
   std::ostringstream out;
@@ -103,14 +118,11 @@ std::string toml_text(const std::string& text) {
 class Drafter {
  public:
   Drafter(const Recording& recording, const fs::path& output, const Note& note)
-      : recording_(recording),
-        output_(output),
-        note_(note),
-        sample_(located(recording.contents.sample).value_or(Position())),
-        source_(located(recording.contents.source)) {}
+      : recording_(recording), output_(output), note_(note), frame_(recording, note) {}
 
   std::map<fs::path, std::string> write(const ReadOptions& options, const std::string& name) {
-    const std::vector<DraftBank> banks = draft_banks(recording_, options, sample_, note_);
+    const std::vector<DraftBank> banks = draft_banks(recording_, frame_, note_);
+    find_monitors();
     add_head(name.empty() ? file_name(options) : name);
     add_masks();
     add_banks(banks);
@@ -119,9 +131,9 @@ class Drafter {
     add("\n[[instrument.histogram]]\nname = \"image\"\n");
     add_histogram("tof", "tof", std::ceil(longest_ns_ / 1e3));
     add_converted_histograms(banks);
-    for (const std::string& monitor : monitors_) {
-      add_histogram(plain_name("tof_" + monitor), "tof", std::ceil(longest_ns_ / 1e3));
-      add("monitor = \"{}\"\n", monitor);
+    for (const EventStream* monitor : monitors_) {
+      add_histogram(plain_name("tof_" + monitor->name), "tof", std::ceil(longest_ns_ / 1e3));
+      add("monitor = \"{}\"\n", monitor->name);
     }
     return std::move(files_);
   }
@@ -130,15 +142,6 @@ class Drafter {
   template <class... Args>
   void add(fmt::format_string<Args...> format, Args&&... args) {
     files_[output_] += fmt::format(format, std::forward<Args>(args)...);
-  }
-
-  std::optional<Position> located(const std::optional<Node>& component) const {
-    try {
-      return component ? place_of(recording_, *component) : std::nullopt;
-    } catch (const Error& error) {
-      note_(fmt::format("a position is left out: {}", error.what()));
-      return std::nullopt;
-    }
   }
 
   std::string file_name(const ReadOptions& options) const {
@@ -151,15 +154,13 @@ class Drafter {
     return text;
   }
 
-  double moderator_distance() const { return source_ ? distance_between(*source_, sample_) : 0; }
+  double moderator_distance() const { return frame_.moderator_distance(); }
 
   void add_head(const std::string& name) {
     if (const auto cause = check_name(name)) throw Error("{}", *cause);
-    if (recording_.period_ns == 0) note_("the pulse times give no rate; set pulse_hz in the draft");
-    // Three digits, so that jitter leaves a round rate round.
-    const double pulse_hz = recording_.period_ns > 0
-                                ? std::stod(fmt::format("{:.3g}", 1e9 / recording_.period_ns))
-                                : 10;
+    if (recording_.period_ns == 0 || !recording_.keeps_beat)
+      note_("the pulse times give no steady rate; set pulse_hz in the draft");
+    const double pulse_hz = recording_.period_ns > 0 ? round_rate(1e9 / recording_.period_ns) : 10;
     add("[[instrument]]\nname = \"{}\"\npulse_hz = {}\n", name, std::clamp(pulse_hz, 0.1, 1000.0));
     longest_ns_ = 1e9 / pulse_hz;
     const double period_ns = longest_ns_;
@@ -204,8 +205,7 @@ class Drafter {
     if (!bank.difc.empty()) add("difc_file = {}\n", toml_text(file.filename()));
   }
 
-  void add_bank(const DraftBank& bank) {
-    const std::string name = free_name(bank.name);
+  void add_bank(const DraftBank& bank, const std::string& name) {
     add("\n[[instrument.bank]]\nname = \"{}\"\nwidth = {}\nheight = {}\n{}", name, bank.width,
         bank.ids.size() / bank.width, ids_text(bank));
     const std::optional<Panel> panel = bank.places.empty() ? std::nullopt : panel_of(bank);
@@ -218,8 +218,23 @@ class Drafter {
     if (with_places || !bank.difc.empty()) add_table(bank, name, with_places);
   }
 
+  /// An export's banks keep their sources, since each source has gaps of its own.
+  void add_exported_banks(const std::vector<DraftBank>& banks) {
+    std::map<std::string, std::string> names;
+    for (const DraftBank& bank : banks) {
+      const auto loss = std::ranges::find_if(recording_.losses, [&](const Loss& one) {
+        return std::ranges::find_first_of(bank.ids, one.pixels) != bank.ids.end();
+      });
+      const std::string& source = loss == recording_.losses.end() ? bank.name : loss->source;
+      if (!names.contains(source)) names[source] = free_name(source);
+      add_bank(bank, bank.name);
+      if (names[source] != bank.name) add("source = \"{}\"\n", names[source]);
+    }
+  }
+
   /// Many banks are sent in groups, in the order of their ids.
   void add_banks(const std::vector<DraftBank>& banks) {
+    if (!recording_.losses.empty()) return add_exported_banks(banks);
     std::vector<uint32_t> first_ids;
     first_ids.reserve(banks.size());
     for (const DraftBank& bank : banks) first_ids.push_back(bank.ids.front());
@@ -229,23 +244,31 @@ class Drafter {
       groups.push_back(free_name(fmt::format("detectors{}", groups.size() + 1)));
     }
     for (const DraftBank& bank : banks) {
-      add_bank(bank);
+      add_bank(bank, free_name(bank.name));
       if (groups.empty()) continue;
       const size_t rank = std::ranges::lower_bound(first_ids, bank.ids.front()) - first_ids.begin();
       add("source = \"{}\"\n", groups[rank * groups.size() / banks.size()]);
     }
   }
 
-  void add_monitors() {
+  /// A replay finds monitors by name and banks by id, so monitors get their names first.
+  void find_monitors() {
     for (const EventStream& stream : recording_.streams) {
-      if (stream.kind != EventStream::Kind::kMonitor || !sources_.insert(stream.name).second)
+      if (stream.kind == EventStream::Kind::kMonitor && sources_.insert(stream.name).second)
+        monitors_.push_back(&stream);
+    }
+  }
+
+  void add_monitors() {
+    for (const EventStream* monitor : monitors_) {
+      add("\n[[instrument.monitor]]\nname = \"{}\"\n", monitor->name);
+      if (const auto movement = find_monitor_movement(recording_, monitor->name)) {
+        note_(fmt::format("a position is left out: {}", *movement));
         continue;
-      monitors_.push_back(stream.name);
-      add("\n[[instrument.monitor]]\nname = \"{}\"\n", stream.name);
-      const std::optional<Position> place = located(monitor_of(stream.group));
-      if (place && moderator_distance() > 0 && moderator_distance() + (*place)[2] > sample_[2]) {
-        add("flight_path = {}\n", moderator_distance() + (*place)[2] - sample_[2]);
       }
+      const std::optional<Position> place = frame_.place_of(monitor_of(monitor->group), note_);
+      if (place && moderator_distance() > 0 && moderator_distance() + (*place)[2] > 0)
+        add("flight_path = {}\n", moderator_distance() + (*place)[2]);
     }
   }
 
@@ -267,26 +290,42 @@ class Drafter {
         name, axis, high);
   }
 
+  /// Each axis ends where the longest flight does, in the pixel that reaches furthest.
   void add_converted_histograms(const std::vector<DraftBank>& banks) {
-    const bool placed =
-        moderator_distance() > 0 &&
-        std::ranges::none_of(banks, [](const DraftBank& bank) { return bank.places.empty(); });
-    const bool calibrated =
-        std::ranges::none_of(banks, [](const DraftBank& bank) { return bank.difc.empty(); });
+    double least_path_m = INFINITY;
+    double least_difc = INFINITY;
+    bool placed = true;
+    bool calibrated = true;
+    for (const DraftBank& bank : banks) {
+      const bool has_paths = moderator_distance() > 0 && !bank.places.empty();
+      placed = placed && has_paths;
+      calibrated = calibrated && (has_paths || !bank.difc.empty());
+      if (!bank.difc.empty()) least_difc = std::min(least_difc, std::ranges::min(bank.difc));
+      for (const Position& place : bank.places) {
+        const double from_sample_m = distance_between(place, {});
+        const double path_m = moderator_distance() + from_sample_m;
+        least_path_m = std::min(least_path_m, path_m);
+        const double sine = std::sqrt((1 - place[2] / from_sample_m) / 2);
+        if (bank.difc.empty()) least_difc = std::min(least_difc, kDifcFactor * path_m * sine);
+      }
+    }
+    const double longest_us = longest_ns_ / 1e3;
     if (placed)
       add_histogram("wavelength", "wavelength",
-                    std::ceil(kWavelengthFactor * longest_ns_ / 1e3 / moderator_distance()));
-    if (placed || calibrated) add_histogram("d_spacing", "d_spacing", 10);
+                    round_up(kWavelengthFactor * longest_us / least_path_m));
+    if (calibrated && std::isfinite(least_difc)) {
+      add_histogram("d_spacing", "d_spacing",
+                    std::min(round_up(longest_us / std::max(least_difc, 1.0)), kLongestDSpacing));
+    }
   }
 
   const Recording& recording_;
   const fs::path& output_;
   const Note& note_;
-  Position sample_;
-  std::optional<Position> source_;
+  BeamFrame frame_;
   double longest_ns_ = 0;
   std::set<std::string> sources_{"timing", "frames"};
-  std::vector<std::string> monitors_;
+  std::vector<const EventStream*> monitors_;
   std::map<fs::path, std::string> files_;
 };
 
@@ -294,7 +333,11 @@ class Drafter {
 
 void draft(const ReadOptions& options, const std::string& name, const fs::path& output,
            const Note& note) {
-  const Recording recording = open_recording(options, note);
+  const Recording recording = open_recording(options, 0, note);
+  for (const std::string& doubt : {recording.charge_doubt, recording.veto_doubt}) {
+    if (!doubt.empty()) note(fmt::format("a replay will stop at this: {}", doubt));
+  }
+  note_corrections(recording, note);
   if (recording.periods.size() > 1)
     note(fmt::format("the file has the periods {}; replay one at a time with --period",
                      fmt::join(recording.periods, ", ")));

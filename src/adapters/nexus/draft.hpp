@@ -4,7 +4,7 @@
 #include <string>
 #include <vector>
 
-#include "adapters/nexus/recording.hpp"
+#include "adapters/nexus/places.hpp"
 #include "model/instrument/instrument.hpp"
 
 namespace halvard::nexus {
@@ -25,9 +25,8 @@ struct DraftBank {
 };
 
 /// From the spectrum map if there is one, or else the detectors, or else the events' own ids.
-/// Places are measured from `sample`.
-std::vector<DraftBank> draft_banks(const Recording& recording, const ReadOptions& options,
-                                   const Position& sample, const Note& note);
+std::vector<DraftBank> draft_banks(const Recording& recording, const BeamFrame& frame,
+                                   const Note& note);
 
 /// Orders a bank's pixels as they are seen from the sample: the bottom row first, each from the
 /// left. `seen` has a place for each pixel. With `has_rows`, the bank's width is the file's own.

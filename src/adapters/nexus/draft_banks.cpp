@@ -8,7 +8,7 @@
 #include "adapters/nexus/draft.hpp"
 #include "adapters/nexus/id_ranges.hpp"
 #include "adapters/nexus/layout.hpp"
-#include "adapters/nexus/places.hpp"
+#include "adapters/nexus/movement.hpp"
 #include "adapters/nexus/spectrum_map.hpp"
 #include "base/error.hpp"
 #include "model/instrument/validate.hpp"
@@ -24,7 +24,7 @@ uint32_t squarest_width(size_t pixels) {
 }
 
 std::optional<DraftBank> bank_of_detector(const Recording& recording, const Node& detector,
-                                          const Position& sample, const Note& note) {
+                                          const BeamFrame& frame, const Note& note) {
   const std::optional<Node> numbers = pixel_numbers_of(detector);
   if (!numbers || numbers->size() == 0) return std::nullopt;
   if (numbers->size() > kMaxPixels)
@@ -41,18 +41,18 @@ std::optional<DraftBank> bank_of_detector(const Recording& recording, const Node
     // Until its place is known, a detector is taken to lie straight down the beam.
     seen = pixel_offsets(detector, shape);
     for (Position& offset : seen) offset[2] = 1;
-    bank.places = pixel_places(recording, detector, shape, sample);
+    bank.places = pixel_places(recording, detector, shape, frame);
     if (bank.places.empty() && !seen.empty()) {
       detector.fail("it has pixel offsets, but no depends_on that says from where");
     }
   } catch (const Error& error) {
     note(fmt::format("bank '{}' is left without geometry: {}", bank.name, error.what()));
   }
-  for (Position& place : bank.places)
-    std::ranges::transform(place, sample, place.begin(), std::minus());
   const std::optional<Node> difc = detector.find("difc");
-  if (difc && difc->shape() == shape && difc->attribute("units") == "us/angstrom")
+  if (difc && difc->shape() == shape && difc->attribute("units") == "us/angstrom" &&
+      !find_movement(recording, detector)) {
     bank.difc = difc->read<double>();
+  }
   if (is_export(recording.contents.entry)) return bank;
   if (!bank.places.empty()) seen = bank.places;
   if (seen.empty()) return with_rising_rows(std::move(bank));
@@ -82,8 +82,7 @@ DraftBank bank_of_rows(const std::string& name, std::span<const MappedPixel> row
 
 /// By ISIS's custom, the leading digit of the longest detector ids tells the banks apart. The map
 /// does not name them, so each is named by its first detector id.
-std::vector<DraftBank> banks_of_map(const std::filesystem::path& file) {
-  std::vector<MappedPixel> rows = read_spectrum_map(file);
+std::vector<DraftBank> banks_of_map(std::vector<MappedPixel> rows) {
   std::ranges::stable_sort(rows, {}, &MappedPixel::detector);
   uint32_t leading = 1;
   while (rows.back().detector / leading >= 10) leading *= 10;
@@ -130,17 +129,17 @@ DraftBank bank_of_events(const Recording& recording) {
 
 }  // namespace
 
-std::vector<DraftBank> draft_banks(const Recording& recording, const ReadOptions& options,
-                                   const Position& sample, const Note& note) {
-  if (!options.spectrum_map.empty()) {
+std::vector<DraftBank> draft_banks(const Recording& recording, const BeamFrame& frame,
+                                   const Note& note) {
+  if (!recording.spectra.empty()) {
     note(
         "the draft's pixel ids are spectrum numbers, as in the events, so replay it without the "
         "map");
-    return banks_of_map(options.spectrum_map);
+    return banks_of_map(recording.spectra);
   }
   std::vector<DraftBank> banks;
   for (const Node& detector : recording.contents.detectors) {
-    if (auto bank = bank_of_detector(recording, detector, sample, note))
+    if (auto bank = bank_of_detector(recording, detector, frame, note))
       banks.push_back(std::move(*bank));
   }
   if (!banks.empty()) return banks;

@@ -81,6 +81,7 @@ std::map<std::string, std::vector<Point>> read_points(const Instrument& instrume
         {log_time(run, time_ns), reading.valid ? reading.value : NAN, unit});
   };
   for (const Reading& reading : readings_before(history, run)) {
+    if (!reading.valid) continue;
     const std::optional<Revision> revision = revision_before(history, run, reading.pulse);
     keep(reading, revision ? units.find(*revision, reading.name) : "unknown");
   }

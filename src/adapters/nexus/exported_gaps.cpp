@@ -20,6 +20,17 @@ std::vector<uint64_t> read_ids(const Node& field, size_t pulses) {
 /// From each of the file's IDs that has a pulse or events, to the recording's.
 using Renumbering = std::map<uint64_t, uint64_t>;
 
+/// Its IDs went at the rate that it states. Returns how many pulses at `pulse_hz` each one lasts.
+uint64_t read_rate(Recording& recording, double pulse_hz) {
+  const std::optional<Node> stated = recording.contents.entry.find("instrument/source/frequency");
+  const double own_hz = stated && stated->size() == 1 ? stated->read<double>()[0] : 0;
+  if (own_hz >= 0.1 && own_hz <= 1000) recording.period_ns = 1e9 / own_hz;
+  if (pulse_hz == 0 || recording.period_ns == 0) return 1;
+  const double pulses = recording.period_ns * pulse_hz / 1e9;
+  recording.keeps_beat = are_one_rate(std::round(pulses), pulses);
+  return recording.keeps_beat ? std::llround(pulses) : 1;
+}
+
 void read_losses(Recording& recording, const Renumbering& numbers) {
   const std::optional<Node> sources = recording.contents.entry.find(kSources);
   if (!sources) return;
@@ -43,7 +54,8 @@ void read_losses(Recording& recording, const Renumbering& numbers) {
 
 }  // namespace
 
-void read_exported_gaps(Recording& recording) {
+void read_exported_gaps(Recording& recording, double pulse_hz) {
+  const uint64_t stride = read_rate(recording, pulse_hz);
   const Node log = recording.contents.entry.child("DASlogs").child(kPulseIdLog).child("value");
   const std::vector<uint64_t> declared = read_ids(log, recording.pulses.size());
   if (recording.length != declared.size()) log.fail("it does not match the events' pulses");
@@ -65,7 +77,7 @@ void read_exported_gaps(Recording& recording) {
   const auto longest = static_cast<uint64_t>(
       2 + std::ceil(kLongestSilenceNs / (recording.period_ns > 0 ? recording.period_ns : 1e7)));
   for (auto last = numbers.begin(), next = std::next(last); next != numbers.end(); last = next++)
-    next->second = last->second + std::min(next->first - last->first, longest);
+    next->second = last->second + std::min(next->first - last->first, longest) * stride;
   recording.length = numbers.rbegin()->second + 1;
   for (size_t at = 0; at < declared.size(); ++at)
     recording.pulses[at].pulse.value = numbers[declared[at]];

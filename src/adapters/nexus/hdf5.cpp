@@ -200,11 +200,15 @@ std::vector<std::string> Node::names() const {
 }
 
 std::string Node::attribute(const char* name) const {
+  return first_of(attribute_texts(name));
+}
+
+std::vector<std::string> Node::attribute_texts(const char* name) const {
   if (H5Aexists(id(), name) <= 0) return {};
   const Id found(checked(H5Aopen(id(), name, H5P_DEFAULT), "read an attribute"));
   const Id type(H5Aget_type(found));
-  return first_of(read_texts(type, Id(H5Aget_space(found)),
-                             [&](void* to) { return H5Aread(found, type, to); }));
+  return read_texts(type, Id(H5Aget_space(found)),
+                    [&](void* to) { return H5Aread(found, type, to); });
 }
 
 std::optional<double> Node::attribute_number(const char* name) const {

@@ -57,6 +57,7 @@ class Node {
 
   /// Empty if there is no such attribute, or it is not text.
   std::string attribute(const char* name) const;
+  std::vector<std::string> attribute_texts(const char* name) const;
   /// Empty if there is no such attribute.
   std::vector<double> attribute_numbers(const char* name) const;
   /// Nothing unless it is one number, which may be written as text.

@@ -6,22 +6,38 @@
 #include <cmath>
 
 #include "adapters/nexus/layout.hpp"
+#include "adapters/nexus/log_placing.hpp"
 #include "adapters/nexus/recording.hpp"
-#include "adapters/nexus/series.hpp"
 #include "adapters/nexus/units.hpp"
 #include "base/error.hpp"
 
 namespace halvard::nexus {
 namespace {
 
-/// The first of these names that a log has.
+/// No source comes near this in one pulse, and in picocoulombs every source passes it.
+constexpr double kImpossibleChargeUah = 1000;
+
+/// The one log of the first of these names that any has. Of several, it is the one in a group that
+/// facilities keep for logs of pulses.
 std::optional<Node> find_log(const Contents& contents,
                              std::initializer_list<std::string_view> names) {
   for (const std::string_view name : names) {
-    const auto found = std::ranges::find(contents.logs, name, &Node::name);
-    if (found != contents.logs.end()) return *found;
+    std::vector<Node> found;
+    std::ranges::copy_if(contents.logs, std::back_inserter(found),
+                         [&](const Node& log) { return log.name() == name; });
+    const auto is_elsewhere = [](const Node& log) {
+      return log.parent().name() != "framelog" && log.parent().name() != "DASlogs";
+    };
+    if (!std::ranges::all_of(found, is_elsewhere)) std::erase_if(found, is_elsewhere);
+    if (found.size() > 1)
+      throw Error("both {} and {} may be the run's {}", found[0].path(), found[1].path(), name);
+    if (!found.empty()) return found[0];
   }
   return std::nullopt;
+}
+
+std::optional<Node> charge_log_of(const Contents& contents) {
+  return find_log(contents, {kRawChargeLog, kChargeLog, "pulse_charge"});
 }
 
 class PulseLogs {
@@ -31,36 +47,41 @@ class PulseLogs {
         contents_(recording.contents),
         pulses_(recording.pulses),
         note_(note),
+        placer_(recording, note),
         exported_(is_export(contents_.entry)) {}
 
-  void read_charge() {
+  /// A pulse whose charge is not known gets NaN.
+  void read_charge(const std::string& stated_unit) {
     const std::optional<Node> log = charge_log_of(contents_);
-    const std::optional<Series> charge =
-        log ? try_read_series(*log, contents_.entry) : std::nullopt;
-    // ISIS writes microamp-hours, at times without saying so.
-    const std::optional<double> unit =
-        charge ? microamp_hours_in(charge->unit.empty() ? "uAh" : charge->unit) : std::nullopt;
-    if (!log || !charge || !unit)
-      return note_(
-          "there is no proton_charge log in a known unit, so every pulse has a charge of 0");
-    apply(*log, *charge, [&](size_t at, double value) { pulses_[at].charge_uah += value * *unit; });
+    const Series charge = log ? read_series(*log, recording_.clock) : Series();
+    if (charge.values.empty())
+      return note_("there is no proton_charge log with values, so every pulse has a charge of 0");
+    const double unit = charge_unit(*log, charge, stated_unit);
+    const PlacedLog placed = placer_.place(*log, charge);
+    if (!placed.is_of_each_pulse) {
+      log->fail(fmt::format("its {} values are not one for each of the {} pulses",
+                            charge.values.size(), pulses_.size()));
+    }
+    for (size_t at = 0; at < pulses_.size(); ++at)
+      pulses_[at].charge_uah = placed.values[at] * unit;
   }
 
   void read_vetoes() {
-    apply_log(kVetoBitsLog, [&](size_t at, double bits) {
-      pulses_[at].veto_bits |= static_cast<uint32_t>(std::min(bits, 0x1p32 - 1));
+    apply_flags(kVetoBitsLog, false, [&](size_t at, double bits) {
+      pulses_[at].veto_bits = static_cast<uint32_t>(std::min(bits, 0x1p32 - 1));
     });
-    if (exported_)
-      return apply_log(kVetoedLog,
-                       [&](size_t at, double vetoed) { pulses_[at].vetoed = vetoed != 0; });
-    apply_log("good_frame_log", [&](size_t at, double good) { pulses_[at].vetoed |= good == 0; });
-    if (const std::optional<Node> log = find_log(contents_, {"pause"}))
-      apply_state(*log, [&](size_t at, double paused) { pulses_[at].vetoed |= paused != 0; });
+    if (exported_) {
+      return apply_flags(kVetoedLog, false,
+                         [&](size_t at, double vetoed) { pulses_[at].vetoed = vetoed != 0; });
+    }
+    apply_flags("good_frame_log", true,
+                [&](size_t at, double good) { pulses_[at].vetoed |= good == 0; });
+    read_pauses();
     if (const std::optional<Node> times =
             contents_.entry.find("DASlogs/Veto_pulse/veto_pulse_time");
         times && times->size() > 0) {
-      for (const int64_t time : read_times(*times, time_unit_of(*times), contents_.entry)) {
-        if (const std::optional<size_t> at = nearest(time)) pulses_[*at].vetoed = true;
+      for (const int64_t time : recording_.clock.read_log(*times)) {
+        if (const std::optional<size_t> at = placer_.nearest(time)) pulses_[*at].vetoed = true;
       }
     }
     if (const auto vetoed = std::ranges::count_if(pulses_, &PulseInfo::vetoed); vetoed > 0)
@@ -68,19 +89,16 @@ class PulseLogs {
   }
 
   void read_periods(std::optional<int64_t> chosen) {
-    std::vector<std::optional<int64_t>> periods(pulses_.size());
-    const auto set = [&](size_t at, double period) { periods[at] = std::llround(period); };
-    if (!exported_) apply_log("period_log", set);
-    for (const EventStream& stream : recording_.streams) {
-      if (const std::optional<Node> numbers = stream.group.find("period_number")) {
-        Series series{"", numbers->read<double>(), stream.times_ns};
-        series.values.resize(series.times_ns.size(), NAN);
-        apply(*numbers, series, set);
-      }
-    }
+    const std::vector<double> periods = periods_by_pulse();
     std::set<int64_t>& found = recording_.periods;
+    size_t unknown = 0;
     for (size_t at = 0; at < pulses_.size(); ++at) {
-      if (periods[at] && !pulses_[at].vetoed) found.insert(periods[at].value_or(0));
+      if (pulses_[at].vetoed) continue;
+      if (std::isnan(periods[at])) {
+        ++unknown;
+      } else {
+        found.insert(std::llround(periods[at]));
+      }
     }
     const std::optional<Node> stated = contents_.entry.find("periods/number");
     if (found.empty() && stated && stated->size() == 1 && stated->read<int64_t>()[0] > 1)
@@ -90,94 +108,125 @@ class PulseLogs {
     if (!found.contains(*chosen))
       throw Error("the file has no period {}; its periods are [{}]", *chosen,
                   fmt::join(found, ", "));
-    for (size_t at = 0; at < pulses_.size(); ++at) pulses_[at].vetoed |= periods[at] != chosen;
+    if (unknown > 0)
+      note_(fmt::format("{} pulses are in no known period, and are vetoed", unknown));
+    for (size_t at = 0; at < pulses_.size(); ++at)
+      pulses_[at].vetoed |= std::round(periods[at]) != static_cast<double>(*chosen);
     found = {*chosen};
   }
 
  private:
-  /// The position of the pulse within half a period of a time.
-  std::optional<size_t> nearest(int64_t time_ns) const {
-    if (time_ns == kBadTime) return std::nullopt;
-    const int64_t half = std::llround(recording_.period_ns / 2);
-    const int64_t at = recording_.pulse_at(time_ns + half).value_or(-1);
-    return at < 0 ? std::nullopt : std::optional<size_t>(at);
+  double charge_unit(const Node& log, const Series& charge, const std::string& stated) const {
+    const std::string& unit = stated.empty() ? charge.unit : stated;
+    if (const std::optional<double> size = microamp_hours_in(unit)) return *size;
+    if (!unit.empty())
+      log.fail(fmt::format("{:?} is no unit of charge, and there is no --charge-unit", unit));
+    if (std::ranges::any_of(charge.values, [](double one) { return one > kImpossibleChargeUah; }))
+      log.fail("it has no unit, its values are too large for uAh, and there is no --charge-unit");
+    // ISIS writes microamp-hours, at times without saying so.
+    note_(fmt::format("{} has no unit, and is taken to be in uAh (--charge-unit overrides)",
+                      log.path()));
+    return 1;
   }
 
-  /// For each of a log's values, its pulse. They go by their times if those all fit, and otherwise
-  /// by position if the events list as many pulses.
-  std::vector<std::optional<size_t>> pulses_of(const Series& series) const {
-    const size_t count = series.values.size();
-    std::vector<std::optional<size_t>> found(count);
-    const auto by_time = [&](const std::vector<int64_t>& times) {
-      std::ranges::transform(times, found.begin(), [&](int64_t time) { return nearest(time); });
-      return std::ranges::all_of(found, &std::optional<size_t>::has_value);
-    };
-    if (!exported_ && by_time(series.times_ns)) return found;
-    const auto listing = std::ranges::find(
-        recording_.streams, count, [](const EventStream& one) { return one.times_ns.size(); });
-    if (!exported_ && listing != recording_.streams.end() && by_time(listing->times_ns))
-      return found;
-    for (size_t at = 0; count == pulses_.size() && at < count; ++at) found[at] = at;
-    return found;
-  }
-
-  /// Calls `set(position, value)` for a log that has a value for each pulse.
+  /// A log of vetoes has a value for each pulse, or lists only those that it vetoes, or has one for
+  /// each change. `set(position, value)` takes each pulse's.
   template <class Set>
-  void apply(const Node& log, const Series& series, Set set) {
-    const std::vector<std::optional<size_t>> places = pulses_of(series);
-    size_t unplaced = 0;
-    for (size_t at = 0; at < places.size(); ++at) {
-      const std::optional<size_t>& place = places[at];
-      if (place && std::isfinite(series.values[at]) && series.values[at] >= 0) {
-        set(*place, series.values[at]);
-      } else {
-        ++unplaced;
+  void apply_flags(std::string_view name, bool zero_vetoes, Set set) {
+    const std::optional<Node> log = find_log(contents_, {name});
+    if (!log) return;
+    const Series series = read_series(*log, recording_.clock);
+    const auto vetoes = [&](double value) { return (value == 0) == zero_vetoes; };
+    if (std::ranges::none_of(series.values, vetoes)) return;
+    PlacedLog placed = placer_.place(*log, series);
+    const bool only_vetoes = std::ranges::all_of(series.values, vetoes);
+    if (!only_vetoes && !placed.is_of_each_pulse) placed.values = placer_.in_force(*log, series);
+    size_t unknown = 0;
+    for (size_t at = 0; at < pulses_.size(); ++at) {
+      if (!std::isnan(placed.values[at])) {
+        set(at, placed.values[at]);
+      } else if (!only_vetoes && placed.is_of_each_pulse && placer_.is_listed(at)) {
+        pulses_[at].vetoed = true;
+        ++unknown;
       }
     }
-    if (unplaced > 0)
-      note_(fmt::format("{}: {} values fit no pulse, and are left out", log.path(), unplaced));
+    if (unknown > 0)
+      note_(fmt::format("{} has no value for {} pulses, so they are vetoed", log->path(), unknown));
   }
 
-  template <class Set>
-  void apply_log(std::string_view name, Set set) {
-    if (const std::optional<Node> log = find_log(contents_, {name}))
-      apply(*log, read_series(*log, contents_.entry), set);
+  void read_pauses() {
+    const std::optional<Node> log = find_log(contents_, {"pause"});
+    if (!log) return;
+    const Series series = read_series(*log, recording_.clock);
+    const auto pauses = [](double value) { return std::isfinite(value) && value != 0; };
+    if (std::ranges::none_of(series.values, pauses)) return;
+    const std::vector<double> states = placer_.in_force(*log, series);
+    for (size_t at = 0; at < pulses_.size(); ++at) pulses_[at].vetoed |= pauses(states[at]);
   }
 
-  /// The same for a log that has a value for each change.
-  template <class Set>
-  void apply_state(const Node& log, Set set) {
-    const std::optional<Series> series = try_read_series(log, contents_.entry);
-    if (!series || series->times_ns.empty())
-      return note_(fmt::format("{} has no usable times or values, and is not applied", log.path()));
-    std::map<int64_t, double> changes;
-    for (size_t at = 0; at < series->values.size(); ++at) {
-      if (series->times_ns[at] != kBadTime && std::isfinite(series->values[at]))
-        changes[series->times_ns[at]] = series->values[at];
+  /// NaN where none is known.
+  std::vector<double> periods_by_pulse() {
+    std::vector<double> periods(pulses_.size(), NAN);
+    const auto take = [&](const Node& log, const Series& series) {
+      const PlacedLog placed = placer_.place(log, series);
+      const bool timed = !series.times_ns.empty() && pulses_[0].time_ns != kBadTime;
+      const std::vector<double> held = timed ? placer_.in_force(log, series) : placed.values;
+      for (size_t at = 0; at < pulses_.size(); ++at) {
+        const bool own = !std::isnan(placed.values[at]) || placer_.is_listed(at);
+        const double period = placed.is_of_each_pulse && own ? placed.values[at] : held[at];
+        if (!std::isnan(period)) periods[at] = period;
+      }
+    };
+    if (const std::optional<Node> log =
+            exported_ ? std::nullopt : find_log(contents_, {"period_log"})) {
+      const Series series = read_series(*log, recording_.clock);
+      if (std::ranges::adjacent_find(series.values, std::not_equal_to()) != series.values.end()) {
+        take(*log, series);
+      } else if (!series.values.empty()) {
+        std::ranges::fill(periods, series.values[0]);
+      }
     }
-    for (size_t at = 0; at < pulses_.size(); ++at) {
-      const auto after = changes.upper_bound(pulses_[at].time_ns);
-      if (after != changes.begin()) set(at, std::prev(after)->second);
+    for (const EventStream& stream : recording_.streams) {
+      if (const std::optional<Node> numbers = stream.group.find("period_number")) {
+        Series series{"", numbers->read<double>(), stream.times_ns};
+        series.values.resize(series.times_ns.size(), NAN);
+        take(*numbers, series);
+      }
     }
+    return periods;
   }
 
   Recording& recording_;
   const Contents& contents_;
   std::vector<PulseInfo>& pulses_;
   const Note& note_;
+  LogPlacer placer_;
   bool exported_;
 };
 
 }  // namespace
 
-std::optional<Node> charge_log_of(const Contents& contents) {
-  return find_log(contents, {kRawChargeLog, kChargeLog, "pulse_charge"});
+Series charge_series_of(const Recording& recording) try {
+  const std::optional<Node> log = charge_log_of(recording.contents);
+  return log ? read_series(*log, recording.clock) : Series();
+} catch (const Error&) {
+  return {};
 }
 
 void read_pulse_logs(Recording& recording, const ReadOptions& options, const Note& note) {
+  if (!options.charge_unit.empty() && !microamp_hours_in(options.charge_unit))
+    throw Error("--charge-unit takes uAh, pC, nC, uC or C, not '{}'", options.charge_unit);
   PulseLogs logs(recording, note);
-  logs.read_charge();
-  logs.read_vetoes();
+  try {
+    logs.read_charge(options.charge_unit);
+  } catch (const Error& error) {
+    recording.charge_doubt = error.what();
+  }
+  try {
+    logs.read_vetoes();
+  } catch (const Error& error) {
+    recording.veto_doubt = error.what();
+  }
   logs.read_periods(options.period);
 }
 

@@ -12,6 +12,15 @@ namespace {
 
 /// With fewer pulses than this, none can be called wild.
 constexpr size_t kFewestPulses = 10;
+/// A rate that is rounded to three digits is off by up to 0.5%.
+constexpr double kRateTolerance = 0.006;
+
+std::vector<double> steps_of(const std::vector<int64_t>& pulses) {
+  std::vector<double> steps;
+  for (size_t next = 1; next < pulses.size(); ++next)
+    steps.push_back(static_cast<double>(pulses[next] - pulses[next - 1]));
+  return steps;
+}
 
 /// The mean of the steps that are near `typical`, so that gaps and jitter both drop out.
 double mean_step(std::vector<double> steps, double typical) {
@@ -41,7 +50,8 @@ bool is_out_of_place(const std::vector<std::vector<int64_t>*>& lists, int64_t ti
 
 }  // namespace
 
-std::vector<int64_t> distinct_pulses(const std::vector<std::vector<int64_t>*>& lists) {
+std::vector<int64_t> distinct_pulses(const std::vector<std::vector<int64_t>*>& lists,
+                                     int64_t same_ns) {
   std::vector<int64_t> all;
   for (const std::vector<int64_t>* list : lists) {
     if (list == lists[0] || *list != *lists[0]) all.insert(all.end(), list->begin(), list->end());
@@ -50,16 +60,14 @@ std::vector<int64_t> distinct_pulses(const std::vector<std::vector<int64_t>*>& l
   std::ranges::sort(all);
   std::vector<int64_t> pulses;
   for (const int64_t time : all) {
-    if (pulses.empty() || time - pulses.back() > kSamePulseNs) pulses.push_back(time);
+    if (pulses.empty() || time - pulses.back() > same_ns) pulses.push_back(time);
   }
   return pulses;
 }
 
-Rhythm rhythm_of(const std::vector<int64_t>& pulses) {
-  std::vector<double> steps;
-  for (size_t next = 1; next < pulses.size(); ++next)
-    steps.push_back(static_cast<double>(pulses[next] - pulses[next - 1]));
-  if (steps.empty()) return {};
+double typical_period(const std::vector<int64_t>& pulses) {
+  std::vector<double> steps = steps_of(pulses);
+  if (steps.empty()) return 0;
   std::ranges::sort(steps);
   // Where most pulses are empty and not listed, the period is among the shortest steps.
   const double median = steps[(steps.size() - 1) / 2];
@@ -68,9 +76,49 @@ Rhythm rhythm_of(const std::vector<int64_t>& pulses) {
     const auto whole = std::ranges::count_if(steps, [&](double step) {
       return step > period / 2 && std::abs(std::remainder(step, period)) < period / 10;
     });
-    if (static_cast<size_t>(whole) * 20 >= steps.size() * 19) return {period, true};
+    if (static_cast<size_t>(whole) * 20 >= steps.size() * 19) return period;
   }
-  return {mean_step(steps, median), false};
+  return mean_step(steps, median);
+}
+
+bool are_one_rate(double one, double other) {
+  return std::abs(one - other) <= kRateTolerance * other;
+}
+
+Beat beat_of(const std::vector<int64_t>& pulses, double period_ns, int64_t grain_ns) {
+  const std::vector<double> steps = steps_of(pulses);
+  const double jitter_ns = period_ns / 4 + static_cast<double>(grain_ns);
+  Beat beat{.period_ns = period_ns};
+  // How many periods a step is, or 0 if it is no whole number of them.
+  const auto periods_in = [&](double step) {
+    const double periods = std::round(step / beat.period_ns);
+    return periods == 1 || std::abs(step - periods * beat.period_ns) <= jitter_ns ? periods : 0;
+  };
+  // Short steps measure the period well enough to count the longer ones by.
+  double measured = 0;
+  for (const double longest : {4, 64, 1024}) {
+    double sum_ns = 0;
+    measured = 0;
+    for (const double step : steps) {
+      const double periods = periods_in(step);
+      if (periods == 0 || periods > longest) continue;
+      sum_ns += step;
+      measured += periods;
+    }
+    if (measured >= longest) beat.period_ns = sum_ns / measured;
+    const double drift_ns = std::abs(sum_ns - measured * period_ns);
+    if (longest > 64 && drift_ns > kRateTolerance * measured * period_ns + jitter_ns) return beat;
+  }
+  size_t odd = 0;
+  uint64_t stride = 0;
+  for (const double step : steps) {
+    const auto periods = static_cast<uint64_t>(periods_in(step));
+    odd += periods == 0 ? 1 : 0;
+    stride = std::gcd(stride, periods);
+  }
+  beat.is_kept = odd <= (steps.size() + kFewestPulses) / 20;
+  if (steps.size() >= kFewestPulses) beat.stride = std::max<uint64_t>(stride, 1);
+  return beat;
 }
 
 size_t mend_wild_times(const std::vector<std::vector<int64_t>*>& lists) {
@@ -83,7 +131,7 @@ size_t mend_wild_times(const std::vector<std::vector<int64_t>*>& lists) {
   const std::vector<int64_t> pulses = distinct_pulses(lists);
   if (impossible * 2 >= times || pulses.size() < kFewestPulses) return 0;
   std::span<const int64_t> sound = without_wild_ends(pulses);
-  const int64_t period = std::llround(rhythm_of({sound.begin(), sound.end()}).period_ns);
+  const int64_t period = std::llround(typical_period({sound.begin(), sound.end()}));
   const auto is_stray = [&](int64_t end, int64_t nearest) {
     return std::abs(end - nearest) > 2 * period && is_out_of_place(lists, end, period);
   };

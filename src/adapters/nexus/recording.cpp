@@ -57,9 +57,9 @@ void find_offset_units(Recording& recording, const ReadOptions& options, const N
 }
 
 /// NeXus masks a pixel that has any of the low 16 bits. The others are only labels.
-std::vector<PixelRange> read_mask(const Contents& contents) {
+std::vector<PixelRange> read_mask(const Recording& recording) {
   std::vector<uint32_t> masked;
-  for (const Node& detector : contents.detectors) {
+  for (const Node& detector : recording.contents.detectors) {
     for (const std::string& name : detector.names()) {
       if (!name.starts_with("pixel_mask") || name.ends_with("_applied")) continue;
       const std::optional<Node> field = detector.find(name);
@@ -70,21 +70,61 @@ std::vector<PixelRange> read_mask(const Contents& contents) {
       const std::optional<Node> numbers = pixel_numbers_of(detector);
       if (!numbers || numbers->size() != bits.size())
         field->fail("it needs a detector_number of the same size, to say which pixels it masks");
-      const std::vector<uint32_t> ids = numbers->read<uint32_t>();
-      for (size_t at = 0; at < ids.size(); ++at) {
-        if (masks(bits[at])) masked.push_back(ids[at]);
-      }
+      std::vector<bool> chosen(bits.size());
+      std::transform(bits.begin(), bits.end(), chosen.begin(), masks);
+      std::ranges::copy(carried_ids(recording, *numbers, chosen), std::back_inserter(masked));
     }
   }
   return normalise(ranges_of(masked));
 }
 
+/// NeXus has a `detector_number` list what the events carry, and ISIS has it list detector ids.
+/// Returns how many more of the map's detectors it has than of its spectra, unless it has no
+/// detector.
+std::optional<int64_t> lean_to_detectors(const Recording& recording, const Node& numbers) {
+  if (recording.spectra.empty() || numbers.name() == "spectrum_index") return std::nullopt;
+  const std::vector<PixelRange> listed = normalise(ranges_of(numbers.read<uint32_t>()));
+  const auto count = [&](uint32_t MappedPixel::*column) {
+    return std::ranges::count_if(
+        recording.spectra, [&](uint32_t id) { return contains(listed, id); }, column);
+  };
+  const int64_t detectors = count(&MappedPixel::detector);
+  return detectors > 0 ? std::optional(detectors - count(&MappedPixel::spectrum)) : std::nullopt;
+}
+
+void set_uncharged_apart(Recording& recording) {
+  for (PulseInfo& pulse : recording.pulses) {
+    if (!std::isnan(pulse.charge_uah)) continue;
+    pulse.charge_uah = 0;
+    add_range(recording.uncharged, {pulse.pulse, pulse.pulse + 1});
+  }
+}
+
 }  // namespace
 
-double stated_unit(const std::string& option, const std::string& unit) {
-  const std::optional<double> size = nanoseconds_in(unit);
-  if (!size) throw Error("{} takes ns, us, ms or s, not '{}'", option, unit);
-  return *size;
+bool lists_spectra(const Recording& recording, const Node& numbers) {
+  return !recording.spectra.empty() && lean_to_detectors(recording, numbers).value_or(0) <= 0;
+}
+
+std::vector<uint32_t> carried_ids(const Recording& recording, const Node& numbers,
+                                  const std::vector<bool>& chosen) {
+  const std::vector<uint32_t> listed = numbers.read<uint32_t>();
+  std::vector<uint32_t> ids;
+  for (size_t at = 0; at < listed.size(); ++at) {
+    if (chosen.empty() || chosen[at]) ids.push_back(listed[at]);
+  }
+  const std::optional<int64_t> lean = lean_to_detectors(recording, numbers);
+  if (!lean || *lean < 0) return ids;
+  const std::vector<PixelRange> wanted = normalise(ranges_of(ids));
+  std::vector<uint32_t> mapped;
+  for (const MappedPixel& row : recording.spectra) {
+    if (contains(wanted, row.detector)) mapped.push_back(row.spectrum);
+  }
+  if (*lean == 0 && !chosen.empty() && normalise(ranges_of(mapped)) != wanted) {
+    throw Ambiguous("{}: by the map it may list detectors or spectra, so its mask is in doubt",
+                    numbers.path());
+  }
+  return *lean > 0 ? mapped : ids;
 }
 
 std::optional<int64_t> Recording::pulse_at(int64_t time_ns) const {
@@ -120,17 +160,24 @@ EventList EventStream::read(uint64_t first, uint64_t count) const {
   return events;
 }
 
-Recording open_recording(const ReadOptions& options, const Note& note) {
-  Recording recording{list_contents(options.file, options.entry, note)};
+Recording open_recording(const ReadOptions& options, double pulse_hz, const Note& note) {
+  const Contents contents = list_contents(options.file, options.entry, note);
+  Recording recording{contents, FileClock(contents.entry, options)};
+  if (!options.spectrum_map.empty()) recording.spectra = read_spectrum_map(options.spectrum_map);
   open_streams(recording, options, note);
-  find_pulses(recording, options, note);
-  if (is_export(recording.contents.entry)) read_exported_gaps(recording);
-  if (options.events.empty()) refuse_repeated_detectors(recording);
+  find_pulses(recording, options, pulse_hz, note);
+  if (is_export(contents.entry)) read_exported_gaps(recording, pulse_hz);
+  refuse_repeated_events(recording, options);
   find_offset_units(recording, options, note);
   read_pulse_logs(recording, options, note);
   keep_pulses_of_run(recording, note);
+  set_uncharged_apart(recording);
   read_sensors(recording, note);
-  recording.mask = read_mask(recording.contents);
+  try {
+    recording.mask = read_mask(recording);
+  } catch (const Ambiguous& doubt) {
+    recording.veto_doubt = doubt.what();
+  }
   return recording;
 }
 

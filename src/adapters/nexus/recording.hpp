@@ -7,25 +7,14 @@
 #include <vector>
 
 #include "adapters/nexus/contents.hpp"
+#include "adapters/nexus/pulse_times.hpp"
+#include "adapters/nexus/series.hpp"
+#include "adapters/nexus/spectrum_map.hpp"
 #include "adapters/nexus/times.hpp"
 #include "formats/source_record.hpp"
 #include "model/instrument/event_distributor.hpp"
 
 namespace halvard::nexus {
-
-/// What settles a file that is ambiguous. Each is empty unless the user gave it.
-struct ReadOptions {
-  std::filesystem::path file;
-  std::string entry;
-  /// Of `event_time_offset`, and of `event_time_zero`. They override the file's.
-  std::string time_unit;
-  std::string pulse_time_unit;
-  std::filesystem::path spectrum_map;
-  /// The paths, or their ends, of the only groups whose events are a detector's.
-  std::vector<std::string> events;
-  /// The one period whose pulses count.
-  std::optional<int64_t> period;
-};
 
 /// Consecutive events of one pulse.
 struct Slice {
@@ -75,7 +64,9 @@ struct EventStream {
 struct SensorLog {
   std::string name;
   std::string unit;
-  /// In order of time. `Reading::pulse` is the ID of one of `Recording::pulses`.
+  /// The last before the first pulse.
+  std::optional<Reading> in_force;
+  /// The others, in order of time. `Reading::pulse` is the ID of one of `Recording::pulses`.
   std::vector<Reading> readings;
 };
 
@@ -93,17 +84,33 @@ struct Loss {
 /// A NeXus event file, checked and brought into Halvard's units. Only its events stay on disk.
 struct Recording {
   Contents contents;
+  FileClock clock;
+  /// In order of spectrum. Empty unless the events carry spectrum numbers, and a map is given.
+  std::vector<MappedPixel> spectra;
   /// Their IDs count from 0, and skip those of pulses that the instrument did not get. `vetoed` is
   /// the file's own verdict.
   std::vector<PulseInfo> pulses;
   /// 0 if the file has too few usable pulse times to tell.
   double period_ns = 0;
+  /// Whether the pulses keep to the rate that it was opened with, or else to one of their own.
+  /// If not, their IDs say nothing of time.
+  bool keeps_beat = true;
+  /// Times this close are of one pulse.
+  int64_t same_pulse_ns = kSamePulseNs;
   std::vector<EventStream> streams;
   std::vector<SensorLog> sensors;
-  /// The pixels that the file masks, sorted.
+  /// The pixels that the file masks, sorted, by the ids that its events carry.
   std::vector<PixelRange> mask;
   /// The periods of the pulses that are not vetoed. Empty if the file has none.
   std::set<int64_t> periods;
+
+  /// The pulses that the charge log has no value for. Their charge is given as 0.
+  PulseRanges uncharged;
+  /// Why the charges, the vetoes, or the sensor of a name cannot be told. Each stops a replay that
+  /// needs them.
+  std::string charge_doubt;
+  std::string veto_doubt;
+  std::map<std::string, std::string> sensor_doubts;
 
   std::vector<Loss> losses;
   /// How many pulse IDs it spans.
@@ -115,27 +122,35 @@ struct Recording {
 };
 
 /// Throws `Error`, naming what is wrong, or what is ambiguous and the option that settles it.
-Recording open_recording(const ReadOptions& options, const Note& note);
+/// Pulses are numbered at `pulse_hz`, or with 0 at the file's own rate.
+Recording open_recording(const ReadOptions& options, double pulse_hz, const Note& note);
+
+/// Whether there is a map, and a detector's `numbers` are its spectra.
+bool lists_spectra(const Recording& recording, const Node& numbers);
+/// The ids that the events of a detector's pixels carry. With `chosen`, only of those pixels.
+std::vector<uint32_t> carried_ids(const Recording& recording, const Node& numbers,
+                                  const std::vector<bool>& chosen = {});
 
 // Its steps, in order.
 
 /// Decides which groups hold neutrons, and opens them.
 void open_streams(Recording& recording, const ReadOptions& options, const Note& note);
 /// Makes one list of pulses, and cuts the streams by it.
-void find_pulses(Recording& recording, const ReadOptions& options, const Note& note);
+void find_pulses(Recording& recording, const ReadOptions& options, double pulse_hz,
+                 const Note& note);
 /// For an export: spaces its pulses as their IDs were, and reads its losses.
-void read_exported_gaps(Recording& recording);
-/// Throws `Error` if two groups have events of the same pixels and pulses.
-void refuse_repeated_detectors(const Recording& recording);
+void read_exported_gaps(Recording& recording, double pulse_hz);
+/// Throws `Error` if two groups have events of the same pulses, and the same pixels or monitor.
+void refuse_repeated_events(const Recording& recording, const ReadOptions& options);
 /// Fills in the pulses' charges and vetoes, and the periods.
 void read_pulse_logs(Recording& recording, const ReadOptions& options, const Note& note);
 /// Leaves out the pulses from before the run's start and after its end.
 void keep_pulses_of_run(Recording& recording, const Note& note);
 void read_sensors(Recording& recording, const Note& note);
 
-/// The log of each pulse's charge, if there is one.
-std::optional<Node> charge_log_of(const Contents& contents);
-/// Throws `Error` unless `unit`, which was given with `option`, is one of time.
-double stated_unit(const std::string& option, const std::string& unit);
+/// Cuts a stream by its `event_index`. Each slice's pulse is a position in its own pulse times.
+void slice_by_index(EventStream& stream, const Note& note);
+/// The log of the pulses' charges. It is empty if there is none that can be read.
+Series charge_series_of(const Recording& recording);
 
 }  // namespace halvard::nexus

@@ -8,10 +8,10 @@
 #include <thread>
 
 #include "adapters/nexus/feed.hpp"
-#include "adapters/nexus/places.hpp"
+#include "adapters/nexus/fit.hpp"
+#include "adapters/nexus/present_instrument.hpp"
 #include "base/error.hpp"
 #include "base/wall_clock.hpp"
-#include "model/instrument/geometry.hpp"
 #include "sdk/client/send_command.hpp"
 #include "sdk/source/source.hpp"
 
@@ -24,52 +24,8 @@ constexpr uint64_t kLeadPulses = 60;
 /// How long one that is ending early waits for its last acknowledgements.
 constexpr Duration kWindDown = 5s;
 
-/// By source, in order of pulse.
-std::vector<std::vector<Reading>> readings_for(const Instrument& instrument,
-                                               const Recording& recording, const Note& note) {
-  std::vector<std::vector<Reading>> readings(instrument.sources.size());
-  std::vector<std::string> absent;
-  for (const SensorLog& log : recording.sensors) {
-    const auto source = std::ranges::find_if(instrument.sources, [&](const SourceSpec& spec) {
-      return std::ranges::count(spec.sensors, log.name, &Sensor::name) > 0;
-    });
-    if (source == instrument.sources.end()) {
-      absent.push_back(log.name);
-    } else {
-      std::ranges::copy(log.readings,
-                        std::back_inserter(readings[source - instrument.sources.begin()]));
-    }
-  }
-  if (!absent.empty())
-    note(fmt::format("{} has no sensors for these logs: {}", instrument.name,
-                     fmt::join(absent, ", ")));
-  for (std::vector<Reading>& list : readings) std::ranges::stable_sort(list, {}, &Reading::pulse);
-  return readings;
-}
-
 bool has_masks(const Recording& recording) {
   return !recording.mask.empty() || std::ranges::any_of(recording.pulses, &PulseInfo::vetoed);
-}
-
-void refuse_what_cannot_be_counted(const Instrument& instrument, const Recording& recording,
-                                   const ReplayOptions& options, uint32_t veto_mask) {
-  if (options.read.period && options.ignore_masks)
-    throw Error("--period vetoes the other periods' pulses, so it cannot go with --ignore-masks");
-  if (recording.periods.size() > 1) {
-    throw Error(
-        "the file has the periods {}, which a run would add together; choose one with --period",
-        fmt::join(recording.periods, ", "));
-  }
-  if (veto_mask == 0 && std::ranges::any_of(recording.pulses, &PulseInfo::vetoed)) {
-    throw Error(
-        "the file vetoes pulses, but the veto mask of {} is 0; set it, or give --ignore-masks",
-        instrument.name);
-  }
-  const bool placed = std::ranges::any_of(instrument.banks, [&](const Bank& bank) {
-    return has_flight_paths(instrument, bank) || has_difc(instrument, bank);
-  });
-  if (const auto movement = placed ? find_movement(recording) : std::nullopt)
-    throw Error("{}; replay it on an instrument whose banks have no places", *movement);
 }
 
 class Replay {
@@ -80,14 +36,14 @@ class Replay {
         options_(options),
         note_(note),
         watch_(watch),
-        instrument_(cluster.instrument_to_send(options.instrument)),
-        recording_(open_recording(options.read, note)),
+        instrument_(present_instrument(cluster, options.instrument, note)),
+        recording_(open_recording(options.read, instrument_.pulse_hz, note)),
         masks_(has_masks(recording_) && !options.ignore_masks ? options.ask_masks() : Settings()),
         router_(instrument_, recording_, options, masks_.mask, note),
-        readings_(readings_for(instrument_, recording_, note)),
+        readings_(fit_readings(instrument_, recording_, note)),
         next_reading_(readings_.size()) {
     progress_.planned_pulses = recording_.length;
-    refuse_what_cannot_be_counted(instrument_, recording_, options, masks_.veto_mask);
+    check_fit(instrument_, recording_, options, masks_.veto_mask, note);
   }
 
   ReplayProgress run() {
@@ -131,9 +87,19 @@ class Replay {
     stop_run(progress_.planned_pulses);
   }
 
+  /// The sensors are set just before the first pulse, so that no earlier reading is in force at it.
   void jump() {
-    for (const auto& source : sources_)
-      send(*source, {.closed = progress_.first_pulse, .jump = true});
+    for (SourceIndex source = 0; source < sources_.size(); ++source) {
+      Batch batch{
+          .readings = readings_[source].opening, .closed = progress_.first_pulse, .jump = true};
+      // A source that has never sent anything has no values to take back.
+      const Standing& standing = sources_[source]->standing();
+      if (standing.closed == Pulse{} && standing.open.empty())
+        std::erase_if(batch.readings, std::not_fn(&Reading::valid));
+      for (Reading& reading : batch.readings)
+        reading.pulse = Pulse{progress_.first_pulse.value - 1};
+      send(*sources_[source], std::move(batch));
+    }
     flush();
   }
 
@@ -185,8 +151,12 @@ class Replay {
   /// A pulse that the file vetoes gets a bit that the instrument vetoes, if it has none.
   PulseInfo declaration(PulseInfo info, int64_t nominal_ns) const {
     const uint32_t vetoing = masks_.veto_mask;
-    if (info.vetoed && !options_.ignore_masks && (info.veto_bits & vetoing) == 0)
+    if (options_.ignore_masks) {
+      info.veto_bits = 0;
+    } else if (info.vetoed && (info.veto_bits & vetoing) == 0) {
       info.veto_bits |= std::bit_floor(vetoing);
+    }
+    if (options_.ignore_charge) info.charge_uah = 0;
     info.pulse = progress_.first_pulse + info.pulse.value;
     if (info.time_ns == kBadTime) info.time_ns = nominal_ns;
     return info;
@@ -222,7 +192,7 @@ class Replay {
     const Pulse pulse = progress_.first_pulse + index;
     for (SourceIndex source = 0; source < readings_.size(); ++source) {
       if (instrument_.sources[source].kind != SourceKind::kSensors) continue;
-      const std::vector<Reading>& readings = readings_[source];
+      const std::vector<Reading>& readings = readings_[source].later;
       Batch batch;
       for (size_t& next = next_reading_[source];
            next < readings.size() && readings[next].pulse.value == index; ++next) {
@@ -263,7 +233,7 @@ class Replay {
   const Recording recording_;
   const Settings masks_;
   const Router router_;
-  const std::vector<std::vector<Reading>> readings_;
+  const std::vector<SourceReadings> readings_;
   std::vector<size_t> next_reading_;
   std::vector<std::unique_ptr<Source>> sources_;
   uint64_t clamped_ = 0;

@@ -19,8 +19,12 @@ struct ReplayOptions {
   /// As fast as the cluster accepts, rather than at the instrument's pulse rate.
   bool fast = false;
   bool allow_unknown = false;
-  /// Leave it to the instrument's masks alone which pixels and pulses count.
+  /// Count the pixels and pulses that the file masks, pauses or vetoes.
   bool ignore_masks = false;
+  /// Give every pulse a charge of 0.
+  bool ignore_charge = false;
+  /// Play it even if it has its pixels elsewhere than the instrument does.
+  bool ignore_places = false;
   /// Gives the masks that the instrument will apply. It is asked only if the file has any.
   std::function<Settings()> ask_masks;
 };

@@ -12,17 +12,14 @@ namespace {
 
 constexpr uint64_t kSampleEvents = 10'000;
 
-std::vector<MappedPixel> sorted_map(const std::filesystem::path& file) {
-  std::vector<MappedPixel> rows = read_spectrum_map(file);
-  std::ranges::sort(rows, {}, &MappedPixel::spectrum);
+void refuse_shared_spectra(const std::vector<MappedPixel>& rows,
+                           const std::filesystem::path& file) {
   const auto twice = std::ranges::adjacent_find(rows, {}, &MappedPixel::spectrum);
-  if (twice != rows.end()) {
-    throw Error(
-        "{}: spectrum {} has several detectors; describe the instrument by spectrum number, as "
-        "`halvard draft --spectrum-map` does, and replay without the map",
-        file.string(), twice->spectrum);
-  }
-  return rows;
+  if (twice == rows.end()) return;
+  throw Error(
+      "{}: spectrum {} has several detectors; describe the instrument by spectrum number, as "
+      "`halvard draft --spectrum-map` does, and replay without the map",
+      file.string(), twice->spectrum);
 }
 
 }  // namespace
@@ -30,12 +27,19 @@ std::vector<MappedPixel> sorted_map(const std::filesystem::path& file) {
 Router::Router(const Instrument& instrument, const Recording& recording,
                const ReplayOptions& options, const std::vector<PixelRange>& instrument_mask,
                const Note& note)
-    : event_distributor_(instrument), gaps_(instrument.sources.size()) {
+    : event_distributor_(instrument),
+      spectra_(recording.spectra),
+      gaps_(instrument.sources.size()) {
   for (const Loss& loss : recording.losses) route_loss(instrument, loss);
-  if (!options.read.spectrum_map.empty()) spectra_ = sorted_map(options.read.spectrum_map);
+  for (SourceIndex source = 0; source < gaps_.size() && !options.ignore_charge; ++source) {
+    if (instrument.sources[source].has_events())
+      gaps_[source].add({.not_live = recording.uncharged});
+  }
+  refuse_shared_spectra(spectra_, options.read.spectrum_map);
   if (!options.ignore_masks) {
     std::vector<uint32_t> masked = pixel_ids({.ids = recording.mask});
-    map_spectra(masked);
+    map_to_detectors(spectra_, masked);
+    if (!spectra_.empty()) std::erase(masked, std::numeric_limits<uint32_t>::max());
     withheld_ = without(ranges_of(masked), instrument_mask);
   }
   uint64_t sampled = 0;
@@ -99,7 +103,7 @@ void Router::route_loss(const Instrument& instrument, const Loss& loss) {
 
 uint64_t Router::route_detector(const EventStream& stream, uint64_t sample) {
   std::vector<uint32_t> ids = stream.read(0, sample).ids;
-  map_spectra(ids);
+  map_to_detectors(spectra_, ids);
   Route& route = routes_.emplace_back(Route{event_distributor_.first_source(), true});
   uint64_t known = 0;
   for (const uint32_t id : ids) {
@@ -109,23 +113,10 @@ uint64_t Router::route_detector(const EventStream& stream, uint64_t sample) {
   return known;
 }
 
-void Router::map_spectra(std::vector<uint32_t>& ids) const {
-  if (spectra_.empty()) return;
-  for (uint32_t& id : ids) {
-    // Spectra are nearly always numbered without a gap.
-    const size_t guess = id - spectra_.front().spectrum;
-    const auto row = guess < spectra_.size() && spectra_[guess].spectrum == id
-                         ? spectra_.begin() + static_cast<ptrdiff_t>(guess)
-                         : std::ranges::lower_bound(spectra_, id, {}, &MappedPixel::spectrum);
-    id = row != spectra_.end() && row->spectrum == id ? row->detector
-                                                      : std::numeric_limits<uint32_t>::max();
-  }
-}
-
 uint64_t Router::deal(size_t stream, EventList events, std::vector<EventList>& by_source) const {
   const Route& route = routes_[stream];
   if (!route.source) return 0;
-  if (route.by_id) map_spectra(events.ids);
+  if (route.by_id) map_to_detectors(spectra_, events.ids);
   const size_t before = events.ids.size();
   if (!withheld_.empty() && before > 0) {
     size_t kept = 0;

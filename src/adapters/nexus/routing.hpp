@@ -37,19 +37,18 @@ class Router {
   /// Sets `present` for the sources that have any of `ids`, which are the file's.
   void mark_owners(std::vector<uint32_t> ids, std::vector<bool>& present) const;
   /// The same for those that the file says a detector's stream is for. Returns whether it says.
-  bool mark_stated(const Instrument& instrument, const Contents& contents,
+  bool mark_stated(const Instrument& instrument, const Recording& recording,
                    const EventStream& stream, std::vector<bool>& present) const;
   void route_loss(const Instrument& instrument, const Loss& loss);
   /// Tallies a stream's events that are in no pulse as left out, with the sources they are for.
   void tally_before_pulses(size_t index, const EventStream& stream);
-  void map_spectra(std::vector<uint32_t>& ids) const;
   /// Adds the route of a detector's stream, and returns how many of its first `sample` ids are
   /// known.
   uint64_t route_detector(const EventStream& stream, uint64_t sample);
 
   EventDistributor event_distributor_;
   /// In order of spectrum. Empty if events carry the instrument's own ids.
-  std::vector<MappedPixel> spectra_;
+  const std::vector<MappedPixel>& spectra_;
   std::vector<Route> routes_;
   /// By source.
   std::vector<Gaps> gaps_;

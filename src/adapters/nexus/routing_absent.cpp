@@ -12,33 +12,33 @@ namespace halvard::nexus {
 namespace {
 
 /// Empty if the detector lists none.
-std::vector<uint32_t> listed_pixels(const Node& detector) {
+std::vector<uint32_t> listed_pixels(const Recording& recording, const Node& detector) {
   const std::optional<Node> numbers = pixel_numbers_of(detector);
   if (!numbers || !numbers->holds_numbers() || numbers->size() > kMaxPixels) return {};
-  return numbers->read<uint32_t>();
+  return carried_ids(recording, *numbers);
 }
 
 }  // namespace
 
 void Router::mark_owners(std::vector<uint32_t> ids, std::vector<bool>& present) const {
-  map_spectra(ids);
+  map_to_detectors(spectra_, ids);
   for (const uint32_t id : ids) {
     if (const std::optional<SourceIndex> source = event_distributor_.source_of(id))
       present[*source] = true;
   }
 }
 
-bool Router::mark_stated(const Instrument& instrument, const Contents& contents,
+bool Router::mark_stated(const Instrument& instrument, const Recording& recording,
                          const EventStream& stream, std::vector<bool>& present) const {
   const auto is_for = [&](const std::string& name) {
     return stream.name == name || stream.name == name + "_events";
   };
   bool stated = false;
-  for (const Node& detector : contents.detectors) {
+  for (const Node& detector : recording.contents.detectors) {
     if (!is_for(name_of(detector)) &&
         !(stream.group.path() + "/").starts_with(detector.path() + "/"))
       continue;
-    std::vector<uint32_t> ids = listed_pixels(detector);
+    std::vector<uint32_t> ids = listed_pixels(recording, detector);
     stated |= !ids.empty();
     mark_owners(std::move(ids), present);
   }
@@ -63,13 +63,13 @@ void Router::mark_absent(const Instrument& instrument, const Recording& recordin
     if (route.source && (!route.by_id || stream.size > 0)) present[*route.source] = true;
     if (stream.kind != EventStream::Kind::kDetector) continue;
     detectors.push_back(&stream);
-    stated |= mark_stated(instrument, recording.contents, stream, present);
+    stated |= mark_stated(instrument, recording, stream, present);
   }
   // A lone group is for all the pixels that the file lists, or with no list for every bank.
   bool all_banks = detectors.size() == 1 && !stated;
   if (all_banks) {
     for (const Node& detector : recording.contents.detectors) {
-      std::vector<uint32_t> ids = listed_pixels(detector);
+      std::vector<uint32_t> ids = listed_pixels(recording, detector);
       all_banks &= ids.empty();
       mark_owners(std::move(ids), present);
     }

@@ -21,7 +21,7 @@ bool is_about_pulses(const Node& log) {
 /// Of the readings before the first pulse, only the one in force is kept. Returns
 /// how many others had no place.
 size_t place_readings(const Recording& recording, const Series& series, SensorLog& sensor) {
-  std::optional<Reading> in_force;
+  std::optional<Reading>& in_force = sensor.in_force;
   size_t unplaced = 0;
   for (size_t at = 0; at < series.times_ns.size(); ++at) {
     Reading reading{{}, sensor.name, series.values[at], series.times_ns[at]};
@@ -37,37 +37,93 @@ size_t place_readings(const Recording& recording, const Series& series, SensorLo
       in_force = std::move(reading);
     }
   }
-  if (in_force) sensor.readings.push_back(*in_force);
   std::ranges::stable_sort(sensor.readings, {}, &Reading::time_ns);
   return unplaced;
 }
 
-std::string sensor_name(const Node& log, std::set<std::string>& taken) {
-  const Node owner = log.name() == "value_log" || log.name() == "value" ? log.parent() : log;
-  std::string name = name_of(owner);
-  if (taken.contains(name)) name = plain_name(owner.parent().name() + "_" + name);
-  const std::string stem = name.substr(0, kMaxNameLength - 8);
-  for (int copy = 2; !taken.insert(name).second; ++copy) name = fmt::format("{}_{}", stem, copy);
-  return name;
+/// The group that a log is named by.
+Node owner_of(const Node& log) {
+  return log.name() == "value_log" || log.name() == "value" ? log.parent() : log;
+}
+
+struct FoundLog {
+  Node owner;
+  /// Nothing if it cannot be read.
+  std::optional<Series> series;
+};
+
+bool are_copies(const FoundLog& one, const FoundLog& other) {
+  const auto same = [](double a, double b) { return a == b || (std::isnan(a) && std::isnan(b)); };
+  return one.series && other.series && one.series->unit == other.series->unit &&
+         one.series->times_ns == other.series->times_ns &&
+         std::ranges::equal(one.series->values, other.series->values, same);
+}
+
+/// In the file's order, without copies. `namesakes` gets the positions of those of each name.
+std::vector<FoundLog> find_logs(const Recording& recording,
+                                std::map<std::string, std::vector<size_t>>& namesakes) {
+  std::vector<FoundLog> logs;
+  for (const Node& log : recording.contents.logs) {
+    if (is_about_pulses(log)) continue;
+    FoundLog found{owner_of(log)};
+    try {
+      found.series = read_sensor_series(log, recording.clock);
+    } catch (const Ambiguous& doubt) {
+      found.series = Series{.time_fault = doubt.what(), .times_are_ambiguous = true};
+    } catch (const Error&) {
+      found.series.reset();
+    }
+    std::vector<size_t>& others = namesakes[name_of(found.owner)];
+    if (std::ranges::any_of(others, [&](size_t at) { return are_copies(logs[at], found); }))
+      continue;
+    others.push_back(logs.size());
+    logs.push_back(std::move(found));
+  }
+  return logs;
+}
+
+/// Logs of one name all get their group's name before it, and the bare name is in doubt.
+std::vector<std::string> name_logs(const std::vector<FoundLog>& logs,
+                                   const std::map<std::string, std::vector<size_t>>& namesakes,
+                                   std::map<std::string, std::string>& doubts) {
+  std::vector<std::string> names(logs.size());
+  std::set<std::string> taken;
+  for (const auto& [name, positions] : namesakes) taken.insert(name);
+  for (const auto& [name, positions] : namesakes) {
+    names[positions[0]] = name;
+    if (positions.size() == 1) continue;
+    std::vector<std::string> choices;
+    for (const size_t at : positions) {
+      std::string& own = names[at] = plain_name(logs[at].owner.parent().name() + "_" + name);
+      const std::string stem = own.substr(0, kMaxNameLength - 8);
+      for (int copy = 2; !taken.insert(own).second; ++copy) own = fmt::format("{}_{}", stem, copy);
+      choices.push_back(fmt::format("'{}' for {}", own, logs[at].owner.path()));
+    }
+    doubts[name] =
+        fmt::format("several logs have that name; call it {}", fmt::join(choices, ", or "));
+  }
+  return names;
 }
 
 }  // namespace
 
 void read_sensors(Recording& recording, const Note& note) {
-  std::set<std::string> taken;
+  std::map<std::string, std::vector<size_t>> namesakes;
+  const std::vector<FoundLog> logs = find_logs(recording, namesakes);
+  const std::vector<std::string> names = name_logs(logs, namesakes, recording.sensor_doubts);
   std::vector<std::string> skipped;
   size_t unplaced = 0;
-  for (const Node& log : recording.contents.logs) {
-    if (is_about_pulses(log)) continue;
-    SensorLog sensor{sensor_name(log, taken)};
-    const std::optional<Series> series = try_read_series(log, recording.contents.entry);
-    if (!series || series->times_ns.size() != series->values.size()) {
-      skipped.push_back(sensor.name);
-      continue;
+  for (size_t at = 0; at < logs.size(); ++at) {
+    const std::optional<Series>& series = logs[at].series;
+    if (series && series->times_are_ambiguous) {
+      recording.sensor_doubts[names[at]] = series->time_fault;
+      recording.sensors.push_back({names[at], series->unit});
+    } else if (!series || series->times_ns.size() != series->values.size()) {
+      skipped.push_back(names[at]);
+    } else {
+      recording.sensors.push_back({names[at], series->unit});
+      unplaced += place_readings(recording, *series, recording.sensors.back());
     }
-    sensor.unit = series->unit;
-    unplaced += place_readings(recording, *series, sensor);
-    recording.sensors.push_back(std::move(sensor));
   }
   if (!skipped.empty())
     note(fmt::format("these logs cannot be read as numbers over time, and are left out: {}",

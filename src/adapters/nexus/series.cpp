@@ -1,8 +1,10 @@
 #include "adapters/nexus/series.hpp"
 
 #include <algorithm>
+#include <boost/locale/encoding_utf.hpp>
 #include <cmath>
 #include <map>
+#include <utility>
 
 #include "adapters/nexus/times.hpp"
 #include "base/error.hpp"
@@ -13,13 +15,13 @@ namespace {
 /// EPICS's severity for a reading that means nothing.
 constexpr int64_t kInvalidSeverity = 3;
 
-std::vector<int64_t> times_of(const Node& log, const char* name, const Node& entry) {
-  try {
-    const std::optional<Node> times = log.find(name);
-    return times ? read_times(*times, time_unit_of(*times), entry) : std::vector<int64_t>();
-  } catch (const Error&) {
-    return {};
-  }
+/// Older writers use Latin-1, as for the sign of the angstrom.
+std::string as_utf8(const std::string& text) {
+  using boost::locale::conv::utf_to_utf;
+  if (utf_to_utf<char>(text) == text) return text;
+  std::u32string letters;
+  for (const char letter : text) letters += static_cast<unsigned char>(letter);
+  return utf_to_utf<char>(letters);
 }
 
 /// ISIS marks each reading.
@@ -33,24 +35,72 @@ void apply_valid_marks(const Node& log, Series& series) {
   }
 }
 
-/// ESS logs each change of alarm, as a number or a word.
-void apply_alarms(const Node& log, const Node& entry, Series& series) {
+/// From each time on, whether readings mean nothing. ESS logs each change, as a number or a word.
+using Alarms = std::map<int64_t, bool>;
+
+Alarms read_alarms(const Node& log, const FileClock& clock) {
   const std::optional<Node> severities = log.find("alarm_severity");
-  if (!severities) return;
+  if (!severities) return {};
   std::vector<bool> invalid;
   for (const std::string& word : severities->texts()) invalid.push_back(word == "INVALID");
   if (severities->holds_numbers()) {
     for (const int64_t code : severities->read<int64_t>())
       invalid.push_back(code == kInvalidSeverity);
   }
-  const std::vector<int64_t> times = times_of(log, "alarm_time", entry);
-  std::map<int64_t, bool> changes;
+  if (std::ranges::count(invalid, true) == 0) return {};
+  const std::vector<int64_t> times = clock.read_log(log.child("alarm_time"));
+  Alarms alarms;
   for (size_t at = 0; at < std::min(times.size(), invalid.size()); ++at)
-    changes[times[at]] = invalid[at];
-  for (size_t at = 0; at < series.times_ns.size(); ++at) {
-    const auto after = changes.upper_bound(series.times_ns[at]);
-    if (after != changes.begin() && std::prev(after)->second) series.values[at] = NAN;
+    alarms[times[at]] = invalid[at];
+  return alarms;
+}
+
+/// Repeats the value in force wherever an alarm begins or ends, and no value comes with it.
+void add_alarm_entries(const Alarms& alarms, Series& series) {
+  std::map<int64_t, double> by_time;
+  for (size_t at = 0; at < series.times_ns.size(); ++at)
+    by_time[series.times_ns[at]] = series.values[at];
+  bool was_invalid = false;
+  for (const auto& [time, invalid] : alarms) {
+    const auto after = by_time.upper_bound(time);
+    if (std::exchange(was_invalid, invalid) == invalid || after == by_time.begin()) continue;
+    const auto [last_ns, value] = *std::prev(after);
+    // A value that came during the alarm does not become good by the alarm's end.
+    const auto then = alarms.upper_bound(last_ns);
+    if (last_ns == time || (then != alarms.begin() && std::prev(then)->second)) continue;
+    series.times_ns.push_back(time);
+    series.values.push_back(value);
   }
+}
+
+void apply_alarms(const Alarms& alarms, Series& series) {
+  for (size_t at = 0; at < series.times_ns.size(); ++at) {
+    const auto after = alarms.upper_bound(series.times_ns[at]);
+    if (after != alarms.begin() && std::prev(after)->second) series.values[at] = NAN;
+  }
+}
+
+Series read_without_alarms(const Node& log, const FileClock& clock) {
+  const std::optional<Node> values = log.find("value");
+  if (!values || !values->holds_numbers()) log.fail("its value is not a list of numbers");
+  const std::string unit = values->attribute("units");
+  Series series{as_utf8(unit.empty() ? log.attribute("units") : unit), read_scaled(*values)};
+  try {
+    if (const std::optional<Node> times = log.find("time"))
+      series.times_ns = clock.read_log(*times);
+  } catch (const Error& error) {
+    series.time_fault = error.what();
+    series.times_are_ambiguous = dynamic_cast<const Ambiguous*>(&error) != nullptr;
+  }
+  // A writer adds a value and its time one after the other.
+  if (log.is_being_written() && !series.times_ns.empty() && values->shape().size() == 1) {
+    series.values.resize(std::min(series.values.size(), series.times_ns.size()));
+    series.times_ns.resize(series.values.size());
+  }
+  if (!series.times_ns.empty() && series.times_ns.size() != series.values.size())
+    log.fail("it does not have one value for each time");
+  apply_valid_marks(log, series);
+  return series;
 }
 
 }  // namespace
@@ -77,29 +127,19 @@ std::vector<double> read_scaled(const Node& field) {
   return values;
 }
 
-Series read_series(const Node& log, const Node& entry) {
-  const std::optional<Node> values = log.find("value");
-  if (!values || !values->holds_numbers()) log.fail("its value is not a list of numbers");
-  Series series{values->attribute("units"), read_scaled(*values), times_of(log, "time", entry)};
-  if (series.unit.empty()) series.unit = log.attribute("units");
-  // A writer adds a value and its time one after the other.
-  if (log.is_being_written() && !series.times_ns.empty() && values->shape().size() == 1) {
-    series.values.resize(std::min(series.values.size(), series.times_ns.size()));
-    series.times_ns.resize(series.values.size());
-  }
-  if (!series.times_ns.empty() && series.times_ns.size() != series.values.size())
-    log.fail("it does not have one value for each time");
-  apply_valid_marks(log, series);
-  apply_alarms(log, entry, series);
+Series read_series(const Node& log, const FileClock& clock) {
+  Series series = read_without_alarms(log, clock);
+  if (!series.times_ns.empty()) apply_alarms(read_alarms(log, clock), series);
   return series;
 }
 
-std::optional<Series> try_read_series(const Node& log, const Node& entry) {
-  try {
-    return read_series(log, entry);
-  } catch (const Error&) {
-    return std::nullopt;
-  }
+Series read_sensor_series(const Node& log, const FileClock& clock) {
+  Series series = read_without_alarms(log, clock);
+  if (series.times_ns.empty()) return series;
+  const Alarms alarms = read_alarms(log, clock);
+  add_alarm_entries(alarms, series);
+  apply_alarms(alarms, series);
+  return series;
 }
 
 }  // namespace halvard::nexus

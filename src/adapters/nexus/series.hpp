@@ -4,7 +4,7 @@
 #include <string>
 #include <vector>
 
-#include "adapters/nexus/hdf5.hpp"
+#include "adapters/nexus/times.hpp"
 
 namespace halvard::nexus {
 
@@ -15,6 +15,9 @@ struct Series {
   std::vector<double> values;
   /// Empty if the log has no times, or they cannot be read.
   std::vector<int64_t> times_ns;
+  /// Why they cannot, and whether that is because they have two readings.
+  std::string time_fault;
+  bool times_are_ambiguous = false;
 
   /// The valid value in force at `begin_ns`, or else the earliest, and then those up to `end_ns`.
   /// All of them, if there are no times to go by.
@@ -25,7 +28,8 @@ struct Series {
 std::vector<double> read_scaled(const Node& field);
 
 /// Throws `Error` unless the log has one number for each time.
-Series read_series(const Node& log, const Node& entry);
-std::optional<Series> try_read_series(const Node& log, const Node& entry);
+Series read_series(const Node& log, const FileClock& clock);
+/// The same, with an entry more wherever an alarm begins or ends between two values.
+Series read_sensor_series(const Node& log, const FileClock& clock);
 
 }  // namespace halvard::nexus

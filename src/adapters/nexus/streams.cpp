@@ -15,11 +15,39 @@ namespace {
 using Kind = EventStream::Kind;
 
 /// How many of each group's first events are compared with the others'.
-constexpr uint64_t kComparedEvents = 10'000;
+constexpr uint64_t kComparedEvents = 100'000;
+/// Banks may have a few stray ids in common, such as 0 for an event that was not placed.
+constexpr size_t kMostStrayIds = 7;
 
 bool is_named(const EventGroupPlace& place, const std::string& name) {
   return std::ranges::any_of(place.paths, [&](const std::string& path) {
     return path == name || path.ends_with("/" + name);
+  });
+}
+
+/// Nothing unless the events are a monitor's. A class says more than a name.
+std::optional<std::string> monitor_name(const Contents& contents, const EventGroupPlace& place) {
+  const std::optional<Node> monitor = monitor_of(place.group);
+  if (!monitor || place.component == "NXlog") return std::nullopt;
+  const std::string stem = without_events_suffix(name_of(place.group));
+  if (place.component != "NXmonitor" && event_ids_of(place.group) &&
+      std::ranges::any_of(contents.detectors, [&](const Node& detector) {
+        return name_of(detector) == stem && pixel_numbers_of(detector);
+      })) {
+    return std::nullopt;
+  }
+  return monitor->attribute("NX_class") == "NXmonitor" ? name_of(*monitor) : stem;
+}
+
+/// Whether `--events` names another group of the same monitor, and not this one.
+bool is_passed_over(const Contents& contents, const EventGroupPlace& place,
+                    const std::string& monitor, const ReadOptions& options) {
+  const auto is_chosen = [&](const EventGroupPlace& one) {
+    return std::ranges::any_of(options.events,
+                               [&](const auto& name) { return is_named(one, name); });
+  };
+  return !is_chosen(place) && std::ranges::any_of(contents.event_groups, [&](const auto& other) {
+    return is_chosen(other) && monitor_name(contents, other) == monitor;
   });
 }
 
@@ -85,6 +113,39 @@ bool share_a_pulse(const EventStream& one, const EventStream& other) {
   });
 }
 
+void refuse_shared_pulses(const EventStream& one, const EventStream& other, std::string_view what) {
+  if (!share_a_pulse(one, other)) return;
+  throw Error(
+      "{} and {} have events of the same {} and pulses, so one may repeat the other; name the "
+      "groups to count with --events",
+      one.group.path(), other.group.path(), what);
+}
+
+void refuse_repeated_detectors(const Recording& recording) {
+  std::unordered_map<uint32_t, const EventStream*> owners;
+  std::map<const EventStream*, PixelRange> spans;
+  for (const EventStream& stream : recording.streams) {
+    if (stream.kind != Kind::kDetector || stream.size == 0) continue;
+    std::vector<uint32_t> ids = stream.read(0, std::min(stream.size, kComparedEvents)).ids;
+    std::ranges::sort(ids);
+    ids.erase(std::ranges::unique(ids).begin(), ids.end());
+    std::map<const EventStream*, size_t> shared;
+    for (const uint32_t id : ids) ++shared[owners.emplace(id, &stream).first->second];
+    // Few events in a large detector may have no pixel in common, though they lie among each other.
+    const uint32_t middle = ids[ids.size() / 2];
+    for (const auto& [other, span] : spans) {
+      const size_t count = shared[other];
+      const bool overlap =
+          count > kMostStrayIds || (count * 10 >= ids.size() && (count > 1 || ids.size() == 1));
+      const bool mingled = span.first <= middle && middle <= span.last &&
+                           stream.group.parent().path() == other->group.parent().path() &&
+                           stream.group.parent().attribute("NX_class") == "NXdetector";
+      if (overlap || mingled) refuse_shared_pulses(*other, stream, "pixels");
+    }
+    spans[&stream] = {ids[ids.size() / 10], ids[ids.size() - 1 - ids.size() / 10]};
+  }
+}
+
 }  // namespace
 
 void open_streams(Recording& recording, const ReadOptions& options, const Note& note) {
@@ -108,10 +169,10 @@ void open_streams(Recording& recording, const ReadOptions& options, const Note& 
       stream.kind = Kind::kUndeclared;
     } else if (exported && group.parent().name() == kLateEvents) {
       continue;
-    } else if (const std::optional<Node> monitor = monitor_of(group);
-               monitor && place.component != "NXlog") {
+    } else if (const std::optional<std::string> monitor = monitor_name(recording.contents, place)) {
+      if (is_passed_over(recording.contents, place, *monitor, options)) continue;
       stream.kind = Kind::kMonitor;
-      stream.name = name_of(*monitor);
+      stream.name = *monitor;
       stream.ids.reset();
     } else if (const std::string cause = why_left_out(place, options); !cause.empty()) {
       if (stream.size > 0)
@@ -129,24 +190,14 @@ void open_streams(Recording& recording, const ReadOptions& options, const Note& 
   }
 }
 
-void refuse_repeated_detectors(const Recording& recording) {
-  std::unordered_map<uint32_t, const EventStream*> owners;
+void refuse_repeated_events(const Recording& recording, const ReadOptions& options) {
+  if (options.events.empty()) refuse_repeated_detectors(recording);
+  std::multimap<std::string, const EventStream*> monitors;
   for (const EventStream& stream : recording.streams) {
-    if (stream.kind != Kind::kDetector) continue;
-    const std::vector<uint32_t> sample = stream.read(0, std::min(stream.size, kComparedEvents)).ids;
-    const std::set<uint32_t> ids(sample.begin(), sample.end());
-    std::map<const EventStream*, size_t> shared;
-    for (const uint32_t id : ids) ++shared[owners.emplace(id, &stream).first->second];
-    for (const auto& [other, count] : shared) {
-      // Banks may have a stray id in common, such as 0 for an event that was not placed.
-      if (other == &stream || (count == 1 && ids.size() > 1) || count * 10 < ids.size() ||
-          !share_a_pulse(stream, *other))
-        continue;
-      throw Error(
-          "{} and {} have events of the same pixels and pulses, so one may repeat the other; name "
-          "the groups to count with --events",
-          other->group.path(), stream.group.path());
-    }
+    if (stream.kind != Kind::kMonitor) continue;
+    for (auto [other, end] = monitors.equal_range(stream.name); other != end; ++other)
+      refuse_shared_pulses(*other->second, stream, "monitor");
+    monitors.emplace(stream.name, &stream);
   }
 }
 

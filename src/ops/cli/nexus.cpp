@@ -85,6 +85,9 @@ void define_reading(CLI::App& command, nexus::ReadOptions& options) {
   add("--entry", options.entry, "Which NXentry to read");
   add("--time-unit", options.time_unit, "Of event_time_offset: ns, us, ms or s");
   add("--pulse-time-unit", options.pulse_time_unit, "Of event_time_zero: ns, us, ms or s");
+  add("--log-time-unit", options.log_time_unit, "Of the logs' times that state none");
+  add("--time-zone", options.time_zone, "Of the times that state none: UTC, or such as -05:00");
+  add("--charge-unit", options.charge_unit, "Of the charge log: uAh, pC, nC, uC or C");
   add("--spectrum-map", options.spectrum_map,
       "A table of Detector and Spectrum, if events carry spectra")
       ->check(CLI::ExistingFile);
@@ -142,6 +145,9 @@ Action define_replay(CLI::App& command) {
                    "Play it even if most of its pixel ids are unknown");
   command.add_flag("--ignore-masks", options->ignore_masks,
                    "Count the pixels and pulses that the file masks, pauses or vetoes");
+  command.add_flag("--ignore-charge", options->ignore_charge, "Give every pulse a charge of 0");
+  command.add_flag("--ignore-places", options->ignore_places,
+                   "Play it even if it has its pixels elsewhere than the instrument does");
   return [options, load = cluster_option(command)] { return replay(load(), *options); };
 }
 
