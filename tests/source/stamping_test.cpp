@@ -16,8 +16,8 @@ constexpr uint64_t kFirst = 960'000;
 /// A timing system in real time, and a thermometer whose every value is the pulse under way.
 class Thermometer {
  public:
-  explicit Thermometer(double pulse_hz = 60, uint32_t window_pulses = 6)
-      : rig(1, 2,
+  explicit Thermometer(double pulse_hz = 60, uint32_t window_pulses = 6, uint64_t seed = 1)
+      : rig(seed, 2,
             [&](Instrument& instrument) {
               instrument.pulse_hz = pulse_hz;
               instrument.window_pulses = window_pulses;
@@ -143,6 +143,32 @@ TEST(Stamps, HoldWhileTimingAloneIsCutOffOrDead) {
   }
 }
 
+TEST(Stamps, HoldThroughOneFaultAfterAnother) {
+  for (uint64_t seed = 0; seed < 6; ++seed) {
+    SCOPED_TRACE(fmt::format("seed {}", seed));
+    Thermometer beam(60, 6, seed);
+    World& world = beam.rig.world;
+    beam.tells_time = seed % 3 != 0;
+    beam.start(seed % 2 == 0);
+    beam.read(20, 103ms);
+    for (int round = 0; round < 8; ++round) {
+      const uint64_t fault = world.below(5);
+      if (fault == 0) beam.set_log_paused(true);
+      if (fault == 1) world.cut("timing-0", "*");
+      if (fault == 2) world.cut("*", "thermometer");
+      for (const Address& ingest : beam.rig.ingests) {
+        if (fault == 3) world.kill(ingest, true);
+        if (fault == 4) world.set_paused(ingest, true);
+      }
+      beam.read(1 + static_cast<int>(world.below(60)), 103ms);
+      world.heal();
+      beam.read(static_cast<int>(world.below(40)), 103ms);
+    }
+    world.run_for(10s);
+    beam.expect_stamps_within(2);
+  }
+}
+
 TEST(Stamps, OfABusySourceDoNotCrowdOnePulseInAnOutage) {
   Thermometer beam;
   beam.start();
@@ -198,6 +224,10 @@ TEST(Stamps, FromASpoolAreThoseOfWhenTheyWereTaken) {
   beam.rig.world.kill("thermometer");
   beam.rig.world.run_for(6s);
   beam.rig.world.mend("thermometer", "*");
+  beam.start(true);
+  beam.read(10, 103ms);
+  beam.rig.world.kill("thermometer");
+  beam.rig.world.run_for(6s);
   beam.start(true);
   beam.read(10, 103ms);
   beam.expect_stamps_within(1);
