@@ -3,6 +3,7 @@
 #include <gtest/gtest.h>
 
 #include "ingest/rig.hpp"
+#include "pipeline/windows/listed_readings.hpp"
 #include "windows/scripted_log.hpp"
 
 namespace halvard {
@@ -94,7 +95,7 @@ TEST_F(AnAssembler, GivesOnlyEachSensorsLastOfMoreReadingsThanAFrameCanHold) {
   std::vector<Record> records;
   for (uint64_t pulse = 0; pulse < 6; ++pulse) {
     Record& record = records.emplace_back(Record{.closed = {pulse + 1}});
-    record.readings.assign(Assembler::kMaxWindowReadings / 5, {{pulse}, "temperature"});
+    record.readings.assign(kMaxWindowReadings / 5, {{pulse}, "temperature"});
   }
   records.front().readings.front() = {{0}, "field", 2};
   records.back().readings.back().value = 7;
@@ -102,7 +103,7 @@ TEST_F(AnAssembler, GivesOnlyEachSensorsLastOfMoreReadingsThanAFrameCanHold) {
   ASSERT_EQ(taken_.size(), 1);
   EXPECT_EQ(taken_.front().readings,
             (std::vector<Reading>{{{0}, "field", 2}, {{5}, "temperature", 7}}));
-  EXPECT_EQ(taken_.front().gaps.unlisted, Assembler::kMaxWindowReadings / 5 * 6 - 2);
+  EXPECT_EQ(taken_.front().gaps.unlisted, kMaxWindowReadings / 5 * 6 - 2);
 }
 
 }  // namespace

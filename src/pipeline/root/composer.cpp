@@ -5,6 +5,7 @@
 
 #include "model/instrument/names.hpp"
 #include "model/shares/tree_plan.hpp"
+#include "pipeline/windows/listed_readings.hpp"
 
 namespace halvard::root {
 namespace {
@@ -76,7 +77,12 @@ Commit compose(const Instrument& instrument, const FrameState& frame_state, cons
   frame.tallies.resize(instrument.sources.size());
   frame.run_events = run_events(frame_state, window.run);
   frame.stamps.raise(gathered.stamps);
-  for (const Coverage& cover : gathered.covers) {
+  std::vector<Coverage> covers = gathered.covers;
+  for (Coverage& cover : covers) {
+    if (!cover.readings.empty() &&
+        frame.readings.size() + cover.readings.size() > kMaxWindowReadings) {
+      frame.gaps[cover.source].unlisted += keep_last_readings(cover.readings);
+    }
     frame.tallies[cover.source] += cover.tallies;
     std::erase(frame.unheard, cover.source);
     if (cover.lost) frame.lost.push_back(cover.source);
@@ -93,7 +99,7 @@ Commit compose(const Instrument& instrument, const FrameState& frame_state, cons
   name_missing(instrument, progress, frame);
   // All of a window's frames are shown, or none, so only one that is its first and last is hidden.
   const bool hidden = !frame.correction && frame.complete && is_blank(frame);
-  return {.frame = std::move(frame), .covers = gathered.covers, .hidden = hidden};
+  return {.frame = std::move(frame), .covers = std::move(covers), .hidden = hidden};
 }
 
 Commit compose_provisional(const Instrument& instrument, const FrameState& frame_state,

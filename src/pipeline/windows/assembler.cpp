@@ -3,10 +3,10 @@
 #include <spdlog/spdlog.h>
 
 #include <ranges>
-#include <set>
 #include <utility>
 
 #include "base/planted.hpp"
+#include "pipeline/windows/listed_readings.hpp"
 #include "pipeline/windows/watermarks.hpp"
 
 namespace halvard {
@@ -239,15 +239,7 @@ void Assembler::move_pulse(Pulse pulse, PulseData& data, WindowInput& input) {
 void Assembler::thin_readings() {
   if (readings_.empty()) return;
   std::ranges::stable_sort(readings_, {}, &Reading::pulse);
-  const auto sources = static_cast<size_t>(
-      std::ranges::count(context_.instrument.sources, SourceKind::kSensors, &SourceSpec::kind));
-  if (readings_seen_ * sources <= kMaxWindowReadings) return;
-  std::set<std::string> names;
-  std::vector<Reading> last;
-  for (Reading& reading : readings_ | std::views::reverse) {
-    if (names.insert(reading.name).second) last.push_back(std::move(reading));
-  }
-  readings_.assign(last.rbegin(), last.rend());
+  if (readings_seen_ > kMaxWindowReadings) keep_last_readings(readings_);
 }
 
 void Assembler::throttle() {

@@ -54,9 +54,6 @@ class Assembler {
   /// A pulse is handed out only in its window's turn, and once the source has closed it. Past this
   /// many parts of other pulses, the latest are dropped, and read again when they can be used.
   static constexpr size_t kMaxBufferedParts = 16;
-  /// Of a window with more readings than its source's part of this, only each sensor's last comes
-  /// out, so that a frame fits an entry. The rest are tallied in `Gaps::unlisted`.
-  static constexpr size_t kMaxWindowReadings = size_t{1} << 18;
 
   /// Starts at the window that begins at `from`. With no shares, only heads are read.
   /// `on_change` is called when `take` may have something new.

@@ -186,6 +186,12 @@ Json describe(const Instrument& instrument, const Frame& frame, bool provisional
   for (const SourceIndex source : frame.incomplete_sources) {
     if (source < instrument.sources.size()) incomplete.push_back(instrument.sources[source].name);
   }
+  for (const auto& [source, gaps] : frame.gaps) {
+    if (gaps.unlisted > 0 && source < instrument.sources.size())
+      incomplete.push_back(instrument.sources[source].name);
+  }
+  // Its counts are whole, but a frame that is marked complete has all its window's readings.
+  const bool thinned = frame.complete && uncounted.unlisted > 0;
   Json in_force = Json::object();
   for (const Reading& reading : frame.in_force) in_force[reading.name] = value_of(reading);
   // The viewer client finds a frame's number by the order of the first two keys.
@@ -195,10 +201,10 @@ Json describe(const Instrument& instrument, const Frame& frame, bool provisional
           {"era", era_of(window.begin)},
           {"first_pulse", id_of(window.begin)},
           {"last_pulse", id_of(window.end - 1)},
-          {"complete", frame.complete},
+          {"complete", frame.complete && !thinned},
           {"correction", frame.correction},
           {"provisional", provisional},
-          {"written_off", frame.given_up},
+          {"written_off", frame.given_up || thinned},
           {"missing", frame.missing},
           {"incomplete_sources", std::move(incomplete)},
           {"events", all.saved},

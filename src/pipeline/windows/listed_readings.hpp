@@ -1,0 +1,27 @@
+#pragma once
+
+#include <ranges>
+#include <set>
+#include <vector>
+
+#include "formats/readings.hpp"
+
+namespace halvard {
+
+/// The most readings that a frame lists, so that it fits an entry. Of a source whose readings would
+/// pass that, it lists each sensor's last. The rest are tallied in `Gaps::unlisted`.
+inline constexpr size_t kMaxWindowReadings = size_t{1} << 18;
+
+/// Keeps only each sensor's last, and returns how many went.
+inline size_t keep_last_readings(std::vector<Reading>& readings) {
+  std::set<std::string> names;
+  std::vector<Reading> last;
+  for (Reading& reading : readings | std::views::reverse) {
+    if (names.insert(reading.name).second) last.push_back(std::move(reading));
+  }
+  const size_t dropped = readings.size() - last.size();
+  readings = {last.rbegin(), last.rend()};
+  return dropped;
+}
+
+}  // namespace halvard
