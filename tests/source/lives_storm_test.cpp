@@ -62,7 +62,7 @@ class Program {
     // It has no more to say of a pulse that it has begun.
     while (step_ % kPackets != 0) send_step();
     core_->send({.sign_off = true});
-    readout_.may_join = true;
+    signed_off_ = readout_.may_join = true;
   }
   void close() {
     timer_.cancel();
@@ -82,6 +82,7 @@ class Program {
       first_ = std::max(first_, closed);
       return;
     }
+    if (signed_off_) return;
     if (readout_.kind == Kind::kCursor) {
       step_ = std::max(decode<uint64_t>(standing.cursor).value_or(0), closed * kPackets);
       first_ = (step_ + kPackets - 1) / kPackets;
@@ -134,6 +135,7 @@ class Program {
   uint64_t first_ = 0;
   uint64_t step_ = 0;
   bool unbroken_ = true;
+  bool signed_off_ = false;
   Pending timer_;
 };
 
