@@ -105,6 +105,13 @@ TEST_F(PieceServer, RefusesWhatCouldNeverBeReleasedOrIsNotWhatItsLabelSays) {
   EXPECT_TRUE(logs.disk(0).contents.entries.empty());
 }
 
+TEST_F(PieceServer, PiecesThatAreNeverListedTakeAQuarterOfTheLogAtMost) {
+  logs.disk(0).size_bytes = uint64_t{2400} * 4096;
+  size_t taken = 0;
+  for (uint64_t far = 1; far <= 700; ++far) taken += put(piece_of(1, {7, far << 40})) != 0 ? 1 : 0;
+  EXPECT_EQ(taken, 600U);
+}
+
 TEST_F(PieceServer, OnlyTwoHostsOwnReceiptsForThatVeryPieceListIt) {
   const Put piece = piece_of(1);
   const Copy first{"log-0", put(piece, 0)};

@@ -65,5 +65,28 @@ TEST_F(Unarchived, ARestartedArchiverFindsTheRecordsOnItsOwnDisk) {
   EXPECT_THAT(problems(0), Contains(HasSubstr("The archive is full")));
 }
 
+// Only a piece that is listed can be archived, and so make room.
+TEST(Unlisted, PiecesThatHaveFilledTheLogAreStillListed) {
+  spdlog::set_level(spdlog::level::off);
+  Site site(1, 3, 60);
+  sim::World& world = site.world();
+  world.run_for(1s);
+  const std::vector<Address> ingests = site.ingests();
+  for (const Address& ingest : ingests) world.set_paused(ingest, true);
+  world.run_for(3s);
+  const size_t listed = site.acknowledged();
+  ASSERT_LT(listed, 30U);
+  for (size_t host = 0; host < 3; ++host) site.logs().disk(host).space = store::Space::kReserve;
+  for (const Address& ingest : ingests) {
+    world.kill(ingest);
+    world.restart(ingest);
+  }
+  world.run_for(10s);
+  ASSERT_GT(site.acknowledged(), listed + 2) << listed;
+  for (size_t host = 0; host < 3; ++host) site.logs().disk(host).space = store::Space::kPlenty;
+  EXPECT_TRUE(world.run_until([&] { return site.acknowledged() == 60; }, 20s));
+  EXPECT_TRUE(world.run_until([&] { return site.journals_are_empty(); }, 20s));
+}
+
 }  // namespace
 }  // namespace halvard::pieces

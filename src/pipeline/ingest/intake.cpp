@@ -187,7 +187,8 @@ bool Intake::hold(Arrival& arrival) {
       stream_.complain(holding_ + " If timing is right, this source's pulse counter runs fast.");
     }
   }
-  if (holding_.empty() && batch.has_events() && !stream_.has_room()) {
+  // A list of pieces may take the reserve, since pieces leave the log only once they are listed.
+  if (holding_.empty() && !batch.blocks.empty() && !stream_.has_room()) {
     holding_ = stream_.trouble();
   }
   return !holding_.empty();

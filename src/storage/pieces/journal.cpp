@@ -16,6 +16,12 @@ namespace {
 constexpr size_t kMaxUnsyncedPieceBytes = size_t{256} << 20;
 /// However small a piece is, it counts as this much.
 constexpr size_t kLeastWeight = 4096;
+/// Unsettled pieces take at most one part in so many of the log: one instrument's, and all. Nothing
+/// bounds how long they stay, and settling them may need room for an inline batch first.
+constexpr uint64_t kPartsForOne = 4;
+constexpr uint64_t kPartsForAll = 2;
+/// A log counts as at least this large.
+constexpr uint64_t kLeastLogBytes = uint64_t{8} << 20;
 
 }  // namespace
 
@@ -62,6 +68,18 @@ Journal::Life& Journal::note(const Name& name) {
   return life;
 }
 
+bool Journal::has_its_share(const std::string& stream) const {
+  const std::string instrument = stream.substr(0, stream.find('/') + 1);
+  uint64_t own = 0;
+  uint64_t all = 0;
+  for (const auto& [name, one] : streams_) {
+    all += one.bytes;
+    if (name.starts_with(instrument)) own += one.bytes;
+  }
+  const uint64_t size = std::max(store_.used_bytes() + store_.free_bytes(), kLeastLogBytes);
+  return own >= size / kPartsForOne || all >= size / kPartsForAll;
+}
+
 void Journal::put(const Label& label, log::Entry entry, const Saved& saved) {
   const Name& name = label.name;
   if (const Unsettled* known = find(name)) {
@@ -71,7 +89,7 @@ void Journal::put(const Label& label, log::Entry entry, const Saved& saved) {
   }
   Stream& stream = streams_[name.stream];
   if (name.mark <= stream.settled || stream.bytes >= Sender::kMaxUnsettledBytes ||
-      store_.space() != store::Space::kPlenty ||
+      has_its_share(name.stream) || store_.space() != store::Space::kPlenty ||
       store_.unsynced_bytes() >= kMaxUnsyncedPieceBytes) {
     return saved(false);
   }

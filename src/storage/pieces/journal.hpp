@@ -65,6 +65,8 @@ class Journal {
   };
 
   const Unsettled* find(const Name& name) const;
+  /// Whether the stream's instrument has as many unsettled pieces as it may.
+  bool has_its_share(const std::string& stream) const;
   Life& note(const Name& name);
   void write(const Name& name, Saved saved);
   void finish(const Name& name, bool synced, const Saved& saved);
