@@ -155,6 +155,29 @@ def test_a_client_carries_on_after_a_restore_and_says_so(cluster, gappy, tmp_pat
         assert (waiting.result().first_pulse, waiting.result().run) == (120, 2)
 
 
+def test_a_restore_is_noticed_though_the_frame_numbers_have_recurred(
+    cluster, gappy, tmp_path, caplog
+):
+    cluster.stop()
+    subprocess.run(["cp", "-a", cluster.data, tmp_path / "copy"], check=True)
+    cluster.start()
+    windows = gappy.windows(timeout=PATIENCE)
+    play_run(cluster, next_pulse(gappy))
+    last = list(itertools.islice(windows, 10))[-1]
+
+    cluster.stop()
+    shutil.rmtree(cluster.data)
+    shutil.move(tmp_path / "copy", cluster.data)
+    cluster.start()
+    while cluster.api("frames", last=0)["seq"] < last.seq + 30:
+        play_run(cluster, next_pulse(gappy))
+    with ThreadPoolExecutor() as pool:
+        waiting = pool.submit(next, windows)
+        wait_for(lambda: "restored from a copy" in caplog.text or waiting.done(), "the warning")
+        play_run(cluster, first := next_pulse(gappy))
+        assert waiting.result().first_pulse == first
+
+
 def test_windows_go_on_when_pulse_ids_begin_again(cluster, gappy):
     windows = gappy.windows("image", timeout=PATIENCE)
     first = next_pulse(gappy)

@@ -35,8 +35,8 @@ struct SimulatedGateway {
 class Screen {
  public:
   Screen(SimulatedGateway& gateway, std::optional<uint64_t> after, const char* view = nullptr,
-         double bytes_per_s = 1e9)
-      : viewer_(gateway.env, gateway.live, after, bytes_per_s, [this] { drain(); }) {
+         double bytes_per_s = 1e9, std::optional<FrameMark> mark = {})
+      : viewer_(gateway.env, gateway.live, {after, mark}, bytes_per_s, [this] { drain(); }) {
     if (view != nullptr) send(fmt::format(R"({{"type":"view","id":1,"view":{}}})", view));
     drain();
   }
@@ -459,6 +459,24 @@ TEST_F(LiveStateTest, AViewerThatIsPastTheEndOfTheLogIsToldAndCarriesOn) {
   EXPECT_EQ(restored.rewound_to, from_to(5, 5));
   EXPECT_EQ(restored.frames, from_to(6, 7));
   EXPECT_EQ(restored.pictures.back()["total"], 7);
+}
+
+TEST_F(LiveStateTest, AViewerWithAFrameOfAnotherHistoryIsToldThoughItsNumberHasRecurred) {
+  publish(5);
+  SimulatedGateway& gateway = start_gateway();
+  publish(5);
+  // The gateway has to read the first from the log.
+  for (const uint64_t seq : {2, 8}) {
+    Commit seen = frame_commit(seq, seq - 1, true);
+    const Screen same(gateway, seq, kSinceEver, 1e9, FrameMark::of(Offset{seq - 1}, seen));
+    ++seen.frame.value().stamps.gathered_ns;
+    const Screen other(gateway, seq, kSinceEver, 1e9, FrameMark::of(Offset{seq - 1}, seen));
+    world_.run_for(1s);
+    EXPECT_THAT(same.rewound_to, testing::IsEmpty());
+    EXPECT_EQ(same.frames, from_to(seq + 1, 10));
+    EXPECT_EQ(other.rewound_to, from_to(10, 10));
+    EXPECT_THAT(other.frames, testing::IsEmpty());
+  }
 }
 
 TEST_F(LiveStateTest, ASharedViewIsPaintedOnceAndANewViewerGetsItAtOnce) {

@@ -33,8 +33,10 @@ class Polls:
         self._other: int | None = None
         self._process = os.getpid()
 
-    def next(self, after: int, wait: float, until: float = math.inf) -> Json | None:
-        """As `GET /frames?after=&wait=`, from whichever gateway answers first, if any does
+    def next(
+        self, after: int, wait: float, until: float = math.inf, mark: str | None = None
+    ) -> Json | None:
+        """As `GET /frames?after=&mark=&wait=`, from whichever gateway answers first, if any does
         before the moment `until`."""
         if self._process != os.getpid():
             # A forked child has none of the threads.
@@ -44,7 +46,7 @@ class Polls:
         failure = None
         while True:
             for index in self._followed():
-                self._ask(index, after, wait)
+                self._ask(index, after, wait, mark)
             left = until - time.monotonic()
             try:
                 index, outcome = self._outcomes.get(
@@ -93,7 +95,7 @@ class Polls:
     def _forget_polls(self) -> None:
         self._asked, self._outcomes = {}, queue.SimpleQueue()
 
-    def _ask(self, index: int, after: int, wait: float) -> None:
+    def _ask(self, index: int, after: int, wait: float, mark: str | None) -> None:
         if index in self._asked:
             return
         self._asked[index] = after
@@ -103,7 +105,7 @@ class Polls:
             if limit is not None:
                 time.sleep(BETWEEN_ROUNDS)
             try:
-                query = {"after": after, "wait": wait}
+                query = {"after": after, "wait": wait} | ({"mark": mark} if mark else {})
                 answer = self._gateways.ask(index, self._path, query, limit or FIRST_TRY)
                 outcomes.put((index, json.loads(answer)))
             except Exception as error:

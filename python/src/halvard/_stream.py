@@ -46,6 +46,9 @@ class Stream:
         on_rewind: Callable[[int, int], None],
     ) -> None:
         self.after = after
+        self.rewinds = 0
+        """How often the cluster has turned out to be restored from a copy."""
+        self._mark: str | None = None
         self._polls = polls
         self._deadline = deadline
         self._timed_out = timed_out
@@ -59,11 +62,15 @@ class Stream:
             raise self._timed_out()
         self._polled_under = deadline.at
         wait = round(max(0, min(_POLL, deadline.at - time.monotonic())), 3)
-        answer = self._polls.next(self.after, wait, deadline.last_try)
+        answer = self._polls.next(self.after, wait, deadline.last_try, self._mark)
         if answer is None:
             raise self._timed_out()
         if answer.get("rewound"):
+            self.rewinds += 1
+            self._mark = None
             self._on_rewind(answer["seq"], self.after)
+        if answer["frames"]:
+            self._mark = answer["frames"][-1].get("mark")
         self.after = answer["seq"]
         return [Frame.from_json(frame) for frame in answer["frames"]]
 

@@ -177,7 +177,7 @@ class Viewer:
         last = next(map(Frame.from_json, newest["frames"]), None)
         guessed = last.start if last and last.provisional else None
         stream = self._stream(self._learn_newest(newest["seq"]), deadline)
-        return final_in_order(iter(stream), guessed=guessed)
+        return final_in_order(stream, guessed=guessed)
 
     def _final_after(self, after: int, deadline: Deadline) -> Iterator[Frame]:
         start: Start | None = None
@@ -193,7 +193,7 @@ class Viewer:
                 # Later windows may have been published before this one was complete.
                 firsts = (one for one in self._backwards(after, deadline) if not one.correction)
                 after = next((one.seq for one in firsts if one.start <= last.start), 0)
-        yield from final_in_order(iter(self._stream(after, deadline)), start)
+        yield from final_in_order(self._stream(after, deadline), start)
 
     def _complete(self, final: Iterator[Frame]) -> Iterator[Frame]:
         for window in final:
@@ -206,9 +206,10 @@ class Viewer:
         shown = (0, 0)
         while True:
             # After a long pause in the loop, only the last few frames matter.
-            before = stream.after = max(stream.after, self._now(deadline) - 50)
+            stream.after = max(stream.after, self._now(deadline) - 50)
+            rewinds = stream.rewinds
             batch = stream.poll()
-            if stream.after < before:
+            if stream.rewinds > rewinds:
                 shown = (0, 0)
             real = [one for one in batch if not one.provisional and one.start >= shown]
             if real:

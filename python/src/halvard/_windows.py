@@ -7,12 +7,13 @@ from collections.abc import Iterator
 
 from ._errors import HalvardError
 from ._records import Frame, Reading
+from ._stream import Stream
 
 Start = tuple[int, int]
 
 
 def final_in_order(
-    frames: Iterator[Frame], next_start: Start | None = None, guessed: Start | None = None
+    frames: Stream, next_start: Start | None = None, guessed: Start | None = None
 ) -> Iterator[Frame]:
     """The last frame of each window, complete or written off, in order of pulse.
 
@@ -20,12 +21,12 @@ def final_in_order(
     `frames`. `guessed` is the window of a provisional frame just before them.
     """
     waiting: dict[Start, Frame] = {}
-    seq = 0
+    rewinds = frames.rewinds
     for frame in frames:
-        if frame.seq <= seq:
+        if frames.rewinds > rewinds:
             # The cluster was restored from a copy, so what was awaited will never come.
             waiting, guessed, next_start = {}, None, None
-        seq = frame.seq
+        rewinds = frames.rewinds
         if frame.provisional:
             guessed = frame.start
             continue

@@ -117,6 +117,7 @@ class TwoGatewayViewer final : public Viewer {
     line.socket->set_reading(reading_);
     json subscribe{{"type", "subscribe"}, {"token", options_.access.token}};
     if (seen_) subscribe["after"] = *seen_;
+    if (mark_.is_string()) subscribe["mark"] = mark_;
     line.socket->send(subscribe.dump());
     if (&line == showing_) send_views(line, true);
   }
@@ -191,6 +192,7 @@ class TwoGatewayViewer final : public Viewer {
                        end, seen_.value_or(0)),
            false);
     seen_ = end;
+    mark_ = nullptr;
     std::ranges::fill(pictured_, 0);
     for (Line& line : lines_) {
       line.seq = 0;
@@ -221,6 +223,7 @@ class TwoGatewayViewer final : public Viewer {
     line.seq = seq;
     if (!seen_ || seq <= *seen_) return;
     seen_ = seq;
+    mark_ = json_field(message, "mark");
     if (&line != showing_ && !options_.views.empty() && !std::exchange(timing_, true)) {
       after(lag_timer_, kLag, [this, seq] {
         timing_ = false;
@@ -251,6 +254,8 @@ class TwoGatewayViewer final : public Viewer {
   ViewerEvents events_;
   /// Every frame up to this one has been yielded, or came before the viewer.
   std::optional<uint64_t> seen_;
+  /// Of the last frame.
+  json mark_;
   /// By view, the frame of its last picture.
   std::vector<uint64_t> pictured_;
   /// One for each gateway.

@@ -66,13 +66,12 @@ class LiveSession final : public Session {
     if (!message.is_object() || message.value("type", Json()) != "subscribe") {
       throw Refusal(Status::kBadRequest, "the first message must have the type 'subscribe'");
     }
-    const Fields fields(message, "subscribe", {"type", "token", "after", "bytes_per_s"});
+    const Fields fields(message, "subscribe", {"type", "token", "after", "mark", "bytes_per_s"});
     token_ = fields.get("token", token_);
     group().site.require(Right::kWatch, token_, live_.instrument());
     const double bytes_per_s = fields.get("bytes_per_s", kPictureBytesPerSecond);
     if (bytes_per_s <= 0) throw Refusal(Status::kBadRequest, "'bytes_per_s' must be above 0");
-    viewer_.emplace(group().env, live_, fields.maybe<uint64_t>("after"), bytes_per_s,
-                    [this] { pump(); });
+    viewer_.emplace(group().env, live_, Resumption::from(fields), bytes_per_s, [this] { pump(); });
     stay_open();
   }
 

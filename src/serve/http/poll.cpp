@@ -34,13 +34,13 @@ Response last_frames(const Feed& feed, size_t count) {
 /// A request for frames that waits until there are some.
 class Poll {
  public:
-  Poll(Env& env, Feed& feed, std::optional<uint64_t> after, Duration wait, Respond respond)
+  Poll(Env& env, Feed& feed, Resumption from, Duration wait, Respond respond)
       : env_(env),
         feed_(feed),
         respond_(std::move(respond)),
-        cursor_(feed, after, [this] { collect(); }) {
-    const bool behind = !feed.located() || after.value_or(feed.newest()) < feed.newest();
-    if (after > feed.newest()) wait = std::max(wait, kBriefWait);
+        cursor_(feed, from, [this] { collect(); }) {
+    const bool behind = !feed.located() || from.after.value_or(feed.newest()) < feed.newest();
+    if (from.after > feed.newest()) wait = std::max(wait, kBriefWait);
     deadline_ = env.after(behind ? std::max(wait, kLogPatience) : wait, [this] { finish(); });
     collect();
   }
@@ -91,8 +91,8 @@ class Poll {
 
 Work poll_frames(Env& env, LiveState& live, const Request& request, const Respond& respond) {
   Feed& feed = live.feed();
-  const Json query = query_as_json(request, {});
-  const Fields fields(query, "the query", {"last", "stale", "after", "wait"});
+  const Json query = query_as_json(request, {"mark"});
+  const Fields fields(query, "the query", {"last", "stale", "after", "mark", "wait"});
   if (const auto last = fields.maybe<size_t>("last")) {
     const auto done = [&feed, count = *last, respond](const std::string& doubt) {
       respond(doubt.empty() ? last_frames(feed, count)
@@ -101,7 +101,7 @@ Work poll_frames(Env& env, LiveState& live, const Request& request, const Respon
     return live.confirm(fields.get("stale", false), done);
   }
   const double wait = std::clamp(fields.get("wait", 0.0), 0.0, kMaxWaitSeconds);
-  return std::make_shared<Poll>(env, feed, fields.maybe<uint64_t>("after"),
+  return std::make_shared<Poll>(env, feed, Resumption::from(fields),
                                 std::chrono::duration_cast<Duration>(wait * 1s), respond);
 }
 

@@ -58,12 +58,14 @@ bool Feed::live() const {
 }
 
 Feed::Summary Feed::summarise(Offset at, const std::optional<Commit>& commit) const {
-  Summary summary{.seq = at.value + 1, .arrived = env_.now()};
+  Summary summary{.seq = at.value + 1, .arrived = env_.now(), .mark = FrameMark::of(at, commit)};
   if (!commit || !commit->frame || commit->hidden) return summary;
   const Frame& frame = *commit->frame;
   const Exposure exposure = exposure_of(frame);
-  summary.json =
-      Bytes::copy_of(to_text(describe(instrument_, frame, commit->provisional, env_.wall_ns())));
+  // The viewer client reads no further than these.
+  Json json{{"type", "frame"}, {"seq", summary.seq}, {"mark", summary.mark.text()}};
+  json.update(describe(instrument_, frame, commit->provisional, env_.wall_ns()));
+  summary.json = Bytes::copy_of(to_text(json));
   summary.begin = frame.window.begin;
   summary.complete = frame.complete;
   summary.pulses = exposure.periods();
@@ -130,15 +132,14 @@ bool Feed::make_room_for_old_reader() {
   return true;
 }
 
-Feed::Cursor::Cursor(Feed& feed, std::optional<uint64_t> after, std::function<void()> on_more)
-    : feed_(feed), position_(after), on_more_(std::move(on_more)) {
+Feed::Cursor::Cursor(Feed& feed, Resumption from, std::function<void()> on_more)
+    : feed_(feed), position_(from.after), mark_(from.mark), on_more_(std::move(on_more)) {
   if (!position_ && feed_.located_) position_ = feed_.newest_;
   feed_.cursors_.insert(this);
-  if (!after || *after <= feed_.newest_) return;
+  if (from.after <= feed_.newest_) return;
   checking_ = feed_.catch_up([this] {
     if (position_ <= feed_.newest_) return;
-    position_ = feed_.newest_;
-    rewound_ = true;
+    conclude(false);
     std::function<void()>{on_more_}();
   });
 }
@@ -148,8 +149,43 @@ Feed::Cursor::~Cursor() {
   stop_reading_old();
 }
 
+bool Feed::Cursor::take_rewind() {
+  if (mark_ && !mark_reader_ && mark_->seq <= feed_.newest_) look_for_mark();
+  return std::exchange(rewound_, false);
+}
+
+void Feed::Cursor::look_for_mark() {
+  const FrameMark mark = mark_.value();
+  if (mark.seq > feed_.held_after_) {
+    const auto found = std::ranges::lower_bound(feed_.recent_, mark.seq, {}, &Summary::seq);
+    return conclude(found != feed_.recent_.end() && found->mark == mark);
+  }
+  const auto tell = [this](bool same_history) {
+    const auto on_more = on_more_;
+    const std::unique_ptr<log::Reader> finished = std::move(mark_reader_);
+    conclude(same_history);
+    on_more();
+  };
+  // A frame that is lost shows nothing either way.
+  mark_reader_ =
+      feed_.log_.read({.stream = feed_.instrument_.frame_stream(),
+                       .from = Offset{mark.seq - 1},
+                       .on_gone = [tell](const std::string& /*cause*/) { tell(true); }},
+                      [tell, mark](const log::Delivery& entry) {
+                        tell(FrameMark::of(entry.offset, decode<Commit>(entry.head)) == mark);
+                      });
+}
+
+void Feed::Cursor::conclude(bool same_history) {
+  mark_.reset();
+  mark_reader_.reset();
+  if (same_history) return;
+  position_ = feed_.newest_;
+  rewound_ = true;
+}
+
 std::optional<Bytes> Feed::Cursor::take() {
-  if (!position_) return std::nullopt;
+  if (!position_ || in_doubt()) return std::nullopt;
   while (*position_ < feed_.held_after_) {
     read_old();
     if (old_.empty()) return std::nullopt;

@@ -10,6 +10,7 @@
 
 #include "formats/frame_commit.hpp"
 #include "model/instrument/instrument.hpp"
+#include "serve/live/frame_mark.hpp"
 #include "storage/log/tail.hpp"
 
 namespace halvard::gateway {
@@ -32,22 +33,26 @@ class Feed {
     uint64_t pulses = 0;
     uint64_t events = 0;
     double charge_uah = 0;
+    FrameMark mark;
   };
 
   /// A reader's place. It holds no backlog, so a slow reader costs nothing and misses nothing.
   class Cursor {
    public:
-    /// Without `after`, it starts now. `on_more` may destroy any cursor.
-    Cursor(Feed& feed, std::optional<uint64_t> after, std::function<void()> on_more);
+    /// `on_more` may destroy any cursor.
+    Cursor(Feed& feed, Resumption from, std::function<void()> on_more);
     ~Cursor();
     Cursor(const Cursor&) = delete;
     Cursor& operator=(const Cursor&) = delete;
 
     /// Every frame up to this one has been taken. Nothing until the feed knows where now is.
     std::optional<uint64_t> position() const { return position_; }
-    /// True once, if `after` has turned out to be past the stream's end, as when the cluster has
-    /// been restored from a copy. The position is then the newest frame.
-    bool take_rewind() { return std::exchange(rewound_, false); }
+    /// True once, if `after` has turned out to be past the stream's end or the mark is not of this
+    /// history, as after a restore from a copy. The position is then the newest frame. Call it
+    /// before each `take`.
+    bool take_rewind();
+    /// Whether it has yet to find its mark, and so gives nothing.
+    bool in_doubt() const { return mark_.has_value(); }
     std::optional<Bytes> take();
     /// Throws a `Refusal` if its next frame is in neither the log nor the archive.
     void check() const;
@@ -56,12 +61,16 @@ class Feed {
 
    private:
     friend class Feed;
+    void look_for_mark();
+    void conclude(bool same_history);
     void read_old();
     void set_full(bool full);
     void stop_reading_old();
 
     Feed& feed_;
     std::optional<uint64_t> position_;
+    std::optional<FrameMark> mark_;
+    std::unique_ptr<log::Reader> mark_reader_;
     std::function<void()> on_more_;
     std::string gone_;
     bool leading_ = false;

@@ -21,12 +21,12 @@ Bytes error_message(std::optional<uint32_t> view, Status status, std::string_vie
       .body;
 }
 
-Viewer::Viewer(Env& env, LiveState& live, std::optional<uint64_t> after, double picture_bytes_per_s,
+Viewer::Viewer(Env& env, LiveState& live, Resumption from, double picture_bytes_per_s,
                std::function<void()> on_more)
     : env_(env),
       live_(live),
       on_more_(std::move(on_more)),
-      cursor_(live.feed(), after, [this] { on_more_(); }),
+      cursor_(live.feed(), from, [this] { on_more_(); }),
       picture_bytes_(picture_bytes_per_s, picture_bytes_per_s / 2),
       state_bytes_(picture_bytes_per_s / 4, picture_bytes_per_s / 8) {}
 
@@ -94,7 +94,9 @@ std::optional<Outgoing> Viewer::next_state() {
 std::optional<Outgoing> Viewer::next_picture() {
   // A gateway that is behind what the viewer has seen elsewhere shows it nothing.
   const Feed& feed = live_.feed();
-  if (!feed.located() || cursor_.position().value_or(0) > feed.newest()) return std::nullopt;
+  if (!feed.located() || cursor_.in_doubt() || cursor_.position().value_or(0) > feed.newest()) {
+    return std::nullopt;
+  }
   auto view = views_.upper_bound(last_view_);
   for (size_t tried = 0; tried < views_.size(); ++tried, ++view) {
     if (view == views_.end()) view = views_.begin();

@@ -26,7 +26,7 @@ Bytes error_message(std::optional<uint32_t> view, Status status, std::string_vie
 class Viewer {
  public:
   /// `on_more` says that `next` may have something. It must not destroy the viewer.
-  Viewer(Env& env, LiveState& live, std::optional<uint64_t> after, double picture_bytes_per_s,
+  Viewer(Env& env, LiveState& live, Resumption from, double picture_bytes_per_s,
          std::function<void()> on_more);
 
   /// These two throw a `Refusal` if the connection should end.

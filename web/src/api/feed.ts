@@ -68,6 +68,8 @@ export class Feed {
   private readonly watches = new Map<number, Watch>();
   private nextView = 1;
   private seq: number | null = null;
+  /** Of the last frame, by which a gateway tells whether the history is still the same. */
+  private mark: string | undefined;
   private heardAt = performance.now();
   private tickedAt = performance.now();
   private everConnected = false;
@@ -156,6 +158,7 @@ export class Feed {
         type: "subscribe",
         token: link.token ?? undefined,
         after: this.seq ?? undefined,
+        mark: this.seq === null ? undefined : this.mark,
       });
     socket.onmessage = ({ data }: MessageEvent<string | ArrayBuffer>) => {
       link.heardAt = this.heardAt = performance.now();
@@ -248,6 +251,7 @@ export class Feed {
 
   private startAfter(seq: number): void {
     this.seq = seq;
+    this.mark = undefined;
     for (const watch of this.watches.values()) watch.seq = 0;
     this.events.onStart();
   }
@@ -256,6 +260,7 @@ export class Feed {
     link.seq = frame.seq;
     if (frame.seq > (this.seq ?? 0)) {
       this.seq = frame.seq;
+      this.mark = frame.mark;
       for (const other of this.links) other.behindSince ??= performance.now();
       this.events.onFrame(frame);
     }

@@ -141,6 +141,7 @@ export interface PendingChange {
 export interface Frame {
   type: "frame";
   seq: number;
+  mark?: string;
   run: number | null;
   era: number;
   first_pulse: Pulse;
