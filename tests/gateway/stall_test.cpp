@@ -36,7 +36,8 @@ class StallTest : public testing::Test {
   std::string cause(const Symptoms& symptoms = {}) {
     const std::optional<std::string> text = explain_stall(survey_, symptoms);
     if (!text) return "idle";
-    EXPECT_THAT(*text, HasSubstr(". What was saved is safe, and "));
+    EXPECT_THAT(*text, HasSubstr(". What was saved is safe, "));
+    EXPECT_THAT(*text, HasSubstr(", unless every copy of some events is lost"));
     return *text;
   }
 

@@ -10,7 +10,7 @@ namespace {
 
 constexpr size_t kNamesShown = 4;
 constexpr std::string_view kSourcesWait =
-    "What was saved is safe, and sources keep new events for as long as their buffers last.";
+    "Sources keep new events for as long as their buffers last. What was saved is safe";
 /// Events may be lost for good before any process has found that out.
 constexpr std::string_view kUnlessLost =
     "unless every copy of some events is lost; `halvard status` names such a loss once it is "
@@ -54,8 +54,10 @@ struct Group {
 }  // namespace
 
 std::string explain_overdue_pulses() {
-  return "No pulses arrive from the timing source, which has not signed off. What was saved is "
-         "safe, and frames resume when it is back.";
+  return fmt::format(
+      "No pulses arrive from the timing source, which has not signed off. Frames resume when it is "
+      "back. What was saved is safe, {}",
+      kUnlessLost);
 }
 
 std::string explain_missing(const std::vector<std::string>& missing) {
@@ -72,19 +74,20 @@ std::optional<std::string> explain_stall(const cluster::Survey& survey, const Sy
   // Among many log nodes, two that are down need not hold any stream of this instrument.
   if (logs.down.size() >= 2 && (logs.working < 2 || !ingests.trouble.empty() ||
                                 (!roots.trouble.empty() && !symptoms.pulses_overdue))) {
-    return fmt::format("The log nodes {} are down or out of reach, so nothing new is saved. {}",
-                       listed(logs.down), kSourcesWait);
+    return fmt::format("The log nodes {} are down or out of reach, so nothing new is saved. {}, {}",
+                       listed(logs.down), kSourcesWait, kUnlessLost);
   }
   if (ingests.working == 0) {
-    return fmt::format("No ingest answers ({}), so nothing new is saved. {}", listed(ingests.down),
-                       kSourcesWait);
+    return fmt::format("No ingest answers ({}), so nothing new is saved. {}, {}",
+                       listed(ingests.down), kSourcesWait, kUnlessLost);
   }
   if (roots.working == 0) {
     return fmt::format("No root answers ({}), so no frames are made. {}, {}", listed(roots.down),
                        kCountsWait, kUnlessLost);
   }
   if (!ingests.trouble.empty()) {
-    return fmt::format("A source is held up ({}). {}", ingests.trouble, kSourcesWait);
+    return fmt::format("A source is held up ({}). {}, {}", ingests.trouble, kSourcesWait,
+                       kUnlessLost);
   }
   if (roots.leads && symptoms.pulses_overdue && !roots.trouble.empty()) {
     return explain_overdue_pulses();
