@@ -1,4 +1,4 @@
-"""A data directory that the last release wrote. `released/make.py` says what it holds."""
+"""Data directories that releases wrote. The `make.py` beside each says what it holds."""
 
 import json
 import shutil
@@ -8,12 +8,19 @@ from .program import ROOT
 
 FOLDER = ROOT / "tests" / "e2e" / "released"
 TABLES = FOLDER / "tables"
-# By run, how many events were acknowledged.
-EVENTS = {int(run): n for run, n in json.loads((FOLDER / "events.json").read_text()).items()}
+PIECES = FOLDER / "pieces"
+
+
+def events_in(folder):
+    """By run, how many events were acknowledged."""
+    return {int(run): n for run, n in json.loads((folder / "events.json").read_text()).items()}
+
+
+EVENTS = events_in(FOLDER)
 
 
 def unpack_release(start_cluster, folder=FOLDER):
-    """Returns a cluster on that directory or on that of `TABLES`, which the caller starts."""
+    """Returns a cluster on the data in `folder`, which the caller starts."""
     cluster = start_cluster(text=(folder / "facility.toml").read_text(), up=False)
     for table in folder.glob("*.csv"):
         shutil.copy(table, cluster.directory)
