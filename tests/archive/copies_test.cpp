@@ -99,6 +99,26 @@ TEST_F(CopiesTest, AnArchiverIsNotCleanUntilWhatItSaidWithItsLostDiskIsTrueAgain
   EXPECT_GE(fewest_copies(), 2);
 }
 
+TEST_F(CopiesTest, AKeeperWhoseDiskHangsHoldsUpOnlyItsFirstReader) {
+  for (const size_t keeper : {0, 1}) {
+    Site site;
+    ASSERT_TRUE(site.archive_runs({10}) && site.calm());
+    site.stall_disk(keeper);
+    ASSERT_TRUE(site.replay(Offset{}));
+    const Instant start = site.world.now();
+    for (int reader = 0; reader < 10; ++reader) ASSERT_TRUE(site.replay(Offset{}));
+    EXPECT_LT(site.world.now() - start, 3s);
+  }
+}
+
+TEST_F(CopiesTest, TheSpareStandsInForKeepersThatDoNotHearEachOther) {
+  ASSERT_TRUE(archive_runs({2}));
+  world.cut(kArchivers[0], kArchivers[1]);
+  world.cut(kArchivers[1], kArchivers[0]);
+  EXPECT_TRUE(archive_runs({10}));
+  EXPECT_GE(fewest_copies(), 2);
+}
+
 TEST_F(CopiesTest, AnOldDiskCatchesUp) {
   ASSERT_TRUE(archive_runs({5}));
   const Disk old = disks[1]->after_power_cut(0);

@@ -59,6 +59,7 @@ class Site {
     spdlog::set_level(spdlog::level::off);
     for (size_t index = 0; index < kArchivers.size(); ++index) {
       world.add(kArchivers[index], [this, index](Env& env) -> std::shared_ptr<Role> {
+        archiver_envs.at(index) = &env;
         log::Roster roster = logs.roster();
         for (const std::string& stream : streams_of(instrument)) roster.keepers[stream] = ranking;
         return make_archiver(env,
@@ -220,6 +221,13 @@ class Site {
     disk->flip_bit(file, position);
   }
 
+  /// For about a minute it gets nothing read or written.
+  void stall_disk(size_t archiver) {
+    for (int job = 0; job < 24'000; ++job) {
+      stalls_.push_back(archiver_envs.at(archiver)->offload([] {}, [] {}));
+    }
+  }
+
   void restart_with(size_t archiver, Disk other) {
     world.kill(kArchivers.at(archiver));
     disks.at(archiver) = std::move(other);
@@ -237,6 +245,7 @@ class Site {
   uint64_t limit_bytes = 0;
   size_t chunk_entries = 25;
   bool spoil_writes = false;
+  std::array<Env*, 3> archiver_envs{};
   sim::World world;
   sim::LogNodes logs{world, 3, kArchivers};
 
@@ -251,6 +260,7 @@ class Site {
   Env& env_ = world.add_client("client");
   std::unique_ptr<log::Client> client_ = log::make_client(env_, logs.roster());
   std::map<std::string, Feed> feeds_;
+  std::vector<Pending> stalls_;
 };
 
 }  // namespace halvard::archive

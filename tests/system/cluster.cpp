@@ -110,7 +110,8 @@ void Cluster::add_archivers() {
                                                                 .instruments = {instrument_},
                                                                 .roster = roster,
                                                                 .kept_in_log_bytes = kept,
-                                                                .file_system = disk}));
+                                                                .file_system = disk,
+                                                                .checkpoint_of = checkpoint_name}));
     });
   }
 }

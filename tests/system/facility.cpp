@@ -203,7 +203,8 @@ std::shared_ptr<Role> SimulatedFacility::make_role(Env& env, const cluster::Proc
                                       .instruments = {instrument_},
                                       .roster = roster,
                                       .kept_in_log_bytes = uint64_t{4} << 20,
-                                      .file_system = disk});
+                                      .file_system = disk,
+                                      .checkpoint_of = checkpoint_name});
 }
 
 bool SimulatedFacility::start() {

@@ -171,5 +171,20 @@ TEST_F(EveryCopyLost, OfTheLastFramesBeforeAPauseIsMadeUpForByACheckpoint) {
       [&](const FrameState& frame_state) { return frame_state.next >= end; }, 5s));
 }
 
+TEST_F(EveryCopyLost, OfFramesLeavesTheLogThoseThatARootNeedsToStart) {
+  world.run_for(7s);
+  Offset end;
+  ASSERT_TRUE(cluster.await_frame_state(
+      [&](const FrameState& frame_state) { return (end = frame_state.next) > Offset{}; }, 1s));
+  kill("root");
+  kill("source");
+  world.run_for(10s);
+  kill("gateway");
+  cluster.lose_archive();
+  world.heal();
+  EXPECT_TRUE(cluster.await_frame_state(
+      [&](const FrameState& frame_state) { return frame_state.next >= end; }, 5s));
+}
+
 }  // namespace
 }  // namespace halvard::system

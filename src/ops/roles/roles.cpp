@@ -19,6 +19,7 @@
 #include "ops/supervisor/spawn.hpp"
 #include "ops/supervisor/start_digests.hpp"
 #include "pipeline/catalogue/deletion_notes.hpp"
+#include "pipeline/frames/follower.hpp"
 #include "pipeline/ingest/ingest.hpp"
 #include "pipeline/root/root.hpp"
 #include "pipeline/tree/merger.hpp"
@@ -94,6 +95,7 @@ std::unique_ptr<Role> make_archiver(Env& env, const Cluster& cluster, const Proc
     archive_description(cluster.data, options.directory, instrument.name);
   options.kept_in_log_bytes = kept_in_log(facility, process.address());
   options.make_offline_service = recount::make_services;
+  options.checkpoint_of = checkpoint_name;
   options.make_deletions_listener = [](Env& own, log::Client& log, const Instrument& instrument) {
     return std::bind_front(&catalogue::DeletionNotes::take,
                            std::make_shared<catalogue::DeletionNotes>(own, log, instrument));

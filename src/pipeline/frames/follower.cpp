@@ -17,11 +17,11 @@ struct Checkpoint {
   MSGPACK_DEFINE(format, frame_state, totals)
 };
 
-std::string blob_name(const Instrument& instrument) {
+}  // namespace
+
+std::string checkpoint_name(const Instrument& instrument) {
   return instrument.name + "/book";
 }
-
-}  // namespace
 
 Follower::Follower(Env& env, log::Client& log, blobs::Client& blobs, const Instrument& instrument,
                    Events events, bool with_bins)
@@ -40,24 +40,25 @@ const Totals* Follower::totals(RunId run) const {
 }
 
 void Follower::restore(uint64_t at_most) {
-  restoring_ = blobs_.get(blob_name(instrument_), at_most, [this](std::optional<blobs::Blob> blob) {
-    if (!blob || blob->version == 0) return follow();
-    found_checkpoint_ = true;
-    const bool following = reader_ || !reading_;
-    if (following && blob->version < frame_state_.next.value + kLookAgainAfter) return;
-    std::optional<Checkpoint> saved = decode<Checkpoint>(blob->data);
-    std::map<RunId, Totals> totals;
-    const bool usable = saved && saved->format <= kCheckpointFormat &&
-                        std::ranges::all_of(saved->totals, [&](const auto& run) {
-                          return !with_bins_ || totals[run.first].add(run.second);
-                        });
-    if (!usable) return restore(blob->version - 1);
-    reader_.reset();
-    totals_ = std::move(totals);
-    frame_state_ = std::move(saved->frame_state);
-    follow();
-    if (events_.on_restored) events_.on_restored();
-  });
+  restoring_ =
+      blobs_.get(checkpoint_name(instrument_), at_most, [this](std::optional<blobs::Blob> blob) {
+        if (!blob || blob->version == 0) return follow();
+        found_checkpoint_ = true;
+        const bool following = reader_ || !reading_;
+        if (following && blob->version < frame_state_.next.value + kLookAgainAfter) return;
+        std::optional<Checkpoint> saved = decode<Checkpoint>(blob->data);
+        std::map<RunId, Totals> totals;
+        const bool usable = saved && saved->format <= kCheckpointFormat &&
+                            std::ranges::all_of(saved->totals, [&](const auto& run) {
+                              return !with_bins_ || totals[run.first].add(run.second);
+                            });
+        if (!usable) return restore(blob->version - 1);
+        reader_.reset();
+        totals_ = std::move(totals);
+        frame_state_ = std::move(saved->frame_state);
+        follow();
+        if (events_.on_restored) events_.on_restored();
+      });
 }
 
 void Follower::set_reading(bool reading) {
@@ -106,7 +107,7 @@ void Follower::checkpoint() {
         *data = encode(checkpoint);
       },
       [this, data, version = frame_state_.next.value] {
-        saving_ = blobs_.put(blob_name(instrument_), {version, *data}, [](bool /*saved*/) {});
+        saving_ = blobs_.put(checkpoint_name(instrument_), {version, *data}, [](bool /*saved*/) {});
       });
 }
 

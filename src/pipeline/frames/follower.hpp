@@ -11,6 +11,9 @@
 
 namespace halvard {
 
+/// Of the blob whose version N has the state that the frame stream's first N entries lead to.
+std::string checkpoint_name(const Instrument& instrument);
+
 /// Keeps an instrument's frame state and run totals: restores the newest checkpoint, and then
 /// applies every later commit of the frame stream, for ever.
 class Follower {

@@ -4,6 +4,7 @@
 #include <set>
 
 #include "runtime/new_links.hpp"
+#include "storage/archive/frames_feed.hpp"
 #include "storage/archive/repair.hpp"
 #include "storage/archive/served_store.hpp"
 #include "storage/archive/stripe_service.hpp"
@@ -72,7 +73,7 @@ class Archiver : public Role {
     port_->on_other = std::bind_front(&Archiver::on_message, this);
     port_->is_filling = [this](const std::string& stream) {
       const auto keeper = keepers_.find(stream);
-      return keeper != keepers_.end() && keeper->second.filling();
+      return keeper != keepers_.end() && (keeper->second.filling() || served_->stalled());
     };
     take_turn(0);
   }
@@ -157,13 +158,20 @@ class Archiver : public Role {
                              .try_emplace(instrument.name, env_, *log_, directory_, instrument,
                                           with_events, elsewhere)
                              .first->second;
-      std::unique_ptr<Feed> feed = stripes_.make_feed(name);
-      if (!feed) feed = make_log_feed(*port_, name);
       keepers_.try_emplace(
           name, Stream{context_, name, instrument, has_events(instrument, name), *files, deleter,
-                       std::move(feed),
+                       make_feed(instrument, name),
                        Partners(env_.address(), options_.roster.keepers.at(name), env_.now())});
     }
+  }
+
+  std::unique_ptr<Feed> make_feed(const Instrument& instrument, const std::string& stream) {
+    if (std::unique_ptr<Feed> feed = stripes_.make_feed(stream)) return feed;
+    if (stream != instrument.frame_stream() || !options_.checkpoint_of) {
+      return std::make_unique<LogFeed>(*port_, stream);
+    }
+    return std::make_unique<FramesFeed>(*port_, stream, *blobs_,
+                                        options_.checkpoint_of(instrument));
   }
 
   Offset shown_end(const std::string& stream) const {
@@ -300,9 +308,10 @@ class Archiver : public Role {
   Env& env_;
   Options options_;
   std::shared_ptr<Directory> directory_;
-  std::unique_ptr<store::Store> served_;
+  std::unique_ptr<ServedStore> served_;
   std::unique_ptr<log::ArchivePort> port_;
   std::unique_ptr<log::Client> log_;
+  std::unique_ptr<blobs::Client> blobs_ = blobs::make_client(env_, options_.roster.logs);
   StripeService stripes_;
   std::unique_ptr<OfflineService> offline_;
   NewLinks new_links_;

@@ -33,6 +33,9 @@ struct Options {
   /// For each instrument whose catalogue it archives. It may be empty. The references outlive the
   /// result.
   std::function<DeletionsListener(Env&, log::Client&, const Instrument&)> make_deletions_listener;
+  /// Names the blob whose version is the first entry of the frame stream that a root needs to
+  /// start. If it is given, the log is left the entries from there on.
+  std::function<std::string(const Instrument&)> checkpoint_of;
 };
 
 /// The role that copies committed entries to the archive, lets the log trim those that two archives

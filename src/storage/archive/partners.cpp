@@ -52,6 +52,14 @@ bool Partners::all_shown() const {
   });
 }
 
+bool Partners::hears_keepers(Instant now) const {
+  return std::ranges::all_of(worked_, [&](const auto& keeper) {
+    const auto heard = heard_.find(keeper.first);
+    return keeper.first == own_ ||
+           (heard != heard_.end() && now - heard->second.at < kAwayAfter / 4);
+  });
+}
+
 std::vector<Address> Partners::audience() const {
   std::set<Address> all(archivers_.begin(), archivers_.end());
   for (const auto& [archiver, heard] : heard_) all.insert(archiver);

@@ -25,6 +25,8 @@ class Partners {
   bool all_shown() const;
   /// The same, or they have had the time to.
   bool settled() const { return waited_ || all_shown(); }
+  /// Whether every other keeper has spoken lately. If not, it cannot know what is held twice.
+  bool hears_keepers(Instant now) const;
   /// Those to tell what this one holds.
   std::vector<Address> audience() const;
 

@@ -17,13 +17,14 @@ using store::SegmentId;
 constexpr size_t kMaxKeptBytes = size_t{512} << 20;
 constexpr size_t kMaxKeptReads = 256;
 constexpr Duration kKeptFor = 10s;
+constexpr Duration kReadStalledAfter = 2s;
 /// About a page of runs.
 constexpr size_t kSearchReadBytes = size_t{128} << 10;
 
-class ServedStore : public store::Store {
+class ServedDirectory final : public ServedStore {
  public:
-  ServedStore(Env& env, std::shared_ptr<Directory> directory, ShownEnd shown_end,
-              std::set<std::string> searched)
+  ServedDirectory(Env& env, std::shared_ptr<Directory> directory, ShownEnd shown_end,
+                  std::set<std::string> searched)
       : env_(env),
         directory_(std::move(directory)),
         shown_end_(std::move(shown_end)),
@@ -31,12 +32,13 @@ class ServedStore : public store::Store {
 
   Pending read(const SegmentId& segment, Offset from, size_t max_bytes,
                std::function<void(std::vector<log::Entry>)> done) override {
-    auto [handle, guarded] = Pending::guard(std::move(done));
-    if (searched_.contains(segment.stream)) max_bytes = std::min(max_bytes, kSearchReadBytes);
-    queue_.push_back({segment, from, max_bytes, std::move(guarded), handle.watch()});
-    if (!serving_.waiting()) serving_ = env_.after({}, [this] { serve(); });
-    return std::move(handle);
+    return enqueue({segment, from, max_bytes, std::move(done)});
   }
+  Pending read_to_archive(const SegmentId& segment, Offset from, size_t max_bytes,
+                          std::function<void(std::vector<log::Entry>)> done) override {
+    return enqueue({segment, from, max_bytes, std::move(done), {}, true});
+  }
+  bool stalled() const override { return reading_.waiting() && !stalling_.waiting(); }
 
   std::vector<SegmentId> segments() const override {
     std::vector<SegmentId> ids;
@@ -75,6 +77,7 @@ class ServedStore : public store::Store {
     size_t max_bytes = 0;
     std::function<void(std::vector<log::Entry>)> done;
     std::weak_ptr<const void> wanted;
+    bool patient = false;
   };
 
   struct Kept {
@@ -82,6 +85,18 @@ class ServedStore : public store::Store {
     std::vector<log::Entry> entries;
     size_t bytes = 0;
   };
+
+  Pending enqueue(Request request) {
+    auto [handle, guarded] = Pending::guard(std::move(request.done));
+    request.done = std::move(guarded);
+    request.wanted = handle.watch();
+    if (searched_.contains(request.segment.stream)) {
+      request.max_bytes = std::min(request.max_bytes, kSearchReadBytes);
+    }
+    queue_.push_back(std::move(request));
+    if (!serving_.waiting()) serving_ = env_.after({}, [this] { serve(); });
+    return std::move(handle);
+  }
 
   /// Answers what it can from memory. It goes to the disk for one read at a time, so that however
   /// many readers there are, archiving waits for only one.
@@ -92,6 +107,8 @@ class ServedStore : public store::Store {
         request.done(std::move(entries));
       } else if (!reading_.waiting()) {
         load(std::move(request));
+      } else if (stalled() && !request.patient) {
+        request.done({});
       } else {
         queue_.push_back(std::move(request));
       }
@@ -117,6 +134,7 @@ class ServedStore : public store::Store {
 
   void load(Request request) {
     const auto entries = std::make_shared<std::vector<log::Entry>>();
+    stalling_ = env_.after(kReadStalledAfter, [this] { serve(); });
     reading_ = env_.offload(
         [directory = directory_, files = find(request.segment), from = request.from,
          end = shown_end_(request.segment.stream), max_bytes = request.max_bytes, entries] {
@@ -159,6 +177,7 @@ class ServedStore : public store::Store {
   std::deque<Request> queue_;
   Pending serving_;
   Pending reading_;
+  Pending stalling_;
   /// Newest first.
   std::deque<Kept> kept_;
   size_t kept_bytes_ = 0;
@@ -167,11 +186,10 @@ class ServedStore : public store::Store {
 
 }  // namespace
 
-std::unique_ptr<store::Store> make_served_store(Env& env, std::shared_ptr<Directory> directory,
-                                                ShownEnd shown_end,
-                                                std::set<std::string> searched) {
-  return std::make_unique<ServedStore>(env, std::move(directory), std::move(shown_end),
-                                       std::move(searched));
+std::unique_ptr<ServedStore> make_served_store(Env& env, std::shared_ptr<Directory> directory,
+                                               ShownEnd shown_end, std::set<std::string> searched) {
+  return std::make_unique<ServedDirectory>(env, std::move(directory), std::move(shown_end),
+                                           std::move(searched));
 }
 
 }  // namespace halvard::archive

@@ -59,7 +59,8 @@ Holding StreamKeeper::holding() const {
           .held = log::without(stream_.files.held(), {{check_.shown_end(), Offset::max()}}),
           .keeps = stream_.partners.is_keeper(),
           .working = check_.done() && stream_.feed->kept() && follower_.failure().empty() &&
-                     !follower_.stalled(),
+                     !follower_.stalled() &&
+                     stream_.partners.hears_keepers(stream_.context.env.now()),
           .released = stream_.feed->kept().value_or(OffsetRange()).begin,
           .checking = check_.checking(),
           .knows_log = stream_.feed->kept().has_value()};

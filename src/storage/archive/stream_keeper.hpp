@@ -28,7 +28,7 @@ class StreamKeeper {
   Holding holding() const;
   /// As `StartCheck::done`.
   bool confirmed() const { return start_check_.done(); }
-  bool starved() const { return follower_.starved(); }
+  bool starved() const { return follower_.starved() && stream_.deleter.checked(); }
   /// The entries that belong here, are not here, and can be fetched.
   log::Ranges repairable() const;
   /// As `Deleter::Elsewhere`.

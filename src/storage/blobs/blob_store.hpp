@@ -23,6 +23,8 @@ class BlobStore {
   [[nodiscard]] virtual bool put(const std::string& name, const Blob& blob) = 0;
   /// The highest intact version up to `at_most`.
   virtual std::optional<Blob> get(const std::string& name, uint64_t at_most) = 0;
+  /// The highest version, whose data it need not read or give.
+  virtual std::optional<Blob> newest(const std::string& name) { return get(name, UINT64_MAX); }
 };
 
 /// A power cut may lose the last few seconds' blobs. Throws `Error` if it cannot make `directory`.

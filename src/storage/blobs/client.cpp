@@ -194,13 +194,23 @@ class LinkClient : public Client {
 
   Pending get(const std::string& name, uint64_t at_most,
               std::function<void(std::optional<Blob>)> done) override {
+    return ask({name, at_most}, std::move(done));
+  }
+
+  Pending newest(const std::string& name, std::function<void(uint64_t)> done) override {
+    return ask({name, UINT64_MAX, true}, [done = std::move(done)](std::optional<Blob> blob) {
+      done(blob ? blob->version : 0);
+    });
+  }
+
+ private:
+  Pending ask(const Get& get, std::function<void(std::optional<Blob>)> done) {
     auto [handle, guarded] = Pending::guard(std::move(done));
-    adopt(std::make_unique<Getting>(env_, warm_, preferred_by(name), search_, Get{name, at_most},
+    adopt(std::make_unique<Getting>(env_, warm_, preferred_by(get.name), search_, get,
                                     std::move(guarded)));
     return std::move(handle);
   }
 
- private:
   /// A name always prefers the same nodes, so that its old versions are overwritten.
   std::vector<Address> preferred_by(const std::string& name) const {
     const uint64_t seed = checksum(Bytes::copy_of(name).span());

@@ -28,6 +28,8 @@ class Client {
   /// Finds the highest intact version up to `at_most`, on the log nodes that answer promptly.
   virtual Pending get(const std::string& name, uint64_t at_most,
                       std::function<void(std::optional<Blob>)> done) = 0;
+  /// The highest version on those nodes, or 0. It is not read, and so may be damaged.
+  virtual Pending newest(const std::string& name, std::function<void(uint64_t)> done) = 0;
 };
 
 /// Where a get looks when the log nodes that a name prefers do not have it, as after more were

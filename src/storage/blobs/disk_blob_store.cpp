@@ -79,6 +79,12 @@ class DiskBlobStore : public BlobStore {
     }
   }
 
+  std::optional<Blob> newest(const std::string& name) override {
+    if (!stems_.contains(stem_of(name))) return std::nullopt;
+    const Slot& slot = *std::ranges::max_element(slots_of(name), {}, version_of);
+    return slot ? std::optional(Blob{slot->version}) : std::nullopt;
+  }
+
  private:
   using Slot = std::optional<Label>;
   using Slots = std::array<Slot, kKeptVersions>;

@@ -34,7 +34,9 @@ struct Get {
 
   std::string name;
   uint64_t at_most = 0;
-  MSGPACK_DEFINE(name, at_most)
+  /// Asks only for the highest version of all, without its data.
+  bool bare = false;
+  MSGPACK_DEFINE(name, at_most, bare)
 };
 
 struct GetReply {

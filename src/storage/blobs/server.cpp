@@ -64,12 +64,14 @@ void Server::put(Caller& caller, const Put& request) {
 }
 
 void Server::get(Caller& caller, const Get& request) {
-  ++shared_->gets;
+  if (!request.bare) ++shared_->gets;
   const auto reply = std::make_shared<GetReply>();
   caller.request = env_.offload(
       [shared = shared_, request, reply] {
-        if (const std::optional<Blob> blob =
-                shared->blob_store->get(request.name, request.at_most)) {
+        BlobStore& blobs = *shared->blob_store;
+        if (const std::optional<Blob> blob = request.bare
+                                                 ? blobs.newest(request.name)
+                                                 : blobs.get(request.name, request.at_most)) {
           *reply = {true, blob->version, blob->data};
         }
       },

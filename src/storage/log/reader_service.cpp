@@ -330,8 +330,10 @@ bool ReaderService::fetch(const Fetch& request) {
     }
     link_->send(Fetched{request.id, request.segment, request.range.begin, std::move(entries)});
   };
-  fetches_.push_back(served_streams_.store().read(segment, request.range.begin,
-                                                  request.with_bodies ? kFetchBytes : 1, answer));
+  const auto read =
+      served_streams_.is_archive() ? &store::Store::read_to_archive : &store::Store::read;
+  fetches_.push_back((served_streams_.store().*read)(
+      segment, request.range.begin, request.with_bodies ? kFetchBytes : 1, answer));
   return true;
 }
 
