@@ -2,10 +2,13 @@
 
 import shutil
 import signal
+import subprocess
 
 import h5py
 from harness import wait_for
 
+RECOUNT = ("recount", "small", "--run")
+CHECK = ("archive", "check", "small")
 LOW_LOG = "[cluster]\nlog_limit_gb = 0.03\n"
 
 
@@ -37,6 +40,78 @@ def test_the_run_of_a_later_backup_leaves_no_note_on_its_namesake(cluster, tmp_p
     run = listed(cluster, 2)
     assert (run["recount"], run.get("export")) == (None, None)
     assert "the list of runs will not show this" in said.stderr
+
+
+def test_a_whole_cluster_is_backed_up_and_restored_in_mid_run_as_the_manual_says(cluster):
+    def events_in(*ledgers):
+        return sum(pulse["events"] for ledger in ledgers for pulse in ledger)
+
+    first = cluster.generate(0.5, rate="1M")
+    cluster.check_run(1, first)
+    cluster.run("run", "start", "small")
+    before = cluster.generate(1, run=False, rate="1M", seed=2)
+    cluster.stop()
+    copy = cluster.directory / "copy"
+    subprocess.run(["cp", "-a", cluster.data, copy], check=True)
+
+    cluster.start().generate(1, run=False, rate="1M", seed=3)
+    cluster.run("run", "stop", "small")
+    cluster.audited_run(2)
+    cluster.run("archive", "delete", "small", "--run", 2, "--yes")
+    cluster.stop()
+    shutil.rmtree(cluster.data)
+    subprocess.run(["cp", "-a", copy, cluster.data], check=True)
+
+    cluster.start().wait_for_health()
+    after = cluster.generate(1, run=False, rate="1M", seed=4)
+    cluster.run("run", "stop", "small")
+    run = cluster.audited_run(2)
+    assert (run["audit"], run["exposure"]["events"]) == ("equal", events_in(before, after))
+    assert "deleted" not in run
+    assert f"recounted {events_in(before, after)} " in cluster.run(*RECOUNT, 2).stdout
+    cluster.check_run(1, first)
+    wait_for(lambda: cluster.run(*CHECK, check=False).returncode == 0, "two copies of everything")
+
+
+def test_a_run_that_newer_archives_have_deleted_is_not_listed_as_kept(cluster):
+    cluster.run("run", "start", "small")
+    cluster.generate(0.5, run=False)
+    cluster.stop()
+    copy = cluster.directory / "copy"
+    shutil.copytree(cluster.data, copy, ignore=shutil.ignore_patterns("run", "archiver-?"))
+
+    def finish_run(seed):
+        cluster.start().generate(0.5, run=False, seed=seed)
+        cluster.run("run", "stop", "small")
+        cluster.audited_run(1)
+
+    finish_run(2)
+    cluster.run("archive", "delete", "small", "--run", 1, "--yes")
+    cluster.stop()
+    for archive in cluster.data.glob("archiver-?"):
+        archive.rename(copy / archive.name)
+    shutil.rmtree(cluster.data)
+    copy.rename(cluster.data)
+
+    finish_run(3)
+    wait_for(lambda: "deleted" in listed(cluster, 1), "the list to show the deletion")
+    assert "were deleted by" in cluster.run(*RECOUNT, 1, check=False).stderr
+
+
+def test_a_backup_that_lacks_the_mark_of_a_finished_run_still_gives_it(cluster):
+    cluster.check_run(1, cluster.generate(0.3))
+    backup = cluster.directory / "backup"
+
+    def recounts_without_marks():
+        shutil.rmtree(backup, ignore_errors=True)
+        subprocess.run(["cp", "-a", cluster.data / "archiver-0", backup], check=False)
+        marks = list(backup.glob("runs/small/*.finished"))
+        for mark in marks:
+            mark.unlink()
+        return marks and cluster.run(*RECOUNT, 1, "--archive", backup, check=False).returncode == 0
+
+    cluster.run(*RECOUNT, 1, "--archive", cluster.data / "archiver-0")
+    wait_for(recounts_without_marks, "the backup to give the run")
 
 
 def test_a_refused_deletion_is_not_among_the_orders(cluster):

@@ -1,6 +1,7 @@
 """Data that the last release binned by tables and axes that a new instrument may not have."""
 
 import json
+import shutil
 
 import h5py
 from harness.released import TABLES, unpack_release
@@ -33,3 +34,14 @@ def test_tables_and_axes_that_are_now_refused_keep_their_values(start_cluster, t
     ):
         assert f"{cluster.directory}/{problem}" in status
     assert "clean.csv" not in status
+
+
+def test_old_runs_that_an_emptied_etcd_has_forgotten_are_not_taken_for_no_run(start_cluster):
+    cluster = unpack_release(start_cluster, TABLES)
+    members = list(cluster.data.glob("etcd-?"))
+    assert len(members) == 3
+    for member in members:
+        shutil.rmtree(member)
+    order = ("archive", "delete", "tables", "--outside-runs", "--yes")
+    assert "nothing was deleted" in cluster.start().run(*order, check=False).stderr
+    cluster.run("recount", "tables", "--run", 1)

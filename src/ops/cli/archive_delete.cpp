@@ -11,6 +11,7 @@
 #include "ops/cli/note_order.hpp"
 #include "ops/cli/user_name.hpp"
 #include "serve/recount/ask_archivers.hpp"
+#include "serve/recount/run_records.hpp"
 #include "storage/archive/messages.hpp"
 #include "storage/archive/stream_files.hpp"
 
@@ -60,9 +61,9 @@ class DeleteCommand {
             "it waits for",
             run, end == begin ? "nothing was deleted" : "only its first events are deleted");
       }
-      if (!audited()) carry_out({{run, begin, end = spare_before(*plan.end), user_name()}});
+      if (!audited()) carry_out(orders_for(plan, begin, end = spare_before(*plan.end)));
     }
-    carry_out({{run, begin, *plan.end, user_name()}});
+    carry_out(orders_for(plan, begin, *plan.end));
     fmt::print("deleted the raw events of run {} of {}, which freed {:.1f} MB; its totals remain\n",
                run, instrument_.name, freed_mb_);
   }
@@ -70,6 +71,7 @@ class DeleteCommand {
   void delete_outside_runs() {
     // Every run that begins before this is known.
     const Pulse counted = runs_.frame_state().complete_before();
+    require_every_run();
     std::vector<Deletion> stretches;
     Pulse begin;
     const auto add_until = [&](Pulse end) {
@@ -84,12 +86,53 @@ class DeleteCommand {
       confirm(fmt::format("Delete the raw events of {} that are in no run?", instrument_.name),
               "deleted");
     }
+    if (!stretches.empty()) {
+      const std::optional<log::Landmark> landmark = runs_.landmark_of(stretches.back().end);
+      for (Deletion& one : stretches) one.landmark = landmark;
+    }
     carry_out(stretches);
     fmt::print("deleted the raw events of {} that are in no run, which freed {:.1f} MB\n",
                instrument_.name, freed_mb_);
   }
 
  private:
+  /// The catalogue lacks the runs of version 0.1 until they are copied from etcd, if that has them.
+  void require_every_run() {
+    const RunId next = runs_.newest() + 1;
+    recount::History history(instrument_, recount::directories_of(cluster_, instrument_));
+    // The only run may have ended too lately for the archive to have its mark.
+    const Offset frames = next == 1 ? runs_.frame_state().next : Offset{};
+    for (const Instant start = env_.now(); history.archived(instrument_.frame_stream()) < frames;
+         history.refresh()) {
+      if (env_.now() - start > kFailurePatience) {
+        throw Error("the frames of {} are not being archived; nothing was deleted",
+                    instrument_.name);
+      }
+      // This also ends their idleness.
+      ask(roster_.archivers, {});
+      env_.run_for(kProgressPoll);
+    }
+    // It may have finished only just now.
+    if (recount::marked_totals(history.directories(), instrument_.name, next) &&
+        runs_.newest() < next) {
+      throw Error(
+          "the archive has a run {} that the list of runs lacks, so its events cannot be told from "
+          "those in no run; nothing was deleted",
+          next);
+    }
+  }
+
+  /// A restore into the middle of the run undoes the first order, but does not bring the earlier
+  /// events back. The second, for the run's first pulse, then still says that they were deleted.
+  std::vector<Deletion> orders_for(const RunPlan& plan, Pulse begin, Pulse end) {
+    std::vector<Deletion> orders{{plan.id, begin, end, user_name()}};
+    if (plan.begin + 1 < end) orders.push_back({plan.id, plan.begin, plan.begin + 1, user_name()});
+    for (Deletion& one : orders) {
+      if (one.begin < one.end) one.landmark = runs_.landmark_of(one.end);
+    }
+    return orders;
+  }
+
   /// Where the last run with any pulses before `plan` ended. A cancelled run has none, and may lie
   /// anywhere, even inside another.
   Pulse lead_in_begin(const RunPlan& plan) {
@@ -119,11 +162,7 @@ class DeleteCommand {
   }
 
   /// Those that are away learn of it from their partners.
-  void carry_out(std::vector<Deletion> deletions) {
-    if (!deletions.empty() && deletions.back().begin < deletions.back().end) {
-      const std::optional<log::Landmark> landmark = runs_.landmark_of(deletions.back().end);
-      for (Deletion& one : deletions) one.landmark = landmark;
-    }
+  void carry_out(const std::vector<Deletion>& deletions) {
     std::map<Address, archive::DeleteReply> before = ask(roster_.archivers, {});
     std::vector<Address> working;
     for (const auto& [archiver, reply] : before) working.push_back(archiver);

@@ -4,8 +4,8 @@
 
 #include <thread>
 
-#include "pipeline/catalogue/index.hpp"
 #include "serve/recount/entries.hpp"
+#include "serve/recount/run_records.hpp"
 
 namespace halvard::recount {
 
@@ -16,16 +16,9 @@ void update_late(const catalogue::Record& record, Run& run) {
 }
 
 void update_late(History& history, Run& run) {
-  const std::string stream = history.instrument().catalogue_stream();
   const RunId id = run.summary.plan.id;
   try {
-    for (Offset end = history.end(stream); end > Offset{};) {
-      const Offset at = end - 1;
-      const auto entry = head_of<catalogue::Entry>(history.read(stream, at, end).front(), stream);
-      if (entry.run == id) return update_late(entry.record, run);
-      const std::optional<Offset> next = catalogue::next_toward(entry, id);
-      end = next && *next < at ? *next + 1 : Offset{};
-    }
+    update_late(catalogued(history, id), run);
   } catch (const Error& error) {
     spdlog::warn("any events that came after run {} had finished are unknown: {}", id,
                  error.what());

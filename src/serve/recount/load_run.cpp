@@ -9,6 +9,7 @@
 #include "model/instrument/revision.hpp"
 #include "serve/recount/entries.hpp"
 #include "serve/recount/remote_archives.hpp"
+#include "serve/recount/run_records.hpp"
 #include "storage/archive/deletions.hpp"
 
 namespace halvard::recount {
@@ -33,23 +34,35 @@ NotYet cut_short(const History& history, const std::string& stream) {
       stream, history.end(stream), history.directories().silence());
 }
 
+/// Nothing if they are not in the archive yet.
+std::optional<Offset> place_of_totals(History& history, RunId id) {
+  if (const auto marked = marked_totals(history.directories(), history.instrument().name, id)) {
+    return marked;
+  }
+  // A copy of a live archive lacks the mark of a run that finished while it was being made.
+  try {
+    const std::optional<RunSummary> summary = catalogued(history, id).summary;
+    return summary ? summary->totals_at : std::nullopt;
+  } catch (const Error&) {
+    return std::nullopt;
+  }
+}
+
 void load_totals(History& history, RunId id, Run& run) {
   const std::string& instrument = history.instrument().name;
   const std::string stream = history.instrument().frame_stream();
-  std::optional<Offset> marked;
+  const std::optional<Offset> marked = place_of_totals(history, id);
   std::vector<archive::Deletion> deletions;
   for (const auto& [directory, files] : history.directories().archives) {
     try {
-      marked = std::max(marked, marked_totals(*files, directory, instrument, id));
       std::ranges::move(archive::load_deletions(*files, directory, instrument).all,
                         std::back_inserter(deletions));
     } catch (const std::system_error&) {
-      // Each mark is in another archive too.
+      // The list is in another archive too.
       continue;
     }
   }
   if (const std::shared_ptr<RemoteArchives>& remote = history.directories().remote) {
-    marked = std::max(marked, remote->totals_of(id));
     for (const auto& [archiver, survey] : remote->surveys()) {
       std::ranges::copy(survey->deletions, std::back_inserter(deletions));
     }
