@@ -4,6 +4,7 @@ import subprocess
 
 import h5py
 import numpy as np
+import pytest
 from halvard import Source
 from harness import PROGRAM
 
@@ -54,7 +55,39 @@ def test_each_reading_is_exported_in_the_unit_of_its_own_pulse(start_cluster, tm
             }
 
     assert logs(1) == {"heat": "[0.3, nan] K", "heat_in_mK": "[300.0] mK"}
-    assert logs(2) == {"heat": "[-272.0] C", "heat_in_mK": "[300.0, nan] mK"}
+    # A reading is not in force once its sensor has another unit.
+    assert logs(2) == {"heat": "[-272.0] C"}
+
+
+@pytest.mark.parametrize(("standing", "first"), [(0, 0), (10, 10), (10, 20)])
+def test_a_reading_keeps_its_unit_if_that_changes_while_timing_stands(
+    start_cluster, tmp_path, standing, first
+):
+    cluster = start_cluster(text=INSTRUMENT)
+    timing, sample = join(cluster, "timing", "sample")
+
+    def play(pulses):
+        for pulse in pulses:
+            timing.send_pulse(pulse, time_ns=10**18 + pulse * 50_000_000, charge_uah=1)
+            sample.close_through(pulse)
+        timing.flush()
+
+    plan(cluster, first, 30)
+    play(range(standing))
+    sample.send_reading("heat", 0.3, pulse=standing)
+    sample.flush()
+    cluster.config.write_text(cluster.config.read_text().replace('"K"', '"mK"'))
+    cluster.run("reload")
+    sample.send_reading("heat", 300, pulse=first)
+    play(range(standing, 34))
+    for source in (timing, sample):
+        source.sign_off()
+    cluster.audited_run(1)
+    cluster.run("export", "x", "--run", 1, "--output", tmp_path / "run.nxs")
+    with h5py.File(tmp_path / "run.nxs") as root:
+        logs = [log["value"] for name, log in root["entry/DASlogs"].items() if "heat" in name]
+        found = {(one, log.attrs["units"]) for log in logs for one in log if np.isfinite(one)}
+    assert found == {(0.3, "K"), (300, "mK")}
 
 
 def test_one_failed_write_fails_the_export(start_cluster, tmp_path):

@@ -8,6 +8,7 @@
 #include "adapters/nexus/layout.hpp"
 #include "adapters/nexus/units.hpp"
 #include "model/instrument/revision.hpp"
+#include "serve/recount/description_orders.hpp"
 
 namespace halvard::nexus {
 namespace {
@@ -38,7 +39,7 @@ void write_pulse_logs(const Node& logs, const recount::Run& run) {
       for_pulses<uint64_t>(run, [](const PulseInfo& pulse) { return id_of(pulse.pulse); }));
 }
 
-/// A reading's time and value, and the unit that its sensor had at its pulse.
+/// A reading's time and value, and the unit that its sensor had then.
 struct Point {
   double time = 0;
   double value = 0;
@@ -69,6 +70,22 @@ class SensorUnits {
   std::map<uint64_t, std::map<std::string, std::string>> units_;
 };
 
+/// The description that a reading from before the run was made under, if that can still be told.
+std::optional<Revision> revision_of(const Instrument& instrument, recount::History& history,
+                                    const recount::Run& run, const Reading& reading) {
+  std::optional<Revision> revision = revision_before(history, run, reading.pulse);
+  if (!revision || revision->version == 0) return revision;
+  const recount::DescriptionOrders orders(history, {reading.pulse, reading.pulse + 1});
+  // Its stream need not be searched unless the description changed at that very pulse.
+  if (orders.as_of(*revision, 0).version == revision->version) return revision;
+  for (SourceIndex source = 0; source < instrument.sources.size(); ++source) {
+    if (instrument.sources[source].kind != SourceKind::kSensors) continue;
+    if (const std::optional<int64_t> saved_ns = time_saved(history, source, reading))
+      return orders.as_of(*revision, *saved_ns);
+  }
+  return revision;
+}
+
 std::map<std::string, std::vector<Point>> read_points(const Instrument& instrument,
                                                       recount::History& history,
                                                       const recount::Run& run) {
@@ -82,15 +99,20 @@ std::map<std::string, std::vector<Point>> read_points(const Instrument& instrume
   };
   for (const Reading& reading : readings_before(history, run)) {
     if (!reading.valid) continue;
-    const std::optional<Revision> revision = revision_before(history, run, reading.pulse);
+    const std::optional<Revision> revision = revision_of(instrument, history, run, reading);
     keep(reading, revision ? units.find(*revision, reading.name) : "unknown");
   }
+  std::optional<recount::DescriptionOrders> orders;
   for (SourceIndex source = 0; source < instrument.sources.size(); ++source) {
     if (instrument.sources[source].kind != SourceKind::kSensors) continue;
     read_source(history, run, source, [&](const Record& record, const Bytes&) {
       for (const Reading& reading : record.readings) {
         const Settings& settings = run.settings.at(run.window_of(reading.pulse).settings_version);
-        keep(reading, units.find(settings.revision, reading.name));
+        if (!orders && settings.revision.version > 0)
+          orders.emplace(history, PulseRange{run.begin(), run.end()});
+        const Revision& revision =
+            orders ? orders->as_of(settings.revision, record.received_ns) : settings.revision;
+        keep(reading, units.find(revision, reading.name));
       }
     });
   }
