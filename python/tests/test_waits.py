@@ -78,6 +78,19 @@ def test_a_timeout_holds_while_no_gateway_answers(stepped):
             assert time.monotonic() - began < 20
 
 
+def test_a_timeout_covers_the_command_before_the_wait(stepped):
+    instrument = stepped.connect(patience=PATIENCE)
+    with stepped.cluster.paused(*stepped.cluster.status("gateway")):
+        for call in (
+            instrument.stop_run,
+            lambda timeout: instrument.count(seconds=1, timeout=timeout),
+        ):
+            began = time.monotonic()
+            with pytest.raises(halvard.UnavailableError):
+                call(timeout=1)
+            assert time.monotonic() - began < 20
+
+
 @pytest.mark.parametrize("loop", ["frames", "windows"])
 def test_a_loop_over_a_new_histogram_begins_at_its_first_window(stepped, loop):
     instrument = stepped.instrument

@@ -3,6 +3,7 @@
 from __future__ import annotations
 
 import json
+import math
 import os
 import secrets
 from collections.abc import Iterable, Mapping
@@ -16,6 +17,7 @@ from ._errors import log
 from ._gateways import Gateways
 from ._histogram import Axis
 from ._records import Json, Region, Run
+from ._stream import Deadline
 from ._viewer import Viewer
 
 
@@ -39,11 +41,14 @@ class Instrument(Viewer):
     for a histogram its id, or 0 if it must not exist.
     """
 
-    def _command(self, command: str, **fields: Any) -> Json:
-        ticket = self._get("/ticket", source=fields["name"] if command == "close_source" else None)
-        body = {"command": command, "id": 1 + secrets.randbits(63), **ticket, **fields}
+    def _command(self, command: str, deadline: Deadline | None = None, **fields: Any) -> Json:
+        """If time is up first it raises `UnavailableError`, since the command may yet act."""
+        until = deadline.last_try if deadline else math.inf
+        source = fields["name"] if command == "close_source" else None
+        ticket = self._gateways.request(self._path + "/ticket", {"source": source}, deadline=until)
+        body = {"command": command, "id": 1 + secrets.randbits(63), **json.loads(ticket), **fields}
         path = "/description/changes" if command == "set_description" else "/commands"
-        reply: Json = json.loads(self._gateways.request(self._path + path, body=body))
+        reply: Json = json.loads(self._gateways.request(self._path + path, None, body, until))
         return reply
 
     def start_run(
@@ -61,7 +66,10 @@ class Instrument(Viewer):
         `counts` are of all detectors, or of `monitor`.
         """
         preset = _preset(seconds=seconds, charge_uah=charge_uah, counts=counts)
-        reply = self._command("start_run", title=title, preset=preset | {"monitor": monitor}, at=at)
+        return self._start(None, title=title, preset=preset | {"monitor": monitor}, at=at)
+
+    def _start(self, deadline: Deadline | None, **fields: Any) -> int:
+        reply = self._command("start_run", deadline, **fields)
         if absent := reply.get("absent"):
             log.warning("run %d starts without %s", reply["run"], ", ".join(absent))
         return int(reply["run"])
@@ -70,7 +78,9 @@ class Instrument(Viewer):
         self, run: int | None = None, *, at: int | None = None, timeout: float | None = None
     ) -> Run:
         """Stops the current run, or only `run`, and waits for its final totals."""
-        return self.wait_for_run(self._command("stop_run", run=run, at=at)["run"], timeout)
+        deadline = Deadline(timeout)
+        stopped = self._command("stop_run", deadline, run=run, at=at)["run"]
+        return self._finished(stopped, deadline)
 
     def count(
         self,
@@ -85,10 +95,10 @@ class Instrument(Viewer):
         """Makes one run to a preset, and returns it finished."""
         if seconds is None and charge_uah is None and counts is None:
             raise ValueError("count needs a preset: seconds, charge_uah or counts")
-        run = self.start_run(
-            title, seconds=seconds, charge_uah=charge_uah, counts=counts, monitor=monitor
-        )
-        return self.wait_for_run(run, timeout)
+        deadline = Deadline(timeout)
+        preset = _preset(seconds=seconds, charge_uah=charge_uah, counts=counts)
+        run = self._start(deadline, title=title, preset=preset | {"monitor": monitor})
+        return self._finished(run, deadline)
 
     def set_histogram(
         self,

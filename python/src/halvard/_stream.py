@@ -17,17 +17,17 @@ _LEAST_TRYING = 2.0
 
 class Deadline:
     def __init__(self, timeout: float | None) -> None:
-        self._timeout = math.inf if timeout is None else timeout
+        self.timeout = math.inf if timeout is None else timeout
         self.renew()
 
     def renew(self) -> None:
         now = time.monotonic()
-        self.at = now + self._timeout
+        self.at = now + self.timeout
         self.last_try = max(self.at, now + _LEAST_TRYING)
         """Until when an answer is waited for."""
 
     def anew(self) -> Deadline:
-        return Deadline(self._timeout)
+        return Deadline(self.timeout)
 
     @property
     def passed(self) -> bool:

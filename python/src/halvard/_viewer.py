@@ -316,10 +316,14 @@ class Viewer:
 
     def wait_for_run(self, run: int, timeout: float | None = None) -> Run:
         """Waits until the run has finished, so that its totals are final and durable."""
-        deadline = Deadline(timeout)
+        return self._finished(run, Deadline(timeout))
+
+    def _finished(self, run: int, deadline: Deadline) -> Run:
         while (found := self._await_run(run, deadline)).state != "finished":
             if deadline.passed:
-                raise TimeoutError(f"run {run} has not finished after {timeout} s{self._lack()}")
+                raise TimeoutError(
+                    f"run {run} has not finished after {deadline.timeout} s{self._lack()}"
+                )
             time.sleep(0.05)
         return found
 
