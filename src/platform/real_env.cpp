@@ -190,7 +190,7 @@ Pending RealEnv::offload_in(const std::string& lane, std::function<void()> work,
   }
   auto guarded = Pending::guard(std::move(done));
   asio::post(thread, [&loop = state_->loop, work = std::move(work),
-                                   done = std::move(guarded.second)]() mutable {
+                      done = std::move(guarded.second)]() mutable {
     try {
       std::exchange(work, nullptr)();
     } catch (...) {

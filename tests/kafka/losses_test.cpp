@@ -58,6 +58,25 @@ TEST(Losses, IncludeWhatANewPlacePassesOver) {
   }
 }
 
+TEST(Losses, OfANewPlaceEndByItsLastMessageWhateverTheBridgesClock) {
+  const Config config = test_config(false);
+  const Instrument instrument = test_instrument();
+  const std::vector<Extent> extents{{{"events", 0}, 0, 0}, {{"events", 1}, 7, 50}};
+  for (const int64_t now_ns : {at(-600), at(600)}) {
+    const Checkpoint first =
+        resume(instrument, config, extents, {.now_ns = now_ns}).cursor.checkpoint;
+    Assembler assembler(instrument, config, first);
+    const auto put = [&](size_t lane, int64_t offset, int pulse) {
+      assembler.take({{lane, offset}, at(pulse), ev44("detector", {{at(pulse), {1}, {5}}}).span()});
+    };
+    if (first.places[kEventsB].next < 50) put(kEventsB, 49, 2);
+    for (int pulse = 0; pulse < 6; ++pulse) put(kEventsA, pulse, pulse);
+    const Yield yield = assembler.close({{6, 50}, now_ns, at(5)});
+    EXPECT_EQ(liveness(yield), "---LLL");
+    EXPECT_THAT(counts(yield), testing::Each(1));
+  }
+}
+
 TEST(Losses, OneFastClockDoesNotHideARecreatedTopic) {
   Rig rig;
   rig.event(kEventsA, at(0), at(90'000));
@@ -78,6 +97,23 @@ TEST(Repetition, TellsLostEventsFromLostReadings) {
   };
   EXPECT_EQ(digest(true, true), digest(true, false));
   EXPECT_NE(digest(true, true), digest(false, true));
+}
+
+TEST(Repetition, AfterARestartOfTimingOnlyWhatWasNotSavedIsTallied) {
+  Rig rig;
+  rig.events(0, 5);
+  rig.put(kMotion, f144("temperature", at(1), 80));
+  rig.put(kMotion, f144("temperature", at(2), 81));
+  const Yield yield = rig.close(kNowNs);
+  const Step step{.id = 9};
+  const auto rest = [&](SourceIndex source, const Bytes& cursor) {
+    return remainder_for(test_instrument(), source, {.cursor = cursor}, step, yield, Pulse{6});
+  };
+  const Batch events = rest(1, encode(SourceCursor{9, 2})).value_or(Batch{});
+  EXPECT_EQ(events.left_out, 3);
+  EXPECT_FALSE(rest(1, events.cursor.value_or(Bytes{})));
+  EXPECT_THAT(rest(4, {}).value_or(Batch{}).readings,
+              ElementsAre(Reading{Pulse{6}, "temperature", 81, at(2)}));
 }
 
 TEST(Repetition, AStepThatIsGivenUpKeepsItsRunAndClosesNoMoreThanItDid) {

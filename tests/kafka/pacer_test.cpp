@@ -178,5 +178,26 @@ TEST_F(Pacing, AFewMessagesFromAFastClockCloseNothing) {
   EXPECT_EQ(open(), 19 - 3);
 }
 
+TEST_F(Pacing, ASlowClockDoesNotShutAQuietPartitionOut) {
+  // The second partition's last message is from long before.
+  now_ns = kStartNs;
+  pulses(kEventsB, 0, 1);
+  for (int pulse = 300; pulse < 600; pulse += 15) {
+    pulses(kEventsA, pulse, pulse + 14);
+    pulses(kEventsB, pulse, pulse);
+  }
+  EXPECT_EQ(open(), 570 - 3);
+}
+
+TEST_F(Pacing, APartitionThatIsNotBelievedFallsIdle) {
+  const int64_t fast_ns = now_ns + Duration(3600s).count();
+  pulses(kEventsB, 0, 1);
+  for (int second = 0; second < 60; ++second, now += 1s) {
+    pulses(kEventsA, 10 * second, (10 * second) + 9);
+    pacer.note(kEventsB, fast_ns, fast_ns, now, now_ns);
+  }
+  EXPECT_EQ(open(), 598 - 3);
+}
+
 }  // namespace
 }  // namespace halvard::kafka

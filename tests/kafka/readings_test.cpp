@@ -133,6 +133,20 @@ TEST(Readings, ThatAreHeldGiveWayBeforeTheCursorIsFull) {
   EXPECT_EQ(reported, 40'002);
 }
 
+TEST(Readings, ARepeatOfARefusedOneIsPassedOnOnce) {
+  Rig rig;
+  const auto repeat = [&rig](int pulse) {
+    rig.put(kMotion, f144("temperature", at(0), 80));
+    rig.event(kEventsA, at(pulse));
+    return readings(rig.close(at(pulse)));
+  };
+  EXPECT_THAT(repeat(0), ElementsAre("0 80"));
+  rig.assembler().note_refused("temperature");
+  rig.restart();
+  EXPECT_THAT(repeat(1), ElementsAre("0 80"));
+  EXPECT_THAT(repeat(2), IsEmpty());
+}
+
 TEST(Readings, OfTheMostSensorsFitInACursor) {
   Instrument instrument = test_instrument();
   std::vector<Sensor>& sensors = instrument.sources.back().sensors;

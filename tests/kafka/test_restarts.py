@@ -1,5 +1,6 @@
 """What changes under a bridge, or between one and the next."""
 
+import re
 import signal
 import time
 
@@ -7,7 +8,7 @@ import numpy as np
 import pytest
 from harness import wait_for
 
-from .beam import Beam, bridge_file, plan, said, start, time_of
+from .beam import IDS, Beam, bridge_file, plan, said, start, time_of
 from .facility import ev44, f144
 
 PATIENT = "disorder_ms = 100\nidle_ms = 600000"
@@ -123,3 +124,25 @@ def test_a_bridge_that_starts_in_an_outage_takes_over_and_waits_for_the_runs(clu
     time.sleep(1)
     plan(kafka, "run", 10, 80)
     beam.check(cluster, 1, 10, 80)
+
+
+def test_the_step_before_a_restart_of_timing_is_not_counted_again(cluster, kafka):
+    file = bridge_file(cluster, kafka, PATIENT, timing=True)
+    bridge, beam = start(cluster, file), Beam(kafka, timing=True)
+    runs = [cluster.api("commands", {"command": "start_run"})["run"]]
+    # A bridge that is left alone for a second lets go of its last step, so it may take some tries.
+    while not re.search("step of [1-9]", bridge.errors()):
+        assert len(runs) < 20, "no bridge was killed with a step of pulses"
+        beam.play(30)
+        wait_for_pulse(cluster, len(beam.pulses) - 18)
+        bridge.stop(signal.SIGKILL)
+        cluster.run("timing", "restart", "small")
+        runs.append(cluster.api("commands", {"command": "start_run"})["run"])
+        bridge = start(cluster, file)
+    end = len(beam.pulses) + 10
+    cluster.api("commands", {"command": "stop_run", "at": end + 1})
+    beam.play(40)
+    assert sum(cluster.audited_run(run)["exposure"]["charge_uah"] for run in runs) <= end / 4
+    counted = sum(cluster.bins("image", f"run:{run}")[0] for run in runs)
+    assert np.all(counted <= np.bincount(np.concatenate(beam.pulses[:end]), minlength=20_000)[IDS])
+    assert counted.sum() > 0

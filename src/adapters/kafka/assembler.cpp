@@ -26,6 +26,7 @@ Assembler::Assembler(const Instrument& instrument, const Config& config, Checkpo
       splitter_(instrument) {}
 
 std::optional<int64_t> Assembler::restore(const Record& record) {
+  if (record.origin.offset == state_.places[record.origin.partition].last_passed) return {};
   // Of those that are skipped, `Readings` wants to know which are alarms.
   if (held_.is_skipped(record.origin) &&
       !std::holds_alternative<ValidityMessage>(decoder_.decode(record.value))) {
@@ -43,6 +44,10 @@ std::optional<int64_t> Assembler::take(const Record& record) {
   place.written_ns = std::max(place.written_ns, record.written_ns);
   if (record.written_ns < place.replaced_ns) return std::nullopt;
   place.replaced_ns = 0;
+  if (record.origin.offset == place.last_passed) {
+    end_passing_over(record);
+    return std::nullopt;
+  }
   const auto time_ns = dispatch(record);
   if (!time_ns) return std::nullopt;
   // The first message after a loss says where that ends, unless it is stale.
@@ -52,6 +57,23 @@ std::optional<int64_t> Assembler::take(const Record& record) {
   }
   place.pulse_ns = *time_ns;
   return time_ns;
+}
+
+/// No clock of the bridge's has a part in it. A message is not written before its pulse.
+void Assembler::end_passing_over(const Record& record) {
+  int64_t time_ns = 0;
+  const Decoded decoded = decoder_.decode(record.value);
+  if (const auto* events = std::get_if<EventMessage>(&decoded)) {
+    for (const EventMessage::Part& part : events->parts) time_ns = std::max(time_ns, part.time_ns);
+  } else if (const auto* header = std::get_if<PulseMessage>(&decoded)) {
+    time_ns = header->time_ns;
+  }
+  if (!is_date(time_ns) || time_ns - kMaxClockLeadNs > record.written_ns)
+    time_ns = record.written_ns;
+  if (!is_date(time_ns)) return;
+  Place& place = state_.places[record.origin.partition];
+  place.lost_until_ns =
+      std::min(time_ns + place.lost_margin_ns, std::max(time_ns, record.written_ns) + period_ns_);
 }
 
 std::optional<int64_t> Assembler::dispatch(const Record& record) {

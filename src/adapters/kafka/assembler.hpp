@@ -31,6 +31,8 @@ class Assembler {
   /// Ends a step, all of whose messages have been taken.
   Yield close(const Step& step);
 
+  void note_refused(const std::string& sensor) { readings_.note_refused(sensor); }
+
   /// Only between steps.
   Checkpoint checkpoint();
   const Progress& progress() const { return progress_; }
@@ -49,6 +51,7 @@ class Assembler {
   /// A time, a message, and a position in that message.
   using Key = std::tuple<int64_t, Origin, size_t>;
 
+  void end_passing_over(const Record& record);
   std::optional<int64_t> dispatch(const Record& record);
   std::optional<int64_t> take_events(const Record& record, const EventMessage& message);
   std::optional<int64_t> take_header(const Record& record, const PulseMessage& message);

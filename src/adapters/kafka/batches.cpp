@@ -1,8 +1,10 @@
 #include "adapters/kafka/batches.hpp"
 
 #include <algorithm>
+#include <ranges>
 
 #include "adapters/kafka/decode.hpp"
+#include "compute/events/blocks.hpp"
 
 namespace halvard::kafka {
 namespace {
@@ -113,6 +115,27 @@ std::vector<Batch> batches_for(const Instrument& instrument, SourceIndex source,
     batches.erase(batches.begin(), std::find_if(batches.begin(), counted, is_new));
   }
   return batches;
+}
+
+std::optional<Batch> remainder_for(const Instrument& instrument, SourceIndex source,
+                                   const Standing& standing, const Step& step, const Yield& yield,
+                                   Pulse next) {
+  const std::vector<Batch> batches = all_batches(instrument.sources[source], source, {}, yield);
+  const auto saved = decode<SourceCursor>(standing.cursor);
+  const size_t sent = saved && saved->step == step.id ? saved->batches : 0;
+  Batch rest{.cursor = encode(SourceCursor{step.id, batches.size()})};
+  std::map<std::string, Reading> last;
+  for (const Batch& batch : batches | std::views::drop(sent)) {
+    rest.left_out +=
+        batch.left_out +
+        events::index_blocks(batch.blocks.span()).value_or(events::BlockIndex{}).events;
+    for (const Reading& reading : batch.readings) last[reading.name] = reading;
+  }
+  for (const Reading& reading : last | std::views::values) {
+    rest.readings.emplace_back(reading).pulse = next;
+  }
+  if (rest.left_out > 0) rest.omission = "timing was restarted before these events were saved";
+  return rest.left_out > 0 || !last.empty() ? std::optional(rest) : std::nullopt;
 }
 
 std::vector<Batch> timing_batches(const Yield& yield, Pulse begin, Pulse end) {

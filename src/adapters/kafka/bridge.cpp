@@ -179,13 +179,25 @@ class Bridge {
     const bool repeated = is_repeated(
         config_, resumed_, result_of(instrument_, config_, yield, assembler_.progress()));
     if (!repeated && resumed_.other_settings && !skip_lost_) refuse_other_settings();
+    const bool restarted =
+        was_restarted(cursor_, bridge_sources_.era(), bridge_sources_.declared());
     Checkpoint after = assembler_.checkpoint();
     if (!repeated) {
       spdlog::warn("Sources are not live for the pulses that the last bridge left unsaved.");
+    }
+    if (!repeated || restarted) {
       give_up_step(step, bridge_sources_.declared(), yield, after.progress);
     }
-    deliver(yield, repeated ? Delivery::kAllButCursor : Delivery::kAllButCursorAndEvents);
-    if (repeated && resumed_.losses.empty()) return true;
+    if (restarted) {
+      spdlog::info("Timing was restarted after the last bridge's step of {} pulses.",
+                   yield.pulses.size());
+      deliver(yield, Delivery::kOrders);
+      const Pulse next = std::max(after.progress.next_pulse, bridge_sources_.first_free());
+      bridge_sources_.deliver_remainder(step, yield, repeated, next, refusals());
+    } else {
+      deliver(yield, repeated ? Delivery::kAllButCursor : Delivery::kAllButCursorAndEvents);
+    }
+    if (repeated && !restarted && resumed_.losses.empty()) return true;
     for (const Loss& loss : resumed_.losses) note_loss(instrument_, config_, loss, after);
     save(std::move(after));
     return false;
@@ -290,6 +302,7 @@ class Bridge {
 
   void begin(Step step, const Yield& yield) {
     step.result = result_of(instrument_, config_, yield, assembler_.progress());
+    step.era = bridge_sources_.era();
     step.id = checksum(encode(step).span()) | 1U;
     cursor_.step = std::move(step);
     cursor_.orders_given = 0;
@@ -299,9 +312,14 @@ class Bridge {
   /// Incidents are told before their step is saved, so a crash may repeat one but not hide it.
   void deliver(const Yield& yield, Delivery delivery) {
     reports_.tell(yield.incidents, partitions_);
-    bridge_sources_.deliver(cursor_, yield, delivery, [&](const Incident& refused) {
+    bridge_sources_.deliver(cursor_, yield, delivery, refusals());
+  }
+
+  BridgeSources::Tell refusals() {
+    return [this](const Incident& refused) {
       reports_.tell({refused}, partitions_);
-    });
+      if (!refused.refused_sensor.empty()) assembler_.note_refused(refused.refused_sensor);
+    };
   }
 
   void summarise() {

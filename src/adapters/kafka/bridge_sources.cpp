@@ -2,6 +2,8 @@
 
 #include <spdlog/spdlog.h>
 
+#include <ranges>
+
 #include "adapters/kafka/batches.hpp"
 #include "adapters/kafka/decode.hpp"
 #include "base/error.hpp"
@@ -12,6 +14,19 @@ namespace halvard::kafka {
 namespace {
 
 constexpr Duration kLongWait = 5s;
+
+/// The reading is one of the step's, and may have been moved to a later pulse.
+Origin origin_of(const Reading& reading, const Yield& yield) {
+  const size_t count =
+      std::min<size_t>(reading.pulse - yield.pulses.front().info.pulse + 1, yield.pulses.size());
+  for (const NumberedPulse& pulse : std::span(yield.pulses).first(count) | std::views::reverse) {
+    const auto found = std::ranges::find_if(pulse.readings, [&](const Reading& one) {
+      return one.name == reading.name && one.time_ns == reading.time_ns;
+    });
+    if (found != pulse.readings.end()) return pulse.reading_origins[found - pulse.readings.begin()];
+  }
+  return {};
+}
 
 }  // namespace
 
@@ -53,7 +68,7 @@ void BridgeSources::save(const Cursor& cursor) {
 void BridgeSources::deliver(Cursor& cursor, const Yield& yield, Delivery delivery,
                             const Tell& tell) {
   const Pulse first = yield.pulses.empty() ? Pulse{} : yield.pulses.front().info.pulse;
-  Pulse sent = declared();
+  Pulse sent = delivery == Delivery::kOrders ? Pulse::max() : declared();
   // Format 1 gave all of a step's orders before any of its pulses, and kept no count.
   if (cursor.step->id == 0 && !yield.pulses.empty() && first < sent) {
     cursor.orders_given = yield.orders.size();
@@ -73,6 +88,7 @@ void BridgeSources::deliver(Cursor& cursor, const Yield& yield, Delivery deliver
     const std::string refusal = give_next_order(cursor, command);
     if (!refusal.empty()) tell({origin, "run", refusal});
   }
+  if (delivery == Delivery::kOrders) return;
   // Those of sensors come last, because each of their batches is waited for.
   for (const bool events : {true, false}) {
     if (events && delivery == Delivery::kAllButCursorAndEvents) continue;
@@ -86,6 +102,16 @@ void BridgeSources::deliver(Cursor& cursor, const Yield& yield, Delivery deliver
         }
       }
     }
+  }
+}
+
+void BridgeSources::deliver_remainder(const Step& step, const Yield& yield, bool is_repeated,
+                                      Pulse next, const Tell& tell) {
+  for (const auto& [index, standing] : standings_) {
+    const bool has_events = instrument_.sources[index].has_events();
+    if (index == kTimingSource || (has_events && !is_repeated)) continue;
+    auto rest = remainder_for(instrument_, index, standing, step, yield, next);
+    if (rest) send_readings(index, *std::move(rest), yield, tell);
   }
 }
 
@@ -107,12 +133,13 @@ void BridgeSources::send_readings(SourceIndex index, Batch batch, const Yield& y
       name = refused->name;
     }
     const auto cause = fmt::format("a reading of '{}' came while that was no sensor", name);
-    const Pulse first = yield.pulses.front().info.pulse;
     std::erase_if(batch.readings, [&](const Reading& reading) {
       if (reading.name != name) return false;
-      const NumberedPulse& pulse = yield.pulses[reading.pulse - first];
-      const auto place = std::ranges::find(pulse.readings, reading) - pulse.readings.begin();
-      tell({pulse.reading_origins[place], "unknown_source", cause, reading.time_ns});
+      tell({.origin = origin_of(reading, yield),
+            .kind = "unknown_source",
+            .cause = cause,
+            .time_ns = reading.time_ns,
+            .refused_sensor = name});
       return true;
     });
     send(index, {.omission = shortened(cause)});

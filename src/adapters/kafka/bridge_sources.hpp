@@ -23,7 +23,7 @@ class BridgeSources {
  public:
   using Tell = std::function<void(const Incident&)>;
   /// Which part of a step is still to be saved.
-  enum class Delivery : uint8_t { kAll, kAllButCursor, kAllButCursorAndEvents };
+  enum class Delivery : uint8_t { kAll, kAllButCursor, kAllButCursorAndEvents, kOrders };
 
   BridgeSources(const cluster::Cluster& cluster, const Instrument& instrument, const Config& config,
                 const std::atomic<bool>& stop);
@@ -31,6 +31,7 @@ class BridgeSources {
   const Bytes& saved_cursor() const { return standings_.at(kTimingSource).cursor; }
   /// The first pulse that timing has not closed.
   Pulse declared() const { return standings_.at(kTimingSource).closed; }
+  Era era() const { return standings_.at(kTimingSource).era; }
   /// The first pulse that no source has closed or told about.
   Pulse first_free() const;
 
@@ -38,6 +39,9 @@ class BridgeSources {
   void save(const Cursor& cursor);
   /// Saves the cursor of a step, and sends what the step yields. `tell` gets what is refused.
   void deliver(Cursor& cursor, const Yield& yield, Delivery delivery, const Tell& tell);
+  /// See `remainder_for`. Unless the step `is_repeated`, its events cannot be counted.
+  void deliver_remainder(const Step& step, const Yield& yield, bool is_repeated, Pulse next,
+                         const Tell& tell);
   /// With no step to finish, a source has lost the closed pulses that it has not sent.
   void declare_unsent(const Progress& progress);
   /// A source whose pulses are not all closed stays, so that the next bridge can add to them.

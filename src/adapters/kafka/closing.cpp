@@ -37,7 +37,8 @@ Yield Assembler::close(const Step& step) {
     Place& place = state_.places[partition];
     place.next = step.ends[partition];
     // One fast clock must not hide a successor's messages.
-    if (place.written_ns - kMaxClockLeadNs > step.now_ns) place.written_ns = step.now_ns;
+    const int64_t present_ns = std::max(step.now_ns, progress_.last_pulse_ns);
+    if (place.written_ns - kMaxClockLeadNs > present_ns) place.written_ns = present_ns;
   }
   note_losses();
   add_to_numbered_pulses();

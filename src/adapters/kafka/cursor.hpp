@@ -70,6 +70,8 @@ struct Place {
   int64_t lost_margin_ns = 0;
   /// See `Progress::validity_ns`.
   int64_t validity_end = 0;
+  /// The offset of the last message that a new place passes over, which is read only for its time.
+  int64_t last_passed = -1;
 
   /// Holds the offsets from `first` up to `next`, apart from `skipped`.
   void hold(int64_t first, const std::set<int64_t>& skipped);
@@ -77,7 +79,7 @@ struct Place {
   int64_t first() const;
   std::set<int64_t> skipped() const;
   MSGPACK_DEFINE(partition, next, held, last, written_ns, pulse_ns, replaced_ns, lost_until_ns,
-                 surely_lost, newly_lost, lost_from_ns, lost_margin_ns, validity_end)
+                 surely_lost, newly_lost, lost_from_ns, lost_margin_ns, validity_end, last_passed)
 };
 
 struct LastReading {
@@ -190,7 +192,9 @@ struct Step {
   uint32_t format = kCursorFormat;
   /// Before format 3 there is none.
   std::optional<StepResult> result;
-  MSGPACK_DEFINE(ends, now_ns, horizon_ns, complete_ns, silent_ns, id, format, result)
+  /// That of its pulses. Before format 3 it is not known.
+  std::optional<Era> era;
+  MSGPACK_DEFINE(ends, now_ns, horizon_ns, complete_ns, silent_ns, id, format, result, era)
 };
 
 struct Cursor {

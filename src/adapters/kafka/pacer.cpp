@@ -78,7 +78,6 @@ void Pacer::note(size_t partition, std::optional<int64_t> time_ns, int64_t writt
   const int64_t told_ns =
       *time_ns - kMaxClockLeadNs > clock_ns ? written_ns : std::min(*time_ns, clock_ns);
   Lane& lane = lanes_[partition];
-  lane.heard_at = std::max(lane.heard_at, now);
   const int64_t pair_ns = std::min({lane.last_ns, told_ns, written_ns});
   const int64_t near_ns = lane.sure_ns == 0 ? now_ns : lane.sure_ns + config_.disorder.count();
   if (pair_ns > lane.sure_ns && pair_ns <= near_ns) {
@@ -87,12 +86,14 @@ void Pacer::note(size_t partition, std::optional<int64_t> time_ns, int64_t writt
   }
   note_leap(lane, told_ns, bytes);
   // Nor must a producer whose own clock is fast. If it is the bridge's that is slow, the messages
-  // before have shown that.
-  const int64_t expected_ns = std::max(lane.last_ns + (now - lane.told_at).count(), lane.sure_ns);
-  if ((lane.last_ns != 0 || !lane.use.has_pulses()) &&
-      told_ns - kMaxClockLeadNs > std::max(now_ns, expected_ns)) {
+  // before have shown that, or other partitions'. One that is not believed keeps nothing waiting.
+  const int64_t expected_ns =
+      std::max({lane.last_ns + (now - lane.told_at).count(), lane.sure_ns, now_ns});
+  if ((lane.last_ns != 0 || !lane.use.has_pulses()) && told_ns - kMaxClockLeadNs > expected_ns &&
+      told_ns - kMaxClockLeadNs > newest_ns()) {
     return;
   }
+  lane.heard_at = std::max(lane.heard_at, now);
   lane.reached_ns = std::max(lane.reached_ns, std::min(lane.last_ns, told_ns));
   lane.last_ns = told_ns;
   lane.told_at = now;

@@ -10,6 +10,8 @@ namespace halvard::kafka {
 namespace {
 
 constexpr uint64_t kFaultBits = 0xff;
+/// The one of those that stands for `is_refused`.
+constexpr uint64_t kRefusedBit = 0x80;
 constexpr double kInvalid = std::numeric_limits<double>::quiet_NaN();
 
 struct PackedSensor {
@@ -41,7 +43,9 @@ Readings::Readings(const Instrument& instrument, Checkpoint& checkpoint, HeldMes
       const auto named = progress.readings_by_name.find(sensor.name);
       const LastReading last =
           named == progress.readings_by_name.end() ? LastReading{time_ns, value} : named->second;
-      sensors_[sensor.name] = {source, hash, last, static_cast<uint8_t>(faults & kFaultBits)};
+      sensors_[sensor.name] = {source, hash, last,
+                               static_cast<uint8_t>(faults & kFaultBits & ~kRefusedBit),
+                               (faults & kRefusedBit) != 0};
     }
   }
 }
@@ -61,8 +65,8 @@ std::optional<Incident> Readings::take(const Record& record, const std::string& 
     return Incident{record.origin, "late", cause, time_ns, 0, state.source};
   }
   if (time_ns == state.last.time_ns) {
-    if (same_value(value.number, state.last.value)) return std::nullopt;
-    return conflict(record.origin);
+    if (!same_value(value.number, state.last.value)) return conflict(record.origin);
+    if (!state.is_refused) return std::nullopt;
   }
   std::optional<Value>& kept = waiting_[{time_ns, sensor}].value;
   if (!kept) kept = value;
@@ -124,6 +128,7 @@ void Readings::release(int64_t before_ns, NumberedPulse& pulse) {
       const bool usable = valid && !std::isnan(state.last.value);
       pulse.readings.push_back({pulse.info.pulse, sensor, usable ? state.last.value : 0,
                                 std::max(time_ns, state.last.time_ns), usable});
+      state.is_refused = false;
       pulse.reading_origins.push_back(value ? value->origin : validity.rbegin()->first);
     }
   }
@@ -159,7 +164,8 @@ void Readings::save() const {
   std::vector<PackedSensor> packed;
   for (const auto& [name, state] : sensors_) {
     if (state.last.time_ns == 0 && state.faults == 0) continue;
-    packed.push_back({state.hash | state.faults, state.last.time_ns, state.last.value});
+    const uint64_t flags = state.faults | (state.is_refused ? kRefusedBit : 0);
+    packed.push_back({state.hash | flags, state.last.time_ns, state.last.value});
   }
   progress.readings_by_name.clear();
   progress.sensors = Bytes::copy_of(std::span(reinterpret_cast<const uint8_t*>(packed.data()),

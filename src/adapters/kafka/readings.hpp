@@ -29,6 +29,8 @@ class Readings {
   void take(const Record& record, const std::string& sensor, const ValidityMessage& message);
   /// Gives the pulse those before this time, as far as a pulse can hold them.
   void release(int64_t before_ns, NumberedPulse& pulse);
+  /// Halvard does not have the sensor's last reading, so a repeat of that is passed on.
+  void note_refused(const std::string& sensor) { sensors_.at(sensor).is_refused = true; }
   /// Forgets what this message told, and returns its source.
   std::optional<SourceIndex> drop(const HeldTime& message);
 
@@ -49,6 +51,7 @@ class Readings {
     LastReading last;
     /// The `ValidityMessage::Cause`s for which it is not valid now.
     uint8_t faults = 0;
+    bool is_refused = false;
   };
   struct Value {
     Origin origin;

@@ -37,6 +37,11 @@ bool is_repeated(const Config& config, const Resumed& resumed, const StepResult&
   });
 }
 
+bool was_restarted(const Cursor& cursor, Era era, Pulse declared) {
+  if (cursor.step && cursor.step->era) return *cursor.step->era != era;
+  return cursor.checkpoint.progress.last_pulse_ns != 0 && declared == Pulse{};
+}
+
 void give_up_step(const Step& step, Pulse declared, Yield& yield, Progress& after) {
   const StepResult first = step.result.value_or(StepResult{
       .orders = yield.orders.size(), .closed_ns = step.horizon_ns + 1, .run = after.run});

@@ -42,8 +42,10 @@ std::vector<Loss> match_places(const Config& config, const std::vector<Extent>& 
     if (!known && first > 0 && !(whole && first == extent.end)) {
       losses.push_back({ends.size(), Loss::kPassedOver, first, now_ns});
     }
-    const Place& place =
+    Place& place =
         cursor.checkpoint.places.emplace_back(known ? *old : Place{extent.partition, first});
+    if (!known && first > extent.beginning && config.topics.at(extent.partition.topic).has_pulses())
+      place.last_passed = --place.next;
     ends.push_back(known && cursor.step ? cursor.step->ends.at(old - saved.begin()) : place.next);
   }
   if (cursor.step) cursor.step->ends = std::move(ends);
@@ -144,6 +146,7 @@ void note_loss(const Instrument& instrument, const Config& config, const Loss& l
   if (loss.replaced()) {
     place.replaced_ns = place.written_ns;
     place.validity_end = 0;
+    place.last_passed = -1;
   }
   if (loss.replaced() || place.next < loss.beginning) place.next = loss.beginning;
   place.hold(first, skipped);

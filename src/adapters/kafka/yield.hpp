@@ -56,6 +56,8 @@ struct Incident {
   uint64_t events = 0;
   /// If something is left out and not saved either, the source in whose record that is noted.
   std::optional<SourceIndex> omitted_from;
+  /// If Halvard refused a reading, whose it was.
+  std::string refused_sensor;
 };
 
 /// A step's incidents of one kind and source, as the run's record gets them.

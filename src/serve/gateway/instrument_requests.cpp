@@ -216,10 +216,11 @@ Work InstrumentRequests::command(const std::string& body, const shell::Principal
     order->in_force = std::move(settings);
     next = env_.offload_in(lane, read, send);
   };
-  steps->next = env_.offload_in(lane, read, [this, order, &fetching = steps->fetching, read_again, send] {
-    if (!order->needs_settings) return send();
-    fetching = fetch_settings_(read_again);
-  });
+  steps->next =
+      env_.offload_in(lane, read, [this, order, &fetching = steps->fetching, read_again, send] {
+        if (!order->needs_settings) return send();
+        fetching = fetch_settings_(read_again);
+      });
   return steps;
 }
 
