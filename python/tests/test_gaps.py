@@ -10,6 +10,7 @@ import halvard
 import numpy as np
 import pytest
 from harness import wait_for
+from harness.open_bugs import expect, open_bug
 from harness.program import PATIENCE, PROGRAM
 from harness.with_scipp import run_with_scipp
 
@@ -123,14 +124,9 @@ print(key in both.coords and both.coords[key].value / one.coords[key].value)
 """
 
 
-class ExposureOfOneRunError(Exception):
-    pass
-
-
-@pytest.mark.xfail(raises=ExposureOfOneRunError, strict=True, reason="scipp never adds coordinates")
+@open_bug("scipp-sum-keeps-one-exposure")
 def test_added_runs_do_not_keep_one_runs_exposure(cluster):
-    if run_with_scipp(cluster, ADDED).strip() not in ("False", "2.0"):
-        raise ExposureOfOneRunError
+    expect(run_with_scipp(cluster, ADDED).strip() in ("False", "2.0"), "both exposures, or none")
 
 
 def test_a_client_carries_on_after_a_restore_and_says_so(cluster, gappy, tmp_path, caplog):
