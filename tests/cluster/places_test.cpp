@@ -11,7 +11,7 @@ using testing::ElementsAre;
 using Hosts = std::vector<std::string>;
 
 Facility with_logs_on(Hosts hosts, uint32_t logs = 3) {
-  return {.logs = logs, .hosts = {{"log", std::move(hosts)}}};
+  return {.logs = logs, .archivers = 0, .archivers_asked = 0, .hosts = {{"log", std::move(hosts)}}};
 }
 
 Hosts logs_after(const Hosts& before, const Hosts& listed, uint32_t logs = 3) {

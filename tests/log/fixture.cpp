@@ -87,4 +87,12 @@ size_t LogTest::entries_on(size_t node) {
   return count - contents.damaged.size();
 }
 
+Chain LogTest::saved_chain() {
+  View newest;
+  for (size_t node = 0; node < logs.size(); ++node) {
+    newest.merge(saved_views(logs.disk(node).contents.notes)[kStream]);
+  }
+  return newest.chain;
+}
+
 }  // namespace halvard::log

@@ -10,6 +10,7 @@
 #include <vector>
 
 #include "log/log_nodes.hpp"
+#include "storage/log/chain.hpp"
 
 namespace halvard::log {
 
@@ -39,8 +40,9 @@ struct TestReader {
 /// A world with log nodes, to which a test adds processes that each hold one writer or reader.
 class LogTest : public testing::Test {
  protected:
-  explicit LogTest(size_t node_count = 3, std::vector<Address> archivers = {})
-      : logs(world, node_count, std::move(archivers)) {}
+  explicit LogTest(size_t node_count = 3, std::vector<Address> archivers = {},
+                   const std::function<void(Roster&)>& plan = {})
+      : logs(world, node_count, std::move(archivers), plan) {}
 
   TestWriter& start_writer(const Address& address, const std::string& stream = kStream);
   /// Also waits for the stream to open.
@@ -54,6 +56,8 @@ class LogTest : public testing::Test {
   /// The names that `write` gives to the entries from `begin` up to `end`.
   static std::vector<std::string> names(uint64_t begin, uint64_t end);
   size_t entries_on(size_t node);
+  /// The newest that any disk has saved.
+  Chain saved_chain();
 
   sim::World world{1};
   sim::LogNodes logs;

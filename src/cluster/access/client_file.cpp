@@ -57,15 +57,16 @@ toml::table client_table(const Cluster& cluster) {
   return client;
 }
 
-/// A table by role gets lists with one entry for each process that has a disk.
+/// A table by role gets lists with one entry for each etcd member and log node.
 void write_places(const Facility& facility, toml::table& description) {
   toml::table places;
   for (const auto& [key, placed] : places_of(facility)) {
+    const bool in_table = facility.pool.empty() && key != "archiver";
     toml::array hosts;
-    for (const std::string& host : facility.pool.empty() ? facility.hosts.at(key) : placed) {
+    for (const std::string& host : in_table ? facility.hosts.at(key) : placed) {
       hosts.push_back(host);
     }
-    (facility.pool.empty() ? *description["cluster"]["hosts"].as_table() : places)
+    (in_table ? *description["cluster"]["hosts"].as_table() : places)
         .insert_or_assign(key, std::move(hosts));
   }
   if (!places.empty()) description["client"].as_table()->insert("places", std::move(places));

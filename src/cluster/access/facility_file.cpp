@@ -7,6 +7,7 @@
 #include "base/parse_number.hpp"
 #include "cluster/facility/archive_plan.hpp"
 #include "cluster/placement/placement.hpp"
+#include "cluster/placement/places.hpp"
 #include "model/instrument/load.hpp"
 #include "model/instrument/names.hpp"
 #include "model/instrument/strict_table.hpp"
@@ -98,9 +99,9 @@ void load_racks(const StrictTable& cluster, Facility& facility) {
 }
 
 /// A `client.toml` says where the processes have come to be.
-Places load_places(const toml::table& file, const Facility& facility) {
+Places load_places(const toml::table& file) {
   const toml::table* stored = file["client"]["places"].as_table();
-  if (stored == nullptr) return next_places(facility, {});
+  if (stored == nullptr) return {};
   const StrictTable table = with_any_keys(*stored);
   Places places;
   for (const auto& [key, value] : *stored) places[std::string(key.str())] = table.texts(key.str());
@@ -225,11 +226,14 @@ Facility load_facility(const toml::table& file) {
     cluster.fail("first_port", "'first_port' goes with 'hosts'");
   }
   load_racks(cluster, facility);
-  if (facility.pool.empty()) {
+  const Places places = load_places(file);
+  if (!facility.pool.empty()) {
+    put_places(facility, places.empty() ? next_places(facility, {}) : places);
+  } else if (places.contains("archiver")) {
+    put_archivers(facility, places.at("archiver"));
+  } else {
     facility.archivers = count_archivers(facility);
     if (named) check_ports(facility);
-  } else {
-    put_places(facility, load_places(file, facility));
   }
   return facility;
 }

@@ -106,6 +106,7 @@ class Planner {
 uint32_t count_archivers(const Facility& facility) {
   if (facility.archivers_asked == 0) return 0;
   Facility trial = facility;
+  trial.archiver_hosts.clear();
   trial.archivers = std::max(facility.archivers_asked, facility.logs);
   const size_t wanted = std::min(log::kArchiveCopies, count_hosts(trial.processes("log")));
   if (count_hosts(trial.processes("archiver")) < wanted) trial.archivers += facility.logs;

@@ -4,7 +4,8 @@
 
 namespace halvard::cluster {
 
-/// How many archivers run: those that the file asks for, and one beside each further log node.
+/// How many archivers a first start has: those that the file asks for, and one beside each further
+/// log node.
 uint32_t count_archivers(const Facility& facility);
 
 /// Sets the `keepers` and `beside` of a roster that has its seats.

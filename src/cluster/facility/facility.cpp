@@ -106,6 +106,10 @@ Process Facility::place(std::string_view role, std::string_view instrument, uint
     index = node_of_worker(index, counts.workers, counts.nodes);
     role = "node";
   }
+  if (role == "archiver" && index < archiver_hosts.size()) {
+    process.host = archiver_hosts[index];
+    return process;
+  }
   if (role == "archiver" && (index >= archivers_asked || !hosts.contains("archiver"))) {
     index %= logs;
     role = "log";

@@ -49,8 +49,8 @@ struct Facility {
   uint32_t etcds = 3;
   uint32_t logs = 3;
   uint32_t archivers = 3;
-  /// The file's own number. Only so many are dealt over its hosts for archivers, if it names any,
-  /// and the others run beside the log nodes.
+  /// The file's own number. So many are dealt over its hosts for archivers, if it names any, and
+  /// the others run beside the log nodes.
   uint32_t archivers_asked = 1;
   uint32_t gateways = 2;
   /// How much disk each log node may use.
@@ -60,6 +60,8 @@ struct Facility {
 
   /// The hosts over which a role's processes are dealt, by `role` or by `instrument/role`.
   std::map<std::string, std::vector<std::string>> hosts;
+  /// With a table by role, where each archiver has come to be. Empty before the first start.
+  std::vector<std::string> archiver_hosts;
   /// The file's hosts, sorted, if it gives them as one list. Then `hosts` has every process's own.
   std::vector<std::string> pool;
   /// Those of `pool` that are given no work.

@@ -12,10 +12,10 @@ namespace {
 /// Returns each host's members of the ring.
 std::map<std::string, std::vector<size_t>> add_ring(const Facility& facility, log::Roster& roster) {
   const std::vector<Process> logs = facility.processes("log");
-  std::map<std::string, size_t> racks;
-  for (const Process& log : logs) {
-    roster.racks.push_back(racks.emplace(facility.rack_of(log.host), racks.size()).first->second);
-  }
+  std::vector<std::string> hosts;
+  hosts.reserve(logs.size());
+  for (const Process& log : logs) hosts.push_back(log.host);
+  locate_logs(facility, hosts, roster);
   for (const Address& name : facility.ring) {
     roster.ring.push_back(log::number_of(name).value_or(0));
   }
@@ -78,6 +78,17 @@ void seat_by_places(const Facility& facility,
 }
 
 }  // namespace
+
+void locate_logs(const Facility& facility, const std::vector<std::string>& hosts,
+                 log::Roster& roster) {
+  std::map<std::string, size_t> racks;
+  std::map<std::string, size_t> machines;
+  for (const std::string& host : hosts) {
+    roster.racks.push_back(racks.emplace(facility.rack_of(host), racks.size()).first->second);
+    roster.machines.push_back(machines.emplace(host, machines.size()).first->second);
+  }
+  if (machines.size() == 1) roster.machines.clear();
+}
 
 log::Roster plan_roster(const Facility& facility) {
   log::Roster roster{facility.addresses("log"), facility.addresses("archiver")};

@@ -7,4 +7,8 @@ namespace halvard::cluster {
 /// Which log nodes and archivers keep each stream and each stripe.
 log::Roster plan_roster(const Facility& facility);
 
+/// Sets the roster's `racks` and `machines`, from each log node's host.
+void locate_logs(const Facility& facility, const std::vector<std::string>& hosts,
+                 log::Roster& roster);
+
 }  // namespace halvard::cluster

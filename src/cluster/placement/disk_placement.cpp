@@ -22,7 +22,11 @@ class DiskPlacer {
     for (const std::string& host : facility.pool) {
       (std::ranges::count(before[kDrained], host) > 0 ? drained_ : working_).push_back(host);
     }
-    if (working_.empty()) std::swap(working_, drained_);
+    // Hosts may have left since the drain.
+    while (working_.size() < log::kCopies && !drained_.empty()) {
+      working_.push_back(drained_.back());
+      drained_.pop_back();
+    }
     // A table by role has them all in its ring.
     for (size_t log = 0; log < logs_.size() && !before.contains(kRing); ++log) ring_.push_back(log);
     for (const Address& name : before[kRing]) ring_.push_back(log::number_of(name).value_or(0));

@@ -6,6 +6,7 @@
 #include <set>
 
 #include "cluster/facility/gateway_order.hpp"
+#include "cluster/facility/roster_plan.hpp"
 #include "cluster/placement/disk_placement.hpp"
 #include "cluster/placement/even_copies.hpp"
 #include "cluster/placement/gateway_places.hpp"
@@ -270,11 +271,10 @@ std::optional<Places> with_etcd_parted(const Facility& facility) {
 
 log::Roster ring_roster(const Facility& facility, const Places& places) {
   log::Roster roster;
-  std::map<std::string, size_t> racks;
-  for (const std::string& host : places.at("log")) {
-    roster.logs.push_back(process_name("log", static_cast<uint32_t>(roster.logs.size())));
-    roster.racks.push_back(racks.emplace(facility.rack_of(host), racks.size()).first->second);
+  for (uint32_t log = 0; log < places.at("log").size(); ++log) {
+    roster.logs.push_back(process_name("log", log));
   }
+  locate_logs(facility, places.at("log"), roster);
   for (const Address& log : places.at(kRing))
     roster.ring.push_back(log::number_of(log).value_or(0));
   return roster;

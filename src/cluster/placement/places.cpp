@@ -1,7 +1,9 @@
 #include "cluster/placement/places.hpp"
 
+#include <algorithm>
 #include <optional>
 
+#include "cluster/facility/archive_plan.hpp"
 #include "cluster/placement/placement.hpp"
 
 namespace halvard::cluster {
@@ -33,6 +35,36 @@ std::vector<std::string> deal_hosts(const std::vector<std::string>& listed,
   return placed;
 }
 
+/// An archiver stays while its host is listed for archivers or for log nodes. If that leaves fewer
+/// than the file asks for on its hosts for archivers, those get new ones.
+void keep_archivers(Facility& facility, std::vector<std::string> placed) {
+  const std::vector<Process> logs = facility.processes("log");
+  const auto own = facility.hosts.find("archiver");
+  const auto listed = own == facility.hosts.end() ? std::vector<std::string>() : own->second;
+  const auto is_listed = [&](const std::string& host) {
+    return std::ranges::count(listed, host) > 0;
+  };
+  const auto too_few = [&] {
+    return !listed.empty() &&
+           std::cmp_less(std::ranges::count_if(placed, is_listed), facility.archivers_asked);
+  };
+  const auto least_used = [&] {
+    return std::ranges::min(listed, {}, [&](const std::string& host) {
+      return std::ranges::count(placed, host) / std::ranges::count(listed, host);
+    });
+  };
+  placed.resize(std::max<size_t>(placed.size(), count_archivers(facility)));
+  // Those that have no log node of their own to follow are the first to get such a host.
+  for (size_t turn = 0; turn < placed.size(); ++turn) {
+    const size_t index = (turn + logs.size()) % placed.size();
+    std::string& host = placed[index];
+    if (is_listed(host) || std::ranges::count(facility.hosts.at("log"), host) > 0) continue;
+    host = too_few() ? least_used() : logs[index % logs.size()].host;
+  }
+  while (too_few()) placed.push_back(least_used());
+  put_archivers(facility, std::move(placed));
+}
+
 }  // namespace
 
 Places places_of(const Facility& facility) {
@@ -43,23 +75,30 @@ Places places_of(const Facility& facility) {
     places[kDrained] = facility.drained;
     return places;
   }
-  for (const char* role : kRolesWithDisks) {
-    if (!facility.hosts.contains(role)) continue;
-    std::vector<std::string>& hosts = places[role];
-    for (const Process& process : facility.processes(role)) hosts.push_back(process.host);
-    // The others follow their log nodes.
-    if (role == std::string_view("archiver")) hosts.resize(facility.archivers_asked);
+  for (const std::string role : kRolesWithDisks) {
+    if (!facility.hosts.contains(role == "archiver" ? "log" : role)) continue;
+    for (const Process& process : facility.processes(role)) places[role].push_back(process.host);
   }
   return places;
 }
 
 void keep_places(Facility& facility, const Places& before) {
   if (!facility.pool.empty()) return put_places(facility, next_places(facility, before));
-  for (const auto& [role, hosts] : places_of(facility)) {
-    std::vector<std::string> placed = before.contains(role) ? before.at(role) : hosts;
-    placed.resize(hosts.size());
-    facility.hosts[role] = deal_hosts(facility.hosts[role], std::move(placed));
+  Places places = places_of(facility);
+  for (auto& [role, hosts] : places) {
+    const size_t count = hosts.size();
+    if (before.contains(role)) hosts = before.at(role);
+    if (role == "archiver") continue;
+    hosts.resize(count);
+    facility.hosts[role] = deal_hosts(facility.hosts[role], hosts);
   }
+  if (places.contains("archiver")) keep_archivers(facility, places["archiver"]);
+}
+
+void put_archivers(Facility& facility, std::vector<std::string> hosts) {
+  facility.archivers = static_cast<uint32_t>(hosts.size());
+  facility.archiver_hosts = std::move(hosts);
+  check_ports(facility);
 }
 
 bool places_fit(Facility facility, const Places& places) {

@@ -19,9 +19,12 @@ Places places_of(const Facility& facility);
 
 /// If the hosts are one list, this takes `next_places`. Otherwise it leaves processes where they
 /// were `before`, and gives each of the others the listed host that has the fewest of its role. It
-/// rewrites those roles' lists of hosts, to have one entry for each process and then the spare
-/// hosts. Every host that starts from the same places ends with the same.
+/// rewrites the lists of etcd's and the log's hosts, to have one entry for each process and then
+/// the spare hosts. Every host that starts from the same places ends with the same.
 void keep_places(Facility& facility, const Places& before);
+
+/// Gives a table by role an archiver for each of these.
+void put_archivers(Facility& facility, std::vector<std::string> hosts);
 
 /// Whether `keep_places` would move nothing.
 bool places_fit(Facility facility, const Places& places);

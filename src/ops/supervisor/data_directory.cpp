@@ -13,6 +13,7 @@
 #include "cluster/access/descriptions.hpp"
 #include "cluster/access/facility_file.hpp"
 #include "cluster/access/label.hpp"
+#include "cluster/facility/archive_plan.hpp"
 #include "model/instrument/kept_tables.hpp"
 #include "model/instrument/strict_table.hpp"
 #include "ops/supervisor/first_descriptions.hpp"
@@ -117,7 +118,9 @@ void check_same_cluster(const Cluster& earlier, const Cluster& cluster) {
   if (earlier.host != cluster.host) refuse("it belongs to the host " + earlier.host);
   Facility placed = cluster.facility;
   keep_places(placed, places_of(earlier.facility));
-  if (placed.logs < earlier.facility.logs || placed.archivers < earlier.facility.archivers) {
+  const bool asks_fewer =
+      placed.pool.empty() && count_archivers(placed) < count_archivers(earlier.facility);
+  if (placed.logs < earlier.facility.logs || asks_fewer) {
     refuse(
         fmt::format("saved events may be on any of its {} log nodes and {} archivers, so there "
                     "cannot be fewer",

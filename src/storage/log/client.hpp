@@ -44,6 +44,9 @@ struct Roster {
   std::vector<size_t> ring;
   /// For each log node, a number that those of one rack share. May be empty.
   std::vector<size_t> racks;
+  /// The same for machines, whose log nodes count as one copy. It is empty if the log is on a
+  /// single machine, where each counts.
+  std::vector<size_t> machines;
   /// If set, gives the roster that has replaced this one, if any has. See `RosterWatch`.
   std::function<std::optional<Roster>()> newer;
 };

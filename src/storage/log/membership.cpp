@@ -2,15 +2,28 @@
 
 #include <algorithm>
 
+#include "storage/log/placement.hpp"
+
 namespace halvard::log {
 
-Quorum best_quorum(Peers& peers, const std::vector<Address>& preferred) {
+Quorum best_quorum(Peers& peers, std::vector<Address> preferred, const std::set<Address>& late) {
+  const Roster& roster = peers.roster();
+  std::map<std::tuple<bool, bool, bool>, std::vector<Address>> by_fitness;
+  for (Address& address : preferred) {
+    const Peer& peer = *peers.find(address);
+    if (!peer.alive() || peer.status().failed) continue;
+    const std::tuple fitness(!peer.status().room, late.contains(address),
+                             is_retired(roster, address));
+    by_fitness[fitness].push_back(std::move(address));
+  }
   Quorum quorum;
-  for (const bool room : {true, false}) {
-    for (const Address& address : preferred) {
-      const Peer& peer = *peers.find(address);
-      const bool fit = peer.alive() && !peer.status().failed && peer.status().room == room;
-      if (fit && quorum.size() < kCopies) quorum.push_back({address, peer.status().boot});
+  std::vector<Address> taken;
+  for (const auto& [fitness, choices] : by_fitness) {
+    while (taken.size() < kCopies) {
+      const std::optional<Address> next = apart_from(roster, taken, choices);
+      if (!next) break;
+      taken.push_back(*next);
+      quorum.push_back({*next, peers.find(*next)->status().boot});
     }
   }
   if (quorum.size() < kSyncsToCommit) return {};
@@ -18,14 +31,23 @@ Quorum best_quorum(Peers& peers, const std::vector<Address>& preferred) {
   return quorum;
 }
 
-std::vector<Address> nodes_for(const Quorum& quorum, const std::vector<Address>& others) {
+std::vector<Address> nodes_for(const Roster& roster, const Quorum& quorum,
+                               const std::vector<Address>& others) {
   std::vector<Address> nodes;
   for (const Member& member : quorum) nodes.push_back(member.address);
-  for (const Address& other : others) {
-    if (nodes.size() < kCopies && std::ranges::count(nodes, other) == 0) nodes.push_back(other);
+  if (const auto third = apart_from(roster, nodes, others); third && nodes.size() < kCopies) {
+    nodes.push_back(*third);
   }
   std::ranges::sort(nodes);
   return nodes;
+}
+
+std::optional<Address> apart_from(const Roster& roster, const std::vector<Address>& taken,
+                                  const std::vector<Address>& choices) {
+  const auto neighbours = [&](const Address& node) { return neighbours_of(roster, node, taken); };
+  const auto best = std::ranges::min_element(choices, {}, neighbours);
+  if (best == choices.end() || neighbours(*best).first > 0) return std::nullopt;
+  return *best;
 }
 
 }  // namespace halvard::log

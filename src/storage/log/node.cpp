@@ -10,6 +10,7 @@
 #include "formats/log_slicing.hpp"
 #include "runtime/new_links.hpp"
 #include "storage/log/abandoned_streams.hpp"
+#include "storage/log/placement.hpp"
 #include "storage/log/repair.hpp"
 
 namespace halvard::log {
@@ -99,7 +100,7 @@ class Node final : public Role {
     if (std::string trouble = abandoned_streams_.trouble(chain.stream); !trouble.empty()) {
       report.problems.push_back(std::move(trouble));
     }
-    if (replica.member() && members < kCopies) {
+    if (replica.member() && members < copies_wanted(peers_.roster())) {
       report.problems.emplace_back("It is written to two log nodes, until a third answers.");
     }
     return report;

@@ -1,7 +1,9 @@
 #include "storage/log/placement.hpp"
 
 #include <algorithm>
+#include <map>
 #include <numeric>
+#include <set>
 #include <span>
 #include <tuple>
 
@@ -10,6 +12,15 @@
 #include "storage/log/chain.hpp"
 
 namespace halvard::log {
+namespace {
+
+/// A log node that `groups` does not have is in a group of its own.
+uint64_t group_of(const std::vector<size_t>& groups, const Address& node) {
+  const std::optional<uint16_t> number = number_of(node);
+  return number && *number < groups.size() ? groups[*number] : spread(node);
+}
+
+}  // namespace
 
 void deal_seats(Roster& roster, std::vector<BusyStream> streams) {
   std::vector<uint64_t> loads(roster.logs.size());
@@ -57,6 +68,24 @@ bool is_retired(const Roster& roster, const Address& node) {
   return std::ranges::none_of(roster.ring, [&](size_t log) { return roster.logs[log] == node; });
 }
 
+uint64_t machine_of(const Roster& roster, const Address& node) {
+  return group_of(roster.machines, node);
+}
+
+size_t copies_wanted(const Roster& roster) {
+  if (roster.machines.empty()) return kCopies;
+  return std::min(kCopies, std::set(roster.machines.begin(), roster.machines.end()).size());
+}
+
+std::pair<size_t, size_t> neighbours_of(const Roster& roster, const Address& node,
+                                        std::span<const Address> others) {
+  const auto sharing = [&](const std::vector<size_t>& groups) {
+    const auto group = [&](const Address& one) { return group_of(groups, one); };
+    return static_cast<size_t>(std::ranges::count(others, group(node), group));
+  };
+  return {sharing(roster.machines), sharing(roster.racks)};
+}
+
 std::array<size_t, kCopies> copies_from(const Roster& roster, size_t first, bool forward,
                                         size_t third_step) {
   std::vector<size_t> ring = ring_of(roster);
@@ -65,10 +94,13 @@ std::array<size_t, kCopies> copies_from(const Roster& roster, size_t first, bool
   std::array<size_t, kCopies> copies{first};
   for (size_t copy = 1; copy < kCopies; ++copy) {
     const std::span chosen = std::span(copies).first(copy);
-    const auto rack = [&](size_t log) { return roster.racks.empty() ? log : roster.racks[log]; };
+    const auto sharing = [&](const std::vector<size_t>& groups, size_t log) {
+      const auto group = [&](size_t one) { return groups.empty() ? one : groups[one]; };
+      return std::ranges::count(chosen, group(log), group);
+    };
     const auto cost = [&](size_t log) {
-      return std::pair(std::ranges::count(chosen, log),
-                       std::ranges::count(chosen, rack(log), rack));
+      return std::tuple(std::ranges::count(chosen, log), sharing(roster.machines, log),
+                        sharing(roster.racks, log));
     };
     std::ranges::rotate(ring,
                         ring.begin() + static_cast<ptrdiff_t>(copy == 1 ? 1 : third_step - 1));
@@ -99,6 +131,13 @@ std::vector<Address> preferred_nodes(const Roster& roster, std::string_view stre
     order[log] = {kFirst, copy++, log};
   }
   std::ranges::sort(order);
+  // The racks take turns, so that the first few spares have one for the place of any node.
+  std::map<size_t, uint64_t> turns;
+  for (auto& [rank, key, log] : order) {
+    if (rank == kSpare) key = turns[roster.racks.empty() ? log : roster.racks[log]]++;
+  }
+  std::ranges::stable_sort(
+      order, {}, [](const auto& node) { return std::pair(std::get<0>(node), std::get<1>(node)); });
   std::vector<Address> nodes;
   nodes.reserve(order.size());
   for (const auto& [rank, key, log] : order) nodes.push_back(roster.logs[log]);

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <array>
+#include <span>
 #include <string_view>
 #include <vector>
 
@@ -27,8 +28,19 @@ std::vector<size_t> ring_of(const Roster& roster);
 /// Whether it is a log node outside the ring.
 bool is_retired(const Roster& roster, const Address& node);
 
+/// A number that only those log nodes share that count as one copy.
+uint64_t machine_of(const Roster& roster, const Address& node);
+
+/// How many copies of the same data the machines have room for, up to `kCopies`.
+size_t copies_wanted(const Roster& roster);
+
+/// How many of `others` are on the machine of `node`, and how many in its rack.
+std::pair<size_t, size_t> neighbours_of(const Roster& roster, const Address& node,
+                                        std::span<const Address> others);
+
 /// Three log nodes of the ring, by their places in `logs`: `first`, its next neighbour, and the one
-/// `third_step` along. Each of those gives way to the nearest after it that is in another rack.
+/// `third_step` along. Each of those gives way to the nearest after it that is in another rack,
+/// or else on another machine.
 std::array<size_t, kCopies> copies_from(const Roster& roster, size_t first, bool forward = true,
                                         size_t third_step = 2);
 

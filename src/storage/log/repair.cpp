@@ -5,6 +5,7 @@
 #include <algorithm>
 
 #include "formats/log_slicing.hpp"
+#include "storage/log/membership.hpp"
 #include "storage/log/placement.hpp"
 
 namespace halvard::log {
@@ -253,13 +254,16 @@ bool Repair::replace_lost_nodes(Chain& chain) {
     if (gone == segment.nodes.end()) continue;
     // A node that is itself cut off from the others must not judge them.
     if (std::ranges::count_if(segment.nodes, lost) > 1 && peers().find(*gone) != nullptr) continue;
-    for (const Address& spare : peers().preferred(chain.stream)) {
-      if (retired(spare)) break;
-      if (!peers().find(spare)->alive() || std::ranges::count(segment.nodes, spare) != 0) continue;
-      *gone = spare;
+    std::vector<Address> spares = peers().preferred(chain.stream);
+    std::erase_if(spares, [&](const Address& node) {
+      return node == *gone || retired(node) || !peers().find(node)->alive();
+    });
+    std::vector<Address> staying = segment.nodes;
+    std::erase(staying, *gone);
+    if (const std::optional<Address> spare = apart_from(peers().roster(), staying, spares)) {
+      *gone = *spare;
       std::ranges::sort(segment.nodes);
       changed = true;
-      break;
     }
   }
   return changed;

@@ -5,6 +5,7 @@
 #include <algorithm>
 
 #include "formats/log_slicing.hpp"
+#include "storage/log/placement.hpp"
 #include "storage/log/ranges.hpp"
 
 namespace halvard::log {
@@ -76,7 +77,7 @@ void Takeover::on_reply(Peer& peer, Reply reply) {
   if (holdings != nullptr) editor_.learn(holdings->view);
   if (const auto* described = std::get_if<Described>(&reply)) {
     editor_.learn(described->view);
-    described_.insert(peer.address());
+    described_.insert(machine_of(peers_.roster(), peer.address()));
   }
 
   if (phase_ == Phase::kAsking) {
@@ -127,8 +128,12 @@ void Takeover::find_end() {
       if (contains(answer.held, end_)) runs.emplace_back(run_end(answer.held, end_), address);
     }
     std::ranges::sort(runs, std::greater{});
-    if (runs.size() >= kSyncsToCommit) {
-      end_ = runs[kSyncsToCommit - 1].first;
+    const auto second = std::ranges::find_if(runs, [&](const auto& run) {
+      return machine_of(peers_.roster(), run.second) !=
+             machine_of(peers_.roster(), runs.front().second);
+    });
+    if (second != runs.end()) {
+      end_ = second->first;
       patience_ = kLeastStepPatience;
       continue;
     }

@@ -135,12 +135,9 @@ class ChainWriter final : public Writer, Peers::Listener {
     std::erase_if(former_, [this](const Former& former) {
       return former.sent <= replicator_->committed() || former.quorum == replicator_->quorum();
     });
-    std::vector<Address> nodes = preferred();
-    if (commit_hedge_) {
-      const std::set<Address> late = commit_hedge_->late(nodes);
-      std::ranges::stable_partition(nodes, [&](const Address& one) { return !late.contains(one); });
-    }
-    const Quorum best = best_quorum(peers(), nodes);
+    const std::vector<Address> nodes = preferred();
+    const Quorum best = best_quorum(
+        peers(), nodes, commit_hedge_ ? commit_hedge_->late(nodes) : std::set<Address>());
     if (!replicator_ && best.empty()) return;
     if (replicator_ && chain().quorums == needed() &&
         (best.empty() || best == replicator_->quorum())) {
@@ -161,7 +158,8 @@ class ChainWriter final : public Writer, Peers::Listener {
 
   bool seal(Chain& chain) const {
     if (chain.owner != id() || chain.settled > recovered_->end) return false;
-    chain.extend({chain.claimed, recovered_->end, nodes_for(wanted_, preferred()), id()});
+    chain.extend(
+        {chain.claimed, recovered_->end, nodes_for(peers().roster(), wanted_, preferred()), id()});
     chain.settled = recovered_->end;
     chain.quorums = {wanted_};
     return true;
@@ -170,8 +168,8 @@ class ChainWriter final : public Writer, Peers::Listener {
   bool move(Chain& chain) const {
     if (chain.owner != id()) return false;
     const Quorum& active = replicator_->quorum();
-    chain.extend(
-        {chain.claimed, active_since_, nodes_for(active, chain.segments.back().nodes), id()});
+    chain.extend({chain.claimed, active_since_,
+                  nodes_for(peers().roster(), active, chain.segments.back().nodes), id()});
     chain.settled = std::max(chain.settled, replicator_->committed());
     chain.quorums = needed();
     if (wanted_ != active) chain.quorums.push_back(wanted_);

@@ -22,6 +22,14 @@ void add_once(std::vector<T>& list, const T& item) {
   if (std::ranges::count(list, item) == 0) list.push_back(item);
 }
 
+/// A source counts each of its `hosts` as a copy, so those have one log node of a machine. Returns
+/// the one of this node's machine.
+Address add_host(Layout& layout, const log::Roster& roster, const Address& node) {
+  const auto machine = [&](const Address& one) { return log::machine_of(roster, one); };
+  const auto known = std::ranges::find(layout.hosts, machine(node), machine);
+  return known != layout.hosts.end() ? *known : layout.hosts.emplace_back(node);
+}
+
 }  // namespace
 
 // The first two keep the archive's copies. They are neighbours in the ring, so that of all pairs of
@@ -100,13 +108,14 @@ void plan_stripes(log::Roster& roster, const Instrument& instrument,
       home = (node < beside.size() ? beside[node] : std::nullopt)
                  .value_or(ring[dealt++ % ring.size()]);
       Stripe stripe{share};
-      for (const size_t log : keepers_from(home, roster, turn)) stripe.keepers.push_back(logs[log]);
-      for (const Address& keeper : stripe.keepers) add_once(layout.hosts, keeper);
+      for (const size_t log : keepers_from(home, roster, turn)) {
+        add_once(stripe.keepers, add_host(layout, roster, logs[log]));
+      }
       layout.stripes.push_back(stripe);
     }
     const auto seat = static_cast<size_t>(std::ranges::find(ring, home) - ring.begin());
     for (size_t step = 0; step < ring.size() && layout.hosts.size() < kLeastHosts; ++step) {
-      add_once(layout.hosts, logs[ring[(seat + step) % ring.size()]]);
+      add_host(layout, roster, logs[ring[(seat + step) % ring.size()]]);
     }
   }
 }

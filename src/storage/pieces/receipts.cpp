@@ -6,6 +6,7 @@
 #include <algorithm>
 #include <array>
 #include <cstring>
+#include <set>
 
 #include "base/check.hpp"
 #include "base/planted.hpp"
@@ -34,12 +35,16 @@ std::optional<Listing> list(const Manifest& manifest, const std::string& stream,
     const Label label{{stream, mark, stripe, piece.hash}, piece.blocks, piece.events};
     Listed& listed = listing.pieces.emplace_back(Listed{piece.hash, piece.blocks});
     size_t receipts = planted(Bug::kListedWithOneReceipt) ? 1 : 0;
+    std::set<uint64_t> machines;
     for (const Copy& copy : piece.copies) {
       // By its name, since this process may not have heard of a host that has just joined.
       const std::optional<uint16_t> number = log::number_of(copy.host);
       if (!number || std::ranges::count(listed.keepers, *number) != 0) return std::nullopt;
       listed.keepers.push_back(*number);
-      if (receipts < kQuorum && copy.signature == sign(roster.secret, copy.host, label)) ++receipts;
+      if (receipts < kQuorum && copy.signature == sign(roster.secret, copy.host, label) &&
+          machines.insert(log::machine_of(roster, copy.host)).second) {
+        ++receipts;
+      }
     }
     if (receipts < kQuorum) return std::nullopt;
   }

@@ -1,0 +1,17 @@
+# A spare put two of three copies in one rack
+
+**Found by** Independent test of changes of hosts, by a model.
+
+**How it showed** With one of six hosts down, five of seven streams had two copies in one rack. When that rack
+lost power they could not be opened, though two racks were running.
+
+**Cause** Only a stream's first three nodes were chosen by rack. Spares came in the order of a hash.
+
+**Fix** Each next member is the first that shares a rack with fewest of those chosen, among nodes that are
+equally fit. The same goes for a lost node's place in old segments. The racks take turns among the spares,
+since only eight nodes follow a stream and none of those might be in the rack that is wanted.
+
+**Cost** None. Fitness comes before racks, so two copies share a rack while all of another is late or away. A
+piece that goes to a spare host still ignores racks: the source does not know them.
+
+**Test** `ThreeRacksTest.ASpareComesFromTheRackOfTheNodeThatItReplaces`.

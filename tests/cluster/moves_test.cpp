@@ -1,0 +1,108 @@
+// Changes of the facility file that must move no disk, and keep copies on different machines.
+
+#include <gmock/gmock.h>
+
+#include <set>
+
+#include "cluster/access/facility_file.hpp"
+#include "cluster/placement/placement.hpp"
+#include "cluster/placement/places.hpp"
+#include "storage/pieces/receipts.hpp"
+
+namespace halvard::cluster {
+namespace {
+
+using testing::ElementsAre;
+
+std::string instrument_named(const std::string& name) {
+  return fmt::format(
+      "[[instrument]]\nname = '{}'\npulse_hz = 60\nprocesses = {{ workers = 8, nodes = 4 }}\n"
+      "bank = [{{ name = 'a', width = 64, height = 64, first_id = 0 }},\n"
+      "        {{ name = 'b', width = 64, height = 64, first_id = 4096 }}]\n",
+      name);
+}
+
+Facility changed(const Places& before, const std::string& keys,
+                 const std::string& instruments = instrument_named("one")) {
+  Facility facility = load_facility(
+      toml::parse(fmt::format("[cluster]\ncredentials = 'c'\n{}\n{}", keys, instruments)));
+  keep_places(facility, before);
+  EXPECT_TRUE(places_fit(facility, places_of(facility)));
+  return facility;
+}
+
+Facility by_role(const Places& before, const std::string& counts, const std::string& disks) {
+  return changed(before, counts + "\n[cluster.hosts]\netcd = 'h[1-3]'\ngateway = 'h1'\n" +
+                             "ingest = 'h1'\nroot = 'h1'\nnode = 'h[1-3]'\n" + disks);
+}
+
+std::vector<std::string> hosts_of(const Facility& facility, std::string_view role) {
+  std::vector<std::string> hosts;
+  for (const Process& process : facility.processes(role)) hosts.push_back(process.host);
+  return hosts;
+}
+
+TEST(Moves, MoreArchiversJoinThoseThatRun) {
+  const std::string disks = "log = 'h[1-4]'\narchiver = 'h[5-7]'";
+  const Facility one = by_role({}, "logs = 4\narchivers = 1", disks);
+  ASSERT_THAT(hosts_of(one, "archiver"), ElementsAre("h5", "h2", "h3", "h4"));
+  const Facility three = by_role(places_of(one), "logs = 4\narchivers = 3", disks);
+  EXPECT_THAT(hosts_of(three, "archiver"), ElementsAre("h5", "h2", "h3", "h4", "h6", "h7"));
+  const Facility replaced = by_role(places_of(three), "logs = 4\narchivers = 3",
+                                    "log = ['h1', 'h9', 'h[3-4]']\narchiver = ['h5', 'h7', 'h8']");
+  EXPECT_THAT(hosts_of(replaced, "archiver"), ElementsAre("h5", "h9", "h3", "h4", "h8", "h7"));
+}
+
+TEST(Moves, NoArchiverFollowsANewLogNode) {
+  const Places before = places_of(by_role({}, "archivers = 5", "log = 'h[1-3]'"));
+  for (const Facility& after : {by_role(before, "archivers = 5\nlogs = 5", "log = 'h[1-5]'"),
+                                changed(before, "hosts = 'h[1-5]'")}) {
+    EXPECT_THAT(std::span<const std::string>(hosts_of(after, "archiver")).first(5),
+                ElementsAre("h1", "h2", "h3", "h1", "h2"));
+  }
+}
+
+TEST(Moves, ADrainedHostWorksAgainWhenOnlyTwoOthersAreLeft) {
+  Places places = places_of(changed({}, "hosts = 'h[1-4]'"));
+  places[kDrained] = {"h4"};
+  places = places_of(changed(places, "hosts = 'h[1-4]'"));
+  const Facility after = changed(places, "hosts = ['h1', 'h2', 'h4']");
+  EXPECT_THAT(after.drained, testing::IsEmpty());
+  EXPECT_THAT(hosts_of(after, "etcd"), testing::UnorderedElementsAre("h1", "h2", "h4"));
+  EXPECT_THAT(after.ring, testing::UnorderedElementsAre("log-0", "log-1", "log-3"));
+}
+
+TEST(Moves, ASourceIsOfferedOneLogNodeOfEachMachine) {
+  for (const Facility& facility :
+       {by_role({}, "logs = 6", "log = 'h[1-3]'"), changed({}, "hosts = 'h[1-2]'")}) {
+    const std::vector<std::string> logs = hosts_of(facility, "log");
+    for (const auto& [stream, layout] : facility.roster().layouts) {
+      std::vector<std::string> hosts;
+      for (const Address& node : layout.hosts) {
+        hosts.push_back(facility.find(node).value_or(Process()).host);
+      }
+      EXPECT_THAT(hosts, testing::UnorderedElementsAreArray(std::set(logs.begin(), logs.end())));
+      for (const pieces::Stripe& stripe : layout.stripes) {
+        EXPECT_THAT(stripe.keepers, testing::UnorderedElementsAreArray(layout.hosts));
+      }
+    }
+  }
+}
+
+TEST(Moves, TwoReceiptsOfOneMachineListNoPiece) {
+  const auto listed = [](const Facility& facility, const Address& second) {
+    const log::Roster roster = facility.roster();
+    pieces::Manifest manifest{.pieces = {{}}};
+    for (const Address& node : {Address("log-0"), second}) {
+      manifest.pieces[0].copies.push_back({node, pieces::sign(roster.secret, node, {{"one/a"}})});
+    }
+    return pieces::list(manifest, "one/a", {}, roster).has_value();
+  };
+  const Facility several = by_role({}, "logs = 6", "log = 'h[1-3]'");
+  EXPECT_TRUE(listed(several, "log-1"));
+  EXPECT_FALSE(listed(several, "log-3"));
+  EXPECT_TRUE(listed(by_role({}, "logs = 6", "log = 'h1'"), "log-3"));
+}
+
+}  // namespace
+}  // namespace halvard::cluster

@@ -1,0 +1,76 @@
+// Log nodes that share a machine or a rack.
+
+#include <gmock/gmock.h>
+
+#include <set>
+
+#include "log/fixture.hpp"
+#include "storage/log/placement.hpp"
+
+namespace halvard::log {
+namespace {
+
+/// Four machines have become three, and log-3 has a successor beside log-0.
+class SuccessorTest : public LogTest {
+ protected:
+  SuccessorTest()
+      : LogTest(4, {}, [](Roster& roster) {
+          roster.ring = {0, 1, 2};
+          roster.racks = roster.machines = {0, 1, 2, 0};
+        }) {}
+};
+
+TEST_F(SuccessorTest, OneMachineCommitsNothing) {
+  TestWriter& writer = open_writer("a");
+  world.kill("log-1");
+  write(writer, 5);
+  world.run_for(40s);
+  write(writer, 5);
+  world.kill("log-2");
+  writer.append("alone");
+  world.run_for(10s);
+  EXPECT_EQ(writer.committed, Offset{10});
+  EXPECT_EQ(entries_on(3), 0);
+  world.restart("log-1");
+  time_until([&] { return writer.committed == Offset{11}; });
+}
+
+TEST_F(SuccessorTest, AWriterThatReachesOneMachineDisplacesNobody) {
+  TestWriter& writer = open_writer("a");
+  for (const char* node : {"log-1", "log-2"}) world.cut("b", node);
+  start_writer("b");
+  world.run_for(5s);
+  ASSERT_FALSE(writer.fenced);
+  write(writer, 1);
+}
+
+class ThreeRacksTest : public LogTest, public testing::WithParamInterface<size_t> {
+ protected:
+  ThreeRacksTest()
+      : LogTest(24, {}, [](Roster& roster) {
+          for (size_t node = 0; node < roster.logs.size(); ++node) {
+            roster.racks.push_back(node % 3);
+            roster.machines.push_back(node);
+          }
+        }) {}
+};
+
+INSTANTIATE_TEST_SUITE_P(EachMember, ThreeRacksTest, testing::Values(0, 1, 2));
+
+TEST_P(ThreeRacksTest, ASpareComesFromTheRackOfTheNodeThatItReplaces) {
+  TestWriter& writer = open_writer("a");
+  write(writer, 5);
+  const Address lost = preferred_nodes(logs.roster(), kStream)[GetParam()];
+  world.kill(lost);
+  write(writer, 5);
+  world.run_for(40s);
+  for (const Segment& segment : saved_chain().segments) {
+    std::set<size_t> racks;
+    for (const Address& node : segment.nodes) racks.insert(number_of(node).value_or(0) % 3);
+    EXPECT_EQ(racks.size(), 3);
+    EXPECT_THAT(segment.nodes, testing::Not(testing::Contains(lost)));
+  }
+}
+
+}  // namespace
+}  // namespace halvard::log
