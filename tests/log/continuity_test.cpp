@@ -44,7 +44,7 @@ class ContinuityCheckTest : public LogTest {
  protected:
   Continuity check(const View& saved) {
     std::optional<Continuity> found;
-    const ContinuityCheck running(env, {{chain_key(kStream), store_view(saved)}},
+    const ContinuityCheck running(env, {env.address()}, {{chain_key(kStream), store_view(saved)}},
                                   [&](Continuity result) { found = std::move(result); });
     time_until([&] { return found.has_value(); });
     return found.value_or(Continuity());
@@ -62,7 +62,6 @@ class ContinuityCheckTest : public LogTest {
 
 TEST_F(ContinuityCheckTest, AStaleReadLetsNoCloneIn) {
   const View clone = view_of({{1, 0, 11}}, 80);
-  EXPECT_EQ(check(clone).contradiction, "") << "etcd knows nothing of the stream";
   put_in_etcd(view_of({{1, 0, 11}}, 0));
   put_in_etcd(view_of({{1, 0, 11}, {2, 50, 22}}, 0));
   world.set_etcd_stale(true);

@@ -1,6 +1,7 @@
 #include "log/log_nodes.hpp"
 
 #include "model/instrument/names.hpp"
+#include "runtime/new_links.hpp"
 #include "storage/blobs/server.hpp"
 #include "storage/log/continuity.hpp"
 #include "storage/log/node.hpp"
@@ -17,7 +18,13 @@ struct LogNodes::Process {
       start(std::make_unique<MemoryStore>(env, storage->disk));
       return;
     }
-    check.emplace(env, storage->disk.contents.notes, [this](log::Continuity history) {
+    inquirers.emplace(env, [this](std::unique_ptr<Link> link, const Message& first) {
+      if (first.type != log::Inquiry::kType || !check->refounding()) return;
+      link->on_message = [](const Message& /*more*/) {};
+      link->on_close = [](const std::string& /*reason*/) {};
+      answered.emplace_back(std::move(link))->send(check->testimony());
+    });
+    check.emplace(env, roster.logs, storage->disk.contents.notes, [this](log::Continuity history) {
       storage->objection = history.contradiction;
       if (!history.contradiction.empty()) return start(std::make_unique<store::NoDisk>(env));
       storage->disk.contents.notes = std::move(history.notes);
@@ -41,6 +48,8 @@ struct LogNodes::Process {
   std::shared_ptr<Storage> storage;
   log::Roster roster;
   std::optional<log::ContinuityCheck> check;
+  std::optional<NewLinks> inquirers;
+  std::vector<std::unique_ptr<Link>> answered;
   std::unique_ptr<store::Store> store;
   std::optional<blobs::Server> blobs;
   std::optional<pieces::Server> pieces;

@@ -71,7 +71,7 @@ class DiskAdmission {
       if (!history.contradiction.empty()) {
         return fmt::format(
             "{} is from another history, such as a clone's or one that a restore undid: {}. {} If "
-            "every log node says so, it is etcd that is old: stop every host, empty its three "
+            "most log nodes say so, it is etcd that is wrong: stop every host, empty its three "
             "directories, and start again.",
             directory().string(), history.contradiction, kForeignAdvice);
       }
@@ -87,14 +87,17 @@ class DiskAdmission {
     const auto notes = store::load_value<store::Notes>(*files_, directory() / store::kNotesFile);
     std::optional<log::Continuity> found;
     const log::ContinuityCheck check(
-        env_, notes.value_or(store::Notes()),
+        env_, cluster_.facility.addresses("log"), notes.value_or(store::Notes()),
         [&found](log::Continuity result) { found = std::move(result); });
-    while (!env_.run_until([&] { return found.has_value(); }, kDiskRecheckPause)) {
-      if (!problem_.empty()) continue;
-      note_hindrance(cluster_, own_.address(),
-                     Hindrance{kWaitingState,
-                               "It waits for etcd, to learn whether its disk holds this cluster's "
-                               "history."});
+    bool testifying = false;
+    while (!found) {
+      const auto has_news = [&] { return found || check.refounding() != testifying; };
+      if (!env_.run_until(has_news, kDiskRecheckPause) && (problem_.empty() || testifying)) {
+        note_hindrance(cluster_, own_.address(), Hindrance{kWaitingState, check.trouble()});
+      }
+      if (!check.refounding() || std::exchange(testifying, true)) continue;
+      env_.answer(log::Inquiry::kType, [said = Packet::of(check.testimony())](
+                                           const Message& /*asked*/) { return said; });
     }
     return std::move(found).value_or(log::Continuity());
   }

@@ -1,66 +1,65 @@
 #include "storage/log/continuity.hpp"
 
-#include <fmt/format.h>
-
-#include <algorithm>
-
 #include "base/planted.hpp"
 
 namespace halvard::log {
 namespace {
 
 constexpr Duration kEtcdRetryPause = 25ms;
-
-/// Whether a segment that a disk holds, committed up to `end`, fits beside a present one.
-bool fits(const Segment& saved, Offset end, const Segment& present, Offset present_end) {
-  if (saved.epoch == present.epoch) {
-    return saved.writer == present.writer || saved.writer == 0 || present.writer == 0;
-  }
-  if (end <= saved.begin) return true;
-  return saved.epoch < present.epoch ? end <= present.begin : present_end <= saved.begin;
-}
+constexpr Duration kRefoundingPause = 100ms;
 
 }  // namespace
 
-std::string contradiction(const View& saved, const Chain& present) {
-  const Chain& chain = saved.chain;
-  if (chain.claimed > present.claimed || chain.open_epoch() > present.open_epoch() ||
-      (chain.claimed == present.claimed && chain.owner != present.owner)) {
-    return fmt::format("it knows of a writer of {} that this cluster never had", chain.stream);
-  }
-  for (const Segment& segment : chain.segments) {
-    const Offset end = std::min(chain.end_of(segment), saved.committed);
-    for (const Segment& other : present.segments) {
-      if (fits(segment, end, other, present.end_of(other))) continue;
-      return fmt::format("it has other entries of {} than this cluster, from about entry {} on",
-                         chain.stream, std::max(segment.begin, other.begin));
-    }
-  }
-  return {};
-}
-
-ContinuityCheck::ContinuityCheck(Env& env, std::map<std::string, Bytes> notes,
+ContinuityCheck::ContinuityCheck(Env& env, std::vector<Address> nodes,
+                                 std::map<std::string, Bytes> notes,
                                  std::function<void(Continuity)> done)
     : env_(env),
-      unchecked_(saved_views(notes)),
-      found_{.unproven = !unchecked_.empty(), .notes = std::move(notes)},
+      nodes_(std::move(nodes)),
+      testimony_{saved_views(notes)},
+      found_{.unproven = !testimony_.views.empty(), .notes = std::move(notes)},
       done_(std::move(done)) {
+  for (const auto& [stream, view] : testimony_.views) unchecked_.push_back(stream);
   ask_after({});
+}
+
+std::string ContinuityCheck::trouble() const {
+  if (std::string reason = refounding_ ? refounding_->trouble() : ""; !reason.empty())
+    return reason;
+  return "It waits for etcd, to learn whether its disk holds this cluster's history.";
 }
 
 void ContinuityCheck::ask_after(Duration pause) {
   step_ = env_.after(pause, [this] {
     if (unchecked_.empty() || !found_.contradiction.empty())
       return std::exchange(done_, {})(std::move(found_));
-    step_ = env_.meta().get_latest(chain_key(unchecked_.begin()->first),
+    step_ = env_.meta().get_latest(chain_key(unchecked_.front()),
                                    [this](const std::optional<MetaValue>& value) {
-                                     value ? compare(*value) : ask_after(kEtcdRetryPause);
+                                     value ? on_stored(*value) : ask_after(kEtcdRetryPause);
                                    });
   });
 }
 
-void ContinuityCheck::compare(const MetaValue& stored) {
-  View saved = std::move(unchecked_.extract(unchecked_.begin()).mapped());
+void ContinuityCheck::on_stored(const MetaValue& stored) {
+  const std::string stream = unchecked_.front();
+  const View& saved = testimony_.views.at(stream);
+  const bool lacking = stored.revision == 0 && saved.chain.version != 0 &&
+                       !(refounding_ && refounding_->disowns(stream));
+  if (!lacking) {
+    unchecked_.pop_front();
+    compare(saved, stored);
+  } else if (!refounding_ && lacking_++ < unchecked_.size()) {
+    // The other streams come first, since they may show that this disk has no say.
+    unchecked_.pop_front();
+    unchecked_.push_back(stream);
+    ask_after({});
+  } else {
+    if (!refounding_) refounding_.emplace(env_, nodes_, testimony_);
+    refounding_->advance();
+    ask_after(kRefoundingPause);
+  }
+}
+
+void ContinuityCheck::compare(View saved, const MetaValue& stored) {
   const std::optional<View> present = load_view(stored.value);
   if (!present || present->chain.segments.empty() ||
       present->chain.segments.front().epoch <= saved.chain.open_epoch()) {

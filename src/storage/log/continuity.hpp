@@ -4,17 +4,14 @@
 // copy of the cluster that ran on by itself has the same streams, epochs and offsets, with other
 // entries in them.
 
+#include <deque>
 #include <functional>
 #include <map>
 #include <string>
 
-#include "storage/log/chain.hpp"
+#include "storage/log/refounding.hpp"
 
 namespace halvard::log {
-
-/// How a view that was saved on a disk contradicts the stream's present chain. Empty if it does
-/// not.
-std::string contradiction(const View& saved, const Chain& present);
 
 struct Continuity {
   /// The first one found. If there is one, nothing on the disk may be used.
@@ -28,20 +25,32 @@ struct Continuity {
 };
 
 /// Compares the views in a disk's notes with the chains in etcd, one at a time, and waits for as
-/// long as etcd is away. A stream that etcd does not know passes: only log nodes can put its chain
-/// back.
+/// long as etcd is away. If etcd lacks one, it waits until all the log's `nodes` have settled what
+/// that chain is. Meanwhile the process must answer their `Inquiry`.
 class ContinuityCheck {
  public:
   /// `done` may destroy the check.
-  ContinuityCheck(Env& env, std::map<std::string, Bytes> notes,
+  ContinuityCheck(Env& env, std::vector<Address> nodes, std::map<std::string, Bytes> notes,
                   std::function<void(Continuity)> done);
+
+  bool refounding() const { return refounding_.has_value(); }
+  const Testimony& testimony() const { return testimony_; }
+  /// What it waits for, as a sentence.
+  std::string trouble() const;
 
  private:
   void ask_after(Duration pause);
-  void compare(const MetaValue& stored);
+  void on_stored(const MetaValue& stored);
+  void compare(View saved, const MetaValue& stored);
 
   Env& env_;
-  std::map<std::string, View> unchecked_;
+  std::vector<Address> nodes_;
+  Testimony testimony_;
+  /// Their streams, the next one first.
+  std::deque<std::string> unchecked_;
+  /// How many of those etcd has been asked for in vain.
+  size_t lacking_ = 0;
+  std::optional<Refounding> refounding_;
   Continuity found_;
   std::function<void(Continuity)> done_;
   Pending step_;

@@ -12,6 +12,7 @@
 #include "storage/log/abandoned_streams.hpp"
 #include "storage/log/placement.hpp"
 #include "storage/log/repair.hpp"
+#include "storage/log/testimony.hpp"
 
 namespace halvard::log {
 namespace {
@@ -155,8 +156,17 @@ class Node final : public Role {
           holder_.release(request.stream, request.end);
           reply(number, Described{request.id, holder_.replica(request.stream).view});
         },
+        [&](const Inquiry& /*request*/) { reply(number, testimony()); },
         [&](const Fence& request) { reply(number, holder_.fence(request)); });
     return understood && accepted;
+  }
+
+  Testimony testimony() const {
+    Testimony known;
+    for (const auto& [name, stream] : holder_.streams()) {
+      if (stream.replica.view.chain.version != 0) known.views[name] = stream.replica.view;
+    }
+    return known;
   }
 
   void on_learn(uint64_t number, const Learn& news) {

@@ -1,0 +1,31 @@
+# The first log disk to start chose the history for an emptied etcd
+
+**Found by** Independent tests of storage (`emptied-etcd-forks-the-log`,
+`emptied-etcd-excludes-the-good-logs`) and of restores (`undone-log-disk-wins`), by models.
+
+**How it showed** After the runbook's recovery of etcd, three nodes that a stream had left started first, and
+a writer sealed it 3 M events short. With three nodes, a stale one that started first had the two good ones
+excluded. A disk from a history that a restore had undone outvoted two good ones.
+
+**Cause** A stream that etcd did not know passed the check of a disk. The node then put its chain back, and
+every later disk was judged by that.
+
+**Fix** A node with a chain that etcd lacks does not start. It asks every log node what its disk knows, and
+answers the same question, until all have spoken. All then come to one verdict: disks that conflict with more
+others than their opponents do are left out, and the newest chain of the rest is put back. The usual check
+follows. A tie waits for an operator.
+
+Two disks conflict if one contradicts the other. They also do if the newer chain lists the other node as a
+member, and has no segment left in common with what that node knows. Without this an undone future passes for
+a continuation as soon as its early segments are archived.
+
+**On the way** Stopping only the repair from putting chains back would not do, since a takeover does it too
+after two answers. Holding the node back stops both. A quorum's word is not enough either, as the stream may
+have moved to three other nodes.
+
+**Cost** After etcd is emptied no log node with data starts until all log nodes answer, if need be on empty
+disks. Each asks each, which has been tried with six. There are two new messages. Still open: the notes trail
+the entries by under a second, and two empty log nodes that start alone can begin a stream afresh, whereupon
+the full disks are excluded untouched.
+
+**Test** `Refounding` and `UndoneDisk` in `tests/log`.

@@ -1,0 +1,127 @@
+// etcd has been emptied, and the log's disks start in any order.
+
+#include <gmock/gmock.h>
+
+#include "log/fixture.hpp"
+#include "storage/log/placement.hpp"
+
+namespace halvard::log {
+namespace {
+
+using Disks = std::vector<sim::Disk::Contents>;
+
+/// A cluster with an empty etcd, whose log nodes have these disks and have not started.
+class Refounded : public LogTest {
+ public:
+  explicit Refounded(const Disks& disks, uint64_t seed) : LogTest(disks.size()) {
+    world.random().seed(seed);
+    logs.check_disks();
+    for (size_t node = 0; node < disks.size(); ++node) logs.replace_disk(node, disks[node]);
+  }
+
+  Refounded& start(const std::vector<Address>& nodes) {
+    for (const Address& node : nodes) world.restart(node);
+    world.run_for(3s);
+    return *this;
+  }
+  Refounded& start() { return start(logs.roster().logs); }
+
+  /// Each of so many writers adds five entries.
+  Refounded& add(size_t writers) {
+    for (; writers > 0; --writers) write(open_writer(fmt::format("w{}", ++writers_)), 5);
+    return *this;
+  }
+
+  Disks disks() {
+    world.run_for(1s);
+    Disks all;
+    for (size_t node = 0; node < logs.size(); ++node) all.push_back(logs.disk(node).contents);
+    return all;
+  }
+
+  std::vector<Address> excluded() const {
+    std::vector<Address> nodes;
+    for (size_t node = 0; node < logs.size(); ++node) {
+      if (!logs.objection(node).empty()) nodes.push_back(logs.address(node));
+    }
+    return nodes;
+  }
+
+  using LogTest::logs, LogTest::world, LogTest::start_writer, LogTest::time_until;
+
+ private:
+  void TestBody() override {}
+
+  size_t writers_ = 0;
+};
+
+TEST(Refounding, NodesThatTheStreamHasLeftCutNothingOffByStartingFirst) {
+  Refounded before(Disks(6), 1);
+  before.start().add(1);
+  before.world.run_for(1s);
+  std::vector<Address> stale = preferred_nodes(before.logs.roster(), kStream);
+  stale.resize(3);
+  for (const Address& node : stale) before.world.kill(node);
+  TestWriter& old = *before.world.find<TestWriter>("w1");
+  old.append("moved");
+  before.time_until([&] { return old.committed == Offset{6}; });
+
+  Refounded after(before.add(1).disks(), 2);
+  TestWriter& writer = after.start(stale).start_writer("a");
+  after.world.run_for(60s);
+  EXPECT_FALSE(writer.opened_at);
+  after.start().time_until([&] { return writer.opened_at.has_value(); });
+  EXPECT_EQ(writer.opened_at, Offset{11});
+  EXPECT_THAT(after.excluded(), testing::IsEmpty());
+}
+
+TEST(Refounding, AStaleNodeThatStartsFirstShutsNoOtherOut) {
+  Refounded before(Disks(3), 1);
+  before.start().add(1).world.run_for(1s);
+  before.world.kill("log-0");
+
+  Refounded after(before.add(1).disks(), 2);
+  TestWriter& writer = after.start({"log-0"}).start().start_writer("a");
+  after.world.run_for(3s);
+  EXPECT_EQ(writer.opened_at, Offset{10});
+  EXPECT_THAT(after.excluded(), testing::IsEmpty());
+}
+
+class UndoneDisk : public testing::TestWithParam<bool> {
+ protected:
+  const Disks backup = Refounded(Disks(3), 1).start().add(1).disks();
+  Disks disks = Refounded(backup, 2).start().add(1).disks();
+
+  void SetUp() override {
+    disks[0] = Refounded(backup, 3).start().add(5).disks()[0];
+    if (!GetParam()) return;
+    // The chain then has no epoch in common with the true one.
+    View view = saved_views(disks[0].notes).at(kStream);
+    view.chain.set_archived(view.committed);
+    disks[0].notes[chain_key(kStream)] = store_view(view);
+  }
+};
+
+INSTANTIATE_TEST_SUITE_P(ArchivedOrNot, UndoneDisk, testing::Bool());
+
+TEST_P(UndoneDisk, IsOutvoted) {
+  Refounded after(disks, 4);
+  TestWriter& writer = after.start({"log-0"}).start().start_writer("a");
+  after.world.run_for(3s);
+  EXPECT_EQ(writer.opened_at, Offset{10});
+  EXPECT_THAT(after.excluded(), testing::ElementsAre("log-0"));
+}
+
+TEST_P(UndoneDisk, AgainstOneOtherWaitsForAnOperator) {
+  disks[2] = {};
+  Refounded after(disks, 4);
+  TestWriter& writer = after.start().start_writer("a");
+  after.world.run_for(20s);
+  EXPECT_FALSE(writer.opened_at);
+  after.logs.replace_disk(0);
+  after.start().time_until([&] { return writer.opened_at.has_value(); });
+  EXPECT_EQ(writer.opened_at, Offset{10});
+}
+
+}  // namespace
+}  // namespace halvard::log
