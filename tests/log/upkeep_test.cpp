@@ -50,7 +50,8 @@ TEST_F(UpkeepTest, AnEmptyDiskIsFilledAgainEvenWithNoWriter) {
   world.restart("log-1");
   EXPECT_LT(time_until([&] { return entries_on(1) == 40; }), 2s);
   EXPECT_EQ(logs.report(1).metrics.at("log_repaired_entries_total"), 40);
-  EXPECT_THAT(logs.report(1).problems, testing::IsEmpty());
+  EXPECT_THAT(logs.report(1).problems, testing::ElementsAre(HasSubstr("yet to rejoin")));
+  time_until([&] { return logs.report(1).problems.empty(); }, 3s);
 }
 
 TEST_F(UpkeepTest, DamageThatNoReaderMeetsIsFoundAndRepaired) {

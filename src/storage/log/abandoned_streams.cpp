@@ -2,6 +2,9 @@
 
 #include <spdlog/spdlog.h>
 
+#include <algorithm>
+
+#include "storage/log/membership.hpp"
 #include "storage/log/writer.hpp"
 
 namespace halvard::log {
@@ -29,7 +32,24 @@ void AbandonedStreams::tick() {
 bool AbandonedStreams::unfinished(const View& view) const {
   return view.chain.recovering() ||
          contains(holder_.store().held({view.chain.stream, view.chain.open_epoch()}),
-                  view.committed);
+                  view.committed) ||
+         renewable(view.chain);
+}
+
+bool AbandonedStreams::outlived(const Chain& chain) const {
+  const Member self{env().address(), holder_.status().boot};
+  return chain.lists(self.address) &&
+         std::ranges::none_of(chain.quorums, [&](const Quorum& quorum) {
+           return std::ranges::count(quorum, self) > 0;
+         });
+}
+
+bool AbandonedStreams::renewable(const Chain& chain) const {
+  if (!chain.lists(env().address())) return false;
+  const size_t members = chain.quorums.back().size();
+  return outlived(chain) ||
+         (members < kCopies &&
+          best_quorum(peers(), peers().preferred(chain.stream)).size() > members);
 }
 
 void AbandonedStreams::on_reply(Peer& peer, Reply reply) {

@@ -12,12 +12,17 @@ namespace halvard::log {
 /// Finishes what a vanished writer left undone: entries past the known commit point, which it may
 /// have acknowledged, or half a takeover. Readers would not see those entries until the next writer
 /// came, and none may ever come. So a log node takes such a stream over, and lets it go again.
+///
+/// It does the same for a quorum that is short of a member, or names a boot that has ended. Only a
+/// writer renews it, and until then the loss of one more node would leave the stream's end unknown.
 class AbandonedStreams final : Peers::Listener {
  public:
   AbandonedStreams(Peers& peers, Holder& holder);
 
   /// The stream's owner is alive, and sees to it itself.
   void heard_from_owner(const std::string& stream) { watches_[stream].quiet_ticks = 0; }
+  /// Whether the chain counts on an earlier boot of this node.
+  bool outlived(const Chain& chain) const;
   /// Why a recovery of this stream by this node cannot finish. Empty if there is none.
   std::string trouble(const std::string& stream) const;
 
@@ -39,6 +44,7 @@ class AbandonedStreams final : Peers::Listener {
   void tick();
   void check(const View& view);
   bool unfinished(const View& view) const;
+  bool renewable(const Chain& chain) const;
 
   Holder& holder_;
   uint64_t ticks_to_wait_;

@@ -35,6 +35,7 @@ class Node final : public Role {
     Report report{.name = env_.address()};
     uint64_t missing = 0;
     uint64_t placed = 0;
+    uint64_t outlived = 0;
     for (const auto& [name, stream] : holder_.streams()) {
       if (stream.replica.view.chain.version == 0) continue;
       report.parts.push_back(report_on(stream.replica));
@@ -43,6 +44,7 @@ class Node final : public Role {
             return std::ranges::count(segment.nodes, env_.address()) > 0;
           });
       missing += repair_.missing_entries(name);
+      outlived += abandoned_streams_.outlived(stream.replica.view.chain) ? 1 : 0;
     }
 
     const auto add = [&](const char* name, uint64_t value) {
@@ -55,12 +57,18 @@ class Node final : public Role {
     add("log_sent_bytes_total", holder_.bytes_served);
     add("log_readers", holder_.followers());
     add("log_streams_placed", placed);
-    add("log_missing_entries", missing);
+    add("log_missing_entries", repair_.knows_holes() ? missing : std::max<uint64_t>(missing, 1));
     add("log_repaired_entries_total", repair_.repaired_entries());
 
     if (missing > 0) {
       report.problems.push_back(
           fmt::format("It lacks {} entries, and is copying them from its peers.", missing));
+    } else if (!repair_.knows_holes()) {
+      report.problems.emplace_back("It has just started, and is finding out what its disk lacks.");
+    }
+    if (outlived > 0) {
+      report.problems.push_back(
+          fmt::format("It has restarted, and has yet to rejoin {} streams.", outlived));
     }
     if (!holder_.status().room) {
       report.problems.emplace_back(

@@ -38,6 +38,7 @@ void Repair::tick() {
   if (++ticks_ % (kTicksPerPoll * nodes / kPollingNodes) == 0 || failed_polls_ > 0) poll_etcd();
   link_to_followers();
   share_views();
+  ask_unheard();
   holder_.trim();
   if (!scrub_.waiting()) scrub(kScrubBytesPerTick);
   replace_lost_nodes();
@@ -71,6 +72,7 @@ void Repair::poll_etcd() {
                                   holder_.learn(*view);
                               }
                               restore_chains(*values);
+                              if (!std::exchange(listed_, true)) note_whom_to_hear();
                             });
 }
 
@@ -81,6 +83,34 @@ void Repair::restore_chains(const std::vector<MetaValue>& listed) {
     const Chain& chain = stream.replica.view.chain;
     if (chain.lists(env().address())) restoring_.push_back(restore_chain(env(), chain, listed));
   }
+}
+
+void Repair::note_whom_to_hear() {
+  for (const auto& [name, stream] : holder_.streams()) {
+    std::vector<Address> nodes = stream.replica.view.chain.nodes();
+    if (std::erase(nodes, env().address()) == 0) continue;
+    for (const Address& node : nodes) unheard_.emplace(name, node);
+  }
+  ask_unheard();
+}
+
+// A node that stays silent is a problem of its own, which is reported as such.
+void Repair::ask_unheard() {
+  std::erase_if(unheard_, [this](const auto& item) {
+    const Peer* peer = peers().find(item.second);
+    return peer == nullptr || peer->silence() >= kSilenceLimit;
+  });
+  for (const auto& [stream, node] : unheard_) {
+    peers().pin({peers().find(node)}).front()->send(Describe{id(), stream});
+  }
+}
+
+// What was committed before this node started will not come from the writer.
+void Repair::hear(const Peer& peer, const View& view) {
+  const std::string& stream = view.chain.stream;
+  if (unheard_.erase({stream, peer.address()}) == 0) return;
+  holder_.learn(view);
+  ripe_[stream] = ripening_[stream] = holder_.replica(stream).view.committed;
 }
 
 // A node that the writer cannot reach, or has left, learns the commit point this way.
@@ -102,6 +132,7 @@ void Repair::on_link_change(Peer& peer) {
   for (const auto& [name, stream] : holder_.streams()) {
     const View& view = stream.replica.view;
     if (view.chain.version != 0 && follows(view.chain, peer.address())) peer.send(Learn{view});
+    if (unheard_.contains({name, peer.address()})) peer.send(Describe{id(), name});
   }
 }
 
@@ -171,6 +202,7 @@ void Repair::ask_next() {
 }
 
 void Repair::on_reply(Peer& peer, Reply reply) {
+  if (const auto* described = std::get_if<Described>(&reply)) return hear(peer, described->view);
   const auto* fetched = std::get_if<Fetched>(&reply);
   if (fetched == nullptr || !job_ || fetched->segment != job_->segment ||
       fetched->from != job_->range.begin) {

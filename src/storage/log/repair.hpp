@@ -21,6 +21,8 @@ class Repair final : Peers::Listener {
 
   /// How many entries that belong here are not here.
   uint64_t missing_entries(const std::string& stream) const;
+  /// Whether it has learnt, since it started, how far its streams go. Until then it may lack more.
+  bool knows_holes() const { return (listed_ || !etcd_answers()) && unheard_.empty(); }
   uint64_t repaired_entries() const { return repaired_entries_; }
   /// An election, or a start before etcd's, does not count as an outage.
   bool etcd_answers() const { return failed_polls_ < 3; }
@@ -42,6 +44,9 @@ class Repair final : Peers::Listener {
   void link_to_followers();
   void poll_etcd();
   void restore_chains(const std::vector<MetaValue>& listed);
+  void note_whom_to_hear();
+  void ask_unheard();
+  void hear(const Peer& peer, const View& view);
   void share_views();
   void request_step();
   /// Returns false if there is nothing to fetch.
@@ -57,6 +62,10 @@ class Repair final : Peers::Listener {
   /// The commit points at the last two ticks. Newer entries may still come from their writer.
   std::map<std::string, Offset> ripe_;
   std::map<std::string, Offset> ripening_;
+  /// Whether etcd has said which streams there are.
+  bool listed_ = false;
+  /// Each of those streams, with each other node that has yet to say how far it goes.
+  std::set<std::pair<std::string, Address>> unheard_;
   /// Where to look next, so that a hole that nobody can fill does not hold up the others.
   std::pair<std::string, Offset> cursor_;
   std::optional<Job> job_;

@@ -122,7 +122,8 @@ class ChainWriter final : public Writer, Peers::Listener {
       commit_hedge_->on_tick();
     }
     // The log nodes take over a stream that is unfinished and whose owner is silent.
-    const bool unfinished = !replicator_ || replicator_->uncommitted_bytes() > 0;
+    const bool unfinished = !replicator_ || replicator_->uncommitted_bytes() > 0 ||
+                            editor_.busy() || replicator_->quorum().size() < kCopies;
     if (unfinished && ticks_ % kTicksPerSignOfLife == 0 && chain().owner == id()) {
       peers().broadcast(chain(), Learn{editor_.view(), id()});
     }

@@ -1,0 +1,76 @@
+// What a log node that has restarted must do before the next one may be lost.
+
+#include <gmock/gmock.h>
+
+#include "log/fixture.hpp"
+#include "storage/log/recovery_orders.hpp"
+
+namespace halvard::log {
+namespace {
+
+class RestartTest : public LogTest {
+ protected:
+  bool is_clean(size_t node) {
+    const Report report = logs.report(node);
+    return report.problems.empty() && std::ranges::all_of(report.parts, [](const Report& stream) {
+             return stream.problems.empty();
+           });
+  }
+};
+
+TEST_F(RestartTest, ANodeRejoinsAStreamThatHasNoWriter) {
+  write(open_writer("a"), 5);
+  world.run_for(1s);
+  for (const char* process : {"a", "log-1"}) world.kill(process);
+  world.restart("log-1");
+  time_until([&] { return is_clean(1); });
+  world.kill("log-0");
+  EXPECT_EQ(open_writer("b").opened_at, Offset{5});
+  world.run_for(30s);
+  EXPECT_EQ(saved_chain().claimed, Epoch{3});
+}
+
+TEST_F(RestartTest, ANodeThatTheLastWriterLeftOutRejoinsToo) {
+  world.kill("log-1");
+  write(open_writer("a"), 5);
+  world.run_for(1s);
+  world.kill("a");
+  world.restart("log-1");
+  world.run_for(30s);
+  EXPECT_EQ(saved_chain().quorums.at(0).size(), 3);
+  EXPECT_EQ(saved_chain().claimed, Epoch{2});
+}
+
+TEST_F(RestartTest, AStreamWithNoWriterAsksForAnOrderIfItsEndIsUnknown) {
+  write(open_writer("a"), 5);
+  world.run_for(1s);
+  for (const char* process : {"a", "log-0", "log-1", "log-2"}) world.kill(process);
+  for (const char* node : {"log-0", "log-1"}) world.restart(node);
+  world.run_for(10s);
+  Chain chain = saved_chain();
+  EXPECT_TRUE(give_up_node(chain, {.node = "log-2"}));
+}
+
+TEST_F(RestartTest, AnIdleWriterThatWaitsForEtcdKeepsItsStream) {
+  TestWriter& writer = open_writer("a");
+  write(writer, 5);
+  world.run_for(1s);
+  world.cut("a", "etcd");
+  world.kill("log-1");
+  world.restart("log-1");
+  world.run_for(20s);
+  ASSERT_FALSE(writer.fenced);
+  write(writer, 1);
+}
+
+TEST_F(RestartTest, AnEmptyDiskIsNotCleanUntilItIsFull) {
+  write(open_writer("a"), 20);
+  world.run_for(1s);
+  logs.replace_disk(1);
+  world.restart("log-1");
+  time_until([&] { return is_clean(1) || logs.report(1).metrics.at("log_missing_entries") == 0; });
+  EXPECT_EQ(entries_on(1), 20);
+}
+
+}  // namespace
+}  // namespace halvard::log
