@@ -16,7 +16,8 @@ void name_slow_hosts(Survey& survey) {
   }
   std::set<std::string> hosts;
   for (const Finding& one : survey.processes) {
-    if (one.process.role == "node" && one.answered && late.contains(one.report.name)) {
+    if (one.process.role == "node" && one.answered && one.report.state != "draining" &&
+        late.contains(one.report.name)) {
       hosts.insert(one.process.host);
     }
   }

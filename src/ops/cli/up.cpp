@@ -10,6 +10,7 @@
 #include "ops/cli/cluster_option.hpp"
 #include "ops/cli/command.hpp"
 #include "ops/supervisor/host_drain.hpp"
+#include "ops/supervisor/protocol.hpp"
 #include "ops/supervisor/rollout.hpp"
 #include "ops/supervisor/spawn.hpp"
 #include "platform/process_setup.hpp"
@@ -76,6 +77,7 @@ Action define_reload(CLI::App& command) {
   return [all, at, load = cluster_option(command)] {
     const cluster::Cluster cluster = load();
     shell::RealEnv env("reload", cluster.network());
+    cluster::require_own_protocol(env, cluster, cluster.facility.host_names());
     const auto reload = [&env, &at](const std::string& host) {
       const auto pulse = *at ? std::optional(Pulse{**at}) : std::nullopt;
       const std::string described = cluster::reload_host(env, host, pulse, [&host](size_t left) {

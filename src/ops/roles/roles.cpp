@@ -16,6 +16,7 @@
 #include "ops/roles/node_process.hpp"
 #include "ops/roles/retention.hpp"
 #include "ops/supervisor/etcd_member.hpp"
+#include "ops/supervisor/protocol.hpp"
 #include "ops/supervisor/spawn.hpp"
 #include "ops/supervisor/start_digests.hpp"
 #include "pipeline/catalogue/deletion_notes.hpp"
@@ -137,6 +138,7 @@ void serve(const Cluster& cluster, const Address& address) {
   const std::optional<Process> process = cluster.facility.find(address);
   if (!process || process->host != cluster.host)
     throw Error("{} does not run on this host", address);
+  require_own_protocol(cluster.run_directory());
   const shell::Descriptor claim = claim_presence(
       cluster.run_directory(), address, StartDigests(cluster, "/proc/self/exe").of(*process));
   if (!claim) throw Error("{} is already running", address);

@@ -7,6 +7,7 @@
 #include <algorithm>
 #include <array>
 #include <cstdio>
+#include <fstream>
 #include <set>
 
 #include "base/error.hpp"
@@ -34,6 +35,23 @@ bool has_etcd_data(const fs::path& directory) {
   return fs::exists(directory / "member" / "wal", unreadable);
 }
 
+/// Each start leaves a random number on the member's disk, and the same beside it.
+std::array<fs::path, 2> start_marks(const Cluster& cluster, const Process& member) {
+  return {cluster.data_of(member.address()) / "last-start",
+          cluster.data / (member.name() + ".last-start")};
+}
+
+/// Whether the disk is another than that with which the member last ran: old, or from a fork.
+bool is_swapped(const Cluster& cluster, const Process& member) {
+  const auto read = [](const fs::path& file) {
+    std::string line;
+    std::getline(std::ifstream(file), line);
+    return line;
+  };
+  const auto [on_disk, beside] = start_marks(cluster, member);
+  return !read(beside).empty() && read(beside) != read(on_disk);
+}
+
 /// etcd 3.6 renamed this flag, and 3.7 knows only the new name.
 std::string flag_to_skip_name_check() {
   const std::string flag = "peer-skip-client-san-verification";
@@ -59,29 +77,59 @@ class Member {
       env_.run_for(kProbeLimit);
     }
     note_hindrance(cluster_, own_.address(), std::nullopt);
-    const Instant started = env_.now();
+    const std::string state = await_start();
+    note_hindrance(cluster_, own_.address(), std::nullopt);
+    mark_start();
+    return command(state);
+  }
+
+ private:
+  /// Returns etcd's word for the kind of start.
+  std::string await_start() {
+    Instant started = env_.now();
     for (uint32_t round = 1;; ++round) {
       bool all_listening = true;
       for (const Process& other : all_) {
         if (other == own_) continue;
         // A linearizable read shows that there is a majority without this member.
-        if (call(other, "kv/range", {{"key", "AQ=="}}, kProbeLimit) && rejoin_through(other)) {
-          return command("existing");
+        if (call(other, "kv/range", {{"key", "AQ=="}}, kProbeLimit)) {
+          if (rejoin_through(other)) return "existing";
+          started = env_.now();
         }
         all_listening = all_listening && last_call_was_sent_;
       }
       if (!has_etcd_data(directory())) {
-        if (never_founded()) return command("new");
+        if (never_founded()) return "new";
+        if (round % 100 == 0)
+          spdlog::warn("this member's disk is empty; waiting for the other two");
+      } else if (is_swapped(cluster_, own_) && !others_are_doubted()) {
+        say_waiting(
+            "Its disk is not the one that it last ran with, so it waits for the other two members, "
+            "and is then filled from them.");
       } else if (!all_listening || env_.now() - started > kElectionWait) {
         spdlog::info("the other members have no majority, so this one starts from its disk");
-        return command("existing");
+        return "existing";
       }
-      if (round % 100 == 0) spdlog::warn("this member's disk is empty; waiting for the other two");
       env_.run_for(kRetryPause);
     }
   }
 
- private:
+  void say_waiting(std::string problem) const {
+    note_hindrance(cluster_, own_.address(), Hindrance{kWaitingState, std::move(problem)});
+  }
+
+  /// A start that cannot be marked leaves the disk in no doubt.
+  void mark_start() {
+    const auto marks = start_marks(cluster_, own_);
+    const std::string number = std::to_string(env_.random());
+    try {
+      fs::remove(marks.back());
+      for (const fs::path& mark : marks) shell::write_private_file(mark, number);
+    } catch (const std::runtime_error& error) {
+      spdlog::warn("starting without a mark: {}", error.what());
+    }
+  }
+
   fs::path directory() const { return cluster_.data_of(own_.address()); }
   bool uses_tls() const { return cluster_.facility.first_port != 0; }
 
@@ -109,13 +157,35 @@ class Member {
     return result;
   }
 
-  /// etcd itself would take in any member that has the credentials.
-  std::optional<std::string> reason_to_keep_out() const {
+  HostRecords ask_other_members_hosts() const {
     std::set<std::string> hosts;
     for (const Process& member : all_) hosts.insert(member.host);
     hosts.erase(own_.host);
-    if (hosts.empty()) return std::nullopt;
-    const HostRecords records = ask_hosts(cluster_, {hosts.begin(), hosts.end()}, kProbeLimit);
+    if (hosts.empty()) return {};
+    return ask_hosts(cluster_, {hosts.begin(), hosts.end()}, kProbeLimit);
+  }
+
+  /// Where this member belongs, by the newest word of the other two's hosts. Its own host's word
+  /// would not do: two hosts with different files would evict each other's member for ever.
+  std::optional<std::string> rightful_host() const {
+    HostRecords records = ask_other_members_hosts();
+    if (std::ranges::count(all_, own_.host, &Process::host) > 1) {
+      records[own_.host] = record_of(cluster_);
+    }
+    std::erase_if(records, [&](auto& item) {
+      const auto members = item.second.places.find("etcd");
+      return item.second.cluster != cluster_.identity || members == item.second.places.end() ||
+             members->second.size() <= own_.index;
+    });
+    if (records.empty()) return std::nullopt;
+    const auto newest =
+        std::ranges::max_element(records, {}, [](const auto& item) { return item.second.changes; });
+    return newest->second.places.at("etcd")[own_.index];
+  }
+
+  /// etcd itself would take in any member that has the credentials.
+  std::optional<std::string> reason_to_keep_out() const {
+    const HostRecords records = ask_other_members_hosts();
     const auto ours = [&](const auto& entry) { return entry.second.cluster == cluster_.identity; };
     if (records.empty() || std::ranges::any_of(records, ours)) return std::nullopt;
     return "The other members' hosts belong to another cluster than this host's data directory.";
@@ -126,26 +196,57 @@ class Member {
     if (call(own_, "maintenance/status", json::object(), kProbeLimit)) {
       throw Error("{} already runs at {}, so this machine is a copy of it", own_.name(), own_.host);
     }
+    const std::optional<std::string> rightful = rightful_host();
     const std::optional<json> list = call(other, "cluster/member/list", json::object());
     if (!list) return false;
+    // One that was added but never started has no name yet. Its port is the same on any host.
+    const std::string own_url = url(own_, true);
+    std::vector<json> namesakes;
     for (const json& entry : list->at("members")) {
-      // One that was added but never started has no name yet.
-      if (entry.value("name", "") != own_.name() && entry.at("peerURLs").at(0) != url(own_, true)) {
-        continue;
+      const std::string at = entry.at("peerURLs").at(0);
+      if (entry.value("name", "") == own_.name() || at == own_url ||
+          (uses_tls() && at.ends_with(own_url.substr(own_url.rfind(':'))))) {
+        namesakes.push_back(entry);
       }
+    }
+    const bool seated = namesakes.size() == 1 && namesakes[0].at("peerURLs").at(0) == own_url;
+    if (uses_tls() && (rightful ? rightful != own_.host : !seated)) {
+      say_waiting(rightful
+                      ? fmt::format("The other members' hosts have it on {}. It waits for "
+                                    "`halvard reload --all`, if this host's file is the newer.",
+                                    *rightful)
+                      : "It waits for `halvard up` on another member's host to let it join.");
+      env_.run_for(kProbeLimit);
+      return false;
+    }
+    for (const json& entry : namesakes) {
       if (!call(other, "cluster/member/remove", {{"ID", entry.at("ID")}})) return false;
     }
     // The directory itself may be a mount point or a link.
     fs::remove_all(directory() / "member");
     spdlog::info("joining as a new member through {}", other.name());
-    return call(other, "cluster/member/add", {{"peerURLs", {url(own_, true)}}}).has_value();
+    return call(other, "cluster/member/add", {{"peerURLs", {own_url}}}).has_value();
+  }
+
+  std::vector<Finding> survey_other_members_hosts() const {
+    std::vector<Process> remote = all_;
+    std::erase_if(remote, [&](const Process& member) { return member.host == own_.host; });
+    return survey(env_, cluster_, remote, kProbeLimit).supervisors;
+  }
+
+  /// If so, the other two can make no majority that is better than one with this member.
+  bool others_are_doubted() const {
+    const auto has_one = [](const Finding& up) {
+      const auto doubted = up.report.metrics.find(kDoubtedEtcdMetric);
+      return doubted != up.report.metrics.end() && doubted->second > 0;
+    };
+    return doubted_etcd_disks(cluster_) > 1 ||
+           std::ranges::any_of(survey_other_members_hosts(), has_one);
   }
 
   /// Every host that has a member must say so. Each forgets the founding once all disks are empty.
   bool never_founded() const {
-    std::vector<Process> remote = all_;
-    std::erase_if(remote, [&](const Process& member) { return member.host == own_.host; });
-    const std::vector<Finding> hosts = survey(env_, cluster_, remote, kProbeLimit).supervisors;
+    const std::vector<Finding> hosts = survey_other_members_hosts();
     const auto all_say = [&](const char* metric, double value) {
       return std::ranges::all_of(hosts, [&](const Finding& up) {
         return up.report.metrics.contains(metric) && up.report.metrics.at(metric) == value;
@@ -202,6 +303,14 @@ bool etcd_disks_are_empty(const Cluster& cluster) {
     return member.host != cluster.host || (holds_own_data(cluster, member.address()) &&
                                            !has_etcd_data(cluster.data_of(member.address())));
   });
+}
+
+size_t doubted_etcd_disks(const Cluster& cluster) {
+  const auto doubted = [&](const Process& member) {
+    return member.host == cluster.host && holds_own_data(cluster, member.address()) &&
+           (!has_etcd_data(cluster.data_of(member.address())) || is_swapped(cluster, member));
+  };
+  return static_cast<size_t>(std::ranges::count_if(cluster.facility.processes("etcd"), doubted));
 }
 
 std::vector<std::string> prepare_etcd_member(shell::RealEnv& env, const Cluster& cluster,

@@ -12,7 +12,8 @@ namespace halvard::cluster {
 ///
 /// A member cannot tell an old copy of its disk from the real one, and with either that or an empty
 /// disk it would break promises that it made. So whenever the others work without it, it leaves,
-/// wipes its disk and joins as a new member. It starts from its disk only when they do not.
+/// wipes its disk and joins as a new member. It starts from its disk only when they do not, and
+/// then only if its host knows that disk as the one that it last ran with.
 std::vector<std::string> prepare_etcd_member(shell::RealEnv& env, const Cluster& cluster,
                                              const Process& member);
 
@@ -26,5 +27,9 @@ inline constexpr const char* kFoundedMetric = "etcd_founded";
 /// Whether this host's members have their own disks, and nothing on them. `halvard up` reports it.
 bool etcd_disks_are_empty(const Cluster& cluster);
 inline constexpr const char* kEmptyEtcdMetric = "etcd_disks_empty";
+
+/// How many of this host's members have an empty disk, or another than they last ran with.
+size_t doubted_etcd_disks(const Cluster& cluster);
+inline constexpr const char* kDoubtedEtcdMetric = "etcd_disks_doubted";
 
 }  // namespace halvard::cluster

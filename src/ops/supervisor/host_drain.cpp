@@ -10,6 +10,8 @@
 namespace halvard::cluster {
 namespace {
 
+namespace fs = std::filesystem;
+
 /// A log node that has been given a stream counts what it lacks of it within this time.
 constexpr Duration kDrainPause = 2s;
 
@@ -67,6 +69,25 @@ Places with_drained(const Facility& facility, const std::string& host, bool drai
   return places;
 }
 
+/// Nobody copies the data of an instrument that has left the facility file.
+void refuse_unfiled_data(shell::RealEnv& env, const Survey& found, const std::string& host) {
+  for (const Finding& up : found.supervisors) {
+    if (up.process.host != host || !up.answered) continue;
+    give_order(env, supervisor_address(host), {SupervisorOrder::Kind::kCheckDrain});
+  }
+  for (const Finding& finding : found.processes) {
+    const auto stranded = finding.report.metrics.find("pieces_stranded_stripes");
+    if (finding.process.host != host || stranded == finding.report.metrics.end() ||
+        stranded->second == 0) {
+      continue;
+    }
+    throw Error(
+        "{} holds the last events of an instrument that is no longer in the facility file, and no "
+        "other host would get them. Put the instrument back until the drain has ended",
+        finding.report.name);
+  }
+}
+
 /// Why the host is still needed, or nothing.
 std::string why_needed(const Survey& found, const std::string& host) {
   for (const Finding& finding : found.processes) {
@@ -76,7 +97,9 @@ std::string why_needed(const Survey& found, const std::string& host) {
     };
     if (is_idle_member(finding)) return fmt::format("{} is not at work yet", report.name);
     if (metric("log_missing_entries") > 0) return fmt::format("{} is copying entries", report.name);
-    if (finding.process.host != host) continue;
+    // It may be the one that is to get the copies.
+    const bool unknown = finding.process.role == "log" && report.state != "running";
+    if (finding.process.host != host && !unknown) continue;
     if (report.state != "running") return fmt::format("{} is {}", report.name, report.state);
     if (const double streams = metric("archive_streams_needed"); streams > 0) {
       return fmt::format("{} streams of {} are being copied", streams, report.name);
@@ -104,6 +127,30 @@ HostRecord record_after(const Cluster& cluster, const SupervisorOrder& order) {
   return record;
 }
 
+void refuse_unfiled_archives(const Cluster& cluster) {
+  const auto has_entries = [](const fs::directory_entry& file) {
+    return file.path().extension() == ".entries";
+  };
+  for (const Process& archiver : cluster.facility.processes("archiver")) {
+    if (archiver.host != cluster.host) continue;
+    const fs::path streams = cluster.data_of(archiver.address()) / "streams";
+    if (!fs::exists(streams)) continue;
+    for (const fs::directory_entry& folder : fs::directory_iterator(streams)) {
+      const std::string name = folder.path().filename();
+      if (!folder.is_directory() ||
+          std::ranges::count(cluster.facility.instruments, name, &Instrument::name) > 0 ||
+          std::ranges::none_of(fs::recursive_directory_iterator(folder), has_entries)) {
+        continue;
+      }
+      throw Error(
+          "it holds an archive of '{}', which is no longer in the facility file, so no other host "
+          "would copy it. Put the instrument back until the drain has ended. If its data is not "
+          "wanted in the cluster, move {} away",
+          name, folder.path().string());
+    }
+  }
+}
+
 void part_etcd(shell::RealEnv& env, const Cluster& cluster) {
   for (uint32_t moved = 0; moved < cluster.facility.etcds; ++moved) {
     const Cluster now = load_cluster(cluster.file);
@@ -118,6 +165,7 @@ void part_etcd(shell::RealEnv& env, const Cluster& cluster) {
 void drain_host(shell::RealEnv& env, const Cluster& cluster, const std::string& host,
                 bool draining) {
   with_drained(cluster.facility, host, draining);
+  if (draining) refuse_unfiled_data(env, survey_disks(cluster), host);
   const auto members = std::ranges::count(cluster.facility.hosts.at("etcd"), host);
   if (draining && members > 1) part_etcd(env, cluster);
   if (draining && members > 0) await_etcd(env, cluster, host);
@@ -144,6 +192,7 @@ void await_drained(shell::RealEnv& env, const Cluster& cluster, const std::strin
           "own copies. If it is gone for good, take it out of the facility file",
           host);
     }
+    refuse_unfiled_data(env, found, host);
     const std::string reason = why_needed(found, host);
     if (reason.empty() && said.empty()) return;
     if (std::exchange(said, reason) != reason && !reason.empty()) progress(reason);

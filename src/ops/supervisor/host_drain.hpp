@@ -27,4 +27,7 @@ void drain_host(shell::RealEnv& env, const Cluster& cluster, const std::string& 
 void await_drained(shell::RealEnv& env, const Cluster& cluster, const std::string& host,
                    const std::function<void(const std::string&)>& progress);
 
+/// Throws `Error` if this host has an archive of an instrument that the facility file lacks.
+void refuse_unfiled_archives(const Cluster& cluster);
+
 }  // namespace halvard::cluster

@@ -10,6 +10,7 @@
 #include "base/error.hpp"
 #include "cluster/access/client_file.hpp"
 #include "cluster/access/facility_file.hpp"
+#include "cluster/access/label.hpp"
 #include "cluster/access/presence.hpp"
 #include "cluster/state/hindrance.hpp"
 #include "cluster/state/own_disk.hpp"
@@ -20,6 +21,7 @@
 #include "ops/supervisor/first_descriptions.hpp"
 #include "ops/supervisor/host_agreement.hpp"
 #include "ops/supervisor/host_drain.hpp"
+#include "ops/supervisor/protocol.hpp"
 #include "ops/supervisor/spawn.hpp"
 #include "ops/supervisor/supervisor.hpp"
 #include "ops/supervisor/supervisor_order.hpp"
@@ -63,6 +65,36 @@ void refuse_to_be_a_twin(const Cluster& cluster) {
       cluster.host, cluster.facility.first_port);
 }
 
+void refuse_another_version(const Cluster& cluster) {
+  std::vector<std::string> hosts = other_hosts(cluster);
+  if (hosts.empty()) return;
+  hosts.resize(std::min(hosts.size(), kHostsAskedAtOnce));
+  shell::RealEnv env("version", cluster.network());
+  require_own_protocol(env, cluster, hosts);
+}
+
+/// A host that was replaced while it was off would run doubles of its successor's processes. This
+/// is for one whose file has not changed since, as it would have to if it were being added again.
+void refuse_to_be_a_stray(const Cluster& cluster) {
+  const auto has_this_host = [&](const HostRecord& record) {
+    return std::ranges::any_of(record.places, [&](const auto& role) {
+      return std::ranges::count(role.second, cluster.host) > 0;
+    });
+  };
+  const HostRecord own = record_of(cluster);
+  if (!has_this_host(own)) return;
+  for (const auto& [host, record] : ask_other_hosts(cluster)) {
+    if (record.cluster != own.cluster || record.changes <= own.changes || has_this_host(record) ||
+        places_fit(cluster.facility, record.places)) {
+      continue;
+    }
+    throw Error(
+        "{} has a newer facility file, in which other hosts have replaced {}. To take part again, "
+        "this host needs a file that names it, and the others `halvard reload --all`",
+        host, cluster.host);
+  }
+}
+
 class Up {
  public:
   Up(UpOptions options, PreparedDirectory prepared, bool fresh,
@@ -102,6 +134,7 @@ class Up {
   }
 
   void obey(const SupervisorOrder& order) {
+    if (order.kind == SupervisorOrder::Kind::kCheckDrain) return refuse_unfiled_archives(cluster_);
     if (order.kind == SupervisorOrder::Kind::kReload) {
       PreparedDirectory again =
           prepare_data_directory(options_.facility_file, options_.data, cluster_.host);
@@ -162,6 +195,8 @@ class Up {
     report.metrics["replacements_left"] += static_cast<double>(edits_.left());
     report.metrics[kFoundedMetric] = fs::exists(founded_marker(cluster_)) ? 1 : 0;
     report.metrics[kEmptyEtcdMetric] = etcd_disks_are_empty(cluster_) ? 1 : 0;
+    report.metrics[kDoubtedEtcdMetric] = static_cast<double>(doubted_etcd_disks(cluster_));
+    report.metrics[kProtocolMetric] = kProtocol;
     // These pass while a change goes from host to host, so they must not stop it.
     report.parts.push_back({.name = "hosts", .problems = agreement_.problems()});
     report.parts.push_back({.name = "tables", .problems = table_problems_});
@@ -314,11 +349,16 @@ void run_up(UpOptions options, const std::function<void(const Cluster&)>& on_rea
   if (fresh) {
     fs::remove_all(run / "programs");
     forget_disks_in_use(run);
+    note_protocol(run);
   }
+  require_own_protocol(run);
   const bool first = !fs::exists(options.data / kClientFile);
+  const std::optional<Label> label = read_label(options.data);
   PreparedDirectory prepared =
       prepare_data_directory(options.facility_file, options.data, options.host);
   refuse_to_be_a_twin(prepared.cluster);
+  refuse_another_version(prepared.cluster);
+  if (fresh && label == read_label(options.data)) refuse_to_be_a_stray(prepared.cluster);
   shell::make_private_directory(options.data / "logs");
 
   // The workers of a node that dies then become this process's children, and leave no zombies.

@@ -70,6 +70,11 @@ void Trimmer::add_to(Report& report) const {
       std::ranges::count_if(store_.segments(), [this](const store::SegmentId& segment) {
         return is_stripe(segment.stream) && !store_.held(segment).empty();
       }));
+  report.metrics["pieces_stranded_stripes"] = static_cast<double>(
+      std::ranges::count_if(store_.segments(), [this](const store::SegmentId& segment) {
+        return is_stripe(segment.stream) && !store_.held(segment).empty() &&
+               archivers_of(roster_, segment.stream).empty();
+      }));
 }
 
 }  // namespace halvard::pieces

@@ -1,0 +1,21 @@
+# One etcd disk from an undone history won a cold start
+
+**Found by** Independent test of restores and upgrades, by a model.
+
+**How it showed** After a restore, one member got its disk of the undone history back. It had the highest term
+and was elected, and all log nodes were excluded.
+
+**Cause** With no majority running, every member started from its disk.
+
+**Fix** Each start leaves a random number on the disk and another copy in the host's data directory. A member
+whose two differ waits for the others, and joins them empty. If a second disk is swapped or empty too, there
+is no better majority, and it starts as before.
+
+**On the way** Letting the log's disks overrule etcd was thought through and not built: once the undone chains
+have dropped their early segments, true disks pass for old ones and object to nothing.
+
+**Cost** Two small files. A swapped disk and one dead host leave etcd down until that host is back or
+replaced. A whole data directory from an undone history carries both numbers, so it still passes; the log
+nodes of the other hosts are then excluded untouched, and the status gives the cure.
+
+**Test** `test_an_etcd_disk_that_a_restore_undid_loses_a_cold_start`.
