@@ -17,11 +17,13 @@ groups:
           summary: "{{ $labels.instrument }} {{ $labels.process }} does not answer."
 
       - alert: HalvardLogQuorumLost
-        expr: sum(max by (process) (halvard_up{role="log"})) < 2
+        expr: >-
+          sum(max by (process) (halvard_up{role="log"})) < 2
+          or max(halvard_log_streams_without_quorum) > 0
         for: 10s
         labels: { severity: page }
         annotations:
-          summary: Fewer than two log nodes answer, so no event is being saved.
+          summary: Fewer than two of a stream's log nodes answer, so it saves nothing.
 
       - alert: HalvardNoLeadingRoot
         expr: >-

@@ -14,12 +14,12 @@ namespace {
 
 using testing::ElementsAre;
 
-std::string instrument_named(const std::string& name) {
+std::string instrument_named(const std::string& name, uint32_t nodes = 4) {
   return fmt::format(
-      "[[instrument]]\nname = '{}'\npulse_hz = 60\nprocesses = {{ workers = 8, nodes = 4 }}\n"
+      "[[instrument]]\nname = '{}'\npulse_hz = 60\nprocesses = {{ workers = 8, nodes = {} }}\n"
       "bank = [{{ name = 'a', width = 64, height = 64, first_id = 0 }},\n"
       "        {{ name = 'b', width = 64, height = 64, first_id = 4096 }}]\n",
-      name);
+      name, nodes);
 }
 
 Facility changed(const Places& before, const std::string& keys,
@@ -70,6 +70,30 @@ TEST(Moves, ADrainedHostWorksAgainWhenOnlyTwoOthersAreLeft) {
   EXPECT_THAT(after.drained, testing::IsEmpty());
   EXPECT_THAT(hosts_of(after, "etcd"), testing::UnorderedElementsAre("h1", "h2", "h4"));
   EXPECT_THAT(after.ring, testing::UnorderedElementsAre("log-0", "log-1", "log-3"));
+}
+
+TEST(Moves, ANewInstrumentMovesNoProcessOfAnother) {
+  for (const int hosts : {3, 4, 5, 7, 12}) {
+    const std::string keys = fmt::format("hosts = 'h[1-{}]'", hosts);
+    std::string instruments;
+    Places before;
+    for (const uint32_t nodes : {2, 1, 4, 8, 1, 3}) {
+      instruments += instrument_named(fmt::format("i{}", before.size()), nodes);
+      const Places after = places_of(changed(before, keys, instruments));
+      for (const auto& [role, placed] : before) {
+        if (role == "gateway") continue;
+        EXPECT_EQ(after.at(role), placed) << role << " on " << hosts << " hosts";
+      }
+      before = after;
+    }
+  }
+}
+
+TEST(Moves, ADrainedNodeStaysSoThroughAnyChange) {
+  Places places = places_of(by_role({}, "", "log = 'h[1-3]'"));
+  places[kDrainedNodes] = {"one/node-01", "one/node-77"};
+  places = places_of(by_role(places, "", "log = 'h[2-4]'"));
+  EXPECT_THAT(changed(places, "hosts = 'h[1-5]'").drained_nodes, ElementsAre("one/node-01"));
 }
 
 TEST(Moves, ASourceIsOfferedOneLogNodeOfEachMachine) {

@@ -24,5 +24,14 @@ TEST(SlowHosts, AreThoseWhoseLateNodesStillAnswer) {
   EXPECT_THAT(survey.supervisors[2].report.problems, testing::IsEmpty());
 }
 
+TEST(SlowHosts, DoNotIncludeThatOfADrainedNode) {
+  const Process node{"node", "a", 0, "one"};
+  Survey survey{.processes = {{node, {}, true, {node.address(), "draining"}},
+                              {.report = {.parts = {{node.address(), tree::kLateChild}}}}},
+                .supervisors = {{.process = {.host = "one"}}, {.process = {.host = "two"}}}};
+  name_slow_hosts(survey);
+  EXPECT_THAT(survey.supervisors[0].report.problems, testing::IsEmpty());
+}
+
 }  // namespace
 }  // namespace halvard::cluster

@@ -3,6 +3,7 @@
 #include <gmock/gmock.h>
 
 #include "log/fixture.hpp"
+#include "storage/log/placement.hpp"
 #include "storage/log/recovery_orders.hpp"
 
 namespace halvard::log {
@@ -70,6 +71,27 @@ TEST_F(RestartTest, AnEmptyDiskIsNotCleanUntilItIsFull) {
   world.restart("log-1");
   time_until([&] { return is_clean(1) || logs.report(1).metrics.at("log_missing_entries") == 0; });
   EXPECT_EQ(entries_on(1), 20);
+}
+
+class SpareNodeTest : public LogTest {
+ protected:
+  SpareNodeTest() : LogTest(4) {}
+};
+
+TEST_F(SpareNodeTest, AStreamThatCannotMoveToTheSpareIsReportedWithoutAQuorum) {
+  write(open_writer("a"), 5);
+  const std::vector<Address> nodes = preferred_nodes(logs.roster(), kStream);
+  const auto reported = [&] {
+    return logs.report(number_of(nodes[3]).value_or(0)).metrics["log_streams_without_quorum"];
+  };
+  world.set_etcd_up(false);
+  world.kill(nodes[0]);
+  world.run_for(10s);
+  EXPECT_EQ(reported(), 0);
+  world.kill(nodes[1]);
+  time_until([&] { return reported() == 1; });
+  world.set_etcd_up(true);
+  time_until([&] { return reported() == 0; });
 }
 
 }  // namespace

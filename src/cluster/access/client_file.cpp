@@ -61,7 +61,7 @@ toml::table client_table(const Cluster& cluster) {
 void write_places(const Facility& facility, toml::table& description) {
   toml::table places;
   for (const auto& [key, placed] : places_of(facility)) {
-    const bool in_table = facility.pool.empty() && key != "archiver";
+    const bool in_table = facility.pool.empty() && (key == "etcd" || key == "log");
     toml::array hosts;
     for (const std::string& host : in_table ? facility.hosts.at(key) : placed) {
       hosts.push_back(host);

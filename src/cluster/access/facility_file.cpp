@@ -235,6 +235,7 @@ Facility load_facility(const toml::table& file) {
     facility.archivers = count_archivers(facility);
     if (named) check_ports(facility);
   }
+  keep_drained_nodes(facility, places);
   return facility;
 }
 

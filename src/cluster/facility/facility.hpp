@@ -66,6 +66,8 @@ struct Facility {
   std::vector<std::string> pool;
   /// Those of `pool` that are given no work.
   std::vector<std::string> drained;
+  /// The nodes that are to take no work, on whatever host they run.
+  std::vector<Address> drained_nodes;
   /// The log nodes that take new data, in the order of their ring. If empty, all do.
   std::vector<Address> ring;
   /// By host.

@@ -199,7 +199,9 @@ class Placer {
     }
     std::vector<bool> is_new(units.size());
     for (size_t unit = 0; unit < units.size(); ++unit) is_new[unit] = !units[unit].host;
-    spread_units(units, rooms_, {.racks = false});
+    // Only a change of hosts evens the load out, so that no instrument disturbs another.
+    const bool other_hosts = before_[kRing] != next_[kRing] || before_["log"] != next_["log"];
+    spread_units(units, rooms_, {.racks = false, .moves = other_hosts});
     const log::Roster ring = ring_roster(facility_, next_);
     even_out_copies(units, is_new, rooms_,
                     std::bind_front(&Placer::copy_hosts, this, std::cref(ring)));
@@ -264,7 +266,9 @@ std::optional<Places> with_etcd_parted(const Facility& facility) {
     Places places = places_of(facility);
     places["etcd"][member - 1].clear();
     places = next_places(facility, places);
-    if (breadth(places["etcd"]) > breadth(facility.hosts.at("etcd"))) return places;
+    if (breadth(places["etcd"]) <= breadth(facility.hosts.at("etcd"))) continue;
+    if (!facility.drained_nodes.empty()) places[kDrainedNodes] = facility.drained_nodes;
+    return places;
   }
   return std::nullopt;
 }
@@ -287,6 +291,7 @@ void put_places(Facility& facility, Places places) {
   facility.drained = std::move(places[kDrained]);
   places.erase(kRing);
   places.erase(kDrained);
+  places.erase(kDrainedNodes);
   facility.hosts = std::move(places);
   check_ports(facility);
 }

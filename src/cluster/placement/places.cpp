@@ -73,8 +73,9 @@ Places places_of(const Facility& facility) {
     places = facility.hosts;
     places[kRing] = facility.ring;
     places[kDrained] = facility.drained;
-    return places;
   }
+  if (!facility.drained_nodes.empty()) places[kDrainedNodes] = facility.drained_nodes;
+  if (!facility.pool.empty()) return places;
   for (const std::string role : kRolesWithDisks) {
     if (!facility.hosts.contains(role == "archiver" ? "log" : role)) continue;
     for (const Process& process : facility.processes(role)) places[role].push_back(process.host);
@@ -83,8 +84,10 @@ Places places_of(const Facility& facility) {
 }
 
 void keep_places(Facility& facility, const Places& before) {
+  keep_drained_nodes(facility, before);
   if (!facility.pool.empty()) return put_places(facility, next_places(facility, before));
   Places places = places_of(facility);
+  places.erase(kDrainedNodes);
   for (auto& [role, hosts] : places) {
     const size_t count = hosts.size();
     if (before.contains(role)) hosts = before.at(role);
@@ -93,6 +96,12 @@ void keep_places(Facility& facility, const Places& before) {
     facility.hosts[role] = deal_hosts(facility.hosts[role], hosts);
   }
   if (places.contains("archiver")) keep_archivers(facility, places["archiver"]);
+}
+
+void keep_drained_nodes(Facility& facility, const Places& before) {
+  const auto found = before.find(kDrainedNodes);
+  facility.drained_nodes = found == before.end() ? std::vector<Address>() : found->second;
+  std::erase_if(facility.drained_nodes, [&](const Address& node) { return !facility.find(node); });
 }
 
 void put_archivers(Facility& facility, std::vector<std::string> hosts) {

@@ -14,6 +14,9 @@ namespace halvard::cluster {
 
 inline constexpr std::array<const char*, 3> kRolesWithDisks{"etcd", "log", "archiver"};
 
+/// A key of `Places` beside the roles', if there are any such nodes.
+inline constexpr const char* kDrainedNodes = "drained_nodes";
+
 /// Those of the roles with disks, or all if the hosts are one list. Empty if it names no hosts.
 Places places_of(const Facility& facility);
 
@@ -22,6 +25,9 @@ Places places_of(const Facility& facility);
 /// rewrites the lists of etcd's and the log's hosts, to have one entry for each process and then
 /// the spare hosts. Every host that starts from the same places ends with the same.
 void keep_places(Facility& facility, const Places& before);
+
+/// Takes those that the facility still has.
+void keep_drained_nodes(Facility& facility, const Places& before);
 
 /// Gives a table by role an archiver for each of these.
 void put_archivers(Facility& facility, std::vector<std::string> hosts);

@@ -9,6 +9,7 @@
 #include "cluster/access/presence.hpp"
 #include "cluster/state/survey.hpp"
 #include "model/instrument/names.hpp"
+#include "ops/supervisor/host_drain.hpp"
 #include "ops/supervisor/spawn.hpp"
 #include "ops/supervisor/supervisor.hpp"
 #include "ops/supervisor/supervisor_order.hpp"
@@ -30,7 +31,10 @@ class NodeProcess final : public Role {
           const auto part = std::ranges::find(report.parts, worker.name(), &Report::name);
           done(Supervisor::Condition{part != report.parts.end() && part->state == "running"});
         }) {
-    if (fs::exists(drain_marker())) node_.set_draining(true);
+    if (fs::exists(drain_marker(cluster, own.address())) ||
+        std::ranges::count(cluster.facility.drained_nodes, own.address()) > 0) {
+      node_.set_draining(true);
+    }
     std::vector<Process> workers = cluster.facility.processes("worker", own.instrument);
     std::erase_if(workers,
                   [&](const Process& worker) { return node_of(cluster.facility, worker) != own; });
@@ -50,8 +54,7 @@ class NodeProcess final : public Role {
   }
 
  private:
-  /// Both outlast this process, so that a restart undoes no order.
-  fs::path drain_marker() const { return cluster_.data / (flat_name(own_.address()) + ".drained"); }
+  /// It outlasts this process, so that a restart undoes no order.
   fs::path program_note() const {
     return cluster_.run_directory() / "programs" / flat_name(own_.address());
   }
@@ -63,11 +66,11 @@ class NodeProcess final : public Role {
         if (!supervisor_.replace(order.worker)) throw Error("{} is not its worker", order.worker);
         return;
       case SupervisorOrder::Kind::kDrain:
-        shell::write_private_file(drain_marker(), "");
+        shell::write_private_file(drain_marker(cluster_, own_.address()), "");
         spdlog::info("draining");
         return node_.set_draining(true);
       case SupervisorOrder::Kind::kUndrain:
-        fs::remove(drain_marker());
+        fs::remove(drain_marker(cluster_, own_.address()));
         spdlog::info("taking work again");
         return node_.set_draining(false);
       default:

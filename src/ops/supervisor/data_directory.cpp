@@ -17,8 +17,12 @@
 #include "model/instrument/kept_tables.hpp"
 #include "model/instrument/strict_table.hpp"
 #include "ops/supervisor/first_descriptions.hpp"
+#include "ops/supervisor/host_drain.hpp"
 #include "platform/files.hpp"
 #include "platform/sockets.hpp"
+#include "storage/log/chain.hpp"
+#include "storage/store/journal_file.hpp"
+#include "storage/store/record.hpp"
 
 namespace halvard::cluster {
 namespace {
@@ -158,6 +162,21 @@ HostRecord find_basis(const Cluster& cluster, const std::optional<Cluster>& earl
   return prevailing(others(), cluster.facility).value_or(std::move(founding));
 }
 
+bool has_stored(const Cluster& cluster, const Process& process) {
+  if (std::ranges::count(kRolesWithDisks, process.role) == 0) return false;
+  const fs::path directory = cluster.data_of(process.address());
+  try {
+    if (!fs::exists(directory)) return false;
+    if (process.role == "etcd") return fs::exists(directory / "member");
+    if (process.role == "archiver") return has_archived_entries(directory);
+    const auto notes =
+        store::load_value<store::Notes>(*store::local_file_system(), directory / store::kNotesFile);
+    return notes && !log::saved_views(*notes).empty();
+  } catch (const std::runtime_error&) {
+    return true;
+  }
+}
+
 /// Writes the host's label and its `client.toml`, which then says where each process is.
 Cluster put_in_force(Cluster cluster, toml::table description, const HostRecord& basis) {
   keep_places(cluster.facility, basis.places);
@@ -208,6 +227,13 @@ PreparedDirectory prepare_data_directory(const fs::path& facility_file, const fs
   if (cluster.facility.first_port == 0) pick_ports(cluster, earlier.value_or(cluster).ports);
   return {put_in_force(cluster, std::move(description), find_basis(cluster, earlier, others)),
           problems, std::move(edits)};
+}
+
+bool has_only_guessed(const Cluster& cluster) {
+  return cluster.identity == first_identity(cluster.credentials) &&
+         std::ranges::none_of(cluster.facility.processes(), [&](const Process& process) {
+           return process.host == cluster.host && has_stored(cluster, process);
+         });
 }
 
 Cluster adopt_places(const Cluster& cluster, const HostRecord& record) {

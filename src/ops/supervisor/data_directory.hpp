@@ -27,4 +27,8 @@ PreparedDirectory prepare_data_directory(const std::filesystem::path& facility_f
 /// Writes `client.toml` again, with the places of another host's record.
 Cluster adopt_places(const Cluster& cluster, const HostRecord& record);
 
+/// Whether the host took its cluster's identity from the credentials, as one does that starts empty
+/// and alone, and has stored nothing since. A cluster keeps that of its first credentials.
+bool has_only_guessed(const Cluster& cluster);
+
 }  // namespace halvard::cluster

@@ -4,6 +4,8 @@
 
 #include <algorithm>
 
+#include "ops/supervisor/data_directory.hpp"
+
 namespace halvard::cluster {
 
 HostAgreement::HostAgreement(shell::RealEnv& env, const Cluster& cluster,
@@ -43,8 +45,9 @@ void HostAgreement::hear(const HostRecords& records) {
   differing_.clear();
   HostRecord own = record_of(cluster_);
   for (const auto& [host, record] : records) {
-    if (record.cluster == own.cluster && places_fit(cluster_.facility, record.places) &&
-        supersedes(record, own, cluster_.facility)) {
+    const bool better = record.cluster == own.cluster ? supersedes(record, own, cluster_.facility)
+                                                      : has_only_guessed(cluster_);
+    if (better && places_fit(cluster_.facility, record.places)) {
       adopt_(record);
       own = record_of(cluster_);
     }

@@ -7,7 +7,8 @@ namespace halvard::cluster {
 /// Keeps comparing a host's record with the others', for `halvard up`.
 class HostAgreement {
  public:
-  /// `adopt` is given a record of this cluster whose places are to replace this host's.
+  /// `adopt` is given a record whose places are to replace this host's. It is of this cluster,
+  /// unless the host `has_only_guessed` which that is.
   /// `cluster` outlives it, and may change.
   HostAgreement(shell::RealEnv& env, const Cluster& cluster,
                 std::function<void(const HostRecord&)> adopt);

@@ -1,6 +1,7 @@
 #include "ops/supervisor/host_drain.hpp"
 
 #include <algorithm>
+#include <set>
 
 #include "base/error.hpp"
 #include "cluster/placement/placement.hpp"
@@ -16,6 +17,7 @@ namespace fs = std::filesystem;
 constexpr Duration kDrainPause = 2s;
 
 constexpr Duration kEtcdMoveLimit = 60s;
+constexpr const char* kOvertaken = "another order has moved a member of etcd meanwhile";
 
 /// Asks those of the processes that have disks, by the places of the moment.
 Survey survey_disks(const Cluster& now) {
@@ -31,14 +33,16 @@ bool is_idle_member(const Finding& finding) {
   return finding.process.role == "etcd" && (!finding.answered || !finding.report.problems.empty());
 }
 
-/// Until every member works, but for those on the host `excused`.
-void await_etcd(shell::RealEnv& env, const Cluster& cluster, const std::string& excused = {}) {
+/// Until every member works, but for those on the host `excused`. Returns their hosts.
+std::vector<std::string> await_etcd(shell::RealEnv& env, const Cluster& cluster,
+                                    const std::string& excused = {}) {
   for (const Instant started = env.now();; env.run_for(kDrainPause)) {
-    const Survey found = survey_disks(load_cluster(cluster.file));
+    const Cluster now = load_cluster(cluster.file);
+    const Survey found = survey_disks(now);
     const auto idle = std::ranges::find_if(found.processes, [&](const Finding& finding) {
       return is_idle_member(finding) && finding.process.host != excused;
     });
-    if (idle == found.processes.end()) return;
+    if (idle == found.processes.end()) return now.facility.hosts.at("etcd");
     if (env.now() - started < kEtcdMoveLimit) continue;
     throw Error("{} on {} is not at work, so no other member of etcd can be moved",
                 idle->report.name, idle->process.host);
@@ -52,6 +56,22 @@ void order_places(shell::RealEnv& env, const Cluster& cluster, const SupervisorO
   const auto newest =
       std::ranges::max_element(records, {}, [](const auto& item) { return item.second.changes; });
   give_order(env, supervisor_address(newest->first), order);
+}
+
+bool is_overtaken(const Error& error) {
+  return std::string_view(error.what()).ends_with(kOvertaken);
+}
+
+/// Gives an order that moves a member of etcd, once the others work and none has moved since.
+void order_etcd_move(shell::RealEnv& env, const Cluster& cluster, SupervisorOrder order) {
+  for (const Instant started = env.now();; env.run_for(kDrainPause)) {
+    order.etcd_hosts = await_etcd(env, cluster, order.host);
+    try {
+      return order_places(env, cluster, order);
+    } catch (const Error& error) {
+      if (!is_overtaken(error) || env.now() - started > kEtcdMoveLimit) throw;
+    }
+  }
 }
 
 Places with_drained(const Facility& facility, const std::string& host, bool draining) {
@@ -121,16 +141,42 @@ HostRecord record_after(const Cluster& cluster, const SupervisorOrder& order) {
     record.places = with_drained(cluster.facility, order.host, draining);
   } else if (order.kind == SupervisorOrder::Kind::kPartEtcd) {
     record.places = with_etcd_parted(cluster.facility).value_or(record.places);
+  } else if (order.kind == SupervisorOrder::Kind::kDrain ||
+             order.kind == SupervisorOrder::Kind::kUndrain) {
+    std::set<Address> nodes(record.places[kDrainedNodes].begin(),
+                            record.places[kDrainedNodes].end());
+    for (const Address& node : order.nodes) {
+      nodes.erase(node);
+      if (order.kind == SupervisorOrder::Kind::kDrain) nodes.insert(node);
+    }
+    record.places[kDrainedNodes].assign(nodes.begin(), nodes.end());
+    if (nodes.empty()) record.places.erase(kDrainedNodes);
   } else {
     throw Error("that order is for a node");
   }
+  // Two members that move at once leave no majority.
+  const std::vector<std::string>& members = cluster.facility.hosts.at("etcd");
+  const bool moves_member = order.kind == SupervisorOrder::Kind::kPartEtcd ||
+                            (draining && std::ranges::count(members, order.host) > 0);
+  if (moves_member && order.etcd_hosts != members) throw Error("{}", kOvertaken);
   return record;
 }
 
+void record_node_drain(shell::RealEnv& env, const Cluster& cluster, std::vector<Address> nodes,
+                       bool draining) {
+  if (cluster.facility.first_port == 0) return;
+  order_places(env, cluster,
+               {.kind = draining ? SupervisorOrder::Kind::kDrain : SupervisorOrder::Kind::kUndrain,
+                .nodes = std::move(nodes)});
+}
+
+bool has_archived_entries(const fs::path& folder) {
+  return std::ranges::any_of(
+      fs::recursive_directory_iterator(folder),
+      [](const fs::directory_entry& file) { return file.path().extension() == ".entries"; });
+}
+
 void refuse_unfiled_archives(const Cluster& cluster) {
-  const auto has_entries = [](const fs::directory_entry& file) {
-    return file.path().extension() == ".entries";
-  };
   for (const Process& archiver : cluster.facility.processes("archiver")) {
     if (archiver.host != cluster.host) continue;
     const fs::path streams = cluster.data_of(archiver.address()) / "streams";
@@ -139,7 +185,7 @@ void refuse_unfiled_archives(const Cluster& cluster) {
       const std::string name = folder.path().filename();
       if (!folder.is_directory() ||
           std::ranges::count(cluster.facility.instruments, name, &Instrument::name) > 0 ||
-          std::ranges::none_of(fs::recursive_directory_iterator(folder), has_entries)) {
+          !has_archived_entries(folder)) {
         continue;
       }
       throw Error(
@@ -155,8 +201,7 @@ void part_etcd(shell::RealEnv& env, const Cluster& cluster) {
   for (uint32_t moved = 0; moved < cluster.facility.etcds; ++moved) {
     const Cluster now = load_cluster(cluster.file);
     if (!with_etcd_parted(now.facility)) return;
-    await_etcd(env, now);
-    order_places(env, now, {SupervisorOrder::Kind::kPartEtcd});
+    order_etcd_move(env, now, {SupervisorOrder::Kind::kPartEtcd});
     env.run_for(kDrainPause);
     await_etcd(env, now);
   }
@@ -168,11 +213,15 @@ void drain_host(shell::RealEnv& env, const Cluster& cluster, const std::string& 
   if (draining) refuse_unfiled_data(env, survey_disks(cluster), host);
   const auto members = std::ranges::count(cluster.facility.hosts.at("etcd"), host);
   if (draining && members > 1) part_etcd(env, cluster);
-  if (draining && members > 0) await_etcd(env, cluster, host);
-  order_places(
-      env, cluster,
-      {.kind = draining ? SupervisorOrder::Kind::kDrainHost : SupervisorOrder::Kind::kUndrainHost,
-       .host = host});
+  const SupervisorOrder order{
+      .kind = draining ? SupervisorOrder::Kind::kDrainHost : SupervisorOrder::Kind::kUndrainHost,
+      .host = host};
+  try {
+    if (!draining || members == 0) return order_places(env, cluster, order);
+  } catch (const Error& error) {
+    if (!is_overtaken(error)) throw;
+  }
+  order_etcd_move(env, cluster, order);
 }
 
 void await_drained(shell::RealEnv& env, const Cluster& cluster, const std::string& host,

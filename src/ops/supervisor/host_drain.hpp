@@ -6,6 +6,7 @@
 #include <functional>
 
 #include "cluster/access/host_record.hpp"
+#include "cluster/access/presence.hpp"
 #include "ops/supervisor/supervisor_order.hpp"
 
 namespace halvard::cluster {
@@ -13,6 +14,15 @@ namespace halvard::cluster {
 /// The next record of the host whose `client.toml` this is, after an order that changes places.
 /// Throws `Error` if it cannot be obeyed.
 HostRecord record_after(const Cluster& cluster, const SupervisorOrder& order);
+
+/// Has the hosts remember that these nodes are drained, or no longer are, wherever they move.
+void record_node_drain(shell::RealEnv& env, const Cluster& cluster, std::vector<Address> nodes,
+                       bool draining);
+
+/// Is there while a node of this host is drained.
+inline std::filesystem::path drain_marker(const Cluster& cluster, const Address& node) {
+  return cluster.data / (flat_name(node) + ".drained");
+}
 
 /// Moves etcd members that share a host or rack apart, as far as they can be: one at a time, and
 /// only while all three work.
@@ -26,6 +36,9 @@ void drain_host(shell::RealEnv& env, const Cluster& cluster, const std::string& 
 /// wait.
 void await_drained(shell::RealEnv& env, const Cluster& cluster, const std::string& host,
                    const std::function<void(const std::string&)>& progress);
+
+/// Whether any stream in this folder of an archive has any.
+bool has_archived_entries(const std::filesystem::path& folder);
 
 /// Throws `Error` if this host has an archive of an instrument that the facility file lacks.
 void refuse_unfiled_archives(const Cluster& cluster);

@@ -6,6 +6,7 @@
 #include "cluster/state/survey.hpp"
 #include "model/instrument/names.hpp"
 #include "ops/supervisor/edit_sender.hpp"
+#include "ops/supervisor/host_drain.hpp"
 #include "ops/supervisor/supervisor_order.hpp"
 
 namespace halvard::cluster {
@@ -85,8 +86,12 @@ void drain(shell::RealEnv& env, const Cluster& cluster, const std::string& instr
   if (draining && std::ranges::none_of(survey(env, cluster, all).processes, stays)) {
     throw Error("no other node of {} is at work, so its frames would stop", instrument);
   }
-  for (const std::string& name : nodes) {
-    give_order(env, address_in(instrument, name),
+  std::vector<Address> addresses;
+  addresses.reserve(nodes.size());
+  for (const std::string& name : nodes) addresses.push_back(address_in(instrument, name));
+  record_node_drain(env, cluster, addresses, draining);
+  for (const Address& node : addresses) {
+    give_order(env, node,
                {draining ? SupervisorOrder::Kind::kDrain : SupervisorOrder::Kind::kUndrain});
   }
 }

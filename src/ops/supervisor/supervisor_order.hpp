@@ -17,6 +17,7 @@ struct SupervisorOrder {
     kReload,
     /// To a node.
     kReplaceWorker,
+    /// To a node, and on several hosts to any `halvard up`, which records it for the `nodes`.
     kDrain,
     kUndrain,
     /// To any `halvard up`, which tells the others.
@@ -34,7 +35,10 @@ struct SupervisorOrder {
   std::string host;
   /// The first pulse under a reloaded file's descriptions. Without it, the next possible one.
   std::optional<Pulse> at;
-  MSGPACK_DEFINE(kind, worker, program, host, at)
+  std::vector<Address> nodes;
+  /// For an order that may move a member of etcd: where the sender saw them at work.
+  std::vector<std::string> etcd_hosts;
+  MSGPACK_DEFINE(kind, worker, program, host, at, nodes, etcd_hosts)
 };
 
 struct SupervisorReply {

@@ -152,11 +152,25 @@ class Up {
   void adopt(const HostRecord& record) {
     spdlog::info("taking the places of the processes from a host that has seen more changes");
     try {
-      cluster_ = adopt_places(cluster_, record);
-    } catch (const Error& error) {
+      const Cluster before = std::exchange(cluster_, adopt_places(cluster_, record));
+      if (before.identity != cluster_.identity) start_afresh(before);
+    } catch (const std::runtime_error& error) {
       return spdlog::error("{}", error.what());
     }
     apply();
+  }
+
+  /// The host had guessed the wrong cluster, and so its processes have labelled their empty disks.
+  void start_afresh(const Cluster& guessed) {
+    spdlog::info("joining the other hosts' cluster, since this one has stored nothing");
+    for (const Process& process : own_) {
+      const Address address = process.address();
+      if (const std::optional<int> pid = cluster_.pid_of(address)) ::kill(*pid, SIGKILL);
+      if (std::ranges::count(kRolesWithDisks, process.role) == 0) continue;
+      const fs::path directory = cluster_.data_of(address);
+      const std::optional<Label> label = read_label(directory);
+      if (label && label->cluster == guessed.identity) fs::remove(directory / kLabelFile);
+    }
   }
 
   /// Those that the file no longer places here. Nodes go first, since they restart their workers.
@@ -165,6 +179,8 @@ class Up {
     for (const Address& address : claimed_addresses(cluster_.run_directory())) {
       const std::optional<Process> process = cluster_.facility.find(address);
       if (address == kUpPresence || (process && process->host == cluster_.host)) continue;
+      std::error_code ignored;
+      fs::remove(drain_marker(cluster_, address), ignored);
       if (const std::optional<int> pid = cluster_.pid_of(address)) {
         spdlog::info("ending {}, which no longer belongs on this host", address);
         ::kill(*pid, SIGKILL);

@@ -36,6 +36,7 @@ class Node final : public Role {
     uint64_t missing = 0;
     uint64_t placed = 0;
     uint64_t outlived = 0;
+    uint64_t without_quorum = 0;
     for (const auto& [name, stream] : holder_.streams()) {
       if (stream.replica.view.chain.version == 0) continue;
       report.parts.push_back(report_on(stream.replica));
@@ -43,6 +44,7 @@ class Node final : public Role {
           std::ranges::any_of(stream.replica.view.chain.segments, [&](const Segment& segment) {
             return std::ranges::count(segment.nodes, env_.address()) > 0;
           });
+      without_quorum += repair_.lacks_quorum(stream.replica.view.chain) ? 1 : 0;
       missing += repair_.missing_entries(name);
       outlived += abandoned_streams_.outlived(stream.replica.view.chain) ? 1 : 0;
     }
@@ -57,6 +59,7 @@ class Node final : public Role {
     add("log_sent_bytes_total", holder_.bytes_served);
     add("log_readers", holder_.followers());
     add("log_streams_placed", placed);
+    add("log_streams_without_quorum", without_quorum);
     add("log_missing_entries", repair_.knows_holes() ? missing : std::max<uint64_t>(missing, 1));
     add("log_repaired_entries_total", repair_.repaired_entries());
 

@@ -52,6 +52,15 @@ bool Repair::follows(const Chain& chain, const Address& node) const {
   return std::ranges::count(peers().followers(chain), node, &Peer::address) > 0;
 }
 
+bool Repair::lacks_quorum(const Chain& chain) const {
+  if (chain.quorums.empty() || !follows(chain, env().address())) return false;
+  const auto answers = [this](const Member& member) {
+    const Peer* peer = peers().find(member.address);
+    return peer != nullptr && peer->silence() < kSilenceLimit && !peer->status().failed;
+  };
+  return std::cmp_less(std::ranges::count_if(chain.quorums.back(), answers), kSyncsToCommit);
+}
+
 void Repair::link_to_followers() {
   for (const auto& [name, stream] : holder_.streams()) {
     const Chain& chain = stream.replica.view.chain;

@@ -23,6 +23,8 @@ class Repair final : Peers::Listener {
   uint64_t missing_entries(const std::string& stream) const;
   /// Whether it has learnt, since it started, how far its streams go. Until then it may lack more.
   bool knows_holes() const { return (listed_ || !etcd_answers()) && unheard_.empty(); }
+  /// Whether all but one of the nodes that may commit have fallen silent.
+  bool lacks_quorum(const Chain& chain) const;
   uint64_t repaired_entries() const { return repaired_entries_; }
   /// An election, or a start before etcd's, does not count as an outage.
   bool etcd_answers() const { return failed_polls_ < 3; }

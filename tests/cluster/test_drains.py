@@ -1,0 +1,48 @@
+"""What a drain must not leave behind."""
+
+from harness import wait_for
+from harness.hosts import SMALL
+
+
+def test_a_host_with_a_removed_instruments_data_is_drained_only_with_it(loopback_hosts):
+    hosts, cluster = loopback_hosts, loopback_hosts.cluster
+    hosts.describe_as_one_list([1, 2, 3, 9])
+    without = cluster.config.read_text()
+    with_guest = without + SMALL.replace('"small"', '"guest"')
+    cluster.config.write_text(with_guest)
+    hosts.start_all(1, 2, 3)
+    cluster.generate(1, name="guest", rate="500k")
+    keeper = wait_for(
+        lambda: next(
+            (n for n in (1, 2, 3) if any(hosts.data(n).glob("*/streams/guest/**/*.entries"))), None
+        ),
+        "an archive of the guest",
+    )
+    cluster.config.write_text(without)
+    cluster.run("reload", "--all")
+    refused = cluster.run("drain", "--host", f"{hosts.stem}{keeper}", check=False)
+    assert "archive of 'guest'" in refused.stderr
+
+    cluster.config.write_text(with_guest)
+    cluster.run("reload", "--all")
+    assert "can be taken out" in cluster.run("drain", "--host", f"{hosts.stem}{keeper}").stdout
+    cluster.run("archive", "check", "guest")
+
+
+def test_a_nodes_drain_and_its_undoing_follow_it_from_host_to_host(loopback_hosts):
+    hosts, cluster = loopback_hosts, loopback_hosts.cluster
+    hosts.describe_as_one_list([1, 2, 3, 9])
+    hosts.start_all(1, 2, 3)
+    hosts.says("Nothing is wrong")
+
+    def state_after_a_move():
+        home = cluster.process(name="node-00")["host"]
+        cluster.run("drain", "--host", home)
+        cluster.run("drain", "--host", home, "--undo")
+        hosts.says("Nothing is wrong")
+        return cluster.process(name="node-00")["state"]
+
+    cluster.run("drain", "small", "node-00")
+    assert state_after_a_move() == "draining"
+    cluster.run("drain", "small", "node-00", "--undo")
+    assert state_after_a_move() == "running"

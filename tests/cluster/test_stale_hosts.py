@@ -1,0 +1,125 @@
+"""Hosts, disks and programs that are out of step with the rest must harm nothing."""
+
+import shutil
+import signal
+
+from harness import wait_for
+
+
+def etcd_hosts(hosts):
+    return {name: on for name, (on, _) in hosts.places().items() if name.startswith("etcd")}
+
+
+def etcd_log(hosts, number, name):
+    return (hosts.data(number) / "logs" / f"{name}.log").read_text()
+
+
+def test_a_new_etcd_member_waits_for_the_other_hosts_to_change_their_files(loopback_hosts):
+    hosts, cluster = loopback_hosts, loopback_hosts.cluster
+    hosts.describe([1, 2, 3])
+    hosts.start_all(1, 2, 3)
+    hosts.says("Nothing is wrong")
+    before = hosts.places()
+    hosts.describe([1, 2, 4])
+    hosts.ups[4] = hosts.start(4)
+    wait_for(lambda: hosts.ups[4].lines, "the new host")
+    wait_for(
+        lambda: any(word in etcd_log(hosts, 4, "etcd-2") for word in ("It waits", "joining")),
+        "the new member to decide",
+    )
+    assert "joining" not in etcd_log(hosts, 4, "etcd-2")
+    assert hosts.places()["etcd-2"] == before["etcd-2"]
+
+    # The old host runs on with its old file.
+    cluster.run("reload", "--all", "--cluster", cluster.config)
+    wait_for(lambda: "hosts have it on" in etcd_log(hosts, 3, "etcd-2"), "the old member to yield")
+    assert cluster.process(name="etcd-2", state="running")["host"] == f"{hosts.stem}4"
+    assert etcd_log(hosts, 4, "etcd-2").count("joining") == 1
+
+
+def test_a_replaced_host_does_not_start_again_with_its_old_file(loopback_hosts):
+    hosts, cluster = loopback_hosts, loopback_hosts.cluster
+    hosts.describe([1, 2, 3])
+    old_file = shutil.copy(cluster.config, cluster.directory / "old.toml")
+    hosts.start_all(1, 2, 3)
+    hosts.ups[3].stop()
+    hosts.describe([1, 2, 4])
+    hosts.ups[4] = hosts.start(4)
+    wait_for(lambda: hosts.ups[4].lines, "the new host")
+    cluster.run("reload", "--all", "--cluster", cluster.config)
+
+    stray = hosts.start(3, old_file)
+    wait_for(lambda: stray.lines or not stray.running(), "the old host to start or end")
+    assert "other hosts have replaced" in stray.errors()
+
+    hosts.describe([1, 2, 4, 3])
+    again = hosts.start(3)
+    wait_for(lambda: again.lines, "the old host to start with a new file")
+
+
+def test_two_hosts_with_etcd_members_are_drained_at_once(loopback_hosts):
+    hosts, cluster = loopback_hosts, loopback_hosts.cluster
+    hosts.describe_as_one_list([1, 2, 3, 4, 9])
+    hosts.start_all(1, 2, 3, 4)
+    hosts.says("Nothing is wrong")
+    leaving = sorted(etcd_hosts(hosts).values())[:2]
+    for drain in [cluster.spawn("drain", "--host", f"{hosts.stem}{n}") for n in leaving]:
+        drain.wait()
+    hosts.says("Nothing is wrong")
+    assert not set(leaving) & set(etcd_hosts(hosts).values())
+
+
+def test_an_etcd_disk_that_a_restore_undid_loses_a_cold_start(cluster):
+    def elect_again():
+        leader = cluster.process("etcd", name="etcd-1")
+        cluster.signal(leader, signal.SIGKILL)
+        cluster.wait_for_death(leader)
+        cluster.wait_for_health()
+
+    cluster.stop()
+    sockets = shutil.ignore_patterns("run")
+    backup = shutil.copytree(cluster.data, cluster.directory / "backup", ignore=sockets)
+    for _ in range(3):
+        cluster.start()
+        elect_again()
+        cluster.stop()
+    undone = (cluster.data / "etcd-0").rename(cluster.directory / "undone")
+    shutil.rmtree(cluster.data)
+    backup.rename(cluster.data)
+    cluster.start().run("token", "create", "witness", "--watch", "*")
+    cluster.stop()
+
+    shutil.rmtree(cluster.data / "etcd-0")
+    undone.rename(cluster.data / "etcd-0")
+    cluster.start()
+    assert not cluster.status(state="excluded")
+    assert "witness" in cluster.run("token", "list").stdout
+
+
+def test_processes_of_another_protocol_are_neither_adopted_nor_joined(cluster):
+    before = {one["name"]: one["pid"] for one in cluster.status()}
+    cluster.up.stop(signal.SIGKILL)
+    # As the releases leave it.
+    (cluster.data / "run" / "protocol").unlink(missing_ok=True)
+    up = cluster.spawn("up", cluster.config, "--data", cluster.data)
+    wait_for(lambda: up.lines or not up.running(), "`halvard up` to start or end")
+    assert "stop every host with `halvard down`" in up.errors()
+    assert {one["name"]: one["pid"] for one in cluster.status()} == before
+    cluster.run("down")
+    cluster.start().wait_for_health()
+
+
+def test_an_empty_host_that_starts_first_after_new_credentials_joins(loopback_hosts):
+    hosts, cluster = loopback_hosts, loopback_hosts.cluster
+    hosts.describe_as_one_list([1, 2, 9])
+    hosts.start_all(1, 2)
+    hosts.says("Nothing is wrong")
+    for up in (cluster.up, *hosts.ups.values()):
+        up.stop()
+    for directory in (cluster.directory / "credentials", hosts.data(2)):
+        shutil.rmtree(directory)
+    hosts.describe_as_one_list([1, 2, 9])
+    hosts.ups[2] = hosts.start(2)
+    wait_for(lambda: hosts.ups[2].lines, "the empty host")
+    hosts.start_all(1)
+    hosts.says("Nothing is wrong")
