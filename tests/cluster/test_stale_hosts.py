@@ -109,6 +109,31 @@ def test_processes_of_another_protocol_are_neither_adopted_nor_joined(cluster):
     cluster.start().wait_for_health()
 
 
+def test_a_reload_is_refused_by_a_host_of_another_protocol(loopback_hosts):
+    hosts, cluster = loopback_hosts, loopback_hosts.cluster
+    hosts.describe_as_one_list([1, 2, 9])
+    hosts.start_all(1, 2)
+    hosts.ups[1].stop()
+    (hosts.data(2) / "run" / "protocol").unlink(missing_ok=True)
+    refused = cluster.run("reload", "--all", check=False)
+    assert f"{hosts.stem}2 runs a version" in refused.stderr
+    assert not refused.stdout
+    up = hosts.start(1)
+    assert up.wait(check=False) == 1
+    assert f"{hosts.stem}2 runs a version" in up.errors()
+
+
+def test_a_reload_reaches_the_hosts_after_one_that_is_down(loopback_hosts):
+    hosts, cluster = loopback_hosts, loopback_hosts.cluster
+    hosts.describe_as_one_list([1, 2, 9])
+    hosts.start_all(1, 2)
+    hosts.ups[1].stop()
+    reload = cluster.run("reload", "--all", check=False)
+    assert f"{hosts.stem}2: 0 processes left" in reload.stdout
+    assert reload.returncode == 1
+    assert f"not reloaded: {hosts.stem}1" in reload.stderr
+
+
 def test_an_empty_host_that_starts_first_after_new_credentials_joins(loopback_hosts):
     hosts, cluster = loopback_hosts, loopback_hosts.cluster
     hosts.describe_as_one_list([1, 2, 9])

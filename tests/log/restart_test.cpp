@@ -52,6 +52,18 @@ TEST_F(RestartTest, AStreamWithNoWriterAsksForAnOrderIfItsEndIsUnknown) {
   EXPECT_TRUE(give_up_node(chain, {.node = "log-2"}));
 }
 
+TEST_F(RestartTest, NoOrderIsAdvisedWithoutItsRisk) {
+  write(open_writer("a"), 5);
+  world.kill("a");
+  TestWriter& heir = start_writer("b");
+  world.set_etcd_up(false);
+  world.run_for(1s);
+  for (const char* node : {"log-1", "log-2"}) world.kill(node);
+  world.set_etcd_up(true);
+  world.run_for(10s);
+  EXPECT_THAT(heir.writer->trouble(), testing::HasSubstr("only copies of saved entries"));
+}
+
 TEST_F(RestartTest, AnIdleWriterThatWaitsForEtcdKeepsItsStream) {
   TestWriter& writer = open_writer("a");
   write(writer, 5);

@@ -18,6 +18,8 @@
 namespace halvard::cli {
 namespace {
 
+constexpr Duration kHostPatience = 30s;
+
 void announce(const cluster::Cluster& cluster) {
   const std::string line = fmt::format("ready {}/\n", cluster.gateway_urls().front());
   // Nothing here may fail: whoever read the output may be long gone.
@@ -89,8 +91,18 @@ Action define_reload(CLI::App& command) {
     // Its own host goes first, whose file then says which others there are now.
     if (!cluster.host.empty()) reload(cluster.host);
     if (!*all && !cluster.host.empty()) return 0;
-    for (const std::string& host : load().facility.host_names()) {
-      if (host != cluster.host) reload(host);
+    const cluster::Cluster now = load();
+    std::vector<std::string> silent;
+    for (const std::string& host : now.facility.host_names()) {
+      if (host == cluster.host) continue;
+      cluster::ask_hosts(now, {host}, kHostPatience).empty() ? silent.push_back(host)
+                                                             : reload(host);
+    }
+    if (!silent.empty()) {
+      throw Error(
+          "these hosts do not answer, and were not reloaded: {}. Each reads its file when it "
+          "starts",
+          fmt::join(silent, ", "));
     }
     cluster::part_etcd(env, cluster);
     return 0;

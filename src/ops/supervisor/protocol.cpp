@@ -26,10 +26,14 @@ void note_protocol(const std::filesystem::path& run_directory) {
   shell::write_private_file(run_directory / kProtocolFile, std::to_string(kProtocol));
 }
 
-void require_own_protocol(const std::filesystem::path& run_directory) {
+uint32_t noted_protocol(const std::filesystem::path& run_directory) {
   uint32_t noted = 0;
   std::ifstream(run_directory / kProtocolFile) >> noted;
-  if (noted != kProtocol) refuse_mixed_versions("this host");
+  return noted;
+}
+
+void require_own_protocol(const std::filesystem::path& run_directory) {
+  if (noted_protocol(run_directory) != kProtocol) refuse_mixed_versions("this host");
 }
 
 void require_own_protocol(shell::RealEnv& env, const Cluster& cluster,

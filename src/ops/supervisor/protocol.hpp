@@ -18,6 +18,8 @@ inline constexpr const char* kProtocolMetric = "protocol";
 
 /// For a host where nothing runs yet.
 void note_protocol(const std::filesystem::path& run_directory);
+/// That of the processes in this directory, or 0.
+uint32_t noted_protocol(const std::filesystem::path& run_directory);
 
 /// Throws `Error` if the processes in that directory were started under another protocol.
 void require_own_protocol(const std::filesystem::path& run_directory);

@@ -212,7 +212,7 @@ class Up {
     report.metrics[kFoundedMetric] = fs::exists(founded_marker(cluster_)) ? 1 : 0;
     report.metrics[kEmptyEtcdMetric] = etcd_disks_are_empty(cluster_) ? 1 : 0;
     report.metrics[kDoubtedEtcdMetric] = static_cast<double>(doubted_etcd_disks(cluster_));
-    report.metrics[kProtocolMetric] = kProtocol;
+    report.metrics[kProtocolMetric] = noted_protocol(cluster_.run_directory());
     // These pass while a change goes from host to host, so they must not stop it.
     report.parts.push_back({.name = "hosts", .problems = agreement_.problems()});
     report.parts.push_back({.name = "tables", .problems = table_problems_});

@@ -205,8 +205,11 @@ std::string Takeover::trouble() const {
         node + (answers_.contains(node) ? " acknowledged it and has lost it" : " does not answer"));
   }
   return fmt::format(
-      "its entry {} may have been saved, and {}. If that is for good, see `halvard log give-up`",
-      end_, fmt::join(doubts, " and "));
+      "its entry {} may have been saved, and {}. {}", end_, fmt::join(doubts, " and "),
+      doubts.size() == 1 ? "If that is for good, see `halvard log give-up`, which loses saved "
+                           "entries if a second disk has lost them"
+                         : "Bring one back: they may hold the only copies of saved entries, which "
+                           "`halvard log give-up` would lose");
 }
 
 }  // namespace halvard::log
