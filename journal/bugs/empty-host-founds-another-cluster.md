@@ -8,10 +8,14 @@ others, and was refused by them for good.
 **Cause** With nobody to ask, a host takes its identity from the credentials. The cluster had kept that of its
 first ones.
 
-**Fix** A host whose identity is that of the present credentials, and whose etcd member, log nodes and
-archivers have stored nothing, takes the identity of a host that has another. Its processes restart, and label
-their disks anew.
+**Fix** A host that begins empty notes that it has guessed, until it stores something or hears the same from a
+host that is sure. Meanwhile it takes the identity of a host that is sure of another. Its processes restart,
+and label their disks anew.
 
-**Cost** None.
+**On the way** The first version took every host without stored data for a guesser. One that has no disks then
+followed any stranger, for good.
 
-**Test** `test_an_empty_host_that_starts_first_after_new_credentials_joins`.
+**Cost** One more file and field. An empty host that meets only a stranger follows it.
+
+**Test** `test_an_empty_host_that_starts_first_after_new_credentials_joins` and
+`test_a_host_with_another_description_or_data_or_a_twin_is_kept_out`.

@@ -181,6 +181,7 @@ def test_a_host_with_another_description_or_data_or_a_twin_is_kept_out(loopback_
     assert cluster.process(name="etcd-0", state="excluded")
     ledger = cluster.generate(1, seed=2)
     assert cluster.audited_run(2)["exposure"]["events"] == sum(line["events"] for line in ledger)
+    assert not any("joining the other" in up.errors() for up in (cluster.up, hosts.ups[4]))
 
 
 def test_an_empty_host_joins_under_tables_that_only_the_release_accepted(loopback_hosts):

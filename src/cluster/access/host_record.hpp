@@ -27,8 +27,10 @@ struct HostRecord {
   Places places;
   /// How often `places` has changed.
   uint64_t changes = 0;
+  /// Whether it began empty, and has yet to store anything or to hear from a host that has.
+  bool guessed = false;
   std::map<std::string, uint64_t> descriptions;
-  MSGPACK_DEFINE(cluster, places, changes, descriptions)
+  MSGPACK_DEFINE(cluster, places, changes, descriptions, guessed)
 };
 
 inline constexpr Duration kHostAnswerLimit = 1s;

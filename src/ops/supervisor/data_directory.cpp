@@ -153,10 +153,15 @@ void fetch_first_descriptions(const Cluster& cluster, const toml::table& facilit
   }
 }
 
+fs::path guess_marker(const Cluster& cluster) {
+  return cluster.data / "guessed";
+}
+
 /// The record that this start carries on from: the directory's own, or else the other hosts'.
 HostRecord find_basis(const Cluster& cluster, const std::optional<Cluster>& earlier,
                       const std::function<const HostRecords&()>& others) {
   if (earlier) return record_of(*earlier);
+  shell::write_private_file(guess_marker(cluster), "");
   HostRecord founding{.cluster = first_identity(cluster.credentials),
                       .places = places_of(cluster.facility)};
   return prevailing(others(), cluster.facility).value_or(std::move(founding));
@@ -230,10 +235,15 @@ PreparedDirectory prepare_data_directory(const fs::path& facility_file, const fs
 }
 
 bool has_only_guessed(const Cluster& cluster) {
-  return cluster.identity == first_identity(cluster.credentials) &&
+  return fs::exists(guess_marker(cluster)) &&
          std::ranges::none_of(cluster.facility.processes(), [&](const Process& process) {
            return process.host == cluster.host && has_stored(cluster, process);
          });
+}
+
+void end_guessing(const Cluster& cluster) {
+  std::error_code ignored;
+  fs::remove(guess_marker(cluster), ignored);
 }
 
 Cluster adopt_places(const Cluster& cluster, const HostRecord& record) {

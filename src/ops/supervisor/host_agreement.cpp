@@ -17,7 +17,9 @@ HostAgreement::HostAgreement(shell::RealEnv& env, const Cluster& cluster,
       asking_back_ = start_asking_hosts(env_, {request.changed_host}, kHostAnswerLimit,
                                         std::bind_front(&HostAgreement::hear, this));
     }
-    return Packet::of(record_of(cluster_));
+    HostRecord own = record_of(cluster_);
+    own.guessed = has_only_guessed(cluster_);
+    return Packet::of(own);
   });
 }
 
@@ -44,9 +46,14 @@ void HostAgreement::announce_change() {
 void HostAgreement::hear(const HostRecords& records) {
   differing_.clear();
   HostRecord own = record_of(cluster_);
+  const auto confirms = [&own](const auto& item) {
+    return item.second.cluster == own.cluster && !item.second.guessed;
+  };
+  if (std::ranges::any_of(records, confirms)) end_guessing(cluster_);
   for (const auto& [host, record] : records) {
-    const bool better = record.cluster == own.cluster ? supersedes(record, own, cluster_.facility)
-                                                      : has_only_guessed(cluster_);
+    const bool better = record.cluster == own.cluster
+                            ? supersedes(record, own, cluster_.facility)
+                            : !record.guessed && has_only_guessed(cluster_);
     if (better && places_fit(cluster_.facility, record.places)) {
       adopt_(record);
       own = record_of(cluster_);

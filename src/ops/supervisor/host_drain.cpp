@@ -125,7 +125,10 @@ std::string why_needed(const Survey& found, const std::string& host) {
       return fmt::format("{} streams of {} are being copied", streams, report.name);
     }
     if (metric("log_streams_placed") + metric("pieces_held_stripes") > 0) {
-      return fmt::format("{} still holds recent events", report.name);
+      return fmt::format(
+          "{} still holds recent events; those of a silent source stay until it is restarted or "
+          "closed",
+          report.name);
     }
   }
   return {};
