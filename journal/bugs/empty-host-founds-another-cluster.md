@@ -13,7 +13,8 @@ host that is sure. Meanwhile it takes the identity of a host that is sure of ano
 and label their disks anew.
 
 **On the way** The first version took every host without stored data for a guesser. One that has no disks then
-followed any stranger, for good.
+followed any stranger, for good. And the guesser's etcd member could join the others first, which counted as
+storing: it now asks again whose they are before it joins.
 
 **Cost** One more file and field. An empty host that meets only a stranger follows it.
 

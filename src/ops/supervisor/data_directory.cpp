@@ -236,6 +236,7 @@ PreparedDirectory prepare_data_directory(const fs::path& facility_file, const fs
 
 bool has_only_guessed(const Cluster& cluster) {
   return fs::exists(guess_marker(cluster)) &&
+         cluster.identity == first_identity(cluster.credentials) &&
          std::ranges::none_of(cluster.facility.processes(), [&](const Process& process) {
            return process.host == cluster.host && has_stored(cluster, process);
          });

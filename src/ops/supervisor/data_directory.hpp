@@ -27,8 +27,8 @@ PreparedDirectory prepare_data_directory(const std::filesystem::path& facility_f
 /// Writes `client.toml` again, with the places of another host's record.
 Cluster adopt_places(const Cluster& cluster, const HostRecord& record);
 
-/// Whether the host began empty, and has neither stored anything since nor ended its guessing. It
-/// may then have the identity of the credentials, while the cluster has that of earlier ones.
+/// Whether the host began empty, took its identity from the credentials, and has neither stored
+/// anything since nor ended its guessing. The cluster may have the identity of earlier credentials.
 bool has_only_guessed(const Cluster& cluster);
 /// For when a host that is sure has the same identity.
 void end_guessing(const Cluster& cluster);

@@ -72,11 +72,7 @@ class Member {
     // etcd does not replace the sockets that a killed member leaves behind.
     for (const char* port : {":1", ":2"})
       fs::remove(cluster_.run_directory() / (own_.name() + port));
-    while (const std::optional<std::string> reason = reason_to_keep_out()) {
-      note_hindrance(cluster_, own_.address(), Hindrance{kExcludedState, *reason});
-      env_.run_for(kProbeLimit);
-    }
-    note_hindrance(cluster_, own_.address(), std::nullopt);
+    keep_out_of_another_cluster();
     const std::string state = await_start();
     note_hindrance(cluster_, own_.address(), std::nullopt);
     mark_start();
@@ -84,6 +80,16 @@ class Member {
   }
 
  private:
+  void keep_out_of_another_cluster() {
+    for (; others_are_strangers(); env_.run_for(kProbeLimit)) {
+      note_hindrance(cluster_, own_.address(),
+                     Hindrance{kExcludedState,
+                               "The other members' hosts belong to another cluster than this "
+                               "host's data directory."});
+    }
+    note_hindrance(cluster_, own_.address(), std::nullopt);
+  }
+
   /// Returns etcd's word for the kind of start.
   std::string await_start() {
     Instant started = env_.now();
@@ -184,11 +190,10 @@ class Member {
   }
 
   /// etcd itself would take in any member that has the credentials.
-  std::optional<std::string> reason_to_keep_out() const {
+  bool others_are_strangers() const {
     const HostRecords records = ask_other_members_hosts();
     const auto ours = [&](const auto& entry) { return entry.second.cluster == cluster_.identity; };
-    if (records.empty() || std::ranges::any_of(records, ours)) return std::nullopt;
-    return "The other members' hosts belong to another cluster than this host's data directory.";
+    return !records.empty() && std::ranges::none_of(records, ours);
   }
 
   bool rejoin_through(const Process& other) {
@@ -196,6 +201,8 @@ class Member {
     if (call(own_, "maintenance/status", json::object(), kProbeLimit)) {
       throw Error("{} already runs at {}, so this machine is a copy of it", own_.name(), own_.host);
     }
+    // They may have started after this one.
+    if (others_are_strangers()) keep_out_of_another_cluster();
     const std::optional<std::string> rightful = rightful_host();
     const std::optional<json> list = call(other, "cluster/member/list", json::object());
     if (!list) return false;
