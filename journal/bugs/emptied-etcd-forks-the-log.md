@@ -19,13 +19,17 @@ Two disks conflict if one contradicts the other. They also do if the newer chain
 member, and has no segment left in common with what that node knows. Without this an undone future passes for
 a continuation as soon as its early segments are archived.
 
+A node with no chain at all waits in the same way while etcd has none. The first version let it start, and a
+review found that two such nodes, on new disks or among many, let a writer begin each stream afresh. The full
+disks were then excluded.
+
 **On the way** Stopping only the repair from putting chains back would not do, since a takeover does it too
 after two answers. Holding the node back stops both. A quorum's word is not enough either, as the stream may
 have moved to three other nodes.
 
-**Cost** After etcd is emptied no log node with data starts until all log nodes answer, if need be on empty
-disks. Each asks each, which has been tried with six. There are two new messages. Still open: the notes trail
-the entries by under a second, and two empty log nodes that start alone can begin a stream afresh, whereupon
-the full disks are excluded untouched.
+**Cost** After etcd is emptied no log node starts until all log nodes answer, if need be on empty disks. The
+same goes for a cluster's very first start, which empty disks cannot tell from that. An empty disk now needs
+etcd to start. Each node asks each, and there are two new messages. The notes trail the entries by under a
+second, so a fork that ran for less than that is not noticed.
 
 **Test** `Refounding` and `UndoneDisk` in `tests/log`.

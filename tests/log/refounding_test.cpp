@@ -87,6 +87,26 @@ TEST(Refounding, AStaleNodeThatStartsFirstShutsNoOtherOut) {
   EXPECT_THAT(after.excluded(), testing::IsEmpty());
 }
 
+TEST(Refounding, EmptyDisksThatStartFirstBeginNoStreamAfresh) {
+  Disks disks = Refounded(Disks(3), 1).start().add(1).disks();
+  disks[0] = disks[1] = {};
+
+  Refounded after(disks, 2);
+  TestWriter& writer = after.start({"log-0", "log-1"}).start_writer("a");
+  after.world.run_for(60s);
+  EXPECT_FALSE(writer.opened_at);
+  after.start().time_until([&] { return writer.opened_at.has_value(); });
+  EXPECT_EQ(writer.opened_at, Offset{5});
+  EXPECT_THAT(after.excluded(), testing::IsEmpty());
+}
+
+TEST(Refounding, AnEmptyDiskWaitsForNobodyOnceEtcdHasAChain) {
+  Refounded cluster(Disks(4), 1);
+  cluster.start().add(1).world.kill("log-3");
+  cluster.logs.replace_disk(0);
+  EXPECT_EQ(cluster.start({"log-0"}).logs.report(0).name, "log-0");
+}
+
 class UndoneDisk : public testing::TestWithParam<bool> {
  protected:
   const Disks backup = Refounded(Disks(3), 1).start().add(1).disks();

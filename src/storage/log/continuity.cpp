@@ -30,8 +30,15 @@ std::string ContinuityCheck::trouble() const {
 
 void ContinuityCheck::ask_after(Duration pause) {
   step_ = env_.after(pause, [this] {
-    if (unchecked_.empty() || !found_.contradiction.empty())
-      return std::exchange(done_, {})(std::move(found_));
+    if (!found_.contradiction.empty() || (unchecked_.empty() && founded_ && !refounding_)) {
+      return finish();
+    }
+    if (unchecked_.empty()) {
+      step_ = env_.meta().list(std::string(kChainPrefix), [this](const auto& chains) {
+        chains ? on_listed(*chains) : ask_after(kEtcdRetryPause);
+      });
+      return;
+    }
     step_ = env_.meta().get_latest(chain_key(unchecked_.front()),
                                    [this](const std::optional<MetaValue>& value) {
                                      value ? on_stored(*value) : ask_after(kEtcdRetryPause);
@@ -39,7 +46,23 @@ void ContinuityCheck::ask_after(Duration pause) {
   });
 }
 
+// Two nodes that know nothing of a stream would let a writer begin it afresh.
+void ContinuityCheck::on_listed(const std::vector<MetaValue>& chains) {
+  (refounding_ ? refounding_->is_over(chains) : !chains.empty()) ? finish() : refound();
+}
+
+void ContinuityCheck::refound() {
+  if (!refounding_) refounding_.emplace(env_, nodes_, testimony_);
+  refounding_->advance();
+  ask_after(kRefoundingPause);
+}
+
+void ContinuityCheck::finish() {
+  std::exchange(done_, {})(std::move(found_));
+}
+
 void ContinuityCheck::on_stored(const MetaValue& stored) {
+  founded_ = founded_ || stored.revision != 0;
   const std::string stream = unchecked_.front();
   const View& saved = testimony_.views.at(stream);
   const bool lacking = stored.revision == 0 && saved.chain.version != 0 &&
@@ -53,9 +76,7 @@ void ContinuityCheck::on_stored(const MetaValue& stored) {
     unchecked_.push_back(stream);
     ask_after({});
   } else {
-    if (!refounding_) refounding_.emplace(env_, nodes_, testimony_);
-    refounding_->advance();
-    ask_after(kRefoundingPause);
+    refound();
   }
 }
 

@@ -25,8 +25,8 @@ struct Continuity {
 };
 
 /// Compares the views in a disk's notes with the chains in etcd, one at a time, and waits for as
-/// long as etcd is away. If etcd lacks one, it waits until all the log's `nodes` have settled what
-/// that chain is. Meanwhile the process must answer their `Inquiry`.
+/// long as etcd is away. If etcd lacks one, or has none at all, it waits until all the log's
+/// `nodes` have settled what the chains are. Meanwhile the process must answer their `Inquiry`.
 class ContinuityCheck {
  public:
   /// `done` may destroy the check.
@@ -40,6 +40,9 @@ class ContinuityCheck {
 
  private:
   void ask_after(Duration pause);
+  void on_listed(const std::vector<MetaValue>& chains);
+  void refound();
+  void finish();
   void on_stored(const MetaValue& stored);
   void compare(View saved, const MetaValue& stored);
 
@@ -50,6 +53,8 @@ class ContinuityCheck {
   std::deque<std::string> unchecked_;
   /// How many of those etcd has been asked for in vain.
   size_t lacking_ = 0;
+  /// Whether etcd has had any of them.
+  bool founded_ = false;
   std::optional<Refounding> refounding_;
   Continuity found_;
   std::function<void(Continuity)> done_;

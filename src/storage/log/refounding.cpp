@@ -57,6 +57,20 @@ bool Refounding::disowns(const std::string& stream) const {
   return found == verdict_->views.end() || found->second.chain.version == 0;
 }
 
+bool Refounding::is_over(const std::vector<MetaValue>& chains) const {
+  std::set<std::string> keys;
+  for (const MetaValue& chain : chains) keys.insert(chain.key);
+  for (const auto& [node, testimony] : testimonies_) {
+    for (const auto& [stream, view] : testimony.views) {
+      if (view.chain.version != 0 && !keys.contains(chain_key(stream)) && !disowns(stream)) {
+        return false;
+      }
+    }
+  }
+  // The first chain is written only after somebody has heard every node.
+  return !keys.empty() || (verdict_ && verdict_->rivals.empty());
+}
+
 std::string Refounding::trouble() const {
   if (verdict_ && !verdict_->rivals.empty()) {
     return fmt::format(
@@ -68,8 +82,8 @@ std::string Refounding::trouble() const {
   std::erase_if(silent, [this](const Address& node) { return testimonies_.contains(node); });
   if (silent.empty()) return {};
   return fmt::format(
-      "etcd has forgotten the log's history, so it waits to hear from {}, which may know more. A "
-      "log node whose disk is lost for good must start on an empty one.",
+      "etcd is new or has forgotten the log's history, so it waits to hear from {}, which may "
+      "know more. A log node whose disk is lost for good must start on an empty one.",
       fmt::join(silent, ", "));
 }
 

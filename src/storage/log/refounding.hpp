@@ -19,6 +19,8 @@ class Refounding {
   void advance();
   /// Whether the disks that agree know nothing of the stream.
   bool disowns(const std::string& stream) const;
+  /// Whether these chains of etcd's leave nothing to wait for.
+  bool is_over(const std::vector<MetaValue>& chains) const;
   /// What it waits for, as a sentence. Empty if that is only etcd.
   std::string trouble() const;
 
