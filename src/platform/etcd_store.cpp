@@ -14,7 +14,10 @@ namespace {
 
 using nlohmann::json;
 
+constexpr const char* kSwapPath = "kv/txn";
 constexpr Duration kCallLimit = 1s;
+/// etcd itself has given a request up by then.
+constexpr Duration kLongestAnswer = 8s;
 /// After this long without a leader, a read takes whatever a member has.
 constexpr Duration kStaleReadAfter = 600ms;
 constexpr Duration kLeastHedgeDelay = 4ms;
@@ -72,6 +75,7 @@ struct EtcdStore::Hedge {
   bool may_be_stale = false;
 
   Instant started = Loop::now();
+  Duration limit{};
   size_t first_member = 0;
   size_t tries = 0;
   size_t never_sent = 0;
@@ -92,9 +96,13 @@ struct EtcdStore::Swap {
   std::function<void(SwapResult)> done;
 };
 
+EtcdStore::EtcdStore(Loop& loop, EtcdClient& client)
+    : loop_(loop), client_(client), call_limit_(kCallLimit) {}
+
 void EtcdStore::start(const std::shared_ptr<Hedge>& hedge) {
+  hedge->limit = std::min(call_limit_.value(), kLongestAnswer);
   hedge->first_member = preferred_;
-  hedge->deadline = loop_.after(kCallLimit, [this, hedge] {
+  hedge->deadline = loop_.after(hedge->limit, [this, hedge] {
     // Copies, each with its own handshake, can keep an etcd that is only busy from ever answering.
     usual_delay_ = std::min(2 * usual_delay_ + kRoundPause, kCallLimit / 4);
     hedge->finish();
@@ -114,10 +122,17 @@ void EtcdStore::try_next(const std::shared_ptr<Hedge>& hedge) {
     hedge->request["serializable"] = true;
   }
   const Duration pause = std::max({2 * usual_delay_, first_round ? kLeastHedgeDelay : kRoundPause,
-                                   (sent_at - hedge->started) / 4});
+                                   std::min(sent_at - hedge->started, kCallLimit) / 4});
   hedge->next = loop_.after(pause, [this, hedge] { try_next(hedge); });
 
+  const bool timed = timed_members_.insert(member).second;
   const auto on_done = [=, this](const json* reply, const std::string& failure, bool sent) {
+    if (timed) timed_members_.erase(member);
+    // A quick read says nothing of etcd's disks.
+    const Duration took = Loop::now() - sent_at;
+    if (reply != nullptr && (hedge->path == kSwapPath || 2 * took > call_limit_.value())) {
+      call_limit_.note_finished(took);
+    }
     if (hedge->finished) return;
     if (!sent) ++hedge->never_sent;
     std::function<void()> act;
@@ -137,7 +152,8 @@ void EtcdStore::try_next(const std::shared_ptr<Hedge>& hedge) {
     hedge->finish();
     act();
   };
-  client_.call(member, hedge->path, hedge->request, hedge->started + kCallLimit - sent_at, on_done);
+  client_.call(member, hedge->path, hedge->request,
+               timed ? kLongestAnswer : hedge->started + hedge->limit - sent_at, on_done);
 }
 
 void EtcdStore::range(json request, Found found, bool latest) {
@@ -216,7 +232,7 @@ Pending EtcdStore::swap(const std::string& key, int64_t revision, Bytes value,
     };
   };
   start(std::make_shared<Hedge>(
-      Hedge{"kv/txn", std::move(request), on_reply, [swap] { swap->done({}); }}));
+      Hedge{kSwapPath, std::move(request), on_reply, [swap] { swap->done({}); }}));
   return std::move(guarded.first);
 }
 

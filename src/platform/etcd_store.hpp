@@ -1,9 +1,11 @@
 #pragma once
 
 #include <memory>
+#include <set>
 
 #include "platform/etcd_client.hpp"
 #include "runtime/meta_store.hpp"
+#include "runtime/time_limit.hpp"
 
 namespace halvard::shell {
 
@@ -12,7 +14,7 @@ namespace halvard::shell {
 /// each stored value carries its swap's nonce, so that a copy can recognise another's success.
 class EtcdStore final : public MetaStore {
  public:
-  EtcdStore(Loop& loop, EtcdClient& client) : loop_(loop), client_(client) {}
+  EtcdStore(Loop& loop, EtcdClient& client);
 
   Pending get(const std::string& key, std::function<void(std::optional<MetaValue>)> done) override;
   Pending get_latest(const std::string& key,
@@ -40,6 +42,10 @@ class EtcdStore final : public MetaStore {
   size_t preferred_ = 0;
   /// Smoothed, over the calls that were answered.
   Duration usual_delay_ = 2ms;
+  TimeLimit call_limit_;
+  /// The members with a copy that may outlast its call. Its answer tells a slow etcd from a lost
+  /// one, for which calls get no more time.
+  std::set<size_t> timed_members_;
 };
 
 }  // namespace halvard::shell

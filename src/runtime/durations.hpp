@@ -11,8 +11,8 @@ namespace halvard::source {
 /// An answer is late after this, plus twice the usual delay. Pings and retries are at least this
 /// far apart.
 inline constexpr Duration kLeastWait = 10ms;
-/// No ingest is given longer to say anything or to get a step further, since frames are promised
-/// within 5 s of a recovery. Pings and retries are at most a tenth of it apart.
+/// No ingest is given longer to say anything, nor at first to get a step further, since frames are
+/// promised within 5 s of a recovery. Pings and retries are at most a tenth of it apart.
 inline constexpr Duration kLongestWait = 2500ms;
 /// How often a source that follows timing tries its ingest while timing stands still.
 inline constexpr Duration kNudgeInterval = 1s;
@@ -88,8 +88,9 @@ namespace halvard::root {
 /// A standby gives the leader at least this long. It is about what a takeover costs, so replacing
 /// a leader that is less late would gain nothing.
 inline constexpr Duration kLeastWait = 25ms;
-/// No wait for the log grows past this, which leaves a takeover time to correct every frame within
-/// the 5 s that are promised. The frame stream always gets this long, since no frame waits for it.
+/// Only takeovers that do not help make a wait for the log grow past this, which leaves one time to
+/// correct every frame within the 5 s that are promised. The frame stream always gets this long,
+/// since no frame waits for it.
 inline constexpr Duration kLongestWait = 2s;
 /// A partial frame goes out this long after its window is due, which keeps the gap between frames
 /// under two windows. Where windows usually take longer, it grows up to three times that.

@@ -166,6 +166,34 @@ TEST(EtcdStore, TriesOnlyOneOfAMembersConnectionsThatHang) {
   EXPECT_THAT(requests_lost, testing::AllOf(testing::Gt(0), testing::Le(calls)));
 }
 
+TEST(EtcdStore, GivesASlowMemberTheTimeThatItNeeds) {
+  Rig rig;
+  rig.network.etcd = {"etcd-0"};
+  const Descriptor listener = listen_on_path(rig.directory / "etcd-0:1");
+  RealEnv env("test", rig.network);
+  std::list<Descriptor> connections;
+  std::vector<Pending> replies;
+  const auto serve = [&] {
+    for (int fd = 0; (fd = ::accept4(listener.get(), nullptr, nullptr, SOCK_NONBLOCK)) >= 0;) {
+      connections.emplace_back(fd);
+    }
+    for (const Descriptor& connection : connections) {
+      std::array<char, 4096> request{};
+      if (::recv(connection.get(), request.data(), request.size(), 0) <= 0) continue;
+      replies.push_back(env.after(1300ms, [fd = connection.get()] {
+        const std::string_view reply = "HTTP/1.1 200 OK\r\nContent-Length: 2\r\n\r\n{}";
+        ::send(fd, reply.data(), reply.size(), MSG_NOSIGNAL);
+      }));
+    }
+  };
+  std::optional<MetaValue> found;
+  for (int calls = 0; !found && calls < 10; ++calls) {
+    const Pending call = env.meta().get_latest("key", [&](auto answer) { found = answer; });
+    ASSERT_TRUE(run_all({&env}, [&] { return serve(), !call.waiting(); }));
+  }
+  EXPECT_TRUE(found.has_value());
+}
+
 /// Rivals race to count a key up, and so write equal values. If a swap that lost were taken for a
 /// win, or one that won for a loss, the wins would not add up to the count.
 TEST_F(EtcdStoreTest, EveryIncrementHasOneWinnerWhileMembersPause) {

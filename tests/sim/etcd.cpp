@@ -46,7 +46,7 @@ class EtcdClient : public MetaStore {
           world.etcd[key] = {key, bytes, ++world.etcd_revision};
           return {SwapResult::kSwapped, value(world, key)};
         },
-        std::move(done));
+        std::move(done), world_.etcd_sync);
   }
 
  private:
@@ -62,7 +62,8 @@ class EtcdClient : public MetaStore {
 
   /// A call that times out answers with a default `Result`. It may take effect even after that.
   template <class Result>
-  Pending call(std::function<Result(World::State&)> operation, std::function<void(Result)> done) {
+  Pending call(std::function<Result(World::State&)> operation, std::function<void(Result)> done,
+               Duration sync = {}) {
     auto [handle, answer] = Pending::guard(std::move(done));
     const bool arrives = world_.etcd_up && !world_.is_cut(process_.address, "etcd") &&
                          (process_.host == nullptr || !process_.host->cut_off);
@@ -72,10 +73,10 @@ class EtcdClient : public MetaStore {
       const Duration queued = process_.host == nullptr
                                   ? Duration{}
                                   : std::max(process_.host->free_at, world_.now) - world_.now;
-      const Duration there = queued + world_.latency() + 1ms;
+      const Duration there = queued + world_.latency() + 1ms + sync;
       world_.at(world_.now + there,
                 [&world = world_, operation, result] { *result = operation(world); });
-      world_.in_process(process_, there + queued + world_.latency(),
+      world_.in_process(process_, there + sync + queued + world_.latency(),
                         [answer = answer, result] { answer(*result); });
     } else {
       if (arrives || world_.below(4) == 0) {

@@ -68,6 +68,7 @@ struct World::State {
   std::set<std::pair<Address, Address>> cuts;
   bool etcd_up = true;
   bool etcd_stale = false;
+  Duration etcd_sync{};
   int64_t etcd_revision = 0;
   /// What each key held before each change.
   std::map<std::string, std::vector<MetaValue>> etcd_past;

@@ -186,6 +186,15 @@ void World::set_etcd_stale(bool stale) {
   state_->etcd_stale = stale;
 }
 
+void World::set_etcd_sync(Duration sync) {
+  state_->etcd_sync = sync;
+}
+
+void World::empty_etcd() {
+  state_->etcd.clear();
+  state_->etcd_past.clear();
+}
+
 void World::set_latency(Duration least, Duration most) {
   state_->least_latency = least;
   state_->most_latency = most;

@@ -58,6 +58,10 @@ class World {
   void set_etcd_up(bool up);
   /// While stale, a read gives any value that the key ever had, as an old or empty member might.
   void set_etcd_stale(bool stale);
+  /// Each swap takes so long to take effect, and as long again to be answered.
+  void set_etcd_sync(Duration sync);
+  /// etcd loses all its keys.
+  void empty_etcd();
   /// Each message takes between these two times.
   void set_latency(Duration least, Duration most);
   /// Limits what the process sends, and what it receives. Its busy links get equal parts.

@@ -128,6 +128,9 @@ void LeaderWatch::review() {
   if (const auto took = publishing_.await(owed_if(said_.publishing, published.value), now)) {
     waits_.for_log.allow_for(*took, now);
   }
+  if (const auto took = committing_.await(owed_if(said_.publishing, 0), now)) {
+    waits_.for_commit.note_finished(std::min(*took, waits_.for_commit.value() / 2));
+  }
   arm();
 }
 
@@ -152,10 +155,13 @@ std::pair<Instant, std::string_view> LeaderWatch::deadline() const {
     return log_works ? std::min(due - clock.since, waits_.for_log.most()) : waits_.for_log.most();
   };
   consider(complete_, wait, "the leader is behind");
-  consider(publishing_, for_log(publishing_), "the leader's summaries do not commit");
-  consider(saving_, waits_.for_log.value(now) + kLongestWait, "the leader's bins do not commit");
+  const Duration for_commit = waits_.for_commit.value();
+  consider(publishing_, for_log(publishing_) + for_commit - kLongestWait,
+           "the leader's summaries do not commit");
+  consider(saving_, waits_.for_log.value(now) + for_commit, "the leader's bins do not commit");
   if (own_.published >= said_.published) {
-    consider(other_, for_log(other_), "the leader lacks what this root has");
+    consider(other_, for_log(other_) + for_commit - kLongestWait,
+             "the leader lacks what this root has");
   }
   first.first += turn + time_to_send(said_.largest_bytes);
   // With a backlog, this root would have to start reading it afresh.
@@ -181,7 +187,12 @@ void LeaderWatch::check_own_delay(Instant due) {
       awake_at_ = now;
     }
     const auto [still_due, why] = deadline();
-    still_due <= now ? std::function(take_over_)(why) : arm();
+    if (still_due > now) return arm();
+    const auto outlasts = [&](const Clock& clock) {
+      return clock.owed && now - clock.since >= waits_.for_commit.value();
+    };
+    if (outlasts(publishing_) || outlasts(saving_)) waits_.for_commit.note_broken_off();
+    return std::function(take_over_)(why);
   });
 }
 

@@ -5,6 +5,7 @@
 #include "model/instrument/instrument.hpp"
 #include "pipeline/root/leader_wait.hpp"
 #include "pipeline/root/progress.hpp"
+#include "runtime/time_limit.hpp"
 
 namespace halvard::root {
 
@@ -43,6 +44,8 @@ class LeaderWatch {
 
     LeaderWait for_leader;
     LeaderWait for_log;
+    /// What this has grown by is added to every wait for the log, so that a takeover can finish.
+    TimeLimit for_commit{kLongestWait};
   };
 
   /// `take_over` may destroy the watch.
@@ -97,6 +100,8 @@ class LeaderWatch {
   Clock other_;
   Clock publishing_;
   Clock saving_;
+  /// From when the leader had nothing to commit until it has nothing again.
+  Clock committing_;
   /// How far the leader had come when this root fell behind it, and when that was.
   std::optional<std::pair<Pulse, Instant>> trailing_;
   Pending timer_;

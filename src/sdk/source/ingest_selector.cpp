@@ -95,7 +95,10 @@ void IngestSelector::expect(size_t bytes) {
 
 void IngestSelector::satisfied(std::optional<Duration> took) {
   if (wait_) {
-    if (took && !wait_->held) usual_.observe(*took);
+    if (took && !wait_->held) {
+      usual_.observe(*took);
+      step_limit_.note_finished(*took);
+    }
     timer_.cancel();
   }
   wait_.reset();
@@ -154,7 +157,8 @@ void IngestSelector::on_standby_answer() {
   const Duration silence = wait.reached_log ? active_.silence(now) : now - wait.since;
   if (++wait.standby_lead >= kProofs && silence >= doubled(cost, moves_.at(now), kLongestWait)) {
     leave(trouble_.empty() ? fmt::format("{} does not answer", active_address()) : trouble_);
-  } else if (now - wait.stepped_at >= kLongestWait + wait.allowance) {
+  } else if (now - wait.stepped_at >= step_limit_.value() + wait.allowance) {
+    step_limit_.note_broken_off();
     leave(trouble_.empty() ? fmt::format("{} is saving nothing", active_address()) : trouble_);
   } else if (comparisons_lost_ >= kProofs) {
     leave(fmt::format("{} is slow", active_address()));

@@ -7,6 +7,7 @@
 
 #include "runtime/durations.hpp"
 #include "runtime/patience.hpp"
+#include "runtime/time_limit.hpp"
 #include "sdk/source/ingest_link.hpp"
 
 namespace halvard::source {
@@ -93,6 +94,8 @@ class IngestSelector {
   IngestLink active_;
   IngestLink standby_;
   Patience usual_{kLeastWait, kLongestWait};
+  /// For an ingest that reaches the log to get a step further.
+  TimeLimit step_limit_{kLongestWait};
   std::optional<Wait> wait_;
   Instant compared_at_;
   /// By how many the comparisons that the active ingest lost outnumber the others.

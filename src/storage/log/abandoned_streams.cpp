@@ -12,8 +12,6 @@ namespace {
 
 /// A writer that is stuck says so every half second. Nodes wait unequally, so that one goes first.
 constexpr uint64_t kLeastTicksToWait = 2;
-/// A claim that has not been made by then is given up, lest it displace a writer that came since.
-constexpr uint64_t kTicksToClaim = 4;
 
 }  // namespace
 
@@ -70,13 +68,16 @@ void AbandonedStreams::check(const View& view) {
   watch.committed = view.committed;
   const bool stuck = !moved && unfinished(view);
   watch.quiet_ticks = std::exchange(watch.confirmed, false) && stuck ? watch.quiet_ticks + 1 : 0;
+  if (!stuck && !moved) watch.claim_limit.note_finished({});
   if (stuck) peers().broadcast(view.chain, Describe{id(), view.chain.stream});
 
   if (watch.writer) {
     const bool claimed = view.chain.owner != watch.replaced_owner;
+    const bool quiet = watch.quiet_ticks > ticks_to_wait_;
     const bool still_due =
-        watch.quiet_ticks > ticks_to_wait_ && watch.quiet_ticks < ticks_to_wait_ + kTicksToClaim;
+        quiet && kTick * (watch.quiet_ticks - ticks_to_wait_) < watch.claim_limit.value();
     if (view.chain.open_epoch() == watch.replaced_epoch && (claimed || still_due)) return;
+    if (quiet && !still_due) watch.claim_limit.note_broken_off();
     watch.writer.reset();
     watch.quiet_ticks = 0;
   } else if (watch.quiet_ticks >= ticks_to_wait_) {

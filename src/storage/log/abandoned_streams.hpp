@@ -4,6 +4,7 @@
 #include <memory>
 #include <string>
 
+#include "runtime/time_limit.hpp"
 #include "storage/log/holder.hpp"
 #include "storage/log/peers.hpp"
 
@@ -34,6 +35,8 @@ class AbandonedStreams final : Peers::Listener {
     uint64_t quiet_ticks = 0;
     /// Another node has answered since the last tick, so this one is not just cut off.
     bool confirmed = false;
+    /// A claim that takes longer is given up, lest it displace a writer that came since.
+    TimeLimit claim_limit{2s};
     std::unique_ptr<Writer> writer;
     uint64_t replaced_owner = 0;
     Epoch replaced_epoch;

@@ -121,10 +121,11 @@ class ChainWriter final : public Writer, Peers::Listener {
       replicator_->tick();
       commit_hedge_->on_tick();
     }
-    // The log nodes take over a stream that is unfinished and whose owner is silent.
+    // The log nodes take over a stream that is unfinished and whose owner is silent. They may
+    // know of this writer's claim before it does.
     const bool unfinished = !replicator_ || replicator_->uncommitted_bytes() > 0 ||
                             editor_.busy() || replicator_->quorum().size() < kCopies;
-    if (unfinished && ticks_ % kTicksPerSignOfLife == 0 && chain().owner == id()) {
+    if (unfinished && ticks_ % kTicksPerSignOfLife == 0) {
       peers().broadcast(chain(), Learn{editor_.view(), id()});
     }
     if (!takeover_) review();
