@@ -29,7 +29,6 @@ have moved to three other nodes.
 
 **Cost** After etcd is emptied no log node starts until all log nodes answer, if need be on empty disks. The
 same goes for a cluster's very first start, which empty disks cannot tell from that. An empty disk now needs
-etcd to start. Each node asks each, and there are two new messages. The notes trail the entries by under a
-second, so a fork that ran for less than that is not noticed.
+etcd to start. Each node asks each, and there are two new messages.
 
 **Test** `Refounding` and `UndoneDisk` in `tests/log`.

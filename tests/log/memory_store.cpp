@@ -152,6 +152,17 @@ void MemoryStore::set_note(const std::string& key, Bytes value) {
   save_notes_ = env_.after(delay(1ms, 50ms), [this] { disk_.contents.notes = notes_; });
 }
 
+// One sync for the file, and one for its name.
+void MemoryStore::sync_notes(const std::function<void(store::WriteStatus)>& done) {
+  std::erase_if(note_syncs_, std::not_fn(&Pending::waiting));
+  note_syncs_.push_back(env_.after(delay(500us, 3ms) + delay(500us, 3ms), [this, done] {
+    if (failed_) return done(store::WriteStatus::kFailed);
+    if (disk_.space == store::Space::kFull) return done(store::WriteStatus::kFull);
+    disk_.contents.notes = notes_;
+    done(store::WriteStatus::kSynced);
+  }));
+}
+
 uint64_t MemoryStore::used_bytes() const {
   uint64_t bytes = 0;
   for (const auto& [segment, entries] : disk_.contents.entries) {

@@ -57,6 +57,7 @@ class MemoryStore : public store::Store {
   std::optional<Offset> seek(const store::SegmentId& segment, Pulse pulse) const override;
   void trim(const store::SegmentId& segment, Offset end) override;
   void set_note(const std::string& key, Bytes value) override;
+  void sync_notes(const std::function<void(store::WriteStatus)>& done) override;
   const std::map<std::string, Bytes>& notes() const override { return notes_; }
   size_t unsynced_bytes() const override { return unsynced_bytes_; }
   store::Space space() const override { return disk_.space; }
@@ -86,6 +87,7 @@ class MemoryStore : public store::Store {
   bool failed_ = false;
   Pending sync_;
   Pending save_notes_;
+  std::vector<Pending> note_syncs_;
 };
 
 }  // namespace halvard::sim

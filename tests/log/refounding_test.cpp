@@ -32,8 +32,8 @@ class Refounded : public LogTest {
     return *this;
   }
 
-  Disks disks() {
-    world.run_for(1s);
+  Disks disks(Duration after = 1s) {
+    world.run_for(after);
     Disks all;
     for (size_t node = 0; node < logs.size(); ++node) all.push_back(logs.disk(node).contents);
     return all;
@@ -85,6 +85,16 @@ TEST(Refounding, AStaleNodeThatStartsFirstShutsNoOtherOut) {
   after.world.run_for(3s);
   EXPECT_EQ(writer.opened_at, Offset{10});
   EXPECT_THAT(after.excluded(), testing::IsEmpty());
+}
+
+TEST(Refounding, APowerCutRightAfterATakeoverLosesNoEntry) {
+  Refounded before(Disks(3), 1);
+  before.start().add(1).world.run_for(1s);
+
+  Refounded after(before.add(1).disks({}), 2);
+  TestWriter& writer = after.start().start_writer("a");
+  after.world.run_for(3s);
+  EXPECT_EQ(writer.opened_at, Offset{10});
 }
 
 TEST(Refounding, EmptyDisksThatStartFirstBeginNoStreamAfresh) {

@@ -252,6 +252,23 @@ TEST_F(StoreTest, NotesSurviveARestart) {
   EXPECT_EQ(store->notes().at("other").text(), "third");
 }
 
+TEST_F(StoreTest, SyncedNotesSurviveAPowerCutAndAFullDiskSaysSo) {
+  const auto sync = [&](const char* value) {
+    std::optional<WriteStatus> status;
+    store->set_note("chain", Bytes::copy_of(value));
+    store->sync_notes([&](WriteStatus got) { status = got; });
+    EXPECT_TRUE(mailbox.run_until([&] { return status.has_value(); }));
+    return status;
+  };
+  full = true;
+  EXPECT_EQ(sync("first"), WriteStatus::kFull);
+  full = false;
+  EXPECT_EQ(sync("second"), WriteStatus::kSynced);
+  disk = disk->after_power_cut(0);
+  open();
+  EXPECT_EQ(store->notes().at("chain").text(), "second");
+}
+
 TEST_F(StoreTest, MakesNoCallbackOnceDestroyed) {
   bool called = false;
   store->append(kBank, make_entry(0), [&](WriteStatus) { called = true; });

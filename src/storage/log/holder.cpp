@@ -63,15 +63,42 @@ void Holder::learn(const View& view) {
   replica.nodes = std::move(nodes);
   replica.released = std::min(replica.released, replica.synced_end());
   publish(stream, reopened ? replica.view.committed : Offset{});
+  if (!chain.lists(env_.address())) stream.noted.reset();
+  if (member && stream.noted != chain.open_epoch()) note_membership(stream);
+}
+
+void Holder::note_membership(Stream& stream) {
+  if (std::exchange(stream.noting, true)) return;
+  const Chain& chain = stream.replica.view.chain;
+  store_.set_note(chain_key(chain.stream), store_view(stream.replica.view));
+  const auto epoch = chain.lists(env_.address()) ? std::optional(chain.open_epoch()) : std::nullopt;
+  store_.sync_notes([this, alive = std::weak_ptr(life_), &stream, epoch](store::WriteStatus got) {
+    if (alive.expired()) return;
+    failed_ = failed_ || got == store::WriteStatus::kFailed;
+    stream.noting = false;
+    const bool synced = got == store::WriteStatus::kSynced;
+    if (synced) stream.noted = epoch;
+    for (auto& [request, answer] : std::exchange(stream.early, {})) {
+      synced ? append(std::move(request), std::move(answer)) : answer(refusal_of(request));
+    }
+  });
+}
+
+Stored Holder::refusal_of(const Append& request) const {
+  return {request.id, request.entry.offset, false, status().room, request.segment.epoch};
 }
 
 void Holder::append(Append request, Answer answer) {
   Stream& stream = open(request.segment.stream);
-  const Stored refusal{request.id, request.entry.offset, false, status().room,
-                       request.segment.epoch};
-  if (request.boot != boot_ || !writer_is_current(stream.replica.view.chain, request)) {
+  const Stored refusal = refusal_of(request);
+  const Chain& chain = stream.replica.view.chain;
+  if (request.boot != boot_ || !writer_is_current(chain, request) || !chain.lists(env_.address())) {
     answer(refusal);
     return;
+  }
+  if (stream.noted != chain.open_epoch()) {
+    stream.early.emplace_back(std::move(request), std::move(answer));
+    return note_membership(stream);
   }
   // The fence is checked again after the sync, so that fencing never has to wait for the disk.
   Answer acknowledge = [this, &stream, answer = std::move(answer),

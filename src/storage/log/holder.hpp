@@ -9,7 +9,8 @@
 namespace halvard::log {
 
 /// A log node's streams and the rules for changing them: what it accepts, acknowledges and fences.
-/// All that it promises a writer is kept in memory only, and lapses with its boot.
+/// All that it promises a writer is kept in memory only, and lapses with its boot. But it
+/// takes no entry before its disk has the chain, without which an emptied etcd would hide the entry.
 class Holder final : public ServedStreams {
  public:
   using Answer = std::function<void(const Stored&)>;
@@ -19,6 +20,11 @@ class Holder final : public ServedStreams {
     /// As in `Holdings`.
     Epoch found;
     bool unsaved = false;
+    /// The epoch in which a chain that is durable here has this node as a member.
+    std::optional<Epoch> noted;
+    bool noting = false;
+    /// Those that wait for that.
+    std::vector<std::pair<Append, Answer>> early;
     Pending release;
   };
 
@@ -54,6 +60,8 @@ class Holder final : public ServedStreams {
   /// Releases the entries before `woken`, or a later one that wakes, and the rest after a while.
   void publish(Stream& stream, Offset woken = {}, Duration held = {});
   void save();
+  void note_membership(Stream& stream);
+  Stored refusal_of(const Append& request) const;
 
   Env& env_;
   store::Store& store_;

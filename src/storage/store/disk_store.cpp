@@ -104,6 +104,16 @@ class DiskStore : public Store {
     // A copy, so that a note does not keep a whole receive buffer alive.
     journal_upkeep_.save_note(key, notes_[key] = Bytes::copy_of(value.span()));
   }
+  void sync_notes(const std::function<void(WriteStatus)>& done) override {
+    journal_upkeep_.sync_notes([this, done](const std::system_error* error) {
+      if (error == nullptr) return later([done] { done(WriteStatus::kSynced); });
+      if (means_full(*error)) return later([done] { done(WriteStatus::kFull); });
+      later([this, done, failure = std::string(error->what())] {
+        fail(failure);
+        done(WriteStatus::kFailed);
+      });
+    });
+  }
   const Notes& notes() const override { return notes_; }
 
   size_t unsynced_bytes() const override { return unsynced_bytes_; }
@@ -242,7 +252,10 @@ class DiskStore : public Store {
       if (alive.expired()) return;
     }
     if (failure.empty() && writes.back().status == WriteStatus::kSynced) compact();
-    if (failure.empty()) return;
+    if (!failure.empty()) fail(failure);
+  }
+
+  void fail(const std::string& failure) {
     if (!std::exchange(failure_, failure).empty()) return;
     spdlog::error("{}; this process writes nothing more", failure);
     if (options_.on_failure) options_.on_failure(failure);

@@ -61,6 +61,17 @@ void JournalUpkeep::save_note(const std::string& key, Bytes value) {
   notes_changed_ = true;
 }
 
+void JournalUpkeep::sync_notes(std::function<void(const std::system_error*)> done) {
+  queue([this, done = std::move(done)] {
+    try {
+      write_notes_durably();
+    } catch (const std::system_error& error) {
+      return done(&error);
+    }
+    done(nullptr);
+  });
+}
+
 void JournalUpkeep::retire(const JournalFile& file) {
   {
     const std::lock_guard lock(mutex_);
@@ -71,9 +82,7 @@ void JournalUpkeep::retire(const JournalFile& file) {
       const Path spare = (directory_ / file.name()).replace_extension(".spare");
       files_->remove(directory_ / file.table_name());
       // The notes say why its entries are no longer here.
-      write_notes();
-      if (notes_unsynced_) files_->sync_directory(directory_);
-      notes_unsynced_ = false;
+      write_notes_durably();
       files_->rename(directory_ / file.name(), spare);
       const std::lock_guard lock(mutex_);
       spares_.push_back({spare, now()});
@@ -151,6 +160,12 @@ void JournalUpkeep::write_notes() {
     notes_changed_ = true;
     throw;
   }
+}
+
+void JournalUpkeep::write_notes_durably() {
+  write_notes();
+  if (notes_unsynced_) files_->sync_directory(directory_);
+  notes_unsynced_ = false;
 }
 
 void JournalUpkeep::shed_spare() {

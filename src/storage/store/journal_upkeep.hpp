@@ -4,6 +4,7 @@
 #include <condition_variable>
 #include <deque>
 #include <mutex>
+#include <system_error>
 #include <thread>
 
 #include "base/time.hpp"
@@ -14,7 +15,8 @@ namespace halvard::store {
 /// Does a journal's slow chores on its own thread: tables, notes, and the files that trimming has
 /// emptied. Those are kept a while as spares, because overwriting a file needs no change to the
 /// file system's own records, and deleting one can hold up every sync on the disk.
-/// A chore that fails is logged and dropped: none is needed for safety. Any thread may call it.
+/// A chore that fails is logged and dropped, unless somebody waits for it.
+/// Any thread may call it.
 class JournalUpkeep {
  public:
   JournalUpkeep(std::shared_ptr<FileSystem> files, Path directory, uint64_t file_bytes);
@@ -24,6 +26,8 @@ class JournalUpkeep {
   /// Only once the file is synced and will not be written again.
   void save_table(const JournalFile& file, Contents contents);
   void save_note(const std::string& key, Bytes value);
+  /// Makes the notes durable. `done` runs on its thread, and gets the error if there is one.
+  void sync_notes(std::function<void(const std::system_error*)> done);
   /// The file stays until the notes that were saved before this call are durable.
   void retire(const JournalFile& file);
   /// Blocks, and makes a durable file of the usual size with that name, from a spare if it can.
@@ -42,6 +46,7 @@ class JournalUpkeep {
   void queue(std::function<void()> chore);
   void work();
   void write_notes();
+  void write_notes_durably();
   void shed_spare();
   void measure();
 
@@ -54,7 +59,7 @@ class JournalUpkeep {
 
   std::mutex mutex_;
   std::condition_variable changed_;
-  /// At most two for each journal file.
+  /// At most two for each journal file, and one for each stream.
   std::deque<std::function<void()>> chores_;
   std::deque<Spare> spares_;
   /// Files that are about to become spares.

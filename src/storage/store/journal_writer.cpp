@@ -14,11 +14,11 @@ uint64_t random_salt() {
   return uint64_t{device()} << 32 | device();
 }
 
+}  // namespace
+
 bool means_full(const std::system_error& error) {
   return error.code() == std::errc::no_space_on_device || error.code().value() == EDQUOT;
 }
-
-}  // namespace
 
 JournalWriter::JournalWriter(JournalUpkeep& journal_upkeep, uint32_t first_number,
                              uint64_t file_bytes, Finished finished)

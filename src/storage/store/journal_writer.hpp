@@ -7,6 +7,9 @@
 
 namespace halvard::store {
 
+/// Such an error passes, unlike all others.
+bool means_full(const std::system_error& error);
+
 /// Writes and syncs appends on its own thread. All that arrive during one sync share the next, if
 /// they fit.
 class JournalWriter {

@@ -70,6 +70,10 @@ class Store {
 
   /// Notes are saved in the background, and the last save may be lost.
   virtual void set_note(const std::string& key, Bytes value) = 0;
+  /// Makes those that are set durable. A store that keeps none fails, from inside the call.
+  virtual void sync_notes(const std::function<void(WriteStatus)>& done) {
+    done(WriteStatus::kFailed);
+  }
   virtual const std::map<std::string, Bytes>& notes() const = 0;
 
   virtual size_t unsynced_bytes() const = 0;
