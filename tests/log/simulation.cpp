@@ -5,11 +5,14 @@
 
 #include <algorithm>
 #include <array>
+#include <set>
 
 #include "log/actors.hpp"
+#include "log/changing_hosts.hpp"
 #include "log/log_nodes.hpp"
 #include "storage/log/chain_editor.hpp"
 #include "storage/log/messages.hpp"
+#include "storage/log/placement.hpp"
 #include "storage/log/recovery_orders.hpp"
 
 namespace halvard::log {
@@ -25,9 +28,10 @@ class Simulation {
   explicit Simulation(uint64_t seed)
       : seed_(seed),
         world_(seed),
-        logs_(world_, world_.below(3) == 0 ? 4 + world_.below(seed < kFirstWideSeed ? 2 : 5) : 3,
-              draw_archivers()) {
-    if (mixes_up()) logs_.check_disks();
+        logs_(world_, draw_node_count(), draw_archivers(), [this](Roster& roster) {
+          if (changes_hosts()) hosts_.plan(world_, roster);
+        }) {
+    if (seed_ >= kFirstMixUpSeed) logs_.check_disks();
     const Roster& roster = logs_.roster();
     everyone_ = roster.logs;
     for (const Address& writer : writers_) {
@@ -80,7 +84,13 @@ class Simulation {
  private:
   using Fault = void (Simulation::*)();
 
-  bool mixes_up() const { return seed_ >= kFirstMixUpSeed; }
+  bool mixes_up() const { return seed_ >= kFirstMixUpSeed && !changes_hosts(); }
+  bool changes_hosts() const { return seed_ >= kFirstHostsSeed; }
+
+  size_t draw_node_count() {
+    if (changes_hosts()) return 3 + world_.below(5);
+    return world_.below(3) == 0 ? 4 + world_.below(seed_ < kFirstWideSeed ? 2 : 5) : 3;
+  }
 
   /// The cluster is copied while it writes. One of the two goes on, and the other starts from its
   /// disks: the copy is a clone, or else this one has been restored and the copy is its lost
@@ -142,6 +152,7 @@ class Simulation {
 
   void rage() {
     weak_node_ = world_.below(logs_.size());
+    weak_disk_hurt_ = false;
     old_copy_ = logs_.disk(weak_node_).contents;
     subject_.quiet = false;
     std::vector<Fault> faults(4, &Simulation::take_over);
@@ -153,11 +164,15 @@ class Simulation {
       faults.insert(faults.end(), world_.below(4), fault);
     }
     if (may_mix_up_) faults.insert(faults.end(), 3, &Simulation::mix_up_disk);
+    if (changes_hosts()) {
+      faults.insert(faults.end(), {&Simulation::empty_etcd, &Simulation::drain, &Simulation::drain});
+    }
     const int pace = 5 + static_cast<int>(world_.below(6));
     take_over();
     for (int fault = 0; fault < kFaultsPerStorm; ++fault) {
       world_.run_for(span(pace));
       check_objections();
+      if (changes_hosts()) check_copies();
       (this->*faults[world_.below(faults.size())])();
     }
     world_.run_for(span(pace));
@@ -257,10 +272,31 @@ class Simulation {
     }
   }
 
+  /// As the runbook has it, but the hosts lose power in place of being stopped.
+  void empty_etcd() {
+    note("emptied etcd");
+    for (size_t stops = world_.below(everyone_.size()); stops > 0; --stops) {
+      world_.kill(victim());
+      world_.run_for(span(10));
+    }
+    operator_.reset();
+    for (const Address& process : everyone_) {
+      world_.kill(process, true);
+      undo([this, process] { world_.restart(process); });
+    }
+    world_.empty_etcd();
+  }
+
+  void drain() {
+    const size_t node = world_.below(logs_.size());
+    if (hosts_.toggle(node)) note("change of hosts", logs_.address(node));
+  }
+
   void swap_disk() {
     const Address& node = logs_.address(weak_node_);
     const bool empty = world_.below(2) == 0;
     note(empty ? "empty disk" : "old disk", node);
+    weak_disk_hurt_ = true;
     sim::Disk::Contents now = logs_.disk(weak_node_).contents;
     logs_.replace_disk(weak_node_, empty ? sim::Disk::Contents{} : old_copy_);
     if (!std::exchange(has_stranger_, false) && world_.below(2) == 0) old_copy_ = std::move(now);
@@ -291,6 +327,7 @@ class Simulation {
   }
 
   void damage() {
+    weak_disk_hurt_ = true;
     if (logs_.disk(weak_node_).damage(world_.random()())) note("bit flipped");
   }
 
@@ -434,25 +471,41 @@ class Simulation {
     return true;
   }
 
-  bool repaired() {
+  bool repaired() { return !first_on_fewer_machines_than(kCopies, {}); }
+
+  void check_copies() {
+    std::set<uint64_t> excused;
+    if (weak_disk_hurt_) excused.insert(machine_of(logs_.roster(), logs_.address(weak_node_)));
+    if (const auto offset = first_on_fewer_machines_than(kSyncsToCommit, excused)) {
+      throw Violation(fmt::format("entry {} is not on two machines", *offset));
+    }
+  }
+
+  /// Of the committed entries that are in no archive. The `excused` machines count for each.
+  std::optional<Offset> first_on_fewer_machines_than(size_t wanted,
+                                                     const std::set<uint64_t>& excused) {
     const std::map<Offset, uint64_t>& committed = subject_.history.committed();
-    std::vector<size_t> copies(committed.size());
+    std::vector machines(committed.size(), excused);
     for (size_t node = 0; node < logs_.size(); ++node) {
       const sim::Disk& disk = logs_.disk(node);
+      const uint64_t machine = machine_of(logs_.roster(), logs_.address(node));
       for (const auto& [segment, entries] : disk.contents.entries) {
         for (const auto& [offset, entry] : entries) {
           const auto known = committed.find(offset);
           if (known == committed.end() || !disk.holds(segment, offset)) continue;
-          copies[offset.value] += History::number_of(entry.head) == known->second ? 1 : 0;
+          if (History::number_of(entry.head) == known->second) {
+            machines[offset.value].insert(machine);
+          }
         }
       }
     }
-    return std::ranges::all_of(committed, [&](const auto& known) {
-      return copies[known.first.value] >= kCopies ||
-             std::ranges::any_of(archives_, [&](const sim::Disk& archive) {
+    const auto short_one = std::ranges::find_if(committed, [&](const auto& known) {
+      return machines[known.first.value].size() < wanted &&
+             std::ranges::none_of(archives_, [&](const sim::Disk& archive) {
                return archive.holds(archive_segment(subject_.stream), known.first);
              });
     });
+    return short_one == committed.end() ? std::nullopt : std::optional(short_one->first);
   }
 
   Subject subject_{.stream = "powder/bank"};
@@ -464,12 +517,14 @@ class Simulation {
   const Address surveyor_ = "surveyor";
   uint64_t seed_;
   sim::World world_;
+  sim::ChangingHosts hosts_;
   sim::LogNodes logs_;
   std::vector<Address> everyone_;
   Env& operator_env_ = world_.add_client("operator");
   std::optional<ChainEditor> operator_;
   int storm_ = 0;
   size_t weak_node_ = 0;
+  bool weak_disk_hurt_ = false;
   sim::Disk::Contents old_copy_;
   bool may_mix_up_ = false;
   /// Whether the weak node's disk came from another history.

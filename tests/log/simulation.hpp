@@ -19,6 +19,10 @@ inline constexpr uint64_t kFirstWideSeed = 1'000'000;
 /// From this seed on, every start checks its disk. In the second storm a node may be given a disk
 /// of another cluster, or of a clone that was taken after the first.
 inline constexpr uint64_t kFirstMixUpSeed = 2'000'000;
+/// From this seed on, there are no such disks. Instead log nodes may share machines, hosts are
+/// drained and given work again, and all may stop and start in any order around an emptied etcd.
+/// Each committed entry must be on two machines at every step.
+inline constexpr uint64_t kFirstHostsSeed = 3'000'000;
 
 /// Runs rival writers, readers and up to two archivers on three to five log nodes, through two
 /// storms of faults. The seed picks everything, the kinds of fault and their rate too. In each

@@ -71,6 +71,17 @@ TEST_F(LogSimulation, KeepsItsPromisesWithForeignAndClonedDisks) {
     EXPECT_GE(totals[kind], kSeeds / 15) << kind;
 }
 
+TEST_F(LogSimulation, KeepsItsPromisesWhileHostsChangeAndEtcdIsEmptied) {
+  std::map<std::string, uint64_t> totals;
+  for (uint64_t seed = kFirstHostsSeed; seed < kFirstHostsSeed + kSeeds / 3; ++seed) {
+    const Outcome outcome = simulate(seed);
+    ASSERT_EQ(outcome.failure, "") << "Repeat it with: log_seeds_main --count 1 --first " << seed;
+    for (const auto& [kind, times] : outcome.counts) totals[kind] += times;
+  }
+  for (const char* kind : {"emptied etcd", "change of hosts"})
+    EXPECT_GE(totals[kind], kSeeds / 15) << kind;
+}
+
 TEST_F(LogSimulation, ASeedRepeatsItsRun) {
   EXPECT_EQ(simulate(7).fingerprint, simulate(7).fingerprint);
   EXPECT_NE(simulate(7).fingerprint, simulate(8).fingerprint);

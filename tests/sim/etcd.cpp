@@ -64,6 +64,9 @@ class EtcdClient : public MetaStore {
   template <class Result>
   Pending call(std::function<Result(World::State&)> operation, std::function<void(Result)> done,
                Duration sync = {}) {
+    operation = [life = world_.etcd_life, act = std::move(operation)](World::State& world) {
+      return world.etcd_life == life ? act(world) : Result{};
+    };
     auto [handle, answer] = Pending::guard(std::move(done));
     const bool arrives = world_.etcd_up && !world_.is_cut(process_.address, "etcd") &&
                          (process_.host == nullptr || !process_.host->cut_off);

@@ -69,6 +69,8 @@ struct World::State {
   bool etcd_up = true;
   bool etcd_stale = false;
   Duration etcd_sync{};
+  /// A call ends with the life of etcd that it was made in.
+  uint64_t etcd_life = 0;
   int64_t etcd_revision = 0;
   /// What each key held before each change.
   std::map<std::string, std::vector<MetaValue>> etcd_past;

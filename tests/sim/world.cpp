@@ -191,6 +191,7 @@ void World::set_etcd_sync(Duration sync) {
 }
 
 void World::empty_etcd() {
+  ++state_->etcd_life;
   state_->etcd.clear();
   state_->etcd_past.clear();
 }
