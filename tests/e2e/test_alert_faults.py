@@ -1,8 +1,11 @@
 """The alerts against the faults that they are for, with Prometheus and one shared cluster."""
 
 import contextlib
+import http.client
+import json
 import re
 import signal
+import socket
 import time
 
 import pytest
@@ -32,11 +35,8 @@ UNTRIED = {
     "AuditFailed",
     "CopiesMissing",
     "DiskCorrupt",
-    "ArchiveLost",
     "ArchiveCopyMissing",
-    "ArchiveFilling",
     "RunNotCatalogued",
-    "EtcdAlarm",
     "EtcdLarge",
 }
 
@@ -49,9 +49,8 @@ def cluster(start_shared_cluster):
 
 @pytest.fixture(scope="module")
 def prometheus(cluster):
-    server = Prometheus(cluster)
-    yield server
-    server.stop()
+    with contextlib.closing(Prometheus(cluster)) as server:
+        yield server
 
 
 @contextlib.contextmanager
@@ -84,6 +83,7 @@ def playing(cluster, apart):
 def test_every_rule_has_a_fault_or_is_listed():
     tried = set().union(*(case[-1] for case in [*PAUSES.values(), *DEATHS.values()]))
     tried |= {"LogDiskLow", "SlowAcknowledgements", "EventsRefused", "SourceLags"}
+    tried |= {"EtcdAlarm", "ArchiveFilling", "ArchiveLost"}
     assert set(re.findall(r"alert: Halvard(\w+)", RULES)) - UNTRIED == tried
 
 
@@ -116,6 +116,44 @@ def test_paused_processes_raise_their_alerts(cluster, prometheus, fault):
     with raising(prometheus, alerts) as fires, cluster.paused(*cluster.status(role)[:count]):
         fires()
     wait_for(lambda: not alerts & prometheus.firing(), "the alerts to end")
+
+
+def test_an_alarm_of_etcd_pages(cluster, prometheus):
+    def set_alarm(action):
+        member = http.client.HTTPConnection("localhost")
+        with socket.socket(socket.AF_UNIX) as member.sock:
+            member.sock.connect(str(cluster.data / "run" / "etcd-0:1"))
+            alarm = {"action": action, "memberID": "7", "alarm": "CORRUPT"}
+            member.request("POST", "/v3/maintenance/alarm", json.dumps(alarm))
+            return member.getresponse().status == 200
+
+    with raising(prometheus, {"EtcdAlarm"}) as fires:
+        wait_for(lambda: set_alarm("ACTIVATE"), "the alarm")
+        fires()
+        wait_for(lambda: set_alarm("DEACTIVATE"), "the alarm to be lifted")
+
+
+def test_an_archive_that_fills_and_one_that_loses_every_copy_page(start_cluster):
+    edit = {
+        "[[instrument]]": "[cluster]\narchive_limit_gb = 1\n[[instrument]]",
+        "pulse_hz = 60": "pulse_hz = 60\nbarrier_pulses = 30",
+    }
+    cluster = start_cluster(edit=edit)
+
+    def trimmed():
+        logs = [one for one in cluster.api("health")["processes"] if one["role"] == "log"]
+        banks = [part for one in logs for part in one["parts"] if "bank1" in part["name"]]
+        return min((part["metrics"]["log_archived_entries"] for part in banks), default=0)
+
+    with contextlib.closing(Prometheus(cluster)) as prometheus:
+        generator = cluster.start_generator(600, rate="200k", run=False)
+        wait_for(lambda: "ArchiveFilling" in prometheus.firing(), "the archive to fill")
+        wait_for(lambda: trimmed() > 20, "the log to trim")
+        with raising(prometheus, {"ArchiveLost"}) as fires:
+            for chunk in cluster.data.glob("archiver-*/streams/small/bank1/*.entries"):
+                chunk.unlink()
+            fires()
+        generator.stop()
 
 
 def test_slow_disks_raise_their_alert(cluster, prometheus):

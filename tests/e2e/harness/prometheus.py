@@ -40,7 +40,7 @@ class Prometheus:
             ["prometheus", *options, "--web.listen-address=127.0.0.1:0"], folder / "out", None
         )
 
-    def stop(self):
+    def close(self):
         self._server.stop()
 
     def ask(self, query, label):
