@@ -11,7 +11,10 @@ lost power they could not be opened, though two racks were running.
 equally fit. The same goes for a lost node's place in old segments. The racks take turns among the spares,
 since only eight nodes follow a stream and none of those might be in the rack that is wanted.
 
-**Cost** None. Fitness comes before racks, so two copies share a rack while all of another is late or away. A
+**On the way** At first a node that was late always gave way, and on a busy machine the bug showed again. The
+third member is now chosen by rack even if it is late, since no commit waits for it.
+
+**Cost** Two copies share a rack while all of another is away, or two racks are late. A
 piece that goes to a spare host still ignores racks: the source does not know them.
 
-**Test** `ThreeRacksTest.ASpareComesFromTheRackOfTheNodeThatItReplaces`.
+**Test** `ThreeRacksTest`.

@@ -44,6 +44,12 @@ TEST_F(SuccessorTest, AWriterThatReachesOneMachineDisplacesNobody) {
   write(writer, 1);
 }
 
+size_t racks_of(const Segment& segment) {
+  std::set<size_t> racks;
+  for (const Address& node : segment.nodes) racks.insert(number_of(node).value_or(0) % 3);
+  return racks.size();
+}
+
 class ThreeRacksTest : public LogTest, public testing::WithParamInterface<size_t> {
  protected:
   ThreeRacksTest()
@@ -65,11 +71,20 @@ TEST_P(ThreeRacksTest, ASpareComesFromTheRackOfTheNodeThatItReplaces) {
   write(writer, 5);
   world.run_for(40s);
   for (const Segment& segment : saved_chain().segments) {
-    std::set<size_t> racks;
-    for (const Address& node : segment.nodes) racks.insert(number_of(node).value_or(0) % 3);
-    EXPECT_EQ(racks.size(), 3);
+    EXPECT_EQ(racks_of(segment), 3);
     EXPECT_THAT(segment.nodes, testing::Not(testing::Contains(lost)));
   }
+}
+
+TEST_P(ThreeRacksTest, ARackThatIsOnlyLateKeepsItsCopy) {
+  TestWriter& writer = open_writer("a");
+  write(writer, 5);
+  for (size_t node = GetParam(); node < logs.size(); node += 3) logs.disk(node).slowness = 2s;
+  for (int entry = 0; entry < 100; ++entry) {
+    write(writer, 1);
+    world.run_for(100ms);
+  }
+  for (const Segment& segment : saved_chain().segments) EXPECT_EQ(racks_of(segment), 3);
 }
 
 }  // namespace

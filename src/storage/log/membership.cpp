@@ -18,8 +18,14 @@ Quorum best_quorum(Peers& peers, std::vector<Address> preferred, const std::set<
   }
   Quorum quorum;
   std::vector<Address> taken;
-  for (const auto& [fitness, choices] : by_fitness) {
+  for (auto [fitness, choices] : by_fitness) {
     while (taken.size() < kCopies) {
+      // No commit waits for a third member, so its rack matters more than its being late.
+      std::get<1>(fitness) = true;
+      if (const auto slow = by_fitness.find(fitness);
+          slow != by_fitness.end() && taken.size() == kSyncsToCommit) {
+        std::ranges::copy(slow->second, std::back_inserter(choices));
+      }
       const std::optional<Address> next = apart_from(roster, taken, choices);
       if (!next) break;
       taken.push_back(*next);
