@@ -105,7 +105,7 @@ class Member {
         all_listening = all_listening && last_call_was_sent_;
       }
       if (!has_etcd_data(directory())) {
-        if (never_founded()) return "new";
+        if (never_founded() && !others_are_strangers()) return "new";
         if (round % 100 == 0)
           spdlog::warn("this member's disk is empty; waiting for the other two");
       } else if (is_swapped(cluster_, own_) && !others_are_doubted()) {
