@@ -165,7 +165,8 @@ class Simulation {
     }
     if (may_mix_up_) faults.insert(faults.end(), 3, &Simulation::mix_up_disk);
     if (changes_hosts()) {
-      faults.insert(faults.end(), {&Simulation::empty_etcd, &Simulation::drain, &Simulation::drain});
+      faults.insert(faults.end(),
+                    {&Simulation::empty_etcd, &Simulation::drain, &Simulation::drain});
     }
     const int pace = 5 + static_cast<int>(world_.below(6));
     take_over();

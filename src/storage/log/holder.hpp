@@ -10,7 +10,8 @@ namespace halvard::log {
 
 /// A log node's streams and the rules for changing them: what it accepts, acknowledges and fences.
 /// All that it promises a writer is kept in memory only, and lapses with its boot. But it
-/// takes no entry before its disk has the chain, without which an emptied etcd would hide the entry.
+/// takes no entry before its disk has the chain, without which an emptied etcd would hide the
+/// entry.
 class Holder final : public ServedStreams {
  public:
   using Answer = std::function<void(const Stored&)>;

@@ -21,8 +21,7 @@ Quorum best_quorum(Peers& peers, std::vector<Address> preferred, const std::set<
   for (auto [fitness, choices] : by_fitness) {
     while (taken.size() < kCopies) {
       // No commit waits for a third member, so its rack matters more than its being late.
-      std::get<1>(fitness) = true;
-      if (const auto slow = by_fitness.find(fitness);
+      if (const auto slow = by_fitness.find({std::get<0>(fitness), true, std::get<2>(fitness)});
           slow != by_fitness.end() && taken.size() == kSyncsToCommit) {
         std::ranges::copy(slow->second, std::back_inserter(choices));
       }
