@@ -12,7 +12,8 @@ disk passed the check of history if its writers were that young.
 **Fix** A node holds a writer's entries back until a chain that makes it a member of that epoch is durable.
 
 **On the way** Holding back only the acknowledgement would be quicker, but could leave entries of an epoch that
-no disk knows of, to be mistaken for those of its next writer.
+no disk knows of, to be mistaken for those of its next writer. A first version synced the notes once for each
+stream, and with syncs of 3 s no takeover finished; now one write serves all that wait.
 
 **Cost** The first entry after a takeover, or on a spare, waits for two more syncs. A node whose disk has no
 room for its notes joins no new epoch. The assumption is gone.

@@ -13,6 +13,7 @@ next one met the same limit. A standby root had such a limit too, of 2 s.
 would then have been left alone for minutes, so it shrinks on evidence instead.
 
 **Cost** Until the first quick commits after a long outage, an ingest or a root that answers but gets nowhere
-is left later than before. One that is silent or gone is left as soon as ever.
+is left later than before. One that is silent or gone is left as soon as ever. A command still fails aloud if it
+is not saved in 8 s.
 
 **Test** `SlowSyncs` in `tests/system`.

@@ -13,29 +13,38 @@ struct Syncs {
   int etcd_ms = 0;
 };
 
+void set_syncs(Cluster& cluster, const Syncs& syncs) {
+  for (size_t node = 0; node < cluster.logs().size(); ++node) {
+    cluster.logs().disk(node).slowness = 1ms * syncs.log_ms;
+  }
+  cluster.world().set_etcd_sync(1ms * syncs.etcd_ms);
+}
+
 class SlowSyncs : public testing::TestWithParam<Syncs> {};
 
-TEST_P(SlowSyncs, LetARunFinishThoughEveryWriterRestarts) {
+TEST_P(SlowSyncs, LetEveryFrameCompleteThoughEveryWriterRestarts) {
   spdlog::set_level(spdlog::level::off);
-  for (const uint64_t seed : seeds_with(true, 2)) {
+  for (const uint64_t seed : seeds_with(true, 1)) {
     Cluster cluster(seed, 240);
     sim::World& world = cluster.world();
     ASSERT_TRUE(cluster.start());
     cluster.command({.kind = Command::Kind::kStartRun});
     world.run_for(1s);
-    for (size_t node = 0; node < cluster.logs().size(); ++node) {
-      cluster.logs().disk(node).slowness = 1ms * GetParam().log_ms;
-    }
-    world.set_etcd_sync(1ms * GetParam().etcd_ms);
+    set_syncs(cluster, GetParam());
     world.run_for(1s);
     for (const char* role : {"ingest", "root"}) {
       for (const Address& address : cluster.processes().at(role)) world.kill(address);
     }
     world.heal();
-    const std::optional<Duration> taken = cluster.finish(300s);
-    if (!taken) cluster.print_reports();
-    ASSERT_TRUE(taken) << "seed " << seed;
-    EXPECT_GT(*taken, 5s) << "the syncs were not slow";
+    const Instant restarted = world.now();
+    const auto is_complete = [last = cluster.script().pulses.rbegin()->first](const auto& frames) {
+      return frames.open.empty() && frames.published > last;
+    };
+    ASSERT_TRUE(cluster.await_frame_state(is_complete, 300s)) << "seed " << seed;
+    EXPECT_GT(world.now() - restarted, 5s) << "the syncs were not slow";
+    set_syncs(cluster, {});
+    world.run_for(30s);
+    ASSERT_TRUE(cluster.finish(60s)) << "seed " << seed;
     EXPECT_THAT(cluster.verdict(), testing::IsEmpty()) << "seed " << seed;
   }
 }

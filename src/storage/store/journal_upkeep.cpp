@@ -61,14 +61,23 @@ void JournalUpkeep::save_note(const std::string& key, Bytes value) {
   notes_changed_ = true;
 }
 
-void JournalUpkeep::sync_notes(std::function<void(const std::system_error*)> done) {
-  queue([this, done = std::move(done)] {
+void JournalUpkeep::sync_notes(Synced done) {
+  {
+    const std::lock_guard lock(mutex_);
+    awaiting_notes_.push_back(std::move(done));
+    if (awaiting_notes_.size() > 1) return;
+  }
+  queue([this] {
+    std::unique_lock lock(mutex_);
+    const std::vector<Synced> waiting = std::exchange(awaiting_notes_, {});
+    lock.unlock();
+    std::optional<std::system_error> failure;
     try {
       write_notes_durably();
     } catch (const std::system_error& error) {
-      return done(&error);
+      failure = error;
     }
-    done(nullptr);
+    for (const Synced& one : waiting) one(failure ? &*failure : nullptr);
   });
 }
 

@@ -19,6 +19,9 @@ namespace halvard::store {
 /// Any thread may call it.
 class JournalUpkeep {
  public:
+  /// Runs on its thread, and gets the error if there is one.
+  using Synced = std::function<void(const std::system_error*)>;
+
   JournalUpkeep(std::shared_ptr<FileSystem> files, Path directory, uint64_t file_bytes);
   /// Finishes the tables and notes that are waiting.
   ~JournalUpkeep();
@@ -26,8 +29,8 @@ class JournalUpkeep {
   /// Only once the file is synced and will not be written again.
   void save_table(const JournalFile& file, Contents contents);
   void save_note(const std::string& key, Bytes value);
-  /// Makes the notes durable. `done` runs on its thread, and gets the error if there is one.
-  void sync_notes(std::function<void(const std::system_error*)> done);
+  /// Makes the notes durable, by one write for all who wait.
+  void sync_notes(Synced done);
   /// The file stays until the notes that were saved before this call are durable.
   void retire(const JournalFile& file);
   /// Blocks, and makes a durable file of the usual size with that name, from a spare if it can.
@@ -59,13 +62,14 @@ class JournalUpkeep {
 
   std::mutex mutex_;
   std::condition_variable changed_;
-  /// At most two for each journal file, and one for each stream.
+  /// At most two for each journal file, and one for the notes.
   std::deque<std::function<void()>> chores_;
   std::deque<Spare> spares_;
   /// Files that are about to become spares.
   size_t retiring_ = 0;
   std::condition_variable retired_;
   Notes notes_;
+  std::vector<Synced> awaiting_notes_;
   bool notes_changed_ = false;
   bool stopping_ = false;
   std::jthread thread_;
