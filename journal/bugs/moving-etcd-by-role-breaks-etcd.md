@@ -11,7 +11,7 @@ seconds etcd had no leader, for good.
 restarts and does the same. Once both had added themselves, two of four members could never start.
 
 **Fix** A member joins only if the newest record among the other two members' hosts has it here. If neither
-answers, it may only retake a seat that is already its own. It also removes a rival that was added and never
+answers it waits: a first version let it retake its own seat, and on a busy machine a stranger did. It also removes a rival that was added and never
 started, which it knows by the port. And `halvard up` refuses to start a host that a newer record has
 replaced, unless its own file has changed, so that its log node and roots do not run as doubles either.
 

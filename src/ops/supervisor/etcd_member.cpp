@@ -216,8 +216,7 @@ class Member {
         namesakes.push_back(entry);
       }
     }
-    const bool seated = namesakes.size() == 1 && namesakes[0].at("peerURLs").at(0) == own_url;
-    if (uses_tls() && (rightful ? rightful != own_.host : !seated)) {
+    if (uses_tls() && rightful != own_.host) {
       say_waiting(rightful
                       ? fmt::format("The other members' hosts have it on {}. It waits for "
                                     "`halvard reload --all`, if this host's file is the newer.",
