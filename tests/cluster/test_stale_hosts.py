@@ -34,7 +34,8 @@ def test_a_new_etcd_member_waits_for_the_other_hosts_to_change_their_files(loopb
     cluster.run("reload", "--all", "--cluster", cluster.config)
     wait_for(lambda: "hosts have it on" in etcd_log(hosts, 3, "etcd-2"), "the old member to yield")
     assert cluster.process(name="etcd-2", state="running")["host"] == f"{hosts.stem}4"
-    assert etcd_log(hosts, 4, "etcd-2").count("joining") == 1
+    assert "joining" not in etcd_log(hosts, 3, "etcd-2")
+    assert "etcd-2 (pid" not in hosts.ups[4].errors()
 
 
 def test_a_replaced_host_does_not_start_again_with_its_old_file(loopback_hosts):
