@@ -9,7 +9,8 @@ namespace halvard::gateway {
 const Instrument& toy() {
   static const Instrument kToy{
       .name = "toy",
-      .banks = {{"wide", 100, 90, {{1000, 1149}, {20000, 28849}}}, {"tall", 3, 70, {{1, 210}}}},
+      .banks = {{"wide", 100, 90, BankIds({{1000, 1149}, {20000, 28849}})},
+                {"tall", 3, 70, BankIds({PixelRange{1, 210}})}},
       .sources = {{.name = "timing", .kind = SourceKind::kTiming},
                   {.name = "banks", .banks = {0, 1}, .shares = 1},
                   {.name = "beam", .kind = SourceKind::kMonitor, .shares = 1}},

@@ -104,6 +104,29 @@ TEST_F(Commands, ThatEditAHistogramAreRefusedUnlessTheyNameItsPlannedBinning) {
   EXPECT_EQ(rig.command(edit).error, "");
 }
 
+TEST_F(Commands, ThatPlanAnUnchangedRebinAreAnsweredWithTheBinningThatStays) {
+  const HistogramId id = rig.command(spectrum(10)).histogram;
+  Command again = spectrum(10);
+  again.at = Pulse{18};
+  EXPECT_EQ(rig.command(again).histogram, id);
+  Command edit = spectrum(20);
+  edit.at = Pulse{24};
+  edit.if_version = id;
+  EXPECT_EQ(rig.command(edit).error, "");
+}
+
+TEST_F(Commands, ThatRemoveASensorLetItsEarlierReadingsBeSaved) {
+  Life& sensors = rig.connect("sensors");
+  rig.play(timing, 12, 24);
+  const Pulse at =
+      rig.command({.kind = Kind::kSetDescription, .parts = {{"sensor/temperature", {}}}}).at;
+  rig.play(timing, 24, 36);
+  rig.world.run_for(1s);
+  EXPECT_EQ(rig.send(sensors, {.readings = {{at - 1, "temperature", 4.2}}}).reason, "");
+  EXPECT_THAT(rig.send(sensors, {.readings = {{at, "temperature", 4.2}}}).reason,
+              HasSubstr("has no sensor"));
+}
+
 TEST_F(Commands, OfAWholeFileThatAReleaseHasPlannedLeaveALaterEditInForce) {
   const Parts first{{"sensor/a", {"source = 'sensors'"}}};
   const Parts second{{"sensor/b", {"source = 'sensors'"}}};

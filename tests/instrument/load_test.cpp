@@ -132,6 +132,22 @@ TEST(Histogram, LogarithmicEdgesHaveOneRatio) {
   }
 }
 
+TEST(Validate, ARegionCoversTheBanksThatHaveOneOfItsIds) {
+  const Instrument instrument = parse_instrument(R"(
+    [[instrument]]
+    name = "x"
+    pulse_hz = 60
+    bank = [{ name = "a", width = 2, height = 2, ids = [9, 2, 1, 4294967295] },
+            { name = "b", width = 2, height = 2, ids = [[5, 6], 0, 3] }])");
+  const auto banks = [&](PixelRange range) { return banks_of(instrument, {.region = {range}}); };
+  EXPECT_THAT(banks({1, 2}), testing::ElementsAre(0));
+  EXPECT_THAT(banks({3, 8}), testing::ElementsAre(1));
+  EXPECT_THAT(banks({6, 9}), testing::ElementsAre(0, 1));
+  EXPECT_THAT(banks({10, ~0U}), testing::ElementsAre(0));
+  EXPECT_THAT(check_ranges(instrument, std::vector<PixelRange>{{0, 0}, {7, 8}}),
+              Optional(HasSubstr("from 7 to 8")));
+}
+
 TEST(Validate, ALiveHistogramPastALimitIsRefused) {
   const Instrument instrument = described("monitor = [{ name = 'upstream' }]",
                                           "name = 'a', width = 9, height = 9, first_id = 1");

@@ -92,7 +92,7 @@ std::vector<PixelRange> lasting_mask(const Instrument& instrument, const recount
 
 Number id_type_of(const Instrument& instrument) {
   for (const Bank& bank : instrument.banks) {
-    for (const auto& range : bank.ids) {
+    for (const auto& range : bank.ids.ranges()) {
       if (std::max(range.first, range.last) > uint32_t{INT32_MAX}) return Number::kInt64;
     }
   }

@@ -71,7 +71,7 @@ void write_sources(const Node& entry, const std::vector<Node>& detectors,
     std::vector<uint32_t> first_ids;
     for (const uint32_t bank : spec.banks) {
       write_live(detectors[bank], live);
-      first_ids.push_back(instrument.banks[bank].ids.front().first);
+      first_ids.push_back(instrument.banks[bank].ids.ranges().front().first);
     }
     group.add(kBankIds, first_ids, {first_ids.size()}, id_type_of(instrument));
   }

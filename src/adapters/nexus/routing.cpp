@@ -37,7 +37,7 @@ Router::Router(const Instrument& instrument, const Recording& recording,
   }
   refuse_shared_spectra(spectra_, options.read.spectrum_map);
   if (!options.ignore_masks) {
-    std::vector<uint32_t> masked = pixel_ids({.ids = recording.mask});
+    std::vector<uint32_t> masked = pixel_ids({.ids = BankIds(recording.mask)});
     map_to_detectors(spectra_, masked);
     if (!spectra_.empty()) std::erase(masked, std::numeric_limits<uint32_t>::max());
     withheld_ = without(ranges_of(masked), instrument_mask);

@@ -29,7 +29,8 @@ constexpr size_t kMaxFetchedBytes = 256 << 10;
 
 }  // namespace
 
-Binner::Binner(const SourceLayout& layout, HistogramSpec spec, std::span<const PixelRange> region)
+Binner::Binner(const SourceLayout& layout, HistogramSpec spec, std::span<const PixelRange> region,
+               LastingTables& tables)
     : layout_(&layout),
       spec_(std::move(spec)),
       axis_(spec_.axis.value_or(Axis())),
@@ -39,7 +40,7 @@ Binner::Binner(const SourceLayout& layout, HistogramSpec spec, std::span<const P
   model_.logarithmic = axis_.logarithmic;
   model_.bins = axis_.bins;
   if (axis_.logarithmic) {
-    edges_ = bin_edges(axis_);
+    edges_ = tables.edges_of(axis_);
     model_.bins_per_e = static_cast<float>(axis_.bins / std::log(axis_.high / axis_.low));
   } else {
     model_.shift = static_cast<float>(axis_.low * axis_.bins / (axis_.high - axis_.low));
@@ -147,7 +148,7 @@ std::optional<uint32_t> Binner::exact_bin(uint32_t slot, int32_t tof_ns) const {
                            ? std::log(value / axis_.low) * model_.bins_per_e
                            : (value - axis_.low) * axis_.bins / (axis_.high - axis_.low);
   const auto edge = [&](uint32_t bin) {
-    return axis_.logarithmic ? edges_[bin] : linear_edge(axis_, bin);
+    return axis_.logarithmic ? (*edges_)[bin] : linear_edge(axis_, bin);
   };
   uint32_t bin = std::min(static_cast<uint32_t>(guess), axis_.bins - 1);
   while (value < edge(bin)) --bin;

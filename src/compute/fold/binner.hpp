@@ -6,6 +6,7 @@
 #include <vector>
 
 #include "compute/fold/estimate.hpp"
+#include "compute/fold/lasting_tables.hpp"
 #include "model/instrument/geometry.hpp"
 
 namespace halvard {
@@ -30,7 +31,8 @@ struct SourceLayout {
 class Binner {
  public:
   /// `region` holds the slots that the histogram's region covers, if it has one.
-  Binner(const SourceLayout& layout, HistogramSpec spec, std::span<const PixelRange> region);
+  Binner(const SourceLayout& layout, HistogramSpec spec, std::span<const PixelRange> region,
+         LastingTables& tables);
 
   /// The source's events can only reach the bins from `first()` up to `end()`.
   uint32_t first() const { return first_group_ * axis_.bins; }
@@ -63,7 +65,7 @@ class Binner {
   uint32_t first_group_ = 0;
   uint32_t end_group_ = 1;
   /// Only of a logarithmic axis. Linear edges are quicker to compute than to fetch.
-  std::vector<double> edges_;
+  LastingTables::Edges edges_;
   AxisModel model_;
   /// Whether each chunk of slots has its scales.
   std::vector<uint8_t> scaled_;

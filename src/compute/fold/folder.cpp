@@ -5,7 +5,6 @@
 #include "compute/fold/binner.hpp"
 #include "compute/fold/collector.hpp"
 #include "model/instrument/histogram.hpp"
-#include "model/instrument/revision.hpp"
 
 namespace halvard {
 namespace {
@@ -24,18 +23,18 @@ struct Target {
 }  // namespace
 
 struct Folder::State {
-  State(const Instrument& first, SourceIndex source, const Settings& settings,
-        const PixelMap& pixels)
-      : instrument(revised(first, settings.revision.parts)),
-        locator(instrument, instrument.sources[source], pixels, settings.mask),
+  State(LastingTables& tables, SourceIndex source, const Settings& settings)
+      : instrument(tables.described(source, settings.revision)),
+        locator(instrument, instrument.sources[source], tables.pixels_of(source), settings.mask),
         layout{instrument, instrument.sources[source], locator.slots()} {
+    const PixelMap& pixels = tables.pixels_of(source);
     for (const uint32_t bank : layout.source.banks) {
       layout.banks.push_back(
           {bank, pixels.first_bin_of(bank) - locator.origin(), {instrument, bank}});
     }
     std::ranges::sort(layout.banks, {}, &SlottedBank::first_slot);
     for (const HistogramSpec& spec : settings.histograms)
-      targets.push_back(target_for(spec, pixels));
+      targets.push_back(target_for(spec, pixels, tables));
     std::ranges::sort(targets, {}, &Target::id);
   }
 
@@ -44,7 +43,6 @@ struct Folder::State {
     std::vector<PixelRange> slots;
     for (const PixelRange& range : normalise(region)) {
       for (const auto& [ids, first] : pixels.within(range)) {
-        if (std::ranges::count(layout.source.banks, first.bank) == 0) continue;
         const uint32_t slot = first.image_bin - locator.origin();
         slots.push_back({slot, slot + (ids.last - ids.first)});
       }
@@ -52,14 +50,15 @@ struct Folder::State {
     return slots;
   }
 
-  Target target_for(const HistogramSpec& spec, const PixelMap& pixels) const {
+  Target target_for(const HistogramSpec& spec, const PixelMap& pixels,
+                    LastingTables& tables) const {
     Target target{spec.id, shape_of(layout.instrument, spec).size()};
     const std::vector<PixelRange> region = slots_of(spec.region, pixels);
     const bool covered = spec.monitor.empty()
                              ? !layout.banks.empty() && region.empty() == spec.region.empty()
                              : spec.monitor == layout.source.name;
     if (covered && spec.axis) {
-      Binner& binner = target.binner.emplace(layout, spec, region);
+      Binner& binner = target.binner.emplace(layout, spec, region, tables);
       binner.count_from(target.collector.emplace(binner.first(), binner.end()).origin());
     } else if (covered) {
       target.collector.emplace(locator.origin(), locator.origin() + locator.slots());
@@ -98,8 +97,13 @@ struct Folder::State {
   std::vector<Target> targets;
 };
 
-Folder::Folder(const Instrument& instrument, SourceIndex source, const Settings& settings)
-    : state_(std::make_unique<State>(instrument, source, settings, PixelMap(instrument))) {}
+Folder::Folder(const Instrument& instrument, SourceIndex source, const Settings& settings) {
+  LastingTables tables(instrument);
+  state_ = std::make_unique<State>(tables, source, settings);
+}
+
+Folder::Folder(LastingTables& tables, SourceIndex source, const Settings& settings)
+    : state_(std::make_unique<State>(tables, source, settings)) {}
 
 Folder::~Folder() = default;
 

@@ -5,7 +5,7 @@
 #include <span>
 
 #include "compute/fold/counts.hpp"
-#include "model/instrument/instrument.hpp"
+#include "compute/fold/lasting_tables.hpp"
 
 namespace halvard {
 
@@ -26,6 +26,8 @@ class Folder {
  public:
   /// `instrument` is the first description. The tables of the settings' revision have their values.
   Folder(const Instrument& instrument, SourceIndex source, const Settings& settings);
+  /// The same for one of many folders. It may outlive `tables`.
+  Folder(LastingTables& tables, SourceIndex source, const Settings& settings);
   ~Folder();
 
   /// A pure function of the blocks. The result lists every histogram of the settings.

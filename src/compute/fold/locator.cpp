@@ -108,10 +108,7 @@ Locator::Locator(const Instrument& instrument, const SourceSpec& source, const P
   origin_ = pixels.first_bin_of(first_bank) / bins::kPageBins * bins::kPageBins;
   slots_ = pixels.first_bin_of(last_bank) + instrument.banks[last_bank].pixels() - origin_;
   const std::vector<PixelRange> sorted_mask = normalise(mask);
-  for (const PixelMap::Stretch& stretch : pixels.by_id()) {
-    if (std::ranges::count(source.banks, stretch.first.bank) > 0)
-      add_segments(stretch, sorted_mask);
-  }
+  for (const PixelMap::Stretch& stretch : pixels.by_id()) add_segments(stretch, sorted_mask);
   if (segments_.size() > kFewSegments) make_table();
 }
 

@@ -36,6 +36,7 @@ class Locator {
   static constexpr uint32_t kMasked = ~uint32_t{0} - 1;
   static constexpr uint32_t kUnknown = ~uint32_t{0};
 
+  /// `pixels` are those of the source's banks.
   Locator(const Instrument& instrument, const SourceSpec& source, const PixelMap& pixels,
           const std::vector<PixelRange>& mask);
 

@@ -9,6 +9,7 @@
 #include "base/error.hpp"
 #include "model/instrument/kept_tables.hpp"
 #include "model/instrument/pixel_file.hpp"
+#include "model/instrument/revision.hpp"
 
 namespace halvard {
 namespace {
@@ -32,19 +33,34 @@ bool has_positions(const Placement& placement) {
 }
 
 template <class Value, class Read>
-std::vector<Value> values_in(const TableSource& table, const Instrument& instrument, uint32_t bank,
-                             Read read_file) {
+Bytes values_in(const TableSource& table, const Instrument& instrument, uint32_t bank,
+                Read read_file) {
   if (!table) return {};
-  if (!table.values) return read_file(instrument, bank, rules_of(table.path));
-  std::vector<Value> values(instrument.banks[bank].pixels());
-  if (table.values->size() != values.size() * sizeof(Value)) {
+  if (!table.values) return make_table(read_file(instrument, bank, rules_of(table.path))).values;
+  if (table.values->size() != instrument.banks[bank].pixels() * sizeof(Value)) {
     throw Error("a table of bank '{}' has not been fetched", instrument.banks[bank].name);
   }
-  std::memcpy(values.data(), table.values->data(), table.values->size());
-  return values;
+  return *table.values;
+}
+
+template <class Value>
+Value value_at(const Bytes& table, uint32_t position) {
+  Value value{};
+  std::memcpy(&value, table.data() + size_t{position} * sizeof value, sizeof value);
+  return value;
 }
 
 }  // namespace
+
+Bytes position_table(const Instrument& instrument, uint32_t bank) {
+  const TableSource& table = instrument.banks[bank].placement.positions;
+  return values_in<Position>(table, instrument, bank, read_position_file);
+}
+
+Bytes difc_table(const Instrument& instrument, uint32_t bank) {
+  const TableSource& table = instrument.banks[bank].calibration.table;
+  return values_in<double>(table, instrument, bank, read_difc_file);
+}
 
 Position position_at(double distance_m, double degrees) {
   return {distance_m * sine(degrees), 0, distance_m * sine(90 - std::abs(degrees))};
@@ -63,19 +79,19 @@ bool has_difc(const Instrument& instrument, const Bank& bank) {
 BankGeometry::BankGeometry(const Instrument& instrument, uint32_t bank)
     : bank_(&instrument.banks[bank]),
       moderator_distance_m_(instrument.moderator_distance_m > 0 ? instrument.moderator_distance_m
-                                                                : kUnknown) {
+                                                                : kUnknown),
+      file_positions_(position_table(instrument, bank)),
+      file_difc_(difc_table(instrument, bank)) {
   const Placement& placement = bank_->placement;
   for (uint32_t column = 0; placement.arc && column < bank_->width; ++column) {
     const Arc& arc = *placement.arc;
     const double degrees = ramp(arc.first_degrees, arc.last_degrees, column, bank_->width);
     columns_.push_back(position_at(placement.distance_m, degrees));
   }
-  file_positions_ = values_in<Position>(placement.positions, instrument, bank, read_position_file);
-  file_difc_ = values_in<double>(bank_->calibration.table, instrument, bank, read_difc_file);
 }
 
 Position BankGeometry::position_of(uint32_t position) const {
-  if (!file_positions_.empty()) return file_positions_[position];
+  if (!file_positions_.empty()) return value_at<Position>(file_positions_, position);
   const Placement& placement = bank_->placement;
   const auto [column, row] = bank_->grid().cell_of(position);
   Position place{kUnknown, kUnknown, kUnknown};
@@ -100,7 +116,7 @@ PixelGeometry BankGeometry::at(uint32_t position) const {
     pixel.flight_path_m = moderator_distance_m_ + placement.distance_m;
   }
   if (!file_difc_.empty()) {
-    pixel.difc = file_difc_[position];
+    pixel.difc = value_at<double>(file_difc_, position);
   } else if (const std::optional<DifcRamp>& ends = bank_->calibration.ramp) {
     pixel.difc = ramp(ends->first, ends->last, position, bank_->pixels());
   }

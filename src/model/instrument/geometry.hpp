@@ -19,7 +19,7 @@ struct PixelGeometry {
   double difc = 0;
 };
 
-/// The geometry of one bank's pixels. It takes memory only if the bank has a pixel file.
+/// The geometry of one bank's pixels. It takes memory only if it has to read a pixel file.
 class BankGeometry {
  public:
   /// Throws `Error` if the pixel file is wrong. `instrument` outlives this.
@@ -35,9 +35,15 @@ class BankGeometry {
   double moderator_distance_m_;
   /// An arc's first row.
   std::vector<Position> columns_;
-  std::vector<Position> file_positions_;
-  std::vector<double> file_difc_;
+  /// As in a `PixelTable`.
+  Bytes file_positions_;
+  Bytes file_difc_;
 };
+
+/// The values of a bank's table, which are read from its file unless the description has them.
+/// They are empty if it has no such table.
+Bytes position_table(const Instrument& instrument, uint32_t bank);
+Bytes difc_table(const Instrument& instrument, uint32_t bank);
 
 /// Whether the description gives a bank's pixels a flight path, and a DIFC.
 bool has_flight_paths(const Instrument& instrument, const Bank& bank);

@@ -8,6 +8,7 @@
 #include <vector>
 
 #include "base/time.hpp"
+#include "model/instrument/bank_ids.hpp"
 #include "model/instrument/pixel_grid.hpp"
 #include "model/instrument/settings.hpp"
 
@@ -76,7 +77,7 @@ struct Bank {
   uint32_t width = 0;
   uint32_t height = 0;
   /// The ids of its pixels in `id_order`: width * height in all.
-  std::vector<PixelRange> ids;
+  BankIds ids;
   Placement placement;
   IdOrder id_order;
   Calibration calibration;
@@ -102,6 +103,8 @@ struct SourceSpec {
   uint32_t shares = 0;
   /// A monitor's distance from the moderator, or 0 if not stated.
   double flight_path_m = 0;
+  /// Its own among a revision's.
+  std::vector<FormerSensor> former_sensors;
 
   bool has_events() const { return kind == SourceKind::kDetector || kind == SourceKind::kMonitor; }
 };
@@ -133,6 +136,7 @@ struct Instrument {
   /// From the moderator to the sample, or 0 if not stated.
   double moderator_distance_m = 0;
   std::vector<Bank> banks;
+  BanksById banks_by_id{banks};
   /// The timing system, then the detectors, the monitors and the sensor sources.
   std::vector<SourceSpec> sources;
   /// The settings that it starts with.

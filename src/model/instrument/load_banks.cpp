@@ -90,7 +90,7 @@ Bank load_bank(const StrictTable& table, const Instrument& instrument) {
                            pixels, kMaxPixels));
   }
   bank.id_order = load_id_order(table);
-  bank.ids = load_ids(table, bank);
+  bank.ids = BankIds(load_ids(table, bank));
   bank.placement = load_placement(table);
   bank.calibration = load_calibration(table);
   return bank;
@@ -196,6 +196,7 @@ void load_banks(const StrictTable& description, Instrument& instrument) {
     instrument.banks.push_back(std::move(bank));
   }
   check_ids_are_distinct(instrument, tables);
+  instrument.banks_by_id = BanksById(instrument.banks);
 }
 
 }  // namespace halvard

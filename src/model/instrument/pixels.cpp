@@ -1,8 +1,18 @@
 #include "model/instrument/pixels.hpp"
 
 #include <algorithm>
+#include <numeric>
 
 namespace halvard {
+namespace {
+
+std::vector<uint32_t> every_bank(const Instrument& instrument) {
+  std::vector<uint32_t> banks(instrument.banks.size());
+  std::iota(banks.begin(), banks.end(), 0U);
+  return banks;
+}
+
+}  // namespace
 
 uint32_t pixel_count(const Instrument& instrument) {
   uint32_t count = 0;
@@ -13,7 +23,7 @@ uint32_t pixel_count(const Instrument& instrument) {
 std::vector<uint32_t> pixel_ids(const Bank& bank) {
   std::vector<uint32_t> ids;
   ids.reserve(bank.pixels());
-  for (const PixelRange& range : bank.ids) {
+  for (const PixelRange& range : bank.ids.ranges()) {
     for (uint64_t id = range.first; id <= range.last; ++id)
       ids.push_back(static_cast<uint32_t>(id));
   }
@@ -33,13 +43,19 @@ std::vector<PixelRange> normalise(std::vector<PixelRange> ranges) {
   return joined;
 }
 
-PixelMap::PixelMap(const Instrument& instrument) {
-  uint32_t bin = 0;
-  for (uint32_t bank = 0; bank < instrument.banks.size(); ++bank) {
-    first_bins_.push_back(bin);
-    for (const PixelRange& range : instrument.banks[bank].ids) {
-      by_bin_.push_back({range, {bank, bin - first_bins_.back(), bin}});
-      bin += range.last - range.first + 1;
+PixelMap::PixelMap(const Instrument& instrument) : PixelMap(instrument, every_bank(instrument)) {}
+
+PixelMap::PixelMap(const Instrument& instrument, std::span<const uint32_t> banks) {
+  uint32_t first_bin = 0;
+  for (const Bank& bank : instrument.banks) {
+    first_bins_.push_back(first_bin);
+    first_bin += bank.pixels();
+  }
+  for (const uint32_t bank : banks) {
+    uint32_t position = 0;
+    for (const PixelRange& range : instrument.banks[bank].ids.ranges()) {
+      by_bin_.push_back({range, {bank, position, first_bins_[bank] + position}});
+      position += range.last - range.first + 1;
     }
   }
   by_id_ = by_bin_;
@@ -82,11 +98,6 @@ uint32_t PixelMap::id_of(uint32_t image_bin) const {
   });
   const Stretch& stretch = *std::prev(after);
   return stretch.ids.first + (image_bin - stretch.first.image_bin);
-}
-
-bool PixelMap::any_within(PixelRange range) const {
-  const auto stretch = first_reaching(range.first);
-  return stretch != by_id_.end() && stretch->ids.first <= range.last;
 }
 
 std::vector<PixelMap::Stretch> PixelMap::within(PixelRange range) const {

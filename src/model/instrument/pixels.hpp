@@ -39,18 +39,18 @@ class PixelMap {
   };
 
   explicit PixelMap(const Instrument& instrument);
+  /// It knows only the pixels of these banks, which are in order.
+  PixelMap(const Instrument& instrument, std::span<const uint32_t> banks);
 
   std::optional<PixelPlace> find(uint32_t id) const;
   /// The bank of the first of `ids`, if it has one, and a count of leading ids that share it. The
   /// count is at least 1, and may fall short.
   std::pair<std::optional<uint32_t>, size_t> leading_bank(std::span<const uint32_t> ids) const;
-  /// `image_bin` is less than the pixel count.
+  /// `image_bin` is that of a pixel which it knows.
   uint32_t id_of(uint32_t image_bin) const;
   uint32_t first_bin_of(uint32_t bank) const { return first_bins_[bank]; }
   /// The pixels whose ids lie in `range`, in order of id.
   std::vector<Stretch> within(PixelRange range) const;
-  /// Whether any pixel's id does.
-  bool any_within(PixelRange range) const;
   std::span<const Stretch> by_id() const { return by_id_; }
 
  private:

@@ -137,6 +137,19 @@ void revise(Revision& revision, const Parts& parts, bool from_file) {
   ++revision.version;
 }
 
+void note_former_sensors(const Instrument& first, const Instrument& before, Pulse until,
+                         Revision& revision) {
+  const Instrument now = revised(first, revision.parts);
+  std::vector<FormerSensor>& former = revision.former_sensors;
+  for (SourceIndex source = 0; source < before.sources.size(); ++source) {
+    for (const Sensor& sensor : before.sources[source].sensors) {
+      if (std::ranges::count(now.sources[source].sensors, sensor.name, &Sensor::name) > 0) continue;
+      if (former.size() == kMaxSensors) former.erase(former.begin());
+      former.push_back({source, sensor.name, until});
+    }
+  }
+}
+
 void refile(Parts& filed, const std::vector<std::string>& edited, const Parts& parts) {
   for (const std::string& name : edited) {
     filed.erase(name);

@@ -71,6 +71,15 @@ struct Part {
 /// By `kind/name`.
 using Parts = std::map<std::string, Part>;
 
+/// A source had this sensor until a pulse.
+struct FormerSensor {
+  SourceIndex source = 0;
+  std::string name;
+  Pulse until;
+  bool operator==(const FormerSensor&) const = default;
+  MSGPACK_DEFINE(source, name, until)
+};
+
 /// How a description differs from the first one, which every host keeps.
 struct Revision {
   /// 0 is the first description. It rises with every change.
@@ -80,8 +89,10 @@ struct Revision {
   Parts filed;
   /// The `part_identity` of what later files have replaced in it, oldest first.
   std::vector<uint64_t> superseded;
+  /// Oldest first. A source that is behind may still have readings of them.
+  std::vector<FormerSensor> former_sensors;
   bool operator==(const Revision&) const = default;
-  MSGPACK_DEFINE(version, parts, filed, superseded)
+  MSGPACK_DEFINE(version, parts, filed, superseded, former_sensors)
 };
 
 /// The part of an instrument that may change while it runs. It travels in the timing stream.

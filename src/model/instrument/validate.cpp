@@ -2,6 +2,7 @@
 
 #include <fmt/core.h>
 
+#include <algorithm>
 #include <cmath>
 #include <set>
 
@@ -59,16 +60,19 @@ Cause check_geometry(const Instrument& instrument, const HistogramSpec& spec, Qu
   if (monitor && instrument.sources[*monitor].flight_path_m == 0) {
     return fmt::format("wavelength needs the 'flight_path' of monitor '{}'", spec.monitor);
   }
+  const auto has_geometry = [&](const Bank& bank) {
+    return (quantity == Quantity::kWavelength ? has_flight_paths : has_difc)(instrument, bank);
+  };
+  if (std::ranges::all_of(instrument.banks, has_geometry)) return std::nullopt;
   for (const uint32_t index : banks_of(instrument, spec)) {
     const Bank& bank = instrument.banks[index];
-    if (quantity == Quantity::kWavelength && !has_flight_paths(instrument, bank)) {
+    if (has_geometry(bank)) continue;
+    if (quantity == Quantity::kWavelength) {
       return fmt::format("wavelength needs 'moderator_distance' and the distance of bank '{}'",
                          bank.name);
     }
-    if (quantity != Quantity::kWavelength && !has_difc(instrument, bank)) {
-      return fmt::format("{} needs the DIFC of bank '{}', or its place and 'moderator_distance'",
-                         quantity_name(quantity), bank.name);
-    }
+    return fmt::format("{} needs the DIFC of bank '{}', or its place and 'moderator_distance'",
+                       quantity_name(quantity), bank.name);
   }
   return std::nullopt;
 }
@@ -106,11 +110,8 @@ Cause about(const HistogramSpec& spec, const Cause& cause) {
 
 std::vector<uint32_t> banks_of(const Instrument& instrument, const HistogramSpec& spec) {
   std::vector<bool> covered(instrument.banks.size(), spec.region.empty() && spec.monitor.empty());
-  if (!spec.region.empty()) {
-    const PixelMap pixels(instrument);
-    for (const PixelRange& range : normalise(spec.region)) {
-      for (const auto& stretch : pixels.within(range)) covered[stretch.first.bank] = true;
-    }
+  for (const PixelRange& range : normalise(spec.region)) {
+    for (const auto& stretch : instrument.banks_by_id.touching(range)) covered[stretch.bank] = true;
   }
   std::vector<uint32_t> banks;
   for (uint32_t bank = 0; bank < covered.size(); ++bank) {
@@ -124,10 +125,9 @@ Cause check_ranges(const Instrument& instrument, std::span<const PixelRange> ran
   if (ranges.size() > kMaxRanges) {
     return fmt::format("there are {} ranges, and the limit is {}", ranges.size(), kMaxRanges);
   }
-  const PixelMap pixels(instrument);
   for (const auto& [first, last] : ranges) {
     if (first > last) return fmt::format("the range {} to {} runs backward", first, last);
-    if (pixels.any_within({first, last})) continue;
+    if (!instrument.banks_by_id.touching({first, last}).empty()) continue;
     return first == last ? fmt::format("no pixel has the id {}", first)
                          : fmt::format("no pixel has an id from {} to {}", first, last);
   }
@@ -139,15 +139,26 @@ Cause check_histogram_form(const Instrument& instrument, const HistogramSpec& sp
   return about(spec, check_binning(instrument, spec));
 }
 
-Cause check_histogram(const Instrument& instrument, const HistogramSpec& spec) {
-  if (Cause cause = check_histogram_form(instrument, spec)) return cause;
+Cause check_histogram_geometry(const Instrument& instrument, const HistogramSpec& spec) {
   return spec.axis ? about(spec, check_geometry(instrument, spec, spec.axis->quantity)) : Cause();
 }
 
-Cause check_settings(const Instrument& instrument, const Settings& settings) {
+Cause check_histogram(const Instrument& instrument, const HistogramSpec& spec) {
+  if (Cause cause = check_histogram_form(instrument, spec)) return cause;
+  return check_histogram_geometry(instrument, spec);
+}
+
+Cause check_sizes(const Instrument& instrument, const Settings& settings) {
   if (settings.histograms.size() > kMaxHistograms) {
     return fmt::format("an instrument has at most {} histograms", kMaxHistograms);
   }
+  const uint64_t bins = bins_in(instrument, settings);
+  if (bins <= kMaxTotalBins) return std::nullopt;
+  return fmt::format("the histograms would have {} bins in all, and the limit is {}", bins,
+                     kMaxTotalBins);
+}
+
+Cause check_settings(const Instrument& instrument, const Settings& settings) {
   std::set<std::string_view> names;
   std::set<HistogramId> ids;
   for (const HistogramSpec& spec : settings.histograms) {
@@ -157,10 +168,7 @@ Cause check_settings(const Instrument& instrument, const Settings& settings) {
     }
     if (!ids.insert(spec.id).second) return fmt::format("two histograms have the id {}", spec.id);
   }
-  if (const uint64_t bins = bins_in(instrument, settings); bins > kMaxTotalBins) {
-    return fmt::format("the histograms would have {} bins in all, and the limit is {}", bins,
-                       kMaxTotalBins);
-  }
+  if (Cause cause = check_sizes(instrument, settings)) return cause;
   const Cause cause = check_ranges(instrument, settings.mask);
   return cause ? "mask: " + *cause : Cause();
 }

@@ -33,10 +33,16 @@ std::vector<uint32_t> banks_of(const Instrument& instrument, const HistogramSpec
 /// The part of `check_histogram` that no revision of the description can change.
 [[nodiscard]] std::optional<std::string> check_histogram_form(const Instrument& instrument,
                                                               const HistogramSpec& spec);
+/// The rest of it, for a histogram whose form is right.
+[[nodiscard]] std::optional<std::string> check_histogram_geometry(const Instrument& instrument,
+                                                                  const HistogramSpec& spec);
 /// Ignores the histogram's id.
 [[nodiscard]] std::optional<std::string> check_histogram(const Instrument& instrument,
                                                          const HistogramSpec& spec);
-/// Checks every histogram and the mask, that names and ids are distinct, and the limits on the sum.
+/// The limits on all histograms together.
+[[nodiscard]] std::optional<std::string> check_sizes(const Instrument& instrument,
+                                                     const Settings& settings);
+/// Checks every histogram and the mask, that names and ids are distinct, and the sizes.
 [[nodiscard]] std::optional<std::string> check_settings(const Instrument& instrument,
                                                         const Settings& settings);
 

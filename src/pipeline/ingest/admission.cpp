@@ -33,9 +33,17 @@ Cause check_kind(const SourceSpec& spec, const Batch& batch) {
   return std::nullopt;
 }
 
-Cause check_values(const SourceSpec& spec, const Batch& batch) {
+bool has_sensor_for(const SourceSpec& spec, Era era, const Reading& reading) {
+  const auto had_it = [&](const FormerSensor& former) {
+    return former.name == reading.name && in_era(era, reading.pulse) < former.until;
+  };
+  return std::ranges::find(spec.sensors, reading.name, &Sensor::name) != spec.sensors.end() ||
+         std::ranges::any_of(spec.former_sensors, had_it);
+}
+
+Cause check_values(const SourceSpec& spec, Era era, const Batch& batch) {
   for (const Reading& reading : batch.readings) {
-    if (std::ranges::find(spec.sensors, reading.name, &Sensor::name) == spec.sensors.end()) {
+    if (!has_sensor_for(spec, era, reading)) {
       std::vector<std::string_view> names;
       for (const Sensor& sensor : spec.sensors) names.emplace_back(sensor.name);
       if (check_name(reading.name)) return "a reading's name is not that of a sensor";
@@ -143,7 +151,7 @@ Admission judge(const Instrument& instrument, SourceIndex source, const StreamSt
   if (!state.session.ended.empty()) cause = state.session.ended;
   if (!cause) cause = check_size(batch);
   if (!cause) cause = check_kind(instrument.sources[source], batch);
-  if (!cause) cause = check_values(instrument.sources[source], batch);
+  if (!cause) cause = check_values(instrument.sources[source], state.era, batch);
   if (!cause) cause = check_pulses(state, batch);
   if (!cause) cause = check_losses(state, batch);
   if (!cause) cause = check_jump(instrument, state, batch);

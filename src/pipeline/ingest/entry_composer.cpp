@@ -281,7 +281,7 @@ void EntryComposer::forget_answers() {
 
 void EntryComposer::write(Record record, log::Entry entry) {
   record.closed = state_.closed;
-  while (timeline_ && timeline_->advance(state_.closed, next_, record)) {
+  while (timeline_ && timeline_->advance(state_.era, state_.closed, next_, record)) {
     append(std::exchange(record, {}), {.wakes = true});
   }
   append(std::move(record), std::move(entry));

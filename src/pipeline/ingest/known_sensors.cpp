@@ -10,6 +10,8 @@ void KnownSensors::take(const Revision& revision) {
   if (revision.version <= version_) return;
   version_ = revision.version;
   described_ = revised(first_, revision.parts);
+  for (const FormerSensor& former : revision.former_sensors)
+    described_.sources.at(former.source).former_sensors.push_back(former);
 }
 
 bool KnownSensors::can_judge(SourceIndex source, const std::vector<Reading>& readings,

@@ -87,6 +87,32 @@ bool is_about_histogram(const Command& command) {
   return command.kind == Kind::kSetHistogram || command.kind == Kind::kRemoveHistogram;
 }
 
+/// The settings that a change which is now ordered for `at` will find, as the plan stands.
+Settings settings_found_at(Pulse at, Settings settings, const TimingState& state) {
+  for (const Command& step : state.planned) {
+    if (step.at <= at && !binning_kept_by(step, settings, state))
+      std::ignore = change_settings(settings, step);
+  }
+  return settings;
+}
+
+std::optional<HistogramId> binning_kept_at_its_pulse(const Command& command,
+                                                     const Settings& settings,
+                                                     const TimingState& state) {
+  const auto kept =
+      binning_kept_by(command, settings_found_at(*command.at, settings, state), state);
+  const auto leaves_unfilled = [&](const Command& step) {
+    return step.histogram.id == kept && !step.backfill;
+  };
+  if (command.backfill && std::ranges::any_of(state.planned, leaves_unfilled)) return std::nullopt;
+  return kept;
+}
+
+HistogramId binning_named(const std::string& name, const Settings& settings) {
+  const auto found = std::ranges::find(settings.histograms, name, &HistogramSpec::name);
+  return found == settings.histograms.end() ? 0 : found->id;
+}
+
 /// A planned change that `edit` would replace unseen, or that names what `edit` would replace.
 const Command* crossed_plan(const Command& edit, const TimingState& state) {
   const Command* crossed = nullptr;
@@ -111,14 +137,14 @@ std::optional<std::string> check_version(const Settings& settings, const Command
   const std::string subject =
       changes_masks(command) ? "the mask" : fmt::format("the histogram '{}'", name);
   if (const Command* step = crossed_plan(command, state)) {
-    const bool follows = step->kind == Kind::kSetHistogram && step->at <= command.at &&
-                         command.if_version == step->histogram.id;
+    const bool follows =
+        step->kind == Kind::kSetHistogram && step->at <= command.at &&
+        command.if_version == binning_named(name, settings_found_at(*command.at, settings, state));
     if (follows) return std::nullopt;
     return fmt::format("a change of {} is planned for pulse {}; repeat the edit after that",
                        subject, *step->at);
   }
-  const auto found = std::ranges::find(settings.histograms, name, &HistogramSpec::name);
-  const HistogramId id = found == settings.histograms.end() ? 0 : found->id;
+  const HistogramId id = binning_named(name, settings);
   if (command.if_version == (changes_masks(command) ? state.mask_version : id)) return {};
   return fmt::format(
       "{} has been changed since this edit began; look at it again, and repeat the edit", subject);
@@ -142,12 +168,24 @@ void withdraw_from_later_edits(const Command& edit, std::vector<Command>& planne
   planned = std::move(kept);
 }
 
-std::optional<std::string> check_revised(const Instrument& first, const Settings& settings) {
+/// Makes a planned change, and checks only what it can spoil. `described` follows `settings`.
+std::optional<std::string> try_step(const Instrument& first, const Command& step,
+                                    Settings& settings, Instrument& described) {
+  if (auto cause = change_settings(settings, step)) return cause;
+  if (step.kind == Kind::kSetHistogram) {
+    const auto cause = check_histogram_geometry(described, step.histogram);
+    return cause ? cause : check_sizes(described, settings);
+  }
+  if (step.kind != Kind::kSetDescription) return std::nullopt;
   try {
-    return check_settings(revised(first, settings.revision.parts), settings);
+    described = revised(first, settings.revision.parts);
   } catch (const Error& error) {
     return error.what();
   }
+  for (const HistogramSpec& spec : settings.histograms) {
+    if (auto cause = check_histogram_geometry(described, spec)) return cause;
+  }
+  return std::nullopt;
 }
 
 /// A backfill over pulses that cannot be binned would add their charge and none of their counts.
@@ -182,9 +220,9 @@ CommandReply plan_settings(const Instrument& instrument, Settings settings, Puls
   const Pulse at = command.at.value_or(closed);
   command.at = at;
   if (const auto cause = check_version(settings, command, state)) return refuse("{}", *cause);
-  if (const auto kept = binning_kept_by(command, settings, state); kept && at == closed) {
-    return {.at = state.forming.begin, .histogram = *kept};
-  }
+  // One for a later pulse is planned all the same, since another may come in between.
+  const auto kept = binning_kept_at_its_pulse(command, settings, state);
+  if (kept && at == closed) return {.at = state.forming.begin, .histogram = *kept};
   if (const auto cause = check_backfill(instrument, settings, command, state))
     return refuse("{}", *cause);
   CommandReply reply{.at = at};
@@ -204,9 +242,9 @@ CommandReply plan_settings(const Instrument& instrument, Settings settings, Puls
   const bool in_mid_run = !state.runs.empty() && state.runs.front().begin < closed &&
                           closed < state.runs.front().end.value_or(Pulse::max());
   uint64_t kept_bins = (in_mid_run ? state.run_ended_bins : 0) + bins_in(instrument, settings);
+  Instrument described = revised(instrument, settings.revision.parts);
   for (const Command& step : planned) {
-    auto cause = change_settings(settings, step);
-    if (!cause) cause = check_revised(instrument, settings);
+    const auto cause = try_step(instrument, step, settings, described);
     if (cause && step.id == id) return refuse("{}", *cause);
     if (cause) return refuse("the change planned for pulse {} would fail: {}", *step.at, *cause);
     if (!in_mid_run && *step.at <= closed) {
@@ -235,6 +273,7 @@ CommandReply plan_settings(const Instrument& instrument, Settings settings, Puls
   // It rises again when the change takes effect.
   if (sets_mask && at > closed) ++state.mask_version;
   state.last_histogram = std::max(state.last_histogram, reply.histogram);
+  reply.histogram = kept.value_or(reply.histogram);
   return reply;
 }
 

@@ -78,14 +78,14 @@ std::optional<HistogramId> binning_kept_by(const Command& command, const Setting
   return wanted == *old && !fills ? std::optional(old->id) : std::nullopt;
 }
 
-bool Timeline::advance(Pulse closed, Offset offset, Record& record) {
+bool Timeline::advance(Era era, Pulse closed, Offset offset, Record& record) {
   Window& forming = state_.forming;
   size_t taken = 0;
   while (true) {
     if (next_command(forming.end) == forming.end) cut(record);
     if (settings_due()) {
       if (!settings_ || record.settings) break;
-      apply_settings(offset, record);
+      apply_settings(era, offset, record);
     }
     if (forming.end >= closed) {
       if (state_.idle) {
@@ -178,7 +178,7 @@ void Timeline::skip(Pulse end, Record& record) {
   cut(record);
 }
 
-void Timeline::apply_settings(Offset offset, Record& record) {
+void Timeline::apply_settings(Era era, Offset offset, Record& record) {
   const Pulse at = state_.forming.end;
   const RunPlan* run = run_at(at);
   const bool in_mid_run = run != nullptr && run->begin < at;
@@ -187,10 +187,13 @@ void Timeline::apply_settings(Offset offset, Record& record) {
     const Command command = std::move(state_.planned.front());
     state_.planned.erase(state_.planned.begin());
     if (binning_kept_by(command, *settings_, state_)) continue;
-    if (in_mid_run && command.kind == Command::Kind::kSetDescription)
-      state_.run_lacked.add(revised(instrument_, settings_->revision.parts));
+    std::optional<Instrument> replaced;
+    if (command.kind == Command::Kind::kSetDescription)
+      replaced = revised(instrument_, settings_->revision.parts);
     // The whole plan was tried out when the command was accepted.
     HALVARD_CHECK(!change_settings(*settings_, command));
+    if (replaced) note_former_sensors(instrument_, *replaced, in_era(era, at), settings_->revision);
+    if (replaced && in_mid_run) state_.run_lacked.add(*replaced);
     if (changes_masks(command)) ++state_.mask_version;
     if (command.kind != Command::Kind::kSetHistogram || !in_mid_run) continue;
     // The run may have been ordered after the backfill was, so that nothing refused it.

@@ -34,7 +34,7 @@ class Timeline {
 
   /// Adds to the record at `offset` what follows from the pulses before `closed`. A record holds
   /// one set of settings, so this returns true if it needs another record to finish.
-  [[nodiscard]] bool advance(Pulse closed, Offset offset, Record& record);
+  [[nodiscard]] bool advance(Era era, Pulse closed, Offset offset, Record& record);
   /// Writes the settings into the record at `offset`, if that is owed.
   void restate(Offset offset, Record& record);
 
@@ -46,7 +46,7 @@ class Timeline {
   void cut(Record& record);
   /// Makes one window of the undeclared IDs up to `end`.
   void skip(Pulse end, Record& record);
-  void apply_settings(Offset offset, Record& record);
+  void apply_settings(Era era, Offset offset, Record& record);
   void take_pulse(PulseInfo info, Record& record);
 
   const Instrument& instrument_;

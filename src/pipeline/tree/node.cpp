@@ -9,9 +9,12 @@ namespace {
 
 class WorkerSumService : public ParentService {
  public:
-  WorkerSumService(Context& context, WorkerGroup& worker_group, Link& parent,
-                   const SumRequest& request)
-      : answer_(context.env, parent, [&worker_group] { return worker_group.is_silent(); }),
+  WorkerSumService(Context& context, WorkerGroup& worker_group, const Replayer& replayer,
+                   Link& parent, const SumRequest& request)
+      : answer_(context.env, parent,
+                [&worker_group, &replayer] {
+                  return worker_group.is_silent() || replayer.is_stalled();
+                }),
         collector_(context.env, request.set.shares.size(),
                    [this](const std::optional<SumReply>& sum) { answer_.finish(sum); }) {
     for (const Share share : request.set.shares) {
@@ -48,7 +51,8 @@ Node::Node(Env& env, const Instrument& instrument, const log::Roster& roster, ui
                                                  std::move(end));
           },
           [this](Link& parent, const SumRequest& request) {
-            return std::make_unique<WorkerSumService>(context_, worker_group_, parent, request);
+            return std::make_unique<WorkerSumService>(context_, worker_group_, replayer_, parent,
+                                                      request);
           }),
       new_links_(env, [this](std::unique_ptr<Link> link, const Message& first) {
         admit(std::move(link), first);

@@ -201,6 +201,11 @@ void Replayer::end_pass() {
   wake();
 }
 
+// It leaves time for the verdict that events are gone.
+bool Replayer::is_stalled() const {
+  return !wants_.empty() && context_.env.now() - progress_at_ > 2 * kStallTime;
+}
+
 void Replayer::add_to(Report& report) const {
   report.metrics["replayed_windows_total"] = static_cast<double>(windows_);
   const Duration still = wants_.empty() ? Duration{} : context_.env.now() - progress_at_;

@@ -24,6 +24,8 @@ class Replayer {
   [[nodiscard]] bool handle(Link& worker, const Message& message);
   /// Call it before the link is destroyed.
   void forget(const Link& worker);
+  /// Whether it has been asked for windows, and has read none for long.
+  bool is_stalled() const;
   void add_to(Report& report) const;
 
  private:

@@ -7,7 +7,7 @@
 namespace halvard::worker {
 namespace {
 
-/// For one source: the live settings, and those of a replay or a backfill.
+/// For one source: the live settings and those of a replay. Backfills have as many of their own.
 constexpr ptrdiff_t kMaxTablesPerSource = 2;
 
 }  // namespace
@@ -22,19 +22,20 @@ std::optional<Counts> WorkerContext::fold(SourceIndex source, const Settings& se
                                           const std::optional<HistogramSpec>& only) {
   const HistogramId only_id = only ? only->id : 0;
   const auto found = std::ranges::find_if(tables_, [&](const Tables& tables) {
-    return tables.source == source && tables.settings.version == settings.version &&
-           tables.only == only_id;
+    return tables.source == source && tables.version == settings.version && tables.only == only_id;
   });
   if (found != tables_.end()) {
     tables_.splice(tables_.begin(), tables_, found);
   } else {
-    ptrdiff_t kept = 0;
-    tables_.remove_if([&](const Tables& tables) {
-      return tables.source == source && ++kept >= kMaxTablesPerSource;
-    });
     Settings used = settings;
     if (only) used.histograms = {*only};
-    tables_.emplace_front(instrument, source, std::move(used), only_id);
+    // Before any go, so that it takes over what it has in common with them.
+    tables_.emplace_front(lasting_, source, used, only_id);
+    ptrdiff_t kept = 0;
+    tables_.remove_if([&](const Tables& tables) {
+      return tables.source == source && (tables.only == 0) == (only_id == 0) &&
+             ++kept > kMaxTablesPerSource;
+    });
   }
   std::optional<Counts> counts = tables_.front().folder.fold(blocks);
   if (!counts) spdlog::error("malformed events in {}", instrument.stream_of(source));

@@ -41,18 +41,16 @@ class WorkerContext {
 
  private:
   struct Tables {
-    Tables(const Instrument& instrument, SourceIndex from, Settings used, HistogramId single)
-        : source(from),
-          settings(std::move(used)),
-          only(single),
-          folder(instrument, from, settings) {}
+    Tables(LastingTables& lasting, SourceIndex from, const Settings& used, HistogramId single)
+        : source(from), version(used.version), only(single), folder(lasting, from, used) {}
 
     SourceIndex source;
-    Settings settings;
+    uint64_t version;
     HistogramId only;
     Folder folder;
   };
 
+  LastingTables lasting_{instrument};
   /// Most recently used first.
   std::list<Tables> tables_;
 };

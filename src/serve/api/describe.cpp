@@ -149,7 +149,7 @@ Json describe(const Instrument& instrument) {
                      {"width", bank.width},
                      {"height", bank.height},
                      {"source", nullptr},
-                     {"ids", describe(bank.ids)},
+                     {"ids", describe(bank.ids.ranges())},
                      {"id_order", bank.id_order.words()},
                      {"alternating", bank.id_order.alternating}});
   }

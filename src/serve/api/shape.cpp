@@ -112,7 +112,7 @@ std::vector<BinRun> bins_in(const Instrument& instrument, const Shape& shape) {
 }
 
 std::vector<PixelRange> pixels_in(const Instrument& instrument, const Shape& shape) {
-  const std::vector<PixelRange>& ids = instrument.banks[shape.bank].ids;
+  const std::vector<PixelRange>& ids = instrument.banks[shape.bank].ids.ranges();
   std::vector<PixelRange> ranges;
   auto range = ids.begin();
   uint32_t range_bin = first_bin_of(instrument, shape.bank);

@@ -114,7 +114,7 @@ Counter::Counter(const Instrument& instrument, Rules rules)
   for (uint32_t bank = 0; bank < instrument.banks.size(); ++bank) {
     uint32_t next = pixel_count_;
     std::vector<IdRange>& ranges = ids_by_bank.emplace_back();
-    for (const PixelRange& ids : instrument.banks[bank].ids) {
+    for (const PixelRange& ids : instrument.banks[bank].ids.ranges()) {
       ranges.push_back({ids, next});
       next += ids.last - ids.first + 1;
     }
@@ -145,7 +145,7 @@ uint64_t Counter::geometry_hash() const {
   const auto add = [&hash](const auto&... values) {
     hash = checksum(encode(msgpack::type::make_define_array(values...)).span(), hash);
   };
-  for (const auto& bank : instrument_.banks) add(bank.ids);
+  for (const auto& bank : instrument_.banks) add(bank.ids.ranges());
   for (const SourceSpec& source : instrument_.sources) {
     add(source.name, static_cast<int>(source.kind), source.banks, source.flight_path_m);
   }

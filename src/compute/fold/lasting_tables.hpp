@@ -1,0 +1,36 @@
+#pragma once
+
+#include <map>
+#include <memory>
+#include <vector>
+
+#include "model/instrument/pixels.hpp"
+
+namespace halvard {
+
+/// The tables that are costly to make, and that sources and versions of the settings have in
+/// common. Each is made when it is first asked for.
+class LastingTables {
+ public:
+  using Edges = std::shared_ptr<const std::vector<double>>;
+
+  /// The first description. It outlives this.
+  explicit LastingTables(const Instrument& first) : first_(first) {}
+
+  /// Of the source's banks.
+  const PixelMap& pixels_of(SourceIndex source);
+  /// The description in which the pixel files of the source's banks have been read.
+  Instrument described(SourceIndex source, const Revision& revision);
+  /// They last for as long as somebody holds them.
+  Edges edges_of(const Axis& axis);
+
+ private:
+  const Instrument& first_;
+  std::map<SourceIndex, PixelMap> pixels_;
+  /// By bank, what the first description's files hold.
+  std::map<uint32_t, Bytes> positions_;
+  std::map<uint32_t, Bytes> difcs_;
+  std::vector<std::pair<Axis, Edges::weak_type>> edges_;
+};
+
+}  // namespace halvard
