@@ -13,6 +13,9 @@ last provisional frame had guessed it, so the next provisional frame hid its cor
 **Fix.** All of a window's frames are shown, or none: a frame is hidden only if it is its window's first,
 complete and blank. One with late or left-out events is not blank.
 
+Such frames then came at plain starts, and programs that measure a frame's delay failed on their null `close_ns`.
+It is now the time at which ingest saw the window closed.
+
 **Cost.** While a source is behind, viewers see empty windows of skipped IDs, with two frames each. Frames
 that are stored already stay as they are.
 

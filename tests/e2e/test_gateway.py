@@ -206,7 +206,7 @@ MANY_CORNERS = {"bank": "bank1", "polygon": [[0, 0]] * 257}
 @pytest.mark.parametrize(
     ("path", "body", "status", "cause"),
     [
-        ("/commands", "x" * (2**20 + 1), 413, "1048576 bytes"),
+        ("/commands", "x" * (2**22 + 1), 413, "4194304 bytes"),
         ("/" + "x" * 9000, None, 431, "8192 bytes"),
         ("/commands", "[" * 100_000, 400, "nested"),
         ("/commands", b'{"command": "start_run", "title": "\xff"}', 400, "UTF-8"),

@@ -18,6 +18,7 @@ def test_a_skipped_window_that_a_late_bank_fills_is_shown_in_order(cluster):
         False,
         True,
     ]
+    assert all(one["close_ns"] for one in cluster.frames())
     assert cluster.bins("image", "pulses:613-613")[1]["exposure"]["events"] == EVENTS_PER_PULSE
 
 

@@ -3,6 +3,7 @@
 #include <gmock/gmock.h>
 
 #include "ingest/rig.hpp"
+#include "model/instrument/revision.hpp"
 #include "pipeline/ingest/entry_composer.hpp"
 
 namespace halvard::sim {
@@ -124,7 +125,24 @@ TEST_F(Commands, ThatRemoveASensorLetItsEarlierReadingsBeSaved) {
   rig.world.run_for(1s);
   EXPECT_EQ(rig.send(sensors, {.readings = {{at - 1, "temperature", 4.2}}}).reason, "");
   EXPECT_THAT(rig.send(sensors, {.readings = {{at, "temperature", 4.2}}}).reason,
-              HasSubstr("has no sensor"));
+              HasSubstr("has no sensor 'temperature' at pulse 24,"));
+}
+
+TEST_F(Commands, WithATableThatTakesLongToCarryAreSentOnce) {
+  for (const Address& ingest : rig.ingests) rig.world.set_bandwidth(ingest, 30e6);
+  const Parts parts{
+      {"calibration/left", {"difc_file = 't'", make_table(std::vector<double>(1 << 21))}}};
+  const auto given = [&] {
+    double sum = 0;
+    for (const Address& ingest : rig.ingests)
+      sum += rig.world.find<Role>(ingest)->report().metrics.at("commands_total");
+    return sum;
+  };
+  // It is checked, and found too long for its bank, only once it has arrived.
+  EXPECT_THAT(
+      rig.command({.kind = Kind::kSetDescription, .ticket = Offset{}, .parts = parts}).error,
+      HasSubstr("its table needs"));
+  EXPECT_EQ(given(), 1);
 }
 
 TEST_F(Commands, OfAWholeFileThatAReleaseHasPlannedLeaveALaterEditInForce) {

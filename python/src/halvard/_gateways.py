@@ -21,6 +21,9 @@ from ._errors import HalvardError, RefusedError, UnavailableError
 # Seconds. "Changing gateway" in docs/api.md gives the rule and its times.
 FIRST_TRY = 0.5
 BETWEEN_ROUNDS = 0.1
+PER_BYTE = 0.5e-6
+
+NOT_ADMITTED = (http.HTTPStatus.UNAUTHORIZED, http.HTTPStatus.FORBIDDEN)
 
 
 class NoAnswerError(UnavailableError):
@@ -29,6 +32,10 @@ class NoAnswerError(UnavailableError):
 
 class TooOftenError(UnavailableError):
     """A gateway takes no more requests just now."""
+
+
+class ForgottenError(RefusedError):
+    """The cluster no longer knows what became of a command's earlier tries."""
 
 
 class Gateways:
@@ -95,6 +102,7 @@ class Gateways:
         began = time.monotonic()
         limit = FIRST_TRY
         failure: UnavailableError | None = None
+        in_doubt = False
         while True:
             # However many gateways make a round long, the first has time for a slow answer.
             first_limit = max(limit, min(time.monotonic() - began, self.patience))
@@ -112,6 +120,13 @@ class Gateways:
                     break
                 except UnavailableError as error:
                     failure = more_telling(failure, error)
+                    in_doubt = body is not None
+                except RefusedError as error:
+                    if in_doubt and isinstance(error, ForgottenError):
+                        raise UnavailableError(str(error)) from error
+                    if in_doubt and error.status in NOT_ADMITTED:
+                        raise UnavailableError(f"{error}; an earlier try may take effect") from error
+                    raise
                 else:
                     self.current = index
                     return answer
@@ -124,13 +139,14 @@ class Gateways:
     def ask(
         self, index: int, path: str, query: Mapping[str, Any], limit: float, body: Any = None
     ) -> bytes:
-        """One try at one gateway, which may be silent for `limit` seconds beyond any `wait`."""
+        """One try at one gateway, which may be silent for `limit` seconds and what `wait` and `body` add."""
         given = {key: value for key, value in query.items() if value is not None}
         words = {
             key: str(one).lower() if isinstance(one, bool) else one for key, one in given.items()
         }
         target = f"{path}?{urllib.parse.urlencode(words)}" if words else path
         content = None if body is None else json.dumps(body, default=_plain).encode()
+        limit += PER_BYTE * len(content or b"")
         try:
             status, answer = self._exchange(index, target, content, given.get("wait", 0) + limit)
         except (OSError, http.client.HTTPException) as error:
@@ -140,6 +156,8 @@ class Gateways:
             raise UnavailableError(_cause_in(answer))
         if status == http.HTTPStatus.TOO_MANY_REQUESTS:
             raise TooOftenError(_cause_in(answer))
+        if status == http.HTTPStatus.CONFLICT and _field_in(answer, "in_doubt"):
+            raise ForgottenError(_cause_in(answer), status)
         if status != http.HTTPStatus.OK:
             raise RefusedError(_cause_in(answer), status)
         return answer
@@ -196,8 +214,12 @@ def _plain(value: Any) -> Any:
     raise TypeError(f"{value!r} cannot be sent as JSON")
 
 
-def _cause_in(answer: bytes) -> str:
+def _field_in(answer: bytes, name: str) -> Any:
     try:
-        return str(json.loads(answer)["error"])
+        return json.loads(answer)[name]
     except (ValueError, KeyError, TypeError):
-        return answer[:200].decode(errors="replace")
+        return None
+
+
+def _cause_in(answer: bytes) -> str:
+    return str(_field_in(answer, "error") or answer[:200].decode(errors="replace"))

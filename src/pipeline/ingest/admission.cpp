@@ -44,6 +44,10 @@ bool has_sensor_for(const SourceSpec& spec, Era era, const Reading& reading) {
 Cause check_values(const SourceSpec& spec, Era era, const Batch& batch) {
   for (const Reading& reading : batch.readings) {
     if (!has_sensor_for(spec, era, reading)) {
+      if (std::ranges::count(spec.former_sensors, reading.name, &FormerSensor::name) > 0) {
+        return fmt::format("'{}' has no sensor '{}' at pulse {}, as it has been removed or moved",
+                           spec.name, reading.name, reading.pulse);
+      }
       std::vector<std::string_view> names;
       for (const Sensor& sensor : spec.sensors) names.emplace_back(sensor.name);
       if (check_name(reading.name)) return "a reading's name is not that of a sensor";

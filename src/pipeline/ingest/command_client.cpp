@@ -15,6 +15,7 @@ constexpr Duration kLongestWait = 1s;
 /// The pause once every ingest has refused the connection.
 constexpr Duration kRedialPause = 100ms;
 constexpr Duration kGiveUp = 8s;
+constexpr Duration kTimePerTableByte = std::chrono::nanoseconds(100);
 
 /// One command under way. It has links of its own, so that closing them calls the command off at
 /// any ingest that has not recorded it yet.
@@ -31,7 +32,7 @@ class Attempt {
         turn_(first) {
     const bool only_asks = command_.wants_ticket;
     command_.wants_ticket = command_.wants_ticket || needs_ticket_;
-    giving_up_ = env.after(kGiveUp, [this, only_asks] {
+    giving_up_ = env.after(kGiveUp + carrying_time(command_), [this, only_asks] {
       const std::string cause = last_failure_.empty() ? "" : " (" + last_failure_ + ")";
       const std::string error =
           only_asks
@@ -46,7 +47,7 @@ class Attempt {
 
  private:
   void await_answer() {
-    asking_ = env_.after(wait_, [this] {
+    asking_ = env_.after(wait_ + carrying_time(command_), [this] {
       wait_ = std::min(2 * wait_, kLongestWait);
       ask_next();
     });
@@ -134,6 +135,13 @@ class Client final : public CommandClient {
 };
 
 }  // namespace
+
+Duration carrying_time(const Command& command) {
+  size_t bytes = 0;
+  for (const auto& [name, part] : command.parts)
+    bytes += part.table ? part.table->values.size() : 0;
+  return static_cast<int64_t>(bytes) * kTimePerTableByte;
+}
 
 std::unique_ptr<CommandClient> make_command_client(Env& env, std::vector<Address> ingests) {
   return std::make_unique<Client>(env, std::move(ingests));

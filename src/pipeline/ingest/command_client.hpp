@@ -19,4 +19,12 @@ class CommandClient {
 
 std::unique_ptr<CommandClient> make_command_client(Env& env, std::vector<Address> ingests);
 
+/// The error of a command whose ticket is older than the answers that are remembered.
+inline constexpr std::string_view kForgottenCommand =
+    "this command is too old to be told from a repeat, so it has no effect now, though an earlier "
+    "try may have had";
+
+/// What a command's tables add to each wait for it. Sending them again sooner only holds it up.
+Duration carrying_time(const Command& command);
+
 }  // namespace halvard

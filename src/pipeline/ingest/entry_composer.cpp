@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <utility>
 
+#include "pipeline/ingest/command_client.hpp"
 #include "pipeline/ingest/era.hpp"
 #include "pipeline/ingest/planning.hpp"
 #include "pipeline/ingest/saved_description.hpp"
@@ -223,7 +224,7 @@ CommandReply EntryComposer::obey(const WriterTask& order) {
   } else if (known != state_.answers.end()) {
     reply = known->reply;
   } else if (command.ticket && *command.ticket < state_.answers_from) {
-    reply.error = "this command is too old to be told from a repeat, so it has no effect now";
+    reply.error = kForgottenCommand;
   } else {
     reply = carry_out(command, record);
     reply.id = command.id;

@@ -1,8 +1,10 @@
 #include "pipeline/ingest/writer_finder.hpp"
-#include "runtime/back_off.hpp"
 
 #include <algorithm>
 #include <utility>
+
+#include "pipeline/ingest/command_client.hpp"
+#include "runtime/back_off.hpp"
 
 namespace halvard::ingest {
 namespace {
@@ -43,8 +45,8 @@ void WriterFinder::Errand::attempt() {
     Link& link = writer_finder_.link_to(peer);
     if (link.backlog_bytes() < kMaxForwardBacklog) link.send_packet(packet);
   }
-  const Instant due = asked_at_ + patience();
-  pending_ = writer_finder_.env_.after(patience(), [this, due] {
+  const Duration wait = patience() + carrying_time(order_.command);
+  pending_ = writer_finder_.env_.after(wait, [this, due = asked_at_ + wait] {
     // After a pause of its own, an ingest knows nothing about the others.
     return writer_finder_.env_.now() - due > patience() ? again() : submit();
   });
@@ -70,7 +72,8 @@ void WriterFinder::Errand::again() {
 
 void WriterFinder::Errand::accepted() {
   writer_finder_.patience_.observe(writer_finder_.env_.now() - asked_at_);
-  pending_ = writer_finder_.env_.after(patience() * kAcceptedFactor, [this] { again(); });
+  pending_ = writer_finder_.env_.after(patience() * kAcceptedFactor + carrying_time(order_.command),
+                                       [this] { again(); });
 }
 
 void WriterFinder::Errand::answered(const Address& peer, std::optional<CommandReply> reply) {

@@ -168,6 +168,7 @@ void Publisher::publish(const Window& window, const TimedWindow* first) {
       compose(context_.instrument, frame_state_, window, gathered, gathering_.progress());
   if (first != nullptr) {
     commit.window_at = first->offset;
+    if (commit.frame) commit.frame->stamps.raise({.ingested_ns = first->received_ns});
     if (first->settings->version != frame_state_.settings.version)
       commit.settings = *first->settings;
   }

@@ -159,6 +159,8 @@ Api::File Api::call(const std::string& path, const std::string& body) {
       }
       Reply reply = connection_->exchange(request, std::max(limit, std::exchange(least, {})));
       if (reply.status == 200) return {std::move(reply.body), std::move(reply.disposition)};
+      if ((reply.status == 401 || reply.status == 403) && !body.empty() && !cause.empty())
+        throw Error("{}; an earlier try may take effect", cause_of(reply));
       if (reply.status != 0 && reply.status != 503) throw Error("{}", cause_of(reply));
       explained = explained || reply.status != 0;
       if (reply.status != 0) cause = cause_of(reply);

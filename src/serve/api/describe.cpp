@@ -127,8 +127,11 @@ Json last_pulse_of(const RunPlan& plan) {
 }
 
 /// When the window was due to close, on the timing system's clock.
-std::optional<int64_t> close_ns(const Instrument& instrument, const Window& window) {
-  if (window.pulses.empty()) return std::nullopt;
+std::optional<int64_t> close_ns(const Instrument& instrument, const Frame& frame) {
+  const Window& window = frame.window;
+  // Skipped IDs have no such time, so it is when they were closed.
+  if (const int64_t closed_ns = frame.stamps.ingested_ns; window.pulses.empty())
+    return closed_ns != 0 ? std::optional(closed_ns) : std::nullopt;
   // Unsigned, because a source may state any time at all.
   return static_cast<int64_t>(static_cast<uint64_t>(window.pulses.back().time_ns) +
                               static_cast<uint64_t>(1e9 / instrument.pulse_hz) +
@@ -219,7 +222,7 @@ Json describe(const Instrument& instrument, const Frame& frame, bool provisional
           {"absent", absent_from(instrument, frame, exposure)},
           {"seconds", exposure.seconds(instrument.pulse_hz)},
           {"time_ns", window.pulses.empty() ? Json() : Json(window.pulses.front().time_ns)},
-          {"close_ns", or_null(close_ns(instrument, window))},
+          {"close_ns", or_null(close_ns(instrument, frame))},
           {"description_version", window.revision},
           {"pulses", exposure.pulses},
           {"good_pulses", exposure.good_pulses},

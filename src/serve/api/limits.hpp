@@ -12,10 +12,16 @@ namespace halvard::gateway {
 inline constexpr size_t kMaxConnections = 4096;
 inline constexpr size_t kMaxHeadBytes = 8 << 10;
 inline constexpr size_t kMaxBodyBytes = 1 << 20;
-inline constexpr size_t kMaxTableBodyBytes = 64 << 20;
+/// For those who may steer. As JSON, these hold the most ranges of a mask, and numbers of a change.
+inline constexpr size_t kMaxCommandBodyBytes = 4 << 20;
+inline constexpr size_t kMaxTableBodyBytes = 256 << 20;
 inline constexpr size_t kMaxAnonymousBodyBytes = 8 << 10;
 inline constexpr size_t kMaxSocketMessageBytes = 64 << 10;
 inline constexpr Duration kRequestTime = 10s;
+/// Of a body beyond `kMaxBodyBytes`.
+inline constexpr Duration kRequestTimePerByte = 1us;
+/// A command without a ticket is not taken once it has lain unread for this long.
+inline constexpr Duration kUnreadCommandTime = 1s;
 inline constexpr Duration kSubscribeTime = 5s;
 inline constexpr Duration kAnswerTime = 60s;
 inline constexpr Duration kStuckTime = 60s;

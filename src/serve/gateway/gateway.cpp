@@ -82,12 +82,13 @@ class Gateway final : public Role, Site {
 
   bool is_valid(const std::string& token) override { return access_.check(token).has_value(); }
 
-  bool takes_tables(std::string_view target, const std::string& token) override {
-    if (!target.ends_with("/description/changes")) return false;
+  size_t body_limit(std::string_view target, const std::string& token) override {
     const std::optional<shell::Principal> principal = access_.check(token);
-    return principal && std::ranges::any_of(services_, [&](const auto& service) {
-             return principal->may(Right::kSteer, service->instrument().name);
-           });
+    const auto steers = [&](const auto& service) {
+      return principal->may(Right::kSteer, service->instrument().name);
+    };
+    if (!principal || std::ranges::none_of(services_, steers)) return kMaxBodyBytes;
+    return target.ends_with("/description/changes") ? kMaxTableBodyBytes : kMaxCommandBodyBytes;
   }
 
   void require(Right right, const std::string& token, const Instrument& instrument) override {
@@ -267,7 +268,7 @@ class Gateway final : public Role, Site {
   }
 
   Work command(InstrumentService& service, const Request& request, Respond respond) {
-    return service.requests().command(request.body, identify(request.token), std::move(respond));
+    return service.requests().command(request, identify(request.token), std::move(respond));
   }
 
   Work metrics(const Request& request, Respond respond) {

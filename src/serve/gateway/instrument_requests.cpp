@@ -10,7 +10,8 @@ namespace {
 
 /// A command on its way from a request's body.
 struct ParsedCommand {
-  std::string body;
+  std::shared_ptr<const std::string> body;
+  Duration unread;
   shell::Principal giver;
   Command command;
   std::optional<Response> refused;
@@ -21,13 +22,19 @@ struct ParsedCommand {
 
   void read(const Instrument& instrument) {
     try {
-      if (!json) json = parse_json(std::exchange(body, {}), kMaxCommandKeys);
+      if (!json) json = parse_json(*std::exchange(body, {}), kMaxCommandKeys);
       needs_settings = !in_force && needs_description(*json);
       if (needs_settings) return;
       const FetchedSettings fetched = in_force.value_or(FetchedSettings());
       if (!fetched.failure.empty()) throw Refusal(Status::kUnavailable, "{}", fetched.failure);
       command = parse_command(instrument, *std::exchange(json, {}), fetched.settings);
       command.by = giver.name;
+      // A ticket taken now would not cover what its giver has done meanwhile at another gateway.
+      if (!command.ticket && unread > kUnreadCommandTime) {
+        throw Refusal(Status::kUnavailable,
+                      "this gateway was held up for {:.1f} s, so it has not passed the command on",
+                      to_seconds(unread));
+      }
       if (overrides_sources(command) && !giver.may(Right::kAdminister, instrument.name)) {
         throw Refusal(
             Status::kForbidden, "{} needs the right to administer {}",
@@ -49,6 +56,11 @@ struct Steps {
 };
 
 Response response_to(const CommandReply& reply, Json answer = Json::object()) {
+  if (reply.error == kForgottenCommand) {
+    Response response = json_response({{"error", reply.error}, {"in_doubt", true}});
+    response.status = Status::kConflict;
+    return response;
+  }
   if (!reply.error.empty()) {
     return error_response(reply.in_doubt ? Status::kUnavailable : Status::kConflict, reply.error);
   }
@@ -175,7 +187,7 @@ Work InstrumentRequests::ticket(const Request& request, Respond respond) {
       }));
 }
 
-Work InstrumentRequests::command(const std::string& body, const shell::Principal& giver,
+Work InstrumentRequests::command(const Request& request, const shell::Principal& giver,
                                  Respond respond) {
   Allowance& rate =
       command_rates_.try_emplace(giver.name, kCommandsPerSecond, kCommandBurst).first->second;
@@ -185,7 +197,8 @@ Work InstrumentRequests::command(const std::string& body, const shell::Principal
   // A large mask takes tens of milliseconds to read, which no frame should wait for. Nor
   // should another instrument's commands, or another user's.
   const std::string lane = fmt::format("{}/{}", instrument_->name, giver.name);
-  const auto order = std::make_shared<ParsedCommand>(ParsedCommand{.body = body, .giver = giver});
+  const auto order = std::make_shared<ParsedCommand>(
+      ParsedCommand{.body = request.body, .unread = request.unread, .giver = giver});
   const auto steps = std::make_shared<Steps>();
   auto read = [order, wanted = std::weak_ptr(steps), instrument = instrument_] {
     if (!wanted.expired()) order->read(*instrument);

@@ -40,7 +40,7 @@ class InstrumentRequests {
   /// The caller has checked the right to steer.
   Work ticket(const Request& request, Respond respond);
   /// The caller has checked that `giver` may steer.
-  Work command(const std::string& body, const shell::Principal& giver, Respond respond);
+  Work command(const Request& request, const shell::Principal& giver, Respond respond);
 
  private:
   /// The downloads that are being made or sent.

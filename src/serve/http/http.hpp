@@ -7,6 +7,7 @@
 #include <vector>
 
 #include "base/codec.hpp"
+#include "base/time.hpp"
 #include "serve/api/fields.hpp"
 
 namespace halvard::gateway {
@@ -17,7 +18,10 @@ struct Request {
   std::vector<std::string> path;
   std::map<std::string, std::string> query;
   std::string token;
-  std::string body;
+  /// It may be too large to copy on the serving thread.
+  std::shared_ptr<const std::string> body;
+  /// How long it lay in its socket after its last byte came, if it has a body.
+  Duration unread{};
 };
 
 struct Response {

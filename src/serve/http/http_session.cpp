@@ -66,10 +66,13 @@ class HttpSession final : public Session {
 
   void read_body() {
     if (parser_->is_done()) return serve();
-    const bool tables =
-        group().site.takes_tables(std::string(parser_->get().target()), token_of(parser_->get()));
-    parser_->body_limit(body_limit_ = tables ? kMaxTableBodyBytes : kMaxBodyBytes);
+    body_limit_ =
+        group().site.body_limit(std::string(parser_->get().target()), token_of(parser_->get()));
+    parser_->body_limit(body_limit_);
     if (parser_->content_length().value_or(0) > body_limit_) return refuse(http::error::body_limit);
+    if (const uint64_t bytes = parser_->content_length().value_or(body_limit_);
+        bytes > kMaxBodyBytes)
+      close_after(kRequestTime + static_cast<int64_t>(bytes - kMaxBodyBytes) * kRequestTimePerByte);
     const bool large = parser_->content_length().value_or(kMaxBodyBytes) > kMaxAnonymousBodyBytes;
     if (large && !group().site.is_valid(token_of(parser_->get()))) {
       return send(error_response(Status::kUnauthorised, "a body this large needs a valid token"));
@@ -112,7 +115,9 @@ class HttpSession final : public Session {
     }
     keep_alive_ = message.keep_alive();
     Request request{.method = std::string(message.method_string()),
-                    .body = std::move(message.body())};
+                    .body = std::make_shared<const std::string>(std::move(message.body()))};
+    if (!request.body->empty())
+      request.unread = since_last_byte(stream_.next_layer().native_handle());
     parse_target(std::string(message.target()), request);
     request.token = token_of(message);
 

@@ -6,6 +6,7 @@
 #include <string>
 
 #include "platform/real_env.hpp"
+#include "serve/api/limits.hpp"
 #include "serve/http/http.hpp"
 #include "serve/live/live_state.hpp"
 
@@ -32,9 +33,9 @@ class Site {
   /// What takes over a WebSocket that is opened with this request.
   virtual std::function<void(std::shared_ptr<Upgrade>)> admitter_for(const Request& request) = 0;
   virtual bool is_valid(const std::string& token) = 0;
-  /// Whether a request to `target` may have a body of up to `kMaxTableBodyBytes`. It never throws.
-  virtual bool takes_tables(std::string_view /*target*/, const std::string& /*token*/) {
-    return false;
+  /// It never throws.
+  virtual size_t body_limit(std::string_view /*target*/, const std::string& /*token*/) {
+    return kMaxBodyBytes;
   }
   /// Called on the WebSockets' threads too.
   virtual void require(Right right, const std::string& token, const Instrument& instrument) = 0;

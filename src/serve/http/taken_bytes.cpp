@@ -8,11 +8,22 @@
 #include <sys/socket.h>
 
 namespace halvard::gateway {
+namespace {
 
-uint64_t bytes_taken(int socket) {
+tcp_info info_of(int socket) {
   tcp_info info{};
   socklen_t size = sizeof info;
-  return ::getsockopt(socket, IPPROTO_TCP, TCP_INFO, &info, &size) == 0 ? info.tcpi_bytes_acked : 0;
+  return ::getsockopt(socket, IPPROTO_TCP, TCP_INFO, &info, &size) == 0 ? info : tcp_info{};
+}
+
+}  // namespace
+
+uint64_t bytes_taken(int socket) {
+  return info_of(socket).tcpi_bytes_acked;
+}
+
+Duration since_last_byte(int socket) {
+  return std::chrono::milliseconds(info_of(socket).tcpi_last_data_recv);
 }
 
 }  // namespace halvard::gateway

@@ -136,6 +136,7 @@ export async function request(
 ): Promise<Reply> {
   const began = performance.now();
   let cause = "No gateway answers.";
+  let inDoubt = false;
   for (let limitMs = FIRST_TRY_MS; ; limitMs = Math.min(2 * limitMs, patienceMs)) {
     // However many gateways make a round long, the first has time for a slow answer.
     const firstLimitMs = Math.max(limitMs, Math.min(performance.now() - began, patienceMs));
@@ -145,7 +146,11 @@ export async function request(
         preferGateways([origin]);
         return reply;
       } catch (error) {
-        if (error instanceof Refused) throw error;
+        if (error instanceof Refused) {
+          const notAdmitted = error.status === 401 || error.status === 403;
+          throw inDoubt && notAdmitted ? new Unavailable(`${error.message}.`) : error;
+        }
+        inDoubt = steering?.body !== undefined;
         if (error instanceof Unavailable) cause = error.message;
       }
     }

@@ -1,0 +1,85 @@
+"""Commands that are large, that a gateway reads late, or whose answer is lost."""
+
+import contextlib
+import http.client
+import json
+import time
+import urllib.parse
+
+import halvard
+import numpy as np
+import pytest
+from harness.program import PATIENCE
+
+PIXELS = 2048 * 2048
+FACILITY = """[[instrument]]
+name = "x"
+pulse_hz = 60
+processes = { workers = 1, nodes = 1 }
+bank = [{ name = "a", width = 2048, height = 2048, first_id = 4000000000 }]
+"""
+
+
+def test_the_most_ranges_and_a_large_table_of_whole_doubles_are_taken(start_cluster):
+    cluster = start_cluster(text=FACILITY)
+    instrument = halvard.connect("x", cluster.client_file, patience=PATIENCE)
+    ids = 4_000_000_000 + np.arange(PIXELS)
+    instrument.set_mask(ids[: 2 * 65_536 : 2].tolist())
+    instrument.load_calibration(ids, 5000 + np.random.default_rng(1).random(PIXELS))
+    assert cluster.api("description")["version"] == 1
+    assert len(cluster.api("state")["mask"]) == 65_536
+
+
+def test_python_sends_a_large_table_once_to_a_gateway_that_takes_a_while(monkeypatch):
+    waits = []
+
+    def exchange(_self, _index, _target, _content, timeout):
+        waits.append(timeout)
+        if timeout < 3:
+            raise TimeoutError
+        return 200, b"{}"
+
+    monkeypatch.setattr(halvard._gateways.Gateways, "_exchange", exchange)
+    halvard._gateways.Gateways(["http://a", "http://b"], "", "", 30).request("/", body="1" * 10**7)
+    assert len(waits) == 1
+
+
+def test_a_command_that_waited_at_a_paused_gateway_does_not_act_late(cluster):
+    address = urllib.parse.urlsplit(cluster.client["gateways"][0]).netloc
+    headers = {"Authorization": f"Bearer {cluster.client['token']}"}
+    small = halvard.connect("small", cluster.client_file, patience=PATIENCE)
+    run = small.start_run()
+    with contextlib.closing(http.client.HTTPConnection(address, timeout=PATIENCE)) as slow:
+        with cluster.paused(cluster.process("gateway", name="gateway-0")):
+            stop = json.dumps({"command": "stop_run"})
+            slow.request("POST", "/api/instruments/small/commands", stop, headers)
+            # The pause is the fault. A much longer one outlasts the gateway's list of tokens too.
+            time.sleep(1.2)
+        assert slow.getresponse().status == 503
+    assert small.stop_run(timeout=PATIENCE).id == run
+
+
+@pytest.mark.parametrize("meanwhile", ["other commands", "a revocation"])
+def test_a_command_that_acted_unheard_is_not_called_refused(cluster, monkeypatch, meanwhile):
+    token = cluster.directory / "ana.toml"
+    cluster.run("token", "create", "ana", "--steer", "small", "--output", token)
+    ana = halvard.connect("small", token, patience=PATIENCE)
+    ben = halvard.connect("small", cluster.client_file, patience=PATIENCE)
+    exchange = ana._gateways._exchange
+
+    def lose_the_answer(index, target, content, _timeout):
+        answer = exchange(index, target, content, PATIENCE)
+        if content is None or answer[0] != 200:
+            return answer
+        if meanwhile == "other commands":
+            for _ in range(128):
+                ben.set_veto_mask(1)
+        elif not revoked:
+            revoked.append(cluster.run("token", "revoke", "ana"))
+        raise TimeoutError
+
+    revoked = []
+    monkeypatch.setattr(ana._gateways, "_exchange", lose_the_answer)
+    with pytest.raises(halvard.UnavailableError, match="an earlier try may"):
+        ana.start_run("hers")
+    assert ben.stop_run(timeout=PATIENCE).title == "hers"
