@@ -125,7 +125,9 @@ class Gateways:
                     if in_doubt and isinstance(error, ForgottenError):
                         raise UnavailableError(str(error)) from error
                     if in_doubt and error.status in NOT_ADMITTED:
-                        raise UnavailableError(f"{error}; an earlier try may take effect") from error
+                        raise UnavailableError(
+                            f"{error}; an earlier try may take effect"
+                        ) from error
                     raise
                 else:
                     self.current = index
@@ -139,7 +141,7 @@ class Gateways:
     def ask(
         self, index: int, path: str, query: Mapping[str, Any], limit: float, body: Any = None
     ) -> bytes:
-        """One try at one gateway, which may be silent for `limit` seconds and what `wait` and `body` add."""
+        """One try at one gateway, silent for at most `limit` seconds beyond its `wait` and body."""
         given = {key: value for key, value in query.items() if value is not None}
         words = {
             key: str(one).lower() if isinstance(one, bool) else one for key, one in given.items()
