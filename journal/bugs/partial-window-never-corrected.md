@@ -13,8 +13,10 @@ last provisional frame had guessed it, so the next provisional frame hid its cor
 **Fix.** All of a window's frames are shown, or none: a frame is hidden only if it is its window's first,
 complete and blank. One with late or left-out events is not blank.
 
-Such frames then came at plain starts, and programs that measure a frame's delay failed on their null `close_ns`.
-It is now the time at which ingest saw the window closed.
+**Wrong guess.** That the rule could hold for the IDs before timing's first pulse too. Any source that was a
+little late then gave a plain start a first frame for pulse 0, which broke programs and tests. That one stretch
+stays hidden while it is blank, so if a late source has events in it, it still comes after later windows.
+Programs also failed on the null `close_ns` of skipped windows, which is now when ingest saw them closed.
 
 **Cost.** While a source is behind, viewers see empty windows of skipped IDs, with two frames each. Frames
 that are stored already stay as they are.

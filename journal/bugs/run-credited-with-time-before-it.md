@@ -13,4 +13,5 @@ one pulse, stated as 1.0 s.
 did.
 
 **Test.** `PulseIds.ThatAreSkippedBeforeARunAreNoTimeOfIt`. The simulator's judge had the same mistake, and
-now demands the new rule.
+now demands the new rule. So had `test_pulses_that_go_to_another_target_count_as_time`, whose run now begins
+at the skipped ID that it counts.

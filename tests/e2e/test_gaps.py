@@ -190,7 +190,7 @@ def test_a_run_ordered_while_timing_is_off_begins_with_its_first_pulse(beam):
 
 def test_pulses_that_go_to_another_target_count_as_time(beam):
     ours = [pulse for pulse in range(150) if pulse % 5 < 4]
-    run = beam.start(at=beam.first + 5, preset={"seconds": 2})["run"]
+    run = beam.start(at=beam.first + 4, preset={"seconds": 2})["run"]
     beam.play("bank1", ours)
     beam.declare(ours)
 

@@ -22,6 +22,15 @@ def test_a_skipped_window_that_a_late_bank_fills_is_shown_in_order(cluster):
     assert cluster.bins("image", "pulses:613-613")[1]["exposure"]["events"] == EVENTS_PER_PULSE
 
 
+def test_a_bank_that_is_late_at_the_start_brings_no_frame_from_before_the_first_pulse(cluster):
+    with ByHand(cluster) as beam:
+        beam.declare(600, 606)
+        beam.frame(first_pulse=600, complete=False)
+        beam.count(600, 606)
+        beam.frame(first_pulse=600, complete=True)
+    assert {frame["first_pulse"] for frame in cluster.frames()} == {600}
+
+
 def test_an_empty_skipped_window_is_corrected_though_timing_is_late_again(cluster):
     with ByHand(cluster) as beam:
         beam.play(12)

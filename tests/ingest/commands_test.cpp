@@ -132,17 +132,14 @@ TEST_F(Commands, WithATableThatTakesLongToCarryAreSentOnce) {
   for (const Address& ingest : rig.ingests) rig.world.set_bandwidth(ingest, 30e6);
   const Parts parts{
       {"calibration/left", {"difc_file = 't'", make_table(std::vector<double>(1 << 21))}}};
-  const auto given = [&] {
-    double sum = 0;
-    for (const Address& ingest : rig.ingests)
-      sum += rig.world.find<Role>(ingest)->report().metrics.at("commands_total");
-    return sum;
-  };
+  size_t sent = 0;
+  rig.world.tamper("observer",
+                   [&sent](Message& message) { sent += message.type == Command::kType ? 1 : 0; });
   // It is checked, and found too long for its bank, only once it has arrived.
   EXPECT_THAT(
       rig.command({.kind = Kind::kSetDescription, .ticket = Offset{}, .parts = parts}).error,
       HasSubstr("its table needs"));
-  EXPECT_EQ(given(), 1);
+  EXPECT_EQ(sent, 1);
 }
 
 TEST_F(Commands, OfAWholeFileThatAReleaseHasPlannedLeaveALaterEditInForce) {

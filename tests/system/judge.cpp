@@ -134,7 +134,8 @@ class Judge {
     Shown& shown = windows_[window.begin];
     expect(!shown.frame.complete, name + " follows a complete one");
     expect(shown.frame.events() <= frame.events(), name + " goes backward");
-    expect(!seen.commit.hidden || (frame.complete && shown.frame.seq == 0),
+    const bool leading = id_of(window.begin) == 0 && frame.events() == 0;
+    expect(!seen.commit.hidden || leading || (frame.complete && shown.frame.seq == 0),
            name + " is hidden, though its window has other frames");
     shown.frame = frame;
     add_decoded(shown.bins, seen.body);

@@ -98,7 +98,9 @@ Commit compose(const Instrument& instrument, const FrameState& frame_state, cons
   std::ranges::stable_sort(frame.readings, {}, &Reading::pulse);
   name_missing(instrument, progress, frame);
   // All of a window's frames are shown, or none, so only one that is its first and last is hidden.
-  const bool hidden = !frame.correction && frame.complete && is_blank(frame);
+  // But the IDs before timing's first pulse are no news while they are blank, whoever is late.
+  const bool hidden = is_blank(frame) && frame.lost.empty() &&
+                      (id_of(window.begin) == 0 || (!frame.correction && frame.complete));
   return {.frame = std::move(frame), .covers = std::move(covers), .hidden = hidden};
 }
 

@@ -175,7 +175,7 @@ void Publisher::publish(const Window& window, const TimedWindow* first) {
   ++frames_;
   if (commit.frame && commit.frame->complete)
     event_problems_.see(*commit.frame, context_.env.now());
-  if (commit.frame && !commit.frame->complete) ++partial_frames_;
+  if (commit.frame && !commit.frame->complete && !commit.hidden) ++partial_frames_;
   appender_.append(std::move(commit), gathered.body);
 }
 

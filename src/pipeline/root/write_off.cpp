@@ -40,6 +40,7 @@ Commit compose_without_timing(const Instrument& instrument, const FrameState& fr
     progress[kTimingSource] = {};
     commit = compose(instrument, frame_state, window, {}, progress);
     mark_lost(instrument, *commit.frame, kTimingSource);
+    commit.hidden = false;
   }
   commit.runs = plans_after(frame_state, order);
   commit.window_at = order.resume_at;
