@@ -1,5 +1,7 @@
 """What a drain must not leave behind."""
 
+import json
+
 from harness import wait_for
 from harness.hosts import SMALL
 
@@ -46,3 +48,19 @@ def test_a_nodes_drain_and_its_undoing_follow_it_from_host_to_host(loopback_host
     assert state_after_a_move() == "draining"
     cluster.run("drain", "small", "node-00", "--undo")
     assert state_after_a_move() == "running"
+
+
+def test_an_order_goes_past_a_host_that_cannot_use_its_directory(loopback_hosts):
+    hosts, cluster = loopback_hosts, loopback_hosts.cluster
+    hosts.describe_as_one_list([1, 2, 3, 9])
+    hosts.start_all(1, 2, 3)
+    hosts.says("Nothing is wrong")
+    (hosts.data(1) / "client.toml").unlink()
+    drain = cluster.spawn("drain", "--host", f"{hosts.stem}1")
+
+    def is_drained():
+        shown = json.loads(cluster.run("status", "--json").stdout)["hosts"]
+        return any(one["drained"] for one in shown)
+
+    wait_for(lambda: not drain.running() or is_drained(), "the order to be taken or refused")
+    assert is_drained(), drain.errors()

@@ -1,6 +1,7 @@
 #include "ops/supervisor/host_drain.hpp"
 
 #include <algorithm>
+#include <ranges>
 #include <set>
 
 #include "base/error.hpp"
@@ -17,6 +18,7 @@ namespace fs = std::filesystem;
 constexpr Duration kDrainPause = 2s;
 
 constexpr Duration kEtcdMoveLimit = 60s;
+constexpr size_t kHostsTried = 3;
 constexpr const char* kOvertaken = "another order has moved a member of etcd meanwhile";
 
 /// Asks those of the processes that have disks, by the places of the moment.
@@ -49,17 +51,25 @@ std::vector<std::string> await_etcd(shell::RealEnv& env, const Cluster& cluster,
   }
 }
 
-/// To the host that has seen most changes.
-void order_places(shell::RealEnv& env, const Cluster& cluster, const SupervisorOrder& order) {
-  const HostRecords records = ask_hosts(cluster, cluster.facility.host_names());
-  if (records.empty()) throw Error("no host's `halvard up` answers");
-  const auto newest =
-      std::ranges::max_element(records, {}, [](const auto& item) { return item.second.changes; });
-  give_order(env, supervisor_address(newest->first), order);
-}
-
 bool is_overtaken(const Error& error) {
   return std::string_view(error.what()).ends_with(kOvertaken);
+}
+
+/// To the first host that has seen most changes, so that orders take turns there. The next stands
+/// in for one that cannot take it, as when its disk has failed.
+void order_places(shell::RealEnv& env, const Cluster& cluster, const SupervisorOrder& order) {
+  HostRecords records = ask_hosts(cluster, cluster.facility.host_names());
+  if (records.empty()) throw Error("no host's `halvard up` answers");
+  const uint64_t most =
+      std::ranges::max(records | std::views::values, {}, &HostRecord::changes).changes;
+  std::erase_if(records, [most](const auto& item) { return item.second.changes < most; });
+  for (size_t left = std::min(records.size(), kHostsTried); const auto& [host, record] : records) {
+    try {
+      return give_order(env, supervisor_address(host), order);
+    } catch (const Error& error) {
+      if (is_overtaken(error) || --left == 0) throw;
+    }
+  }
 }
 
 /// Gives an order that moves a member of etcd, once the others work and none has moved since.
@@ -183,7 +193,9 @@ void refuse_unfiled_archives(const Cluster& cluster) {
   for (const Process& archiver : cluster.facility.processes("archiver")) {
     if (archiver.host != cluster.host) continue;
     const fs::path streams = cluster.data_of(archiver.address()) / "streams";
-    if (!fs::exists(streams)) continue;
+    // A disk that has failed has nothing left to save.
+    if (std::error_code failed; fs::directory_iterator(streams, failed) == fs::directory_iterator())
+      continue;
     for (const fs::directory_entry& folder : fs::directory_iterator(streams)) {
       const std::string name = folder.path().filename();
       if (!folder.is_directory() ||
