@@ -16,7 +16,7 @@ others than their opponents do are left out, and the newest chain of the rest is
 follows. A tie waits for an operator.
 
 Two disks conflict if one contradicts the other. They also do if the newer chain lists the other node as a
-member, and has no segment left in common with what that node knows. Without this an undone future passes for
+member, and no other disk has a segment or a boot in common with it. Without this an undone future passes for
 a continuation as soon as its early segments are archived.
 
 A node with no chain at all waits in the same way while etcd has none. The first version let it start, and a
@@ -26,6 +26,11 @@ disks were then excluded.
 **On the way** Stopping only the repair from putting chains back would not do, since a takeover does it too
 after two answers. Holding the node back stops both. A quorum's word is not enough either, as the stream may
 have moved to three other nodes.
+
+At first one member with no segment in common was enough for a conflict. The simulation, once it emptied etcd,
+stalled on that in 20 of 2,500 seeds. In another, an old disk and a member that had just died outvoted the only
+good disk, and three entries were lost. It can still happen if that member had also just restarted, and had
+saved no chain with its new boot. Chains would have to remember their trimmed writers, which was not built.
 
 **Cost** After etcd is emptied no log node starts until all log nodes answer, if need be on empty disks. The
 same goes for a cluster's very first start, which empty disks cannot tell from that. An empty disk now needs

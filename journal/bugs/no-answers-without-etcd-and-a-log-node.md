@@ -15,3 +15,5 @@ A sound way was worked out and not built. Each boot reads every chain from etcd 
 that it has; all but one such answers are then enough. That read must be up to date. A listing is not trusted
 to be, and the read that is costs etcd a write for each stream and node, about 100,000 at a start of 480 hosts.
 The gain is answers under two faults at once, and a mistake would give wrong ones, so the wait stays.
+
+**Test** `SurveyTest.OpenBugFindsTheEndWithoutEtcdAndOneNode` is expected to fail.

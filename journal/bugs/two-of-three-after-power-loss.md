@@ -20,3 +20,4 @@ may hold the only copies. It used to name the command in both cases with no such
 
 **Test** `UpkeepTest.AnOperatorCanGiveUpANodeThatARecoveryWaitsFor` holds the rule, and
 `RestartTest.NoOrderIsAdvisedWithoutItsRisk` the advice.
+`RestartTest.OpenBugTwoNodesOfThreeResumeAfterAPowerLoss` is expected to fail.

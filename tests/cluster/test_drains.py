@@ -1,9 +1,11 @@
 """What a drain must not leave behind."""
 
 import json
+import shutil
 
 from harness import wait_for
 from harness.hosts import SMALL
+from harness.open_bugs import expect, open_bug
 
 
 def test_a_host_with_a_removed_instruments_data_is_drained_only_with_it(loopback_hosts):
@@ -29,6 +31,25 @@ def test_a_host_with_a_removed_instruments_data_is_drained_only_with_it(loopback
     cluster.run("reload", "--all")
     assert "can be taken out" in cluster.run("drain", "--host", f"{hosts.stem}{keeper}").stdout
     cluster.run("archive", "check", "guest")
+
+
+@open_bug("removed-instrument-loses-archive")
+def test_a_removed_instruments_archive_is_repaired(cluster):
+    def copies():
+        return list(cluster.data.glob("archiver-0/streams/guest/**/*.entries"))
+
+    without = cluster.config.read_text()
+    guest = without[without.index("[[instrument]]") :].replace('"small"', '"guest"')
+    cluster.config.write_text(without + guest)
+    cluster.run("reload")
+    cluster.generate(0.5, name="guest")
+    cluster.run("recount", "guest", "--run", 1)
+    wait_for(copies, "an archive of the guest")
+    cluster.stop()
+    cluster.config.write_text(without)
+    shutil.rmtree(cluster.data / "archiver-0")
+    cluster.start().wait_for_health()
+    expect(copies(), "a clean status means that the guest's archive has its copies again")
 
 
 def test_a_nodes_drain_and_its_undoing_follow_it_from_host_to_host(loopback_hosts):

@@ -4,6 +4,7 @@ import shutil
 import signal
 
 from harness import wait_for
+from harness.open_bugs import expect, open_bug
 
 
 def etcd_hosts(hosts):
@@ -70,7 +71,9 @@ def test_two_hosts_with_etcd_members_are_drained_at_once(loopback_hosts):
     assert not set(leaving) & set(etcd_hosts(hosts).values())
 
 
-def test_an_etcd_disk_that_a_restore_undid_loses_a_cold_start(cluster):
+def start_with_undone(cluster, *names):
+    """Restores a backup, makes a token, and starts with these files of the undone history."""
+
     def elect_again():
         leader = cluster.process("etcd", name="etcd-1")
         cluster.signal(leader, signal.SIGKILL)
@@ -84,15 +87,25 @@ def test_an_etcd_disk_that_a_restore_undid_loses_a_cold_start(cluster):
         cluster.start()
         elect_again()
         cluster.stop()
-    undone = (cluster.data / "etcd-0").rename(cluster.directory / "undone")
-    shutil.rmtree(cluster.data)
+    undone = cluster.data.rename(cluster.directory / "undone")
     backup.rename(cluster.data)
     cluster.start().run("token", "create", "witness", "--watch", "*")
     cluster.stop()
 
     shutil.rmtree(cluster.data / "etcd-0")
-    undone.rename(cluster.data / "etcd-0")
+    for name in names:
+        (undone / name).rename(cluster.data / name)
     cluster.start()
+
+
+@open_bug("forked-etcd-disk-wins", race=True)
+def test_an_undone_etcd_disk_loses_though_its_host_is_undone_too(cluster):
+    start_with_undone(cluster, "etcd-0", "etcd-0.last-start")
+    expect(not cluster.status(state="excluded"), "the good log disks are used")
+
+
+def test_an_etcd_disk_that_a_restore_undid_loses_a_cold_start(cluster):
+    start_with_undone(cluster, "etcd-0")
     assert not cluster.status(state="excluded")
     assert "witness" in cluster.run("token", "list").stdout
 

@@ -121,11 +121,13 @@ def test_paused_processes_raise_their_alerts(cluster, prometheus, fault):
 def test_an_alarm_of_etcd_pages(cluster, prometheus):
     def set_alarm(action):
         member = http.client.HTTPConnection("localhost")
-        with socket.socket(socket.AF_UNIX) as member.sock:
+        with socket.socket(socket.AF_UNIX) as member.sock, contextlib.suppress(OSError):
+            member.sock.settimeout(10)
             member.sock.connect(str(cluster.data / "run" / "etcd-0:1"))
             alarm = {"action": action, "memberID": "7", "alarm": "CORRUPT"}
             member.request("POST", "/v3/maintenance/alarm", json.dumps(alarm))
             return member.getresponse().status == 200
+        return False
 
     with raising(prometheus, {"EtcdAlarm"}) as fires:
         wait_for(lambda: set_alarm("ACTIVATE"), "the alarm")

@@ -1,5 +1,7 @@
 // A survey finds a stream's end wherever the stream has moved.
 
+#include <gtest/gtest-spi.h>
+
 #include "log/fixture.hpp"
 #include "storage/log/placement.hpp"
 
@@ -27,6 +29,18 @@ TEST_F(SurveyTest, FindsAStreamThatHasLeftAllItsFirstNodes) {
   };
   EXPECT_LT(time_to_find(), 1s);
   EXPECT_LT(time_to_find(), 20ms) << "it forgot where the stream is";
+}
+
+TEST_F(SurveyTest, OpenBugFindsTheEndWithoutEtcdAndOneNode) {
+  TestWriter& writer = open_writer("a");
+  world.set_etcd_up(false);
+  world.kill(preferred_nodes(logs.roster(), kStream).back());
+  write(writer, 2);
+  const std::unique_ptr<Client> client = make_client(world.add_client("gateway"), logs.roster());
+  std::optional<Offset> found;
+  const auto survey = client->survey(kStream, [&found](Offset bound) { found = bound; });
+  world.run_for(10s);
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(found, Offset{2}), "found");
 }
 
 /// Two of the stream's first nodes, which hear only each other and the gateway, believe that they

@@ -4,6 +4,7 @@
 
 #include "log/fixture.hpp"
 #include "storage/log/placement.hpp"
+#include "storage/log/testimony.hpp"
 
 namespace halvard::log {
 namespace {
@@ -115,6 +116,24 @@ TEST(Refounding, AnEmptyDiskWaitsForNobodyOnceEtcdHasAChain) {
   cluster.start().add(1).world.kill("log-3");
   cluster.logs.replace_disk(0);
   EXPECT_EQ(cluster.start({"log-0"}).logs.report(0).name, "log-0");
+}
+
+TEST(Refounding, AnOldDiskAndAMemberThatMissedATakeoverOutvoteNobody) {
+  const auto view_of = [](uint64_t epoch, Quorum quorum) {
+    View view{.committed = Offset{10 * epoch + 5}};
+    view.chain.stream = kStream;
+    view.chain.version = epoch;
+    view.chain.claimed = Epoch{epoch};
+    view.chain.owner = epoch;
+    view.chain.segments = {{Epoch{epoch}, Offset{10 * epoch}, {"log-0", "log-1", "log-2"}, epoch}};
+    view.chain.quorums = {std::move(quorum)};
+    return Testimony{{{kStream, view}}};
+  };
+  const Verdict verdict =
+      weigh({{"log-0", view_of(1, {{"log-0", 1}, {"log-1", 3}, {"log-2", 5}})},
+             {"log-1", view_of(4, {{"log-0", 7}, {"log-1", 9}, {"log-2", 11}})},
+             {"log-2", view_of(2, {{"log-0", 7}, {"log-1", 9}, {"log-2", 11}})}});
+  EXPECT_EQ(verdict.views.at(kStream).chain.claimed, Epoch{4});
 }
 
 class UndoneDisk : public testing::TestWithParam<bool> {

@@ -1,6 +1,7 @@
 // What a log node that has restarted must do before the next one may be lost.
 
 #include <gmock/gmock.h>
+#include <gtest/gtest-spi.h>
 
 #include "log/fixture.hpp"
 #include "storage/log/placement.hpp"
@@ -50,6 +51,15 @@ TEST_F(RestartTest, AStreamWithNoWriterAsksForAnOrderIfItsEndIsUnknown) {
   world.run_for(10s);
   Chain chain = saved_chain();
   EXPECT_TRUE(give_up_node(chain, {.node = "log-2"}));
+}
+
+TEST_F(RestartTest, OpenBugTwoNodesOfThreeResumeAfterAPowerLoss) {
+  write(open_writer("a"), 5);
+  for (const char* process : {"a", "log-0", "log-1", "log-2"}) world.kill(process, true);
+  for (const char* node : {"log-0", "log-1"}) world.restart(node);
+  TestWriter& heir = start_writer("b");
+  world.run_for(40s);
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(heir.opened_at, Offset{5}), "opened_at");
 }
 
 TEST_F(RestartTest, NoOrderIsAdvisedWithoutItsRisk) {

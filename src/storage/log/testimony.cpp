@@ -1,6 +1,7 @@
 #include "storage/log/testimony.hpp"
 
 #include <fmt/format.h>
+#include <spdlog/spdlog.h>
 
 #include <algorithm>
 #include <ranges>
@@ -17,16 +18,42 @@ bool fits(const Segment& saved, Offset end, const Segment& present, Offset prese
   return saved.epoch < present.epoch ? end <= present.begin : present_end <= saved.begin;
 }
 
+bool can_be_compared(const Chain& earlier, const Chain& later) {
+  return later.segments.empty() || later.segments.front().epoch <= earlier.open_epoch();
+}
+
+/// A boot belongs to one history, so chains that name the same one do too.
+bool share_a_boot(const Chain& one, const Chain& other) {
+  auto members = other.quorums | std::views::join;
+  return std::ranges::any_of(one.quorums | std::views::join, [&](const Member& member) {
+    return std::ranges::count(members, member) > 0;
+  });
+}
+
+/// Whether any disk but that of `owner` shows that its chain is of the common history.
+bool is_vouched_for(const Chain& chain, const Address& owner,
+                    const std::map<Address, Testimony>& testimonies) {
+  return std::ranges::any_of(testimonies, [&](const auto& witness) {
+    return witness.first != owner &&
+           std::ranges::any_of(witness.second.views | std::views::values, [&](const View& view) {
+             return share_a_boot(view.chain, chain) ||
+                    (view.chain.stream == chain.stream && can_be_compared(view.chain, chain));
+           });
+  });
+}
+
 /// Whether the disk of `node` speaks against a chain of `other` that is no older than its own.
-bool speaks_against(const Address& node, const Testimony& own, const Testimony& other) {
-  return std::ranges::any_of(own.views, [&](const auto& item) {
+bool speaks_against(const Address& node, const Address& other,
+                    const std::map<Address, Testimony>& testimonies) {
+  const std::map<std::string, View>& theirs = testimonies.at(other).views;
+  return std::ranges::any_of(testimonies.at(node).views, [&](const auto& item) {
     const auto& [stream, view] = item;
-    const auto found = other.views.find(stream);
-    if (found == other.views.end() || view.chain.newer_than(found->second.chain)) return false;
+    const auto found = theirs.find(stream);
+    if (found == theirs.end() || view.chain.newer_than(found->second.chain)) return false;
     const Chain& later = found->second.chain;
-    // With no segment in common they cannot be compared, but a member would have known of it.
-    const bool unheard_of = later.lists(node) && !later.segments.empty() &&
-                            later.segments.front().epoch > view.chain.open_epoch();
+    // One member may have missed a chain, but not everybody.
+    const bool unheard_of = later.lists(node) && !can_be_compared(view.chain, later) &&
+                            !is_vouched_for(later, other, testimonies);
     return unheard_of || !contradiction(view, later).empty();
   });
 }
@@ -52,10 +79,11 @@ std::string contradiction(const View& saved, const Chain& present) {
 
 Verdict weigh(const std::map<Address, Testimony>& testimonies) {
   std::map<Address, std::set<Address>> conflicts;
-  for (const auto& [node, own] : testimonies) {
+  for (const Address& node : testimonies | std::views::keys) {
     conflicts[node];
-    for (const auto& [other, theirs] : testimonies) {
-      if (!speaks_against(node, own, theirs)) continue;
+    for (const Address& other : testimonies | std::views::keys) {
+      if (!speaks_against(node, other, testimonies)) continue;
+      spdlog::debug("the disk of {} speaks against that of {}", node, other);
       conflicts[node].insert(other);
       conflicts[other].insert(node);
     }
