@@ -18,5 +18,6 @@ pieces and fetched before their pulse, which is a change of format that was not 
 
 **Cost.** A gateway or an ingest that hangs while it has a large table is given up later.
 
-**Test.** `Commands.WithATableThatTakesLongToCarryAreSentOnce`, and
+**Test.** `test_frames_stay_on_time_while_the_largest_calibration_is_loaded` is expected to fail. For the rest,
+`Commands.WithATableThatTakesLongToCarryAreSentOnce`, and
 `test_python_sends_a_large_table_once_to_a_gateway_that_takes_a_while` in `tests/e2e/test_commands.py`.

@@ -13,6 +13,9 @@ that read the log took the range for settled without it.
 
 **Fix.** A partial frame is never hidden (`partial-window-never-corrected.md`).
 
+Showing those windows made `last:N` too short, since a gateway kept recent windows by their number. It now keeps
+them by their time too (`test_a_sliding_sum_is_whole_though_skipped_ids_cut_its_windows_short`).
+
 **Cost.** As there.
 
 **Test.** `test_a_skipped_window_that_a_late_bank_fills_is_shown_in_order` in `tests/e2e/test_skipped_ids.py`.

@@ -9,6 +9,8 @@ import urllib.parse
 import halvard
 import numpy as np
 import pytest
+from harness import wait_for
+from harness.open_bugs import expect, open_bug
 from harness.program import PATIENCE
 
 PIXELS = 2048 * 2048
@@ -83,3 +85,49 @@ def test_a_command_that_acted_unheard_is_not_called_refused(cluster, monkeypatch
     with pytest.raises(halvard.UnavailableError, match="an earlier try may"):
         ana.start_run("hers")
     assert ben.stop_run(timeout=PATIENCE).title == "hers"
+
+
+@open_bug("command-waits-at-a-paused-gateway")
+def test_a_command_without_a_ticket_acts_once_however_late_it_is_repeated(cluster):
+    small = halvard.connect("small", cluster.client_file, patience=PATIENCE)
+    start = {"command": "start_run", "id": 7}
+    run = cluster.api("commands", start)["run"]
+    small.stop_run(timeout=PATIENCE)
+    for _ in range(128):
+        small.set_veto_mask(1)
+    again = json.loads(small._gateways.request("/api/instruments/small/commands", body=start))
+    expect(again["run"] == run, "the repeat started another run")
+
+
+@open_bug("refused-though-it-acted")
+def test_a_repeat_gets_its_first_answer_though_its_geometry_has_gone(cluster):
+    small = halvard.connect("small", cluster.client_file, patience=PATIENCE)
+    axis = {"quantity": "d_spacing", "low": 0.5, "high": 2, "bins": 10}
+    order = {"command": "set_histogram", "id": 7, "name": "d_spacing", "axis": axis}
+    cluster.api("commands", order)
+    small.remove_histogram("d_spacing")
+    small.set_description({"place/bank1": {}})
+    try:
+        small._gateways.request("/api/instruments/small/commands", body=order)
+    except halvard.RefusedError as error:
+        expect("needs the DIFC" not in str(error), "it was called refused, though it had acted")
+        raise
+
+
+@open_bug("calibration-stalls-frames", race=True)
+def test_frames_stay_on_time_while_the_largest_calibration_is_loaded(start_cluster):
+    side = 2896
+    cluster = start_cluster(text=FACILITY.replace("2048", str(side)))
+    cluster.start_generator(10 * PATIENCE, rate="50k", run=False, name="x")
+    watch = cluster.watch(name="x")
+    wait_for(watch.records, "a frame")
+    instrument = halvard.connect("x", cluster.client_file, patience=PATIENCE)
+    ids = 4_000_000_000 + np.arange(side * side)
+    at = instrument.load_calibration(ids, np.full(ids.size, 5000.0))
+
+    def is_calibrated(frame):
+        return frame["complete"] and frame["first_pulse"] >= at
+
+    frame = wait_for(lambda: next(filter(is_calibrated, watch.records()), None), "its first window")
+    late = (frame["received_ns"] - frame["close_ns"]) / 1e9
+    expect(late < 0.25, f"it came after {late:.2f} s")

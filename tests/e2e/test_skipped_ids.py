@@ -2,6 +2,7 @@
 
 from harness import wait_for
 from harness.by_hand import EVENTS_PER_PULSE, ByHand
+from harness.open_bugs import expect, open_bug
 
 
 def test_a_skipped_window_that_a_late_bank_fills_is_shown_in_order(cluster):
@@ -48,3 +49,25 @@ def test_timing_that_falls_silent_after_a_skipped_id_is_reported(cluster):
         beam.timing.close_through(612)
         assert beam.frame(first_pulse=613, provisional=True)["missing"] == ["timing"]
         wait_for(lambda: "from the timing source" in cluster.run("status").stdout, "the problem")
+
+
+def test_a_sliding_sum_is_whole_though_skipped_ids_cut_its_windows_short(cluster):
+    with ByHand(cluster) as beam:
+        beam.play(6)
+        for pulse in range(606, 720, 2):
+            beam.timing.send_pulse(pulse, charge_uah=1)
+        beam.declare(720, 726)
+        beam.frame(last_pulse=725, provisional=False)
+        beam.bank.close_through(725)
+        beam.frame(last_pulse=725, complete=True)
+    assert cluster.bins("image", "last:1")[1]["exposure"]["seconds"] >= 1
+
+
+@open_bug("partial-window-never-corrected")
+def test_a_late_banks_events_from_before_the_first_pulse_are_shown_in_order(cluster):
+    with ByHand(cluster) as beam:
+        beam.declare(600, 606)
+        beam.frame(first_pulse=600, complete=False)
+        beam.count(599, 606)
+        beam.frame(first_pulse=0, complete=True)
+    expect(cluster.frames()[0]["first_pulse"] == 0, "their window came after a later one")

@@ -116,25 +116,31 @@ void BridgeSources::deliver_remainder(const Step& step, const Yield& yield, bool
 }
 
 /// The description in force may lack a sensor that the bridge knows. A batch is refused whole, so
-/// it goes again without that sensor's readings, and nothing follows it until it is saved.
+/// it goes again without that sensor's readings from the refused one on. Nothing follows it until
+/// it is saved.
 void BridgeSources::send_readings(SourceIndex index, Batch batch, const Yield& yield,
                                   const Tell& tell) {
   while (true) {
     std::string name;
+    Pulse from;
     try {
       send(index, batch);
       return flush(*sources_.at(index));
     } catch (const Error& error) {
       const auto refused = std::ranges::find_if(batch.readings, [&](const Reading& reading) {
         const std::string_view cause = error.what();
-        return cause.find(fmt::format("has no sensor '{}'", reading.name)) != std::string::npos;
+        const std::string lacks = fmt::format("has no sensor '{}'", reading.name);
+        return cause.find(lacks + ';') != std::string::npos ||
+               cause.find(fmt::format("{} at pulse {},", lacks, reading.pulse)) !=
+                   std::string::npos;
       });
       if (refused == batch.readings.end()) throw;
       name = refused->name;
+      from = refused->pulse;
     }
     const auto cause = fmt::format("a reading of '{}' came while that was no sensor", name);
     std::erase_if(batch.readings, [&](const Reading& reading) {
-      if (reading.name != name) return false;
+      if (reading.name != name || reading.pulse < from) return false;
       tell({.origin = origin_of(reading, yield),
             .kind = "unknown_source",
             .cause = cause,

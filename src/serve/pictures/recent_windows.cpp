@@ -30,6 +30,7 @@ RecentWindows::RecentWindows(Env& env, log::Client& log, const Instrument& instr
       on_ready_(std::move(on_ready)) {}
 
 RecentWindows::Deltas RecentWindows::add(const std::shared_ptr<const Delta>& delta) {
+  if (!windows_.contains(delta->begin)) periods_ += delta->exposure.periods();
   windows_[delta->begin].push_back(delta);
   bytes_ += delta->bytes();
   Deltas window = windows_[delta->begin];
@@ -43,8 +44,13 @@ void RecentWindows::trim() {
   const size_t most = kMaxSlidingSeconds * 1s / instrument_.window_period() + kSpareWindows;
   while (windows_.size() > 1) {
     const bool complete = windows_.begin()->second.back()->complete;
-    if (windows_.size() <= (complete ? wanted : std::max(wanted, most)) && bytes_ <= max_bytes_)
-      break;
+    const uint64_t periods = windows_.begin()->second.front()->exposure.periods();
+    // Skipped IDs cut windows short, to at worst a pulse and an empty window in turn.
+    const bool summed =
+        periods_ - periods < wanted_pulses_ && windows_.size() <= 2 * wanted_pulses_;
+    const bool kept = summed || windows_.size() <= (complete ? wanted : std::max(wanted, most));
+    if (kept && bytes_ <= max_bytes_) break;
+    periods_ -= periods;
     bytes_ -= drop_oldest(windows_);
     begin_ = windows_.begin()->first;
   }
@@ -52,6 +58,7 @@ void RecentWindows::trim() {
 
 void RecentWindows::restart() {
   windows_.clear();
+  periods_ = 0;
   bytes_ = 0;
   begin_ = frame_state_.published;
   wanted_pulses_ = 0;
@@ -59,8 +66,7 @@ void RecentWindows::restart() {
 }
 
 bool RecentWindows::reach_back(uint64_t pulses) {
-  uint64_t held = 0;
-  for (const auto& [first, deltas] : windows_) held += deltas.back()->exposure.periods();
+  const uint64_t held = periods_;
   if (recall_ && held < pulses) return false;
   const bool tried = pulses <= wanted_pulses_;
   wanted_pulses_ = std::max(wanted_pulses_, pulses);
@@ -96,6 +102,8 @@ void RecentWindows::end_recall(bool whole) {
   // If windows have been dropped meanwhile, these would leave a gap.
   if (whole && recall_->end == begin_) {
     windows_.merge(recall_->windows);
+    periods_ = 0;
+    for (const auto& [first, deltas] : windows_) periods_ += deltas.front()->exposure.periods();
     bytes_ += recall_->bytes;
     begin_ = recall_->begin;
     trim();

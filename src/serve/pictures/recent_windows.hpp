@@ -67,6 +67,8 @@ class RecentWindows {
   Pulse begin_;
   size_t bytes_ = 0;
   uint64_t wanted_pulses_ = 0;
+  /// Of all `windows_`.
+  uint64_t periods_ = 0;
   std::optional<Recall> recall_;
 };
 
