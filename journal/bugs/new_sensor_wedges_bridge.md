@@ -8,7 +8,8 @@ the first reading, and so did every restart. It is the timing source, so that pu
 **Cause.** The bridge takes the file's sensors, in force or not, and a refused reading was fatal.
 
 **Fix.** That of [the removed sensor](removed_sensor_wedges_bridge.md): such readings are reported and left
-out. Nothing is remembered of a refusal, so the first reading after the change is taken.
+out. The first new reading after the change is taken. A repeat of an old one
+[was not](added-sensor-never-gets-its-value.md).
 
 **Cost.** See there.
 

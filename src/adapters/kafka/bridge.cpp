@@ -56,9 +56,11 @@ class Bridge {
         bridge_sources_(bridge_sources),
         resumed_(load_cursor(handover)),
         assembler_(instrument, config, cursor_.checkpoint),
-        pacer_(config, cursor_.checkpoint.places, now(), now() + first_grace(),
+        pacer_(config, cursor_.checkpoint.places, now(),
+               now() + (saw_outage_ ? kProducerBackoff : Duration{}),
                cursor_.checkpoint.progress.closed_ns) {
     for (const Place& place : cursor_.checkpoint.places) partitions_.push_back(place.partition);
+    pacer_.note_absence({}, now(), now() + first_grace());
     note_grace();
   }
 
