@@ -100,7 +100,7 @@ CommandReply IngestRig::command(Command command) {
 
 void IngestRig::play(Life& timing, uint64_t begin, uint64_t end) {
   for (uint64_t pulse = begin; pulse < end; ++pulse) {
-    timing.core->send({.pulses = {{.pulse = {pulse}, .charge_uah = 0.1}},
+    timing.core->send({.pulses = {{{pulse}, observer_.wall_ns(), 0.1}},
                        .closed = {pulse + 1},
                        .jump = pulse == begin});
     world.run_for(16667us);
