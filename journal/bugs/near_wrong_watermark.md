@@ -13,3 +13,4 @@ the pulses that it closed.
 timing is silent.
 
 **Test.** `Admission.AWatermarkThatItsSourceGoesBackOnIsRefused`, in `tests/ingest/admission_test.cpp`.
+What is left is shown in `tests/e2e/test_doubtful_sources.py`.

@@ -13,3 +13,4 @@ refused, and they are kept.
 spool. Those are still sent.
 
 **Test.** `Spooling.ASpoolFromBeforeARestartOfTimingIsRefusedAndKept`, in `tests/source/spooling_test.cpp`.
+What is left is shown in `tests/e2e/test_doubtful_sources.py`.

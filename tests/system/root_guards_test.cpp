@@ -2,6 +2,7 @@
 // windows.
 
 #include <gmock/gmock.h>
+#include <gtest/gtest-spi.h>
 #include <spdlog/spdlog.h>
 
 #include "compute/fold/bins.hpp"
@@ -136,6 +137,12 @@ TEST_F(AtTheLimitOfIncompleteWindows, FramesWaitThroughATakeoverUntilTheSourceRe
   world.heal();
   EXPECT_TRUE(cluster.finish(5s));
   EXPECT_THAT(cluster.verdict(), IsEmpty());
+}
+
+TEST_F(AtTheLimitOfIncompleteWindows, OpenBugTheOtherSourcesFramesStillCome) {
+  const size_t frames = cluster.arrivals().size();
+  world.run_for(1s);
+  EXPECT_NONFATAL_FAILURE(EXPECT_GT(cluster.arrivals().size(), frames), "frames");
 }
 
 TEST_F(AtTheLimitOfIncompleteWindows, FramesGoOnOnceTheSourceIsClosed) {

@@ -1,0 +1,72 @@
+"""What the cluster cannot yet tell of a source."""
+
+import contextlib
+import time
+
+import halvard
+from harness.open_bugs import expect, open_bug
+from harness.program import PATIENCE, wait_for
+
+
+@open_bug("near_wrong_watermark")
+def test_a_wrong_watermark_before_a_silence_shuts_no_events_out(stepped):
+    stepped.bank._send({"closed": stepped.pulse + 512})
+    time.sleep(2)
+    try:
+        stepped.play(6)
+    except halvard.SourceError as error:
+        assert "closed" in str(error)
+        expect(False, "the next pulses to be taken")
+
+
+@open_bug("spool_after_timing_restart")
+def test_a_spool_that_has_never_joined_stays_out_of_the_next_era(stepped, tmp_path):
+    cluster = stepped.cluster
+    stepped.bank.close()
+    with cluster.paused(*cluster.status("ingest")):
+        bank = stepped.source("a", spool=tmp_path, timeout=2)
+        bank.send_events(stepped.pulse, [1] * 7, [500_000] * 7, last=True)
+        with contextlib.suppress(halvard.SourceError):
+            bank.close()
+    cluster.run("timing", "restart", "x")
+    run = stepped.instrument.start_run(seconds=0.1)
+    bank = stepped.source("a", spool=tmp_path)
+
+    def has_joined():
+        parts = [part for one in cluster.api("health")["processes"] for part in one["parts"]]
+        return any(part["name"] == "a" and part["state"] == "connected" for part in parts)
+
+    wait_for(lambda: has_joined() or "timing was restarted" in bank.trouble(), "its join")
+    stepped.timing = stepped.source("timing")
+    stepped.leap(0)
+    stepped.play(12, bank=False)
+    with contextlib.suppress(halvard.SourceError):
+        bank.sign_off()
+    counted = stepped.instrument.wait_for_run(run, PATIENCE).exposure.events
+    assert counted in (0, 7)
+    expect(counted == 0, "no event of the era before")
+
+
+@open_bug("unlisted-readings")
+def test_a_frame_lists_any_number_of_readings(stepped):
+    (source,) = (
+        one for one in stepped.instrument.description["sources"] if one["kind"] == "sensors"
+    )
+    with stepped.source(source["name"], follow_timing=False) as sample:
+        for batch in range(66):
+            reading = {"name": "temperature", "value": batch, "pulse": stepped.pulse + batch // 11}
+            sample._send({"readings": [reading] * 4000})
+    stepped.play(6)
+    frame = wait_for(
+        lambda: next(
+            (
+                one
+                for one in stepped.cluster.frames()
+                if one["readings"] and (one["complete"] or one["written_off"])
+            ),
+            None,
+        ),
+        "the frame with the readings",
+    )
+    assert len(frame["readings"]) + frame["unlisted_readings"] == 264_000
+    expect(frame["complete"], "a complete frame")
