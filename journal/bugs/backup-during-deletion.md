@@ -14,4 +14,5 @@ not attempted.
 
 **Cost.** None.
 
-**Test.** None.
+**Test.** `test_a_backup_that_listed_its_files_before_a_deletion_has_the_other_runs`, in
+`tests/e2e/test_restores.py`, is expected to fail.

@@ -19,3 +19,4 @@ log.
 
 **Test.** `LiveStateTest.AViewerWithAFrameOfAnotherHistoryIsToldThoughItsNumberHasRecurred`, and
 `test_a_restore_is_noticed_though_the_frame_numbers_have_recurred` in `python/tests/test_gaps.py`.
+`test_a_client_that_gives_only_a_number_is_told_of_a_restore`, in `tests/e2e/test_restores.py`, is expected to fail.

@@ -2,6 +2,8 @@
 
 #include "archive/site.hpp"
 #include "base/error.hpp"
+#include "storage/archive/served_store.hpp"
+#include "storage/log/archive_port.hpp"
 
 namespace halvard::archive {
 namespace {
@@ -100,15 +102,33 @@ TEST_F(CopiesTest, AnArchiverIsNotCleanUntilWhatItSaidWithItsLostDiskIsTrueAgain
 }
 
 TEST_F(CopiesTest, AKeeperWhoseDiskHangsHoldsUpOnlyItsFirstReader) {
-  for (const size_t keeper : {0, 1}) {
-    Site site;
-    ASSERT_TRUE(site.archive_runs({10}) && site.calm());
-    site.stall_disk(keeper);
-    ASSERT_TRUE(site.replay(Offset{}));
-    const Instant start = site.world.now();
-    for (int reader = 0; reader < 10; ++reader) ASSERT_TRUE(site.replay(Offset{}));
-    EXPECT_LT(site.world.now() - start, 3s);
-  }
+  ASSERT_TRUE(archive_runs({10}));
+  const auto served =
+      make_served_store(*archiver_envs[0],
+                        open_directory(disks[0]->after_power_cut(0), "archive",
+                                       {{kBank, kArchivers}}, kArchivers[0], {}),
+                        [](const std::string& /*stream*/) { return Offset::max(); }, {});
+  stall_disk(0);
+  std::vector<size_t> answers;
+  const auto note = [&](const std::vector<log::Entry>& found) { answers.push_back(found.size()); };
+  const store::SegmentId bank = log::archive_segment(kBank);
+  const Pending first = served->read(bank, Offset{0}, 1, note);
+  const Pending second = served->read(bank, Offset{30}, 1, note);
+  const Pending partner = served->read_to_archive(bank, Offset{60}, 1, note);
+  world.run_for(3s);
+  EXPECT_TRUE(served->stalled());
+  EXPECT_THAT(answers, testing::ElementsAre(0));
+  world.run_for(90s);
+  EXPECT_THAT(answers, testing::ElementsAre(0, 1, 1));
+}
+
+TEST_F(CopiesTest, WhatAKeeperHasOnADiskThatHangsIsCopiedToTheSpare) {
+  ASSERT_TRUE(archive_runs({10}) && calm());
+  stall_disk(1);
+  story.run(2);
+  commit();
+  world.run_for(30s);
+  EXPECT_TRUE(recounts(1, 2));
 }
 
 TEST_F(CopiesTest, TheSpareStandsInForKeepersThatDoNotHearEachOther) {

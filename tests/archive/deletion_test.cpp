@@ -1,5 +1,7 @@
 // A deletion takes nothing but what it names, and hides nothing.
 
+#include <gtest/gtest-spi.h>
+
 #include "archive/site.hpp"
 #include "formats/source_record.hpp"
 #include "serve/recount/late.hpp"
@@ -93,6 +95,14 @@ TEST_F(DeletionTest, AnArchiverWhoseDiskHangsSaysThatItIsNotGettingOn) {
   world.run_for(20s);
   EXPECT_FALSE(deleter.progress().done);
   EXPECT_THAT(deleter.progress().failure, testing::HasSubstr("stalled"));
+}
+
+TEST_F(DeletionTest, OpenBugARunWithinOneChunkIsDeletedFromAFullDisk) {
+  ASSERT_TRUE(archive_runs({1, 1, 1}));
+  const Deletion order = order_to_delete(2);
+  faults[0].full = true;
+  const DeleteReply reply = give(order);
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(reply.done) << reply.failure, "No space left");
 }
 
 }  // namespace

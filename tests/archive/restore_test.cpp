@@ -1,5 +1,7 @@
 // Backups that are copied back, and clusters that are restored under newer archives.
 
+#include <gtest/gtest-spi.h>
+
 #include "archive/site.hpp"
 #include "formats/source_record.hpp"
 
@@ -71,6 +73,11 @@ TEST_F(RestoreTest, ABackupThatSpansTheReplacementOfADiskStaysGood) {
   const Disk backup = disks[0]->after_power_cut(0);
   restart_with(0, empty_disk());
   ASSERT_TRUE(archive_runs({5}) && calm());
+  const auto number_of_first_chunk = [](const Disk& disk) {
+    const StreamFiles files(disk, stream_directory("archive", kBank), FileSystem::Mode::kRead, {});
+    return files.extent_from({}).value().chunk.number;
+  };
+  EXPECT_GT(number_of_first_chunk(disks[0]), number_of_first_chunk(backup) + 1000);
   copy_back(disks[0], backup);
   world.kill(kArchivers[0]);
   disks[0] = backup;
@@ -150,6 +157,21 @@ TEST_F(RestoreTest, ADeletionThatARestoreUndidIsForgottenEvenIfItsPulsesRecur) {
     EXPECT_THAT(load_deletions(*disk, "archive", "story").all,
                 testing::ElementsAre(testing::Field(&Deletion::run, 1)));
   }
+}
+
+TEST_F(RestoreTest, OpenBugAnotherHistoryThatEndsBeforeTheLogBeginsIsSetAside) {
+  ASSERT_TRUE(archive_runs({10, 15}));
+  Site other;
+  other.story.run(3);
+  for (auto& [stream, entries] : other.story.streams) {
+    for (log::Entry& entry : entries) entry.state = Bytes::copy_of("other");
+  }
+  other.commit();
+  ASSERT_TRUE(other.trimmed());
+  for (const size_t keeper : {0, 1}) restart_with(keeper, other.disks.at(keeper));
+  world.run_for(30s);
+  const bool claims_it = log::contains(claimed(0), Offset{});
+  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(claims_it), "claims_it");
 }
 
 }  // namespace

@@ -3,9 +3,11 @@
 import shutil
 import signal
 import subprocess
+from pathlib import Path
 
 import h5py
 from harness import wait_for
+from harness.open_bugs import expect, open_bug
 
 RECOUNT = ("recount", "small", "--run")
 CHECK = ("archive", "check", "small")
@@ -98,6 +100,32 @@ def test_a_run_that_newer_archives_have_deleted_is_not_listed_as_kept(cluster):
     assert "were deleted by" in cluster.run(*RECOUNT, 1, check=False).stderr
 
 
+def test_archives_of_a_shorter_history_do_not_pass_for_the_clusters(start_cluster):
+    edit = {"pulse_hz = 60": "pulse_hz = 60\nbarrier_pulses = 30"}
+    cluster = start_cluster("small", edit=edit | {"[[instrument]]": LOW_LOG + "[[instrument]]"})
+    cluster.stop()
+    empty, wanted = cluster.directory / "empty", cluster.directory / "wanted"
+    shutil.copytree(cluster.data, empty, ignore=shutil.ignore_patterns("run"))
+    cluster.start().check_run(1, cluster.generate(0.3))
+    cluster.generate(8, run=False, rate="2M")
+    cluster.stop()
+    cluster.data.rename(wanted)
+    empty.rename(cluster.data)
+
+    cluster.start().generate(0.5, seed=2)
+    cluster.audited_run(1)
+    cluster.run(*RECOUNT, 1, "--archive", cluster.data / "archiver-0")
+    cluster.stop()
+    for archive in cluster.data.glob("archiver-?"):
+        shutil.rmtree(wanted / archive.name)
+        archive.rename(wanted / archive.name)
+    shutil.rmtree(cluster.data)
+    wanted.rename(cluster.data)
+
+    # Which refusal it is depends on how much of the run the log still has.
+    assert cluster.start().run(*RECOUNT, 1, check=False).returncode == 1
+
+
 def test_a_backup_that_lacks_the_mark_of_a_finished_run_still_gives_it(cluster):
     cluster.check_run(1, cluster.generate(0.3))
     backup = cluster.directory / "backup"
@@ -176,3 +204,37 @@ def test_an_archive_is_read_under_its_own_description(start_cluster, tmp_path):
     new = start_cluster("small", edit={"moderator_distance = ": "moderator_distance = 1"})
     assert place_of_bank(new, "again.nxs", "--archive", old.data / "archiver-0") == own
     new.run("recount", "small", "--run", 1, "--archive", old.data / "archiver-0")
+
+
+@open_bug("viewer-not-rewound")
+def test_a_client_that_gives_only_a_number_is_told_of_a_restore(cluster):
+    cluster.stop()
+    copy = cluster.directory / "copy"
+    shutil.copytree(cluster.data, copy, ignore=shutil.ignore_patterns("run"))
+    cluster.start().generate(0.3)
+    seen = wait_for(cluster.frames, "a frame")[0]["seq"]
+    cluster.stop()
+    shutil.rmtree(cluster.data)
+    copy.rename(cluster.data)
+    cluster.start().generate(2, seed=2)
+    wait_for(lambda: cluster.api("frames", last=0)["seq"] > seen, "the number to recur")
+    expect(cluster.api("frames", after=seen).get("rewound"), "it is not told")
+
+
+@open_bug("backup-during-deletion")
+def test_a_backup_that_listed_its_files_before_a_deletion_has_the_other_runs(cluster):
+    archive, backup = cluster.data / "archiver-0", cluster.directory / "backup"
+    for run in (1, 2):
+        cluster.generate(0.3)
+        cluster.audited_run(run)
+    cluster.run(*RECOUNT, 2, "--archive", archive)
+    files = [file for file in archive.rglob("*") if file.is_file()]
+    cluster.run("archive", "delete", "small", "--run", 2, "--yes")
+    wait_for(lambda: not all(file.exists() for file in files), "a chunk to be replaced")
+    cluster.run(*RECOUNT, 1, "--archive", archive)
+    cluster.stop()
+    for file in filter(Path.exists, files):
+        (backup / file.relative_to(archive)).parent.mkdir(parents=True, exist_ok=True)
+        shutil.copy(file, backup / file.relative_to(archive))
+    recount = cluster.run(*RECOUNT, 1, "--archive", backup, check=False)
+    expect(recount.returncode == 0, recount.stderr)

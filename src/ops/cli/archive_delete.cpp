@@ -166,7 +166,8 @@ class DeleteCommand {
     std::map<Address, archive::DeleteReply> before = ask(roster_.archivers, {});
     std::vector<Address> working;
     for (const auto& [archiver, reply] : before) working.push_back(archiver);
-    require_a_keeper_of_each({working.begin(), working.end()}, "nothing more was deleted");
+    require_a_keeper_of_each({working.begin(), working.end()}, "answers",
+                             "nothing more was deleted");
     if (!std::exchange(in_history_, true)) {
       const char* const with_run = options_.lead_in ? "with its lead-in" : "";
       note_order(env_, cluster_, instrument_, "delete_events",
@@ -191,20 +192,20 @@ class DeleteCommand {
     if (!done.empty() && !options_.outside_runs) {
       options_.note(cluster_, catalogue::kDeletedNote, {{"by", user_name()}}, nullptr);
     }
-    require_a_keeper_of_each(done, "give the order again");
+    require_a_keeper_of_each(done, "has done it", "give the order again");
     for (const Address& archiver : roster_.archivers) {
       if (!done.contains(archiver)) fmt::print(stderr, "{} will follow when it can\n", archiver);
     }
   }
 
-  void require_a_keeper_of_each(const std::set<Address>& present,
+  void require_a_keeper_of_each(const std::set<Address>& present, const char* deed,
                                 const std::string& outcome) const {
     for (const auto& [stream, archivers] : roster_.keepers) {
       if (!stream.starts_with(instrument_.name + "/")) continue;
       const auto keepers = std::span(archivers).first(log::kArchiveCopies);
       if (std::ranges::none_of(keepers,
                                [&](const Address& one) { return present.contains(one); })) {
-        throw Error("neither {} answers for {}; {}", fmt::join(keepers, " nor "), stream, outcome);
+        throw Error("neither {} {} for {}; {}", fmt::join(keepers, " nor "), deed, stream, outcome);
       }
     }
   }

@@ -26,6 +26,8 @@ constexpr Duration kStartPatience = 5s;
 /// What the archivers that answer say of a stream.
 struct Copies {
   log::Ranges once;
+  /// On disks that work: at least one, and two.
+  log::Ranges sound;
   log::Ranges twice;
   Offset released;
   /// Whether any has heard from the log, and so `released` means anything.
@@ -171,7 +173,9 @@ class Losses {
       if (!reply) silent.push_back(archiver);
       for (const archive::Holding& holding : reply.value_or(archive::HoldingsReply()).holdings) {
         Copies& copies = streams_[holding.stream];
-        copies.twice = log::in_either(copies.twice, log::in_both(copies.once, holding.held));
+        const log::Ranges sound = holding.unsound ? log::Ranges() : holding.held;
+        copies.twice = log::in_either(copies.twice, log::in_both(copies.sound, sound));
+        copies.sound = log::in_either(copies.sound, sound);
         copies.once = log::in_either(copies.once, holding.held);
         copies.released = std::max(copies.released, holding.released);
         copies.written_off = log::in_either(copies.written_off, holding.written_off);

@@ -68,11 +68,21 @@ void RunChoice::load_late(const cluster::Cluster& cluster, recount::History& his
                           recount::Run& loaded) const {
   recount::update_late(history, loaded);
   // The catalogue's files trail the cluster.
-  if (archives.empty())
+  catalogue::Record listed;
+  if (archives.empty()) {
     use_catalogue(cluster, instrument, "late events of the last seconds may be missing",
-                  [&](catalogue::Operator& runs, Env& /*env*/) {
-                    recount::update_late(runs.find(run), loaded);
-                  });
+                  [&](catalogue::Operator& runs, Env& /*env*/) { listed = runs.find(run); });
+  }
+  const auto identity = [](const RunSummary& one) {
+    return std::tuple(one.totals_at, one.start_ns, one.end_ns);
+  };
+  if (listed.summary && identity(*listed.summary) != identity(loaded.summary)) {
+    throw Error(
+        "the archives' run {} is not the cluster's, but of another history. Restore the archives "
+        "of the copy that the cluster was restored from",
+        run);
+  }
+  recount::update_late(listed, loaded);
   if (!loaded.deleted_by) recount::await_late(history, loaded);
 }
 

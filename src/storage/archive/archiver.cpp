@@ -242,6 +242,8 @@ class Archiver : public Role {
 
   void take_turn(size_t turn) {
     tick_ = env_.after(kTick / kTurns, [this, turn] { take_turn((turn + 1) % kTurns); });
+    context_.unsound = std::ranges::any_of(
+        keepers_, [](const auto& keeper) { return keeper.second.finds_disk_unsound(); });
     size_t place = 0;
     for (auto& [name, keeper] : keepers_) {
       keeper.advance(place++ % kTurns == turn, deletions_to_share(keeper.stream().instrument.name));

@@ -30,8 +30,10 @@ struct Holding {
   bool checking = false;
   /// Until it has heard from the log, `released` is 0.
   bool knows_log = false;
+  /// Its disk fails or stalls. What it holds may still be asked for, but counts as no copy.
+  bool unsound = false;
   MSGPACK_DEFINE(from, stream, held, keeps, working, deletions, released, written_off, checking,
-                 knows_log)
+                 knows_log, unsound)
 };
 
 /// Answers a `Holding` with another digest.

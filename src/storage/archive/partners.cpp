@@ -73,6 +73,8 @@ std::optional<Address> Partners::holder_of(Offset offset, uint64_t choice) const
     if (log::contains(heard.holding.held, offset)) holders.push_back(archiver);
   }
   if (holders.empty()) return std::nullopt;
+  const auto unsound = [this](const Address& holder) { return heard_.at(holder).holding.unsound; };
+  if (!std::ranges::all_of(holders, unsound)) std::erase_if(holders, unsound);
   return holders[choice % holders.size()];
 }
 
@@ -88,7 +90,7 @@ log::Ranges Partners::held_twice(const log::Ranges& own) const {
   log::Ranges twice;
   for (const Address& archiver : archivers_) {
     const auto heard = heard_.find(archiver);
-    if (archiver != own_ && heard == heard_.end()) continue;
+    if (archiver != own_ && (heard == heard_.end() || heard->second.holding.unsound)) continue;
     const log::Ranges& held = archiver == own_ ? own : heard->second.holding.held;
     twice = log::in_either(twice, log::in_both(once, held));
     once = log::in_either(once, held);
@@ -102,7 +104,9 @@ log::Ranges Partners::held_by_both_keepers() const {
   log::Ranges both{{Offset{}, Offset::max()}};
   for (const auto& [keeper, when] : worked_) {
     const auto heard = heard_.find(keeper);
-    if (heard == heard_.end() || !heard->second.holding.keeps) return {};
+    if (heard == heard_.end() || !heard->second.holding.keeps || heard->second.holding.unsound) {
+      return {};
+    }
     both = log::in_both(both, heard->second.holding.held);
   }
   return both;

@@ -19,6 +19,8 @@ struct Context {
   uint64_t room_bytes = 0;
   uint64_t reserve_bytes = 0;
   bool nearly_full = false;
+  /// As in `Holding`. The streams share one disk, and an idle one would not notice.
+  bool unsound = false;
   uint64_t written_bytes = 0;
   Idleness idleness;
   /// The log has no space for what was archived by this time. It is one moment for all streams,

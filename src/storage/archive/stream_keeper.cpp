@@ -48,9 +48,16 @@ Offset StreamKeeper::releasable(Offset kept_from) {
   for (; !marks_.empty() && marks_.front().time <= aged_by; marks_.pop_front()) {
     aged_ = std::max(aged_, marks_.front().end);
   }
-  const Offset safe = log::run_end(stream_.partners.held_twice(stream_.files.held()), kept_from);
+  const log::Ranges own = context.unsound ? log::Ranges() : stream_.files.held();
+  const Offset safe = log::run_end(stream_.partners.held_twice(own), kept_from);
   stream_.feed->set_secured(safe);
   return stream_.feed->full() ? safe : std::min(safe, aged_);
+}
+
+bool StreamKeeper::finds_disk_unsound() const {
+  const std::string& failure = follower_.failure();
+  const std::string no_space = std::make_error_code(std::errc::no_space_on_device).message();
+  return follower_.stalled() || (!failure.empty() && failure.find(no_space) == std::string::npos);
 }
 
 Holding StreamKeeper::holding() const {
@@ -59,11 +66,12 @@ Holding StreamKeeper::holding() const {
           .held = log::without(stream_.files.held(), {{check_.shown_end(), Offset::max()}}),
           .keeps = stream_.partners.is_keeper(),
           .working = check_.done() && stream_.feed->kept() && follower_.failure().empty() &&
-                     !follower_.stalled() &&
+                     !stream_.context.unsound &&
                      stream_.partners.hears_keepers(stream_.context.env.now()),
           .released = stream_.feed->kept().value_or(OffsetRange()).begin,
           .checking = check_.checking(),
-          .knows_log = stream_.feed->kept().has_value()};
+          .knows_log = stream_.feed->kept().has_value(),
+          .unsound = stream_.context.unsound};
 }
 
 void StreamKeeper::announce(bool always, std::optional<uint64_t> deletions) {

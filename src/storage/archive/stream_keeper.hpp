@@ -29,6 +29,8 @@ class StreamKeeper {
   /// As `StartCheck::done`.
   bool confirmed() const { return start_check_.done(); }
   bool starved() const { return follower_.starved() && stream_.deleter.checked(); }
+  /// Whether its writes stall, or fail for another cause than a full disk.
+  bool finds_disk_unsound() const;
   /// The entries that belong here, are not here, and can be fetched.
   log::Ranges repairable() const;
   /// As `Deleter::Elsewhere`.
