@@ -1,8 +1,11 @@
 """Faults at the moments when something has been shown or acknowledged, and few hold it yet.
 A part of `Faults`."""
 
+import contextlib
 import signal
+import subprocess
 import time
+from functools import partial
 
 import raw_api
 from link_faults import both_ways
@@ -70,12 +73,29 @@ class HandoverFaults:
             self.notes.update(inherited=metric(survivors, "inherited_frames_total"))
             self.notes["victims"] = [f"{turn + 1} leaders"]
             pids = [root["pid"] for root in (roots if how == "both" else leader)]
-            time.sleep(self.draw.uniform(0, 0.15))
-            self.as_a_frame_is_published(
-                lambda pids=pids: self.hold(pids, 0.3) if how == "paused" else self.end(pids)
-            )
+            with self.sending_slowly(leader):
+                time.sleep(self.draw.uniform(0.2, 0.4))
+                self.as_a_frame_is_published(partial(send_signal, pids, signal.SIGSTOP))
+            self.hold(pids, 0.3) if how == "paused" else self.end(pids)
             time.sleep(2.5)  # the longest that a process in a crash loop is left dead
         return False
+
+    @contextlib.contextmanager
+    def sending_slowly(self, processes):
+        """On an idle machine, a frame's bins are saved before a signal can follow its summary."""
+        calls = "sendmsg,sendto,writev"
+        strace = ["strace", "-fq", f"--trace={calls}", f"--inject={calls}:delay_enter=5ms"]
+        traces = {p["pid"]: self.cluster.folder / f"{p['pid']}.strace" for p in processes}
+        for trace in traces.values():
+            trace.write_text("")
+        tracers = [subprocess.Popen([*strace, f"-o{to}", f"-p{pid}"]) for pid, to in traces.items()]
+        try:
+            wait_until(lambda: all("DELAYED" in trace.read_text() for trace in traces.values()), 5)
+            yield
+        finally:
+            for tracer in tracers:
+                tracer.terminate()
+                tracer.wait()
 
     def as_a_frame_is_published(self, strike):
         frames = self.operator.frames
