@@ -158,6 +158,20 @@ TEST(Assembler, KeepsAllChargeOfPulsesThatComeTooFastAndSaysSo) {
   }
 }
 
+TEST(Assembler, CountsAPulsesChargeOnceThoughTwoProducersTimesDiffer) {
+  for (const double apart : {0.005, 0.05, 0.2, 0.34, 0.45}) {
+    Rig rig(true);
+    for (int pulse = 0; pulse < 40; ++pulse) {
+      rig.put(kEventsA, pu00(at(pulse), 0.25));
+      rig.put(kEventsA, pu00(at(pulse + apart), 0.25));
+    }
+    const Yield yield = rig.close(kNowNs);
+    ASSERT_EQ(yield.pulses.size(), 40);
+    for (const NumberedPulse& pulse : yield.pulses) EXPECT_EQ(pulse.info.charge_uah, 0.25) << apart;
+    EXPECT_THAT(incidents(yield), IsEmpty());
+  }
+}
+
 TEST(Assembler, NumbersNoMorePulsesThanASourceMayHaveOpen) {
   Rig rig;
   rig.events(0, 5000);

@@ -15,12 +15,12 @@ std::string liveness(const Yield& yield) {
 }
 
 /// The first partition has every pulse. The second loses those from 2 to 4.
-std::string liveness_after(Loss::Cause cause, bool stale = false) {
+std::string liveness_after(Loss::Cause cause, bool stale = false, int64_t now_ns = kNowNs) {
   Rig rig;
   rig.events(0, 12);
   for (const int pulse : {0, 1}) rig.event(kEventsB, at(pulse));
   EXPECT_EQ(liveness(rig.close(at(0))), "L");
-  rig.restart(Loss{kEventsB, cause, cause == Loss::kDeleted ? 5 : 0, kNowNs});
+  rig.restart(Loss{kEventsB, cause, cause == Loss::kDeleted ? 5 : 0, now_ns, 7});
   if (stale) rig.event(kEventsB, at(-50), at(6));
   for (int pulse = 5; pulse < 12; ++pulse) rig.event(kEventsB, at(pulse), at(6));
   return liveness(rig.close(kNowNs));
@@ -29,6 +29,11 @@ std::string liveness_after(Loss::Cause cause, bool stale = false) {
 TEST(Losses, LastForTheDisorderBeyondTheFirstMessageThatIsLeft) {
   EXPECT_EQ(liveness_after(Loss::kDeleted), "--------LLL");
   EXPECT_EQ(liveness_after(Loss::kDeleted, true), "--------LLL");
+}
+
+TEST(Losses, LastUntilTheFirstMessageThatIsLeftWasWrittenHoweverSlowTheBridgesClock) {
+  EXPECT_EQ(liveness_after(Loss::kDeleted, false, at(-600)), "------LLLLL");
+  EXPECT_EQ(liveness_after(Loss::kReplaced, false, at(-600)), "------LLLLL");
 }
 
 TEST(Losses, OfARecreatedTopicAreNotHiddenByOtherPartitions) {

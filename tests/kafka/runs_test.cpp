@@ -47,6 +47,23 @@ TEST(Runs, AStartThatIsSentAgainEndsNoLaterRun) {
   EXPECT_THAT(orders(rig.close(at(9))), IsEmpty());
 }
 
+TEST(Runs, AStartThatIsCancelledAndSentAgainRunsUnlessThatIsCancelledToo) {
+  for (const int cancels : {1, 2}) {
+    Rig rig;
+    rig.events(0, 12);
+    for (int turn = 0; turn < 2; ++turn) {
+      rig.put(kRuns, pl72("a", kStartMs + 500, kStartMs + 900), at(turn));
+      rig.put(kRuns, pl72("a", kStartMs + 500, kStartMs + 900), at(turn + 0.1));
+      if (turn < cancels) rig.put(kRuns, run_stop("a", 0), at(turn + 0.5));
+    }
+    EXPECT_THAT(orders(rig.close(at(2))), IsEmpty());
+    rig.restart();
+    std::vector<std::string> expected{"a 6", "stop 6", "a 6", "stop 10"};
+    expected.resize(cancels == 1 ? 4 : 2);
+    EXPECT_EQ(orders(rig.close(at(11))), expected);
+  }
+}
+
 TEST(Runs, StopsARunWhoseProducersAreSilent) {
   Rig rig;
   rig.put(kRuns, pl72("run", kStartMs));

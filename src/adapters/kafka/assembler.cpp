@@ -45,8 +45,11 @@ std::optional<int64_t> Assembler::take(const Record& record) {
   if (record.written_ns < place.replaced_ns) return std::nullopt;
   place.replaced_ns = 0;
   if (record.origin.offset == place.last_passed) {
-    end_passing_over(record);
+    place.lost_until_ns = end_of_loss(record).value_or(place.lost_until_ns);
     return std::nullopt;
+  }
+  if (record.origin.offset < std::exchange(place.left_end, 0)) {
+    place.lost_until_ns = std::max(place.lost_until_ns, end_of_loss(record).value_or(0));
   }
   const auto time_ns = dispatch(record);
   if (!time_ns) return std::nullopt;
@@ -60,7 +63,7 @@ std::optional<int64_t> Assembler::take(const Record& record) {
 }
 
 /// No clock of the bridge's has a part in it. A message is not written before its pulse.
-void Assembler::end_passing_over(const Record& record) {
+std::optional<int64_t> Assembler::end_of_loss(const Record& record) {
   int64_t time_ns = 0;
   const Decoded decoded = decoder_.decode(record.value);
   if (const auto* events = std::get_if<EventMessage>(&decoded)) {
@@ -70,10 +73,10 @@ void Assembler::end_passing_over(const Record& record) {
   }
   if (!is_date(time_ns) || time_ns - kMaxClockLeadNs > record.written_ns)
     time_ns = record.written_ns;
-  if (!is_date(time_ns)) return;
-  Place& place = state_.places[record.origin.partition];
-  place.lost_until_ns =
-      std::min(time_ns + place.lost_margin_ns, std::max(time_ns, record.written_ns) + period_ns_);
+  if (!is_date(time_ns)) return std::nullopt;
+  const Place& place = state_.places[record.origin.partition];
+  return std::min(time_ns + place.lost_margin_ns,
+                  std::max(time_ns, record.written_ns) + period_ns_);
 }
 
 std::optional<int64_t> Assembler::dispatch(const Record& record) {

@@ -51,7 +51,8 @@ class Assembler {
   /// A time, a message, and a position in that message.
   using Key = std::tuple<int64_t, Origin, size_t>;
 
-  void end_passing_over(const Record& record);
+  /// The time before which the pulses of all earlier messages lie.
+  std::optional<int64_t> end_of_loss(const Record& record);
   std::optional<int64_t> dispatch(const Record& record);
   std::optional<int64_t> take_events(const Record& record, const EventMessage& message);
   std::optional<int64_t> take_header(const Record& record, const PulseMessage& message);

@@ -12,7 +12,7 @@ namespace {
 
 /// A silence up to this long is taken for pulses with no events.
 constexpr int64_t kMaxEmptyNs = Duration(60s).count();
-/// Two pu00s whose times differ by more than this, or by an eighth of a period, are two pulses'.
+/// Two pu00s whose times differ by no more than this, and an eighth of a period, are one pulse's.
 constexpr int64_t kMaxRepeatNs = Duration(1ms).count();
 /// The rate is measured over this many pulses, and jitter cannot shorten them by over a period.
 constexpr int64_t kRatePulses = 16;
@@ -28,6 +28,18 @@ uint64_t events_in(const std::vector<Piece>& pieces) {
   uint64_t events = 0;
   for (const Piece& piece : pieces) events += piece.events;
   return events;
+}
+
+/// The times and charges of the pu00s of one numbered pulse, without near repeats.
+using Charges = std::vector<std::pair<int64_t, double>>;
+
+/// Pulses that come too fast go on evenly into a neighbour, which begins `nearest_ns` from the
+/// first of these. Several producers' times for one pulse leave that a period away.
+bool are_several_pulses(const Charges& charges, int64_t nearest_ns, int64_t period_ns) {
+  if (charges.size() < 2) return false;
+  const int64_t span_ns = charges.back().first - charges.front().first;
+  const int64_t even_ns = span_ns + (span_ns / (std::ssize(charges) - 1));
+  return nearest_ns < (even_ns + period_ns) / 2;
 }
 
 }  // namespace
@@ -151,12 +163,12 @@ bool Assembler::has_room(const Step& step, int64_t time_ns) const {
 
 /// Producers' times for one pulse may differ, so it takes all within half a period.
 void Assembler::number_pulse(const Step& step, int64_t time_ns) {
+  const int64_t since_last_ns = time_ns - progress_.last_pulse_ns;
   NumberedPulse pulse{.info = {.pulse = times_.number(time_ns), .time_ns = time_ns},
                       .declared = step.id == 0 || !config_.uses(&TopicUse::timing)};
   progress_.closed_ns = std::max(progress_.closed_ns, time_ns + (period_ns_ / 2));
   std::optional<Origin> first;
-  // The charge of each of the facility's pulses, of which there is one unless they come too fast.
-  std::vector<std::pair<int64_t, double>> charges;
+  Charges charges;
   const int64_t repeat_ns = step.format >= 3 ? std::min(kMaxRepeatNs, period_ns_ / 8) : kNeverNs;
   while (first_time(parts_) < progress_.closed_ns) {
     if (!first) first = std::get<Origin>(parts_.begin()->first);
@@ -173,9 +185,13 @@ void Assembler::number_pulse(const Step& step, int64_t time_ns) {
     }
     std::ranges::move(part.pieces, std::back_inserter(pulse.pieces));
   }
-  for (const auto& [header_ns, charge_uah] : charges) pulse.info.charge_uah += charge_uah;
+  const bool merged = are_several_pulses(
+      charges, std::min(since_last_ns, first_time(parts_) - time_ns), period_ns_);
+  for (double& sum = pulse.info.charge_uah; const auto& [header_ns, charge_uah] : charges) {
+    sum = merged ? sum + charge_uah : std::max(sum, charge_uah);
+  }
   pulse.lost = lost_at(time_ns, first.has_value());
-  if (step.format >= 3) check_rate(pulse, charges.size() > 1, first.value_or(Origin{0, -1}));
+  if (step.format >= 3) check_rate(pulse, merged, first.value_or(Origin{0, -1}));
   if (first && !pulse.declared) {
     report(Incident{*first, "no_timing", "its pulse has no pu00, so it is tallied apart", time_ns});
   }

@@ -72,6 +72,8 @@ struct Place {
   int64_t validity_end = 0;
   /// The offset of the last message that a new place passes over, which is read only for its time.
   int64_t last_passed = -1;
+  /// Until one of the messages that a loss left is read, one past their last offset.
+  int64_t left_end = 0;
 
   /// Holds the offsets from `first` up to `next`, apart from `skipped`.
   void hold(int64_t first, const std::set<int64_t>& skipped);
@@ -79,7 +81,8 @@ struct Place {
   int64_t first() const;
   std::set<int64_t> skipped() const;
   MSGPACK_DEFINE(partition, next, held, last, written_ns, pulse_ns, replaced_ns, lost_until_ns,
-                 surely_lost, newly_lost, lost_from_ns, lost_margin_ns, validity_end, last_passed)
+                 surely_lost, newly_lost, lost_from_ns, lost_margin_ns, validity_end, last_passed,
+                 left_end)
 };
 
 struct LastReading {

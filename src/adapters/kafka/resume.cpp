@@ -108,7 +108,7 @@ Resumed resume(const Instrument& instrument, const Config& config,
     if (extents[index].replaces(read_end(cursor, index))) {
       cause = from.was_reading ? Loss::kReplacedWhileRead : Loss::kReplaced;
     }
-    losses.push_back({index, cause, extents[index].beginning, from.now_ns});
+    losses.push_back({index, cause, extents[index].beginning, from.now_ns, extents[index].end});
   }
   if (cursor.step) return resumed;
   for (const Loss& loss : losses) note_loss(instrument, config, loss, cursor.checkpoint);
@@ -140,6 +140,7 @@ void note_loss(const Instrument& instrument, const Config& config, const Loss& l
   place.lost_until_ns = loss.now_ns + (place.surely_lost ? period_ns : 0);
   if (loss.cause == Loss::kPassedOver) return;
   place.newly_lost = true;
+  place.left_end = place.surely_lost ? loss.end : 0;
   place.last = {};
   const int64_t first = std::max(place.first(), loss.beginning);
   const std::set<int64_t> skipped = place.skipped();

@@ -48,6 +48,8 @@ struct Loss {
   /// The partition's first offset.
   int64_t beginning = 0;
   int64_t now_ns = 0;
+  /// One past its last offset, at that time.
+  int64_t end = 0;
 
   bool replaced() const { return cause == kReplaced || cause == kReplacedWhileRead; }
 };

@@ -19,6 +19,10 @@ bool stops(const Job& stop, const Job& run) {
   return stop.name == run.name && run.start_ns <= stop.stop.time_ns;
 }
 
+uint64_t hash_of(const Job& start) {
+  return checksum(encode(std::pair(start.name, start.id)).span(), start.start_ns);
+}
+
 /// The newer stop wins, unless the older had taken effect when it was written. That way a backlog
 /// gives the same run as live data does.
 bool replaces(const RunStop& newer, const RunStop& older) {
@@ -82,11 +86,21 @@ bool Runs::is_a_successors(const Job& stop) const {
 
 bool Runs::is_repeat(const Job& job) {
   std::vector<uint64_t>& begun = progress_.begun;
-  const uint64_t hash = checksum(encode(std::pair(job.name, job.id)).span(), job.start_ns);
+  const uint64_t hash = hash_of(job);
   if (std::ranges::count(begun, hash) > 0) return format_ >= 3;
   if (begun.size() == kRememberedStarts) begun.erase(begun.begin());
   begun.push_back(hash);
   return false;
+}
+
+void Runs::cancel(const Job& run, int64_t written_ns) {
+  std::erase(progress_.begun, hash_of(run));
+  std::erase_if(starts_, [&](const auto& start) {
+    const Job& job = start.second.job;
+    const bool cancelled = hash_of(job) == hash_of(run) && job.stop.written_ns <= written_ns;
+    if (cancelled) held_.skip(start.first.second);
+    return cancelled;
+  });
 }
 
 void Runs::begin(const Step& step) {
@@ -103,6 +117,7 @@ void Runs::match_stops() {
       continue;
     }
     if (replaces(stop.stop, open->stop)) open->stop = stop.stop;
+    if (format_ >= 3 && stop.stop.time_ns <= open->start_ns) cancel(*open, stop.stop.written_ns);
     held_.skip(entry->first.second);
     entry = stops_.erase(entry);
   }

@@ -55,6 +55,8 @@ class Runs {
   bool is_a_successors(const Job& stop) const;
   /// Whether this very start has been ordered before. It is remembered if not.
   bool is_repeat(const Job& job);
+  /// Drops the copies of a start that were written by then. One that is sent later is no repeat.
+  void cancel(const Job& run, int64_t written_ns);
   void stop(Origin origin, int64_t time_ns, Yield& yield);
   void order(Command::Kind kind, Origin origin, int64_t time_ns, const std::string& title,
              Yield& yield);
