@@ -13,6 +13,12 @@
 namespace halvard::store {
 namespace {
 
+/// For what no callback announces.
+bool eventually(const std::function<bool()>& holds) {
+  for (int tries = 0; tries < 3000 && !holds(); ++tries) std::this_thread::sleep_for(10ms);
+  return holds();
+}
+
 constexpr size_t kLarge = 30000;
 
 /// Whoever opens a file to read it while `places` is above 0 takes one, and waits for `opening`.
@@ -267,6 +273,45 @@ TEST_F(StoreTest, SyncedNotesSurviveAPowerCutAndAFullDiskSaysSo) {
   disk = disk->after_power_cut(0);
   open();
   EXPECT_EQ(store->notes().at("chain").text(), "second");
+}
+
+TEST_F(StoreTest, FreesAnEmptiedFileOnceItsNotesCanBeWritten) {
+  append_singly(kBank, 0, 20, 100'000);
+  const Path first = disk->find(".journal").front();
+  const auto is_gone = [&] { return disk->find(".journal").front() != first; };
+  full = true;
+  store->set_note("chain", Bytes::copy_of("trimmed"));
+  store->trim(kBank, Offset{19});
+  std::optional<WriteStatus> status;
+  store->sync_notes([&](WriteStatus got) { status = got; });
+  ASSERT_TRUE(mailbox.run_until([&] { return status.has_value(); }));
+  ASSERT_EQ(status, WriteStatus::kFull);
+  EXPECT_FALSE(is_gone());
+  full = false;
+  EXPECT_TRUE(eventually(is_gone));
+}
+
+TEST_F(StoreTest, SaysSoWhileItsDiskFinishesNoWrite) {
+  std::atomic<bool> frozen = false;
+  options.file_system = with_faults(disk, [&] {
+    frozen.wait(true);
+    return DiskFault();
+  });
+  open();
+  const auto complains = [&] {
+    Report report;
+    store->add_to(report);
+    return !report.problems.empty() && report.problems.front().starts_with("Its disk has stalled");
+  };
+  bool synced = false;
+  frozen = true;
+  store->append(kBank, make_entry(0), [&](WriteStatus) { synced = true; });
+  EXPECT_TRUE(eventually(complains));
+  frozen = false;
+  frozen.notify_all();
+  EXPECT_TRUE(mailbox.run_until([&] { return synced; }));
+  EXPECT_FALSE(complains());
+  store.reset();
 }
 
 TEST_F(StoreTest, MakesNoCallbackOnceDestroyed) {

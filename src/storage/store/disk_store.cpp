@@ -29,6 +29,7 @@ constexpr Duration kReadsGiveWayFor = 25ms;
 constexpr size_t kSurveyThreads = 8;
 /// Longer than an archiver leaves entries in the log at the usual barrier interval.
 constexpr Duration kUntrimmedAlarm = 30s;
+constexpr Duration kStalledAlarm = 5s;
 
 /// Everything here runs on the process's thread, but for `later` and the surveys of `recover`.
 class DiskStore : public Store {
@@ -136,6 +137,11 @@ class DiskStore : public Store {
 
   void add_to(Report& report) const override {
     if (!failure_.empty()) report.problems.push_back("The disk failed: " + failure_ + ".");
+    if (const Duration waited = std::chrono::steady_clock::now() - progress_at_;
+        !turns_.empty() && waited > kStalledAlarm) {
+      report.problems.push_back(fmt::format(
+          "Its disk has stalled: no write has finished for {:.0f} s.", to_seconds(waited)));
+    }
     if (used_bytes() > free_bytes() && space() == Space::kPlenty &&
         std::chrono::steady_clock::now() - freed_at_ > kUntrimmedAlarm) {
       report.problems.emplace_back("It is over half full, and no archiver lets it trim.");
@@ -167,6 +173,7 @@ class DiskStore : public Store {
   };
 
   void submit(Write write, Turn turn) {
+    if (turns_.empty()) progress_at_ = std::chrono::steady_clock::now();
     unsynced_bytes_ += log::weight(write.stored.entry);
     write.id = ++last_write_;
     turns_.emplace(write.id, std::move(turn));
@@ -229,6 +236,7 @@ class DiskStore : public Store {
   void finish(std::vector<Write>& writes, Duration took, const std::string& failure) {
     const std::weak_ptr<bool> alive = alive_;
     const Instant now = std::chrono::steady_clock::now();
+    progress_at_ = now;
     ++counters_["disk_syncs_total"];
     counters_["disk_sync_seconds_total"] += to_seconds(took);
     for (Write& write : writes) {
@@ -277,6 +285,8 @@ class DiskStore : public Store {
   /// By the id of their write.
   std::map<uint64_t, Turn> turns_;
   uint64_t last_write_ = 0;
+  /// When a write last finished, or was submitted while none waited.
+  Instant progress_at_;
   Catalog catalog_;
   Instant freed_at_ = std::chrono::steady_clock::now();
   std::string failure_;

@@ -87,7 +87,17 @@ void JournalUpkeep::retire(const JournalFile& file) {
     ++retiring_;
   }
   queue([this, file] {
-    attempt([&] {
+    emptied_.push_back(file);
+    make_spares();
+    const std::lock_guard lock(mutex_);
+    --retiring_;
+    retired_.notify_all();
+  });
+}
+
+void JournalUpkeep::make_spares() {
+  for (const JournalFile& file : std::exchange(emptied_, {})) {
+    try {
       const Path spare = (directory_ / file.name()).replace_extension(".spare");
       files_->remove(directory_ / file.table_name());
       // The notes say why its entries are no longer here.
@@ -95,11 +105,11 @@ void JournalUpkeep::retire(const JournalFile& file) {
       files_->rename(directory_ / file.name(), spare);
       const std::lock_guard lock(mutex_);
       spares_.push_back({spare, now()});
-    });
-    const std::lock_guard lock(mutex_);
-    --retiring_;
-    retired_.notify_all();
-  });
+    } catch (const std::system_error& error) {
+      spdlog::warn("{}", error.what());
+      if (error.code() != std::errc::no_such_file_or_directory) emptied_.push_back(file);
+    }
+  }
 }
 
 std::optional<Path> JournalUpkeep::take_spare() {
@@ -150,6 +160,7 @@ void JournalUpkeep::work() {
     for (const auto& chore : chores) attempt(chore);
     if (!last && now() < next_round) continue;
     attempt([this] { write_notes(); });
+    make_spares();
     attempt([this] { shed_spare(); });
     attempt([this] { measure(); });
     next_round = now() + kRound;

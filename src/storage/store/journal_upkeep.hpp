@@ -15,7 +15,7 @@ namespace halvard::store {
 /// Does a journal's slow chores on its own thread: tables, notes, and the files that trimming has
 /// emptied. Those are kept a while as spares, because overwriting a file needs no change to the
 /// file system's own records, and deleting one can hold up every sync on the disk.
-/// A chore that fails is logged and dropped, unless somebody waits for it.
+/// A chore that fails is logged and dropped, unless somebody waits for it or it frees a file.
 /// Any thread may call it.
 class JournalUpkeep {
  public:
@@ -48,6 +48,7 @@ class JournalUpkeep {
   std::optional<Path> take_spare();
   void queue(std::function<void()> chore);
   void work();
+  void make_spares();
   void write_notes();
   void write_notes_durably();
   void shed_spare();
@@ -59,6 +60,8 @@ class JournalUpkeep {
   std::atomic<uint64_t> available_bytes_ = 0;
   /// Whether a power cut could bring back older notes. Only `thread_` uses it.
   bool notes_unsynced_ = true;
+  /// Retired files that are not spares yet. Each round tries again. Only `thread_` uses it.
+  std::vector<JournalFile> emptied_;
 
   std::mutex mutex_;
   std::condition_variable changed_;
