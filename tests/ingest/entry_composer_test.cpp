@@ -29,6 +29,25 @@ TEST(ANewTimingWriter, AnswersNoStopWhilePulsesThatMayEndTheRunWaitForItsSetting
   EXPECT_EQ(heir.obey(stop).error, "no run is going on");
 }
 
+TEST(AnAnswer, IsForgottenAfterAnHourOfEntriesButNotForThoseThatGiveTickets) {
+  const Instrument instrument = sim::ingest_instrument();
+  EntryComposer composer(instrument, kTimingSource, std::nullopt, Offset{},
+                         {[](const log::Entry& /*entry*/) {}, [] { return int64_t{0}; }});
+  const WriterTask start{.command = {.kind = Kind::kStartRun, .id = 1}};
+  const RunId run = composer.obey(start).run;
+  // Nearly an hour later.
+  EntryComposer later(instrument, kTimingSource, composer.state(),
+                      composer.next() + (kAnswerEntries - 50),
+                      {[](const log::Entry& /*entry*/) {}, [] { return int64_t{0}; }});
+  const WriterTask asking{.command = {.kind = Kind::kStopRun, .id = 2, .wants_ticket = true}};
+  for (int entry = 0; entry < 100; ++entry) later.obey(asking);
+  const CommandReply repeat = later.obey(start);
+  EXPECT_EQ(repeat.error, "");
+  EXPECT_EQ(repeat.run, run);
+  for (int entry = 0; entry < 100; ++entry) later.probe();
+  EXPECT_THAT(later.state().answers, testing::IsEmpty());
+}
+
 TEST(RefusedCommands, TakeLittleRoomInEachEntry) {
   const Instrument instrument = sim::ingest_instrument();
   Bytes saved;

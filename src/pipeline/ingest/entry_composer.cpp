@@ -218,6 +218,8 @@ CommandReply EntryComposer::obey(const WriterTask& order) {
   Record record;
   if (command.wants_ticket) {
     reply.ticket = next_;
+    // Anyone who may watch can cause these entries, as often as they like.
+    for (Answer& answer : state_.answers) ++answer.tickets_since;
     if (timeline_) reply.last_order = state_.timing->last_order;
     if (command.from_file)
       reply.revision = ordered_revision(*timeline_->settings(), *state_.timing);
@@ -270,8 +272,10 @@ CommandReply EntryComposer::restart_timing(const std::string& by, Record& record
 
 void EntryComposer::forget_answers() {
   std::vector<Answer>& answers = state_.answers;
-  while (!answers.empty() &&
-         (answers.size() > kMaxAnswers || next_ - answers.front().given_at > kAnswerEntries)) {
+  const auto is_old = [this](const Answer& answer) {
+    return next_ - answer.given_at > kAnswerEntries + answer.tickets_since;
+  };
+  while (!answers.empty() && (answers.size() > kMaxAnswers || is_old(answers.front()))) {
     state_.answers_from = answers.front().given_at + 1;
     answers.erase(answers.begin());
   }

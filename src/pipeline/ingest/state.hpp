@@ -85,7 +85,9 @@ struct OpenEntry {
 struct Answer {
   CommandReply reply;
   Offset given_at;
-  MSGPACK_DEFINE(reply, given_at)
+  /// How many entries since then only gave a ticket.
+  uint64_t tickets_since = 0;
+  MSGPACK_DEFINE(reply, given_at, tickets_since)
 };
 
 struct StreamState {
