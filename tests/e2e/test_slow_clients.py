@@ -5,6 +5,7 @@ import http.client
 import http.server
 import json
 import re
+import resource
 import select
 import socket
 import threading
@@ -13,7 +14,7 @@ import urllib.parse
 
 import pytest
 from halvard._gateways import Gateways
-from harness.program import PATIENCE
+from harness.program import PATIENCE, wait_for
 
 
 class Slow(http.server.BaseHTTPRequestHandler):
@@ -110,3 +111,38 @@ bank = [{ name = "a", width = 4096, height = 4000, first_id = 1, distance = 2, t
         gateway.ask(0, "/api/instruments/x/commands", {}, PATIENCE, {"command": "start_run"})
         answered, _, _ = select.select([link.sock for link in links[1:]], [], [], 0)
         assert len(answered) < 80
+
+
+def test_one_token_cannot_take_the_connections_that_others_need(cluster):
+    resource.setrlimit(resource.RLIMIT_NOFILE, (resource.getrlimit(resource.RLIMIT_NOFILE)[1],) * 2)
+    greedy, other = (
+        cluster.run("token", "create", name, "--watch", "small").stdout.strip()
+        for name in ("greedy", "other")
+    )
+    url = urllib.parse.urlsplit(cluster.client["gateways"][0])
+    with contextlib.ExitStack() as kept:
+
+        def subscribe(token):
+            """A WebSocket that stays open. Returns the first message."""
+            link = kept.enter_context(socket.create_connection((url.hostname, url.port), PATIENCE))
+            link.sendall(
+                f"GET /api/instruments/small/live HTTP/1.1\r\nHost: {url.netloc}\r\n"
+                "Connection: upgrade\r\nUpgrade: websocket\r\nSec-WebSocket-Version: 13\r\n"
+                "Sec-WebSocket-Key: AAAAAAAAAAAAAAAAAAAAAA==\r\n\r\n".encode()
+            )
+            assert b" 101 " in link.recv(1000)
+            message = json.dumps({"type": "subscribe", "token": token}).encode()
+            link.sendall(bytes([0x81, 0x80 | len(message), 0, 0, 0, 0]) + message)
+            return link.recv(1000)
+
+        def status(token):
+            with contextlib.closing(http.client.HTTPConnection(url.netloc, timeout=PATIENCE)) as one:
+                one.request("GET", "/api/cluster", headers={"Authorization": f"Bearer {token}"})
+                return one.getresponse().status
+
+        wait_for(lambda: status(greedy) == status(other) == 200, "the gateway to know the tokens")
+        taken = next(n for n in range(4097) if b"its share" in subscribe(greedy))
+        assert 2000 < taken <= 2048
+        assert (status(greedy), status(other)) == (503, 200)
+        assert b"its share" not in subscribe(other)
+    wait_for(lambda: status(greedy) == 200, "its connections to be given back")

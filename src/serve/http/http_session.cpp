@@ -113,6 +113,7 @@ class HttpSession final : public Session {
     if (!requests_.take(group().env.now())) {
       throw Refusal(Status::kTooManyRequests, "over {} requests a second", kRequestsPerSecond);
     }
+    charge_to(token_of(message));
     keep_alive_ = message.keep_alive();
     Request request{.method = std::string(message.method_string()),
                     .body = std::make_shared<const std::string>(std::move(message.body()))};

@@ -69,6 +69,7 @@ class LiveSession final : public Session {
     const Fields fields(message, "subscribe", {"type", "token", "after", "mark", "bytes_per_s"});
     token_ = fields.get("token", token_);
     group().site.require(Right::kWatch, token_, live_.instrument());
+    charge_to(token_);
     const double bytes_per_s = fields.get("bytes_per_s", kPictureBytesPerSecond);
     if (bytes_per_s <= 0) throw Refusal(Status::kBadRequest, "'bytes_per_s' must be above 0");
     viewer_.emplace(group().env, live_, Resumption::from(fields), bytes_per_s, [this] { pump(); });

@@ -8,6 +8,7 @@
 #include "platform/real_env.hpp"
 #include "serve/api/limits.hpp"
 #include "serve/http/http.hpp"
+#include "serve/http/token_shares.hpp"
 #include "serve/live/live_state.hpp"
 
 namespace halvard::gateway {
@@ -19,6 +20,7 @@ struct Traffic {
   std::atomic<uint64_t> requests = 0;
   std::atomic<uint64_t> refused = 0;
   std::atomic<uint64_t> sent_bytes = 0;
+  TokenShares shares;
 };
 
 /// A connection that has asked to become a WebSocket. It may go to another thread.

@@ -46,6 +46,7 @@ class Session : public std::enable_shared_from_this<Session> {
     resting_.cancel();
     release();
     counted_.reset();
+    share_.reset();
     group_.sessions.erase(self);
   }
 
@@ -62,6 +63,12 @@ class Session : public std::enable_shared_from_this<Session> {
   /// Closes once the peer has taken no bytes for `kStuckTime`.
   void close_if_stuck(int socket) { watch_progress(socket, {}, group_.env.now()); }
   void stay_open() { deadline_.cancel(); }
+  /// From now on it counts as that token's, if there is one. Throws a `Refusal`.
+  void charge_to(const std::string& token) {
+    if (token.empty() || token == charged_to_) return;
+    share_ = traffic().shares.take(token, traffic().connections);
+    charged_to_ = token;
+  }
 
   /// Runs `work`, which a caller asked for, and notes what it cost.
   void metered(const std::function<void()>& work) {
@@ -97,6 +104,8 @@ class Session : public std::enable_shared_from_this<Session> {
 
   SessionGroup& group_;
   std::shared_ptr<void> counted_;
+  std::string charged_to_;
+  std::shared_ptr<void> share_;
   bool closed_ = false;
   Pending deadline_;
   Instant rested_;
