@@ -1,11 +1,15 @@
-"""Gateways whose list of tokens is out of date."""
+"""Gateways whose list of tokens is out of date, and tokens that reach no gateway."""
 
+import os
+import socket
 import time
+import urllib.parse
 from concurrent.futures import ThreadPoolExecutor
 
 import halvard
 import pytest
 from halvard._gateways import Gateways
+from harness.open_bugs import expect, open_bug
 from harness.program import PATIENCE, wait_for
 
 
@@ -52,3 +56,22 @@ def test_a_gateway_without_etcd_does_not_call_a_token_wrong_that_may_be_new(clus
     with cluster.paused(*cluster.status("etcd")):
         wait_for(lambda: verdict("unknown") == 503, "the gateway to doubt its list")
         assert (verdict(kept), verdict(revoked)) == (200, 401)
+
+
+@open_bug("loopback-port-gets-the-token")
+@pytest.mark.skipif(os.geteuid() != 0, reason="only root can act as another user")
+def test_another_user_on_a_stopped_gateways_port_gets_no_token(cluster):
+    port = urllib.parse.urlsplit(cluster.client["gateways"][0]).port
+    cluster.stop()
+    os.seteuid(65534)
+    try:
+        listener = socket.create_server(("127.0.0.1", port))
+    finally:
+        os.seteuid(0)
+    with listener:
+        listener.settimeout(PATIENCE)
+        cluster.spawn("run", "start", "small")
+        link, _ = listener.accept()
+        with link:
+            link.settimeout(PATIENCE)
+            expect(cluster.client["token"].encode() not in link.recv(8192), "it got the token")
