@@ -136,7 +136,9 @@ def test_one_token_cannot_take_the_connections_that_others_need(cluster):
             return link.recv(1000)
 
         def status(token):
-            with contextlib.closing(http.client.HTTPConnection(url.netloc, timeout=PATIENCE)) as one:
+            with contextlib.closing(
+                http.client.HTTPConnection(url.netloc, timeout=PATIENCE)
+            ) as one:
                 one.request("GET", "/api/cluster", headers={"Authorization": f"Bearer {token}"})
                 return one.getresponse().status
 

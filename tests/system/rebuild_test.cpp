@@ -16,6 +16,8 @@ using testing::IsEmpty;
 class ARebuild : public testing::Test {
  protected:
   static constexpr int kSeconds = 30;
+  /// A replay's rests are multiples of its steps, so they show only if those take a while.
+  static constexpr Duration kStepDelay = 15ms;
 
   void SetUp() override {
     spdlog::set_level(spdlog::level::off);
@@ -27,6 +29,11 @@ class ARebuild : public testing::Test {
   void restart_workers() {
     for (const Address& worker : cluster.processes().at("worker")) world.kill(worker);
     world.heal();
+  }
+
+  /// Call it after `restart_workers`, which heals everything.
+  void slow(const std::string& role, Duration delay) {
+    for (const Address& process : cluster.processes().at(role)) world.set_slow(process, delay);
   }
 
   bool rebuilding() {
@@ -109,10 +116,45 @@ TEST_F(ARebuild, WaitsWhileABacklogIsWorkedOff) {
   finish();
 }
 
-TEST_F(ARebuild, EndsThoughWindowsNeverComeInStep) {
-  for (const Address& ingest : cluster.processes().at("ingest")) world.set_slow(ingest, 150ms);
-  world.run_for(2s);
+TEST_F(ARebuild, GoesOnAtFullPaceWithTheBeamOff) {
   restart_workers();
+  slow("worker", kStepDelay);
+  ASSERT_TRUE(world.run_until([&] { return rebuilding(); }, 3s));
+  for (const Address& source : cluster.processes().at("source")) world.set_paused(source, true);
+  world.run_for(300ms);
+  ASSERT_TRUE(rebuilding());
+  EXPECT_TRUE(world.run_until([&] { return !rebuilding(); }, 2s));
+  world.heal();
+  finish();
+}
+
+TEST_F(ARebuild, GivesWayToLateWindows) {
+  const auto time_to_rebuild = [&](Duration lateness) {
+    restart_workers();
+    slow("worker", kStepDelay);
+    const double before = replayed();
+    EXPECT_TRUE(world.run_until([&] { return replayed() > before; }, 6s));
+    const Instant since = world.now();
+    // Every other window is late, and never so late that the next ones look like a backlog.
+    while (rebuilding() && world.now() - since < 9s) {
+      for (const bool paused : {true, false}) {
+        for (const Address& source : cluster.processes().at("source")) {
+          world.set_paused(source, paused);
+        }
+        world.run_for(paused ? lateness : 200ms - lateness);
+      }
+    }
+    return to_seconds(world.now() - since);
+  };
+  const double in_step = time_to_rebuild({});
+  EXPECT_GT(time_to_rebuild(180ms), 2 * in_step);
+  world.heal();
+  finish();
+}
+
+TEST_F(ARebuild, EndsThoughWindowsNeverComeInStep) {
+  restart_workers();
+  slow("ingest", 150ms);
   ASSERT_TRUE(world.run_until([&] { return rebuilding(); }, 3s));
   EXPECT_TRUE(world.run_until([&] { return !rebuilding(); }, 9s));
   world.heal();
