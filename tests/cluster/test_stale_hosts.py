@@ -71,8 +71,8 @@ def test_two_hosts_with_etcd_members_are_drained_at_once(loopback_hosts):
     assert not set(leaving) & set(etcd_hosts(hosts).values())
 
 
-def start_with_undone(cluster, *names):
-    """Restores a backup, makes a token, and starts with these files of the undone history."""
+def put_back_undone(cluster, *names):
+    """Restores a backup, makes a token, stops, and puts back these files of the undone history."""
 
     def elect_again():
         leader = cluster.process("etcd", name="etcd-1")
@@ -95,17 +95,24 @@ def start_with_undone(cluster, *names):
     shutil.rmtree(cluster.data / "etcd-0")
     for name in names:
         (undone / name).rename(cluster.data / name)
-    cluster.start()
 
 
 @open_bug("forked-etcd-disk-wins", race=True)
 def test_an_undone_etcd_disk_loses_though_its_host_is_undone_too(cluster):
-    start_with_undone(cluster, "etcd-0", "etcd-0.last-start")
+    put_back_undone(cluster, "etcd-0", "etcd-0.last-start")
+    cluster.up = cluster.spawn("up", cluster.config, "--data", cluster.data)
+
+    def is_decided():
+        shown = cluster.run("status", check=False).stdout
+        return "from another history" in shown or "Nothing is wrong" in shown
+
+    wait_for(is_decided, "the log nodes to check their disks")
     expect(not cluster.status(state="excluded"), "the good log disks are used")
 
 
 def test_an_etcd_disk_that_a_restore_undid_loses_a_cold_start(cluster):
-    start_with_undone(cluster, "etcd-0")
+    put_back_undone(cluster, "etcd-0")
+    cluster.start()
     assert not cluster.status(state="excluded")
     assert "witness" in cluster.run("token", "list").stdout
 

@@ -89,13 +89,16 @@ TEST(Refounding, AStaleNodeThatStartsFirstShutsNoOtherOut) {
 }
 
 TEST(Refounding, APowerCutRightAfterATakeoverLosesNoEntry) {
-  Refounded before(Disks(3), 1);
-  before.start().add(1).world.run_for(1s);
+  // Notes are also saved twice a second.
+  for (Duration phase{}; phase < 500ms; phase += 70ms) {
+    Refounded before(Disks(3), 1);
+    before.start().add(1).world.run_for(1s + phase);
 
-  Refounded after(before.add(1).disks({}), 2);
-  TestWriter& writer = after.start().start_writer("a");
-  after.world.run_for(3s);
-  EXPECT_EQ(writer.opened_at, Offset{10});
+    Refounded after(before.add(1).disks({}), 2);
+    TestWriter& writer = after.start().start_writer("a");
+    after.world.run_for(3s);
+    EXPECT_EQ(writer.opened_at, Offset{10}) << phase / 1ms;
+  }
 }
 
 TEST(Refounding, EmptyDisksThatStartFirstBeginNoStreamAfresh) {
