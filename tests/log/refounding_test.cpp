@@ -95,8 +95,8 @@ TEST(Refounding, APowerCutRightAfterATakeoverLosesNoEntry) {
     before.start().add(1).world.run_for(1s + phase);
 
     Refounded after(before.add(1).disks({}), 2);
-    TestWriter& writer = after.start().start_writer("a");
-    after.world.run_for(3s);
+    TestWriter& writer = after.start_writer("a");
+    after.start();
     EXPECT_EQ(writer.opened_at, Offset{10}) << phase / 1ms;
   }
 }
