@@ -17,3 +17,4 @@ ingest runs, which two tries did not show, and a lost calibration table, were no
 **Cost.** Up to about 50 more frames of each instrument stay in the log.
 
 **Test.** `EveryCopyLost.OfFramesLeavesTheLogThoseThatARootNeedsToStart`.
+`OpenBugOfFramesLeavesAFullLogThoseThatARootNeedsToStart` shows the case of a full log.

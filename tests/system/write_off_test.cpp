@@ -1,6 +1,7 @@
 // Every copy of something is lost, and the instrument carries on.
 
 #include <gmock/gmock.h>
+#include <gtest/gtest-spi.h>
 #include <spdlog/spdlog.h>
 
 #include "pipeline/root/write_off.hpp"
@@ -31,6 +32,24 @@ class EveryCopyLost : public testing::TestWithParam<std::vector<std::string>> {
     world.run_for(300ms);
     cluster.command({.kind = Kind::kStartRun, .name = "next"});
     world.run_for(300ms);
+  }
+
+  /// The roots die in mid-beam. The log then has that much space, and the archives are lost.
+  bool frames_outlast_roots_and_archives(store::Space space) {
+    world.run_for(7s);
+    Offset end;
+    EXPECT_TRUE(cluster.await_frame_state(
+        [&](const FrameState& frame_state) { return (end = frame_state.next) > Offset{}; }, 1s));
+    kill("root");
+    kill("source");
+    cluster.logs().disk(0).space = space;
+    world.run_for(10s);
+    cluster.logs().disk(0).space = store::Space::kPlenty;
+    kill("gateway");
+    cluster.lose_archive();
+    world.heal();
+    return cluster.await_frame_state(
+        [&](const FrameState& frame_state) { return frame_state.next >= end; }, 5s);
   }
 
   /// Once the log has given up what is older than a few seconds.
@@ -172,18 +191,12 @@ TEST_F(EveryCopyLost, OfTheLastFramesBeforeAPauseIsMadeUpForByACheckpoint) {
 }
 
 TEST_F(EveryCopyLost, OfFramesLeavesTheLogThoseThatARootNeedsToStart) {
-  world.run_for(7s);
-  Offset end;
-  ASSERT_TRUE(cluster.await_frame_state(
-      [&](const FrameState& frame_state) { return (end = frame_state.next) > Offset{}; }, 1s));
-  kill("root");
-  kill("source");
-  world.run_for(10s);
-  kill("gateway");
-  cluster.lose_archive();
-  world.heal();
-  EXPECT_TRUE(cluster.await_frame_state(
-      [&](const FrameState& frame_state) { return frame_state.next >= end; }, 5s));
+  EXPECT_TRUE(frames_outlast_roots_and_archives(store::Space::kPlenty));
+}
+
+TEST_F(EveryCopyLost, OpenBugOfFramesLeavesAFullLogThoseThatARootNeedsToStart) {
+  const bool outlast = frames_outlast_roots_and_archives(store::Space::kReserve);
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(outlast), "outlast");
 }
 
 }  // namespace
