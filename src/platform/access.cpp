@@ -15,9 +15,11 @@
 namespace halvard::shell {
 namespace {
 
-/// Each covers a refresh and the next. One that fails asks twice, for about a second each time.
+/// It covers a refresh and the next.
 constexpr Duration kVouchedFor = 2500ms;
-constexpr Duration kExcusedFor = 6s;
+constexpr Duration kBeatPeriod = 250ms;
+/// A longer gap between beats is a pause of the process.
+constexpr Duration kLeastPause = 1500ms;
 
 /// The copy on disk.
 struct Cached {
@@ -74,7 +76,15 @@ bool Access::is_current() const {
 
 bool Access::has_asked() const {
   const std::scoped_lock lock(table_mutex_);
-  return asked_at_ && Clock::now() - *asked_at_ < (vouched_ ? kVouchedFor : kExcusedFor);
+  const Clock::time_point now = Clock::now();
+  return now - beat_at_ < kLeastPause && (asked_at_ >= woke_at_ || now - woke_at_ > kVouchedFor);
+}
+
+void Access::beat() {
+  beating_ = env_.after(kBeatPeriod, [this] { beat(); });
+  const std::scoped_lock lock(table_mutex_);
+  const Clock::time_point now = Clock::now();
+  if (now - std::exchange(beat_at_, now) >= kLeastPause) woke_at_ = now;
 }
 
 bool Access::is_revoked(std::string_view token) const {
@@ -84,6 +94,7 @@ bool Access::is_revoked(std::string_view token) const {
 }
 
 void Access::refresh() {
+  beat();
   const Clock::time_point began = Clock::now();
   refreshing_ =
       env_.meta().get_latest(kTokensKey, [=, this](const std::optional<MetaValue>& latest) {

@@ -29,14 +29,15 @@ class Access {
   std::optional<Principal> check(std::string_view token) const;
   /// Whether etcd has vouched for its list just now. If not, a token that it lacks may be new.
   bool is_current() const;
-  /// Whether it has asked etcd just now, with or without an answer. If not, as after a pause, it
-  /// is about to learn of revocations.
+  /// Whether etcd has had its chance to tell of revocations since this process started, or woke
+  /// from a pause.
   bool has_asked() const;
   bool is_revoked(std::string_view token) const;
 
  private:
   using Clock = std::chrono::steady_clock;
 
+  void beat();
   void refresh();
   void end_refresh(Clock::time_point began, bool vouched);
   void take(const MetaValue& stored);
@@ -51,6 +52,9 @@ class Access {
   /// When the last refresh that has ended began, and whether a quorum of etcd answered it.
   std::optional<Clock::time_point> asked_at_;
   bool vouched_ = false;
+  Clock::time_point beat_at_ = Clock::now();
+  Clock::time_point woke_at_ = beat_at_;
+  Pending beating_;
   Pending refreshing_;
   Pending restoring_;
   Pending saving_;

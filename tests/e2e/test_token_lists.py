@@ -75,3 +75,15 @@ def test_another_user_on_a_stopped_gateways_port_gets_no_token(cluster):
         with link:
             link.settimeout(PATIENCE)
             expect(cluster.client["token"].encode() not in link.recv(8192), "it got the token")
+
+
+def test_commands_are_taken_throughout_an_outage_of_etcd(cluster):
+    token = create(cluster, "ana")
+    Gateways(cluster.client["gateways"][:1], token, "", PATIENCE).request(
+        "/api/instruments/small/ticket"
+    )
+    with cluster.paused(*cluster.status("etcd")):
+        end = time.monotonic() + 8
+        while time.monotonic() < end:
+            ask(cluster, token, "ticket")
+            time.sleep(0.1)
