@@ -40,7 +40,9 @@ class PixelFile : public ::testing::Test {
   }
 
   /// Returns the instrument with its kept table, and sets `problems_`.
-  Instrument keep(std::string_view key, std::string_view table, bool has_data) {
+  Instrument keep(std::string_view key, std::string_view table, bool has_data,
+                  bool has_copies = false) {
+    if (!has_copies) std::filesystem::remove_all(folder_ / "kept");
     toml::table facility = parse_toml_file(write(key, table));
     toml::table& description = *facility["instrument"][0].as_table();
     problems_ = keep_pixel_tables(description, folder_ / "kept",
@@ -199,6 +201,7 @@ TEST_F(PixelFile, RecordedDataKeepsTheReadingsOfVersion2) {
   EXPECT_THAT(kept.banks[0].calibration.table.path, HasSubstr("/pixels2-"));
   EXPECT_THAT(difc_of(kept), ElementsAre(1.5, 2));
   EXPECT_THAT(problems_, ElementsAre(HasSubstr("pixels.csv:2: the column 'masked'")));
+  EXPECT_THAT(difc_of(keep("difc_file", table, false, true)), ElementsAre(1.5, 2));
   EXPECT_THROW(keep("difc_file", table, false), Error);
 }
 

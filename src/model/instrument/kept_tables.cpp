@@ -128,7 +128,11 @@ std::vector<std::string> keep_pixel_tables(
     const auto is_right = [rules](const TableUse& use) { return is_read_rightly(use, rules); };
     if (!refusal && std::ranges::all_of(uses, is_right)) return false;
     name_copies(uses, folder, rules);
-    return has_data(description);
+    // A table that came by a later edit is known by its copy.
+    const auto is_kept = [&](const TableUse& use) {
+      return is_right(use) || fs::exists(*use.entry);
+    };
+    return (refused != uses.end() && std::ranges::all_of(uses, is_kept)) || has_data(description);
   };
   const auto* const recorded = std::ranges::find_if(kAllRules, recorded_under);
   if (refusal && recorded == kAllRules.end()) throw Error("{}", *refusal);
