@@ -101,6 +101,12 @@ def test_each_bank_is_divided_by_what_it_was_live_for(gappy):
         while_two_lived.normalised()
 
 
+def test_a_sum_of_banks_that_were_equally_live_is_normalised(stepped):
+    stepped.instrument.set_histogram("all", halvard.Axis("tof", 0, 1000, 1))
+    run = stepped.count(12)
+    np.testing.assert_allclose(stepped.instrument.histogram("all", run=run.id).normalised(), [[10]])
+
+
 SCIPP = """
 import json, halvard
 gappy = halvard.connect("gappy")

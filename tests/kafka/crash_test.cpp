@@ -245,7 +245,8 @@ TEST(Resume, RefusesWhatCouldLoseOrRepeatEvents) {
   Config config = test_config(false);
   Cursor cursor = resume(instrument, config, {{{"events", 0}, 5, 50}}, {}).cursor;
   ASSERT_EQ(cursor.checkpoint.places.at(0).last_passed, 49);
-  ASSERT_EQ(cursor.checkpoint.places.at(0).next++, 49);
+  ASSERT_EQ(cursor.checkpoint.places.at(0).next, 49);
+  cursor.checkpoint.places[0].next = 50;
   cursor.checkpoint.places[0].hold(40, {41, 42, 43, 44});
   cursor.step = Step{{60}, kNowNs, kStartNs};
   const Cursor saved = read_cursor(instrument, encode(cursor));
