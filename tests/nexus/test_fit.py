@@ -233,3 +233,15 @@ def test_an_export_of_a_run_with_a_move_is_refused(start_cluster, file, parts, m
     end = Played(cluster, path)["DASlogs/pulse_id/value"][-1] + 1
     describe(cluster, parts, at=end + 16)
     assert f"{moved}: it moves during the run" in refusal(cluster, Played(cluster, path).file)
+
+
+def test_a_new_difc_of_a_bank_with_only_a_distance_is_no_move(start_cluster, file):
+    cluster = start_cluster(
+        text=INSTRUMENT.replace("distance = 4,", "distance = 4, difc = [5000, 5100],")
+    )
+    path = file(lambda entry: add_log(entry, "proton_charge", SECONDS, np.ones(PULSES)))
+    end = Played(cluster, path)["DASlogs/pulse_id/value"][-1] + 1
+    describe(cluster, {"calibration/a": {"difc": [5010, 5110]}}, at=end + 16)
+    again = Played(cluster, Played(cluster, path).file, "--ignore-places")
+    assert again.image == IMAGE
+    assert "is not applied" in again.said

@@ -217,6 +217,46 @@ def test_a_log_of_changes_holds_until_the_next(cluster, file, name, values, opti
     assert counted(Played(cluster, file(change), *options)) == expected(EVERY[EVERY // 10 != 1])
 
 
+@pytest.mark.parametrize(
+    ("name", "values", "options"),
+    [("period_log", [1, 2], ("--period", 1)), ("good_frame_log", [1, 0], ())],
+)
+def test_changes_may_last_one_pulse(cluster, file, name, values, options):
+    def change(entry):
+        add_charge(entry)
+        add_log(entry, name, SECONDS[[0, 5, 6, 20, 21]], (values * 3)[:5])
+
+    assert counted(Played(cluster, file(change), *options)) == expected(np.delete(EVERY, [5, 20]))
+
+
+def test_an_early_monitor_moves_no_change_and_no_start(cluster, file):
+    def change(entry):
+        events = add_events(group(entry, "beam", "NXmonitor"), "events", EVENTS)
+        events["event_time_zero"][:] -= 300_000
+        add_charge(entry)
+        add_log(entry, "period_log", SECONDS[::10], [1, 2, 1])
+
+    run = Played(cluster, file(change), "--period", 1)
+    assert counted(run) == expected(EVERY[EVERY // 10 != 1])
+
+
+def test_copies_of_the_charge_log_are_one_log(cluster, file):
+    def change(entry):
+        for name in ("one", "other"):
+            add_charge(group(entry, name, "NXcollection"))
+
+    assert counted(Played(cluster, file(change))) == expected(EVERY)
+
+
+def test_a_quiet_banks_index_of_zeros_is_refused(cluster, file):
+    def change(entry):
+        del entry["events"]
+        events = add_events(entry, "events", [one[:5] for one in EVENTS])
+        events["event_index"][:] = 0
+
+    assert "in no known pulse" in refusal(cluster, file(change))
+
+
 def test_pulses_that_a_log_of_good_ones_lacks_are_vetoed(cluster, file):
     def change(entry):
         add_charge(entry)

@@ -13,6 +13,8 @@ namespace {
 constexpr int64_t kIndexWrap = int64_t{1} << 32;
 /// With this many pulses, it is no chance if all of many events are in the last.
 constexpr size_t kManyPulses = 10;
+/// No more than this may well have come in a long run's last pulse alone.
+constexpr uint64_t kLoneEvents = 1;
 
 bool is_unset(int64_t entry) {
   return entry < 0 || entry == std::numeric_limits<int64_t>::max();
@@ -81,7 +83,7 @@ void slice_by_index(EventStream& stream, const Note& note) {
     if (!index.empty()) index.push_back(index.back());
   } else if (index.size() == times.size()) {
     if (size > 0) field.require_stored();
-    if (index.size() >= kManyPulses && stream.size > index.size() && std::ranges::max(index) == 0)
+    if (index.size() >= kManyPulses && stream.size > kLoneEvents && std::ranges::max(index) == 0)
       field.fail("every entry is 0, so the events are in no known pulse");
     index.push_back(size);
   } else if (index.size() != times.size() + 1 || index.back() != size) {

@@ -75,6 +75,8 @@ std::optional<std::array<std::vector<double>, 3>> write_pixel_values(const Node&
     difc.push_back(pixel.difc);
   }
   if (has_difc(instrument, bank)) group.add("difc", difc, shape).set("units", "us/angstrom");
+  if (std::isnan(geometry.at(0).position[0]))
+    group.set_numbers(kOnlyDistance, {bank.placement.distance_m});
   if (std::ranges::any_of(offsets[0], [](double x) { return std::isnan(x); })) return std::nullopt;
   group.add("x_pixel_offset", offsets[0], shape).set("units", "m");
   group.add("y_pixel_offset", offsets[1], shape).set("units", "m");

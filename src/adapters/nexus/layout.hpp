@@ -8,6 +8,10 @@
 
 namespace halvard::nexus {
 
+/// The attribute of a bank whose description has no places: its distance in metres, or 0. Any
+/// offsets that it has follow from its DIFC.
+inline constexpr const char* kOnlyDistance = "only_distance";
+
 /// Holds a group for each source that had events in vetoed pulses, in pulses that it was not live
 /// for, or with unknown pixels.
 inline constexpr const char* kRejectedEvents = "rejected_events";

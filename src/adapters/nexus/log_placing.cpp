@@ -47,7 +47,11 @@ LogPlacer::LogPlacer(const Recording& recording, const Note& note)
     if (exported_ || (last != nullptr && *last == stream.times_ns)) continue;
     last = &stream.times_ns;
     for (const int64_t time : stream.times_ns) {
-      if (const std::optional<size_t> at = nearest(time)) listed_[*at] = true;
+      const std::optional<size_t> at = nearest(time);
+      if (!at) continue;
+      listed_[*at] = true;
+      const int64_t after_ns = time - recording.pulses[*at].time_ns;
+      if (after_ns <= recording.same_pulse_ns) spread_ns_ = std::max(spread_ns_, after_ns);
     }
   }
 }
@@ -140,6 +144,17 @@ PlacedLog LogPlacer::place(const Node& log, const Series& series) const {
   return placed;
 }
 
+/// A change and its undoing a pulse later are neighbours too, but no change repeats its neighbour.
+PlacedLog LogPlacer::place_states(const Node& log, const Series& series) const {
+  PlacedLog placed = place(log, series);
+  const size_t known = std::ranges::count_if(placed.values, [](double one) { return one >= 0; });
+  if (2 * known < static_cast<size_t>(std::ranges::count(listed_, true)) &&
+      std::ranges::adjacent_find(placed.values) == placed.values.end()) {
+    placed.is_of_each_pulse = false;
+  }
+  return placed;
+}
+
 std::vector<double> LogPlacer::in_force(const Node& log, const Series& series) const {
   const std::vector<PulseInfo>& pulses = recording_.pulses;
   std::map<int64_t, double> changes;
@@ -151,7 +166,7 @@ std::vector<double> LogPlacer::in_force(const Node& log, const Series& series) c
   std::vector<double> values;
   values.reserve(pulses.size());
   for (const PulseInfo& pulse : pulses) {
-    const auto after = changes.upper_bound(pulse.time_ns + kSamePulseNs);
+    const auto after = changes.upper_bound(pulse.time_ns + spread_ns_ + kSamePulseNs);
     values.push_back(after == changes.begin() ? NAN : std::prev(after)->second);
   }
   return values;

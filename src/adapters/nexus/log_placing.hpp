@@ -29,6 +29,10 @@ class LogPlacer {
   /// Values go by their times. They go by position if the events list as many pulses, and no time
   /// says otherwise. Throws `Error` if neither serves.
   PlacedLog place(const Node& log, const Series& series) const;
+  /// The same for vetoes or periods, which may also be logged at each change.
+  PlacedLog place_states(const Node& log, const Series& series) const;
+  /// By how much a time may follow a pulse's and still be that pulse's own, on some group's clock.
+  int64_t spread_ns() const { return spread_ns_; }
   /// For a log of changes: the last value up to each pulse, or NaN before the first.
   std::vector<double> in_force(const Node& log, const Series& series) const;
 
@@ -44,6 +48,7 @@ class LogPlacer {
   const Recording& recording_;
   const Note& note_;
   int64_t half_period_ns_;
+  int64_t spread_ns_ = 0;
   bool exported_;
   std::vector<bool> listed_;
 };

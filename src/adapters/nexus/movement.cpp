@@ -53,8 +53,12 @@ std::optional<Node> named_child(const Node& parent, const std::string& name) {
   return std::nullopt;
 }
 
-/// Two banks of an export. One that has no places cannot show that it stood still.
+/// Two banks of an export. In those of earlier versions, one that has no places cannot show that it
+/// stood still.
 bool have_same_places(const Node& one, const Node& other) {
+  const std::optional<double> distance_m = one.attribute_number(kOnlyDistance);
+  const std::optional<double> other_m = other.attribute_number(kOnlyDistance);
+  if (distance_m && other_m) return std::abs(*distance_m - *other_m) <= kStillM;
   return std::ranges::all_of(kOffsetNames, [&](const char* name) {
     return one.find(name) && other.find(name) &&
            std::ranges::equal(one.child(name).read<double>(), other.child(name).read<double>(),

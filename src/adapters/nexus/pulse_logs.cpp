@@ -19,25 +19,28 @@ constexpr double kImpossibleChargeUah = 1000;
 
 /// The one log of the first of these names that any has. Of several, it is the one in a group that
 /// facilities keep for logs of pulses.
-std::optional<Node> find_log(const Contents& contents,
+std::optional<Node> find_log(const Recording& recording,
                              std::initializer_list<std::string_view> names) {
   for (const std::string_view name : names) {
     std::vector<Node> found;
-    std::ranges::copy_if(contents.logs, std::back_inserter(found),
+    std::ranges::copy_if(recording.contents.logs, std::back_inserter(found),
                          [&](const Node& log) { return log.name() == name; });
     const auto is_elsewhere = [](const Node& log) {
       return log.parent().name() != "framelog" && log.parent().name() != "DASlogs";
     };
     if (!std::ranges::all_of(found, is_elsewhere)) std::erase_if(found, is_elsewhere);
-    if (found.size() > 1)
-      throw Error("both {} and {} may be the run's {}", found[0].path(), found[1].path(), name);
+    for (size_t at = 1; at < found.size(); ++at) {
+      if (!read_series(found[0], recording.clock)
+               .is_copy_of(read_series(found[at], recording.clock)))
+        throw Error("both {} and {} may be the run's {}", found[0].path(), found[at].path(), name);
+    }
     if (!found.empty()) return found[0];
   }
   return std::nullopt;
 }
 
-std::optional<Node> charge_log_of(const Contents& contents) {
-  return find_log(contents, {kRawChargeLog, kChargeLog, "pulse_charge"});
+std::optional<Node> charge_log_of(const Recording& recording) {
+  return find_log(recording, {kRawChargeLog, kChargeLog, "pulse_charge"});
 }
 
 class PulseLogs {
@@ -48,11 +51,13 @@ class PulseLogs {
         pulses_(recording.pulses),
         note_(note),
         placer_(recording, note),
-        exported_(is_export(contents_.entry)) {}
+        exported_(is_export(contents_.entry)) {
+    recording.spread_ns = placer_.spread_ns();
+  }
 
   /// A pulse whose charge is not known gets NaN.
   void read_charge(const std::string& stated_unit) {
-    const std::optional<Node> log = charge_log_of(contents_);
+    const std::optional<Node> log = charge_log_of(recording_);
     const Series charge = log ? read_series(*log, recording_.clock) : Series();
     if (charge.values.empty())
       return note_("there is no proton_charge log with values, so every pulse has a charge of 0");
@@ -133,12 +138,12 @@ class PulseLogs {
   /// each change. `set(position, value)` takes each pulse's.
   template <class Set>
   void apply_flags(std::string_view name, bool zero_vetoes, Set set) {
-    const std::optional<Node> log = find_log(contents_, {name});
+    const std::optional<Node> log = find_log(recording_, {name});
     if (!log) return;
     const Series series = read_series(*log, recording_.clock);
     const auto vetoes = [&](double value) { return (value == 0) == zero_vetoes; };
     if (std::ranges::none_of(series.values, vetoes)) return;
-    PlacedLog placed = placer_.place(*log, series);
+    PlacedLog placed = placer_.place_states(*log, series);
     const bool only_vetoes = std::ranges::all_of(series.values, vetoes);
     if (!only_vetoes && !placed.is_of_each_pulse) placed.values = placer_.in_force(*log, series);
     size_t unknown = 0;
@@ -155,7 +160,7 @@ class PulseLogs {
   }
 
   void read_pauses() {
-    const std::optional<Node> log = find_log(contents_, {"pause"});
+    const std::optional<Node> log = find_log(recording_, {"pause"});
     if (!log) return;
     const Series series = read_series(*log, recording_.clock);
     const auto pauses = [](double value) { return std::isfinite(value) && value != 0; };
@@ -168,7 +173,7 @@ class PulseLogs {
   std::vector<double> periods_by_pulse() {
     std::vector<double> periods(pulses_.size(), NAN);
     const auto take = [&](const Node& log, const Series& series) {
-      const PlacedLog placed = placer_.place(log, series);
+      const PlacedLog placed = placer_.place_states(log, series);
       const bool timed = !series.times_ns.empty() && pulses_[0].time_ns != kBadTime;
       const std::vector<double> held = timed ? placer_.in_force(log, series) : placed.values;
       for (size_t at = 0; at < pulses_.size(); ++at) {
@@ -178,7 +183,7 @@ class PulseLogs {
       }
     };
     if (const std::optional<Node> log =
-            exported_ ? std::nullopt : find_log(contents_, {"period_log"})) {
+            exported_ ? std::nullopt : find_log(recording_, {"period_log"})) {
       const Series series = read_series(*log, recording_.clock);
       if (std::ranges::adjacent_find(series.values, std::not_equal_to()) != series.values.end()) {
         take(*log, series);
@@ -207,7 +212,7 @@ class PulseLogs {
 }  // namespace
 
 Series charge_series_of(const Recording& recording) try {
-  const std::optional<Node> log = charge_log_of(recording.contents);
+  const std::optional<Node> log = charge_log_of(recording);
   return log ? read_series(*log, recording.clock) : Series();
 } catch (const Error&) {
   return {};

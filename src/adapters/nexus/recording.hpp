@@ -97,6 +97,8 @@ struct Recording {
   bool keeps_beat = true;
   /// Times this close are of one pulse.
   int64_t same_pulse_ns = kSamePulseNs;
+  /// How much later than a pulse's time some group of events has it.
+  int64_t spread_ns = 0;
   std::vector<EventStream> streams;
   std::vector<SensorLog> sensors;
   /// The pixels that the file masks, sorted, by the ids that its events carry.

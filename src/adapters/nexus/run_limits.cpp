@@ -96,7 +96,8 @@ void keep_pulses_of_run(Recording& recording, const Note& note) {
       recording.clock.read_near(text_of("start_time"), pulses[std::min(first, all - 1)].time_ns);
   const std::optional<int64_t> stop =
       recording.clock.read_near(text_of("end_time"), pulses[std::max<size_t>(last, 1) - 1].time_ns);
-  size_t begin = start ? pulses_before(recording, *start - kSamePulseNs) : first;
+  size_t begin =
+      start ? pulses_before(recording, *start - recording.spread_ns - kSamePulseNs) : first;
   size_t end = stop ? pulses_before(recording, *stop + kSamePulseNs) : last;
   // An end in whole seconds was read off a computer's clock, and does not say which pulse was last.
   if (stop && text_of("end_time").find('.') == std::string::npos)

@@ -53,10 +53,7 @@ struct FoundLog {
 };
 
 bool are_copies(const FoundLog& one, const FoundLog& other) {
-  const auto same = [](double a, double b) { return a == b || (std::isnan(a) && std::isnan(b)); };
-  return one.series && other.series && one.series->unit == other.series->unit &&
-         one.series->times_ns == other.series->times_ns &&
-         std::ranges::equal(one.series->values, other.series->values, same);
+  return one.series && other.series && one.series->is_copy_of(*other.series);
 }
 
 /// In the file's order, without copies. `namesakes` gets the positions of those of each name.

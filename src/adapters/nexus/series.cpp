@@ -105,6 +105,12 @@ Series read_without_alarms(const Node& log, const FileClock& clock) {
 
 }  // namespace
 
+bool Series::is_copy_of(const Series& other) const {
+  const auto same = [](double a, double b) { return a == b || (std::isnan(a) && std::isnan(b)); };
+  return unit == other.unit && times_ns == other.times_ns &&
+         std::ranges::equal(values, other.values, same);
+}
+
 std::vector<double> Series::during(int64_t begin_ns, int64_t end_ns) const {
   if (times_ns.empty() || begin_ns == kBadTime) return values;
   std::map<int64_t, double> by_time;

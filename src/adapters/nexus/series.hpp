@@ -19,6 +19,7 @@ struct Series {
   std::string time_fault;
   bool times_are_ambiguous = false;
 
+  bool is_copy_of(const Series& other) const;
   /// The valid value in force at `begin_ns`, or else the earliest, and then those up to `end_ns`.
   /// All of them, if there are no times to go by.
   std::vector<double> during(int64_t begin_ns, int64_t end_ns) const;
