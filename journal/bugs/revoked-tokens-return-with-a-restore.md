@@ -11,3 +11,5 @@ where the token must still work. So no rule can tell them apart, and the manual 
 The list also remembers only its last 2,000 revocations. A forgotten one matters only if an old list outranks
 the present one, for which it must be changed over 2,000 times before any host gives the present one back.
 That takes about a second, and so does each change. This was reasoned, and not tried.
+
+**Test** `test_a_revoked_token_stays_revoked_through_a_restore` in `tests/e2e/test_token_lists.py`, which is expected to fail.

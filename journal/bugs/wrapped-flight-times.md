@@ -17,3 +17,4 @@ Sources built on an older library send no sample.
 
 **Test.** `LongFlights.ADetectorWhoseTimesStayWithinOnePeriodIsReported`, in
 `tests/ingest/admission_test.cpp`.
+The false peak is shown by `test_a_wrapped_time_of_flight_makes_no_false_peak`, which is expected to fail.

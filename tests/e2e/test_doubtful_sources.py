@@ -6,6 +6,7 @@ import time
 import halvard
 from harness.open_bugs import expect, open_bug
 from harness.program import PATIENCE, wait_for
+from harness.stepped import FACILITY, Stepped
 
 
 @open_bug("near_wrong_watermark")
@@ -70,3 +71,19 @@ def test_a_frame_lists_any_number_of_readings(stepped):
     )
     assert len(frame["readings"]) + frame["unlisted_readings"] == 264_000
     expect(frame["complete"], "a complete frame")
+
+
+@open_bug("wrapped-flight-times")
+def test_a_wrapped_time_of_flight_makes_no_false_peak(start_cluster, request):
+    text = FACILITY.replace("pulse_hz = 60", "pulse_hz = 60\nlongest_flight_time_ms = 33")
+    stepped = Stepped(start_cluster(text=text))
+    request.addfinalizer(stepped.close)
+    stepped.instrument.set_histogram("tof", halvard.Axis("tof", 0, 16_000, 16))
+    run = stepped.instrument.start_run(seconds=0.1)
+    # It flew for a period and 3.5 ms, and its readout counts from the latest pulse.
+    stepped.bank.send_events(stepped.pulse, [1], [3_500_000])
+    stepped.play(18)
+    stepped.instrument.wait_for_run(run, PATIENCE)
+    counts = stepped.instrument.histogram("tof", run=run).counts[0]
+    assert counts[0] == 60
+    expect(counts[3] == 0, "no count at 3.5 ms")

@@ -1,6 +1,8 @@
 """Gateways whose list of tokens is out of date, and tokens that reach no gateway."""
 
+import contextlib
 import os
+import shutil
 import socket
 import time
 import urllib.parse
@@ -87,3 +89,19 @@ def test_commands_are_taken_throughout_an_outage_of_etcd(cluster):
         while time.monotonic() < end:
             ask(cluster, token, "ticket")
             time.sleep(0.1)
+
+
+@open_bug("revoked-tokens-return-with-a-restore")
+def test_a_revoked_token_stays_revoked_through_a_restore(cluster):
+    token = create(cluster, "ana")
+    cluster.stop()
+    copy = cluster.directory / "copy"
+    shutil.copytree(cluster.data, copy, ignore=shutil.ignore_patterns("run"))
+    cluster.start().run("token", "revoke", "ana")
+    cluster.stop()
+    shutil.rmtree(cluster.data)
+    copy.rename(cluster.data)
+    gateways = Gateways(cluster.start().client["gateways"], token, "", PATIENCE)
+    with contextlib.suppress(halvard.RefusedError):
+        gateways.request("/api/instruments/small/ticket")
+        expect(False, "a refusal")
