@@ -14,7 +14,6 @@ their exposure was added.
 refuses such a backfill. One that was planned before its run was ordered becomes a plain addition, whose sum
 states its own first pulse.
 
-**Cost.** The timing stream's state gains a last field. Changes made by 8c0f843 in a run that spans the
-upgrade are not known to it.
+**Cost.** The timing stream's state gains a last field.
 
 **Test.** `test_a_backfill_does_not_reach_back_to_pulses_without_geometry` in `tests/e2e/test_backfills.py`.

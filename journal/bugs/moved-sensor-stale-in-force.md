@@ -15,7 +15,6 @@ lists a reading only if its sensor exists at that window and has not ended since
 **Weighed and dropped.** Erasing the readings at the change. A source that is behind still fills in earlier
 windows, which need them.
 
-**Cost.** `Commit` and the frame state each gain a last field. Sensors that were removed or moved under
-8c0f843 are not known to have ended.
+**Cost.** `Commit` and the frame state each gain a last field.
 
-**Test.** Both tests of `tests/e2e/test_sensor_changes.py`.
+**Test.** The first two tests of `tests/e2e/test_sensor_changes.py`.

@@ -86,7 +86,9 @@ struct Coverage {
   std::vector<Reading> readings;
   /// They are written off, and add nothing.
   bool lost = false;
-  MSGPACK_DEFINE(source, shares, share_count, tallies, readings, lost)
+  /// The names whose last reading here was saved before its sensor ended, so it is never in force.
+  std::vector<std::string> outdated;
+  MSGPACK_DEFINE(source, shares, share_count, tallies, readings, lost, outdated)
 };
 
 /// An operator's order to go on without whatever has not been counted of a source in the windows of

@@ -49,10 +49,10 @@ def test_a_table_counts_by_a_banks_values_and_not_by_its_bytes(start_cluster):
     cluster = start_cluster()
     table = cluster.directory / "difc.csv"
 
-    def reload_table(second, end="\n"):
+    def reload_table(second, end="\n", *options):
         rows = [f"{pixel},{3000 if pixel < 10000 else second}" for pixel in range(1, 20000)]
         table.write_bytes(end.join(["id,difc", *rows, ""]).encode())
-        cluster.run("reload")
+        cluster.run("reload", *options)
         return cluster.api("description")
 
     for bank in ("bank1", "bank2"):
@@ -65,6 +65,14 @@ def test_a_table_counts_by_a_banks_values_and_not_by_its_bytes(start_cluster):
     edited = reload_table(3200)["parts"]
     assert edited["calibration/bank1"] == calibrated["parts"]["calibration/bank1"]
     assert edited["calibration/bank2"] != calibrated["parts"]["calibration/bank2"]
+
+    # Putting a planned table back withdraws the plan, and does nothing else.
+    small.load_calibration(10001 + np.arange(PIXELS), np.full(PIXELS, 3300.0))
+    calibrated = cluster.api("description")
+    reload_table(3400, "\n", "--at", 900)
+    assert reload_table(3200, "\r\n") == calibrated
+    pass_pulse(cluster, 900)
+    assert cluster.api("description") == calibrated
 
 
 def test_a_reload_that_puts_an_axis_out_of_reach_is_refused(cluster):

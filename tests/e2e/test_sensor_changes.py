@@ -1,6 +1,7 @@
 """Which readings are in force once a sensor has been removed, moved or given another unit."""
 
 from harness.by_hand import ByHand
+from harness.program import PATIENCE
 
 FURNACE = {'unit = "T"': 'unit = "T"\nsource = "furnace"'}
 
@@ -36,3 +37,18 @@ def test_a_removed_sensor_leaves_no_reading_but_to_the_windows_before(cluster):
         assert beam.play(6)["in_force"] == {"field": 2}
         beam.small.add_sensor("field", "mT")
         assert beam.play(6)["in_force"] == {}
+
+
+def test_a_reading_from_before_a_new_unit_is_not_in_force_though_timing_stood(cluster):
+    with ByHand(cluster, "sample") as beam:
+        sample = beam.sources["sample"]
+        beam.play(12)
+        sample.send_reading("temperature", 300, pulse=beam.pulse)
+        sample.send_reading("field", 2, pulse=beam.pulse)
+        sample.flush(PATIENCE)
+        beam.small.add_sensor("temperature", "mK")
+        beam.small.add_sensor("field", "mT")
+        sample.send_reading("field", 2000, pulse=beam.pulse)
+        assert beam.play(12)["in_force"] == {"field": 2000}
+        sample.send_reading("temperature", 50, pulse=beam.pulse)
+        assert beam.play(12)["in_force"] == {"field": 2000, "temperature": 50}

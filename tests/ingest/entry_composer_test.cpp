@@ -3,6 +3,7 @@
 #include <gmock/gmock.h>
 
 #include "ingest/rig.hpp"
+#include "model/instrument/load.hpp"
 
 namespace halvard::ingest {
 namespace {
@@ -27,6 +28,39 @@ TEST(ANewTimingWriter, AnswersNoStopWhilePulsesThatMayEndTheRunWaitForItsSetting
   heir.restore_settings(instrument.settings);
   ASSERT_TRUE(heir.can_obey(stop));
   EXPECT_EQ(heir.obey(stop).error, "no run is going on");
+}
+
+TEST(ANewTimingWriter, BackfillsNoPulsesThatAReleaseMayHaveTakenWithoutGeometry) {
+  const Instrument instrument = parse_instrument(R"([[instrument]]
+    name = "a"
+    pulse_hz = 60
+    moderator_distance = 8
+    bank = [{ name = "b", width = 2, height = 1, first_id = 1 }])");
+  const Command place{.kind = Kind::kSetDescription,
+                      .id = 1,
+                      .parts = {{"place/b", {"distance = 1\ntwo_theta = [40, 85]"}}}};
+  Settings placed = instrument.settings;
+  ASSERT_EQ(change_settings(placed, place), std::nullopt);
+  const EntryComposer::Outlet outlet{[](const log::Entry& /*entry*/) {}, [] { return int64_t{0}; }};
+  EntryComposer old(instrument, kTimingSource, std::nullopt, Offset{}, outlet);
+  ASSERT_EQ(old.obey({.command = place}).error, "");
+  old.obey({.command = {.kind = Kind::kStartRun, .id = 2}});
+  Batch batch{.closed = Pulse{12}};
+  for (Pulse pulse; pulse < batch.closed; ++pulse) batch.pulses.push_back({pulse});
+  old.take({.sequence = 1, .batch = batch}, judge(instrument, kTimingSource, old.state(), batch));
+
+  const auto backfill_after = [&](const StreamState& state) {
+    EntryComposer heir(instrument, kTimingSource, state, old.next(), outlet);
+    heir.restore_settings(placed);
+    const Axis axis{.quantity = Quantity::kWavelength, .low = 1, .high = 6, .bins = 10};
+    Command command{.kind = Kind::kSetHistogram, .id = 3, .histogram = {.name = "w", .axis = axis}};
+    command.backfill = true;
+    return heir.obey({.command = command}).error;
+  };
+  StreamState state = old.state();
+  EXPECT_EQ(backfill_after(state), "");
+  state.timing->keeps_run_lacked = false;
+  EXPECT_THAT(backfill_after(state), testing::HasSubstr("lack the geometry"));
 }
 
 TEST(AnAnswer, IsForgottenAfterAnHourOfEntriesButNotForThoseThatGiveTickets) {

@@ -87,7 +87,8 @@ def test_a_reading_keeps_its_unit_if_that_changes_while_timing_stands(
     with h5py.File(tmp_path / "run.nxs") as root:
         logs = [log["value"] for name, log in root["entry/DASlogs"].items() if "heat" in name]
         found = {(one, log.attrs["units"]) for log in logs for one in log if np.isfinite(one)}
-    assert found == {(0.3, "K"), (300, "mK")}
+    # One from before the run is not in force at its start, as it is in an earlier unit.
+    assert found == {(300, "mK")} | ({(0.3, "K")} if standing == first else set())
 
 
 def test_one_failed_write_fails_the_export(start_cluster, tmp_path):

@@ -31,5 +31,34 @@ TEST(AFrame, ListsReadingsUntilAllItsSourcesTogetherPassTheLimit) {
   }
 }
 
+TEST(AFrame, ListsNoReadingOfASensorWhoseEndAReleaseDidNotRecord) {
+  const Instrument instrument = parse_instrument(R"(
+    [[instrument]]
+    name = "test"
+    pulse_hz = 60
+    bank = [{ name = "bank", width = 4, height = 4, first_id = 1 }]
+    sensor = [{ name = "gone", source = "one" }, { name = "moved", source = "one" },
+              { name = "kept", source = "one" }, { name = "b", source = "two" }]
+  )");
+  const SourceIndex one = instrument.find_source("one").value();
+  const Revision now{.version = 1,
+                     .parts = {{"sensor/gone", {}}, {"sensor/moved", {"source = 'two'"}}}};
+  FrameState state;
+  state.readings.resize(one + 1);
+  for (const char* name : {"gone", "moved", "kept"}) state.readings[one][name] = {{0}, name};
+  const auto ends = [&] {
+    return state.sensors.unrecorded_ends(instrument, now, state.readings, {12});
+  };
+  const auto in_force_at = [&](Pulse begin) {
+    Gathered gathered;
+    gathered.covers = {{.source = one, .shares = {Share{0}}}};
+    return compose(instrument, state, {begin, begin + 6}, gathered, {}).frame.value().in_force;
+  };
+  state.apply({.sensors = ends()});
+  EXPECT_EQ(in_force_at({12}), std::vector{state.readings[one]["kept"]});
+  EXPECT_EQ(in_force_at({6}).size(), 3);
+  EXPECT_TRUE(ends().empty());
+}
+
 }  // namespace
 }  // namespace halvard::root

@@ -124,7 +124,10 @@ void revise(Revision& revision, const Parts& parts, bool from_file) {
   };
   for (const auto& [name, part] : parts) {
     const auto filed = revision.filed.find(name);
-    if (!from_file || filed == revision.filed.end() || filed->second != part) take(name);
+    if (!from_file || filed == revision.filed.end() ||
+        content_of(name, filed->second) != content_of(name, part)) {
+      take(name);
+    }
   }
   if (from_file) {
     for (const std::string& name : revision.filed | std::views::keys) {
@@ -138,14 +141,17 @@ void revise(Revision& revision, const Parts& parts, bool from_file) {
 }
 
 void note_former_sensors(const Instrument& first, const Instrument& before, Pulse until,
-                         Revision& revision) {
+                         int64_t ordered_ns, Revision& revision) {
   const Instrument now = revised(first, revision.parts);
   std::vector<FormerSensor>& former = revision.former_sensors;
   for (SourceIndex source = 0; source < before.sources.size(); ++source) {
     for (const Sensor& sensor : before.sources[source].sensors) {
-      if (std::ranges::count(now.sources[source].sensors, sensor.name, &Sensor::name) > 0) continue;
+      const auto is_same = [&sensor](const Sensor& one) {
+        return one.name == sensor.name && one.unit == sensor.unit;
+      };
+      if (std::ranges::any_of(now.sources[source].sensors, is_same)) continue;
       if (former.size() == kMaxSensors) former.erase(former.begin());
-      former.push_back({source, sensor.name, until});
+      former.push_back({source, sensor.name, until, ordered_ns});
     }
   }
 }

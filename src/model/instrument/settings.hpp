@@ -71,13 +71,16 @@ struct Part {
 /// By `kind/name`.
 using Parts = std::map<std::string, Part>;
 
-/// A source had this sensor until a pulse.
+/// A source had this sensor, or had it in another unit, until a pulse.
 struct FormerSensor {
   SourceIndex source = 0;
   std::string name;
   Pulse until;
+  /// When ingest took the order, if it was to act at once. Readings that were saved before then are
+  /// of this sensor, whatever their pulses.
+  int64_t ordered_ns = 0;
   bool operator==(const FormerSensor&) const = default;
-  MSGPACK_DEFINE(source, name, until)
+  MSGPACK_DEFINE(source, name, until, ordered_ns)
 };
 
 /// How a description differs from the first one, which every host keeps.

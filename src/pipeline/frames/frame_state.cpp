@@ -71,6 +71,8 @@ void advance(FrameState& frame_state, const Coverage& cover, Pulse end) {
   for (const Reading& reading : cover.readings) {
     grown_to(frame_state.readings, cover.source)[reading.name] = reading;
   }
+  for (const std::string& name : cover.outdated)
+    grown_to(frame_state.readings, cover.source).erase(name);
 }
 
 /// Late events go to the runs of their own pulses, whichever run they came in.

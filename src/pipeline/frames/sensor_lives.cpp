@@ -1,6 +1,7 @@
 #include "pipeline/frames/sensor_lives.hpp"
 
 #include <algorithm>
+#include <ranges>
 #include <set>
 #include <tuple>
 
@@ -62,6 +63,23 @@ bool SensorLives::holds(SourceIndex source, const Reading& reading, Pulse pulse)
     exists = change.begins;
   }
   return exists;
+}
+
+std::vector<SensorChange> SensorLives::unrecorded_ends(
+    const Instrument& first, const Revision& now,
+    const std::vector<std::map<std::string, Reading>>& readings, Pulse at) const {
+  std::set<std::pair<SourceIndex, std::string>> gone;
+  // A source that is behind may have readings of the first description's still to come.
+  for (const auto& [source, name, unit] : sensors_under(first, {})) gone.emplace(source, name);
+  for (SourceIndex source = 0; source < readings.size(); ++source) {
+    for (const std::string& name : readings[source] | std::views::keys) gone.emplace(source, name);
+  }
+  for (const auto& [source, name, unit] : sensors_under(first, now)) gone.erase({source, name});
+  std::vector<SensorChange> ends;
+  for (const auto& sensor : gone) {
+    if (!changes_.contains(sensor)) ends.push_back({sensor.first, sensor.second, at});
+  }
+  return ends;
 }
 
 }  // namespace halvard

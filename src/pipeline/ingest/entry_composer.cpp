@@ -256,6 +256,7 @@ CommandReply EntryComposer::carry_out(const Command& command, Record& record) {
   };
   Command saved =
       command.parts.empty() ? command : save_tables(command, timeline_->settings()->revision, save);
+  if (command.at.value_or(state_.closed) == state_.closed) record.received_ns = outlet_.wall_ns();
   return plan(instrument_, timeline_->settings(), state_.closed, std::move(saved), *state_.timing,
               record);
 }

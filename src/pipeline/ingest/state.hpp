@@ -56,10 +56,12 @@ struct TimingState {
   std::optional<Offset> last_order;
   /// Under the first run's earlier descriptions.
   MissingGeometry run_lacked;
+  /// False in a stored state from before `run_lacked` was kept.
+  bool keeps_run_lacked = false;
   MSGPACK_DEFINE(forming, declared, joins, idle, settings_version, settings_at, veto_mask, restate,
                  last_histogram, planned, runs, last_run, run_pulses, run_charge_uah,
                  run_ended_bins, last_pulse, run_partial_histograms, mask_version, runs_end,
-                 revision, last_order, run_lacked)
+                 revision, last_order, run_lacked, keeps_run_lacked)
 };
 
 /// The source's latest life.

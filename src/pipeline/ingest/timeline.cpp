@@ -78,6 +78,14 @@ std::optional<HistogramId> binning_kept_by(const Command& command, const Setting
   return wanted == *old && !fills ? std::optional(old->id) : std::nullopt;
 }
 
+Timeline::Timeline(const Instrument& instrument, TimingState& state)
+    : instrument_(instrument), state_(state) {
+  if (std::exchange(state_.keeps_run_lacked, true) || state_.revision == 0) return;
+  // Nothing tells when the description was edited, so the run may have begun under the first.
+  if (!state_.runs.empty() && state_.runs.front().begin < state_.forming.end)
+    state_.run_lacked.add(instrument_);
+}
+
 bool Timeline::advance(Era era, Pulse closed, Offset offset, Record& record) {
   Window& forming = state_.forming;
   size_t taken = 0;
@@ -192,7 +200,10 @@ void Timeline::apply_settings(Era era, Offset offset, Record& record) {
       replaced = revised(instrument_, settings_->revision.parts);
     // The whole plan was tried out when the command was accepted.
     HALVARD_CHECK(!change_settings(*settings_, command));
-    if (replaced) note_former_sensors(instrument_, *replaced, in_era(era, at), settings_->revision);
+    if (replaced) {
+      note_former_sensors(instrument_, *replaced, in_era(era, at), record.received_ns,
+                          settings_->revision);
+    }
     if (replaced && in_mid_run) state_.run_lacked.add(*replaced);
     if (changes_masks(command)) ++state_.mask_version;
     if (command.kind != Command::Kind::kSetHistogram || !in_mid_run) continue;

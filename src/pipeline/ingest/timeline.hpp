@@ -24,8 +24,7 @@ std::optional<HistogramId> binning_kept_by(const Command& command, const Setting
 class Timeline {
  public:
   /// Both outlive it.
-  Timeline(const Instrument& instrument, TimingState& state)
-      : instrument_(instrument), state_(state) {}
+  Timeline(const Instrument& instrument, TimingState& state);
 
   /// Settings can be large, so the state only says where they are. Until they have been read back,
   /// windows are cut up to the next change of settings.
@@ -33,7 +32,8 @@ class Timeline {
   void set_settings(Settings settings) { settings_ = std::move(settings); }
 
   /// Adds to the record at `offset` what follows from the pulses before `closed`. A record holds
-  /// one set of settings, so this returns true if it needs another record to finish.
+  /// one set of settings, so this returns true if it needs another record to finish. The
+  /// record has a `received_ns` only if it is for an order that acts at once.
   [[nodiscard]] bool advance(Era era, Pulse closed, Offset offset, Record& record);
   /// Writes the settings into the record at `offset`, if that is owed.
   void restate(Offset offset, Record& record);

@@ -165,13 +165,13 @@ bool Gathering::accepts(const tree::Delta& delta) {
 }
 
 void Gathering::gather(SourceIndex source, tree::Delta delta, std::vector<Reading> readings,
-                       bool lost) {
+                       bool lost, std::vector<std::string> outdated) {
   Source& from = sources_[source];
   if (from.received.empty()) return;
   std::vector<Pulse>& frontier = progress_[source].frontier;
   delta.stamps.gathered_ns = context_.env.wall_ns();
   HeldDeltas::Held held{{source, std::move(delta.shares), static_cast<uint32_t>(frontier.size()),
-                         delta.counts.tallies, std::move(readings), lost},
+                         delta.counts.tallies, std::move(readings), lost, std::move(outdated)},
                         std::move(delta)};
   if (leading_ && held_.standing(held) == HeldDeltas::Standing::kPartlyPublished) {
     return resume_after(source, {});
@@ -206,7 +206,7 @@ void Gathering::take_readings() {
               {},
               {input->ingested_ns},
               std::move(input->gaps)},
-             std::move(input->readings));
+             std::move(input->readings), /*lost=*/false, std::move(input->outdated));
     }
   }
 }

@@ -83,7 +83,7 @@ class Gathering {
   void follow(const Coverage& cover, Pulse end);
   bool accepts(const tree::Delta& delta);
   void gather(SourceIndex source, tree::Delta delta, std::vector<Reading> readings = {},
-              bool lost = false);
+              bool lost = false, std::vector<std::string> outdated = {});
   void take_record(Offset offset, const Record& record);
   /// Does in a standby what publishing does in the leader.
   void keep_up();

@@ -157,6 +157,12 @@ void Publisher::publish_corrections(Pulse before) {
 }
 
 void Publisher::publish(const Window& window, const TimedWindow* first) {
+  if (first != nullptr && frame_state_.settings.revision.version > 0 &&
+      !std::exchange(has_ended_old_sensors_, true)) {
+    std::vector<SensorChange> ends = frame_state_.sensors.unrecorded_ends(
+        context_.instrument, frame_state_.settings.revision, frame_state_.readings, window.begin);
+    if (!ends.empty()) appender_.append({.sensors = std::move(ends)});
+  }
   if (first != nullptr) {
     std::vector<SensorChange> changes =
         sensor_changes(context_.instrument, frame_state_.settings.revision,

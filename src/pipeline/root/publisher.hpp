@@ -61,6 +61,7 @@ class Publisher {
   /// Since the last window.
   uint32_t provisional_frames_ = 0;
   Instant provisional_at_;
+  bool has_ended_old_sensors_ = false;
   uint64_t frames_ = 0;
   uint64_t partial_frames_ = 0;
   Pending timer_;

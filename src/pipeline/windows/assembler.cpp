@@ -93,6 +93,7 @@ void Assembler::absorb(Offset offset, Record record, EventReader::Parts parts) {
     if (!wanted(reading.pulse)) continue;
     PulseData& data = room_in(reading.pulse, held_bytes(reading));
     data.readings.push_back(std::move(reading));
+    data.saved_ns.push_back(record.received_ns);
   }
   for (const PulseRange& range : std::exchange(record.gaps.not_live, {})) {
     add_range(not_live_, {std::max(range.begin, from_), range.end});
@@ -188,6 +189,7 @@ void Assembler::finish(WindowInput& input) {
   from_ = input.window.end;
   parts_ = 0;
   input.readings = std::exchange(readings_, {});
+  input.outdated = take_outdated(input.settings->revision);
   input.gaps = std::exchange(tallies_, {});
   input.gaps.unlisted = std::exchange(readings_seen_, 0) - input.readings.size();
   input.gaps.not_live = take_not_live(input.window);
@@ -195,6 +197,19 @@ void Assembler::finish(WindowInput& input) {
     input.barrier = ResumePoint{from_, barrier->second, window_at};
   }
   barriers_.erase(barriers_.begin(), barriers_.upper_bound(from_));
+}
+
+// While timing stands, readings from before a change of description have its pulse or a later one.
+std::vector<std::string> Assembler::take_outdated(const Revision& revision) {
+  std::vector<std::string> outdated;
+  for (const FormerSensor& former : revision.former_sensors) {
+    if (former.source != shares_.source) continue;
+    const auto saved = last_saved_ns_.find(former.name);
+    if (saved != last_saved_ns_.end() && saved->second < former.ordered_ns)
+      outdated.push_back(last_saved_ns_.extract(saved).key());
+  }
+  last_saved_ns_.clear();
+  return outdated;
 }
 
 // Pulses beyond the watermark of a source that has signed off are listed by its next join, so the
@@ -227,7 +242,9 @@ void Assembler::move_pulse(Pulse pulse, PulseData& data, WindowInput& input) {
   }
   data.entries.erase(data.entries.begin(), entry);
   input.bytes += moved;
-  for (Reading& reading : std::exchange(data.readings, {})) {
+  const std::vector<int64_t> saved_ns = std::exchange(data.saved_ns, {});
+  for (auto saved = saved_ns.begin(); Reading & reading : std::exchange(data.readings, {})) {
+    last_saved_ns_[reading.name] = *saved++;
     moved += held_bytes(reading);
     readings_.push_back(std::move(reading));
     ++readings_seen_;

@@ -34,6 +34,8 @@ struct WindowInput {
   uint32_t part = 0;
   /// Whether another part follows. Only the last has the readings, the barrier and the gaps.
   bool more = false;
+  /// As in a `Coverage`.
+  std::vector<std::string> outdated;
 };
 
 struct AssemblerOptions {
@@ -66,6 +68,8 @@ class Assembler {
   struct PulseData {
     std::vector<EventReader::Parts> entries;
     std::vector<Reading> readings;
+    /// When ingest saved each of them.
+    std::vector<int64_t> saved_ns;
     /// Only its tallies.
     Gaps gaps;
     size_t bytes = 0;
@@ -82,6 +86,7 @@ class Assembler {
   bool has_part(const Window& window) const;
   void fill(WindowInput& input);
   void finish(WindowInput& input);
+  std::vector<std::string> take_outdated(const Revision& revision);
   PulseRanges take_not_live(const Window& window);
   void move_pulse(Pulse pulse, PulseData& data, WindowInput& input);
   void thin_readings();
@@ -106,6 +111,8 @@ class Assembler {
   Gaps tallies_;
   std::vector<Reading> readings_;
   size_t readings_seen_ = 0;
+  /// By name, when the last of `readings_` was saved.
+  std::map<std::string, int64_t> last_saved_ns_;
   std::map<Pulse, Offset> barriers_;
   PulseRanges not_live_;
   /// The marks of the last record read, and the highest of any. They differ after reading again.
