@@ -23,6 +23,7 @@ class Frontier {
     for (size_t i = 0; i < subscription.frontier.size(); ++i) {
       next_[subscription.set.shares[i]] = subscription.frontier[i];
     }
+    for (const auto& [share, next] : next_) ++shares_at_[next];
   }
 
   Fit fit(const Delta& delta) const {
@@ -40,20 +41,18 @@ class Frontier {
   }
 
   void advance(const Delta& delta) {
-    for (const Share share : delta.shares) next_[share] = delta.end;
+    for (const Share share : delta.shares) move(next_.at(share), delta.end);
   }
 
   void skip_to(Pulse pulse) {
-    for (auto& [share, next] : next_) next = std::max(next, pulse);
+    for (auto& [share, next] : next_) move(next, std::max(next, pulse));
   }
 
   Pulse of(Share share) const { return next_.at(share); }
-  Pulse lowest() const {
-    return std::ranges::min_element(next_, {}, [](const auto& item) { return item.second; })
-        ->second;
-  }
+  Pulse lowest() const { return shares_at_.begin()->first; }
   size_t count_at(Pulse pulse) const {
-    return std::ranges::count(next_, pulse, [](const auto& item) { return item.second; });
+    const auto found = shares_at_.find(pulse);
+    return found == shares_at_.end() ? 0 : found->second;
   }
 
   Subscribe subscription(const ShareSet& set) const {
@@ -63,7 +62,15 @@ class Frontier {
   }
 
  private:
+  void move(Pulse& next, Pulse to) {
+    ++shares_at_[to];
+    if (--shares_at_[next] == 0) shares_at_.erase(next);
+    next = to;
+  }
+
   std::map<Share, Pulse> next_;
+  /// How many shares stand at each pulse.
+  std::map<Pulse, size_t> shares_at_;
 };
 
 }  // namespace halvard::tree

@@ -2,6 +2,8 @@
 
 #include <spdlog/spdlog.h>
 
+#include "runtime/durations.hpp"
+
 namespace halvard::tree {
 
 Outbox::Outbox(Env& env, Link& parent, const Subscribe& subscription, Duration hold,
@@ -16,6 +18,7 @@ void Outbox::add(Delta piece, Instant available_at) {
   if (sent_.fit(piece) == Frontier::Fit::kDuplicate) return;
   Held& held = held_.try_emplace(piece.begin, Held{.due = available_at + hold_}).first->second;
   if (std::ranges::count(held.pieces, piece.shares, &Delta::shares) > 0) return;
+  held.shares += piece.shares.size();
   held.pieces.push_back(std::move(piece));
   flush();
 }
@@ -30,21 +33,32 @@ void Outbox::say_working() {
   if (parent_.backlog_bytes() == 0) parent_.send(Working{});
 }
 
+void Outbox::flush(Pulse begin, Held& held) {
+  const size_t wanted = sent_.count_at(begin);
+  const bool is_due = env_.now() >= held.due;
+  if (wanted == 0 || (held.shares < wanted && !is_due)) return;
+  const auto ready = std::ranges::partition(
+      held.pieces, [&](const Delta& piece) { return sent_.fit(piece) != Frontier::Fit::kNext; });
+  size_t shares = 0;
+  for (const Delta& piece : ready) shares += piece.shares.size();
+  if (shares == 0 || (shares < wanted && !is_due)) return;
+  send({ready.begin(), ready.end()});
+  held.pieces.erase(ready.begin(), ready.end());
+  held.shares -= shares;
+  // A message for each late piece would make most work for the parent when there is least time.
+  held.due = std::max(held.due, env_.now() + kLeastWait);
+}
+
 void Outbox::flush() {
   std::optional<Instant> wake;
   for (auto at = held_.begin(); at != held_.end();) {
-    auto& [pieces, due] = at->second;
-    const auto ready = std::ranges::partition(
-        pieces, [&](const Delta& piece) { return sent_.fit(piece) != Frontier::Fit::kNext; });
-    size_t shares = 0;
-    for (const Delta& piece : ready) shares += piece.shares.size();
-    if (shares > 0 && (shares >= sent_.count_at(at->first) || env_.now() >= due)) {
-      send({ready.begin(), ready.end()});
-      pieces.erase(ready.begin(), ready.end());
-    } else if (shares > 0) {
-      wake = std::min(wake.value_or(due), due);
+    auto& [begin, held] = *at;
+    flush(begin, held);
+    const bool wanted = sent_.count_at(begin) > 0;
+    if (wanted && held.shares > 0 && held.due > env_.now()) {
+      wake = std::min(wake.value_or(held.due), held.due);
     }
-    at = pieces.empty() ? held_.erase(at) : std::next(at);
+    at = held.pieces.empty() && !wanted ? held_.erase(at) : std::next(at);
   }
   if (!wake) {
     timer_.cancel();

@@ -8,7 +8,8 @@
 namespace halvard::tree {
 
 /// A child's side of one subscription. It sums the pieces of each window and sends them up, every
-/// share's windows in order. A late piece is waited for only briefly, and then travels by itself.
+/// share's windows in order. A late piece is waited for only briefly, and then travels with any
+/// others that are about as late.
 class Outbox {
  public:
   /// Past this backlog, the child stops producing until the link has drained.
@@ -30,10 +31,13 @@ class Outbox {
  private:
   struct Held {
     std::vector<Delta> pieces;
+    /// In all the pieces.
+    size_t shares = 0;
     Instant due;
   };
 
   void flush();
+  void flush(Pulse begin, Held& held);
   void send(std::span<Delta> pieces);
 
   Env& env_;

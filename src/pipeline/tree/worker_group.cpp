@@ -42,19 +42,22 @@ WorkerGroup::Ticket WorkerGroup::submit(Job job) {
   // A sum may come to any node, so one that waited for its home worker could wait for ever.
   const bool is_sum = std::holds_alternative<worker::SumTask>(work.task);
   if (may_stand_in_ || is_sum) {
-    const auto ask_another = [this, id] {
-      for (auto& [index, member] : members_) member.late = member.late || member.holds(id);
-      place_all();
-    };
-    work.hedge.emplace(
-        env_, is_sum ? usual_sum_ : usual_fold_, budget_,
-        Hedge::Work{std::bind_front(&WorkerGroup::is_excused, this, id), ask_another});
+    work.hedge.emplace(env_, is_sum ? usual_sum_ : usual_fold_, budget_,
+                       Hedge::Work{std::bind_front(&WorkerGroup::is_excused, this, id),
+                                   [this, id] { pass_over(id); }});
   }
-  place(id, work);
+  queue(id, work);
+  place();
   return {nullptr, [this, id](void* /*nothing*/) { withdraw(id); }};
 }
 
+void WorkerGroup::unqueue(uint64_t id) {
+  if (const auto job = jobs_.find(id); job != jobs_.end()) for_home_[job->second.home].erase(id);
+  for_sibling_.erase(id);
+}
+
 void WorkerGroup::withdraw(uint64_t id) {
+  unqueue(id);
   jobs_.erase(id);
   for (auto& [index, member] : members_) {
     if (member.sums.erase(id) > 0) member.link->send(worker::CancelSum{id});
@@ -71,33 +74,67 @@ bool WorkerGroup::is_silent() const {
 // While every worker owes a fold, the machine is short of cores, and a sibling would be no quicker.
 bool WorkerGroup::is_excused(uint64_t id, Instant since) const {
   const auto members = members_ | std::views::values;
+  const uint32_t home = jobs_.at(id).home;
   return std::ranges::none_of(members, [](const Member& one) { return one.folds.empty(); }) ||
-         std::ranges::any_of(
-             members, [&](const Member& one) { return one.holds(id) && one.active_at > since; });
+         std::ranges::any_of(members_, [&](const auto& item) {
+           return (item.first == home || item.second.holds(id)) && item.second.active_at > since;
+         });
 }
 
-void WorkerGroup::place(uint64_t id, Work& job) {
-  const auto home = members_.find(job.home);
-  if (home != members_.end() && !home->second.holds(id) && home->second.has_room()) {
-    give(job.home, id, job);
+void WorkerGroup::pass_over(uint64_t id) {
+  bool changed = false;
+  for (auto& [index, member] : members_) {
+    if (member.late || (index != jobs_.at(id).home && !member.holds(id))) continue;
+    changed = member.late = true;
   }
-  const auto attends = [id](const auto& item) {
-    return item.second.holds(id) && !item.second.late;
-  };
-  if (!job.hedge || members_.empty() || std::ranges::any_of(members_, attends)) return;
+  if (changed) place_all();
+}
+
+// A home that is only full is waited for. It would have to replay whatever a sibling took from it.
+bool WorkerGroup::needs_sibling(uint64_t id, const Work& job) const {
+  return job.hedge && std::ranges::none_of(members_, [&](const auto& item) {
+           return (item.first == job.home || item.second.holds(id)) && !item.second.late;
+         });
+}
+
+void WorkerGroup::queue(uint64_t id, const Work& job) {
+  const auto home = members_.find(job.home);
+  if (home != members_.end() && !home->second.holds(id)) for_home_[job.home].insert(id);
+  if (needs_sibling(id, job)) for_sibling_.insert(id);
+}
+
+void WorkerGroup::place() {
+  for (auto& [index, member] : members_) {
+    std::set<uint64_t>& ids = for_home_[index];
+    for (; !ids.empty() && member.has_room(); ids.erase(ids.begin())) {
+      give(index, *ids.begin(), jobs_.at(*ids.begin()));
+    }
+  }
+  for (; !for_sibling_.empty(); for_sibling_.erase(for_sibling_.begin())) {
+    const uint64_t id = *for_sibling_.begin();
+    Work& job = jobs_.at(id);
+    if (needs_sibling(id, job) && !place_at_sibling(id, job)) return;
+  }
+}
+
+bool WorkerGroup::place_at_sibling(uint64_t id, Work& job) {
+  if (members_.empty()) return false;
   // The same share keeps going to the same sibling, which can then take over its totals.
   auto sibling = std::next(members_.begin(), static_cast<ptrdiff_t>(job.home % members_.size()));
   for (size_t tried = 0; tried < members_.size(); ++tried) {
     if (!sibling->second.late && sibling->second.has_room()) {
       ++stand_in_tasks_;
-      return give(sibling->first, id, job);
+      give(sibling->first, id, job);
+      return true;
     }
     if (++sibling == members_.end()) sibling = members_.begin();
   }
+  return false;
 }
 
 void WorkerGroup::place_all() {
-  for (auto& [id, job] : jobs_) place(id, job);
+  for (const auto& [id, job] : jobs_) queue(id, job);
+  place();
 }
 
 void WorkerGroup::give(uint32_t index, uint64_t id, Job& job) {
@@ -119,19 +156,19 @@ void WorkerGroup::give(uint32_t index, uint64_t id, Job& job) {
 
 void WorkerGroup::receive(uint32_t index, const Message& message) {
   Member& member = members_.at(index);
-  const bool was_blocked = member.late || member.passed_over;
-  member.late = member.passed_over = false;
+  member.late = false;
   member.active_at = env_.now();
   const bool understood = dispatch(
       message, [&](worker::Result result) { accept(member, std::move(result)); },
       [&](Report report) { member.report = std::move(report); }, [](Working /*working*/) {});
   if (!understood && !replayer_.handle(*member.link, message)) return dismiss(index);
-  if (was_blocked) place_all();
+  place();
 }
 
 void WorkerGroup::accept(Member& member, worker::Result result) {
   member.folds.erase(result.id);
   member.sums.erase(result.id);
+  unqueue(result.id);
   auto job = jobs_.extract(result.id);
   if (job.empty()) return;
   if (job.mapped().hedge) job.mapped().hedge->finish();

@@ -15,7 +15,8 @@ namespace halvard::tree {
 /// late or away. The first answer counts.
 class WorkerGroup {
  public:
-  /// A worker with this many unanswered tasks gets no more. It makes up its totals from the log.
+  /// A worker with this many unanswered tasks gets no more for now. If it is late too, a sibling
+  /// does them, and it makes up its totals from the log.
   static constexpr size_t kMaxUnanswered = 64;
   /// Nor does one that has left this much unread.
   static constexpr size_t kMaxUnreadBytes = size_t{64} << 20;
@@ -44,12 +45,9 @@ class WorkerGroup {
 
  private:
   struct Member {
-    /// If not, the jobs are placed again when it next answers.
-    bool has_room() {
-      const bool full = folds.size() >= kMaxUnanswered ||
-                        (!folds.empty() && link->backlog_bytes() >= kMaxUnreadBytes);
-      passed_over = passed_over || full;
-      return !full;
+    bool has_room() const {
+      return folds.size() < kMaxUnanswered &&
+             (folds.empty() || link->backlog_bytes() < kMaxUnreadBytes);
     }
 
     bool holds(uint64_t id) const { return folds.contains(id) || sums.contains(id); }
@@ -64,7 +62,6 @@ class WorkerGroup {
     Instant active_at;
     /// A hedge has passed it over, and it has said nothing since.
     bool late = false;
-    bool passed_over = false;
     Report report;
   };
 
@@ -74,12 +71,19 @@ class WorkerGroup {
   };
 
   bool is_excused(uint64_t id, Instant since) const;
-  void place(uint64_t id, Work& job);
+  void pass_over(uint64_t id);
+  bool needs_sibling(uint64_t id, const Work& job) const;
+  void queue(uint64_t id, const Work& job);
+  /// Gives out what is queued, as far as there is room.
+  void place();
+  /// Returns false if no sibling has room.
+  bool place_at_sibling(uint64_t id, Work& job);
   void place_all();
   void give(uint32_t index, uint64_t id, Job& job);
   void receive(uint32_t index, const Message& message);
   void accept(Member& member, worker::Result result);
   void forget(uint32_t index);
+  void unqueue(uint64_t id);
   void dismiss(uint32_t index);
   void withdraw(uint64_t id);
 
@@ -92,6 +96,10 @@ class WorkerGroup {
   HedgeBudget budget_{kSavedHedges};
   std::map<uint32_t, Member> members_;
   std::map<uint64_t, Work> jobs_;
+  /// The jobs that each home has yet to be given, and those that may need a sibling. An answer
+  /// looks only at the first of each, so its cost does not grow with what waits.
+  std::map<uint32_t, std::set<uint64_t>> for_home_;
+  std::set<uint64_t> for_sibling_;
   uint64_t next_id_ = 1;
   uint64_t stand_in_tasks_ = 0;
   uint64_t part_tasks_ = 0;
