@@ -43,6 +43,10 @@ class Connection : public std::enable_shared_from_this<Connection> {
     std::deque<Item> inbound;
     size_t inbound_bytes = 0;
     bool on_the_wire = false;
+    /// Of that turn: its size, and when it will have passed the sender's port and this end's.
+    size_t turn_bytes = 0;
+    Instant sent_at;
+    Instant received_at;
     uint64_t received_bytes = 0;
     /// Between hosts: how many weighted bytes have reached each step of their way to this end.
     uint64_t pushed = 0;
@@ -93,6 +97,19 @@ class Connection : public std::enable_shared_from_this<Connection> {
   void reset(size_t side) {
     drop_inbound(side);
     push(side, Item::kClose);
+  }
+
+  /// Call it again whenever the turn's times change.
+  void await_turn(size_t side) {
+    const auto ends_at = [](const End& end) { return std::max(end.sent_at, end.received_at); };
+    world_.at(std::max(ends_at(ends.at(side)), world_.now),
+              [self = shared_from_this(), side, ends_at] {
+                End& end = self->ends.at(side);
+                if (!end.on_the_wire || ends_at(end) > self->world_.now) return;
+                end.on_the_wire = false;
+                end.received_bytes += end.turn_bytes;
+                self->pump(side);
+              });
   }
 
   std::array<End, 2> ends;
@@ -175,13 +192,10 @@ class Connection : public std::enable_shared_from_this<Connection> {
       bytes += part;
     }
     end.on_the_wire = true;
-    world_.at(std::max(ends.at(1 - side).process->outward.carry(world_.now, bytes),
-                       end.process->inward.carry(world_.now, bytes)),
-              [self = shared_from_this(), side, bytes] {
-                self->ends.at(side).on_the_wire = false;
-                self->ends.at(side).received_bytes += bytes;
-                self->pump(side);
-              });
+    end.turn_bytes = bytes;
+    end.sent_at = ends.at(1 - side).process->outward.carry(world_.now, bytes);
+    end.received_at = end.process->inward.carry(world_.now, bytes);
+    await_turn(side);
   }
 
   void pump(size_t side) {
@@ -295,6 +309,29 @@ void retry_connections(World::State& world) {
       if (!connection->ends.at(side).inbound.empty()) {
         connection->pump_at(world.now + world.latency(), side);
       }
+    }
+  }
+}
+
+void set_rate(World::State& world, Process& process, double bytes_per_second) {
+  const double stretch =
+      bytes_per_second == 0 ? 0 : process.outward.bytes_per_second / bytes_per_second;
+  const auto retime = [&](Instant& at) {
+    if (at > world.now) at = world.now + duration_cast<Duration>((at - world.now) * stretch);
+  };
+  for (Wire* wire : {&process.outward, &process.inward}) {
+    wire->bytes_per_second = bytes_per_second;
+    retime(wire->free_at);
+  }
+  for (const auto& weak : world.connections) {
+    const auto connection = weak.lock();
+    for (const size_t side : {0U, 1U}) {
+      if (!connection || !connection->ends.at(side).on_the_wire) continue;
+      Connection::End& end = connection->ends.at(side);
+      const bool sends = connection->ends.at(1 - side).process == &process;
+      if (sends) retime(end.sent_at);
+      if (end.process == &process) retime(end.received_at);
+      if (sends || end.process == &process) connection->await_turn(side);
     }
   }
 }

@@ -84,6 +84,8 @@ struct World::State {
 std::unique_ptr<Link> dial(World::State& world, Process& from, const Address& to);
 /// Delivers whatever a pause, a cut or a silent death has been holding up.
 void retry_connections(World::State& world);
+/// Gives the process's port another rate, also for what is already on its wires.
+void set_rate(World::State& world, Process& process, double bytes_per_second);
 void reset_connections(World::State& world, const Process& process);
 
 std::unique_ptr<MetaStore> make_etcd_client(World::State& world, Process& process);

@@ -66,6 +66,18 @@ TEST(World, OnlyASilentDeathGoesUnnoticed) {
   }
 }
 
+TEST(World, ANewRateHoldsForWhatIsAlreadyOnTheWire) {
+  Pair pair(3);
+  pair.world.set_bandwidth("server", 1e3);
+  pair.link->send(Report{.name = std::string(10'000, 'b')});
+  pair.world.run_for(1s);
+  pair.world.set_bandwidth("server", 1e4);
+  pair.world.run_for(850ms);
+  EXPECT_EQ(pair.heard.size(), 0);
+  pair.world.run_for(100ms);
+  EXPECT_EQ(pair.heard.size(), 10'000);
+}
+
 TEST(World, LinksShareALimitedWire) {
   Pair pair(3);
   pair.world.set_bandwidth("server", 1e6);

@@ -293,8 +293,8 @@ TEST(WhileNoNodeReachesTheLog, TheRootsDoNotReplaceEachOther) {
 // The sources go on sending for longer than the tree is given.
 TEST(AfterTheNodesPortsWereFull, StandInsDoNotKeepThemFull) {
   spdlog::set_level(spdlog::level::off);
-  for (const uint64_t seed : seeds_with(true, 3)) {
-    Cluster cluster(seed, size_t{60} * 38);
+  for (const uint64_t seed : seeds_with(true, 6)) {
+    Cluster cluster(seed, size_t{60} * 14);
     ASSERT_TRUE(cluster.start());
     sim::World& world = cluster.world();
     const auto set_ports = [&](double bytes_per_second) {
@@ -309,7 +309,7 @@ TEST(AfterTheNodesPortsWereFull, StandInsDoNotKeepThemFull) {
     ASSERT_TRUE(cluster.await_frame_state(
         [](const FrameState& frame_state) { return frame_state.open.size() > 30; }, {}));
     EXPECT_TRUE(cluster.await_frame_state(
-        [](const FrameState& frame_state) { return frame_state.open.empty(); }, 20s))
+        [](const FrameState& frame_state) { return frame_state.open.empty(); }, 5s))
         << "seed " << seed;
     cost_of(cluster);
   }
