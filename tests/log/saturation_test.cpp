@@ -104,5 +104,47 @@ TEST_F(SaturationTest, ReadersCatchUpAfterAnOutageAsFastAsTheirPortsAllow) {
   expect_on_time_and_little_sent_twice();
 }
 
+TEST(AMachineWhosePortWasFull, TakesInEachEntryOnceForItsLogNodeAndAllItsReaders) {
+  constexpr size_t kEntryBytes = 100'000;
+  constexpr double kNeed = 10 * kEntryBytes;
+  std::map<Address, sim::Host> hosts;
+  sim::Host& narrow = hosts["log-0"];
+  sim::World world(1);
+  for (const char* process : {"log-0", "log-1", "log-2", "writer"}) {
+    world.place(process, hosts[process]);
+  }
+  const sim::LogNodes logs(world);
+  Roster roster = logs.roster();
+  roster.near = {"log-0"};
+  size_t delivered = 0;
+  std::vector<TestReader> readers(kReaders);
+  for (size_t number = 0; TestReader & one : readers) {
+    const Address address = fmt::format("reader-{}", number++);
+    world.place(address, narrow);
+    one.client = make_client(world.add_client(address), roster);
+    one.reader = one.client->read({.stream = kStream, .slice = {.whole = true}},
+                                  [&](const Delivery& /*delivery*/) { ++delivered; });
+  }
+  const auto client = make_client(world.add_client("writer"), logs.roster());
+  bool open = false;
+  const auto writer =
+      client->write(kStream, {[&](Offset /*next*/, const auto& /*last*/) { open = true; },
+                              [](Offset /*end*/) {}, [] { ADD_FAILURE(); }});
+  ASSERT_TRUE(world.run_until([&] { return open; }, 5s));
+
+  size_t written = 0;
+  for (const auto& [width, entries] : {std::pair(1.5, 20), {0.3, 40}, {1.5, 100}}) {
+    narrow.bytes_per_second = width * kNeed;
+    for (int entry = 0; entry < entries; ++entry, ++written) {
+      writer->append({.wakes = true, .body = Bytes(std::vector<uint8_t>(kEntryBytes))});
+      world.run_for(100ms);
+    }
+  }
+  world.run_for(150ms);
+  EXPECT_EQ(delivered, written * kReaders);
+  EXPECT_LT(static_cast<double>(narrow.carried_bytes) / static_cast<double>(written * kEntryBytes),
+            1.25);
+}
+
 }  // namespace
 }  // namespace halvard::log

@@ -81,8 +81,9 @@ TEST_F(PieceSimulation, ALatePieceIsSentElsewhere) {
 }
 
 /// How the same 300 batches of 1 to 16 small blocks travel, if the source begins with a silence.
-std::map<std::string, uint64_t> seen_after(Duration silence) {
+std::map<std::string, uint64_t> seen_after(Duration silence, double bytes_per_second = 0) {
   Site site(1, 6, 300, 32);
+  site.world().set_bandwidth(site.source(), bytes_per_second);
   site.world().set_paused(site.source(), true);
   site.world().run_for(silence);
   site.world().set_paused(site.source(), false);
@@ -96,6 +97,12 @@ TEST_F(PieceSimulation, OfABacklogOnlyTheLargerBatchesGoAsPieces) {
   auto backlog = seen_after(15s);
   EXPECT_GT(backlog["batch inline"], live["batch inline"] + 30);
   EXPECT_GT(backlog["batch as pieces"], 100U);
+}
+
+TEST_F(PieceSimulation, ABacklogThatIsShortOfBandwidthTravelsAsLiveBatchesDo) {
+  auto live = seen_after(0s);
+  auto backlog = seen_after(15s, 60e3);
+  EXPECT_LE(backlog["batch inline"], live["batch inline"] + 5);
 }
 
 std::vector<Address> ingests() {

@@ -22,6 +22,10 @@ using namespace source;
 // than so many batches wait, one must be so many times the least piece to go as pieces.
 constexpr size_t kBacklogBatches = 64;
 constexpr size_t kBacklogLeastPieces = 16;
+// That holds only while batches go so fast that their number is the limit: that many in this time.
+// Otherwise bytes are, and inline they would all pass the ingest's port. The backlog would then
+// keep itself going.
+constexpr Duration kBriskTime = 500ms;
 
 class Core final : public SourceCore {
  public:
@@ -236,7 +240,9 @@ class Core final : public SourceCore {
   void pop(Outcome::Fate fate, const std::string& reason) {
     const Waiting done = std::move(waiting_.front());
     waiting_.pop_front();
-    ++settled_;
+    if (++settled_ % kBacklogBatches == 0) {
+      brisk_ = env_.now() - std::exchange(counted_at_, env_.now()) < kBriskTime;
+    }
     buffered_bytes_ -= done.weight;
     if (sender_) sender_->forget_through(settled_);
     if (in_flight_ > 0) {
@@ -266,8 +272,8 @@ class Core final : public SourceCore {
   void offer_pieces() {
     if (!sender_ || ended_) return;
     offered_ = std::max(offered_, settled_);
-    const size_t least_bytes =
-        waiting_.size() > kBacklogBatches ? kBacklogLeastPieces * least_piece_bytes_ : 0;
+    const bool hurried = brisk_ && waiting_.size() > kBacklogBatches;
+    const size_t least_bytes = hurried ? kBacklogLeastPieces * least_piece_bytes_ : 0;
     while (offered_ - settled_ < std::min(waiting_.size(), kMaxFlightParcels) &&
            sender_->has_room()) {
       const Batch& batch = waiting_[offered_++ - settled_].batch;
@@ -372,6 +378,9 @@ class Core final : public SourceCore {
   /// The last batch that it has been shown.
   uint64_t offered_ = 0;
   uint64_t least_piece_bytes_ = 0;
+  /// When it last settled a multiple of `kBacklogBatches`, and whether those had gone quickly.
+  Instant counted_at_;
+  bool brisk_ = false;
 
   Pending timer_;
   Pending hanging_up_;

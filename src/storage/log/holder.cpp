@@ -100,6 +100,8 @@ void Holder::append(Append request, Answer answer) {
     stream.early.emplace_back(std::move(request), std::move(answer));
     return note_membership(stream);
   }
+  stream.replica.appended_end = request.entry.offset + 1;
+  stream.replica.fed_until = env_.now() + kSilenceLimit / 2;
   // The fence is checked again after the sync, so that fencing never has to wait for the disk.
   Answer acknowledge = [this, &stream, answer = std::move(answer),
                         writer = Append{request.id, request.segment}](Stored stored) {

@@ -124,6 +124,7 @@ void Peers::dial(Peer& peer) {
 
 void Peers::drop(Peer& peer) {
   peer.link_.reset();
+  peer.timed_at_.reset();
   peer.redial_delay_ = std::clamp(2 * peer.redial_delay_, kLeastWait / 2, kRetryPause);
   peer.redial_ = env_.after(peer.redial_delay_, [this, &peer] { dial(peer); });
   if (std::exchange(peer.connected_, false)) announce(peer);
@@ -148,6 +149,7 @@ void Peers::on_message(Peer& peer, const Message& message) {
       [&](Fetched reply) { route(std::move(reply)); },
       [&](Pong pong) {
         peer.status_ = pong;
+        if (const auto at = std::exchange(peer.timed_at_, {})) peer.round_trip_ = env_.now() - *at;
         peer.redial_delay_ = {};
         if (!std::exchange(peer.connected_, true)) announce(peer);
       });
@@ -178,11 +180,37 @@ void Peers::tick() {
     peer.unwanted_for_ = wanted ? Duration{} : peer.unwanted_for_ + kTick;
     if (wanted || (peer.connected_ && peer.unwanted_for_ < kUnusedLinkLimit)) {
       look_after(peer);
+      time_round_trip(peer);
     } else {
       peer = Peer(peer.address(), peer.index(), peer.archiver());
     }
   }
   tell_listeners([](Listener& listener) { listener.on_tick(); });
+}
+
+bool Peers::is_near(const Peer& peer) const {
+  return std::ranges::count(roster_.near, peer.address()) > 0;
+}
+
+bool Peers::port_is_full() {
+  const Instant now = env_.now();
+  timing_until_ = now + kSilenceLimit;
+  bool any = false;
+  for (const Peer& peer : peers_) {
+    if (!peer.connected_ || peer.archiver() || is_near(peer)) continue;
+    if (std::max(peer.round_trip_, now - peer.timed_at_.value_or(now)) < kLeastWait) return false;
+    any = true;
+  }
+  return any;
+}
+
+void Peers::time_round_trip(Peer& peer) {
+  if (env_.now() >= timing_until_) {
+    peer.round_trip_ = {};
+  } else if (peer.connected_ && !peer.timed_at_ && !peer.archiver() && !is_near(peer)) {
+    peer.timed_at_ = env_.now();
+    peer.send(Ping{});
+  }
 }
 
 // Silence is counted in ticks, so that a pause of this process does not condemn its peers.

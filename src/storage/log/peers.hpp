@@ -66,6 +66,9 @@ class Peer {
   Duration silence_{};
   Duration link_silence_{};
   Duration silence_limit_{};
+  /// When it was sent a timed ping that it has not answered, and how long the last one took.
+  std::optional<Instant> timed_at_;
+  Duration round_trip_{};
   Duration redial_delay_{};
   Pending redial_;
 };
@@ -112,6 +115,11 @@ class Peers {
   uint64_t roster_changes() const { return roster_changes_; }
   /// A node that one reader has found late is passed over by the process's other readers.
   PeerDelays& read_delays() { return read_delays_; }
+  /// Whether it is a log node on this machine.
+  bool is_near(const Peer& peer) const;
+  /// Whether every log node on another machine answers late, which shows a queue at this machine's
+  /// port. Answers are timed only while somebody keeps asking, so at first it says no.
+  bool port_is_full();
   HedgeBudget& hedge_budget() { return hedge_budget_; }
 
   /// The first `kFollowers` of `preferred_nodes`, and more if those that are silent leave no spare.
@@ -144,6 +152,7 @@ class Peers {
   void tell_listeners(const std::function<void(Listener&)>& tell);
   void tick();
   void look_after(Peer& peer);
+  void time_round_trip(Peer& peer);
 
   Env& env_;
   Roster roster_;
@@ -158,6 +167,7 @@ class Peers {
   PeerDelays read_delays_{env_, kLeastWait};
   HedgeBudget hedge_budget_{kHedgeBurst};
   uint64_t ticks_ = 0;
+  Instant timing_until_;
   Pending tick_;
 };
 

@@ -146,6 +146,10 @@ void ReaderService::pump(Subscription& subscription) {
     const bool waits = (request.seek ? Offset{} : request.from) >= subscription.due;
     if (waits && !served_streams_.is_archive()) break;
     if (!waits && !has_room(subscription)) break;
+    if (!waits && is_coming(subscription)) {
+      notify(subscription, kWholeReadBytes);
+      break;
+    }
     if (waits || !serve_next(subscription)) send_missing(subscription);
   }
   if (subscription.noticed_moves != subscription.replica->moves) {
@@ -160,6 +164,17 @@ void ReaderService::pump(Subscription& subscription) {
     subscription.late_notice =
         served_streams_.env().after(kRetryPause, [this, &subscription] { notify(subscription); });
   }
+}
+
+bool ReaderService::is_coming(const Subscription& subscription) const {
+  const Subscribe& request = subscription.request;
+  const Replica& replica = *subscription.replica;
+  if (request.seek || request.from < replica.coming_from(served_streams_.env().now()) ||
+      replica.find_recent(request.from) != nullptr) {
+    return false;
+  }
+  const std::optional<store::SegmentId> segment = replica.segment_at(request.from);
+  return segment && !contains(served_streams_.store().held(*segment), request.from);
 }
 
 bool ReaderService::has_room(Subscription& subscription) {

@@ -80,6 +80,8 @@ class ReaderService {
   void review(Subscription& subscription);
   void pump(Subscription& subscription);
   /// If the link has none, the subscription waits its turn.
+  /// Whether its next entry is still on its way from the writer.
+  bool is_coming(const Subscription& subscription) const;
   bool has_room(Subscription& subscription);
   void resume();
   bool serve_next(Subscription& subscription);

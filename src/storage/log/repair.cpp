@@ -169,6 +169,7 @@ bool Repair::start_job() {
     const Replica& replica = holder_.replica(name);
     for (store::OffsetRange hole : holes(name)) {
       if (name == cursor_.first) hole.begin = std::max(hole.begin, cursor_.second);
+      hole.end = std::min(hole.end, replica.coming_from(env().now()));
       if (hole.begin >= hole.end) continue;
       const Segment& segment = *replica.view.chain.segment_at(hole.begin);
       // It came from the writer, and this disk is slow.

@@ -25,6 +25,9 @@ struct Replica {
   Offset released;
   /// Of all the bodies that have come, which tells a subscription how much has piled up.
   uint64_t received_bytes = 0;
+  /// One past the last entry that a writer has sent, and until when more is expected of it.
+  Offset appended_end;
+  Instant fed_until;
   /// As in `Synced`.
   uint64_t quorum = 0;
   /// The nodes that the chain names, and how often they, `quorum` or the epoch have changed.
@@ -36,6 +39,12 @@ struct Replica {
 
   /// Whether the writer sends to this node.
   bool member() const { return quorum != 0; }
+  /// The entries from here on are on their way from the writer, though the others may have
+  /// committed them. To get them elsewhere would bring them twice through a port that is already
+  /// too slow.
+  Offset coming_from(Instant now) const {
+    return member() && now < fed_until ? appended_end : Offset::max();
+  }
   /// The commit point, and on from there as far as this member has acknowledged without a gap.
   Offset synced_end() const;
   /// One past the last synced entry that wakes, or `released` if that is further.

@@ -42,6 +42,10 @@ void Subscriptions::on_tick() {
   if (serving_ == nullptr) sources_.forgive();
   sources_.review(serving_, behind() && !buffering_());
   ranked_ = assigned_ = false;
+  if (serving_ != nullptr && !peers_.is_near(*serving_->peer) && !serving_->peer->archiver() &&
+      beside_full_port() != nullptr && !std::exchange(turn_.stopping, true)) {
+    serving_->peer->send(Stop{id_, turn_.number});
+  }
   supervise();
 }
 
@@ -65,7 +69,10 @@ bool Subscriptions::on_missing(Source& source, const Missing& missing) {
 void Subscriptions::on_notice(Source& source, Notice notice) {
   if (std::exchange(source.member, notice.member) != notice.member) assigned_ = false;
   if (!notice.nodes.empty()) sources_.learn(source, std::move(notice.nodes));
-  if (notice.coming_bytes != 0 && &source == serving_) turn_.announced = true;
+  if (notice.coming_bytes != 0 && &source == serving_) {
+    turn_.announced = true;
+    turn_.served_at = peers_.env().now();
+  }
   note_progress_of(source, notice.end, notice.synced);
 }
 
@@ -93,6 +100,7 @@ bool Subscriptions::on_batch(Source& source, const Batch& batch, store::OffsetRa
   }
   if (!current) return !buffering_() && range.begin <= next() + kMaxEntriesAhead;
   turn_.sent = range.end;
+  turn_.served_at = peers_.env().now();
   turn_.announced = false;
   return true;
 }
@@ -117,7 +125,7 @@ void Subscriptions::on_caught_up() {
   if (serving_ == nullptr || turn_.stopping || ranked_) return;
   Source* const best = sources_.best([](const Source& /*source*/) { return true; });
   ranked_ = best == serving_;
-  if (!ranked_ && best->has() >= next()) serve_from(*best);
+  if (!ranked_ && best->has() >= next() && !waits_for_port()) serve_from(*best);
 }
 
 void Subscriptions::supervise() {
@@ -134,8 +142,23 @@ void Subscriptions::supervise() {
   lag_before_wait_ = lag();
   begin_wait(false);
   hedge_.emplace(peers_.env(), patience_, peers_.hedge_budget(),
-                 Hedge::Work{.ask_another = [this] { on_late(); },
+                 Hedge::Work{.moved_since = [this](Instant /*since*/) { return waits_for_port(); },
+                             .ask_another = [this] { on_late(); },
                              .unattended = [this] { return serving_ == nullptr; }});
+}
+
+Source* Subscriptions::beside_full_port() {
+  const auto near = std::ranges::find_if(sources_, [this](const Source& source) {
+    const Peer& peer = *source.peer;
+    return source.member && !source.tried && peer.connected() && peer.alive() &&
+           peers_.is_near(peer);
+  });
+  return near != sources_.end() && peers_.port_is_full() ? &*near : nullptr;
+}
+
+bool Subscriptions::waits_for_port() {
+  return serving_ != nullptr && serving_ == beside_full_port() &&
+         peers_.env().now() - turn_.served_at < kSilenceLimit / 3;
 }
 
 void Subscriptions::begin_wait(bool ping) {
@@ -181,6 +204,7 @@ Source* Subscriptions::candidate() {
     if (source.tried) return false;
     return source.peer->archiver() ? behind() : !behind() || source.has() > next();
   };
+  if (Source* const near = next_ ? beside_full_port() : nullptr) return near;
   if (behind() && sources_.best(fit) == nullptr) sources_.add_archivers();
   return sources_.best(fit);
 }
@@ -211,7 +235,7 @@ void Subscriptions::serve_from(Source& source) {
   source.copies.reset();
   source.credits_owed.clear();
   assigned_ = false;
-  turn_ = {.number = turn_.number + 1};
+  turn_ = {.number = turn_.number + 1, .served_at = peers_.env().now()};
   begin_wait(false);
   Subscribe request = subscription();
   request.turn = turn_.number;

@@ -10,7 +10,8 @@ namespace halvard::log {
 
 /// Decides what one reader asks of whom. One node serves it, a second sends copies of small
 /// entries, and the others send notices. When a committed entry has not come, a hedge turns to
-/// another node.
+/// another node. But while its machine's port is full it keeps to the node on that machine, since
+/// reading from afar would take the bandwidth that this node lacks.
 class Subscriptions {
  public:
   /// `id` is the reader's. `buffering` says whether it holds entries that it could deliver.
@@ -45,6 +46,8 @@ class Subscriptions {
     Offset sent;
     /// It has announced a batch that will take a while.
     bool announced = false;
+    /// When it began, or the node last sent or announced a batch.
+    Instant served_at;
     bool stopping = false;
     /// Its link's count of bytes when the present wait began, and whether it was pinged then.
     uint64_t bytes_before_wait = 0;
@@ -55,6 +58,8 @@ class Subscriptions {
   uint64_t lag() const { return behind() ? committed_ - next() : 0; }
   void note_progress_of(Source& source, Offset end, const Synced& synced);
   void on_caught_up();
+  Source* beside_full_port();
+  bool waits_for_port();
   void begin_wait(bool ping);
   void on_late();
   void turn_away();
