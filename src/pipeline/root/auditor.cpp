@@ -2,6 +2,8 @@
 
 #include <spdlog/spdlog.h>
 
+#include "runtime/durations.hpp"
+
 namespace halvard::root {
 namespace {
 
@@ -40,14 +42,32 @@ Auditor::Auditor(Context& context, Appender& appender, const Follower& follower)
       follower_(follower),
       editor_(context.env, *context.log, context.instrument),
       importer_(context.env, editor_, context.instrument),
-      progressed_at_(context.env.now()) {}
+      progressed_at_(context.env.now()) {
+  watch_etcd();
+}
+
+void Auditor::watch_etcd() {
+  watching_ = context_.env.after(kLongestWait / 4, [this] {
+    const auto note = [this](bool answered) {
+      lacks_etcd_ = !answered;
+      watch_etcd();
+    };
+    if (editor_.trouble().empty()) return note(true);
+    watching_ = context_.env.meta().get_latest(
+        context_.instrument.name, [note](const auto& answer) { note(answer.has_value()); });
+  });
+}
+
+bool Auditor::awaits_audit(const RunSummary& run) const {
+  return run.totals_at && run.plan.end && appender_.frame_state().runs.contains(run.plan.id);
+}
 
 // An earlier root may have catalogued the run and then died. Its events may have been deleted
 // since, and a second audit would then be impossible.
 void Auditor::advance() {
   if (run_ != kNoRun) return;
   for (const auto& [id, run] : follower_.frame_state().runs) {
-    if (!run.totals_at || !run.plan.end || !appender_.frame_state().runs.contains(id)) continue;
+    if (!awaits_audit(run)) continue;
     run_ = id;
     progressed_at_ = context_.env.now();
     step_ = editor_.edit(
@@ -78,20 +98,41 @@ void Auditor::audit(const RunSummary& run) {
     verdict.audit = Audit::kImpossible;
     return save(verdict);
   }
+  summing_ = run;
+  ask_for_sum(run);
+  const Pulse horizon = run.plan.begin + kMaxWindowsAsked * context_.instrument.window_pulses;
+  for (const auto& [id, later] : follower_.frame_state().runs) {
+    if (sums_.size() >= kMaxRunsAsked) break;
+    if (awaits_audit(later) && later.lost.empty() && later.plan.end <= horizon) ask_for_sum(later);
+  }
+  compare_if_summed();
+}
+
+void Auditor::ask_for_sum(const RunSummary& run) {
+  const auto [place, is_new] = sums_.try_emplace(run.plan.id);
+  if (!is_new) return;
+  Sum& sum = place->second;
   const tree::SumRequest request{{}, run.plan.id, run.plan.begin, run.plan.end.value_or(Pulse{})};
-  summing_ = sum_all_shares(context_, request, [this, run](std::optional<tree::SumReply> sum) {
-    auto verdict = std::make_shared<RunSummary>(run);
-    step_ = context_.env.offload(
-        [verdict, sum = std::move(sum), ours = follower_.copy_of_totals(run.plan.id)] {
-          Totals theirs;
-          const bool equal = sum && theirs.add(sum->counts) &&
-                             comparable(theirs, *verdict) == comparable(ours, *verdict);
-          verdict->audit = equal ? Audit::kEqual : Audit::kDifferent;
-          if (sum && sum->gone) verdict->audit = Audit::kImpossible;
-        },
-        [this, verdict] { save(*verdict); });
-    summing_.reset();
+  sum.query = sum_all_shares(context_, request, [this, &sum](std::optional<tree::SumReply> reply) {
+    sum.reply = std::move(reply);
+    const auto answered = std::move(sum.query);
+    compare_if_summed();
   });
+}
+
+void Auditor::compare_if_summed() {
+  if (!summing_ || sums_.at(run_).query) return;
+  auto verdict = std::make_shared<RunSummary>(std::move(*summing_));
+  summing_.reset();
+  step_ = context_.env.offload(
+      [verdict, sum = std::move(sums_.at(run_).reply), ours = follower_.copy_of_totals(run_)] {
+        Totals theirs;
+        const bool equal = sum && theirs.add(sum->counts) &&
+                           comparable(theirs, *verdict) == comparable(ours, *verdict);
+        verdict->audit = equal ? Audit::kEqual : Audit::kDifferent;
+        if (sum && sum->gone) verdict->audit = Audit::kImpossible;
+      },
+      [this, verdict] { save(*verdict); });
 }
 
 void Auditor::save(const RunSummary& run) {
@@ -115,6 +156,7 @@ void Auditor::retire(const RunSummary& run) {
                   run.plan.id);
   }
   appender_.append({.retired = run});
+  sums_.erase(run.plan.id);
   run_ = kNoRun;
   advance();
 }

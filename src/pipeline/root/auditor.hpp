@@ -20,17 +20,34 @@ std::unique_ptr<tree::SumQuery> sum_all_shares(
 /// after that are added to its record.
 class Auditor {
  public:
+  /// The sums of so many runs, which together last at most so many windows, are asked for at once.
+  /// A node then replays them in one pass. A pass for each short run would never catch up.
+  static constexpr size_t kMaxRunsAsked = 32;
+  static constexpr uint64_t kMaxWindowsAsked = 128;
+
   Auditor(Context& context, Appender& appender, const Follower& follower);
 
   /// Call it whenever the follower has applied a commit.
   void advance();
+  /// Whether the catalogue is held up, and etcd does not answer this root.
+  bool lacks_etcd() const { return lacks_etcd_; }
   void add_to(Report& report) const;
 
  private:
+  struct Sum {
+    /// Null once it is answered.
+    std::unique_ptr<tree::SumQuery> query;
+    std::optional<tree::SumReply> reply;
+  };
+
+  bool awaits_audit(const RunSummary& run) const;
+  void ask_for_sum(const RunSummary& run);
   void audit(const RunSummary& run);
+  void compare_if_summed();
   void save(const RunSummary& run);
   void retire(const RunSummary& run);
   void save_late();
+  void watch_etcd();
 
   Context& context_;
   Appender& appender_;
@@ -40,10 +57,14 @@ class Auditor {
   /// The run whose turn it is, if any.
   RunId run_ = kNoRun;
   Instant progressed_at_;
-  std::unique_ptr<tree::SumQuery> summing_;
+  /// That run, while it waits for its sum.
+  std::optional<RunSummary> summing_;
+  std::map<RunId, Sum> sums_;
   Pending step_;
   std::optional<catalogue::LateWriter> saving_late_;
   uint64_t audits_failed_ = 0;
+  bool lacks_etcd_ = false;
+  Pending watching_;
 };
 
 }  // namespace halvard::root

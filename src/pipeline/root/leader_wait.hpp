@@ -24,6 +24,12 @@ class LeaderWait {
     peak_at_ = now;
   }
 
+  /// It becomes twice what it is, or twice `delay` if that is longer.
+  void double_up(Duration delay, Instant now) {
+    peak_ = std::min(2 * std::max(value(now), delay), most_) - least_;
+    peak_at_ = now;
+  }
+
   /// What it has grown by is halved in four times the most that it can be.
   Duration value(Instant now) const {
     const double left = std::exp2(-to_seconds(now - peak_at_) / to_seconds(4 * most_));

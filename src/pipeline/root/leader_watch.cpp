@@ -29,8 +29,9 @@ LeaderWatch::Waits::Waits(Duration window_period, Instant now)
   for_leader.allow_for(kLongestWait, now);
 }
 
-void LeaderWatch::Waits::note_lost_lead(Instant now) {
-  for (LeaderWait* wait : {&for_leader, &for_log}) wait->allow_for(wait->value(now) / 2, now);
+void LeaderWatch::Waits::note_lost_lead(Duration uncommitted_for, Instant now) {
+  for_leader.double_up({}, now);
+  for_log.double_up(uncommitted_for, now);
 }
 
 std::optional<Duration> LeaderWatch::Clock::await(std::optional<Owed> next, Instant now) {
@@ -51,6 +52,16 @@ LeaderWatch::LeaderWatch(Env& env, const Instrument& instrument, uint32_t index,
     if (other != index) connect(peers_.emplace_back(Peer{other}));
   }
   arm();
+  time_own_turn();
+}
+
+// A root that waits for a core hears the leader late, and the leader may wait as long.
+void LeaderWatch::time_own_turn() {
+  const Duration period = std::max(instrument_.window_period(), 4 * kLeastWait);
+  turn_ = env_.after(period, [this, due = env_.now() + period] {
+    waits_.for_leader.allow_for(env_.now() - due, env_.now());
+    time_own_turn();
+  });
 }
 
 void LeaderWatch::connect(Peer& peer) {
@@ -82,7 +93,18 @@ void LeaderWatch::hear(Peer& peer, const LeaderProgress& progress) {
   heard_at_ = env_.now();
   next_word_at_ =
       env_.now() + std::clamp(Duration(progress.next_within_ns), Duration{}, kLongestWait);
+  if (!progress.lacks_etcd) asking_etcd_.cancel();
+  if (progress.lacks_etcd && !asking_etcd_.waiting()) check_own_etcd(false);
   review();
+}
+
+// It asks twice, so that a leader has time to notice an etcd that is back for everybody.
+void LeaderWatch::check_own_etcd(bool answered_before) {
+  asking_etcd_ = env_.meta().get_latest(instrument_.name, [=, this](const auto& answer) {
+    const bool answered = answer.has_value();
+    if (answered && answered_before) return std::function(take_over_)("the leader lacks etcd");
+    asking_etcd_ = env_.after(2 * kLongestWait, [=, this] { check_own_etcd(answered); });
+  });
 }
 
 void LeaderWatch::update(const Readiness& own) {

@@ -39,8 +39,9 @@ class LeaderWatch {
   /// What a root has learnt. It outlasts each watch.
   struct Waits {
     Waits(Duration window_period, Instant now);
-    /// Roots that keep replacing each other do so ever more slowly.
-    void note_lost_lead(Instant now);
+    /// Roots that keep replacing each other do so ever more slowly. And if the log kept this one
+    /// waiting, it may keep the next as long.
+    void note_lost_lead(Duration uncommitted_for, Instant now);
 
     LeaderWait for_leader;
     LeaderWait for_log;
@@ -71,6 +72,7 @@ class LeaderWatch {
     Instant since;
   };
 
+  void time_own_turn();
   void connect(Peer& peer);
   void redial_after(Peer& peer, Duration delay);
   void hear(Peer& peer, const LeaderProgress& progress);
@@ -79,6 +81,7 @@ class LeaderWatch {
   std::pair<Instant, std::string_view> deadline() const;
   void arm();
   void check_own_delay(Instant due);
+  void check_own_etcd(bool answered_before);
 
   Env& env_;
   const Instrument& instrument_;
@@ -105,7 +108,9 @@ class LeaderWatch {
   /// How far the leader had come when this root fell behind it, and when that was.
   std::optional<std::pair<Pulse, Instant>> trailing_;
   Pending timer_;
+  Pending turn_;
   Pending checking_;
+  Pending asking_etcd_;
 };
 
 }  // namespace halvard::root

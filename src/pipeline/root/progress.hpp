@@ -34,8 +34,10 @@ struct LeaderProgress {
   uint64_t largest_bytes = 0;
   /// It sends the next of these within this time.
   int64_t next_within_ns = 0;
+  /// Its runs wait for the catalogue, and it cannot reach etcd.
+  bool lacks_etcd = false;
   MSGPACK_DEFINE(complete_before, published, saved, publishing, saving, held, idle, largest_bytes,
-                 next_within_ns)
+                 next_within_ns, lacks_etcd)
 };
 
 /// Tells the standbys of each step, and repeats the last if no other follows.

@@ -31,7 +31,8 @@ Root::Term::Term(Root& root)
       saver(root.context_, root.follower_, root.prepared_->published.unsaved()),
       appender(*root.summaries_.writer, root.summaries_.opened_at.value(), saver,
                root.prepared_->published.frame_state(), [&root] { root.progress_.note_step(); }),
-      publisher(root.context_, root.prepared_->gathering, appender, root.max_open_windows_) {}
+      publisher(root.context_, root.prepared_->gathering, appender, root.max_open_windows_),
+      committed_at(root.context_.env.now()) {}
 
 Root::Root(Env& env, const Instrument& instrument, const log::Roster& roster, uint32_t index,
            size_t max_open_windows)
@@ -61,12 +62,14 @@ void Root::stand_by() {
 
 void Root::step_down() {
   spdlog::info("another root has taken over");
+  const Instant now = context_.env.now();
+  const bool waited = term_ && term_->appender.has_uncommitted();
+  waits_.note_lost_lead(waited ? now - term_->committed_at : Duration{}, now);
   // A leader's frame state may hold commits that never will be.
   if (std::exchange(term_, nullptr)) prepared_.reset();
   summaries_ = {};
   frames_ = {};
   follower_.set_reading(true);
-  waits_.note_lost_lead(context_.env.now());
   stand_by();
   advance();
 }
@@ -84,6 +87,7 @@ void Root::take_over(std::string_view why) {
     advance();
   };
   const auto on_committed = [this](Offset end) {
+    term_->committed_at = context_.env.now();
     term_->appender.on_committed(end);
     term_->publisher.advance();
   };
@@ -227,7 +231,8 @@ std::optional<LeaderProgress> Root::progress() const {
       .saving = !term_->saver.is_started() || frames_.writer->uncommitted_bytes() > 0,
       .held = publisher.at_limit() || !publisher.has_room(),
       .idle = !prepared_->gathering.followed(),
-      .largest_bytes = term_->saver.largest_bytes()};
+      .largest_bytes = term_->saver.largest_bytes(),
+      .lacks_etcd = term_->controller && term_->controller->lacks_etcd()};
 }
 
 void Root::admit(std::unique_ptr<Link> link, const Message& first) {

@@ -46,6 +46,8 @@ class Root : public Role {
     /// It starts with the saver.
     std::optional<RunController> controller;
     Pending idle;
+    /// When it began, or its summaries last committed.
+    Instant committed_at;
   };
 
   void stand_by();

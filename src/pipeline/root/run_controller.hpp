@@ -22,6 +22,7 @@ class RunController {
 
   /// Call it whenever the follower has applied a commit.
   void advance();
+  bool lacks_etcd() const { return auditor_.lacks_etcd(); }
   void add_to(Report& report) const { auditor_.add_to(report); }
 
  private:

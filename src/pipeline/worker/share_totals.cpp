@@ -1,5 +1,7 @@
 #include "pipeline/worker/share_totals.hpp"
 
+#include <ranges>
+
 #include "base/check.hpp"
 #include "pipeline/worker/snapshot.hpp"
 
@@ -29,13 +31,25 @@ void ShareTotals::add(const Task& task, const Counts& delta, Instant came_at) {
 
 void ShareTotals::begin_run(const Task& task) {
   if (run_ != kNoRun) {
-    if (ended_.size() >= kMaxEndedRuns) ended_.pop_front();
     ended_.push_back(pack());
+    forget_ended();
   }
   calming_.cancel();
   rebuild_.reset();
   run_ = task.run;
   known_ = {task.run_begin, task.run_begin};
+}
+
+void ShareTotals::forget_ended() {
+  size_t kept = 0;
+  size_t bytes = 0;
+  for (const Kept& ended : ended_ | std::views::reverse) {
+    for (const HistogramCounts& histogram : ended.totals.histograms) bytes += histogram.bins.size();
+    const bool awaited = ended.run > audited_ && kept < kMaxEndedRuns && bytes <= kMaxEndedBytes;
+    if (kept >= kLastEndedRuns && !awaited) break;
+    ++kept;
+  }
+  ended_.erase(ended_.begin(), ended_.end() - static_cast<ptrdiff_t>(kept));
 }
 
 // Gaps come from trouble, and many rebuilds at once would feed it with handshakes and old reads.
@@ -71,8 +85,9 @@ void ShareTotals::snapshot(const ResumePoint& barrier, Instant due) {
                       [this, &env, encode_it, put] { saving_ = env.offload(encode_it, put); });
 }
 
-std::optional<Kept> ShareTotals::find(const tree::SumRequest& request) const {
+std::optional<Kept> ShareTotals::find(const tree::SumRequest& request) {
   if (request.histogram) return std::nullopt;
+  audited_ = request.run;
   if (request.run == run_ && known_.end <= request.end) return pack();
   for (const Kept& ended : ended_) {
     if (ended.run == request.run && ended.end <= request.end) return ended;

@@ -23,8 +23,11 @@ struct Kept {
 /// barriers. Whatever it missed of the run, it rebuilds behind the live windows.
 class ShareTotals {
  public:
-  /// Ended runs' totals are kept for their audits.
-  static constexpr size_t kMaxEndedRuns = 4;
+  /// Ended runs' totals are kept for their audits. The last few always are, and earlier ones until
+  /// they have been asked for, as far as the two limits allow.
+  static constexpr size_t kLastEndedRuns = 4;
+  static constexpr size_t kMaxEndedRuns = 1024;
+  static constexpr size_t kMaxEndedBytes = size_t{8} << 20;
 
   /// `stagger` is how long after each barrier its snapshot is written.
   ShareTotals(WorkerContext& worker_context, ShareSet share, Duration stagger);
@@ -32,7 +35,7 @@ class ShareTotals {
   /// Windows that it has seen before are ignored.
   void add(const Task& task, const Counts& delta, Instant came_at);
   /// What it has of `request`'s run.
-  std::optional<Kept> find(const tree::SumRequest& request) const;
+  std::optional<Kept> find(const tree::SumRequest& request);
 
   bool rebuilding() const { return !known_.gaps.empty(); }
   /// When its totals were last saved or had nothing to save.
@@ -41,6 +44,7 @@ class ShareTotals {
 
  private:
   void begin_run(const Task& task);
+  void forget_ended();
   void skip_to(Pulse begin);
   void rebuild();
   Kept pack() const { return {run_, known_.end, known_.totals.to_counts(), known_.gaps}; }
@@ -54,6 +58,8 @@ class ShareTotals {
   Pending calming_;
   std::unique_ptr<Rebuild> rebuild_;
   std::deque<Kept> ended_;
+  /// The run whose audit asked last. Audits go in order.
+  RunId audited_ = kNoRun;
   Pending saving_;
   Instant saved_at_;
   uint64_t snapshots_ = 0;
