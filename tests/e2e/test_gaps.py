@@ -263,8 +263,10 @@ def test_a_frame_counts_the_readings_that_it_cannot_list_and_the_export_has_them
     beam.declare(range(12))
     beam.record(run)
 
-    frame = [one for one in cluster.frames() if one["run"] == run and not one["provisional"]][-1]
+    frames = cluster.frames()
+    frame = [one for one in frames if one["run"] == run and not one["provisional"]][-1]
     assert (frame["complete"], frame["written_off"]) == (False, True)
+    assert not any(one["complete"] for one in frames if one["first_pulse"] == frame["first_pulse"])
     assert frame["incomplete_sources"] == ["sample"]
     assert ([one["value"] for one in frame["readings"]], frame["unlisted_readings"]) == (
         [65],

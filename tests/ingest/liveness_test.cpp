@@ -1,4 +1,5 @@
 #include <gmock/gmock.h>
+#include <gtest/gtest-spi.h>
 
 #include "ingest/rig.hpp"
 
@@ -79,6 +80,12 @@ TEST_F(Liveness, AnOldCursorHidesNoCrashOfALifeWithoutOne) {
   live({whole(31)});
   live({{.closed = {60}}});
   EXPECT_EQ(not_live(), ranges({{2, 30}, {32, 60}}));
+}
+
+TEST_F(Liveness, OpenBugALifeThatProvesToHaveNoCursorIsNotLiveForWhatItSkipped) {
+  live({whole(0), {.cursor = Bytes::copy_of("here")}});
+  live({{.closed = {30}}, whole(30)});
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(not_live(), ranges({{1, 30}})), "not_live()");
 }
 
 TEST_F(Liveness, ASourceWithACursorIsTakenToResume) {

@@ -269,6 +269,43 @@ TEST_P(Spooling, ASpoolFromBeforeARestartOfTimingIsRefusedAndKept) {
   }
 }
 
+TEST_P(Spooling, ASpoolThatWasEmptyAtARestartOfTimingIsGoodForTheNewIds) {
+  start();
+  play(30);
+  settle();
+  close();
+  ASSERT_EQ(rig.command({.kind = Command::Kind::kRestartTiming}).error, "");
+  rig.play(rig.connect("timing"), 0, 60);
+  start();
+  set_away(true);
+  play(60);
+  close();
+  set_away(false);
+  start();
+  rig.world.run_for(5s);
+  EXPECT_EQ(failure, "");
+  uint64_t late = 0;
+  for (const Seen& seen : rig.stream("left")) late += seen.record.gaps.late;
+  EXPECT_EQ(late, 60 * kEvents);
+}
+
+TEST_P(Spooling, ALifeThatNeverJoinedLeavesNoOldIdsToTheNextEra) {
+  start();
+  play(60);
+  settle();
+  close();
+  start();
+  set_away(true);
+  play(60);
+  close();
+  set_away(false);
+  ASSERT_EQ(rig.command({.kind = Command::Kind::kRestartTiming}).error, "");
+  rig.play(rig.connect("timing"), 0, 6);
+  start();
+  rig.world.run_for(5s);
+  EXPECT_THAT(failure, HasSubstr("timing was restarted"));
+}
+
 TEST_P(Spooling, ASpoolThatWasEmptyWhenItWasPassedOverIsStillGood) {
   start();
   play(30);

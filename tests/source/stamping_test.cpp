@@ -24,7 +24,7 @@ class Thermometer {
               instrument.barrier_pulses = 10 * window_pulses;
             }),
         period_(static_cast<int64_t>(1e9 / pulse_hz)),
-        timing_(rig.connect("timing")),
+        timing_(&rig.connect("timing")),
         began_(rig.world.now()) {
     declare(0);
     rig.world.run_for(2s);
@@ -79,6 +79,19 @@ class Thermometer {
     EXPECT_GE(rig.stream("sensors").back().record.closed, rig.windows().back().begin);
   }
 
+  /// Timing signs off, and connects again with nothing to say.
+  void idle_timing() {
+    timing_runs = false;
+    rig.send(*timing_, {.sign_off = true});
+    timing_ = &rig.connect("timing");
+  }
+
+  size_t saved() const {
+    size_t count = 0;
+    for (const Seen& seen : rig.stream("sensors")) count += seen.record.readings.size();
+    return count;
+  }
+
   void set_log_paused(bool paused) {
     for (size_t node = 0; node < rig.logs.size(); ++node) {
       rig.world.set_paused(rig.logs.address(node), paused);
@@ -90,6 +103,9 @@ class Thermometer {
   IngestRig rig;
   bool timing_runs = true;
   bool tells_time = true;
+  Duration clock_error{};
+  /// How long after its end the timing system tells of a pulse, given how many came before it.
+  std::function<Duration(int64_t)> delay = [](int64_t /*index*/) { return Duration{}; };
 
  private:
   void declare(uint64_t index) {
@@ -97,16 +113,19 @@ class Thermometer {
       const Duration time = (began_ + period_ * index).time_since_epoch() + World::kWallOffset;
       const Pulse pulse{kFirst + index};
       if (timing_runs) {
-        timing_.core->send({.pulses = {{pulse, tells_time ? time.count() : 0}},
-                            .closed = pulse + 1,
-                            .jump = true});
+        const Batch batch{.pulses = {{pulse, tells_time ? (time + clock_error).count() : 0}},
+                          .closed = pulse + 1,
+                          .jump = true};
+        const Duration late = delay(static_cast<int64_t>(index));
+        if (late == Duration{}) timing_->core->send(batch);
+        if (late > Duration{}) rig.world.after(late, [this, batch] { timing_->core->send(batch); });
       }
       declare(index + 1);
     });
   }
 
   Duration period_;
-  Life& timing_;
+  Life* timing_;
   Instant began_;
   bool started_ = false;
   bool spooled_ = false;
@@ -249,6 +268,72 @@ TEST(Stamps, AreGivenWhileTimingStandsIfSomeoneWaitsForThem) {
   });
   EXPECT_GT(last->record.readings[0].value, stopped_at + 50);
   EXPECT_NEAR(last->record.readings[0].pulse.value, stopped_at, 6);
+}
+
+TEST(Stamps, AreGivenWhenTimingComesInBunchesFromAnotherClock) {
+  for (const int64_t bunch : {12, 60}) {
+    SCOPED_TRACE(bunch);
+    Thermometer beam;
+    beam.clock_error = 37s;
+    beam.delay = [bunch](int64_t index) { return (bunch - 1 - index % bunch) * 16'660us + 1us; };
+    beam.rig.world.run_for(2s);
+    beam.start();
+    beam.read(40, 203ms);
+    beam.expect_stamps_within(1);
+  }
+}
+
+TEST(Stamps, HoldWhileTimingCatchesUpSlowly) {
+  for (const bool tells_time : {true, false}) {
+    Thermometer beam;
+    beam.tells_time = tells_time;
+    beam.delay = [](int64_t index) {
+      return index < 300 ? Duration{} : std::max<Duration>(3s - (index - 300) * 2ms, {});
+    };
+    beam.start();
+    beam.read(320, 103ms);
+    beam.expect_stamps_within(2);
+  }
+}
+
+TEST(Stamps, HoldWhenTimingBeginsInAnOutage) {
+  Thermometer beam;
+  beam.start();
+  beam.idle_timing();
+  beam.rig.world.run_for(2s);
+  beam.set_log_paused(true);
+  beam.timing_runs = true;
+  beam.read(60, 103ms);
+  beam.set_log_paused(false);
+  beam.read(20, 103ms);
+  beam.expect_stamps_within(1);
+}
+
+TEST(Stamps, AreGivenAfterAnOutageInWhichTimingStayedIdle) {
+  Thermometer beam;
+  beam.start();
+  beam.idle_timing();
+  beam.read(5, 103ms);
+  EXPECT_EQ(beam.saved(), 5);
+  beam.set_log_paused(true);
+  beam.read(60, 103ms);
+  beam.set_log_paused(false);
+  EXPECT_TRUE(beam.rig.world.run_until([&] { return beam.saved() == 65; }, 12s));
+}
+
+TEST(Stamps, AreGivenBeforeARestartOfDeadTimingEndsTheLife) {
+  for (const bool spooled : {false, true}) {
+    Thermometer beam;
+    beam.start(spooled);
+    beam.read(10, 103ms);
+    beam.timing_runs = false;
+    beam.read(80, 103ms);
+    ASSERT_LT(beam.saved(), 20);
+    ASSERT_EQ(beam.rig.command({.kind = Command::Kind::kRestartTiming}).error, "");
+    beam.rig.world.run_for(4s);
+    EXPECT_EQ(beam.saved(), 90);
+    EXPECT_THAT(beam.failure, HasSubstr("timing was restarted"));
+  }
 }
 
 TEST(ASpoolOfReadings, IsRefusedAfterALifeWithoutIt) {

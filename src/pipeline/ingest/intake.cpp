@@ -2,6 +2,7 @@
 
 #include <utility>
 
+#include "pipeline/ingest/stragglers.hpp"
 #include "storage/pieces/receipts.hpp"
 
 namespace halvard::ingest {
@@ -10,6 +11,8 @@ namespace {
 constexpr Duration kHoldPoll = 20ms;
 /// A source that has left this much unread gets no more ticks.
 constexpr size_t kMaxTickBacklog = size_t{64} << 10;
+/// Timing is silent once a tick is overdue by this.
+constexpr Duration kTickSlack = 200ms;
 /// A pulse's time may be old, as in a backlog. One this far in the future means a wrong clock.
 constexpr Duration kClockTolerance = 60s;
 
@@ -124,8 +127,19 @@ bool Intake::era_is_over() const {
   return source_ != kTimingSource && stream_.entry_composer()->state().era < context_.timing.era;
 }
 
+/// Readings wait in their source while timing is silent. An idle tick makes it send them.
+bool Intake::in_last_call() {
+  const Instant now = context_.env.now();
+  if (last_call_ends_) return now < *last_call_ends_;
+  if (tick_.next == tick_.closed || now < next_tick_due_) return false;
+  last_call_ends_ = now + kLastCall;
+  last_call_ = context_.env.after(kLastCall, [this] { drain(); });
+  link_.send(source::Tick{tick_.closed, tick_.closed, tick_.period_ns, 0, tick_.time_ns});
+  return true;
+}
+
 void Intake::drain() {
-  if (era_is_over()) {
+  if (era_is_over() && !in_last_call()) {
     // The source learns what has happened when it opens again.
     stream_.entry_composer()->follow_restart(context_.timing.era);
     on_dropped();
@@ -270,15 +284,17 @@ void Intake::on_timing() {
 
 void Intake::send_tick() {
   const Instrument& instrument = context_.instrument;
-  if (instrument.sources[source_].kind != SourceKind::kSensors ||
+  if (instrument.sources[source_].kind != SourceKind::kSensors || last_call_ends_ ||
       link_.backlog_bytes() > kMaxTickBacklog)
     return;
   const TimingView& timing = context_.timing;
   const Pulse closed = timing.closed_in(stream_.entry_composer()->state().era);
   const uint64_t left = instrument.window_pulses - closed.value % instrument.window_pulses;
-  link_.send(source::Tick{closed, closed + (timing.idle ? 0 : left),
-                          static_cast<int64_t>(1e9 / instrument.pulse_hz),
-                          (context_.env.now() - timing.moved_at).count(), timing.time_ns});
+  tick_ = {closed, closed + (timing.idle ? 0 : left),
+           static_cast<int64_t>(1e9 / instrument.pulse_hz),
+           (context_.env.now() - timing.moved_at).count(), timing.time_ns};
+  next_tick_due_ = timing.moved_at + instrument.window_period() + kTickSlack;
+  link_.send(tick_);
 }
 
 void Intake::on_dropped() {
@@ -297,6 +313,7 @@ void Intake::leave() {
   phase_ = Phase::kOver;
   joining_.reset();
   retrying_.cancel();
+  last_call_.cancel();
   arrivals_.clear();
   written_.clear();
   holding_.clear();

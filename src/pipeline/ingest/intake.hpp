@@ -63,6 +63,8 @@ class Intake final : public Stream::Guest {
   void admit();
   /// Whether timing has been restarted since the stream's era began.
   bool era_is_over() const;
+  /// Whether the source may still add to an era that is over.
+  bool in_last_call();
   void welcome();
   void drain();
   /// Returns false if the connection has been dropped.
@@ -99,6 +101,11 @@ class Intake final : public Stream::Guest {
   /// The one that the source was given.
   std::optional<pieces::Layout> layout_;
   Pending retrying_;
+  /// The last that was sent.
+  source::Tick tick_;
+  Instant next_tick_due_;
+  std::optional<Instant> last_call_ends_;
+  Pending last_call_;
 };
 
 }  // namespace halvard::ingest

@@ -7,6 +7,9 @@
 
 namespace halvard::ingest {
 
+/// How long after a restart of silent timing a source of sensors may send the readings that waited.
+inline constexpr Duration kLastCall = 2s;
+
 /// Signs off the sources that a restart of timing has left behind, because they were not connected.
 /// Every ingest does so, also when it starts, so none that fails halfway leaves one waited for.
 class Stragglers {
@@ -27,6 +30,7 @@ class Stragglers {
   WriterFinder& writer_finder_;
   Era era_ = 0;
   Pending grace_;
+  Pending sensors_grace_;
   std::map<SourceIndex, std::unique_ptr<log::Reader>> readers_;
   std::map<SourceIndex, std::unique_ptr<WriterFinder::Errand>> errands_;
 };

@@ -6,8 +6,16 @@
 namespace halvard::source {
 namespace {
 
-/// Ticks that keep their pace for this long are no backlog.
+/// The pace of ticks is judged over spans of at least this.
 constexpr Duration kSteadySpan = 500ms;
+/// Ticks whose least lateness falls by more than this are working off a backlog.
+constexpr Duration kLeastGain = 15ms;
+/// Ticks that come in bunches are no backlog once they have gained nothing for so many spans.
+constexpr size_t kBunchedSpans = 4;
+/// The same for ticks that timing's times and this host's clock agree to be late.
+constexpr size_t kAgreedSpans = 10;
+/// Timing that has gained ever since it was first heard, for so many spans, simply runs fast.
+constexpr size_t kMostDoubtedSpans = 20;
 /// By how much the delay of ticks may vary without being a silence or a burst.
 constexpr Duration kTickJitter = 150ms;
 /// So many silences in a row are the pace of a timing system that is slower than described.
@@ -33,20 +41,24 @@ bool PulseClock::hear(const Tick& tick, Instant now, int64_t wall_ns) {
   }
   const Instant heard_at = mark.at;
   const Duration expected_gap = length_of(latest_.next - latest_.closed);
+  const Duration old = time_between(tick.time_ns, wall_ns - tick.age_ns);
+  const auto is_small = [this](Duration error) {
+    return std::chrono::abs(error) <= period() + kTickJitter;
+  };
   latest_ = tick;
   if (marks_.empty() || marks_.back().idle) {
     pace_ = {heard_at};
+    run_ = {};
   } else {
-    date_after(marks_.back(), mark);
-    keep_pace(mark, heard_at, expected_gap);
+    note_gain(date_after(marks_.back(), mark));
+    keep_pace(mark, heard_at, expected_gap, is_small(old - (heard_at - mark.at)));
   }
   heard_at_ = heard_at;
   if (!trusted_) {
     marks_.clear();
-    const Duration old = std::chrono::abs(time_between(tick.time_ns, wall_ns - tick.age_ns));
     const Duration age(tick.age_ns);
     const bool in_long_window = age >= kSteadySpan && age < length_of(tick.next - tick.closed);
-    trusted_ = mark.idle || old <= period() + kTickJitter || in_long_window;
+    trusted_ = mark.idle || is_small(old) || in_long_window;
   }
   marks_.push_back(mark);
   return true;
@@ -57,7 +69,7 @@ Duration PulseClock::length_of(uint64_t pulses) const {
   return period() * static_cast<int64_t>(std::min<uint64_t>(pulses, kLongestSpan / period()));
 }
 
-void PulseClock::date_after(const Mark& last, Mark& mark) const {
+Duration PulseClock::date_after(const Mark& last, Mark& mark) const {
   Duration step = length_of(mark.pulse - last.pulse);
   if (last.time_ns != 0 && mark.time_ns == 0) {
     if (__builtin_add_overflow(last.time_ns, step.count(), &mark.time_ns)) mark.time_ns = 0;
@@ -65,22 +77,47 @@ void PulseClock::date_after(const Mark& last, Mark& mark) const {
     step = time_between(last.time_ns, mark.time_ns);
   }
   mark.at = std::clamp(mark.at, last.at, last.at + step);
+  return last.at + step - mark.at;
 }
 
-void PulseClock::keep_pace(Mark& mark, Instant heard_at, Duration expected_gap) {
-  const Duration gap = heard_at - heard_at_;
+void PulseClock::note_gain(Duration gain) {
+  for (Duration* lateness : {&pace_.first_lateness, &pace_.least_lateness, &run_.first_lateness,
+                             &run_.least_lateness}) {
+    *lateness = std::min(*lateness + gain, kLongestSpan);
+  }
+}
+
+void PulseClock::keep_pace(Mark& mark, Instant heard_at, Duration expected_gap, bool times_agree) {
   const Duration lateness = heard_at - mark.at;
-  silences_ = gap > expected_gap + kTickJitter ? silences_ + 1 : 0;
-  const bool breaks_silence = silences_ > 0 && silences_ < kUsualSilences;
-  const bool catches_up =
-      trusted_ ? lateness < pace_.first_lateness - kTickJitter : gap < expected_gap / 2;
-  if (breaks_silence || catches_up) pace_ = {heard_at, lateness, lateness};
+  silences_ = heard_at - heard_at_ > expected_gap + kTickJitter ? silences_ + 1 : 0;
+  pace_.broken = pace_.broken || (silences_ > 0 && silences_ < kUsualSilences);
   pace_.least_lateness = std::min(pace_.least_lateness, lateness);
   if (heard_at - pace_.since < kSteadySpan) return;
-  mark.at += pace_.least_lateness;
+
+  const std::optional<Duration> error = end_span(times_agree);
+  if (error || (!trusted_ && ++doubted_spans_ >= kMostDoubtedSpans)) {
+    mark.at += std::max(error.value_or(Duration{}), Duration{});
+    run_ = {};
+    if (!trusted_) marks_.clear();
+    trusted_ = true;
+  }
   pace_ = {heard_at, heard_at - mark.at, heard_at - mark.at};
-  if (!trusted_) marks_.clear();
-  trusted_ = true;
+}
+
+std::optional<Duration> PulseClock::end_span(bool times_agree) {
+  const Duration least = pace_.least_lateness;
+  if (run_.spans == 0 || least < run_.first_lateness - kLeastGain) run_ = {0, least, least};
+  ++run_.spans;
+  run_.least_lateness = std::min(run_.least_lateness, least);
+  const bool is_backlog = times_agree && least > kTickJitter;
+  if (!is_backlog && !pace_.broken && least >= pace_.first_lateness - kLeastGain) return least;
+  if (run_.spans < (is_backlog ? kAgreedSpans : kBunchedSpans)) return std::nullopt;
+  return run_.least_lateness;
+}
+
+void PulseClock::doubt() {
+  trusted_ = false;
+  doubted_spans_ = 0;
 }
 
 void PulseClock::forget_before(Pulse pulse) {

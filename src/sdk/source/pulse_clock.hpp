@@ -12,19 +12,23 @@ namespace halvard::source {
 ///
 /// A tick may come late by any amount, as from the backlog of an outage. So it is dated from the
 /// tick before: by the time that the timing system says has passed, or else by the pulses between
-/// them, and never later than it came. Ticks that keep their pace are no backlog, so whatever
-/// lateness they all share is an error of those dates, and is taken out.
+/// them, and never later than it came. Ticks that gain nothing on the clock, however they are
+/// bunched, are no backlog, so whatever lateness they all share is an error of those dates, and is
+/// taken out.
 class PulseClock {
  public:
   /// Returns whether timing has moved, started or stopped. A tick that goes back is ignored.
   bool hear(const Tick& tick, Instant now, int64_t wall_ns);
   /// Timing is known to have no backlog, so the latest tick's date is as good as it will get.
   void trust() { trusted_ = true; }
+  /// The next ticks may be from the middle of a backlog.
+  void doubt();
   /// Frees what is needed only for pulses before `pulse`.
   void forget_before(Pulse pulse);
 
   const Tick& latest() const { return latest_; }
   bool trusted() const { return trusted_; }
+  bool idle() const { return !marks_.empty() && marks_.back().idle; }
   /// When the window under way is due to end. Nothing while timing is idle.
   std::optional<Instant> window_end() const;
   /// Whether `pulse_at(moment)` is final.
@@ -41,24 +45,40 @@ class PulseClock {
     int64_t time_ns = 0;
     bool idle = false;
   };
-  /// The ticks since the last silence or burst, and by how much they came after their dates.
+  /// The ticks of the span under way, and by how much they came after their dates.
   struct Pace {
     Instant since;
+    Duration first_lateness{};
+    Duration least_lateness{};
+    /// By a silence.
+    bool broken = false;
+  };
+  /// The latest spans that have gained nothing on the first of them, by each one's least lateness.
+  struct Run {
+    size_t spans = 0;
     Duration first_lateness{};
     Duration least_lateness{};
   };
 
   Duration period() const { return Duration(latest_.period_ns); }
   Duration length_of(uint64_t pulses) const;
-  void date_after(const Mark& last, Mark& mark) const;
-  void keep_pace(Mark& mark, Instant heard_at, Duration expected_gap);
+  /// Returns by how much it came before the date that `last` gives it.
+  Duration date_after(const Mark& last, Mark& mark) const;
+  /// The ticks so far were later than their dates said, by `gain`.
+  void note_gain(Duration gain);
+  /// `times_agree` if timing's time for the tick is its date by this host's clock.
+  void keep_pace(Mark& mark, Instant heard_at, Duration expected_gap, bool times_agree);
+  /// Returns the error of the dates, or nothing if the ticks may be a backlog.
+  std::optional<Duration> end_span(bool times_agree);
 
   Tick latest_;
   Instant heard_at_;
   std::deque<Mark> marks_;
   /// The first ticks may be from the middle of a backlog, with nothing to date them by.
   bool trusted_ = false;
+  size_t doubted_spans_ = 0;
   Pace pace_;
+  Run run_;
   size_t silences_ = 0;
 };
 

@@ -10,6 +10,8 @@ namespace {
 
 /// A timing system that has a backlog finds an ingest that works well within this.
 constexpr Duration kStandstill = 2 * kLongestWait;
+/// So many slow answers in a row are the pace of the log, and no outage.
+constexpr size_t kUsualSlowAnswers = 3;
 
 bool lacks_pulse(const Reading& reading) {
   return reading.pulse == Pulse{};
@@ -30,6 +32,7 @@ void TimingFollower::hurry() {
 
 void TimingFollower::stop() {
   timer_.cancel();
+  releasing_.cancel();
   while (!held_.empty()) pass_first();
 }
 
@@ -39,6 +42,7 @@ void TimingFollower::on_welcome(const Standing& standing) {
 }
 
 void TimingFollower::on_tick(const Tick& tick) {
+  doubt_idleness();
   // An ingest that has just started has not read where timing stands.
   const bool unread = tick.closed == Pulse{} && closed_ > tick.next;
   if (!unread && clock_.hear(tick, env_.now(), env_.wall_ns())) answers_.reset();
@@ -48,8 +52,31 @@ void TimingFollower::on_tick(const Tick& tick) {
 void TimingFollower::on_answer(Duration took) {
   const Instant now = env_.now();
   tick_delay_ = std::min(tick_delay_, 2 * took);
-  if (!answers_ || now - answers_->last_at > 2 * kNudgeInterval) answers_ = {now};
+  doubt_idleness();
+  slow_answers_ = answers_ && !cluster_answers() ? slow_answers_ + 1 : 0;
+  if (!answers_ || (slow_answers_ > 0 && slow_answers_ < kUsualSlowAnswers)) answers_ = {now};
   answers_->last_at = now;
+  confirmed_at_ = now - took;
+  if (std::exchange(asked_at_, std::nullopt)) releasing_ = env_.after({}, [this] { release(); });
+}
+
+bool TimingFollower::cluster_answers() const {
+  return answers_ && env_.now() - answers_->last_at <= 2 * kNudgeInterval;
+}
+
+void TimingFollower::doubt_idleness() {
+  const bool outage =
+      (asked_at_ && env_.now() - *asked_at_ > kNudgeInterval) || (answers_ && !cluster_answers());
+  if (!outage || !clock_.idle() || !clock_.trusted()) return;
+  clock_.doubt();
+  answers_.reset();
+}
+
+bool TimingFollower::confirm_idleness(Instant moment) {
+  if (!clock_.idle() || moment <= confirmed_at_) return true;
+  if (!asked_at_) asked_at_ = env_.now();
+  if (outlet_.unanswered() == 0) outlet_.send_watermark(closed_);
+  return false;
 }
 
 std::string TimingFollower::trouble() const {
@@ -59,8 +86,7 @@ std::string TimingFollower::trouble() const {
 }
 
 bool TimingFollower::timing_stands() const {
-  return answers_ && answers_->last_at - answers_->first_at >= kStandstill &&
-         env_.now() - answers_->last_at <= 2 * kNudgeInterval;
+  return cluster_answers() && answers_->last_at - answers_->first_at >= kStandstill;
 }
 
 Instant TimingFollower::as_heard(Instant moment) const {
@@ -78,6 +104,7 @@ void TimingFollower::release() {
     if (std::ranges::any_of(batch.readings, lacks_pulse)) {
       const Instant moment = as_heard(held_.front().taken_at);
       if (!clock_.covers(moment) && !(stands && hurried_)) return;
+      if (!confirm_idleness(held_.front().taken_at)) return;
       stamped_ = std::max({clock_.pulse_at(moment), closed_, stamped_});
       Pulse first = std::min(stamped_, clock_.latest().closed);
       for (Reading& reading : batch.readings) {

@@ -16,6 +16,9 @@ namespace halvard::source {
 /// While timing is silent, nobody can tell whether it has stopped or will come back with a backlog.
 /// So readings go on waiting, unless their outcome is needed and the cluster has long been
 /// answering. Timing is then taken to stand where it was last heard of.
+///
+/// Timing that is idle may begin unheard during an outage. So a reading then waits for an answer
+/// from the cluster, and after an outage for as long as timing may take to be heard.
 class TimingFollower {
  public:
   struct Outlet {
@@ -61,7 +64,12 @@ class TimingFollower {
   };
 
   bool has_backlog() const { return outlet_.has_backlog && outlet_.has_backlog(); }
+  bool cluster_answers() const;
   bool timing_stands() const;
+  /// After an outage, timing may only seem to be idle.
+  void doubt_idleness();
+  /// False if timing is idle, and the cluster has yet to answer since `moment`. It is then asked.
+  bool confirm_idleness(Instant moment);
   /// The clock's dates are those at which ticks come, which is a little after their pulses.
   Instant as_heard(Instant moment) const;
   void release();
@@ -81,10 +89,16 @@ class TimingFollower {
   Duration tick_delay_ = Duration::max();
   /// The log's unbroken answers since timing last moved.
   std::optional<Answers> answers_;
+  size_t slow_answers_ = 0;
+  /// When the log was asked for its latest answer.
+  Instant confirmed_at_;
+  /// Since when a reading has waited for the next.
+  std::optional<Instant> asked_at_;
   Pulse closed_;
   /// The latest pulse that a reading was given, or that an earlier life left open.
   Pulse stamped_;
   Pending timer_;
+  Pending releasing_;
 };
 
 }  // namespace halvard::source
