@@ -88,6 +88,13 @@ TEST_F(Liveness, OpenBugALifeThatProvesToHaveNoCursorIsNotLiveForWhatItSkipped) 
   EXPECT_NONFATAL_FAILURE(EXPECT_EQ(not_live(), ranges({{1, 30}})), "not_live()");
 }
 
+TEST_F(Liveness, AJumpToWhereItStandsGoesOnFromThereAfterASignOff) {
+  const Bytes cursor = Bytes::copy_of("here");
+  live({whole(0), {.cursor = cursor}, {.sign_off = true}});
+  live({{.closed = {1}, .jump = true, .cursor = cursor}, begun(41), {.closed = {60}}});
+  EXPECT_EQ(not_live(), ranges({}));
+}
+
 TEST_F(Liveness, ASourceWithACursorIsTakenToResume) {
   live({whole(0), {.cursor = Bytes::copy_of("here")}});
   Batch next = whole(30);

@@ -336,6 +336,20 @@ TEST(Stamps, AreGivenBeforeARestartOfDeadTimingEndsTheLife) {
   }
 }
 
+TEST(Stamps, AreGivenAtOnceToASignOffThatIsOutOfTime) {
+  Thermometer beam;
+  beam.timing_runs = false;
+  beam.rig.world.run_for(1s);
+  beam.start();
+  beam.read(1, 1ms);
+  beam.core().send({.sign_off = true});
+  beam.rig.world.run_for(1500ms);
+  ASSERT_EQ(beam.saved(), 0);
+  beam.core().hurry();
+  beam.rig.world.run_for(500ms);
+  EXPECT_EQ(beam.saved(), 1);
+}
+
 TEST(ASpoolOfReadings, IsRefusedAfterALifeWithoutIt) {
   Thermometer beam;
   beam.start(true);

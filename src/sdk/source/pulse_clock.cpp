@@ -81,8 +81,8 @@ Duration PulseClock::date_after(const Mark& last, Mark& mark) const {
 }
 
 void PulseClock::note_gain(Duration gain) {
-  for (Duration* lateness : {&pace_.first_lateness, &pace_.least_lateness, &run_.first_lateness,
-                             &run_.least_lateness}) {
+  for (Duration* lateness :
+       {&pace_.first_lateness, &pace_.least_lateness, &run_.first_lateness, &run_.least_lateness}) {
     *lateness = std::min(*lateness + gain, kLongestSpan);
   }
 }

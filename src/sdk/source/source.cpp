@@ -324,9 +324,14 @@ bool Source::flush(Duration limit) {
   State::Lock lock(state_->mutex);
   const uint64_t last = state_->totals.sent_batches;
   const auto done = [&] { return state_->settled >= last && state_->backlog_settled; };
-  if (state_->follows_timing() && !done()) {
-    state_->env.post([state = state_.get()] { state->core->hurry(); });
+  if (!state_->follows_timing() || done()) return state_->wait(lock, limit, done);
+  if (state_->signing_off) {
+    // Readings wait for silent timing for half of the time, or in their spool for the next life.
+    if (state_->spools() || limit == Duration::max()) return state_->wait(lock, limit, done);
+    limit /= 2;
+    if (state_->wait(lock, limit, done)) return true;
   }
+  state_->env.post([state = state_.get()] { state->core->hurry(); });
   return state_->wait(lock, limit, done);
 }
 

@@ -26,6 +26,7 @@ void TimingFollower::take(Batch batch, Instant taken_at) {
 }
 
 void TimingFollower::hurry() {
+  out_of_time_ = !held_.empty() && held_.back().batch.sign_off && cluster_answers();
   hurried_ = !held_.empty() || has_backlog();
   release();
 }
@@ -96,7 +97,7 @@ Instant TimingFollower::as_heard(Instant moment) const {
 
 void TimingFollower::release() {
   if (held_.empty()) return;
-  const bool stands = timing_stands();
+  const bool stands = out_of_time_ || timing_stands();
   if (stands) clock_.trust();
   hurried_ = hurried_ || held_.back().batch.sign_off || weight_ >= most_bytes_;
   while (!held_.empty()) {

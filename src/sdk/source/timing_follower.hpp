@@ -38,7 +38,8 @@ class TimingFollower {
       : env_(env), most_bytes_(most_bytes), outlet_(std::move(outlet)) {}
 
   void take(Batch batch, Instant taken_at);
-  /// Someone waits for the outcomes of the batches so far.
+  /// Someone waits for the outcomes of the batches so far. A sign-off says that by itself, so
+  /// after one it means that the wait is running out: they go at once if the cluster answers.
   void hurry();
   /// The life is over. It gives up the batches that wait, and does nothing more.
   void stop();
@@ -84,6 +85,7 @@ class TimingFollower {
   std::deque<Held> held_;
   size_t weight_ = 0;
   bool hurried_ = false;
+  bool out_of_time_ = false;
   /// How long a tick is on its way at the least: about one round trip of this source's to be saved,
   /// and another to be read.
   Duration tick_delay_ = Duration::max();
