@@ -143,6 +143,8 @@ def test_mistakes_are_named_and_the_source_goes_on(cluster, connect):
 
     outcomes = []
     silent = connect("bank2", on_outcome=outcomes.append)
+    silent.close_through(1_000_000, jump=True)
+    wait_for(lambda: "waiting for the timing system" in silent.trouble(), "the batch to be held")
     cluster.run("source", "close", "small", "bank2")
     with pytest.raises(SourceError, match="ordered this source closed"):
         wait_for(lambda: silent.send_events(7, [1], [1]) and silent.flush(), "the failure")
