@@ -23,3 +23,9 @@ an entry that the writer is sending waits about 20 ms before it asks another.
 
 **Test** `AMachineWhosePortWasFull.TakesInEachEntryOnceForItsLogNodeAndAllItsReaders` and
 `PieceSimulation.ABacklogThatIsShortOfBandwidthTravelsAsLiveBatchesDo`.
+
+**Still open on a large cluster.** On three hosts, six runs were live again after 2 to 12 s. But the simulated facility
+of 48 hosts is still not live after 25 s: `backlog_main 11 --seconds 4 --during 0.5`, and seed 0 too. Each takes over 90 s
+of CPU, so it is not among the tests. What [the earlier attempts](../priorities.md#what-feeds-an-overload) found there
+was not mended, apart from [takeovers under a slow log](roots-replace-each-other.md). Also left: a node and an archiver
+each fetch a piece that their host lacks, and a source that sends over 128 batches a second still goes inline.
