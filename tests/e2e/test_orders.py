@@ -8,6 +8,8 @@ import urllib.error
 
 import halvard
 import pytest
+from harness import wait_for
+from harness.open_bugs import expect, open_bug
 
 
 def test_every_order_is_listed_once_in_pages_and_outlasts_the_ingests(cluster):
@@ -58,3 +60,47 @@ def test_every_order_is_listed_once_in_pages_and_outlasts_the_ingests(cluster):
     instrument = halvard.connect("small", cluster.client_file)
     assert instrument.orders(limit=None) == orders
     assert instrument.orders(limit=2) == orders[:2]
+
+
+def commands_listed(cluster):
+    orders = halvard.connect("small", cluster.client_file).orders(limit=None)
+    return [order["command"] for order in orders]
+
+
+@open_bug("close-source-listed-twice")
+def test_a_late_repeat_of_closing_a_source_is_listed_once(cluster):
+    close = {"command": "close_source", "name": "bank1", "id": 77}
+    close |= cluster.api("ticket", source="bank1")
+    cluster.api("commands", close)
+
+    def taken(command):
+        try:
+            return cluster.api("commands", command)
+        except urllib.error.HTTPError as error:
+            if error.code != 429:
+                raise
+            return None
+
+    for mask in range(135):
+        veto = {"command": "set_veto_mask", "veto_mask": mask}
+        wait_for(lambda veto=veto: taken(veto), "the gateway to take a command")
+    wait_for(lambda: taken(close), "the gateway to take the repeat")
+    times = commands_listed(cluster).count("close_source")
+    assert times > 0
+    expect(times == 1, f"it is listed {times} times")
+
+
+@open_bug("deletion-missing-from-orders")
+def test_a_deletion_while_no_ingest_answers_is_listed(cluster):
+    cluster.generate(0.3)
+    cluster.audited_run(1)
+    ingests = cluster.status("ingest")
+    with cluster.paused({"pid": cluster.up.pid}):
+        for ingest in ingests:
+            cluster.signal(ingest, signal.SIGKILL)
+            cluster.wait_for_death(ingest)
+        cluster.run("archive", "delete", "small", "--run", 1, "--yes", check=False)
+    cluster.wait_for_health()
+    wait_for(lambda: "deleted" in cluster.run("run", "list", "small").stdout, "the deletion")
+    listed = commands_listed(cluster)
+    expect("delete_events" in listed, f"the orders are {listed}")

@@ -5,6 +5,7 @@ import shutil
 import signal
 import time
 
+import halvard
 import pytest
 from harness import wait_for
 from harness.open_bugs import expect, open_bug
@@ -251,15 +252,21 @@ def test_the_run_that_fills_every_disk_is_stopped_and_deleted_and_loses_no_event
     cluster.run("run", "start", "small")
     generator = cluster.start_generator(8, rate="4M", run=False)
 
+    def names_full_log(text):
+        # The second is said of a stream that also has entries waiting to be saved.
+        return "disks are full" in text or "has a full disk" in text
+
     def stuck():
         before = len(generator.ledger())
         time.sleep(2)
-        return len(generator.ledger()) == before and "archive is full" in status(cluster)
+        told = status(cluster)
+        full = "archive is full" in told and names_full_log(told)
+        return full and len(generator.ledger()) == before
 
     wait_for(stuck, "the disks to fill")
-    advice = cluster.run("run", "stop", "small", "--timeout", 4, check=False).stderr
-    assert "disks are full" in advice
-    assert "source close small bank" not in advice
+    stopping = cluster.spawn("run", "stop", "small")
+    wait_for(lambda: names_full_log(stopping.errors()), "the advice")
+    assert "source close small bank" not in stopping.errors()
 
     assert "--yes" in cluster.run("archive", "delete", "small", "--run", 1, check=False).stderr
     assert "deleted" not in cluster.run("run", "list", "small").stdout
@@ -328,3 +335,49 @@ def test_a_run_whose_timing_is_written_off_is_exported_without_events(start_clus
     output = ("--no-events", "--output", tmp_path / "1.nxs")
     export = cluster.run("export", "small", "--run", 1, *output, check=False)
     expect(export.returncode == 0, export.stderr)
+
+
+def lose_timing(cluster, but=None, also_kill=()):
+    """Every archive of timing goes back to the copy `but`, or to nothing, and is written off."""
+    cluster.generate(8, run=False, rate="2M")
+    wait_for(lambda: trimmed(cluster) > 20, "the log to trim")
+    victims = [one for role in ("archiver", *also_kill) for one in cluster.status(role)]
+    with cluster.paused({"pid": cluster.up.pid}):
+        for victim in victims:
+            cluster.signal(victim, signal.SIGKILL)
+            cluster.wait_for_death(victim)
+        for stream in cluster.data.glob("archiver-*/streams/small/timing"):
+            shutil.rmtree(stream)
+            if but:
+                shutil.copytree(but, stream)
+    wait_for(lambda: "of small/timing are in no archive" in check(cluster).stdout, "the loss")
+    order = ("archive", "write-off", "small", "--yes")
+    wait_for(lambda: cluster.run(*order, check=False).returncode == 0, "the write-off")
+
+
+@open_bug("lost-order-hides-older-ones")
+def test_orders_before_a_lost_one_are_listed(start_cluster, tmp_path):
+    cluster = quick(start_cluster, log_limit_gb=0.03)
+    cluster.generate(0.5)
+    cluster.audited_run(1)
+    recount = ("recount", "small", "--run", 1, "--archive", cluster.data / "archiver-0")
+    cluster.run(*recount)
+    with cluster.paused(*cluster.status("archiver")):
+        shutil.copytree(cluster.data / "archiver-0/streams/small/timing", tmp_path / "timing")
+    cluster.run("source", "close", "small", "bank1")
+    lose_timing(cluster, but=tmp_path / "timing")
+    listed = cluster.run("orders", "list", "small", "--json").stdout
+    assert "close_source" not in listed
+    expect("start_run" in listed, listed)
+
+
+@open_bug("lost-settings-stop-an-instrument", race=True)
+def test_a_run_finishes_once_a_lost_calibration_is_written_off(start_cluster):
+    cluster = quick(start_cluster, log_limit_gb=0.03)
+    pixels = range(1, 128 * 64 + 1)
+    halvard.connect("small", cluster.client_file).load_calibration(pixels, [4321.0] * len(pixels))
+    lose_timing(cluster, also_kill=["worker", "node", "root"])
+    cluster.run("run", "start", "small")
+    cluster.generate(0.5, run=False)
+    stop = cluster.run("run", "stop", "small", "--timeout", 10, check=False)
+    expect(stop.returncode == 0, stop.stderr)
