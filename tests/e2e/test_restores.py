@@ -122,8 +122,17 @@ def test_archives_of_a_shorter_history_do_not_pass_for_the_clusters(start_cluste
     shutil.rmtree(cluster.data)
     wanted.rename(cluster.data)
 
+    # No root starts if the log was full at the stop, which is a known issue. A recount needs none.
+    cluster.up = cluster.spawn("up", cluster.config, "--data", cluster.data)
+    wait_for(lambda: cluster.run("status", check=False).returncode == 0, "the cluster to answer")
+
+    def storage_runs():
+        stores = [one for one in cluster.status() if one["role"] in ("etcd", "log", "archiver")]
+        return stores and all(one["state"] not in ("starting", "dead") for one in stores)
+
+    wait_for(storage_runs, "the log and the archivers")
     # Which refusal it is depends on how much of the run the log still has.
-    assert cluster.start().run(*RECOUNT, 1, check=False).returncode == 1
+    assert cluster.run(*RECOUNT, 1, check=False).returncode == 1
 
 
 def test_a_backup_that_lacks_the_mark_of_a_finished_run_still_gives_it(cluster):

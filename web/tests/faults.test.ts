@@ -208,7 +208,7 @@ test("without two log nodes the banner names them, and a command says that it ha
     await shows(page.getByRole("log"), "has not been sent yet");
     await shows(
       page.getByRole("alert"),
-      /^The log nodes log-0 and log-1 are down[^.]*\. What was saved is safe[^.]*\.$/,
+      /^The log nodes log-0 and log-1 are down[^.]*\. Sources keep new events[^.]*\. What was saved is safe, unless every copy[^.]*\.$/,
     );
   });
   await shows(page.getByRole("log"), /^The vetoes change at pulse/);
