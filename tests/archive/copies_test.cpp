@@ -131,6 +131,35 @@ TEST_F(CopiesTest, WhatAKeeperHasOnADiskThatHangsIsCopiedToTheSpare) {
   EXPECT_TRUE(recounts(1, 2));
 }
 
+TEST_F(CopiesTest, ADiskThatHangsIsNoticedWithNothingToWrite) {
+  ASSERT_TRUE(archive_runs({10}) && calm() && spare_empties());
+  world.run_for(10s);
+  stall_disk(1);
+  world.run_for(40s);
+  EXPECT_THAT(problems(1), Contains(HasSubstr("disk has stalled")));
+  EXPECT_TRUE(recounts(1, 2));
+  EXPECT_TRUE(calm(120s));
+}
+
+TEST_F(CopiesTest, ADiskThatFailsARepairCountsAsNoCopy) {
+  struct FailingDisk : sim::MemoryFileSystem {
+    std::unique_ptr<store::File> open(const Path& path, Mode mode) override {
+      if (failing && path.string().find(kBank) != std::string::npos)
+        throw std::system_error(std::make_error_code(std::errc::io_error));
+      return MemoryFileSystem::open(path, mode);
+    }
+    bool failing = true;
+  };
+  ASSERT_TRUE(archive_runs({10}) && calm());
+  const auto disk = std::make_shared<FailingDisk>();
+  restart_with(1, disk);
+  world.run_for(40s);
+  EXPECT_THAT(problems(1), Contains(HasSubstr("disk fails")));
+  EXPECT_TRUE(recounts(1, 2));
+  disk->failing = false;
+  EXPECT_TRUE(calm());
+}
+
 TEST_F(CopiesTest, TheSpareStandsInForKeepersThatDoNotHearEachOther) {
   ASSERT_TRUE(archive_runs({2}));
   world.cut(kArchivers[0], kArchivers[1]);

@@ -2,6 +2,7 @@
 
 import json
 import shutil
+import signal
 
 from harness import wait_for
 from harness.hosts import SMALL
@@ -69,6 +70,24 @@ def test_a_nodes_drain_and_its_undoing_follow_it_from_host_to_host(loopback_host
     assert state_after_a_move() == "draining"
     cluster.run("drain", "small", "node-00", "--undo")
     assert state_after_a_move() == "running"
+
+
+def test_a_drain_ends_with_advice_if_a_log_disk_is_lost(loopback_hosts):
+    hosts, cluster = loopback_hosts, loopback_hosts.cluster
+    hosts.describe_as_one_list([1, 2, 3, 9])
+    hosts.start_all(1, 2, 3)
+    hosts.says("Nothing is wrong")
+    node = cluster.process(name="log-1")
+    cluster.signal(node, signal.SIGSTOP)
+    directory = hosts.data(2) / "log-1"
+    directory.rename(cluster.directory / "lost")
+    directory.touch()
+    cluster.signal(node, signal.SIGKILL)
+    wait_for(lambda: cluster.status(name="log-1", state="excluded"), "the log node's exclusion")
+
+    drain = cluster.spawn("drain", "--host", node["host"])
+    assert drain.wait(check=False) == 1
+    assert f"log-1 on {node['host']} is excluded" in drain.errors()
 
 
 def test_an_order_goes_past_a_host_that_cannot_use_its_directory(loopback_hosts):

@@ -59,6 +59,26 @@ def test_a_replaced_host_does_not_start_again_with_its_old_file(loopback_hosts):
     wait_for(lambda: again.lines, "the old host to start with a new file")
 
 
+def test_a_replaced_host_that_starts_before_the_others_ends(loopback_hosts):
+    hosts, cluster = loopback_hosts, loopback_hosts.cluster
+    hosts.describe([1, 2, 3])
+    old_file = shutil.copy(cluster.config, cluster.directory / "old.toml")
+    hosts.start_all(1, 2, 3)
+    hosts.ups.pop(3).stop()
+    hosts.describe([1, 2, 4])
+    hosts.ups[4] = hosts.start(4)
+    wait_for(lambda: hosts.ups[4].lines, "the new host")
+    cluster.run("reload", "--all", "--cluster", cluster.config)
+    for up in (cluster.up, *hosts.ups.values()):
+        up.stop()
+
+    stray = hosts.start(3, old_file)
+    wait_for(lambda: stray.lines, "the old host to start")
+    hosts.start(1)
+    wait_for(lambda: not stray.running(), "the old host to end")
+    assert "other hosts have replaced" in stray.errors()
+
+
 def test_two_hosts_with_etcd_members_are_drained_at_once(loopback_hosts):
     hosts, cluster = loopback_hosts, loopback_hosts.cluster
     hosts.describe_as_one_list([1, 2, 3, 4, 9])

@@ -8,9 +8,9 @@
 
 namespace halvard::cluster {
 
-HostAgreement::HostAgreement(shell::RealEnv& env, const Cluster& cluster,
+HostAgreement::HostAgreement(shell::RealEnv& env, const Cluster& cluster, Meet meet,
                              std::function<void(const HostRecord&)> adopt)
-    : env_(env), cluster_(cluster), adopt_(std::move(adopt)) {
+    : env_(env), cluster_(cluster), meet_(std::move(meet)), adopt_(std::move(adopt)) {
   env_.answer(HostRecordRequest::kType, [this](const Message& message) {
     const auto request = decode<HostRecordRequest>(message.body).value_or(HostRecordRequest());
     if (!request.changed_host.empty()) {
@@ -51,6 +51,7 @@ void HostAgreement::hear(const HostRecords& records) {
   };
   if (std::ranges::any_of(records, confirms)) end_guessing(cluster_);
   for (const auto& [host, record] : records) {
+    if (met_.insert(host).second) meet_(host, record);
     const bool better = record.cluster == own.cluster
                             ? supersedes(record, own, cluster_.facility)
                             : !record.guessed && has_only_guessed(cluster_);

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <set>
+
 #include "cluster/access/host_record.hpp"
 
 namespace halvard::cluster {
@@ -7,10 +9,13 @@ namespace halvard::cluster {
 /// Keeps comparing a host's record with the others', for `halvard up`.
 class HostAgreement {
  public:
+  using Meet = std::function<void(const std::string& host, const HostRecord&)>;
+
+  /// `meet` is given the first record that comes from each host.
   /// `adopt` is given a record whose places are to replace this host's. It is of this cluster,
   /// unless the host `has_only_guessed` which that is.
   /// `cluster` outlives it, and may change.
-  HostAgreement(shell::RealEnv& env, const Cluster& cluster,
+  HostAgreement(shell::RealEnv& env, const Cluster& cluster, Meet meet,
                 std::function<void(const HostRecord&)> adopt);
 
   /// Asks a few hosts the first time. After that it asks a few that differ, and one more in turn.
@@ -26,7 +31,9 @@ class HostAgreement {
 
   shell::RealEnv& env_;
   const Cluster& cluster_;
+  Meet meet_;
   std::function<void(const HostRecord&)> adopt_;
+  std::set<std::string> met_;
   bool first_ = true;
   /// Those whose turn has not come yet.
   std::vector<std::string> unasked_;

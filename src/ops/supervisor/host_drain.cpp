@@ -6,6 +6,7 @@
 
 #include "base/error.hpp"
 #include "cluster/placement/placement.hpp"
+#include "cluster/state/hindrance.hpp"
 #include "cluster/state/survey.hpp"
 #include "storage/log/chain.hpp"
 
@@ -118,7 +119,21 @@ void refuse_unfiled_data(shell::RealEnv& env, const Survey& found, const std::st
   }
 }
 
-/// Why the host is still needed, or nothing.
+/// Waiting does not bring an excluded process back. The host's own come last, once `rest_copied`.
+void refuse_excluded(const Survey& found, const std::string& host, bool rest_copied) {
+  for (const Finding& finding : found.processes) {
+    const bool own = finding.process.host == host;
+    if (finding.report.state != kExcludedState) continue;
+    if (own ? !rest_copied : finding.process.role != "log") continue;
+    throw Error(
+        "{} is given no more work, but {} on {} is excluded, so not all copies are known to be "
+        "made. Mend or replace its disk and drain again. If that host is to go, take it out of the "
+        "facility file, and the others copy its data from their own copies",
+        host, finding.report.name, finding.process.host);
+  }
+}
+
+/// Why the host is still needed, or nothing. Its excluded processes do not count.
 std::string why_needed(const Survey& found, const std::string& host) {
   for (const Finding& finding : found.processes) {
     const Report& report = finding.report;
@@ -127,6 +142,7 @@ std::string why_needed(const Survey& found, const std::string& host) {
     };
     if (is_idle_member(finding)) return fmt::format("{} is not at work yet", report.name);
     if (metric("log_missing_entries") > 0) return fmt::format("{} is copying entries", report.name);
+    if (report.state == kExcludedState && finding.process.host == host) continue;
     // It may be the one that is to get the copies.
     const bool unknown = finding.process.role == "log" && report.state != "running";
     if (finding.process.host != host && !unknown) continue;
@@ -258,6 +274,7 @@ void await_drained(shell::RealEnv& env, const Cluster& cluster, const std::strin
     }
     refuse_unfiled_data(env, found, host);
     const std::string reason = why_needed(found, host);
+    if (reason == said) refuse_excluded(found, host, reason.empty());
     if (reason.empty() && said.empty()) return;
     if (std::exchange(said, reason) != reason && !reason.empty()) progress(reason);
   }

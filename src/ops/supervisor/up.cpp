@@ -75,24 +75,22 @@ void refuse_another_version(const Cluster& cluster) {
 
 /// A host that was replaced while it was off would run doubles of its successor's processes. This
 /// is for one whose file has not changed since, as it would have to if it were being added again.
-void refuse_to_be_a_stray(const Cluster& cluster) {
+void refuse_to_be_a_stray(const Cluster& cluster, const std::string& host,
+                          const HostRecord& other) {
   const auto has_this_host = [&](const HostRecord& record) {
     return std::ranges::any_of(record.places, [&](const auto& role) {
       return std::ranges::count(role.second, cluster.host) > 0;
     });
   };
   const HostRecord own = record_of(cluster);
-  if (!has_this_host(own)) return;
-  for (const auto& [host, record] : ask_other_hosts(cluster)) {
-    if (record.cluster != own.cluster || record.changes <= own.changes || has_this_host(record) ||
-        places_fit(cluster.facility, record.places)) {
-      continue;
-    }
-    throw Error(
-        "{} has a newer facility file, in which other hosts have replaced {}. To take part again, "
-        "this host needs a file that names it, and the others `halvard reload --all`",
-        host, cluster.host);
+  if (!has_this_host(own) || other.cluster != own.cluster || other.changes <= own.changes ||
+      has_this_host(other) || places_fit(cluster.facility, other.places)) {
+    return;
   }
+  throw Error(
+      "{} has a newer facility file, in which other hosts have replaced {}. To take part again, "
+      "this host needs a file that names it, and the others `halvard reload --all`",
+      host, cluster.host);
 }
 
 class Up {
@@ -112,7 +110,8 @@ class Up {
     edits_.start(cluster_, std::move(prepared.edits), fresh);
   }
 
-  void run(bool fresh, bool first) {
+  void run(bool fresh, bool first, bool may_be_stray) {
+    may_be_stray_ = may_be_stray;
     fresh_ = fresh;
     first_ = first;
     apply();
@@ -139,6 +138,7 @@ class Up {
       PreparedDirectory again =
           prepare_data_directory(options_.facility_file, options_.data, cluster_.host);
       cluster_ = std::move(again.cluster);
+      may_be_stray_ = false;
       table_problems_ = std::move(again.table_problems);
       edits_.reload(cluster_, std::move(again.edits), order.at);
       spdlog::info("read {} again", options_.facility_file.string());
@@ -147,6 +147,11 @@ class Up {
       agreement_.announce_change();
     }
     apply();
+  }
+
+  /// The hosts that know better may start after this one.
+  void meet(const std::string& host, const HostRecord& record) const {
+    if (may_be_stray_) refuse_to_be_a_stray(cluster_, host, record);
   }
 
   void adopt(const HostRecord& record) {
@@ -326,7 +331,8 @@ class Up {
   std::function<void(const Cluster&)> on_ready_;
   shell::RealEnv env_{supervisor_address(cluster_.host), cluster_.network()};
   Supervisor supervisor_{env_, logs(), std::bind_front(&Up::probe, this)};
-  HostAgreement agreement_{env_, cluster_, std::bind_front(&Up::adopt, this)};
+  HostAgreement agreement_{env_, cluster_, std::bind_front(&Up::meet, this),
+                           std::bind_front(&Up::adopt, this)};
   EditSender edits_{env_};
   std::vector<Process> own_;
   shell::EtcdUpkeep etcd_upkeep_{env_, std::bind_front(&Up::own_etcd_members, this)};
@@ -334,6 +340,8 @@ class Up {
   bool fresh_ = true;
   /// Whether the data directory is new.
   bool first_ = true;
+  /// Whether it has been off, and still has the file that it had before.
+  bool may_be_stray_ = false;
   Instant started_ = env_.now();
   Instant next_progress_ = started_ + kProgressPause;
   std::shared_ptr<void> readiness_;
@@ -374,7 +382,11 @@ void run_up(UpOptions options, const std::function<void(const Cluster&)>& on_rea
       prepare_data_directory(options.facility_file, options.data, options.host);
   refuse_to_be_a_twin(prepared.cluster);
   refuse_another_version(prepared.cluster);
-  if (fresh && label == read_label(options.data)) refuse_to_be_a_stray(prepared.cluster);
+  const bool may_be_stray = fresh && label == read_label(options.data);
+  if (may_be_stray) {
+    for (const auto& [host, record] : ask_other_hosts(prepared.cluster))
+      refuse_to_be_a_stray(prepared.cluster, host, record);
+  }
   shell::make_private_directory(options.data / "logs");
 
   // The workers of a node that dies then become this process's children, and leave no zombies.
@@ -383,7 +395,7 @@ void run_up(UpOptions options, const std::function<void(const Cluster&)>& on_rea
   {
     Up up(std::move(options), std::move(prepared), fresh, on_ready);
     try {
-      up.run(fresh, first);
+      up.run(fresh, first, may_be_stray);
     } catch (const std::exception&) {
       // Processes that were running before are not this one's to end because of its own trouble.
       if (!fresh) throw;

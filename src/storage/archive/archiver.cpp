@@ -108,6 +108,13 @@ class Archiver : public Role {
         {"archive_written_bytes_total", static_cast<double>(context_.written_bytes)},
         {"archive_repaired_entries_total", static_cast<double>(repair_.repaired_entries())},
         {"archive_scrub_passes_total", static_cast<double>(scrubber_.passes())}};
+    if (scrubber_.stalled()) {
+      report.problems.emplace_back("The archive's disk has stalled, so it counts as no copy.");
+    }
+    if (const std::string fault = repair_.fault(); !fault.empty()) {
+      report.problems.push_back(
+          fmt::format("The archive's disk fails, so it counts as no copy: {}.", fault));
+    }
     if (offline_) offline_->add_to(report);
     for (const auto& [stream, keeper] : keepers_) keeper.add_to(report);
     if (!std::ranges::all_of(keepers_, [](const auto& one) { return one.second.confirmed(); })) {
@@ -242,8 +249,11 @@ class Archiver : public Role {
 
   void take_turn(size_t turn) {
     tick_ = env_.after(kTick / kTurns, [this, turn] { take_turn((turn + 1) % kTurns); });
-    context_.unsound = std::ranges::any_of(
-        keepers_, [](const auto& keeper) { return keeper.second.finds_disk_unsound(); });
+    // With no source connected, only scrubbing and repair use the disk.
+    context_.unsound = scrubber_.stalled() || !repair_.fault().empty() ||
+                       std::ranges::any_of(keepers_, [](const auto& keeper) {
+                         return keeper.second.finds_disk_unsound();
+                       });
     size_t place = 0;
     for (auto& [name, keeper] : keepers_) {
       keeper.advance(place++ % kTurns == turn, deletions_to_share(keeper.stream().instrument.name));

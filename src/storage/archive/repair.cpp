@@ -13,6 +13,9 @@ constexpr Duration kScrubRest = 100ms;
 constexpr Duration kPassRest = 5s;
 /// What a read costs the disk, however little it brings.
 constexpr size_t kLeastReadBytes = size_t{64} << 10;
+constexpr Duration kScrubStalledAfter = 10s;
+/// A hole may go without a write, as by a deletion. While it stays, the fault recurs.
+constexpr Duration kFaultKeptFor = 30s;
 
 }  // namespace
 
@@ -23,6 +26,10 @@ void Repair::advance() {
     requested_ = false;
     if (!start_any()) step_.reset();
   });
+}
+
+std::string Repair::fault() const {
+  return env_.now() < written_at_ + kFaultKeptFor ? fault_ : "";
 }
 
 bool Repair::start_any() {
@@ -52,6 +59,8 @@ bool Repair::start(StreamKeeper& keeper) {
     cursor = entries->back().end();
     const uint64_t count = cursor - entries->front().offset;
     work_ = stream.write(std::move(*entries), false, [this, count](const std::string& failure) {
+      fault_ = is_disk_fault(failure) ? failure : "";
+      written_at_ = env_.now();
       if (!failure.empty()) return;
       repaired_entries_ += count;
       advance();
@@ -94,10 +103,16 @@ Scrubber::Scrubber(Env& env, std::shared_ptr<Directory> directory)
   step_ = env_.after(kScrubRest, [this] { step(); });
 }
 
+bool Scrubber::stalled() const {
+  return reading_since_ && env_.now() - *reading_since_ > kScrubStalledAfter;
+}
+
 void Scrubber::step() {
+  reading_since_ = env_.now();
   step_ = attempt(
       env_, [cursor = cursor_] { cursor->read_some(); },
       [this](const std::string& /*failure*/) {
+        reading_since_.reset();
         auto& streams = cursor_->directory->streams;
         const bool passed = cursor_->stream == streams.end();
         if (passed) cursor_->stream = streams.begin();

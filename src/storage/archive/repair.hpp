@@ -11,21 +11,26 @@ using Keepers = std::map<std::string, StreamKeeper>;
 /// as it works, which leaves the disk and the network to live traffic.
 class Repair {
  public:
-  Repair(Env& env, Keepers& keepers) : keepers_(keepers), credit_(env, 0.5, 0.5) {}
+  Repair(Env& env, Keepers& keepers) : env_(env), keepers_(keepers), credit_(env, 0.5, 0.5) {}
 
   /// Starts if it is idle and there is work.
   void advance();
   uint64_t repaired_entries() const { return repaired_entries_; }
+  /// The disk fault that its last write met, if that is recent.
+  std::string fault() const;
 
  private:
   bool start_any();
   bool start(StreamKeeper& keeper);
 
+  Env& env_;
   Keepers& keepers_;
   std::string last_stream_;
   /// Where to look next in each stream, so that a hole that cannot be filled holds up no other.
   std::map<std::string, Offset> cursors_;
   uint64_t repaired_entries_ = 0;
+  std::string fault_;
+  Instant written_at_;
   BackgroundCredit credit_;
   /// A fetch and its write. While `requested_`, it has not started.
   BackgroundCredit::Step step_;
@@ -39,6 +44,7 @@ class Scrubber {
   Scrubber(Env& env, std::shared_ptr<Directory> directory);
 
   uint64_t passes() const { return passes_; }
+  bool stalled() const;
 
  private:
   struct Cursor;
@@ -48,6 +54,7 @@ class Scrubber {
   Env& env_;
   std::shared_ptr<Cursor> cursor_;
   uint64_t passes_ = 0;
+  std::optional<Instant> reading_since_;
   Pending step_;
 };
 

@@ -54,10 +54,13 @@ Offset StreamKeeper::releasable(Offset kept_from) {
   return stream_.feed->full() ? safe : std::min(safe, aged_);
 }
 
-bool StreamKeeper::finds_disk_unsound() const {
-  const std::string& failure = follower_.failure();
+bool is_disk_fault(const std::string& failure) {
   const std::string no_space = std::make_error_code(std::errc::no_space_on_device).message();
-  return follower_.stalled() || (!failure.empty() && failure.find(no_space) == std::string::npos);
+  return !failure.empty() && failure.find(no_space) == std::string::npos;
+}
+
+bool StreamKeeper::finds_disk_unsound() const {
+  return follower_.stalled() || is_disk_fault(follower_.failure());
 }
 
 Holding StreamKeeper::holding() const {

@@ -9,6 +9,9 @@
 
 namespace halvard::archive {
 
+/// Whether a write has failed, and for another cause than a full disk.
+bool is_disk_fault(const std::string& failure);
+
 /// Does this archiver's part in keeping one stream on two disks. As a keeper, it wants every entry.
 /// Standing in, it wants those that two others do not have. Otherwise it gives up what both keepers
 /// have.
@@ -29,7 +32,7 @@ class StreamKeeper {
   /// As `StartCheck::done`.
   bool confirmed() const { return start_check_.done(); }
   bool starved() const { return follower_.starved() && stream_.deleter.checked(); }
-  /// Whether its writes stall, or fail for another cause than a full disk.
+  /// Whether its writes stall, or end in a disk fault.
   bool finds_disk_unsound() const;
   /// The entries that belong here, are not here, and can be fetched.
   log::Ranges repairable() const;
