@@ -1,5 +1,7 @@
 // Each entry stays on two disks, and on no more.
 
+#include <gtest/gtest-spi.h>
+
 #include "archive/site.hpp"
 #include "base/error.hpp"
 #include "storage/archive/served_store.hpp"
@@ -139,6 +141,14 @@ TEST_F(CopiesTest, ADiskThatHangsIsNoticedWithNothingToWrite) {
   EXPECT_THAT(problems(1), Contains(HasSubstr("disk has stalled")));
   EXPECT_TRUE(recounts(1, 2));
   EXPECT_TRUE(calm(120s));
+}
+
+TEST_F(CopiesTest, OpenBugAnIdleDiskThatOnlyReadsIsReported) {
+  ASSERT_TRUE(archive_runs({10}) && calm());
+  world.run_for(10s);
+  faults[1].fail_sync = true;
+  world.run_for(40s);
+  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(problems(1).empty()), "problems(1).empty()");
 }
 
 TEST_F(CopiesTest, ADiskThatFailsARepairCountsAsNoCopy) {
