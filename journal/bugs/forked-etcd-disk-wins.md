@@ -16,6 +16,7 @@ have dropped their early segments, true disks pass for old ones and object to no
 
 **Cost** Two small files. A swapped disk and one dead host leave etcd down until that host is back or
 replaced. A whole data directory from an undone history carries both numbers, so it still passes; the log
-nodes of the other hosts are then excluded untouched, and the status gives the cure.
+nodes of the other hosts are then excluded untouched, and the status gives the cure. Once, on a very busy
+machine, etcd did not form at all in that case, and one member kept ending.
 
 **Test** `test_an_etcd_disk_that_a_restore_undid_loses_a_cold_start`.

@@ -1,5 +1,6 @@
 """Hosts, disks and programs that are out of step with the rest must harm nothing."""
 
+import contextlib
 import shutil
 import signal
 
@@ -13,6 +14,12 @@ def etcd_hosts(hosts):
 
 def etcd_log(hosts, number, name):
     return (hosts.data(number) / "logs" / f"{name}.log").read_text()
+
+
+def comes_true(condition):
+    with contextlib.suppress(AssertionError):
+        return wait_for(condition, "what an open bug may prevent")
+    return False
 
 
 def test_a_new_etcd_member_waits_for_the_other_hosts_to_change_their_files(loopback_hosts):
@@ -126,7 +133,7 @@ def test_an_undone_etcd_disk_loses_though_its_host_is_undone_too(cluster):
         shown = cluster.run("status", check=False).stdout
         return "from another history" in shown or "Nothing is wrong" in shown
 
-    wait_for(is_decided, "the log nodes to check their disks")
+    expect(comes_true(is_decided), "etcd forms, and the log nodes check their disks")
     expect(not cluster.status(state="excluded"), "the good log disks are used")
 
 
@@ -175,8 +182,8 @@ def test_a_reload_reaches_the_hosts_after_one_that_is_down(loopback_hosts):
     assert f"not reloaded: {hosts.stem}1" in reload.stderr
 
 
-def test_an_empty_host_that_starts_first_after_new_credentials_joins(loopback_hosts):
-    hosts, cluster = loopback_hosts, loopback_hosts.cluster
+def start_only_an_empty_host_after_new_credentials(hosts):
+    cluster = hosts.cluster
     hosts.describe_as_one_list([1, 2, 9])
     hosts.start_all(1, 2)
     hosts.says("Nothing is wrong")
@@ -187,5 +194,23 @@ def test_an_empty_host_that_starts_first_after_new_credentials_joins(loopback_ho
     hosts.describe_as_one_list([1, 2, 9])
     hosts.ups[2] = hosts.start(2)
     wait_for(lambda: hosts.ups[2].lines, "the empty host")
-    hosts.start_all(1)
+    return lambda: "joining the other hosts' cluster" in hosts.ups[2].errors()
+
+
+def test_an_empty_host_that_starts_first_after_new_credentials_joins(loopback_hosts):
+    hosts = loopback_hosts
+    has_joined = start_only_an_empty_host_after_new_credentials(hosts)
+    hosts.ups[1] = hosts.start(1)
+    wait_for(has_joined, "the empty host to join")
+    hosts.start_all()
+    hosts.says("Nothing is wrong")
+
+
+@open_bug("empty-host-founds-another-cluster", race=True)
+def test_an_empty_first_host_joins_though_the_others_start_together(loopback_hosts):
+    hosts = loopback_hosts
+    has_joined = start_only_an_empty_host_after_new_credentials(hosts)
+    hosts.ups[1] = hosts.start(1)
+    hosts.cluster.start("--host", f"{hosts.stem}9")
+    expect(comes_true(has_joined), "the empty host gives up its guess")
     hosts.says("Nothing is wrong")
