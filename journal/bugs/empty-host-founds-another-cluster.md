@@ -18,7 +18,7 @@ storing: it now asks again whose they are before it joins.
 
 **Cost** One more file and field. An empty host that meets only a stranger follows it.
 
-**Still open** Once, on a very busy machine, the empty host kept its guess when the other two started together.
+**Still open** On a very busy machine, the empty host often keeps its guess when the other two start together.
 The cause was not found. By reading, its etcd member or log node may store something before `halvard up` has
 asked the others. No fix was tried. The first test below now starts the others in turn, and
 `test_an_empty_first_host_joins_though_the_others_start_together` keeps the race, and may fail.
