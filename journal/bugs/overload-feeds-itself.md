@@ -29,3 +29,5 @@ of 48 hosts is still not live after 25 s: `backlog_main 11 --seconds 4 --during 
 of CPU, so it is not among the tests. What [the earlier attempts](../priorities.md#what-feeds-an-overload) found there
 was not mended, apart from [takeovers under a slow log](roots-replace-each-other.md). Also left: a node and an archiver
 each fetch a piece that their host lacks, and a source that sends over 128 batches a second still goes inline.
+
+The large cluster's case is `tests/system/test_backlog.py`, which is expected to fail.
