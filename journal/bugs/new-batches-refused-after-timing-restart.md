@@ -1,4 +1,4 @@
-# A spool was refused as from before a restart of timing, though its batches were newer
+# A spool was refused as from before a restart of timing, though its batches were newer (open)
 
 **Found by.** An independent test of recent changes to sources, by a model.
 
@@ -7,12 +7,11 @@ after was refused. It came in with the fix of `spool_after_timing_restart`.
 
 **Cause.** The spool kept the era of its last join, which was older than all its batches.
 
-**Fix.** A spool that no life has joined with since it was empty notes the first pulse of its batches. It is sent if
-the new era has reached that pulse. Merely forgetting the era would have counted old IDs in the new one.
+**Failed attempt.** A spool that no life had joined with since it was empty noted its first pulse, and was sent if the
+new era had reached that pulse. That [counted old events in a new run](old-spool-enters-new-era.md), and was undone.
+The refusal is loud and keeps the batches, so it is the lesser harm.
 
-**Cost.** The identity has one more field, and is written up to twice more at a start. If the restart came after such
-a life began, and the new IDs have already passed its own, its events are saved as late in the new era. The timing
-system's own spool is still refused.
+**Left to try.** The standing could give the time of the restart, to compare with when the spool was last empty. That
+rests on two hosts' clocks, so it needs a wide margin.
 
-**Test.** `Spooling.ASpoolThatWasEmptyAtARestartOfTimingIsGoodForTheNewIds` and
-`ALifeThatNeverJoinedLeavesNoOldIdsToTheNextEra`, in `tests/source/spooling_test.cpp`.
+**Test.** `Spooling.OpenBugASpoolThatWasEmptyAtARestartIsGoodForTheNewIds`, in `tests/source/spooling_test.cpp`.

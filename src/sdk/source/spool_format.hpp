@@ -62,10 +62,7 @@ struct SpoolIdentity {
   SpoolPlace drained;
   /// When it was last opened with no such record, by the source's clock.
   int64_t empty_ns = 0;
-  /// Set if no life has joined since then, so that `era` may be older than its records: the first
-  /// pulse that they name, or 0.
-  std::optional<Pulse> unjoined_from;
-  MSGPACK_DEFINE(id, source, life, predecessor, era, drained, empty_ns, unjoined_from)
+  MSGPACK_DEFINE(id, source, life, predecessor, era, drained, empty_ns)
 };
 
 /// The cursor of each batch from a spool. The cluster saves it in one step with the batch, or with

@@ -26,13 +26,6 @@ void save_if_possible(SpoolDisk& disk, const SpoolIdentity& identity) {
   }
 }
 
-/// A pulse that `batch` names, or 0.
-Pulse pulse_in(const Batch& batch) {
-  if (batch.has_events()) return batch.pulse;
-  if (!batch.pulses.empty()) return batch.pulses.front().pulse;
-  return batch.readings.empty() ? batch.closed : batch.readings.front().pulse;
-}
-
 class Spooled final : public SpooledCore {
  public:
   Spooled(Env& env, std::shared_ptr<SpoolDisk> disk, SpoolOptions spool, SourceOptions options,
@@ -56,7 +49,6 @@ class Spooled final : public SpooledCore {
     if (inherits_) return;
     identity_.predecessor.reset();
     identity_.empty_ns = env.wall_ns();
-    identity_.unjoined_from = Pulse{};
     save_if_possible(*disk_, identity_);
   }
 
@@ -66,10 +58,6 @@ class Spooled final : public SpooledCore {
 
   uint64_t send_aged(Batch batch, Duration age) override {
     const SpoolPlace place{identity_.life, ++last_number_};
-    if (!ended_ && identity_.unjoined_from == Pulse{} && pulse_in(batch) != Pulse{}) {
-      identity_.unjoined_from = pulse_in(batch);
-      save_if_possible(*disk_, identity_);
-    }
     if (ended_) {
       tell_through(place.number, {.fate = Outcome::kRefused, .reason = *ended_});
     } else if (batch.sign_off || queue_.has_room(weight_of(batch))) {
@@ -151,9 +139,7 @@ class Spooled final : public SpooledCore {
   /// Why what earlier lives left must not be sent, given the spool that the cluster's cursor names.
   std::optional<std::string_view> check_inherited(const Standing& standing, uint64_t named) const {
     if (!inherits_) return std::nullopt;
-    // IDs from before a restart lie ahead of those since, unless they still hold.
-    const bool ids_hold = identity_.unjoined_from && *identity_.unjoined_from <= standing.closed;
-    if (identity_.era && identity_.era != standing.era && !ids_hold) {
+    if (identity_.era && identity_.era != standing.era) {
       return "timing was restarted since its spool was written, so the spool's pulse IDs no longer "
              "hold";
     }
@@ -186,9 +172,7 @@ class Spooled final : public SpooledCore {
     }
     if (const auto cause = check_inherited(standing, named)) return refuse_spool(*cause);
     if (named == identity_.id) queue_.forget_through(cursor->place);
-    if (identity_.predecessor != named || identity_.era != standing.era ||
-        identity_.unjoined_from) {
-      identity_.unjoined_from.reset();
+    if (identity_.predecessor != named || identity_.era != standing.era) {
       identity_.predecessor = named;
       identity_.era = standing.era;
       save_if_possible(*disk_, identity_);
