@@ -17,3 +17,7 @@ considered, but it runs on while a backlog is read, so a leap would end a hold e
 
 **Test** `test_time_without_beam_is_held_as_far_as_ids_and_the_sensors_clock_agree` in
 `python/tests/test_steady_readings.py`.
+
+**Afterwards** The first version brought the leap's bug back, as its script showed. A reading that gives no time, in a
+pulse that timing did not declare, has the time 0, so the next seemed decades later. Such a reading now measures
+nothing: `test_a_reading_without_a_time_makes_no_leap_count`.

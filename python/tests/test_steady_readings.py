@@ -74,12 +74,19 @@ def test_time_without_beam_is_held_as_far_as_ids_and_the_sensors_clock_agree():
     def steady(ns_per_pulse):
         frames = list(windows({}, range(0, 120, 6), None))
         for one in frames:
-            time_ns = one.first_pulse * ns_per_pulse
+            time_ns = 1 + one.first_pulse * ns_per_pulse
             one.seconds, one.readings = 0, [halvard.Reading(one.first_pulse, "t", 300, time_ns)]
         return first_steady(iter(frames), "t", (299, 301), 0.2, 60, False).first_pulse
 
     assert steady(10**9 // 60) == steady(10**12) == 12
     assert steady(10**9 // 120) == 24
+
+
+def test_a_reading_without_a_time_makes_no_leap_count():
+    before, after = windows({2: 300}, [0, 6000], None)
+    after.readings = [halvard.Reading(6001, "t", 300, 1_800_000_000 * 10**9)]
+    with pytest.raises(halvard.HalvardError):
+        first_steady(iter([before, after]), "t", (299, 301), 0.2, 60, False)
 
 
 def test_the_hold_begins_anew_after_a_window_that_is_written_off():

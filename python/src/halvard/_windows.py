@@ -64,7 +64,7 @@ def first_steady(
         seen = []
         for one in (one for one in window.readings if one.name == sensor):
             at = max(passed, end - (window.last_pulse + 1 - one.pulse))
-            if before:
+            if before and before[1].time_ns != 0:
                 # Pulses that timing does not declare, as without beam, last no time. They count
                 # as far as both the IDs and the sensor's clock have gone on.
                 by_clock = round((one.time_ns - before[1].time_ns) * pulse_hz / 1e9)
