@@ -103,7 +103,7 @@ TEST_F(CopiesTest, AnArchiverIsNotCleanUntilWhatItSaidWithItsLostDiskIsTrueAgain
   EXPECT_GE(fewest_copies(), 2);
 }
 
-TEST_F(CopiesTest, AKeeperWhoseDiskHangsHoldsUpOnlyItsFirstReader) {
+TEST_F(CopiesTest, AKeeperWhoseDiskHangsTurnsReadersAwayAndOneThatIsAlwaysSlowServesThem) {
   ASSERT_TRUE(archive_runs({10}));
   const auto served =
       make_served_store(*archiver_envs[0],
@@ -119,9 +119,28 @@ TEST_F(CopiesTest, AKeeperWhoseDiskHangsHoldsUpOnlyItsFirstReader) {
   const Pending partner = served->read_to_archive(bank, Offset{60}, 1, note);
   world.run_for(3s);
   EXPECT_TRUE(served->stalled());
-  EXPECT_THAT(answers, testing::ElementsAre(0));
+  EXPECT_THAT(answers, testing::ElementsAre(0, 0));
   world.run_for(90s);
-  EXPECT_THAT(answers, testing::ElementsAre(0, 1, 1));
+  EXPECT_THAT(answers, testing::ElementsAre(0, 0, 1));
+
+  for (const uint64_t from : {30, 45}) {
+    answers.clear();
+    stall_disk(0);
+    const Pending slow = served->read(bank, Offset{from}, 1, note);
+    world.run_for(90s);
+    EXPECT_THAT(answers, testing::ElementsAre(from == 30 ? 0 : 1));
+  }
+}
+
+TEST_F(CopiesTest, ReplaysDoNotWaitForAKeeperWhoseDiskHangs) {
+  for (const size_t keeper : {0, 1}) {
+    Site site;
+    ASSERT_TRUE(site.archive_runs({10}) && site.calm());
+    site.stall_disk(keeper);
+    const Instant start = site.world.now();
+    for (int reader = 0; reader < 11; ++reader) ASSERT_TRUE(site.replay(Offset{}));
+    EXPECT_LT(site.world.now() - start, 3s);
+  }
 }
 
 TEST_F(CopiesTest, WhatAKeeperHasOnADiskThatHangsIsCopiedToTheSpare) {

@@ -132,19 +132,26 @@ class ServedDirectory final : public ServedStore {
     return entries;
   }
 
+  /// A reader whose read stalls is sent to another archive. But if the last read was as slow, it
+  /// waits, or a disk that is always slow would serve nobody.
   void load(Request request) {
     const auto entries = std::make_shared<std::vector<log::Entry>>();
-    stalling_ = env_.after(kReadStalledAfter, [this] { serve(); });
+    const bool waits = request.patient || last_read_stalled_;
+    stalling_ = env_.after(kReadStalledAfter, [this, waits, done = request.done] {
+      if (!waits) done({});
+      serve();
+    });
     reading_ = env_.offload(
         [directory = directory_, files = find(request.segment), from = request.from,
          end = shown_end_(request.segment.stream), max_bytes = request.max_bytes, entries] {
           if (files != nullptr) *entries = files->read(from, max_bytes, end);
         },
-        [this, request, entries] {
+        [this, request, entries, waits] {
+          last_read_stalled_ = !std::exchange(stalling_, {}).waiting();
           if (!entries->empty() && std::ranges::none_of(*entries, &log::Entry::deleted)) {
             keep({request.segment.stream, *entries});
           }
-          request.done(std::move(*entries));
+          if (waits || !last_read_stalled_) request.done(std::move(*entries));
           serve();
         });
   }
@@ -178,6 +185,7 @@ class ServedDirectory final : public ServedStore {
   Pending serving_;
   Pending reading_;
   Pending stalling_;
+  bool last_read_stalled_ = false;
   /// Newest first.
   std::deque<Kept> kept_;
   size_t kept_bytes_ = 0;
