@@ -153,6 +153,24 @@ def test_mistakes_are_named_and_the_source_goes_on(cluster, connect):
     assert all(outcome.fate != "saved" for outcome in outcomes)
 
 
+def test_a_source_that_is_closed_before_it_has_sent_anything_saves_nothing(cluster, connect):
+    outcomes = []
+    silent = connect("bank2", on_outcome=outcomes.append)
+    cluster.run("source", "close", "small", "bank2")
+    sent = []
+
+    def send():
+        sent.append(silent.send_events(7, [1], [1]))
+        silent.flush()
+
+    with pytest.raises(SourceError, match="ordered this source closed"):
+        wait_for(send, "the failure")
+    silent.close()
+    # It may learn of its closing before it takes a batch.
+    assert [outcome.batch for outcome in outcomes] == sent
+    assert all(outcome.fate != "saved" for outcome in outcomes)
+
+
 def test_what_cannot_be_acknowledged_is_reported_on_closing(cluster, connect):
     bank = connect("bank1", timeout=8)
     with cluster.paused(*cluster.status("log")[:2]):

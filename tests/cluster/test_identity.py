@@ -137,12 +137,19 @@ def test_removing_and_inserting_hosts_moves_no_other_disk(loopback_hosts):
     cluster.check_run(1, generator.ledger())
 
 
-def test_a_host_with_another_description_or_data_or_a_twin_is_kept_out(loopback_hosts):
+@pytest.mark.parametrize(
+    "edit",
+    [("first_id = 10001", "first_id = 10002"), ("\ndistance = 1", "\ndistance = 1.1")],
+    ids=["pixel ids", "distance"],
+)
+def test_a_host_with_another_description_or_data_or_a_twin_is_kept_out(loopback_hosts, edit):
     hosts, cluster = loopback_hosts, loopback_hosts.cluster
     hosts.describe([1, 2, 3], fronts=[9, 4])
     edited = cluster.directory / "edited.toml"
-    edited.write_text(cluster.config.read_text().replace("first_id = 10001", "first_id = 10002"))
+    edited.write_text(cluster.config.read_text().replace(*edit))
     hosts.ups[4] = hosts.start(4, edited)
+    # One that came after the others would take theirs, and its own file as an edit of that.
+    wait_for((hosts.data(4) / "instruments" / "small.toml").exists, "the host's description")
     hosts.start_all(1, 2, 3)
     hosts.says(f"{hosts.stem}4 has another description of 'small'")
     assert cluster.process(name="node-01", state="refusing")

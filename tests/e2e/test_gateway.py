@@ -234,6 +234,14 @@ def test_bad_requests_are_refused_with_their_cause(playing, path, body, status, 
     assert cause in json.loads(answer[1])["error"]
 
 
+def test_only_the_right_to_steer_allows_a_body_of_over_a_mebibyte(playing):
+    sender = playing.run("token", "create", "large-bodies", "--send", "small").stdout.strip()
+    for token in (None, sender):
+        status, text, _ = ask(playing, SMALL + "/commands", "x" * (2**20 + 1), token)
+        assert status == 413
+        assert "1048576 bytes" in json.loads(text)["error"]
+
+
 def test_a_viewer_past_its_limits_is_told(playing):
     async def watch():
         views = [{"histogram": "monitor", "columns": 1}] * 65

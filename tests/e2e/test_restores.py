@@ -132,7 +132,9 @@ def test_archives_of_a_shorter_history_do_not_pass_for_the_clusters(start_cluste
 
     wait_for(storage_runs, "the log and the archivers")
     # Which refusal it is depends on how much of the run the log still has.
-    assert cluster.run(*RECOUNT, 1, check=False).returncode == 1
+    refusal = cluster.run(*RECOUNT, 1, check=False)
+    assert refusal.returncode == 1
+    assert "of another history" in refusal.stderr
 
 
 def test_a_backup_that_lacks_the_mark_of_a_finished_run_still_gives_it(cluster):

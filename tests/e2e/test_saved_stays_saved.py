@@ -264,9 +264,9 @@ def test_the_run_that_fills_every_disk_is_stopped_and_deleted_and_loses_no_event
         return full and len(generator.ledger()) == before
 
     wait_for(stuck, "the disks to fill")
-    stopping = cluster.spawn("run", "stop", "small")
-    wait_for(lambda: names_full_log(stopping.errors()), "the advice")
-    assert "source close small bank" not in stopping.errors()
+    advice = cluster.run("run", "stop", "small", "--timeout", 4, check=False).stderr
+    assert names_full_log(advice)
+    assert "source close small bank" not in advice
 
     assert "--yes" in cluster.run("archive", "delete", "small", "--run", 1, check=False).stderr
     assert "deleted" not in cluster.run("run", "list", "small").stdout

@@ -14,6 +14,7 @@ QUIET_SECONDS = 0.25
 # The longest that a window may wait during a fault for which something stands in.
 TAKEOVER_SECONDS = 2
 PICTURE_KINDS = {"window", "newest", "run", "last", "old", "live", "total"}
+RESTART_ERRORS = "restarted timing", "timing was restarted, so every source must connect afresh"
 WORKER_PAUSES = "pause worker", "pause node", "pause whole-node"
 
 
@@ -51,12 +52,20 @@ def faults_fired(record, _):
             yield f"did not fire, failed or was not repaired: {fault}"
 
 
+def ended_by_restart(record, life):
+    """A restart of timing ends every life, with an error that says so."""
+    return life["failed"].endswith(RESTART_ERRORS) and any(
+        fault["name"] == "timing_restart" and fault["start"] <= life["failed_at"] <= fault["end"]
+        for fault in record["faults"]
+    )
+
+
 def acknowledgements(record, _):
     closings = [fault for fault in record["faults"] if fault["name"] == "closed_source"]
     closed = {fault["victims"][0] for fault in closings}
     for life in record.get("lives", []):
         failed = "failed" in life and life["source"] not in closed
-        if life["cursor"] < life["last_saved"] or failed:
+        if life["cursor"] < life["last_saved"] or (failed and not ended_by_restart(record, life)):
             yield f"a source failed, or its standing lacks an acknowledged batch: {life}"
     outages = [fault for fault in record["faults"] if "least_acknowledgement" in fault]
     for batch in record.get("batches", []):

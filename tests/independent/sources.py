@@ -182,7 +182,7 @@ class Sender:
                 batch.update(outcome=line["type"], answered=time.time(), reason=line.get("reason"))
             elif line["type"] == "failed" and not self.signed_off():
                 # After signing off it only sums up the refusals, which are judged one by one.
-                life["failed"] = line["reason"]
+                life.update(failed=line["reason"], failed_at=time.time())
         child.wait()
         writer.join()
 

@@ -46,12 +46,17 @@ TEST_F(UpkeepTest, AnEmptyDiskIsFilledAgainEvenWithNoWriter) {
   write(open_writer("b"), 20);
   world.run_for(10ms);
   world.kill("b");
+  const Epoch dead_writers = chain().open_epoch();
   logs.replace_disk(1);
   world.restart("log-1");
-  EXPECT_LT(time_until([&] { return entries_on(1) == 40; }), 2s);
+  const Duration filling = time_until([&] { return entries_on(1) == 40; });
   EXPECT_EQ(logs.report(1).metrics.at("log_repaired_entries_total"), 40);
-  EXPECT_THAT(logs.report(1).problems, testing::ElementsAre(HasSubstr("yet to rejoin")));
-  time_until([&] { return logs.report(1).problems.empty(); }, 3s);
+  EXPECT_THAT(logs.report(1).problems, testing::Each(HasSubstr("yet to rejoin")));
+  EXPECT_LT(filling, 2s);
+  // It is in no quorum until it has outwaited the dead writer, and says so meanwhile.
+  const Duration rejoining = time_until([&] { return logs.report(1).problems.empty(); });
+  EXPECT_GT(chain().open_epoch(), dead_writers);
+  EXPECT_LT(filling + rejoining, 3s);
 }
 
 TEST_F(UpkeepTest, DamageThatNoReaderMeetsIsFoundAndRepaired) {
