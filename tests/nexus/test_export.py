@@ -139,6 +139,24 @@ def test_vetoed_and_unknown_events_are_kept_apart_and_replay_too(cluster, tmp_pa
     assert_same_run(file, replay_and_export(cluster, file))
 
 
+def test_vetoed_events_of_masked_pixels_replay_where_nothing_is_masked(start_cluster, tmp_path):
+    pulse, pixel, _ = events = draw_events(1, 8000)
+    bits = np.arange(PULSES) % 4 == 1
+
+    def add_vetoes(data):
+        add_log(data.parent, "veto_bits", np.arange(PULSES) / 20, bits * 4)
+
+    own = start_cluster("small")
+    own.run("mask", "set", "small", "1-4000")
+    file = replay_and_export(own, write(tmp_path / "a.nxs", events, add_vetoes))
+    own.run("mask", "clear", "small")
+    with h5py.File(replay_and_export(own, file)) as root:
+        assert root["entry/event_tallies/vetoed"][()] == bits[pulse].sum()
+        assert (
+            root["entry/image_histogram/counts"][()].sum() == (~bits[pulse] & (pixel > 4000)).sum()
+        )
+
+
 def test_without_events_it_still_has_the_histograms(cluster, generated):
     with h5py.File(export(cluster, 1, "--no-events")) as root, h5py.File(generated[1]) as full:
         assert "bank1_events" not in root["entry"]

@@ -53,14 +53,16 @@ Router::Router(const Instrument& instrument, const Recording& recording,
     }
     const std::optional<SourceIndex> source = instrument.find_source(stream.name);
     const SourceKind kind = stream.ids ? SourceKind::kDetector : SourceKind::kMonitor;
+    const bool maskable = stream.kind != EventStream::Kind::kRejected &&
+                          stream.kind != EventStream::Kind::kUndeclared;
     if (stream.kind == EventStream::Kind::kMasked && !options.ignore_masks) {
       routes_.emplace_back();
       note(fmt::format("{}: its {} events were masked when they came, and are left out",
                        stream.group.path(), stream.size));
     } else if (source && instrument.sources[*source].kind == kind) {
-      routes_.push_back({source});
+      routes_.push_back({source, false, maskable});
     } else if (stream.ids) {
-      routes_.push_back({event_distributor_.first_source(), true});
+      routes_.push_back({event_distributor_.first_source(), true, maskable});
     } else {
       routes_.emplace_back();
       note(fmt::format("{} has no monitor '{}', so its {} events are left out", instrument.name,
@@ -118,7 +120,7 @@ uint64_t Router::deal(size_t stream, EventList events, std::vector<EventList>& b
   if (!route.source) return 0;
   if (route.by_id) map_to_detectors(spectra_, events.ids);
   const size_t before = events.ids.size();
-  if (!withheld_.empty() && before > 0) {
+  if (route.maskable && !withheld_.empty() && before > 0) {
     size_t kept = 0;
     for (size_t at = 0; at < before; ++at) {
       events.ids[kept] = events.ids[at];

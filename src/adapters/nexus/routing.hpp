@@ -30,6 +30,8 @@ class Router {
     /// With `by_id`, only the events whose ids the instrument lacks go there.
     std::optional<SourceIndex> source;
     bool by_id = false;
+    /// An export's rejected and undeclared events reach no bin, and keep their tallies.
+    bool maskable = true;
   };
 
   /// Makes the sources that the file has no group of events for not live.
