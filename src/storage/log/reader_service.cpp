@@ -148,6 +148,9 @@ void ReaderService::pump(Subscription& subscription) {
     if (!waits && !has_room(subscription)) break;
     if (!waits && is_coming(subscription)) {
       notify(subscription, kWholeReadBytes);
+      Env& env = served_streams_.env();
+      subscription.giving_up = env.after(subscription.replica->fed_until - env.now(),
+                                         [this, &subscription] { pump(subscription); });
       break;
     }
     if (waits || !serve_next(subscription)) send_missing(subscription);

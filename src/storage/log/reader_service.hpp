@@ -61,6 +61,8 @@ class ReaderService {
     uint64_t due_at_bytes = 0;
     /// For a commit point that no other message has carried.
     Pending late_notice;
+    /// For an entry that is expected of the writer, which may never send it.
+    Pending giving_up;
     /// What it was last told: `due`, the commit point within that, and the replica's `moves`.
     Offset noticed_due;
     Offset noticed_end;
@@ -79,9 +81,9 @@ class ReaderService {
   static Offset ready_end(const Subscription& subscription);
   void review(Subscription& subscription);
   void pump(Subscription& subscription);
-  /// If the link has none, the subscription waits its turn.
   /// Whether its next entry is still on its way from the writer.
   bool is_coming(const Subscription& subscription) const;
+  /// If the link has none, the subscription waits its turn.
   bool has_room(Subscription& subscription);
   void resume();
   bool serve_next(Subscription& subscription);
