@@ -8,6 +8,7 @@ from harness import halvard
 from harness.nexus_files import (
     ALONG_BEAM,
     add_carriage,
+    add_log,
     add_panel,
     draw_events,
     field,
@@ -78,6 +79,35 @@ def add_source(entry, vector, metres=20.0):
     source = group(entry["instrument"], "source", "NXsource")
     source["depends_on"] = "place"
     field(source, "place", metres, units="m", **(ALONG_BEAM | {"vector": vector}))
+
+
+def add_sample(entry, kind, seconds, values):
+    """It stands 1 m along the beam, on a motor."""
+    sample = group(entry, "sample", "NXsample")
+    sample["depends_on"] = "motor"
+    field(sample, "table", 1.0, units="m", **ALONG_BEAM)
+    unit = "m" if kind == "translation" else "deg"
+    motor = add_log(sample, "motor", seconds, np.array(values, "f8"), units=unit)
+    motor.attrs.update(transformation_type=kind, vector=[0, 1, 0], depends_on="table")
+
+
+@pytest.mark.parametrize("motor", [("translation", [-1, 0.5], [0, 0.005]), ("rotation", [], [])])
+def test_places_are_seen_from_a_sample_that_is_scanned_or_has_an_idle_turntable(tmp_path, motor):
+    instrument = drafted(tmp_path, lambda entry: (add_panel(entry), add_sample(entry, *motor)))[0]
+    assert instrument["bank"][0]["first_pixel"] == pytest.approx([0.075, -0.015, 3])
+
+
+def test_nothing_is_placed_from_a_sample_whose_own_place_is_unknown(tmp_path):
+    def add(entry):
+        add_panel(entry)
+        add_source(entry, [0, 0, -1])
+        add_sample(entry, "translation", [], [])
+
+    instrument, said = drafted(tmp_path, add)
+    assert "the sample's place is unknown" in said
+    assert "motor: it has no value" in said
+    assert "first_pixel" not in instrument["bank"][0]
+    assert "moderator_distance" not in instrument
 
 
 def test_places_are_measured_from_a_sloping_beam(tmp_path):

@@ -229,6 +229,26 @@ def test_changes_may_last_one_pulse(cluster, file, name, values, options):
     assert counted(Played(cluster, file(change), *options)) == expected(np.delete(EVERY, [5, 20]))
 
 
+@pytest.mark.parametrize(
+    ("at", "bits", "vetoed"),
+    [([0, 10, 11, 12, 13], [0, 1, 1, 1, 0], [10, 11, 12]), ([0, 1, 10, 11], [0, 0, 1, 0], [10])],
+)
+def test_a_log_of_changes_may_repeat_a_value(cluster, file, at, bits, vetoed):
+    def change(entry):
+        add_charge(entry)
+        add_log(entry, "veto_bits", SECONDS[at], bits)
+
+    assert counted(Played(cluster, file(change))) == expected(np.delete(EVERY, vetoed))
+
+
+def test_a_log_of_each_pulse_that_ends_early_vouches_for_no_later_pulse(cluster, file):
+    def change(entry):
+        add_charge(entry)
+        add_log(entry, "veto_bits", SECONDS[:10], 1 * (np.arange(10) == 4))
+
+    assert counted(Played(cluster, file(change))) == expected(np.delete(EVERY[:10], 4))
+
+
 def test_an_early_monitor_moves_no_change_and_no_start(cluster, file):
     def change(entry):
         events = add_events(group(entry, "beam", "NXmonitor"), "events", EVENTS)

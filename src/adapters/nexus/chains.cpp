@@ -4,6 +4,7 @@
 
 #include <algorithm>
 #include <cmath>
+#include <numbers>
 #include <numeric>
 
 #include "adapters/nexus/series.hpp"
@@ -75,12 +76,16 @@ Series series_of(const Recording& recording, const Node& step) {
 }
 
 /// A step that is a log is taken at its value when the run began. Throws `Moved` if it later shifts
-/// a point, or may.
-void transform(const Recording& recording, const Node& step, std::vector<Position>& points) {
+/// a point, or may, unless it `may_move`.
+void transform(const Recording& recording, const Node& step, std::vector<Position>& points,
+               bool may_move = false) {
   const Series series = series_of(recording, step);
-  const std::vector<double> values =
+  std::vector<double> values =
       series.during(recording.pulses.front().time_ns, recording.pulses.back().time_ns);
-  if (values.empty()) step.fail("it has no value");
+  const bool idle = values.empty();
+  if (idle && step.attribute("transformation_type") != "rotation") step.fail("it has no value");
+  // No angle matters to points on the axis, and half a turn shifts all others furthest.
+  if (idle) values = {0, std::numbers::pi / unit_size(step, series.unit, true)};
   if (!std::isfinite(values.front())) step.fail("it holds a value that is not a number");
   const auto place = [&](double value, std::span<Position> moved) {
     const std::string kind = step.attribute("transformation_type");
@@ -103,6 +108,8 @@ void transform(const Recording& recording, const Node& step, std::vector<Positio
   };
   for (const double extreme : {std::ranges::min(values), std::ranges::max(values)}) {
     if (extreme == values.front() || !shifts(extreme)) continue;
+    if (idle) step.fail("it has no value");
+    if (may_move) break;
     throw Moved("{}: it moves during the run, from {:g} to {:g} {}, and places are fixed for a run",
                 step.path(), values.front(), extreme, series.unit);
   }
@@ -161,6 +168,12 @@ std::vector<double> read_measures(const Node& field, bool is_angle) {
 bool follow_chain(const Recording& recording, const Node& component,
                   std::vector<Position>& points) {
   return walk_chain(component, [&](const Node& step) { transform(recording, step, points); });
+}
+
+std::optional<Position> first_place(const Recording& recording, const Node& component) {
+  std::vector<Position> origin(1);
+  const auto take = [&](const Node& step) { transform(recording, step, origin, true); };
+  return walk_chain(component, take) ? std::optional(origin[0]) : std::nullopt;
 }
 
 std::optional<std::string> find_moving_step(const Recording& recording, const Node& component,

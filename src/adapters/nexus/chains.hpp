@@ -23,6 +23,9 @@ std::vector<double> read_measures(const Node& field, bool is_angle = false);
 /// Moves points of a component to where they were when the run began. Returns false if it has no
 /// chain. Throws `Error` if the chain cannot be used, or moves them during the run.
 bool follow_chain(const Recording& recording, const Node& component, std::vector<Position>& points);
+/// Where a component stood when the run began, however it moved later. Nothing if it has no chain.
+/// Throws `Error` if the chain cannot be used.
+std::optional<Position> first_place(const Recording& recording, const Node& component);
 /// Says which step moves any of the points during the run, if one does. Other faults of the chain
 /// are passed over.
 std::optional<std::string> find_moving_step(const Recording& recording, const Node& component,

@@ -144,14 +144,21 @@ PlacedLog LogPlacer::place(const Node& log, const Series& series) const {
   return placed;
 }
 
-/// A change and its undoing a pulse later are neighbours too, but no change repeats its neighbour.
-PlacedLog LogPlacer::place_states(const Node& log, const Series& series) const {
+/// A log of each pulse that lacks most of them still shows its kind: most of its values only repeat
+/// the one before. In a log of changes few do.
+PlacedLog LogPlacer::place_states(const Node& log, const Series& series,
+                                  const std::function<bool(double)>& vetoes) const {
   PlacedLog placed = place(log, series);
   const size_t known = std::ranges::count_if(placed.values, [](double one) { return one >= 0; });
-  if (2 * known < static_cast<size_t>(std::ranges::count(listed_, true)) &&
-      std::ranges::adjacent_find(placed.values) == placed.values.end()) {
-    placed.is_of_each_pulse = false;
+  if (2 * known >= static_cast<size_t>(std::ranges::count(listed_, true))) return placed;
+  size_t telling = 0;
+  size_t repeats = 0;
+  for (size_t at = 0; at < placed.values.size(); ++at) {
+    if (std::isnan(placed.values[at]) || vetoes(placed.values[at])) continue;
+    ++telling;
+    repeats += at > 0 && placed.values[at] == placed.values[at - 1] ? 1 : 0;
   }
+  if (2 * repeats <= telling) placed.is_of_each_pulse = false;
   return placed;
 }
 

@@ -29,8 +29,11 @@ class LogPlacer {
   /// Values go by their times. They go by position if the events list as many pulses, and no time
   /// says otherwise. Throws `Error` if neither serves.
   PlacedLog place(const Node& log, const Series& series) const;
-  /// The same for vetoes or periods, which may also be logged at each change.
-  PlacedLog place_states(const Node& log, const Series& series) const;
+  /// The same for vetoes or periods, which may also be logged at each change. `vetoes` picks the
+  /// values that even such a log may repeat for each pulse.
+  PlacedLog place_states(
+      const Node& log, const Series& series,
+      const std::function<bool(double)>& vetoes = [](double /*value*/) { return false; }) const;
   /// By how much a time may follow a pulse's and still be that pulse's own, on some group's clock.
   int64_t spread_ns() const { return spread_ns_; }
   /// For a log of changes: the last value up to each pulse, or NaN before the first.

@@ -93,10 +93,24 @@ std::optional<Position> end_of_chain(const Recording& recording, const Node& com
   return follow_chain(recording, component, origin) ? std::optional(origin[0]) : std::nullopt;
 }
 
+/// Nothing if it has no `distance`, which lies along the beam.
+std::optional<Position> by_distance(const Node& component) {
+  const std::optional<Node> distance = component.find("distance");
+  if (!distance) return std::nullopt;
+  return Position{0, 0, read_measures(*distance).front()};
+}
+
 }  // namespace
 
 BeamFrame::BeamFrame(const Recording& recording, const Note& note) : recording_(recording) {
-  sample_ = place_of(recording.contents.sample, note).value_or(Position());
+  try {
+    if (const std::optional<Node>& sample = recording.contents.sample) {
+      const std::optional<Position> first = first_place(recording, *sample);
+      sample_ = first ? *first : by_distance(*sample).value_or(Position());
+    }
+  } catch (const Error& error) {
+    sample_fault_ = fmt::format("the sample's place is unknown: {}", error.what());
+  }
   const std::optional<Node>& source = recording.contents.source;
   const std::optional<Position> place = place_of(source, note);
   const double distance = place ? distance_between(*place, {}) : 0;
@@ -117,6 +131,7 @@ BeamFrame::BeamFrame(const Recording& recording, const Note& note) : recording_(
 }
 
 Position BeamFrame::from_file(const Position& point) const {
+  if (!sample_fault_.empty()) throw Error("{}", sample_fault_);
   Position from_sample{};
   std::ranges::transform(point, sample_, from_sample.begin(), std::minus());
   return sine_ == 0 ? from_sample : rotated(from_sample, axis_, sine_, cosine_);
@@ -127,9 +142,10 @@ std::optional<Position> BeamFrame::place_of(const std::optional<Node>& component
   if (!component) return std::nullopt;
   if (const std::optional<Position> end = end_of_chain(recording_, *component))
     return from_file(*end);
-  const std::optional<Node> distance = component->find("distance");
-  if (!distance) return std::nullopt;
-  return Position{0, 0, read_measures(*distance).front() - sample_[2]};
+  std::optional<Position> place = by_distance(*component);
+  if (place && !sample_fault_.empty()) throw Error("{}", sample_fault_);
+  if (place) (*place)[2] -= sample_[2];
+  return place;
 } catch (const Error& error) {
   note(fmt::format("a position is left out: {}", error.what()));
   return std::nullopt;

@@ -17,6 +17,7 @@ class BeamFrame {
 
   /// 0 if the file does not give it.
   double moderator_distance() const { return moderator_distance_; }
+  /// Throws `Error` if the file places the sample in a way that cannot be used.
   Position from_file(const Position& point) const;
   /// By a component's `depends_on` chain, or else its `distance` along the beam.
   std::optional<Position> place_of(const std::optional<Node>& component, const Note& note) const;
@@ -24,6 +25,7 @@ class BeamFrame {
  private:
   const Recording& recording_;
   Position sample_{};
+  std::string sample_fault_;
   double moderator_distance_ = 0;
   /// The least turn that brings the beam onto z.
   Position axis_{};

@@ -143,7 +143,7 @@ class PulseLogs {
     const Series series = read_series(*log, recording_.clock);
     const auto vetoes = [&](double value) { return (value == 0) == zero_vetoes; };
     if (std::ranges::none_of(series.values, vetoes)) return;
-    PlacedLog placed = placer_.place_states(*log, series);
+    PlacedLog placed = placer_.place_states(*log, series, vetoes);
     const bool only_vetoes = std::ranges::all_of(series.values, vetoes);
     if (!only_vetoes && !placed.is_of_each_pulse) placed.values = placer_.in_force(*log, series);
     size_t unknown = 0;
