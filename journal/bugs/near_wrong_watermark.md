@@ -6,11 +6,17 @@
 
 **Cause.** Any watermark under 10 s ahead was believed at once.
 
-**Fix.** One that leaps over 8 pulses past a running timing system waits 1 s. It is refused if the source goes on with
-the pulses that it closed.
+**First fix.** One that leapt over 8 pulses past a running timing system waited 1 s, and was refused if the source went
+on with the pulses that it closed. It was still believed after a second's silence, or if timing was silent or idle.
 
-**Cost.** A true leap takes up to 1 s longer. A wrong one is still believed if nothing follows it in that time, or
-timing is silent.
+**Fix.** Silence bears nothing out. The watermark waits until its time has come, by timing or else by the clock, so the
+wait ends even if timing never moves. Only a source that goes on beyond it, or signs off, ends the wait after 1 s.
 
-**Test.** `Admission.AWatermarkThatItsSourceGoesBackOnIsRefused`, in `tests/ingest/admission_test.cpp`.
-What is left is shown in `tests/e2e/test_doubtful_sources.py`.
+**Weighed.** Letting the watermark follow timing pulse by pulse would keep frames on time, but shut out the backlog of a
+source that is only paused. Refusing it when timing stands would break programs that play a bank before its timing.
+
+**Cost.** A true leap without `jump` waits up to 10 s, and its windows with it. If the source says nothing until all the
+leap's time has passed, nothing can tell it from a true one. Nor is a leap of up to 8 pulses doubted.
+
+**Test.** `Admission.AWatermarkThatItsSourceGoesBackOnIsRefused` and `AWrongWatermarkIsNotBorneOutBySilence`, in
+`tests/ingest/admission_test.cpp`, and one in `tests/e2e/test_doubtful_sources.py`.

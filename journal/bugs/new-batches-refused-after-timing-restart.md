@@ -1,4 +1,4 @@
-# A spool was refused as from before a restart of timing, though its batches were newer (open)
+# A spool was refused as from before a restart of timing, though its batches were newer
 
 **Found by.** An independent test of recent changes to sources, by a model.
 
@@ -9,9 +9,10 @@ after was refused. It came in with the fix of `spool_after_timing_restart`.
 
 **Failed attempt.** A spool that no life had joined with since it was empty noted its first pulse, and was sent if the
 new era had reached that pulse. That [counted old events in a new run](old-spool-enters-new-era.md), and was undone.
-The refusal is loud and keeps the batches, so it is the lesser harm.
 
-**Left to try.** The standing could give the time of the restart, to compare with when the spool was last empty. That
-rests on two hosts' clocks, so it needs a wide margin.
+**Fix.** A spool that is opened empty forgets its era. Until a life joins with its batches, [their age
+decides](spool_after_timing_restart.md).
 
-**Test.** `Spooling.OpenBugASpoolThatWasEmptyAtARestartIsGoodForTheNewIds`, in `tests/source/spooling_test.cpp`.
+**Cost.** One more write of the spool's identity in each life.
+
+**Test.** `Spooling.ASpoolThatWasEmptyAtARestartIsGoodForTheNewIds`, in `tests/source/spooling_test.cpp`.

@@ -10,6 +10,6 @@ new era had reached for its own. Its test restarted timing at IDs below the spoo
 
 **Fix** That attempt is undone.
 
-**Cost** The refusal that it was meant to end is back.
+**Cost** The refusal that it was meant to end came back, until [the batches' age](spool_after_timing_restart.md) was used instead.
 
 **Test** `Spooling.ALifeThatNeverJoinedLeavesNoOldIdsToTheNextEra`, whose new IDs now pass the spool's first.

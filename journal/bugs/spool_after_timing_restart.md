@@ -9,8 +9,16 @@
 **Fix.** The standing gives the era, and the spool notes it at each join. A spool with batches of another era is
 refused, and they are kept.
 
-**Cost.** A spool that 8c0f843 wrote last has no era, and nor have the batches of a life that never joined a new
-spool. Those are still sent.
+That left out batches that no life had joined with, and spools that 8c0f843 wrote last. The standing now also says how
+long ago timing was restarted, and such a spool is refused if its oldest batch is older. One of 8c0f843 is dated by its
+oldest file. A restart that 8c0f843 made counts as made at the upgrade, for sources that have not joined since.
 
-**Test.** `Spooling.ASpoolFromBeforeARestartOfTimingIsRefusedAndKept`, in `tests/source/spooling_test.cpp`.
-What is left is shown in `tests/e2e/test_doubtful_sources.py`.
+**Failed attempt.** Comparing wall clocks' times failed in the simulator, where each process's clock is wrong by its
+own amount. So ages travel, not times. A spool keeps one clock until its machine boots, and an ingest that saw the
+restart goes by its own.
+
+**Cost.** The wall clocks still decide after a reboot of the source's machine, or of every ingest. Spools should be
+emptied before an upgrade from 8c0f843, if timing was restarted since their sources last joined.
+
+**Test.** `Spooling.ASpoolFromBeforeARestartOfTimingIsRefusedAndKept`, `ASpoolThatHasNeverJoinedStaysOutOfTheNextEra` and
+`ASpoolOfTheLastReleaseStaysOutOfTheNextEra`, in `tests/source/spooling_test.cpp`, and one in `tests/e2e/test_doubtful_sources.py`.

@@ -110,7 +110,9 @@ struct Standing {
   Era era = 0;
   /// When its last reading was saved, by the ingest's clock. 0 if that is not known.
   int64_t last_reading_ns = 0;
-  MSGPACK_DEFINE(closed, open, cursor, closed_by, era, last_reading_ns)
+  /// How long ago timing was last restarted, if that is known.
+  std::optional<int64_t> era_age_ns;
+  MSGPACK_DEFINE(closed, open, cursor, closed_by, era, last_reading_ns, era_age_ns)
 };
 
 /// What became of a batch. Each batch gets exactly one, in the order of sending.

@@ -88,7 +88,10 @@ struct CommandReply {
   std::optional<Offset> last_order;
   /// With a ticket for a file's edit, the description once all that is planned has happened.
   std::optional<Revision> revision;
-  MSGPACK_DEFINE(id, error, in_doubt, at, run, histogram, era, ticket, last_order, revision)
+  /// For a source's join, as in a `Standing`.
+  std::optional<int64_t> era_age_ns;
+  MSGPACK_DEFINE(id, error, in_doubt, at, run, histogram, era, ticket, last_order, revision,
+                 era_age_ns)
 };
 
 /// Whether it needs the right to administer, and takes effect at once.

@@ -9,18 +9,17 @@ from harness.program import PATIENCE, wait_for
 from harness.stepped import FACILITY, Stepped
 
 
-@open_bug("near_wrong_watermark")
 def test_a_wrong_watermark_before_a_silence_shuts_no_events_out(stepped):
-    stepped.bank._send({"closed": stepped.pulse + 512})
+    stepped.bank.close()
+    outcomes = []
+    bank = stepped.source("a", on_outcome=outcomes.append)
+    bank.close_through(stepped.pulse + 590)
     time.sleep(2)
-    try:
-        stepped.play(6)
-    except halvard.SourceError as error:
-        assert "closed" in str(error)
-        expect(False, "the next pulses to be taken")
+    bank.send_events(stepped.pulse, [1], [500_000], last=True)
+    bank.flush(PATIENCE)
+    assert [one.fate for one in outcomes] == ["refused", "saved"]
 
 
-@open_bug("spool_after_timing_restart")
 def test_a_spool_that_has_never_joined_stays_out_of_the_next_era(stepped, tmp_path):
     cluster = stepped.cluster
     stepped.bank.close()
@@ -32,20 +31,14 @@ def test_a_spool_that_has_never_joined_stays_out_of_the_next_era(stepped, tmp_pa
     cluster.run("timing", "restart", "x")
     run = stepped.instrument.start_run(seconds=0.1)
     bank = stepped.source("a", spool=tmp_path)
-
-    def has_joined():
-        parts = [part for one in cluster.api("health")["processes"] for part in one["parts"]]
-        return any(part["name"] == "a" and part["state"] == "connected" for part in parts)
-
-    wait_for(lambda: has_joined() or "timing was restarted" in bank.trouble(), "its join")
-    stepped.timing = stepped.source("timing")
+    wait_for(lambda: "timing was restarted" in bank.trouble(), "its refusal")
+    assert list(tmp_path.glob("*.spool"))
+    stepped.timing, stepped.bank = stepped.source("timing"), stepped.source("a")
     stepped.leap(0)
     stepped.play(12, bank=False)
-    with contextlib.suppress(halvard.SourceError):
-        bank.sign_off()
+    stepped.bank.sign_off()
     counted = stepped.instrument.wait_for_run(run, PATIENCE).exposure.events
-    assert counted in (0, 7)
-    expect(counted == 0, "no event of the era before")
+    assert counted == 0
 
 
 @open_bug("unlisted-readings")

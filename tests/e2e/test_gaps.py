@@ -264,7 +264,9 @@ def test_a_frame_counts_the_readings_that_it_cannot_list_and_the_export_has_them
     beam.record(run)
 
     frames = cluster.frames()
-    frame = [one for one in frames if one["run"] == run and not one["provisional"]][-1]
+    (frame,) = (
+        one for one in frames if one["run"] == run and (one["complete"] or one["written_off"])
+    )
     assert (frame["complete"], frame["written_off"]) == (False, True)
     assert not any(one["complete"] for one in frames if one["first_pulse"] == frame["first_pulse"])
     assert frame["incomplete_sources"] == ["sample"]

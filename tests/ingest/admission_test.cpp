@@ -158,6 +158,37 @@ TEST_F(Admission, AWatermarkThatItsSourceGoesBackOnIsRefused) {
   }
 }
 
+TEST_F(Admission, AWrongWatermarkIsNotBorneOutBySilence) {
+  uint64_t pulse = 1006;
+  for (const std::string timing_is : {"running", "silent", "idle"}) {
+    if (timing_is == "idle") rig.send(timing, {.sign_off = true});
+    rig.send(left, {.closed = {pulse}});
+    const uint64_t wrong = left.core->send({.closed = {pulse + 590}});
+    const uint64_t next = pulse;
+    if (timing_is == "running") {
+      rig.play(timing, pulse, pulse + 480);
+      pulse += 480;
+    } else {
+      rig.world.run_for(4s);
+    }
+    EXPECT_EQ(rig.send(left, tagged_batch(next, 1, 1, next + 1)).reason, "") << timing_is;
+    EXPECT_THAT(left.outcomes.at(wrong - 1).reason, HasSubstr("wild")) << timing_is;
+    if (timing_is != "silent") continue;
+    rig.play(timing, pulse, pulse + 6);
+    pulse += 6;
+  }
+}
+
+TEST_F(Admission, ATrueLeapIsSavedWhenItsTimeComesOrItsSourceGoesOnFromIt) {
+  Instant sent_at = rig.world.now();
+  EXPECT_EQ(rig.send(left, {.closed = {1300}}).reason, "");
+  EXPECT_LT(rig.world.now() - sent_at, 5s);
+  sent_at = rig.world.now();
+  left.core->send({.closed = {1800}});
+  EXPECT_EQ(rig.send(left, tagged_batch(1800, 1, 1, 1801)).reason, "");
+  EXPECT_LT(rig.world.now() - sent_at, 1100ms);
+}
+
 TEST_F(Admission, ALeapThatAnOutageExplainsWaitsForTimingsBacklog) {
   uint64_t pulse = 1006;
   for (const bool restarts : {false, true}) {

@@ -1,5 +1,4 @@
 #include <gmock/gmock.h>
-#include <gtest/gtest-spi.h>
 
 #include "ingest/rig.hpp"
 
@@ -82,10 +81,30 @@ TEST_F(Liveness, AnOldCursorHidesNoCrashOfALifeWithoutOne) {
   EXPECT_EQ(not_live(), ranges({{2, 30}, {32, 60}}));
 }
 
-TEST_F(Liveness, OpenBugALifeThatProvesToHaveNoCursorIsNotLiveForWhatItSkipped) {
+TEST_F(Liveness, ALifeThatProvesToHaveNoCursorIsNotLiveForWhatItSkipped) {
   live({whole(0), {.cursor = Bytes::copy_of("here")}});
   live({{.closed = {30}}, whole(30)});
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(not_live(), ranges({{1, 30}})), "not_live()");
+  EXPECT_EQ(not_live(), ranges({{1, 30}}));
+}
+
+TEST_F(Liveness, AFirstWatermarkWithoutACursorIsBelievedIfOneFollowsInTime) {
+  const auto resume = [&](uint64_t pulse, bool in_time) {
+    Life& life = rig.connect("left");
+    life.core->send({.closed = {pulse}});
+    rig.world.run_for(500ms);
+    life.core->send(in_time ? begun(pulse) : whole(pulse));
+    rig.send(life, {.closed = {pulse + 1}, .cursor = Bytes::copy_of("further")});
+  };
+  live({whole(0), {.cursor = Bytes::copy_of("here")}});
+  resume(30, true);
+  resume(60, false);
+  EXPECT_EQ(not_live(), ranges({{31, 60}}));
+}
+
+TEST_F(Liveness, ALifeThatResumesNeedsNoCursorToCloseWhatWasLeftOpen) {
+  live({whole(0), begun(1), {.cursor = Bytes::copy_of("here")}});
+  live({{.closed = {2}}, {.closed = {3}}, {.closed = {9}}});
+  EXPECT_EQ(not_live(), ranges({}));
 }
 
 TEST_F(Liveness, AJumpToWhereItStandsGoesOnFromThereAfterASignOff) {

@@ -68,6 +68,9 @@ TEST(SpoolFormat, ADirectoryServesOneSourceAtATimeAndSaysWhatIsWrongWithIt) {
   EXPECT_EQ(disk->at_opening().identity.id, id);
   EXPECT_EQ(disk->at_opening().identity.life, 2);
   EXPECT_THAT(disk->at_opening().segments, ElementsAre(testing::Pair(4, 3)));
+  // Its identity had no time, so its oldest file gave one.
+  const auto now = std::chrono::system_clock::now().time_since_epoch();
+  EXPECT_LT(std::chrono::abs(now - Duration(disk->at_opening().identity.empty_ns)), 600s);
   EXPECT_EQ(disk->read(4, 1, 9).text(), "bc");
   disk.reset();
 
@@ -98,6 +101,21 @@ TEST(SpoolFormat, ADirectoryOpensThoughNoFileCanBeAddedToIt) {
   EXPECT_EQ(open_spool_directory(directory, "small/bank1")->at_opening().identity.life, 2);
   EXPECT_EQ(open_spool_directory(directory, "small/bank1")->at_opening().identity.life, 3);
   std::filesystem::remove_all(top);
+}
+
+TEST(SpoolFormat, ADirectoryKeepsItsClockUntilTheMachineBoots) {
+  const auto directory = std::filesystem::temp_directory_path() / fmt::format("boot-{}", getpid());
+  for (const bool boots : {false, true}) {
+    auto disk = open_spool_directory(directory, "small/bank1");
+    SpoolIdentity identity = disk->at_opening().identity;
+    identity.clock_offset_ns = 5;
+    if (boots) identity.boot = "another";
+    disk->save(identity);
+    disk.reset();
+    identity = open_spool_directory(directory, "small/bank1")->at_opening().identity;
+    EXPECT_EQ(identity.clock_offset_ns.has_value(), !boots);
+  }
+  std::filesystem::remove_all(directory);
 }
 
 TEST(DroppedTiming, KeepsNoWildId) {

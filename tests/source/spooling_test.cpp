@@ -1,5 +1,4 @@
 #include <gmock/gmock.h>
-#include <gtest/gtest-spi.h>
 
 #include <map>
 #include <msgpack/adaptor/cpp11/tuple.hpp>
@@ -70,6 +69,20 @@ class Spooling : public testing::TestWithParam<uint64_t> {
   void close() {
     core()->abandon("closed");
     rig.world.kill("readout");
+  }
+
+  void write_as_the_last_release() {
+    const auto identity =
+        std::tuple(files.identity.id, std::string("left"), 1, std::optional<uint64_t>(0));
+    files.identity = decode<SpoolIdentity>(encode(identity)).value();
+    for (; tag < 9; ++tag) {
+      pulse_of[tag] = tag / 3;
+      const Batch batch = tagged_batch(tag / 3, tag, kEvents, (tag + 1) / 3);
+      const auto fields = std::tuple(batch.pulse, batch.blocks, batch.checksum, batch.readings,
+                                     batch.pulses, batch.closed);
+      const auto record = std::tuple(SpoolPlace{1, tag + 1}, 0, true, fields);
+      files.segments[0] += Bytes::join(spool_frame(encode(record), files.identity.id)).text();
+    }
   }
 
   /// Requires each packet to be saved once or its pulse declared lost, and returns those pulses.
@@ -270,7 +283,7 @@ TEST_P(Spooling, ASpoolFromBeforeARestartOfTimingIsRefusedAndKept) {
   }
 }
 
-TEST_P(Spooling, OpenBugASpoolThatWasEmptyAtARestartIsGoodForTheNewIds) {
+TEST_P(Spooling, ASpoolThatWasEmptyAtARestartIsGoodForTheNewIds) {
   start();
   play(30);
   settle();
@@ -284,7 +297,39 @@ TEST_P(Spooling, OpenBugASpoolThatWasEmptyAtARestartIsGoodForTheNewIds) {
   set_away(false);
   start();
   rig.world.run_for(5s);
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(failure, ""), "timing was restarted");
+  ASSERT_EQ(failure, "");
+  finish();
+  EXPECT_EQ(saved.size(), 90);
+}
+
+TEST_P(Spooling, ASpoolThatHasNeverJoinedStaysOutOfTheNextEra) {
+  start();
+  set_away(true);
+  play(60);
+  ASSERT_EQ(rig.command({.kind = Command::Kind::kRestartTiming}).error, "");
+  // Both the life that met the restart and the next are refused.
+  for (int life = 0; life < 2; ++life) {
+    set_away(false);
+    ASSERT_TRUE(rig.world.run_until([&] { return !failure.empty(); }, 10s));
+    EXPECT_THAT(std::exchange(failure, ""), HasSubstr("timing was restarted"));
+    rig.world.kill("readout");
+    start();
+  }
+  EXPECT_GT(files.bytes(), 0);
+  for (const Seen& seen : rig.stream("left")) EXPECT_EQ(seen.record.events, 0);
+}
+
+TEST_P(Spooling, BatchesFromAfterARestartAreSentThoughTheirLifeBeganBefore) {
+  start();
+  set_away(true);
+  ASSERT_EQ(rig.command({.kind = Command::Kind::kRestartTiming}).error, "");
+  rig.world.run_for(100ms);
+  play(60);
+  close();
+  set_away(false);
+  start();
+  finish();
+  EXPECT_EQ(saved.size(), 60);
 }
 
 TEST_P(Spooling, ALifeThatNeverJoinedLeavesNoOldIdsToTheNextEra) {
@@ -382,20 +427,18 @@ TEST_P(Spooling, ADamagedPulseIsDeclaredThoughItsWatermarkLags) {
 }
 
 TEST_P(Spooling, ASpoolOfTheLastReleaseIsSentWhole) {
-  const auto identity =
-      std::tuple(files.identity.id, std::string("left"), 1, std::optional<uint64_t>(0));
-  files.identity = decode<SpoolIdentity>(encode(identity)).value();
-  for (; tag < 9; ++tag) {
-    pulse_of[tag] = tag / 3;
-    const Batch batch = tagged_batch(tag / 3, tag, kEvents, (tag + 1) / 3);
-    const auto fields = std::tuple(batch.pulse, batch.blocks, batch.checksum, batch.readings,
-                                   batch.pulses, batch.closed);
-    const auto record = std::tuple(SpoolPlace{1, tag + 1}, 0, true, fields);
-    files.segments[0] += Bytes::join(spool_frame(encode(record), files.identity.id)).text();
-  }
+  write_as_the_last_release();
   start();
   EXPECT_EQ(finish().front().begin, Pulse{3});
   EXPECT_EQ(saved.size(), 9);
+}
+
+TEST_P(Spooling, ASpoolOfTheLastReleaseStaysOutOfTheNextEra) {
+  write_as_the_last_release();
+  ASSERT_EQ(rig.command({.kind = Command::Kind::kRestartTiming}).error, "");
+  start();
+  ASSERT_TRUE(rig.world.run_until([&] { return !failure.empty(); }, 10s));
+  EXPECT_THAT(failure, HasSubstr("timing was restarted"));
 }
 
 TEST_P(Spooling, EachPacketIsSavedOnceOrDeclaredThroughCrashesOutagesAndTornFiles) {

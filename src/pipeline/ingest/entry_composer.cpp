@@ -29,6 +29,9 @@ EntryComposer::EntryComposer(const Instrument& instrument, SourceIndex source,
   unpack_refusals(state_.session);
   if (source != kTimingSource) return;
   if (!state) state_.timing = first_timing_state(instrument);
+  if (state_.era > 0 && state_.era_began_ns == 0 && state_.timing->era_began_by_ns == 0) {
+    state_.timing->era_began_by_ns = outlet_.wall_ns();
+  }
   state_.timing->joins.resize(instrument.sources.size());
   timeline_.emplace(instrument, *state_.timing);
   if (!state) {
@@ -43,11 +46,17 @@ Standing EntryComposer::standing() const {
                     .cursor = state_.cursor,
                     .closed_by = state_.closed_by,
                     .era = state_.era,
-                    .last_reading_ns = state_.last_reading_ns};
+                    .last_reading_ns = state_.last_reading_ns,
+                    .era_age_ns = age_of(state_.era_began_ns)};
   for (const OpenEntry& entry : state_.open) {
     standing.open.emplace_back(entry.saved).events -= entry.split.events();
   }
   return standing;
+}
+
+std::optional<int64_t> EntryComposer::age_of(int64_t time_ns) const {
+  if (time_ns == 0) return std::nullopt;
+  return outlet_.wall_ns() - time_ns;
 }
 
 void EntryComposer::probe() {
@@ -78,14 +87,17 @@ void EntryComposer::follow_restart(Era era) {
 
 void EntryComposer::begin_next_era() {
   ++state_.era;
+  state_.era_began_ns = outlet_.wall_ns();
   state_.liveness = {};
   state_.closed = state_.reach = state_.recorded = {};
   state_.open.clear();
   if (state_.timing) state_.timing->forming = {};
 }
 
-void EntryComposer::join(Pulse from, Era era) {
+void EntryComposer::join(Pulse from, Era era, std::optional<int64_t> era_age_ns) {
   follow_restart(era);
+  // Only a source's first join in an era can bring batches from the one before.
+  if (era_age_ns && state_.closed == Pulse{}) state_.era_began_ns = outlet_.wall_ns() - *era_age_ns;
   state_.joined = true;
   state_.liveness.join({state_.closed, from});
   state_.closed = std::max(state_.closed, from);
@@ -201,7 +213,9 @@ CommandReply EntryComposer::obey(const WriterTask& order) {
     uint64_t& joins = state_.timing->joins[order.join->source];
     joins = std::max(joins, order.join->number);
     write({}, {.wakes = true});
-    return {.at = state_.timing->forming.begin, .era = state_.era};
+    const int64_t began_ns =
+        state_.era_began_ns != 0 ? state_.era_began_ns : state_.timing->era_began_by_ns;
+    return {.at = state_.timing->forming.begin, .era = state_.era, .era_age_ns = age_of(began_ns)};
   }
 
   if (order.restart) {

@@ -44,7 +44,7 @@ class EntryComposer {
   void probe();
   void begin_session(uint64_t id);
   /// Records that windows wait for the source from `from` on.
-  void join(Pulse from, Era era = 0);
+  void join(Pulse from, Era era = 0, std::optional<int64_t> era_age_ns = {});
   /// Follows a restart of timing, which ends the source's life if it has joined.
   void follow_restart(Era era);
   /// Saves or refuses the session's next parcel.
@@ -60,6 +60,7 @@ class EntryComposer {
  private:
   CommandReply carry_out(const Command& command, Record& record);
   CommandReply restart_timing(const std::string& by, Record& record);
+  std::optional<int64_t> age_of(int64_t time_ns) const;
   void forget_answers();
   void begin_next_era();
   OpenEntry& open_entry(Pulse pulse);

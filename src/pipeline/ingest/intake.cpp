@@ -77,7 +77,7 @@ void Intake::admit() {
   joining_ = std::make_unique<WriterFinder::Errand>(
       context_.writer_finder, WriterTask{.join = Join{source_, state.signed_off + 1}},
       [this](const CommandReply& reply) {
-        stream_.entry_composer()->join(reply.at, reply.era);
+        stream_.entry_composer()->join(reply.at, reply.era, reply.era_age_ns);
         confirmed_by_ = stream_.entry_composer()->next();
         phase_ = Phase::kConfirming;
       });
@@ -189,9 +189,11 @@ bool Intake::hold(Arrival& arrival) {
     if (!pace_ || pace_->at < context_.timing.moved_at) pace_ = {now, state.closed};
     Lead lead = judge_lead(context_.instrument, state, batch, context_.timing,
                            {arrival.at, arrival.timing}, *pace_, now);
-    if (!lead.refused && closes_early(context_.instrument, state, batch, context_.timing, now)) {
+    if (!lead.refused &&
+        closes_early(context_.instrument, state, batch, context_.timing, arrival.at, now)) {
       lead = doubt(arrival, std::move(lead));
     }
+    if (lead.cause.empty()) lead = await_cursor(arrival);
     if (lead.refused) {
       arrival.verdict->refusal = lead.cause;
       return false;
@@ -218,11 +220,40 @@ Lead Intake::doubt(const Arrival& arrival, Lead lead) const {
                         batch.closed - 1, context_.timing.closed),
             true};
   }
-  if (lead.cause.empty() && context_.env.now() - arrival.at < doubt_span(context_.instrument)) {
+  // Silence bears nothing out: the source may be paused, with the events of those pulses.
+  const bool meant =
+      context_.env.now() - arrival.at >= doubt_span(context_.instrument) &&
+      std::ranges::any_of(arrivals_, [&](const Arrival& later) {
+        return &later == &arrival ? batch.sign_off : bears_out(later.parcel.batch, batch);
+      });
+  if (lead.cause.empty() && !meant) {
     return {fmt::format("The close of pulse {} is waiting for the timing system, which is at {}.",
                         batch.closed - 1, context_.timing.closed)};
   }
   return lead;
+}
+
+Lead Intake::await_cursor(Arrival& arrival) {
+  Batch& batch = arrival.parcel.batch;
+  const StreamState& state = stream_.entry_composer()->state();
+  if (!context_.instrument.sources[source_].has_events() ||
+      !state.liveness.skips_without_cursor(batch, state.closed)) {
+    return {};
+  }
+  Liveness ahead = state.liveness;
+  Pulse closed = state.closed;
+  for (const Arrival& next : arrivals_) {
+    const Batch& later = next.parcel.batch;
+    if (later.cursor && !later.cursor->empty()) {
+      // The life does resume, and this watermark follows from the cursor that it was given.
+      batch.cursor = state.cursor;
+      return {};
+    }
+    if (later.sign_off || ahead.shows_no_cursor(later, {closed, later.closed})) return {};
+    closed = std::max(closed, later.closed);
+  }
+  if (context_.env.now() - arrival.at >= doubt_span(context_.instrument)) return {};
+  return {"Its first watermark is waiting for a cursor, which would show that it resumes."};
 }
 
 void Intake::write(Arrival arrival) {

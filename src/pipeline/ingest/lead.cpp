@@ -20,18 +20,20 @@ constexpr uint64_t kUsualStep = 8;
 }  // namespace
 
 bool closes_early(const Instrument& instrument, const StreamState& state, const Batch& batch,
-                  const TimingView& view, Instant now) {
+                  const TimingView& view, Instant arrived_at, Instant now) {
   const Pulse timing = view.closed_in(state.era);
-  const Duration still = now - view.moved_at;
-  const uint64_t passed = pulses_in(instrument, still);
-  const bool runs = !view.idle && timing != Pulse{} &&
-                    passed < instrument.window_pulses + pulses_in(instrument, kTimingSilence);
-  return runs && !batch.jump && batch.closed > std::max(state.reach, timing + passed) + kUsualStep;
+  const Pulse present = std::max(timing + pulses_in(instrument, now - view.moved_at),
+                                 state.reach + pulses_in(instrument, now - arrived_at));
+  return timing != Pulse{} && !batch.jump && batch.closed > present + kUsualStep;
 }
 
 Duration doubt_span(const Instrument& instrument) {
   const std::chrono::duration<double> two_periods(2 / instrument.pulse_hz);
   return std::max<Duration>(1s, std::chrono::duration_cast<Duration>(two_periods));
+}
+
+bool bears_out(const Batch& later, const Batch& leap) {
+  return later.sign_off || reach_of(later) > leap.closed;
 }
 
 bool belies(const Batch& later, const Batch& leap, const StreamState& state) {

@@ -31,12 +31,14 @@ struct Lead {
   bool refused = false;
 };
 
-/// Whether the batch's watermark leaps over pulses that a running timing system has not reached.
-/// It may be right, as timing may lag, but what the source sends next can show it to be wrong.
+/// Whether the batch's watermark leaps over pulses whose time has not come, by timing or by the
+/// clock. It may be right, as timing may lag, but what the source sends next can show it wrong.
 bool closes_early(const Instrument& instrument, const StreamState& state, const Batch& batch,
-                  const TimingView& view, Instant now);
-/// How long such a batch waits for what comes next.
+                  const TimingView& view, Instant arrived_at, Instant now);
+/// How long a source that is sending takes to show what it means.
 Duration doubt_span(const Instrument& instrument);
+/// Whether a source that sends `later` has gone on from the watermark of `leap`, or left.
+bool bears_out(const Batch& later, const Batch& leap);
 /// Whether a source that sends `later` cannot have meant the watermark of `leap`.
 bool belies(const Batch& later, const Batch& leap, const StreamState& state);
 

@@ -46,12 +46,22 @@ void Liveness::follow_cursor(const Batch& batch, PulseRange closing) {
     if (batch.jump && closing.begin == closing.end && !batch.has_events()) starting_ = false;
   }
   if (!presumed_) return;
-  note_first(presumed_->first, batch, closing);
-  // Whoever resumes from cursors gives one before closing a pulse that has events.
-  if (!cursor_is_stale_ && presumed_->first.value_or(closing.end) >= closing.end) return;
+  if (!shows_no_cursor(batch, closing) && !skips_without_cursor(batch, closing.begin)) return;
   const Presumed life = *presumed_;
   begin(life.told_end);
   first_ = life.first;
+}
+
+bool Liveness::skips_without_cursor(const Batch& batch, Pulse closed) const {
+  return presumed_ && !batch.cursor && closed <= presumed_->told_end &&
+         batch.closed > presumed_->told_end + 1;
+}
+
+bool Liveness::shows_no_cursor(const Batch& batch, PulseRange closing) {
+  if (!presumed_) return false;
+  note_first(presumed_->first, batch, closing);
+  // Whoever resumes from cursors gives one before closing a pulse that has events.
+  return batch.cursor || presumed_->first.value_or(closing.end) < closing.end;
 }
 
 void Liveness::find_start(const Batch& batch, PulseRange closing) {

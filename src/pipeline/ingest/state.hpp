@@ -58,10 +58,12 @@ struct TimingState {
   MissingGeometry run_lacked;
   /// False in a stored state from before `run_lacked` was kept.
   bool keeps_run_lacked = false;
+  /// Where a stored state did not say when its era began, the latest that it can have.
+  int64_t era_began_by_ns = 0;
   MSGPACK_DEFINE(forming, declared, joins, idle, settings_version, settings_at, veto_mask, restate,
                  last_histogram, planned, runs, last_run, run_pulses, run_charge_uah,
                  run_ended_bins, last_pulse, run_partial_histograms, mask_version, runs_end,
-                 revision, last_order, run_lacked, keeps_run_lacked)
+                 revision, last_order, run_lacked, keeps_run_lacked, era_began_by_ns)
 };
 
 /// The source's latest life.
@@ -124,6 +126,8 @@ struct StreamState {
   std::vector<uint64_t> pieces_listed;
   /// As in a `Standing`.
   int64_t last_reading_ns = 0;
+  /// When timing was last restarted, by the writer's clock. 0 if that is not known.
+  int64_t era_began_ns = 0;
 
   /// One past the last pulse that the source has closed or told about. Closing `kPulseLimit`
   /// would end the era.
@@ -132,7 +136,7 @@ struct StreamState {
   }
   MSGPACK_DEFINE(format, session, cursor, closed, open, signed_off, joined, closed_by, reach,
                  recorded, blocks, answers, timing, liveness, era, answers_from, life,
-                 pieces_listed, last_reading_ns)
+                 pieces_listed, last_reading_ns, era_began_ns)
 };
 
 }  // namespace halvard::ingest

@@ -77,6 +77,10 @@ void Stream::opened(Offset next, const std::optional<log::Entry>& last) {
                             instrument_.stream_of(source_));
       return;
     }
+    // The last writer's clock may differ from this one's.
+    if (timing_.restarted_at && timing_.era == state->era) {
+      state->era_began_ns = env_.wall_ns() - (env_.now() - *timing_.restarted_at).count();
+    }
   }
   spdlog::debug("{} took over {} at entry {}", env_.address(), instrument_.stream_of(source_),
                 next);

@@ -36,6 +36,7 @@ bool TimingView::follow(const Instrument& instrument, const Record& record, Inst
     if (first && time_ns <= 0) lag_.reset();
     if (first && time_ns > 0) lag_ = Duration(std::max<int64_t>(wall_ns - time_ns, 0));
   }
+  if (!first && era_of(record.closed) != era) restarted_at = now;
   closed = reached;
   era = era_of(record.closed);
   idle = record.idle;

@@ -28,6 +28,8 @@ class TimingView {
 
   Pulse closed;
   Era era = 0;
+  /// When that began, if this ingest was there.
+  std::optional<Instant> restarted_at;
   bool idle = true;
   Instant moved_at;
   /// As in a `Tick`.

@@ -2,10 +2,13 @@
 
 #include <fcntl.h>
 #include <sys/file.h>
+#include <sys/stat.h>
 #include <unistd.h>
 
+#include <fstream>
 #include <random>
 #include <thread>
+#include <utility>
 
 #include "base/error.hpp"
 #include "base/parse_number.hpp"
@@ -20,6 +23,24 @@ namespace fs = std::filesystem;
 /// The life before may still be writing its last batches.
 constexpr Duration kLockPatience = 2s;
 constexpr size_t kSectorBytes = 512;
+
+/// Dates a spool whose identity and records have no times. A copy has only its last write's.
+int64_t made_ns(const fs::path& path) {
+  struct statx facts {};
+  if (statx(AT_FDCWD, path.c_str(), 0, STATX_BTIME | STATX_MTIME, &facts) != 0) return 0;
+  const auto ns = [](const statx_timestamp& time) {
+    return Duration(std::chrono::seconds(time.tv_sec)).count() + time.tv_nsec;
+  };
+  const bool born = (facts.stx_mask & STATX_BTIME) != 0;
+  return std::min(ns(facts.stx_mtime), born ? ns(facts.stx_btime) : INT64_MAX);
+}
+
+/// Empty if the system does not tell.
+std::string this_boot() {
+  std::string id;
+  std::ifstream("/proc/sys/kernel/random/boot_id") >> id;
+  return id;
+}
 
 class SpoolDirectory final : public SpoolDisk {
  public:
@@ -46,6 +67,12 @@ class SpoolDirectory final : public SpoolDisk {
       identity = {.id = std::uniform_int_distribution<uint64_t>(1)(random), .source = source};
     }
     if (identity.source != source) throw Error("it belongs to {}", identity.source);
+    if (identity.empty_ns == 0 && !found_.segments.empty()) {
+      identity.empty_ns = made_ns(path_of(found_.segments.begin()->first));
+    }
+    const std::string boot = this_boot();
+    if (std::exchange(identity.boot, boot) != boot || boot.empty())
+      identity.clock_offset_ns.reset();
     ++identity.life;
     save(identity);
   }

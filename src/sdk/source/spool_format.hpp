@@ -36,7 +36,7 @@ struct SpoolRecord {
   /// It keeps a place in the format.
   bool unused = false;
   Batch batch;
-  /// When its readings were taken, by the source's clock. 0 if that is not known.
+  /// When it was taken, by the source's clock. 0 if that is not known.
   int64_t taken_ns = 0;
   MSGPACK_DEFINE(place, dropped, unused, batch, taken_ns)
 
@@ -56,13 +56,17 @@ struct SpoolIdentity {
   /// Once a batch of its own has an outcome, it is `id`. Nothing if none of its records can have
   /// been sent.
   std::optional<uint64_t> predecessor;
-  /// As of the last life that joined.
+  /// That of its records. Nothing until a life has joined with them.
   std::optional<Era> era;
   /// The end of the last life that left no record without an outcome.
   SpoolPlace drained;
   /// When it was last opened with no such record, by the source's clock.
   int64_t empty_ns = 0;
-  MSGPACK_DEFINE(id, source, life, predecessor, era, drained, empty_ns)
+  /// What that clock adds to the machine's steady one, which holds until it boots again. So setting
+  /// the time does not move the records.
+  std::optional<int64_t> clock_offset_ns;
+  std::string boot;
+  MSGPACK_DEFINE(id, source, life, predecessor, era, drained, empty_ns, clock_offset_ns, boot)
 };
 
 /// The cursor of each batch from a spool. The cluster saves it in one step with the batch, or with

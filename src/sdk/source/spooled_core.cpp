@@ -15,6 +15,8 @@ namespace halvard::source {
 namespace {
 
 constexpr std::string_view kFull = "the source's spool was full";
+constexpr std::string_view kOldEra =
+    "timing was restarted since its spool was written, so the spool's pulse IDs no longer hold";
 constexpr std::string_view kDamaged = "it was damaged in the source's spool";
 
 /// For a note that only guards against misuse, and so is not worth a failure.
@@ -46,9 +48,16 @@ class Spooled final : public SpooledCore {
     queue_.forget_through(identity_.drained);
     inherits_ = !disk_->at_opening().segments.empty() &&
                 (identity_.drained.life == 0 || identity_.drained.life + 1 != identity_.life);
-    if (inherits_) return;
-    identity_.predecessor.reset();
-    identity_.empty_ns = env.wall_ns();
+    if (inherits_ && identity_.clock_offset_ns) {
+      clock_offset_ = Duration(*identity_.clock_offset_ns);
+      return;
+    }
+    identity_.clock_offset_ns = clock_offset_.count();
+    if (!inherits_) {
+      identity_.predecessor.reset();
+      identity_.era.reset();
+      identity_.empty_ns = env.wall_ns();
+    }
     save_if_possible(*disk_, identity_);
   }
 
@@ -133,16 +142,12 @@ class Spooled final : public SpooledCore {
     return options;
   }
 
-  /// Setting the clock during this life does not move its readings.
   Duration wall_time() const { return env_.now().time_since_epoch() + clock_offset_; }
 
   /// Why what earlier lives left must not be sent, given the spool that the cluster's cursor names.
   std::optional<std::string_view> check_inherited(const Standing& standing, uint64_t named) const {
     if (!inherits_) return std::nullopt;
-    if (identity_.era && identity_.era != standing.era) {
-      return "timing was restarted since its spool was written, so the spool's pulse IDs no longer "
-             "hold";
-    }
+    if (identity_.era && identity_.era != standing.era) return kOldEra;
     if (named == identity_.id) return std::nullopt;
     if (identity_.predecessor && identity_.predecessor != named) {
       return "it has run without this spool since the spool was written, so nobody knows which of "
@@ -172,14 +177,28 @@ class Spooled final : public SpooledCore {
     }
     if (const auto cause = check_inherited(standing, named)) return refuse_spool(*cause);
     if (named == identity_.id) queue_.forget_through(cursor->place);
-    if (identity_.predecessor != named || identity_.era != standing.era) {
-      identity_.predecessor = named;
-      identity_.era = standing.era;
-      save_if_possible(*disk_, identity_);
-    }
+    if (std::exchange(identity_.predecessor, named) != named) save_if_possible(*disk_, identity_);
+    era_ = standing.era;
+    if (standing.era_age_ns) era_began_ = wall_time() - Duration(*standing.era_age_ns);
     losses_.emplace(spool_.kind, standing, identity_.id);
     if (events_.on_ready) events_.on_ready(standing);
     feed();
+  }
+
+  /// Until a life has joined with them, only the time of the oldest record tells their era.
+  /// Returns false if that is being read, or the spool is refused.
+  bool establish_era() {
+    if (identity_.era) return true;
+    const SpoolRecord* const oldest = queue_.next();
+    if (oldest == nullptr && !queue_.exhausted()) return false;
+    if (oldest != nullptr &&
+        Duration(oldest->taken_ns != 0 ? oldest->taken_ns : identity_.empty_ns) < era_began_) {
+      refuse_spool(kOldEra);
+      return false;
+    }
+    identity_.era = era_;
+    save_if_possible(*disk_, identity_);
+    return true;
   }
 
   void declare_dropped() {
@@ -189,7 +208,7 @@ class Spooled final : public SpooledCore {
   }
 
   void feed() {
-    while (losses_ && !ended_ && core_->has_room()) {
+    while (losses_ && !ended_ && establish_era() && core_->has_room()) {
       if (dropped_ && queue_.exhausted()) declare_dropped();
       SpoolRecord* const record = queue_.next();
       if (record == nullptr) break;
@@ -282,6 +301,9 @@ class Spooled final : public SpooledCore {
   std::unique_ptr<SourceCore> core_;
   /// From joining on.
   std::optional<SpoolLosses> losses_;
+  Era era_ = 0;
+  /// By this life's clock, if timing has been restarted.
+  std::optional<Duration> era_began_;
   /// What the core has been given, and has not settled.
   std::deque<Sent> sent_;
   /// Stands for the latest batches, if they did not fit.
