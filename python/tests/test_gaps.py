@@ -157,7 +157,7 @@ def test_a_client_carries_on_after_a_restore_and_says_so(cluster, gappy, tmp_pat
         assert (waiting.result().first_pulse, waiting.result().run) == (120, 2)
 
 
-def test_a_restore_is_noticed_though_the_frame_numbers_have_recurred(
+def test_a_restore_is_noticed_though_the_new_history_is_longer(
     cluster, gappy, tmp_path, caplog
 ):
     cluster.stop()
@@ -171,8 +171,9 @@ def test_a_restore_is_noticed_though_the_frame_numbers_have_recurred(
     shutil.rmtree(cluster.data)
     shutil.move(tmp_path / "copy", cluster.data)
     cluster.start()
-    while cluster.api("frames", last=0)["seq"] < last.seq + 30:
+    for _ in range(4):
         play_run(cluster, next_pulse(gappy))
+    assert cluster.api("frames", last=0)["seq"] > last.seq
     with ThreadPoolExecutor() as pool:
         waiting = pool.submit(next, windows)
         wait_for(lambda: "restored from a copy" in caplog.text or waiting.done(), "the warning")

@@ -37,7 +37,7 @@ struct Stamps {
 
 /// One publication of one window. It states the window's counts so far, not what is new.
 struct Frame {
-  /// Its entry's offset plus 1.
+  /// Its entry's offset plus 1. Viewers see it with its commit's `leap` added.
   uint64_t seq = 0;
   Window window;
   bool complete = false;
@@ -212,9 +212,12 @@ struct Commit {
   std::vector<SensorChange> sensors;
   /// With `backfilled`: the binning need not have been in any window of the run.
   bool opens_span = false;
+  /// What its number is above its offset plus 1. Each leader's numbers leap to its clock's
+  /// microseconds, so that a cluster which is restored from a copy uses none of them again.
+  uint64_t leap = 0;
   MSGPACK_DEFINE(format, frame, covers, provisional, hidden, settings, runs, backfills, timing_next,
                  backfilled, finished, retired, window_at, abandoned, late_catalogued, write_off,
-                 sensors, opens_span)
+                 sensors, opens_span, leap)
 };
 
 struct CommitBody {

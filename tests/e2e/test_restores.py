@@ -217,7 +217,6 @@ def test_an_archive_is_read_under_its_own_description(start_cluster, tmp_path):
     new.run("recount", "small", "--run", 1, "--archive", old.data / "archiver-0")
 
 
-@open_bug("viewer-not-rewound")
 def test_a_client_that_gives_only_a_number_is_told_of_a_restore(cluster):
     cluster.stop()
     copy = cluster.directory / "copy"
@@ -228,8 +227,11 @@ def test_a_client_that_gives_only_a_number_is_told_of_a_restore(cluster):
     shutil.rmtree(cluster.data)
     copy.rename(cluster.data)
     cluster.start().generate(2, seed=2)
-    wait_for(lambda: cluster.api("frames", last=0)["seq"] > seen, "the number to recur")
-    expect(cluster.api("frames", after=seen).get("rewound"), "it is not told")
+    wait_for(lambda: cluster.api("frames", last=0)["seq"] > seen, "the number to be passed")
+    answer = wait_for(
+        lambda: (one := cluster.api("frames", after=seen))["seq"] != seen and one, "an answer"
+    )
+    assert (answer.get("rewound"), answer["frames"]) == (True, [])
 
 
 @open_bug("backup-during-deletion")

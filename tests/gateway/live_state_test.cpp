@@ -96,6 +96,7 @@ class LiveStateTest : public testing::Test {
     for (; count > 0; --count, ++seq_) {
       Commit commit = frame_commit(seq_ + 1, seq_, true);
       commit.frame.value().window.run = run_;
+      commit.leap = leap_;
       if (seq_ == 0) commit.settings = toy().settings;
       writer_->append({.reach = {6 * seq_ + 6},
                        .wakes = true,
@@ -151,6 +152,7 @@ class LiveStateTest : public testing::Test {
   std::unique_ptr<log::Client> log_ = log::make_client(world_.add_client("root"), logs_.roster());
   std::unique_ptr<log::Writer> writer_;
   uint64_t seq_ = 0;
+  uint64_t leap_ = 0;
   Pulse reach_;
   RunId run_ = kNoRun;
   std::optional<SimulatedGateway> gateway_;
@@ -476,6 +478,50 @@ TEST_F(LiveStateTest, AViewerWithAFrameOfAnotherHistoryIsToldThoughItsNumberHasR
     EXPECT_EQ(same.frames, from_to(seq + 1, 10));
     EXPECT_EQ(other.rewound_to, from_to(10, 10));
     EXPECT_THAT(other.frames, testing::IsEmpty());
+  }
+}
+
+TEST_F(LiveStateTest, AViewerResumesAcrossLeapsAndIsToldOfANumberThatTheyLeftOut) {
+  constexpr uint64_t kLeap = 10 * FrameNumbers::kRunUp;
+  std::vector<uint64_t> numbers;
+  for (leap_ = 0; leap_ <= 3 * kLeap; leap_ += kLeap) {
+    std::ranges::copy(from_to(leap_ + seq_ + 1, leap_ + seq_ + 7), std::back_inserter(numbers));
+    publish(7);
+  }
+  const auto resumed = [&](uint64_t after) {
+    gateway_.reset();
+    SimulatedGateway& gateway = gateway_.emplace(
+        world_.add_client(fmt::format("gateway-{}", after)), logs_.roster(), size_t{1} << 30);
+    const Screen screen(gateway, after, kSinceEver);
+    world_.run_for(2s);
+    EXPECT_EQ(screen.pictures.at(screen.pictures.size() - 1)["seq"], numbers.back());
+    return std::pair(screen.frames, screen.rewound_to);
+  };
+  using Numbers = std::vector<uint64_t>;
+  for (auto next = numbers.begin() + 1; next != numbers.end(); ++next) {
+    EXPECT_EQ(resumed(next[-1]), std::pair(Numbers(next, numbers.end()), Numbers()));
+  }
+  EXPECT_EQ(resumed(numbers[14] - 50),
+            std::pair(Numbers(numbers.begin() + 14, numbers.end()), Numbers()));
+  for (const uint64_t undone : {numbers[6] + 1, numbers[13] + 3, numbers[20] + kLeap / 2}) {
+    EXPECT_EQ(resumed(undone), std::pair(Numbers(), Numbers{numbers.back()}));
+  }
+}
+
+TEST(FrameNumbers, FindEveryNumberBesideLostCommits) {
+  const auto number_of = [](uint64_t seq) { return seq + seq / 10 * 1'000'000; };
+  const log::Ranges lost{{Offset{15}, Offset{33}}};
+  for (uint64_t seq = 0; seq <= 55; ++seq) {
+    FrameNumbers numbers;
+    numbers.note({55, number_of(55)});
+    FrameNumbers::Finding found;
+    while (std::holds_alternative<Offset>(found = numbers.find(number_of(seq), lost))) {
+      const uint64_t read = std::get<Offset>(found).value + 1;
+      ASSERT_TRUE(read <= 15 || read > 33);
+      numbers.note({read, number_of(read)});
+    }
+    // From the last frame before the loss, a viewer runs into it.
+    EXPECT_EQ(std::get<Numbered>(found).seq, seq > 15 && seq < 30 ? 15 : seq);
   }
 }
 

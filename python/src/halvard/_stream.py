@@ -46,6 +46,8 @@ class Stream:
         on_rewind: Callable[[int, int], None],
     ) -> None:
         self.after = after
+        self.start = after
+        """The last number up to the first `after` that the cluster has used, once it is known."""
         self.rewinds = 0
         """How often the cluster has turned out to be restored from a copy."""
         self._mark: str | None = None
@@ -71,6 +73,7 @@ class Stream:
             self._on_rewind(answer["seq"], self.after)
         if answer["frames"]:
             self._mark = answer["frames"][-1].get("mark")
+        self.start = min(self.start, answer.get("after", self.start))
         self.after = answer["seq"]
         return [Frame.from_json(frame) for frame in answer["frames"]]
 

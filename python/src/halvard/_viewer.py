@@ -146,7 +146,7 @@ class Viewer:
         return self._learn_newest(json.loads(self._await("/frames", deadline, last=0))["seq"])
 
     def _learn_newest(self, seq: int) -> int:
-        """Takes the log's own word, which is lower than before only after a restore."""
+        """Takes the log's own word, which can be lower than before only after a restore."""
         self._pictured = min(self._pictured, seq)
         return seq
 
@@ -156,7 +156,7 @@ class Viewer:
 
     def _note_rewind(self, end: int, expected: int) -> None:
         log.warning(
-            "%s was restored from a copy: its frames end at %d, not %d",
+            "%s was restored from a copy: its frames go on after %d, not %d",
             *(self.name, self._learn_newest(end), expected),
         )
 
@@ -167,10 +167,11 @@ class Viewer:
             first = max(0, seq - step)
             stream = self._stream(first, deadline)
             frames: list[Frame] = []
-            while stream.after < seq:
+            while stream.after < seq and not stream.rewinds:
                 frames += stream.poll()
             yield from (frame for frame in reversed(frames) if frame.seq <= seq)
-            seq, step = first, min(2 * step, _LONG_STEP)
+            seq = stream.after if stream.rewinds else stream.start
+            step = min(2 * step, _LONG_STEP)
 
     def _final_from_now(self, deadline: Deadline) -> Iterator[Frame]:
         newest = json.loads(self._await("/frames", deadline, last=1))
@@ -183,10 +184,10 @@ class Viewer:
         start: Start | None = None
         stream = self._stream(max(0, after - 1), deadline)
         last = None
-        while stream.after == after - 1:
+        while stream.after < after and not stream.rewinds:
             last = next(iter(stream.poll()), None)
-        # A restore may have taken the log back.
-        after = min(after, stream.after)
+        if stream.rewinds:
+            after = stream.after
         if last and last.seq == after and last.complete:
             start = last.end
             if last.correction:

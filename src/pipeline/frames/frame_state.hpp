@@ -39,7 +39,11 @@ struct FrameState {
   std::vector<WriteOff> write_offs;
   /// Which of `readings` are in force.
   SensorLives sensors;
+  /// That of the last commit.
+  uint64_t leap = 0;
 
+  /// What viewers know the last commit by.
+  uint64_t number() const { return next.value + leap; }
   void apply(const Commit& commit);
   /// Whether every share of the source has passed these pulses.
   bool has_passed(const WriteOff& order) const;
@@ -47,7 +51,7 @@ struct FrameState {
   Pulse complete_before() const { return open.empty() ? published : open.oldest().window.begin; }
 
   MSGPACK_DEFINE(next, frontier, published, open, guessed, settings, runs, backfills, readings,
-                 timing_next, window_at, late, write_offs, sensors)
+                 timing_next, window_at, late, write_offs, sensors, leap)
 };
 
 }  // namespace halvard

@@ -10,9 +10,16 @@ bool has_bins(const Counts& counts) {
 
 }  // namespace
 
+uint64_t Appender::leap_at(int64_t wall_ns, const FrameState& frame_state) {
+  // Whatever a clock says, JavaScript must hold the numbers exactly.
+  const auto clock_us = static_cast<uint64_t>(std::clamp<int64_t>(wall_ns / 1000, 0, 1LL << 52));
+  return std::max(clock_us, frame_state.number()) - frame_state.next.value;
+}
+
 void Appender::append(Commit commit, const CommitBody& body) {
   const Offset at = frame_state_.next;
   if (commit.frame) commit.frame->seq = at.value + 1;
+  commit.leap = leap_;
   frame_state_.apply(commit);
   const SummaryHead head{at, frame_state_.published, encode(commit)};
   const bool left_out = commit.frame && std::ranges::any_of(body.counts, has_bins);

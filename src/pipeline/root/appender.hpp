@@ -11,12 +11,13 @@ class Appender {
   /// `frame_state` accounts for every commit so far, and is given the new ones. `next` is the
   /// writer's offset. `on_step` is called after each append and commit.
   Appender(log::Writer& writer, Offset next, FrameSaver& saver, FrameState& frame_state,
-           std::function<void()> on_step)
+           int64_t wall_ns, std::function<void()> on_step)
       : writer_(writer),
         next_(next),
         saver_(saver),
         frame_state_(frame_state),
         published_(frame_state.next),
+        leap_(leap_at(wall_ns, frame_state)),
         on_step_(std::move(on_step)) {}
 
   /// The frame state as it will be once everything appended has committed.
@@ -32,11 +33,14 @@ class Appender {
   void on_committed(Offset end);
 
  private:
+  static uint64_t leap_at(int64_t wall_ns, const FrameState& frame_state);
+
   log::Writer& writer_;
   Offset next_;
   FrameSaver& saver_;
   FrameState& frame_state_;
   Offset published_;
+  uint64_t leap_;
   std::function<void()> on_step_;
 };
 

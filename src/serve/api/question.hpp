@@ -39,6 +39,8 @@ struct Question {
   RunPage page;
   /// The answer waits until this frame is included,
   uint64_t seq = 0;
+  /// and every frame up to this number,
+  uint64_t number = 0;
   /// and until its version is not this one.
   uint64_t known_version = 0;
   /// Whether what the gateway knows will do, though the log may know more.

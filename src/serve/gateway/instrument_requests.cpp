@@ -127,7 +127,7 @@ Work InstrumentRequests::picture(const Request& request, Respond respond) {
       respond(error_response(refusal.status(), refusal.what()));
     }
   };
-  return ask_({.view = std::move(view), .seq = after, .stale = stale}, std::move(done));
+  return ask_({.view = std::move(view), .number = after, .stale = stale}, std::move(done));
 }
 
 Response InstrumentRequests::download(const View& view, const Answer& answer) {

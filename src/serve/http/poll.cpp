@@ -12,13 +12,13 @@ constexpr Duration kLogPatience = 2s;
 /// For the rest of a backlog, or for the log to say whether it has the caller's last frame.
 constexpr Duration kBriefWait = 100ms;
 
-Response frames_response(const std::vector<Bytes>& frames, uint64_t seq, bool rewound = false) {
+Response frames_response(const std::vector<Bytes>& frames, uint64_t seq, std::string_view more = {}) {
   std::string text = R"({"frames":[)";
   for (const Bytes& frame : frames) {
     if (&frame != frames.data()) text += ',';
     text += frame.text();
   }
-  text += fmt::format(R"(],"seq":{}{}}})", seq, rewound ? R"(,"rewound":true)" : "");
+  text += fmt::format(R"(],"seq":{}{}}})", seq, more);
   return {.body = {Bytes::copy_of(text)}};
 }
 
@@ -28,7 +28,7 @@ Response last_frames(const Feed& feed, size_t count) {
   for (size_t at = recent.size() - std::min(count, recent.size()); at < recent.size(); ++at) {
     frames.push_back(recent[at].json);
   }
-  return frames_response(frames, feed.newest());
+  return frames_response(frames, feed.newest_number());
 }
 
 /// A request for frames that waits until there are some.
@@ -38,9 +38,10 @@ class Poll {
       : env_(env),
         feed_(feed),
         respond_(std::move(respond)),
+        after_(from.after),
         cursor_(feed, from, [this] { collect(); }) {
-    const bool behind = !feed.located() || from.after.value_or(feed.newest()) < feed.newest();
-    if (from.after > feed.newest()) wait = std::max(wait, kBriefWait);
+    const bool behind = !feed.located() || (from.after && *from.after < feed.newest_number());
+    if (from.after > feed.newest_number()) wait = std::max(wait, kBriefWait);
     deadline_ = env.after(behind ? std::max(wait, kLogPatience) : wait, [this] { finish(); });
     collect();
   }
@@ -52,7 +53,7 @@ class Poll {
     if (!deadline_.waiting()) return;
     if (cursor_.take_rewind()) {
       deadline_.cancel();
-      return respond_(frames_response({}, feed_.newest(), true));
+      return respond_(frames_response({}, feed_.newest_number(), R"(,"rewound":true)"));
     }
     const bool had_none = frames_.empty();
     while (!is_full()) {
@@ -70,9 +71,10 @@ class Poll {
     deadline_.cancel();
     try {
       if (frames_.empty()) cursor_.check();
-      const std::optional<uint64_t> seq = cursor_.position();
+      const std::optional<uint64_t> seq = cursor_.number();
       if (!seq) throw Refusal(Status::kUnavailable, "this gateway has yet to catch up");
-      respond_(frames_response(frames_, *seq));
+      const uint64_t start = cursor_.start().value_or(*seq);
+      respond_(frames_response(frames_, *seq, start < after_ ? fmt::format(R"(,"after":{})", start) : ""));
     } catch (const Refusal& refusal) {
       respond_(error_response(refusal.status(), refusal.what()));
     }
@@ -81,6 +83,7 @@ class Poll {
   Env& env_;
   Feed& feed_;
   Respond respond_;
+  std::optional<uint64_t> after_;
   Feed::Cursor cursor_;
   std::vector<Bytes> frames_;
   size_t bytes_ = 0;

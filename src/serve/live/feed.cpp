@@ -59,12 +59,14 @@ bool Feed::live() const {
 
 Feed::Summary Feed::summarise(Offset at, const std::optional<Commit>& commit) const {
   Summary summary{.seq = at.value + 1, .arrived = env_.now(), .mark = FrameMark::of(at, commit)};
+  if (commit) summary.number = summary.seq + commit->leap;
   if (!commit || !commit->frame || commit->hidden) return summary;
   const Frame& frame = *commit->frame;
   const Exposure exposure = exposure_of(frame);
   // The viewer client reads no further than these.
-  Json json{{"type", "frame"}, {"seq", summary.seq}, {"mark", summary.mark.text()}};
+  Json json{{"type", "frame"}, {"seq", nullptr}, {"mark", summary.mark.text()}};
   json.update(describe(instrument_, frame, commit->provisional, env_.wall_ns()));
+  json["seq"] = summary.number;
   summary.json = Bytes::copy_of(to_text(json));
   summary.begin = frame.window.begin;
   summary.complete = frame.complete;
@@ -78,6 +80,7 @@ void Feed::on_commit(Offset at, const Bytes& encoded) {
   if (at.value < newest_) return;
   const std::optional<Commit> commit = decode<Commit>(encoded);
   Summary summary = summarise(at, commit);
+  if (commit) numbers_.note({summary.seq, summary.number});
   if (std::exchange(newest_, summary.seq) != at.value) {
     held_after_ = at.value;
     recent_.clear();
@@ -105,7 +108,9 @@ void Feed::on_commit(Offset at, const Bytes& encoded) {
 
 void Feed::locate() {
   located_ = newest_saved_;
-  for (Cursor* cursor : cursors_) cursor->position_ = cursor->position_.value_or(newest_);
+  for (Cursor* cursor : cursors_) {
+    if (!cursor->number_) cursor->start_at(numbers_.newest());
+  }
   wake_all();
 }
 
@@ -133,12 +138,12 @@ bool Feed::make_room_for_old_reader() {
 }
 
 Feed::Cursor::Cursor(Feed& feed, Resumption from, std::function<void()> on_more)
-    : feed_(feed), position_(from.after), mark_(from.mark), on_more_(std::move(on_more)) {
-  if (!position_ && feed_.located_) position_ = feed_.newest_;
+    : feed_(feed), number_(from.after), mark_(from.mark), on_more_(std::move(on_more)) {
+  if (!number_ && feed_.located_) start_at(feed_.numbers_.newest());
   feed_.cursors_.insert(this);
-  if (from.after <= feed_.newest_) return;
+  if (from.after <= feed_.newest_number()) return;
   checking_ = feed_.catch_up([this] {
-    if (position_ <= feed_.newest_) return;
+    if (number_ <= feed_.newest_number()) return;
     conclude(false);
     std::function<void()>{on_more_}();
   });
@@ -149,25 +154,62 @@ Feed::Cursor::~Cursor() {
   stop_reading_old();
 }
 
+void Feed::Cursor::move_to(Numbered commit) {
+  position_ = commit.seq;
+  number_ = commit.number;
+}
+
+void Feed::Cursor::start_at(Numbered commit) {
+  move_to(commit);
+  start_ = commit.number;
+}
+
 bool Feed::Cursor::take_rewind() {
-  if (mark_ && !mark_reader_ && mark_->seq <= feed_.newest_) look_for_mark();
+  if (!start_ && !searching_ && number_ && *number_ <= feed_.newest_number()) look_for_start();
+  if (start_ && !searching_ && mark_) look_for_mark();
   return std::exchange(rewound_, false);
+}
+
+void Feed::Cursor::look_for_start() {
+  const FrameNumbers::Finding found = feed_.numbers_.find(number_.value(), lost_);
+  if (const auto* commit = std::get_if<Numbered>(&found)) return start_at(*commit);
+  if (std::holds_alternative<FrameNumbers::Foreign>(found)) return conclude(false);
+  const Offset at = std::get<Offset>(found);
+  const auto go_on = [this] {
+    const auto on_more = on_more_;
+    const std::unique_ptr<log::Reader> finished = std::move(searching_);
+    on_more();
+  };
+  const auto on_gap = [this, at, go_on](const log::Gap& gap) {
+    lost_ = log::in_either(lost_, {{at, std::max(gap.end, at + 1)}});
+    go_on();
+  };
+  searching_ = feed_.log_.read(
+      {.stream = feed_.instrument_.frame_stream(), .from = at, .on_gap = on_gap},
+      [this, on_gap, go_on](const log::Delivery& entry) {
+        const std::optional<Commit> commit = decode<Commit>(entry.head);
+        if (!commit) return on_gap({});
+        const uint64_t seq = entry.offset.value + 1;
+        feed_.numbers_.note({seq, seq + commit->leap});
+        go_on();
+      });
 }
 
 void Feed::Cursor::look_for_mark() {
   const FrameMark mark = mark_.value();
+  if (mark.seq > feed_.newest_) return conclude(false);
   if (mark.seq > feed_.held_after_) {
     const auto found = std::ranges::lower_bound(feed_.recent_, mark.seq, {}, &Summary::seq);
     return conclude(found != feed_.recent_.end() && found->mark == mark);
   }
   const auto tell = [this](bool same_history) {
     const auto on_more = on_more_;
-    const std::unique_ptr<log::Reader> finished = std::move(mark_reader_);
+    const std::unique_ptr<log::Reader> finished = std::move(searching_);
     conclude(same_history);
     on_more();
   };
   // A frame that is lost shows nothing either way.
-  mark_reader_ =
+  searching_ =
       feed_.log_.read({.stream = feed_.instrument_.frame_stream(),
                        .from = Offset{mark.seq - 1},
                        .on_gone = [tell](const std::string& /*cause*/) { tell(true); }},
@@ -178,31 +220,31 @@ void Feed::Cursor::look_for_mark() {
 
 void Feed::Cursor::conclude(bool same_history) {
   mark_.reset();
-  mark_reader_.reset();
+  searching_.reset();
   if (same_history) return;
-  position_ = feed_.newest_;
+  start_at(feed_.numbers_.newest());
   rewound_ = true;
 }
 
 std::optional<Bytes> Feed::Cursor::take() {
-  if (!position_ || in_doubt()) return std::nullopt;
-  while (*position_ < feed_.held_after_) {
+  if (in_doubt()) return std::nullopt;
+  while (position_ < feed_.held_after_) {
     read_old();
     if (old_.empty()) return std::nullopt;
     Summary summary = std::move(old_.front());
     old_.pop_front();
     old_bytes_ -= summary.json.size();
-    position_ = summary.seq;
+    move_to({summary.seq, std::max(summary.number, number_.value_or(0) + 1)});
     if (!summary.json.empty()) return std::move(summary.json);
   }
   stop_reading_old();
-  if (*position_ >= feed_.newest_) return std::nullopt;
-  const auto next = std::ranges::upper_bound(feed_.recent_, *position_, {}, &Summary::seq);
+  if (position_ >= feed_.newest_) return std::nullopt;
+  const auto next = std::ranges::upper_bound(feed_.recent_, position_, {}, &Summary::seq);
   if (next == feed_.recent_.end()) {
-    position_ = feed_.newest_;
+    move_to(feed_.numbers_.newest());
     return std::nullopt;
   }
-  position_ = next->seq;
+  move_to({next->seq, next->number});
   return next->json;
 }
 
@@ -231,7 +273,7 @@ void Feed::Cursor::read_old() {
   feed_.old_readers_.insert(this);
   reader_ =
       feed_.log_.read({.stream = feed_.instrument_.frame_stream(),
-                       .from = Offset{*position_},
+                       .from = Offset{position_},
                        .on_gone = [this](const std::string& cause) { gone_ = cause; }},
                       [this](const log::Delivery& entry) {
                         old_.push_back(feed_.summarise(entry.offset, decode<Commit>(entry.head)));

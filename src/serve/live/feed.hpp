@@ -11,6 +11,7 @@
 #include "formats/frame_commit.hpp"
 #include "model/instrument/instrument.hpp"
 #include "serve/live/frame_mark.hpp"
+#include "serve/live/frame_numbers.hpp"
 #include "storage/log/tail.hpp"
 
 namespace halvard::gateway {
@@ -34,6 +35,8 @@ class Feed {
     uint64_t events = 0;
     double charge_uah = 0;
     FrameMark mark;
+    /// What viewers know it by, or 0 if its commit cannot be read.
+    uint64_t number = 0;
   };
 
   /// A reader's place. It holds no backlog, so a slow reader costs nothing and misses nothing.
@@ -46,13 +49,16 @@ class Feed {
     Cursor& operator=(const Cursor&) = delete;
 
     /// Every frame up to this one has been taken. Nothing until the feed knows where now is.
-    std::optional<uint64_t> position() const { return position_; }
-    /// True once, if `after` has turned out to be past the stream's end or the mark is not of this
-    /// history, as after a restore from a copy. The position is then the newest frame. Call it
-    /// before each `take`.
+    std::optional<uint64_t> number() const { return number_; }
+    /// The same as a place in the stream, unless it is in doubt.
+    uint64_t position() const { return position_; }
+    /// The last number up to `after` that this history has, once it has found that.
+    std::optional<uint64_t> start() const { return start_; }
+    /// True once, if `after` or the mark has turned out not to be of this history, as after a
+    /// restore from a copy. The position is then the newest frame. Call it before each `take`.
     bool take_rewind();
-    /// Whether it has yet to find its mark, and so gives nothing.
-    bool in_doubt() const { return mark_.has_value(); }
+    /// Whether it has yet to find its place or its mark, and so gives nothing.
+    bool in_doubt() const { return !start_ || mark_; }
     std::optional<Bytes> take();
     /// Throws a `Refusal` if its next frame is in neither the log nor the archive.
     void check() const;
@@ -61,6 +67,9 @@ class Feed {
 
    private:
     friend class Feed;
+    void move_to(Numbered commit);
+    void start_at(Numbered commit);
+    void look_for_start();
     void look_for_mark();
     void conclude(bool same_history);
     void read_old();
@@ -68,9 +77,14 @@ class Feed {
     void stop_reading_old();
 
     Feed& feed_;
-    std::optional<uint64_t> position_;
+    std::optional<uint64_t> number_;
+    std::optional<uint64_t> start_;
+    uint64_t position_ = 0;
+    /// What the search for its start could not read.
+    log::Ranges lost_;
     std::optional<FrameMark> mark_;
-    std::unique_ptr<log::Reader> mark_reader_;
+    /// For its start, and then its mark.
+    std::unique_ptr<log::Reader> searching_;
     std::function<void()> on_more_;
     std::string gone_;
     bool leading_ = false;
@@ -92,7 +106,9 @@ class Feed {
   std::shared_ptr<void> catch_up(std::function<void()> done);
   /// What `newest_saved` was when it first caught up. Until then it may be any old number.
   std::optional<uint64_t> located() const { return located_; }
-  /// The number of the newest commit.
+  /// What viewers know the newest commit by.
+  uint64_t newest_number() const { return numbers_.newest().number; }
+  /// Its place, which is its offset plus 1.
   uint64_t newest() const { return newest_; }
   /// That of the newest one whose bins are in the frame stream.
   uint64_t newest_saved() const { return newest_saved_; }
@@ -119,6 +135,7 @@ class Feed {
   size_t recent_bytes_ = 0;
   uint64_t held_after_ = 0;
   uint64_t newest_ = 0;
+  FrameNumbers numbers_;
   uint64_t newest_saved_ = 0;
   /// Until then, the frame stream may be ahead: it can be older than the summary stream.
   bool has_summaries_ = false;

@@ -5,7 +5,8 @@
 
 namespace halvard::gateway {
 
-/// Tells a frame from those that have its number in other histories, as after a restore.
+/// Tells a frame from those that have its place in other histories, whatever clocks said of their
+/// numbers.
 struct FrameMark {
   uint64_t seq = 0;
   uint64_t hash = 0;

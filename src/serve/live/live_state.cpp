@@ -274,7 +274,7 @@ Json LiveState::overview() {
 
 void LiveState::add_metrics(std::map<std::string, double>& metrics) const {
   const uint64_t newest = feed_.newest();
-  metrics["gateway_seq"] = static_cast<double>(newest);
+  metrics["gateway_seq"] = static_cast<double>(feed_.newest_number());
   metrics["gateway_bins_behind_frames"] =
       static_cast<double>(newest - std::min(newest, status_.seq));
   metrics["gateway_views"] = static_cast<double>(shared_views_.views());

@@ -63,11 +63,11 @@ void Viewer::set_view(uint32_t id, const Json* json) {
 }
 
 std::optional<Outgoing> Viewer::next() {
-  if (cursor_.position() && !std::exchange(greeted_, true)) {
-    return text_message({{"type", "hello"}, {"seq", *cursor_.position()}});
+  if (cursor_.number() && !std::exchange(greeted_, true)) {
+    return text_message({{"type", "hello"}, {"seq", *cursor_.number()}});
   }
   if (cursor_.take_rewind())
-    return text_message({{"type", "rewound"}, {"seq", cursor_.position().value_or(0)}});
+    return text_message({{"type", "rewound"}, {"seq", cursor_.number().value_or(0)}});
   // A first state goes before any backlog of frames, and later ones after it.
   if (beat_ == 0) {
     if (auto state_message = next_state()) return state_message;
@@ -94,9 +94,7 @@ std::optional<Outgoing> Viewer::next_state() {
 std::optional<Outgoing> Viewer::next_picture() {
   // A gateway that is behind what the viewer has seen elsewhere shows it nothing.
   const Feed& feed = live_.feed();
-  if (!feed.located() || cursor_.in_doubt() || cursor_.position().value_or(0) > feed.newest()) {
-    return std::nullopt;
-  }
+  if (!feed.located() || cursor_.in_doubt()) return std::nullopt;
   auto view = views_.upper_bound(last_view_);
   for (size_t tried = 0; tried < views_.size(); ++tried, ++view) {
     if (view == views_.end()) view = views_.begin();
@@ -122,7 +120,7 @@ std::optional<Outgoing> Viewer::picture_of(uint32_t id, Watched& watched) {
         live_.shared_views(), std::move(*view), newest, on_more_);
   }
   const Answer* answer = watched.subscription->peek(newest);
-  if (answer == nullptr || answer->seq > cursor_.position().value_or(0)) return std::nullopt;
+  if (answer == nullptr || answer->seq > cursor_.position()) return std::nullopt;
   if (answer->status != Status::kOk) {
     watched.subscription->pop();
     return Outgoing{error_message(id, answer->status, answer->body.text())};

@@ -139,7 +139,8 @@ void QueryEngine::work() {
 
 // The newest frame's bins may wait for a root to return, and a finished run does not need them.
 bool QueryEngine::awaits_frames(Open& open) {
-  return follower_.frame_state().next.value < open.question.seq &&
+  const FrameState& frame_state = follower_.frame_state();
+  return (frame_state.next.value < open.question.seq || frame_state.number() < open.question.number) &&
          (env_.now() - open.asked_at < kRootPatience || !open.runs->names_finished_run());
 }
 
@@ -155,7 +156,7 @@ bool QueryEngine::awaits_ordered_runs(Open& open) {
 }
 
 std::optional<Answer> QueryEngine::answer(QuestionId id, Open& open) {
-  const uint64_t seq = follower_.frame_state().next.value;
+  const uint64_t number = follower_.frame_state().number();
   const Question& question = open.question;
   if (!open.runs) open.runs = std::make_unique<RunQuery>(runs_, question);
   if (!question.doubt.empty() && !open.runs->names_finished_run()) {
@@ -179,7 +180,7 @@ std::optional<Answer> QueryEngine::answer(QuestionId id, Open& open) {
     const RegionCounts& counts = sums_.of_region(*spec, view);
     const uint64_t version = version_of({spec->id, counts.changed()});
     if (question.only_keeps || version == question.known_version) return std::nullopt;
-    return Answer{.body = encode_picture(counts.describe(seq, view.windows)), .version = version};
+    return Answer{.body = encode_picture(counts.describe(number, view.windows)), .version = version};
   }
   const Summed* summed = sums_.of_windows(*spec, view.span);
   return summed != nullptr ? paint(id, open, *summed) : std::nullopt;
@@ -219,7 +220,7 @@ std::optional<Answer> QueryEngine::mask_of(const Question& question, const Exten
   const uint64_t version = version_of({in_force.front()->version, in_force.back()->version});
   if (version == question.known_version) return std::nullopt;
   const Masked masked = masked_under(in_force);
-  const Json header{{"seq", follower_.frame_state().next.value},
+  const Json header{{"seq", follower_.frame_state().number()},
                     {"masked", describe(masked.throughout)},
                     {"partly_masked", describe(masked.partly)}};
   return Answer{.body = encode_picture(header), .version = version};
@@ -237,7 +238,7 @@ Bytes QueryEngine::picture_of(const View& view, const Summed& summed) {
   Bytes& picture = pictures_[{summed.spec.id, span, view.coarse, cells_.tiles}];
   if (picture.empty()) {
     reduce(summed, cells_);
-    picture = encode_picture(instrument_, summed, cells_, view.coarse, seq);
+    picture = encode_picture(instrument_, summed, cells_, view.coarse, follower_.frame_state().number());
     picture_bytes_ += picture.size() + cells_.tiles.size() * sizeof(Tile);
   }
   return picture;
