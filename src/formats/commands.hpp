@@ -66,8 +66,12 @@ struct Command {
   /// The parts that a file changes. Those that `parts` lacks go back to the first description's.
   /// It is empty in plans stored by 8c0f843, which are about every part.
   std::vector<std::string> edited;
+  /// Its giver may repeat it under a new ticket, so its answer is kept long after the others.
+  bool lasting = false;
+  /// It has no effect. It gets the answer that its id has had, or else `kUnknownCommand`.
+  bool only_recalls = false;
   MSGPACK_DEFINE(kind, id, by, at, name, preset, run, histogram, backfill, mask, veto_mask,
-                 if_version, ticket, wants_ticket, parts, from_file, noted, edited)
+                 if_version, ticket, wants_ticket, parts, from_file, noted, edited, lasting, only_recalls)
 };
 
 struct CommandReply {

@@ -3,6 +3,7 @@
 import contextlib
 import http.client
 import json
+import signal
 import time
 import urllib.parse
 
@@ -87,7 +88,6 @@ def test_a_command_that_acted_unheard_is_not_called_refused(cluster, monkeypatch
     assert ben.stop_run(timeout=PATIENCE).title == "hers"
 
 
-@open_bug("command-waits-at-a-paused-gateway")
 def test_a_command_without_a_ticket_acts_once_however_late_it_is_repeated(cluster):
     small = halvard.connect("small", cluster.client_file, patience=PATIENCE)
     start = {"command": "start_run", "id": 7}
@@ -95,23 +95,25 @@ def test_a_command_without_a_ticket_acts_once_however_late_it_is_repeated(cluste
     small.stop_run(timeout=PATIENCE)
     for _ in range(128):
         small.set_veto_mask(1)
+    for ingest in cluster.status("ingest"):
+        cluster.signal(ingest, signal.SIGKILL)
     again = json.loads(small._gateways.request("/api/instruments/small/commands", body=start))
-    expect(again["run"] == run, "the repeat started another run")
+    assert again["run"] == run
+    assert [one.id for one in small.runs()] == [run]
 
 
-@open_bug("refused-though-it-acted")
 def test_a_repeat_gets_its_first_answer_though_its_geometry_has_gone(cluster):
     small = halvard.connect("small", cluster.client_file, patience=PATIENCE)
     axis = {"quantity": "d_spacing", "low": 0.5, "high": 2, "bins": 10}
     order = {"command": "set_histogram", "id": 7, "name": "d_spacing", "axis": axis}
-    cluster.api("commands", order)
+    first = cluster.api("commands", order)
     small.remove_histogram("d_spacing")
     small.set_description({"place/bank1": {}})
-    try:
-        small._gateways.request("/api/instruments/small/commands", body=order)
-    except halvard.RefusedError as error:
-        expect("needs the DIFC" not in str(error), "it was called refused, though it had acted")
-        raise
+    path = "/api/instruments/small/commands"
+    assert json.loads(small._gateways.request(path, body=order)) == first
+    with pytest.raises(halvard.RefusedError, match="needs the DIFC") as refusal:
+        small._gateways.request(path, body=order | {"id": 8})
+    assert refusal.value.status == 400
 
 
 @open_bug("calibration-stalls-frames", race=True)

@@ -9,7 +9,6 @@ import urllib.error
 import halvard
 import pytest
 from harness import wait_for
-from harness.open_bugs import expect, open_bug
 
 
 def test_every_order_is_listed_once_in_pages_and_outlasts_the_ingests(cluster):
@@ -67,10 +66,10 @@ def commands_listed(cluster):
     return [order["command"] for order in orders]
 
 
-@open_bug("close-source-listed-twice")
-def test_a_late_repeat_of_closing_a_source_is_listed_once(cluster):
+@pytest.mark.parametrize("ticket", [True, False])
+def test_a_late_repeat_of_closing_a_source_is_listed_once(cluster, ticket):
     close = {"command": "close_source", "name": "bank1", "id": 77}
-    close |= cluster.api("ticket", source="bank1")
+    close |= cluster.api("ticket", source="bank1") if ticket else {}
     cluster.api("commands", close)
 
     def taken(command):
@@ -85,12 +84,9 @@ def test_a_late_repeat_of_closing_a_source_is_listed_once(cluster):
         veto = {"command": "set_veto_mask", "veto_mask": mask}
         wait_for(lambda veto=veto: taken(veto), "the gateway to take a command")
     wait_for(lambda: taken(close), "the gateway to take the repeat")
-    times = commands_listed(cluster).count("close_source")
-    assert times > 0
-    expect(times == 1, f"it is listed {times} times")
+    assert commands_listed(cluster).count("close_source") == 1
 
 
-@open_bug("deletion-missing-from-orders")
 def test_a_deletion_while_no_ingest_answers_is_listed(cluster):
     cluster.generate(0.3)
     cluster.audited_run(1)
@@ -102,5 +98,14 @@ def test_a_deletion_while_no_ingest_answers_is_listed(cluster):
         cluster.run("archive", "delete", "small", "--run", 1, "--yes", check=False)
     cluster.wait_for_health()
     wait_for(lambda: "deleted" in cluster.run("run", "list", "small").stdout, "the deletion")
-    listed = commands_listed(cluster)
-    expect("delete_events" in listed, f"the orders are {listed}")
+    wait_for(lambda: "delete_events" in commands_listed(cluster), "the order")
+
+    def commands_taken():
+        ingests = cluster.status("ingest", metrics=True)
+        return sum(one["metrics"]["commands_total"] for one in ingests)
+
+    before = commands_taken()
+    for archiver in cluster.status("archiver"):
+        cluster.signal(archiver, signal.SIGKILL)
+    wait_for(lambda: commands_taken() > before, "an archiver to send its note again")
+    assert commands_listed(cluster).count("delete_events") == 1

@@ -355,8 +355,7 @@ def lose_timing(cluster, but=None, also_kill=()):
     wait_for(lambda: cluster.run(*order, check=False).returncode == 0, "the write-off")
 
 
-@open_bug("lost-order-hides-older-ones")
-def test_orders_before_a_lost_one_are_listed(start_cluster, tmp_path):
+def test_orders_before_a_lost_one_are_listed(start_cluster, tmp_path, caplog):
     cluster = quick(start_cluster, log_limit_gb=0.03)
     cluster.generate(0.5)
     cluster.audited_run(1)
@@ -366,9 +365,9 @@ def test_orders_before_a_lost_one_are_listed(start_cluster, tmp_path):
         shutil.copytree(cluster.data / "archiver-0/streams/small/timing", tmp_path / "timing")
     cluster.run("source", "close", "small", "bank1")
     lose_timing(cluster, but=tmp_path / "timing")
-    listed = cluster.run("orders", "list", "small", "--json").stdout
-    assert "close_source" not in listed
-    expect("start_run" in listed, listed)
+    orders = halvard.connect("small", cluster.client_file).orders(limit=None)
+    assert [order["command"] for order in orders] == ["write_off", "stop_run", "start_run"]
+    assert "some orders are in no archive" in caplog.text
 
 
 @open_bug("lost-settings-stop-an-instrument", race=True)

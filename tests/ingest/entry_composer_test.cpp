@@ -63,6 +63,33 @@ TEST(ANewTimingWriter, BackfillsNoPulsesThatAReleaseMayHaveTakenWithoutGeometry)
   EXPECT_THAT(backfill_after(state), testing::HasSubstr("lack the geometry"));
 }
 
+TEST(AnAnswer, ToACommandWithoutATicketOutlastsAnyOthersAndEveryWriter) {
+  const Instrument instrument = sim::ingest_instrument();
+  std::vector<log::Entry> entries;
+  const EntryComposer::Outlet outlet{[&](log::Entry entry) { entries.push_back(std::move(entry)); },
+                                     [] { return int64_t{0}; }};
+  const auto note = [](uint64_t id) {
+    return WriterTask{.command = {.kind = Kind::kNote, .id = id, .at = Pulse{id}, .lasting = true}};
+  };
+  std::optional<EntryComposer> composer;
+  composer.emplace(instrument, kTimingSource, std::nullopt, Offset{}, outlet);
+  for (uint64_t id = 1; id <= 700; ++id) {
+    composer->obey(note(id));
+    if (id % 37 != 0) continue;
+    composer.emplace(instrument, kTimingSource, decode<StreamState>(entries.back().state),
+                     Offset{entries.size()}, outlet);
+    int pages = 0;
+    for (; const auto at = composer->kept_answers().missing(); ++pages) {
+      EXPECT_FALSE(composer->can_obey(note(id)));
+      composer->kept_answers().restore(decode<GivenOrder>(entries.at(at->value).body).value().page);
+    }
+    EXPECT_EQ(pages, std::popcount(id));
+  }
+  const auto last_order = composer->state().timing->last_order;
+  for (uint64_t id = 1; id <= 700; ++id) EXPECT_EQ(composer->obey(note(id)).at, Pulse{id});
+  EXPECT_EQ(composer->state().timing->last_order, last_order);
+}
+
 TEST(AnAnswer, IsForgottenAfterAnHourOfEntriesButNotForThoseThatGiveTickets) {
   const Instrument instrument = sim::ingest_instrument();
   EntryComposer composer(instrument, kTimingSource, std::nullopt, Offset{},

@@ -305,7 +305,7 @@ class Viewer:
             page = self._get("/orders", limit=wanted, **{"from": start})
             orders += page["orders"]
             if page["lost"]:
-                log.warning("no archive has the older orders")
+                log.warning("some orders are in no archive")
             if (start := page["older"]) is None:
                 break
         return orders

@@ -162,7 +162,7 @@ class DeleteCommand {
   }
 
   /// Those that are away learn of it from their partners.
-  void carry_out(const std::vector<Deletion>& deletions) {
+  void carry_out(std::vector<Deletion> deletions) {
     std::map<Address, archive::DeleteReply> before = ask(roster_.archivers, {});
     std::vector<Address> working;
     for (const auto& [archiver, reply] : before) working.push_back(archiver);
@@ -170,8 +170,13 @@ class DeleteCommand {
                              "nothing more was deleted");
     if (!std::exchange(in_history_, true)) {
       const char* const with_run = options_.lead_in ? "with its lead-in" : "";
-      note_order(env_, cluster_, instrument_, "delete_events",
-                 options_.outside_runs ? "outside runs" : with_run, options_.run);
+      const Deletion order{
+          .run = options_.run,
+          .by = user_name(),
+          .listing = {{env_.random() | 1, options_.outside_runs ? "outside runs" : with_run}}};
+      if (!note_order(env_, cluster_.facility.addresses("ingest", instrument_.name), order)) {
+        for (Deletion& one : deletions) one.listing = order.listing;
+      }
     }
 
     std::set<Address> done;

@@ -110,11 +110,16 @@ class Losses {
   void write_off() {
     tell_roots(orders());
     archive::DeleteRequest request{instrument_.name};
+    // The history has one order for each stream.
+    std::map<std::string, archive::Deletion> listed;
     for (const Loss& loss : losses_) {
       if (loss.written_off) continue;
       // By this pulse it is forgotten if an earlier history is restored.
       const Pulse at = loss.pulses.value_or(recount::LostPulses()).closed;
-      request.deletions.push_back({kNoRun, at, at, user_name(), loss.stream, loss.entries});
+      archive::Deletion order{kNoRun, at, at, user_name(), loss.stream, loss.entries};
+      order.listing = {env_.random() | 1, loss.stream};
+      order.listing = listed.try_emplace(loss.stream, order).first->second.listing;
+      request.deletions.push_back(std::move(order));
     }
     const auto is_done = [](const auto& reply) {
       return decode<archive::DeleteReply>(reply.second).value_or(archive::DeleteReply()).done;
@@ -124,10 +129,8 @@ class Losses {
       return std::ranges::count_if(ask(Packet::of(request)), is_done) >=
              ptrdiff_t{log::kArchiveCopies};
     });
-    std::set<std::string> streams;
-    for (const auto& deletion : request.deletions) streams.insert(deletion.stream);
-    for (const std::string& stream : streams) {
-      note_order(env_, cluster_, instrument_, "write_off", stream);
+    for (const auto& [stream, order] : listed) {
+      if (!note_order(env_, cluster_.facility.addresses("ingest", instrument_.name), order)) break;
     }
   }
 

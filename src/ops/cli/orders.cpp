@@ -25,7 +25,7 @@ Action define_orders(CLI::App& command) {
         "/orders?limit={}{}", page->limit, page->from ? fmt::format("&from={}", *page->from) : ""));
     std::vector<std::string> lines;
     for (const nlohmann::json& order : found["orders"]) lines.push_back(line_of_order(order));
-    if (found["lost"] == true) lines.emplace_back("No archive has the older orders.");
+    if (found["lost"] == true) lines.emplace_back("Some orders of that time are in no archive.");
     if (!found["older"].is_null())
       lines.push_back("For older ones, add --from " + found["older"].dump());
     if (lines.empty()) lines.emplace_back("No order has been given yet.");

@@ -22,6 +22,7 @@
 #include "pipeline/catalogue/deletion_notes.hpp"
 #include "pipeline/frames/follower.hpp"
 #include "pipeline/ingest/ingest.hpp"
+#include "pipeline/ingest/unlisted_orders.hpp"
 #include "pipeline/root/root.hpp"
 #include "pipeline/tree/merger.hpp"
 #include "pipeline/worker/worker.hpp"
@@ -98,8 +99,12 @@ std::unique_ptr<Role> make_archiver(Env& env, const Cluster& cluster, const Proc
   options.make_offline_service = recount::make_services;
   options.checkpoint_of = checkpoint_name;
   options.make_deletions_listener = [](Env& own, log::Client& log, const Instrument& instrument) {
-    return std::bind_front(&catalogue::DeletionNotes::take,
-                           std::make_shared<catalogue::DeletionNotes>(own, log, instrument));
+    return [notes = std::make_shared<catalogue::DeletionNotes>(own, log, instrument),
+            orders = std::make_shared<UnlistedOrders>(own, instrument)](
+               const std::vector<archive::Deletion>& deletions) {
+      notes->take(deletions);
+      orders->take(deletions);
+    };
   };
   return archive::make_archiver(env, std::move(options));
 }

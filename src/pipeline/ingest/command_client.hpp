@@ -24,6 +24,8 @@ inline constexpr std::string_view kForgottenCommand =
     "this command is too old to be told from a repeat, so it has no effect now, though an earlier "
     "try may have had";
 
+inline constexpr std::string_view kUnknownCommand = "no command has had this id";
+
 /// What a command's tables add to each wait for it. Sending them again sooner only holds it up.
 Duration carrying_time(const Command& command);
 

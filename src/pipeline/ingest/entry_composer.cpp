@@ -24,6 +24,7 @@ EntryComposer::EntryComposer(const Instrument& instrument, SourceIndex source,
     : instrument_(instrument),
       has_events_(instrument.sources[source].has_events()),
       state_(state.value_or(StreamState{})),
+      kept_(state_.timing ? state_.timing->last_page : std::nullopt),
       next_(next),
       outlet_(std::move(outlet)) {
   unpack_refusals(state_.session);
@@ -202,6 +203,7 @@ void EntryComposer::restore_settings(Settings settings) {
 }
 
 bool EntryComposer::can_obey(const WriterTask& order) const {
+  if (order.command.lasting && kept_.missing()) return false;
   if (order.join || !missing_settings()) return true;
   // Pulses that wait for the settings have not been held against the run's preset yet.
   return !changes_settings(order.command) && order.command.kind != Command::Kind::kRestartTiming &&
@@ -226,8 +228,6 @@ CommandReply EntryComposer::obey(const WriterTask& order) {
   }
 
   const Command& command = order.command;
-  const auto known = std::ranges::find(state_.answers, command.id,
-                                       [](const Answer& answer) { return answer.reply.id; });
   CommandReply reply;
   Record record;
   if (command.wants_ticket) {
@@ -237,21 +237,35 @@ CommandReply EntryComposer::obey(const WriterTask& order) {
     if (timeline_) reply.last_order = state_.timing->last_order;
     if (command.from_file)
       reply.revision = ordered_revision(*timeline_->settings(), *state_.timing);
-  } else if (known != state_.answers.end()) {
-    reply = known->reply;
+  } else if (std::optional<CommandReply> known = earlier_answer(command)) {
+    reply = std::move(*known);
   } else if (command.ticket && *command.ticket < state_.answers_from) {
     reply.error = kForgottenCommand;
+  } else if (command.only_recalls) {
+    reply.error = kUnknownCommand;
   } else {
     reply = carry_out(command, record);
     reply.id = command.id;
     reply.era = state_.era;
     state_.answers.push_back({reply, next_});
-    if (timeline_ && reply.error.empty())
+    if (timeline_ && reply.error.empty()) {
       given_ = summarise_order(command, reply, outlet_.wall_ns());
+      if (command.lasting) {
+        given_->page = kept_.keep(reply, next_);
+        state_.timing->last_page = next_;
+      }
+    }
   }
   reply.id = command.id;
   write(std::move(record), {.wakes = true});
   return reply;
+}
+
+std::optional<CommandReply> EntryComposer::earlier_answer(const Command& command) const {
+  const auto known = std::ranges::find(state_.answers, command.id,
+                                       [](const Answer& answer) { return answer.reply.id; });
+  if (known != state_.answers.end()) return known->reply;
+  return command.lasting ? kept_.find(command.id) : std::nullopt;
 }
 
 CommandReply EntryComposer::carry_out(const Command& command, Record& record) {
@@ -361,6 +375,10 @@ void EntryComposer::append(Record record, log::Entry entry) {
     given->entry = next_;
     given->previous = std::exchange(state_.timing->last_order, next_);
     entry.body = encode(*given);
+  }
+  if (timeline_) {
+    const std::optional<Offset>& last = state_.timing->last_order;
+    record.orders_end = last ? *last + 1 : Offset{};
   }
 
   entry.reach = in_era(state_.era, state_.reach);

@@ -14,7 +14,7 @@
 namespace halvard::ingest {
 
 /// A command's answer is remembered while it is among this many, and for this many entries: about
-/// an hour of timing. After that, its ticket gets a repeat refused. Clocks play no part.
+/// an hour of timing. After that, a repeat is told by `KeptAnswers`, or its ticket gets it refused. Clocks play no part.
 inline constexpr size_t kMaxAnswers = 128;
 inline constexpr uint64_t kAnswerEntries = 200'000;
 /// Answers travel in every entry, so only this many of the latest keep the cause of a refusal.
@@ -53,11 +53,14 @@ class EntryComposer {
   /// Where the timing stream's settings are, while they still have to be read back.
   std::optional<Offset> missing_settings() const;
   void restore_settings(Settings settings);
-  /// False while the answer depends on settings that are missing. The order must then wait.
+  /// The timing stream's are read back too.
+  KeptAnswers& kept_answers() { return kept_; }
+  /// False while the answer depends on what is still to be read back. The order must then wait.
   bool can_obey(const WriterTask& order) const;
   CommandReply obey(const WriterTask& order);
 
  private:
+  std::optional<CommandReply> earlier_answer(const Command& command) const;
   CommandReply carry_out(const Command& command, Record& record);
   CommandReply restart_timing(const std::string& by, Record& record);
   std::optional<int64_t> age_of(int64_t time_ns) const;
@@ -74,6 +77,7 @@ class EntryComposer {
   const Instrument& instrument_;
   bool has_events_;
   StreamState state_;
+  KeptAnswers kept_;
   Offset next_;
   /// Whether a record since the last that woke readers lists pieces.
   bool listed_since_wake_ = false;

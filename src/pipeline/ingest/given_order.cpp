@@ -37,6 +37,12 @@ std::string detail_of(const Command& command) {
 
 }  // namespace
 
+std::optional<GivenOrder> order_in(const log::Delivery& entry) {
+  std::optional<GivenOrder> order = decode<GivenOrder>(Bytes::join(entry.parts));
+  if (order && order->entry != entry.offset) order.reset();
+  return order;
+}
+
 GivenOrder summarise_order(const Command& command, const CommandReply& reply, int64_t time_ns) {
   return {.kind = command.kind,
           .noted = command.noted,

@@ -3,7 +3,8 @@
 #include <optional>
 #include <string>
 
-#include "formats/commands.hpp"
+#include "formats/log_entry.hpp"
+#include "pipeline/ingest/kept_answers.hpp"
 
 namespace halvard {
 
@@ -23,10 +24,15 @@ struct GivenOrder {
   RunId run = kNoRun;
   /// What it was about, in a few words.
   std::string detail;
-  MSGPACK_DEFINE(entry, previous, kind, noted, by, time_ns, era, at, run, detail)
+  /// Empty unless its command was `lasting`.
+  ingest::AnswerPage page;
+  MSGPACK_DEFINE(entry, previous, kind, noted, by, time_ns, era, at, run, detail, page)
 };
 
-/// All but its entries.
+/// That of an entry of the timing stream which was read whole, if it has one.
+std::optional<GivenOrder> order_in(const log::Delivery& entry);
+
+/// All but its entries and its page.
 GivenOrder summarise_order(const Command& command, const CommandReply& reply, int64_t time_ns);
 
 }  // namespace halvard

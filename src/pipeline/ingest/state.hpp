@@ -60,10 +60,12 @@ struct TimingState {
   bool keeps_run_lacked = false;
   /// Where a stored state did not say when its era began, the latest that it can have.
   int64_t era_began_by_ns = 0;
+  /// The entry of the newest `AnswerPage`.
+  std::optional<Offset> last_page;
   MSGPACK_DEFINE(forming, declared, joins, idle, settings_version, settings_at, veto_mask, restate,
                  last_histogram, planned, runs, last_run, run_pulses, run_charge_uah,
                  run_ended_bins, last_pulse, run_partial_histograms, mask_version, runs_end,
-                 revision, last_order, run_lacked, keeps_run_lacked, era_began_by_ns)
+                 revision, last_order, run_lacked, keeps_run_lacked, era_began_by_ns, last_page)
 };
 
 /// The source's latest life.

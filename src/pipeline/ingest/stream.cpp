@@ -95,6 +95,7 @@ void Stream::opened(Offset next, const std::optional<log::Entry>& last) {
       instrument_, source_, std::move(state), next,
       EntryComposer::Outlet{append, [this] { return env_.wall_ns(); }});
   if (const auto at = entry_composer_->missing_settings()) read_settings(*at);
+  read_answers();
   obey_queued();
   if (guest_ != nullptr) guest_->on_progress();
 }
@@ -116,6 +117,28 @@ void Stream::read_settings(Offset at) {
     }
     settings_reader_.reset();
   });
+}
+
+void Stream::read_answers() {
+  answers_reader_.reset();
+  const std::optional<Offset> at = entry_composer_->kept_answers().missing();
+  if (!at) return;
+  const auto restore = [this](const AnswerPage& page) {
+    entry_composer_->kept_answers().restore(page);
+    read_answers();
+    obey_queued();
+  };
+  const auto on_gone = [restore](const std::string& sentence) {
+    spdlog::warn("Old commands without tickets can no longer be told from new ones. {}", sentence);
+    restore({});
+  };
+  answers_reader_ = log_.read({.stream = instrument_.stream_of(source_),
+                               .from = *at,
+                               .slice = {.whole = true},
+                               .on_gone = on_gone},
+                              [restore](const log::Delivery& entry) {
+                                restore(order_in(entry).value_or(GivenOrder()).page);
+                              });
 }
 
 void Stream::obey_queued() {
@@ -149,6 +172,7 @@ void Stream::lose() {
   writer_.reset();
   entry_composer_.reset();
   settings_reader_.reset();
+  answers_reader_.reset();
   damage_.clear();
   const auto queued = std::exchange(queued_, {});
   const auto obeyed = std::exchange(obeyed_, {});

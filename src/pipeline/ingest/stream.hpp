@@ -87,6 +87,7 @@ class Stream {
   void take_over();
   void opened(Offset next, const std::optional<log::Entry>& last);
   void read_settings(Offset at);
+  void read_answers();
   void obey_queued();
   void advance(Offset end);
   void lose();
@@ -100,6 +101,7 @@ class Stream {
   std::unique_ptr<log::Writer> writer_;
   std::unique_ptr<EntryComposer> entry_composer_;
   std::unique_ptr<log::Reader> settings_reader_;
+  std::unique_ptr<log::Reader> answers_reader_;
   Offset committed_;
   std::string damage_;
   Guest* guest_ = nullptr;

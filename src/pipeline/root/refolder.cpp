@@ -97,7 +97,7 @@ void Refolder::finish_if_whole(Offset at) {
   if (!lacking.empty()) return;
   if (lost.empty() && !has_published_tallies(commit, body)) {
     spdlog::error("frame {} was folded again with other tallies; it is asked for once more",
-                  commit.frame->seq);
+                  commit.frame->seq + commit.leap);
     restarting_ = context_.env.after(tree::kSilence, [this] { start(); });
     return;
   }
@@ -107,10 +107,11 @@ void Refolder::finish_if_whole(Offset at) {
 
 void Refolder::add_to(Report& report) const {
   if (wanted_.empty() || context_.env.now() - started_ < tree::kSilence) return;
+  const Commit& oldest = wanted_.begin()->second.commit;
   report.problems.push_back(
       fmt::format("the bins of frame {} were lost with a root and are being folded again; "
                   "pictures and runs' totals wait for them",
-                  wanted_.begin()->second.commit.frame->seq));
+                  oldest.frame->seq + oldest.leap));
   for (const Group& group : groups_) group.gatherer->add_to(report);
 }
 

@@ -119,7 +119,25 @@ std::vector<PixelRange> parse_mask(const Instrument& instrument, const Fields& f
   return normalise(std::move(mask));
 }
 
+/// Only what tells a command from its repeats.
+Command identify(const Json& json) {
+  const auto number = [&json](const char* key) -> std::optional<uint64_t> {
+    if (json.value(key, Json()).is_null()) return std::nullopt;
+    return value_as<uint64_t>(json[key], key);
+  };
+  Command command{.id = number("id").value_or(0)};
+  if (const auto ticket = number("ticket")) command.ticket = Offset{*ticket};
+  command.lasting = command.id != 0 && !command.ticket;
+  return command;
+}
+
 }  // namespace
+
+std::optional<Command> recall_of(const Json& json) {
+  Command recall = identify(json);
+  recall.only_recalls = true;
+  return recall.id == 0 ? std::nullopt : std::optional(recall);
+}
 
 std::string_view command_name(Command::Kind kind) {
   const auto* form = std::ranges::find(kForms, kind, &Form::kind);
@@ -137,9 +155,9 @@ Command parse_command(const Instrument& instrument, const Json& json, const Sett
   std::ranges::remove_copy(form.keys, std::back_inserter(keys), std::string_view());
   const Fields fields(json, form.name, keys);
 
-  Command command{.kind = form.kind, .id = fields.get<uint64_t>("id", 0)};
+  Command command = identify(json);
+  command.kind = form.kind;
   if (const auto at = fields.maybe<uint64_t>("at")) command.at = Pulse{*at};
-  if (const auto ticket = fields.maybe<uint64_t>("ticket")) command.ticket = Offset{*ticket};
   command.if_version = fields.maybe<uint64_t>("if_version");
   switch (form.kind) {
     case Kind::kStartRun:

@@ -17,4 +17,7 @@ bool needs_description(const Json& json);
 Command parse_command(const Instrument& instrument, const Json& json,
                       const Settings& settings = {});
 
+/// What asks for the answer that a command has had, if it has an id. Throws a `Refusal`.
+std::optional<Command> recall_of(const Json& json);
+
 }  // namespace halvard::gateway

@@ -19,6 +19,8 @@ struct ParsedCommand {
   std::optional<FetchedSettings> in_force;
   /// It is to be read again, with `in_force`.
   bool needs_settings = false;
+  /// Asks whether an earlier try has acted, where the command's own stream is not sure to tell.
+  std::optional<Command> recall;
 
   void read(const Instrument& instrument) {
     try {
@@ -27,7 +29,10 @@ struct ParsedCommand {
       if (needs_settings) return;
       const FetchedSettings fetched = in_force.value_or(FetchedSettings());
       if (!fetched.failure.empty()) throw Refusal(Status::kUnavailable, "{}", fetched.failure);
+      // The description that refuses it may have changed since that try.
+      if (in_force) recall = recall_of(*json);
       command = parse_command(instrument, *std::exchange(json, {}), fetched.settings);
+      recall.reset();
       command.by = giver.name;
       // A ticket taken now would not cover what its giver has done meanwhile at another gateway.
       if (!command.ticket && unread > kUnreadCommandTime) {
@@ -41,6 +46,9 @@ struct ParsedCommand {
             command.kind == Command::Kind::kCloseSource ? "closing a source" : "restarting timing",
             instrument.name);
       }
+      // Only the timing stream keeps answers for long, and it has the note of a close.
+      if (command.kind == Command::Kind::kCloseSource && command.lasting)
+        recall = Command{.id = command.id, .lasting = true, .only_recalls = true};
     } catch (const Refusal& refusal) {
       refused = error_response(refusal.status(), refusal.what());
     }
@@ -71,13 +79,14 @@ Response response_to(const CommandReply& reply, Json answer = Json::object()) {
 }
 
 /// It has the command's id, so that a repeat is noted once.
-Command note_of(const Command& command, const CommandReply& reply) {
+Command note_of_close(const Command& command, const CommandReply& reply) {
   return {.kind = Command::Kind::kNote,
           .id = reply.id,
           .by = command.by,
           .at = reply.at,
           .name = command.name,
-          .noted = std::string(command_name(command.kind))};
+          .noted = std::string(command_name(command.kind)),
+          .lasting = command.id != 0};
 }
 
 std::function<void(Answer)> passing_json_to(Respond respond) {
@@ -207,7 +216,7 @@ Work InstrumentRequests::command(const Request& request, const shell::Principal&
                  respond](const CommandReply& reply) {
     if (order->command.kind == Command::Kind::kCloseSource && reply.error.empty()) {
       // It went into the source's own stream, and the history is in timing's.
-      noting = commands_->send(note_of(order->command, reply),
+      noting = commands_->send(note_of_close(order->command, reply),
                                [respond, reply](const CommandReply& noted) {
                                  respond(response_to(noted.error.empty() ? reply : noted));
                                });
@@ -221,9 +230,15 @@ Work InstrumentRequests::command(const Request& request, const shell::Principal&
                                     respond(response_to(reply, {{"absent", absent}}));
                                   });
   };
-  auto send = [this, order, &next = steps->next, respond = std::move(respond), answer] {
+  auto send_new = [this, order, &next = steps->next, respond, answer] {
     if (order->refused) return respond(*order->refused);
     next = commands_->send(order->command, answer);
+  };
+  auto send = [this, order, &next = steps->next, respond = std::move(respond), send_new] {
+    if (!order->recall) return send_new();
+    next = commands_->send(*order->recall, [respond, send_new](const CommandReply& reply) {
+      reply.error == kUnknownCommand ? send_new() : respond(response_to(reply));
+    });
   };
   auto read_again = [this, order, &next = steps->next, lane, read, send](FetchedSettings settings) {
     order->in_force = std::move(settings);

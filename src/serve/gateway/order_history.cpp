@@ -4,6 +4,7 @@
 #include "pipeline/ingest/given_order.hpp"
 #include "serve/api/describe.hpp"
 #include "serve/api/orders.hpp"
+#include "serve/gateway/order_search.hpp"
 
 namespace halvard::gateway {
 namespace {
@@ -12,6 +13,8 @@ constexpr uint64_t kUsualOrdersAtOnce = 20;
 constexpr uint64_t kMaxOrdersAtOnce = 100;
 /// After this long a page ends early, well before its client gives up.
 constexpr Duration kOrderPagePatience = 2s;
+/// Added to a cursor that is no order's entry, but where the search for one has got to.
+constexpr uint64_t kSearching = uint64_t{1} << 52;
 
 Json describe_order(const GivenOrder& order) {
   const bool noted = order.kind == Command::Kind::kNote;
@@ -32,7 +35,9 @@ class OrderPage {
         limit_(limit),
         respond_(std::move(respond)),
         giving_up_(env.after(kOrderPagePatience, [this] {
-          if (!orders_.empty()) return finish();
+          const bool searched = search_ && search_->before() + kSearching != next_;
+          if (searched) next_ = search_->before() + kSearching;
+          if (!orders_.empty() || lost_ || searched) return finish();
           answer(error_response(Status::kUnavailable,
                                 "the log does not give the orders: no ingest can write the timing "
                                 "stream, or no log node reads it"));
@@ -48,10 +53,17 @@ class OrderPage {
 
   void read_from(std::optional<Offset> entry) {
     next_ = entry;
+    reader_.reset();
+    search_.reset();
     if (!next_ || orders_.size() == limit_) return finish();
-    const auto on_gone = [this](const std::string& /*sentence*/) {
-      next_.reset();
-      finish(true);
+    if (next_->value > kSearching) {
+      search_.emplace(log_, stream_, *next_ - kSearching,
+                      [this](std::optional<Offset> found) { read_from(found); });
+      return;
+    }
+    const auto on_gone = [this, at = *next_](const std::string& /*sentence*/) {
+      lost_ = true;
+      read_from(at == Offset{} ? std::nullopt : std::optional(at + kSearching));
     };
     reader_ =
         log_.read({.stream = stream_, .from = *next_, .slice = {.whole = true}, .on_gone = on_gone},
@@ -60,22 +72,23 @@ class OrderPage {
 
  private:
   void take(const log::Delivery& found) {
-    const auto order = decode<GivenOrder>(Bytes::join(found.parts));
-    if (!order || order->entry != found.offset) {
+    const auto order = order_in(found);
+    if (!order) {
       return answer(error_response(Status::kBadRequest, "'from' must be the 'older' of a page"));
     }
     orders_.push_back(describe_order(*order));
     read_from(order->previous);
   }
 
-  void finish(bool lost = false) {
+  void finish() {
     answer(json_response(
-        {{"orders", orders_}, {"older", next_ ? Json(next_->value) : Json()}, {"lost", lost}}));
+        {{"orders", orders_}, {"older", next_ ? Json(next_->value) : Json()}, {"lost", lost_}}));
   }
 
   void answer(Response response) {
     giving_up_.cancel();
     asking_.cancel();
+    search_.reset();
     const std::unique_ptr<log::Reader> finished = std::move(reader_);
     std::exchange(respond_, {})(std::move(response));
   }
@@ -86,6 +99,8 @@ class OrderPage {
   Respond respond_;
   Json orders_ = Json::array();
   std::optional<Offset> next_;
+  bool lost_ = false;
+  std::optional<OrderSearch> search_;
   std::unique_ptr<log::Reader> reader_;
   Pending asking_;
   Pending giving_up_;

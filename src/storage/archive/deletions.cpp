@@ -31,6 +31,7 @@ uint64_t Deletions::digest() const {
   for (Deletion one : all) {
     one.by.clear();
     one.landmark.reset();
+    one.listing.reset();
     sum = checksum(encode(one).span(), sum);
   }
   return sum;

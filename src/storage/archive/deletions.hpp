@@ -14,6 +14,14 @@
 
 namespace halvard::archive {
 
+/// What the history of orders needs, beyond the rest of a deletion.
+struct Listing {
+  /// Random, and shared by the deletions of one order.
+  uint64_t id = 0;
+  std::string detail;
+  MSGPACK_DEFINE(id, detail)
+};
+
 /// An order to delete the raw events of pulses that have been counted, or to do without entries
 /// that are lost.
 struct Deletion {
@@ -29,7 +37,9 @@ struct Deletion {
   /// An entry of the timing stream by which its pulses had passed. In a history without that entry
   /// the order was never given.
   std::optional<log::Landmark> landmark;
-  MSGPACK_DEFINE(run, begin, end, by, stream, entries, landmark)
+  /// Present if the history of orders may lack it.
+  std::optional<Listing> listing;
+  MSGPACK_DEFINE(run, begin, end, by, stream, entries, landmark, listing)
 
   /// Whether it is of that run, and not of another that had its number before a restore.
   bool is_of(RunId id, PulseRange pulses) const {

@@ -62,7 +62,7 @@ export function OrdersPage({ session }: { session: Session }) {
             <OrderRow order={order} />
           ))}
         </table>
-        {value?.lost && <p class="bad">No archive has the older orders.</p>}
+        {value?.lost && <p class="bad">Some orders of that time are in no archive.</p>}
         {value?.orders.length === 0 && !value.lost && (
           <p class="muted">No order has been given yet.</p>
         )}
