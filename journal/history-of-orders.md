@@ -18,4 +18,4 @@ A close goes into its source's stream, and deletions and write-offs go to the ar
 command, a note. The gateway answers a close only once its note is saved. The archive's commands go on without it, as
 they must work while the instrument does not.
 
-The chain has one weakness: a lost entry hides all older orders, though they are still in the archive.
+A lost entry breaks the chain, so each head also names the newest order: see `bugs/lost-order-hides-older-ones.md`.

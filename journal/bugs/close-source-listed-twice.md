@@ -8,10 +8,10 @@ once, and the orders listed it twice.
 **Cause.** The source's stream remembers the id and answers as before. The gateway then sends its note to the
 timing stream again, under a fresh ticket, and that stream has forgotten the id.
 
-**Fix.** None was attempted. Sending no note for a repeat would lose the order when the first gateway dies
-between the two steps. The source's stream would have to keep a ticket of the timing stream with its answer.
+**Fix.** The note's answer is kept like that of any command without a ticket: see `command-waits-at-a-paused-gateway.md`.
+A close without a ticket is first looked for among those, as its own stream forgets it. Sending no note for a repeat
+would have lost the order when the first gateway dies between the two steps.
 
-**Cost.** None.
+**Cost.** One more round trip for a close that has an id and no ticket.
 
-**Test.** `test_a_late_repeat_of_closing_a_source_is_listed_once`, in `tests/e2e/test_orders.py`, is expected
-to fail.
+**Test.** `test_a_late_repeat_of_closing_a_source_is_listed_once`, in `tests/e2e/test_orders.py`.

@@ -10,13 +10,16 @@ followed. It then acted a second time.
 **Fix.** The kernel tells how long a request has lain unread. After a second, one without a ticket gets 503 and
 is not passed on.
 
-**Weighed and dropped.** Remembering more ids. They travel in every entry, and any number can be outlasted.
+That left a caller's own repeat after 128 others, and one that the network held up. So the timing stream's writer now keeps
+the answers to commands that came with an id and no ticket. They are saved in pages, in the bodies of their orders, and
+the next writer reads them back: a dozen reads for the first 4,096, and one for each 4,096 more.
 
-**What is left.** Without a ticket nothing says when a command was first given. So a caller's own repeat after
-128 others still acts again, as does one that is held up on the network, or between the gateway's reading it and
-getting the ticket. Python, the commands and the page always send tickets.
+**Weighed and dropped.** Remembering more ids in the writer's state, which travels in every entry. An index at each gateway,
+which would read every order once after each start.
 
-**Cost.** Such a caller must repeat its command, as after any 503.
+**Cost.** A caller that gets that 503 must repeat its command. After a takeover, commands without tickets wait for the pages.
+Up to 1,048,576 answers, of 40 bytes, stay in memory. If every copy of a page is lost, the answers up to it are forgotten.
 
-**Test.** `test_a_command_that_waited_at_a_paused_gateway_does_not_act_late` in
-`tests/e2e/test_commands.py`.
+**Test.** `test_a_command_that_waited_at_a_paused_gateway_does_not_act_late` and
+`test_a_command_without_a_ticket_acts_once_however_late_it_is_repeated` in `tests/e2e/test_commands.py`, and
+`AnAnswer.ToACommandWithoutATicketOutlastsAnyOthersAndEveryWriter`.

@@ -7,10 +7,10 @@ there and said `lost`, though the archives still had older orders.
 
 **Cause.** Each order names only the entry of the one before it.
 
-**Fix.** None was attempted. It needs a search of the timing stream back from the hole, or more links in each
-order.
+**Fix.** Each head of the timing stream names the newest order. A page that meets a lost one searches back for the last entry before the
+hole, and goes on from the order that it names. Among 8c0f843's entries, which name none, it reads back as far as an order.
+The page's cursor holds a search that takes long. More links in each order would not have found the last one before a hole.
 
-**Cost.** None.
+**Cost.** About 5 bytes in each timing entry.
 
-**Test.** `test_orders_before_a_lost_one_are_listed`, in `tests/e2e/test_saved_stays_saved.py`, is expected to
-fail.
+**Test.** `test_orders_before_a_lost_one_are_listed`, in `tests/e2e/test_saved_stays_saved.py`, and `AnOrderSearch.*`.

@@ -11,9 +11,11 @@ The repeat raised `RefusedError` while the run went on.
 without an answer, Python raises `UnavailableError` for it, and for 401 and 403. The commands and the page say
 the same.
 
-**What is left.** A repeat can still get 400 after its first try acted, if another user has meanwhile taken away
-the geometry that it needs. Calling every slow 400 doubtful would hide plain mistakes.
+A repeat could also get 400 after its first try had acted, if the geometry that it needs had gone meanwhile. A gateway that
+refuses a histogram or a description now first asks ingest whether that id has had an answer, and gives that one if so.
+Calling every slow 400 doubtful would have hidden plain mistakes.
 
-**Cost.** None.
+**Cost.** Such a 400 takes a round trip, and is a 503 while no ingest answers.
 
-**Test.** `test_a_command_that_acted_unheard_is_not_called_refused` in `tests/e2e/test_commands.py`.
+**Test.** `test_a_command_that_acted_unheard_is_not_called_refused` and
+`test_a_repeat_gets_its_first_answer_though_its_geometry_has_gone` in `tests/e2e/test_commands.py`.

@@ -7,16 +7,21 @@ on past that number. The viewer's next frame had 297,525.
 
 **Cause.** A viewer resumed by a number alone, and numbers recur.
 
-**Fix.** Each frame has a `mark`, made from its number and the times at which it was made. The page, Python
-and the C++ viewer give the last one back, and a gateway that has another frame there answers `rewound`.
+**First attempt.** Each frame got a `mark`, made from its place and the times at which it was made, and clients give
+the last one back. That left every client that gives only a number, such as the Kafka publisher. A restored cluster's
+files are those of a stopped one, so it cannot know that it was restored.
 
-**What remains.** A client that gives only a number cannot be told. A restored cluster's files are those of a
-stopped one, so it cannot know that it was restored, and the request is the same as that of a viewer of the
-new history. Numbers that leap at every start would tell them apart, but a frame's number is its place in the
-log.
+**Fix.** It need not know. A frame's number is now its place plus a `leap`, which every commit holds, and each leader
+raises the leap to its clock's microseconds. A gateway finds a number's place by searching the frame stream, usually with no
+read or one. A number that a leap left out is of another history, and gets `rewound`. Marks remain for clocks that are set back.
 
-**Cost.** About 35 bytes in each frame.
+**Weighed and dropped.** A list of leaps in the checkpoint would make frames wait for the query engine. A link from each leap to
+the one before would break at a lost frame. A count of starts in the high bits would recur after a restore too.
+Calling every left-out number foreign would have told 8c0f843's Python package of restores that never were, as it subtracts 50 from the newest.
+So the last 100,000 of a leap stand for the frame before it.
 
-**Test.** `LiveStateTest.AViewerWithAFrameOfAnotherHistoryIsToldThoughItsNumberHasRecurred`, and
-`test_a_restore_is_noticed_though_the_frame_numbers_have_recurred` in `python/tests/test_gaps.py`.
-`test_a_client_that_gives_only_a_number_is_told_of_a_restore`, in `tests/e2e/test_restores.py`, is expected to fail.
+**Cost.** Numbers have 16 digits. A mark is about 35 bytes of each frame, and a leap 9 of each commit.
+
+**Test.** `test_a_client_that_gives_only_a_number_is_told_of_a_restore` in `tests/e2e/test_restores.py`,
+`LiveStateTest.AViewerResumesAcrossLeapsAndIsToldOfANumberThatTheyLeftOut` and `FrameNumbers.FindEveryNumberBesideLostCommits`.
+For marks, `LiveStateTest.AViewerWithAFrameOfAnotherHistoryIsToldThoughItsNumberHasRecurred`.
