@@ -157,9 +157,7 @@ def test_a_client_carries_on_after_a_restore_and_says_so(cluster, gappy, tmp_pat
         assert (waiting.result().first_pulse, waiting.result().run) == (120, 2)
 
 
-def test_a_restore_is_noticed_though_the_new_history_is_longer(
-    cluster, gappy, tmp_path, caplog
-):
+def test_a_restore_is_noticed_though_the_new_history_is_longer(cluster, gappy, tmp_path, caplog):
     cluster.stop()
     subprocess.run(["cp", "-a", cluster.data, tmp_path / "copy"], check=True)
     cluster.start()

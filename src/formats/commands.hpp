@@ -71,7 +71,8 @@ struct Command {
   /// It has no effect. It gets the answer that its id has had, or else `kUnknownCommand`.
   bool only_recalls = false;
   MSGPACK_DEFINE(kind, id, by, at, name, preset, run, histogram, backfill, mask, veto_mask,
-                 if_version, ticket, wants_ticket, parts, from_file, noted, edited, lasting, only_recalls)
+                 if_version, ticket, wants_ticket, parts, from_file, noted, edited, lasting,
+                 only_recalls)
 };
 
 struct CommandReply {

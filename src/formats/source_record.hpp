@@ -203,7 +203,8 @@ struct Record {
   /// In the timing stream, one past the entry of the newest `GivenOrder`. 8c0f843 wrote none.
   std::optional<Offset> orders_end;
   MSGPACK_DEFINE(format, closed, signed_off, pulse, events, readings, barrier, windows, runs,
-                 backfills, settings, idle, received_ns, gaps, gaps_at, ordered, listing, orders_end)
+                 backfills, settings, idle, received_ns, gaps, gaps_at, ordered, listing,
+                 orders_end)
 };
 
 }  // namespace halvard

@@ -14,7 +14,8 @@
 namespace halvard::ingest {
 
 /// A command's answer is remembered while it is among this many, and for this many entries: about
-/// an hour of timing. After that, a repeat is told by `KeptAnswers`, or its ticket gets it refused. Clocks play no part.
+/// an hour of timing. After that, a repeat is told by `KeptAnswers`, or its ticket gets it refused.
+/// Clocks play no part.
 inline constexpr size_t kMaxAnswers = 128;
 inline constexpr uint64_t kAnswerEntries = 200'000;
 /// Answers travel in every entry, so only this many of the latest keep the cause of a refusal.

@@ -1,6 +1,6 @@
 #include "pipeline/ingest/unlisted_orders.hpp"
 
-#include "model/instrument/names.hpp"
+#include "model/instrument/joining.hpp"
 
 namespace halvard {
 namespace {

@@ -9,7 +9,8 @@
 
 namespace halvard {
 
-/// What adds a deletion that has a `listing` to the history of orders, once however often it is sent.
+/// What adds a deletion that has a `listing` to the history of orders, once however often it is
+/// sent.
 Command note_of(const archive::Deletion& deletion);
 
 /// Sends the notes of an instrument's deletions until an ingest has them, since the archivers carry

@@ -32,7 +32,8 @@ void OrderSearch::take(const log::Delivery& entry) {
   all_lost_ = false;
   // The heads that 8c0f843 wrote do not tell, so there it reads back as far as an order.
   if (order_in(entry)) orders_end_ = entry.offset + 1;
-  if (const auto told = decode<Record>(entry.head).value_or(Record()).orders_end) orders_end_ = told;
+  if (const auto told = decode<Record>(entry.head).value_or(Record()).orders_end)
+    orders_end_ = told;
   if (entry.offset + 1 >= before_) end_stretch();
 }
 

@@ -12,7 +12,8 @@ constexpr Duration kLogPatience = 2s;
 /// For the rest of a backlog, or for the log to say whether it has the caller's last frame.
 constexpr Duration kBriefWait = 100ms;
 
-Response frames_response(const std::vector<Bytes>& frames, uint64_t seq, std::string_view more = {}) {
+Response frames_response(const std::vector<Bytes>& frames, uint64_t seq,
+                         std::string_view more = {}) {
   std::string text = R"({"frames":[)";
   for (const Bytes& frame : frames) {
     if (&frame != frames.data()) text += ',';
@@ -74,7 +75,8 @@ class Poll {
       const std::optional<uint64_t> seq = cursor_.number();
       if (!seq) throw Refusal(Status::kUnavailable, "this gateway has yet to catch up");
       const uint64_t start = cursor_.start().value_or(*seq);
-      respond_(frames_response(frames_, *seq, start < after_ ? fmt::format(R"(,"after":{})", start) : ""));
+      respond_(frames_response(frames_, *seq,
+                               start < after_ ? fmt::format(R"(,"after":{})", start) : ""));
     } catch (const Refusal& refusal) {
       respond_(error_response(refusal.status(), refusal.what()));
     }

@@ -184,15 +184,15 @@ void Feed::Cursor::look_for_start() {
     lost_ = log::in_either(lost_, {{at, std::max(gap.end, at + 1)}});
     go_on();
   };
-  searching_ = feed_.log_.read(
-      {.stream = feed_.instrument_.frame_stream(), .from = at, .on_gap = on_gap},
-      [this, on_gap, go_on](const log::Delivery& entry) {
-        const std::optional<Commit> commit = decode<Commit>(entry.head);
-        if (!commit) return on_gap({});
-        const uint64_t seq = entry.offset.value + 1;
-        feed_.numbers_.note({seq, seq + commit->leap});
-        go_on();
-      });
+  searching_ =
+      feed_.log_.read({.stream = feed_.instrument_.frame_stream(), .from = at, .on_gap = on_gap},
+                      [this, on_gap, go_on](const log::Delivery& entry) {
+                        const std::optional<Commit> commit = decode<Commit>(entry.head);
+                        if (!commit) return on_gap({});
+                        const uint64_t seq = entry.offset.value + 1;
+                        feed_.numbers_.note({seq, seq + commit->leap});
+                        go_on();
+                      });
 }
 
 void Feed::Cursor::look_for_mark() {

@@ -140,7 +140,8 @@ void QueryEngine::work() {
 // The newest frame's bins may wait for a root to return, and a finished run does not need them.
 bool QueryEngine::awaits_frames(Open& open) {
   const FrameState& frame_state = follower_.frame_state();
-  return (frame_state.next.value < open.question.seq || frame_state.number() < open.question.number) &&
+  return (frame_state.next.value < open.question.seq ||
+          frame_state.number() < open.question.number) &&
          (env_.now() - open.asked_at < kRootPatience || !open.runs->names_finished_run());
 }
 
@@ -180,7 +181,8 @@ std::optional<Answer> QueryEngine::answer(QuestionId id, Open& open) {
     const RegionCounts& counts = sums_.of_region(*spec, view);
     const uint64_t version = version_of({spec->id, counts.changed()});
     if (question.only_keeps || version == question.known_version) return std::nullopt;
-    return Answer{.body = encode_picture(counts.describe(number, view.windows)), .version = version};
+    return Answer{.body = encode_picture(counts.describe(number, view.windows)),
+                  .version = version};
   }
   const Summed* summed = sums_.of_windows(*spec, view.span);
   return summed != nullptr ? paint(id, open, *summed) : std::nullopt;
@@ -238,7 +240,8 @@ Bytes QueryEngine::picture_of(const View& view, const Summed& summed) {
   Bytes& picture = pictures_[{summed.spec.id, span, view.coarse, cells_.tiles}];
   if (picture.empty()) {
     reduce(summed, cells_);
-    picture = encode_picture(instrument_, summed, cells_, view.coarse, follower_.frame_state().number());
+    picture =
+        encode_picture(instrument_, summed, cells_, view.coarse, follower_.frame_state().number());
     picture_bytes_ += picture.size() + cells_.tiles.size() * sizeof(Tile);
   }
   return picture;
