@@ -110,6 +110,10 @@ TEST_F(PixelFile, NoOtherUnitPassesForMetres) {
       {"# id x y z\n#  - mm mm mm\n7 4 0 0\n", ":2: this line says 'mm', but 'x' must be in m"},
       {"Places in millimetres\nid,x,y,z\n7,4,0,0\n", ":1: this line says 'millimetres'"},
       {"# angles [rad]\nid,l2,two_theta\n7,4,1\n", ":1: this line says 'rad'"},
+      {"Positions of bank 1 (cm)\nid,x,y,z\n7,4,0,0\n", ":1: this line says 'cm'"},
+      {"# survey 2024, cm\nid,x,y,z\n7,4,0,0\n", ":1: this line says 'cm'"},
+      {"id,x,y,z\n7,4,0,0\n# from here in cm\n8,4,0,0\n", ":3: this line says 'cm'"},
+      {"id,x,y,z\n7,4,0,0\n8,4,0,0\n# all in cm\n", ":4: this line says 'cm'"},
       {"id,x,y,z\n7,40000,0,0\n", ":2: 40000 is over 10000 m"},
   };
   for (const auto& item : cases) {

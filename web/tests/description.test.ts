@@ -1,7 +1,9 @@
 // What an open page shows when the instrument's description changes.
 
+import assert from "node:assert/strict";
 import { test } from "node:test";
-import { coverageOf, launch, open, shows } from "./browser";
+import { coverageOf, download, launch, open, panel, shows } from "./browser";
+import { eventually } from "./cluster";
 import { settled, KnownSources, startKnownCluster } from "./known-run";
 
 test("an open page says that a sum spans descriptions, and shows a new sensor", async (t) => {
@@ -26,4 +28,29 @@ test("an open page says that a sum spans descriptions, and shows a new sensor", 
 
   await shows(page.locator("body"), "pressure");
   await shows(coverageOf(page), "Run 1 · 1,050 counts · 1 s · 5 µAh · spans descriptions 0–1");
+});
+
+test("a new page gives no reading from before a change of unit in the new unit", async (t) => {
+  const cluster = await startKnownCluster();
+  t.after(() => cluster.close());
+  const browser = await launch();
+  const sources = await KnownSources.join(cluster);
+  const parts = { "sensor/temperature": { unit: "mK" } };
+  await cluster.command("known", { command: "set_description", at: 112, parts });
+  // The temperature is 200 before that pulse, and 300 from it on.
+  sources.play(100, 124);
+  await sources.signOff();
+
+  const page = await open(t, browser, `${cluster.url}#instrument=known`);
+  t.after(() => browser.close());
+  await shows(coverageOf(page), /123/);
+  await eventually(async () => {
+    const { content } = await download(panel(page, "Rate and sensors"), "CSV");
+    const [headings = [], ...rows] = String(content)
+      .trim()
+      .split("\n")
+      .map((row) => row.split(","));
+    const column = headings.findIndex((heading) => heading.includes("temperature (mK)"));
+    assert.deepEqual(new Set(rows.map((row) => row[column])), new Set(["", "300"]));
+  });
 });

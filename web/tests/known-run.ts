@@ -101,6 +101,14 @@ export class KnownSources {
     }
   }
 
+  /** Closes the IDs before `end` with no pulse declared, and a temperature at the last of them. */
+  skip(end: number, value: number): void {
+    const readings = [{ pulse: end - 1, name: "temperature", value }];
+    for (const [name, child] of this.sources) {
+      send(child, name === "sample" ? { readings, closed: end } : { closed: end });
+    }
+  }
+
   /** Has a source say that it lost the pulses from `first` until before `end`. */
   lose(name: string, first: number, end: number): void {
     const lost = [{ first_pulse: first, last_pulse: end - 1 }];

@@ -173,7 +173,9 @@ std::optional<size_t> NumberTable::column(const Names& names, const Unit& unit) 
   }
   const std::string_view stated = heading.substr(unit_start(heading));
   if (text_.letters_of(stated).empty()) {
-    refuse_rival(heading, unit);
+    if (is_current()) unstated_.emplace_back(heading, unit);
+    for (size_t index = 0; index < preface_.size(); ++index)
+      refuse_rival(preface_[index], index + 1);
   } else if (!unit.names.empty() && !is_among(stated, unit.names)) {
     fail(fmt::format("'{}' must be in {}", heading, unit.names.front()));
   }
@@ -182,20 +184,21 @@ std::optional<size_t> NumberTable::column(const Names& names, const Unit& unit) 
   return found;
 }
 
-void NumberTable::refuse_rival(std::string_view heading, const Unit& unit) const {
-  for (size_t index = 0; index < preface_.size(); ++index) {
-    std::string line = preface_[index];
-    std::ranges::replace_if(
-        line, [](char letter) { return kBetweenWords.find(letter) != kBetweenWords.npos; }, ' ');
-    std::istringstream words(line);
-    // After a number it is some measurement's, as in "5 mm tubes".
-    for (std::string before, word; words >> word; before = word) {
-      if (!is_among(word, unit.rivals) || is_number(before)) continue;
-      fail_at(
-          index + 1,
-          fmt::format("this line says '{0}', but '{1}' must be in {2}; convert the table, or if "
-                      "it is in {2}, head the column '{1} ({2})'",
-                      word, heading, unit.names.front()));
+void NumberTable::refuse_rival(const std::string& line, size_t line_number) const {
+  std::string spaced;
+  for (const char letter : line) {
+    spaced += kBetweenWords.find(letter) == kBetweenWords.npos ? std::string{letter} : " | ";
+  }
+  std::istringstream words(spaced);
+  for (std::string before, word; words >> word; before = word) {
+    // Straight after a number it is some measurement's, as in "5 mm tubes".
+    if (is_number(before)) continue;
+    for (const auto& [heading, unit] : unstated_) {
+      if (!is_among(word, unit.rivals)) continue;
+      fail_at(line_number,
+              fmt::format("this line says '{0}', but '{1}' must be in {2}; convert the table, or "
+                          "if it is in {2}, head the column '{1} ({2})'",
+                          word, heading, unit.names.front()));
     }
   }
 }
@@ -247,7 +250,10 @@ void NumberTable::check_width() const {
 
 bool NumberTable::next_row() {
   while (text_.next_line(line_)) {
-    if (is_comment(trim(line_))) continue;
+    if (is_comment(trim(line_))) {
+      refuse_rival(line_, text_.line_number());
+      continue;
+    }
     split();
     if (cells_.empty() || std::ranges::equal(cells_, heading_cells_)) continue;
     check_width();

@@ -61,7 +61,7 @@ class NumberTable {
   void split();
   bool take_headings(const Names& key);
   size_t find_headings(const Names& key, const Names& others);
-  void refuse_rival(std::string_view heading, const Unit& unit) const;
+  void refuse_rival(const std::string& line, size_t line_number) const;
   void check_width() const;
   [[noreturn]] void fail_at(size_t line_number, std::string_view cause) const;
   void note_decimal_mark(std::string_view cell, bool is_large);
@@ -79,6 +79,8 @@ class NumberTable {
   std::vector<Use> uses_;
   /// Those of the columns that were asked for.
   Names units_;
+  /// The headings among them that state no unit, which no title or comment may then contradict.
+  std::vector<std::pair<std::string, Unit>> unstated_;
   /// Without the empty ones at the end, which `width_` counts.
   std::vector<std::string_view> cells_;
   size_t width_ = 0;

@@ -3,6 +3,7 @@
 #include <array>
 
 #include "model/instrument/histogram.hpp"
+#include "model/instrument/revision.hpp"
 #include "serve/api/json_object.hpp"
 
 namespace halvard::gateway {
@@ -144,7 +145,11 @@ Json run_or_null(RunId run) {
   return run == kNoRun ? Json() : Json(run);
 }
 
-Json describe(const Instrument& instrument) {
+Json describe(const Instrument& first, const Revision& revision) {
+  const Instrument instrument = revised(first, revision.parts);
+  std::map<std::string, Pulse> since;
+  for (const FormerSensor& former : revision.former_sensors)
+    since[former.name] = std::max(since[former.name], former.until);
   constexpr std::array kKinds{"timing", "detector", "monitor", "sensors"};
   Json banks = Json::array();
   for (const Bank& bank : instrument.banks) {
@@ -166,9 +171,12 @@ Json describe(const Instrument& instrument) {
     for (const uint32_t bank : source.banks) banks[bank]["source"] = source.name;
     for (const Sensor& sensor : source.sensors) {
       sensors.push_back({{"name", sensor.name}, {"unit", sensor.unit}, {"source", source.name}});
+      if (const auto from = since.find(sensor.name); from != since.end())
+        sensors.back()["since"] = {{"era", era_of(from->second)}, {"pulse", id_of(from->second)}};
     }
   }
   return {{"name", instrument.name},
+          {"description_version", revision.version},
           {"pulse_hz", instrument.pulse_hz},
           {"window_pulses", instrument.window_pulses},
           {"close_delay_ns", instrument.close_delay.count()},

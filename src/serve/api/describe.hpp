@@ -9,7 +9,8 @@
 
 namespace halvard::gateway {
 
-Json describe(const Instrument& instrument);
+/// As it is under the revision.
+Json describe(const Instrument& first, const Revision& revision);
 Json describe(const Instrument& instrument, const Frame& frame, bool provisional,
               int64_t served_ns);
 Json describe(const Instrument& instrument, const HistogramSpec& spec);

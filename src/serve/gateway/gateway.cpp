@@ -232,7 +232,7 @@ class Gateway final : public Role, Site {
       }
     }
     const auto task = [json](Env& /*env*/, LiveState& live, const Respond& finish) -> Work {
-      Json whole = describe(revised(live.instrument(), live.settings().revision.parts));
+      Json whole = describe(live.instrument(), live.settings().revision);
       whole.update(json);
       finish(json_response(whole));
       return nullptr;

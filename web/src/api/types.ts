@@ -50,10 +50,13 @@ export type Direction = "left" | "right" | "up" | "down";
 export interface Sensor {
   name: string;
   unit: string;
+  /** Readings of its name from before this are of another sensor, or in another unit. */
+  since?: { era: number; pulse: Pulse };
 }
 
 export interface Description {
   name: string;
+  description_version: number;
   pulse_hz: number;
   window_pulses: number;
   rights: string[];
@@ -148,6 +151,8 @@ export interface Frame {
   last_pulse: Pulse;
   complete: boolean;
   correction: boolean;
+  provisional: boolean;
+  description_version: number;
   missing: string[];
   incomplete_sources: string[];
   events: number;

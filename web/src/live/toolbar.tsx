@@ -27,10 +27,9 @@ export function Toolbar({ session }: { session: Session }) {
     `monitor:${name}`,
     `Per ${name}`,
   ]);
+  const newest = session.slots.findLast(({ provisional }) => !provisional);
   const clear = () => {
-    // A provisional frame only guesses at its pulses.
-    const { last = -1, era = 0 } = session.slots.findLast(({ time }) => time !== null) ?? {};
-    adjust({ sum: `since:${last + 1}`, era });
+    if (newest) adjust({ sum: `since:${newest.last + 1}`, era: newest.era });
   };
   const setSeconds = (input: HTMLInputElement) => {
     if (input.reportValidity()) adjust({ sum: `last:${input.valueAsNumber}` });
@@ -60,7 +59,7 @@ export function Toolbar({ session }: { session: Session }) {
       )}
       <button
         title="Count from now, on this page only. No data is touched."
-        disabled={session.cutOff()}
+        disabled={session.cutOff() || !newest}
         onClick={clear}
       >
         Clear my view

@@ -1,4 +1,4 @@
-import type { Frame, Pulse, Sensor } from "../api/types";
+import type { Description, Frame, Pulse } from "../api/types";
 
 /** Half an hour at ten windows a second. The oldest are forgotten. */
 export const HISTORY_WINDOWS = 18_000;
@@ -12,8 +12,10 @@ export interface Slot {
   era: number;
   first: Pulse;
   last: Pulse;
-  /** In seconds since 1970, or null while the timing system is late. */
+  /** In seconds since 1970, or null if it has no pulses. */
   time: number | null;
+  /** Whether its pulses are only a guess, made while the timing system was late. */
+  provisional: boolean;
   standing: Standing;
   /** What is missing, or what was until the window was corrected. */
   missing: readonly string[];
@@ -30,19 +32,28 @@ export interface Slot {
 
 const NOTHING: readonly string[] = [];
 
+type Sensors = Pick<Description, "sensors" | "description_version">;
+
 /** The recent windows in order of pulse. Frames may be added in any order, and more than once. */
 export class History {
   readonly slots: Slot[] = [];
 
-  constructor(private sensors: readonly Sensor[]) {}
+  /** The frames of a description that is not known yet. Their readings wait for it. */
+  private readonly ahead = new WeakMap<Slot, Frame>();
 
-  /** A sensor that is new, or has a new unit, has no value in the windows so far. */
-  setSensors(sensors: readonly Sensor[]): void {
-    const places = sensors.map(({ name, unit }) =>
-      this.sensors.findIndex((old) => old.name === name && old.unit === unit),
+  constructor(private described: Sensors) {}
+
+  /** A sensor that is new, or has a new unit, has no value in the windows from before. */
+  redescribe(described: Sensors): void {
+    const places = described.sensors.map(({ name, unit }) =>
+      this.described.sensors.findIndex((old) => old.name === name && old.unit === unit),
     );
-    this.sensors = sensors;
-    for (const slot of this.slots) slot.sensors = places.map((at) => slot.sensors[at] ?? null);
+    this.described = described;
+    for (const slot of this.slots) {
+      const frame = this.ahead.get(slot);
+      slot.sensors = frame ? this.valuesIn(frame) : places.map((at) => slot.sensors[at] ?? null);
+      if (frame && !this.isAhead(frame)) this.ahead.delete(slot);
+    }
   }
 
   /** For when the frames that would correct them have been missed. */
@@ -62,8 +73,10 @@ export class History {
       }
       return;
     }
-    this.slots.splice(index, known ? 1 : 0, this.toSlot(frame, known));
-    if (frame.time_ns !== null) this.forgetGuessesBefore(index);
+    const slot = this.toSlot(frame, known);
+    if (this.isAhead(frame)) this.ahead.set(slot, frame);
+    this.slots.splice(index, known ? 1 : 0, slot);
+    if (!frame.provisional) this.forgetGuessesBefore(index);
     if (this.slots.length > HISTORY_WINDOWS) this.slots.shift();
   }
 
@@ -83,17 +96,26 @@ export class History {
   /** While timing is late, windows are guesses. Those that it then skips will never complete. */
   private forgetGuessesBefore(index: number): void {
     let first = index;
-    while (this.slots[first - 1]?.time === null) first--;
+    while (this.slots[first - 1]?.provisional) first--;
     this.slots.splice(first, index - first);
   }
 
-  private toSlot(frame: Frame, known: Slot | undefined): Slot {
-    const whole = frame.correction || known ? "corrected" : "complete";
-    const sensors = this.sensors.map(({ name }) => {
+  private isAhead(frame: Frame): boolean {
+    return frame.description_version > this.described.description_version;
+  }
+
+  private valuesIn(frame: Frame): (number | null)[] {
+    return this.described.sensors.map(({ name, since }) => {
+      const earlier = since && (frame.era - since.era || frame.first_pulse - since.pulse) < 0;
+      if (earlier || this.isAhead(frame)) return null;
       const reading = frame.readings.findLast((candidate) => candidate.name === name);
       const value = reading ? reading.value : frame.in_force[name];
       return typeof value === "number" ? value : null;
     });
+  }
+
+  private toSlot(frame: Frame, known: Slot | undefined): Slot {
+    const whole = frame.correction || known ? "corrected" : "complete";
     return {
       seq: frame.seq,
       run: frame.run,
@@ -101,6 +123,7 @@ export class History {
       first: frame.first_pulse,
       last: frame.last_pulse,
       time: frame.time_ns === null ? null : frame.time_ns / 1e9,
+      provisional: frame.provisional,
       standing: frame.complete ? whole : "partial",
       missing: frame.complete ? (known?.missing ?? NOTHING) : frame.missing,
       incompleteSources: frame.complete
@@ -111,9 +134,15 @@ export class History {
       seconds: frame.seconds,
       charge_uah: frame.charge_uah,
       monitors: frame.monitors,
-      sensors,
+      sensors: this.valuesIn(frame),
     };
   }
+}
+
+/** Those that end within a second of the last. Pulse IDs go on while the beam is off. */
+export function lastSecondOf(slots: Slot[], pulseHz: number): Slot[] {
+  const newest = slots.at(-1);
+  return slots.filter(({ era, last }) => era === newest?.era && newest.last - last < pulseHz);
 }
 
 /** The distinct names that `pick` finds in the slots, sorted. */

@@ -10,7 +10,7 @@ import {
 } from "../api/http";
 import type { Binning, Command, Description, Frame, State, View } from "../api/types";
 import { list } from "./format";
-import { History, type Slot } from "./history";
+import { History, lastSecondOf, type Slot } from "./history";
 import { notify } from "./notices";
 import { route } from "./route";
 import { ShownRun } from "./shown-run";
@@ -83,7 +83,7 @@ export class Session {
 
   constructor(description: Description) {
     this.described = signal(description);
-    this.history = new History(description.sensors);
+    this.history = new History(description);
     this.shownRun = new ShownRun(description.name, this.state, this.sum);
     this.feed = new Feed(description.name, originsOf(description.gateways), {
       onStart: () => {
@@ -116,7 +116,7 @@ export class Session {
 
   /** Takes new rights and sensors, which must not cost the page what it has counted. */
   redescribe(description: Description): void {
-    this.history.setSensors(description.sensors);
+    this.history.redescribe(description);
     this.described.value = description;
   }
 
@@ -164,7 +164,7 @@ export class Session {
     const state = this.state.value;
     if (!state || this.cutOff()) return null;
     if (!state.live) return state.problems.length > 0 ? null : [];
-    return this.recent(1);
+    return lastSecondOf(this.recent(1), this.description.pulse_hz);
   }
 
   /** Every binning of a histogram in the run that is shown, oldest first. */

@@ -93,7 +93,12 @@ function Content({ session }: { session: Session }) {
 
 export function InstrumentPage(props: { description: Description; bar: TopBarProps }) {
   const { description, bar } = props;
-  const identity = JSON.stringify({ ...description, rights: null, sensors: null });
+  const identity = JSON.stringify({
+    ...description,
+    rights: 0,
+    sensors: 0,
+    description_version: 0,
+  });
   const session = useMemo(() => new Session(description), [identity]);
   useLayoutEffect(() => session.redescribe(description), [session, JSON.stringify(description)]);
   useLayoutEffect(() => () => session.close(), [session]);

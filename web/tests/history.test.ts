@@ -1,0 +1,51 @@
+// What the page remembers of windows, given frames that are written out here.
+
+import assert from "node:assert/strict";
+import { test } from "node:test";
+import type { Frame } from "../src/api/types";
+import { History, lastSecondOf } from "../src/model/history";
+
+const IN_KELVIN = { description_version: 0, sensors: [{ name: "t", unit: "K" }] };
+
+function frame(first_pulse: number, last_pulse: number, fields: Partial<Frame> = {}): Frame {
+  return {
+    ...{ type: "frame", seq: first_pulse, run: null, era: 0, first_pulse, last_pulse },
+    ...{ complete: true, correction: false, provisional: false, description_version: 0 },
+    ...{ missing: [], incomplete_sources: [], absent: [], events: 5, run_events: 0, time_ns: 1 },
+    ...{ seconds: 0.1, charge_uah: 1, monitors: {}, readings: [], in_force: { t: 4 }, ...fields },
+  };
+}
+
+const skipped = (first: number, last: number) =>
+  frame(first, last, { time_ns: null, events: 0, seconds: 0, charge_uah: 0 });
+
+test("the last second holds no beam once the IDs have gone on for a second without", () => {
+  const history = new History(IN_KELVIN);
+  const charges = () => lastSecondOf(history.slots, 60).map((slot) => slot.charge_uah);
+  for (let first = 0; first < 120; first += 6) history.add(frame(first, first + 5));
+  assert.equal(charges().length, 10);
+  history.add(skipped(234, 239));
+  assert.deepEqual(charges(), [0]);
+});
+
+test("windows without beam stay when it returns, and guesses go", () => {
+  const history = new History(IN_KELVIN);
+  history.add(skipped(0, 5));
+  history.add(frame(6, 11, { time_ns: null, provisional: true, complete: false }));
+  history.add(frame(60, 65));
+  assert.deepEqual(
+    history.slots.map(({ first }) => first),
+    [0, 60],
+  );
+});
+
+test("readings under a newer description wait until it is known", () => {
+  const history = new History(IN_KELVIN);
+  const values = () => history.slots.map(({ sensors }) => sensors[0]);
+  history.add(frame(0, 5));
+  history.add(frame(6, 11, { description_version: 1, in_force: { t: 4000 } }));
+  assert.deepEqual(values(), [4, null]);
+  const since = { era: 0, pulse: 6 };
+  history.redescribe({ description_version: 1, sensors: [{ name: "t", unit: "mK", since }] });
+  assert.deepEqual(values(), [null, 4000]);
+});
