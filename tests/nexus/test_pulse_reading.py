@@ -144,6 +144,10 @@ def is_stamped_late(entry):
     add_log(entry, "proton_charge", SECONDS + 0.03, CHARGE, units="uAh")
 
 
+def is_stamped_just_before_the_next_pulse(entry):
+    add_log(entry, "proton_charge", SECONDS + 0.045, CHARGE, units="uAh")
+
+
 @pytest.mark.parametrize(
     "log",
     [
@@ -152,6 +156,7 @@ def is_stamped_late(entry):
         outlasts_an_end_in_whole_seconds,
         has_a_namesake,
         is_stamped_late,
+        is_stamped_just_before_the_next_pulse,
     ],
 )
 @pytest.mark.sanitized
@@ -173,6 +178,14 @@ def test_a_pulse_with_two_charges_has_none(cluster, file):
         add_log(entry, "proton_charge", np.r_[SECONDS, 0.5], np.r_[CHARGE, 99], units="uAh")
 
     assert counted(Played(cluster, file(change))) == expected(EVERY[EVERY != 10])
+
+
+@pytest.mark.parametrize("pulses", [-1, 2])
+def test_a_charge_for_each_pulse_whose_times_are_whole_pulses_off_is_refused(cluster, file, pulses):
+    def change(entry):
+        add_log(entry, "proton_charge", SECONDS + pulses / 20, CHARGE, units="uAh")
+
+    assert "its times are those of other pulses" in refusal(cluster, file(change))
 
 
 def test_a_charge_that_is_only_sampled_is_refused(cluster, file):

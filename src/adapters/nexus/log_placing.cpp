@@ -102,10 +102,15 @@ LogPlacer::Positions LogPlacer::positions_of(const Node& log, const Series& seri
   }
   Positions timed = by_time(series.times_ns, recording_.same_pulse_ns);
   if (count_unplaced(timed) == 0) return timed;
+  std::vector<int64_t> pulse_times;
+  for (const auto& position : ordered) pulse_times.push_back(recording_.pulses[*position].time_ns);
+  const auto shift = steady_shift(series.times_ns, pulse_times, recording_.same_pulse_ns);
+  // A value may be stamped at any time within its pulse's period.
+  if (shift > 0 && *shift < 2 * half_period_ns_ - kSamePulseNs) return ordered;
   const auto agree = [](const auto& time, const auto& order) { return !time || time == order; };
   if (std::ranges::equal(timed, ordered, agree)) return ordered;
   timed = by_time(series.times_ns, half_period_ns_);
-  if (!ordered.empty() && count_unplaced(timed) > 1 + count / 10)
+  if (shift || (!ordered.empty() && count_unplaced(timed) > 1 + count / 10))
     log.fail("it has a value for each pulse, but its times are those of other pulses");
   return timed;
 }

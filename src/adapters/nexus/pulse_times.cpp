@@ -155,4 +155,18 @@ size_t mend_wild_times(const std::vector<std::vector<int64_t>*>& lists) {
   return mended;
 }
 
+std::optional<int64_t> steady_shift(const std::vector<int64_t>& times,
+                                    const std::vector<int64_t>& others, int64_t same_ns) {
+  if (times.empty() || times.size() != others.size()) return std::nullopt;
+  std::vector<int64_t> shifts;
+  for (size_t at = 0; at < times.size(); ++at) {
+    if (times[at] == kBadTime || others[at] == kBadTime) return std::nullopt;
+    shifts.push_back(times[at] - others[at]);
+  }
+  const auto [least, most] = std::ranges::minmax(shifts);
+  const int64_t shift = least + (most - least) / 2;
+  if (most - least > same_ns || std::abs(shift) <= same_ns) return std::nullopt;
+  return shift;
+}
+
 }  // namespace halvard::nexus

@@ -4,6 +4,7 @@
 
 #include <cstddef>
 #include <cstdint>
+#include <optional>
 #include <vector>
 
 namespace halvard::nexus {
@@ -39,5 +40,10 @@ bool are_one_rate(double one, double other);
 /// the rest is long, or lies apart from the rest while its neighbours leave room for it. Nothing is
 /// mended if most times are impossible, or there are only a few.
 size_t mend_wild_times(const std::vector<std::vector<int64_t>*>& lists);
+
+/// How much later each of `times` is than its fellow in `others`, if they are as many and that is
+/// always the same, and more than nothing, to within `same_ns`.
+std::optional<int64_t> steady_shift(const std::vector<int64_t>& times,
+                                    const std::vector<int64_t>& others, int64_t same_ns);
 
 }  // namespace halvard::nexus
