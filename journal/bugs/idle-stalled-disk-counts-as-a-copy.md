@@ -7,14 +7,14 @@ exited 0 and the spare copied nothing. With I/O errors the check failed, but the
 
 **Cause.** The [earlier fix](failed-disk-counts-as-a-copy.md) judged a disk only by the writes of new entries.
 
-**Fix, in part.** A scrubbing read that takes over 10 s, or a repair write that fails for another cause than a full
-disk, also makes the disk count as no copy, and `status` says so.
+**First attempt.** A scrubbing read that takes over 10 s, or a repair write that fails for another cause than a full
+disk, also makes the disk count as no copy. That mended only the I/O errors: a frozen file system still reads, so
+scrubbing does not hang on it, as had been guessed.
 
-**Cost.** A disk whose reads hang for 20 s starts a copy of its archive to the spares.
+**Fix.** Each archiver also writes and syncs one block every 10 s, in the room that it holds back for deletions. If that
+fails or hangs, the disk counts as no copy, `status` says so, and the spare stands in.
 
-**Still open.** The finder's frozen file system still reads, so scrubbing does not hang on it, as had been
-guessed. It counts as a copy until the next write. Its entries can be read meanwhile. Noticing it takes a
-regular trial write, which was not tried, for lack of time to test it.
+**Cost.** 4 kB written every 10 s. A disk that hangs for 20 s starts a copy of its archive to the spares.
 
-**Test.** `CopiesTest.ADiskThatHangsIsNoticedWithNothingToWrite` and `ADiskThatFailsARepairCountsAsNoCopy`.
-`OpenBugAnIdleDiskThatOnlyReadsIsReported` is expected to fail.
+**Test.** `CopiesTest.ADiskThatHangsIsNoticedWithNothingToWrite`, `ADiskThatFailsARepairCountsAsNoCopy` and
+`AnIdleDiskThatOnlyReadsIsReportedAndGetsASpare`.

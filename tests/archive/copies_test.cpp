@@ -1,7 +1,5 @@
 // Each entry stays on two disks, and on no more.
 
-#include <gtest/gtest-spi.h>
-
 #include "archive/site.hpp"
 #include "base/error.hpp"
 #include "storage/archive/served_store.hpp"
@@ -162,12 +160,15 @@ TEST_F(CopiesTest, ADiskThatHangsIsNoticedWithNothingToWrite) {
   EXPECT_TRUE(calm(120s));
 }
 
-TEST_F(CopiesTest, OpenBugAnIdleDiskThatOnlyReadsIsReported) {
-  ASSERT_TRUE(archive_runs({10}) && calm());
+TEST_F(CopiesTest, AnIdleDiskThatOnlyReadsIsReportedAndGetsASpare) {
+  ASSERT_TRUE(archive_runs({10}) && calm() && spare_empties());
   world.run_for(10s);
   faults[1].fail_sync = true;
   world.run_for(40s);
-  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(problems(1).empty()), "problems(1).empty()");
+  EXPECT_THAT(problems(1), Contains(HasSubstr("disk fails")));
+  EXPECT_TRUE(recounts(1, 2));
+  faults[1] = {};
+  EXPECT_TRUE(calm() && spare_empties());
 }
 
 TEST_F(CopiesTest, ADiskThatFailsARepairCountsAsNoCopy) {

@@ -1,7 +1,5 @@
 // A deletion takes nothing but what it names, and hides nothing.
 
-#include <gtest/gtest-spi.h>
-
 #include "archive/site.hpp"
 #include "formats/source_record.hpp"
 #include "serve/recount/late.hpp"
@@ -9,6 +7,57 @@
 
 namespace halvard::archive {
 namespace {
+
+/// Once it is filled, it has only the room that its files give back, as they are removed and
+/// closed.
+class FillableDisk : public sim::MemoryFileSystem {
+ public:
+  void fill() { capacity_ = used(); }
+
+  std::unique_ptr<store::File> open(const Path& path, Mode mode) override {
+    auto file = std::make_unique<File>(MemoryFileSystem::open(path, mode), *this, path);
+    open_.insert(file.get());
+    return file;
+  }
+  void remove(const Path& path) override {
+    for (File* file : open_) file->nameless = file->nameless || file->path == path;
+    MemoryFileSystem::remove(path);
+  }
+  uint64_t free_bytes(const Path& /*directory*/) override { return capacity_ - used(); }
+
+ private:
+  struct File : store::WrappedFile {
+    File(std::unique_ptr<store::File> inner, FillableDisk& owner, Path name)
+        : WrappedFile(std::move(inner)), disk(owner), path(std::move(name)) {}
+    File(const File&) = delete;
+    File& operator=(const File&) = delete;
+    ~File() override { disk.open_.erase(this); }
+
+    void write(uint64_t position, std::span<const uint8_t> blocks) override {
+      reserve(position + blocks.size());
+      WrappedFile::write(position, blocks);
+    }
+    void reserve(uint64_t bytes) override {
+      if (bytes > size() + disk.free_bytes({})) {
+        throw std::system_error(std::make_error_code(std::errc::no_space_on_device));
+      }
+      WrappedFile::reserve(bytes);
+    }
+
+    FillableDisk& disk;
+    Path path;
+    bool nameless = false;
+  };
+
+  uint64_t used() const {
+    uint64_t sum = total_bytes();
+    for (File* file : open_) sum += file->nameless ? file->size() : 0;
+    return sum;
+  }
+
+  uint64_t capacity_ = uint64_t{1} << 40;
+  std::set<File*> open_;
+};
 
 class DeletionTest : public testing::Test, public Site {
  protected:
@@ -97,12 +146,18 @@ TEST_F(DeletionTest, AnArchiverWhoseDiskHangsSaysThatItIsNotGettingOn) {
   EXPECT_THAT(deleter.progress().failure, testing::HasSubstr("stalled"));
 }
 
-TEST_F(DeletionTest, OpenBugARunWithinOneChunkIsDeletedFromAFullDisk) {
+TEST_F(DeletionTest, RunsWithinOneChunkAreDeletedFromADiskThatSomethingElseKeepsFilling) {
+  const auto disk = std::make_shared<FillableDisk>();
+  restart_with(0, disk);
   ASSERT_TRUE(archive_runs({1, 1, 1}));
-  const Deletion order = order_to_delete(2);
-  faults[0].full = true;
-  const DeleteReply reply = give(order);
-  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(reply.done) << reply.failure, "No space left");
+  for (const RunId run : {2, 3}) {
+    world.run_for(2s);
+    disk->fill();
+    const DeleteReply reply = give(order_to_delete(run));
+    EXPECT_TRUE(reply.done) << reply.failure;
+    EXPECT_FALSE(has_events(0, (run - 1) * 7, 7));
+  }
+  EXPECT_TRUE(recounts(1));
 }
 
 }  // namespace

@@ -9,8 +9,10 @@ namespace halvard::archive {
 namespace {
 
 /// As `rsync` without `--delete`.
-void copy_back(const Site::Disk& backup, const Site::Disk& disk) {
+void copy_back(const Site::Disk& backup, const Site::Disk& disk,
+               const std::function<bool(const Path&)>& chosen = {}) {
   for (const Path& path : backup->find("")) {
+    if (chosen && !chosen(path)) continue;
     const auto file = backup->open(path, FileSystem::Mode::kRead);
     disk->remove(path);
     const auto copy = disk->open(path, FileSystem::Mode::kWrite);
@@ -107,6 +109,38 @@ TEST_F(RestoreTest, ABackupFromBeforeADeletionDoesNotUndoIt) {
   world.run_for(15s);
   EXPECT_TRUE(calm());
   EXPECT_FALSE(has_events(0, 9 * 7, 40 * 7) || has_events(1, 9 * 7, 40 * 7));
+  EXPECT_TRUE(recounts(1) && recounts(3));
+}
+
+// Each table and each chunk may be copied before the deletion or after it.
+TEST_F(RestoreTest, ABackupThatListedItsFilesBeforeADeletionHasTheOtherRuns) {
+  ASSERT_TRUE(archive_runs({9, 40, 9}));
+  const Disk before = disks[0]->after_power_cut(0);
+  const std::vector<Path> listed = before->find("");
+  ASSERT_TRUE(give(order_to_delete(2)).done);
+  world.kill(kArchivers[0]);
+  const Disk after = disks[0];
+  for (const std::string early : {".none", ".table", ".entries"}) {
+    disks[0] = empty_disk();
+    copy_back(before, disks[0], [&](const Path& path) { return path.extension() == early; });
+    copy_back(after, disks[0], [&](const Path& path) {
+      return path.extension() != early && std::ranges::count(listed, path) > 0;
+    });
+    EXPECT_TRUE(recounts(1, 0) && recounts(3, 0)) << early;
+  }
+}
+
+TEST_F(RestoreTest, ABackupDoesNotBringBackTheEventsAtADeletionsEdges) {
+  ASSERT_TRUE(archive_runs({1, 1, 1}));
+  const Disk backup = disks[0]->after_power_cut(0);
+  ASSERT_TRUE(give(order_to_delete(2)).done);
+  world.kill(kArchivers[0]);
+  copy_back(backup, disks[0]);
+  ASSERT_TRUE(has_events(0, 7, 7));
+  world.restart(kArchivers[0]);
+  world.run_for(15s);
+  EXPECT_TRUE(calm());
+  EXPECT_FALSE(has_events(0, 7, 7));
   EXPECT_TRUE(recounts(1) && recounts(3));
 }
 

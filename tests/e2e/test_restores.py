@@ -234,7 +234,6 @@ def test_a_client_that_gives_only_a_number_is_told_of_a_restore(cluster):
     assert (answer.get("rewound"), answer["frames"]) == (True, [])
 
 
-@open_bug("backup-during-deletion")
 def test_a_backup_that_listed_its_files_before_a_deletion_has_the_other_runs(cluster):
     archive, backup = cluster.data / "archiver-0", cluster.directory / "backup"
     for run in (1, 2):
@@ -242,12 +241,15 @@ def test_a_backup_that_listed_its_files_before_a_deletion_has_the_other_runs(clu
         cluster.audited_run(run)
     cluster.run(*RECOUNT, 2, "--archive", archive)
     files = [file for file in archive.rglob("*") if file.is_file()]
+    sizes = {file: file.stat().st_size for file in files}
     cluster.run("archive", "delete", "small", "--run", 2, "--yes")
-    wait_for(lambda: not all(file.exists() for file in files), "a chunk to be replaced")
+    wait_for(
+        lambda: any(not file.exists() or file.stat().st_size < sizes[file] for file in files),
+        "a chunk to be replaced",
+    )
     cluster.run(*RECOUNT, 1, "--archive", archive)
     cluster.stop()
     for file in filter(Path.exists, files):
         (backup / file.relative_to(archive)).parent.mkdir(parents=True, exist_ok=True)
         shutil.copy(file, backup / file.relative_to(archive))
-    recount = cluster.run(*RECOUNT, 1, "--archive", backup, check=False)
-    expect(recount.returncode == 0, recount.stderr)
+    cluster.run(*RECOUNT, 1, "--archive", backup)

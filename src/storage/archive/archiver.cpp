@@ -22,6 +22,9 @@ constexpr size_t kMaxTicksKept = 600;
 constexpr uint64_t kLeftToOthersBytes = uint64_t{2} << 30;
 /// What has no events may take this much of that.
 constexpr uint64_t kReserveBytes = uint64_t{512} << 20;
+/// What a deletion writes besides a chunk: tables, marks and the list.
+constexpr uint64_t kDeletionExtraBytes = uint64_t{1} << 20;
+constexpr Duration kTrialInterval = 10s;
 /// The alarm comes when less than this part of the archive is free, or this little time is left.
 constexpr double kLowFraction = 0.2;
 constexpr double kLowSeconds = 120;
@@ -76,6 +79,7 @@ class Archiver : public Role {
       return keeper != keepers_.end() && (keeper->second.filling() || served_->stalled());
     };
     take_turn(0);
+    try_disk_later();
   }
 
   /// Whether it would keep the same streams with the same partners under that roster.
@@ -111,7 +115,7 @@ class Archiver : public Role {
     if (scrubber_.stalled()) {
       report.problems.emplace_back("The archive's disk has stalled, so it counts as no copy.");
     }
-    if (const std::string fault = repair_.fault(); !fault.empty()) {
+    if (const std::string fault = disk_fault(); !fault.empty()) {
       report.problems.push_back(
           fmt::format("The archive's disk fails, so it counts as no copy: {}.", fault));
     }
@@ -249,8 +253,8 @@ class Archiver : public Role {
 
   void take_turn(size_t turn) {
     tick_ = env_.after(kTick / kTurns, [this, turn] { take_turn((turn + 1) % kTurns); });
-    // With no source connected, only scrubbing and repair use the disk.
-    context_.unsound = scrubber_.stalled() || !repair_.fault().empty() ||
+    // With no source connected, only scrubbing, repair and the trial write use the disk.
+    context_.unsound = scrubber_.stalled() || !disk_fault().empty() ||
                        std::ranges::any_of(keepers_, [](const auto& keeper) {
                          return keeper.second.finds_disk_unsound();
                        });
@@ -291,13 +295,34 @@ class Archiver : public Role {
     ticks_.emplace_back(now, context_.written_bytes);
   }
 
+  std::string disk_fault() const { return trial_fault_.empty() ? repair_.fault() : trial_fault_; }
+
+  /// A trial that hangs holds the scrubber up, and so is noticed too.
+  void try_disk_later() {
+    trial_ = env_.after(kTrialInterval, [this] {
+      trial_ = attempt(
+          env_, [directory = directory_] { directory->ballast.try_write(); },
+          [this](const std::string& failure) {
+            trial_fault_ = is_disk_fault(failure) ? failure : "";
+            try_disk_later();
+          });
+    });
+  }
+
+  /// Enough to write the largest chunk again, which has passed the limit by one batch at most.
+  uint64_t ballast_bytes() const {
+    if (std::ranges::any_of(deleters_, [](const auto& one) { return one.second.busy(); })) return 0;
+    return std::min(directory_->bytes(), options_.chunk_limits.bytes * 3 / 2) + kDeletionExtraBytes;
+  }
+
   /// It runs behind the writes that were queued before it, and those queued since are not counted
   /// yet, so the limit can be passed by a second's writes.
   void measure() {
     const auto found = std::make_shared<std::pair<uint64_t, bool>>();
     measuring_ = attempt(
         env_,
-        [directory = directory_, found] {
+        [directory = directory_, found, ballast = ballast_bytes()] {
+          directory->ballast.grow(ballast);
           *found = {directory->files->free_bytes(directory->path),
                     !directory->files->list(directory->set_aside()).empty()};
         },
@@ -345,6 +370,8 @@ class Archiver : public Role {
   double bytes_per_second_ = 0;
   Pending tick_;
   Pending measuring_;
+  Pending trial_;
+  std::string trial_fault_;
 };
 
 /// Opens the directory afresh when hosts have come or gone, if that changes its streams.

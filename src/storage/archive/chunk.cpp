@@ -17,6 +17,8 @@ constexpr size_t kMaxCompressedEventBytes = 256;
 constexpr size_t kMaxRecordPlainBytes = size_t{256} << 10;
 constexpr size_t kMaxCompressedEntryBytes = kMaxRecordPlainBytes / 16;
 
+constexpr std::string_view kRewriting = ".rewriting";
+
 std::string data_name(const Chunk& chunk) {
   if (chunk.number == 0) return fmt::format("{:015}.entries", chunk.offsets.begin);
   return fmt::format("{:015}-{}.entries", chunk.offsets.begin, chunk.number);
@@ -182,6 +184,11 @@ std::optional<Table> ChunkFiles::load_table(const Chunk& chunk) const {
 }
 
 std::vector<log::Entry> ChunkFiles::read(const Chunk& chunk, std::span<const Row> rows) const {
+  return read(data_path(chunk), chunk, rows);
+}
+
+std::vector<log::Entry> ChunkFiles::read(const Path& path, const Chunk& chunk,
+                                         std::span<const Row> rows) const {
   std::vector<log::Entry> entries;
   const auto take = [&](const store::Place& place, const Bytes& payload) {
     for (log::Entry& entry : contents_of(payload).entries) {
@@ -191,8 +198,7 @@ std::vector<log::Entry> ChunkFiles::read(const Chunk& chunk, std::span<const Row
     }
     return entries.size() < rows.size() && rows[entries.size()].position != place.position;
   };
-  store::read_records(*files_->open(data_path(chunk), Mode::kRead), salt_of(chunk),
-                      records_of(rows), take);
+  store::read_records(*files_->open(path, Mode::kRead), salt_of(chunk), records_of(rows), take);
   return entries;
 }
 
@@ -224,17 +230,46 @@ void ChunkFiles::append(Draft& draft, std::span<const log::Entry>& entries, size
 }
 
 void ChunkFiles::verify(Draft& draft, size_t batch_bytes) const {
+  verify(data_path(draft.chunk), draft, batch_bytes);
+}
+
+void ChunkFiles::verify(const Path& path, Draft& draft, size_t batch_bytes) const {
   draft.file->sync();
   while (draft.secured < draft.table.size()) {
     const std::span<const Row> rows =
         select_rows(draft.table, {draft.table[draft.secured].offset, Offset::max()}, batch_bytes);
     // By its name, which shows that the file is still there.
-    if (read(draft.chunk, rows).size() != rows.size()) {
-      throw std::system_error(
-          std::make_error_code(std::errc::io_error),
-          data_path(draft.chunk).string() + " does not read back as it was written");
+    if (read(path, draft.chunk, rows).size() != rows.size()) {
+      throw std::system_error(std::make_error_code(std::errc::io_error),
+                              path.string() + " does not read back as it was written");
     }
     draft.secured += rows.size();
+  }
+}
+
+Table ChunkFiles::rewrite(Chunk& chunk, std::span<const log::Entry> entries,
+                          size_t batch_bytes) const {
+  const Path path = data_path(chunk) += kRewriting;
+  Draft draft{files_->open(path, Mode::kWrite), chunk};
+  draft.chunk.bytes = 0;
+  try {
+    while (!entries.empty()) append(draft, entries, batch_bytes, SIZE_MAX);
+    if (draft.chunk.bytes == chunk.bytes) draft.chunk.bytes += store::kBlockBytes;
+    draft.file->truncate(draft.chunk.bytes);
+    verify(path, draft, batch_bytes);
+    remove_table(chunk);
+    files_->rename(path, data_path(chunk));
+  } catch (const std::system_error&) {
+    files_->remove(path);
+    throw;
+  }
+  chunk = draft.chunk;
+  return std::move(draft.table);
+}
+
+void ChunkFiles::remove_leftovers() const {
+  for (const std::string& name : files_->list(directory_)) {
+    if (name.ends_with(kRewriting)) files_->remove(directory_ / name);
   }
 }
 

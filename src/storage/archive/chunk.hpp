@@ -2,7 +2,9 @@
 
 // A chunk is a file of consecutive entries of one stream. A finished chunk has a table of its
 // entries' places beside it, whose name says where the chunk ends, so that a listing alone tells
-// what an archive holds. A chunk is only ever appended to, and its name is never used again.
+// what an archive holds. A chunk is appended to, or written again without some events. It then
+// keeps its name, so that a backup that has listed it still finds it, and changes its size, so that
+// neither version passes with the other's table.
 // A record holds one entry, or a run of small ones that are compressed together.
 
 #include "storage/store/journal_file.hpp"
@@ -81,6 +83,13 @@ class ChunkFiles {
               size_t max_rows) const;
   /// Syncs the draft, and reads its new entries back.
   void verify(Draft& draft, size_t batch_bytes) const;
+  /// Puts a file of `entries` in place of a finished chunk's, and describes that in `chunk`. It
+  /// then has no table, and needs `sync`. A crash leaves the old file or the new one.
+  Table rewrite(Chunk& chunk, std::span<const log::Entry> entries, size_t batch_bytes) const;
+  /// Removes what a crash has left of a `rewrite`.
+  void remove_leftovers() const;
+  /// Nothing if it cannot be opened.
+  std::optional<uint64_t> size_of(const Chunk& chunk) const;
   void sync(const Chunk& chunk) const;
   void save_table(const Chunk& chunk, const Table& table) const;
   void remove_table(const Chunk& chunk) const;
@@ -89,7 +98,9 @@ class ChunkFiles {
 
  private:
   Path data_path(const Chunk& chunk) const;
-  std::optional<uint64_t> size_of(const Chunk& chunk) const;
+  std::vector<log::Entry> read(const Path& path, const Chunk& chunk,
+                               std::span<const Row> rows) const;
+  void verify(const Path& path, Draft& draft, size_t batch_bytes) const;
   uint64_t salt_of(const Chunk& chunk) const;
 
   std::shared_ptr<FileSystem> files_;

@@ -20,6 +20,12 @@ bool has_gained_old_entries(const log::Ranges& now, const log::Ranges& then) {
   return !gained.empty() && (then.empty() || gained.front().begin < then.back().end);
 }
 
+bool has_other_versions(const StreamFiles& files, const std::map<Chunk::Key, uint64_t>& sizes) {
+  return std::ranges::any_of(sizes, [&](const auto& size) {
+    return files.bytes_of(size.first).value_or(size.second) != size.second;
+  });
+}
+
 }  // namespace
 
 struct Deleter::Job {
@@ -38,6 +44,7 @@ struct Deleter::Job {
 
   void advance(const std::optional<log::Ranges>& elsewhere) {
     if (!std::exchange(begun, true)) {
+      directory->ballast.release();
       try {
         save();
       } catch (const std::system_error& error) {
@@ -47,6 +54,10 @@ struct Deleter::Job {
       deletions.pending.clear();
       for (const auto& [stream, ground] : *grounds) {
         deletions.walked[stream] = ground.files->held();
+        std::map<Chunk::Key, uint64_t>& sizes = deletions.edges[stream] = {};
+        for (const Chunk::Key& edge : ground.edges) {
+          if (const auto bytes = ground.files->bytes_of(edge)) sizes[edge] = *bytes;
+        }
       }
       save();
       finished = true;
@@ -74,9 +85,11 @@ Deleter::Deleter(Env& env, log::Client& log, std::shared_ptr<Directory> director
       digest_(deletions_.digest()) {
   for (const std::string& stream : streams) {
     StreamFiles& files = *directory_->streams.at(stream);
-    (*grounds_)[stream] = {&files, !pieces::is_stripe(stream)};
+    DeletionWalk::Ground& ground = (*grounds_)[stream] = {&files, !pieces::is_stripe(stream)};
+    for (const auto& [edge, bytes] : deletions_.edges[stream]) ground.edges.insert(edge);
     if (!deletions_.all.empty() &&
-        has_gained_old_entries(files.held(), deletions_.walked[stream])) {
+        (has_gained_old_entries(files.held(), deletions_.walked[stream]) ||
+         has_other_versions(files, deletions_.edges[stream]))) {
       restored_.insert(stream);
     }
   }
@@ -172,6 +185,7 @@ void Deleter::finish(const Job& job) {
   failure_.clear();
   restored_.clear();
   deletions_.walked = job.deletions.walked;
+  deletions_.edges = job.deletions.edges;
   std::erase_if(deletions_.pending, [&](const Deletion& one) {
     return std::ranges::binary_search(job.deletions.all, one.key(), {}, &Deletion::key);
   });

@@ -64,12 +64,14 @@ void DeletionWalk::visit_edge(const Extent& extent) {
     closed_ = std::max(closed_, decode<Record>(first.head).value_or(Record()).closed);
   }
   if (!writes_) return;
-  std::vector<log::Entry> entries = files.read_all(extent.offsets);
   const Deletions only{{order_}};
-  // The rest of a chunk that was being replaced before a crash must go too.
-  bool changed = extent.offsets != extent.chunk.offsets;
-  for (log::Entry& entry : entries) changed = only.strip(entry) || changed;
-  if (changed) files.replace(entries);
+  // A chunk may also have those events where a later one hides them.
+  const bool due = extent.offsets != extent.chunk.offsets ||
+                   std::ranges::any_of(files.read_all(extent.offsets),
+                                       [&](const log::Entry& entry) { return only.covers(entry); });
+  if (due) files.rewrite(extent, [&](log::Entry& entry) { only.strip(entry); });
+  // The last may still grow.
+  if (due || extent.offsets.end < files.end()) ground_->edges.insert(extent.chunk.key());
 }
 
 }  // namespace halvard::archive

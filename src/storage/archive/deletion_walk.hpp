@@ -1,5 +1,7 @@
 #pragma once
 
+#include <set>
+
 #include "storage/archive/deletions.hpp"
 #include "storage/archive/stream_files.hpp"
 
@@ -19,6 +21,8 @@ class DeletionWalk {
     bool has_late_events = false;
     /// The holes that walks have made.
     log::Ranges removed;
+    /// The chunks that walks have left without those events.
+    std::set<Chunk::Key> edges;
   };
 
   enum class Step : uint8_t { kTaken, kOver, kWaitsForPartners };

@@ -55,7 +55,9 @@ struct Deletions {
   std::vector<Deletion> pending;
   /// By stream, what was held when they were last carried out. A backup may have filled the holes.
   std::map<std::string, log::Ranges> walked;
-  MSGPACK_DEFINE(all, pending, walked)
+  /// By stream, the sizes of the chunks at their edges. A backup may have put older versions back.
+  std::map<std::string, std::map<Chunk::Key, uint64_t>> edges;
+  MSGPACK_DEFINE(all, pending, walked, edges)
 
   /// Returns whether it is new, and then it is pending.
   bool add(const Deletion& deletion);

@@ -4,6 +4,7 @@
 #include <memory>
 
 #include "runtime/env.hpp"
+#include "storage/archive/ballast.hpp"
 #include "storage/archive/stream_files.hpp"
 
 namespace halvard::archive {
@@ -14,6 +15,8 @@ struct Directory {
   Path path;
   std::shared_ptr<void> lock;
   std::map<std::string, std::unique_ptr<StreamFiles>> streams;
+  /// Only background work touches it.
+  Ballast ballast{files, path};
 
   uint64_t bytes() const;
   /// Where entries of another history are moved.

@@ -38,6 +38,7 @@ StreamFiles::StreamFiles(std::shared_ptr<FileSystem> files, Path directory, File
       last_number_(limits.numbers_after) {
   // A reader finds a short chunk out by reading it, but an archiver vouches for it unread.
   const ChunkFiles::Listing listing = files_.list(writable_);
+  if (writable_) files_.remove_leftovers();
   for (const Chunk& told : listing.misfits) files_.remove_table(told);
   for (const Chunk& chunk : listing.finished) hold(chunk, chunk.offsets);
   for (const Chunk& chunk : listing.unfinished) recover(chunk);
@@ -128,6 +129,12 @@ std::optional<Chunk> StreamFiles::chunk_for(Pulse pulse) const {
   return index_.chunk_for(pulse);
 }
 
+std::optional<uint64_t> StreamFiles::bytes_of(Chunk::Key chunk) const {
+  const std::lock_guard lock(mutex_);
+  const auto found = index_.chunks().find(chunk);
+  return found == index_.chunks().end() ? std::nullopt : std::optional(found->second.bytes);
+}
+
 std::pair<Pulse, Pulse> StreamFiles::reach_around(OffsetRange offsets) const {
   const std::lock_guard lock(mutex_);
   const std::map<Chunk::Key, Chunk>& chunks = index_.chunks();
@@ -164,6 +171,15 @@ StreamFiles::SharedTable StreamFiles::table_of(const Chunk& chunk) {
   return table;
 }
 
+/// A reader's table may be of another version of the chunk, in a backup or beside an archiver.
+std::vector<log::Entry> StreamFiles::read_rewritten(Chunk chunk, OffsetRange offsets,
+                                                    size_t max_bytes) {
+  if (files_.size_of(chunk) == chunk.bytes) return {};
+  const auto table = std::make_shared<const Table>(files_.scan(chunk));
+  remember(chunk, table);
+  return files_.read(chunk, select_rows(*table, offsets, max_bytes));
+}
+
 void StreamFiles::give_up(const Chunk& chunk, OffsetRange offsets) {
   if (!writable_) return;
   std::unique_lock lock(mutex_);
@@ -192,6 +208,8 @@ std::vector<log::Entry> StreamFiles::read(Offset from, size_t max_bytes, Offset 
     }
     std::vector<log::Entry> entries =
         files_.read(extent->chunk, select_rows(*table, {from, end}, max_bytes));
+    if (entries.empty() && !writable_)
+      entries = read_rewritten(extent->chunk, {from, end}, max_bytes);
     for (log::Entry& entry : entries) {
       if (entry.deleted == 0) continue;
       const Offset last = std::min(entry.end(), end);
@@ -336,6 +354,21 @@ void StreamFiles::replace(std::span<const log::Entry> entries) {
   const uint64_t before = last_number_;
   write(entries);
   finish_drafts([&](const Chunk& chunk) { return chunk.number > before; });
+}
+
+void StreamFiles::rewrite(Extent extent, const std::function<void(log::Entry&)>& change) {
+  finish_drafts([&](const Chunk& chunk) { return chunk.key() == extent.chunk.key(); });
+  extent = extent_from(extent.offsets.begin).value_or(extent);
+  Chunk& chunk = extent.chunk;
+  const bool whole = log::gaps(held(), chunk.offsets).empty();
+  std::vector<log::Entry> entries = read_all(whole ? chunk.offsets : extent.offsets);
+  std::ranges::for_each(entries, change);
+  if (!whole) return replace(entries);
+  const auto table = std::make_shared<const Table>(files_.rewrite(chunk, entries, batch_bytes()));
+  remember(chunk, table);
+  hold(chunk, {});
+  files_.sync(chunk);
+  files_.save_table(chunk, *table);
 }
 
 void StreamFiles::remove(const Extent& extent) {

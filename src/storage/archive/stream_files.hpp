@@ -63,6 +63,8 @@ class StreamFiles {
   /// As in `ChunkIndex`.
   std::optional<Extent> extent_from(Offset offset) const;
   std::optional<Chunk> chunk_for(Pulse pulse) const;
+  /// Nothing if there is no such chunk.
+  std::optional<uint64_t> bytes_of(Chunk::Key chunk) const;
   /// The entries in `offsets` have their reach within these, as far as the chunks' names tell.
   std::pair<Pulse, Pulse> reach_around(OffsetRange offsets) const;
 
@@ -87,6 +89,9 @@ class StreamFiles {
   void set_hurried(bool hurried) { hurried_ = hurried; }
   /// Writes and secures entries in place of those that are held there.
   void replace(std::span<const log::Entry> entries);
+  /// Writes the extent's chunk again, with `change` applied to each entry. It keeps its name,
+  /// unless some of its entries are not held.
+  void rewrite(Extent extent, const std::function<void(log::Entry&)>& change);
   /// It needs no free space, unless the extent's chunk is still open.
   void remove(const Extent& extent);
   /// Moves the chunks that go past `from` to another directory, and keeps what is before it.
@@ -101,6 +106,7 @@ class StreamFiles {
   void hold(const Chunk& chunk, OffsetRange offsets);
   SharedTable table_in_memory(const Chunk& chunk) const;
   SharedTable table_of(const Chunk& chunk);
+  std::vector<log::Entry> read_rewritten(Chunk chunk, OffsetRange offsets, size_t max_bytes);
   void remember(const Chunk& chunk, SharedTable table);
   void give_up(const Chunk& chunk, OffsetRange offsets);
   size_t batch_bytes() const;
