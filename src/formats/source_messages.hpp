@@ -39,7 +39,9 @@ struct Open {
   /// A new life replaces only the one that a `Challenge` has named to it. So the delayed `Open` of
   /// a dead life cannot evict its successor, of which it never heard.
   uint64_t replaces = 0;
-  MSGPACK_DEFINE(source, session, established, stamp, patience_ns, replaces)
+  /// It has readings to stamp that it may have taken while it got no ticks.
+  bool wants_history = false;
+  MSGPACK_DEFINE(source, session, established, stamp, patience_ns, replaces, wants_history)
 };
 
 struct Challenge {
@@ -134,6 +136,13 @@ struct Rejected {
   MSGPACK_DEFINE(reason)
 };
 
+/// When a pulse began, as the timing system declared it.
+struct PulseTime {
+  Pulse pulse;
+  int64_t time_ns = 0;
+  MSGPACK_DEFINE(pulse, time_ns)
+};
+
 /// Sent to a source of sensors each time that the timing system has closed a window.
 struct Tick {
   static constexpr MessageType kType = 0x030a;
@@ -146,7 +155,11 @@ struct Tick {
   int64_t age_ns = 0;
   /// The timing system's time for the last pulse before `closed`, or 0 if it gave none.
   int64_t time_ns = 0;
-  MSGPACK_DEFINE(closed, next, period_ns, age_ns, time_ns)
+  /// In the first tick after `Open::wants_history`, what timing did since the source's watermark,
+  /// in order of both pulse and time. From each, pulses came steadily for as long as the next
+  /// allows.
+  std::vector<PulseTime> history;
+  MSGPACK_DEFINE(closed, next, period_ns, age_ns, time_ns, history)
 };
 
 }  // namespace halvard::source

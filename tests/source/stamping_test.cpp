@@ -47,7 +47,17 @@ class Thermometer {
   }
 
   SourceCore& core() { return *rig.world.find<SourceCore>("thermometer"); }
-  uint64_t now() const { return kFirst + (rig.world.now() - began_) / period_; }
+  uint64_t now() const {
+    const uint64_t periods = (rig.world.now() - began_) / period_;
+    return id_in(periods >= stop_from_ && periods < stop_until_ ? stop_from_ - 1 : periods);
+  }
+
+  /// From the next pulse, timing stands for so many periods, and goes on `jump` IDs further.
+  void stop_timing(uint64_t periods, uint64_t jump) {
+    stop_from_ = (rig.world.now() - began_) / period_ + 1;
+    stop_until_ = stop_from_ + periods;
+    jump_ = jump;
+  }
 
   void read(int times, Duration interval, size_t at_once = 1) {
     for (; times > 0; --times) {
@@ -108,11 +118,15 @@ class Thermometer {
   std::function<Duration(int64_t)> delay = [](int64_t /*index*/) { return Duration{}; };
 
  private:
+  uint64_t id_in(uint64_t period) const {
+    return kFirst + (period < stop_until_ ? period : period - (stop_until_ - stop_from_) + jump_);
+  }
+
   void declare(uint64_t index) {
     rig.world.after(period_, [this, index] {
       const Duration time = (began_ + period_ * index).time_since_epoch() + World::kWallOffset;
-      const Pulse pulse{kFirst + index};
-      if (timing_runs) {
+      const Pulse pulse{id_in(index)};
+      if (timing_runs && (index < stop_from_ || index >= stop_until_)) {
         const Batch batch{.pulses = {{pulse, tells_time ? (time + clock_error).count() : 0}},
                           .closed = pulse + 1,
                           .jump = true};
@@ -127,6 +141,9 @@ class Thermometer {
   Duration period_;
   Life* timing_;
   Instant began_;
+  uint64_t stop_from_ = 0;
+  uint64_t stop_until_ = 0;
+  uint64_t jump_ = 0;
   bool started_ = false;
   bool spooled_ = false;
   size_t taken_ = 0;
@@ -187,6 +204,45 @@ TEST(Stamps, HoldThroughOneFaultAfterAnother) {
     beam.expect_stamps_within(2);
   }
 }
+
+enum class Outage : uint8_t { kCut, kCutAndNewIngests, kCutAndNewLife, kOfTiming, kNone };
+
+class StampsOverABreakInTiming
+    : public testing::TestWithParam<std::tuple<Outage, uint64_t, uint64_t>> {};
+
+TEST_P(StampsOverABreakInTiming, HoldThoughItComesInAnOutage) {
+  const auto [outage, periods, jump] = GetParam();
+  Thermometer beam;
+  World& world = beam.rig.world;
+  beam.start(outage == Outage::kCutAndNewLife);
+  beam.read(20, 103ms);
+  if (outage != Outage::kNone)
+    world.cut(outage == Outage::kOfTiming ? "timing-0" : "thermometer", "*");
+  beam.read(20, 103ms);
+  beam.stop_timing(periods, jump);
+  // Readings of the stop belong to no pulse, and the window under way is closed by the clock.
+  world.run_for(periods * 16667us + beam.rig.instrument.window_period() + 20ms);
+  beam.read(30, 103ms);
+  if (outage == Outage::kCutAndNewLife) {
+    world.kill("thermometer");
+    beam.start(true);
+  }
+  for (const Address& ingest : beam.rig.ingests) {
+    if (outage == Outage::kCutAndNewIngests) world.kill(ingest);
+    world.restart(ingest);
+  }
+  beam.read(30, 103ms);
+  world.heal();
+  beam.read(40, 103ms);
+  beam.expect_stamps_within(1);
+}
+
+INSTANTIATE_TEST_SUITE_P(Each, StampsOverABreakInTiming,
+                         testing::Combine(testing::Values(Outage::kCut, Outage::kCutAndNewIngests,
+                                                          Outage::kCutAndNewLife, Outage::kOfTiming,
+                                                          Outage::kNone),
+                                          testing::Values(0, 10, 360),
+                                          testing::Values(0, 100, 600'000)));
 
 TEST(Stamps, OfABusySourceDoNotCrowdOnePulseInAnOutage) {
   Thermometer beam;

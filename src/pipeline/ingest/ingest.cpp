@@ -35,7 +35,7 @@ class Ingest final : public Role {
         roster_(std::move(roster)),
         log_(log::make_client(env, roster_)),
         writer_finder_(env, other_ingests(instrument_, env.address()), streams_),
-        context_{env, instrument_, roster_, writer_finder_, timing_, sensors_} {
+        context_{env, *log_, instrument_, roster_, writer_finder_, timing_, sensors_} {
     for (SourceIndex source = 0; source < instrument_.sources.size(); ++source) {
       streams_.push_back(std::make_unique<Stream>(env, *log_, instrument_, source, timing_));
       log_->prepare_to_write(instrument_.stream_of(source));

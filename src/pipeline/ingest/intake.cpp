@@ -146,6 +146,11 @@ void Intake::drain() {
     return stream_.detach(*this);
   }
   holding_.clear();
+  // Answers without ticks would tell the source that timing stands.
+  if (history_ && !last_call_ends_) {
+    holding_ = "The timing of the readings that waited is being read from the log.";
+    return;
+  }
   while (!arrivals_.empty()) {
     Arrival& next = arrivals_.front();
     const bool early =
@@ -313,19 +318,41 @@ void Intake::on_timing() {
   if (phase_ == Phase::kSending) send_tick();
 }
 
-void Intake::send_tick() {
+bool Intake::read_history(Pulse closed) {
+  if (history_ || closed == Pulse{} || !std::exchange(open_.wants_history, false)) {
+    return history_ != nullptr;
+  }
+  const StreamState& state = stream_.entry_composer()->state();
+  if (closed <= state.closed) return false;
+  history_ = std::make_unique<TimingHistory>(context_.log, context_.instrument, context_.timing,
+                                             in_era(state.era, state.closed),
+                                             [this](std::vector<source::PulseTime> history) {
+                                               history_.reset();
+                                               send_tick(std::move(history));
+                                               drain();
+                                             });
+  return true;
+}
+
+void Intake::send_tick(std::vector<source::PulseTime> history) {
   const Instrument& instrument = context_.instrument;
   if (instrument.sources[source_].kind != SourceKind::kSensors || last_call_ends_ ||
       link_.backlog_bytes() > kMaxTickBacklog)
     return;
   const TimingView& timing = context_.timing;
   const Pulse closed = timing.closed_in(stream_.entry_composer()->state().era);
+  if (read_history(closed)) return;
   const uint64_t left = instrument.window_pulses - closed.value % instrument.window_pulses;
   tick_ = {closed, closed + (timing.idle ? 0 : left),
            static_cast<int64_t>(1e9 / instrument.pulse_hz),
            (context_.env.now() - timing.moved_at).count(), timing.time_ns};
   next_tick_due_ = timing.moved_at + instrument.window_period() + kTickSlack;
-  link_.send(tick_);
+  source::Tick tick = tick_;
+  if (tick.time_ns == 0 && !history.empty() && history.back().pulse + 1 == closed) {
+    tick.time_ns = history.back().time_ns;
+  }
+  tick.history = std::move(history);
+  link_.send(tick);
 }
 
 void Intake::on_dropped() {
@@ -343,6 +370,7 @@ void Intake::reject(std::string reason) {
 void Intake::leave() {
   phase_ = Phase::kOver;
   joining_.reset();
+  history_.reset();
   retrying_.cancel();
   last_call_.cancel();
   arrivals_.clear();

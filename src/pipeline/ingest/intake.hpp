@@ -7,6 +7,7 @@
 #include "formats/source_messages.hpp"
 #include "pipeline/ingest/known_sensors.hpp"
 #include "pipeline/ingest/stream.hpp"
+#include "pipeline/ingest/timing_history.hpp"
 #include "pipeline/ingest/writer_finder.hpp"
 
 namespace halvard::ingest {
@@ -14,6 +15,7 @@ namespace halvard::ingest {
 /// What all of an ingest's connections share.
 struct Context {
   Env& env;
+  log::Client& log;
   const Instrument& instrument;
   const log::Roster& roster;
   WriterFinder& writer_finder;
@@ -77,7 +79,9 @@ class Intake final : public Stream::Guest {
   Lead await_cursor(Arrival& arrival);
   void write(Arrival arrival);
   void acknowledge();
-  void send_tick();
+  /// Returns whether the first tick has to wait for what the source has missed.
+  bool read_history(Pulse closed);
+  void send_tick(std::vector<source::PulseTime> history = {});
   void reject(std::string reason);
   void leave();
 
@@ -106,6 +110,7 @@ class Intake final : public Stream::Guest {
   /// The last that was sent.
   source::Tick tick_;
   Instant next_tick_due_;
+  std::unique_ptr<TimingHistory> history_;
   std::optional<Instant> last_call_ends_;
   Pending last_call_;
 };

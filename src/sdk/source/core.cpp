@@ -157,8 +157,8 @@ class Core final : public SourceCore {
     opened_at_ = env_.now();
     const Duration patience =
         std::min(ingest_selector_->least_stay() + 2 * round_trip_, kLongestWait);
-    ingest_selector_->send(
-        Open{options_.name, session_, established_, stamp, patience.count(), replaces_});
+    ingest_selector_->send(Open{options_.name, session_, established_, stamp, patience.count(),
+                                replaces_, follower_ && follower_->has_waiting()});
   }
 
   void receive(const Message& message) {

@@ -22,6 +22,8 @@ constexpr Duration kTickJitter = 150ms;
 constexpr size_t kUsualSilences = 3;
 /// How far the true rate of pulses may be from the described one.
 constexpr double kRateError = 0.02;
+/// Two clocks that nobody sets drift apart by less than one part in so many.
+constexpr int kDriftParts = 1000;
 /// Keeps sums of durations from overflowing after a leap of IDs or a wild time.
 constexpr Duration kLongestSpan = std::chrono::years(50);
 
@@ -133,9 +135,43 @@ bool PulseClock::covers(Instant moment) const {
   return trusted_ && !marks_.empty() && moment < window_end().value_or(Instant::max());
 }
 
+int64_t PulseClock::time_before(const Tick& later, Pulse closed) const {
+  return std::max<int64_t>(
+      std::max<int64_t>(later.time_ns, 0) - length_of(later.closed - closed).count(), 0);
+}
+
+std::optional<Pulse> PulseClock::recalled(Instant moment, const Mark* last,
+                                          const Mark& next) const {
+  if (history_.empty() || next.time_ns <= 0) return std::nullopt;
+  if (last != nullptr && last->time_ns != 0 && !last->idle) {
+    // Timing's clock was set forward meanwhile, which would look like a stop.
+    const Duration span = next.at - last->at;
+    if (time_between(last->time_ns, next.time_ns) > span + span / kDriftParts + kTickJitter) {
+      return std::nullopt;
+    }
+  }
+  // A mark's time is that of the pulse before its own.
+  const int64_t time_ns = next.time_ns - (next.at - moment).count();
+  const auto after = std::ranges::upper_bound(history_, time_ns, {}, [this](const PulseTime& one) {
+    return one.time_ns - period().count();
+  });
+  if (after == history_.end()) return std::nullopt;
+  if (after == history_.begin()) {
+    const uint64_t earlier = (time_between(time_ns, after->time_ns) - Duration(1)) / period();
+    return after->pulse - std::min(earlier, after->pulse.value);
+  }
+  const PulseTime& from = *std::prev(after);
+  const uint64_t pulses = (time_between(from.time_ns, time_ns) + period()) / period();
+  return std::min(from.pulse + pulses, after->pulse - 1);
+}
+
 Pulse PulseClock::pulse_at(Instant moment) const {
   if (marks_.empty()) return {};
   const auto next = std::ranges::upper_bound(marks_, moment, {}, &Mark::at);
+  if (next != marks_.end()) {
+    const Mark* const last = next == marks_.begin() ? nullptr : &*std::prev(next);
+    if (const std::optional<Pulse> pulse = recalled(moment, last, *next)) return *pulse;
+  }
   if (next == marks_.begin()) {
     const uint64_t earlier = (next->at - moment + period() - Duration(1)) / period();
     return next->pulse - std::min(earlier, next->pulse.value);

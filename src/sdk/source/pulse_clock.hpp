@@ -2,6 +2,7 @@
 
 #include <deque>
 #include <optional>
+#include <vector>
 
 #include "base/time.hpp"
 #include "formats/source_messages.hpp"
@@ -19,6 +20,8 @@ class PulseClock {
  public:
   /// Returns whether timing has moved, started or stopped. A tick that goes back is ignored.
   bool hear(const Tick& tick, Instant now, int64_t wall_ns);
+  /// Takes a tick's `history`, for the moments between the ticks that it heard.
+  void recall(std::vector<PulseTime> history) { history_ = std::move(history); }
   /// Timing is known to have no backlog, so the latest tick's date is as good as it will get.
   void trust() { trusted_ = true; }
   /// The next ticks may be from the middle of a backlog.
@@ -31,6 +34,8 @@ class PulseClock {
   bool idle() const { return !marks_.empty() && marks_.back().idle; }
   /// When the window under way is due to end. Nothing while timing is idle.
   std::optional<Instant> window_end() const;
+  /// The time that a tick for `closed` would have had, going back from `later`. 0 if that has none.
+  int64_t time_before(const Tick& later, Pulse closed) const;
   /// Whether `pulse_at(moment)` is final.
   bool covers(Instant moment) const;
   /// It goes no further than the end of the window under way, as timing may have stopped.
@@ -62,6 +67,8 @@ class PulseClock {
 
   Duration period() const { return Duration(latest_.period_ns); }
   Duration length_of(uint64_t pulses) const;
+  /// The pulse by timing's own times, for a moment before `next` and after `last`, if there is one.
+  std::optional<Pulse> recalled(Instant moment, const Mark* last, const Mark& next) const;
   /// Returns by how much it came before the date that `last` gives it.
   Duration date_after(const Mark& last, Mark& mark) const;
   /// The ticks so far were later than their dates said, by `gain`.
@@ -74,6 +81,7 @@ class PulseClock {
   Tick latest_;
   Instant heard_at_;
   std::deque<Mark> marks_;
+  std::vector<PulseTime> history_;
   /// The first ticks may be from the middle of a backlog, with nothing to date them by.
   bool trusted_ = false;
   size_t doubted_spans_ = 0;

@@ -27,7 +27,7 @@ void TimingFollower::take(Batch batch, Instant taken_at) {
 
 void TimingFollower::hurry() {
   out_of_time_ = !held_.empty() && held_.back().batch.sign_off && cluster_answers();
-  hurried_ = !held_.empty() || has_backlog();
+  hurried_ = has_waiting();
   release();
 }
 
@@ -46,8 +46,29 @@ void TimingFollower::on_tick(const Tick& tick) {
   doubt_idleness();
   // An ingest that has just started has not read where timing stands.
   const bool unread = tick.closed == Pulse{} && closed_ > tick.next;
-  if (!unread && clock_.hear(tick, env_.now(), env_.wall_ns())) answers_.reset();
+  if (!unread && hear(tick)) answers_.reset();
   advance();
+}
+
+/// A tick that ends in skipped IDs has no time, and they may be a jump that took none. If it is
+/// from a backlog, nor does its coming date it. So while readings wait, the next tick does.
+bool TimingFollower::hear(Tick tick) {
+  const Instant now = env_.now();
+  if (!tick.history.empty()) clock_.recall(std::exchange(tick.history, {}));
+  if (auto undated = std::exchange(undated_, std::nullopt)) {
+    auto& [skip, came_at] = *undated;
+    skip.age_ns += (now - came_at).count();
+    if (tick.closed >= skip.closed) skip.time_ns = clock_.time_before(tick, skip.closed);
+    std::ignore = clock_.hear(skip, now, env_.wall_ns());
+    std::ignore = clock_.hear(tick, now, env_.wall_ns());
+    return true;
+  }
+  if (tick.time_ns == 0 && clock_.latest().time_ns != 0 && has_waiting() &&
+      clock_.latest().closed < tick.closed && tick.closed < tick.next) {
+    undated_ = {std::move(tick), now};
+    return true;
+  }
+  return clock_.hear(tick, now, env_.wall_ns());
 }
 
 void TimingFollower::on_answer(Duration took) {
@@ -98,6 +119,7 @@ Instant TimingFollower::as_heard(Instant moment) const {
 void TimingFollower::release() {
   if (held_.empty()) return;
   const bool stands = out_of_time_ || timing_stands();
+  if (stands && undated_) std::ignore = hear(undated_->first);
   if (stands) clock_.trust();
   hurried_ = hurried_ || held_.back().batch.sign_off || weight_ >= most_bytes_;
   while (!held_.empty()) {

@@ -49,6 +49,7 @@ class TimingFollower {
   /// The log has answered, `took` after it was asked.
   void on_answer(Duration took);
 
+  bool has_waiting() const { return !held_.empty() || has_backlog(); }
   /// Of the batches that wait.
   size_t weight() const { return weight_; }
   /// Empty unless readings have waited for long.
@@ -73,6 +74,8 @@ class TimingFollower {
   bool confirm_idleness(Instant moment);
   /// The clock's dates are those at which ticks come, which is a little after their pulses.
   Instant as_heard(Instant moment) const;
+  /// Returns whether timing has moved, started or stopped.
+  bool hear(Tick tick);
   void release();
   void pass_first();
   void advance();
@@ -96,6 +99,8 @@ class TimingFollower {
   Instant confirmed_at_;
   /// Since when a reading has waited for the next.
   std::optional<Instant> asked_at_;
+  /// A tick without a time, which waits for the next to date it, and when it came.
+  std::optional<std::pair<Tick, Instant>> undated_;
   Pulse closed_;
   /// The latest pulse that a reading was given, or that an earlier life left open.
   Pulse stamped_;

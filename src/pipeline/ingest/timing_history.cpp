@@ -1,0 +1,58 @@
+#include "pipeline/ingest/timing_history.hpp"
+
+#include <cmath>
+#include <utility>
+
+namespace halvard::ingest {
+namespace {
+
+/// With each so many pulses kept, a pulse may be one more period out of step. That bounds them
+/// however unsteady timing's times are.
+constexpr double kKeptPerPeriodOfError = 4096;
+
+}  // namespace
+
+TimingHistory::TimingHistory(log::Client& log, const Instrument& instrument,
+                             const TimingView& timing, Pulse from,
+                             std::function<void(std::vector<source::PulseTime>)> on_done)
+    : instrument_(instrument), timing_(timing), era_(era_of(from)), on_done_(std::move(on_done)) {
+  const auto on_gone = [this](const std::string& /*sentence*/) {
+    kept_.clear();
+    finish();
+  };
+  reader_ =
+      log.read({.stream = instrument.stream_of(kTimingSource), .from = from, .on_gone = on_gone},
+               [this](const log::Delivery& entry) { take(entry); });
+}
+
+void TimingHistory::take(const log::Delivery& entry) {
+  const std::optional<Record> record = decode<Record>(entry.head);
+  if (!record) return;
+  for (const Window& window : record->windows) {
+    for (const PulseInfo& info : window.pulses) {
+      if (era_of(info.pulse) == era_ && info.time_ns > 0) note({{id_of(info.pulse)}, info.time_ns});
+    }
+  }
+  if (record->closed >= in_era(timing_.era, timing_.closed)) finish();
+}
+
+void TimingHistory::note(source::PulseTime pulse) {
+  const source::PulseTime before = std::exchange(latest_, pulse);
+  // Times from before a clock was set back cannot be told from those after.
+  if (pulse.time_ns < before.time_ns) kept_.clear();
+  if (!kept_.empty()) {
+    const source::PulseTime& last = kept_.back();
+    const double due = to_seconds(Duration(pulse.time_ns - last.time_ns)) * instrument_.pulse_hz;
+    const double error = std::abs(due - static_cast<double>(pulse.pulse - last.pulse));
+    if (error < 0.5 + static_cast<double>(kept_.size()) / kKeptPerPeriodOfError) return;
+    if (before.pulse > last.pulse) kept_.push_back(before);
+  }
+  kept_.push_back(pulse);
+}
+
+void TimingHistory::finish() {
+  if (!kept_.empty() && latest_.pulse > kept_.back().pulse) kept_.push_back(latest_);
+  std::exchange(on_done_, {})(std::move(kept_));
+}
+
+}  // namespace halvard::ingest

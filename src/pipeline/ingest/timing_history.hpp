@@ -1,0 +1,37 @@
+#pragma once
+
+#include <functional>
+#include <memory>
+#include <vector>
+
+#include "formats/source_messages.hpp"
+#include "pipeline/ingest/timing_view.hpp"
+#include "storage/log/client.hpp"
+
+namespace halvard::ingest {
+
+/// Reads from the log where timing stopped or jumped while a source of sensors was away, so that
+/// the readings of that time get their own pulses.
+class TimingHistory {
+ public:
+  /// It reads from `from`, a pulse with its era, until it is level with `timing`. `on_done` may
+  /// destroy it. The references outlive it.
+  TimingHistory(log::Client& log, const Instrument& instrument, const TimingView& timing,
+                Pulse from, std::function<void(std::vector<source::PulseTime>)> on_done);
+
+ private:
+  void take(const log::Delivery& entry);
+  void note(source::PulseTime pulse);
+  void finish();
+
+  const Instrument& instrument_;
+  const TimingView& timing_;
+  Era era_;
+  std::function<void(std::vector<source::PulseTime>)> on_done_;
+  /// As in a `Tick`, but for the latest pulse.
+  std::vector<source::PulseTime> kept_;
+  source::PulseTime latest_;
+  std::unique_ptr<log::Reader> reader_;
+};
+
+}  // namespace halvard::ingest
