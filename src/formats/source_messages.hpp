@@ -159,7 +159,9 @@ struct Tick {
   /// in order of both pulse and time. From each, pulses came steadily for as long as the next
   /// allows.
   std::vector<PulseTime> history;
-  MSGPACK_DEFINE(closed, next, period_ns, age_ns, time_ns, history)
+  /// It is no news of timing. The source is about to be closed, so its readings are waited for.
+  bool closing = false;
+  MSGPACK_DEFINE(closed, next, period_ns, age_ns, time_ns, history, closing)
 };
 
 }  // namespace halvard::source

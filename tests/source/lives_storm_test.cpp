@@ -1,5 +1,6 @@
-// Readouts that are killed, closed, displaced and restarted through outages and power cuts, judged
-// by what their electronics really gave. HALVARD_SEEDS=FIRST:COUNT runs other seeds.
+// Readouts that are killed, closed by themselves or an operator, displaced and restarted, through
+// outages and power cuts of the cluster or their own machine, judged by what their electronics
+// really gave. HALVARD_SEEDS=FIRST:COUNT runs other seeds.
 
 #include <gmock/gmock.h>
 
@@ -90,7 +91,8 @@ class Program {
     }
     begin(std::max(closed, present() / kPackets + 1));
     // The manual asks this of a readout that joins, and does not start at its standing.
-    if (std::exchange(readout_.may_join, false) && standing.closed.value < first_) {
+    const bool joins = std::exchange(readout_.may_join, false) || !standing.closed_by.empty();
+    if (joins && standing.closed.value < first_) {
       core_->send({.lost = {{standing.closed, {first_}}}});
     }
   }
@@ -196,7 +198,7 @@ class Lives {
     const Address address = readout.address;
     Program* const program = address.empty() ? nullptr : world_.find<Program>(address);
     if (program == nullptr) return;
-    const uint64_t fault = world_.below(5);
+    const uint64_t fault = world_.below(6);
     if (fault == 0 && readout.kind != Kind::kSpool && !program->ended()) {
       ++faults_["displaced"];
       world_.after(2s, [this, address] { world_.kill(address); });
@@ -208,11 +210,29 @@ class Lives {
     } else if (fault == 2) {
       ++faults_["closed"];
       program->close();
+    } else if (fault == 5 && !interrupted_) {
+      ++faults_["closed by an operator"];
+      EXPECT_EQ(rig_.command({.kind = Command::Kind::kCloseSource, .name = readout.name}).error,
+                "");
     } else {
       ++faults_["killed"];
       world_.kill(address, fault == 3);
+      if (fault == 3) lose_unsynced(readout.files);
     }
     restart_later(readout, address);
+  }
+
+  void lose_unsynced(SpoolFiles& files) {
+    for (auto& segment : std::exchange(files.removed, {})) {
+      if (world_.below(3) == 0) continue;
+      ++faults_["spent files came back"];
+      files.segments.insert(std::move(segment));
+    }
+    if (files.segments.empty()) return;
+    // A write was under way: part of a frame, and then blocks that were never filled.
+    ++faults_["spool torn"];
+    std::string& last = files.segments.rbegin()->second;
+    last += last.substr(0, world_.below(40)) + std::string(world_.below(4096), '\0');
   }
 
   /// A log node that is killed loses what it had not synced.
@@ -290,7 +310,7 @@ TEST(AStormOfLives, LeavesLiveExactlyThePulsesThatWereWatched) {
     SCOPED_TRACE(fmt::format("seed {}", seed));
     Lives(seed, faults).run();
   }
-  EXPECT_EQ(faults.size(), 7);
+  EXPECT_EQ(faults.size(), 10);
 }
 
 }  // namespace

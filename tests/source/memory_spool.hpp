@@ -18,6 +18,8 @@ struct SpoolFiles {
 
   source::SpoolIdentity identity{.id = 5};
   std::map<uint64_t, std::string> segments;
+  /// A removal is not synced, so a power cut may undo it.
+  std::map<uint64_t, std::string> removed;
   uint64_t writes = 0;
   uint64_t most_bytes = 0;
   bool failing = false;
@@ -37,6 +39,8 @@ class MemorySpool final : public source::SpoolDisk {
   void save(const source::SpoolIdentity& identity) override { files_.identity = identity; }
   void write(uint64_t segment, uint64_t offset, const Rope& parts) override {
     if (files_.failing) throw Error("no space left");
+    // Making a file syncs the directory.
+    if (offset == 0) files_.removed.clear();
     files_.segments[segment].resize(offset);
     files_.segments[segment] += Bytes::join(parts).text();
     ++files_.writes;
@@ -49,7 +53,9 @@ class MemorySpool final : public source::SpoolDisk {
     }
     return Bytes::copy_of(files_.segments.at(segment).substr(offset, size));
   }
-  void remove(uint64_t segment) override { files_.segments.erase(segment); }
+  void remove(uint64_t segment) override {
+    files_.removed.insert(files_.segments.extract(segment));
+  }
 
  private:
   SpoolFiles& files_;

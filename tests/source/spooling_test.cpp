@@ -192,6 +192,46 @@ TEST_P(Spooling, ClosingKeepsEverythingForTheNextLife) {
   EXPECT_EQ(saved.size(), 120);
 }
 
+TEST_P(Spooling, WhatItKeptWhenAnOperatorClosedItIsSentByTheNextLife) {
+  start();
+  play(30);
+  set_away(true);
+  play(30);
+  ASSERT_EQ(rig.command({.kind = Command::Kind::kCloseSource, .name = "left"}).error, "");
+  set_away(false);
+  settle();
+  ASSERT_EQ(outcomes.back().fate, Outcome::kSpooled);
+  rig.world.kill("readout");
+  start();
+  finish();
+  EXPECT_EQ(saved.size(), 60);
+}
+
+TEST_P(Spooling, ARestartOfTimingRefusesWhatWasOnItsWayAndKeepsWhatWasWritten) {
+  for (const bool written : {false, true}) {
+    start();
+    play(30);
+    rig.world.run_for(2s);
+    ASSERT_EQ(std::exchange(failure, ""), "");
+    // It waits for timing, which is restarted instead.
+    const Batch ahead = tagged_batch(5000, 1, kEvents, 5001);
+    if (written) sent = core()->send(ahead);
+    if (written) rig.world.run_for(200ms);
+    rig.world.set_paused("readout", true);
+    ASSERT_EQ(rig.command({.kind = Command::Kind::kRestartTiming}).error, "");
+    rig.world.run_for(1s);
+    rig.world.set_paused("readout", false);
+    sent = core()->send(ahead);
+    settle();
+    EXPECT_EQ(outcomes.back().fate, written ? Outcome::kSpooled : Outcome::kRefused);
+    EXPECT_THAT(std::exchange(failure, ""), HasSubstr("timing was restarted"));
+    rig.world.kill("readout");
+  }
+  start();
+  rig.world.run_for(2s);
+  EXPECT_THAT(failure, HasSubstr("move the spool away"));
+}
+
 TEST_P(Spooling, ASpoolThatWasPassedOverIsRefusedAndKept) {
   start();
   play(60);

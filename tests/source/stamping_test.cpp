@@ -392,6 +392,36 @@ TEST(Stamps, AreGivenBeforeARestartOfDeadTimingEndsTheLife) {
   }
 }
 
+TEST(Stamps, AreGivenBeforeAnOperatorClosesTheirSourceWhileTimingStands) {
+  for (const bool spooled : {false, true}) {
+    Thermometer beam;
+    beam.start(spooled);
+    beam.read(10, 103ms);
+    beam.timing_runs = false;
+    beam.read(80, 103ms);
+    ASSERT_LT(beam.saved(), 20);
+    ASSERT_EQ(beam.rig.command({.kind = Command::Kind::kCloseSource, .name = "sensors"}).error, "");
+    beam.rig.world.run_for(1s);
+    EXPECT_EQ(beam.saved(), 90);
+    EXPECT_THAT(beam.failure, HasSubstr("ordered this source closed"));
+  }
+}
+
+TEST(Stamps, ThatWaitForTimingOutliveAKillInTheirSpool) {
+  Thermometer beam;
+  beam.start(true);
+  beam.read(10, 103ms);
+  beam.rig.world.cut("timing-0", "*");
+  beam.read(80, 103ms);
+  ASSERT_LT(beam.saved(), 20);
+  beam.rig.world.kill("thermometer");
+  beam.start(true);
+  beam.read(10, 103ms);
+  beam.rig.world.heal();
+  beam.read(40, 103ms);
+  beam.expect_stamps_within(1);
+}
+
 TEST(Stamps, AreGivenAtOnceToASignOffThatIsOutOfTime) {
   Thermometer beam;
   beam.timing_runs = false;

@@ -127,11 +127,23 @@ bool Intake::era_is_over() const {
   return source_ != kTimingSource && stream_.entry_composer()->state().era < context_.timing.era;
 }
 
-/// Readings wait in their source while timing is silent. An idle tick makes it send them.
+bool Intake::timing_is_silent() const {
+  return tick_.next != tick_.closed && context_.env.now() >= next_tick_due_;
+}
+
+bool Intake::on_closing() {
+  if (phase_ != Phase::kSending || !timing_is_silent()) return false;
+  source::Tick tick = tick_;
+  tick.closing = true;
+  link_.send(tick);
+  return true;
+}
+
+/// An idle tick makes the source send the readings that waited.
 bool Intake::in_last_call() {
   const Instant now = context_.env.now();
   if (last_call_ends_) return now < *last_call_ends_;
-  if (tick_.next == tick_.closed || now < next_tick_due_) return false;
+  if (!timing_is_silent()) return false;
   last_call_ends_ = now + kLastCall;
   last_call_ = context_.env.after(kLastCall, [this] { drain(); });
   link_.send(source::Tick{tick_.closed, tick_.closed, tick_.period_ns, 0, tick_.time_ns});

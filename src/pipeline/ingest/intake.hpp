@@ -42,6 +42,7 @@ class Intake final : public Stream::Guest {
 
   void on_progress() override;
   void on_dropped() override;
+  bool on_closing() override;
 
  private:
   enum class Phase { kOpening, kConfirming, kJoining, kSending, kOver };
@@ -65,6 +66,8 @@ class Intake final : public Stream::Guest {
   void admit();
   /// Whether timing has been restarted since the stream's era began.
   bool era_is_over() const;
+  /// As the source knows it. Its readings then wait.
+  bool timing_is_silent() const;
   /// Whether the source may still add to an era that is over.
   bool in_last_call();
   void welcome();

@@ -9,6 +9,8 @@ namespace {
 
 /// How long a source's mistake stays among the problems in the report.
 constexpr Duration kComplaintMemory = 30s;
+/// How long a source that is being closed has for the readings that waited for timing.
+constexpr Duration kClosingGrace = 500ms;
 
 }  // namespace
 
@@ -142,12 +144,17 @@ void Stream::read_answers() {
 }
 
 void Stream::obey_queued() {
-  if (!entry_composer_) return;
+  if (!entry_composer_ || closing_.waiting()) return;
   for (auto queued = queued_.begin(); queued != queued_.end();) {
     const WriterTask& order = queued->order;
     if (!entry_composer_->can_obey(order)) {
       ++queued;
       continue;
+    }
+    if (order.command.kind == Command::Kind::kCloseSource && !order.command.wants_ticket &&
+        guest_ != nullptr && !std::exchange(queued->announced, true) && guest_->on_closing()) {
+      closing_ = env_.after(kClosingGrace, [this] { obey_queued(); });
+      return;
     }
     const bool was_open = entry_composer_->state().session.ended.empty();
     CommandReply reply = entry_composer_->obey(order);

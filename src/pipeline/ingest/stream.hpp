@@ -47,6 +47,8 @@ class Stream {
     virtual void on_progress() = 0;
     /// It is no longer the guest.
     virtual void on_dropped() = 0;
+    /// It is about to be closed. Returns whether it may have readings to send first.
+    virtual bool on_closing() = 0;
   };
   /// Gets nothing if the stream was lost before the answer was safe.
   using Done = std::function<void(std::optional<CommandReply>)>;
@@ -77,6 +79,8 @@ class Stream {
   struct Queued {
     WriterTask order;
     Done done;
+    /// Whether the guest has been told that this closes it.
+    bool announced = false;
   };
   struct Obeyed {
     Offset end;
@@ -106,6 +110,8 @@ class Stream {
   std::string damage_;
   Guest* guest_ = nullptr;
   std::list<Queued> queued_;
+  /// They wait for it.
+  Pending closing_;
   std::deque<Obeyed> obeyed_;
   StreamCounts counts_;
   PulseOffset offset_;

@@ -192,6 +192,8 @@ class Core final : public SourceCore {
     flight_limit_ = {};
     if (!settle(welcome.settled)) return;
     highest_sent_ = settled_;
+    if (established_ && welcome.standing.era != era_ && events_.on_era_over) events_.on_era_over();
+    era_ = welcome.standing.era;
     if (!welcome.ended.empty()) return fail(welcome.ended, 0);
     attached_ = true;
     if (follower_) follower_->on_welcome(welcome.standing);
@@ -352,6 +354,7 @@ class Core final : public SourceCore {
   uint64_t replaces_ = 0;
   std::unique_ptr<IngestSelector> ingest_selector_;
   bool established_ = false;
+  Era era_ = 0;
   bool attached_ = false;
   std::optional<std::string> ended_;
   Instant opened_at_;

@@ -36,6 +36,8 @@ struct SourceEvents {
   /// The source can go no further: it is unknown or not allowed, another has taken its name, or an
   /// operator has closed it. Every batch has had its outcome.
   std::function<void(const std::string& reason)> on_failed;
+  /// A restart of timing has ended the life. The batches that it has not saved are refused next.
+  std::function<void()> on_era_over;
 };
 
 /// One life of a source, with no I/O of its own. It keeps each batch until its fate is known, moves

@@ -44,7 +44,8 @@ class Spooled final : public SpooledCore {
         core_(make_source_core(env, with_backlog(std::move(options)),
                                {[this](const Standing& standing) { join(standing); },
                                 [this](const Outcome& outcome) { settle(outcome); },
-                                [this](const std::string& reason) { fail(reason); }})) {
+                                [this](const std::string& reason) { fail(reason); },
+                                [this] { gives_up_ = queue_.disk_bytes() == 0; }})) {
     queue_.forget_through(identity_.drained);
     inherits_ = !disk_->at_opening().segments.empty() &&
                 (identity_.drained.life == 0 || identity_.drained.life + 1 != identity_.life);
@@ -244,10 +245,10 @@ class Spooled final : public SpooledCore {
   }
 
   void settle(Outcome outcome) {
+    // The core gives up on what is left before it says that it has failed, and that must be kept.
+    if (core_->ended() && (!gives_up_ || ended_)) return;
     const Sent sent = sent_.front();
     sent_.pop_front();
-    // The core gives up on what is left before it says that it has failed, and that must be kept.
-    if (core_->ended()) return;
     losses_->settle(outcome.fate == Outcome::kSaved);
     queue_.forget_through(sent.place);
     if (std::exchange(identity_.predecessor, identity_.id) != identity_.id) {
@@ -293,6 +294,9 @@ class Spooled final : public SpooledCore {
   SpoolIdentity identity_;
   /// Whether earlier lives may have left records that have no outcome.
   bool inherits_ = false;
+  /// Timing was restarted with no backlog on disk, so the few batches on their way are refused.
+  /// Keeping them would only get the spool refused.
+  bool gives_up_ = false;
   SpoolOptions spool_;
   SourceEvents events_;
   size_t buffer_bytes_;

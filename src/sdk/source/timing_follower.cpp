@@ -43,6 +43,7 @@ void TimingFollower::on_welcome(const Standing& standing) {
 }
 
 void TimingFollower::on_tick(const Tick& tick) {
+  if (tick.closing) return hurry();
   doubt_idleness();
   // An ingest that has just started has not read where timing stands.
   const bool unread = tick.closed == Pulse{} && closed_ > tick.next;
