@@ -166,8 +166,8 @@ def test_a_source_that_is_closed_before_it_has_sent_anything_saves_nothing(clust
     with pytest.raises(SourceError, match="ordered this source closed"):
         wait_for(send, "the failure")
     silent.close()
-    # It may learn of its closing before it takes a batch.
-    assert [outcome.batch for outcome in outcomes] == sent
+    # It may learn of its closing before it takes a batch, or in the call that has just taken one.
+    assert [outcome.batch for outcome in outcomes] in (sent, [*sent, len(sent) + 1])
     assert all(outcome.fate != "saved" for outcome in outcomes)
 
 
