@@ -150,6 +150,29 @@ def test_a_restarted_sensors_first_reading_follows_its_last(cluster):
     assert next(one for one in windows if one.last_pulse == 23).in_force["temperature"] == 4.2
 
 
+def test_without_beam_the_last_reading_counts_unless_its_unit_has_changed(cluster):
+    instrument = connect(cluster)
+    name = instrument.description["sensors"][0]["source"]
+    join = functools.partial(halvard.Source, "small", cluster=cluster.client_file, program=PROGRAM)
+    with join("timing") as timing, join(name, follow_timing=False) as controller:
+        controller.send_reading("temperature", 300, pulse=2)
+        for pulse in range(12):
+            timing.send_pulse(pulse)
+    next(one for one in instrument.windows(after=0, timeout=PATIENCE) if one.last_pulse == 11)
+    wait = functools.partial(instrument.wait_for_reading, "temperature", tolerance=1)
+    assert wait(300, timeout=PATIENCE).last_pulse == 11
+    with pytest.raises(TimeoutError):
+        wait(200, timeout=2)
+    instrument.add_sensor("temperature", "mK")
+    with pytest.raises(TimeoutError):
+        wait(300, timeout=2)
+
+
+def test_a_preset_of_counts_may_be_written_as_a_float(cluster):
+    instrument = connect(cluster)
+    assert instrument.run(instrument.start_run(counts=1e3)).preset["counts"] == 1000
+
+
 def test_mistakes_are_named(playing, tmp_path):
     instrument = connect(playing)
     with pytest.raises(halvard.RefusedError, match="did you mean 'small'"):

@@ -204,7 +204,8 @@ def _preset(**limits: float | None) -> dict[str, Any]:
         # To the cluster 0 means no limit, so the run would never stop.
         if limit is not None and not limit > 0:
             raise ValueError(f"{name} must be above 0, not {limit}")
-    return dict(limits)
+    counts = limits.get("counts")
+    return limits | ({"counts": int(counts)} if counts and counts % 1 == 0 else {})
 
 
 def _joined(ranges: list[tuple[int, int]]) -> list[tuple[int, int]]:

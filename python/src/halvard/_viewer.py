@@ -2,7 +2,9 @@
 
 from __future__ import annotations
 
+import contextlib
 import dataclasses
+import itertools
 import json
 import time
 import urllib.parse
@@ -179,6 +181,25 @@ class Viewer:
         guessed = last.start if last and last.provisional else None
         stream = self._stream(self._learn_newest(newest["seq"]), deadline)
         return final_in_order(stream, guessed=guessed)
+
+    def _standing_window(self, sensor: str, deadline: Deadline) -> list[Frame]:
+        """The newest window, if no other comes, and it is complete and of today's sensor."""
+        seq = self._now(deadline)
+        period = self.description["window_pulses"] / self.description["pulse_hz"]
+        quiet = Deadline(min(max(1, 2 * period), deadline.at - time.monotonic()))
+        with contextlib.suppress(TimeoutError):
+            next(one for one in self._stream(seq, quiet) if not one.provisional)
+            return []
+        self.changes()
+        now = next((one for one in self.description["sensors"] if one["name"] == sensor), {})
+        since = now.get("since", {"era": 0, "pulse": 0})
+        newest: dict[Start, Frame] = {}
+        for frame in self._backwards(seq, deadline):
+            window = newest.setdefault(frame.start, frame)
+            if not (frame.provisional or frame.correction):
+                holds = window.complete and window.start >= (since["era"], since["pulse"])
+                return [window] if holds else []
+        return []
 
     def _final_after(self, after: int, deadline: Deadline) -> Iterator[Frame]:
         start: Start | None = None
@@ -390,9 +411,12 @@ class Viewer:
         sensors = [one["name"] for one in self.description["sensors"]]
         if sensor not in sensors:
             raise HalvardError(f"{self.name} has no sensor '{sensor}'; it has {sensors}")
-        frames = self._final_from_now(Deadline(timeout))
+        deadline = Deadline(timeout)
+        frames = self._final_from_now(deadline)
         silence_is_steady = on_change or hold == 0
         try:
+            if hold == 0:
+                frames = itertools.chain(self._standing_window(sensor, deadline), frames)
             return first_steady(
                 frames,
                 sensor,

@@ -27,10 +27,7 @@ export function Toolbar({ session }: { session: Session }) {
     `monitor:${name}`,
     `Per ${name}`,
   ]);
-  const newest = session.slots.findLast(({ provisional }) => !provisional);
-  const clear = () => {
-    if (newest) adjust({ sum: `since:${newest.last + 1}`, era: newest.era });
-  };
+  const clear = () => session.atNextPulse((pulse, era) => adjust({ sum: `since:${pulse}`, era }));
   const setSeconds = (input: HTMLInputElement) => {
     if (input.reportValidity()) adjust({ sum: `last:${input.valueAsNumber}` });
   };
@@ -59,7 +56,7 @@ export function Toolbar({ session }: { session: Session }) {
       )}
       <button
         title="Count from now, on this page only. No data is touched."
-        disabled={session.cutOff() || !newest}
+        disabled={session.cutOff()}
         onClick={clear}
       >
         Clear my view

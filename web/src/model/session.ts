@@ -8,7 +8,7 @@ import {
   originsOf,
   Refused,
 } from "../api/http";
-import type { Binning, Command, Description, Frame, State, View } from "../api/types";
+import type { Binning, Command, Description, Frame, Pulse, State, View } from "../api/types";
 import { list } from "./format";
 import { History, lastSecondOf, type Slot } from "./history";
 import { notify } from "./notices";
@@ -81,6 +81,8 @@ export class Session {
     return [...newest].map(([name, histogram]) => this.earlierBinning(name) ?? histogram);
   });
 
+  private onNextWindow?: (pulse: Pulse, era: number) => void;
+
   constructor(description: Description) {
     this.described = signal(description);
     this.history = new History(description);
@@ -99,7 +101,12 @@ export class Session {
           "The cluster was restored from a copy. Its newest frames and runs are gone.",
         );
       },
-      onFrame: (frame) => this.add(frame),
+      onFrame: (frame) => {
+        this.add(frame);
+        if (frame.provisional || frame.correction) return;
+        this.onNextWindow?.(frame.first_pulse, frame.era);
+        this.onNextWindow = undefined;
+      },
       onState: (state) => (this.state.value = state),
       onConnection: (connection, gateway, spare) =>
         batch(() => {
@@ -152,6 +159,14 @@ export class Session {
   recent(seconds: number): Slot[] {
     const { pulse_hz, window_pulses } = this.description;
     return this.slots.slice(-Math.ceil((seconds * pulse_hz) / window_pulses));
+  }
+
+  /** Tells which pulse comes next: at once, or when it comes if the page knows of no window. */
+  atNextPulse(tell: (pulse: Pulse, era: number) => void): void {
+    const newest = this.history.slots.findLast(({ provisional }) => !provisional);
+    this.onNextWindow = newest ? undefined : tell;
+    if (newest) tell(newest.last + 1, newest.era);
+    else notify("good", "Your view will count from the next window.");
   }
 
   /** Whether no gateway is heard from, so that all that the page knows is old. */
