@@ -7,8 +7,7 @@
 **Cause** The page took any window without a time for a provisional guess, though windows of skipped IDs have
 none either. Finding no other, it fell back on pulse 0.
 
-**Fix** A window says whether it is provisional. While the page knows of no real window, the button is off.
-Windows without beam are no longer forgotten when it returns.
+**Fix** A window says whether it is provisional. Windows without beam are no longer forgotten when it returns.
 
 **Cost** Nothing.
 

@@ -170,7 +170,7 @@ def test_without_beam_the_last_reading_counts_unless_its_unit_has_changed(cluste
 
 def test_a_preset_of_counts_may_be_written_as_a_float(cluster):
     instrument = connect(cluster)
-    assert instrument.run(instrument.start_run(counts=1e3)).preset["counts"] == 1000
+    assert cluster.api(f"runs/{instrument.start_run(counts=1e3)}")["preset"]["counts"] == 1000
 
 
 def test_mistakes_are_named(playing, tmp_path):

@@ -2,6 +2,8 @@
 
 #include <gmock/gmock.h>
 
+#include <thread>
+
 #include "base/error.hpp"
 #include "compute/fold/bins.hpp"
 #include "recount/story.hpp"
@@ -148,6 +150,20 @@ TEST_F(RecountTest, FollowsEntriesThatMoveToTheArchiveMeanwhile) {
   archive(1);
   for (const store::Path& file : disk->find(".journal")) disk->remove(file);
   EXPECT_TRUE(compare(instrument, run, count_run(files, run, [](uint64_t) {})).equal());
+}
+
+TEST_F(RecountTest, WaitsForAnArchiveThatIsBehindForAsLongAsItGoesOn) {
+  story.run(10);
+  archive(0.1);
+  History files = history();
+  const std::jthread archiver([&] {
+    for (int tenths = 2; tenths <= 10; ++tenths) {
+      std::this_thread::sleep_for(500ms);
+      archive(tenths / 10.0);
+    }
+  });
+  const Offset last = story.streams["story/right"].back().offset;
+  EXPECT_EQ(files.read("story/right", last, last + 1).size(), 1);
 }
 
 TEST_F(RecountTest, GivesNoVerdictOnAStreamThatIsOnlyPartlyThere) {

@@ -133,6 +133,7 @@ void Replayer::step() {
   for (size_t windows = 0; windows < kStepWindows && bytes < kStepBytes; ++windows) {
     if (!wanted_before(pass_->position + skippable)) return end_pass();
     const std::optional<WindowInput> input = pass_->assembler->take();
+    if (!input && !pass_->gone.empty() && !wanted_before(pass_->position + 1)) return end_pass();
     if (!input) break;
     send(*input);
     bytes += input->bytes;

@@ -68,11 +68,11 @@ void Assembler::read(std::variant<Offset, Pulse> from) {
       background_);
 }
 
-void Assembler::note_deleted(Pulse pulse) {
-  if (pulse >= deleted_from_) return;
-  deleted_from_ = pulse;
-  const std::string sentence = fmt::format("Events of pulse {} of stream {} were deleted.", pulse,
-                                           context_.instrument.stream_of(shares_.source));
+void Assembler::tell_of_deletion() {
+  if (std::exchange(told_of_deletion_, true)) return;
+  const std::string sentence =
+      fmt::format("Events of pulse {} of stream {} were deleted.", deleted_from_,
+                  context_.instrument.stream_of(shares_.source));
   on_gone_ ? on_gone_(sentence) : spdlog::error("{}", sentence);
 }
 
@@ -85,7 +85,7 @@ void Assembler::absorb(Offset offset, Record record, EventReader::Parts parts) {
     return data;
   };
   if (record.events > 0 && wanted(record.pulse) && !shares_.shares.empty()) {
-    if (parts.empty()) note_deleted(record.pulse);
+    if (parts.empty()) deleted_from_ = std::min(deleted_from_, record.pulse);
     PulseData& data = room_in(record.pulse, held_bytes(parts));
     data.entries.push_back(std::move(parts));
   }
@@ -153,7 +153,10 @@ bool Assembler::has_part(const Window& window) const {
 std::optional<WindowInput> Assembler::take() {
   const TimedWindow* next = timing_.front();
   if (next == nullptr || !(has_closed(next->window) || has_part(next->window))) return std::nullopt;
-  if (deleted_from_ < next->window.end) return std::nullopt;
+  if (deleted_from_ < next->window.end) {
+    tell_of_deletion();
+    return std::nullopt;
+  }
   closed_ns_.erase(closed_ns_.begin(), closed_ns_.lower_bound(next->window.end));
   const int64_t closed_ns = closed_ns_.empty() ? received_ns_ : closed_ns_.begin()->second;
   WindowInput input{.window = next->window,

@@ -76,7 +76,7 @@ class Assembler {
   };
 
   void read(std::variant<Offset, Pulse> from);
-  void note_deleted(Pulse pulse);
+  void tell_of_deletion();
   void absorb(Offset offset, Record record, EventReader::Parts parts);
   bool has_closed(const Window& window) const;
   /// Whether the source was live is known for the window's pulses before this.
@@ -104,8 +104,10 @@ class Assembler {
   size_t buffered_bytes_ = 0;
   /// Nothing from this pulse on is kept.
   Pulse dropped_from_ = Pulse::max();
-  /// The first pulse whose events were deleted. Its window never comes out.
+  /// The first pulse whose events were deleted. Its window never comes out, which is told only when
+  /// it is next, since its reader may want no more than those before it.
   Pulse deleted_from_ = Pulse::max();
+  bool told_of_deletion_ = false;
   /// Of the next window's parts so far.
   uint32_t parts_ = 0;
   Gaps tallies_;

@@ -18,8 +18,10 @@ namespace {
 using store::FileSystem;
 
 constexpr size_t kReadBytes = ReadRequest::kMaxBytes;
-/// What is on other hosts' log nodes reaches the archive within about a second.
+/// How long an archive may stand still short of an entry. An archiver that works off a backlog may
+/// leave one stream waiting, and other hosts' log nodes cannot be read instead.
 constexpr int kArchivingTries = 12;
+constexpr int kBacklogTries = 120;
 constexpr Duration kArchivingPause = 250ms;
 
 struct LogNode {
@@ -279,13 +281,23 @@ Offset History::seek(const std::string& stream, Pulse pulse) const {
 }
 
 std::vector<log::Entry> History::await(const std::string& stream, Offset from, const Look& look) {
+  Offset reached;
   for (int tries = 0;; ++tries) {
     const std::shared_ptr<Listing> seen = listing();
     std::vector<log::Entry> entries = look(*seen);
     if (!entries.empty()) return entries;
-    // Other hosts show only what they have secured, and an archiver may still be filling a hole.
-    const bool may_come = directories_.remote || from >= archived(stream);
-    if (tries > (may_come ? kArchivingTries : 0)) {
+    const Offset end = archived(stream);
+    const bool behind = from >= end;
+    if (behind && end > std::exchange(reached, std::max(reached, end))) tries = std::min(tries, 1);
+    if (behind && directories_.remote) {
+      if (tries > kBacklogTries) {
+        throw Error(
+            "the archive of {} has stopped at entry {}, short of entry {}. `halvard status` says "
+            "whether it is behind or the rest is lost{}",
+            stream, end, from, directories_.silence());
+      }
+      // Other hosts show only what they have secured, and an archiver may still be filling a hole.
+    } else if (tries > (behind || directories_.remote ? kArchivingTries : 0)) {
       throw Error(
           "entry {} of {} is missing or damaged in the archive and on this host's log nodes{}",
           from, stream, directories_.silence());
