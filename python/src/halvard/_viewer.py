@@ -191,7 +191,7 @@ class Viewer:
             next(one for one in self._stream(seq, quiet) if not one.provisional)
             return []
         self.changes()
-        now = next((one for one in self.description["sensors"] if one["name"] == sensor), {})
+        now = {one["name"]: one for one in self.description["sensors"]}.get(sensor, {})
         since = now.get("since", {"era": 0, "pulse": 0})
         newest: dict[Start, Frame] = {}
         for frame in self._backwards(seq, deadline):
