@@ -40,6 +40,15 @@ TEST(Continuity, EachWayOfLeavingTheHistoryIsFound) {
     EXPECT_THAT(contradiction(other, present), HasSubstr("other entries of powder/bank"));
 }
 
+TEST(Continuity, SegmentsThatAreArchivedAreStillCompared) {
+  Chain present = view_of({{1, 0, 11}, {2, 50, 22}, {4, 100, 44}}, 0).chain;
+  present.set_archived(Offset{120});
+  ASSERT_EQ(present.segments.size(), 1U);
+  EXPECT_EQ(contradiction(view_of({{1, 0, 11}, {2, 50, 22}}, 100), present), "");
+  EXPECT_NE(contradiction(view_of({{1, 0, 11}, {2, 50, 9}}, 60), present), "");
+  EXPECT_NE(contradiction(view_of({{1, 0, 11}}, 51), present), "");
+}
+
 class ContinuityCheckTest : public LogTest {
  protected:
   Continuity check(const View& saved) {

@@ -56,6 +56,13 @@ class Refounded : public LogTest {
   size_t writers_ = 0;
 };
 
+/// The disk's chain then has only its last segment.
+void archive_all(sim::Disk::Contents& disk) {
+  View view = saved_views(disk.notes).at(kStream);
+  view.chain.set_archived(view.committed);
+  disk.notes[chain_key(kStream)] = store_view(view);
+}
+
 TEST(Refounding, NodesThatTheStreamHasLeftCutNothingOffByStartingFirst) {
   Refounded before(Disks(6), 1);
   before.start().add(1);
@@ -139,6 +146,41 @@ TEST(Refounding, AnOldDiskAndAMemberThatMissedATakeoverOutvoteNobody) {
   EXPECT_EQ(verdict.views.at(kStream).chain.claimed, Epoch{4});
 }
 
+/// log-0 and log-1 save the last entries, and log-1's disk then goes back to an old copy. log-2 is
+/// in their quorum, and loses power before it has saved any chain with its new boot.
+Disks disks_with_one_witness(bool boot_was_synced) {
+  const Disks old = Refounded(Disks(3), 1).start().add(1).disks();
+  const Disks stale = Refounded(old, 2).start().add(1).disks();
+  Disks disks = Refounded(stale, 3).start().add(3).disks();
+  archive_all(disks[0]);
+  disks[1] = old[1];
+  const auto notes = std::exchange(disks[2], stale[2]).notes;
+  for (const auto& [key, note] : notes) {
+    if (boot_was_synced && !key.starts_with(kChainPrefix)) disks[2].notes[key] = note;
+  }
+  return disks;
+}
+
+TEST(Refounding, AnOldDiskAndAMemberThatHasJustRestartedOutvoteNobody) {
+  Refounded after(disks_with_one_witness(true), 4);
+  TestWriter& writer = after.start().start_writer("a");
+  after.world.run_for(3s);
+  EXPECT_EQ(writer.opened_at, Offset{25});
+  EXPECT_THAT(after.excluded(), testing::IsEmpty());
+}
+
+TEST(Refounding, DisksThatKnowNothingOfTheNewestChainWaitForAnOperator) {
+  Refounded after(disks_with_one_witness(false), 4);
+  TestWriter& writer = after.start().start_writer("a");
+  after.world.run_for(20s);
+  EXPECT_FALSE(writer.opened_at);
+  EXPECT_THAT(after.excluded(), testing::IsEmpty());
+  after.logs.replace_disk(1);
+  after.logs.replace_disk(2);
+  after.start().time_until([&] { return writer.opened_at.has_value(); });
+  EXPECT_EQ(writer.opened_at, Offset{25});
+}
+
 class UndoneDisk : public testing::TestWithParam<bool> {
  protected:
   const Disks backup = Refounded(Disks(3), 1).start().add(1).disks();
@@ -146,11 +188,7 @@ class UndoneDisk : public testing::TestWithParam<bool> {
 
   void SetUp() override {
     disks[0] = Refounded(backup, 3).start().add(5).disks()[0];
-    if (!GetParam()) return;
-    // The chain then has no epoch in common with the true one.
-    View view = saved_views(disks[0].notes).at(kStream);
-    view.chain.set_archived(view.committed);
-    disks[0].notes[chain_key(kStream)] = store_view(view);
+    if (GetParam()) archive_all(disks[0]);
   }
 };
 

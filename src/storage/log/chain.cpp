@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <set>
+#include <span>
 #include <tuple>
 
 namespace halvard::log {
@@ -67,9 +68,15 @@ void Chain::extend(Segment next) {
 void Chain::set_archived(Offset end) {
   archived = std::max(archived, end);
   settled = std::max(settled, archived);
-  if (const Segment* first = segment_at(last_before(archived))) {
-    segments.erase(segments.begin(), segments.begin() + (first - segments.data()));
+  const Segment* const first = segment_at(last_before(archived));
+  if (first == nullptr) return;
+  const auto kept = segments.begin() + (first - segments.data());
+  for (const Segment& dropped : std::span(segments.begin(), kept)) {
+    if (!past.empty() && past.back().epoch == dropped.epoch) continue;
+    if (past.size() >= kPastTerms) past.erase(past.begin());
+    past.push_back({.epoch = dropped.epoch, .begin = dropped.begin, .writer = dropped.writer});
   }
+  segments.erase(segments.begin(), kept);
 }
 
 Offset View::kept_from() const {

@@ -13,6 +13,7 @@ namespace halvard::log {
 
 inline constexpr size_t kCopies = 3;
 inline constexpr size_t kSyncsToCommit = 2;
+inline constexpr size_t kPastTerms = 32;
 inline constexpr std::string_view kChainPrefix = "log/";
 
 /// One boot of a log node. Only that boot remembers what it acknowledged and what it fenced.
@@ -69,7 +70,11 @@ struct Chain {
   /// As in `View`, which is told sooner.
   Offset archived;
   std::vector<RecoveryOrder> orders;
-  MSGPACK_DEFINE(stream, version, claimed, owner, segments, settled, quorums, archived, orders)
+  /// What came just before `segments`: one for each of the last `kPastTerms` epochs, with no nodes.
+  /// They tell an old disk from one of another history.
+  std::vector<Segment> past;
+  MSGPACK_DEFINE(stream, version, claimed, owner, segments, settled, quorums, archived, orders,
+                 past)
 
   bool newer_than(const Chain& other) const;
   Epoch open_epoch() const { return segments.empty() ? Epoch{} : segments.back().epoch; }

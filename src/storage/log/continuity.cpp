@@ -1,6 +1,7 @@
 #include "storage/log/continuity.hpp"
 
 #include "base/planted.hpp"
+#include "storage/log/boots.hpp"
 
 namespace halvard::log {
 namespace {
@@ -15,7 +16,7 @@ ContinuityCheck::ContinuityCheck(Env& env, std::vector<Address> nodes,
                                  std::function<void(Continuity)> done)
     : env_(env),
       nodes_(std::move(nodes)),
-      testimony_{saved_views(notes)},
+      testimony_{saved_views(notes), saved_boots(notes)},
       found_{.unproven = !testimony_.views.empty(), .notes = std::move(notes)},
       done_(std::move(done)) {
   for (const auto& [stream, view] : testimony_.views) unchecked_.push_back(stream);

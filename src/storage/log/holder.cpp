@@ -6,6 +6,7 @@
 #include "formats/log_slicing.hpp"
 #include "model/shares/stripe_names.hpp"
 #include "runtime/durations.hpp"
+#include "storage/log/boots.hpp"
 
 namespace halvard::log {
 namespace {
@@ -22,6 +23,7 @@ bool writer_is_current(const Chain& chain, const Append& request) {
 
 Holder::Holder(Env& env, store::Store& store, std::function<void(const View&)> on_advance)
     : env_(env), store_(store), on_advance_(std::move(on_advance)), boot_(env.random() | 1) {
+  note_boot(store_, boot_);
   for (const auto& [name, view] : saved_views(store_.notes())) {
     Replica& replica = open(name).replica;
     replica.view = view;

@@ -10,6 +10,7 @@
 #include "formats/log_slicing.hpp"
 #include "runtime/new_links.hpp"
 #include "storage/log/abandoned_streams.hpp"
+#include "storage/log/boots.hpp"
 #include "storage/log/placement.hpp"
 #include "storage/log/repair.hpp"
 #include "storage/log/testimony.hpp"
@@ -172,8 +173,8 @@ class Node final : public Role {
     return understood && accepted;
   }
 
-  Testimony testimony() const {
-    Testimony known;
+  Testimony testimony() {
+    Testimony known{.boots = saved_boots(holder_.store().notes())};
     for (const auto& [name, stream] : holder_.streams()) {
       if (stream.replica.view.chain.version != 0) known.views[name] = stream.replica.view;
     }

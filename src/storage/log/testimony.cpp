@@ -4,10 +4,13 @@
 #include <spdlog/spdlog.h>
 
 #include <algorithm>
+#include <functional>
 #include <ranges>
 
 namespace halvard::log {
 namespace {
+
+using Testimonies = std::map<Address, Testimony>;
 
 /// Whether a segment that a disk holds, committed up to `end`, fits beside a present one.
 bool fits(const Segment& saved, Offset end, const Segment& present, Offset present_end) {
@@ -16,6 +19,12 @@ bool fits(const Segment& saved, Offset end, const Segment& present, Offset prese
   }
   if (end <= saved.begin) return true;
   return saved.epoch < present.epoch ? end <= present.begin : present_end <= saved.begin;
+}
+
+/// The chain with its past put back among its segments.
+Chain with_past(Chain chain) {
+  chain.segments.insert(chain.segments.begin(), chain.past.begin(), chain.past.end());
+  return chain;
 }
 
 bool can_be_compared(const Chain& earlier, const Chain& later) {
@@ -31,10 +40,13 @@ bool share_a_boot(const Chain& one, const Chain& other) {
 }
 
 /// Whether any disk but that of `owner` shows that its chain is of the common history.
-bool is_vouched_for(const Chain& chain, const Address& owner,
-                    const std::map<Address, Testimony>& testimonies) {
+bool is_vouched_for(const Chain& chain, const Address& owner, const Testimonies& testimonies) {
   return std::ranges::any_of(testimonies, [&](const auto& witness) {
-    return witness.first != owner &&
+    if (witness.first == owner) return false;
+    const auto has_had = [&](const Member& member) {
+      return std::ranges::count(witness.second.boots, member.boot) > 0;
+    };
+    return std::ranges::any_of(chain.quorums | std::views::join, has_had) ||
            std::ranges::any_of(witness.second.views | std::views::values, [&](const View& view) {
              return share_a_boot(view.chain, chain) ||
                     (view.chain.stream == chain.stream && can_be_compared(view.chain, chain));
@@ -42,34 +54,65 @@ bool is_vouched_for(const Chain& chain, const Address& owner,
   });
 }
 
-/// Whether the disk of `node` speaks against a chain of `other` that is no older than its own.
-bool speaks_against(const Address& node, const Address& other,
-                    const std::map<Address, Testimony>& testimonies) {
-  const std::map<std::string, View>& theirs = testimonies.at(other).views;
-  return std::ranges::any_of(testimonies.at(node).views, [&](const auto& item) {
+/// Whether `test` holds for a view of one disk, and the other's chain of it that is no older.
+bool any_later_chain(const Testimony& one, const Testimony& other,
+                     const std::function<bool(const View&, const Chain&)>& test) {
+  return std::ranges::any_of(one.views, [&](const auto& item) {
     const auto& [stream, view] = item;
-    const auto found = theirs.find(stream);
-    if (found == theirs.end() || view.chain.newer_than(found->second.chain)) return false;
-    const Chain& later = found->second.chain;
-    // One member may have missed a chain, but not everybody.
-    const bool unheard_of = later.lists(node) && !can_be_compared(view.chain, later) &&
-                            !is_vouched_for(later, other, testimonies);
-    return unheard_of || !contradiction(view, later).empty();
+    const auto found = other.views.find(stream);
+    return found != other.views.end() && !view.chain.newer_than(found->second.chain) &&
+           test(view, found->second.chain);
   });
+}
+
+/// By node, those whose disks contradict its own.
+std::map<Address, std::set<Address>> find_conflicts(const Testimonies& testimonies) {
+  const auto contradicts = [](const View& view, const Chain& later) {
+    return !contradiction(view, later).empty();
+  };
+  std::map<Address, std::set<Address>> conflicts;
+  for (const auto& [node, testimony] : testimonies) {
+    conflicts[node];
+    for (const auto& [other, theirs] : testimonies) {
+      if (!any_later_chain(testimony, theirs, contradicts)) continue;
+      spdlog::debug("the disk of {} speaks against that of {}", node, other);
+      conflicts[node].insert(other);
+      conflicts[other].insert(node);
+    }
+  }
+  return conflicts;
+}
+
+/// A disk whose chain no other knows anything of, and the members that it lists. Either they are
+/// all old or it is from another history, so only an operator can choose.
+std::set<Address> find_doubt(const Testimonies& testimonies) {
+  for (const auto& [owner, theirs] : testimonies) {
+    std::set<Address> nodes{owner};
+    for (const auto& [node, testimony] : testimonies) {
+      const auto is_unheard_of = [&](const View& view, const Chain& later) {
+        return later.lists(node) && !can_be_compared(view.chain, later) &&
+               !is_vouched_for(later, owner, testimonies);
+      };
+      if (any_later_chain(testimony, theirs, is_unheard_of)) nodes.insert(node);
+    }
+    if (nodes.size() > 1) return nodes;
+  }
+  return {};
 }
 
 }  // namespace
 
 std::string contradiction(const View& saved, const Chain& present) {
-  const Chain& chain = saved.chain;
+  const Chain chain = with_past(saved.chain);
   if (chain.claimed > present.claimed || chain.open_epoch() > present.open_epoch() ||
       (chain.claimed == present.claimed && chain.owner != present.owner)) {
     return fmt::format("it knows of a writer of {} that this cluster never had", chain.stream);
   }
+  const Chain whole = with_past(present);
   for (const Segment& segment : chain.segments) {
     const Offset end = std::min(chain.end_of(segment), saved.committed);
-    for (const Segment& other : present.segments) {
-      if (fits(segment, end, other, present.end_of(other))) continue;
+    for (const Segment& other : whole.segments) {
+      if (fits(segment, end, other, whole.end_of(other))) continue;
       return fmt::format("it has other entries of {} than this cluster, from about entry {} on",
                          chain.stream, std::max(segment.begin, other.begin));
     }
@@ -77,17 +120,8 @@ std::string contradiction(const View& saved, const Chain& present) {
   return {};
 }
 
-Verdict weigh(const std::map<Address, Testimony>& testimonies) {
-  std::map<Address, std::set<Address>> conflicts;
-  for (const Address& node : testimonies | std::views::keys) {
-    conflicts[node];
-    for (const Address& other : testimonies | std::views::keys) {
-      if (!speaks_against(node, other, testimonies)) continue;
-      spdlog::debug("the disk of {} speaks against that of {}", node, other);
-      conflicts[node].insert(other);
-      conflicts[other].insert(node);
-    }
-  }
+Verdict weigh(std::map<Address, Testimony> testimonies) {
+  std::map<Address, std::set<Address>> conflicts = find_conflicts(testimonies);
   const auto count = [](const auto& item) { return item.second.size(); };
   while (!conflicts.empty()) {
     const auto [worst, against] = *std::ranges::max_element(conflicts, {}, count);
@@ -97,10 +131,12 @@ Verdict weigh(const std::map<Address, Testimony>& testimonies) {
     }
     for (const Address& other : against) conflicts[other].erase(worst);
     conflicts.erase(worst);
+    testimonies.erase(worst);
   }
-  Verdict verdict;
-  for (const Address& node : conflicts | std::views::keys) {
-    for (const auto& [stream, view] : testimonies.at(node).views) verdict.views[stream].merge(view);
+  Verdict verdict{.rivals = find_doubt(testimonies)};
+  if (!verdict.rivals.empty()) return verdict;
+  for (const Testimony& testimony : testimonies | std::views::values) {
+    for (const auto& [stream, view] : testimony.views) verdict.views[stream].merge(view);
   }
   return verdict;
 }

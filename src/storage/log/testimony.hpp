@@ -22,7 +22,8 @@ struct Testimony {
   static constexpr MessageType kType = 0x0141;
   /// By stream.
   std::map<std::string, View> views;
-  MSGPACK_DEFINE(views)
+  std::vector<uint64_t> boots;
+  MSGPACK_DEFINE(views, boots)
 };
 
 /// How a view that was saved on a disk contradicts the stream's present chain. Empty if it does
@@ -32,11 +33,12 @@ std::string contradiction(const View& saved, const Chain& present);
 struct Verdict {
   /// By stream, the newest view on the disks that agree.
   std::map<std::string, View> views;
-  /// Disks that conflict, and of which none is outvoted. If there are any, there are no `views`.
+  /// Disks that conflict with none outvoted, or that cannot be compared. If there are any, there
+  /// are no `views`.
   std::set<Address> rivals;
 };
 
 /// Weighs every log node's testimony. Every node that hears the same comes to the same.
-Verdict weigh(const std::map<Address, Testimony>& testimonies);
+Verdict weigh(std::map<Address, Testimony> testimonies);
 
 }  // namespace halvard::log
