@@ -13,6 +13,10 @@ void ChangingHosts::plan(World& world, log::Roster& roster) {
     roster.ring.push_back(node);
   }
   roster.racks = roster.machines;
+  follow(roster);
+}
+
+void ChangingHosts::follow(log::Roster& roster) {
   latest_->roster = roster;
   roster.newer = std::bind_front(&ChangingHosts::after, latest_, 0);
 }

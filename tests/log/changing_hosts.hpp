@@ -13,6 +13,8 @@ class ChangingHosts {
  public:
   /// The first three nodes get a machine each, and every other may share one.
   void plan(World& world, log::Roster& roster);
+  /// For a roster that is planned already.
+  void follow(log::Roster& roster);
   /// Drains a node or gives it work again. False if that would leave under three machines at work.
   bool toggle(size_t node);
 

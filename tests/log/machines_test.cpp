@@ -4,6 +4,7 @@
 
 #include <set>
 
+#include "log/changing_hosts.hpp"
 #include "log/fixture.hpp"
 #include "storage/log/placement.hpp"
 
@@ -42,6 +43,43 @@ TEST_F(SuccessorTest, AWriterThatReachesOneMachineDisplacesNobody) {
   world.run_for(5s);
   ASSERT_FALSE(writer.fenced);
   write(writer, 1);
+}
+
+/// Four machines, whose log nodes can be drained.
+class DrainTest : protected sim::ChangingHosts, public LogTest {
+ protected:
+  DrainTest()
+      : LogTest(4, {}, [this](Roster& roster) {
+          roster.ring = roster.racks = roster.machines = {0, 1, 2, 3};
+          follow(roster);
+        }) {}
+
+  size_t member(size_t place) {
+    return number_of(preferred_nodes(logs.roster(), kStream)[place]).value_or(0);
+  }
+};
+
+TEST_F(DrainTest, AStreamWithNoWriterNeedsNoDrainedNodeAfterAPowerLoss) {
+  write(open_writer("a"), 5);
+  world.run_for(1s);
+  world.kill("a");
+  ASSERT_TRUE(toggle(member(0)));
+  time_until([&] { return logs.report(member(0)).metrics.at("log_streams_placed") == 0; });
+  world.kill(logs.address(member(0)));
+  world.run_for(1s);
+  for (const size_t place : {1, 2, 3}) world.kill(logs.address(member(place)), true);
+  for (const size_t place : {1, 2, 3}) world.restart(logs.address(member(place)));
+  EXPECT_EQ(open_writer("b").opened_at, Offset{5});
+}
+
+TEST_F(DrainTest, AnIdleWriterThatNeedsTheDrainedNodeKeepsItsStream) {
+  ASSERT_TRUE(toggle(member(0)));
+  world.cut("a", logs.address(member(1)));
+  TestWriter& writer = open_writer("a");
+  write(writer, 5);
+  world.run_for(20s);
+  EXPECT_TRUE(saved_chain().lists(logs.address(member(0))));
+  EXPECT_FALSE(writer.fenced);
 }
 
 size_t racks_of(const Segment& segment) {

@@ -3,6 +3,7 @@
 #include <spdlog/spdlog.h>
 
 #include <algorithm>
+#include <ranges>
 
 #include "storage/log/membership.hpp"
 #include "storage/log/writer.hpp"
@@ -44,10 +45,13 @@ bool AbandonedStreams::outlived(const Chain& chain) const {
 
 bool AbandonedStreams::renewable(const Chain& chain) const {
   if (!chain.lists(env().address())) return false;
-  const size_t members = chain.quorums.back().size();
-  return outlived(chain) ||
-         (members < kCopies &&
-          best_quorum(peers(), peers().preferred(chain.stream)).size() > members);
+  if (outlived(chain)) return true;
+  const auto worth = [this](const Quorum& quorum) {
+    return std::pair(quorum.size(), lasting_members(peers().roster(), quorum));
+  };
+  const auto least = std::ranges::min(chain.quorums | std::views::transform(worth));
+  return least < std::pair(kCopies, kCopies) &&
+         worth(best_quorum(peers(), peers().preferred(chain.stream))) > least;
 }
 
 void AbandonedStreams::on_reply(Peer& peer, Reply reply) {

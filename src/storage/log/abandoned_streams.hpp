@@ -14,8 +14,9 @@ namespace halvard::log {
 /// have acknowledged, or half a takeover. Readers would not see those entries until the next writer
 /// came, and none may ever come. So a log node takes such a stream over, and lets it go again.
 ///
-/// It does the same for a quorum that is short of a member, or names a boot that has ended. Only a
-/// writer renews it, and until then the loss of one more node would leave the stream's end unknown.
+/// It does the same for a quorum that is short of a member, or names a drained node or a boot that
+/// has ended. Only a writer renews it, and until then the loss of one more node could leave the
+/// stream's end unknown.
 class AbandonedStreams final : Peers::Listener {
  public:
   AbandonedStreams(Peers& peers, Holder& holder);

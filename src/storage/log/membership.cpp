@@ -36,6 +36,11 @@ Quorum best_quorum(Peers& peers, std::vector<Address> preferred, const std::set<
   return quorum;
 }
 
+size_t lasting_members(const Roster& roster, const Quorum& quorum) {
+  return static_cast<size_t>(std::ranges::count_if(
+      quorum, [&](const Member& member) { return !is_retired(roster, member.address); }));
+}
+
 std::vector<Address> nodes_for(const Roster& roster, const Quorum& quorum,
                                const std::vector<Address>& others) {
   std::vector<Address> nodes;

@@ -15,6 +15,9 @@ namespace halvard::log {
 Quorum best_quorum(Peers& peers, std::vector<Address> preferred,
                    const std::set<Address>& late = {});
 
+/// How many of its members are not drained.
+size_t lasting_members(const Roster& roster, const Quorum& quorum);
+
 /// Where the copies of what `quorum` commits belong: its members, made up to three from `others`.
 std::vector<Address> nodes_for(const Roster& roster, const Quorum& quorum,
                                const std::vector<Address>& others);

@@ -41,10 +41,7 @@ class Node final : public Role {
     for (const auto& [name, stream] : holder_.streams()) {
       if (stream.replica.view.chain.version == 0) continue;
       report.parts.push_back(report_on(stream.replica));
-      placed +=
-          std::ranges::any_of(stream.replica.view.chain.segments, [&](const Segment& segment) {
-            return std::ranges::count(segment.nodes, env_.address()) > 0;
-          });
+      placed += std::ranges::count(stream.replica.view.chain.nodes(), env_.address());
       without_quorum += repair_.lacks_quorum(stream.replica.view.chain) ? 1 : 0;
       missing += repair_.missing_entries(name);
       outlived += abandoned_streams_.outlived(stream.replica.view.chain) ? 1 : 0;

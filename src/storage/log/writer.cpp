@@ -124,7 +124,8 @@ class ChainWriter final : public Writer, Peers::Listener {
     // The log nodes take over a stream that is unfinished and whose owner is silent. They may
     // know of this writer's claim before it does.
     const bool unfinished = !replicator_ || replicator_->uncommitted_bytes() > 0 ||
-                            editor_.busy() || replicator_->quorum().size() < kCopies;
+                            editor_.busy() ||
+                            lasting_members(peers().roster(), replicator_->quorum()) < kCopies;
     if (unfinished && ticks_ % kTicksPerSignOfLife == 0) {
       peers().broadcast(chain(), Learn{editor_.view(), id()});
     }
