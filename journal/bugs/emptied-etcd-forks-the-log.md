@@ -15,9 +15,9 @@ answers the same question, until all have spoken. All then come to one verdict: 
 others than their opponents do are left out, and the newest chain of the rest is put back. The usual check
 follows. A tie waits for an operator.
 
-Two disks conflict if one contradicts the other. They also do if the newer chain lists the other node as a
-member, and no other disk has a segment or a boot in common with it. Without this an undone future passes for
-a continuation as soon as its early segments are archived.
+Two disks conflict if one contradicts the other. At first they also did if the newer chain listed the other node
+as a member, and no other disk had a segment or a boot in common with it, lest an undone future pass for a
+continuation as soon as its early segments were archived.
 
 A node with no chain at all waits in the same way while etcd has none. The first version let it start, and a
 review found that two such nodes, on new disks or among many, let a writer begin each stream afresh. The full
@@ -29,8 +29,7 @@ have moved to three other nodes.
 
 At first one member with no segment in common was enough for a conflict. The simulation, once it emptied etcd,
 stalled on that in 20 of 2,500 seeds. In another, an old disk and a member that had just died outvoted the only
-good disk, and three entries were lost. It can still happen if that member had also just restarted, and had
-saved no chain with its new boot. Chains would have to remember their trimmed writers, which was not built.
+good disk, and three entries were lost. The rest of that kind is in `old-disks-outvote-the-last-entries`.
 
 **Cost** After etcd is emptied no log node starts until all log nodes answer, if need be on empty disks. The
 same goes for a cluster's very first start, which empty disks cannot tell from that. An empty disk now needs

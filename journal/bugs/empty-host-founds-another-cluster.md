@@ -1,27 +1,25 @@
-# An empty host that started first took itself for another cluster
+# An empty host that started first went by its own guesses
 
-**Found by** Independent test of the operator's procedures, by a model.
+**Found by** Independent tests of the operator's procedures, by models (`empty-host-founds-another-cluster`,
+`empty-host-reshuffles-disks`, `empty-host-first-after-an-edit`).
 
-**How it showed** After the credentials had once been replaced, a host with a new disk started before the
-others, and was refused by them for good.
+**How it showed** A host with a new disk started before the others. After new credentials, or after an edit of a
+description, they refused it for good. After a list of hosts had been reordered, they took its places: every log node and
+archiver started empty on another host, the runs were gone, and the status was clean.
 
-**Cause** With nobody to ask, a host takes its identity from the credentials. The cluster had kept that of its
-first ones.
+**Cause** With nobody to ask, a host took the identity, the places and the first descriptions from its own files, and
+acted on them.
 
-**Fix** A host that begins empty notes that it has guessed, until it stores something or hears the same from a
-host that is sure. Meanwhile it takes the identity of a host that is sure of another. Its processes restart,
-and label their disks anew.
+**Fix** Such a host runs only its gateways, and no host goes by its record. It starts the rest once a host that knows has
+answered, from that host's record and descriptions. A new cluster is founded by the host of the first etcd member, when all
+hosts of etcd and the log have answered that they are empty too. A first start needed those hosts already.
 
-**On the way** The first version took every host without stored data for a guesser. One that has no disks then
-followed any stranger, for good. And the guesser's etcd member could join the others first, which counted as
-storing: it now asks again whose they are before it joins.
+**On the way** At first the host ran everything, and changed its identity unless it had stored something. That lost a race
+whenever the others started together: etcd serves anybody who has the credentials, so its log node stored their chains before
+`halvard up` had asked them. Holding back just the log node would have left the places and descriptions wrong. Before that, every host
+without stored data was taken for a guesser, and one that has no disks followed any stranger.
 
-**Cost** One more file and field. An empty host that meets only a stranger follows it.
+**Cost** A first start takes a round or two of questions longer. An empty host that meets only a stranger follows it. If hosts are
+founded with descriptions that are edits of each other, the founder's is the first, and the status names the others'.
 
-**Still open** On a very busy machine, the empty host often keeps its guess when the other two start together.
-The cause was not found. By reading, its etcd member or log node may store something before `halvard up` has
-asked the others. No fix was tried. The first test below now starts the others in turn, and
-`test_an_empty_first_host_joins_though_the_others_start_together` keeps the race, and may fail.
-
-**Test** `test_an_empty_host_that_starts_first_after_new_credentials_joins` and
-`test_a_host_with_another_description_or_data_or_a_twin_is_kept_out`.
+**Test** The three `test_an_empty_host_that_starts_first_...` in `tests/cluster/test_stale_hosts.py`.

@@ -9,7 +9,7 @@ to work, so `reload --all` waited for ever.
 none could without an ingest.
 
 **Fix.** It fetches the one that most of the cluster's hosts have, whenever its own file is an edit of that.
-One host's word counts only if it has the whole log, since at a founding the first to start may be the wrong one.
+Hosts that are still empty themselves have no say.
 
 **Cost.** Hosts' records lose the digest of the applied file.
 

@@ -8,8 +8,8 @@ doubles of its successor's processes, and `status` did not name it. No loss was 
 **Cause.** `halvard up` asked whether it had been replaced only before its start, when nobody answered.
 
 **Fix.** It also judges by the first answer that it gets from each host later, until it is reloaded. It then
-ends its processes and exits.
+ends its processes. It used to exit too: see `repaired-host-cannot-return`.
 
 **Cost.** The doubles run until its turn of questions, one host every 2 s, reaches a host that is up.
 
-**Test.** `test_a_replaced_host_that_starts_before_the_others_ends`.
+**Test.** `test_a_replaced_host_that_starts_before_the_others_ends_its_processes`.

@@ -55,5 +55,23 @@ TEST(Places, ANewHostFollowsTheLargestClusterAndTheRecordThatFitsItsFile) {
   EXPECT_THAT(chosen.places.at("log"), ElementsAre("d", "b", "c"));
 }
 
+TEST(AgreedPlaces, OnlyAFileThatReturnsToAHostOrToTheSamePlacesTakesAChangeBack) {
+  const Places before{{"log", {"a", "b", "c"}}};
+  const Places after{{"log", {"a", "b", "old"}}};
+  EXPECT_TRUE(takes_back(with_logs_on({"a", "b", "c"}), before, after));
+  EXPECT_TRUE(takes_back(with_logs_on({"a", "b", "c", "d"}, 4), before, after));
+  EXPECT_FALSE(takes_back(with_logs_on({"a", "b", "old"}), before, after));
+  EXPECT_FALSE(takes_back(with_logs_on({"a", "d", "old"}), before, after));
+}
+
+TEST(AgreedPlaces, AChangeNeedsMostOfTheEarlierHostsOrAllThePresent) {
+  const Places six{{"log", {"a", "b", "c", "d", "e", "f"}}};
+  const Places three{{"log", {"a", "b", "c", "a", "b", "c"}}};
+  EXPECT_FALSE(is_agreed(six, three, {"a", "b"}));
+  EXPECT_TRUE(is_agreed(six, three, {"a", "b", "c"}));
+  EXPECT_TRUE(is_agreed(three, six, {"a", "b"}));
+  EXPECT_FALSE(is_agreed(three, six, {"a", "d", "e", "f"}));
+}
+
 }  // namespace
 }  // namespace halvard::cluster

@@ -59,6 +59,20 @@ def test_another_clusters_directories_are_left_alone_and_the_rest_carries_on(sta
     cluster.check_run(1, generator.ledger())
 
 
+def test_clusters_on_the_same_credentials_tell_their_disks_apart(start_cluster, tmp_path):
+    shared = f'[cluster]\ncredentials = "{tmp_path}/credentials"\n{SMALL}'
+    (tmp_path / "facility.toml").write_text(shared)
+    halvard("init", tmp_path / "facility.toml")
+    other, cluster = start_cluster(text=shared), start_cluster(text=shared)
+    other.stop()
+    put_in_place(cluster, "archiver-0", other.data / "archiver-0")
+    assert "of another cluster" in objection(cluster, "archiver-0")
+
+    # A host's own label can be told from its disks'.
+    (other.data / "identity").write_text("damaged")
+    other.start().wait_for_health()
+
+
 def test_a_log_disk_from_a_history_that_a_restore_undid_is_left_alone(cluster):
     first = cluster.generate(0.5)
     cluster.stop()
@@ -126,8 +140,10 @@ def test_removing_and_inserting_hosts_moves_no_other_disk(loopback_hosts):
     others = [{"pid": up.pid} for up in (cluster.up, *(hosts.ups[n] for n in (2, 3, 4)))]
     with cluster.paused(*others):
         hosts.ups[5] = hosts.start(5)
-        wait_for((hosts.data(5) / "log-0").exists, "the new host to guess")
-    wait_for(lambda: "taking the places" in hosts.ups[5].errors(), "the new host to learn better")
+        wait_for(lambda: hosts.ups[5].lines, "the new host to guess")
+        assert (hosts.data(5) / "guessing").exists()
+    wait_for(lambda: not (hosts.data(5) / "guessing").exists(), "the new host to learn better")
+    assert not (hosts.data(5) / "log-0").exists()
     cluster.run("reload", "--all", "--cluster", cluster.config)
     hosts.says("Nothing is wrong")
     assert {name: on for name, (on, _) in hosts.places().items()} == {
@@ -182,6 +198,8 @@ def test_a_host_with_another_description_or_data_or_a_twin_is_kept_out(loopback_
     stranger = hosts.start(1, other / "facility.toml", other / "data")
     wait_for(lambda: stranger.lines, "the other cluster's host")
     stranger.stop()
+    # As if the other hosts of that cluster had started too.
+    (other / "data" / "guessing").unlink()
     hosts.ups[1] = hosts.start(1, data=other / "data")
     hosts.says(f"{hosts.stem}1 has another cluster's data directory")
     assert cluster.process(name="log-0", state="refusing")

@@ -4,6 +4,8 @@ import contextlib
 import shutil
 import signal
 
+import psutil
+import pytest
 from harness import wait_for
 from harness.open_bugs import expect, open_bug
 
@@ -20,6 +22,11 @@ def comes_true(condition):
     with contextlib.suppress(AssertionError):
         return wait_for(condition, "what an open bug may prevent")
     return False
+
+
+def runs_nothing(up):
+    assert up.running()
+    return not psutil.Process(up.pid).children()
 
 
 def test_a_new_etcd_member_waits_for_the_other_hosts_to_change_their_files(loopback_hosts):
@@ -58,15 +65,17 @@ def test_a_replaced_host_does_not_start_again_with_its_old_file(loopback_hosts):
     cluster.run("reload", "--all", "--cluster", cluster.config)
 
     stray = hosts.start(3, old_file)
-    wait_for(lambda: stray.lines or not stray.running(), "the old host to start or end")
+    wait_for(lambda: stray.lines, "the old host to start")
     assert "other hosts have replaced" in stray.errors()
+    assert runs_nothing(stray)
+    stray.stop()
 
     hosts.describe([1, 2, 4, 3])
     again = hosts.start(3)
     wait_for(lambda: again.lines, "the old host to start with a new file")
 
 
-def test_a_replaced_host_that_starts_before_the_others_ends(loopback_hosts):
+def test_a_replaced_host_that_starts_before_the_others_ends_its_processes(loopback_hosts):
     hosts, cluster = loopback_hosts, loopback_hosts.cluster
     hosts.describe([1, 2, 3])
     old_file = shutil.copy(cluster.config, cluster.directory / "old.toml")
@@ -82,8 +91,49 @@ def test_a_replaced_host_that_starts_before_the_others_ends(loopback_hosts):
     stray = hosts.start(3, old_file)
     wait_for(lambda: stray.lines, "the old host to start")
     hosts.start(1)
-    wait_for(lambda: not stray.running(), "the old host to end")
+    wait_for(lambda: runs_nothing(stray), "the old host's processes to end")
     assert "other hosts have replaced" in stray.errors()
+
+
+def test_a_repaired_host_is_put_back_with_the_directory_that_it_had(loopback_hosts):
+    hosts, cluster = loopback_hosts, loopback_hosts.cluster
+    hosts.describe_as_one_list([1, 2, 9, 4])
+    hosts.start_all(1, 2, 4)
+    hosts.says("Nothing is wrong")
+    hosts.ups[4].stop()
+    hosts.describe_as_one_list([1, 2, 9])
+    cluster.run("reload", "--all", "--cluster", cluster.config)
+    hosts.says("Nothing is wrong")
+
+    hosts.describe_as_one_list([1, 2, 9, 4])
+    hosts.ups[4] = hosts.start(4)
+    wait_for(lambda: hosts.ups[4].lines or not hosts.ups[4].running(), "the repaired host")
+    cluster.run("reload", "--all", "--cluster", cluster.config)
+    hosts.says("Nothing is wrong")
+    assert 4 in {on for on, _ in hosts.places().values()}
+
+
+@pytest.mark.parametrize("emptied", [False, True])
+def test_a_start_with_a_stale_file_moves_no_other_hosts_disk(loopback_hosts, emptied):
+    hosts, cluster = loopback_hosts, loopback_hosts.cluster
+    hosts.describe_as_one_list([9, 1, 2])
+    stale = cluster.config.read_text()
+    hosts.describe_as_one_list([9, 1, 2, 4])
+    hosts.start_all(1, 2, 4)
+    hosts.says("Nothing is wrong")
+    before = {name: on for name, (on, _) in hosts.places().items()}
+
+    hosts.ups[2].stop()
+    if emptied:
+        shutil.rmtree(hosts.data(2))
+    own_file = cluster.directory / "own.toml"
+    own_file.write_text(stale)
+    hosts.ups[2] = hosts.start(2, own_file)
+    hosts.says("other hosts for some processes")
+    shutil.copy(cluster.config, own_file)
+    cluster.run("reload", "--all", "--cluster", cluster.config)
+    hosts.says("Nothing is wrong")
+    assert {name: on for name, (on, _) in hosts.places().items()} == before
 
 
 def test_two_hosts_with_etcd_members_are_drained_at_once(loopback_hosts):
@@ -182,8 +232,8 @@ def test_a_reload_reaches_the_hosts_after_one_that_is_down(loopback_hosts):
     assert f"not reloaded: {hosts.stem}1" in reload.stderr
 
 
-def start_only_an_empty_host_after_new_credentials(hosts):
-    cluster = hosts.cluster
+def test_an_empty_host_that_starts_first_after_new_credentials_joins(loopback_hosts):
+    hosts, cluster = loopback_hosts, loopback_hosts.cluster
     hosts.describe_as_one_list([1, 2, 9])
     hosts.start_all(1, 2)
     hosts.says("Nothing is wrong")
@@ -194,23 +244,44 @@ def start_only_an_empty_host_after_new_credentials(hosts):
     hosts.describe_as_one_list([1, 2, 9])
     hosts.ups[2] = hosts.start(2)
     wait_for(lambda: hosts.ups[2].lines, "the empty host")
-    return lambda: "joining the other hosts' cluster" in hosts.ups[2].errors()
-
-
-def test_an_empty_host_that_starts_first_after_new_credentials_joins(loopback_hosts):
-    hosts = loopback_hosts
-    has_joined = start_only_an_empty_host_after_new_credentials(hosts)
-    hosts.ups[1] = hosts.start(1)
-    wait_for(has_joined, "the empty host to join")
-    hosts.start_all()
+    hosts.start_all(1)
     hosts.says("Nothing is wrong")
+    assert "joining the other hosts' cluster" in hosts.ups[2].errors()
 
 
-@open_bug("empty-host-founds-another-cluster", race=True)
-def test_an_empty_first_host_joins_though_the_others_start_together(loopback_hosts):
-    hosts = loopback_hosts
-    has_joined = start_only_an_empty_host_after_new_credentials(hosts)
-    hosts.ups[1] = hosts.start(1)
-    hosts.cluster.start("--host", f"{hosts.stem}9")
-    expect(comes_true(has_joined), "the empty host gives up its guess")
+def start_emptied_host_first(hosts, number):
+    for up in (hosts.cluster.up, *hosts.ups.values()):
+        up.stop()
+    shutil.rmtree(hosts.data(number))
+    hosts.ups[number] = hosts.start(number)
+    wait_for(lambda: hosts.ups[number].lines, "the empty host")
+    hosts.start_all(*(other for other in hosts.ups if other != number))
+
+
+def test_an_empty_host_that_starts_first_moves_no_disk(loopback_hosts):
+    hosts, cluster = loopback_hosts, loopback_hosts.cluster
+    hosts.describe([1, 2, 3], fronts=[9, 4])
+    hosts.start_all(1, 2, 3, 4)
+    ledger = cluster.generate(0.5)
+    before = {name: on for name, (on, _) in hosts.places().items()}
+    hosts.describe([3, 1, 2], fronts=[9, 4])
+    cluster.run("reload", "--all", "--cluster", cluster.config)
+    start_emptied_host_first(hosts, 4)
     hosts.says("Nothing is wrong")
+    assert {name: on for name, (on, _) in hosts.places().items()} == before
+    cluster.check_run(1, ledger)
+
+
+def test_an_empty_host_that_starts_first_takes_the_first_description(loopback_hosts):
+    hosts, cluster = loopback_hosts, loopback_hosts.cluster
+    hosts.describe_as_one_list([1, 2, 9])
+    hosts.start_all(1, 2)
+    hosts.says("Nothing is wrong")
+    first = cluster.config.read_text()
+    cluster.config.write_text(first.replace("distance = 1 ", "distance = 2 "))
+    assert cluster.config.read_text() != first
+    cluster.run("reload", "--all", "--cluster", cluster.config)
+    start_emptied_host_first(hosts, 1)
+    hosts.says("Nothing is wrong")
+    kept = {(hosts.data(n) / "instruments" / "small.toml").read_text() for n in (1, 2)}
+    assert len(kept) == 1

@@ -17,7 +17,7 @@ Cluster read_client_file(const toml::table& table, const std::filesystem::path& 
 /// Writes `cluster.file`, for its owner's eyes only. `description` is the parsed facility file.
 void write_client_file(const Cluster& cluster, toml::table description);
 
-/// The identity that a cluster takes when it has none. Its hosts need not ask each other for it.
+/// The identity of a cluster that a release founded on these credentials.
 uint64_t first_identity(const shell::Credentials& credentials);
 
 }  // namespace halvard::cluster

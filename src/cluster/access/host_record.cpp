@@ -4,15 +4,39 @@
 #include <random>
 #include <ranges>
 
+#include "base/error.hpp"
 #include "cluster/access/label.hpp"
+#include "platform/files.hpp"
 
 namespace halvard::cluster {
+namespace {
+
+std::filesystem::path agreed_places_file(const Cluster& cluster) {
+  return cluster.data / "agreed-places";
+}
+
+std::optional<AgreedPlaces> read_agreed_places(const Cluster& cluster) {
+  try {
+    return decode<AgreedPlaces>(Bytes::copy_of(shell::read_file(agreed_places_file(cluster))));
+  } catch (const Error&) {
+    return std::nullopt;
+  }
+}
+
+}  // namespace
+
+void note_agreed_places(const Cluster& cluster, const std::optional<AgreedPlaces>& agreed) {
+  if (agreed) return shell::write_private_file(agreed_places_file(cluster), encode(*agreed).text());
+  std::error_code absent;
+  std::filesystem::remove(agreed_places_file(cluster), absent);
+}
 
 HostRecord record_of(const Cluster& cluster) {
   return {.cluster = cluster.identity,
           .places = places_of(cluster.facility),
           .changes = read_label(cluster.data).value_or(Label()).serial,
-          .descriptions = cluster.descriptions};
+          .descriptions = cluster.descriptions,
+          .agreed = read_agreed_places(cluster)};
 }
 
 bool supersedes(const HostRecord& record, const HostRecord& other, const Facility& facility) {
@@ -30,6 +54,7 @@ std::optional<HostRecord> prevailing(const HostRecords& records, const Facility&
   };
   if (records.empty()) return std::nullopt;
   return std::ranges::max(all, [&](const HostRecord& a, const HostRecord& b) {
+    if (a.guessed != b.guessed) return a.guessed;
     return a.cluster != b.cluster ? followers(a) < followers(b) : supersedes(b, a, facility);
   });
 }

@@ -8,7 +8,7 @@
 #include <memory>
 
 #include "cluster/access/cluster.hpp"
-#include "cluster/placement/places.hpp"
+#include "cluster/placement/agreed_places.hpp"
 #include "platform/real_env.hpp"
 
 namespace halvard::cluster {
@@ -27,10 +27,12 @@ struct HostRecord {
   Places places;
   /// How often `places` has changed.
   uint64_t changes = 0;
-  /// Whether it began empty, and has yet to store anything or to hear from a host that has.
+  /// Whether it began empty, and has only its facility file to go by.
   bool guessed = false;
   std::map<std::string, uint64_t> descriptions;
-  MSGPACK_DEFINE(cluster, places, changes, descriptions, guessed)
+  /// If a file has changed `places`, and too few hosts are known to have done the same.
+  std::optional<AgreedPlaces> agreed;
+  MSGPACK_DEFINE(cluster, places, changes, descriptions, guessed, agreed)
 };
 
 inline constexpr Duration kHostAnswerLimit = 1s;
@@ -43,11 +45,15 @@ using HostRecords = std::map<std::string, HostRecord>;
 /// That of the host whose `client.toml` this is.
 HostRecord record_of(const Cluster& cluster);
 
+/// Sets the `agreed` of this host's record. Throws `Error`.
+void note_agreed_places(const Cluster& cluster, const std::optional<AgreedPlaces>& agreed);
+
 /// Whether `record` is the better one to place a facility's processes by: it fits the file and the
 /// other does not, or else it has seen more changes.
 bool supersedes(const HostRecord& record, const HostRecord& other, const Facility& facility);
 
 /// What a host that has no record of its own takes: the best of the cluster that most belong to.
+/// A guess counts only if all are.
 std::optional<HostRecord> prevailing(const HostRecords& records, const Facility& facility);
 
 /// Calls back with the answers that came within `limit`. Dropping the result cancels it.

@@ -122,7 +122,8 @@ int show_status(const cluster::Cluster& cluster, const Options& options) {
   const Duration limit = 1s + processes.size() * 500us;
   const cluster::Survey survey = cluster::survey(env, cluster, std::move(processes), limit);
   if (std::ranges::none_of(survey.processes,
-                           [](const Finding& one) { return one.pid.has_value(); })) {
+                           [](const Finding& one) { return one.pid.has_value(); }) &&
+      std::ranges::none_of(survey.supervisors, &Finding::answered)) {
     throw Error(
         "no process of the cluster of {} is running or can be reached; `halvard up` starts it",
         cluster.file.string());

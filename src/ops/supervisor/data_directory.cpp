@@ -17,12 +17,9 @@
 #include "model/instrument/kept_tables.hpp"
 #include "model/instrument/strict_table.hpp"
 #include "ops/supervisor/first_descriptions.hpp"
-#include "ops/supervisor/host_drain.hpp"
+#include "ops/supervisor/guessing.hpp"
 #include "platform/files.hpp"
 #include "platform/sockets.hpp"
-#include "storage/log/chain.hpp"
-#include "storage/store/journal_file.hpp"
-#include "storage/store/record.hpp"
 
 namespace halvard::cluster {
 namespace {
@@ -149,54 +146,49 @@ void fetch_first_descriptions(const Cluster& cluster, const toml::table& facilit
   for (const toml::node& node : *facility["instrument"].as_array()) {
     const std::string name = (*node.as_table())["name"].value_or("");
     if (!keeps_description(cluster.data, name))
-      fetch_first_description(cluster, *node.as_table(), others());
+      fetch_first_description(cluster, *node.as_table(), without_guesses(others()));
   }
-}
-
-fs::path guess_marker(const Cluster& cluster) {
-  return cluster.data / "guessed";
 }
 
 /// The record that this start carries on from: the directory's own, or else the other hosts'.
 HostRecord find_basis(const Cluster& cluster, const std::optional<Cluster>& earlier,
-                      const std::function<const HostRecords&()>& others) {
-  if (earlier) return record_of(*earlier);
-  shell::write_private_file(guess_marker(cluster), "");
-  HostRecord founding{.cluster = first_identity(cluster.credentials),
-                      .places = places_of(cluster.facility)};
-  return prevailing(others(), cluster.facility).value_or(std::move(founding));
-}
-
-bool has_stored(const Cluster& cluster, const Process& process) {
-  if (std::ranges::count(kRolesWithDisks, process.role) == 0) return false;
-  const fs::path directory = cluster.data_of(process.address());
-  try {
-    if (!fs::exists(directory)) return false;
-    if (process.role == "etcd") return fs::exists(directory / "member");
-    if (process.role == "archiver") return has_archived_entries(directory);
-    const auto notes =
-        store::load_value<store::Notes>(*store::local_file_system(), directory / store::kNotesFile);
-    return notes && !log::saved_views(*notes).empty();
-  } catch (const std::runtime_error&) {
-    return true;
-  }
+                      uint64_t identity, const HostRecords& others) {
+  HostRecord own = earlier ? record_of(*earlier) : HostRecord{.places = places_of(cluster.facility)};
+  own.cluster = identity;
+  return prevailing(others, cluster.facility).value_or(own);
 }
 
 /// Writes the host's label and its `client.toml`, which then says where each process is.
 Cluster put_in_force(Cluster cluster, toml::table description, const HostRecord& basis) {
   keep_places(cluster.facility, basis.places);
   const Places places = places_of(cluster.facility);
+  if (basis.agreed) note_agreed_places(cluster, basis.agreed);
   // The label comes first, since processes read it again when the file changes.
   write_label(cluster.data,
               {basis.cluster, cluster.host, basis.changes + (places == basis.places ? 0 : 1)});
   write_client_file(cluster, std::move(description));
+  if (!basis.agreed) note_agreed_places(cluster, std::nullopt);
   return load_cluster(cluster.file);
+}
+
+/// What a file is applied to. A change that was this host's alone must leave no trace once it is
+/// taken back, or the others would take it for theirs, and abandon the disks that it had moved.
+HostRecord basis_for_file(const Facility& facility, HostRecord record) {
+  if (record.agreed && takes_back(facility, record.agreed->places, record.places)) {
+    record.places = record.agreed->places;
+    record.changes = record.agreed->changes;
+    record.agreed.reset();
+  }
+  if (!record.agreed && !places_fit(facility, record.places))
+    record.agreed = AgreedPlaces{record.places, record.changes};
+  return record;
 }
 
 }  // namespace
 
 PreparedDirectory prepare_data_directory(const fs::path& facility_file, const fs::path& data,
-                                         const std::string& host) {
+                                         const std::string& host,
+                                         std::optional<HostRecords> records) {
   toml::table description = parse_toml_file(facility_file);
   Cluster cluster{.file = data / kClientFile, .facility = load_facility(description), .data = data};
   std::optional<Cluster> earlier;
@@ -211,14 +203,19 @@ PreparedDirectory prepare_data_directory(const fs::path& facility_file, const fs
   cluster.credentials = load_credentials(credentials, cluster.host);
   shell::make_private_directory(cluster.address_directory());
 
+  if (is_guessing(cluster)) earlier.reset();
   if (earlier) check_same_cluster(*earlier, cluster);
+  const uint64_t identity = guess_identity(cluster, earlier.has_value());
+  if (!earlier || (!read_label(data) && !has_disks(cluster))) {
+    forget_guessed_descriptions(cluster);
+    begin_guessing(cluster);
+  }
   std::vector<std::string> problems;
   for (toml::node& instrument : *description["instrument"].as_array()) {
     std::ranges::move(keep_pixel_tables(*instrument.as_table(), data / "pixels",
                                         std::bind_front(has_data, std::cref(cluster))),
                       std::back_inserter(problems));
   }
-  std::optional<HostRecords> records;
   const auto others = [&]() -> const HostRecords& {
     return records ? *records : records.emplace(ask_other_hosts(cluster));
   };
@@ -230,21 +227,16 @@ PreparedDirectory prepare_data_directory(const fs::path& facility_file, const fs
     }
   }
   if (cluster.facility.first_port == 0) pick_ports(cluster, earlier.value_or(cluster).ports);
-  return {put_in_force(cluster, std::move(description), find_basis(cluster, earlier, others)),
-          problems, std::move(edits)};
+  const bool guessing = is_guessing(cluster);
+  const HostRecord basis =
+      find_basis(cluster, earlier, identity, guessing ? without_guesses(others()) : HostRecords());
+  cluster = put_in_force(cluster, std::move(description), basis_for_file(cluster.facility, basis));
+  if (guessing && settles_guess(cluster, others())) end_guessing(cluster);
+  return {std::move(cluster), problems, std::move(edits)};
 }
 
-bool has_only_guessed(const Cluster& cluster) {
-  return fs::exists(guess_marker(cluster)) &&
-         cluster.identity == first_identity(cluster.credentials) &&
-         std::ranges::none_of(cluster.facility.processes(), [&](const Process& process) {
-           return process.host == cluster.host && has_stored(cluster, process);
-         });
-}
-
-void end_guessing(const Cluster& cluster) {
-  std::error_code ignored;
-  fs::remove(guess_marker(cluster), ignored);
+Cluster apply_file_to(const Cluster& cluster, const HostRecord& record) {
+  return adopt_places(cluster, basis_for_file(cluster.facility, record));
 }
 
 Cluster adopt_places(const Cluster& cluster, const HostRecord& record) {

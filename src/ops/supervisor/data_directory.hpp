@@ -19,18 +19,16 @@ struct PreparedDirectory {
 
 /// Checks a facility file against what the directory already holds, picks ports, and writes
 /// `client.toml`, from which every process of this host then starts. With an empty `host` it looks
-/// for this machine among the file's. Throws `Error` if the file cannot be used.
+/// for this machine among the file's. It asks the other hosts if it must, unless `records` are their
+/// answers. The host may be left guessing. Throws `Error` if the file cannot be used.
 PreparedDirectory prepare_data_directory(const std::filesystem::path& facility_file,
                                          const std::filesystem::path& data,
-                                         const std::string& host);
+                                         const std::string& host,
+                                         std::optional<HostRecords> records = std::nullopt);
 
 /// Writes `client.toml` again, with the places of another host's record.
 Cluster adopt_places(const Cluster& cluster, const HostRecord& record);
-
-/// Whether the host began empty, took its identity from the credentials, and has neither stored
-/// anything since nor ended its guessing. The cluster may have the identity of earlier credentials.
-bool has_only_guessed(const Cluster& cluster);
-/// For when a host that is sure has the same identity.
-void end_guessing(const Cluster& cluster);
+/// The same, for a record that may be of another facility file.
+Cluster apply_file_to(const Cluster& cluster, const HostRecord& record);
 
 }  // namespace halvard::cluster

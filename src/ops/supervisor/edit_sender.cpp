@@ -5,6 +5,7 @@
 #include "base/error.hpp"
 #include "cluster/access/host_record.hpp"
 #include "model/instrument/revision.hpp"
+#include "ops/supervisor/guessing.hpp"
 
 namespace halvard::cluster {
 namespace {
@@ -24,7 +25,7 @@ void EditSender::start(const Cluster& cluster, std::vector<Edit> edits, bool fre
   std::erase_if(edits,
                 [](const Edit& edit) { return edit.unlike_first.empty() && !is_edited(edit); });
   const bool all_stopped =
-      fresh && std::ranges::any_of(edits, is_edited) && ask_other_hosts(cluster).empty();
+      fresh && std::ranges::any_of(edits, is_edited) && without_guesses(ask_other_hosts(cluster)).empty();
   begin(cluster, std::move(edits), all_stopped);
 }
 

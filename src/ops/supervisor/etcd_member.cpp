@@ -16,6 +16,7 @@
 #include "cluster/state/hindrance.hpp"
 #include "cluster/state/own_disk.hpp"
 #include "cluster/state/survey.hpp"
+#include "ops/supervisor/guessing.hpp"
 #include "platform/etcd_client.hpp"
 
 namespace halvard::cluster {
@@ -168,7 +169,7 @@ class Member {
     for (const Process& member : all_) hosts.insert(member.host);
     hosts.erase(own_.host);
     if (hosts.empty()) return {};
-    return ask_hosts(cluster_, {hosts.begin(), hosts.end()}, kProbeLimit);
+    return without_guesses(ask_hosts(cluster_, {hosts.begin(), hosts.end()}, kProbeLimit));
   }
 
   /// Where this member belongs, by the newest word of the other two's hosts. Its own host's word

@@ -39,12 +39,6 @@ DescriptionFiles ask_for_files(const Cluster& cluster, const std::string& instru
   throw Error("no host gave the first description of '{}': {}", instrument, failure);
 }
 
-bool holds_the_whole_log(const std::string& host, const HostRecords& records) {
-  const Places& places = records.at(host).places;
-  return places.contains("log") &&
-         std::ranges::all_of(places.at("log"), [&](const std::string& one) { return one == host; });
-}
-
 }  // namespace
 
 void offer_first_descriptions(shell::RealEnv& env, const std::filesystem::path& data) {
@@ -73,8 +67,6 @@ void fetch_first_description(Cluster cluster, const toml::table& instrument,
   const auto most =
       std::ranges::max_element(keepers, {}, [](const auto& one) { return one.second.size(); });
   if (most == keepers.end() || most->first == description_digest(instrument)) return;
-  // Among hosts that are founding a cluster, the first to start may be the one that is wrong.
-  if (most->second.size() == 1 && !holds_the_whole_log(most->second.front(), records)) return;
 
   cluster.file.clear();
   cluster.host.clear();

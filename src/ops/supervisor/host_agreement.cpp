@@ -4,7 +4,7 @@
 
 #include <algorithm>
 
-#include "ops/supervisor/data_directory.hpp"
+#include "ops/supervisor/guessing.hpp"
 
 namespace halvard::cluster {
 
@@ -18,7 +18,7 @@ HostAgreement::HostAgreement(shell::RealEnv& env, const Cluster& cluster, Meet m
                                         std::bind_front(&HostAgreement::hear, this));
     }
     HostRecord own = record_of(cluster_);
-    own.guessed = has_only_guessed(cluster_);
+    own.guessed = is_guessing(cluster_);
     return Packet::of(own);
   });
 }
@@ -26,7 +26,7 @@ HostAgreement::HostAgreement(shell::RealEnv& env, const Cluster& cluster, Meet m
 void HostAgreement::compare() {
   std::vector<std::string> hosts = other_hosts(cluster_);
   if (unasked_.empty()) unasked_ = hosts;
-  if (!std::exchange(first_, false)) {
+  if (!std::exchange(first_, false) && !record_of(cluster_).agreed) {
     std::erase_if(hosts, [&](const std::string& host) { return !differing_.contains(host); });
   }
   hosts.resize(std::min(hosts.size(), kHostsAskedAtOnce));
@@ -45,22 +45,27 @@ void HostAgreement::announce_change() {
 
 void HostAgreement::hear(const HostRecords& records) {
   differing_.clear();
+  if (is_guessing(cluster_)) return;
   HostRecord own = record_of(cluster_);
-  const auto confirms = [&own](const auto& item) {
-    return item.second.cluster == own.cluster && !item.second.guessed;
-  };
-  if (std::ranges::any_of(records, confirms)) end_guessing(cluster_);
-  for (const auto& [host, record] : records) {
-    if (met_.insert(host).second) meet_(host, record);
-    const bool better = record.cluster == own.cluster
-                            ? supersedes(record, own, cluster_.facility)
-                            : !record.guessed && has_only_guessed(cluster_);
+  for (const auto& [host, record] : without_guesses(records)) {
+    if (met_.insert(host).second) meet_(record);
+    const bool better = record.cluster == own.cluster && supersedes(record, own, cluster_.facility);
     if (better && places_fit(cluster_.facility, record.places)) {
       adopt_(record);
       own = record_of(cluster_);
     }
     if (!difference(own, record).empty()) differing_[host] = record;
+    if (record.cluster == own.cluster) weigh_change(own, host, record);
   }
+}
+
+void HostAgreement::weigh_change(const HostRecord& own, const std::string& host,
+                                 const HostRecord& other) {
+  if (!own.agreed || other.places != own.places) return;
+  if (std::exchange(weighed_, own.places) != own.places) agreeing_ = {cluster_.host};
+  agreeing_.insert(host);
+  if (!other.agreed || is_agreed(own.agreed->places, own.places, agreeing_))
+    note_agreed_places(cluster_, std::nullopt);
 }
 
 std::string HostAgreement::difference(const HostRecord& own, const HostRecord& other) const {

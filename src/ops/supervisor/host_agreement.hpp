@@ -9,16 +9,16 @@ namespace halvard::cluster {
 /// Keeps comparing a host's record with the others', for `halvard up`.
 class HostAgreement {
  public:
-  using Meet = std::function<void(const std::string& host, const HostRecord&)>;
+  using Meet = std::function<void(const HostRecord&)>;
 
   /// `meet` is given the first record that comes from each host.
-  /// `adopt` is given a record whose places are to replace this host's. It is of this cluster,
-  /// unless the host `has_only_guessed` which that is.
+  /// `adopt` is given a record whose places are to replace this host's.
   /// `cluster` outlives it, and may change.
   HostAgreement(shell::RealEnv& env, const Cluster& cluster, Meet meet,
                 std::function<void(const HostRecord&)> adopt);
 
-  /// Asks a few hosts the first time. After that it asks a few that differ, and one more in turn.
+  /// Asks a few hosts the first time, and until a change is agreed. Otherwise it asks a few that
+  /// differ, and one more in turn.
   void compare();
   /// Has every host ask this one at once.
   void announce_change();
@@ -28,12 +28,16 @@ class HostAgreement {
   /// What is wrong between this host and one with that record, or nothing.
   std::string difference(const HostRecord& own, const HostRecord& other) const;
   void hear(const HostRecords& records);
+  void weigh_change(const HostRecord& own, const std::string& host, const HostRecord& other);
 
   shell::RealEnv& env_;
   const Cluster& cluster_;
   Meet meet_;
   std::function<void(const HostRecord&)> adopt_;
   std::set<std::string> met_;
+  /// The hosts that are known to have the places `weighed_`.
+  std::set<std::string> agreeing_;
+  Places weighed_;
   bool first_ = true;
   /// Those whose turn has not come yet.
   std::vector<std::string> unasked_;

@@ -19,6 +19,7 @@
 #include "ops/supervisor/edit_sender.hpp"
 #include "ops/supervisor/etcd_member.hpp"
 #include "ops/supervisor/first_descriptions.hpp"
+#include "ops/supervisor/guessing.hpp"
 #include "ops/supervisor/host_agreement.hpp"
 #include "ops/supervisor/host_drain.hpp"
 #include "ops/supervisor/protocol.hpp"
@@ -43,6 +44,9 @@ constexpr uint32_t kHopelessExits = 6;
 constexpr Duration kHousekeepingPause = 2s;
 /// A log that passes this replaces its `.old` copy, and starts again.
 constexpr uintmax_t kMaxLogBytes = uintmax_t{8} << 20;
+constexpr const char* kReplaced =
+    "The cluster has a newer facility file, in which other hosts have replaced this one, so it runs "
+    "nothing. To take part again, it needs `halvard reload --all` with a file that names it.";
 
 std::string last_line_of(const fs::path& file) {
   std::string text = fs::exists(file) ? shell::read_file(file) : "";
@@ -73,24 +77,16 @@ void refuse_another_version(const Cluster& cluster) {
   require_own_protocol(env, cluster, hosts);
 }
 
-/// A host that was replaced while it was off would run doubles of its successor's processes. This
-/// is for one whose file has not changed since, as it would have to if it were being added again.
-void refuse_to_be_a_stray(const Cluster& cluster, const std::string& host,
-                          const HostRecord& other) {
+/// Whether another host's newer record has left this one out, though its own has it.
+bool has_replaced(const HostRecord& other, const Cluster& cluster) {
   const auto has_this_host = [&](const HostRecord& record) {
     return std::ranges::any_of(record.places, [&](const auto& role) {
       return std::ranges::count(role.second, cluster.host) > 0;
     });
   };
   const HostRecord own = record_of(cluster);
-  if (!has_this_host(own) || other.cluster != own.cluster || other.changes <= own.changes ||
-      has_this_host(other) || places_fit(cluster.facility, other.places)) {
-    return;
-  }
-  throw Error(
-      "{} has a newer facility file, in which other hosts have replaced {}. To take part again, "
-      "this host needs a file that names it, and the others `halvard reload --all`",
-      host, cluster.host);
+  return has_this_host(own) && other.cluster == own.cluster && other.changes > own.changes &&
+         !has_this_host(other) && !places_fit(cluster.facility, other.places);
 }
 
 class Up {
@@ -114,6 +110,9 @@ class Up {
     may_be_stray_ = may_be_stray;
     fresh_ = fresh;
     first_ = first;
+    if (may_be_stray) {
+      for (const auto& [host, record] : ask_other_hosts(cluster_)) meet(record);
+    }
     apply();
     await_ready();
     keep_house();
@@ -123,9 +122,21 @@ class Up {
  private:
   fs::path logs() const { return cluster_.data / "logs"; }
 
+  /// Gateways store nothing, and tell clients to try again.
+  bool is_to_run(const Process& process) const {
+    return process.host == cluster_.host && !replaced_in_ &&
+           (!guessing_ || process.role == "gateway");
+  }
+
   void apply() {
+    if (!is_guessing(cluster_)) {
+      guessing_.reset();
+    } else if (!guessing_) {
+      guessing_.emplace(env_, cluster_, std::bind_front(&Up::settle, this));
+      spdlog::info("{}", guessing_->problem());
+    }
     own_ = cluster_.facility.processes();
-    std::erase_if(own_, [&](const Process& process) { return process.host != cluster_.host; });
+    std::erase_if(own_, [&](const Process& process) { return !is_to_run(process); });
     std::vector<Process> children = own_;
     std::erase_if(children, [](const Process& process) { return process.role == "worker"; });
     supervisor_.supervise(cluster_, children, own_program());
@@ -135,55 +146,70 @@ class Up {
   void obey(const SupervisorOrder& order) {
     if (order.kind == SupervisorOrder::Kind::kCheckDrain) return refuse_unfiled_archives(cluster_);
     if (order.kind == SupervisorOrder::Kind::kReload) {
-      PreparedDirectory again =
-          prepare_data_directory(options_.facility_file, options_.data, cluster_.host);
-      cluster_ = std::move(again.cluster);
+      read_file_again(std::nullopt, order.at);
+      if (replaced_in_) cluster_ = apply_file_to(cluster_, *replaced_in_);
+      replaced_in_.reset();
       may_be_stray_ = false;
-      table_problems_ = std::move(again.table_problems);
-      edits_.reload(cluster_, std::move(again.edits), order.at);
       spdlog::info("read {} again", options_.facility_file.string());
     } else {
+      if (guessing_ || replaced_in_) throw Error("it has yet to join the cluster");
       cluster_ = adopt_places(cluster_, record_after(cluster_, order));
       agreement_.announce_change();
     }
     apply();
   }
 
-  /// The hosts that know better may start after this one.
-  void meet(const std::string& host, const HostRecord& record) const {
-    if (may_be_stray_) refuse_to_be_a_stray(cluster_, host, record);
+  void read_file_again(std::optional<HostRecords> records, std::optional<Pulse> at) {
+    const bool guessed = is_guessing(cluster_);
+    PreparedDirectory again = prepare_data_directory(options_.facility_file, options_.data,
+                                                     cluster_.host, std::move(records));
+    const Cluster before = std::exchange(cluster_, std::move(again.cluster));
+    table_problems_ = std::move(again.table_problems);
+    if (!guessed) return edits_.reload(cluster_, std::move(again.edits), at);
+    edits_.start(cluster_, std::move(again.edits), false);
+    if (before.identity != cluster_.identity)
+      spdlog::info("joining the other hosts' cluster, since this one has stored nothing");
+    if (before.identity != cluster_.identity || before.descriptions != cluster_.descriptions) {
+      for (const Process& process : own_) supervisor_.replace(process.address());
+    }
   }
 
-  void adopt(const HostRecord& record) {
-    spdlog::info("taking the places of the processes from a host that has seen more changes");
+  void settle(const HostRecords& records) {
     try {
-      const Cluster before = std::exchange(cluster_, adopt_places(cluster_, record));
-      if (before.identity != cluster_.identity) start_afresh(before);
+      read_file_again(records, std::nullopt);
     } catch (const std::runtime_error& error) {
       return spdlog::error("{}", error.what());
     }
     apply();
   }
 
-  /// The host had guessed the wrong cluster, and so its processes have labelled their empty disks.
-  void start_afresh(const Cluster& guessed) {
-    spdlog::info("joining the other hosts' cluster, since this one has stored nothing");
-    for (const Process& process : own_) {
-      const Address address = process.address();
-      if (const std::optional<int> pid = cluster_.pid_of(address)) ::kill(*pid, SIGKILL);
-      if (std::ranges::count(kRolesWithDisks, process.role) == 0) continue;
-      const fs::path directory = cluster_.data_of(address);
-      const std::optional<Label> label = read_label(directory);
-      if (label && label->cluster == guessed.identity) fs::remove(directory / kLabelFile);
-    }
+  /// A host that was replaced while it was off would run doubles of its successor's processes. Its
+  /// file may be the one that adds it again, which a reload shows. The hosts that know may start
+  /// after it.
+  void meet(const HostRecord& record) {
+    if (!may_be_stray_ || replaced_in_ || !has_replaced(record, cluster_)) return;
+    spdlog::warn("{}", kReplaced);
+    replaced_in_ = record;
+    apply();
   }
 
-  /// Those that the file no longer places here. Nodes go first, since they restart their workers.
+  void adopt(const HostRecord& record) {
+    spdlog::info("taking the places of the processes from a host that has seen more changes");
+    try {
+      cluster_ = adopt_places(cluster_, record);
+    } catch (const std::runtime_error& error) {
+      return spdlog::error("{}", error.what());
+    }
+    replaced_in_.reset();
+    apply();
+  }
+
+  /// Those that are no longer to run here. Nodes go first, since they restart their workers.
   void end_strays() {
     bool any = false;
     for (const Address& address : claimed_addresses(cluster_.run_directory())) {
       const std::optional<Process> process = cluster_.facility.find(address);
-      if (address == kUpPresence || (process && process->host == cluster_.host)) continue;
+      if (address == kUpPresence || (process && is_to_run(*process))) continue;
       std::error_code ignored;
       fs::remove(drain_marker(cluster_, address), ignored);
       if (const std::optional<int> pid = cluster_.pid_of(address)) {
@@ -220,6 +246,8 @@ class Up {
     report.metrics[kProtocolMetric] = noted_protocol(cluster_.run_directory());
     // These pass while a change goes from host to host, so they must not stop it.
     report.parts.push_back({.name = "hosts", .problems = agreement_.problems()});
+    if (guessing_) report.parts.back().problems = {guessing_->problem()};
+    if (replaced_in_) report.parts.back().problems = {kReplaced};
     report.parts.push_back({.name = "tables", .problems = table_problems_});
     return report;
   }
@@ -333,6 +361,9 @@ class Up {
   Supervisor supervisor_{env_, logs(), std::bind_front(&Up::probe, this)};
   HostAgreement agreement_{env_, cluster_, std::bind_front(&Up::meet, this),
                            std::bind_front(&Up::adopt, this)};
+  std::optional<Guessing> guessing_;
+  /// The record that has left this host out, if one has.
+  std::optional<HostRecord> replaced_in_;
   EditSender edits_{env_};
   std::vector<Process> own_;
   shell::EtcdUpkeep etcd_upkeep_{env_, std::bind_front(&Up::own_etcd_members, this)};
@@ -382,11 +413,8 @@ void run_up(UpOptions options, const std::function<void(const Cluster&)>& on_rea
       prepare_data_directory(options.facility_file, options.data, options.host);
   refuse_to_be_a_twin(prepared.cluster);
   refuse_another_version(prepared.cluster);
-  const bool may_be_stray = fresh && label == read_label(options.data);
-  if (may_be_stray) {
-    for (const auto& [host, record] : ask_other_hosts(prepared.cluster))
-      refuse_to_be_a_stray(prepared.cluster, host, record);
-  }
+  const bool may_be_stray =
+      fresh && label == read_label(options.data) && !is_guessing(prepared.cluster);
   shell::make_private_directory(options.data / "logs");
 
   // The workers of a node that dies then become this process's children, and leave no zombies.

@@ -1,0 +1,151 @@
+#include "ops/supervisor/guessing.hpp"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+#include <fstream>
+#include <set>
+
+#include "cluster/access/client_file.hpp"
+#include "cluster/access/descriptions.hpp"
+#include "cluster/access/label.hpp"
+#include "platform/files.hpp"
+
+namespace halvard::cluster {
+namespace {
+
+namespace fs = std::filesystem;
+
+constexpr Duration kGuessingPause = 100ms;
+/// Every host asks the founder, whose load must not grow with their number.
+constexpr Duration kGuessingPauseForEachHost = 5ms;
+
+fs::path guess_marker(const Cluster& cluster) {
+  return cluster.data / "guessing";
+}
+
+std::vector<Process> own_disks(const Cluster& cluster) {
+  std::vector<Process> processes = cluster.facility.processes();
+  std::erase_if(processes, [&](const Process& process) {
+    return process.host != cluster.host || std::ranges::count(kRolesWithDisks, process.role) == 0;
+  });
+  return processes;
+}
+
+std::set<std::string> hosts_of_role(const Cluster& cluster, const std::string& role) {
+  std::set<std::string> hosts;
+  for (const Process& process : cluster.facility.processes(role)) hosts.insert(process.host);
+  return hosts;
+}
+
+std::string founder_of(const Cluster& cluster) {
+  return cluster.facility.processes("etcd").front().host;
+}
+
+/// Those of the other hosts of etcd and the log that have not named the same founder.
+std::vector<std::string> absent_from_founding(const Cluster& cluster, const HostRecords& records) {
+  std::set<std::string> hosts = hosts_of_role(cluster, "etcd");
+  hosts.merge(hosts_of_role(cluster, "log"));
+  hosts.erase(cluster.host);
+  for (const auto& [host, record] : records) {
+    const auto members = record.places.find("etcd");
+    if (members != record.places.end() && !members->second.empty() &&
+        members->second.front() == founder_of(cluster)) {
+      hosts.erase(host);
+    }
+  }
+  return {hosts.begin(), hosts.end()};
+}
+
+}  // namespace
+
+uint64_t guess_identity(const Cluster& cluster, bool resumed) {
+  if (const std::optional<Label> own = read_label(cluster.data); own && !is_guessing(cluster))
+    return own->cluster;
+  const uint64_t released = first_identity(cluster.credentials);
+  std::set<std::optional<uint64_t>> labelled;
+  for (const Process& process : own_disks(cluster)) {
+    const std::optional<Label> label = read_label(cluster.data_of(process.address()));
+    labelled.insert(label ? std::optional(label->cluster) : std::nullopt);
+  }
+  if (resumed) return labelled.size() == 1 ? labelled.begin()->value_or(released) : released;
+  // Credentials that were made in the directory are no other cluster's.
+  if (labelled.contains(released) || cluster.facility.credentials.empty()) return released;
+  const uint16_t port = cluster.facility.first_port;
+  const std::string place =
+      port == 0 ? cluster.data.string()
+                : fmt::format("{} {}", port, fmt::join(hosts_of_role(cluster, "etcd"), " "));
+  return checksum(Bytes::copy_of(place).span(), released);
+}
+
+bool has_disks(const Cluster& cluster) {
+  return !own_disks(cluster).empty();
+}
+
+void begin_guessing(const Cluster& cluster) {
+  std::string names;
+  for (const Instrument& instrument : cluster.facility.instruments) {
+    if (!keeps_description(cluster.data, instrument.name)) names += instrument.name + "\n";
+  }
+  shell::write_private_file(guess_marker(cluster), names);
+}
+
+bool is_guessing(const Cluster& cluster) {
+  return fs::exists(guess_marker(cluster));
+}
+
+void forget_guessed_descriptions(const Cluster& cluster) {
+  std::ifstream names(guess_marker(cluster));
+  for (std::string name; std::getline(names, name);) forget_description(cluster.data, name);
+}
+
+void end_guessing(const Cluster& cluster) {
+  fs::remove(guess_marker(cluster));
+}
+
+HostRecords without_guesses(HostRecords records) {
+  std::erase_if(records, [](const auto& item) { return item.second.guessed; });
+  return records;
+}
+
+bool settles_guess(const Cluster& cluster, const HostRecords& records) {
+  return !without_guesses(records).empty() ||
+         (founder_of(cluster) == cluster.host && absent_from_founding(cluster, records).empty());
+}
+
+Guessing::Guessing(shell::RealEnv& env, const Cluster& cluster,
+                   std::function<void(const HostRecords&)> settle)
+    : env_(env), cluster_(cluster), settle_(std::move(settle)) {
+  ask();
+}
+
+std::vector<std::string> Guessing::awaited() const {
+  const std::string founder = founder_of(cluster_);
+  return founder == cluster_.host ? absent_from_founding(cluster_, heard_) : std::vector{founder};
+}
+
+void Guessing::ask() {
+  std::vector<std::string> hosts = other_hosts(cluster_);
+  const Duration pause = kGuessingPause + std::ssize(hosts) * kGuessingPauseForEachHost;
+  hosts.resize(std::min(hosts.size(), kHostsAskedAtOnce));
+  for (const std::string& host : awaited()) {
+    if (std::ranges::count(hosts, host) == 0) hosts.push_back(host);
+  }
+  asking_ = start_asking_hosts(env_, hosts, kHostAnswerLimit, [this, pause](HostRecords records) {
+    records.merge(heard_);
+    heard_ = std::move(records);
+    step_ = env_.after(pause, [this] { ask(); });
+    if (!settles_guess(cluster_, heard_)) return;
+    settling_ = env_.after({}, [settle = settle_, heard = heard_] { settle(heard); });
+  });
+}
+
+std::string Guessing::problem() const {
+  return fmt::format(
+      "Its data directory is new, so its processes wait for `halvard up` on a host that knows the "
+      "cluster. A new cluster begins once all hosts of etcd and the log have started with the "
+      "same facility file; this one waits for {}.",
+      fmt::join(awaited(), ", "));
+}
+
+}  // namespace halvard::cluster

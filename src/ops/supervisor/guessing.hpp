@@ -1,0 +1,52 @@
+#pragma once
+
+// A host with an empty directory cannot tell from its file which cluster it belongs to, where the
+// disks have come to be, or how an instrument was first described. It guesses, and nobody goes by
+// its word, until a host that knows has answered or the cluster has proved to be new.
+
+#include "cluster/access/host_record.hpp"
+
+namespace halvard::cluster {
+
+/// The hosts of a new cluster all come to the same, and those of another on the same credentials
+/// do not. `resumed` says that the directory has been used before.
+uint64_t guess_identity(const Cluster& cluster, bool resumed);
+
+bool has_disks(const Cluster& cluster);
+
+/// Notes which descriptions the directory lacks, so that the file's are kept only for now.
+void begin_guessing(const Cluster& cluster);
+bool is_guessing(const Cluster& cluster);
+void forget_guessed_descriptions(const Cluster& cluster);
+void end_guessing(const Cluster& cluster);
+
+HostRecords without_guesses(HostRecords records);
+
+/// Whether a host knows, or this one is to found the cluster: it has the first member of etcd, and
+/// the hosts of all members and log nodes are as empty as itself.
+bool settles_guess(const Cluster& cluster, const HostRecords& records);
+
+/// Asks the other hosts until their records settle a guess.
+class Guessing {
+ public:
+  /// `cluster` outlives it, and may change. `settle` is called again until it destroys this.
+  Guessing(shell::RealEnv& env, const Cluster& cluster,
+           std::function<void(const HostRecords&)> settle);
+
+  /// What it waits for, as a sentence.
+  std::string problem() const;
+
+ private:
+  void ask();
+  std::vector<std::string> awaited() const;
+
+  shell::RealEnv& env_;
+  const Cluster& cluster_;
+  std::function<void(const HostRecords&)> settle_;
+  HostRecords heard_;
+  std::shared_ptr<void> asking_;
+  Pending step_;
+  Pending settling_;
+};
+
+}  // namespace halvard::cluster
