@@ -11,12 +11,14 @@ and was elected, and all log nodes were excluded.
 whose two differ waits for the others, and joins them empty. If a second disk is swapped or empty too, there
 is no better majority, and it starts as before.
 
+A whole data directory from an undone history carries both numbers, and so still won. etcd now lists the last 256
+starts of its members under a key, and `halvard up` copies the list to each working member's disk. A member starts
+from its disk only if another's list continues its own or the reverse, or if the other two have no history in common either.
+
 **On the way** Letting the log's disks overrule etcd was thought through and not built: once the undone chains
 have dropped their early segments, true disks pass for old ones and object to nothing.
 
-**Cost** Two small files. A swapped disk and one dead host leave etcd down until that host is back or
-replaced. A whole data directory from an undone history carries both numbers, so it still passes; the log
-nodes of the other hosts are then excluded untouched, and the status gives the cure. Once, on a very busy
-machine, etcd did not form at all in that case, and one member kept ending.
+**Cost** Three small files, a key, and two reads for each member every 2 s. A swapped or undone disk and one dead host
+leave etcd down until that host is back or replaced. Histories are told apart once their members have worked for about a second.
 
 **Test** `test_an_etcd_disk_that_a_restore_undid_loses_a_cold_start`.

@@ -163,10 +163,14 @@ def test_a_host_with_another_description_or_data_or_a_twin_is_kept_out(loopback_
     hosts.describe([1, 2, 3], fronts=[9, 4])
     edited = cluster.directory / "edited.toml"
     edited.write_text(cluster.config.read_text().replace(*edit))
-    hosts.ups[4] = hosts.start(4, edited)
-    # One that came after the others would take theirs, and its own file as an edit of that.
-    wait_for((hosts.data(4) / "instruments" / "small.toml").exists, "the host's description")
-    hosts.start_all(1, 2, 3)
+    hosts.start_all(1, 2, 3, 4)
+    hosts.says("Nothing is wrong")
+    hosts.ups[4].stop()
+    (hosts.data(4) / "instruments" / "small.toml").unlink()
+    # One that could ask the others would take theirs, and its own file as an edit of that.
+    with cluster.paused(*({"pid": up.pid} for up in (cluster.up, *map(hosts.ups.get, (1, 2, 3))))):
+        hosts.ups[4] = hosts.start(4, edited)
+        wait_for((hosts.data(4) / "instruments" / "small.toml").exists, "the host's description")
     hosts.says(f"{hosts.stem}4 has another description of 'small'")
     assert cluster.process(name="node-01", state="refusing")
     ledger = cluster.generate(1)

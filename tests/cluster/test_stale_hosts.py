@@ -1,13 +1,11 @@
 """Hosts, disks and programs that are out of step with the rest must harm nothing."""
 
-import contextlib
 import shutil
 import signal
 
 import psutil
 import pytest
 from harness import wait_for
-from harness.open_bugs import expect, open_bug
 
 
 def etcd_hosts(hosts):
@@ -16,12 +14,6 @@ def etcd_hosts(hosts):
 
 def etcd_log(hosts, number, name):
     return (hosts.data(number) / "logs" / f"{name}.log").read_text()
-
-
-def comes_true(condition):
-    with contextlib.suppress(AssertionError):
-        return wait_for(condition, "what an open bug may prevent")
-    return False
 
 
 def runs_nothing(up):
@@ -157,39 +149,35 @@ def put_back_undone(cluster, *names):
         cluster.wait_for_death(leader)
         cluster.wait_for_health()
 
-    cluster.stop()
+    def stop():
+        def is_listed(member):
+            starts = member / "starts"
+            return starts.exists() and (member / "last-start").read_bytes() in starts.read_bytes()
+
+        wait_for(lambda: all(map(is_listed, cluster.data.glob("etcd-?"))), "the starts' list")
+        cluster.stop()
+
+    stop()
     sockets = shutil.ignore_patterns("run")
     backup = shutil.copytree(cluster.data, cluster.directory / "backup", ignore=sockets)
     for _ in range(3):
         cluster.start()
         elect_again()
-        cluster.stop()
+        stop()
     undone = cluster.data.rename(cluster.directory / "undone")
     backup.rename(cluster.data)
     cluster.start().run("token", "create", "witness", "--watch", "*")
-    cluster.stop()
+    stop()
 
     shutil.rmtree(cluster.data / "etcd-0")
     for name in names:
         (undone / name).rename(cluster.data / name)
 
 
-@open_bug("forked-etcd-disk-wins", race=True)
-def test_an_undone_etcd_disk_loses_though_its_host_is_undone_too(cluster):
-    put_back_undone(cluster, "etcd-0", "etcd-0.last-start")
-    cluster.up = cluster.spawn("up", cluster.config, "--data", cluster.data)
-
-    def is_decided():
-        shown = cluster.run("status", check=False).stdout
-        return "from another history" in shown or "Nothing is wrong" in shown
-
-    expect(comes_true(is_decided), "etcd forms, and the log nodes check their disks")
-    expect(not cluster.status(state="excluded"), "the good log disks are used")
-
-
-def test_an_etcd_disk_that_a_restore_undid_loses_a_cold_start(cluster):
-    put_back_undone(cluster, "etcd-0")
-    cluster.start()
+@pytest.mark.parametrize("with_its_host", [False, True])
+def test_an_etcd_disk_that_a_restore_undid_loses_a_cold_start(cluster, with_its_host):
+    put_back_undone(cluster, "etcd-0", *["etcd-0.last-start"] * with_its_host)
+    cluster.start().wait_for_health()
     assert not cluster.status(state="excluded")
     assert "witness" in cluster.run("token", "list").stdout
 

@@ -21,6 +21,9 @@ struct HostRecordRequest {
   MSGPACK_DEFINE(changed_host)
 };
 
+/// The random numbers of the last starts of etcd's members, by their places in its history.
+using EtcdStarts = std::map<uint64_t, std::string>;
+
 struct HostRecord {
   static constexpr MessageType kType = 0x0606;
   uint64_t cluster = 0;
@@ -32,7 +35,9 @@ struct HostRecord {
   std::map<std::string, uint64_t> descriptions;
   /// If a file has changed `places`, and too few hosts are known to have done the same.
   std::optional<AgreedPlaces> agreed;
-  MSGPACK_DEFINE(cluster, places, changes, descriptions, guessed, agreed)
+  /// By index, for each of its members of etcd whose disk has data. Only in an answer.
+  std::map<uint32_t, EtcdStarts> etcd_disks;
+  MSGPACK_DEFINE(cluster, places, changes, descriptions, guessed, agreed, etcd_disks)
 };
 
 inline constexpr Duration kHostAnswerLimit = 1s;

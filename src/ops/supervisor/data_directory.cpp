@@ -153,7 +153,8 @@ void fetch_first_descriptions(const Cluster& cluster, const toml::table& facilit
 /// The record that this start carries on from: the directory's own, or else the other hosts'.
 HostRecord find_basis(const Cluster& cluster, const std::optional<Cluster>& earlier,
                       uint64_t identity, const HostRecords& others) {
-  HostRecord own = earlier ? record_of(*earlier) : HostRecord{.places = places_of(cluster.facility)};
+  HostRecord own =
+      earlier ? record_of(*earlier) : HostRecord{.places = places_of(cluster.facility)};
   own.cluster = identity;
   return prevailing(others, cluster.facility).value_or(own);
 }

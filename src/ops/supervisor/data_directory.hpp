@@ -19,11 +19,10 @@ struct PreparedDirectory {
 
 /// Checks a facility file against what the directory already holds, picks ports, and writes
 /// `client.toml`, from which every process of this host then starts. With an empty `host` it looks
-/// for this machine among the file's. It asks the other hosts if it must, unless `records` are their
-/// answers. The host may be left guessing. Throws `Error` if the file cannot be used.
+/// for this machine among the file's. It asks the other hosts if it must, unless `records` are
+/// their answers. The host may be left guessing. Throws `Error` if the file cannot be used.
 PreparedDirectory prepare_data_directory(const std::filesystem::path& facility_file,
-                                         const std::filesystem::path& data,
-                                         const std::string& host,
+                                         const std::filesystem::path& data, const std::string& host,
                                          std::optional<HostRecords> records = std::nullopt);
 
 /// Writes `client.toml` again, with the places of another host's record.

@@ -24,8 +24,8 @@ bool is_edited(const Edit& edit) {
 void EditSender::start(const Cluster& cluster, std::vector<Edit> edits, bool fresh) {
   std::erase_if(edits,
                 [](const Edit& edit) { return edit.unlike_first.empty() && !is_edited(edit); });
-  const bool all_stopped =
-      fresh && std::ranges::any_of(edits, is_edited) && without_guesses(ask_other_hosts(cluster)).empty();
+  const bool all_stopped = fresh && std::ranges::any_of(edits, is_edited) &&
+                           without_guesses(ask_other_hosts(cluster)).empty();
   begin(cluster, std::move(edits), all_stopped);
 }
 

@@ -16,6 +16,7 @@
 #include "cluster/state/hindrance.hpp"
 #include "cluster/state/own_disk.hpp"
 #include "cluster/state/survey.hpp"
+#include "ops/supervisor/etcd_starts.hpp"
 #include "ops/supervisor/guessing.hpp"
 #include "platform/etcd_client.hpp"
 
@@ -38,19 +39,14 @@ bool has_etcd_data(const fs::path& directory) {
 
 /// Each start leaves a random number on the member's disk, and the same beside it.
 std::array<fs::path, 2> start_marks(const Cluster& cluster, const Process& member) {
-  return {cluster.data_of(member.address()) / "last-start",
-          cluster.data / (member.name() + ".last-start")};
+  return {last_start_file(cluster, member), cluster.data / (member.name() + ".last-start")};
 }
 
 /// Whether the disk is another than that with which the member last ran: old, or from a fork.
 bool is_swapped(const Cluster& cluster, const Process& member) {
-  const auto read = [](const fs::path& file) {
-    std::string line;
-    std::getline(std::ifstream(file), line);
-    return line;
-  };
-  const auto [on_disk, beside] = start_marks(cluster, member);
-  return !read(beside).empty() && read(beside) != read(on_disk);
+  std::string beside;
+  std::getline(std::ifstream(start_marks(cluster, member).back()), beside);
+  return !beside.empty() && beside != last_start_of(cluster, member);
 }
 
 /// etcd 3.6 renamed this flag, and 3.7 knows only the new name.
@@ -95,7 +91,7 @@ class Member {
   std::string await_start() {
     Instant started = env_.now();
     for (uint32_t round = 1;; ++round) {
-      bool all_listening = true;
+      std::vector<Process> listening;
       for (const Process& other : all_) {
         if (other == own_) continue;
         // A linearizable read shows that there is a majority without this member.
@@ -103,7 +99,7 @@ class Member {
           if (rejoin_through(other)) return "existing";
           started = env_.now();
         }
-        all_listening = all_listening && last_call_was_sent_;
+        if (last_call_was_sent_) listening.push_back(other);
       }
       if (!has_etcd_data(directory())) {
         if (never_founded() && !others_are_strangers()) return "new";
@@ -113,7 +109,11 @@ class Member {
         say_waiting(
             "Its disk is not the one that it last ran with, so it waits for the other two members, "
             "and is then filled from them.");
-      } else if (!all_listening || env_.now() - started > kElectionWait) {
+      } else if (!may_be_of_majority(listening)) {
+        say_waiting(
+            "It waits for another member whose disk has the same history as its own, or for the "
+            "other two to work without it.");
+      } else if (listening.size() + 1 < all_.size() || env_.now() - started > kElectionWait) {
         spdlog::info("the other members have no majority, so this one starts from its disk");
         return "existing";
       }
@@ -130,6 +130,7 @@ class Member {
     const auto marks = start_marks(cluster_, own_);
     const std::string number = std::to_string(env_.random());
     try {
+      if (!has_etcd_data(directory())) forget_starts(cluster_, own_);
       fs::remove(marks.back());
       for (const fs::path& mark : marks) shell::write_private_file(mark, number);
     } catch (const std::runtime_error& error) {
@@ -164,12 +165,12 @@ class Member {
     return result;
   }
 
-  HostRecords ask_other_members_hosts() const {
+  HostRecords ask_other_members_hosts(Duration limit = kProbeLimit) const {
     std::set<std::string> hosts;
     for (const Process& member : all_) hosts.insert(member.host);
     hosts.erase(own_.host);
     if (hosts.empty()) return {};
-    return without_guesses(ask_hosts(cluster_, {hosts.begin(), hosts.end()}, kProbeLimit));
+    return without_guesses(ask_hosts(cluster_, {hosts.begin(), hosts.end()}, limit));
   }
 
   /// Where this member belongs, by the newest word of the other two's hosts. Its own host's word
@@ -251,6 +252,31 @@ class Member {
            std::ranges::any_of(survey_other_members_hosts(), has_one);
   }
 
+  /// Whether another member has the same history, or else the other two have none in common.
+  bool may_be_of_majority(const std::vector<Process>& listening) const {
+    const EtcdStarts own = saved_starts(cluster_, own_);
+    if (own.empty()) return true;
+    HostRecords records = ask_other_members_hosts(kHostAnswerLimit);
+    records[own_.host] = {.cluster = cluster_.identity,
+                          .etcd_disks = etcd_disks_with_data(cluster_)};
+    bool heard_all = true;
+    std::vector<EtcdStarts> rivals;
+    for (const Process& other : all_) {
+      if (other == own_) continue;
+      const auto record = records.find(other.host);
+      if (record == records.end()) {
+        // One that runs has passed this test, though its `halvard up` is away.
+        if (std::ranges::count(listening, other) > 0) return true;
+        heard_all = false;
+      } else if (record->second.cluster == cluster_.identity &&
+                 record->second.etcd_disks.contains(other.index)) {
+        rivals.push_back(record->second.etcd_disks.at(other.index));
+        if (are_one_history(own, rivals.back())) return true;
+      }
+    }
+    return heard_all && (rivals.size() < 2 || !are_one_history(rivals[0], rivals[1]));
+  }
+
   /// Every host that has a member must say so. Each forgets the founding once all disks are empty.
   bool never_founded() const {
     const std::vector<Finding> hosts = survey_other_members_hosts();
@@ -310,6 +336,17 @@ bool etcd_disks_are_empty(const Cluster& cluster) {
     return member.host != cluster.host || (holds_own_data(cluster, member.address()) &&
                                            !has_etcd_data(cluster.data_of(member.address())));
   });
+}
+
+std::map<uint32_t, EtcdStarts> etcd_disks_with_data(const Cluster& cluster) {
+  std::map<uint32_t, EtcdStarts> disks;
+  for (const Process& member : cluster.facility.processes("etcd")) {
+    if (member.host == cluster.host && holds_own_data(cluster, member.address()) &&
+        has_etcd_data(cluster.data_of(member.address()))) {
+      disks[member.index] = saved_starts(cluster, member);
+    }
+  }
+  return disks;
 }
 
 size_t doubted_etcd_disks(const Cluster& cluster) {

@@ -3,7 +3,7 @@
 #include <string>
 #include <vector>
 
-#include "cluster/access/cluster.hpp"
+#include "cluster/access/host_record.hpp"
 #include "platform/real_env.hpp"
 
 namespace halvard::cluster {
@@ -13,7 +13,8 @@ namespace halvard::cluster {
 /// A member cannot tell an old copy of its disk from the real one, and with either that or an empty
 /// disk it would break promises that it made. So whenever the others work without it, it leaves,
 /// wipes its disk and joins as a new member. It starts from its disk only when they do not, and
-/// then only if its host knows that disk as the one that it last ran with.
+/// then only if its host knows that disk as the one that it last ran with, and another member's
+/// disk has the same history.
 std::vector<std::string> prepare_etcd_member(shell::RealEnv& env, const Cluster& cluster,
                                              const Process& member);
 
@@ -27,6 +28,9 @@ inline constexpr const char* kFoundedMetric = "etcd_founded";
 /// Whether this host's members have their own disks, and nothing on them. `halvard up` reports it.
 bool etcd_disks_are_empty(const Cluster& cluster);
 inline constexpr const char* kEmptyEtcdMetric = "etcd_disks_empty";
+
+/// For this host's `HostRecord`.
+std::map<uint32_t, EtcdStarts> etcd_disks_with_data(const Cluster& cluster);
 
 /// How many of this host's members have an empty disk, or another than they last ran with.
 size_t doubted_etcd_disks(const Cluster& cluster);

@@ -4,6 +4,7 @@
 
 #include <algorithm>
 
+#include "ops/supervisor/etcd_member.hpp"
 #include "ops/supervisor/guessing.hpp"
 
 namespace halvard::cluster {
@@ -19,6 +20,7 @@ HostAgreement::HostAgreement(shell::RealEnv& env, const Cluster& cluster, Meet m
     }
     HostRecord own = record_of(cluster_);
     own.guessed = is_guessing(cluster_);
+    own.etcd_disks = etcd_disks_with_data(cluster_);
     return Packet::of(own);
   });
 }

@@ -18,6 +18,7 @@
 #include "ops/supervisor/data_directory.hpp"
 #include "ops/supervisor/edit_sender.hpp"
 #include "ops/supervisor/etcd_member.hpp"
+#include "ops/supervisor/etcd_starts.hpp"
 #include "ops/supervisor/first_descriptions.hpp"
 #include "ops/supervisor/guessing.hpp"
 #include "ops/supervisor/host_agreement.hpp"
@@ -45,7 +46,8 @@ constexpr Duration kHousekeepingPause = 2s;
 /// A log that passes this replaces its `.old` copy, and starts again.
 constexpr uintmax_t kMaxLogBytes = uintmax_t{8} << 20;
 constexpr const char* kReplaced =
-    "The cluster has a newer facility file, in which other hosts have replaced this one, so it runs "
+    "The cluster has a newer facility file, in which other hosts have replaced this one, so it "
+    "runs "
     "nothing. To take part again, it needs `halvard reload --all` with a file that names it.";
 
 std::string last_line_of(const fs::path& file) {
@@ -367,6 +369,7 @@ class Up {
   EditSender edits_{env_};
   std::vector<Process> own_;
   shell::EtcdUpkeep etcd_upkeep_{env_, std::bind_front(&Up::own_etcd_members, this)};
+  EtcdStartKeeper etcd_starts_{env_, cluster_};
   /// Whether nothing was running before.
   bool fresh_ = true;
   /// Whether the data directory is new.
