@@ -79,7 +79,10 @@ TEST_F(RestoreTest, ABackupThatSpansTheReplacementOfADiskStaysGood) {
     const StreamFiles files(disk, stream_directory("archive", kBank), FileSystem::Mode::kRead, {});
     return files.extent_from({}).value().chunk.number;
   };
-  EXPECT_GT(number_of_first_chunk(disks[0]), number_of_first_chunk(backup) + 1000);
+  // Each simulated process has a clock that is wrong by its own amount, in either direction.
+  const auto [low, high] =
+      std::minmax({number_of_first_chunk(disks[0]), number_of_first_chunk(backup)});
+  EXPECT_GT(high, low + 1000);
   copy_back(disks[0], backup);
   world.kill(kArchivers[0]);
   disks[0] = backup;
