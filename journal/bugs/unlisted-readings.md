@@ -13,6 +13,7 @@ served as written off, and names the source. The promise has its first wording a
 
 **Not done.** Past 262,144 readings in one window, only the export has them all. Refusing them at ingest would lose
 readings, since a stretch that timing skips may be of any length. Serving them would need a read of the log for each such frame.
+A higher limit only moves it: an entry holds 240 MiB, and each reading is in it twice.
 
 **Cost.** A client that waits for `complete` alone never sees such a window, as with a write-off. A root may hold up to
 the limit for each source.

@@ -213,6 +213,25 @@ TEST_F(Admission, ALeapThatAnOutageExplainsWaitsForTimingsBacklog) {
   EXPECT_THAT(left.outcomes.back().reason, HasSubstr("wild"));
 }
 
+TEST_F(Admission, ANewIngestDoesNotGoByTimingsClockToCallALeapWild) {
+  const int64_t ahead_ns =
+      (rig.world.now().time_since_epoch() + World::kWallOffset + 7200s).count();
+  for (uint64_t pulse = 1006; pulse < 1014; ++pulse) {
+    rig.send(timing, {.pulses = {{{pulse}, ahead_ns}}, .closed = {pulse + 1}});
+  }
+  rig.world.cut("timing-2", "*");
+  rig.play(timing, 1014, 2814);
+  for (const Address& ingest : rig.ingests) {
+    rig.world.kill(ingest);
+    rig.world.restart(ingest);
+  }
+  const uint64_t number = left.core->send(tagged_batch(2814, 1, 1, 2815));
+  rig.play(timing, 2814, 3414);
+  rig.world.mend("timing-2", "*");
+  rig.play(timing, 3414, 3714);
+  EXPECT_EQ(left.outcomes.at(number - 1).reason, "");
+}
+
 TEST_F(Admission, AnAnnouncedJumpWaitsLongerForTiming) {
   left.core->send({.closed = {5'000'000}, .jump = true});
   rig.world.run_for(20s);

@@ -407,6 +407,22 @@ TEST(Stamps, AreGivenBeforeAnOperatorClosesTheirSourceWhileTimingStands) {
   }
 }
 
+TEST(Stamps, FromBeforeAJoinKeepTheTimeAtWhichTheyWereTaken) {
+  Thermometer beam;
+  beam.start(true);
+  beam.rig.world.cut("thermometer", "*");
+  beam.read(2, 10s);
+  beam.rig.world.heal();
+  beam.rig.world.run_for(8s);
+  std::vector<Reading> saved;
+  for (const Seen& seen : beam.rig.stream("sensors")) {
+    saved.insert(saved.end(), seen.record.readings.begin(), seen.record.readings.end());
+  }
+  ASSERT_EQ(saved.size(), 2);
+  EXPECT_EQ(saved[0].pulse, saved[1].pulse);
+  EXPECT_EQ(Duration(saved[1].time_ns - saved[0].time_ns), 10s);
+}
+
 TEST(Stamps, ThatWaitForTimingOutliveAKillInTheirSpool) {
   Thermometer beam;
   beam.start(true);

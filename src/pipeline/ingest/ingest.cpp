@@ -198,7 +198,7 @@ class Ingest final : public Role {
     if (!record) return;
     if (record->settings) sensors_.take(record->settings->revision);
     stragglers_.follow(era_of(record->closed));
-    if (!timing_.follow(instrument_, *record, env_.now(), env_.wall_ns())) return;
+    if (!timing_.follow(instrument_, *record, env_.now())) return;
     for (auto& [id, peer] : peers_) {
       if (peer.intake) peer.intake->on_timing();
     }

@@ -20,8 +20,7 @@ uint64_t pulses_in(const Instrument& instrument, Duration time) {
                                kRateTolerance);
 }
 
-bool TimingView::follow(const Instrument& instrument, const Record& record, Instant now,
-                        int64_t wall_ns) {
+bool TimingView::follow(const Instrument& instrument, const Record& record, Instant now) {
   const bool first = !std::exchange(read_, true);
   if (record.closed == in_era(era, closed) && record.idle == idle) return false;
   const bool timed = !record.windows.empty() && !record.windows.back().pulses.empty();
@@ -32,9 +31,8 @@ bool TimingView::follow(const Instrument& instrument, const Record& record, Inst
   } else {
     steady_since_ = now;
     lag_ = Duration{};
-    // This ingest has just started, and only the pulse's own time can tell how old it is.
-    if (first && time_ns <= 0) lag_.reset();
-    if (first && time_ns > 0) lag_ = Duration(std::max<int64_t>(wall_ns - time_ns, 0));
+    // This ingest has just started. Timing's clock may be ahead, so nothing tells how old that is.
+    if (first) lag_.reset();
   }
   if (!first && era_of(record.closed) != era) restarted_at = now;
   closed = reached;

@@ -18,7 +18,7 @@ uint64_t pulses_in(const Instrument& instrument, Duration time);
 class TimingView {
  public:
   /// Takes the stream's next record. Returns whether timing has moved, started or stopped.
-  bool follow(const Instrument& instrument, const Record& record, Instant now, int64_t wall_ns);
+  bool follow(const Instrument& instrument, const Record& record, Instant now);
 
   /// Its watermark, if it is in that era, and otherwise 0.
   Pulse closed_in(Era other) const { return other == era ? closed : Pulse{}; }

@@ -38,6 +38,7 @@ void TimingFollower::stop() {
 }
 
 void TimingFollower::on_welcome(const Standing& standing) {
+  if (!joined_at_) joined_at_ = standing.closed;
   closed_ = std::max(closed_, standing.closed);
   for (const OpenPulse& open : standing.open) stamped_ = std::max(stamped_, open.pulse);
 }
@@ -129,7 +130,9 @@ void TimingFollower::release() {
       const Instant moment = as_heard(held_.front().taken_at);
       if (!clock_.covers(moment) && !(stands && hurried_)) return;
       if (!confirm_idleness(held_.front().taken_at)) return;
-      stamped_ = std::max({clock_.pulse_at(moment), closed_, stamped_});
+      const Pulse own = clock_.pulse_at(moment);
+      stamped_ = std::max({own, closed_, stamped_});
+      if (own + 1 < joined_at_) note_time(batch, held_.front().taken_at);
       Pulse first = std::min(stamped_, clock_.latest().closed);
       for (Reading& reading : batch.readings) {
         if (lacks_pulse(reading)) reading.pulse = stamped_;
@@ -142,6 +145,15 @@ void TimingFollower::release() {
     pass_first();
   }
   hurried_ = hurried_ && has_backlog();
+}
+
+/// Their own pulse was closed without them, so only a time can say when they were taken.
+void TimingFollower::note_time(Batch& batch, Instant taken_at) const {
+  for (Reading& reading : batch.readings) {
+    if (lacks_pulse(reading) && reading.time_ns == 0) {
+      reading.time_ns = env_.wall_ns() - (env_.now() - taken_at).count();
+    }
+  }
 }
 
 void TimingFollower::pass_first() {

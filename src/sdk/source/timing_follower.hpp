@@ -77,6 +77,7 @@ class TimingFollower {
   /// Returns whether timing has moved, started or stopped.
   bool hear(Tick tick);
   void release();
+  void note_time(Batch& batch, Instant taken_at) const;
   void pass_first();
   void advance();
   void nudge_after(Duration delay);
@@ -102,6 +103,8 @@ class TimingFollower {
   /// A tick without a time, which waits for the next to date it, and when it came.
   std::optional<std::pair<Tick, Instant>> undated_;
   Pulse closed_;
+  /// The watermark that this life found.
+  std::optional<Pulse> joined_at_;
   /// The latest pulse that a reading was given, or that an earlier life left open.
   Pulse stamped_;
   Pending timer_;
