@@ -3,6 +3,7 @@
 #include <cstdint>
 #include <filesystem>
 #include <functional>
+#include <memory>
 #include <optional>
 #include <string>
 #include <vector>
@@ -58,6 +59,8 @@ struct Network {
   Identify identify = [](const Address&, const Address&) { return LinkIdentity(); };
   /// If set, it gives the token for each new link, in place of the one in `credentials`.
   std::function<std::string()> current_token;
+  /// If set, it gives another pointer whenever routes may have changed, and links then follow them.
+  std::function<std::shared_ptr<const void>()> edition;
 };
 
 }  // namespace halvard::shell

@@ -19,6 +19,7 @@
 #include "platform/link_threads.hpp"
 #include "platform/listener.hpp"
 #include "platform/process_setup.hpp"
+#include "platform/route_watch.hpp"
 #include "platform/sockets.hpp"
 
 namespace halvard::shell {
@@ -68,6 +69,7 @@ struct RealEnv::State {
   std::list<asio::signal_set> signals;
   EtcdClient etcd{loop, tls, network};
   EtcdStore meta{loop, etcd};
+  RouteWatch routes{loop, network};
   std::optional<Access> access;
   std::optional<Listener> listener;
   std::map<std::string, asio::thread_pool> lanes;
@@ -212,6 +214,7 @@ std::unique_ptr<Link> RealEnv::dial(const Address& peer) {
   }
   const Credentials& credentials = state_->network.credentials;
   connection->admit_member(peer);
+  state_->routes.add(connection, peer, route->host);
   const LinkIdentity identity = state_->network.identify(address(), peer);
   const auto& current_token = state_->network.current_token;
   const std::string token = current_token ? current_token() : credentials.token;

@@ -72,6 +72,25 @@ class LinkTest : public testing::TestWithParam<bool> {
   End far;
 };
 
+TEST_P(LinkTest, ClosesWhenItsPeerIsGivenAnotherHost) {
+  std::shared_ptr<const void> edition = std::make_shared<int>();
+  size_t reviews = 0;
+  Network network = rig.network;
+  network.edition = [&] {
+    ++reviews;
+    return edition;
+  };
+  RealEnv dialler("client", network);
+  End end;
+  end.take(dialler.dial("server"));
+  ASSERT_TRUE(run_all({&dialler, &server}, [&] { return reviews > 0 && far.link != nullptr; }));
+  EXPECT_EQ(end.closed, "");
+  rig.route.host = "127.0.0.2";
+  edition = std::make_shared<int>();
+  ASSERT_TRUE(run_all({&dialler, &server}, [&] { return !end.closed.empty(); }));
+  EXPECT_EQ(end.closed, "server has moved to 127.0.0.2");
+}
+
 TEST_P(LinkTest, CarriesMessagesOfEverySizeInOrder) {
   near.take(client.dial("server"));
   std::vector<Bytes> sent;

@@ -35,6 +35,8 @@ class LatestRoutes {
     return file_.current()->identify(from, to);
   }
 
+  std::shared_ptr<const void> edition() { return file_.current(); }
+
  private:
   ClusterFile file_;
   std::mutex mutex_;
@@ -94,7 +96,8 @@ shell::Network Cluster::network() const {
           .etcd = facility.addresses("etcd"),
           .credentials = credentials,
           .token_cache = data.empty() ? fs::path() : data / "tokens",
-          .identify = std::bind_front(&LatestRoutes::identify, router)};
+          .identify = std::bind_front(&LatestRoutes::identify, router),
+          .edition = std::bind_front(&LatestRoutes::edition, router)};
 }
 
 shell::LinkIdentity Cluster::identify(const Address& from, const Address& to) const {
