@@ -34,11 +34,6 @@ Follower::Follower(Env& env, log::Client& log, blobs::Client& blobs, const Instr
   restore(Offset::max().value);
 }
 
-const Totals* Follower::totals(RunId run) const {
-  const auto found = totals_.find(run);
-  return found == totals_.end() ? nullptr : &found->second;
-}
-
 void Follower::restore(uint64_t at_most) {
   restoring_ =
       blobs_.get(checkpoint_name(instrument_), at_most, [this](std::optional<blobs::Blob> blob) {
@@ -47,10 +42,10 @@ void Follower::restore(uint64_t at_most) {
         const bool following = reader_ || !reading_;
         if (following && blob->version < frame_state_.next.value + kLookAgainAfter) return;
         std::optional<Checkpoint> saved = decode<Checkpoint>(blob->data);
-        std::map<RunId, Totals> totals;
+        RunTotals totals;
         const bool usable = saved && saved->format <= kCheckpointFormat &&
                             std::ranges::all_of(saved->totals, [&](const auto& run) {
-                              return !with_bins_ || totals[run.first].add(run.second);
+                              return !with_bins_ || totals.add(run.first, run.second);
                             });
         if (!usable) return restore(blob->version - 1);
         reader_.reset();
@@ -88,7 +83,7 @@ void Follower::apply(const log::Delivery& entry) {
   if (commit->frame) run = commit->frame->window.run;
   if (commit->backfilled) run = commit->backfilled->run;
   for (const Counts& counts : body->counts) {
-    if (run != kNoRun && !totals_[run].add(counts)) return stop();
+    if (run != kNoRun && !totals_.add(run, counts)) return stop();
   }
   if (commit->retired) totals_.erase(commit->retired->plan.id);
   frame_state_.apply(*commit);
@@ -102,9 +97,7 @@ void Follower::checkpoint() {
   auto data = std::make_shared<Bytes>();
   saving_ = env_.offload(
       [data, frame_state = frame_state_, totals = totals_] {
-        Checkpoint checkpoint{.frame_state = frame_state};
-        for (const auto& [run, bins] : totals) checkpoint.totals[run] = bins.to_counts();
-        *data = encode(checkpoint);
+        *data = encode(Checkpoint{.frame_state = frame_state, .totals = totals.to_counts()});
       },
       [this, data, version = frame_state_.next.value] {
         saving_ = blobs_.put(checkpoint_name(instrument_), {version, *data}, [](bool /*saved*/) {});

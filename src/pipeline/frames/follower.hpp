@@ -1,11 +1,11 @@
 #pragma once
 
 #include <functional>
-#include <map>
 #include <memory>
 
 #include "model/instrument/instrument.hpp"
 #include "pipeline/frames/frame_state.hpp"
+#include "pipeline/frames/run_totals.hpp"
 #include "storage/blobs/client.hpp"
 #include "storage/log/client.hpp"
 
@@ -32,12 +32,8 @@ class Follower {
            Events events, bool with_bins = true);
 
   const FrameState& frame_state() const { return frame_state_; }
-  /// The bins of a run that is in the frame state and has any, or null.
-  const Totals* totals(RunId run) const;
-  /// Empty where `totals` is null.
-  Totals copy_of_totals(RunId run) const {
-    return totals_.contains(run) ? totals_.at(run) : Totals();
-  }
+  /// The bins of each run that is in the frame state and has any.
+  const RunTotals& totals() const { return totals_; }
   /// Saves the present state in the background, unless a save is under way.
   void checkpoint();
 
@@ -58,7 +54,7 @@ class Follower {
   Events events_;
   bool with_bins_;
   FrameState frame_state_;
-  std::map<RunId, Totals> totals_;
+  RunTotals totals_;
   std::unique_ptr<log::Reader> reader_;
   bool reading_ = true;
   bool found_checkpoint_ = false;

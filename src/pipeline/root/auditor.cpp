@@ -125,7 +125,7 @@ void Auditor::compare_if_summed() {
   auto verdict = std::make_shared<RunSummary>(std::move(*summing_));
   summing_.reset();
   step_ = context_.env.offload(
-      [verdict, sum = std::move(sums_.at(run_).reply), ours = follower_.copy_of_totals(run_)] {
+      [verdict, sum = std::move(sums_.at(run_).reply), ours = follower_.totals().copy_of(run_)] {
         Totals theirs;
         const bool equal = sum && theirs.add(sum->counts) &&
                            comparable(theirs, *verdict) == comparable(ours, *verdict);

@@ -118,7 +118,7 @@ void RunController::finish() {
     }
     auto counts = std::make_shared<Counts>();
     finishing_ = context_.env.offload(
-        [counts, totals = follower_.copy_of_totals(id)] { *counts = totals.to_counts(); },
+        [counts, totals = follower_.totals().copy_of(id)] { *counts = totals.to_counts(); },
         [this, counts, summary = run]() mutable {
           summary.totals_at = appender_.frame_state().next;
           summary.late = appender_.frame_state().runs.at(summary.plan.id).late;

@@ -221,8 +221,8 @@ const Summed* Sums::of_run(const HistogramSpan& histogram, const RunSummary& run
   summed.changed = changed;
   const bool complete = !frame_state_.open.any_of(id) && run.lost.empty();
   summed.extent = {histogram.begin, histogram.end, id, complete, histogram.exposure};
-  if (const Totals* totals = follower_.totals(id)) {
-    if (!in_step) summed.bins.assign(*totals, summed.spec.id);
+  if (follower_.totals().contains(id)) {
+    if (!in_step) summed.bins.assign(follower_.totals().copy_of(id), summed.spec.id);
     held.seq = frame_state_.next.value;
   } else if (run.totals_at) {
     read(held, *run.totals_at, [&held, &summed](const Commit& /*commit*/, const CommitBody& body) {

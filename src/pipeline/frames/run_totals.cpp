@@ -1,0 +1,52 @@
+#include "pipeline/frames/run_totals.hpp"
+
+#include <algorithm>
+
+#include "base/check.hpp"
+
+namespace halvard {
+
+using UnpackedRun = std::pair<RunId, Totals>;
+
+bool RunTotals::add(RunId run, const Counts& counts) {
+  const auto found = std::ranges::find(unpacked_, run, &UnpackedRun::first);
+  if (found != unpacked_.end()) {
+    std::rotate(found, std::next(found), unpacked_.end());
+  } else {
+    unpacked_.emplace_back(run, copy_of(run));
+    packed_.erase(run);
+  }
+  if (unpacked_.size() > kMaxUnpacked) {
+    packed_[unpacked_.front().first] = unpacked_.front().second.to_counts();
+    unpacked_.pop_front();
+  }
+  return unpacked_.back().second.add(counts);
+}
+
+void RunTotals::erase(RunId run) {
+  std::erase_if(unpacked_, [run](const UnpackedRun& one) { return one.first == run; });
+  packed_.erase(run);
+}
+
+bool RunTotals::contains(RunId run) const {
+  return packed_.contains(run) || std::ranges::count(unpacked_, run, &UnpackedRun::first) > 0;
+}
+
+Totals RunTotals::copy_of(RunId run) const {
+  const auto found = std::ranges::find(unpacked_, run, &UnpackedRun::first);
+  if (found != unpacked_.end()) return found->second;
+  Totals totals;
+  if (const auto packed = packed_.find(run); packed != packed_.end()) {
+    const bool well_formed = totals.add(packed->second);
+    HALVARD_CHECK(well_formed);
+  }
+  return totals;
+}
+
+std::map<RunId, Counts> RunTotals::to_counts() const {
+  std::map<RunId, Counts> all = packed_;
+  for (const auto& [run, totals] : unpacked_) all[run] = totals.to_counts();
+  return all;
+}
+
+}  // namespace halvard

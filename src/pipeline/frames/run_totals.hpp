@@ -1,0 +1,32 @@
+#pragma once
+
+#include <deque>
+#include <map>
+
+#include "base/ids.hpp"
+#include "compute/fold/totals.hpp"
+
+namespace halvard {
+
+/// The bins of the runs that are not retired. Any number of them may wait for a silent source, and
+/// `Totals` takes up to 9 bytes a bin. So all but the few that were last added to are kept packed.
+class RunTotals {
+ public:
+  static constexpr size_t kMaxUnpacked = 4;
+
+  /// Returns false if `counts` is malformed; that run's totals are then unusable.
+  [[nodiscard]] bool add(RunId run, const Counts& counts);
+  void erase(RunId run);
+
+  bool contains(RunId run) const;
+  /// Empty if nothing was added to it.
+  Totals copy_of(RunId run) const;
+  std::map<RunId, Counts> to_counts() const;
+
+ private:
+  /// The last to be added to comes last.
+  std::deque<std::pair<RunId, Totals>> unpacked_;
+  std::map<RunId, Counts> packed_;
+};
+
+}  // namespace halvard
