@@ -4,6 +4,7 @@
 #include <spdlog/spdlog.h>
 
 #include "pieces/site.hpp"
+#include "storage/pieces/flight_window.hpp"
 #include "storage/pieces/messages.hpp"
 
 namespace halvard::pieces {
@@ -85,6 +86,33 @@ TEST(ABacklog, OutlivesOneOfItsTwoHostsDisks) {
   EXPECT_TRUE(trial.site.world().run_until([&] { return trial.site.is_counted(); }, 10s));
   EXPECT_TRUE(trial.site.world().run_until([&] { return trial.site.is_clean(); }, 30s));
   trial.expect_all_counted_and_archived();
+}
+
+TEST(ABacklog, IsWorkedOffThoughEachSyncTakesLong) {
+  spdlog::set_level(spdlog::level::off);
+  Site site(1, 3, 1200);
+  site.world().set_paused(site.source(), true);
+  site.world().run_for(20s);
+  for (size_t host = 0; host < site.logs().size(); ++host) site.logs().disk(host).slowness = 1s;
+  site.world().set_paused(site.source(), false);
+  site.world().run_for(20s);
+  // Of the 800 that are due.
+  EXPECT_GT(site.acknowledged(), 700U);
+  EXPECT_EQ(site.violations(), std::vector<std::string>{});
+}
+
+TEST(AFlightWindow, StaysSmallWhereMoreOnlyQueue) {
+  FlightWindow window;
+  Instant now;
+  size_t sum = 0;
+  for (int round = 0; round < 100; ++round) {
+    const size_t batches = window.batches();
+    const Instant offered_at = std::exchange(now, now + 10ms * batches);
+    for (size_t batch = 0; batch < batches; ++batch) window.observe(offered_at, now, 1000);
+    EXPECT_LE(batches, 2 * FlightWindow::kLeast);
+    sum += batches;
+  }
+  EXPECT_LT(sum, 115 * FlightWindow::kLeast);
 }
 
 }  // namespace

@@ -15,8 +15,6 @@ namespace {
 /// What may be on its way to the hosts: for each stripe, and at least.
 constexpr size_t kFlightBytesPerStripe = size_t{1} << 20;
 constexpr size_t kLeastFlightBytes = size_t{4} << 20;
-/// Pieces that are far ahead would only stand in the way of the records of earlier ones.
-constexpr size_t kFlightPiecesPerStripe = 16;
 /// With more than so many on their way, the source has a backlog.
 constexpr size_t kLivePiecesPerStripe = 4;
 /// A host with this much queued for it is sent nothing more, since that cannot be taken back.
@@ -73,7 +71,7 @@ void Sender::set_layout(Layout layout) {
 bool Sender::has_room() const {
   const size_t flight = std::max(kLeastFlightBytes, layout_.stripes.size() * kFlightBytesPerStripe);
   return unstored_bytes_ < flight &&
-         unstored_pieces_ < layout_.stripes.size() * kFlightPiecesPerStripe &&
+         unstored_pieces_ < layout_.stripes.size() * window_.batches() &&
          bytes_ < kMaxUnsettledBytes / 4;
 }
 
@@ -87,10 +85,12 @@ void Sender::offer(uint64_t sequence, const Bytes& blocks, size_t waiting) {
   cut.phase = std::exchange(blocks_, blocks_ + index->ends.size());
   cut.bytes = blocks.size();
   cut.offered_at = env_.now();
+  cut.waiting = waiting;
   bytes_ += cut.bytes;
   unstored_bytes_ += cut.bytes;
   unstored_pieces_ += stripes.size();
 
+  const bool backlog = backlog_.has_backlog(waiting, layout_.backlog_batches, env_.now());
   const auto first_block = [&](size_t stripe) {
     const Share share =
         stripe < stripes.size() ? stripes[stripe].first_share : Share{layout_.shares};
@@ -104,7 +104,7 @@ void Sender::offer(uint64_t sequence, const Bytes& blocks, size_t waiting) {
     piece.label = {{stream_, {life_, sequence}, stripe, checksum(piece.blocks.span())},
                    end - begin,
                    events::index_blocks(piece.blocks.span()).value_or(events::BlockIndex{}).events};
-    piece.backlog = waiting > layout_.backlog_batches;
+    piece.backlog = backlog;
     send(piece);
     hedge(piece);
   }
@@ -216,6 +216,10 @@ void Sender::take(const Address& host, const Receipt& receipt) {
       relays_.answered(piece->route.front(), receipt.sequence);
     }
     leave_flight(*piece);
+    if (const Cut& cut = cuts_.at(receipt.sequence);
+        std::ranges::all_of(cut.pieces, &Piece::stored)) {
+      window_.observe(cut.offered_at, env_.now(), cut.waiting);
+    }
   } else if (piece->lacks_hosts()) {
     send(*piece);
   }

@@ -7,6 +7,8 @@
 
 #include "model/shares/stripe_layout.hpp"
 #include "runtime/hedge.hpp"
+#include "storage/pieces/backlog_watch.hpp"
+#include "storage/pieces/flight_window.hpp"
 #include "storage/pieces/links.hpp"
 #include "storage/pieces/messages.hpp"
 #include "storage/pieces/ranking.hpp"
@@ -72,6 +74,7 @@ class Sender {
     uint64_t phase = 0;
     size_t bytes = 0;
     Instant offered_at;
+    size_t waiting = 0;
     std::deque<Piece> pieces;
   };
 
@@ -100,6 +103,8 @@ class Sender {
   size_t bytes_ = 0;
   size_t unstored_bytes_ = 0;
   size_t unstored_pieces_ = 0;
+  BacklogWatch backlog_;
+  FlightWindow window_;
   Instant called_at_;
   Patience usual_;
   HedgeBudget budget_;
