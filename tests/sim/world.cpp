@@ -202,6 +202,11 @@ void World::set_latency(Duration least, Duration most) {
 }
 
 void World::set_bandwidth(const Address& address, double bytes_per_second) {
+  Process& process = state_->processes.at(address);
+  process.outward.bytes_per_second = process.inward.bytes_per_second = bytes_per_second;
+}
+
+void World::set_bandwidth_at_once(const Address& address, double bytes_per_second) {
   set_rate(*state_, state_->processes.at(address), bytes_per_second);
 }
 

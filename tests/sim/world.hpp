@@ -67,6 +67,9 @@ class World {
   /// Limits what the process sends, and what it receives. Its busy links get equal parts.
   /// 0 lifts the limit.
   void set_bandwidth(const Address& address, double bytes_per_second);
+  /// Also for what is on its wires, which otherwise keeps the port for as long as the old rate
+  /// says.
+  void set_bandwidth_at_once(const Address& address, double bytes_per_second);
 
   Instant now() const;
   std::mt19937_64& random();

@@ -68,10 +68,10 @@ TEST(World, OnlyASilentDeathGoesUnnoticed) {
 
 TEST(World, ANewRateHoldsForWhatIsAlreadyOnTheWire) {
   Pair pair(3);
-  pair.world.set_bandwidth("server", 1e3);
+  pair.world.set_bandwidth_at_once("server", 1e3);
   pair.link->send(Report{.name = std::string(10'000, 'b')});
   pair.world.run_for(1s);
-  pair.world.set_bandwidth("server", 1e4);
+  pair.world.set_bandwidth_at_once("server", 1e4);
   pair.world.run_for(850ms);
   EXPECT_EQ(pair.heard.size(), 0);
   pair.world.run_for(100ms);

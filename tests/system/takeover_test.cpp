@@ -291,15 +291,16 @@ TEST(WhileNoNodeReachesTheLog, TheRootsDoNotReplaceEachOther) {
 
 // A node needs about 130 kB/s. With every stand-in at work, each would need four times that.
 // The sources go on sending for longer than the tree is given.
-TEST(AfterTheNodesPortsWereFull, StandInsDoNotKeepThemFull) {
+void expect_recovery_from_full_ports(void (sim::World::*set_bandwidth)(const Address&, double),
+                                     size_t seconds, Duration limit) {
   spdlog::set_level(spdlog::level::off);
   for (const uint64_t seed : seeds_with(true, 6)) {
-    Cluster cluster(seed, size_t{60} * 14);
+    Cluster cluster(seed, 60 * seconds);
     ASSERT_TRUE(cluster.start());
     sim::World& world = cluster.world();
     const auto set_ports = [&](double bytes_per_second) {
       for (const Address& node : cluster.processes().at("node")) {
-        world.set_bandwidth(node, bytes_per_second);
+        (world.*set_bandwidth)(node, bytes_per_second);
       }
     };
     world.run_for(2s);
@@ -309,10 +310,19 @@ TEST(AfterTheNodesPortsWereFull, StandInsDoNotKeepThemFull) {
     ASSERT_TRUE(cluster.await_frame_state(
         [](const FrameState& frame_state) { return frame_state.open.size() > 30; }, {}));
     EXPECT_TRUE(cluster.await_frame_state(
-        [](const FrameState& frame_state) { return frame_state.open.empty(); }, 5s))
+        [](const FrameState& frame_state) { return frame_state.open.empty(); }, limit))
         << "seed " << seed;
     cost_of(cluster);
   }
+}
+
+// What went onto the narrow ports still takes them for many seconds.
+TEST(AfterTheNodesPortsWereFull, StandInsDoNotKeepThemFull) {
+  expect_recovery_from_full_ports(&sim::World::set_bandwidth, 38, 20s);
+}
+
+TEST(AfterTheNodesPortsWereFull, WindowsAreCompleteWithin5SecondsOfTheirWidening) {
+  expect_recovery_from_full_ports(&sim::World::set_bandwidth_at_once, 14, 5s);
 }
 
 TEST(NoFailure, GivesNoPartialFrame) {
