@@ -135,6 +135,20 @@ TEST(ABacklogThatOneSourceWorksOffMoreSlowly, GivesEachWindowAboutOneFrame) {
   EXPECT_THAT(cluster.verdict(), IsEmpty());
 }
 
+TEST(SourcesThatEachLagALittleMore, DoNotEachCorrectEveryWindow) {
+  constexpr size_t kWindows = 100;
+  Cluster cluster(usual_seed(), 6 * kWindows);
+  for (Duration lag{}; std::vector<TimedBatch> & batches : cluster.script().batches) {
+    for (TimedBatch& batch : batches) batch.due += lag;
+    lag += 250ms;
+  }
+  ASSERT_TRUE(cluster.start());
+  EXPECT_TRUE(cluster.finish(30s));
+  EXPECT_GT(partial_frames(cluster), kWindows);
+  EXPECT_LT(partial_frames(cluster), 3 * kWindows + 20);
+  EXPECT_THAT(cluster.verdict(), IsEmpty());
+}
+
 TEST(ABacklogThatOneSourceBarelyWorksOff, HoldsNoOtherBack) {
   Cluster cluster(usual_seed(), size_t{60} * 35);
   ASSERT_TRUE(cluster.start());

@@ -94,8 +94,9 @@ class FiveLanes : public testing::Test {
     longest_ = {};
     for (size_t i = 0; i < windows; ++i) {
       closed_at_.push_back(world_.now());
+      const Pulse end{closed_at_.size() * kWindowPulses};
       for (RouteReader& route_reader : route_readers_)
-        route_reader.set_available(Pulse{closed_at_.size() * kWindowPulses});
+        route_reader.set_available(end, backlog_ ? end + kWindowPulses : Pulse{});
       world_.run_for(100ms);
     }
     return to_seconds(longest_) * 1e3;
@@ -111,6 +112,8 @@ class FiveLanes : public testing::Test {
   std::vector<Instant> closed_at_;
   std::map<Share, Pulse> next_;
   Duration longest_{};
+  /// Whether windows are overdue when they reach the log.
+  bool backlog_ = false;
   PeerGroup peers_{Level::kNodes};
   std::list<RouteReader> route_readers_;
 };
@@ -172,6 +175,16 @@ TEST_F(FiveLanes, ChildrenThatAreAllSlowGetNoStandIns) {
   for (uint32_t i = 0; i < kLanes; ++i) child(i).delay = 400ms + i * 50ms;
   EXPECT_NEAR(play(40), 600, 3);
   for (uint32_t i = 0; i < kLanes; ++i) EXPECT_EQ(child(i).subscribed, 1);
+}
+
+TEST_F(FiveLanes, InABacklogOnlyAChildThatFallsFarBehindGetsAStandIn) {
+  backlog_ = true;
+  child(0).delay = 300ms;
+  play(30);
+  EXPECT_EQ(peers_.budget.spent(), 0);
+  child(0).delay = 5s;
+  EXPECT_LT(play(40), 1100);
+  EXPECT_EQ(route_readers_.front().stand_in(), name(1));
 }
 
 TEST_F(FiveLanes, AMajorityThatFailsIsStoodInForInTheEnd) {

@@ -22,6 +22,7 @@ Gathering::Gathering(Context& context, const FrameState& frame_state, tree::Peer
       events_(std::move(events)),
       counts_check_(context.instrument, frame_state),
       held_(frame_state),
+      leaders_pace_(context.instrument.window_period()),
       progress_(context.instrument.sources.size()),
       sources_(progress_.size()),
       timing_(
@@ -90,6 +91,9 @@ void Gathering::subscribe(SourceIndex source) {
 void Gathering::on_published(const Commit& commit) {
   if (commit.write_off && commit.write_off->source == kTimingSource) return restart();
   if (!commit.frame || commit.provisional) return;
+  if (commit.frame->correction && !commit.frame->is_last()) {
+    leaders_pace_.note_correction(context_.env.now());
+  }
   held_.on_published(commit.frame->window.begin);
   for (const Coverage& cover : commit.covers) follow(cover, commit.frame->window.end);
   keep_up();
@@ -278,7 +282,7 @@ void Gathering::describe(Readiness& readiness) const {
   if (followed_ && !followed_->pulses.empty()) readiness.window_at = followed_at_;
   if (const std::optional<Pulse> oldest = held_.oldest();
       oldest && *oldest < frame_state_.published) {
-    readiness.owed = {oldest->value, instrument.window_period()};
+    readiness.owed = {oldest->value, leaders_pace_.longest_rest()};
   } else if (const TimedWindow* next = timing_.front()) {
     readiness.owed = {next->window.begin.value, instrument.close_delay + kLatestPartial};
   } else if (commands_end_ > frame_state_.timing_next) {

@@ -1,5 +1,6 @@
 #pragma once
 
+#include "pipeline/root/correction_pace.hpp"
 #include "pipeline/root/counts_check.hpp"
 #include "pipeline/root/held_deltas.hpp"
 #include "pipeline/root/leader_watch.hpp"
@@ -97,6 +98,7 @@ class Gathering {
   CountsCheck counts_check_;
   uint64_t refused_ = 0;
   HeldDeltas held_;
+  CorrectionPace leaders_pace_;
   std::vector<Progress> progress_;
   std::vector<Source> sources_;
   /// The end of the newest window that it has read.

@@ -105,6 +105,22 @@ std::optional<Pulse> HeldDeltas::oldest() const {
   return new_.windows.empty() ? std::nullopt : std::optional(new_.windows.begin()->first);
 }
 
+bool HeldDeltas::follows_held(Pulse begin) const {
+  const auto window = new_.windows.find(begin);
+  if (window == new_.windows.end() || window == new_.windows.begin()) return false;
+  std::set<std::pair<SourceIndex, Share>> shares;
+  for (const Held& held : window->second) {
+    for (const Share share : held.cover.shares) shares.emplace(held.cover.source, share);
+  }
+  const auto earlier = std::ranges::subrange(new_.windows.begin(), window);
+  return std::ranges::any_of(earlier | std::views::values | std::views::join,
+                             [&](const Held& held) {
+                               return std::ranges::any_of(held.cover.shares, [&](Share share) {
+                                 return shares.contains({held.cover.source, share});
+                               });
+                             });
+}
+
 bool HeldDeltas::has_more_windows_than(ptrdiff_t count, Pulse from) const {
   const auto end = new_.windows.end();
   return std::ranges::next(new_.windows.lower_bound(from), count, end) != end;

@@ -43,7 +43,8 @@ class HeldDeltas {
   /// These are about the new deltas alone.
   std::optional<Pulse> oldest() const;
   size_t bytes() const { return new_.bytes; }
-  size_t windows() const { return new_.windows.size(); }
+  /// Whether a share that has a delta for this window has one for an earlier window too.
+  bool follows_held(Pulse begin) const;
   bool has_more_windows_than(ptrdiff_t count, Pulse from) const;
 
  private:

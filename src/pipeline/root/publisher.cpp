@@ -25,6 +25,7 @@ Publisher::Publisher(Context& context, Gathering& gathering, Appender& appender,
       frame_state_(appender.frame_state()),
       max_open_windows_(max_open_windows),
       event_problems_(context.instrument),
+      pace_(context.instrument.window_period()),
       published_at_(context.env.now()) {
   gathering.lead();
 }
@@ -108,11 +109,10 @@ void Publisher::advance() {
 void Publisher::batch_corrections() {
   const HeldDeltas& held = gathering_.held();
   if (held.oldest().value_or(Pulse::max()) >= frame_state_.published) return;
-  if (has_room() && (held.windows() > kMaxGatheredCorrections ||
-                     held.bytes() > Gathering::kMaxWaitingBytes / 4)) {
+  if (has_room() && held.bytes() > Gathering::kMaxWaitingBytes / 4) {
     publish_corrections(frame_state_.published);
   } else if (!correcting_.waiting()) {
-    correcting_ = context_.env.after(context_.instrument.window_period(), [this] {
+    correcting_ = context_.env.after(pace_.rest(context_.env.now()), [this] {
       publish_corrections(frame_state_.published);
       advance();
     });
@@ -143,7 +143,7 @@ bool Publisher::publish_next() {
     awaited_ = {next->window.end, now - waited};
   }
   const TimedWindow timed = gathering_.pop_window();
-  publish_corrections(timed.window.begin);
+  if (gathering_.held().follows_held(timed.window.begin)) publish_corrections(timed.window.begin);
   publish(timed.window, &timed);
   published_at_ = now;
   return true;
@@ -153,6 +153,7 @@ void Publisher::publish_corrections(Pulse before) {
   const HeldDeltas& held = gathering_.held();
   while (held.oldest().value_or(before) < before) {
     publish(Window(frame_state_.open.find(held.oldest().value())->window), nullptr);
+    pace_.note_correction(context_.env.now());
   }
 }
 

@@ -14,8 +14,6 @@ class Publisher {
   /// With more windows than this gathered in part, beyond those that are still in flight, the
   /// oldest goes out as it is, unless what it lacks is catching up.
   static constexpr ptrdiff_t kMaxGatheredWindows = 16;
-  /// Corrections that leave their windows partial are batched, up to this many windows.
-  static constexpr size_t kMaxGatheredCorrections = 256;
 
   /// With `max_open_windows` incomplete, no new one is published until the oldest completes.
   Publisher(Context& context, Gathering& gathering, Appender& appender, size_t max_open_windows);
@@ -54,6 +52,7 @@ class Publisher {
   const FrameState& frame_state_;
   size_t max_open_windows_;
   EventProblems event_problems_;
+  CorrectionPace pace_;
   Patience patience_{kPartialAfter, kLatestPartial};
   /// The end of a window that went out without a late source, and when it was due.
   std::optional<std::pair<Pulse, Instant>> awaited_;

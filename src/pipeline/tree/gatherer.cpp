@@ -3,13 +3,21 @@
 #include "storage/pieces/plan.hpp"
 
 namespace halvard::tree {
+namespace {
+
+/// Frames are promised within this long of their windows' closing.
+constexpr Duration kOverdueAfter = 250ms;
+
+}  // namespace
 
 Gatherer::Gatherer(Context& context, const Subscribe& subscription, PeerGroup& peers,
                    const std::function<void(Delta)>& on_delta,
                    const std::function<void()>& on_working)
     : context_(context), watermarks_(context, subscription.set.source, [this] {
         available_at_ = context_.env.now();
-        for (RouteReader& route_reader : route_readers_) route_reader.set_available(available());
+        for (RouteReader& route_reader : route_readers_) {
+          route_reader.set_available(available(), overdue());
+        }
       }) {
   const auto stripes = pieces::stripe_nodes(context.instrument, subscription.set.source,
                                             context.pieces.roster().logs.size());
@@ -18,6 +26,14 @@ Gatherer::Gatherer(Context& context, const Subscribe& subscription, PeerGroup& p
                                 context.instrument.stand_in,
                                 RouteReader::Events{on_delta, on_working});
   }
+}
+
+Pulse Gatherer::overdue() const {
+  const Instrument& instrument = context_.instrument;
+  const auto windows = 1 + static_cast<uint64_t>((instrument.close_delay + kOverdueAfter) /
+                                                 instrument.window_period());
+  const Pulse newest = watermarks_.newest();
+  return newest - std::min(newest.value, windows * instrument.window_pulses);
 }
 
 void Gatherer::set_paused(bool paused) {

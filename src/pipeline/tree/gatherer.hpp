@@ -29,6 +29,9 @@ class Gatherer {
   void add_to(Report& report) const;
 
  private:
+  /// The windows before this pulse closed so long ago that they are late, whoever folds them.
+  Pulse overdue() const;
+
   Context& context_;
   Instant available_at_;
   bool paused_ = false;

@@ -24,7 +24,8 @@ RouteReader::~RouteReader() {
   std::erase(peers_.route_readers, this);
 }
 
-void RouteReader::set_available(Pulse end) {
+void RouteReader::set_available(Pulse end, Pulse overdue) {
+  overdue_ = overdue;
   while (!available_.empty() && available_.back().first >= end) available_.pop_back();
   if (available_.size() == kMaxAvailable) available_.pop_front();
   available_.emplace_back(end, env_.now());
@@ -187,6 +188,7 @@ Duration RouteReader::age_of(Pulse pulse) const {
 // A cause that most route readers share, or all of one source's, is not the child's, and a stand-in
 // would only add to the load.
 bool RouteReader::trails_siblings(Duration age) const {
+  if (age < kLongestWait && in_backlog()) return false;
   std::vector<Duration> delays;
   std::optional<Duration> quickest_of_source;
   for (const RouteReader* route_reader : peers_.route_readers) {
@@ -200,6 +202,15 @@ bool RouteReader::trails_siblings(Duration age) const {
   const auto median = delays.begin() + (std::ssize(delays) - 1) / 2;
   std::ranges::nth_element(delays, median);
   return age > 2 * std::max(*median, quickest_of_source.value_or(Duration{}));
+}
+
+// Most windows are then late before they reach the log. A stand-in would save them little, and its
+// reads would take from the spare bandwidth that the backlog needs.
+bool RouteReader::in_backlog() const {
+  const auto behind = std::ranges::count_if(peers_.route_readers, [](const RouteReader* other) {
+    return other->frontier_.lowest() < other->overdue_;
+  });
+  return 2 * behind > std::ssize(peers_.route_readers);
 }
 
 bool RouteReader::is_late(Pulse pulse) const {

@@ -33,8 +33,8 @@ class RouteReader {
   RouteReader(const RouteReader&) = delete;
   RouteReader& operator=(const RouteReader&) = delete;
 
-  /// The log holds every window before `end`.
-  void set_available(Pulse end);
+  /// The log holds every window before `end`. Those before `overdue` are late whoever folds them.
+  void set_available(Pulse end, Pulse overdue = {});
   /// While paused, nothing is passed on and nobody is late.
   void set_paused(bool paused);
   /// No window before `pulse` is wanted any more.
@@ -76,6 +76,7 @@ class RouteReader {
   Duration delay() const { return std::max(last_delay_, age_of(frontier_.lowest())); }
   bool trails_siblings(Duration age) const;
   bool is_late(Pulse pulse) const;
+  bool in_backlog() const;
 
   Env& env_;
   Route route_;
@@ -85,6 +86,7 @@ class RouteReader {
   Frontier frontier_;
   /// When the log was first known to hold all before each of these pulses, in rising order.
   std::deque<std::pair<Pulse, Instant>> available_;
+  Pulse overdue_;
   bool paused_ = false;
   /// The stand-ins are in the order in which they were asked.
   std::list<Feed> feeds_;

@@ -80,6 +80,10 @@ Watermarks::~Watermarks() {
   std::erase(newest_->followers, this);
 }
 
+Pulse Watermarks::newest() const {
+  return newest_->window ? newest_->window->end : Pulse{};
+}
+
 void Watermarks::update() {
   const std::optional<Window>& newest = newest_->window;
   if (!newest) return;

@@ -25,6 +25,8 @@ class Watermarks {
 
   /// The log holds every window of the source before this pulse.
   Pulse available() const { return available_; }
+  /// The end of the newest window that timing has cut, or zero.
+  Pulse newest() const;
 
  private:
   friend NewestWindow;
