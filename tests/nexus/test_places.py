@@ -164,6 +164,17 @@ def placed_as_a_whole(entry):
     field(bank, "polar_angle", 60.0, units="deg")
 
 
+def never_placed(entry):
+    replace(add_panel(entry), "depends_on", ".")
+
+
+def at_no_distance(entry):
+    bank = add_panel(entry)
+    del bank["depends_on"]
+    field(bank, "distance", np.zeros((4, 16)), units="m")
+    field(bank, "polar_angle", np.zeros((4, 16)), units="deg")
+
+
 def long_vector(entry):
     add_panel(entry)["place"].attrs["vector"] = [1.5, 0, 2]
 
@@ -174,6 +185,8 @@ def long_vector(entry):
         (square, "it is square"),
         (placed_as_a_whole, "place it as a whole"),
         (long_vector, "its vector has the length 2.5"),
+        (never_placed, "puts it at the sample"),
+        (at_no_distance, "puts it at the sample"),
     ],
 )
 def test_places_with_two_readings_are_left_out(tmp_path, change, cause):

@@ -93,6 +93,12 @@ std::optional<Position> end_of_chain(const Recording& recording, const Node& com
   return follow_chain(recording, component, origin) ? std::optional(origin[0]) : std::nullopt;
 }
 
+/// Writers that know no geometry fill it in with zeros.
+void refuse_placeholder(const Node& detector, const std::vector<Position>& places) {
+  const auto at_sample = [](const Position& one) { return distance_between(one, {}) <= kStillM; };
+  if (std::ranges::all_of(places, at_sample)) detector.fail("its geometry puts it at the sample");
+}
+
 /// Nothing if it has no `distance`, which lies along the beam.
 std::optional<Position> by_distance(const Node& component) {
   const std::optional<Node> distance = component.find("distance");
@@ -168,11 +174,16 @@ std::vector<Position> pixel_places(const Recording& recording, const Node& detec
   if (detector.find("x_pixel_offset") && detector.find("depends_on")) {
     std::vector<Position> points = pixel_offsets(detector, shape);
     follow_chain(recording, detector, points);
+    // With offsets in three dimensions, its own origin may be anywhere.
+    if (!detector.find("z_pixel_offset"))
+      refuse_placeholder(detector, {frame.from_file(end_of_chain(recording, detector).value())});
     for (Position& point : points) point = frame.from_file(point);
     return points;
   }
   if (!detector.find("distance") || !detector.find("polar_angle")) return {};
-  return places_by_angles(detector, shape);
+  std::vector<Position> points = places_by_angles(detector, shape);
+  refuse_placeholder(detector, points);
+  return points;
 }
 
 }  // namespace halvard::nexus
