@@ -6,7 +6,7 @@ from harness.open_bugs import expect, open_bug
 from harness.program import PROGRAM
 
 
-@open_bug("overload-feeds-itself")
+@open_bug("overload-feeds-itself", race=True)
 def test_a_large_cluster_catches_up_after_a_narrow_network():
     command = [PROGRAM.parent / "tests/backlog_main", "11", "--seconds", "4", "--during", "0.5"]
     played = subprocess.run(command, capture_output=True, text=True, check=False)
