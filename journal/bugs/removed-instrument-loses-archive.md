@@ -10,11 +10,16 @@ drain never ended.
 **Cause** Archivers know only the streams of the file's instruments. No others are copied, counted or
 released.
 
-**Fix** The drain is refused before anything moves if the host has an archive or pieces of such an instrument.
-The message says to put the instrument back for the drain, or to move its folder away.
+**First attempt** The drain was refused if the host had an archive or pieces of such an instrument. That gave no
+upkeep: a lost or damaged disk still cost its archive a copy.
 
-**Cost** That is a refusal, and no upkeep: while an instrument is out of the file its archive is not repaired,
-so a lost host still costs it a copy. Keeping it would need its description on every new host, and was not
-attempted.
+**Fix** An archiver also opens the streams that it finds of instruments which the file lacks. It scrubs them, and tells
+all archivers what it holds. Where fewer than two hosts have an entry, one more copies it, with the instrument's
+description and deletions. A drained host counts as no copy, so the drain waits for that. No log can say which history
+those entries are of, so nothing is stripped, merged or given up until the instrument is put back.
 
-**Test** `test_a_host_with_a_removed_instruments_data_is_drained_only_with_it`.
+**Cost** Three new messages. A keeper that is away for over a minute leaves a third copy. An archiver reopens its directory
+once before it takes such a copy. A drain is still refused while the host's log node has the instrument's last pieces.
+
+**Test** `test_a_removed_instruments_archive_is_repaired`,
+`test_a_host_with_a_removed_instruments_data_is_drained_once_that_is_copied` and `RetiredCensusTest`.

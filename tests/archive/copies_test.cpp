@@ -150,6 +150,35 @@ TEST_F(CopiesTest, WhatAKeeperHasOnADiskThatHangsIsCopiedToTheSpare) {
   EXPECT_TRUE(recounts(1, 2));
 }
 
+TEST_F(CopiesTest, TheSpareStandsInForAKeeperThatFallsBehind) {
+  ASSERT_TRUE(archive_runs({2}) && calm() && spare_empties());
+  constexpr size_t kWindowsPerSecond = 8;
+  const auto play = [&](int seconds) {
+    for (int second = 0; second < seconds; ++second) {
+      story.run(kWindowsPerSecond);
+      commit();
+      world.run_for(1s);
+    }
+  };
+  world.set_bandwidth(kArchivers[1], 20e3);
+  play(40);
+  EXPECT_LT(bank_entries_in_log(), 15 * kWindowsPerSecond * 7);
+  EXPECT_GT(report(1).metrics["archive_missing_entries"], 0);
+  EXPECT_GE(fewest_copies(), 2U);
+  world.set_bandwidth(kArchivers[1], 0);
+  EXPECT_TRUE(calm());
+  EXPECT_TRUE(spare_empties());
+}
+
+TEST_F(CopiesTest, ASpareGivesUpItsMarksWithItsFrames) {
+  world.kill(kArchivers[1]);
+  ASSERT_TRUE(archive_runs({2}));
+  ASSERT_FALSE(disks[2]->find(".finished").empty());
+  world.restart(kArchivers[1]);
+  ASSERT_TRUE(calm() && spare_empties());
+  EXPECT_THAT(disks[2]->find(".finished"), testing::IsEmpty());
+}
+
 TEST_F(CopiesTest, ADiskThatHangsIsNoticedWithNothingToWrite) {
   ASSERT_TRUE(archive_runs({10}) && calm() && spare_empties());
   world.run_for(10s);

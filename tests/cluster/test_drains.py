@@ -6,10 +6,10 @@ import signal
 
 from harness import wait_for
 from harness.hosts import SMALL
-from harness.open_bugs import expect, open_bug
+from harness.program import halvard
 
 
-def test_a_host_with_a_removed_instruments_data_is_drained_only_with_it(loopback_hosts):
+def test_a_host_with_a_removed_instruments_data_is_drained_once_that_is_copied(loopback_hosts):
     hosts, cluster = loopback_hosts, loopback_hosts.cluster
     hosts.describe_as_one_list([1, 2, 3, 9])
     without = cluster.config.read_text()
@@ -17,40 +17,52 @@ def test_a_host_with_a_removed_instruments_data_is_drained_only_with_it(loopback
     cluster.config.write_text(with_guest)
     hosts.start_all(1, 2, 3)
     cluster.generate(1, name="guest", rate="500k")
-    keeper = wait_for(
-        lambda: next(
-            (n for n in (1, 2, 3) if any(hosts.data(n).glob("*/streams/guest/**/*.entries"))), None
-        ),
-        "an archive of the guest",
+    cluster.run("recount", "guest", "--run", 1)
+    keeper = next(n for n in (1, 2, 3) if any(hosts.data(n).glob("*/streams/guest/**/*.entries")))
+    logs = lambda: cluster.status("log", metrics=True)  # noqa: E731
+    wait_for(
+        lambda: not any(one["metrics"]["pieces_held_stripes"] for one in logs()),
+        "its pieces to leave the log",
     )
     cluster.config.write_text(without)
     cluster.run("reload", "--all")
-    refused = cluster.run("drain", "--host", f"{hosts.stem}{keeper}", check=False)
-    assert "archive of 'guest'" in refused.stderr
-
-    cluster.config.write_text(with_guest)
-    cluster.run("reload", "--all")
     assert "can be taken out" in cluster.run("drain", "--host", f"{hosts.stem}{keeper}").stdout
-    cluster.run("archive", "check", "guest")
+    staying = [cluster.data, *(hosts.data(n) for n in (1, 2, 3) if n != keeper)]
+    others = [one for data in staying for one in data.glob("archiver-*")]
+    for gone in others:
+        left = [word for one in others if one != gone for word in ("--archive", one)]
+        halvard("recount", "guest", "--run", 1, *left)
 
 
-@open_bug("removed-instrument-loses-archive")
 def test_a_removed_instruments_archive_is_repaired(cluster):
-    def copies():
-        return list(cluster.data.glob("archiver-0/streams/guest/**/*.entries"))
-
     without = cluster.config.read_text()
     guest = without[without.index("[[instrument]]") :].replace('"small"', '"guest"')
     cluster.config.write_text(without + guest)
     cluster.run("reload")
-    cluster.generate(0.5, name="guest")
-    cluster.run("recount", "guest", "--run", 1)
-    wait_for(copies, "an archive of the guest")
+    for _ in range(2):
+        cluster.generate(0.5, name="guest")
+    cluster.run("archive", "delete", "guest", "--run", 2, "--yes")
+    for run in (1, 2):
+        output = ("--no-events", "--output", cluster.directory / "run.nxs")
+        cluster.run("export", "guest", "--run", run, *output)
+    wait_for(
+        lambda: len(list(cluster.data.glob("archiver-*/runs/guest/*2.finished"))) > 1, "both copies"
+    )
     cluster.stop()
     cluster.config.write_text(without)
-    shutil.rmtree(cluster.data / "archiver-0")
+    archive = cluster.data / "archiver-0"
+    shutil.rmtree(archive)
     cluster.start().wait_for_health()
-    expect(copies(), "a clean status means that the guest's archive has its copies again")
+    halvard("recount", "guest", "--run", 1, "--archive", archive)
+    assert (
+        "deleted"
+        in halvard("recount", "guest", "--run", 2, "--archive", archive, check=False).stderr
+    )
+
+    cluster.config.write_text(without + guest)
+    cluster.run("reload")
+    cluster.check_run(3, cluster.generate(0.5, name="guest"), name="guest")
+    cluster.wait_for_health()
 
 
 def test_a_nodes_drain_and_its_undoing_follow_it_from_host_to_host(loopback_hosts):
@@ -88,6 +100,18 @@ def test_a_drain_ends_with_advice_if_a_log_disk_is_lost(loopback_hosts):
     drain = cluster.spawn("drain", "--host", node["host"])
     assert drain.wait(check=False) == 1
     assert f"log-1 on {node['host']} is excluded" in drain.errors()
+
+
+def test_a_drain_ends_with_advice_if_the_host_cannot_save_its_places(loopback_hosts):
+    hosts, cluster = loopback_hosts, loopback_hosts.cluster
+    hosts.describe_as_one_list([1, 2, 3, 9])
+    hosts.start_all(1, 2, 3)
+    hosts.says("Nothing is wrong")
+    (hosts.data(2) / "client.toml").unlink()
+    (hosts.data(2) / "client.toml").mkdir()
+    drain = cluster.spawn("drain", "--host", f"{hosts.stem}2")
+    assert drain.wait(check=False) == 1
+    assert "has not taken the new places" in drain.errors()
 
 
 def test_an_order_goes_past_a_host_that_cannot_use_its_directory(loopback_hosts):

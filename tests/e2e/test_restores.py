@@ -7,7 +7,6 @@ from pathlib import Path
 
 import h5py
 from harness import wait_for
-from harness.open_bugs import expect, open_bug
 
 RECOUNT = ("recount", "small", "--run")
 CHECK = ("archive", "check", "small")
@@ -232,6 +231,25 @@ def test_a_client_that_gives_only_a_number_is_told_of_a_restore(cluster):
         lambda: (one := cluster.api("frames", after=seen))["seq"] != seen and one, "an answer"
     )
     assert (answer.get("rewound"), answer["frames"]) == (True, [])
+
+
+def test_an_undone_runs_mark_does_not_hide_its_namesake(cluster):
+    copy = cluster.directory / "copy"
+    cluster.stop()
+    shutil.copytree(cluster.data, copy, ignore=shutil.ignore_patterns("run"))
+    cluster.start().generate(3)
+    mark = wait_for(
+        lambda: next(cluster.data.glob("archiver-0/runs/small/*.finished"), None), "the mark"
+    )
+    undone = mark.read_bytes()
+    cluster.stop()
+    shutil.rmtree(cluster.data)
+    copy.rename(cluster.data)
+    cluster.start().generate(0.3)
+    cluster.audited_run(1)
+    cluster.run(*RECOUNT, 1, "--archive", cluster.data / "archiver-0")
+    mark.write_bytes(undone)
+    cluster.run(*RECOUNT, 1)
 
 
 def test_a_backup_that_listed_its_files_before_a_deletion_has_the_other_runs(cluster):

@@ -318,25 +318,6 @@ def test_an_archive_that_is_newer_than_a_restored_cluster_is_set_aside(cluster):
         wait_for(lambda aside=aside: list(cluster.data.glob(aside)), f"{stream} to be set aside")
 
 
-@open_bug("written-off-run-cannot-be-exported")
-def test_a_run_whose_timing_is_written_off_is_exported_without_events(start_cluster, tmp_path):
-    cluster = quick(start_cluster, log_limit_gb=0.03)
-    cluster.generate(0.5)
-    cluster.audited_run(1)
-    cluster.generate(8, run=False, rate="2M")
-    wait_for(lambda: trimmed(cluster) > 20, "the log to trim the run")
-    for chunk in chunks_of(cluster, "timing"):
-        chunk.unlink()
-    for archiver in cluster.status("archiver"):
-        cluster.signal(archiver, signal.SIGKILL)
-    wait_for(lambda: "of small/timing are in no archive" in check(cluster).stdout, "the loss")
-    order = ("archive", "write-off", "small", "--yes")
-    wait_for(lambda: cluster.run(*order, check=False).returncode == 0, "the write-off")
-    output = ("--no-events", "--output", tmp_path / "1.nxs")
-    export = cluster.run("export", "small", "--run", 1, *output, check=False)
-    expect(export.returncode == 0, export.stderr)
-
-
 def lose_timing(cluster, but=None, also_kill=()):
     """Every archive of timing goes back to the copy `but`, or to nothing, and is written off."""
     cluster.generate(8, run=False, rate="2M")

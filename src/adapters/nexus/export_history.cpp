@@ -21,7 +21,7 @@ std::vector<Period> periods_of(const recount::Run& run) {
   for (const Window& window : run.windows) {
     const Settings& settings = run.settings.at(window.settings_version);
     const Settings* last = periods.empty() ? nullptr : periods.back().settings;
-    if (last == nullptr ||
+    if (last == nullptr || periods.back().end != window.begin ||
         (last->version != settings.version &&
          (last->revision.version != settings.revision.version ||
           last->veto_mask != settings.veto_mask || last->mask != settings.mask))) {
@@ -86,6 +86,14 @@ Instrument described_for(const Instrument& first, const recount::Run& run) {
 
 void write_history(const Node& history, const Instrument& first, const recount::Run& run) {
   const std::vector<Period> periods = periods_of(run);
+  const uint64_t described =
+      run.settings.empty() ? 0 : run.settings.begin()->second.revision.version;
+  if (run.summary.lost.contains(kTimingSource) &&
+      described != run.summary.exposure.first_revision) {
+    history.add_text("note", fmt::format("The run began with version {} of the description, which "
+                                         "is lost. This file has the geometry of version {}.",
+                                         run.summary.exposure.first_revision, described));
+  }
   for (size_t index = 0; index < periods.size(); ++index) {
     const auto& [begin, end, settings] = periods[index];
     const Node group = history.add_group(fmt::format("period_{}", index), "NXcollection");

@@ -86,6 +86,19 @@ std::optional<Revision> revision_of(const Instrument& instrument, recount::Histo
   return revision;
 }
 
+/// The description of the whole run, if its totals and the settings that are left have only one.
+std::optional<Revision> only_revision(const recount::Run& run) {
+  const Exposure& exposure = run.summary.exposure;
+  if (exposure.first_revision != exposure.last_revision) return std::nullopt;
+  std::optional<Revision> only;
+  if (exposure.first_revision == 0) only.emplace();
+  for (const auto& [version, settings] : run.settings) {
+    if (settings.revision.version != exposure.first_revision) return std::nullopt;
+    only = settings.revision;
+  }
+  return only;
+}
+
 std::map<std::string, std::vector<Point>> read_points(const Instrument& instrument,
                                                       recount::History& history,
                                                       const recount::Run& run) {
@@ -107,7 +120,13 @@ std::map<std::string, std::vector<Point>> read_points(const Instrument& instrume
     if (instrument.sources[source].kind != SourceKind::kSensors) continue;
     read_source(history, run, source, [&](const Record& record, const Bytes&) {
       for (const Reading& reading : record.readings) {
-        const Settings& settings = run.settings.at(run.window_of(reading.pulse).settings_version);
+        const Settings* const own = run.settings_of(reading.pulse);
+        if (own == nullptr) {
+          const std::optional<Revision> only = only_revision(run);
+          keep(reading, only ? units.find(*only, reading.name) : "unknown");
+          continue;
+        }
+        const Settings& settings = *own;
         if (!orders && settings.revision.version > 0)
           orders.emplace(history, PulseRange{run.begin(), run.end()});
         const Revision& revision =

@@ -21,6 +21,10 @@ Action define(CLI::App& command) {
       .add_flag("--with-lead-in", options->lead_in,
                 "Also delete the events between the previous run and this one")
       ->needs(run);
+  remove
+      .add_flag("--abandon-backfills", options->abandon_backfills,
+                "Go on if full disks keep the run's backfills from being done")
+      ->needs(run);
   remove.add_flag("--yes", options->yes, "Do not ask");
 
   CLI::App& check = *command.add_subcommand(

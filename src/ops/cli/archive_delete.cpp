@@ -52,17 +52,7 @@ class DeleteCommand {
               "deleted");
     }
     const Pulse begin = options_.lead_in ? lead_in_begin(plan) : plan.begin;
-    // A run that has filled the disks can finish only once its own first events have gone.
-    for (Pulse end = begin; !audited(); env_.run_until(audited, kAuditPatience)) {
-      const auto further = [&] { return audited() || spare_before(*plan.end) > end; };
-      if (!env_.run_until(further, kBacklogPatience)) {
-        throw Error(
-            "run {} has been stopped but does not finish, so {}. `halvard status` says what "
-            "it waits for",
-            run, end == begin ? "nothing was deleted" : "only its first events are deleted");
-      }
-      if (!audited()) carry_out(orders_for(plan, begin, end = spare_before(*plan.end)));
-    }
+    see_through(plan, begin);
     carry_out(orders_for(plan, begin, *plan.end));
     fmt::print("deleted the raw events of run {} of {}, which freed {:.1f} MB; its totals remain\n",
                run, instrument_.name, freed_mb_);
@@ -96,6 +86,50 @@ class DeleteCommand {
   }
 
  private:
+  /// Returns once the run is audited, since its backfills and its audit read its events. Only a run
+  /// that has filled the disks has its first events deleted before that, as it cannot finish else.
+  void see_through(const RunPlan& plan, Pulse begin) {
+    const FrameState& state = runs_.frame_state();
+    const auto audited = [&] { return !state.runs.contains(plan.id); };
+    const auto stage = [&] {
+      return std::tuple(std::min(state.complete_before(), *plan.end), state.backfills.size(),
+                        state.runs.size());
+    };
+    Pulse end = begin;
+    auto last = stage();
+    for (Instant moved = env_.now(); !audited(); env_.run_until(audited, kAuditPatience)) {
+      if (std::exchange(last, stage()) != stage()) moved = env_.now();
+      const bool stuck = env_.now() - moved > kBacklogPatience;
+      const bool counted = state.complete_before() >= *plan.end;
+      const auto backfill = std::ranges::find(state.backfills, plan.id, &Backfill::run);
+      const std::optional<Backfill> due =
+          backfill == state.backfills.end() ? std::nullopt : std::optional(*backfill);
+      const bool may_go = due ? stuck && options_.abandon_backfills : stuck || !counted;
+      const Pulse spare = spare_before(*plan.end);
+      if (may_go && spare > end && an_archive_is_full()) {
+        carry_out(orders_for(plan, begin, end = spare));
+        moved = env_.now();
+      } else if (stuck && !audited()) {
+        throw Error("run {} has been stopped but does not finish, so {}. {}", plan.id,
+                    end == begin ? "nothing was deleted" : "only its first events are deleted",
+                    advice(due));
+      }
+    }
+  }
+
+  bool an_archive_is_full() {
+    return std::ranges::any_of(ask(roster_.archivers, {}),
+                               [](const auto& reply) { return reply.second.full; });
+  }
+
+  std::string advice(const std::optional<Backfill>& due) {
+    if (!due) return "`halvard status` says what it waits for";
+    return fmt::format("The backfill of '{}' still needs its events. {}", due->histogram.name,
+                       an_archive_is_full()
+                           ? "If full disks hold it up, free other room or give --abandon-backfills"
+                           : "Give the order again once the run has finished");
+  }
+
   /// The catalogue lacks the runs of version 0.1 until they are copied from etcd, if that has them.
   void require_every_run() {
     const RunId next = runs_.newest() + 1;

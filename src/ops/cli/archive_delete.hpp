@@ -7,6 +7,7 @@ namespace halvard::cli {
 struct DeleteOptions : RunChoice {
   bool lead_in = false;
   bool outside_runs = false;
+  bool abandon_backfills = false;
   bool yes = false;
 };
 

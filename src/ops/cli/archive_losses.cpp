@@ -1,5 +1,6 @@
 #include "ops/cli/archive_losses.hpp"
 
+#include <nlohmann/json.hpp>
 #include <set>
 
 #include "base/error.hpp"
@@ -107,6 +108,18 @@ class Losses {
     }
   }
 
+  /// A run that had been counted keeps its totals, so only this tells its record of the loss.
+  void note_in_runs(const RunChoice& choice) {
+    std::set<RunId> ids;
+    for (auto& [stream, own] : harmed_runs(false)) {
+      if (stream != instrument_.frame_stream()) ids.merge(own);
+    }
+    for (RunChoice one = choice; const RunId id : ids) {
+      one.run = id;
+      one.note(cluster_, "written_off", {{"by", user_name()}}, nullptr);
+    }
+  }
+
   void write_off() {
     tell_roots(orders());
     archive::DeleteRequest request{instrument_.name};
@@ -211,11 +224,12 @@ class Losses {
     return *runs_;
   }
 
-  void print_runs() {
+  /// By the stream that users know, the runs that its losses may have told about.
+  std::map<std::string, std::set<RunId>> harmed_runs(bool with_written_off) {
     const std::vector<RunPlan> plans = runs().plans();
     std::map<std::string, std::set<RunId>> harmed;
     for (const Loss& loss : losses_) {
-      if (!loss.pulses) continue;
+      if (!loss.pulses || (loss.written_off && !with_written_off)) continue;
       std::set<RunId>& ids = harmed[loss.owner()];
       const PulseRange told = loss.pulses->told;
       for (const RunPlan& plan : plans) {
@@ -223,7 +237,11 @@ class Losses {
           ids.insert(plan.id);
       }
     }
-    for (const auto& [stream, ids] : harmed) {
+    return harmed;
+  }
+
+  void print_runs() {
+    for (const auto& [stream, ids] : harmed_runs(true)) {
       fmt::print("{} is incomplete for {}.\n", stream,
                  ids.empty() ? "no run" : fmt::format("run {}", fmt::join(ids, ", ")));
     }
@@ -310,6 +328,7 @@ int write_off_losses(const cluster::Cluster& cluster, const RunChoice& choice, b
   losses.require_every_keeper();
   std::fflush(stdout);
   if (!yes) confirm("Go on without them? What is not counted yet never will be.", "written off");
+  losses.note_in_runs(choice);
   losses.write_off();
   fmt::print("written off; runs that had not counted them finish, and list the pulses as lost\n");
   return 0;

@@ -153,6 +153,18 @@ void page_through(Call& call, const RunOptions& options,
 constexpr const char* kRow =
     "{:>5}  {:<8}  {:<19}  {:>9}  {:>14}  {:>8}  {:<9}  {:<8}  {:<7}  {}\n";
 
+const char* state_of_events(const json& run) {
+  if (!run["lost"].empty()) return run.contains("deleted") ? "LOST,deleted" : "LOST";
+  if (run.contains("deleted")) return "deleted";
+  if (!run.contains("written_off")) return "kept";
+  // A copy may have been restored since.
+  const json& recount = run["recount"];
+  const bool whole =
+      recount.is_object() && recount.value("equal", false) &&
+      recount.value("time_ns", int64_t{0}) > run["written_off"].value("time_ns", int64_t{0});
+  return whole ? "kept" : "LOST";
+}
+
 void print_row(const json& run) {
   const auto start = static_cast<std::time_t>(run["start_ns"].get<int64_t>() / 1'000'000'000);
   std::string recount = "-";
@@ -161,13 +173,12 @@ void print_row(const json& run) {
   }
   uint64_t late = 0;
   for (const json& source : run["sources"]) late += source.value("late", uint64_t{0});
-  const char* const kept = run["lost"].empty() ? "kept" : "LOST";
   // As JSON, a title cannot send the terminal control codes.
   fmt::print(kRow, run["id"].dump(), run["state"].get<std::string>(),
              start != 0 ? fmt::format("{:%F %T}", fmt::gmtime(start)) : "-",
              fmt::format("{:.1f}", run["exposure"]["seconds"].get<double>()),
              run["exposure"]["events"].dump(), late, recount, run.contains("export") ? "yes" : "no",
-             run.contains("deleted") ? "deleted" : kept, run["title"].dump());
+             state_of_events(run), run["title"].dump());
 }
 
 void list(Call& call, const RunOptions& options) {

@@ -98,6 +98,21 @@ std::unique_ptr<Role> make_archiver(Env& env, const Cluster& cluster, const Proc
   options.kept_in_log_bytes = kept_in_log(facility, process.address());
   options.make_offline_service = recount::make_services;
   options.checkpoint_of = checkpoint_name;
+  const std::vector<Process> archivers = facility.processes("archiver");
+  if (std::ranges::any_of(archivers, [&](const Process& one) { return one.host != process.host; }))
+    options.machine = process.host;
+  const std::filesystem::path folder = descriptions_in(options.directory);
+  options.load_description = [folder](const std::string& name) -> std::optional<Bytes> {
+    try {
+      return encode(read_description_files(folder, name));
+    } catch (const Error&) {
+      return std::nullopt;
+    }
+  };
+  options.save_description = [folder](const std::string& name, const Bytes& encoded) {
+    if (const auto files = decode<DescriptionFiles>(encoded))
+      write_description_files(folder, name, *files);
+  };
   options.make_deletions_listener = [](Env& own, log::Client& log, const Instrument& instrument) {
     return [notes = std::make_shared<catalogue::DeletionNotes>(own, log, instrument),
             orders = std::make_shared<UnlistedOrders>(own, instrument)](

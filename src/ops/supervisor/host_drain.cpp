@@ -16,6 +16,8 @@ namespace {
 namespace fs = std::filesystem;
 
 /// A log node that has been given a stream counts what it lacks of it within this time.
+/// Hosts usually take new places within a second or two.
+constexpr Duration kAdoptionLimit = 20s;
 constexpr Duration kDrainPause = 2s;
 
 constexpr Duration kEtcdMoveLimit = 60s;
@@ -100,12 +102,8 @@ Places with_drained(const Facility& facility, const std::string& host, bool drai
   return places;
 }
 
-/// Nobody copies the data of an instrument that has left the facility file.
-void refuse_unfiled_data(shell::RealEnv& env, const Survey& found, const std::string& host) {
-  for (const Finding& up : found.supervisors) {
-    if (up.process.host != host || !up.answered) continue;
-    give_order(env, supervisor_address(host), {SupervisorOrder::Kind::kCheckDrain});
-  }
+/// No archiver takes pieces of an instrument that has left the facility file.
+void refuse_stranded_pieces(const Survey& found, const std::string& host) {
   for (const Finding& finding : found.processes) {
     const auto stranded = finding.report.metrics.find("pieces_stranded_stripes");
     if (finding.process.host != host || stranded == finding.report.metrics.end() ||
@@ -116,6 +114,19 @@ void refuse_unfiled_data(shell::RealEnv& env, const Survey& found, const std::st
         "{} holds the last events of an instrument that is no longer in the facility file, and no "
         "other host would get them. Put the instrument back until the drain has ended",
         finding.report.name);
+  }
+}
+
+/// A host that cannot save its new places goes on with the old ones, and so stays needed.
+void require_known_drain(const Cluster& cluster, const std::string& host) {
+  for (auto& [name, record] : ask_hosts(cluster, {host})) {
+    if (std::ranges::count(record.places[kDrained], host) > 0) continue;
+    throw Error(
+        "{} is given no more work, but it has not taken the new places of the processes. Its "
+        "`halvard up` prints why: its data directory may be full or read-only. Mend that and drain "
+        "again, or stop it and take it out of the facility file, and the others copy its data from "
+        "their own copies",
+        host);
   }
 }
 
@@ -205,29 +216,6 @@ bool has_archived_entries(const fs::path& folder) {
       [](const fs::directory_entry& file) { return file.path().extension() == ".entries"; });
 }
 
-void refuse_unfiled_archives(const Cluster& cluster) {
-  for (const Process& archiver : cluster.facility.processes("archiver")) {
-    if (archiver.host != cluster.host) continue;
-    const fs::path streams = cluster.data_of(archiver.address()) / "streams";
-    // A disk that has failed has nothing left to save.
-    if (std::error_code failed; fs::directory_iterator(streams, failed) == fs::directory_iterator())
-      continue;
-    for (const fs::directory_entry& folder : fs::directory_iterator(streams)) {
-      const std::string name = folder.path().filename();
-      if (!folder.is_directory() ||
-          std::ranges::count(cluster.facility.instruments, name, &Instrument::name) > 0 ||
-          !has_archived_entries(folder)) {
-        continue;
-      }
-      throw Error(
-          "it holds an archive of '{}', which is no longer in the facility file, so no other host "
-          "would copy it. Put the instrument back until the drain has ended. If its data is not "
-          "wanted in the cluster, move {} away",
-          name, folder.path().string());
-    }
-  }
-}
-
 void part_etcd(shell::RealEnv& env, const Cluster& cluster) {
   for (uint32_t moved = 0; moved < cluster.facility.etcds; ++moved) {
     const Cluster now = load_cluster(cluster.file);
@@ -241,7 +229,7 @@ void part_etcd(shell::RealEnv& env, const Cluster& cluster) {
 void drain_host(shell::RealEnv& env, const Cluster& cluster, const std::string& host,
                 bool draining) {
   with_drained(cluster.facility, host, draining);
-  if (draining) refuse_unfiled_data(env, survey_disks(cluster), host);
+  if (draining) refuse_stranded_pieces(survey_disks(cluster), host);
   const auto members = std::ranges::count(cluster.facility.hosts.at("etcd"), host);
   if (draining && members > 1) part_etcd(env, cluster);
   const SupervisorOrder order{
@@ -257,6 +245,7 @@ void drain_host(shell::RealEnv& env, const Cluster& cluster, const std::string& 
 
 void await_drained(shell::RealEnv& env, const Cluster& cluster, const std::string& host,
                    const std::function<void(const std::string&)>& progress) {
+  const Instant began = env.now();
   for (std::string said = "nothing yet";;) {
     env.run_for(kDrainPause);
     const Cluster now = load_cluster(cluster.file);
@@ -272,7 +261,8 @@ void await_drained(shell::RealEnv& env, const Cluster& cluster, const std::strin
           "own copies. If it is gone for good, take it out of the facility file",
           host);
     }
-    refuse_unfiled_data(env, found, host);
+    if (env.now() - began > kAdoptionLimit) require_known_drain(now, host);
+    refuse_stranded_pieces(found, host);
     const std::string reason = why_needed(found, host);
     if (reason == said) refuse_excluded(found, host, reason.empty());
     if (reason.empty() && said.empty()) return;

@@ -40,7 +40,4 @@ void await_drained(shell::RealEnv& env, const Cluster& cluster, const std::strin
 /// Whether any stream in this folder of an archive has any.
 bool has_archived_entries(const std::filesystem::path& folder);
 
-/// Throws `Error` if this host has an archive of an instrument that the facility file lacks.
-void refuse_unfiled_archives(const Cluster& cluster);
-
 }  // namespace halvard::cluster

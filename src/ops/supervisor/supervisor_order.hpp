@@ -24,8 +24,6 @@ struct SupervisorOrder {
     kDrainHost,
     kUndrainHost,
     kPartEtcd,
-    /// To a host's own `halvard up`, which refuses if a drain would leave its data behind.
-    kCheckDrain,
   };
 
   Kind kind = Kind::kReload;

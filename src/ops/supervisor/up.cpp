@@ -146,7 +146,6 @@ class Up {
   }
 
   void obey(const SupervisorOrder& order) {
-    if (order.kind == SupervisorOrder::Kind::kCheckDrain) return refuse_unfiled_archives(cluster_);
     if (order.kind == SupervisorOrder::Kind::kReload) {
       read_file_again(std::nullopt, order.at);
       if (replaced_in_) cluster_ = apply_file_to(cluster_, *replaced_in_);

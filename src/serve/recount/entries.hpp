@@ -2,6 +2,7 @@
 
 // Walking the entries of a `History`, with their heads decoded.
 
+#include <algorithm>
 #include <functional>
 
 #include "base/codec.hpp"
@@ -37,6 +38,15 @@ bool find_entry(History& history, const std::string& stream, store::OffsetRange 
     }
   }
   return false;
+}
+
+template <class Head>
+bool find_entry_in(History& history, const std::string& stream, const log::Ranges& ranges,
+                   const std::function<bool(Head&, const log::Entry&)>& visit,
+                   Detail detail = Detail::kWhole) {
+  return std::ranges::any_of(ranges, [&](store::OffsetRange range) {
+    return find_entry<Head>(history, stream, range, visit, detail);
+  });
 }
 
 inline store::OffsetRange from_pulse(const History& history, const std::string& stream,

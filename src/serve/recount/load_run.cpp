@@ -6,10 +6,11 @@
 #include <thread>
 
 #include "base/error.hpp"
-#include "model/instrument/revision.hpp"
 #include "serve/recount/entries.hpp"
+#include "serve/recount/lost_pulses.hpp"
 #include "serve/recount/remote_archives.hpp"
 #include "serve/recount/run_records.hpp"
+#include "serve/recount/run_timing.hpp"
 #include "storage/archive/deletions.hpp"
 
 namespace halvard::recount {
@@ -34,12 +35,8 @@ NotYet cut_short(const History& history, const std::string& stream) {
       stream, history.end(stream), history.directories().silence());
 }
 
-/// Nothing if they are not in the archive yet.
-std::optional<Offset> place_of_totals(History& history, RunId id) {
-  if (const auto marked = marked_totals(history.directories(), history.instrument().name, id)) {
-    return marked;
-  }
-  // A copy of a live archive lacks the mark of a run that finished while it was being made.
+/// Nothing if the run is not in the catalogue yet.
+std::optional<Offset> catalogued_totals(History& history, RunId id) {
   try {
     const std::optional<RunSummary> summary = catalogued(history, id).summary;
     return summary ? summary->totals_at : std::nullopt;
@@ -51,7 +48,7 @@ std::optional<Offset> place_of_totals(History& history, RunId id) {
 void load_totals(History& history, RunId id, Run& run) {
   const std::string& instrument = history.instrument().name;
   const std::string stream = history.instrument().frame_stream();
-  const std::optional<Offset> marked = place_of_totals(history, id);
+  const std::optional<Offset> marked = marked_totals(history.directories(), instrument, id);
   std::vector<archive::Deletion> deletions;
   for (const auto& [directory, files] : history.directories().archives) {
     try {
@@ -78,70 +75,37 @@ void load_totals(History& history, RunId id, Run& run) {
     run.totals = body->counts.front();
     return true;
   };
-  // The marked entry is read alone, since those after it are large.
-  const Offset from = marked.value_or(history.archived(stream));
+  const Offset from = std::min(marked.value_or(Offset::max()), history.archived(stream));
   const Offset end = history.end(stream);
-  const bool found = find_entry<Commit>(history, stream, {from, std::min(from + 1, end)}, take) ||
-                     find_entry<Commit>(history, stream, {from + 1, end}, take);
+  // It is read alone, since those after it are large.
+  const auto is_at = [&](std::optional<Offset> place) {
+    return place && find_entry<Commit>(history, stream, {*place, std::min(*place + 1, end)}, take);
+  };
+  // A live backup may lack the mark, and an archiver may have kept one of an undone history.
+  const bool found = is_at(marked) || is_at(catalogued_totals(history, id)) ||
+                     find_entry<Commit>(history, stream, {from, end}, take);
   if (!found)
     throw Unfinished("{} has no finished run {}{}", instrument, id,
                      history.directories().silence());
   for (const archive::Deletion& one : deletions) {
     add_range(run.deleted, {one.begin, one.end});
     if (!run.deleted_by && one.is_of(id, {run.begin(), run.end()})) run.deleted_by = one.by;
-  }
-}
-
-void load_windows(History& history, Run& run) {
-  const std::string stream = history.instrument().stream_of(kTimingSource);
-  const RunId id = run.summary.plan.id;
-  Pulse next = run.begin();
-  const auto take = [&](Record& record, const log::Entry&) {
-    for (Window& window : record.windows) {
-      const bool inside = window.end > run.begin() && window.begin < run.end();
-      if (inside != (window.run == id) ||
-          (inside && (window.begin != next || window.end > run.end()))) {
-        throw Error("the timing stream and the totals disagree on whether pulse {} is in run {}",
-                    window.begin, id);
-      }
-      if (inside) next = run.windows.emplace_back(std::move(window)).end;
-    }
-    return next == run.end();
-  };
-  if (next != run.end() &&
-      !find_entry<Record>(history, stream, from_pulse(history, stream, next), take)) {
-    throw cut_short(history, stream);
-  }
-  TableValues tables;
-  for (const Window& window : run.windows) {
-    if (run.settings.contains(window.settings_version)) continue;
-    const Offset at = window.settings_at;
-    const auto record = head_of<Record>(history.read(stream, at, at + 1).front(), stream);
-    if (!record.settings || record.settings->version != window.settings_version) {
-      throw Error("entry {} of {} lacks version {} of the settings", at, stream,
-                  window.settings_version);
-    }
-    Parts& parts = (run.settings[window.settings_version] = *record.settings).revision.parts;
-    while (const std::optional<PixelTable> table = fill_tables(parts, tables)) {
-      const Bytes values = history.read(stream, table->at, table->at + 1).front().body;
-      if (make_table(values) != *table) {
-        throw Error("entry {} of {} lacks a table of the description", table->at, stream);
-      }
-      tables[table->hash] = Bytes::copy_of(values.span());
-    }
+    if (one.stream.empty() || run.readable(one.stream, one.entries).empty()) continue;
+    if (history.find(one.stream, one.entries.begin)) continue;
+    run.written_off[one.stream] = log::in_either(run.written_off[one.stream], {one.entries});
   }
 }
 
 /// Goes on to the source's watermark if there is one, even past a sign-off.
 void find_entries(History& history, Run& run, SourceIndex source) {
   const std::string stream = history.instrument().stream_of(source);
-  const std::vector<uint64_t>& joins = run.windows.back().joins;
-  const uint64_t last_join = source < joins.size() ? joins[source] : 0;
+  const bool joined = !run.windows.empty() && source < run.windows.back().joins.size();
+  const uint64_t last_join = joined ? run.windows.back().joins[source] : 0;
   bool signed_off = last_join == 0;
   store::OffsetRange& range = run.entries[source] = from_pulse(history, stream, run.begin());
   Pulse watermark;
-  const bool closed = find_entry<Record>(
-      history, stream, from_pulse(history, stream, run.end()),
+  const bool closed = find_entry_in<Record>(
+      history, stream, run.readable(stream, from_pulse(history, stream, run.end())),
       [&](Record& record, const log::Entry& entry) {
         signed_off = record.signed_off >= last_join;
         range.end = entry.offset + 1;
@@ -149,9 +113,22 @@ void find_entries(History& history, Run& run, SourceIndex source) {
         return record.closed >= run.end();
       },
       Detail::kDigest);
-  if (!closed && !signed_off) throw cut_short(history, stream);
+  if (!closed && !signed_off && !run.summary.lost.contains(source))
+    throw cut_short(history, stream);
   if (history.instrument().sources[source].has_events()) {
     add_range(run.not_live[source], run.recorded_part({watermark, run.end()}));
+  }
+}
+
+/// Notes the run's pulses that a source's written-off entries may have told about.
+void find_losses(History& history, Run& run, SourceIndex source) {
+  const std::string stream = history.instrument().stream_of(source);
+  const auto holes = run.written_off.find(stream);
+  if (holes == run.written_off.end() || run.summary.lost.contains(source)) return;
+  for (const store::OffsetRange& hole : holes->second) {
+    const PulseRange told = lost_pulses(history, stream, hole).told;
+    const PulseRange own{std::max(told.begin, run.begin()), std::min(told.end, run.end())};
+    if (own.begin < own.end) add_range(run.summary.lost[source], own);
   }
 }
 
@@ -177,14 +154,18 @@ Run try_load(History& history, RunId id) {
   }
   Run run;
   load_totals(history, id, run);
-  load_windows(history, run);
+  if (!load_timing(history, run))
+    throw cut_short(history, history.instrument().stream_of(kTimingSource));
   const std::vector<SourceSpec>& sources = history.instrument().sources;
   run.entries.resize(sources.size());
   run.not_live.resize(sources.size());
+  for (SourceIndex source = kTimingSource + 1; source < sources.size(); ++source) {
+    find_losses(history, run, source);
+  }
   std::vector<std::future<void>> finding;
   for (SourceIndex source = kTimingSource + 1; source < sources.size(); ++source) {
-    if (run.windows.empty() || (run.deleted_by && sources[source].has_events())) continue;
-    if (run.summary.lost.contains(source)) continue;
+    const bool gone = run.deleted_by || run.summary.lost.contains(source);
+    if (run.begin() == run.end() || (gone && sources[source].has_events())) continue;
     finding.push_back(std::async(std::launch::async, [&, source] {
       find_entries(history, run, source);
       if (sources[source].has_events()) find_not_live(history, run, source);
@@ -206,6 +187,17 @@ bool stopped_lately(History& history, RunId id) {
 }
 
 }  // namespace
+
+log::Ranges Run::readable(const std::string& stream, store::OffsetRange range) const {
+  const auto holes = written_off.find(stream);
+  return log::gaps(holes == written_off.end() ? log::Ranges() : holes->second, range);
+}
+
+const Settings* Run::settings_of(Pulse pulse) const {
+  const auto window = std::ranges::upper_bound(windows, pulse, {}, &Window::end);
+  if (window == windows.end() || window->begin > pulse) return nullptr;
+  return &settings.at(window->settings_version);
+}
 
 const Window& Run::window_of(Pulse pulse) const {
   return *std::ranges::upper_bound(windows, pulse, {}, &Window::end);

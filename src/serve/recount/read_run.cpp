@@ -54,7 +54,8 @@ void read_stretch(History& history, const Run& run, const Stretch& stretch, cons
     }
     return false;
   };
-  find_entry<Record>(history, stream, {stretch.begin, stretch.end}, take, detail);
+  find_entry_in<Record>(history, stream, run.readable(stream, {stretch.begin, stretch.end}), take,
+                        detail);
 }
 
 void read_source(History& history, const Run& run, SourceIndex source, const Visit& visit) {
@@ -86,22 +87,25 @@ void read_source(History& history, const Run& run, SourceIndex source, const Vis
 
 std::vector<Reading> readings_before(History& history, const Run& run) {
   std::vector<Reading> readings;
-  if (run.windows.empty()) return readings;
+  if (run.begin() == run.end()) return readings;
   const std::string stream = history.instrument().frame_stream();
-  find_entry<Commit>(history, stream, from_pulse(history, stream, run.begin()),
-                     [&](Commit& commit, const log::Entry&) {
-                       const std::optional<Frame>& frame = commit.frame;
-                       if (!frame || !frame->is_last() || frame->window.begin != run.begin()) {
-                         return commit.finished && commit.finished->plan.id == run.summary.plan.id;
-                       }
-                       readings = frame->in_force;
-                       return true;
-                     });
+  find_entry_in<Commit>(
+      history, stream, run.readable(stream, from_pulse(history, stream, run.begin())),
+      [&](Commit& commit, const log::Entry&) {
+        const std::optional<Frame>& frame = commit.frame;
+        if (!frame || !frame->is_last() || frame->window.begin != run.begin()) {
+          return commit.finished && commit.finished->plan.id == run.summary.plan.id;
+        }
+        readings = frame->in_force;
+        return true;
+      });
   return readings;
 }
 
 std::optional<Revision> revision_before(History& history, const Run& run, Pulse pulse) {
-  if (run.settings.begin()->second.revision.version == 0) return Revision();
+  const uint64_t first = run.settings.empty() ? run.summary.exposure.first_revision
+                                              : run.settings.begin()->second.revision.version;
+  if (first == 0) return Revision();
   const std::string stream = history.instrument().stream_of(kTimingSource);
   std::optional<Offset> at;
   const auto take = [&](Record& record, const log::Entry&) {

@@ -18,14 +18,15 @@
 namespace halvard::recount {
 
 struct Run {
-  /// As the root committed them. `plan.end` is set, and `audit` is still pending.
+  /// As the root committed them. `plan.end` is set, and `audit` is still pending. `lost` also has
+  /// what was written off after it was counted.
   RunSummary summary;
   Counts totals;
   /// The entry of the frame stream that has them.
   log::Landmark landmark;
 
   // From the timing stream.
-  /// They tile the run's pulses, in order.
+  /// They tile the run's pulses, in order, but for those that `summary.lost` has for timing.
   std::vector<Window> windows;
   /// By version, those of every window.
   std::map<uint64_t, Settings> settings;
@@ -40,10 +41,16 @@ struct Run {
   std::optional<std::string> deleted_by;
   /// All of the instrument's pulses whose raw events were deleted.
   PulseRanges deleted;
+  /// By stream, the entries that are written off, and that no copy has brought back.
+  std::map<std::string, log::Ranges> written_off;
 
   Pulse begin() const { return summary.plan.begin; }
   Pulse end() const { return *summary.plan.end; }
-  /// `pulse` is one of the run's.
+  /// The parts of `range` that are not written off.
+  log::Ranges readable(const std::string& stream, store::OffsetRange range) const;
+  /// Null if they are lost.
+  const Settings* settings_of(Pulse pulse) const;
+  /// `pulse` is in one of `windows`.
   const Window& window_of(Pulse pulse) const;
   bool vetoed(Pulse pulse) const;
   bool undeclared(Pulse pulse) const;
@@ -56,7 +63,7 @@ struct Run {
 /// Waits up to `patience` for a run that has been stopped to finish and reach the disks.
 Run load_run(History& history, RunId id, Duration patience = 30s);
 
-/// Throws if some of the run was written off before it was counted, and names the pulses.
+/// Throws if some of the run is written off, and names the pulses.
 void refuse_if_lost(const Instrument& instrument, const Run& run);
 
 /// Part of a source's stream. Several can be read at once, on different threads.

@@ -36,6 +36,12 @@ struct Options {
   /// Names the blob whose version is the first entry of the frame stream that a root needs to
   /// start. If it is given, the log is left the entries from there on.
   std::function<std::string(const Instrument&)> checkpoint_of;
+  /// Archivers of one machine count as one copy. If it is empty, this one counts for itself.
+  std::string machine;
+  /// The archive's description of an instrument, encoded, if it has one. They block, and may be
+  /// empty. Saving throws `Error`.
+  std::function<std::optional<Bytes>(const std::string& instrument)> load_description;
+  std::function<void(const std::string& instrument, const Bytes& description)> save_description;
 };
 
 /// The role that copies committed entries to the archive, lets the log trim those that two archives

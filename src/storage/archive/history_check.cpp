@@ -3,25 +3,12 @@
 #include <spdlog/spdlog.h>
 
 #include "model/shares/stripe_names.hpp"
-#include "storage/archive/marks.hpp"
 
 namespace halvard::archive {
 namespace {
 
 /// So many tries, spread over a stretch, have found nothing to compare before it is given up.
 constexpr size_t kMaxMisses = 128;
-
-void remove_finish_marks(const Directory& directory, const std::string& instrument, Offset from) {
-  FileSystem& files = *directory.files;
-  const Path marks = marks_directory(directory.path, instrument);
-  for (const std::string& name : files.list(marks)) {
-    if (name.ends_with(".finished") && store::load_value<Offset>(files, marks / name) >= from) {
-      files.remove(marks / name);
-    }
-  }
-  files.make_directory(marks);
-  files.sync_directory(marks);
-}
 
 }  // namespace
 
@@ -128,7 +115,7 @@ void HistoryCheck::set_aside(Offset from) {
       [directory = context.directory, &files = stream_.files, from, reach,
        to = stream_directory(aside, stream_.name), instrument = stream_.instrument.name,
        frames = stream_.name == stream_.instrument.frame_stream()] {
-        if (frames) remove_finish_marks(*directory, instrument, from);
+        if (frames) remove_finish_marks(*directory, instrument, {from, Offset::max()});
         files.set_aside(from, reach, to);
       },
       [this, from, aside](const std::string& failure) {

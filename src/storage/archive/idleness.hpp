@@ -19,7 +19,8 @@ class Idleness {
     ++idle_ticks_;
   }
 
-  bool secures() const { return idle_ticks_ < kLeastTicks || idle_ticks_ % kTicksApart == 0; }
+  bool idle() const { return idle_ticks_ >= kLeastTicks; }
+  bool secures() const { return !idle() || idle_ticks_ % kTicksApart == 0; }
 
  private:
   /// In one tick. It leaves room for detectors' noise.

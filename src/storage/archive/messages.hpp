@@ -18,7 +18,7 @@ struct Holding {
   log::Ranges held;
   /// Whether it takes itself for a keeper, which never gives an entry up.
   bool keeps = false;
-  /// False while it cannot take new entries, other than for lack of room.
+  /// False while it cannot take new entries as fast as they come, other than for lack of room.
   bool working = false;
   /// The digest of the instrument's deletions, once it is known to have the log's own history.
   std::optional<uint64_t> deletions;
@@ -42,6 +42,40 @@ struct KnownDeletions {
   std::string instrument;
   std::vector<Deletion> all;
   MSGPACK_DEFINE(instrument, all)
+};
+
+/// Sent each second to every archiver, about an instrument that has left the facility file.
+struct RetiredHolding {
+  static constexpr MessageType kType = 0x0218;
+  Address from;
+  std::string instrument;
+  std::string machine;
+  /// By stream.
+  std::map<std::string, log::Ranges> held;
+  /// False if its disk fails or stalls, or its host is to leave.
+  bool counts = false;
+  bool has_room = false;
+  /// Its own host's file has the instrument, so it does not say what it holds.
+  bool filed = false;
+  /// How many it knows.
+  uint64_t deletions = 0;
+  MSGPACK_DEFINE(from, instrument, machine, held, counts, has_room, filed, deletions)
+};
+
+struct RetiredPapersRequest {
+  static constexpr MessageType kType = 0x0219;
+  Address from;
+  std::string instrument;
+  MSGPACK_DEFINE(from, instrument)
+};
+
+/// What a copy of such an instrument's entries needs beside it.
+struct RetiredPapers {
+  static constexpr MessageType kType = 0x021a;
+  std::string instrument;
+  std::optional<Bytes> description;
+  std::vector<Deletion> deletions;
+  MSGPACK_DEFINE(instrument, description, deletions)
 };
 
 /// An operator asks for the `Holding` of each of an instrument's streams.
@@ -73,7 +107,9 @@ struct DeleteReply {
   uint64_t freed_bytes = 0;
   /// Why it is not getting on, if it is not. It keeps trying.
   std::string failure;
-  MSGPACK_DEFINE(done, freed_bytes, failure)
+  /// Whether its archive is too full to take events.
+  bool full = false;
+  MSGPACK_DEFINE(done, freed_bytes, failure, full)
 };
 
 }  // namespace halvard::archive

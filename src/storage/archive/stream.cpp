@@ -5,7 +5,6 @@
 #include "storage/archive/marks.hpp"
 
 namespace halvard::archive {
-namespace {
 
 void mark_finished_runs(const Directory& directory, const std::string& instrument,
                         std::span<const log::Entry> entries) {
@@ -17,7 +16,18 @@ void mark_finished_runs(const Directory& directory, const std::string& instrumen
   }
 }
 
-}  // namespace
+void remove_finish_marks(const Directory& directory, const std::string& instrument,
+                         OffsetRange entries) {
+  FileSystem& files = *directory.files;
+  const Path marks = marks_directory(directory.path, instrument);
+  for (const std::string& name : files.list(marks)) {
+    if (!name.ends_with(".finished")) continue;
+    const std::optional<Offset> place = store::load_value<Offset>(files, marks / name);
+    if (place && log::contains({entries}, *place)) files.remove(marks / name);
+  }
+  files.make_directory(marks);
+  files.sync_directory(marks);
+}
 
 void Stream::fetch(OffsetRange range, Pending& handle, log::OnFetched done) {
   log::OnFetched ask_partner = [this, range, &handle, done](auto from_feed) {

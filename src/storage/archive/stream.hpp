@@ -49,6 +49,14 @@ struct Stream {
                 std::function<void(const std::string& failure)> done);
 };
 
+/// Saves the marks of the runs that finish in these entries of a frame stream. Blocks.
+void mark_finished_runs(const Directory& directory, const std::string& instrument,
+                        std::span<const log::Entry> entries);
+
+/// Removes those that name any of these entries. Blocks.
+void remove_finish_marks(const Directory& directory, const std::string& instrument,
+                         OffsetRange entries);
+
 /// With this much waiting for the disk, a stream takes no more, and the feed keeps the rest.
 inline constexpr size_t kMaxWaitingBytes = size_t{16} << 20;
 

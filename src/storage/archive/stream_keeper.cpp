@@ -31,12 +31,24 @@ void StreamKeeper::advance(bool secure, std::optional<uint64_t> deletions) {
     on_duty ? follower_.follow(kept->begin) : follower_.stop();
     if (secure && on_duty) marks_.push_back({now, stream_.files.end()});
     if (on_duty) released_ = std::max(released_, releasable(kept->begin));
+    if (secure) judge_pace();
     if (!on_duty) stream_.feed->set_secured({});
     if (!on_duty && !dropping_.waiting()) drop_surplus();
   }
   // The answer also brings what the check waits for.
   if (secure || released_ > released || !check_.done()) stream_.feed->release(released_);
   announce(secure, deletions);
+}
+
+void StreamKeeper::judge_pace() {
+  // An idle archiver waits on purpose, and a full one has no spare.
+  if (!stream_.partners.is_keeper() || stream_.context.idleness.idle() || follower_.starved()) {
+    return lag_.forget();
+  }
+  const log::Ranges others = stream_.partners.held_by_any();
+  lag_.note(stream_.context.env.now(), stream_.files.end(),
+            others.empty() ? Offset{} : others.back().end);
+  if (log::in_both(missing(stream_.files.held()), obtainable()).empty()) lag_.note_whole();
 }
 
 Offset StreamKeeper::releasable(Offset kept_from) {
@@ -69,7 +81,7 @@ Holding StreamKeeper::holding() const {
           .held = log::without(stream_.files.held(), {{check_.shown_end(), Offset::max()}}),
           .keeps = stream_.partners.is_keeper(),
           .working = check_.done() && stream_.feed->kept() && follower_.failure().empty() &&
-                     !stream_.context.unsound &&
+                     !stream_.context.unsound && !lag_.lags() &&
                      stream_.partners.hears_keepers(stream_.context.env.now()),
           .released = stream_.feed->kept().value_or(OffsetRange()).begin,
           .checking = check_.checking(),
@@ -93,13 +105,18 @@ void StreamKeeper::drop_surplus() {
   if (log::in_both(stream_.files.held(), safe).empty()) return;
   dropping_ = attempt(
       stream_.context.env,
-      [directory = stream_.context.directory, &files = stream_.files, safe] {
+      [directory = stream_.context.directory, &files = stream_.files, safe,
+       instrument = stream_.instrument.name,
+       frames = stream_.name == stream_.instrument.frame_stream()] {
         files.secure();
         for (const OffsetRange& range : safe) {
           for (auto extent = files.extent_from(range.begin);
                extent && extent->offsets.end <= range.end;
                extent = files.extent_from(extent->offsets.end)) {
-            if (extent->offsets.begin >= range.begin) return files.remove(*extent);
+            if (extent->offsets.begin < range.begin) continue;
+            // Without its entry, nothing could show that a mark is of an undone history.
+            if (frames) remove_finish_marks(*directory, instrument, extent->offsets);
+            return files.remove(*extent);
           }
         }
       },

@@ -5,6 +5,7 @@
 #include "runtime/role.hpp"
 #include "storage/archive/follower.hpp"
 #include "storage/archive/history_check.hpp"
+#include "storage/archive/lag.hpp"
 #include "storage/archive/start_check.hpp"
 
 namespace halvard::archive {
@@ -54,6 +55,7 @@ class StreamKeeper {
   Offset releasable(Offset kept_from);
   void announce(bool always, std::optional<uint64_t> deletions);
   void drop_surplus();
+  void judge_pace();
 
   Stream stream_;
   Follower follower_{stream_};
@@ -62,6 +64,7 @@ class StreamKeeper {
   /// The last `held` and `checking`.
   std::pair<log::Ranges, bool> announced_;
   Pending dropping_;
+  Lag lag_;
 
   /// One for each second that the log still keeps.
   std::deque<Mark> marks_;

@@ -1,0 +1,87 @@
+"""What a run keeps through a write-off, and through a deletion before it has finished."""
+
+import itertools
+import shutil
+import time
+
+import h5py
+import halvard
+from harness import wait_for
+from harness.program import PROGRAM
+from test_saved_stays_saved import lose_timing, quick
+
+
+def test_a_run_whose_timing_is_written_off_is_exported_without_events(start_cluster, tmp_path):
+    cluster = quick(start_cluster, log_limit_gb=0.03)
+
+    def export(run):
+        file = tmp_path / f"{run}.nxs"
+        cluster.run("export", "small", "--run", run, "--no-events", "--output", file)
+        with h5py.File(file) as read:
+            entry = read["entry"]
+            return {
+                "image": entry["image_histogram/counts"][:].tolist(),
+                "readings": entry["DASlogs/temperature/value"][:].tolist(),
+                "pulses": entry["DASlogs/pulse_id/value"][:].tolist(),
+                "lost": [
+                    pulse
+                    for first, end in entry["sources/timing"].get("lost_pulses", [])
+                    for pulse in range(first, end)
+                ],
+            }
+
+    generator = cluster.start_generator(6)
+    chunks = cluster.data / "archiver-0/streams/small/timing"
+    wait_for(lambda: len(generator.ledger()) > 90, "the run to be under way")
+    with cluster.paused(*cluster.status("archiver")):
+        shutil.copytree(chunks, tmp_path / "timing")
+    generator.wait()
+    cluster.generate(0.5)
+    cluster.audited_run(2)
+    whole = {run: export(run) for run in (1, 2)}
+    lose_timing(cluster, but=tmp_path / "timing")
+
+    for run, before in whole.items():
+        after = export(run)
+        assert after["lost"] and after["pulses"] + after["lost"] == before["pulses"]
+        assert (after["image"], after["readings"]) == (before["image"], before["readings"])
+        assert (
+            "lost data of timing"
+            in cluster.run("recount", "small", "--run", run, check=False).stderr
+        )
+    assert cluster.run("run", "list", "small").stdout.count("LOST") == 2
+
+
+def test_a_deletion_waits_for_the_backfills_of_a_run_that_is_finishing(start_cluster):
+    cluster = quick(start_cluster)
+    cluster.run("run", "start", "small")
+    timing, bank = (
+        halvard.Source("small", name, cluster.client_file, program=PROGRAM)
+        for name in ("timing", "bank1")
+    )
+    pulses = iter(range(1000, 2000))
+
+    def play(count, with_bank):
+        for pulse in itertools.islice(pulses, count):
+            timing.send_pulse(pulse, charge_uah=1)
+            if with_bank:
+                bank.send_events(pulse, [1] * 100, [1000] * 100, last=True)
+        timing.flush()
+        bank.flush()
+
+    with timing, bank:
+        play(600, with_bank=True)
+        play(12, with_bank=False)
+        cluster.api("commands", {"command": "set_histogram", "name": "late", "backfill": True})
+        play(12, with_bank=False)
+        cluster.api("commands", {"command": "stop_run"})
+        play(12, with_bank=False)
+        deletion = cluster.spawn("archive", "delete", "small", "--run", 1, "--yes")
+        # Longer than it used to wait. On a slow machine the test only shows less.
+        time.sleep(10)
+        orders = halvard.connect("small", cluster.client_file).orders()
+        assert "delete_events" not in [order["command"] for order in orders]
+        bank.close_through(1700)
+    deletion.wait()
+    assert cluster.audited_run(1)["audit"] == "equal"
+    assert cluster.bins("late", "run:1")[0].sum() == cluster.bins("image", "run:1")[0].sum() > 0
