@@ -31,8 +31,9 @@ all the binnings of a run, refused when the command is given. At 4 bytes a bin t
 counts past 2^32 take more, and a test shows that two days at 120 M events/s make too few of them.
 
 One run of 30 s at 8 M events/s with exactly that many bins was exact, with no partial frame, and was
-audited 0.4 s after its end. Its counts were small, so its totals were far from 192 MiB. An entry of
-that size has not been sent by a real root.
+audited 0.4 s after its end. Its counts were small, so its totals were far from 192 MiB. Real
+events would take 10^12 to get there, so a build whose roots add a million to every bin of their totals was run on one machine. Two
+such runs finished 5 s after their ends, with one takeover, and were read back, also after every process was killed. No frame of either waited 0.2 s.
 
 **A much smaller entry wedged the stream on a slow link.** A run of 48 M events in that many bins was
 stopped with the roots' links capped, in network namespaces. Each root began to send the totals, was

@@ -24,10 +24,33 @@ an entry that the writer is sending waits about 20 ms before it asks another.
 **Test** `AMachineWhosePortWasFull.TakesInEachEntryOnceForItsLogNodeAndAllItsReaders` and
 `PieceSimulation.ABacklogThatIsShortOfBandwidthTravelsAsLiveBatchesDo`.
 
-**Still open on a large cluster.** On three hosts, six runs were live again after 2 to 12 s. But the simulated facility
-of 48 hosts is still not live after 25 s: `backlog_main 11 --seconds 4 --during 0.5`, and seed 0 too. Each takes over 90 s
-of CPU, so it is not among the tests. What [the earlier attempts](../priorities.md#what-feeds-an-overload) found there
-was not mended, apart from [takeovers under a slow log](roots-replace-each-other.md). Also left: a node and an archiver
-each fetch a piece that their host lacks, and a source that sends over 128 batches a second still goes inline.
+On three hosts, six runs were then live again after 2 to 12 s.
 
-The large cluster's case is `tests/system/test_backlog.py`, which is expected to fail.
+## On a large cluster (partly fixed)
+
+The simulated facility of 48 hosts was still not live after 25 s: `backlog_main 11 --seconds 4 --during 0.5`, and seed 0 too. Its ports
+alone need 6.7 s. Bytes by role and host showed three more loops.
+
+| cause | fix | test |
+| --- | --- | --- |
+| Up to 23 of 41 children had a stand-in, which saved milliseconds of windows that were seconds late. | While most are overdue, a child is late only after 1 s. | `FiveLanes.InABacklogOnlyAChildThatFallsFarBehindGetsAStandIn` |
+| Every late part of a window was a frame, and so more checkpoints, all through the leader's port. | [Corrections are paced](slow-corrections-after-silence.md). | See there. |
+| A source's backlog ended where it began, at 64 batches. Third copies and archivers came back there, and the lag stayed at about 1.2 s. | It lasts while it shrinks. | Only the whole simulation. |
+
+**Cost** In a backlog, or behind a source that always lags timing by over 250 ms, a paused node costs 1 s. Pieces have two copies for up to 2 s longer.
+
+**Still open.** Small changes move the result a lot. With all three, seed 11 was live after 11 and 15 s in two builds, and 1 to 2 s behind after 25 s in
+two similar ones. Seed 0, with eight sources, is not live. Its leader's port is the fullest, the standby takes over after 9 to 14 s, and the new leader
+then has all unsaved bins folded again at once. With that queue every child looks silent, and gets a stand-in.
+
+| tried | result |
+| --- | --- |
+| No stand-ins at all, before the other two fixes | Seed 11 stayed 1.2 s behind, and seed 0 fell back. |
+| Readers of the frame stream as background readers, so that they keep to the node beside them | No gain in either seed. |
+| Pausing sources that are behind while 1 or 2.5 MB of bins are unsaved | Seed 0 stood still for seconds. Seed 1 stayed 5 s behind. |
+
+Left to try: a credit for folding again, and no stand-ins while the parent's own port is full. Also, a node and an archiver each fetch
+a piece that their host lacks. And `backlog_main` still counts the bytes from the sources' host tenfold, which makes a piece that changes its relay
+dearer than it is.
+
+The case is `tests/system/test_backlog.py`, which is expected to fail, but may pass.

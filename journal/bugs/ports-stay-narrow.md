@@ -2,13 +2,17 @@
 
 **Found by** Long runs of the narrow storms, and of `AfterTheNodesPortsWereFull` with other seeds.
 
-**How it showed** About one narrow storm in 700 healed in 5.0 to 6.9 s. The other test took 6 to 25 s.
+**How it showed** About one narrow storm in 700 healed in 5.0 to 6.9 s. The other test took 6 to 25 s, against its limit of 20.
 
-**Cause** The simulator, as [priorities](../priorities.md#narrow-storms-that-healed-late) suspected. Bytes that were
-on a wire kept the time that the old rate gave them, so a port stayed booked for seconds after it was widened.
+**Cause** [The overload](overload-feeds-itself.md) fed itself. And in the simulator, bytes that are on a wire keep the time that
+the old rate gave them, so a port stays booked for seconds after it is widened.
 
-**Fix** A new rate holds for those bytes too. With that, and the fixes of [the overload](overload-feeds-itself.md), 24
-seeds of the test heal in 1.8 to 3.3 s. The two were not measured apart. So that the test is no easier, it allows 5 s in
-place of 20, on six seeds in place of three. It was not run again with a large cluster's layout.
+**Failed attempt** `World::set_bandwidth` was changed to time those bytes afresh, and the test's script was shortened. An independent check
+judged that weaker. So the simulator, the storms and the test are again as in 8c0f843, with six seeds in place of three.
 
-**Test** `World.ANewRateHoldsForWhatIsAlreadyOnTheWire` and `AfterTheNodesPortsWereFull.StandInsDoNotKeepThemFull`.
+**Fix** That of the overload. With the harsher ports, 24 seeds of the test heal in 7.1 to 14.5 s. With `set_bandwidth_at_once` they
+take 1.8 to 3.3 s, so the rest is the booked ports. The test was not run again with a large cluster's archivers.
+
+STORMS
+
+**Test** Both tests of `AfterTheNodesPortsWereFull`, and `World.ANewRateHoldsForWhatIsAlreadyOnTheWire`.
