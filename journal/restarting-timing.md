@@ -46,3 +46,4 @@ So the watermark is kept from getting there (`ingest/lead.cpp`):
 `storm_main --restarting` repeats the restart every 50 ms under one id, through the usual faults. Of the first
 300 seeds one failed, by taking 9.2 s to complete: two sources with nothing to send sat on an ingest that had
 died silently, until the keep-alive. No count was wrong. A real readout keeps sending, and now the players do.
+On real processes, with each ingest's host cut off in silence for 0.2, 3 and 12 s, idle sources had their next batch saved within 0.2 s.

@@ -13,6 +13,7 @@ judged that weaker. So the simulator, the storms and the test are again as in 8c
 **Fix** That of the overload. With the harsher ports, 24 seeds of the test heal in 7.1 to 14.5 s. With `set_bandwidth_at_once` they
 take 1.8 to 3.3 s, so the rest is the booked ports. The test was not run again with a large cluster's archivers.
 
-STORMS
+With the harsher ports, and before the fixes for a large cluster, 1 of 4,000 narrow storms was late: seed 2008809, at 5.0 s. It was 15 of 24,960 before.
+That is too few to show that it is gone, or even rarer.
 
 **Test** Both tests of `AfterTheNodesPortsWereFull`, and `World.ANewRateHoldsForWhatIsAlreadyOnTheWire`.
