@@ -11,10 +11,16 @@ like any other entries.
 **Fix.** The frame stream's archivers ask the log nodes for the newest checkpoint's version, and release
 nothing after it. Keeping a fixed number of frames would have pinned journal files of every idle instrument.
 
-**Still open.** A full log releases them all the same, since only the archive frees it. Lost settings while no
-ingest runs, which two tries did not show, and a lost calibration table, were not tried again.
+A full log at first released them all the same, since only the archive frees it. Now the archivers follow the frames
+while it is full, and save checkpoints themselves.
 
-**Cost.** Up to about 50 more frames of each instrument stay in the log.
+**Weighed and dropped.** Waiting for the root's next checkpoint would hold sources back for as long as no root runs. Writing
+the frames off would publish their windows a second time, and take back totals that viewers have seen.
 
-**Test.** `EveryCopyLost.OfFramesLeavesTheLogThoseThatARootNeedsToStart`.
-`OpenBugOfFramesLeavesAFullLogThoseThatARootNeedsToStart` shows the case of a full log.
+**What is left.** A full log that gets no checkpoint for 3 s still releases the frames, to two archives.
+
+**Cost.** Up to about 50 more frames of each instrument stay in the log. While it is full, the frames' archivers each hold the runs'
+totals, and save them twice a second.
+
+**Test.** `EveryCopyLost.OfFramesLeavesTheLogThoseThatARootNeedsToStart` and
+`EveryCopyLost.OfFramesThatAFullLogGaveUpIsMadeUpForByACheckpoint`.

@@ -70,9 +70,12 @@ struct Command {
   bool lasting = false;
   /// It has no effect. It gets the answer that its id has had, or else `kUnknownCommand`.
   bool only_recalls = false;
+  /// With a note: the settings are stated again, and these stand in if ingest is still waiting for
+  /// the entry `if_version`.
+  std::optional<Settings> settings;
   MSGPACK_DEFINE(kind, id, by, at, name, preset, run, histogram, backfill, mask, veto_mask,
                  if_version, ticket, wants_ticket, parts, from_file, noted, edited, lasting,
-                 only_recalls)
+                 only_recalls, settings)
 };
 
 struct CommandReply {

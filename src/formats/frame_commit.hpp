@@ -215,9 +215,11 @@ struct Commit {
   /// What its number is above its offset plus 1. Each leader's numbers leap to its clock's
   /// microseconds, so that a cluster which is restored from a copy uses none of them again.
   uint64_t leap = 0;
+  /// The commits up to this one have every `SensorChange` that matters. 8c0f843 recorded none.
+  bool sensors_known = false;
   MSGPACK_DEFINE(format, frame, covers, provisional, hidden, settings, runs, backfills, timing_next,
                  backfilled, finished, retired, window_at, abandoned, late_catalogued, write_off,
-                 sensors, opens_span, leap)
+                 sensors, opens_span, leap, sensors_known)
 };
 
 struct CommitBody {

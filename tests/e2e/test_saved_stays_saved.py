@@ -8,7 +8,6 @@ import time
 import halvard
 import pytest
 from harness import wait_for
-from harness.open_bugs import expect, open_bug
 
 
 def quick(start_cluster, **limits):
@@ -318,10 +317,20 @@ def test_an_archive_that_is_newer_than_a_restored_cluster_is_set_aside(cluster):
         wait_for(lambda aside=aside: list(cluster.data.glob(aside)), f"{stream} to be set aside")
 
 
-def lose_timing(cluster, but=None, also_kill=()):
-    """Every archive of timing goes back to the copy `but`, or to nothing, and is written off."""
+def lose_timing(cluster, **options):
     cluster.generate(8, run=False, rate="2M")
     wait_for(lambda: trimmed(cluster) > 20, "the log to trim")
+    write_timing_off(cluster, **options)
+
+
+def timing_trimmed(cluster):
+    logs = [one for one in cluster.api("health")["processes"] if one["role"] == "log"]
+    parts = [part for one in logs for part in one["parts"] if part["name"] == "small/timing"]
+    return min((part["metrics"]["log_archived_entries"] for part in parts), default=0)
+
+
+def write_timing_off(cluster, but=None, also_kill=(), meanwhile=lambda: None):
+    """Every archive of timing goes back to the copy `but`, or to nothing, and is written off."""
     victims = [one for role in ("archiver", *also_kill) for one in cluster.status(role)]
     with cluster.paused({"pid": cluster.up.pid}):
         for victim in victims:
@@ -332,6 +341,7 @@ def lose_timing(cluster, but=None, also_kill=()):
             if but:
                 shutil.copytree(but, stream)
     wait_for(lambda: "of small/timing are in no archive" in check(cluster).stdout, "the loss")
+    meanwhile()
     order = ("archive", "write-off", "small", "--yes")
     wait_for(lambda: cluster.run(*order, check=False).returncode == 0, "the write-off")
 
@@ -347,17 +357,56 @@ def test_orders_before_a_lost_one_are_listed(start_cluster, tmp_path, caplog):
     cluster.run("source", "close", "small", "bank1")
     lose_timing(cluster, but=tmp_path / "timing")
     orders = halvard.connect("small", cluster.client_file).orders(limit=None)
-    assert [order["command"] for order in orders] == ["write_off", "stop_run", "start_run"]
+    # The full log may have given up the last statement of the settings too.
+    listed = [order["command"] for order in orders if order["detail"] != "the settings"]
+    assert listed == ["write_off", "stop_run", "start_run"]
     assert "some orders are in no archive" in caplog.text
 
 
-@open_bug("lost-settings-stop-an-instrument", race=True)
 def test_a_run_finishes_once_a_lost_calibration_is_written_off(start_cluster):
     cluster = quick(start_cluster, log_limit_gb=0.03)
+    small = halvard.connect("small", cluster.client_file)
     pixels = range(1, 128 * 64 + 1)
-    halvard.connect("small", cluster.client_file).load_calibration(pixels, [4321.0] * len(pixels))
-    lose_timing(cluster, also_kill=["worker", "node", "root"])
-    cluster.run("run", "start", "small")
-    cluster.generate(0.5, run=False)
-    stop = cluster.run("run", "stop", "small", "--timeout", 10, check=False)
-    expect(stop.returncode == 0, stop.stderr)
+    small.load_calibration(pixels, [4321.0] * len(pixels))
+    (part,) = small.changes()["parts"]
+
+    def count_in_vain():
+        cluster.run("run", "start", "small")
+        cluster.generate(0.5, run=False)
+        assert cluster.run("run", "stop", "small", "--timeout", 2, check=False).returncode != 0
+        assert f"A write-off clears {part}" in check(cluster).stdout
+
+    lose_timing(cluster, also_kill=["worker", "node", "root"], meanwhile=count_in_vain)
+    assert small.changes()["parts"] == {part: None}
+    assert part.split("/")[1] in {lost["source"] for lost in cluster.audited_run(1)["lost"]}
+    cluster.check_run(2, cluster.generate(0.5))
+    small.load_calibration(pixels, [4321.0] * len(pixels))
+    cluster.check_run(3, cluster.generate(0.5))
+
+
+@pytest.mark.parametrize("shown", [True, False])
+def test_the_instrument_carries_on_once_its_lost_settings_are_written_off(start_cluster, shown):
+    cluster = quick(start_cluster, log_limit_gb=0.03)
+    cluster.run("mask", "veto", "small", "0x30")
+    cluster.generate(0.5)
+    cluster.audited_run(1)
+    if not shown:
+        cluster.run("mask", "veto", "small", "0x70")
+
+    def fill_the_log():
+        """Timing writes nothing meanwhile but tickets, so it does not state the settings again."""
+        cluster.api("ticket")
+        for _ in range(20):
+            cluster.api("ticket", source="bank1")
+        return timing_trimmed(cluster) > stated
+
+    stated = cluster.api("ticket")["ticket"]
+    wait_for(fill_the_log, "the log to trim the settings")
+
+    def find_them_lost():
+        assert "The settings in force are among them" in check(cluster).stdout
+
+    write_timing_off(cluster, also_kill=["ingest", "node", "root"], meanwhile=find_them_lost)
+    assert cluster.api("state")["veto_mask"] == 0x30
+    cluster.run("mask", "veto", "small", "0x1")
+    cluster.check_run(2, cluster.generate(0.5))

@@ -293,8 +293,16 @@ TEST_F(LiveStateTest, AFrameIsShownBeforeItsBinsAndOnlyAFreshPictureWaitsForThem
   const auto asking_run =
       other.live.ask({.run = 3}, [&of_run](const Answer& given) { of_run = given.status; });
   world_.run_for(3s);
-  EXPECT_FALSE(answer);
   EXPECT_EQ(of_run, Status::kOk);
+  // The bins may be lost, and then only an operator ends the wait.
+  ASSERT_TRUE(answer);
+  EXPECT_EQ(answer->status, Status::kUnavailable);
+  EXPECT_THAT(std::exchange(answer, {})->body.text(), testing::HasSubstr("are not saved yet"));
+
+  const auto again = other.live.ask({.view = parse_view(toy(), Json::parse(kSinceEver))},
+                                    [&answer](Answer given) { answer = given; });
+  world_.run_for(1s);
+  EXPECT_FALSE(answer);
   publish(2);
   ASSERT_TRUE(answer);
   EXPECT_EQ(split_picture(answer->body).first["total"], 5);

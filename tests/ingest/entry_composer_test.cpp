@@ -63,6 +63,43 @@ TEST(ANewTimingWriter, BackfillsNoPulsesThatAReleaseMayHaveTakenWithoutGeometry)
   EXPECT_THAT(backfill_after(state), testing::HasSubstr("lack the geometry"));
 }
 
+TEST(LostSettings, GiveWayToThoseOfTheLastFrameUnderNewNumbersUnlessTheyAreTheSame) {
+  const Instrument instrument = sim::ingest_instrument();
+  std::optional<Settings> stated;
+  const EntryComposer::Outlet outlet{[&](const log::Entry& entry) {
+                                       const Record record = decode<Record>(entry.head).value();
+                                       if (record.settings) stated = record.settings;
+                                     },
+                                     [] { return int64_t{0}; }};
+  EntryComposer old(instrument, kTimingSource, std::nullopt, Offset{}, outlet);
+  const Settings first = stated.value();
+  old.obey({.command = {.kind = Kind::kSetVetoMask, .id = 1, .veto_mask = 5}});
+  const Settings second = stated.value();
+  old.obey({.command = {.kind = Kind::kSetVetoMask, .id = 2, .at = Pulse{99}, .veto_mask = 6}});
+
+  const auto write_off = [&](EntryComposer& writer, const Settings& shown) {
+    const WriterTask order{.command = {.kind = Kind::kNote, .id = 3, .if_version = old.state().timing->settings_at.value, .settings = shown}};
+    EXPECT_TRUE(writer.can_obey(order));
+    stated.reset();
+    writer.obey(order);
+    EXPECT_FALSE(writer.missing_settings());
+    return *writer.state().timing;
+  };
+  EntryComposer exact(instrument, kTimingSource, old.state(), old.next(), outlet);
+  EXPECT_EQ(write_off(exact, second).planned.size(), 1);
+  EXPECT_EQ(stated, second);
+
+  EntryComposer earlier(instrument, kTimingSource, old.state(), old.next(), outlet);
+  const TimingState state = write_off(earlier, first);
+  EXPECT_TRUE(state.planned.empty());
+  EXPECT_EQ(state.veto_mask, first.veto_mask);
+  EXPECT_EQ(stated.value().version, second.version + 1);
+  EXPECT_GT(stated.value().histograms.at(0).id, first.histograms.back().id);
+
+  write_off(old, first);
+  EXPECT_EQ(stated, second);
+}
+
 TEST(AnAnswer, ToACommandWithoutATicketOutlastsAnyOthersAndEveryWriter) {
   const Instrument instrument = sim::ingest_instrument();
   std::vector<log::Entry> entries;

@@ -8,6 +8,7 @@
 #include "model/shares/stripe_names.hpp"
 #include "ops/cli/confirm.hpp"
 #include "ops/cli/known_runs.hpp"
+#include "ops/cli/lost_settings.hpp"
 #include "ops/cli/note_order.hpp"
 #include "ops/cli/user_name.hpp"
 #include "pipeline/root/write_off.hpp"
@@ -90,11 +91,12 @@ class Losses {
       fmt::print(".\n");
     }
     print_runs();
+    settings().print();
     return sound && !any_open();
   }
 
   /// Whether something is left to write off.
-  bool any_open() { return !std::ranges::all_of(losses_, &Loss::written_off) || !orders().empty(); }
+  bool any_open() { return !std::ranges::all_of(losses_, &Loss::written_off) || !orders().empty() || (!losses_.empty() && settings().any()); }
 
   void require_every_keeper() const {
     const log::Roster roster = cluster_.facility.roster();
@@ -121,6 +123,7 @@ class Losses {
   }
 
   void write_off() {
+    settings().replace();
     tell_roots(orders());
     archive::DeleteRequest request{instrument_.name};
     // The history has one order for each stream.
@@ -224,6 +227,15 @@ class Losses {
     return *runs_;
   }
 
+  LostSettings& settings() {
+    if (settings_) return *settings_;
+    log::Ranges lost;
+    for (const Loss& loss : losses_) {
+      if (loss.stream == instrument_.stream_of(kTimingSource)) lost.push_back(loss.entries);
+    }
+    return settings_.emplace(env_, cluster_, history_.value(), runs().frame_state(), lost);
+  }
+
   /// By the stream that users know, the runs that its losses may have told about.
   std::map<std::string, std::set<RunId>> harmed_runs(bool with_written_off) {
     const std::vector<RunPlan> plans = runs().plans();
@@ -265,6 +277,7 @@ class Losses {
             {source, {closed, unbounded ? runs().frame_state().published : told.end}, user_name()});
       }
     }
+    if (!losses_.empty()) std::ranges::copy(settings().orders(), std::back_inserter(found));
     std::erase_if(found, [this](const WriteOff& order) { return is_recorded(order); });
     return found;
   }
@@ -304,6 +317,7 @@ class Losses {
   std::vector<Loss> losses_;
   std::optional<recount::History> history_;
   std::optional<KnownRuns> runs_;
+  std::optional<LostSettings> settings_;
 };
 
 }  // namespace

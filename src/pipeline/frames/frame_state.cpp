@@ -144,6 +144,7 @@ void apply_backfill(FrameState& frame_state, const Backfill& backfill, bool open
 void FrameState::apply(const Commit& commit) {
   ++next;
   leap = commit.leap;
+  sensors_known = sensors_known || commit.sensors_known;
   timing_next = std::max(timing_next, commit.timing_next);
   window_at = std::max(window_at, commit.window_at);
   for (const RunPlan& plan : commit.runs) runs[plan.id].plan = plan;

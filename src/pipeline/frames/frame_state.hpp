@@ -41,6 +41,8 @@ struct FrameState {
   SensorLives sensors;
   /// That of the last commit.
   uint64_t leap = 0;
+  /// Whether a commit has said so.
+  bool sensors_known = false;
 
   /// What viewers know the last commit by.
   uint64_t number() const { return next.value + leap; }
@@ -51,7 +53,7 @@ struct FrameState {
   Pulse complete_before() const { return open.empty() ? published : open.oldest().window.begin; }
 
   MSGPACK_DEFINE(next, frontier, published, open, guessed, settings, runs, backfills, readings,
-                 timing_next, window_at, late, write_offs, sensors, leap)
+                 timing_next, window_at, late, write_offs, sensors, leap, sensors_known)
 };
 
 }  // namespace halvard

@@ -44,7 +44,7 @@ std::vector<SensorChange> sensor_changes(const Instrument& first, const Revision
 
 void SensorLives::add(const SensorChange& change, Pulse oldest_open) {
   std::vector<SensorChange>& changes = changes_[{change.source, change.name}];
-  changes.push_back(change);
+  changes.insert(std::ranges::upper_bound(changes, change.at, {}, &SensorChange::at), change);
   auto first_needed = changes.begin();
   for (auto one = changes.begin(); one != changes.end() && one->at <= oldest_open; ++one) {
     if (!one->begins) first_needed = one;

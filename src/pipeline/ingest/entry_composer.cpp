@@ -204,7 +204,7 @@ void EntryComposer::restore_settings(Settings settings) {
 
 bool EntryComposer::can_obey(const WriterTask& order) const {
   if (order.command.lasting && kept_.missing()) return false;
-  if (order.join || !missing_settings()) return true;
+  if (order.join || order.command.settings || !missing_settings()) return true;
   // Pulses that wait for the settings have not been held against the run's preset yet.
   return !changes_settings(order.command) && order.command.kind != Command::Kind::kRestartTiming &&
          state_.timing->forming.end >= state_.closed;
@@ -275,6 +275,7 @@ CommandReply EntryComposer::carry_out(const Command& command, Record& record) {
     return {.at = state_.closed};
   }
   if (command.kind == Command::Kind::kNote) {
+    if (command.settings) restate_settings(command);
     return {.at = command.at.value_or(state_.closed), .run = command.run};
   }
   if (command.kind == Command::Kind::kRestartTiming) return restart_timing(command.by, record);
@@ -287,6 +288,14 @@ CommandReply EntryComposer::carry_out(const Command& command, Record& record) {
   if (command.at.value_or(state_.closed) == state_.closed) record.received_ns = outlet_.wall_ns();
   return plan(instrument_, timeline_->settings(), state_.closed, std::move(saved), *state_.timing,
               record);
+}
+
+void EntryComposer::restate_settings(const Command& write_off) {
+  state_.timing->restate = true;
+  if (missing_settings() != Offset{write_off.if_version.value_or(0)}) return;
+  Settings shown = write_off.settings.value();
+  if (shown.version != state_.timing->settings_version) go_back_to(shown, *state_.timing);
+  timeline_->set_settings(std::move(shown));
 }
 
 /// The rest of the era becomes a stretch that timing skipped. `append` then begins the next.

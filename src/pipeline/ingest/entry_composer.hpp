@@ -63,6 +63,7 @@ class EntryComposer {
  private:
   std::optional<CommandReply> earlier_answer(const Command& command) const;
   CommandReply carry_out(const Command& command, Record& record);
+  void restate_settings(const Command& write_off);
   CommandReply restart_timing(const std::string& by, Record& record);
   std::optional<int64_t> age_of(int64_t time_ns) const;
   void forget_answers();

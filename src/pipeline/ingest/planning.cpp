@@ -295,6 +295,7 @@ std::optional<std::string> check_command(const Instrument& instrument, const Com
   if ((!command.parts.empty() || command.from_file) && command.kind != Kind::kSetDescription) {
     return "only a change of the description has parts";
   }
+  if (command.settings && command.kind != Kind::kNote) return "only a write-off has settings";
   if (!command.edited.empty() && !command.from_file) return "only a file's edit names its parts";
   switch (command.kind) {
     case Kind::kStartRun:
@@ -326,6 +327,20 @@ void end_plans(Pulse closed, const std::string& by, TimingState& state, Record& 
     stop_run(closed, {.by = by, .run = run.id}, state, record);
   }
   for (Command& change : state.planned) change.at = std::min(*change.at, closed);
+}
+
+void go_back_to(Settings& earlier, TimingState& state) {
+  state.planned.clear();
+  earlier.version = ++state.settings_version;
+  if (earlier.revision.version != state.revision) earlier.revision.version = ++state.revision;
+  state.veto_mask = earlier.veto_mask;
+  ++state.mask_version;
+  const bool in_mid_run = !state.runs.empty() && state.runs.front().begin < state.forming.end;
+  // Any of them may have been replaced meanwhile, and a binning never returns.
+  for (HistogramSpec& histogram : earlier.histograms) {
+    histogram.id = ++state.last_histogram;
+    if (in_mid_run) state.run_partial_histograms.push_back(histogram.id);
+  }
 }
 
 Ordered ordered_in(const TimingState& state, Pulse closed) {

@@ -36,4 +36,8 @@ Revision ordered_revision(Settings settings, const TimingState& state);
 CommandReply plan(const Instrument& instrument, const std::optional<Settings>& settings,
                   Pulse closed, Command command, TimingState& state, Record& record);
 
+/// Makes earlier settings the next version, as those that followed them are lost. The planned
+/// changes, which were tried out on those, are dropped.
+void go_back_to(Settings& earlier, TimingState& state);
+
 }  // namespace halvard::ingest

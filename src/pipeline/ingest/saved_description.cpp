@@ -47,6 +47,8 @@ Command save_tables(Command command, const Revision& present,
                     const std::function<Offset(Bytes)>& save) {
   std::map<uint64_t, Offset> saved;
   for (const Parts* parts : {&present.parts, &present.filed}) {
+    // A table that only the file still names may have been lost and written off.
+    if (parts == &present.filed && !command.from_file) continue;
     for (const Part& part : *parts | std::views::values) {
       if (part.table) saved[part.table->hash] = part.table->at;
     }

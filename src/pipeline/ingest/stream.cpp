@@ -104,7 +104,8 @@ void Stream::opened(Offset next, const std::optional<log::Entry>& last) {
 
 void Stream::read_settings(Offset at) {
   const auto on_gone = [this](const std::string& sentence) {
-    damage_ = "Commands that change settings wait until the present ones can be read. " + sentence;
+    damage_ = "Commands that change settings wait until the present ones can be read, or `halvard "
+ "archive write-off` replaces them. " + sentence;
   };
   const log::ReadOptions options{
       .stream = instrument_.stream_of(source_), .from = at, .on_gone = on_gone};
@@ -161,7 +162,13 @@ void Stream::obey_queued() {
     obeyed_.push_back({entry_composer_->next(), std::move(reply), std::move(queued->done)});
     // The source learns what has happened when it opens again.
     if (was_open && !entry_composer_->state().session.ended.empty()) drop_guest();
+    const bool restated = order.command.settings && settings_reader_;
     queued = queued_.erase(queued);
+    if (restated && !entry_composer_->missing_settings()) {
+      settings_reader_.reset();
+      damage_.clear();
+      queued = queued_.begin();
+    }
   }
 }
 

@@ -11,6 +11,8 @@ namespace {
 
 /// Commits between checkpoints. It is more while many open windows make a checkpoint large.
 constexpr uint64_t kCheckpointInterval = 50;
+/// The first frames after an upgrade wait this long to know which old readings are in force.
+constexpr Duration kSensorHistoryPatience = 5s;
 
 }  // namespace
 
@@ -186,12 +188,32 @@ void Root::lead_if_ready() {
     }
     if (!prepared_) return recent_.read_back_to(end - (summarised_ - saved));
   }
-  if (prepared_->published.frame_state().next < summarised_) return;
+  if (prepared_->published.frame_state().next < summarised_ || awaits_old_sensors()) return;
   spdlog::info("leading from frame {}", summarised_.value + 1);
   ++takeovers_;
   term_ = std::make_unique<Term>(*this);
+  record_old_sensors();
   term_->publisher.advance();
   progress_.note_step();
+}
+
+bool Root::awaits_old_sensors() {
+  const FrameState& frame_state = prepared_->published.frame_state();
+  if (frame_state.sensors_known || frame_state.settings.revision.version == 0) return false;
+  if (!sensor_history_) {
+    sensor_history_.emplace(*context_.log, context_.instrument, frame_state,
+                            [this](std::vector<SensorChange> changes) {
+                              old_sensors_ = std::move(changes);
+                              term_ ? record_old_sensors() : advance();
+                            });
+    awaiting_old_sensors_ = context_.env.after(kSensorHistoryPatience, [this] { advance(); });
+  }
+  return !old_sensors_ && awaiting_old_sensors_.waiting();
+}
+
+void Root::record_old_sensors() {
+  if (!old_sensors_ || term_->appender.frame_state().sensors_known) return;
+  term_->appender.append({.sensors = *old_sensors_, .sensors_known = true});
 }
 
 void Root::save_if_ready() {

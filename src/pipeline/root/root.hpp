@@ -4,6 +4,7 @@
 #include "pipeline/root/published_state.hpp"
 #include "pipeline/root/publisher.hpp"
 #include "pipeline/root/run_controller.hpp"
+#include "pipeline/root/sensor_history.hpp"
 #include "runtime/new_links.hpp"
 
 namespace halvard::root {
@@ -60,6 +61,8 @@ class Root : public Role {
   void advance();
   void read_summaries();
   void lead_if_ready();
+  bool awaits_old_sensors();
+  void record_old_sensors();
   void save_if_ready();
   void inform_watch();
   std::optional<LeaderProgress> progress() const;
@@ -86,6 +89,10 @@ class Root : public Role {
   Stream frames_;
   ProgressSender progress_;
   std::unique_ptr<Term> term_;
+  /// Only for frames that 8c0f843 left.
+  std::optional<SensorHistory> sensor_history_;
+  std::optional<std::vector<SensorChange>> old_sensors_;
+  Pending awaiting_old_sensors_;
   NewLinks new_links_;
 };
 

@@ -20,6 +20,8 @@ constexpr Duration kStartTime = 1s;
 /// How long a request waits for the log. While no frames come, that is within a client's first try.
 constexpr Duration kSurveyPatience = 400ms;
 constexpr Duration kLiveSurveyPatience = 1s;
+/// How long it waits while no further frame's bins are saved.
+constexpr Duration kSavingPatience = 1200ms;
 
 }  // namespace
 
@@ -104,26 +106,54 @@ std::string LiveState::explain_doubt() {
       instrument_.name, stall_ ? ". " : "", stall_.value_or(""));
 }
 
+class LiveState::Asking {
+ public:
+  Asking(LiveState& live, Question question, std::function<void(Answer)> done)
+      : live_(live), question_(std::move(question)), done_(std::move(done)) {
+    confirming_ =
+        live.confirm(question_.stale, std::bind_front(&Asking::begin, this), Awaited::kOrders);
+  }
+
+ private:
+  void begin(std::string doubt) {
+    const Feed& feed = live_.feed_;
+    question_.seq = std::max(question_.seq, question_.stale ? feed.newest_saved() : feed.newest());
+    question_.requested = true;
+    if (!question_.stale) question_.runs_end = live_.orders().ordered.runs_end;
+    if (doubt.empty()) watch_saving();
+    pass_on(std::move(doubt));
+  }
+
+  void pass_on(std::string doubt) {
+    question_.doubt = std::move(doubt);
+    asking_ = live_.ask_(question_, [this](Answer answer) {
+      watching_.cancel();
+      std::exchange(done_, {})(std::move(answer));
+    });
+  }
+
+  void watch_saving() {
+    const uint64_t saved = live_.feed_.newest_saved();
+    if (saved >= question_.seq) return;
+    watching_ = live_.env_.after(kSavingPatience, [this, saved] {
+      if (live_.feed_.newest_saved() > saved) return watch_saving();
+      pass_on(fmt::format(
+          "the bins of frames of {} that have been shown are not saved yet, so only a stale answer "
+          "can be had. If this lasts, `halvard status` says what they wait for",
+          live_.instrument_.name));
+    });
+  }
+
+  LiveState& live_;
+  Question question_;
+  std::function<void(Answer)> done_;
+  std::shared_ptr<void> confirming_;
+  std::shared_ptr<void> asking_;
+  Pending watching_;
+};
+
 std::shared_ptr<void> LiveState::ask(Question question, std::function<void(Answer)> done) {
-  struct Steps {
-    std::shared_ptr<void> confirming;
-    std::shared_ptr<void> asking;
-  };
-  const auto steps = std::make_shared<Steps>();
-  const bool stale = question.stale;
-  steps->confirming = confirm(
-      stale,
-      [this, &asking = steps->asking, question = std::move(question),
-       done = std::move(done)](std::string doubt) {
-        Question passed = question;
-        passed.seq = std::max(passed.seq, passed.stale ? feed_.newest_saved() : feed_.newest());
-        passed.requested = true;
-        passed.doubt = std::move(doubt);
-        if (!passed.stale) passed.runs_end = orders().ordered.runs_end;
-        asking = ask_(std::move(passed), done);
-      },
-      Awaited::kOrders);
-  return steps;
+  return std::make_shared<Asking>(*this, std::move(question), std::move(done));
 }
 
 void LiveState::set_status(EngineStatus status) {

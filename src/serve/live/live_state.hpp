@@ -43,7 +43,8 @@ class LiveState {
   /// cause of its doubt. If `stale` will do, it calls back from inside this call.
   std::shared_ptr<void> confirm(bool stale, std::function<void(std::string doubt)> done,
                                 Awaited awaited = Awaited::kFrames);
-  /// Asks the query engine, after `confirm`.
+  /// Asks the query engine, after `confirm`. It waits for the newest frame's bins only while the
+  /// frame stream moves.
   std::shared_ptr<void> ask(Question question, std::function<void(Answer)> done);
 
   /// As last ordered, as far as it knows.
@@ -61,6 +62,8 @@ class LiveState {
   void add_metrics(std::map<std::string, double>& metrics) const;
 
  private:
+  class Asking;
+
   std::string explain_doubt();
   const Orders& orders() const;
   Json describe_run() const;

@@ -1,0 +1,49 @@
+#pragma once
+
+#include "cluster/access/cluster.hpp"
+#include "formats/commands.hpp"
+#include "pipeline/frames/frame_state.hpp"
+#include "platform/real_env.hpp"
+#include "serve/recount/history.hpp"
+
+namespace halvard::cli {
+
+/// What a write-off must do where lost entries of the timing stream held settings or their tables,
+/// which counting needs long afterwards. Each call throws `Error` if the cluster does not answer.
+class LostSettings {
+ public:
+  /// The references outlive it. `frame_state` follows the frames while `env` runs.
+  LostSettings(shell::RealEnv& env, const cluster::Cluster& cluster, recount::History& history,
+               const FrameState& frame_state, log::Ranges lost);
+
+  /// Whether those in force lack anything.
+  bool any() const { return statement_lost_ || !tables_.empty(); }
+  /// Says what `replace` would do.
+  void print() const;
+  /// Puts in force the settings that frames last showed, if the present ones are lost, and clears
+  /// the parts whose tables are.
+  void replace();
+  /// For the windows that sources are waiting in, and that have a lost table of theirs.
+  std::vector<WriteOff> orders() const;
+
+ private:
+  Ordered newest_orders() const;
+  std::optional<Settings> settings_at(Offset entry) const;
+  /// For one that is not lost, but may not be archived yet.
+  Settings await_settings(Offset entry) const;
+  Parts lost_tables(const Settings& settings) const;
+  Settings last_shown() const;
+  CommandReply give(Command command);
+
+  shell::RealEnv& env_;
+  const cluster::Cluster& cluster_;
+  recount::History& history_;
+  const Instrument& instrument_;
+  const FrameState& frame_state_;
+  log::Ranges lost_;
+  Ordered ordered_;
+  bool statement_lost_ = false;
+  Parts tables_;
+};
+
+}  // namespace halvard::cli

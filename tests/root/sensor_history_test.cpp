@@ -1,0 +1,61 @@
+#include "pipeline/root/sensor_history.hpp"
+
+#include <gtest/gtest.h>
+
+#include "log/log_nodes.hpp"
+#include "model/instrument/load.hpp"
+#include "model/instrument/revision.hpp"
+#include "pipeline/root/composer.hpp"
+
+namespace halvard::root {
+namespace {
+
+TEST(ASensorsHistory, EndsTheReadingsThatAReleaseLeftInForce) {
+  const Instrument instrument = parse_instrument(R"(
+    [[instrument]]
+    name = "test"
+    pulse_hz = 60
+    bank = [{ name = "bank", width = 4, height = 4, first_id = 1 }]
+    sensor = [{ name = "unit", source = "one" }, { name = "back", source = "one" },
+              { name = "kept", source = "one" }, { name = "since", source = "one" }]
+  )");
+  // By entry, which closes the pulses before its number.
+  const std::map<uint64_t, Parts> edits{{20, {{"sensor/since", {"source = 'one'\nunit = 'K'"}}}},
+                                        {50, {{"sensor/unit", {"source = 'one'\nunit = 'K'"}}}},
+                                        {70, {{"sensor/back", {}}}},
+                                        {71, {{"sensor/back", {"source = 'one'"}}}}};
+  sim::World world(1);
+  const sim::LogNodes logs(world);
+  const auto client = log::make_client(world.add_client("root"), logs.roster());
+  bool open = false;
+  const auto writer = client->write(instrument.stream_of(kTimingSource),
+                                    {[&open](Offset, const auto&) { open = true; }, [](Offset) {}});
+  ASSERT_TRUE(world.run_until([&open] { return open; }, 5s));
+  FrameState state{.published = {99}, .window_at = {99}};
+  Ordered ordered;
+  for (uint64_t entry = 0; entry < 100; ++entry) {
+    Record record{.closed = {entry}};
+    if (edits.contains(entry)) revise(state.settings.revision, edits.at(entry), false);
+    if (edits.contains(entry) || entry % 30 == 0) {
+      record.settings = state.settings;
+      ordered.settings_at = {entry};
+    }
+    record.ordered = ordered;
+    writer->append({.reach = record.closed, .head = encode(record)});
+  }
+  const SourceIndex one = instrument.find_source("one").value();
+  state.readings.resize(one + 1);
+  for (const char* name : {"unit", "back", "kept", "since"}) state.readings[one][name] = {{30}, name};
+
+  std::optional<std::vector<SensorChange>> found;
+  const SensorHistory history(*client, instrument, state, [&found](auto all) { found = all; });
+  ASSERT_TRUE(world.run_until([&found] { return found.has_value(); }, 5s));
+  state.apply({.sensors = found.value()});
+  Gathered gathered;
+  gathered.covers = {{.source = one, .shares = {Share{0}}}};
+  EXPECT_EQ(compose(instrument, state, {{99}, {102}}, gathered, {}).frame.value().in_force,
+            (std::vector{state.readings[one]["kept"], state.readings[one]["since"]}));
+}
+
+}  // namespace
+}  // namespace halvard::root
