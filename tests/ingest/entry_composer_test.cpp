@@ -78,7 +78,10 @@ TEST(LostSettings, GiveWayToThoseOfTheLastFrameUnderNewNumbersUnlessTheyAreTheSa
   old.obey({.command = {.kind = Kind::kSetVetoMask, .id = 2, .at = Pulse{99}, .veto_mask = 6}});
 
   const auto write_off = [&](EntryComposer& writer, const Settings& shown) {
-    const WriterTask order{.command = {.kind = Kind::kNote, .id = 3, .if_version = old.state().timing->settings_at.value, .settings = shown}};
+    const WriterTask order{.command = {.kind = Kind::kNote,
+                                       .id = 3,
+                                       .if_version = old.state().timing->settings_at.value,
+                                       .settings = shown}};
     EXPECT_TRUE(writer.can_obey(order));
     stated.reset();
     writer.obey(order);

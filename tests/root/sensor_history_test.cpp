@@ -45,7 +45,8 @@ TEST(ASensorsHistory, EndsTheReadingsThatAReleaseLeftInForce) {
   }
   const SourceIndex one = instrument.find_source("one").value();
   state.readings.resize(one + 1);
-  for (const char* name : {"unit", "back", "kept", "since"}) state.readings[one][name] = {{30}, name};
+  for (const char* name : {"unit", "back", "kept", "since"})
+    state.readings[one][name] = {{30}, name};
 
   std::optional<std::vector<SensorChange>> found;
   const SensorHistory history(*client, instrument, state, [&found](auto all) { found = all; });

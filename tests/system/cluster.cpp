@@ -4,6 +4,7 @@
 #include "model/instrument/joining.hpp"
 #include "model/instrument/names.hpp"
 #include "model/shares/stripe_names.hpp"
+#include "pipeline/frames/checkpointer.hpp"
 #include "pipeline/ingest/command_client.hpp"
 #include "pipeline/ingest/ingest.hpp"
 #include "pipeline/tree/merger.hpp"
@@ -106,12 +107,14 @@ void Cluster::add_archivers() {
     world_.add(address, [this, roster, kept](Env& env) {
       std::shared_ptr<sim::MemoryFileSystem>& disk = archive_disks_.at(env.address());
       disk = disk->after_power_cut(env.random());
-      return std::shared_ptr<Role>(archive::make_archiver(env, {.directory = "archive",
-                                                                .instruments = {instrument_},
-                                                                .roster = roster,
-                                                                .kept_in_log_bytes = kept,
-                                                                .file_system = disk,
-                                                                .checkpoint_of = checkpoint_name}));
+      return std::shared_ptr<Role>(
+          archive::make_archiver(env, {.directory = "archive",
+                                       .instruments = {instrument_},
+                                       .roster = roster,
+                                       .kept_in_log_bytes = kept,
+                                       .file_system = disk,
+                                       .checkpoint_of = checkpoint_name,
+                                       .keep_checkpointing = keep_checkpointing}));
     });
   }
 }

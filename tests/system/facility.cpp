@@ -8,6 +8,7 @@
 #include "formats/summary_stream.hpp"
 #include "model/instrument/joining.hpp"
 #include "model/instrument/names.hpp"
+#include "pipeline/frames/checkpointer.hpp"
 #include "pipeline/ingest/command_client.hpp"
 #include "pipeline/ingest/ingest.hpp"
 #include "pipeline/root/root.hpp"
@@ -204,7 +205,8 @@ std::shared_ptr<Role> SimulatedFacility::make_role(Env& env, const cluster::Proc
                                       .roster = roster,
                                       .kept_in_log_bytes = uint64_t{4} << 20,
                                       .file_system = disk,
-                                      .checkpoint_of = checkpoint_name});
+                                      .checkpoint_of = checkpoint_name,
+                                      .keep_checkpointing = keep_checkpointing});
 }
 
 bool SimulatedFacility::start() {

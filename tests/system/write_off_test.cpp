@@ -1,7 +1,6 @@
 // Every copy of something is lost, and the instrument carries on.
 
 #include <gmock/gmock.h>
-#include <gtest/gtest-spi.h>
 #include <spdlog/spdlog.h>
 
 #include "pipeline/root/write_off.hpp"
@@ -194,9 +193,8 @@ TEST_F(EveryCopyLost, OfFramesLeavesTheLogThoseThatARootNeedsToStart) {
   EXPECT_TRUE(frames_outlast_roots_and_archives(store::Space::kPlenty));
 }
 
-TEST_F(EveryCopyLost, OpenBugOfFramesLeavesAFullLogThoseThatARootNeedsToStart) {
-  const bool outlast = frames_outlast_roots_and_archives(store::Space::kReserve);
-  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(outlast), "outlast");
+TEST_F(EveryCopyLost, OfFramesThatAFullLogGaveUpIsMadeUpForByACheckpoint) {
+  EXPECT_TRUE(frames_outlast_roots_and_archives(store::Space::kReserve));
 }
 
 }  // namespace

@@ -96,7 +96,10 @@ class Losses {
   }
 
   /// Whether something is left to write off.
-  bool any_open() { return !std::ranges::all_of(losses_, &Loss::written_off) || !orders().empty() || (!losses_.empty() && settings().any()); }
+  bool any_open() {
+    return !std::ranges::all_of(losses_, &Loss::written_off) || !orders().empty() ||
+           (!losses_.empty() && settings().any());
+  }
 
   void require_every_keeper() const {
     const log::Roster roster = cluster_.facility.roster();

@@ -86,8 +86,9 @@ void LostSettings::print() const {
                      "must then be ordered again");
   }
   for (const std::string& name : tables_ | std::views::keys) {
-    fmt::print("The table of {0} is among them. A write-off clears {0}, until it is loaded again.\n",
-               name);
+    fmt::print(
+        "The table of {0} is among them. A write-off clears {0}, until it is loaded again.\n",
+        name);
   }
 }
 

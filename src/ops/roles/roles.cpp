@@ -20,7 +20,7 @@
 #include "ops/supervisor/spawn.hpp"
 #include "ops/supervisor/start_digests.hpp"
 #include "pipeline/catalogue/deletion_notes.hpp"
-#include "pipeline/frames/follower.hpp"
+#include "pipeline/frames/checkpointer.hpp"
 #include "pipeline/ingest/ingest.hpp"
 #include "pipeline/ingest/unlisted_orders.hpp"
 #include "pipeline/root/root.hpp"
@@ -98,6 +98,7 @@ std::unique_ptr<Role> make_archiver(Env& env, const Cluster& cluster, const Proc
   options.kept_in_log_bytes = kept_in_log(facility, process.address());
   options.make_offline_service = recount::make_services;
   options.checkpoint_of = checkpoint_name;
+  options.keep_checkpointing = keep_checkpointing;
   const std::vector<Process> archivers = facility.processes("archiver");
   if (std::ranges::any_of(archivers, [&](const Process& one) { return one.host != process.host; }))
     options.machine = process.host;

@@ -104,8 +104,10 @@ void Stream::opened(Offset next, const std::optional<log::Entry>& last) {
 
 void Stream::read_settings(Offset at) {
   const auto on_gone = [this](const std::string& sentence) {
-    damage_ = "Commands that change settings wait until the present ones can be read, or `halvard "
- "archive write-off` replaces them. " + sentence;
+    damage_ =
+        "Commands that change settings wait until the present ones can be read, or `halvard "
+        "archive write-off` replaces them. " +
+        sentence;
   };
   const log::ReadOptions options{
       .stream = instrument_.stream_of(source_), .from = at, .on_gone = on_gone};

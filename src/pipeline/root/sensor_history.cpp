@@ -21,14 +21,13 @@ SensorHistory::SensorHistory(log::Client& log, const Instrument& instrument,
 }
 
 void SensorHistory::read(Offset entry, std::function<void(Record)> take) {
-  reader_ = read_records(log_,
-                         {.stream = instrument_.stream_of(kTimingSource),
-                          .from = entry,
-                          .on_gone = [this](const std::string& /*sentence*/) { finish(); }},
-                         [take = std::move(take)](Offset /*offset*/, Record record,
-                                                  const auto& /*parts*/) {
-                           take(std::move(record));
-                         });
+  reader_ =
+      read_records(log_,
+                   {.stream = instrument_.stream_of(kTimingSource),
+                    .from = entry,
+                    .on_gone = [this](const std::string& /*sentence*/) { finish(); }},
+                   [take = std::move(take)](Offset /*offset*/, Record record,
+                                            const auto& /*parts*/) { take(std::move(record)); });
 }
 
 void SensorHistory::look_at(Offset entry) {

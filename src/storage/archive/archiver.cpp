@@ -197,8 +197,10 @@ class Archiver : public Role {
     if (stream != instrument.frame_stream() || !options_.checkpoint_of) {
       return std::make_unique<LogFeed>(*port_, stream);
     }
-    return std::make_unique<FramesFeed>(*port_, stream, *blobs_,
-                                        options_.checkpoint_of(instrument));
+    return std::make_unique<FramesFeed>(
+        env_, *port_, stream, *blobs_, options_.checkpoint_of(instrument), [this, &instrument] {
+          return options_.keep_checkpointing(env_, *log_, *blobs_, instrument);
+        });
   }
 
   bool starved() const {

@@ -8,6 +8,7 @@
 #include "storage/archive/feed.hpp"
 #include "storage/archive/offline_service.hpp"
 #include "storage/archive/stream_files.hpp"
+#include "storage/blobs/client.hpp"
 #include "storage/log/client.hpp"
 
 namespace halvard::archive {
@@ -36,6 +37,10 @@ struct Options {
   /// Names the blob whose version is the first entry of the frame stream that a root needs to
   /// start. If it is given, the log is left the entries from there on.
   std::function<std::string(const Instrument&)> checkpoint_of;
+  /// Given with that. It writes that blob until the result is dropped, which the references
+  /// outlive.
+  std::function<std::shared_ptr<void>(Env&, log::Client&, blobs::Client&, const Instrument&)>
+      keep_checkpointing;
   /// Archivers of one machine count as one copy. If it is empty, this one counts for itself.
   std::string machine;
   /// The archive's description of an instrument, encoded, if it has one. They block, and may be
