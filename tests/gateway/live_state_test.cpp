@@ -338,6 +338,22 @@ TEST_F(LiveStateTest, AGatewayThatGetsFramesFromItsOnlyLogNodeRefusesInTime) {
   EXPECT_EQ(status, Status::kUnavailable);
 }
 
+TEST_F(LiveStateTest, TheOverviewHasNoRatesWhileOnlySkippedIdsCome) {
+  SimulatedGateway& gateway = start_gateway();
+  world_.run_for(1s);
+  Commit beam = frame_commit(1, 0, true);
+  beam.frame.value().window.pulses = {{.pulse = {0}, .charge_uah = 1}};
+  append(beam);
+  EXPECT_GT(gateway.live.overview()["beam_ua"], 0);
+  world_.run_for(2s);
+  Commit skipped = frame_commit(2, 1, true);
+  skipped.frame.value().window.pulses.clear();
+  append(skipped);
+  const Json overview = gateway.live.overview();
+  EXPECT_EQ(overview["live"], true);
+  EXPECT_EQ(overview["beam_ua"], 0);
+}
+
 TEST_F(LiveStateTest, NoListOfRunsIsGivenWithoutTheCatalogue) {
   publish(1);
   SimulatedGateway& gateway = start_gateway();

@@ -288,7 +288,9 @@ Json LiveState::overview() {
   double charge_uah = 0;
   for (const Feed::Summary* window : windows | std::views::values) {
     complete += window->complete ? 1 : 0;
-    if (seconds > 0.999 || !feed_.live()) continue;
+    // Windows of skipped IDs add no time, so those before them may be from long ago.
+    const bool old = windows.begin()->second->arrived - window->arrived > 1s;
+    if (seconds > 0.999 || old || !feed_.live()) continue;
     seconds += static_cast<double>(window->pulses) / instrument_.pulse_hz;
     events += static_cast<double>(window->events);
     charge_uah += window->charge_uah;
