@@ -169,14 +169,14 @@ def test_a_restore_is_noticed_though_the_new_history_is_longer(cluster, gappy, t
     shutil.rmtree(cluster.data)
     shutil.move(tmp_path / "copy", cluster.data)
     cluster.start()
-    for _ in range(4):
+    # These pulses tell its windows from those that were undone.
+    first = next_pulse(gappy) + 40
+    play_run(cluster, first)
+    for _ in range(3):
         play_run(cluster, next_pulse(gappy))
     assert cluster.api("frames", last=0)["seq"] > last.seq
-    with ThreadPoolExecutor() as pool:
-        waiting = pool.submit(next, windows)
-        wait_for(lambda: "restored from a copy" in caplog.text or waiting.done(), "the warning")
-        play_run(cluster, first := next_pulse(gappy))
-        assert waiting.result().first_pulse == first
+    assert next(window for window in windows if window.pulses).first_pulse == first
+    assert "restored from a copy" in caplog.text
 
 
 def test_windows_go_on_when_pulse_ids_begin_again(cluster, gappy):

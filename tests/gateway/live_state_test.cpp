@@ -527,8 +527,10 @@ TEST_F(LiveStateTest, AViewerResumesAcrossLeapsAndIsToldOfANumberThatTheyLeftOut
   }
   EXPECT_EQ(resumed(numbers[14] - 50),
             std::pair(Numbers(numbers.begin() + 14, numbers.end()), Numbers()));
-  for (const uint64_t undone : {numbers[6] + 1, numbers[13] + 3, numbers[20] + kLeap / 2}) {
-    EXPECT_EQ(resumed(undone), std::pair(Numbers(), Numbers{numbers.back()}));
+  for (const auto& [last, undone] : {std::pair(6, 1U), {13, 3U}, {20, 500'000U}}) {
+    EXPECT_EQ(
+        resumed(numbers[last] + undone),
+        std::pair(Numbers(numbers.begin() + last + 1, numbers.end()), Numbers{numbers[last]}));
   }
 }
 

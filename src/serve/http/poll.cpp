@@ -54,7 +54,7 @@ class Poll {
     if (!deadline_.waiting()) return;
     if (cursor_.take_rewind()) {
       deadline_.cancel();
-      return respond_(frames_response({}, feed_.newest_number(), R"(,"rewound":true)"));
+      return respond_(frames_response({}, cursor_.number().value_or(0), R"(,"rewound":true)"));
     }
     const bool had_none = frames_.empty();
     while (!is_full()) {

@@ -143,7 +143,7 @@ Feed::Cursor::Cursor(Feed& feed, Resumption from, std::function<void()> on_more)
   feed_.cursors_.insert(this);
   if (from.after <= feed_.newest_number()) return;
   checking_ = feed_.catch_up([this] {
-    if (number_ <= feed_.newest_number()) return;
+    if (start_ || number_ <= feed_.newest_number()) return;
     conclude(false);
     std::function<void()>{on_more_}();
   });
@@ -173,7 +173,10 @@ bool Feed::Cursor::take_rewind() {
 void Feed::Cursor::look_for_start() {
   const FrameNumbers::Finding found = feed_.numbers_.find(number_.value(), lost_);
   if (const auto* commit = std::get_if<Numbered>(&found)) return start_at(*commit);
-  if (std::holds_alternative<FrameNumbers::Foreign>(found)) return conclude(false);
+  if (const auto* foreign = std::get_if<FrameNumbers::Foreign>(&found)) {
+    conclude(false);
+    return start_at(foreign->before);
+  }
   const Offset at = std::get<Offset>(found);
   const auto go_on = [this] {
     const auto on_more = on_more_;

@@ -55,7 +55,8 @@ class Feed {
     /// The last number up to `after` that this history has, once it has found that.
     std::optional<uint64_t> start() const { return start_; }
     /// True once, if `after` or the mark has turned out not to be of this history, as after a
-    /// restore from a copy. The position is then the newest frame. Call it before each `take`.
+    /// restore from a copy. The position is then where the histories part, or if that is not known
+    /// the newest frame. Call it before each `take`.
     bool take_rewind();
     /// Whether it has yet to find its place or its mark, and so gives nothing.
     bool in_doubt() const { return !start_ || mark_; }

@@ -32,8 +32,9 @@ FrameNumbers::Finding FrameNumbers::find(uint64_t number, const log::Ranges& los
 
   // Only lost commits lie between the two, if any do.
   if (number > leap + below.last) return Numbered{number - leap, number};
-  if (below.last + 1 == above.first && number + kRunUp < leap + above.first) return Foreign{};
-  return Numbered{below.last, below.last + earlier_leap};
+  const Numbered before{below.last, below.last + earlier_leap};
+  if (below.last + 1 == above.first && number + kRunUp < leap + above.first) return Foreign{before};
+  return before;
 }
 
 }  // namespace halvard::gateway

@@ -22,7 +22,10 @@ class FrameNumbers {
   static constexpr uint64_t kRunUp = 100'000;
 
   /// The number is not of this history.
-  struct Foreign {};
+  struct Foreign {
+    /// The last commit before it.
+    Numbered before;
+  };
   /// Where a viewer goes on, or else the commit that must be noted before that can be told.
   using Finding = std::variant<Numbered, Foreign, Offset>;
 
