@@ -410,3 +410,19 @@ def test_the_instrument_carries_on_once_its_lost_settings_are_written_off(start_
     assert cluster.api("state")["veto_mask"] == 0x30
     cluster.run("mask", "veto", "small", "0x1")
     cluster.check_run(2, cluster.generate(0.5))
+
+
+def test_a_source_is_closed_while_a_new_ingest_waits_for_a_stalled_archive(start_cluster):
+    cluster = quick(start_cluster, log_limit_gb=0.03)
+    cluster.api("commands", {"command": "set_veto_mask", "veto_mask": 1, "id": 7})
+    kept = cluster.api("ticket")["ticket"]
+    cluster.generate(8, run=False, rate="2M")
+    wait_for(lambda: timing_trimmed(cluster) > kept, "the log to trim the answer")
+    ingests = cluster.status("ingest")
+    with cluster.paused(*cluster.status("archiver")):
+        for ingest in ingests:
+            cluster.signal(ingest, signal.SIGKILL)
+            cluster.wait_for_death(ingest)
+        cluster.run("source", "close", "small", "bank1")
+    orders = halvard.connect("small", cluster.client_file).orders()
+    assert [order["command"] for order in orders] == ["close_source", "set_veto_mask"]

@@ -29,6 +29,12 @@ std::string Stream::trouble() const {
   if (trouble.empty() && entry_composer_ && !writer_->has_room()) {
     trouble = "The log nodes' disks are full, so events are held back.";
   }
+  const auto is_lasting = [](const Queued& one) { return one.order.command.lasting; };
+  if (trouble.empty() && answers_reader_ && std::ranges::any_of(queued_, is_lasting)) {
+    trouble =
+        "Commands with an id and no ticket wait for the archive to give the earlier ones. Those "
+        "with a ticket do not.";
+  }
   return trouble;
 }
 

@@ -8,6 +8,10 @@
 namespace halvard::gateway {
 namespace {
 
+/// Ingest may be waiting for the archive to give it the kept answers, and a close must not. After
+/// this long, its note is told from a repeat only by the recent ones.
+constexpr Duration kKeptAnswersPatience = 2s;
+
 /// A command on its way from a request's body.
 struct ParsedCommand {
   std::shared_ptr<const std::string> body;
@@ -59,6 +63,7 @@ struct ParsedCommand {
 struct Steps {
   Pending next;
   Pending noting;
+  Pending hurrying;
   Work fetching;
   Work finding_absent;
 };
@@ -213,13 +218,19 @@ Work InstrumentRequests::command(const Request& request, const shell::Principal&
     if (!wanted.expired()) order->read(*instrument);
   };
   auto answer = [this, order, &finding = steps->finding_absent, &noting = steps->noting,
-                 respond](const CommandReply& reply) {
+                 &hurrying = steps->hurrying, respond](const CommandReply& reply) {
     if (order->command.kind == Command::Kind::kCloseSource && reply.error.empty()) {
       // It went into the source's own stream, and the history is in timing's.
-      noting = commands_->send(note_of_close(order->command, reply),
-                               [respond, reply](const CommandReply& noted) {
-                                 respond(response_to(noted.error.empty() ? reply : noted));
-                               });
+      const auto send_note = [this, &noting, &hurrying, respond, reply](const Command& note) {
+        noting = commands_->send(note, [&hurrying, respond, reply](const CommandReply& noted) {
+          hurrying.cancel();
+          respond(response_to(noted.error.empty() ? reply : noted));
+        });
+      };
+      Command note = note_of_close(order->command, reply);
+      send_note(note);
+      if (std::exchange(note.lasting, false))
+        hurrying = env_.after(kKeptAnswersPatience, [send_note, note] { send_note(note); });
       return;
     }
     if (order->command.kind != Command::Kind::kStartRun || !reply.error.empty()) {
