@@ -12,7 +12,8 @@ had seen most changes, so all took it, though nobody else had seen the hosts lea
 all that now have. If the next file takes the change back, or lists a host that lost a disk by it, it is applied to those places.
 
 **On the way** Asking the others first would not help while they are stopped. Always going back to the earlier places
-would move disks when two right edits follow each other quickly. Neither was built.
+would move disks when two right edits follow each other quickly. Neither was built. The test then showed that the host's etcd
+member kept ending, since the stale file had another member elsewhere. A member that joins now takes its peers from etcd.
 
 **Cost** One small file and field. Each host asks up to eight others every 2 s until a change is agreed. A stale file on most
 hosts is a change like any other.

@@ -115,6 +115,7 @@ def test_a_start_with_a_stale_file_moves_no_other_hosts_disk(loopback_hosts, emp
     hosts.says("Nothing is wrong")
     before = {name: on for name, (on, _) in hosts.places().items()}
 
+    own_members = [name for name, on in etcd_hosts(hosts).items() if on == 2]
     hosts.ups[2].stop()
     if emptied:
         shutil.rmtree(hosts.data(2))
@@ -122,6 +123,8 @@ def test_a_start_with_a_stale_file_moves_no_other_hosts_disk(loopback_hosts, emp
     own_file.write_text(stale)
     hosts.ups[2] = hosts.start(2, own_file)
     hosts.says("other hosts for some processes")
+    for name in own_members:
+        cluster.process(name=name, state="running")
     shutil.copy(cluster.config, own_file)
     cluster.run("reload", "--all", "--cluster", cluster.config)
     hosts.says("Nothing is wrong")

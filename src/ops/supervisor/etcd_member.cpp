@@ -233,7 +233,15 @@ class Member {
     // The directory itself may be a mount point or a link.
     fs::remove_all(directory() / "member");
     spdlog::info("joining as a new member through {}", other.name());
-    return call(other, "cluster/member/add", {{"peerURLs", {own_url}}}).has_value();
+    const std::optional<json> added = call(other, "cluster/member/add", {{"peerURLs", {own_url}}});
+    if (!added) return false;
+    // etcd wants them just as it has them, whatever this host's file says.
+    for (const json& entry : added->at("members")) {
+      const std::string at = entry.at("peerURLs").at(0);
+      const std::string name = at == own_url ? own_.name() : entry.value("name", "unnamed");
+      joined_peers_.push_back(fmt::format("{}={}", name, at));
+    }
+    return true;
   }
 
   std::vector<Finding> survey_other_members_hosts() const {
@@ -302,7 +310,8 @@ class Member {
         "--advertise-client-urls=" + url(own_, false),
         "--listen-peer-urls=" + url(own_, true, true),
         "--initial-advertise-peer-urls=" + url(own_, true),
-        fmt::format("--initial-cluster={}", fmt::join(peers, ",")),
+        fmt::format("--initial-cluster={}",
+                    fmt::join(joined_peers_.empty() ? peers : joined_peers_, ",")),
         "--initial-cluster-state=" + state,
         fmt::format("--initial-cluster-token={:016x}", cluster_.identity),
         "--heartbeat-interval=50", "--election-timeout=250", "--pre-vote=true",
@@ -326,6 +335,8 @@ class Member {
   const Cluster& cluster_;
   const Process& own_;
   std::vector<Process> all_;
+  /// As `--initial-cluster` wants them, once it has been added to a working etcd.
+  std::vector<std::string> joined_peers_;
   bool last_call_was_sent_ = false;
 };
 
