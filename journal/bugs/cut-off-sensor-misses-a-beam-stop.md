@@ -12,9 +12,14 @@ same happened to a spool's readings from an earlier life, and to a jump in timin
 source's watermark, and its first tick lists the pulses that were out of step. The readings are placed by those times.
 While readings wait, a tick without a time is dated from the next.
 
+**Found after it.** A simulated storm showed a new life misplacing readings over a break in timing's backlog, so the
+first ticks are added to the history, and a jump at a window's end taken for a wrong time. An independent test, by a model,
+showed one wrong time passing for a stop (`one-wrong-time-moves-readings`), and a stop's readings going to the pulse before
+it (`cut-sensor-puts-beam-off-readings-in-the-run`). All four are fixed. One storm in 600 still had a reading 3 pulses early.
+
 **Weighed.** A history in each ingest's memory needs no read, but an ingest that restarted would give wrong answers.
 
 **Cost.** The readings wait for that read. The window under way is still closed by the source's clock, so a reading
 within one window of a break may be a window off. Timing that gives no times leaves nothing to go by.
 
-**Test.** `StampsOverABreakInTiming`, in `tests/source/stamping_test.cpp`.
+**Test.** `StampsOverABreakInTiming` and the three after it, in `tests/source/stamping_test.cpp`.

@@ -12,6 +12,10 @@ on with the pulses that it closed. It was still believed after a second's silenc
 **Fix.** Silence bears nothing out. The watermark waits until its time has come, by timing or else by the clock, so the
 wait ends even if timing never moves. Only a source that goes on beyond it, or signs off, ends the wait after 1 s.
 
+An independent test of recent changes, by a model, then showed one in a backlog, which timing had passed by the time
+that it came (`wrong-watermark-in-an-outage`). So any leap waits 20 ms, and is refused if events that it would shut out
+are right behind it.
+
 **Weighed.** Letting the watermark follow timing pulse by pulse would keep frames on time, but shut out the backlog of a
 source that is only paused. Refusing it when timing stands would break programs that play a bank before its timing.
 

@@ -15,7 +15,9 @@ oldest file. A restart that 8c0f843 made counts as made at the upgrade, for sour
 
 **Failed attempt.** Comparing wall clocks' times failed in the simulator, where each process's clock is wrong by its
 own amount. So ages travel, not times. A spool keeps one clock until its machine boots, and an ingest that saw the
-restart goes by its own.
+restart goes by its own. At first it took the moment of reading, so one that had been paused refused a newer spool
+(`late-ingest-refuses-new-spool`, from an independent test by a model). It now dates the restart by the promptest of
+the records that it has lately read.
 
 **Cost.** The wall clocks still decide after a reboot of the source's machine, or of every ingest. Spools should be
 emptied before an upgrade from 8c0f843, if timing was restarted since their sources last joined.

@@ -1,4 +1,4 @@
-# A life that never gave a cursor was credited with the time that it was dead
+# A life that never gave a cursor was credited with the time that it was dead (partly open)
 
 **Found by.** An independent test of recent changes to sources, by a model.
 
@@ -11,11 +11,15 @@ closed by then.
 **Weighed.** Always disbelieving such a watermark would invent a gap for a program that closes empty pulses before its
 first cursor. Holding it until the life shows its kind would stop frames for a quiet source.
 
-**Fix.** A first watermark that skips pulses without a cursor waits up to 1 s for one among the next batches. If none
-comes, the life is taken for one that does not resume.
+**Fix.** A first watermark that skips pulses without a cursor waits up to 1 s for the next batches. If they close a
+pulse that has events and give no cursor, the life is not live for what it skipped.
 
-**Cost.** A program that does resume, but gives no cursor with its first watermark or in the second after, gets a gap
-for what it skipped.
+**Failed attempt.** At first a life that showed nothing in that second was disbelieved too. An independent test of
+recent changes, by a model, showed a program that did resume, and gave its cursor after 1.7 s. It got a gap, and
+saved events of an open pulse left its histograms. That was worse, and was undone.
 
-**Test.** `Liveness.ALifeThatProvesToHaveNoCursorIsNotLiveForWhatItSkipped` and the two after it, in
-`tests/ingest/liveness_test.cpp`.
+**Open.** A life without cursors that closes no events in its first second is still believed. Only the program knows
+whether it resumes, and those written for 8c0f843 do not say.
+
+**Test.** `Liveness.ALifeThatProvesToHaveNoCursorIsNotLiveForWhatItSkipped` and the three after it, in
+`tests/ingest/liveness_test.cpp`. One is expected to fail.

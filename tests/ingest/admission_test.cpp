@@ -179,6 +179,20 @@ TEST_F(Admission, AWrongWatermarkIsNotBorneOutBySilence) {
   }
 }
 
+TEST_F(Admission, AWrongWatermarkInABacklogIsRefusedThoughTimingHasPassedIt) {
+  rig.world.cut("left-0", "*");
+  left.core->send({.closed = {1000 + 120}});
+  for (uint64_t pulse = 1006; pulse < 1246; ++pulse) {
+    left.core->send(tagged_batch(pulse, 1, 1, pulse + 1));
+    rig.play(timing, pulse, pulse + 1);
+  }
+  rig.world.heal();
+  ASSERT_TRUE(rig.world.run_until([&] { return left.outcomes.size() == 242; }, 10s));
+  for (const Outcome& outcome : left.outcomes) {
+    EXPECT_EQ(outcome.fate, outcome.number == 2 ? Outcome::kRefused : Outcome::kSaved);
+  }
+}
+
 TEST_F(Admission, ATrueLeapIsSavedWhenItsTimeComesOrItsSourceGoesOnFromIt) {
   Instant sent_at = rig.world.now();
   EXPECT_EQ(rig.send(left, {.closed = {1300}}).reason, "");

@@ -372,6 +372,21 @@ TEST_P(Spooling, BatchesFromAfterARestartAreSentThoughTheirLifeBeganBefore) {
   EXPECT_EQ(saved.size(), 60);
 }
 
+TEST_P(Spooling, AnIngestThatHearsLateOfARestartTakesANewerSpool) {
+  rig.play(rig.connect("timing"), 0, 30);
+  const Address writer = rig.serving("timing");
+  const Address other = rig.ingests[rig.ingests[0] == writer ? 1 : 0];
+  rig.world.set_paused(other, true);
+  ASSERT_EQ(rig.command({.kind = Command::Kind::kRestartTiming}).error, "");
+  rig.world.run_for(4s);
+  rig.world.kill(writer);
+  start();
+  play(60);
+  rig.world.set_paused(other, false);
+  finish();
+  EXPECT_EQ(saved.size(), 60);
+}
+
 TEST_P(Spooling, ALifeThatNeverJoinedLeavesNoOldIdsToTheNextEra) {
   start();
   play(60);

@@ -244,6 +244,82 @@ INSTANTIATE_TEST_SUITE_P(Each, StampsOverABreakInTiming,
                                           testing::Values(0, 10, 360),
                                           testing::Values(0, 100, 600'000)));
 
+TEST(Stamps, HoldThoughOnePulseOfAnOutageHasAWrongTime) {
+  for (const Duration error : {-3600s, 3600s}) {
+    Thermometer beam;
+    beam.start();
+    beam.read(20, 103ms);
+    beam.rig.world.cut("thermometer", "*");
+    beam.rig.world.cut("*", "thermometer");
+    beam.read(30, 103ms);
+    beam.clock_error = error;
+    beam.rig.world.run_for(17ms);
+    beam.clock_error = {};
+    beam.read(30, 103ms);
+    beam.rig.world.heal();
+    beam.read(30, 103ms);
+    beam.expect_stamps_within(1);
+  }
+}
+
+TEST(Stamps, OfAStopInAnOutageComeAfterItsLastPulse) {
+  Thermometer beam;
+  beam.start();
+  beam.read(20, 103ms);
+  beam.rig.world.cut("thermometer", "*");
+  beam.rig.world.cut("*", "thermometer");
+  beam.rig.world.run_for(1s);
+  beam.stop_timing(360, 0);
+  beam.rig.world.run_for(3s);
+  const Pulse last{beam.now()};
+  beam.read(1, 4s);
+  beam.rig.world.heal();
+  ASSERT_TRUE(beam.rig.world.run_until([&] { return beam.saved() == 21; }, 10s));
+  Pulse stamp;
+  for (const Seen& seen : beam.rig.stream("sensors")) {
+    if (!seen.record.readings.empty()) stamp = seen.record.readings.back().pulse;
+  }
+  EXPECT_EQ(stamp, last + 1);
+}
+
+class AStormOfReadings : public testing::TestWithParam<uint64_t> {};
+
+TEST_P(AStormOfReadings, KeepsTheirPulsesThroughOutagesKillsAndABreakInTiming) {
+  Thermometer beam(60, 6, GetParam());
+  World& world = beam.rig.world;
+  beam.start(true);
+  beam.read(20, 103ms);
+  const uint64_t break_in = world.below(4);
+  for (uint64_t round = 0; round < 4; ++round) {
+    const uint64_t fault = world.below(4);
+    if (fault == 0) beam.set_log_paused(true);
+    if (fault == 1) world.cut("timing-0", "*");
+    if (fault == 2) world.cut("thermometer", "*");
+    for (const Address& ingest : beam.rig.ingests) {
+      if (fault == 3) world.kill(ingest, true);
+    }
+    beam.read(1 + static_cast<int>(world.below(30)), 103ms);
+    if (round == break_in) {
+      const uint64_t periods = world.below(2) * world.below(400);
+      beam.stop_timing(periods, world.below(2) * world.below(1000));
+      world.run_for(periods * 16667us + 2 * beam.rig.instrument.window_period());
+    }
+    beam.read(1 + static_cast<int>(world.below(30)), 103ms);
+    if (world.below(2) == 0) {
+      world.run_for(200ms);
+      world.kill("thermometer");
+      beam.start(true);
+      beam.read(static_cast<int>(world.below(20)), 103ms);
+    }
+    world.heal();
+    beam.read(static_cast<int>(world.below(60)), 103ms);
+  }
+  world.run_for(10s);
+  beam.expect_stamps_within(2);
+}
+
+INSTANTIATE_TEST_SUITE_P(Seeds, AStormOfReadings, testing::Range<uint64_t>(0, 24));
+
 TEST(Stamps, OfABusySourceDoNotCrowdOnePulseInAnOutage) {
   Thermometer beam;
   beam.start();

@@ -18,6 +18,8 @@ struct Admission {
   events::BlockIndex index;
   /// For pieces, what their receipts have shown.
   pieces::Listing listing;
+  /// The batches after it show that its life does not resume from a cursor.
+  bool without_cursors = false;
 };
 
 /// Judges a batch by its stream's state alone. For a source other than the timing system, the

@@ -145,6 +145,7 @@ void EntryComposer::take(source::Parcel parcel, Admission verdict) {
     state_.timing->idle = false;
   }
   if (batch.sign_off && has_events_) batch.closed = std::max(batch.closed, state_.told_end());
+  if (verdict.without_cursors) state_.liveness.stop_presuming();
   state_.liveness.take(batch, {state_.closed, batch.closed});
   for (const OpenEntry& entry : state_.open) {
     if (entry.saved.pulse >= batch.closed) break;

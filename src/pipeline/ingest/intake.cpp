@@ -210,6 +210,7 @@ bool Intake::hold(Arrival& arrival) {
         closes_early(context_.instrument, state, batch, context_.timing, arrival.at, now)) {
       lead = doubt(arrival, std::move(lead));
     }
+    if (lead.cause.empty()) lead = await_backlog(arrival);
     if (lead.cause.empty()) lead = await_cursor(arrival);
     if (lead.refused) {
       arrival.verdict->refusal = lead.cause;
@@ -250,8 +251,24 @@ Lead Intake::doubt(const Arrival& arrival, Lead lead) const {
   return lead;
 }
 
+/// After an outage timing is past a wrong leap already, but what belies it comes right behind it.
+Lead Intake::await_backlog(const Arrival& arrival) const {
+  const Batch& batch = arrival.parcel.batch;
+  const StreamState& state = stream_.entry_composer()->state();
+  if (!context_.instrument.sources[source_].has_events() || !leaps(state, batch)) return {};
+  if (std::ranges::any_of(arrivals_, [&](const Arrival& later) {
+        return shuts_out(later.parcel.batch, batch, state);
+      })) {
+    return {
+        fmt::format("pulse {} is wild: this source went on with earlier pulses", batch.closed - 1),
+        true};
+  }
+  if (context_.env.now() - arrival.at >= kHoldPoll) return {};
+  return {"A watermark is waiting for the batches behind it."};
+}
+
 Lead Intake::await_cursor(Arrival& arrival) {
-  Batch& batch = arrival.parcel.batch;
+  const Batch& batch = arrival.parcel.batch;
   const StreamState& state = stream_.entry_composer()->state();
   if (!context_.instrument.sources[source_].has_events() ||
       !state.liveness.skips_without_cursor(batch, state.closed)) {
@@ -261,16 +278,14 @@ Lead Intake::await_cursor(Arrival& arrival) {
   Pulse closed = state.closed;
   for (const Arrival& next : arrivals_) {
     const Batch& later = next.parcel.batch;
-    if (later.cursor && !later.cursor->empty()) {
-      // The life does resume, and this watermark follows from the cursor that it was given.
-      batch.cursor = state.cursor;
-      return {};
-    }
-    if (later.sign_off || ahead.shows_no_cursor(later, {closed, later.closed})) return {};
+    if (later.sign_off || (later.cursor && !later.cursor->empty())) return {};
+    arrival.verdict->without_cursors = ahead.shows_no_cursor(later, {closed, later.closed});
+    if (arrival.verdict->without_cursors) return {};
     closed = std::max(closed, later.closed);
   }
   if (context_.env.now() - arrival.at >= doubt_span(context_.instrument)) return {};
-  return {"Its first watermark is waiting for a cursor, which would show that it resumes."};
+  return {
+      "Its first watermark is waiting for the next batches, which may show whether it resumes."};
 }
 
 void Intake::write(Arrival arrival) {

@@ -78,7 +78,8 @@ class Intake final : public Stream::Guest {
   bool hold(Arrival& arrival);
   /// What becomes of `lead` if the first arrival closes pulses early.
   Lead doubt(const Arrival& arrival, Lead lead) const;
-  /// Holds the first arrival while the next may yet show that its life resumes from a cursor.
+  Lead await_backlog(const Arrival& arrival) const;
+  /// Holds the first arrival while the next may yet show whether its life resumes from a cursor.
   Lead await_cursor(Arrival& arrival);
   void write(Arrival arrival);
   void acknowledge();

@@ -36,6 +36,16 @@ bool bears_out(const Batch& later, const Batch& leap) {
   return later.sign_off || reach_of(later) > leap.closed;
 }
 
+bool leaps(const StreamState& state, const Batch& batch) {
+  const Pulse told = batch.has_events() ? std::max(state.reach, batch.pulse) : state.reach;
+  return !batch.jump && batch.closed > told + kUsualStep;
+}
+
+bool shuts_out(const Batch& later, const Batch& leap, const StreamState& state) {
+  const PulseRange leapt{state.reach, leap.closed - kUsualStep};
+  return later.has_events() && !later.late && leapt.contains(later.pulse);
+}
+
 bool belies(const Batch& later, const Batch& leap, const StreamState& state) {
   const PulseRange leapt{state.closed, leap.closed - kUsualStep};
   return (later.has_events() && !later.late && leapt.contains(later.pulse)) ||
@@ -83,9 +93,9 @@ Lead judge_lead(const Instrument& instrument, const StreamState& state, const Ba
                         reach - 1, timing)};
   }
   // A source that was level with timing cannot have events of a pulse that is yet to come.
-  const bool leaps = batch.has_events() && !batch.jump && state.reach <= timing + kUsualSkew &&
-                     batch.pulse > std::max(present, state.reach) + kUsualSkew;
-  if (!leaps) return {};
+  const bool too_soon = batch.has_events() && !batch.jump && state.reach <= timing + kUsualSkew &&
+                        batch.pulse > std::max(present, state.reach) + kUsualSkew;
+  if (!too_soon) return {};
   return wait_or_refuse(std::min(waited, still) >= kTimingSilence, batch.pulse - kUsualSkew);
 }
 

@@ -39,6 +39,10 @@ bool closes_early(const Instrument& instrument, const StreamState& state, const 
 Duration doubt_span(const Instrument& instrument);
 /// Whether a source that sends `later` has gone on from the watermark of `leap`, or left.
 bool bears_out(const Batch& later, const Batch& leap);
+/// Whether the batch's watermark leaps at all, wherever timing is.
+bool leaps(const StreamState& state, const Batch& batch);
+/// Whether `later` has events of a pulse that `leap` leapt over.
+bool shuts_out(const Batch& later, const Batch& leap, const StreamState& state);
 /// Whether a source that sends `later` cannot have meant the watermark of `leap`.
 bool belies(const Batch& later, const Batch& leap, const StreamState& state);
 

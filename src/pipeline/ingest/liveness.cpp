@@ -45,8 +45,11 @@ void Liveness::follow_cursor(const Batch& batch, PulseRange closing) {
     // A jump to where it stands says that it goes on from there.
     if (batch.jump && closing.begin == closing.end && !batch.has_events()) starting_ = false;
   }
+  if (shows_no_cursor(batch, closing)) stop_presuming();
+}
+
+void Liveness::stop_presuming() {
   if (!presumed_) return;
-  if (!shows_no_cursor(batch, closing) && !skips_without_cursor(batch, closing.begin)) return;
   const Presumed life = *presumed_;
   begin(life.told_end);
   first_ = life.first;

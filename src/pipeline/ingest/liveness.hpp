@@ -24,11 +24,13 @@ class Liveness {
   /// Returns the pulses before `closed` that it was not live for, each once.
   PulseRanges take_closed(Pulse closed) { return take_before(lost_, closed); }
   /// Whether a life that may resume from a cursor has given none, and leaps from where the last
-  /// one stopped. Nothing then vouches for the pulses between.
+  /// one stopped. Its next batches may show that nothing vouches for the pulses between.
   bool skips_without_cursor(const Batch& batch, Pulse closed) const;
   /// Notes the events of such a life's batch, which has no cursor or an empty one. Returns whether
   /// the life has thereby shown that it does not resume.
   bool shows_no_cursor(const Batch& batch, PulseRange closing);
+  /// The life does not resume from a cursor.
+  void stop_presuming();
   /// How many stretches of open pulses are lost.
   size_t open_losses() const { return lost_.size(); }
 

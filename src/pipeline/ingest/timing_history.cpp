@@ -38,8 +38,8 @@ void TimingHistory::take(const log::Delivery& entry) {
 
 void TimingHistory::note(source::PulseTime pulse) {
   const source::PulseTime before = std::exchange(latest_, pulse);
-  // Times from before a clock was set back cannot be told from those after.
-  if (pulse.time_ns < before.time_ns) kept_.clear();
+  // A clock was set back, or this time or the last is wrong. Earlier pulses are counted back to.
+  if (pulse.time_ns < before.time_ns) return kept_.clear();
   if (!kept_.empty()) {
     const source::PulseTime& last = kept_.back();
     const double due = to_seconds(Duration(pulse.time_ns - last.time_ns)) * instrument_.pulse_hz;

@@ -36,6 +36,8 @@ class TimingView {
   int64_t time_ns = 0;
 
  private:
+  /// When the record was written.
+  Instant date(const Record& record, Instant now);
   void keep_pace(const Instrument& instrument, uint64_t step, Instant now);
 
   bool read_ = false;
@@ -45,6 +47,11 @@ class TimingView {
   Duration gain_{};
   std::optional<Instant> hurried_at_;
   Instant steady_since_;
+  /// The least by which a record's time has been behind this ingest's steady clock, since
+  /// `offsets_since_` and in the span before.
+  Duration least_offset_ = Duration::max();
+  Duration earlier_offset_ = Duration::max();
+  Instant offsets_since_;
 };
 
 }  // namespace halvard::ingest

@@ -48,6 +48,7 @@ bool PulseClock::hear(const Tick& tick, Instant now, int64_t wall_ns) {
     return std::chrono::abs(error) <= period() + kTickJitter;
   };
   latest_ = tick;
+  if (!trusted_) remember(tick);
   if (marks_.empty() || marks_.back().idle) {
     pace_ = {heard_at};
     run_ = {};
@@ -64,6 +65,14 @@ bool PulseClock::hear(const Tick& tick, Instant now, int64_t wall_ns) {
   }
   marks_.push_back(mark);
   return true;
+}
+
+void PulseClock::remember(const Tick& tick) {
+  if (tick.time_ns <= 0 || tick.closed == Pulse{}) return;
+  const PulseTime last{tick.closed - 1, tick.time_ns};
+  if (!history_.empty() && last.pulse <= history_.back().pulse) return;
+  if (!history_.empty() && last.time_ns < history_.back().time_ns) return history_.clear();
+  history_.push_back(last);
 }
 
 Duration PulseClock::length_of(uint64_t pulses) const {
@@ -136,8 +145,11 @@ bool PulseClock::covers(Instant moment) const {
 }
 
 int64_t PulseClock::time_before(const Tick& later, Pulse closed) const {
-  return std::max<int64_t>(
-      std::max<int64_t>(later.time_ns, 0) - length_of(later.closed - closed).count(), 0);
+  if (latest_.time_ns <= 0 || later.time_ns <= latest_.time_ns) return 0;
+  // A time that has not moved would be taken for a wrong one, though a jump takes none.
+  const Duration step = time_between(latest_.time_ns, later.time_ns);
+  const Duration least = std::min(step, period() / 2);
+  return latest_.time_ns + std::max(step - length_of(later.closed - closed), least).count();
 }
 
 std::optional<Pulse> PulseClock::recalled(Instant moment, const Mark* last,
@@ -155,14 +167,18 @@ std::optional<Pulse> PulseClock::recalled(Instant moment, const Mark* last,
   const auto after = std::ranges::upper_bound(history_, time_ns, {}, [this](const PulseTime& one) {
     return one.time_ns - period().count();
   });
-  if (after == history_.end()) return std::nullopt;
+  if (after == history_.end()) {
+    if (history_.back().pulse + 1 < next.pulse) return std::nullopt;
+    return next.pulse - 1;
+  }
   if (after == history_.begin()) {
     const uint64_t earlier = (time_between(time_ns, after->time_ns) - Duration(1)) / period();
     return after->pulse - std::min(earlier, after->pulse.value);
   }
   const PulseTime& from = *std::prev(after);
   const uint64_t pulses = (time_between(from.time_ns, time_ns) + period()) / period();
-  return std::min(from.pulse + pulses, after->pulse - 1);
+  // During a stop, timing stands at the pulse that is to come.
+  return std::min(from.pulse + pulses, after->pulse);
 }
 
 Pulse PulseClock::pulse_at(Instant moment) const {

@@ -34,7 +34,7 @@ class PulseClock {
   bool idle() const { return !marks_.empty() && marks_.back().idle; }
   /// When the window under way is due to end. Nothing while timing is idle.
   std::optional<Instant> window_end() const;
-  /// The time that a tick for `closed` would have had, going back from `later`. 0 if that has none.
+  /// The time that a tick for `closed` would have had, between the latest and `later`, or 0.
   int64_t time_before(const Tick& later, Pulse closed) const;
   /// Whether `pulse_at(moment)` is final.
   bool covers(Instant moment) const;
@@ -67,6 +67,8 @@ class PulseClock {
 
   Duration period() const { return Duration(latest_.period_ns); }
   Duration length_of(uint64_t pulses) const;
+  /// Adds a tick to the history, as its mark will not be kept.
+  void remember(const Tick& tick);
   /// The pulse by timing's own times, for a moment before `next` and after `last`, if there is one.
   std::optional<Pulse> recalled(Instant moment, const Mark* last, const Mark& next) const;
   /// Returns by how much it came before the date that `last` gives it.
