@@ -45,6 +45,15 @@ TEST_F(SuccessorTest, AWriterThatReachesOneMachineDisplacesNobody) {
   write(writer, 1);
 }
 
+TEST_F(SuccessorTest, AnIdleWriterThatNeedsTheSuccessorKeepsItsStream) {
+  world.cut("a", "log-0");
+  TestWriter& writer = open_writer("a");
+  write(writer, 5);
+  world.run_for(20s);
+  EXPECT_TRUE(saved_chain().lists("log-3"));
+  EXPECT_FALSE(writer.fenced);
+}
+
 /// Four machines, whose log nodes can be drained.
 class DrainTest : protected sim::ChangingHosts, public LogTest {
  protected:
@@ -72,14 +81,22 @@ TEST_F(DrainTest, AStreamWithNoWriterNeedsNoDrainedNodeAfterAPowerLoss) {
   EXPECT_EQ(open_writer("b").opened_at, Offset{5});
 }
 
-TEST_F(DrainTest, AnIdleWriterThatNeedsTheDrainedNodeKeepsItsStream) {
-  ASSERT_TRUE(toggle(member(0)));
-  world.cut("a", logs.address(member(1)));
+TEST_F(DrainTest, ADrainedNodeMayStayOffAfterTheOthersWereStoppedInTurn) {
   TestWriter& writer = open_writer("a");
+  const size_t drained = member(0);
+  ASSERT_TRUE(toggle(drained));
+  time_until([&] { return logs.report(drained).metrics.at("log_streams_placed") == 0; });
   write(writer, 5);
-  world.run_for(20s);
-  EXPECT_TRUE(saved_chain().lists(logs.address(member(0))));
-  EXPECT_FALSE(writer.fenced);
+  std::vector<Address> working = logs.roster().logs;
+  std::erase(working, logs.address(drained));
+  for (const Address& node : working) {
+    world.kill(node);
+    world.run_for(3s);
+  }
+  world.kill("a");
+  world.kill(logs.address(drained));
+  for (const Address& node : working) world.restart(node);
+  EXPECT_EQ(open_writer("b").opened_at, Offset{5});
 }
 
 size_t racks_of(const Segment& segment) {

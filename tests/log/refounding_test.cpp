@@ -181,6 +181,57 @@ TEST(Refounding, DisksThatKnowNothingOfTheNewestChainWaitForAnOperator) {
   EXPECT_EQ(writer.opened_at, Offset{25});
 }
 
+/// Takeovers began and sealed nothing, and only this disk heard of them.
+void add_claims(sim::Disk::Contents& disk, uint64_t count, uint64_t owner) {
+  View view = saved_views(disk.notes).at(kStream);
+  view.chain.claimed = view.chain.claimed + count;
+  view.chain.version += count;
+  view.chain.owner = owner;
+  disk.notes[chain_key(kStream)] = store_view(view);
+}
+
+class ForgottenClaims : public testing::TestWithParam<uint64_t> {
+ protected:
+  Disks disks = Refounded(Disks(3), 1).start().add(1).disks();
+};
+
+INSTANTIATE_TEST_SUITE_P(Count, ForgottenClaims, testing::Values(2, 9));
+
+TEST_P(ForgottenClaims, KeepNoDiskOut) {
+  sim::Disk::Contents away = std::exchange(disks[0], {});
+  add_claims(away, GetParam(), 7);
+  Refounded after(disks, 2);
+  after.start().add(1);
+  after.logs.replace_disk(0, away);
+  after.start().add(1);
+  EXPECT_THAT(after.excluded(), testing::IsEmpty());
+  EXPECT_EQ(after.world.find<TestWriter>("w2")->opened_at, Offset{10});
+}
+
+TEST_P(ForgottenClaims, MakeNoOldChainPassForTheNewest) {
+  sim::Disk::Contents away = std::exchange(disks[0], {});
+  add_claims(away, GetParam(), 7);
+  disks = Refounded(disks, 2).start().add(1).disks();
+  disks[0] = away;
+  Refounded after(disks, 3);
+  TestWriter& writer = after.start().start_writer("a");
+  after.world.run_for(3s);
+  EXPECT_EQ(writer.opened_at, Offset{10});
+  EXPECT_THAT(after.excluded(), testing::IsEmpty());
+}
+
+TEST_P(ForgottenClaims, OfOneEpochAreNoRivalsAndThatEpochIsNotUsedAgain) {
+  add_claims(disks[0], GetParam(), 7);
+  add_claims(disks[1], GetParam(), 9);
+  const Epoch claimed = saved_views(disks[0].notes).at(kStream).chain.claimed;
+  Refounded after(disks, 2);
+  TestWriter& writer = after.start_writer("a");
+  after.start().world.run_for(3s);
+  EXPECT_EQ(writer.opened_at, Offset{5});
+  EXPECT_THAT(after.excluded(), testing::IsEmpty());
+  EXPECT_GT(saved_views(after.disks()[2].notes).at(kStream).chain.open_epoch(), claimed);
+}
+
 class UndoneDisk : public testing::TestWithParam<bool> {
  protected:
   const Disks backup = Refounded(Disks(3), 1).start().add(1).disks();

@@ -152,7 +152,7 @@ class Simulation {
 
   void rage() {
     weak_node_ = world_.below(logs_.size());
-    weak_disk_hurt_ = false;
+    weak_disk_hurt_ = weak_disk_swapped_ = false;
     old_copy_ = logs_.disk(weak_node_).contents;
     subject_.quiet = false;
     std::vector<Fault> faults(4, &Simulation::take_over);
@@ -286,6 +286,25 @@ class Simulation {
       undo([this, process] { world_.restart(process); });
     }
     world_.empty_etcd();
+    note_lone_terms();
+  }
+
+  /// Empty if the disk has none.
+  Segment last_segment(const sim::Disk::Contents& disk) const {
+    const Chain chain = saved_views(disk.notes)[subject_.stream].chain;
+    return chain.segments.empty() ? Segment() : chain.segments.back();
+  }
+
+  void note_lone_terms() {
+    Epoch elsewhere;
+    for (size_t node = 0; node < logs_.size(); ++node) {
+      if (node == weak_node_) continue;
+      elsewhere = std::max(elsewhere, last_segment(logs_.disk(node).contents).epoch);
+    }
+    for (const Segment& last :
+         {last_segment(old_copy_), last_segment(logs_.disk(weak_node_).contents)}) {
+      if (last.epoch > elsewhere) lone_terms_.insert(last.writer);
+    }
   }
 
   void drain() {
@@ -297,7 +316,7 @@ class Simulation {
     const Address& node = logs_.address(weak_node_);
     const bool empty = world_.below(2) == 0;
     note(empty ? "empty disk" : "old disk", node);
-    weak_disk_hurt_ = true;
+    weak_disk_hurt_ = weak_disk_swapped_ = true;
     sim::Disk::Contents now = logs_.disk(weak_node_).contents;
     logs_.replace_disk(weak_node_, empty ? sim::Disk::Contents{} : old_copy_);
     if (!std::exchange(has_stranger_, false) && world_.below(2) == 0) old_copy_ = std::move(now);
@@ -319,6 +338,10 @@ class Simulation {
   void check_objections() {
     for (size_t node = 0; node < logs_.size(); ++node) {
       if (logs_.objection(node).empty()) continue;
+      if (weak_disk_swapped_ && node == weak_node_ &&
+          lone_terms_.contains(last_segment(logs_.disk(node).contents).writer)) {
+        has_stranger_ = true;
+      }
       if (node != weak_node_ || !has_stranger_) {
         throw Violation(
             fmt::format("{} refuses its own disk: {}", logs_.address(node), logs_.objection(node)));
@@ -526,7 +549,11 @@ class Simulation {
   int storm_ = 0;
   size_t weak_node_ = 0;
   bool weak_disk_hurt_ = false;
+  bool weak_disk_swapped_ = false;
   sim::Disk::Contents old_copy_;
+  /// Writers whose segment only the weak node's disk had when etcd was emptied. If that disk is out
+  /// while the others refound etcd, their epoch is used again, and the disk is of another history.
+  std::set<uint64_t> lone_terms_;
   bool may_mix_up_ = false;
   /// Whether the weak node's disk came from another history.
   bool has_stranger_ = false;

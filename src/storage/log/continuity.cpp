@@ -88,6 +88,7 @@ void ContinuityCheck::compare(View saved, const MetaValue& stored) {
     found_.unproven = false;
   }
   if (present && !planted(Bug::kTrustedForeignDisk)) {
+    saved = without_forgotten_claim(std::move(saved), present->chain);
     found_.contradiction = contradiction(saved, present->chain);
     saved.merge(*present);
     found_.notes[chain_key(saved.chain.stream)] = store_view(saved);

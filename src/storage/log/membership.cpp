@@ -5,13 +5,23 @@
 #include "storage/log/placement.hpp"
 
 namespace halvard::log {
+namespace {
+
+/// A successor is outside the ring too, but beside a node that is in it.
+bool is_drained(const Roster& roster, const Address& node) {
+  return is_retired(roster, node) && std::ranges::none_of(roster.ring, [&](size_t log) {
+           return machine_of(roster, roster.logs[log]) == machine_of(roster, node);
+         });
+}
+
+}  // namespace
 
 Quorum best_quorum(Peers& peers, std::vector<Address> preferred, const std::set<Address>& late) {
   const Roster& roster = peers.roster();
   std::map<std::tuple<bool, bool, bool>, std::vector<Address>> by_fitness;
   for (Address& address : preferred) {
     const Peer& peer = *peers.find(address);
-    if (!peer.alive() || peer.status().failed) continue;
+    if (!peer.alive() || peer.status().failed || is_drained(roster, address)) continue;
     const std::tuple fitness(!peer.status().room, late.contains(address),
                              is_retired(roster, address));
     by_fitness[fitness].push_back(std::move(address));

@@ -12,6 +12,7 @@ namespace halvard::log {
 
 /// The present boots of the three best nodes among `preferred` that are alive, or of two if there
 /// are no more. Empty if there are not even two. They are in different racks if they can be.
+/// None is on a drained machine, which may be switched off at any time.
 Quorum best_quorum(Peers& peers, std::vector<Address> preferred,
                    const std::set<Address>& late = {});
 

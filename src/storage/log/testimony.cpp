@@ -100,12 +100,38 @@ std::set<Address> find_doubt(const Testimonies& testimonies) {
   return {};
 }
 
+/// The chain as it was before the takeovers that have sealed nothing.
+void withdraw_claim(Chain& chain) {
+  if (!chain.recovering()) return;
+  chain.version -= std::min(chain.version, chain.claimed.value - chain.open_epoch().value);
+  chain.claimed = chain.open_epoch();
+  chain.owner = chain.segments.empty() ? 0 : chain.segments.back().writer;
+}
+
+/// So that its epoch is not used again.
+void renew_claim(Chain& chain, const Chain& claiming) {
+  if (claiming.claimed <= chain.open_epoch() || !claiming.newer_than(chain)) return;
+  chain.version = std::max(chain.version, claiming.version);
+  chain.claimed = claiming.claimed;
+  chain.owner = claiming.owner;
+}
+
+bool has_unknown_claim(const Chain& saved, const Chain& present) {
+  return saved.claimed > present.claimed ||
+         (saved.claimed == present.claimed && saved.owner != present.owner && saved.owner != 0 &&
+          present.owner != 0);
+}
+
 }  // namespace
+
+View without_forgotten_claim(View saved, const Chain& present) {
+  if (has_unknown_claim(saved.chain, present)) withdraw_claim(saved.chain);
+  return saved;
+}
 
 std::string contradiction(const View& saved, const Chain& present) {
   const Chain chain = with_past(saved.chain);
-  if (chain.claimed > present.claimed || chain.open_epoch() > present.open_epoch() ||
-      (chain.claimed == present.claimed && chain.owner != present.owner)) {
+  if (has_unknown_claim(chain, present) || chain.open_epoch() > present.open_epoch()) {
     return fmt::format("it knows of a writer of {} that this cluster never had", chain.stream);
   }
   const Chain whole = with_past(present);
@@ -120,7 +146,11 @@ std::string contradiction(const View& saved, const Chain& present) {
   return {};
 }
 
-Verdict weigh(std::map<Address, Testimony> testimonies) {
+Verdict weigh(const std::map<Address, Testimony>& heard) {
+  Testimonies testimonies = heard;
+  for (Testimony& testimony : testimonies | std::views::values) {
+    for (View& view : testimony.views | std::views::values) withdraw_claim(view.chain);
+  }
   std::map<Address, std::set<Address>> conflicts = find_conflicts(testimonies);
   const auto count = [](const auto& item) { return item.second.size(); };
   while (!conflicts.empty()) {
@@ -137,6 +167,11 @@ Verdict weigh(std::map<Address, Testimony> testimonies) {
   if (!verdict.rivals.empty()) return verdict;
   for (const Testimony& testimony : testimonies | std::views::values) {
     for (const auto& [stream, view] : testimony.views) verdict.views[stream].merge(view);
+  }
+  for (const Address& node : testimonies | std::views::keys) {
+    for (const auto& [stream, view] : heard.at(node).views) {
+      renew_claim(verdict.views[stream].chain, view.chain);
+    }
   }
   return verdict;
 }

@@ -26,6 +26,11 @@ struct Testimony {
   MSGPACK_DEFINE(views, boots)
 };
 
+/// A claim changes no entry, and one disk may be alone in knowing of it. If etcd was refounded
+/// without that disk, the claim is dropped: it must neither count against the disk, nor make its
+/// chain pass for the newest.
+View without_forgotten_claim(View saved, const Chain& present);
+
 /// How a view that was saved on a disk contradicts the stream's present chain. Empty if it does
 /// not.
 std::string contradiction(const View& saved, const Chain& present);
@@ -39,6 +44,6 @@ struct Verdict {
 };
 
 /// Weighs every log node's testimony. Every node that hears the same comes to the same.
-Verdict weigh(std::map<Address, Testimony> testimonies);
+Verdict weigh(const std::map<Address, Testimony>& heard);
 
 }  // namespace halvard::log
