@@ -1,7 +1,5 @@
 // A survey finds a stream's end wherever the stream has moved.
 
-#include <gtest/gtest-spi.h>
-
 #include "log/fixture.hpp"
 #include "storage/log/placement.hpp"
 
@@ -31,8 +29,9 @@ TEST_F(SurveyTest, FindsAStreamThatHasLeftAllItsFirstNodes) {
   EXPECT_LT(time_to_find(), 20ms) << "it forgot where the stream is";
 }
 
-TEST_F(SurveyTest, OpenBugFindsTheEndWithoutEtcdAndOneNode) {
+TEST_F(SurveyTest, FindsTheEndWithoutEtcdAndOneNode) {
   TestWriter& writer = open_writer("a");
+  world.run_for(3s);
   world.set_etcd_up(false);
   world.kill(preferred_nodes(logs.roster(), kStream).back());
   write(writer, 2);
@@ -40,7 +39,7 @@ TEST_F(SurveyTest, OpenBugFindsTheEndWithoutEtcdAndOneNode) {
   std::optional<Offset> found;
   const auto survey = client->survey(kStream, [&found](Offset bound) { found = bound; });
   world.run_for(10s);
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(found, Offset{2}), "found");
+  EXPECT_EQ(found, Offset{2});
 }
 
 /// Two of the stream's first nodes, which hear only each other and the gateway, believe that they
@@ -77,11 +76,72 @@ TEST_F(AbandonedQuorumTest, EtcdSaysWhereTheStreamWent) {
   EXPECT_EQ(survey(), Offset{6});
 }
 
-TEST_F(AbandonedQuorumTest, WithoutEtcdEveryNodeMustAnswer) {
+TEST_F(AbandonedQuorumTest, WithoutEtcdEveryNodeMustAnswerUnlessTheyHaveReadTheChain) {
   world.set_etcd_up(false);
   EXPECT_EQ(survey(), std::nullopt);
   world.mend(nodes[2], "gateway");
   EXPECT_EQ(survey(), Offset{6});
+}
+
+/// The stream moves from the first three nodes to the last two, and only those two know.
+class HiddenMoveTest : public SurveyTest {
+ protected:
+  HiddenMoveTest() {
+    TestWriter& writer = open_writer("a");
+    write(writer, 2);
+    world.run_for(3s);
+    for (const Address& left : {nodes[0], nodes[1], nodes[2]}) {
+      for (const Address& other : {nodes[3], nodes[4], Address("a"), Address("etcd")}) {
+        world.cut(left, other);
+        world.cut(other, left);
+      }
+    }
+    world.run_for(3s);
+    write(writer, 4);
+    world.kill("a");
+    world.cut("gateway", "etcd");
+  }
+
+  std::optional<Offset> survey() {
+    const std::unique_ptr<Client> client = make_client(gateway, logs.roster());
+    std::optional<Offset> lowest;
+    const auto running = client->survey(kStream, [&lowest](Offset bound) { lowest = bound; });
+    world.run_for(2s);
+    return lowest;
+  }
+
+  /// The fourth node forgets the move, and the fifth is lost.
+  void lose_both_witnesses() {
+    world.kill(nodes[4]);
+    logs.replace_disk(number_of(nodes[3]).value_or(0));
+    world.restart(nodes[3]);
+    world.run_for(3s);
+  }
+
+  const std::vector<Address> nodes = preferred_nodes(logs.roster(), kStream);
+  Env& gateway = world.add_client("gateway");
+};
+
+TEST_F(HiddenMoveTest, OneWitnessKeepsTheOldEndFromPassing) {
+  world.kill(nodes[4]);
+  EXPECT_EQ(survey(), std::nullopt);
+}
+
+TEST_F(HiddenMoveTest, BothWitnessesGiveTheEnd) {
+  world.kill(nodes[0]);
+  EXPECT_EQ(survey(), Offset{6});
+}
+
+TEST_F(HiddenMoveTest, AWitnessThatRestartedWithoutEtcdDoesNotCount) {
+  world.set_etcd_up(false);
+  lose_both_witnesses();
+  EXPECT_EQ(survey(), std::nullopt);
+}
+
+TEST_F(HiddenMoveTest, AWitnessThatRestartedTrustsNoStaleListing) {
+  world.set_etcd_stale(true);
+  lose_both_witnesses();
+  EXPECT_EQ(survey(), std::nullopt);
 }
 
 }  // namespace

@@ -2,6 +2,8 @@
 
 #include <algorithm>
 #include <map>
+#include <ranges>
+#include <utility>
 
 #include "storage/log/placement.hpp"
 #include "storage/log/recovery_rule.hpp"
@@ -39,10 +41,14 @@ class HoldingsPoll final : Peers::Listener {
   }
 
   // With spare nodes, a writer can move to a quorum that shares no member with the old one, whose
-  // members may never hear of that. Only etcd, or all nodes together, can rule it out.
+  // members may never hear of that. Only etcd, or the nodes together, can rule it out. Two of
+  // them know of any quorum that has committed, and one of those may be silent or have forgotten.
   bool knows_quorums() const {
     const size_t nodes = peers().roster().logs.size();
-    return nodes <= kCopies || etcd_agreed_ || answers_.size() == nodes;
+    const auto sure =
+        std::ranges::count_if(answers_ | std::views::values, &Holdings::forgot_no_chain);
+    return nodes <= kCopies || etcd_agreed_ || answers_.size() == nodes ||
+           std::cmp_greater_equal(sure + 1, nodes);
   }
 
   void ask_etcd() {

@@ -118,7 +118,9 @@ struct Holdings {
   Epoch found;
   /// During a takeover, its newest entry without the body, if that is at hand. It saves a `Fetch`.
   std::optional<Entry> last;
-  MSGPACK_DEFINE(id, view, boot, held, acknowledged, found, last)
+  /// No earlier boot of the node can have known a newer chain than the view's.
+  bool forgot_no_chain = false;
+  MSGPACK_DEFINE(id, view, boot, held, acknowledged, found, last, forgot_no_chain)
 };
 
 struct Fetch {

@@ -166,8 +166,14 @@ class Node final : public Role {
           reply(number, Described{request.id, holder_.replica(request.stream).view});
         },
         [&](const Inquiry& /*request*/) { reply(number, testimony()); },
-        [&](const Fence& request) { reply(number, holder_.fence(request)); });
+        [&](const Fence& request) { reply(number, fence(request)); });
     return understood && accepted;
+  }
+
+  Holdings fence(const Fence& request) {
+    Holdings holdings = holder_.fence(request);
+    holdings.forgot_no_chain = repair_.bearings().cover(holdings.view.chain);
+    return holdings;
   }
 
   Testimony testimony() {

@@ -76,13 +76,19 @@ void Repair::poll_etcd() {
                               if (!values) return;
                               for (const MetaValue& value : *values) {
                                 const auto view = load_view(value.value);
-                                if (view && (holder_.streams().contains(view->chain.stream) ||
-                                             follows(view->chain, env().address())))
-                                  holder_.learn(*view);
+                                if (view) on_listed(*view);
                               }
                               restore_chains(*values);
                               if (!std::exchange(listed_, true)) note_whom_to_hear();
                             });
+}
+
+void Repair::on_listed(const View& view) {
+  const Chain& chain = view.chain;
+  if (holder_.streams().contains(chain.stream) || follows(chain, env().address())) {
+    holder_.learn(view);
+  }
+  bearings_.take(chain.stream, peers().roster().logs.size());
 }
 
 // A live writer seldom swaps, so an etcd that has lost its chain would otherwise stay without it.

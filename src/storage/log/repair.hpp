@@ -6,6 +6,7 @@
 #include <string>
 
 #include "runtime/background_credit.hpp"
+#include "storage/log/bearings.hpp"
 #include "storage/log/chain_editor.hpp"
 #include "storage/log/holder.hpp"
 #include "storage/log/peers.hpp"
@@ -28,6 +29,7 @@ class Repair final : Peers::Listener {
   uint64_t repaired_entries() const { return repaired_entries_; }
   /// An election, or a start before etcd's, does not count as an outage.
   bool etcd_answers() const { return failed_polls_ < 3; }
+  const Bearings& bearings() const { return bearings_; }
 
  private:
   struct Job {
@@ -45,6 +47,7 @@ class Repair final : Peers::Listener {
   bool follows(const Chain& chain, const Address& node) const;
   void link_to_followers();
   void poll_etcd();
+  void on_listed(const View& view);
   void restore_chains(const std::vector<MetaValue>& listed);
   void note_whom_to_hear();
   void ask_unheard();
@@ -61,6 +64,7 @@ class Repair final : Peers::Listener {
   Ranges holes(const std::string& stream) const;
 
   Holder& holder_;
+  Bearings bearings_{env()};
   /// The commit points at the last two ticks. Newer entries may still come from their writer.
   std::map<std::string, Offset> ripe_;
   std::map<std::string, Offset> ripening_;
