@@ -24,8 +24,8 @@ Only the last was built: the others fail on reasoning. Every move is a swap, so 
 every quorum that can have committed before the survey began. Our `get` falls back to a stale read after
 600 ms, so this needed `get_latest`, which does not.
 
-Either witness is enough. So without etcd, or with any one log node away, requests are still answered, and
-only both together leave nothing but stale answers. An etcd whose chain is older than a node's is not
+Either witness is enough. So without etcd, or with any one log node away, requests are still answered.
+[A later change](bugs/no-answers-without-etcd-and-a-log-node.md) made all nodes but one sound, for both together. An etcd whose chain is older than a node's is not
 believed, since it may have been restored from a copy.
 
 ## Evidence

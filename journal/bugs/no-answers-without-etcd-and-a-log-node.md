@@ -1,19 +1,22 @@
-# Without etcd and one of five log nodes, only stale answers can be had (open)
+# Without etcd and one of five log nodes, only stale answers could be had
 
 **Found by** The project's own notes, and then shown by an independent test of changes of hosts, by a model.
 
 **How it showed** With etcd's majority paused and one host dead, events were saved, but requests got 503.
 
 **Cause** A survey must rule out that the stream has moved to a quorum that its old nodes never heard of. It
-asks etcd, or else every log node.
+asked etcd, or else every log node.
 
-**Why it stays** Two members acknowledge each entry, so all nodes but one would include one that knows of the
-move, if no node forgot. But that one may have restarted on an old or empty disk, which the log must bear, and
-the survey would then pass an old end off as the latest.
+**Fix** Two members acknowledge each entry, so all nodes but one include one that knew of the move. But that one
+may have restarted on an old or empty disk. So each boot reads every stream's latest chain from etcd once, and
+its answer says whether its view is at least as new. All but one such answers are enough.
 
-A sound way was worked out and not built. Each boot reads every chain from etcd once, and says in its answer
-that it has; all but one such answers are then enough. That read must be up to date. A listing is not trusted
-to be, and the read that is costs etcd a write for each stream and node, about 100,000 at a start of 480 hosts.
-The gain is answers under two faults at once, and a mistake would give wrong ones, so the wait stays.
+**On the way** It was first left open. A listing is not trusted to be up to date, and a read that is, for each
+stream and node, makes about 100,000 at a start of 480 hosts. They are now spread out, and a node that has not
+yet read a chain counts as it did before.
 
-**Test** `SurveyTest.OpenBugFindsTheEndWithoutEtcdAndOneNode` is expected to fail.
+**Cost** Up to 50 reads a second after a start, with over three log nodes, and one field in `Holdings`. On 480
+hosts the old wait holds for about half an hour after a start. The rule takes it that a replaced node's old
+process is given no new quorum once its successor runs, as a survey already takes its list of nodes to be whole.
+
+**Test** `SurveyTest.FindsTheEndWithoutEtcdAndOneNode`. `HiddenMoveTest` holds that no old end passes for the latest.

@@ -14,6 +14,18 @@ loses a saved entry in the second. A mark of a clean stop, or a count of starts 
 them apart: a copy made during the last start has the same. Nothing was built. Only an operator can know that
 the two disks are sound, and the order is how they say so.
 
+These were looked at again, and fail too:
+
+| idea | why not |
+| --- | --- |
+| Record the commit point in etcd. | The last entries are always newer than the record, unless every commit waits for etcd, whose loss writers must outlive. |
+| Acknowledge only what three nodes hold. | Then one slow node delays every commit. A writer that falls back to two has a quorum of two, and the same doubt when one of those stays away. |
+| Let the third node know of each commit first. | The same: a commit must not wait for it. |
+| Let the two go on above a gap, and fill it when the third returns. | Readers take entries in order, so nothing would be shown, and a source could not be told what to send again. |
+| Ask the sources what was confirmed. | They lose power too, and have dropped what was confirmed. |
+
+The wait is needless only if no disk ever goes back unseen, and the log does not assume that.
+
 **What was mended** The order now reaches streams that have no writer, such as the list of runs. The status
 says what it risks: with one silent node, a loss if a second disk has lost data too, and with two, that they
 may hold the only copies. It used to name the command in both cases with no such word.

@@ -453,9 +453,12 @@ class Simulation {
         world_.kill(writer);
         world_.restart(writer);
       }
+      // Readers that keep starting afresh may never reach the end of a long stream.
+      subject_.quiet = true;
       await(
           "an abandoned stream hides entries", 2 * kRecoveryLimit, [&] { return all_read(); },
           [this] { obey_pleas(); });
+      subject_.quiet = false;
     }
     const auto nudge = [this] {
       if (!any_writer(&WritingActor::writing)) take_over();
