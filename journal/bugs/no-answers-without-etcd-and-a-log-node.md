@@ -19,4 +19,5 @@ yet read a chain counts as it did before.
 hosts the old wait holds for about half an hour after a start. The rule takes it that a replaced node's old
 process is given no new quorum once its successor runs, as a survey already takes its list of nodes to be whole.
 
-**Test** `SurveyTest.FindsTheEndWithoutEtcdAndOneNode`. `HiddenMoveTest` holds that no old end passes for the latest.
+**Test** `SurveyTest.FindsTheEndWithoutEtcdAndOneNode`. `HiddenMoveTest` and `StaleEtcdTest` hold that no old end
+passes for the latest.

@@ -138,7 +138,13 @@ TEST_F(HiddenMoveTest, AWitnessThatRestartedWithoutEtcdDoesNotCount) {
   EXPECT_EQ(survey(), std::nullopt);
 }
 
-TEST_F(HiddenMoveTest, AWitnessThatRestartedTrustsNoStaleListing) {
+/// The seed chooses which old chains etcd gives.
+class StaleEtcdTest : public HiddenMoveTest, public testing::WithParamInterface<int> {};
+
+INSTANTIATE_TEST_SUITE_P(Seeds, StaleEtcdTest, testing::Range(0, 40));
+
+TEST_P(StaleEtcdTest, MisleadsNoWitnessThatRestarted) {
+  world.random().seed(GetParam());
   world.set_etcd_stale(true);
   lose_both_witnesses();
   EXPECT_EQ(survey(), std::nullopt);
