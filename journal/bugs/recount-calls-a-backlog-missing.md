@@ -9,11 +9,13 @@ was missing or damaged. It was exact when repeated. Slow, paused and failing arc
 
 **Fix** It waits for as long as the stream's archive goes on towards the entry. On several hosts that may
 stand still for 30 s, and the error then says where it stopped, and not that anything is damaged.
+Loading a finished run, which gave its streams 5 s, now also waits while the one that it lacks grows.
 
 **On the way** Progress of any stream was weighed as the sign of life. On a live instrument a recount would
 then wait for ever for a lost entry.
 
 **Cost** On several hosts, a stream whose end is really lost is reported after 30 s, not 3.
 
-**Test** `RecountTest.WaitsForAnArchiveThatIsBehindForAsLongAsItGoesOn`. The 30 s on several hosts have no
+**Test** `RecountTest.WaitsForAnArchiveThatIsBehindForAsLongAsItGoesOn` and
+`WaitsForAFinishedRunsLastEntriesForAsLongAsOthersCome`. The 30 s on several hosts have no
 test.

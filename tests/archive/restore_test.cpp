@@ -1,7 +1,5 @@
 // Backups that are copied back, and clusters that are restored under newer archives.
 
-#include <gtest/gtest-spi.h>
-
 #include "archive/site.hpp"
 #include "formats/source_record.hpp"
 
@@ -196,7 +194,7 @@ TEST_F(RestoreTest, ADeletionThatARestoreUndidIsForgottenEvenIfItsPulsesRecur) {
   }
 }
 
-TEST_F(RestoreTest, OpenBugAnotherHistoryThatEndsBeforeTheLogBeginsIsSetAside) {
+TEST_F(RestoreTest, AnotherHistoryThatEndsBeforeTheLogBeginsIsSetAside) {
   ASSERT_TRUE(archive_runs({10, 15}));
   Site other;
   other.story.run(3);
@@ -207,8 +205,37 @@ TEST_F(RestoreTest, OpenBugAnotherHistoryThatEndsBeforeTheLogBeginsIsSetAside) {
   ASSERT_TRUE(other.trimmed());
   for (const size_t keeper : {0, 1}) restart_with(keeper, other.disks.at(keeper));
   world.run_for(30s);
-  const bool claims_it = log::contains(claimed(0), Offset{});
-  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(claims_it), "claims_it");
+  for (const size_t keeper : {0, 1}) EXPECT_FALSE(log::contains(claimed(keeper), Offset{}));
+}
+
+TEST_F(RestoreTest, OfAShorterHistoryWhatCameBeforeTheRestoreStays) {
+  ASSERT_TRUE(archive_runs({10}));
+  Site other;
+  for (const size_t windows : {10, 3}) other.story.run(windows);
+  for (auto& [stream, entries] : other.story.streams) {
+    for (log::Entry& entry : std::span(entries).subspan(story.streams[stream].size())) {
+      entry.state = Bytes::copy_of("other");
+    }
+  }
+  other.commit();
+  ASSERT_TRUE(other.trimmed());
+  restart_all();
+  ASSERT_TRUE(archive_runs({15, 2}));
+  for (const size_t keeper : {0, 1}) restart_with(keeper, other.disks.at(keeper));
+  world.run_for(30s);
+  EXPECT_EQ(claimed(0).front(), (OffsetRange{{0}, {10 * 7}}));
+  EXPECT_TRUE(recounts(1));
+}
+
+TEST_F(RestoreTest, AnOldBackupOfTheLogsOwnHistoryIsNotSetAside) {
+  ASSERT_TRUE(archive_runs({10}));
+  const std::array backups{disks[0]->after_power_cut(0), disks[1]->after_power_cut(0)};
+  restart_all();
+  ASSERT_TRUE(archive_runs({15}));
+  for (const size_t keeper : {0, 1}) restart_with(keeper, backups.at(keeper));
+  world.run_for(30s);
+  EXPECT_EQ(claimed(0).front(), (OffsetRange{{0}, {10 * 7}}));
+  EXPECT_TRUE(recounts(1));
 }
 
 }  // namespace

@@ -166,6 +166,22 @@ TEST_F(RecountTest, WaitsForAnArchiveThatIsBehindForAsLongAsItGoesOn) {
   EXPECT_EQ(files.read("story/right", last, last + 1).size(), 1);
 }
 
+TEST_F(RecountTest, WaitsForAFinishedRunsLastEntriesForAsLongAsOthersCome) {
+  story.run(10);
+  const std::vector<log::Entry> all = story.streams["story/right"];
+  story.streams["story/right"].resize(10);
+  archive(1);
+  History files = history();
+  const std::jthread archiver([&] {
+    for (size_t left = 14; left-- > 0;) {
+      std::this_thread::sleep_for(500ms);
+      story.streams["story/right"].assign(all.begin(), all.end() - static_cast<ptrdiff_t>(left + (left > 0 ? 20 : 0)));
+      archive(1);
+    }
+  });
+  EXPECT_EQ(load_run(files, 1).summary.plan.id, 1);
+}
+
 TEST_F(RecountTest, GivesNoVerdictOnAStreamThatIsOnlyPartlyThere) {
   story.run(10);
   story.streams["story/right"].resize(50);

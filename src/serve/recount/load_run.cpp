@@ -22,6 +22,8 @@ constexpr uint64_t kRecentEntries = 4096;
 /// The run is not all on the disks, but it may be soon.
 struct NotYet : Error {
   using Error::Error;
+  /// The stream that ends too soon, if one does, and where.
+  std::pair<std::string, Offset> reached;
 };
 
 /// It has no totals yet, either.
@@ -30,9 +32,11 @@ struct Unfinished : NotYet {
 };
 
 NotYet cut_short(const History& history, const std::string& stream) {
-  return NotYet(
+  NotYet error(
       "{} is missing or damaged from entry {} on, in the archive and on this host's log nodes{}",
       stream, history.end(stream), history.directories().silence());
+  error.reached = {stream, history.end(stream)};
+  return error;
 }
 
 /// Nothing if the run is not in the catalogue yet.
@@ -241,7 +245,8 @@ void refuse_if_lost(const Instrument& instrument, const Run& run) {
 Run load_run(History& history, RunId id, Duration patience) {
   const auto start = std::chrono::steady_clock::now();
   const auto waited = [start] { return std::chrono::steady_clock::now() - start; };
-  std::optional<Duration> finished_after;
+  std::map<std::string, Offset> ends;
+  Duration moved_after{};
   try {
     return try_load(history, id);
   } catch (const NotYet&) {
@@ -259,9 +264,14 @@ Run load_run(History& history, RunId id, Duration patience) {
                       reason.what());
         }
       }
-    } catch (const NotYet&) {
-      if (!finished_after) finished_after = waited();
-      if (waited() >= std::min(patience, *finished_after + kFilesTrailBy)) throw;
+    } catch (const NotYet& reason) {
+      // An archive that works off a backlog is waited for as long as it gets on.
+      const auto [end, is_new] = ends.insert(reason.reached);
+      if (is_new || end->second < reason.reached.second) {
+        end->second = reason.reached.second;
+        moved_after = waited();
+      }
+      if (waited() - moved_after >= std::min(patience, kFilesTrailBy)) throw;
     }
     std::this_thread::sleep_for(kRetryDelay);
   }

@@ -81,7 +81,7 @@ class Archiver : public Role {
         log_(log::make_client(env, options_.roster)),
         stripes_(env, options_.roster, *port_, *log_, *served_),
         new_links_(env, std::bind_front(&Archiver::admit, this)),
-        context_{env, *port_, *log_, directory_} {
+        context_{env, *port_, *log_, *blobs_, directory_} {
     if (options_.make_offline_service)
       offline_ = options_.make_offline_service(env, directory_, options_.instruments);
     set_room(directory_->files->free_bytes(directory_->path));

@@ -30,6 +30,7 @@ void Follower::stop() {
 
 void Follower::take(log::Entry entry) {
   next_ = entry.end();
+  waymarks_.note(entry);
   if (stream_.has_events) stream_.context.idleness.note_events(entry.body.size());
   waiting_bytes_ += log::weight(entry);
   waiting_.push_back(std::move(entry));

@@ -1,6 +1,6 @@
 #pragma once
 
-#include "storage/archive/stream.hpp"
+#include "storage/archive/waymarks.hpp"
 
 namespace halvard::archive {
 
@@ -8,7 +8,7 @@ namespace halvard::archive {
 /// hole like any other.
 class Follower {
  public:
-  explicit Follower(Stream& stream) : stream_(stream) {}
+  Follower(Stream& stream, Waymarks& waymarks) : stream_(stream), waymarks_(waymarks) {}
 
   /// Starts, or skips ahead, if it is not following from `kept_from` or later.
   void follow(Offset kept_from);
@@ -28,6 +28,7 @@ class Follower {
   void on_written(const std::string& failure);
 
   Stream& stream_;
+  Waymarks& waymarks_;
   std::unique_ptr<log::Reader> reader_;
   Offset next_;
   Offset written_;

@@ -85,6 +85,7 @@ void HistoryCheck::conclude(OffsetRange kept) {
   if (!differs_ && log_end_ && proven_ <= *log_end_ && *log_end_ < kept.end && kept.end < end_) {
     differs_ = kept.end;
   }
+  if (needs_waymarks(kept)) return ask_waymarks();
   if (!differs_) {
     uncontested_ = kept.begin;
     done_ = kept.end >= end_;
@@ -101,6 +102,22 @@ void HistoryCheck::conclude(OffsetRange kept) {
   const log::Ranges only_here = log::gaps(obtainable, {proven_, *differs_});
   needs_partners_ = !only_here.empty() && !stripe && !stream_.partners.all_shown();
   if (!needs_partners_) set_aside(only_here.empty() ? proven_ : only_here.back().end);
+}
+
+// A partner that agrees proves nothing unless its own entries go on to the log's.
+bool HistoryCheck::needs_waymarks(OffsetRange kept) const {
+  if (differs_ || asked_waymarks_ || end_ > kept.begin || pieces::is_stripe(stream_.name)) return false;
+  return proven_ < end_ || log::run_end(stream_.partners.held_by_any(), end_) <= kept.begin;
+}
+
+void HistoryCheck::ask_waymarks() {
+  waymarks_.find_stranger(step_, [this](const std::optional<log::Entry>& stranger) {
+    asked_waymarks_ = !stranger;
+    if (!stranger) return advance(log_end_);
+    proven_ = std::min(proven_, stranger->offset);
+    reaches_[stranger->offset] = stranger->reach;
+    set_aside(stranger->offset);
+  });
 }
 
 void HistoryCheck::set_aside(Offset from) {

@@ -1,6 +1,6 @@
 #pragma once
 
-#include "storage/archive/stream.hpp"
+#include "storage/archive/waymarks.hpp"
 
 namespace halvard::archive {
 
@@ -10,11 +10,12 @@ namespace halvard::archive {
 ///
 /// It compares the last entry that both sides have. If that differs, it searches for the first that
 /// does, and moves the rest out of the way, untouched. An entry that either side has deleted or
-/// lost proves nothing, and the search goes round it.
+/// lost proves nothing, and the search goes round it. If no entry links the archive to the log,
+/// it goes by the waymarks.
 class HistoryCheck {
  public:
-  explicit HistoryCheck(Stream& stream)
-      : stream_(stream), end_(stream.files.end()), done_(end_ == Offset{}) {}
+  HistoryCheck(Stream& stream, Waymarks& waymarks)
+      : stream_(stream), waymarks_(waymarks), end_(stream.files.end()), done_(end_ == Offset{}) {}
 
   /// Takes the next step, if it can. `log_end` is past all that was committed at the start.
   void advance(std::optional<Offset> log_end);
@@ -32,9 +33,13 @@ class HistoryCheck {
   void note_verdict(Offset offset, bool same, Pulse reach);
   void note_no_verdict(OffsetRange offsets);
   void conclude(OffsetRange kept);
+  bool needs_waymarks(OffsetRange kept) const;
+  void ask_waymarks();
   void set_aside(Offset from);
 
   Stream& stream_;
+  Waymarks& waymarks_;
+  bool asked_waymarks_ = false;
   /// Where the entries that were found at the start end.
   Offset end_;
   std::optional<Offset> log_end_;

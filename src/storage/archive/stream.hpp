@@ -4,6 +4,7 @@
 #include "storage/archive/feed.hpp"
 #include "storage/archive/idleness.hpp"
 #include "storage/archive/partners.hpp"
+#include "storage/blobs/client.hpp"
 
 namespace halvard::archive {
 
@@ -12,6 +13,7 @@ struct Context {
   Env& env;
   log::ArchivePort& port;
   log::Client& log;
+  blobs::Client& blobs;
   std::shared_ptr<Directory> directory;
   int64_t started_ns = env.wall_ns();
   /// How much more the archive may take of events, and of anything. Frames and timing go on past

@@ -32,6 +32,7 @@ void StreamKeeper::advance(bool secure, std::optional<uint64_t> deletions) {
     if (secure && on_duty) marks_.push_back({now, stream_.files.end()});
     if (on_duty) released_ = std::max(released_, releasable(kept->begin));
     if (secure) judge_pace();
+    if (secure) waymarks_.save();
     if (!on_duty) stream_.feed->set_secured({});
     if (!on_duty && !dropping_.waiting()) drop_surplus();
   }

@@ -58,8 +58,9 @@ class StreamKeeper {
   void judge_pace();
 
   Stream stream_;
-  Follower follower_{stream_};
-  HistoryCheck check_{stream_};
+  Waymarks waymarks_{stream_};
+  Follower follower_{stream_, waymarks_};
+  HistoryCheck check_{stream_, waymarks_};
   StartCheck start_check_{stream_};
   /// The last `held` and `checking`.
   std::pair<log::Ranges, bool> announced_;
