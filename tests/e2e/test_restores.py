@@ -6,6 +6,7 @@ import subprocess
 from pathlib import Path
 
 import h5py
+import pytest
 from harness import wait_for
 
 RECOUNT = ("recount", "small", "--run")
@@ -99,7 +100,8 @@ def test_a_run_that_newer_archives_have_deleted_is_not_listed_as_kept(cluster):
     assert "were deleted by" in cluster.run(*RECOUNT, 1, check=False).stderr
 
 
-def test_archives_of_a_shorter_history_do_not_pass_for_the_clusters(start_cluster):
+@pytest.mark.parametrize("waymarks", [True, False])
+def test_archives_of_a_shorter_history_do_not_pass_for_the_clusters(start_cluster, waymarks):
     edit = {"pulse_hz = 60": "pulse_hz = 60\nbarrier_pulses = 30"}
     cluster = start_cluster("small", edit=edit | {"[[instrument]]": LOW_LOG + "[[instrument]]"})
     cluster.stop()
@@ -120,6 +122,8 @@ def test_archives_of_a_shorter_history_do_not_pass_for_the_clusters(start_cluste
         archive.rename(wanted / archive.name)
     shutil.rmtree(cluster.data)
     wanted.rename(cluster.data)
+    for blob in [] if waymarks else cluster.data.glob("log-?/blobs/*"):
+        blob.unlink()
 
     # No root starts if the log was full at the stop, which is a known issue. A recount needs none.
     cluster.up = cluster.spawn("up", cluster.config, "--data", cluster.data)
@@ -130,6 +134,12 @@ def test_archives_of_a_shorter_history_do_not_pass_for_the_clusters(start_cluste
         return stores and all(one["state"] not in ("starting", "dead") for one in stores)
 
     wait_for(storage_runs, "the log and the archivers")
+    if waymarks:
+        for stream in ("timing", "bank1", "frames"):
+            aside = f"archiver-0/set-aside/*/streams/small/{stream}/000000000000000-*.entries"
+            wait_for(lambda aside=aside: any(cluster.data.glob(aside)), f"{stream} to be set aside")
+        assert cluster.run(*RECOUNT, 1, check=False).returncode == 1
+        return
     # Which refusal it is depends on how much of the run the log still has.
     refusal = cluster.run(*RECOUNT, 1, check=False)
     assert refusal.returncode == 1

@@ -175,7 +175,8 @@ TEST_F(RecountTest, WaitsForAFinishedRunsLastEntriesForAsLongAsOthersCome) {
   const std::jthread archiver([&] {
     for (size_t left = 14; left-- > 0;) {
       std::this_thread::sleep_for(500ms);
-      story.streams["story/right"].assign(all.begin(), all.end() - static_cast<ptrdiff_t>(left + (left > 0 ? 20 : 0)));
+      story.streams["story/right"].assign(
+          all.begin(), all.end() - static_cast<ptrdiff_t>(left + (left > 0 ? 20 : 0)));
       archive(1);
     }
   });

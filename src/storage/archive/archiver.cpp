@@ -105,7 +105,7 @@ class Archiver : public Role {
     });
   }
 
-  std::weak_ptr<Directory> directory() const { return directory_; }
+  std::weak_ptr<void> directory() const { return directory_->life; }
   const std::set<std::string>& unopened() const { return retired_->unopened(); }
 
   Report report() const override {
@@ -431,14 +431,14 @@ class ArchiverProcess final : public Role {
   }
 
   void reopen() {
-    const std::weak_ptr<Directory> directory = archiver_->directory();
+    const std::weak_ptr<void> directory = archiver_->directory();
     archiver_.reset();
     env_.listen([](std::unique_ptr<Link> /*link*/) {});
     open_after(directory);
   }
 
   /// Work in the background may still have it locked.
-  void open_after(const std::weak_ptr<Directory>& directory) {
+  void open_after(const std::weak_ptr<void>& directory) {
     opening_ = env_.after(kTick / kTurns, [this, directory] {
       if (!directory.expired()) return open_after(directory);
       archiver_.emplace(env_, options_, retired_);

@@ -11,6 +11,8 @@ namespace halvard::archive {
 
 /// An archive's directory, as its one archiver has it open. Background work shares it.
 struct Directory {
+  /// It goes last, when the lock has been given up. Nothing else owns it.
+  std::shared_ptr<void> life = std::make_shared<char>();
   std::shared_ptr<FileSystem> files;
   Path path;
   std::shared_ptr<void> lock;

@@ -106,7 +106,8 @@ void HistoryCheck::conclude(OffsetRange kept) {
 
 // A partner that agrees proves nothing unless its own entries go on to the log's.
 bool HistoryCheck::needs_waymarks(OffsetRange kept) const {
-  if (differs_ || asked_waymarks_ || end_ > kept.begin || pieces::is_stripe(stream_.name)) return false;
+  if (differs_ || asked_waymarks_ || end_ > kept.begin || pieces::is_stripe(stream_.name))
+    return false;
   return proven_ < end_ || log::run_end(stream_.partners.held_by_any(), end_) <= kept.begin;
 }
 
