@@ -19,7 +19,8 @@ std::shared_ptr<Directory> open_directory(
     StreamFiles::Limits limits) {
   try {
     files->make_directory(path);
-    auto directory = std::make_shared<Directory>(Directory{.files = files, .path = path, .lock = files->lock(path)});
+    auto directory = std::make_shared<Directory>(
+        Directory{.files = files, .path = path, .lock = files->lock(path)});
     for (const auto& [stream, archivers] : keepers) {
       auto opened = std::make_unique<StreamFiles>(files, stream_directory(path, stream),
                                                   FileSystem::Mode::kWrite, limits);
