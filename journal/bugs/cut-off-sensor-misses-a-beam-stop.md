@@ -22,4 +22,4 @@ it (`cut-sensor-puts-beam-off-readings-in-the-run`). All four are fixed. One sto
 **Cost.** The readings wait for that read. The window under way is still closed by the source's clock, so a reading
 within one window of a break may be a window off. Timing that gives no times leaves nothing to go by.
 
-**Test.** `StampsOverABreakInTiming` and the three after it, in `tests/source/stamping_test.cpp`.
+**Test.** `StampsOverABreakInTiming` and the tests after it, in `tests/source/stamping_test.cpp`.

@@ -262,6 +262,26 @@ TEST(Stamps, HoldThoughOnePulseOfAnOutageHasAWrongTime) {
   }
 }
 
+TEST(Stamps, HoldThoughTimingsClockIsSetBackInAnOutage) {
+  for (const int readings_in_it : {0, 1}) {
+    Thermometer beam;
+    beam.start();
+    beam.read(20, 103ms);
+    beam.rig.world.run_for(1s);
+    beam.rig.world.cut("thermometer", "*");
+    beam.rig.world.cut("*", "thermometer");
+    for (const Duration error : {0s, -1s}) {
+      beam.clock_error = error;
+      beam.rig.world.run_for(1500ms);
+      beam.read(readings_in_it, 1500ms);
+    }
+    beam.rig.world.heal();
+    beam.rig.world.run_for(3s);
+    beam.read(60, 103ms);
+    beam.expect_stamps_within(1);
+  }
+}
+
 TEST(Stamps, OfAStopInAnOutageComeAfterItsLastPulse) {
   Thermometer beam;
   beam.start();

@@ -57,6 +57,7 @@ bool PulseClock::hear(const Tick& tick, Instant now, int64_t wall_ns) {
     keep_pace(mark, heard_at, expected_gap, is_small(old - (heard_at - mark.at)));
   }
   heard_at_ = heard_at;
+  missed_ticks_ = false;
   if (!trusted_) {
     marks_.clear();
     const Duration age(tick.age_ns);
@@ -85,7 +86,11 @@ Duration PulseClock::date_after(const Mark& last, Mark& mark) const {
   if (last.time_ns != 0 && mark.time_ns == 0) {
     if (__builtin_add_overflow(last.time_ns, step.count(), &mark.time_ns)) mark.time_ns = 0;
   } else if (last.time_ns != 0 && time_between(last.time_ns, mark.time_ns) >= period() / 2) {
-    step = time_between(last.time_ns, mark.time_ns);
+    const Duration told = time_between(last.time_ns, mark.time_ns);
+    // The missed pulses took just the time that has passed here, so timing's clock was set back.
+    const bool set_back = missed_ticks_ && step - told > 2 * kTickJitter &&
+                          std::chrono::abs(last.at + step - mark.at) <= kTickJitter;
+    if (!set_back) step = told;
   }
   mark.at = std::clamp(mark.at, last.at, last.at + step);
   return last.at + step - mark.at;

@@ -20,6 +20,8 @@ class PulseClock {
  public:
   /// Returns whether timing has moved, started or stopped. A tick that goes back is ignored.
   bool hear(const Tick& tick, Instant now, int64_t wall_ns);
+  /// The next tick comes over a new link.
+  void note_missed_ticks() { missed_ticks_ = true; }
   /// Takes a tick's `history`, for the moments between the ticks that it heard.
   void recall(std::vector<PulseTime> history) { history_ = std::move(history); }
   /// Timing is known to have no backlog, so the latest tick's date is as good as it will get.
@@ -82,6 +84,7 @@ class PulseClock {
 
   Tick latest_;
   Instant heard_at_;
+  bool missed_ticks_ = false;
   std::deque<Mark> marks_;
   std::vector<PulseTime> history_;
   /// The first ticks may be from the middle of a backlog, with nothing to date them by.

@@ -38,6 +38,7 @@ void TimingFollower::stop() {
 }
 
 void TimingFollower::on_welcome(const Standing& standing) {
+  clock_.note_missed_ticks();
   if (!joined_at_) joined_at_ = standing.closed;
   closed_ = std::max(closed_, standing.closed);
   for (const OpenPulse& open : standing.open) stamped_ = std::max(stamped_, open.pulse);
