@@ -13,7 +13,7 @@ files are those of a stopped one, so it cannot know that it was restored.
 
 **Fix.** It need not know. A frame's number is now its place plus a `leap`, which every commit holds, and each leader
 raises the leap to its clock's microseconds. A gateway finds a number's place by searching the frame stream, usually with no
-read or one. A number that a leap left out is of another history, and gets `rewound` with the number at which the histories part. Marks remain for clocks that are set back.
+read or one. A number that a leap left out is of another history, and gets `rewound` with the number at which the histories part. If the clock is behind the numbers, the leap rises by a random step, and marks remain for such cases.
 
 **Weighed and dropped.** A list of leaps in the checkpoint would make frames wait for the query engine. A link from each leap to
 the one before would break at a lost frame. A count of starts in the high bits would recur after a restore too.

@@ -412,17 +412,27 @@ def test_the_instrument_carries_on_once_its_lost_settings_are_written_off(start_
     cluster.check_run(2, cluster.generate(0.5))
 
 
-def test_a_source_is_closed_while_a_new_ingest_waits_for_a_stalled_archive(start_cluster):
+@pytest.mark.parametrize("copy", [True, False])
+def test_a_new_ingest_takes_commands_while_the_archive_is_stalled(start_cluster, copy):
     cluster = quick(start_cluster, log_limit_gb=0.03)
-    cluster.api("commands", {"command": "set_veto_mask", "veto_mask": 1, "id": 7})
+    veto = {"command": "set_veto_mask", "veto_mask": 1, "id": 7}
+    first = cluster.api("commands", veto)
     kept = cluster.api("ticket")["ticket"]
     cluster.generate(8, run=False, rate="2M")
     wait_for(lambda: timing_trimmed(cluster) > kept, "the log to trim the answer")
     ingests = cluster.status("ingest")
+    if not copy:
+        blobs = cluster.data.glob("log-*/**/????????????????.?")
+        copies = [blob for blob in blobs if b"small/answers" in blob.read_bytes()]
+        assert copies
+        for blob in copies:
+            blob.write_bytes(b"")
     with cluster.paused(*cluster.status("archiver")):
         for ingest in ingests:
             cluster.signal(ingest, signal.SIGKILL)
             cluster.wait_for_death(ingest)
         cluster.run("source", "close", "small", "bank1")
+        if copy:
+            assert cluster.api("commands", veto) == first
     orders = halvard.connect("small", cluster.client_file).orders()
     assert [order["command"] for order in orders] == ["close_source", "set_veto_mask"]

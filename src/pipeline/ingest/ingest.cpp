@@ -37,7 +37,8 @@ class Ingest final : public Role {
         writer_finder_(env, other_ingests(instrument_, env.address()), streams_),
         context_{env, *log_, instrument_, roster_, writer_finder_, timing_, sensors_} {
     for (SourceIndex source = 0; source < instrument_.sources.size(); ++source) {
-      streams_.push_back(std::make_unique<Stream>(env, *log_, instrument_, source, timing_));
+      streams_.push_back(
+          std::make_unique<Stream>(env, *log_, *blobs_, instrument_, source, timing_));
       log_->prepare_to_write(instrument_.stream_of(source));
     }
     timing_reader_ = log_->read(
@@ -209,6 +210,7 @@ class Ingest final : public Role {
   log::Roster roster_;
   log::RosterWatch roster_watch_{env_, roster_, [this] { follow_roster(); }};
   std::unique_ptr<log::Client> log_;
+  std::unique_ptr<blobs::Client> blobs_ = blobs::make_client(env_, roster_.logs);
   LogEcho echo_{env_, roster_, instrument_.stream_of(kTimingSource)};
   EtcdEcho etcd_echo_{env_, log::chain_key(instrument_.stream_of(kTimingSource))};
   std::vector<std::unique_ptr<Stream>> streams_;

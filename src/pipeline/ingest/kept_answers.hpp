@@ -44,6 +44,10 @@ class KeptAnswers {
   /// An empty page stands for one that is lost.
   void restore(const AnswerPage& page);
 
+  /// As one page, from which a new `KeptAnswers` is restored at once.
+  AnswerPage all() const { return {count_, {answers_.begin(), answers_.end()}}; }
+  size_t size() const { return answers_.size(); }
+
   std::optional<CommandReply> find(uint64_t id) const;
   /// Returns what `entry` must hold.
   AnswerPage keep(const CommandReply& reply, Offset entry);

@@ -9,14 +9,21 @@ namespace {
 
 /// How long a source's mistake stays among the problems in the report.
 constexpr Duration kComplaintMemory = 30s;
+/// More would make each command write megabytes.
+constexpr size_t kMaxCopiedAnswers = 65'536;
 /// How long a source that is being closed has for the readings that waited for timing.
 constexpr Duration kClosingGrace = 500ms;
 
 }  // namespace
 
-Stream::Stream(Env& env, log::Client& log, const Instrument& instrument, SourceIndex source,
-               const TimingView& timing)
-    : env_(env), log_(log), instrument_(instrument), source_(source), timing_(timing) {}
+Stream::Stream(Env& env, log::Client& log, blobs::Client& blobs, const Instrument& instrument,
+               SourceIndex source, const TimingView& timing)
+    : env_(env),
+      log_(log),
+      blobs_(blobs),
+      instrument_(instrument),
+      source_(source),
+      timing_(timing) {}
 
 bool Stream::congested() const {
   return (entry_composer_ && writer_->uncommitted_bytes() > kMaxUncommittedBytes) ||
@@ -104,6 +111,7 @@ void Stream::opened(Offset next, const std::optional<log::Entry>& last) {
       EntryComposer::Outlet{append, [this] { return env_.wall_ns(); }});
   if (const auto at = entry_composer_->missing_settings()) read_settings(*at);
   read_answers();
+  fetch_copy_of_answers();
   obey_queued();
   if (guest_ != nullptr) guest_->on_progress();
 }
@@ -133,7 +141,7 @@ void Stream::read_settings(Offset at) {
 void Stream::read_answers() {
   answers_reader_.reset();
   const std::optional<Offset> at = entry_composer_->kept_answers().missing();
-  if (!at) return;
+  if (!at) return fetching_copy_.cancel();
   const auto restore = [this](const AnswerPage& page) {
     entry_composer_->kept_answers().restore(page);
     read_answers();
@@ -150,6 +158,32 @@ void Stream::read_answers() {
                               [restore](const log::Delivery& entry) {
                                 restore(order_in(entry).value_or(GivenOrder()).page);
                               });
+}
+
+void Stream::copy_answers() {
+  if (!entry_composer_ || source_ != kTimingSource || copying_.waiting()) return;
+  const KeptAnswers& kept = entry_composer_->kept_answers();
+  const std::optional<Offset> page = entry_composer_->state().timing->last_page;
+  if (!page || page == copied_ || *page >= committed_ || kept.missing() ||
+      kept.size() > kMaxCopiedAnswers) {
+    return;
+  }
+  copied_ = page;
+  copying_ = blobs_.put(copy_name(), {page->value, encode(kept.all())},
+                        [this](bool /*saved*/) { copy_answers(); });
+}
+
+void Stream::fetch_copy_of_answers() {
+  const std::optional<Offset> page = entry_composer_->kept_answers().missing();
+  if (!page) return;
+  fetching_copy_ = blobs_.get(copy_name(), page->value, [this, page](auto blob) {
+    const auto all =
+        blob && blob->version == page->value ? decode<AnswerPage>(blob->data) : std::nullopt;
+    if (!all) return;
+    answers_reader_.reset();
+    (entry_composer_->kept_answers() = KeptAnswers(page)).restore(*all);
+    obey_queued();
+  });
 }
 
 void Stream::obey_queued() {
@@ -182,6 +216,7 @@ void Stream::obey_queued() {
 
 void Stream::advance(Offset end) {
   committed_ = end;
+  copy_answers();
   if (guest_ != nullptr) guest_->on_progress();
   while (!obeyed_.empty() && committed(obeyed_.front().end)) {
     const Obeyed obeyed = std::move(obeyed_.front());
@@ -195,6 +230,7 @@ void Stream::lose() {
   entry_composer_.reset();
   settings_reader_.reset();
   answers_reader_.reset();
+  fetching_copy_.cancel();
   damage_.clear();
   const auto queued = std::exchange(queued_, {});
   const auto obeyed = std::exchange(obeyed_, {});

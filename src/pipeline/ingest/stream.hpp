@@ -11,6 +11,7 @@
 #include "pipeline/ingest/lead.hpp"
 #include "pipeline/ingest/pulse_offset.hpp"
 #include "runtime/role.hpp"
+#include "storage/blobs/client.hpp"
 #include "storage/log/client.hpp"
 
 namespace halvard::ingest {
@@ -53,8 +54,8 @@ class Stream {
   /// Gets nothing if the stream was lost before the answer was safe.
   using Done = std::function<void(std::optional<CommandReply>)>;
 
-  Stream(Env& env, log::Client& log, const Instrument& instrument, SourceIndex source,
-         const TimingView& timing);
+  Stream(Env& env, log::Client& log, blobs::Client& blobs, const Instrument& instrument,
+         SourceIndex source, const TimingView& timing);
 
   /// Whether it has a writer, open or opening. That writer may be stale without knowing it.
   bool held() const { return writer_ != nullptr; }
@@ -92,6 +93,10 @@ class Stream {
   void opened(Offset next, const std::optional<log::Entry>& last);
   void read_settings(Offset at);
   void read_answers();
+  /// Their pages leave the log, so a copy stays with the log nodes, for when no archive answers.
+  void copy_answers();
+  void fetch_copy_of_answers();
+  std::string copy_name() const { return instrument_.name + "/answers"; }
   void obey_queued();
   void advance(Offset end);
   void lose();
@@ -99,6 +104,7 @@ class Stream {
 
   Env& env_;
   log::Client& log_;
+  blobs::Client& blobs_;
   const Instrument& instrument_;
   SourceIndex source_;
   const TimingView& timing_;
@@ -106,6 +112,10 @@ class Stream {
   std::unique_ptr<EntryComposer> entry_composer_;
   std::unique_ptr<log::Reader> settings_reader_;
   std::unique_ptr<log::Reader> answers_reader_;
+  /// The entry of the newest page that it has tried to copy.
+  std::optional<Offset> copied_;
+  Pending copying_;
+  Pending fetching_copy_;
   Offset committed_;
   std::string damage_;
   Guest* guest_ = nullptr;

@@ -10,10 +10,13 @@ bool has_bins(const Counts& counts) {
 
 }  // namespace
 
-uint64_t Appender::leap_at(int64_t wall_ns, const FrameState& frame_state) {
+uint64_t next_leap(Env& env, const FrameState& frame_state) {
   // Whatever a clock says, JavaScript must hold the numbers exactly.
-  const auto clock_us = static_cast<uint64_t>(std::clamp<int64_t>(wall_ns / 1000, 0, 1LL << 52));
-  return std::max(clock_us, frame_state.number()) - frame_state.next.value;
+  const auto clock_us =
+      static_cast<uint64_t>(std::clamp<int64_t>(env.wall_ns() / 1000, 0, 1LL << 52));
+  if (clock_us >= frame_state.number()) return clock_us - frame_state.next.value;
+  // Some clock is or was wrong, so only chance can keep two histories apart.
+  return frame_state.leap + env.random() % (uint64_t{1} << 32);
 }
 
 void Appender::append(Commit commit, const CommitBody& body) {

@@ -4,6 +4,9 @@
 
 namespace halvard::root {
 
+/// The `Commit::leap` of a root that takes the lead now.
+uint64_t next_leap(Env& env, const FrameState& frame_state);
+
 /// The leading root's end of the summary stream. Appending is the only way to publish: viewers read
 /// the stream, so they see a commit only once it is saved, and never one from a fenced root.
 class Appender {
@@ -11,13 +14,13 @@ class Appender {
   /// `frame_state` accounts for every commit so far, and is given the new ones. `next` is the
   /// writer's offset. `on_step` is called after each append and commit.
   Appender(log::Writer& writer, Offset next, FrameSaver& saver, FrameState& frame_state,
-           int64_t wall_ns, std::function<void()> on_step)
+           uint64_t leap, std::function<void()> on_step)
       : writer_(writer),
         next_(next),
         saver_(saver),
         frame_state_(frame_state),
         published_(frame_state.next),
-        leap_(leap_at(wall_ns, frame_state)),
+        leap_(leap),
         on_step_(std::move(on_step)) {}
 
   /// The frame state as it will be once everything appended has committed.
@@ -33,8 +36,6 @@ class Appender {
   void on_committed(Offset end);
 
  private:
-  static uint64_t leap_at(int64_t wall_ns, const FrameState& frame_state);
-
   log::Writer& writer_;
   Offset next_;
   FrameSaver& saver_;

@@ -32,7 +32,8 @@ Root::Term::Term(Root& root)
     : first(root.prepared_->published.frame_state().next),
       saver(root.context_, root.follower_, root.prepared_->published.unsaved()),
       appender(*root.summaries_.writer, root.summaries_.opened_at.value(), saver,
-               root.prepared_->published.frame_state(), root.context_.env.wall_ns(),
+               root.prepared_->published.frame_state(),
+               next_leap(root.context_.env, root.prepared_->published.frame_state()),
                [&root] { root.progress_.note_step(); }),
       publisher(root.context_, root.prepared_->gathering, appender, root.max_open_windows_),
       committed_at(root.context_.env.now()) {}
