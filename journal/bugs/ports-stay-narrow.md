@@ -1,4 +1,4 @@
-# Some simulated seeds healed late after narrow ports
+# Some simulated seeds healed late after narrow ports (partly fixed)
 
 **Found by** Long runs of the narrow storms, and of `AfterTheNodesPortsWereFull` with other seeds.
 
@@ -13,7 +13,8 @@ judged that weaker. So the simulator, the storms and the test are again as in 8c
 **Fix** That of the overload. With the harsher ports, 24 seeds of the test heal in 7.1 to 14.5 s. With `set_bandwidth_at_once` they
 take 1.8 to 3.3 s, so the rest is the booked ports. The test was not run again with a large cluster's archivers.
 
-With the harsher ports, and before the fixes for a large cluster, 1 of 4,000 narrow storms was late: seed 2008809, at 5.0 s. It was 15 of 24,960 before.
-That is too few to show that it is gone, or even rarer.
+**Still open: the storms.** With the harsher ports, 1 of 4,000 narrow storms was late before the fixes for a large cluster, at 5.0 s, and 4 of 3,600
+after them, at 5.1 to 6.5 s. It was 15 of 24,960, so it is not gone. Those counts cannot tell whether the later fixes made it worse. The first seed heals in time
+if the ports are widened at once; the other four were not looked into. Any change to the messages draws another storm from a seed, so no test pins one.
 
 **Test** Both tests of `AfterTheNodesPortsWereFull`, and `World.ANewRateHoldsForWhatIsAlreadyOnTheWire`.

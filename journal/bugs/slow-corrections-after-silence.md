@@ -23,8 +23,9 @@ some runs were never live again.
 | The same, with both | about 330 | 24 s |
 | 180 s, before | about 110 | 26 s |
 | 180 s, with both | about 150, with the log nodes' threads running for a seventh of the time | 80 s, with 28,217 frames |
+| The same | 240 to 330 | 50 s, with 14,237 frames |
 
-**What is left** No quiet machine was to be had, so the last two rows mostly measure the load. But a backlog of 90 s took 3.3 s of CPU on each
+**What is left** No quiet machine was to be had, so the last three rows mostly measure the load. But a backlog of 90 s took 3.3 s of CPU on each
 log node's thread, against about 2 s for c06fc0c. So 180 s need over 6 s on these cores, whatever the disk does. Beyond c06fc0c, the
 thread takes every third copy at once, and sends the backlog to the archivers (635 MB against 18) and its bins to the gateways (325 against 34).
 [Putting the first two off](../backlog-of-small-batches.md) once showed no gain. Sources that are many seconds apart still correct a window each.
