@@ -18,6 +18,9 @@ that had not run since would have followed a third that the restore had missed.
 **Cost** Up to 600 bytes in each chain, a note of 64 boots, and one sync at each start. An operator is asked in
 place of a vote when a restore missed a disk and etcd is emptied before the cluster has run again, or when the
 power failed before that sync and another disk is old.
+It is also asked when the last quorum had two members, one of their disks is old, and the segments that the other
+disks know are archived. The simulation's operator does not answer that, so 2 of 70,000 seeds ended in this wait:
+3611122 and 3618695, at da531f0.
 
 **Test** `Refounding.AnOldDiskAndAMemberThatHasJustRestartedOutvoteNobody`,
 `Refounding.DisksThatKnowNothingOfTheNewestChainWaitForAnOperator` and `Continuity.SegmentsThatAreArchivedAreStillCompared`.
