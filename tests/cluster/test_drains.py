@@ -42,12 +42,10 @@ def test_a_removed_instruments_archive_is_repaired(cluster):
     for _ in range(2):
         cluster.generate(0.5, name="guest")
     cluster.run("archive", "delete", "guest", "--run", 2, "--yes")
-    for run in (1, 2):
-        output = ("--no-events", "--output", cluster.directory / "run.nxs")
-        cluster.run("export", "guest", "--run", run, *output)
-    wait_for(
-        lambda: len(list(cluster.data.glob("archiver-*/runs/guest/*2.finished"))) > 1, "both copies"
-    )
+    # What only the log has when the instrument leaves stays there.
+    others = [word for n in (1, 2) for word in ("--archive", cluster.data / f"archiver-{n}")]
+    export = ("export", "guest", "--run", 2, "--no-events", "--output", cluster.directory / "2.nxs")
+    wait_for(lambda: cluster.run(*export, *others, check=False).returncode == 0, "second copies")
     cluster.stop()
     cluster.config.write_text(without)
     archive = cluster.data / "archiver-0"
