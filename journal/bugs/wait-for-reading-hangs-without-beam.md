@@ -2,17 +2,20 @@
 
 **Found by** Independent test of the connectors and clients, by a model.
 
-**How it showed** The newest frame had 300 in force, and the wait for 300 timed out.
+**How it showed** Timing skipped its IDs. The newest frame had 300 in force, and the wait for 300 timed out.
 
-**Cause** It read only the frames that came after the call, and empty skipped windows are not published.
+**Cause** It read only the frames that came after the call, and blank windows have none.
 
-**Fix** If no frame comes for a second, or two windows, it looks at the newest window. That must be complete,
-and not from before a change of the sensor.
+**Fix** A gateway says in `blank_seq` when the last blank window was complete. If one comes after the call, no
+reading is hidden, and the newest frame still holds, unless its sensor has changed since. While timing stands
+it waits, since no frame can show the newest readings.
 
-**On the way** Looking at the newest window at once would be quicker, but a reading that is on its way could
-then be missed.
+**On the way** The first fix took the newest frame once none had come for a second. An independent test of it,
+by a model, showed a wrong answer (wait-for-reading-takes-a-stale-value): with timing stopped, ten saved
+readings of 350 K were in no frame, and a wait for 300 K returned. A rising `seq` was weighed as the sign of
+blank windows, but the end of a run raises it too.
 
-**Cost** Nothing.
+**Cost** One new field in the API. The wait polls ten times a second until its first window.
 
-**Test** `test_without_beam_the_last_reading_counts_unless_its_unit_has_changed`, in
+**Test** `test_without_beam_the_last_reading_counts_once_no_later_one_can_be_hidden`, in
 `python/tests/test_instrument.py`.

@@ -6,6 +6,8 @@ import signal
 import subprocess
 import sys
 import threading
+import time
+from concurrent.futures import ThreadPoolExecutor
 
 import halvard
 import numpy as np
@@ -150,22 +152,42 @@ def test_a_restarted_sensors_first_reading_follows_its_last(cluster):
     assert next(one for one in windows if one.last_pulse == 23).in_force["temperature"] == 4.2
 
 
-def test_without_beam_the_last_reading_counts_unless_its_unit_has_changed(cluster):
+def test_without_beam_the_last_reading_counts_once_no_later_one_can_be_hidden(cluster):
     instrument = connect(cluster)
     name = instrument.description["sensors"][0]["source"]
     join = functools.partial(halvard.Source, "small", cluster=cluster.client_file, program=PROGRAM)
+    wait = functools.partial(instrument.wait_for_reading, "temperature", tolerance=1)
+    ends = itertools.count(17, 6)
+
+    def wait_while_ids_go_on(value, timeout):
+        with ThreadPoolExecutor() as pool:
+            waiting = pool.submit(wait, value, timeout=timeout)
+            while not waiting.done():
+                end = next(ends)
+                controller.close_through(end)
+                controller.flush()
+                timing.close_through(end)
+                time.sleep(0.1)
+            return waiting.result()
+
     with join("timing") as timing, join(name, follow_timing=False) as controller:
         controller.send_reading("temperature", 300, pulse=2)
+        controller.close_through(11)
+        controller.send_reading("temperature", 350, pulse=12)
         for pulse in range(12):
             timing.send_pulse(pulse)
-    next(one for one in instrument.windows(after=0, timeout=PATIENCE) if one.last_pulse == 11)
-    wait = functools.partial(instrument.wait_for_reading, "temperature", tolerance=1)
-    assert wait(300, timeout=PATIENCE).last_pulse == 11
-    with pytest.raises(TimeoutError):
-        wait(200, timeout=2)
-    instrument.add_sensor("temperature", "mK")
-    with pytest.raises(TimeoutError):
-        wait(300, timeout=2)
+        next(one for one in instrument.windows(after=0, timeout=PATIENCE) if one.last_pulse == 11)
+        with pytest.raises(TimeoutError):
+            wait(300, timeout=2)
+        with pytest.raises(TimeoutError):
+            wait_while_ids_go_on(300, 2)
+        window = wait_while_ids_go_on(350, PATIENCE)
+        assert (window.in_force | {one.name: one.value for one in window.readings}) == {
+            "temperature": 350
+        }
+        instrument.add_sensor("temperature", "mK")
+        with pytest.raises(TimeoutError):
+            wait_while_ids_go_on(350, 2)
 
 
 def test_a_preset_of_counts_may_be_written_as_a_float(cluster):

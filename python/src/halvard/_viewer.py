@@ -2,7 +2,6 @@
 
 from __future__ import annotations
 
-import contextlib
 import dataclasses
 import itertools
 import json
@@ -24,6 +23,7 @@ _EXPLAINING = 1.0
 _ORDERS_A_PAGE = 100
 _RUNS_A_PAGE = 100
 # How many frames are read at first, and at most, in one step back.
+_BLANK_POLL_SECONDS = 0.1
 _SHORT_STEP = 8
 _LONG_STEP = 512
 
@@ -183,20 +183,28 @@ class Viewer:
         return final_in_order(stream, guessed=guessed)
 
     def _standing_window(self, sensor: str, deadline: Deadline) -> list[Frame]:
-        """The newest window, if no other comes, and it is complete and of today's sensor."""
-        seq = self._now(deadline)
-        period = self.description["window_pulses"] / self.description["pulse_hz"]
-        quiet = Deadline(min(max(1, 2 * period), deadline.at - time.monotonic()))
-        with contextlib.suppress(TimeoutError):
-            next(one for one in self._stream(seq, quiet) if not one.provisional)
-            return []
+        """Waits for a window. If that is blank, and so has no frame, the one before still holds."""
+        start = self._now(deadline)
+        while True:
+            news = json.loads(self._await("/frames", deadline, last=1))
+            if any(one["seq"] > start and not one["provisional"] for one in news["frames"]):
+                return []
+            if news.get("blank_seq", 0) > start:
+                break
+            if deadline.passed:
+                raise self._timed_out()
+            time.sleep(_BLANK_POLL_SECONDS)
         self.changes()
         now = {one["name"]: one for one in self.description["sensors"]}.get(sensor, {})
         since = now.get("since", {"era": 0, "pulse": 0})
         newest: dict[Start, Frame] = {}
-        for frame in self._backwards(seq, deadline):
-            window = newest.setdefault(frame.start, frame)
-            if not (frame.provisional or frame.correction):
+        for frame in self._backwards(news["seq"], deadline):
+            if frame.provisional:
+                continue
+            newest.setdefault(frame.start, frame)
+            # The first frame after a provisional one is a correction too.
+            if not frame.correction:
+                window = newest[max(newest)]
                 holds = window.complete and window.start >= (since["era"], since["pulse"])
                 return [window] if holds else []
         return []

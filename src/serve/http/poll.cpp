@@ -29,7 +29,8 @@ Response last_frames(const Feed& feed, size_t count) {
   for (size_t at = recent.size() - std::min(count, recent.size()); at < recent.size(); ++at) {
     frames.push_back(recent[at].json);
   }
-  return frames_response(frames, feed.newest_number());
+  return frames_response(frames, feed.newest_number(),
+                         fmt::format(R"(,"blank_seq":{})", feed.newest_blank()));
 }
 
 /// A request for frames that waits until there are some.

@@ -86,6 +86,8 @@ void Feed::on_commit(Offset at, const Bytes& encoded) {
     recent_.clear();
     recent_bytes_ = 0;
   }
+  if (commit && commit->hidden && commit->frame && commit->frame->complete)
+    newest_blank_ = summary.number;
   if (commit && commit->frame && !summary.json.empty()) {
     if (commit->provisional) {
       pulses_overdue_ = true;

@@ -116,6 +116,8 @@ class Feed {
   /// Whether a new window has come within `patience`.
   bool live() const;
   Duration patience() const;
+  /// The number of the newest complete window that had nothing to show, or 0.
+  uint64_t newest_blank() const { return newest_blank_; }
   /// Whether a frame has said that the timing system is late, and no new window has come since.
   bool pulses_overdue() const { return pulses_overdue_; }
   const std::deque<Summary>& recent() const { return recent_; }
@@ -144,6 +146,7 @@ class Feed {
   std::optional<Instant> last_live_;
   /// The end of the newest real window.
   Pulse published_;
+  uint64_t newest_blank_ = 0;
   bool pulses_overdue_ = false;
   std::set<Cursor*> cursors_;
   std::set<Cursor*> old_readers_;
