@@ -107,6 +107,26 @@ TEST_F(DeletionTest, LateEventsOfARunThatIsKeptStay) {
   EXPECT_TRUE(calm(0s));
 }
 
+TEST_F(DeletionTest, AnOrderForOneSourceLeavesTheOthersTheirEvents) {
+  ASSERT_TRUE(archive_runs({9, 40, 9}));
+  Deletion order = order_to_delete(2);
+  order.only = "story/right";
+  ASSERT_TRUE(give(order).done);
+  // An empty disk takes the events in again under that order.
+  world.kill(kArchivers[1]);
+  disks[1] = empty_disk();
+  world.restart(kArchivers[1]);
+  world.run_for(15s);
+  EXPECT_TRUE(calm());
+  EXPECT_TRUE(has_events(0, kLateEntry, 7) && has_events(1, kLateEntry, 7));
+
+  order.only = kBank;
+  ASSERT_TRUE(give(order).done);
+  world.run_for(5s);
+  EXPECT_FALSE(has_events(0, 9 * 7, 40 * 7) || has_events(1, 9 * 7, 40 * 7));
+  EXPECT_TRUE(calm());
+}
+
 TEST_F(DeletionTest, AKeeperThatLackedThemWhenItDeletedStillCopiesThem) {
   archive_with_late_events();
   const Deletion order = order_to_delete(2);

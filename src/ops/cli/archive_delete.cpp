@@ -53,31 +53,35 @@ class DeleteCommand {
     }
     const Pulse begin = options_.lead_in ? lead_in_begin(plan) : plan.begin;
     see_through(plan, begin);
-    carry_out(orders_for(plan, begin, *plan.end));
+    carry_out(orders_for(plan, {{"", {begin, *plan.end}}}));
     fmt::print("deleted the raw events of run {} of {}, which freed {:.1f} MB; its totals remain\n",
                run, instrument_.name, freed_mb_);
   }
 
   void delete_outside_runs() {
-    // Every run that begins before this is known.
-    const Pulse counted = runs_.frame_state().complete_before();
+    // Every run that begins before their ends is known.
+    const Stretches counted = spare_within({{}, Pulse::max()}, 0);
     require_every_run();
+    const std::vector<RunPlan> plans = runs_.plans();
     std::vector<Deletion> stretches;
-    Pulse begin;
-    const auto add_until = [&](Pulse end) {
-      if (begin < end) stretches.push_back({kNoRun, begin, end, user_name()});
-    };
-    for (const RunPlan& plan : runs_.plans()) {
-      add_until(std::min(plan.begin, counted));
-      begin = std::max(begin, plan.end.value_or(Pulse::max()));
+    for (const auto& [source, pulses] : counted) {
+      Pulse begin = pulses.begin;
+      const auto add_until = [&](Pulse end) {
+        if (begin < end) stretches.push_back(order(kNoRun, source, {begin, end}));
+      };
+      for (const RunPlan& plan : plans) {
+        add_until(std::min(plan.begin, pulses.end));
+        begin = std::max(begin, plan.end.value_or(Pulse::max()));
+      }
+      add_until(pulses.end);
     }
-    add_until(counted);
     if (!options_.yes) {
       confirm(fmt::format("Delete the raw events of {} that are in no run?", instrument_.name),
               "deleted");
     }
     if (!stretches.empty()) {
-      const std::optional<log::Landmark> landmark = runs_.landmark_of(stretches.back().end);
+      const std::optional<log::Landmark> landmark = 
+          runs_.landmark_of(std::ranges::max(stretches, {}, &Deletion::end).end);
       for (Deletion& one : stretches) one.landmark = landmark;
     }
     carry_out(stretches);
@@ -86,6 +90,14 @@ class DeleteCommand {
   }
 
  private:
+  /// By a source's stream, with the empty name for all sources.
+  using Stretches = std::map<std::string, PulseRange>;
+
+  static Deletion order(RunId run, const std::string& source, PulseRange pulses) {
+    return {
+        .run = run, .begin = pulses.begin, .end = pulses.end, .by = user_name(), .only = source};
+  }
+
   /// Returns once the run is audited, since its backfills and its audit read its events. Only a run
   /// that has filled the disks has its first events deleted before that, as it cannot finish else.
   void see_through(const RunPlan& plan, Pulse begin) {
@@ -95,7 +107,7 @@ class DeleteCommand {
       return std::tuple(std::min(state.complete_before(), *plan.end), state.backfills.size(),
                         state.runs.size());
     };
-    Pulse end = begin;
+    Stretches gone;
     auto last = stage();
     for (Instant moved = env_.now(); !audited(); env_.run_until(audited, kAuditPatience)) {
       if (std::exchange(last, stage()) != stage()) moved = env_.now();
@@ -105,13 +117,15 @@ class DeleteCommand {
       const std::optional<Backfill> due =
           backfill == state.backfills.end() ? std::nullopt : std::optional(*backfill);
       const bool may_go = due ? stuck && options_.abandon_backfills : stuck || !counted;
-      const Pulse spare = spare_before(*plan.end);
-      if (may_go && spare > end && an_archive_is_full()) {
-        carry_out(orders_for(plan, begin, end = spare));
+      // A restart replays the last pulses.
+      const Stretches spare =
+          spare_within({begin, *plan.end}, archive::replayed_pulses(instrument_));
+      if (may_go && spare != gone && an_archive_is_full()) {
+        carry_out(orders_for(plan, gone = spare));
         moved = env_.now();
       } else if (stuck && !audited()) {
         throw Error("run {} has been stopped but does not finish, so {}. {}", plan.id,
-                    end == begin ? "nothing was deleted" : "only its first events are deleted",
+                    gone.empty() ? "nothing was deleted" : "only its first events are deleted",
                     advice(due));
       }
     }
@@ -158,9 +172,14 @@ class DeleteCommand {
 
   /// A restore into the middle of the run undoes the first order, but does not bring the earlier
   /// events back. The second, for the run's first pulse, then still says that they were deleted.
-  std::vector<Deletion> orders_for(const RunPlan& plan, Pulse begin, Pulse end) {
-    std::vector<Deletion> orders{{plan.id, begin, end, user_name()}};
-    if (plan.begin + 1 < end) orders.push_back({plan.id, plan.begin, plan.begin + 1, user_name()});
+  std::vector<Deletion> orders_for(const RunPlan& plan, const Stretches& stretches) {
+    std::vector<Deletion> orders;
+    for (const auto& [source, pulses] : stretches) {
+      orders.push_back(order(plan.id, source, pulses));
+      if (pulses.begin <= plan.begin && plan.begin + 1 < pulses.end) {
+        orders.push_back(order(plan.id, source, {plan.begin, plan.begin + 1}));
+      }
+    }
     for (Deletion& one : orders) {
       if (one.begin < one.end) one.landmark = runs_.landmark_of(one.end);
     }
@@ -178,11 +197,26 @@ class DeleteCommand {
     return {};
   }
 
-  /// The events before this are counted, and too old for a restart to replay.
-  Pulse spare_before(Pulse limit) const {
-    const Pulse counted = runs_.frame_state().complete_before();
-    return std::min(limit,
-                    counted - std::min(counted.value, archive::replayed_pulses(instrument_)));
+  /// The events that are counted, less the last `margin` pulses. A source that is far ahead of the
+  /// slowest has a stretch of its own, since it may have taken the room that the slowest needs.
+  Stretches spare_within(PulseRange pulses, uint64_t margin) const {
+    const FrameState& state = runs_.frame_state();
+    Stretches spare;
+    const auto add = [&](const std::string& source, Pulse counted) {
+      const Pulse end = std::min(pulses.end, counted - std::min(counted.value, margin));
+      if (pulses.begin < end) spare[source] = {pulses.begin, end};
+    };
+    add("", state.complete_before());
+    if (spare.contains("") && spare[""] == pulses) return spare;
+    const size_t sources = std::min(state.frontier.size(), instrument_.sources.size());
+    for (SourceIndex source = 0; source < sources; ++source) {
+      if (!instrument_.sources[source].has_events() || state.frontier[source].empty()) continue;
+      const Pulse counted = std::ranges::min(state.frontier[source]);
+      if (counted > state.complete_before() + instrument_.barrier_pulses) {
+        add(instrument_.stream_of(source), counted);
+      }
+    }
+    return spare;
   }
 
   std::map<Address, archive::DeleteReply> ask(const std::vector<Address>& archivers,
@@ -204,12 +238,12 @@ class DeleteCommand {
                              "nothing more was deleted");
     if (!std::exchange(in_history_, true)) {
       const char* const with_run = options_.lead_in ? "with its lead-in" : "";
-      const Deletion order{
+      const Deletion whole{
           .run = options_.run,
           .by = user_name(),
           .listing = {{env_.random() | 1, options_.outside_runs ? "outside runs" : with_run}}};
-      if (!note_order(env_, cluster_.facility.addresses("ingest", instrument_.name), order)) {
-        for (Deletion& one : deletions) one.listing = order.listing;
+      if (!note_order(env_, cluster_.facility.addresses("ingest", instrument_.name), whole)) {
+        for (Deletion& one : deletions) one.listing = whole.listing;
       }
     }
 

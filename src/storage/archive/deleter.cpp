@@ -85,7 +85,7 @@ Deleter::Deleter(Env& env, log::Client& log, std::shared_ptr<Directory> director
       digest_(deletions_.digest()) {
   for (const std::string& stream : streams) {
     StreamFiles& files = *directory_->streams.at(stream);
-    DeletionWalk::Ground& ground = (*grounds_)[stream] = {&files, !pieces::is_stripe(stream)};
+    DeletionWalk::Ground& ground = (*grounds_)[stream] = {stream, &files, !pieces::is_stripe(stream)};
     for (const auto& [edge, bytes] : deletions_.edges[stream]) ground.edges.insert(edge);
     if (!deletions_.all.empty() &&
         (has_gained_old_entries(files.held(), deletions_.walked[stream]) ||
@@ -154,7 +154,7 @@ void Deleter::start() {
     for (auto& [stream, ground] : *grounds_) {
       for (const Deletion& order :
            restored_.contains(stream) ? deletions_.all : deletions_.pending) {
-        if (order.begin == order.end) continue;
+        if (order.begin == order.end || !order.applies_to(stream)) continue;
         job->walks.emplace_back(stream, DeletionWalk(ground, order, writes));
       }
     }

@@ -16,6 +16,7 @@ class DeletionWalk {
  public:
   /// One stream, as all of its walks see it.
   struct Ground {
+    std::string stream;
     StreamFiles* files = nullptr;
     /// Whether it is a source's own stream, the only kind that has late events.
     bool has_late_events = false;

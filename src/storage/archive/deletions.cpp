@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "formats/source_record.hpp"
+#include "model/shares/stripe_names.hpp"
 #include "storage/archive/marks.hpp"
 
 namespace halvard::archive {
@@ -17,6 +18,10 @@ struct ReleasedDeletion {
 };
 
 }  // namespace
+
+bool Deletion::applies_to(std::string_view name) const {
+  return only.empty() || only == (pieces::is_stripe(name) ? pieces::listing_stream(name) : name);
+}
 
 bool Deletions::add(const Deletion& deletion) {
   const auto place = std::ranges::lower_bound(all, deletion.key(), {}, &Deletion::key);
@@ -45,19 +50,17 @@ log::Ranges Deletions::written_off(const std::string& stream) const {
   return entries;
 }
 
-bool Deletions::covers(Pulse pulse) const {
-  return std::any_of(std::ranges::upper_bound(all, pulse, {}, &Deletion::end), all.end(),
-                     [pulse](const Deletion& one) { return one.begin <= pulse; });
-}
-
-bool Deletions::covers(const log::Entry& entry) const {
+bool Deletions::covers(std::string_view stream, const log::Entry& entry) const {
   if (all.empty() || entry.body.empty()) return false;
   const std::optional<Record> record = decode<Record>(entry.head);
-  return record && covers(record->pulse);
+  if (!record) return false;
+  return std::any_of(
+      std::ranges::upper_bound(all, record->pulse, {}, &Deletion::end), all.end(),
+      [&](const Deletion& one) { return one.begin <= record->pulse && one.applies_to(stream); });
 }
 
-bool Deletions::strip(log::Entry& entry) const {
-  if (!covers(entry)) return false;
+bool Deletions::strip(std::string_view stream, log::Entry& entry) const {
+  if (!covers(stream, entry)) return false;
   entry.body = {};
   entry.block_ends.clear();
   return true;

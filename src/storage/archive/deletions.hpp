@@ -39,13 +39,18 @@ struct Deletion {
   std::optional<log::Landmark> landmark;
   /// Present if the history of orders may lack it.
   std::optional<Listing> listing;
-  MSGPACK_DEFINE(run, begin, end, by, stream, entries, landmark, listing)
+  /// If it names a source's stream, the other sources keep their events.
+  std::string only;
+  MSGPACK_DEFINE(run, begin, end, by, stream, entries, landmark, listing, only)
+
+  /// `name` is that of a source's stream, or of one of its stripes.
+  bool applies_to(std::string_view name) const;
 
   /// Whether it is of that run, and not of another that had its number before a restore.
   bool is_of(RunId id, PulseRange pulses) const {
     return run == id && begin <= pulses.begin && (end > pulses.begin || end == pulses.end);
   }
-  auto key() const { return std::tuple(end, begin, run, stream, entries.begin, entries.end); }
+  auto key() const { return std::tuple(end, begin, run, stream, entries.begin, entries.end, only); }
 };
 
 /// In the order of their keys, each once.
@@ -64,11 +69,10 @@ struct Deletions {
   /// The same number in every archive that knows the same deletions.
   uint64_t digest() const;
   log::Ranges written_off(const std::string& stream) const;
-  bool covers(Pulse pulse) const;
   /// Whether an entry of a source has events that are deleted.
-  bool covers(const log::Entry& entry) const;
+  bool covers(std::string_view stream, const log::Entry& entry) const;
   /// Takes the events out of an entry of a source, if they are deleted. Returns whether it did.
-  bool strip(log::Entry& entry) const;
+  bool strip(std::string_view stream, log::Entry& entry) const;
 };
 
 /// Both block. A list that is missing or damaged is empty, until a partner sends its own.

@@ -48,8 +48,8 @@ bool Stream::admit(std::span<log::Entry> entries) const {
   size_t bytes = 0;
   size_t event_bytes = 0;
   for (log::Entry& entry : entries) {
-    if (has_events && !deleter.checked() && deleter.deletions().covers(entry)) return false;
-    if (has_events && !deleter.deletions().strip(entry)) event_bytes += entry.body.size();
+    if (has_events && !deleter.checked() && deleter.deletions().covers(name, entry)) return false;
+    if (has_events && !deleter.deletions().strip(name, entry)) event_bytes += entry.body.size();
     bytes += log::weight(entry);
   }
   return event_bytes <= context.room_bytes && bytes <= context.reserve_bytes;

@@ -1,0 +1,20 @@
+# Disks that filled while one source was away could not be freed
+
+**Found by** Independent check of clients' records under faults, by a model.
+
+**How it showed** A monitor was away while a bank filled the archive and the log. When it returned, its backlog had no room, so
+no window completed. `archive delete` exited 1 with "nothing was deleted", and nothing was saved again.
+
+**Cause** A deletion covered the same pulses of every source, so it could reach only as far as the slowest had been counted.
+
+**Fix** A deletion may name one source. `archive delete`, of a run or outside runs, gives such an order for each source that is
+over a barrier interval ahead of the slowest. It reaches as far as all of that source's shares are counted in saved frames, less what
+a restart replays in a run. The slower source keeps every event.
+
+**Design that was dropped** Letting the slowest source use the log's reserve. Its backlog may be larger than that, and the reserve
+is what lets frames be saved.
+
+**Cost** Deletions have one more field. An older program would take such an order for all sources.
+
+**Tests** `test_disks_that_fill_while_a_source_is_away_are_freed_for_its_backlog`, and
+`DeletionTest.AnOrderForOneSourceLeavesTheOthersTheirEvents`.

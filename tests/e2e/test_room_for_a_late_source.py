@@ -1,0 +1,76 @@
+"""Sources that are ahead have taken all the room that a late one needs."""
+
+import signal
+import time
+
+import halvard
+import numpy as np
+import pytest
+from harness.program import PATIENCE, PROGRAM, wait_for
+
+SMALL_DISKS = {
+    "[[instrument]]": "[cluster]\nlog_limit_gb = 0.03\narchive_limit_gb = 0.03\n[[instrument]]",
+    "pulse_hz = 60": "pulse_hz = 60\nbarrier_pulses = 30",
+}
+
+
+@pytest.mark.parametrize("in_a_run", [True, False])
+def test_disks_that_fill_while_a_source_is_away_are_freed_for_its_backlog(
+    start_cluster, monkeypatch, in_a_run
+):
+    monkeypatch.setenv("HALVARD", str(PROGRAM))
+    cluster = start_cluster("small", edit=SMALL_DISKS)
+    first, pulses = 6_000_000, 600
+    draw = np.random.default_rng(1)
+    pixels = draw.integers(1, 8193, 50_000, np.uint32)
+    tofs = draw.integers(0, 16_000_000, 50_000, np.int32)
+    timing, bank, monitor = (
+        halvard.Source("small", name, str(cluster.client_file), timeout=1)
+        for name in ("timing", "bank1", "monitor")
+    )
+
+    def play(begin, end, source, *events):
+        for pulse in range(begin, end):
+            if source is bank:
+                timing.send_pulse(pulse, charge_uah=1)
+                time.sleep(0.005)
+            source.send_events(pulse, *events, last=True)
+
+    def is_stuck(source):
+        before = source.saved_events
+        time.sleep(2)
+        full = "archive is full" in cluster.run("status", check=False).stdout
+        return full and "full" in source.trouble() and source.saved_events == before
+
+    def delete(*what):
+        cluster.run("archive", "delete", "small", *what, "--yes")
+
+    play(first - 6, first, bank, pixels[:1], tofs[:1])
+    play(first - 6, first, monitor, None, tofs[:1])
+    for source in (timing, bank, monitor):
+        source.flush(PATIENCE)
+    if in_a_run:
+        cluster.api("commands", {"command": "start_run", "at": first})
+        cluster.api("commands", {"command": "stop_run", "at": first + pulses})
+    play(first, first + pulses, bank, pixels, tofs)
+    wait_for(lambda: is_stuck(bank), "the disks to fill")
+    play(first, first + pulses, monitor, None, tofs[:4000])
+    wait_for(lambda: is_stuck(monitor), "the monitor to be held back")
+    # Their successors must need none of what is deleted.
+    for role in ("worker", "root"):
+        for process in cluster.status(role):
+            cluster.signal(process, signal.SIGKILL)
+
+    def saved_all():
+        delete("--outside-runs")
+        return (bank.saved_events, monitor.saved_events) == (6 + pulses * 50_000, 6 + pulses * 4000)
+
+    if in_a_run:
+        delete("--run", 1)
+        # The new workers may not have rebuilt their own totals before the events went.
+        assert cluster.audited_run(1)["audit"] in ("equal", "impossible")
+        assert cluster.bins("image", "run:1")[0].sum() == pulses * 50_000
+        assert cluster.bins("monitor", "run:1")[0].sum() == pulses * 4000
+    wait_for(saved_all, "both backlogs")
+    for source in (bank, monitor, timing):
+        source.close()
