@@ -1,15 +1,23 @@
-# Revoked tokens return when every host is restored (open)
+# Revoked tokens returned when every host was restored
 
 **Found by** The project's own notes. No script shows it.
 
-**Cause** The list of tokens is in etcd and on each host with an ingest or a gateway. A restore of all of them
-leaves no trace of a later revocation.
+**How it showed** A token was revoked after a backup. With the data directory put back, it worked again.
 
-**Why it stays** Such a cluster holds the same bytes as one that was merely stopped at the time of the backup,
-where the token must still work. So no rule can tell them apart, and the manual says to revoke again. Nothing was built.
+**Cause** The list of tokens is in etcd and on each host with an ingest or a gateway, all inside the data directories. A
+restore of all of them left no trace of a later revocation.
 
-The list also remembers only its last 2,000 revocations. A forgotten one matters only if an old list outranks
-the present one, for which it must be changed over 2,000 times before any host gives the present one back.
-That takes about a second, and so does each change. This was reasoned, and not tried.
+**Wrong guess** That no fix was possible, since such a cluster holds the same bytes as one that was merely stopped at the time of
+the backup. That is true only of the data directories, which are all that a restore replaces.
 
-**Test** `test_a_revoked_token_stays_revoked_through_a_restore` in `tests/e2e/test_token_lists.py`, which is expected to fail.
+**Fix** Each process that keeps the list also leaves an empty file for each revoked digest in its user's state directory. At its
+start it reads them, revokes any such token again, and so tells etcd. These files are never dropped, unlike the list's own
+last 2,000 revocations. The service gets `/var/lib/halvard-state` for them.
+
+**What no fix can reach** If every machine is replaced or rolled back whole, the argument holds: nothing is left that knows
+of the revocation. Refusing all tokens of a copy would stop every source after each restore.
+
+**Cost** One empty file for each revocation. A token that is revoked in a copy of a cluster, run by the same user on the same
+machine, is revoked in the original too once a gateway or ingest of that restarts.
+
+**Test** `test_a_revoked_token_stays_revoked_through_a_restore` in `tests/e2e/test_token_lists.py`.

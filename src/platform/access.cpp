@@ -11,6 +11,7 @@
 #include "base/check.hpp"
 #include "base/error.hpp"
 #include "platform/files.hpp"
+#include "platform/revocations.hpp"
 
 namespace halvard::shell {
 namespace {
@@ -54,6 +55,11 @@ Access::Access(Env& env, std::string_view operator_token, std::filesystem::path 
       table_ =
           TokenTable::from({kTokensKey, cached->table, cached->revision}).value_or(TokenTable());
     }
+  }
+  if (!cache_.empty()) {
+    once_revoked_ = load_revocations(revocations_directory());
+    revoke_again();
+    save_revocations(revocations_directory(), table_);
   }
   refresh();
 }
@@ -128,6 +134,7 @@ void Access::take(const MetaValue& stored) {
   if (!theirs || theirs == table_) return;
   const TokenTable before = table_;
   table_.merge(*theirs);
+  revoke_again();
   if (table_ != before) save_copy();
   if (table_ == theirs) return;
   // After a stale read this only meets a conflict.
@@ -135,12 +142,19 @@ void Access::take(const MetaValue& stored) {
       env_.meta().swap(kTokensKey, stored.revision, encode(table_), [](const SwapResult&) {});
 }
 
+void Access::revoke_again() {
+  for (const std::string& digest : once_revoked_) {
+    if (table_.by_digest.contains(digest)) table_.revoke(digest);
+  }
+}
+
 void Access::save_copy() {
   if (cache_.empty()) return;
   Cached cached{.table = encode(table_)};
   cached.sum = cached.right_sum();
   saving_ = env_.offload(
-      [file = cache_, bytes = encode(cached)] {
+      [file = cache_, bytes = encode(cached), table = table_] {
+        save_revocations(revocations_directory(), table);
         try {
           write_private_file(file, bytes.text());
         } catch (const Error& error) {

@@ -4,6 +4,7 @@
 #include <filesystem>
 #include <mutex>
 #include <optional>
+#include <set>
 #include <string>
 #include <string_view>
 
@@ -41,11 +42,14 @@ class Access {
   void refresh();
   void end_refresh(Clock::time_point began, bool vouched);
   void take(const MetaValue& stored);
+  void revoke_again();
   void save_copy();
 
   Env& env_;
   std::string operator_digest_;
   std::filesystem::path cache_;
+  /// What this user of the machine had seen revoked when the process started.
+  std::set<std::string> once_revoked_;
   mutable std::mutex table_mutex_;
   TokenTable table_;
   bool unreadable_ = false;

@@ -39,6 +39,7 @@ class Cluster:
         self.env = os.environ | {
             "HALVARD_CLUSTER": str(self.client_file),
             "HALVARD_DISK_FAULTS": "1",
+            "XDG_STATE_HOME": str(self.directory / "state"),
             MARK: str(self.directory),
         }
         for sanitizer in ("ASAN_OPTIONS", "UBSAN_OPTIONS", "TSAN_OPTIONS"):
