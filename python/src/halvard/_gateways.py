@@ -17,6 +17,7 @@ from pathlib import Path
 from typing import Any
 
 from ._errors import HalvardError, RefusedError, UnavailableError
+from ._loopback import GuardedConnection
 
 # Seconds. "Changing gateway" in docs/api.md gives the rule and its times.
 FIRST_TRY = 0.5
@@ -46,6 +47,7 @@ class Gateways:
         self._headers = {"Content-Type": "application/json"}
         if token:
             self._headers["Authorization"] = f"Bearer {token}"
+        self._authority = authority
         secure = any(url.scheme == "https" for url in self._urls)
         self._trust = ssl.create_default_context(cadata=authority or None) if secure else None
         self.patience = patience
@@ -187,6 +189,8 @@ class Gateways:
         url = self._urls[index]
         if url.scheme == "https":
             return http.client.HTTPSConnection(url.netloc, context=self._trust)
+        if "Authorization" in self._headers:
+            return GuardedConnection(url.netloc, self._authority)
         return http.client.HTTPConnection(url.netloc)
 
 

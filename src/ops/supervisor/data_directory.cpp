@@ -1,7 +1,6 @@
 #include "ops/supervisor/data_directory.hpp"
 
 #include <netdb.h>
-#include <sys/un.h>
 
 #include <algorithm>
 #include <random>
@@ -19,6 +18,7 @@
 #include "ops/supervisor/first_descriptions.hpp"
 #include "ops/supervisor/guessing.hpp"
 #include "platform/files.hpp"
+#include "platform/local_port.hpp"
 #include "platform/sockets.hpp"
 
 namespace halvard::cluster {
@@ -61,20 +61,22 @@ std::string choose_host(const Facility& facility, const std::string& asked,
 bool reserve(uint16_t port) {
   static std::map<uint16_t, shell::Descriptor> reserved;
   if (reserved.contains(port)) return true;
-  sockaddr_un name{.sun_family = AF_UNIX};
-  fmt::format_to(&name.sun_path[1], "halvard-port-{}", port);
-  shell::Descriptor socket(::socket(AF_UNIX, SOCK_STREAM | SOCK_CLOEXEC, 0));
-  if (::bind(socket.get(), reinterpret_cast<const sockaddr*>(&name), sizeof name) != 0)
-    return false;
-  reserved[port] = std::move(socket);
+  shell::Descriptor claim = shell::claim_name(fmt::format("halvard-port-{}", port));
+  if (!claim) return false;
+  reserved[port] = std::move(claim);
   return true;
 }
 
-bool is_free(uint16_t port) {
+bool is_free(uint16_t port, const Process& process) {
   try {
-    shell::listen_on_port(std::string(kLocalHost), port);
+    if (process.role == "gateway") {
+      boost::asio::io_context io;
+      const shell::HeldPortListener trial(io, {boost::asio::ip::make_address(kLocalHost), port});
+    } else {
+      shell::listen_on_port(std::string(kLocalHost), port);
+    }
     return true;
-  } catch (const Error&) {
+  } catch (const std::runtime_error&) {
     return false;
   }
 }
@@ -89,12 +91,12 @@ void pick_ports(Cluster& cluster, const std::map<Address, uint16_t>& earlier) {
     if (process.role != "gateway" && process.role != "ingest" && process.role != "log") continue;
     const Address address = process.address();
     uint16_t port = earlier.contains(address) ? earlier.at(address) : 0;
-    const bool available = port != 0 && reserve(port) && is_free(port);
+    const bool available = port != 0 && reserve(port) && is_free(port, process);
     if (!available && !cluster.pid_of(address)) port = 0;
     for (int tries = 0; port == 0; ++tries) {
       if (tries == 1000) throw Error("there is no free port on {}", kLocalHost);
       port = any_port(random);
-      if (!taken.insert(port).second || !reserve(port) || !is_free(port)) port = 0;
+      if (!taken.insert(port).second || !reserve(port) || !is_free(port, process)) port = 0;
     }
     cluster.ports[address] = port;
   }

@@ -11,6 +11,7 @@
 #include "cluster/access/presence.hpp"
 #include "ops/supervisor/spawn.hpp"
 #include "ops/supervisor/start_digests.hpp"
+#include "platform/local_port.hpp"
 #include "runtime/back_off.hpp"
 
 namespace halvard::cluster {
@@ -59,12 +60,31 @@ void Supervisor::supervise(const Cluster& cluster, const std::vector<Process>& p
     const std::optional<Presence> running = find_presence(run_, address);
     if (running && running->recipe != start_digests.of(process)) outdated_.push_back(address);
     const auto [entry, added] = children_.try_emplace(address, Child{process});
-    if (added) start(entry->second);
+    entry->second.plain_route.reset();
+    if (process.role == "gateway" && !cluster.exposed()) {
+      entry->second.plain_route = cluster.web_route(process);
+    }
+    added ? start(entry->second) : hold_port(entry->second);
   }
   if (!rolling_) roll();
 }
 
+void Supervisor::hold_port(Child& child) {
+  if (!child.plain_route) {
+    child.held_port = shell::Descriptor();
+    return;
+  }
+  const shell::Route& route = *child.plain_route;
+  boost::system::error_code unusable;
+  const auto address = boost::asio::ip::make_address(shell::listening_address(route.host), unusable);
+  if (unusable) return;
+  if (shell::Descriptor held = shell::hold_port({address, route.port})) {
+    child.held_port = std::move(held);
+  }
+}
+
 void Supervisor::start(Child& child) {
+  hold_port(child);
   const Address address = child.process.address();
   child.started = env_.now();
   try {

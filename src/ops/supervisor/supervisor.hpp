@@ -53,8 +53,12 @@ class Supervisor {
     /// Readable once the process has ended.
     std::shared_ptr<shell::Channel> watch;
     Pending timer;
+    /// Where a gateway takes plain HTTP, and what keeps other users from there while it is down.
+    std::optional<shell::Route> plain_route;
+    shell::Descriptor held_port{-1};
   };
 
+  static void hold_port(Child& child);
   void start(Child& child);
   void on_exit(Child& child);
   void roll();

@@ -52,6 +52,7 @@ class Api::Connection {
  public:
   Connection(Url url, const Access& access)
       : url_(std::move(url)),
+        authority_(access.authority),
         trust_(make_trust(url_, access.authority)),
         stream_(Stream::Socket(io_), trust_.get()) {
     buffer_.reserve(64 << 10);
@@ -78,7 +79,7 @@ class Api::Connection {
       });
     };
     io_.restart();
-    requests_++ == 0 ? stream_.connect(url_.host, url_.port, send) : send({});
+    requests_++ == 0 ? stream_.connect(url_.host, url_.port, authority_, send) : send({});
     while (io_.run_one_for(limit) != 0) {
     }
     kept_ = !result && parser.keep_alive();
@@ -90,6 +91,7 @@ class Api::Connection {
  private:
   asio::io_context io_{1};
   Url url_;
+  std::string authority_;
   std::shared_ptr<asio::ssl::context> trust_;
   Stream stream_;
   boost::beast::flat_buffer buffer_;

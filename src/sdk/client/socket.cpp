@@ -21,6 +21,7 @@ class WebSocket final : public Socket, public std::enable_shared_from_this<WebSo
  public:
   WebSocket(asio::io_context& io, Url url, const Access& access, Events events)
       : url_(std::move(url)),
+        authority_(access.authority),
         trust_(make_trust(url_, access.authority)),
         socket_(Stream::Socket(io), trust_.get()),
         events_(std::move(events)) {
@@ -31,7 +32,7 @@ class WebSocket final : public Socket, public std::enable_shared_from_this<WebSo
 
   void open(std::string path) {
     socket_.next_layer().connect(
-        url_.host, url_.port,
+        url_.host, url_.port, authority_,
         [self = shared_from_this(), path = std::move(path)](error_code error) {
           if (error) return self->fail(error);
           self->socket_.async_handshake(self->response_, self->url_.authority, path,
@@ -95,6 +96,7 @@ class WebSocket final : public Socket, public std::enable_shared_from_this<WebSo
   }
 
   Url url_;
+  std::string authority_;
   std::shared_ptr<asio::ssl::context> trust_;
   beast::websocket::stream<Stream, false> socket_;
   Events events_;

@@ -8,12 +8,26 @@
 
 #include "base/parse_number.hpp"
 #include "platform/host_names.hpp"
+#include "platform/local_port.hpp"
 
 namespace halvard::client {
 
 namespace asio = boost::asio;
 using boost::system::error_code;
 using Side = shell::TlsSession::Side;
+
+namespace {
+
+constexpr char kTlsHandshakeByte = 0x16;
+
+std::shared_ptr<asio::ssl::context> trust_in(const std::string& authority) {
+  auto context = std::make_shared<asio::ssl::context>(asio::ssl::context::tls_client);
+  context->add_certificate_authority(asio::buffer(authority));
+  context->set_verify_mode(asio::ssl::verify_peer);
+  return context;
+}
+
+}  // namespace
 
 Stream::Stream(Socket socket, asio::ssl::context* tls)
     : socket_(std::move(socket)), context_(tls) {}
@@ -32,15 +46,27 @@ Stream::Loose Stream::loosen() && {
   return {shell::Descriptor(socket_.release(ignored)), protocol, std::move(tls_)};
 }
 
-void Stream::accept(const Done& done) {
-  start(Side::kServer, "", done);
+void Stream::accept(bool plain_too, const Done& done) {
+  if (!plain_too) return start(Side::kServer, "", done);
+  const auto first = std::make_shared<char>();
+  socket_.async_receive(asio::buffer(first.get(), 1), Socket::message_peek,
+                        [this, first, done](error_code error, size_t /*bytes*/) {
+                          if (error) return done(error);
+                          if (*first != kTlsHandshakeByte) context_ = nullptr;
+                          start(Side::kServer, "", done);
+                        });
 }
 
-void Stream::connect(const std::string& host, const std::string& port, const Done& done) {
+void Stream::connect(const std::string& host, const std::string& port,
+                     const std::string& authority, const Done& done) {
   const auto connect_to = [=, this](const asio::ip::address& address) {
     const asio::ip::tcp::endpoint peer(address, parse_number<uint16_t>(port).value_or(0));
     socket_.async_connect(peer, [=, this](error_code error) {
       if (error) return done(error);
+      if (context_ == nullptr && address.is_loopback() &&
+          !shell::leads_to_own_user(socket_.local_endpoint(error), peer)) {
+        return demand_proof(authority, done);
+      }
       start(Side::kClient, host, done);
     });
   };
@@ -82,8 +108,22 @@ void Stream::start(Side side, const std::string& host, const Done& done) {
   socket_.non_blocking(true, ignored);
   if (context_ == nullptr) return done({});
   tls_ = std::make_unique<shell::TlsSession>(*context_, socket_.native_handle(), side);
-  if (side == Side::kClient) tls_->expect_host(host);
+  if (!host.empty()) tls_->expect_host(host);
   handshake(done);
+}
+
+void Stream::demand_proof(const std::string& authority, const Done& done) {
+  if (authority.empty()) {
+    failure_ = "another user may be listening, and no authority is given";
+    return done(asio::error::connection_aborted);
+  }
+  own_context_ = trust_in(authority);
+  context_ = own_context_.get();
+  // Any member will do, and a tunnel gives a gateway another name.
+  start(Side::kClient, "", [this, done](error_code error) {
+    if (error) failure_ = "its listener is no proven gateway: " + explain(error);
+    done(error);
+  });
 }
 
 void Stream::handshake(const Done& done) {
@@ -148,10 +188,7 @@ void Stream::complete(Transferred done, error_code error, size_t bytes) {
 std::shared_ptr<asio::ssl::context> make_trust(const Url& url, const std::string& authority) {
   if (!url.secure) return nullptr;
   if (authority.empty()) throw Error("no authority's certificate is given for {}", url.authority);
-  auto context = std::make_shared<asio::ssl::context>(asio::ssl::context::tls_client);
-  context->add_certificate_authority(asio::buffer(authority));
-  context->set_verify_mode(asio::ssl::verify_peer);
-  return context;
+  return trust_in(authority);
 }
 
 }  // namespace halvard::client

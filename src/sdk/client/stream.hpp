@@ -37,9 +37,12 @@ class Stream {
   Stream(boost::asio::io_context& io, Loose loose);
   Loose loosen() &&;
 
-  void accept(const Done& done);
-  /// Checks that a TLS peer's certificate is for `host`.
-  void connect(const std::string& host, const std::string& port, const Done& done);
+  /// With `plain_too`, it uses TLS only if the caller begins with that.
+  void accept(bool plain_too, const Done& done);
+  /// Checks that a TLS peer's certificate is for `host`. On loopback, a plain connection turns to
+  /// TLS unless it leads to this user or root, and `authority` must then have signed the peer's.
+  void connect(const std::string& host, const std::string& port, const std::string& authority,
+               const Done& done);
   void close();
   /// The cause of an error that one of its operations gave.
   std::string explain(boost::system::error_code error) const;
@@ -84,6 +87,7 @@ class Stream {
   }
 
   void start(shell::TlsSession::Side side, const std::string& host, const Done& done);
+  void demand_proof(const std::string& authority, const Done& done);
   void handshake(const Done& done);
   void read(std::vector<iovec> into, Transferred done);
   void write(const std::vector<iovec>& from, Transferred done);
@@ -93,6 +97,7 @@ class Stream {
 
   Socket socket_;
   boost::asio::ssl::context* context_ = nullptr;
+  std::shared_ptr<boost::asio::ssl::context> own_context_;
   std::unique_ptr<shell::TlsSession> tls_;
   std::string failure_;
   /// The last read found no more, so the next one waits for the socket first.

@@ -29,9 +29,9 @@ class HttpSession final : public Session {
   HttpSession(SessionGroup& group, const SiteCheck& check, client::Stream stream)
       : Session(group), check_(check), stream_(std::move(stream)) {}
 
-  void start() {
+  void start(bool plain_too) {
     close_after(kRequestTime);
-    stream_.accept(then([this] { read(); }));
+    stream_.accept(plain_too, then([this] { read(); }));
   }
 
  private:
@@ -221,10 +221,11 @@ class HttpSession final : public Session {
 
 }  // namespace
 
-void start_http_session(SessionGroup& group, const SiteCheck& check, client::Stream stream) {
+void start_http_session(SessionGroup& group, const SiteCheck& check, client::Stream stream,
+                        bool plain_too) {
   const auto session = std::make_shared<HttpSession>(group, check, std::move(stream));
   group.sessions.insert(session);
-  session->start();
+  session->start(plain_too);
 }
 
 }  // namespace halvard::gateway

@@ -5,6 +5,7 @@
 #include <boost/asio/io_context.hpp>
 
 #include "base/check.hpp"
+#include "platform/local_port.hpp"
 #include "serve/api/limits.hpp"
 #include "serve/http/session.hpp"
 
@@ -20,13 +21,13 @@ class Listener final : public Server {
   Listener(shell::RealEnv& env, const shell::Route& route, bool secure, SiteCheck check, Site& site)
       : check_(std::move(check)),
         group_{.env = env, .site = site},
-        tls_(secure ? &env.https_server_context() : nullptr),
-        acceptor_(env.io()) {
+        secure_(secure),
+        tls_(&env.https_server_context()) {
     try {
       const tcp::endpoint endpoint(
           boost::asio::ip::make_address(shell::listening_address(route.host)), route.port);
       HALVARD_CHECK(secure || endpoint.address().is_loopback());
-      acceptor_ = tcp::acceptor(env.io(), endpoint);
+      port_.emplace(env.io(), endpoint);
     } catch (const boost::system::system_error& error) {
       throw Error("cannot serve HTTP on {}:{}: {}", route.host, route.port, error.what());
     }
@@ -46,19 +47,19 @@ class Listener final : public Server {
           accept();
         }));
     accepting_ = std::move(handle);
-    acceptor_.async_accept([ready = std::move(ready)](error_code error, tcp::socket socket) {
+    port_->acceptor.async_accept([ready = std::move(ready)](error_code error, tcp::socket socket) {
       ready(error, &socket);
     });
   }
 
   void admit(tcp::socket socket) {
     // After a pause thousands may be queued, and a handshake with each would hold up the live ones.
-    if (tls_ != nullptr && hung_up(socket.native_handle())) return;
+    if (secure_ && hung_up(socket.native_handle())) return;
     if (group_.site.traffic.connections < kMaxConnections) {
-      return start_http_session(group_, check_, client::Stream(std::move(socket), tls_));
+      return start_http_session(group_, check_, client::Stream(std::move(socket), tls_), !secure_);
     }
     ++group_.site.traffic.refused;
-    if (tls_ != nullptr) return;
+    if (secure_) return;
     const std::string answer = fmt::format(
         "HTTP/1.1 503 Service Unavailable\r\nConnection: close\r\n\r\n"
         R"({{"error":"this gateway already has {} connections"}})",
@@ -71,8 +72,10 @@ class Listener final : public Server {
 
   SiteCheck check_;
   SessionGroup group_;
+  /// If not, it speaks TLS only to callers that begin with it.
+  bool secure_;
   asio::ssl::context* tls_;
-  tcp::acceptor acceptor_;
+  std::optional<shell::HeldPortListener> port_;
   Pending accepting_;
 };
 

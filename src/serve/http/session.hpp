@@ -126,7 +126,9 @@ struct Upgrade {
   std::shared_ptr<void> counted;
 };
 
-void start_http_session(SessionGroup& group, const SiteCheck& check, client::Stream stream);
+/// With `plain_too`, the caller chooses whether it uses TLS.
+void start_http_session(SessionGroup& group, const SiteCheck& check, client::Stream stream,
+                        bool plain_too);
 
 /// Whether the peer has closed its end, though some of its bytes may be unread.
 bool hung_up(int socket);

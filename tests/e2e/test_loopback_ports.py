@@ -1,0 +1,134 @@
+"""Other users of the machine, who can listen on any loopback port that is free."""
+
+import contextlib
+import http.client
+import os
+import re
+import signal
+import socket
+import subprocess
+import tomllib
+import urllib.parse
+
+import halvard
+import pytest
+from halvard._gateways import Gateways
+from harness.open_bugs import expect, open_bug
+from harness.program import PATIENCE
+
+pytestmark = pytest.mark.skipif(os.geteuid() != 0, reason="only root can act as another user")
+
+NOBODY = 65534
+TLS_HANDSHAKE = b"\x16"
+# Passes a listener's calls on to a port, and prints all that it passes.
+RELAY = """
+import os, socket, sys, threading
+def carry(source, sink):
+    while data := source.recv(65536):
+        os.write(1, data)
+        sink.sendall(data)
+    sink.shutdown(socket.SHUT_WR)
+listener = socket.socket(fileno=int(sys.argv[1]))
+listener.setblocking(True)
+while True:
+    ends = listener.accept()[0], socket.create_connection(("127.0.0.1", int(sys.argv[2])))
+    for pair in (ends, ends[::-1]):
+        threading.Thread(target=carry, args=pair).start()
+"""
+
+
+@contextlib.contextmanager
+def as_another_user():
+    os.seteuid(NOBODY)
+    try:
+        yield
+    finally:
+        os.seteuid(0)
+
+
+def first_port(cluster):
+    return urllib.parse.urlsplit(cluster.client["gateways"][0]).port
+
+
+def anothers_listener(port, **options):
+    with as_another_user():
+        listener = socket.create_server(("127.0.0.1", port), **options)
+    listener.settimeout(PATIENCE)
+    return listener
+
+
+def first_bytes(listener):
+    """Of the next caller. A connection belongs to whoever accepts it."""
+    with as_another_user():
+        link, _ = listener.accept()
+    with link:
+        link.settimeout(PATIENCE)
+        return link.recv(8192)
+
+
+@pytest.mark.parametrize("command", [("run", "start"), ("watch",)])
+def test_another_user_on_a_stopped_gateways_port_gets_no_token(cluster, command):
+    cluster.stop()
+    with anothers_listener(first_port(cluster)) as listener:
+        cluster.spawn(*command, "small")
+        heard = first_bytes(listener)
+    assert heard.startswith(TLS_HANDSHAKE)
+    assert cluster.client["token"].encode() not in heard
+
+
+def test_python_gives_another_user_no_token(cluster):
+    cluster.stop()
+    with anothers_listener(first_port(cluster)) as listener:
+        # Nobody accepts these calls until the caller has given up.
+        for authority, sent in (("", b""), (cluster.client["authority"], TLS_HANDSHAKE)):
+            gateways = Gateways(cluster.client["gateways"], cluster.client["token"], authority, 1)
+            with pytest.raises(halvard.UnavailableError):
+                gateways.ask(0, "/api/cluster", {}, 1)
+            assert first_bytes(listener)[:1] == sent
+
+
+def test_a_holder_steers_through_another_users_port_which_learns_no_token(cluster):
+    file, heard = cluster.directory / "ana.toml", cluster.directory / "heard"
+    cluster.run("token", "create", "ana", "--steer", "small", "--output", file)
+    holder = tomllib.loads(file.read_text())["client"]
+    with contextlib.ExitStack() as stack:
+        output = stack.enter_context(heard.open("ab"))
+        for url in holder["gateways"]:
+            listener = stack.enter_context(anothers_listener(0))
+            port, number = str(urllib.parse.urlsplit(url).port), listener.fileno()
+            command = ["/usr/bin/python3", "-Ic", RELAY, str(number), port]
+            relay = subprocess.Popen(command, user=NOBODY, pass_fds=[number], stdout=output)
+            stack.enter_context(relay)
+            stack.callback(relay.kill)
+            file.write_text(re.sub(rf"\b{port}\b", str(listener.getsockname()[1]), file.read_text()))
+        cluster.run("mask", "show", "small", "--cluster", file)
+        by_commands = heard.stat().st_size
+        Gateways.from_file(file, PATIENCE).request("/api/instruments/small/ticket")
+    assert 0 < by_commands < heard.stat().st_size
+    assert holder["token"].encode() not in heard.read_bytes()
+
+
+def test_no_other_user_can_take_the_port_of_a_gateway_that_is_down(cluster):
+    port, gateway = first_port(cluster), cluster.process("gateway", name="gateway-0")
+    with cluster.paused({"pid": cluster.up.pid}):
+        cluster.signal(gateway, signal.SIGKILL)
+        cluster.wait_for_death(gateway)
+        for options in ({}, {"reuse_port": True}):
+            with pytest.raises(OSError, match="in use"):
+                anothers_listener(port, **options)
+        with pytest.raises(ConnectionRefusedError):
+            socket.create_connection(("127.0.0.1", port))
+    cluster.wait_for_health()
+    cluster.run("reload")
+    assert first_port(cluster) == port
+
+
+@open_bug("loopback-port-gets-the-token")
+def test_a_plain_http_client_gives_no_token_to_a_stopped_clusters_port(cluster):
+    cluster.stop()
+    token = cluster.client["token"]
+    with anothers_listener(first_port(cluster)) as listener:
+        page = http.client.HTTPConnection("127.0.0.1", first_port(cluster))
+        with contextlib.closing(page):
+            page.request("GET", "/api/cluster", headers={"Authorization": f"Bearer {token}"})
+            expect(token.encode() not in first_bytes(listener), "it got the token")
