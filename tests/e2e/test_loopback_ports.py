@@ -100,7 +100,9 @@ def test_a_holder_steers_through_another_users_port_which_learns_no_token(cluste
             relay = subprocess.Popen(command, user=NOBODY, pass_fds=[number], stdout=output)
             stack.enter_context(relay)
             stack.callback(relay.kill)
-            file.write_text(re.sub(rf"\b{port}\b", str(listener.getsockname()[1]), file.read_text()))
+            file.write_text(
+                re.sub(rf"\b{port}\b", str(listener.getsockname()[1]), file.read_text())
+            )
         cluster.run("mask", "show", "small", "--cluster", file)
         by_commands = heard.stat().st_size
         Gateways.from_file(file, PATIENCE).request("/api/instruments/small/ticket")

@@ -79,5 +79,7 @@ def test_a_revoked_token_stays_revoked_through_a_restore(cluster):
     gateways = Gateways(cluster.start().client["gateways"], token, "", PATIENCE)
     with pytest.raises(halvard.RefusedError, match="revoked"):
         gateways.request("/api/instruments/small/ticket")
-    Gateways(cluster.client["gateways"], kept, "", PATIENCE).request("/api/instruments/small/ticket")
+    Gateways(cluster.client["gateways"], kept, "", PATIENCE).request(
+        "/api/instruments/small/ticket"
+    )
     wait_for(lambda: "ana" not in cluster.run("token", "list").stdout, "etcd to learn of it")

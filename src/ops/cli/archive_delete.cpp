@@ -80,7 +80,7 @@ class DeleteCommand {
               "deleted");
     }
     if (!stretches.empty()) {
-      const std::optional<log::Landmark> landmark = 
+      const std::optional<log::Landmark> landmark =
           runs_.landmark_of(std::ranges::max(stretches, {}, &Deletion::end).end);
       for (Deletion& one : stretches) one.landmark = landmark;
     }

@@ -76,7 +76,8 @@ void Supervisor::hold_port(Child& child) {
   }
   const shell::Route& route = *child.plain_route;
   boost::system::error_code unusable;
-  const auto address = boost::asio::ip::make_address(shell::listening_address(route.host), unusable);
+  const auto address =
+      boost::asio::ip::make_address(shell::listening_address(route.host), unusable);
   if (unusable) return;
   if (shell::Descriptor held = shell::hold_port({address, route.port})) {
     child.held_port = std::move(held);

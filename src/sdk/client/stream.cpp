@@ -57,8 +57,8 @@ void Stream::accept(bool plain_too, const Done& done) {
                         });
 }
 
-void Stream::connect(const std::string& host, const std::string& port,
-                     const std::string& authority, const Done& done) {
+void Stream::connect(const std::string& host, const std::string& port, const std::string& authority,
+                     const Done& done) {
   const auto connect_to = [=, this](const asio::ip::address& address) {
     const asio::ip::tcp::endpoint peer(address, parse_number<uint16_t>(port).value_or(0));
     socket_.async_connect(peer, [=, this](error_code error) {

@@ -53,9 +53,10 @@ bool DeletionWalk::can_go(const Extent& extent, const Deletions& all) {
     return false;
   }
   if (!ground_->has_late_events) return true;
-  return std::ranges::all_of(
-      ground_->files->read_all(extent.offsets),
-      [&](const log::Entry& entry) { return entry.body.empty() || all.covers(ground_->stream, entry); });
+  return std::ranges::all_of(ground_->files->read_all(extent.offsets),
+                             [&](const log::Entry& entry) {
+                               return entry.body.empty() || all.covers(ground_->stream, entry);
+                             });
 }
 
 void DeletionWalk::visit_edge(const Extent& extent) {
@@ -66,9 +67,11 @@ void DeletionWalk::visit_edge(const Extent& extent) {
   if (!writes_) return;
   const Deletions only{{order_}};
   // A chunk may also have those events where a later one hides them.
-  const bool due = extent.offsets != extent.chunk.offsets ||
-                   std::ranges::any_of(files.read_all(extent.offsets),
-                                       [&](const log::Entry& entry) { return only.covers(ground_->stream, entry); });
+  const bool due =
+      extent.offsets != extent.chunk.offsets ||
+      std::ranges::any_of(files.read_all(extent.offsets), [&](const log::Entry& entry) {
+        return only.covers(ground_->stream, entry);
+      });
   if (due) files.rewrite(extent, [&](log::Entry& entry) { only.strip(ground_->stream, entry); });
   // The last may still grow.
   if (due || extent.offsets.end < files.end()) ground_->edges.insert(extent.chunk.key());
