@@ -14,7 +14,8 @@ a restart replays in a run. The slower source keeps every event.
 **Design that was dropped** Letting the slowest source use the log's reserve. Its backlog may be larger than that, and the reserve
 is what lets frames be saved.
 
-**Cost** Deletions have one more field. An older program would take such an order for all sources.
+**Cost** Deletions have one more field. An older program would take such an order for all sources. A worker that
+restarts just before may be unable to rebuild its own totals. The audit is then `impossible`, as it once was in the test, with exact totals.
 
 **Tests** `test_disks_that_fill_while_a_source_is_away_are_freed_for_its_backlog`, and
 `DeletionTest.AnOrderForOneSourceLeavesTheOthersTheirEvents`.
