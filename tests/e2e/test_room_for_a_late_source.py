@@ -25,7 +25,7 @@ def test_disks_that_fill_while_a_source_is_away_are_freed_for_its_backlog(
     pixels = draw.integers(1, 8193, 50_000, np.uint32)
     tofs = draw.integers(0, 16_000_000, 50_000, np.int32)
     timing, bank, monitor = (
-        halvard.Source("small", name, str(cluster.client_file), timeout=1)
+        halvard.Source("small", name, str(cluster.client_file), timeout=PATIENCE)
         for name in ("timing", "bank1", "monitor")
     )
 
