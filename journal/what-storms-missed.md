@@ -68,6 +68,14 @@ saturate the network. They found no other cause.
 | | the log | 100,000 | | 0 |
 | ee4fda0 | whole system, plain, meddling and narrow | 30,000 | 1,416,720 | 0 |
 | | the log | 100,000 | | 0 |
+| 33fb757 | whole system | 4,750 | 162,935 | 0 |
+| | with `--meddling` | 3,800 | 266,220 | 0 |
+| | with `--restarting` | 1,900 | 66,720 | 0 |
+| | with `--lingering` | 160 | 5,071 | 0 |
+| | the log | 45,000 | | 7 |
+
+The runs at 33fb757 shared a busy machine, and were stopped after an hour. Two of the log's seven were
+[a stuck reader](bugs/reader-waits-for-an-entry-that-is-not-coming.md). The other five came after an emptied etcd.
 
 **The two narrow storms were a wrong answer to a command.** After a takeover, the timing stream's pulses
 waited for its settings to be read back. A stop was answered with the newest pulse, and the run's preset

@@ -1,5 +1,7 @@
 # A sum of banks was normalised though one was away throughout
 
+Filed as `runs/absent-bank-sum-normalised`.
+
 **Found by** Independent test of runs and settings, by a model.
 
 **How it showed** With one of two banks signed off for a whole run, the summed spectrum had 100 counts a µAh

@@ -1,5 +1,7 @@
 # With one archiver away, its restarted partner never archived again
 
+Filed as `storage/archiver-cannot-read-its-own-records`.
+
 **Found by.** An independent test of storage under faults, by a model.
 
 **How it showed.** On archives over 80% full, one keeper of a source's records went away and the other

@@ -1,5 +1,7 @@
 # A backfill that no pulse followed was never done
 
+Filed as `clients/backfill-without-a-next-pulse`.
+
 Also found as `backfill-dropped-without-beam` and `backfill-with-beam-off-never-done`.
 
 **Found by.** Three independent tests, of the Python client, of clients' histories and of runs, each by a

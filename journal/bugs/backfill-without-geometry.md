@@ -1,5 +1,7 @@
 # A backfill added the charge of pulses that it could not bin
 
+Filed as `history/backfill-without-geometry`.
+
 Also found as `backfill-before-geometry-normalised-wrongly`.
 
 **Found by.** Independent tests of clients' histories and of runs, each by a model.

@@ -1,5 +1,7 @@
 # Two future times made a third of a backlog late
 
+Filed as `connectors/backlog_believes_wild_times`.
+
 **Found by.** An independent test of the connectors, by a model.
 
 **How it showed.** Two ev44 in a row were 8 s ahead. Read live they did no harm. Read after a restart, they

@@ -1,5 +1,7 @@
 # A fast sensor moved other sensors' readings in a backlog
 
+Filed as `connectors/backlog_moves_readings`.
+
 **Found by.** An independent test of the connectors, by a model.
 
 **How it showed.** After two readings an hour ahead and a restart, 7 of another sensor's 10 readings were at

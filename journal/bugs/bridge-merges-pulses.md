@@ -1,5 +1,7 @@
 # The bridge dropped charge when pulses came faster than described
 
+Filed as `inputs/bridge-merges-pulses`.
+
 **Found by.** An independent test of inputs that other software has misread, by a model.
 
 **How it showed.** A 14 Hz stream for an instrument described at 7 Hz gave 22 µAh for 35 and 12.7 s for 10,

@@ -1,5 +1,7 @@
 # Loading a large calibration took over half a minute, and made frames late
 
+Filed as `limits/calibration-stalls-frames`.
+
 **Found by.** Independent test of the stated limits, by a model.
 
 **How it showed.** A calibration of 8,386,816 pixels returned after 34 to 41 s, and made up to 34 frames late,

@@ -1,5 +1,7 @@
 # Cancelling a planned run emptied the sums of the running one
 
+Filed as `clients/cancelled-run-hides-current-run`.
+
 **Found by** Three independent tests, by models: of the clients (`cancelled-run-hides-current-run`), of the
 clients' record under faults (`cancelled-run-hides-the-running-one`), and of runs and settings
 (`cancelled-run-hides-running-one`).

@@ -1,5 +1,7 @@
 # With a fast sensor, gateways took gigabytes
 
+Filed as `limits/catch-up-with-readings`.
+
 **Found by** Independent test of the stated limits, by a model.
 
 **How it showed** At 20,400 readings a window each gateway grew by 17 MB/s, and a resumed loop waited half a

@@ -1,5 +1,7 @@
 # A charge log that outlasted the run doubled its charge
 
+Filed as `inputs/charge-after-the-end`.
+
 **Found by.** An independent test of inputs that other software has misread, by a model.
 
 **How it showed.** A run of 141 pulses had 281, and twice its charge.

@@ -1,5 +1,7 @@
 # Pulses that the charge log lacked counted with no charge
 
+Filed as `inputs/charge-log-covers-half`.
+
 **Found by.** An independent test of inputs that other software has misread, by a model. The sampled log was a
 lead of a test of the connectors.
 

@@ -1,5 +1,7 @@
 # A charge log with no unit was silently taken as uAh
 
+Filed as `inputs/charge-without-unit`.
+
 **Found by.** An independent test of inputs that other software has misread, by a model.
 
 **How it showed.** Picocoulombs gave 1.08e9 uAh in a second.

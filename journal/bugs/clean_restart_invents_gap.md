@@ -1,5 +1,7 @@
 # A clean restart of the bridge took charge from a quiet bank
 
+Filed as `connectors/clean_restart_invents_gap`.
+
 **Found by.** An independent test of the connectors, by a model.
 
 **How it showed.** A bank with events in one pulse of 60 had 50 counts for 253 µAh instead of 300, and a gap of 47

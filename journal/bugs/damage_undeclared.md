@@ -1,5 +1,7 @@
 # A pulse that was damaged in the spool passed for whole
 
+Filed as `sources/damage_undeclared`.
+
 **Found by.** It was a known weakness. An independent test of sources, by a model, showed it.
 
 **How it showed.** A source whose watermark lags its events had 57,000 counts in 58 live pulses of 1,000.

@@ -1,5 +1,7 @@
 # A spool's disk that failed with a backlog stopped the source for good
 
+Filed as `sources/dead_spool_disk_stalls`.
+
 **Found by.** An independent test of sources, by a model.
 
 **How it showed.** No window completed after the outage, and every new event was dropped.

@@ -1,5 +1,7 @@
 # Deleting other events on a full archive destroyed a run
 
+Filed as `storage/delete-drops-unarchived-run`.
+
 **Found by.** An independent test of storage under faults, by a model.
 
 **How it showed.** The archive filled during run 1, so its last pieces were only on log nodes. After `archive

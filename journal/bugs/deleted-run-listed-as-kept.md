@@ -1,5 +1,7 @@
 # Runs whose events were deleted were listed as kept
 
+Filed as `restore/deleted-run-listed-as-kept`.
+
 **Found by.** An independent test of backups, restores and upgrades, by a model. It named the second case
 `upgrade-lists-deleted-as-kept`.
 

@@ -1,5 +1,7 @@
 # While it deleted, an archiver hid that it lacked entries
 
+Filed as `storage/deletion-hides-a-refill`.
+
 **Found by.** An independent test of storage under faults, by a model.
 
 **How it showed.** An archiver was being refilled during `archive delete`. The status was clean with 137 of

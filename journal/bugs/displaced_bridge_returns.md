@@ -1,5 +1,7 @@
 # A displaced bridge ousted its successor
 
+Filed as `connectors/displaced_bridge_returns`.
+
 **Found by.** An independent test of the connectors, by a model.
 
 **How it showed.** A second bridge was started while the brokers were down. When they returned it was the

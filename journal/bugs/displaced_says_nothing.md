@@ -1,5 +1,7 @@
 # A displaced source said that all was well
 
+Filed as `sources/displaced_says_nothing`.
+
 **Found by.** An independent test of sources, by a model.
 
 **How it showed.** An idle Python source's `trouble()` was empty, and `flush()` returned.

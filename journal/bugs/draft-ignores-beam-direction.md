@@ -1,5 +1,7 @@
 # `draft` ignored a sloping beam
 
+Filed as `inputs/draft-ignores-beam-direction`.
+
 **Found by.** An independent test of inputs that other software has misread, by a model.
 
 **How it showed.** With the source 2 degrees off the z axis, a peak at d = 3.005 was at 9.015.

@@ -1,5 +1,7 @@
 # `draft` wrote a description that `check` refuses
 
+Filed as `connectors/draft_is_refused`.
+
 **Found by.** An independent test of the connectors, by a model.
 
 **How it showed.** For a bank at 90 degrees, 20 m from the moderator, at 60 Hz, the d-spacing axis was out of

@@ -1,5 +1,7 @@
 # A drained host stayed idle while two others held three copies
 
+Filed as `hosts/drained-and-lost-host-doubles-copies`.
+
 **Found by** Independent test of changes of hosts, by a model.
 
 **How it showed** One of four hosts was drained, and another died and was taken out. One host then had two

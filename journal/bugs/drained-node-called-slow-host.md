@@ -1,5 +1,7 @@
 # The status called a drained node's host slow
 
+Filed as `hosts/drained-node-called-slow-host`.
+
 **Found by** Independent test of changes of hosts, by a model.
 
 **How it showed** For as long as a node was drained in a run, the status blamed its host, so it was never

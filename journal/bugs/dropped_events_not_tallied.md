@@ -1,5 +1,7 @@
 # Events that a full spool dropped were not tallied if it was closed
 
+Filed as `sources/dropped_events_not_tallied`.
+
 **Found by.** An independent test of sources, by a model.
 
 **How it showed.** 1,870,000 events were told `lost`, and the run's `left_out` was 0.

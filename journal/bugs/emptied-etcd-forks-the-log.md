@@ -1,5 +1,7 @@
 # The first log disk to start chose the history for an emptied etcd
 
+Filed as `storage/emptied-etcd-forks-the-log`.
+
 **Found by** Independent tests of storage (`emptied-etcd-forks-the-log`,
 `emptied-etcd-excludes-the-good-logs`) and of restores (`undone-log-disk-wins`), by models.
 

@@ -1,5 +1,7 @@
 # With one empty log disk, archivers crawled through every deleted record
 
+Filed as `storage/empty-log-disk-stops-archiving`.
+
 **Found by.** An independent test of storage under faults, by a model.
 
 **How it showed.** Events had once been deleted. The cluster started with one log disk empty. No piece was

@@ -1,5 +1,7 @@
 # An idle motor's empty log hid a detector's movement
 
+Filed as `inputs/empty-motor-log-hides-movement`.
+
 **Found by.** An independent test of inputs that other software has misread, by a model.
 
 **How it showed.** A detector drove from 2 to 4 m, and the replay had a false peak.

@@ -1,5 +1,7 @@
 # An empty run before the first pulse claimed every ID
 
+Filed as `runs/empty-run-last-pulse-wraps`.
+
 **Found by.** Independent test of runs, calibrations and counting, by a model.
 
 **How it showed.** A run started and stopped before timing's first pulse was listed as pulses 0 to

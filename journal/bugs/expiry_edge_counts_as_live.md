@@ -1,5 +1,7 @@
 # A loss ended too early
 
+Filed as `connectors/expiry_edge_counts_as_live`.
+
 **Found by.** An independent test of the connectors, by a model.
 
 **How it showed.** Two producers shared a partition, one 0.7 s behind. After an expiry the other's bank had 42

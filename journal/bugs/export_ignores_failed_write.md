@@ -1,5 +1,7 @@
 # An export succeeded although a write failed
 
+Filed as `connectors/export_ignores_failed_write`.
+
 **Found by.** An independent test of the connectors, by a model.
 
 **How it showed.** One write failed with ENOSPC, injected by strace. The export exited 0 with a wrong dataset,

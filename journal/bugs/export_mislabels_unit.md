@@ -1,5 +1,7 @@
 # An export gave 300 mK as 300 K
 
+Filed as `connectors/export_mislabels_unit`.
+
 **Found by.** An independent test of the connectors, by a model.
 
 **How it showed.** A sensor's unit went from K to mK by `halvard reload` during a run. Its log had `[0.3,

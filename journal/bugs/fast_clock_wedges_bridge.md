@@ -1,5 +1,7 @@
 # One sensor's fast clock stopped the Kafka bridge for good
 
+Filed as `connectors/fast_clock_wedges_bridge`.
+
 **Found by.** An independent test of the connectors, by a model.
 
 **How it showed.** After one reading an hour ahead, and about 30,000 al00s of other sensors, the bridge exited

@@ -1,5 +1,7 @@
 # A finished run's `late` lacked events that a frame had shown
 
+Filed as `clients/finished-run-lacks-shown-late-events`.
+
 **Found by** Independent test of the API and the clients, by a model.
 
 **How it showed** In about 4 answers of 10 that came straight after the frame, `late` was one too few.

@@ -1,5 +1,7 @@
 # A spooling sensor's first reading was dated back to its crash
 
+Filed as `sources/first_reading_goes_back`.
+
 **Found by.** An independent test of sources, by a model.
 
 **How it showed.** A source that was killed and started 6 s later had its first reading stamped 365 pulses early,

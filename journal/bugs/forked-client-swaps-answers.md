@@ -1,5 +1,7 @@
 # A pool of forked processes got one run's counts for another's
 
+Filed as `clients/forked-client-swaps-answers`.
+
 **Found by** Independent test of the API and the clients, by a model.
 
 **How it showed** With `multiprocessing.Pool(4)`, 63 of 80 calls of `histogram(run=...)` returned another

@@ -1,5 +1,7 @@
 # One etcd disk from an undone history won a cold start
 
+Filed as `restore/forked-etcd-disk-wins`.
+
 **Found by** Independent test of restores and upgrades, by a model.
 
 **How it showed** After a restore, one member got its disk of the undone history back. It had the highest term

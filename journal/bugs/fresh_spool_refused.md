@@ -1,5 +1,7 @@
 # A spool was refused as outdated, though all its batches were new
 
+Filed as `sources/fresh_spool_refused`.
+
 **Found by.** An independent test of sources, by a model.
 
 **How it showed.** After a trial without the empty spool, and a restart during an outage, 6,000 spooled events were

@@ -1,5 +1,7 @@
 # A pulse that a crash cut short passed for whole
 
+Filed as `sources/half_pulse_passes_for_whole`.
+
 **Found by.** An independent test of sources, by a model.
 
 **How it showed.** A readout that was back by the next pulse had 5,100 counts in 6 live pulses of 1,000.

@@ -1,5 +1,7 @@
 # A hold of 600 s ended after 3 s
 
+Filed as `clients/hold-ends-at-a-timing-leap`.
+
 **Found by** Independent test of the API and the clients, by a model.
 
 **How it showed** Timing came back a million pulse IDs higher, and `wait_for_reading(hold=600)` returned.

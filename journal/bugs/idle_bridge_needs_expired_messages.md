@@ -1,5 +1,7 @@
 # A killed bridge wanted messages that it had saved long ago
 
+Filed as `connectors/idle_bridge_needs_expired_messages`.
+
 **Found by.** An independent test of the connectors, by a model.
 
 **How it showed.** After a quiet spell longer than Kafka's retention, a bridge was killed. The next refused to

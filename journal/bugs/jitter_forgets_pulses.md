@@ -1,5 +1,7 @@
 # Jitter made the bridge forget open pulses
 
+Filed as `connectors/jitter_forgets_pulses`.
+
 **Found by.** An independent test of the connectors, by a model.
 
 **How it showed.** Pulse times jittered by a quarter of a period, and a partition was held up for 20 s. 500 of

@@ -1,5 +1,7 @@
 # A state of over 8 KiB stopped following its run
 
+Filed as `clients/large-state-freezes`.
+
 **Found by** Independent test of the API and the clients, by a model.
 
 **How it showed** With a mask of 900 single pixels, a viewer got one state in 10 s, and its run stood at 1.0

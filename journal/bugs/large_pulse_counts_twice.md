@@ -1,5 +1,7 @@
 # Resuming as the manual says counted part of a large pulse twice
 
+Filed as `sources/large_pulse_counts_twice`.
+
 **Found by.** An independent test of sources, by a model.
 
 **How it showed.** Each kill of a source with 8 M events a pulse added 4,194,304 counts.

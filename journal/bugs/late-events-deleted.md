@@ -1,5 +1,7 @@
 # `--outside-runs` deleted the late events of a run that was kept
 
+Filed as `restore/late-events-deleted`.
+
 **Found by.** It was a known limit of the design. An independent test of backups, restores and upgrades, by a
 model, showed it.
 

@@ -1,5 +1,7 @@
 # Masks and calibrations within the stated limits were refused as too large
 
+Filed as `limits/limits-out-of-reach`.
+
 **Found by.** Independent test of the stated limits, by a model.
 
 **How it showed.** A mask of 60,000 pixels and a calibration of 4,194,304 doubles each got 413.

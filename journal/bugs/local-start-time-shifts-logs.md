@@ -1,5 +1,7 @@
 # A local `start_time` undid pauses and lost readings
 
+Filed as `inputs/local-start-time-shifts-logs`.
+
 **Found by.** An independent test of inputs that other software has misread, by a model.
 
 **How it showed.** With pulses since 1970 and logs from a `start_time` five hours off, a paused half counted,

@@ -1,5 +1,7 @@
 # A log's whole seconds were read as nanoseconds
 
+Filed as `inputs/log-in-whole-seconds`.
+
 **Found by.** An independent test of inputs that other software has misread, by a model.
 
 **How it showed.** A `pause` at the integers 0, 2 and 4 paused nothing.

@@ -1,5 +1,7 @@
 # A long ISIS run lost a fifth of its seconds
 
+Filed as `inputs/long-isis-run-loses-seconds`.
+
 **Found by.** An independent test of inputs that other software has misread, by a model.
 
 **How it showed.** With four pulses of five, and times of single precision, a minute of the fourteenth hour

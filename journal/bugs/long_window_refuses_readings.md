@@ -1,5 +1,7 @@
 # With long windows, the library's own stamps were refused as wild
 
+Filed as `sources/long_window_refuses_readings`.
+
 **Found by.** An independent test of sources, by a model.
 
 **How it showed.** With windows of 16 s, 6 of 34 readings were refused.

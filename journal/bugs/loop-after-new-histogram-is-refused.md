@@ -1,5 +1,7 @@
 # A loop over a histogram that was just added raised `RefusedError`
 
+Filed as `clients/loop-after-new-histogram-is-refused`.
+
 **Found by** Independent test of the API and the clients, by a model.
 
 **How it showed** `set_histogram("fine")` and then `windows("fine")` got 404 in most tries.

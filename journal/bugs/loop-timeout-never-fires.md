@@ -1,5 +1,7 @@
 # Timeouts of loops and waits did not fire
 
+Filed as `clients/loop-timeout-never-fires`.
+
 **Found by** Independent test of the API and the clients, by a model. Its scripts are
 `loop-timeout-never-fires` and `timeout-waits-for-patience`.
 

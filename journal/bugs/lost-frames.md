@@ -1,5 +1,7 @@
 # Frames lost while no root ran stopped the instrument for good
 
+Filed as `restore/lost-frames`.
+
 **Found by.** It was a known limit of the design. An independent test of restores, by a model, showed it.
 
 **How it showed.** Both roots were paused in mid-beam and later killed, and two archivers lost their disks

@@ -1,5 +1,7 @@
 # With 1,000 shares a source, a run of 4 s did not finish
 
+Filed as `limits/many-shares`.
+
 **Found by** Independent test of limits and overload, by a model.
 
 **How it showed** A minute after its last pulse the run was unfinished, and the node still spun with no input.

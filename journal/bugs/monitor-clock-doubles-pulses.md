@@ -1,5 +1,7 @@
 # A monitor's clock 0.3 ms off doubled a replay's pulses
 
+Filed as `inputs/monitor-clock-doubles-pulses`.
+
 **Found by.** An independent test of inputs that other software has misread, by a model.
 
 **How it showed.** 120 pulses became 240, and the monitor escaped the vetoes.

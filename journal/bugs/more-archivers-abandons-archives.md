@@ -1,5 +1,7 @@
 # Changes of the file moved archivers without their data
 
+Filed as `hosts/more-archivers-abandons-archives`.
+
 **Found by** Independent test of changes of hosts, by a model. Two scripts show it:
 `more-archivers-abandons-archives` and `table-to-list-moves-archivers`.
 

@@ -1,5 +1,7 @@
 # A moved or removed sensor's reading stayed in force
 
+Filed as `runs/moved-sensor-stale-in-force`.
+
 Also found as `removed-sensor-stays-in-force`.
 
 **Found by.** Independent test of runs, calibrations and counting, by a model.

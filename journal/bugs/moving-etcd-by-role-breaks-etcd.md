@@ -1,5 +1,7 @@
 # Two etcd members of one name evicted each other until the quorum was gone
 
+Filed as `hosts/moving-etcd-by-role-breaks-etcd`.
+
 **Found by** Independent test of changes of hosts, by a model. Two scripts show it:
 `moving-etcd-by-role-breaks-etcd` and `removed-host-returns-breaks-etcd`. A test of the operator's procedures
 met it again in `draining-a-full-host-breaks-etcd`.

@@ -1,5 +1,7 @@
 # One watermark 512 too high lost 8.5 s of events, and kept their charge
 
+Filed as `sources/near_wrong_watermark`.
+
 **Found by.** It was a known weakness. An independent test of sources, by a model, showed it.
 
 **How it showed.** The next 512 batches were refused, and the run had 15,700 counts in 669 µAh.

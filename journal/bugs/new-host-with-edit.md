@@ -1,5 +1,7 @@
 # Adding hosts and moving a bank in one edit never ended
 
+Filed as `hosts/new-host-with-edit`.
+
 **Found by.** Independent test of hosts and their operation, by a model.
 
 **How it showed.** The new hosts took the edited description for the first. The ingests placed on them refused

@@ -1,5 +1,7 @@
 # Adding an instrument restarted another's nodes
 
+Filed as `hosts/new-instrument-moves-other-nodes`.
+
 **Found by** Independent test of changes of hosts, by a model.
 
 **How it showed** An instrument of 8 workers was added during another's run, and one of that one's nodes moved

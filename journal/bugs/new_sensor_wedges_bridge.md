@@ -1,5 +1,7 @@
 # A sensor added with `reload --at` stopped the Kafka bridge for good
 
+Filed as `connectors/new_sensor_wedges_bridge`.
+
 **Found by.** An independent test of the connectors, by a model.
 
 **How it showed.** A bridge was started before the pulse from which its new sensor was in force. It exited at

@@ -1,5 +1,7 @@
 # A new topic was live for a backlog that it never read
 
+Filed as `connectors/new_topic_counts_as_live`.
+
 **Found by.** An independent test of the connectors, by a model.
 
 **How it showed.** A monitor's topic was added across a stop of 4 s. The monitor had 4 counts a µAh for 10.

@@ -1,5 +1,7 @@
 # After one preset of counts, the next was ignored for 0.5 s
 
+Filed as `runs/next-counts-preset-overshoots`.
+
 **Found by.** Independent test of runs, calibrations and counting, by a model.
 
 **How it showed.** In a scan of runs of 500 counts, every run but the first had 2,400 to 3,000.

@@ -1,5 +1,7 @@
 # Without etcd and one of five log nodes, only stale answers could be had
 
+Filed as `hosts/no-answers-without-etcd-and-a-log-node`.
+
 **Found by** The project's own notes, and then shown by an independent test of changes of hosts, by a model.
 
 **How it showed** With etcd's majority paused and one host dead, events were saved, but requests got 503.

@@ -1,5 +1,7 @@
 # A drained node took work again when it moved
 
+Filed as `hosts/node-drain-lost-when-node-moves`.
+
 **Found by** Independent test of changes of hosts, by a model.
 
 **How it showed** A node was drained, and then its host. On its new host it was running.

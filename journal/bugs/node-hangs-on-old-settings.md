@@ -1,5 +1,7 @@
 # A reader of old windows hung on settings that it had forgotten
 
+Filed as `runs/node-hangs-on-old-settings`.
+
 Also found as `backfill-stalls-on-old-settings`.
 
 **Found by.** Independent test of runs, calibrations and counting, by a model.

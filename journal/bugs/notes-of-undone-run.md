@@ -1,5 +1,7 @@
 # A run was listed as recounted and exported, though it never was
 
+Filed as `restore/notes-of-undone-run`.
+
 **Found by.** An independent test of backups, restores and upgrades, by a model.
 
 **How it showed.** After a restore, the undone run 2 was exported and recounted from a backup. The cluster's

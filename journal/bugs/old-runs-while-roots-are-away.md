@@ -1,5 +1,7 @@
 # While no root worked, answers about runs left out answered commands
 
+Filed as `clients/old-runs-while-roots-are-away`.
+
 **Found by** Independent test of the API and the clients, by a model.
 
 **How it showed** With both roots paused, a stopped run was `running`, and `wait_for_run` got 404 for a run

@@ -1,5 +1,7 @@
 # One old cursor hid every later crash of a readout that had none
 
+Filed as `sources/old_cursor_hides_crash`.
+
 **Found by.** An independent test of sources, by a model.
 
 **How it showed.** After a trial that gave one cursor, a crash of 4 s left 38 counts a µAh for 100, and no gap.

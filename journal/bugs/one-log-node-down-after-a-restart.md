@@ -1,5 +1,7 @@
 # After one host had restarted, losing another stopped the instrument
 
+Filed as `history/one-log-node-down-after-a-restart`.
+
 **Found by** Independent test of the clients' record under faults, by a model. A test of the operator's
 procedures found its twin, `give-up-leaves-the-catalogue`.
 

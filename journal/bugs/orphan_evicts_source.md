@@ -1,5 +1,7 @@
 # A dead program's `halvard send` held its spool, or evicted its successor
 
+Filed as `sources/orphan_evicts_source`.
+
 **Found by.** An independent test of sources, by a model. Its scripts were `orphan_evicts_source` and
 `spool_held_after_crash`.
 

@@ -1,5 +1,7 @@
 # An outage that the bridge did not see counted as silence
 
+Filed as `connectors/outage_during_stall_has_no_grace`.
+
 **Found by.** An independent test of the connectors, by a model.
 
 **How it showed.** The log and the brokers were away together for 47 s. A producer that came back 8 s after

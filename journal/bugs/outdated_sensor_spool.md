@@ -1,5 +1,7 @@
 # An outdated spool's old reading came into force
 
+Filed as `sources/outdated_sensor_spool`.
+
 **Found by.** An independent test of sources, by a model.
 
 **How it showed.** 4 K from a spool was saved after a later life's 300 K.

@@ -1,5 +1,7 @@
 # After 4 s of a narrow network, frames never caught up
 
+Filed as `limits/overload-feeds-itself`.
+
 **Found by** Simulation, and then on real processes by an independent test of limits and overload, by a model.
 
 **How it showed** On three hosts, 4 s at half the needed bandwidth were followed by 1.3 times the need. The lag grew

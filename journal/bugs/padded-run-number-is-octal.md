@@ -1,5 +1,7 @@
 # `--run 010` meant run 8
 
+Filed as `clients/padded-run-number-is-octal`.
+
 **Found by** Independent test of the API and the clients, by a model.
 
 **How it showed** `archive delete --run 010 --yes` deleted run 8's raw events. `009` still meant 9, so a loop

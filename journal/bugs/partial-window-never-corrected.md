@@ -1,5 +1,7 @@
 # A window of skipped IDs stayed partial for good
 
+Filed as `history/partial-window-never-corrected`.
+
 Also found as `partial-frame-never-corrected`.
 
 **Found by.** Independent tests of clients' histories and of runs, each by a model.

@@ -1,5 +1,7 @@
 # Gateways gave different answers for one past range
 
+Filed as `clients/past-range-differs-by-gateway`.
+
 **Found by** Two independent tests, by models: of the clients (`past-range-differs-by-gateway`), and of the
 clients' record under faults (`gateways-differ-on-a-past-range`).
 

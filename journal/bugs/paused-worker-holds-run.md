@@ -1,5 +1,7 @@
 # A node whose workers were paused held a run for ever
 
+Filed as `history/paused-worker-holds-run`.
+
 **Found by.** Independent check of clients' histories under faults, by a model.
 
 **How it showed.** With a node's only worker paused, frames were complete, but a backfill was never done and

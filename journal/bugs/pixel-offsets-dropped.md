@@ -1,5 +1,7 @@
 # `draft` put all of a panel's pixels at one point
 
+Filed as `inputs/pixel-offsets-dropped`.
+
 **Found by.** An independent test of inputs that other software has misread, by a model.
 
 **How it showed.** A panel with offsets, one `distance` and one `polar_angle` got steps of 0.

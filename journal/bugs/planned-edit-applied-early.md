@@ -1,5 +1,7 @@
 # A host's restart brought a planned edit forward
 
+Filed as `hosts/planned-edit-applied-early`.
+
 **Found by.** Independent test of hosts and their operation, by a model.
 
 **How it showed.** An edit was planned an hour ahead with `reload --at`. Another host restarted with the same

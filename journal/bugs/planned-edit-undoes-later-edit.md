@@ -1,5 +1,7 @@
 # A planned reload undid a later one, and came early itself
 
+Filed as `hosts/planned-edit-undoes-later-edit`.
+
 Also found as `planned-reload-undoes-later-one`.
 
 **Found by.** Independent tests of hosts and of runs, each by a model.

@@ -1,5 +1,7 @@
 # `if_version` missed a planned mask
 
+Filed as `clients/planned-mask-is-overwritten`.
+
 **Found by.** Independent test of the API and the Python client, by a model.
 
 **How it showed.** One user planned a mask. Another read the state before it came into force, and added a

@@ -1,5 +1,7 @@
 # `if_version` missed a planned rebin
 
+Filed as `runs/planned-rebin-escapes-if-version`.
+
 **Found by.** Independent test of runs, calibrations and counting, by a model.
 
 **How it showed.** Two users read one state, and each planned a rebin for the same pulse with `if_version`.

@@ -1,5 +1,7 @@
 # The alert for a lost quorum counted all log nodes
 
+Filed as `hosts/quorum-alert-stays-silent`.
+
 **Found by** The project's own notes, and then shown by an independent test of changes of hosts, by a model.
 
 **How it showed** Two of four hosts died with etcd's majority, so no stream could move. Nothing was saved, and

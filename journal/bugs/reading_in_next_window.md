@@ -1,5 +1,7 @@
 # A reading in a window's last half period was in the next frame
 
+Filed as `sources/reading_in_next_window`.
+
 **Found by.** It was a known weakness. An independent test of sources, by a model, showed it.
 
 **How it showed.** At 5 Hz, 14 to 16 of 16 such readings were in the next complete frame.

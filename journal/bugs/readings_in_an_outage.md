@@ -1,5 +1,7 @@
 # Readings taken during an outage were put at its first pulse
 
+Filed as `sources/readings_in_an_outage`.
+
 **Found by.** Independent tests of sources and of clients' histories, by models. Their scripts were
 `readings_in_an_outage`, `readings_refused_after_outage` and `readings-stamped-early`.
 

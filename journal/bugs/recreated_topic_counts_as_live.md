@@ -1,5 +1,7 @@
 # Pulses lost with a recreated topic kept their charge
 
+Filed as `connectors/recreated_topic_counts_as_live`.
+
 **Found by.** An independent test of the connectors, by a model.
 
 **How it showed.** After `--skip-lost`, a bank had 47 counts a µAh for 100, and no gap.

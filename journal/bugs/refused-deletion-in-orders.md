@@ -1,5 +1,7 @@
 # A refused deletion was in the history of orders
 
+Filed as `restore/refused-deletion-in-orders`.
+
 **Found by.** An independent test of backups, restores and upgrades, by a model.
 
 **How it showed.** `archive delete` was refused, as both keepers of a stream were away. `orders list` showed

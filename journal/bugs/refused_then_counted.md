@@ -1,5 +1,7 @@
 # Batches told "refused" were sent again from the spool
 
+Filed as `sources/refused_then_counted`.
+
 **Found by.** An independent test of sources, by a model.
 
 **How it showed.** A readout that started before timing had 12,800 events refused. After a restart all of them were in

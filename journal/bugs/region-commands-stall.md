@@ -1,5 +1,7 @@
 # On a bank with listed ids, commands stalled frames for seconds
 
+Filed as `limits/region-commands-stall`.
+
 Also found as `planned-commands-wedge`.
 
 **Found by.** Independent test of the stated limits, by a model.

@@ -1,5 +1,7 @@
 # A region's history was dropped while its viewer was busy
 
+Filed as `clients/region-history-is-dropped`.
+
 **Found by** Independent test of the API and the clients, by a model.
 
 **How it showed** After 8 s without acknowledging a picture, the second view listed 42 of 101 windows.

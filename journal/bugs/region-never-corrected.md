@@ -1,5 +1,7 @@
 # A region's counts were never corrected after a minute's silence
 
+Filed as `history/region-never-corrected`.
+
 **Found by** Independent test of the clients' record under faults, by a model.
 
 **How it showed** After a bank was silent for 70 s, 92 windows of a region stayed partial with 0 counts,

@@ -1,5 +1,7 @@
 # `reload` took an axis out of reach
 
+Filed as `inputs/reload-takes-what-check-refuses`.
+
 **Found by.** Independent test of input files and tables, by a model.
 
 **How it showed.** `moderator_distance` was retyped as 2000. `check` refused the file, and `reload` put it in

@@ -1,5 +1,7 @@
 # A drain left a removed instrument's data behind
 
+Filed as `hosts/removed-instrument-loses-archive`.
+
 **Found by** Independent test of changes of hosts, by a model. Two scripts show it:
 `removed-instrument-loses-archive` and `drain-never-ends-after-removed-instrument`.
 

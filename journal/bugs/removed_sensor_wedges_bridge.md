@@ -1,5 +1,7 @@
 # Removing a sensor stopped the Kafka bridge for good
 
+Filed as `connectors/removed_sensor_wedges_bridge`.
+
 **Found by.** An independent test of the connectors, by a model.
 
 **How it showed.** A sensor in `[names]` was removed by `halvard reload`, and published once more. The bridge

@@ -1,5 +1,7 @@
 # Two versions of a large detector's events both counted
 
+Filed as `inputs/repeated-events-of-a-large-detector`.
+
 **Found by.** An independent test of inputs that other software has misread, by a model.
 
 **How it showed.** `events` and `events_corrected` of a 512 x 512 detector gave 40,000 counts for 20,000.

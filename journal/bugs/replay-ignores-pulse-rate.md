@@ -1,5 +1,7 @@
 # A 30 Hz file on a 60 Hz instrument got half its seconds
 
+Filed as `inputs/replay-ignores-pulse-rate`.
+
 **Found by.** An independent test of inputs that other software has misread, by a model.
 
 **How it showed.** 10 s were replayed as 5.

@@ -1,5 +1,7 @@
 # A replay turned 300 mK into 300 K
 
+Filed as `inputs/replay-ignores-sensor-unit`.
+
 **Found by.** An independent test of inputs that other software has misread, by a model.
 
 **How it showed.** A log in mK went unchanged to a sensor in K.

@@ -1,5 +1,7 @@
 # A monitor linked from another file counted twice
 
+Filed as `connectors/replay_counts_linked_monitor_twice`.
+
 **Found by.** An independent test of the connectors, by a model.
 
 **How it showed.** An NXmonitor and an NXevent_data both linked to the fields of a second file. A replay gave

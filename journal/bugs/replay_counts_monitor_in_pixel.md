@@ -1,5 +1,7 @@
 # A group named `monitor_events` counted as a detector's
 
+Filed as `connectors/replay_counts_monitor_in_pixel`.
+
 **Found by.** An independent test of the connectors, by a model.
 
 **How it showed.** Its 30,000 events were all in pixel 1, and the monitor had none.

@@ -1,5 +1,7 @@
 # A repeated entry of the charge log doubled its pulse's charge
 
+Filed as `connectors/replay_doubles_repeated_charge`.
+
 **Found by.** An independent test of the connectors, by a model.
 
 **How it showed.** 600 pulses of 1 uAh had 643 uAh.

@@ -1,5 +1,7 @@
 # A replay binned an export by one geometry, though its bank had moved
 
+Filed as `connectors/replay_ignores_moved_bank`.
+
 **Found by.** An independent test of the connectors, by a model.
 
 **How it showed.** A bank went from 1 m to 3 m during a run. The replay of its export had a false peak.

@@ -1,5 +1,7 @@
 # `--period` vetoed every pulse that `period_log` did not list
 
+Filed as `connectors/replay_period_log_of_changes`.
+
 **Found by.** An independent test of the connectors, by a model.
 
 **How it showed.** A log with an entry for each change of period gave 3 good pulses for 300.

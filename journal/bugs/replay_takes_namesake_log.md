@@ -1,5 +1,7 @@
 # Of two logs with one name, a sensor got the first in the alphabet
 
+Filed as `connectors/replay_takes_namesake_log`.
+
 **Found by.** An independent test of the connectors, by a model.
 
 **How it showed.** The sensor `temperature` had a chopper's 310 K for the sample's 4.2 K.

@@ -1,5 +1,7 @@
 # The veto of an unlisted pulse vetoed the good one before it
 
+Filed as `connectors/replay_vetoes_wrong_pulse`.
+
 **Found by.** An independent test of the connectors, by a model.
 
 **How it showed.** 540 good pulses became 480.

@@ -1,5 +1,7 @@
 # Saving a table again ended a calibration
 
+Filed as `inputs/resaved-table-ends-calibration`.
+
 **Found by.** Independent test of input files and tables, by a model.
 
 **How it showed.** Two banks shared a table, and Python had calibrated the first. Editing the second's rows,

@@ -1,5 +1,7 @@
 # A bridge that started in an outage did not wait for the producer of runs
 
+Filed as `connectors/restart_in_outage_has_no_grace`.
+
 **Found by.** An independent test of the connectors, by a model.
 
 **How it showed.** A run's start reached Kafka 4 s after the brokers were back. The run had 120 of its 600

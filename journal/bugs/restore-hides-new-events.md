@@ -1,5 +1,7 @@
 # After a restore, old marks of deletion swallowed a new run
 
+Filed as `restore/restore-hides-new-events`.
+
 **Found by.** An independent test of backups, restores and upgrades, by a model.
 
 **How it showed.** Log and etcd were restored under newer archives, in which the events just after the backup

@@ -1,5 +1,7 @@
 # After a restore, both copies of older runs were set aside
 
+Filed as `restore/restore-sets-old-runs-aside`.
+
 **Found by.** An independent test of backups, restores and upgrades, by a model.
 
 **How it showed.** Log and etcd were restored under newer archives, in which the events around the time of the

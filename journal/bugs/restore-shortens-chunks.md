@@ -1,5 +1,7 @@
 # Copying a backup back destroyed a later run, while every check passed
 
+Filed as `restore/restore-shortens-chunks`.
+
 **Found by.** Two independent tests by models, one of restores and one of storage under faults. The second
 named it `restore-truncates-chunk-unnoticed`.
 

@@ -1,5 +1,7 @@
 # Restoring a backup brought deleted events back for good
 
+Filed as `restore/restored-backup-undeletes`.
+
 **Found by.** An independent test of backups, restores and upgrades, by a model.
 
 **How it showed.** A backup from before a deletion was copied to an archiver that had since been emptied. It

@@ -1,5 +1,7 @@
 # An archiver that was away during a deletion stopped all sources
 
+Filed as `storage/returning-archiver-stops-archiving`.
+
 **Found by.** An independent test of storage under faults, by a model.
 
 **How it showed.** One archiver was paused while a long run was recorded and deleted. After it went on, the

@@ -1,5 +1,7 @@
 # A host that came back put its older file in force
 
+Filed as `hosts/returning-host-undoes-calibration`.
+
 **Found by.** Independent test of hosts and their operation, by a model.
 
 **How it showed.** A bank was moved twice, each time by a reload on one host. A host that was down for the

@@ -1,5 +1,7 @@
 # The runbook's upgrade stopped the cluster
 
+Filed as `restore/rolling-upgrade-stalls`.
+
 **Found by** Independent test of restores and upgrades, by a model.
 
 **How it showed** From the first release, `reload --all` exited 0, nothing was saved for 62 s, and two

@@ -1,5 +1,7 @@
 # A run was credited with IDs skipped before it began
 
+Filed as `runs/run-credited-with-time-before-it`.
+
 **Found by.** Independent test of runs, calibrations and counting, by a model.
 
 **How it showed.** Timing skipped 59 IDs, and a run with a preset of 1 s began at the next. It stopped after

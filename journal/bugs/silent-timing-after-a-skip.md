@@ -1,5 +1,7 @@
 # Timing that crashed after a skipped ID went unreported
 
+Filed as `history/silent-timing-after-a-skip`.
+
 **Found by.** Independent check of clients' histories under faults, by a model.
 
 **How it showed.** Timing closed an ID without declaring it, and crashed. There was no frame, and no problem

@@ -1,5 +1,7 @@
 # `--skip-lost` dropped a pulse that Kafka still had
 
+Filed as `connectors/skip_lost_drops_a_pulse`.
+
 **Found by.** An independent test of the connectors, by a model.
 
 **How it showed.** After a kill, only the topic of readings expired. The run then lacked one whole pulse, with

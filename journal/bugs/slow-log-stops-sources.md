@@ -1,5 +1,7 @@
 # Log syncs of 3 s stopped all saving
 
+Filed as `limits/slow-log-stops-sources`.
+
 **Found by** The project's own notes, and then shown by an independent test of the limits, by a model.
 
 **How it showed** With every log node's syncs delayed by 3 s and no process failed, nothing was saved for 75 s.

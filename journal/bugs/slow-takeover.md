@@ -1,5 +1,7 @@
 # With slow syncs under etcd, no takeover finished
 
+Filed as `limits/slow-takeover`.
+
 **Found by** The project's own notes, and then shown by an independent test of the limits, by a model.
 
 **How it showed** With etcd's syncs delayed by 0.4 s, both ingests were restarted, and nothing was saved for 60 s.

@@ -1,5 +1,7 @@
 # A spare put two of three copies in one rack
 
+Filed as `hosts/spare-in-the-same-rack`.
+
 **Found by** Independent test of changes of hosts, by a model.
 
 **How it showed** With one of six hosts down, five of seven streams had two copies in one rack. When that rack

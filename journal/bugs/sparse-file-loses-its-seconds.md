@@ -1,5 +1,7 @@
 # A sparse file's minute became 0.67 s
 
+Filed as `inputs/sparse-file-loses-its-seconds`.
+
 **Found by.** An independent test of inputs that other software has misread, by a model.
 
 **How it showed.** A file that listed one pulse in a hundred had 40 pulses for 3,600.

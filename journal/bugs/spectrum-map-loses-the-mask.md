@@ -1,5 +1,7 @@
 # `--spectrum-map` dropped the file's mask
 
+Filed as `inputs/spectrum-map-loses-the-mask`.
+
 **Found by.** An independent test of inputs that other software has misread, by a model.
 
 **How it showed.** A masked pixel had 1,000 counts.

@@ -1,5 +1,7 @@
 # A spectrum map that repeated a detector piled counts into it
 
+Filed as `inputs/spectrum-map-repeats-a-detector`.
+
 **Found by.** An independent test of inputs that other software has misread, by a model.
 
 **How it showed.** Ids rounded to six digits put 34 pixels' counts into 4.

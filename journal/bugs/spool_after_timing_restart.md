@@ -1,5 +1,7 @@
 # A spool's events from before a restart of timing were counted in the new era
 
+Filed as `sources/spool_after_timing_restart`.
+
 **Found by.** It was a known weakness. An independent test of sources, by a model, showed it.
 
 **How it showed.** A run of 1,790 events held 60,600.

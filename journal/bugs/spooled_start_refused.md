@@ -1,5 +1,7 @@
 # A readout with a spool stopped at its start if its events lagged timing
 
+Filed as `sources/spooled_start_refused`.
+
 **Found by.** An independent test of sources, by a model.
 
 **How it showed.** Its first events were refused as closed, and the next call raised.

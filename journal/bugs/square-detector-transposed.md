@@ -1,5 +1,7 @@
 # `draft` transposed a square detector
 
+Filed as `inputs/square-detector-transposed`.
+
 **Found by.** An independent test of inputs that other software has misread, by a model.
 
 **How it showed.** A peak at d = 1.994 was at 2.975.

@@ -1,5 +1,7 @@
 # Just after joining, readings were stamped up to a window early
 
+Filed as `sources/stamp_after_joining`.
+
 **Found by.** An independent test of sources, by a model.
 
 **How it showed.** With windows of 1 s, five readings were 32 to 35 pulses early.

@@ -1,5 +1,7 @@
 # An empty log node said at first that it lacked nothing
 
+Filed as `storage/status-clean-with-empty-log-disk`.
+
 **Found by** Independent test of storage under faults, by a model.
 
 **How it showed** A script replaced three log disks in turn, each after a clean status. That came 0.2 s after

@@ -1,5 +1,7 @@
 # One machine acknowledged events by itself
 
+Filed as `hosts/successor-log-node-commits-on-one-host`.
+
 **Found by** Independent test of changes of hosts, by a model.
 
 **How it showed** Four hosts became three by the runbook. With two of them then shut down, the third went on

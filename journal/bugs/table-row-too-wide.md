@@ -1,5 +1,7 @@
 # A row that was too wide passed if its last cell was empty
 
+Filed as `inputs/table-row-too-wide`.
+
 **Found by** Independent test of input files and tables, by a model.
 
 **How it showed** `1,5,000.75,` under `id,difc,comment` gave a DIFC of 5.

@@ -1,5 +1,7 @@
 # A table that said `mm` in a column or comment was read as metres
 
+Filed as `inputs/table-text-passed-over`.
+
 **Found by** Independent test of input files and tables, by a model.
 
 **How it showed** A `unit` column of `mm`, a commented row of units, an offset of `1,5%` and a mask of `WAHR`

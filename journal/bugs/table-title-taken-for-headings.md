@@ -1,5 +1,7 @@
 # A title with the word "pixel" was taken for the headings
 
+Filed as `inputs/table-title-taken-for-headings`.
+
 **Found by** Independent test of input files and tables, by a model.
 
 **How it showed** `DIFC for each pixel` above a good table got it refused, for a false cause.

@@ -1,5 +1,7 @@
 # Units with letters outside ASCII were taken for metres
 
+Filed as `inputs/table-unit-not-ascii`.
+
 **Found by** Independent test of input files and tables, by a model.
 
 **How it showed** `x (µm)`, `x (мм)` and `x (毫米)` were read as metres. `ΔDIFC` was taken for DIFC.

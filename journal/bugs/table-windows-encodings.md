@@ -1,5 +1,7 @@
 # Tables in Windows' encodings were refused for false causes
 
+Filed as `inputs/table-windows-encodings`.
+
 **Found by** Independent test of input files and tables, by a model.
 
 **How it showed** UTF-16, and UTF-8 with a byte order mark before `#` or a comma, gave errors about the width

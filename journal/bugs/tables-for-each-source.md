@@ -1,5 +1,7 @@
 # Workers made the same tables for each source and each version of the settings
 
+Filed as `limits/tables-for-each-source`.
+
 Also found as `fine-backfills`.
 
 **Found by.** Independent test of the stated limits, by a model.

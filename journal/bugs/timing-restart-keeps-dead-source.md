@@ -1,5 +1,7 @@
 # Restarting timing did not sign off a source that was away
 
+Filed as `runs/timing-restart-keeps-dead-source`.
+
 Also found as `timing-restart-leaves-a-crashed-source`.
 
 **Found by.** Independent tests of runs and of clients' histories, each by a model.

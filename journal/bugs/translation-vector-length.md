@@ -1,5 +1,7 @@
 # `draft` silently normalised a translation's vector
 
+Filed as `inputs/translation-vector-length`.
+
 **Found by.** An independent test of inputs that other software has misread, by a model.
 
 **How it showed.** 1 m along [1.5, 0, 2] became 1 m, where scippnexus has 2.5 m.

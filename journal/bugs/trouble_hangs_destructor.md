@@ -1,5 +1,7 @@
 # `trouble()` in a callback hung the source's destructor
 
+Filed as `sources/trouble_hangs_destructor`.
+
 **Found by.** An independent test of sources, by a model.
 
 **How it showed.** The destructor never returned if a batch was unanswered.

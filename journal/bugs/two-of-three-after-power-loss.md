@@ -1,5 +1,7 @@
 # After a power loss, two hosts of three do not resume (open)
 
+Filed as `hosts/two-of-three-after-power-loss`.
+
 **Found by** The project's own notes, and then shown by an independent test of changes of hosts, by a model.
 
 **How it showed** Every process of three hosts was killed in a run, and two hosts came back. Nothing was saved

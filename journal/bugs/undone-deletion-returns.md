@@ -1,5 +1,7 @@
 # A deletion that a restore undid hit the next run of that number
 
+Filed as `restore/undone-deletion-returns`.
+
 **Found by.** An independent test of backups, restores and upgrades, by a model.
 
 **How it showed.** Run 2 was deleted, and log and etcd were restored to before it. The new run 2 could not be

@@ -1,5 +1,7 @@
 # A sensor added with no unit was unknown to the bridge
 
+Filed as `connectors/unitless_sensor_dropped`.
+
 **Found by.** An independent test of the connectors, by a model.
 
 **How it showed.** A sensor with only a `name` was added by `halvard reload`. A bridge that started afterwards

@@ -1,5 +1,7 @@
 # Pieces sent while ingest was away filled the log for good
 
+Filed as `storage/unlisted-pieces-fill-the-log-for-good`.
+
 **Found by.** An independent test of storage under faults, by a model.
 
 **How it showed.** Both ingests were away for 35 s, with a small log. Afterwards 46 of 630 pulses were saved,

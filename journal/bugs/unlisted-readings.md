@@ -1,5 +1,7 @@
 # A complete frame listed 1 of its window's 4,200 readings
 
+Filed as `limits/unlisted-readings`.
+
 **Found by.** It was a known weakness. An independent test of limits, by a model, showed it far below the limit.
 
 **How it showed.** An instrument described 64 sources of sensors, and one of them sent 4,200 readings in a window.

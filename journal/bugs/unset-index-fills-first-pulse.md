@@ -1,5 +1,7 @@
 # An unset `event_index` put all events in the first pulse
 
+Filed as `inputs/unset-index-fills-first-pulse`.
+
 **Found by.** An independent test of inputs that other software has misread, by a model.
 
 **How it showed.** All 160 events were in one pulse, and escaped a pause.

@@ -1,5 +1,7 @@
 # After a restore, a returning viewer's total fell without `rewound`
 
+Filed as `restore/viewer-not-rewound`.
+
 **Found by.** It was a known limit of the design. An independent test of restores, by a model, showed it.
 
 **How it showed.** A viewer had frame 33, with 4,102,950 events in its run. The cluster was restored, and went

@@ -1,5 +1,7 @@
 # `wait_for_counts` was not tied to a run
 
+Filed as `clients/wait-for-counts-returns-on-old-run`.
+
 **Found by** Two independent tests, by models: of the clients (`wait-for-counts-returns-on-old-run` and
 `wait-for-counts-misses-reached-count`), and of the clients' record under faults
 (`wait-for-counts-takes-the-last-run`).

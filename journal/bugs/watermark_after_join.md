@@ -1,5 +1,7 @@
 # A source was credited with time that it was dead, if it began with an empty pulse
 
+Filed as `sources/watermark_after_join`.
+
 **Found by.** It was a known weakness. An independent test of sources, by a model, showed it. Its scripts were
 `watermark_after_join` and `crash_after_sign_off`. The project's storm of lives then found a third way.
 

@@ -1,5 +1,7 @@
 # `windows()` died of 429 while it caught up
 
+Filed as `clients/windows-loop-dies-of-429`.
+
 **Found by** Independent test of the API and the clients, by a model.
 
 **How it showed** A quick loop over five minutes of past windows raised `RefusedError` after about a thousand.

@@ -1,5 +1,11 @@
 # A skipped ID's window came after later ones, and had no picture
 
+Filed as `runs/windows-out-of-order`.
+
+Filed as `history/windows-out-of-order`.
+
+Filed as `clients/windows-out-of-order`.
+
 Also found as `skipped-window-has-no-picture`.
 
 **Found by.** Three independent tests, of the Python client, of clients' histories and of runs, each by a

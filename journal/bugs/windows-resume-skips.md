@@ -1,5 +1,7 @@
 # Resuming `windows()` after a fault skipped windows
 
+Filed as `history/windows-resume-skips`.
+
 **Found by** Independent test of the clients' record under faults, by a model.
 
 **How it showed** `windows(after=window.seq)` left out 16 windows, with no warning.

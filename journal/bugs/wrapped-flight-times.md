@@ -1,5 +1,7 @@
 # Flights longer than a period gave a false peak, with no warning
 
+Filed as `inputs/wrapped-flight-times`.
+
 **Found by.** An independent test of inputs that other software has misread, by a model.
 
 **How it showed.** At 14 Hz and 78 m, with `longest_flight_time_ms = 111`, a readout counted from the latest

@@ -1,5 +1,7 @@
 # `archive write-off` failed once an earlier run's record was lost
 
+Filed as `restore/write-off-needs-lost-record`.
+
 **Found by.** An independent test of backups, restores and upgrades, by a model.
 
 **How it showed.** Two archivers lost their disks, and with them the catalogue. `archive check`, `write-off`
