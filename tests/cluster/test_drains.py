@@ -6,6 +6,7 @@ import signal
 
 from harness import wait_for
 from harness.hosts import SMALL
+from harness.open_bugs import expect, open_bug
 from harness.program import halvard
 
 
@@ -100,16 +101,28 @@ def test_a_drain_ends_with_advice_if_a_log_disk_is_lost(loopback_hosts):
     assert f"log-1 on {node['host']} is excluded" in drain.errors()
 
 
-def test_a_drain_ends_with_advice_if_the_host_cannot_save_its_places(loopback_hosts):
-    hosts, cluster = loopback_hosts, loopback_hosts.cluster
+def drain_a_host_that_cannot_save_its_places(hosts):
+    """A directory in the file's place stands for a full file system."""
     hosts.describe_as_one_list([1, 2, 3, 9])
     hosts.start_all(1, 2, 3)
     hosts.says("Nothing is wrong")
     (hosts.data(2) / "client.toml").unlink()
     (hosts.data(2) / "client.toml").mkdir()
-    drain = cluster.spawn("drain", "--host", f"{hosts.stem}2")
+    return hosts.cluster.spawn("drain", "--host", f"{hosts.stem}2")
+
+
+def test_a_drain_ends_with_advice_if_the_host_cannot_save_its_places(loopback_hosts):
+    drain = drain_a_host_that_cannot_save_its_places(loopback_hosts)
     assert drain.wait(check=False) == 1
     assert "has not taken the new places" in drain.errors()
+
+
+@open_bug("full-host-is-not-drained")
+def test_a_host_that_cannot_save_its_places_is_drained(loopback_hosts):
+    drain = drain_a_host_that_cannot_save_its_places(loopback_hosts)
+    done = drain.wait(check=False) == 0
+    assert done or "has not taken the new places" in drain.errors()
+    expect(done, drain.errors())
 
 
 def test_an_order_goes_past_a_host_that_cannot_use_its_directory(loopback_hosts):

@@ -2,10 +2,12 @@
 
 import shutil
 import signal
+import time
 
 import psutil
 import pytest
 from harness import wait_for
+from harness.open_bugs import expect, open_bug
 
 
 def etcd_hosts(hosts):
@@ -85,6 +87,28 @@ def test_a_replaced_host_that_starts_before_the_others_ends_its_processes(loopba
     hosts.start(1)
     wait_for(lambda: runs_nothing(stray), "the old host's processes to end")
     assert "other hosts have replaced" in stray.errors()
+
+
+@open_bug("replaced-host-wakes", race=True)
+def test_a_replaced_host_that_wakes_ends_its_processes_or_is_named(loopback_hosts):
+    hosts, cluster = loopback_hosts, loopback_hosts.cluster
+    hosts.describe([1, 2, 3])
+    old = hosts.ups[3] = hosts.start(3, shutil.copy(cluster.config, cluster.directory / "old.toml"))
+    hosts.start_all(1, 2)
+    hosts.says("Nothing is wrong")
+    # It heeds only its first answer from each of the others, and asks one every 2 s.
+    time.sleep(6)
+    children = psutil.Process(old.pid).children(recursive=True)
+    with cluster.paused(*({"pid": one.pid} for one in (old, *children))):
+        hosts.describe([1, 2, 4])
+        hosts.ups[4] = hosts.start(4)
+        wait_for(lambda: hosts.ups[4].lines, "the new host")
+        cluster.run("reload", "--all", "--cluster", cluster.config)
+        hosts.says("Nothing is wrong")
+    time.sleep(8)
+    shown = cluster.run("status", check=False).stdout
+    assert hosts.places()["log-2"][0] == 4
+    expect(runs_nothing(old) or f"{hosts.stem}3" in shown, f"doubles run, and status is:\n{shown}")
 
 
 def test_a_repaired_host_is_put_back_with_the_directory_that_it_had(loopback_hosts):

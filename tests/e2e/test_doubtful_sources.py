@@ -4,6 +4,7 @@ import contextlib
 import time
 
 import halvard
+import pytest
 from harness.open_bugs import expect, open_bug
 from harness.program import PATIENCE, wait_for
 from harness.stepped import FACILITY, Stepped
@@ -18,6 +19,24 @@ def test_a_wrong_watermark_before_a_silence_shuts_no_events_out(stepped):
     bank.send_events(stepped.pulse, [1], [500_000], last=True)
     bank.flush(PATIENCE)
     assert [one.fate for one in outcomes] == ["refused", "saved"]
+
+
+@open_bug("wrong-watermark-is-believed")
+@pytest.mark.parametrize("leap", [6, 60])
+def test_a_wrong_watermark_that_is_short_or_outwaited_shuts_no_events_out(stepped, leap):
+    stepped.bank.close()
+    outcomes = []
+    bank = stepped.source("a", on_outcome=outcomes.append)
+    first = stepped.pulse
+    bank.close_through(first + leap - 1)
+    if leap > 8:
+        stepped.play(leap, bank=False)
+        bank.flush(PATIENCE)
+    bank.send_events(first, [1], [500_000], last=True)
+    bank.flush(PATIENCE)
+    _, events = outcomes
+    assert events.fate == "saved" or "closed" in events.reason
+    expect(events.fate == "saved", events.reason)
 
 
 def test_a_spool_that_has_never_joined_stays_out_of_the_next_era(stepped, tmp_path):

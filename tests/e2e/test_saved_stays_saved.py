@@ -1,13 +1,16 @@
 """Disks are lost, fill up or come from another history, with real processes."""
 
+import contextlib
 import json
 import shutil
 import signal
 import time
+import urllib.error
 
 import halvard
 import pytest
 from harness import wait_for
+from harness.open_bugs import expect, open_bug
 
 
 def quick(start_cluster, **limits):
@@ -412,11 +415,12 @@ def test_the_instrument_carries_on_once_its_lost_settings_are_written_off(start_
     cluster.check_run(2, cluster.generate(0.5))
 
 
-@pytest.mark.parametrize("copy", [True, False])
-def test_a_new_ingest_takes_commands_while_the_archive_is_stalled(start_cluster, copy):
-    cluster = quick(start_cluster, log_limit_gb=0.03)
-    veto = {"command": "set_veto_mask", "veto_mask": 1, "id": 7}
-    first = cluster.api("commands", veto)
+VETO = {"command": "set_veto_mask", "veto_mask": 1, "id": 7}
+
+
+@contextlib.contextmanager
+def new_ingests_and_a_stalled_archive(cluster, copy):
+    """The log has trimmed the answers so far. Without `copy`, its nodes have lost theirs too."""
     kept = cluster.api("ticket")["ticket"]
     cluster.generate(8, run=False, rate="2M")
     wait_for(lambda: timing_trimmed(cluster) > kept, "the log to trim the answer")
@@ -431,8 +435,31 @@ def test_a_new_ingest_takes_commands_while_the_archive_is_stalled(start_cluster,
         for ingest in ingests:
             cluster.signal(ingest, signal.SIGKILL)
             cluster.wait_for_death(ingest)
+        yield
+
+
+@pytest.mark.parametrize("copy", [True, False])
+def test_a_new_ingest_takes_commands_while_the_archive_is_stalled(start_cluster, copy):
+    cluster = quick(start_cluster, log_limit_gb=0.03)
+    first = cluster.api("commands", VETO)
+    with new_ingests_and_a_stalled_archive(cluster, copy):
         cluster.run("source", "close", "small", "bank1")
         if copy:
-            assert cluster.api("commands", veto) == first
+            assert cluster.api("commands", VETO) == first
     orders = halvard.connect("small", cluster.client_file).orders()
     assert [order["command"] for order in orders] == ["close_source", "set_veto_mask"]
+
+
+@open_bug("id-without-ticket-waits-for-the-archive", race=True)
+def test_a_command_without_a_ticket_needs_neither_old_answers_nor_an_archive(start_cluster):
+    cluster = quick(start_cluster, log_limit_gb=0.03)
+    cluster.api("commands", VETO)
+    with new_ingests_and_a_stalled_archive(cluster, copy=False):
+        cluster.run("mask", "veto", "small", "0x2")
+        try:
+            cluster.fetch("commands", VETO | {"id": 8}, retry_503=False)
+            status = 200
+        except urllib.error.HTTPError as error:
+            status = error.code
+    assert status in (200, 503)
+    expect(status == 200, "an answer other than 503")

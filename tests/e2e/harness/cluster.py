@@ -189,7 +189,7 @@ class Cluster:
         """The `[client]` table of `client.toml`."""
         return tomllib.loads(self.client_file.read_text())["client"]
 
-    def fetch(self, path, body=None, name=None, **query):
+    def fetch(self, path, body=None, name=None, retry_503=True, **query):
         """Asks any gateway. A path without a leading slash is relative to the instrument."""
         if not path.startswith("/"):
             path = f"/api/instruments/{name or self.name}/{path}".rstrip("/")
@@ -212,7 +212,7 @@ class Cluster:
                 with opener.open(request, timeout=PATIENCE / 6) as answer:
                     return [answer.read()]
             except urllib.error.HTTPError as error:
-                if error.code != 503:
+                if error.code != 503 or not retry_503:
                     error.add_note(error.read().decode())
                     raise
             except OSError:

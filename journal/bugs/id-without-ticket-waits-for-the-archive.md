@@ -1,0 +1,12 @@
+# A command with an id and no ticket can need an archive (open)
+
+**Found by.** It is what the fix of [a wider wait](commands-wait-for-the-archive.md) left.
+
+**How it shows.** The log has trimmed the answers to such commands, and its nodes' copy of them is missing. Ingest restarts while no archive
+answers. Such a command then gets 503, though its id is new. One with a ticket, as all of Halvard's clients send, is carried out.
+
+**Cause.** Without the old answers, the new ingest cannot tell the command from a repeat.
+
+**Tried.** Nothing beyond the copy. Acting on it regardless could carry a command out twice.
+
+**Test.** `test_a_command_without_a_ticket_needs_neither_old_answers_nor_an_archive`, which is expected to fail. It passes with the copy.

@@ -1,0 +1,60 @@
+"""Readings that the source library cannot stamp at once."""
+
+import signal
+import time
+
+import pytest
+from harness.open_bugs import expect, open_bug
+from harness.program import PATIENCE, wait_for
+
+
+def readings_in(cluster):
+    return [reading for frame in cluster.frames() for reading in frame["readings"]]
+
+
+def play_in_real_time(stepped, pulses):
+    began = time.monotonic()
+    for played in range(1, pulses + 1):
+        time.sleep(max(0, began + played / 60 - time.monotonic()))
+        stepped.play(1)
+
+
+@open_bug("waiting-readings-are-lost", race=True)
+@pytest.mark.parametrize("end", ["killed", "closed"])
+def test_a_reading_that_waits_for_silent_timing_outlasts_its_source(stepped, end):
+    cluster = stepped.cluster
+    outcomes = []
+    sample = stepped.source("sample", on_outcome=outcomes.append)
+    play_in_real_time(stepped, 30)
+    time.sleep(1)
+    sample.send_reading("temperature", 4)
+    time.sleep(1)
+    if end == "killed":
+        sample._process.kill()
+    else:
+        cluster.run("source", "close", "x", "sample")
+    (outcome,) = wait_for(lambda: outcomes, "the reading's outcome")
+    with stepped.source("sample"):
+        play_in_real_time(stepped, 30)
+    stepped.shown()
+    saved = [one["value"] for one in readings_in(cluster)]
+    assert saved or outcome.fate != "saved"
+    expect(saved == [4], f"the reading in a frame, but it is {outcome}")
+
+
+@open_bug("paused-send-stamps-late", race=True)
+def test_a_reading_that_is_given_to_a_paused_send_keeps_its_pulse(stepped):
+    with stepped.source("sample", timeout=PATIENCE) as sample:
+        play_in_real_time(stepped, 60)
+        sample._process.send_signal(signal.SIGSTOP)
+        try:
+            given_in = stepped.pulse
+            sample.send_reading("temperature", 4)
+            play_in_real_time(stepped, 120)
+        finally:
+            sample._process.send_signal(signal.SIGCONT)
+        play_in_real_time(stepped, 60)
+    stepped.play(12)
+    (reading,) = wait_for(lambda: readings_in(stepped.cluster), "the reading")
+    late = reading["pulse"] - given_in
+    expect(late < 30, f"a stamp within 0.5 s, but it is {late} pulses late")
