@@ -21,7 +21,7 @@ def test_a_wrong_watermark_before_a_silence_shuts_no_events_out(stepped):
     assert [one.fate for one in outcomes] == ["refused", "saved"]
 
 
-@open_bug("wrong-watermark-is-believed")
+@open_bug("wrong-watermark-is-believed", race=True)
 @pytest.mark.parametrize("leap", [6, 60])
 def test_a_wrong_watermark_that_is_short_or_outwaited_shuts_no_events_out(stepped, leap):
     stepped.bank.close()
