@@ -1,6 +1,7 @@
 """What a drain must not leave behind."""
 
 import json
+import re
 import shutil
 import signal
 
@@ -123,6 +124,31 @@ def test_a_host_that_cannot_save_its_places_is_drained(loopback_hosts):
     done = drain.wait(check=False) == 0
     assert done or "has not taken the new places" in drain.errors()
     expect(done, drain.errors())
+
+
+@open_bug("drain-restarts-gateways-together", race=True)
+def test_a_drain_restarts_the_gateways_that_stay_one_at_a_time(loopback_hosts):
+    hosts, cluster = loopback_hosts, loopback_hosts.cluster
+    hosts.describe_as_one_list([1, 2, 3, 9])
+    text = cluster.config.read_text()
+    cluster.config.write_text(text.replace("hosts =", "gateways = 3\nhosts ="))
+    hosts.start_all(1, 2, 3)
+    hosts.says("Nothing is wrong")
+    leaving, *staying = sorted(cluster.status("gateway"), key=lambda one: one["host"])
+    cluster.run("drain", "--host", leaving["host"])
+
+    def time_down(name):
+        """From when its host ends it until it has started again, or None if it has not yet."""
+        ups = "".join(up.errors() for up in (cluster.up, *hosts.ups.values()))
+        ended = re.search(rf'time=(\S+) .*"replacing {name},', ups)
+        (log,) = cluster.directory.glob(f"*/logs/{name}.log")
+        starts = re.findall(r'time=(\S+) .*"started"', log.read_text())
+        return (ended[1], starts[-1]) if ended and starts[-1] > ended[1] else None
+
+    first, second = sorted(
+        wait_for(lambda one=one: time_down(one["name"]), "a gateway's restart") for one in staying
+    )
+    expect(first[1] <= second[0], f"both were down: {first} and {second}")
 
 
 def test_an_order_goes_past_a_host_that_cannot_use_its_directory(loopback_hosts):

@@ -2,6 +2,7 @@
 // to.
 
 #include <gmock/gmock.h>
+#include <gtest/gtest-spi.h>
 
 #include <numeric>
 
@@ -534,21 +535,32 @@ TEST_F(LiveStateTest, AViewerResumesAcrossLeapsAndIsToldOfANumberThatTheyLeftOut
   }
 }
 
-TEST(FrameNumbers, FindEveryNumberBesideLostCommits) {
-  const auto number_of = [](uint64_t seq) { return seq + seq / 10 * 1'000'000; };
-  const log::Ranges lost{{Offset{15}, Offset{33}}};
-  for (uint64_t seq = 0; seq <= 55; ++seq) {
-    FrameNumbers numbers;
-    numbers.note({55, number_of(55)});
-    FrameNumbers::Finding found;
-    while (std::holds_alternative<Offset>(found = numbers.find(number_of(seq), lost))) {
-      const uint64_t read = std::get<Offset>(found).value + 1;
-      ASSERT_TRUE(read <= 15 || read > 33);
-      numbers.note({read, number_of(read)});
-    }
-    // From the last frame before the loss, a viewer runs into it.
-    EXPECT_EQ(std::get<Numbered>(found).seq, seq > 15 && seq < 30 ? 15 : seq);
+/// Where a viewer that saw `seq` goes on, among 55 commits whose numbers leap at every tenth.
+uint64_t place_found(uint64_t seq, uint64_t lost_after, uint64_t last_lost) {
+  const auto number_of = [](uint64_t place) { return place + place / 10 * 1'000'000; };
+  const log::Ranges lost{{Offset{lost_after}, Offset{last_lost}}};
+  FrameNumbers numbers;
+  numbers.note({55, number_of(55)});
+  FrameNumbers::Finding found;
+  while (std::holds_alternative<Offset>(found = numbers.find(number_of(seq), lost))) {
+    const uint64_t read = std::get<Offset>(found).value + 1;
+    if (read > lost_after && read <= last_lost) throw std::logic_error("it read a lost commit");
+    numbers.note({read, number_of(read)});
   }
+  return std::get<Numbered>(found).seq;
+}
+
+TEST(FrameNumbers, FindEveryNumberBesideLostCommits) {
+  for (uint64_t seq = 0; seq <= 55; ++seq) {
+    // From the last frame before the loss, a viewer runs into it.
+    EXPECT_EQ(place_found(seq, 15, 33), seq > 15 && seq < 30 ? 15 : seq);
+  }
+}
+
+TEST(FrameNumbers, OpenBugFindTheLastLostCommitThoughALeapFollowsIt) {
+  ASSERT_EQ(place_found(28, 25, 28), 28);
+  const uint64_t place = place_found(29, 25, 29);
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(place, 29), "Which is: 25");
 }
 
 TEST_F(LiveStateTest, ASharedViewIsPaintedOnceAndANewViewerGetsItAtOnce) {

@@ -1,10 +1,12 @@
 // Every copy of something is lost, and the instrument carries on.
 
 #include <gmock/gmock.h>
+#include <gtest/gtest-spi.h>
 #include <spdlog/spdlog.h>
 
 #include "pipeline/root/write_off.hpp"
 #include "serve/recount/lost_timing.hpp"
+#include "storage/blobs/messages.hpp"
 #include "storage/log/messages.hpp"
 #include "system/cluster.hpp"
 
@@ -49,6 +51,19 @@ class EveryCopyLost : public testing::TestWithParam<std::vector<std::string>> {
     world.heal();
     return cluster.await_frame_state(
         [&](const FrameState& frame_state) { return frame_state.next >= end; }, 5s);
+  }
+
+  /// No log node accepts a checkpoint that an archiver has made.
+  void spoil_the_archivers_checkpoints() {
+    for (const Address& archiver : cluster.processes().at("archiver")) {
+      world.tamper(archiver, [this](Message& message) {
+        if (message.type != blobs::Put::kType) return;
+        blobs::Put put = decode<blobs::Put>(message.body).value();
+        ++put.sum;
+        message.body = encode(put);
+        ++spoilt_checkpoints;
+      });
+    }
   }
 
   /// Once the log has given up what is older than a few seconds.
@@ -115,6 +130,7 @@ class EveryCopyLost : public testing::TestWithParam<std::vector<std::string>> {
                   [](Instrument& instrument) { instrument.barrier_pulses = 30; }};
   sim::World& world = cluster.world();
   Env& operator_env = world.add_client("ada");
+  size_t spoilt_checkpoints = 0;
 };
 
 TEST_P(EveryCopyLost, OfUncountedTimingIsWrittenOffWithTheRunsInIt) {
@@ -195,6 +211,13 @@ TEST_F(EveryCopyLost, OfFramesLeavesTheLogThoseThatARootNeedsToStart) {
 
 TEST_F(EveryCopyLost, OfFramesThatAFullLogGaveUpIsMadeUpForByACheckpoint) {
   EXPECT_TRUE(frames_outlast_roots_and_archives(store::Space::kReserve));
+}
+
+TEST_F(EveryCopyLost, OpenBugFramesOutlastAFullLogWithNoCheckpoint) {
+  spoil_the_archivers_checkpoints();
+  const bool a_root_leads = frames_outlast_roots_and_archives(store::Space::kReserve);
+  ASSERT_GT(spoilt_checkpoints, 0);
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(a_root_leads), "a_root_leads");
 }
 
 }  // namespace
