@@ -7,6 +7,7 @@ import pytest
 from halvard._errors import RefusedError, UnavailableError
 from halvard._gateways import Gateways
 from halvard._polls import Polls
+from halvard._stream import Deadline, Stream
 from halvard._viewer import Viewer
 
 
@@ -41,6 +42,18 @@ class StoppedLog(HeldGateways):
         if "/histograms/" in path:
             raise RefusedError(f"asked for frame {query['after']}", 400)
         return json.dumps({"banks": [], "gateways": []}).encode()
+
+
+class Scripted(HeldGateways):
+    """One gateway that gives these answers in turn."""
+
+    def __init__(self, *answers):
+        super().__init__(0)
+        self.answers = iter(answers)
+
+    def ask(self, index, path, query, limit, body=None):
+        self.asked.append((query["after"], query.get("mark")))
+        return json.dumps(next(self.answers)).encode()
 
 
 def follow(polls, after, until):
@@ -78,6 +91,20 @@ def test_another_gateway_is_asked_if_the_two_fail_or_have_no_news(trouble):
 def test_a_poll_that_no_gateway_serves_says_why(error):
     with pytest.raises(type(error), match="the cause"):
         Polls(HeldGateways(error, error, error, patience=0), "").next(0, 0)
+
+
+def test_a_poll_carries_the_last_frames_mark_until_a_restore_undoes_that_frame(monkeypatch):
+    monkeypatch.setattr("halvard._stream.Frame.from_json", dict)
+    gateways = Scripted(
+        {"seq": 2, "frames": [{"seq": 1, "mark": "one"}, {"seq": 2, "mark": "two"}]},
+        {"seq": 2, "frames": []},
+        {"seq": 1, "frames": [], "rewound": True},
+        {"seq": 1, "frames": []},
+    )
+    stream = Stream(Polls(gateways, ""), 0, Deadline(None), TimeoutError, lambda *_: None)
+    for _ in range(4):
+        stream.poll()
+    assert gateways.asked == [(0, None), (2, "two"), (2, "two"), (1, None)]
 
 
 def test_a_stale_histogram_does_not_wait_for_the_bins_of_a_summary(monkeypatch):

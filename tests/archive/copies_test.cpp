@@ -131,14 +131,17 @@ TEST_F(CopiesTest, AKeeperWhoseDiskHangsTurnsReadersAwayAndOneThatIsAlwaysSlowSe
 }
 
 TEST_F(CopiesTest, ReplaysDoNotWaitForAKeeperWhoseDiskHangs) {
-  for (const size_t keeper : {0, 1}) {
+  const auto time_replays = [](std::optional<size_t> stalled) {
     Site site;
-    ASSERT_TRUE(site.archive_runs({10}) && site.calm());
-    site.stall_disk(keeper);
+    EXPECT_TRUE(site.archive_runs({10}) && site.calm());
+    if (stalled) site.stall_disk(*stalled);
     const Instant start = site.world.now();
-    for (int reader = 0; reader < 11; ++reader) ASSERT_TRUE(site.replay(Offset{}));
-    EXPECT_LT(site.world.now() - start, 3s);
-  }
+    for (int reader = 0; reader < 11; ++reader) EXPECT_TRUE(site.replay(Offset{}));
+    return site.world.now() - start;
+  };
+  const Duration slowest = std::max(time_replays(0), time_replays(1));
+  EXPECT_LT(slowest, 3s);
+  EXPECT_GT(slowest, time_replays(std::nullopt) + 1s) << "no reader met the disk that hangs";
 }
 
 TEST_F(CopiesTest, WhatAKeeperHasOnADiskThatHangsIsCopiedToTheSpare) {

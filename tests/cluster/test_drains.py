@@ -20,7 +20,12 @@ def test_a_host_with_a_removed_instruments_data_is_drained_once_that_is_copied(l
     hosts.start_all(1, 2, 3)
     cluster.generate(1, name="guest", rate="500k")
     cluster.run("recount", "guest", "--run", 1)
-    keeper = next(n for n in (1, 2, 3) if any(hosts.data(n).glob("*/streams/guest/**/*.entries")))
+    keeper = wait_for(
+        lambda: next(
+            (n for n in (1, 2, 3) if any(hosts.data(n).glob("*/streams/guest/**/*.entries"))), None
+        ),
+        "an archive of the guest",
+    )
     logs = lambda: cluster.status("log", metrics=True)  # noqa: E731
     wait_for(
         lambda: not any(one["metrics"]["pieces_held_stripes"] for one in logs()),
@@ -30,9 +35,10 @@ def test_a_host_with_a_removed_instruments_data_is_drained_once_that_is_copied(l
     cluster.run("reload", "--all")
     assert "can be taken out" in cluster.run("drain", "--host", f"{hosts.stem}{keeper}").stdout
     staying = [cluster.data, *(hosts.data(n) for n in (1, 2, 3) if n != keeper)]
-    others = [one for data in staying for one in data.glob("archiver-*")]
-    for gone in others:
-        left = [word for one in others if one != gone for word in ("--archive", one)]
+    archives = [one for data in staying for one in data.glob("archiver-*")]
+    assert len({one.parent for one in archives}) == len(staying) == 3
+    for gone in staying:
+        left = [word for one in archives if one.parent != gone for word in ("--archive", one)]
         halvard("recount", "guest", "--run", 1, *left)
 
 

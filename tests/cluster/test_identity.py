@@ -153,11 +153,33 @@ def test_removing_and_inserting_hosts_moves_no_other_disk(loopback_hosts):
     cluster.check_run(1, generator.ledger())
 
 
-@pytest.mark.parametrize(
+each_edit = pytest.mark.parametrize(
     "edit",
     [("first_id = 10001", "first_id = 10002"), ("\ndistance = 1", "\ndistance = 1.1")],
     ids=["pixel ids", "distance"],
 )
+
+
+@each_edit
+def test_a_host_whose_file_differs_at_the_founding_is_named(loopback_hosts, edit):
+    hosts, cluster = loopback_hosts, loopback_hosts.cluster
+    hosts.describe([1, 2, 3], fronts=[9, 4])
+    edited = cluster.directory / "edited.toml"
+    edited.write_text(cluster.config.read_text().replace(*edit))
+    hosts.ups[4] = hosts.start(4, edited)
+    hosts.start_all(1, 2, 3)
+    kept = lambda host: (hosts.data(host) / "instruments" / "small.toml").read_text()  # noqa: E731
+    if "distance" in edit[0]:
+        hosts.says(f"up-{hosts.stem}4: The file's description of small is not in force")
+        assert kept(4) == kept(1)
+    else:
+        hosts.says(f"{hosts.stem}4 has another description of 'small'")
+        assert cluster.process(name="node-01", state="refusing")
+    assert edit[1] not in kept(1)
+    cluster.check_run(1, cluster.generate(1))
+
+
+@each_edit
 def test_a_host_with_another_description_or_data_or_a_twin_is_kept_out(loopback_hosts, edit):
     hosts, cluster = loopback_hosts, loopback_hosts.cluster
     hosts.describe([1, 2, 3], fronts=[9, 4])

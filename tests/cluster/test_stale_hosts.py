@@ -7,7 +7,7 @@ import time
 import psutil
 import pytest
 from harness import wait_for
-from harness.open_bugs import expect, open_bug
+from harness.open_bugs import OpenBugError, expect, open_bug
 
 
 def etcd_hosts(hosts):
@@ -84,6 +84,7 @@ def test_a_replaced_host_that_starts_before_the_others_ends_its_processes(loopba
 
     stray = hosts.start(3, old_file)
     wait_for(lambda: stray.lines, "the old host to start")
+    assert not runs_nothing(stray)
     hosts.start(1)
     wait_for(lambda: runs_nothing(stray), "the old host's processes to end")
     assert "other hosts have replaced" in stray.errors()
@@ -167,8 +168,11 @@ def test_two_hosts_with_etcd_members_are_drained_at_once(loopback_hosts):
     assert not set(leaving) & set(etcd_hosts(hosts).values())
 
 
-def put_back_undone(cluster, *names):
-    """Restores a backup, makes a token, stops, and puts back these files of the undone history."""
+def put_back_undone(cluster, *names, hasty):
+    """Restores a backup, makes a token, stops, and puts back these files of the undone history.
+
+    Unless `hasty`, each stop waits until etcd's members have listed their start.
+    """
 
     def elect_again():
         leader = cluster.process("etcd", name="etcd-1")
@@ -181,7 +185,8 @@ def put_back_undone(cluster, *names):
             starts = member / "starts"
             return starts.exists() and (member / "last-start").read_bytes() in starts.read_bytes()
 
-        wait_for(lambda: all(map(is_listed, cluster.data.glob("etcd-?"))), "the starts' list")
+        if not hasty:
+            wait_for(lambda: all(map(is_listed, cluster.data.glob("etcd-?"))), "the starts' list")
         cluster.stop()
 
     stop()
@@ -203,10 +208,28 @@ def put_back_undone(cluster, *names):
 
 @pytest.mark.parametrize("with_its_host", [False, True])
 def test_an_etcd_disk_that_a_restore_undid_loses_a_cold_start(cluster, with_its_host):
-    put_back_undone(cluster, "etcd-0", *["etcd-0.last-start"] * with_its_host)
+    names = ["etcd-0", *["etcd-0.last-start"] * with_its_host]
+    put_back_undone(cluster, *names, hasty=not with_its_host)
     cluster.start().wait_for_health()
     assert not cluster.status(state="excluded")
     assert "witness" in cluster.run("token", "list").stdout
+
+
+@open_bug("forked-etcd-disk-wins", race=True)
+def test_an_undone_etcd_host_loses_though_each_start_was_short(cluster):
+    put_back_undone(cluster, "etcd-0", "etcd-0.last-start", hasty=True)
+    cluster.up = cluster.spawn("up", cluster.config, "--data", cluster.data)
+
+    def is_decided():
+        shown = cluster.run("status", check=False).stdout
+        return "from another history" in shown or "Nothing is wrong" in shown
+
+    try:
+        wait_for(is_decided, "etcd to form, and the log nodes to check their disks")
+    except AssertionError as error:
+        raise OpenBugError(error) from error
+    expect(not cluster.status(state="excluded"), "the good log disks are used")
+    expect("witness" in cluster.run("token", "list").stdout, "the true history is kept")
 
 
 def test_processes_of_another_protocol_are_neither_adopted_nor_joined(cluster):

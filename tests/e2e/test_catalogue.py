@@ -147,11 +147,11 @@ def test_a_viewer_is_told_of_a_restore_and_carries_on(cluster):
         lambda: (one := cluster.api("frames", after=shown[-1]["seq"])).get("rewound") and one,
         "a poll to be told",
     )
-    assert polled["seq"] not in [frame["seq"] for frame in shown[1:]]
+    assert polled["seq"] < shown[-1]["seq"]
     last = cluster.generate(0.5)[-1]["pulse"]
     wait_for(lambda: viewer.records()[-1]["last_pulse"] >= last, "the new frames")
     numbers = [frame["seq"] for frame in viewer.records()[len(shown) :]]
     assert numbers == sorted(set(numbers))
     assert numbers[0] > shown[-1]["seq"]
     since = cluster.api("frames", after=polled["seq"])["frames"]
-    assert numbers[-1] in [frame["seq"] for frame in since]
+    assert set(numbers) <= {frame["seq"] for frame in since}

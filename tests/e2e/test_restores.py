@@ -125,7 +125,7 @@ def test_archives_of_a_shorter_history_do_not_pass_for_the_clusters(start_cluste
     for blob in [] if waymarks else cluster.data.glob("log-?/blobs/*"):
         blob.unlink()
 
-    # No root starts if the log was full at the stop, which is a known issue. A recount needs none.
+    # A root may need frames that only the true archives have. A recount needs no root.
     cluster.up = cluster.spawn("up", cluster.config, "--data", cluster.data)
     wait_for(lambda: cluster.run("status", check=False).returncode == 0, "the cluster to answer")
 

@@ -2,10 +2,10 @@
 
 import itertools
 import shutil
-import time
 
 import h5py
 import halvard
+import psutil
 from harness import wait_for
 from harness.program import PROGRAM
 from test_saved_stays_saved import lose_timing, quick
@@ -30,12 +30,15 @@ def test_a_run_whose_timing_is_written_off_is_exported_without_events(start_clus
                 ],
             }
 
-    generator = cluster.start_generator(6)
+    generator = cluster.start_generator(3600)
     chunks = cluster.data / "archiver-0/streams/small/timing"
     wait_for(lambda: len(generator.ledger()) > 90, "the run to be under way")
+    wait_for(lambda: any(chunks.glob("*.entries")), "an archive of timing")
     with cluster.paused(*cluster.status("archiver")):
         shutil.copytree(chunks, tmp_path / "timing")
-    generator.wait()
+    copied = len(generator.ledger())
+    wait_for(lambda: len(generator.ledger()) > copied + 270, "pulses that the copy lacks")
+    assert generator.stop() == 0
     cluster.generate(0.5)
     cluster.audited_run(2)
     whole = {run: export(run) for run in (1, 2)}
@@ -76,9 +79,11 @@ def test_a_deletion_waits_for_the_backfills_of_a_run_that_is_finishing(start_clu
         play(12, with_bank=False)
         cluster.api("commands", {"command": "stop_run"})
         play(12, with_bank=False)
-        deletion = cluster.spawn("archive", "delete", "small", "--run", 1, "--yes")
-        # Longer than it used to wait. On a slow machine the test only shows less.
-        time.sleep(10)
+        wait_for(lambda: cluster.api("runs/1")["state"] == "stopping", "the run to be stopped")
+        delete = ("archive", "delete", "small", "--run", 1, "--yes")
+        assert "does not finish, so nothing was deleted" in cluster.run(*delete, check=False).stderr
+        deletion = cluster.spawn(*delete)
+        wait_for(psutil.Process(deletion.pid).connections, "the second deletion to connect")
         orders = halvard.connect("small", cluster.client_file).orders()
         assert "delete_events" not in [order["command"] for order in orders]
         bank.close_through(1700)

@@ -1,5 +1,7 @@
 // A survey finds a stream's end wherever the stream has moved.
 
+#include <gtest/gtest-spi.h>
+
 #include "log/fixture.hpp"
 #include "storage/log/placement.hpp"
 
@@ -9,6 +11,20 @@ namespace {
 class SurveyTest : public LogTest {
  protected:
   SurveyTest() : LogTest(5) {}
+
+  /// What a survey finds of two entries, if etcd and a node are lost so long after the start.
+  std::optional<Offset> end_without_etcd_and_one_node(Duration after) {
+    TestWriter& writer = open_writer("a");
+    world.run_for(after);
+    world.set_etcd_up(false);
+    world.kill(preferred_nodes(logs.roster(), kStream).back());
+    write(writer, 2);
+    const std::unique_ptr<Client> client = make_client(world.add_client("gateway"), logs.roster());
+    std::optional<Offset> found;
+    const auto survey = client->survey(kStream, [&found](Offset bound) { found = bound; });
+    world.run_for(10s);
+    return found;
+  }
 };
 
 TEST_F(SurveyTest, FindsAStreamThatHasLeftAllItsFirstNodes) {
@@ -30,16 +46,12 @@ TEST_F(SurveyTest, FindsAStreamThatHasLeftAllItsFirstNodes) {
 }
 
 TEST_F(SurveyTest, FindsTheEndWithoutEtcdAndOneNode) {
-  TestWriter& writer = open_writer("a");
-  world.run_for(3s);
-  world.set_etcd_up(false);
-  world.kill(preferred_nodes(logs.roster(), kStream).back());
-  write(writer, 2);
-  const std::unique_ptr<Client> client = make_client(world.add_client("gateway"), logs.roster());
-  std::optional<Offset> found;
-  const auto survey = client->survey(kStream, [&found](Offset bound) { found = bound; });
-  world.run_for(10s);
-  EXPECT_EQ(found, Offset{2});
+  EXPECT_EQ(end_without_etcd_and_one_node(3s), Offset{2});
+}
+
+TEST_F(SurveyTest, OpenBugFindsTheEndWithoutEtcdAndOneNodeJustAfterAStart) {
+  const std::optional<Offset> found = end_without_etcd_and_one_node(0s);
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(found, Offset{2}), "found");
 }
 
 /// Two of the stream's first nodes, which hear only each other and the gateway, believe that they

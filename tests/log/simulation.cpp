@@ -152,7 +152,9 @@ class Simulation {
 
   void rage() {
     weak_node_ = world_.below(logs_.size());
-    weak_disk_hurt_ = weak_disk_swapped_ = false;
+    weak_disk_hurt_ = false;
+    lone_terms_.clear();
+    terms_taken_out_.clear();
     old_copy_ = logs_.disk(weak_node_).contents;
     subject_.quiet = false;
     std::vector<Fault> faults(4, &Simulation::take_over);
@@ -301,10 +303,23 @@ class Simulation {
       if (node == weak_node_) continue;
       elsewhere = std::max(elsewhere, last_segment(logs_.disk(node).contents).epoch);
     }
-    for (const Segment& last :
-         {last_segment(old_copy_), last_segment(logs_.disk(weak_node_).contents)}) {
-      if (last.epoch > elsewhere) lone_terms_.insert(last.writer);
+    const Segment inside = last_segment(logs_.disk(weak_node_).contents);
+    if (inside.epoch > elsewhere) lone_terms_.insert(inside.writer);
+    const Segment outside = last_segment(old_copy_);
+    if (outside.epoch > std::max(elsewhere, inside.epoch)) terms_taken_out_.insert(outside.writer);
+  }
+
+  /// Whether the weak node's disk ends in a term that etcd was refounded without.
+  bool has_a_forgotten_term() {
+    const uint64_t writer = last_segment(logs_.disk(weak_node_).contents).writer;
+    for (size_t node = 0; node < logs_.size(); ++node) {
+      if (node == weak_node_) continue;
+      const Chain chain = saved_views(logs_.disk(node).contents.notes)[subject_.stream].chain;
+      for (const std::vector<Segment>& known : {chain.past, chain.segments}) {
+        if (std::ranges::count(known, writer, &Segment::writer) > 0) return false;
+      }
     }
+    return terms_taken_out_.contains(writer);
   }
 
   void drain() {
@@ -316,8 +331,9 @@ class Simulation {
     const Address& node = logs_.address(weak_node_);
     const bool empty = world_.below(2) == 0;
     note(empty ? "empty disk" : "old disk", node);
-    weak_disk_hurt_ = weak_disk_swapped_ = true;
+    weak_disk_hurt_ = true;
     sim::Disk::Contents now = logs_.disk(weak_node_).contents;
+    terms_taken_out_.merge(lone_terms_);
     logs_.replace_disk(weak_node_, empty ? sim::Disk::Contents{} : old_copy_);
     if (!std::exchange(has_stranger_, false) && world_.below(2) == 0) old_copy_ = std::move(now);
     world_.after(span(7), [this, node] { world_.restart(node); });
@@ -338,10 +354,7 @@ class Simulation {
   void check_objections() {
     for (size_t node = 0; node < logs_.size(); ++node) {
       if (logs_.objection(node).empty()) continue;
-      if (weak_disk_swapped_ && node == weak_node_ &&
-          lone_terms_.contains(last_segment(logs_.disk(node).contents).writer)) {
-        has_stranger_ = true;
-      }
+      if (node == weak_node_ && has_a_forgotten_term()) has_stranger_ = true;
       if (node != weak_node_ || !has_stranger_) {
         throw Violation(
             fmt::format("{} refuses its own disk: {}", logs_.address(node), logs_.objection(node)));
@@ -453,8 +466,10 @@ class Simulation {
         world_.kill(writer);
         world_.restart(writer);
       }
-      // Readers that keep starting afresh may never reach the end of a long stream.
+      // Readers that keep starting afresh may never reach the end of a long stream, so just one
+      // does, once.
       subject_.quiet = true;
+      world_.find<ReadingActor>(readers_.front())->start(true);
       await(
           "an abandoned stream hides entries", 2 * kRecoveryLimit, [&] { return all_read(); },
           [this] { obey_pleas(); });
@@ -552,11 +567,12 @@ class Simulation {
   int storm_ = 0;
   size_t weak_node_ = 0;
   bool weak_disk_hurt_ = false;
-  bool weak_disk_swapped_ = false;
   sim::Disk::Contents old_copy_;
   /// Writers whose segment only the weak node's disk had when etcd was emptied. If that disk is out
   /// while the others refound etcd, their epoch is used again, and the disk is of another history.
   std::set<uint64_t> lone_terms_;
+  /// Those whose disk was out when etcd was emptied, or has been since.
+  std::set<uint64_t> terms_taken_out_;
   bool may_mix_up_ = false;
   /// Whether the weak node's disk came from another history.
   bool has_stranger_ = false;

@@ -95,7 +95,9 @@ TEST(ABacklog, IsWorkedOffThoughEachSyncTakesLong) {
   site.world().run_for(20s);
   for (size_t host = 0; host < site.logs().size(); ++host) site.logs().disk(host).slowness = 1s;
   site.world().set_paused(site.source(), false);
-  site.world().run_for(20s);
+  site.world().run_for(900ms);
+  ASSERT_EQ(site.acknowledged(), 0U) << "no backlog waits for a slow sync";
+  site.world().run_for(20s - 900ms);
   // Of the 800 that are due.
   EXPECT_GT(site.acknowledged(), 700U);
   EXPECT_EQ(site.violations(), std::vector<std::string>{});

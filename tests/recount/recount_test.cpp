@@ -10,6 +10,7 @@
 #include "storage/archive/marks.hpp"
 #include "storage/archive/stream_files.hpp"
 #include "storage/log/chain.hpp"
+#include "storage/store/wrapped_file_system.hpp"
 #include "store/mailbox.hpp"
 #include "store/memory_file_system.hpp"
 
@@ -19,6 +20,24 @@ namespace {
 using testing::Contains;
 using testing::HasSubstr;
 using testing::ThrowsMessage;
+
+/// Calls `on_look` before it lists the directory `watched`.
+class WatchedDisk : public store::WrappedFileSystem {
+ public:
+  WatchedDisk(std::shared_ptr<FileSystem> inner, store::Path watched, std::function<void()> on_look)
+      : WrappedFileSystem(std::move(inner)),
+        watched_(std::move(watched)),
+        on_look_(std::move(on_look)) {}
+
+  std::vector<std::string> list(const store::Path& directory) override {
+    if (directory == watched_) on_look_();
+    return WrappedFileSystem::list(directory);
+  }
+
+ private:
+  store::Path watched_;
+  std::function<void()> on_look_;
+};
 
 class RecountTest : public testing::Test {
  protected:
@@ -66,6 +85,13 @@ class RecountTest : public testing::Test {
 
   History history() const {
     return {instrument, {{{"log-0", disk}, {"log-1", disk}}, {{"archive", disk}}}};
+  }
+
+  /// Each look at the right bank's archive calls `grow` first, so no stall lets it fall behind.
+  History history_that_grows(std::function<void()> grow) const {
+    const auto watched = std::make_shared<WatchedDisk>(
+        disk, archive::stream_directory("archive", "story/right"), std::move(grow));
+    return {instrument, {.archives = {{"archive", watched}}}};
   }
 
   Verdict recount(RunId id) {
@@ -154,16 +180,13 @@ TEST_F(RecountTest, FollowsEntriesThatMoveToTheArchiveMeanwhile) {
 
 TEST_F(RecountTest, WaitsForAnArchiveThatIsBehindForAsLongAsItGoesOn) {
   story.run(10);
-  archive(0.1);
-  History files = history();
-  const std::jthread archiver([&] {
-    for (int tenths = 2; tenths <= 10; ++tenths) {
-      std::this_thread::sleep_for(500ms);
-      archive(tenths / 10.0);
-    }
-  });
+  // It stands still at every other look.
+  int looks = 0;
+  History files = history_that_grows([&] { archive(std::min(10, 1 + looks++ / 2) / 10.0); });
   const Offset last = story.streams["story/right"].back().offset;
+  const auto start = std::chrono::steady_clock::now();
   EXPECT_EQ(files.read("story/right", last, last + 1).size(), 1);
+  EXPECT_GE(std::chrono::steady_clock::now() - start, 4s);
 }
 
 TEST_F(RecountTest, WaitsForAFinishedRunsLastEntriesForAsLongAsOthersCome) {
@@ -171,16 +194,17 @@ TEST_F(RecountTest, WaitsForAFinishedRunsLastEntriesForAsLongAsOthersCome) {
   const std::vector<log::Entry> all = story.streams["story/right"];
   story.streams["story/right"].resize(10);
   archive(1);
-  History files = history();
-  const std::jthread archiver([&] {
-    for (size_t left = 14; left-- > 0;) {
-      std::this_thread::sleep_for(500ms);
-      story.streams["story/right"].assign(
-          all.begin(), all.end() - static_cast<ptrdiff_t>(left + (left > 0 ? 20 : 0)));
-      archive(1);
-    }
+  ptrdiff_t left = 15;
+  History files = history_that_grows([&] {
+    if (left == 0) return;
+    std::this_thread::sleep_for(500ms);
+    --left;
+    story.streams["story/right"].assign(all.begin(), all.end() - (left > 0 ? left + 20 : 0));
+    archive(1);
   });
+  const auto start = std::chrono::steady_clock::now();
   EXPECT_EQ(load_run(files, 1).summary.plan.id, 1);
+  EXPECT_GE(std::chrono::steady_clock::now() - start, 7s);
 }
 
 TEST_F(RecountTest, GivesNoVerdictOnAStreamThatIsOnlyPartlyThere) {

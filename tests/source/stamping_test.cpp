@@ -102,6 +102,8 @@ class Thermometer {
     return count;
   }
 
+  size_t unsaved() const { return taken_ - saved(); }
+
   void set_log_paused(bool paused) {
     for (size_t node = 0; node < rig.logs.size(); ++node) {
       rig.world.set_paused(rig.logs.address(node), paused);
@@ -232,6 +234,8 @@ TEST_P(StampsOverABreakInTiming, HoldThoughItComesInAnOutage) {
     world.restart(ingest);
   }
   beam.read(30, 103ms);
+  // Of the 80 that were taken in the outage.
+  EXPECT_EQ(beam.unsaved() >= 75, outage != Outage::kNone) << beam.unsaved();
   world.heal();
   beam.read(40, 103ms);
   beam.expect_stamps_within(1);
@@ -256,6 +260,7 @@ TEST(Stamps, HoldThoughOnePulseOfAnOutageHasAWrongTime) {
     beam.rig.world.run_for(17ms);
     beam.clock_error = {};
     beam.read(30, 103ms);
+    EXPECT_GE(beam.unsaved(), 60U);
     beam.rig.world.heal();
     beam.read(30, 103ms);
     beam.expect_stamps_within(1);
@@ -331,6 +336,7 @@ TEST_P(AStormOfReadings, KeepsTheirPulsesThroughOutagesKillsAndABreakInTiming) {
       beam.start(true);
       beam.read(static_cast<int>(world.below(20)), 103ms);
     }
+    EXPECT_GE(beam.unsaved(), 2U) << "no readings waited in round " << round;
     world.heal();
     beam.read(static_cast<int>(world.below(60)), 103ms);
   }
