@@ -63,8 +63,13 @@ def test_a_source_falls_silent_and_returns_with_its_backlog(experiment, name):
 @pytest.mark.parametrize("name", ["bank1", "timing"])
 def test_a_source_is_killed_and_starts_again(experiment, name):
     player = experiment.players[name]
-    for _ in range(3):
+    for life in range(3):
         with experiment.fault():
+            if life == 1:
+                # This one dies with batches that never left it.
+                psutil.Process(player.source._process.pid).suspend()
+                sent = len(player.batches)
+                wait_for(lambda sent=sent: len(player.batches) > sent + 1, "an unsent batch")
             player.kill()
             player.connect()
             player.play()

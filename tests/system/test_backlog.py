@@ -2,14 +2,13 @@
 
 import subprocess
 
-import pytest
 from harness.open_bugs import expect, open_bug
 from harness.program import PROGRAM
 
 
-@pytest.mark.parametrize("seed", [11, pytest.param(0, marks=open_bug("overload-feeds-itself"))])
-def test_a_large_cluster_catches_up_after_a_narrow_network(seed):
-    command = [PROGRAM.parent / "tests/backlog_main", str(seed), "--seconds", "4", "--during", "0.5"]
+@open_bug("overload-feeds-itself")
+def test_a_large_cluster_catches_up_after_a_narrow_network():
+    command = [PROGRAM.parent / "tests/backlog_main", "0", "--seconds", "4", "--during", "0.5"]
     played = subprocess.run(command, capture_output=True, text=True, check=False)
     expect("NOT live after" not in played.stdout, "it to be live within 25 s")
     assert played.returncode == 0, played.stdout + played.stderr

@@ -127,7 +127,8 @@ class Experiment:
             player.source.sign_off()
         self._wait_for_windows(self.schedule.end - 1)
         history = self._history()
-        assert history.violations() == []
+        violations = history.violations()
+        assert not violations, violations
         return history
 
     def _history(self):

@@ -43,10 +43,12 @@ class Player:
         self._thread = None
         self._playing = False
         self._next = 0
+        self._life = []
         self.connect()
 
     def connect(self):
         """Starts a new life, which carries on from where the log says that the last one got to."""
+        last_life = self._life
         self._life = life = []
 
         def settle(outcome):
@@ -65,8 +67,9 @@ class Player:
             timeout=PATIENCE,
         )
         self._next = self.source.standing.closed
-        # The standing settles what the last life never heard about.
-        for batch in self.batches:
+        # The standing settles what the last life never heard about. What an earlier one left
+        # unsaved stays so, though a later life has sent its pulse.
+        for batch in last_life:
             if batch.saved_ns is None and batch.pulse < self._next:
                 batch.saved_ns = time.time_ns()
 
