@@ -16,6 +16,41 @@ Reviewed after 8c0f843, by a model that had not written them.
 | 9f762f0 and 28a4e4e, when a storm is judged | As strict. The judge still requires every answered start to be retired, and the limit for complete windows is measured before the new waits. Those give the audits up to two more limits, which no promise bounds. |
 | db3840b, the frame that counts its unlisted readings | Stricter. It requires exactly one complete frame of the run among all frames, and not among the last ten. The values that it expects were unchanged. |
 
+## Weakened by the fixes since 8c0f843
+
+Found by reading, by a model that had not changed them.
+
+| test | what was wrong | now |
+| --- | --- | --- |
+| A large cluster's backlog | It could fail neither by catching up nor by not. | Seed 0 must show the [open bug](bugs/overload-feeds-itself.md). Seed 11 is not live either, so it is no ordinary test. |
+| `FindsTheEndWithoutEtcdAndOneNode` | 3 s before the faults stepped round what is still open. | The old case is back, as a known issue. |
+| An undone etcd disk | Every stop waited until the start was listed. | A disk alone gets no wait. A whole host without the wait is a known issue. |
+| The log's simulation, abandoned stream | No reader started on it. | One starts from the beginning once the writers are dead. |
+| The log's simulation, a refused disk | Any swap excused a lone term, in any later storm too. | The disk must have been out at or since the emptying of etcd, in this storm, and no other disk may know its term. 3,000 seeds pass. |
+| A host with another description | It no longer took part in the founding. | `test_a_host_whose_file_differs_at_the_founding_is_named` |
+| A viewer after a restore | A poll that skipped new frames passed. | It must go back, and bring every new frame. |
+| The Python client's `mark` | No test needed it. | `test_a_poll_carries_the_last_frames_mark_until_a_restore_undoes_that_frame` |
+| A removed instrument's drain | It left out one directory at a time, and passed with none. | It leaves out each of three hosts. |
+
+## Passed without their fault
+
+| test | now |
+| --- | --- |
+| `ABacklog.IsWorkedOffThoughEachSyncTakesLong` | Nothing is acknowledged 0.9 s after the pause. |
+| `StampsOverABreakInTiming`, `AStormOfReadings`, `Stamps.HoldThoughOnePulseOfAnOutageHasAWrongTime` | Readings are unsaved when each outage ends. |
+| `ReplaysDoNotWaitForAKeeperWhoseDiskHangs` | The replays take a second longer than with sound disks, for one of the two keepers. |
+| A replaced host that starts first | It has processes before the others start. |
+| A deletion of a finishing run | A first one must give up with nothing deleted, in place of a sleep. |
+
+## Could fail on a busy machine
+
+| test | what was wrong | now |
+| --- | --- | --- |
+| `test_a_source_is_killed_and_starts_again` | The player took a batch that had died with its first life for saved, once the second had sent that pulse again. So the judge expected both. | Only the last life's batches are settled. One life always dies with unsent batches, which fails without that. |
+| The export of a run with lost timing | The archive had to be copied within a run of 6 s. | The run goes on until 270 pulses after the copy. |
+| `RecountTest.WaitsFor...` | A thread that fed the archive could stall. | The reader's own looks make the archive grow. |
+| A removed instrument's drain | It did not wait for the archive. | It does. |
+
 ## Storms
 
 From seed 2,000,000, 580 narrow, 540 meddling and 540 restarting storms passed. That is too few to show the one

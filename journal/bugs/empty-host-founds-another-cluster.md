@@ -22,4 +22,5 @@ without stored data was taken for a guesser, and one that has no disks followed 
 **Cost** A first start takes a round or two of questions longer. An empty host that meets only a stranger follows it. If hosts are
 founded with descriptions that are edits of each other, the founder's is the first, and the status names the others'.
 
-**Test** The three `test_an_empty_host_that_starts_first_...` in `tests/cluster/test_stale_hosts.py`.
+**Test** The three `test_an_empty_host_that_starts_first_...` in `tests/cluster/test_stale_hosts.py`, and
+`test_a_host_whose_file_differs_at_the_founding_is_named`.

@@ -24,3 +24,6 @@ have dropped their early segments, true disks pass for old ones and object to no
 leave etcd down until that host is back or replaced. Histories are told apart once their members have worked for about a second.
 
 **Test** `test_an_etcd_disk_that_a_restore_undid_loses_a_cold_start`.
+
+**Still open** Starts that are shorter than that second. `test_an_undone_etcd_host_loses_though_each_start_was_short` does not wait
+for the list, and is expected to fail. It is a race, and has so far been seen to pass.

@@ -23,3 +23,5 @@ process is given no new quorum once its successor runs, as a survey already take
 
 **Test** `SurveyTest.FindsTheEndWithoutEtcdAndOneNode`. `HiddenMoveTest` and `StaleEtcdTest` hold that no old end
 passes for the latest.
+
+**Still open** Until the nodes have read the chain: `OpenBugFindsTheEndWithoutEtcdAndOneNodeJustAfterAStart`.

@@ -55,4 +55,4 @@ Left to try: a credit for folding again, and no stand-ins while the parent's own
 a piece that their host lacks. And `backlog_main` still counts the bytes from the sources' host tenfold, which makes a piece that changes its relay
 dearer than it is.
 
-The case is `tests/system/test_backlog.py`, which is expected to fail, but may pass.
+The case is `tests/system/test_backlog.py`, with seed 0, which is expected to fail. At 22bcb47 seed 11 was not live either.

@@ -83,7 +83,7 @@ def test_a_deletion_waits_for_the_backfills_of_a_run_that_is_finishing(start_clu
         delete = ("archive", "delete", "small", "--run", 1, "--yes")
         assert "does not finish, so nothing was deleted" in cluster.run(*delete, check=False).stderr
         deletion = cluster.spawn(*delete)
-        wait_for(psutil.Process(deletion.pid).connections, "the second deletion to connect")
+        wait_for(lambda: psutil.Process(deletion.pid).connections("all"), "it to connect")
         orders = halvard.connect("small", cluster.client_file).orders()
         assert "delete_events" not in [order["command"] for order in orders]
         bank.close_through(1700)
