@@ -12,13 +12,23 @@ from harness.stepped import FACILITY, Stepped
 
 def test_a_wrong_watermark_before_a_silence_shuts_no_events_out(stepped):
     stepped.bank.close()
-    outcomes = []
-    bank = stepped.source("a", on_outcome=outcomes.append)
-    bank.close_through(stepped.pulse + 590)
-    time.sleep(2)
-    bank.send_events(stepped.pulse, [1], [500_000], last=True)
-    bank.flush(PATIENCE)
-    assert [one.fate for one in outcomes] == ["refused", "saved"]
+
+    def fates_within_its_time():
+        outcomes = []
+        with stepped.source("a", on_outcome=outcomes.append) as bank:
+            began = time.monotonic()
+            stepped.play(6, bank=False)
+            bank.close_through(stepped.pulse + 590)
+            time.sleep(2)
+            bank.send_events(stepped.pulse, [1], [500_000], last=True)
+            bank.flush(PATIENCE)
+            if time.monotonic() - began < 9:
+                return [one.fate for one in outcomes]
+            # The machine stalled until the watermark was true, which shows nothing.
+            stepped.play(600, bank=False)
+        return None
+
+    assert wait_for(fates_within_its_time, "a try without a stall") == ["refused", "saved"]
 
 
 @open_bug("wrong-watermark-is-believed", race=True)
