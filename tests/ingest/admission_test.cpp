@@ -193,6 +193,11 @@ TEST_F(Admission, AWrongWatermarkInABacklogIsRefusedThoughTimingHasPassedIt) {
   }
 }
 
+TEST_F(Admission, ABatchsOwnEventsDoNotBelieItsWatermark) {
+  rig.play(timing, 1006, 1100);
+  EXPECT_EQ(rig.send(left, tagged_batch(1010, 1, 1, 1050)).reason, "");
+}
+
 TEST_F(Admission, ATrueLeapIsSavedWhenItsTimeComesOrItsSourceGoesOnFromIt) {
   Instant sent_at = rig.world.now();
   EXPECT_EQ(rig.send(left, {.closed = {1300}}).reason, "");

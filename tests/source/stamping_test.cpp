@@ -287,6 +287,20 @@ TEST(Stamps, HoldThoughTimingsClockIsSetBackInAnOutage) {
   }
 }
 
+TEST(Stamps, HoldThoughTimingSignsOffInAnOutage) {
+  Thermometer beam;
+  beam.start();
+  beam.read(20, 103ms);
+  beam.rig.world.cut("thermometer", "*");
+  beam.rig.world.cut("*", "thermometer");
+  beam.read(50, 103ms);
+  beam.idle_timing();
+  beam.rig.world.run_for(4s);
+  ASSERT_LE(beam.saved(), 20);
+  beam.rig.world.heal();
+  beam.expect_stamps_within(1);
+}
+
 TEST(Stamps, OfAStopInAnOutageComeAfterItsLastPulse) {
   Thermometer beam;
   beam.start();

@@ -257,7 +257,7 @@ Lead Intake::await_backlog(const Arrival& arrival) const {
   const StreamState& state = stream_.entry_composer()->state();
   if (!context_.instrument.sources[source_].has_events() || !leaps(state, batch)) return {};
   if (std::ranges::any_of(arrivals_, [&](const Arrival& later) {
-        return shuts_out(later.parcel.batch, batch, state);
+        return &later != &arrival && shuts_out(later.parcel.batch, batch, state);
       })) {
     return {
         fmt::format("pulse {} is wild: this source went on with earlier pulses", batch.closed - 1),

@@ -173,7 +173,8 @@ void TimingFollower::advance() {
   const Duration left = end ? *end - as_heard(env_.now()) : Duration::max();
   const bool ended = left <= Duration{};
   const Pulse wanted = ended ? tick.next : tick.closed;
-  const bool unplaced = has_backlog() || (!held_.empty() && !clock_.trusted());
+  // Those that wait to hear that timing is still idle may be from before it stopped.
+  const bool unplaced = has_backlog() || (!held_.empty() && (!clock_.trusted() || clock_.idle()));
   if (wanted > closed_ && !unplaced && outlet_.unanswered() < kMaxFlightParcels) {
     closed_ = wanted;
     clock_.forget_before(closed_);
