@@ -86,11 +86,10 @@ TEST_F(AReplayer, GivesNothingUpForDeletedEventsThatItOnlyReadAhead) {
   EXPECT_FALSE(given_up_);
 }
 
-TEST_F(AReplayer, GivesUpAWindowWhoseEventsWereDeleted) {
+TEST_F(AReplayer, GivesUpAtOnceAWindowWhoseEventsWereDeleted) {
   ask({{.begin = {6}, .end = {12}}});
   give_windows();
   give_events();
-  world_.run_for(15s);
   EXPECT_TRUE(given_up_);
 }
 

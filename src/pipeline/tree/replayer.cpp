@@ -133,6 +133,10 @@ void Replayer::step() {
   for (size_t windows = 0; windows < kStepWindows && bytes < kStepBytes; ++windows) {
     if (!wanted_before(pass_->position + skippable)) return end_pass();
     const std::optional<WindowInput> input = pass_->assembler->take();
+    if (pass_->assembler->is_at_deletion()) {
+      give_up_next_window();
+      return end_pass();
+    }
     if (!input && !pass_->gone.empty() && !wanted_before(pass_->position + 1)) return end_pass();
     if (!input) break;
     send(*input);
@@ -175,16 +179,18 @@ bool Replayer::wanted_before(Pulse pulse) const {
                              [&](const Want& want) { return want.in_pass && want.next() < pulse; });
 }
 
+void Replayer::give_up_next_window() {
+  const size_t ended = std::erase_if(wants_, [this](const Want& want) {
+    const bool hopeless = want.in_pass && want.next() == pass_->position;
+    if (hopeless) want.worker->send(worker::EndReplay{want.replay.id});
+    return hopeless;
+  });
+  if (ended > 0) spdlog::error("{}", pass_->gone);
+}
+
 void Replayer::review() {
   const Duration still = context_.env.now() - pass_->moved_at;
-  if (still >= kStallTime && !pass_->gone.empty()) {
-    spdlog::error("{}", pass_->gone);
-    std::erase_if(wants_, [this](const Want& want) {
-      const bool hopeless = want.in_pass && want.next() == pass_->position;
-      if (hopeless) want.worker->send(worker::EndReplay{want.replay.id});
-      return hopeless;
-    });
-  }
+  if (still >= kStallTime && !pass_->gone.empty()) give_up_next_window();
   const bool others_wait = std::ranges::any_of(
       wants_, [](const Want& want) { return !want.in_pass && want.unanswered == 0; });
   const bool held_up = awaits_answers() && still >= kTurnTime / 2;

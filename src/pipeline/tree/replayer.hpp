@@ -60,6 +60,7 @@ class Replayer {
   void send(const WindowInput& input);
   bool awaits_answers() const;
   bool wanted_before(Pulse pulse) const;
+  void give_up_next_window();
   void review();
   void end_pass();
 

@@ -63,6 +63,8 @@ class Assembler {
             const AssemblerOptions& options = {});
 
   [[nodiscard]] std::optional<WindowInput> take();
+  /// Whether `take` has met a window whose events were deleted, and so will give no more.
+  bool is_at_deletion() const { return told_of_deletion_; }
 
  private:
   struct PulseData {
