@@ -47,6 +47,8 @@ Found by reading, by a model that had not changed them.
 | test | what was wrong | now |
 | --- | --- | --- |
 | `test_a_source_is_killed_and_starts_again` | The player took a batch that had died with its first life for saved, once the second had sent that pulse again. So the judge expected both. | Only the last life's batches are settled. One life always dies with unsent batches, which fails without that. |
+| `test_uncounted_events_that_lose_every_copy_are_written_off` | It interrupted a generator that slow log nodes had left behind, which then waits only 5 s. Disks that are slow for 55 s show it. | It waits until the generator has caught up. |
+| A wrong watermark before a silence | A stall of 8 s made the watermark true. | A try that took 9 s is not judged, and is made again. |
 | The export of a run with lost timing | The archive had to be copied within a run of 6 s. | The run goes on until 270 pulses after the copy. |
 | `RecountTest.WaitsFor...` | A thread that fed the archive could stall. | The reader's own looks make the archive grow. |
 | A removed instrument's drain | It did not wait for the archive. | It does. |

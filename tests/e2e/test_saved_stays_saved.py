@@ -160,6 +160,10 @@ def test_uncounted_events_that_lose_every_copy_are_written_off(start_cluster, tm
         # Their sockets may hold the lost entries.
         for victim in victims:
             cluster.signal(victim, signal.SIGKILL)
+    # An interrupted generator gives its backlog only 5 s.
+    wait_for(
+        lambda: time.time_ns() - generator.ledger()[-1]["time_ns"] < 2e9, "the backlog to be saved"
+    )
     assert generator.stop() == 0
     # The first run's part of the loss is found only by scrubbing.
     named = "small/bank1 is incomplete for run 1, 2."
