@@ -31,6 +31,11 @@ Found by reading, by a model that had not changed them.
 | A viewer after a restore | A poll that skipped new frames passed. | It must go back, and bring every new frame. |
 | The Python client's `mark` | No test needed it. | `test_a_poll_carries_the_last_frames_mark_until_a_restore_undoes_that_frame` |
 | A removed instrument's drain | It left out one directory at a time, and passed with none. | It leaves out each of three hosts. |
+| A removed instrument's repair | It had come to wait for the second copies. | The case in which no archive has the last run is a known issue. |
+| A backlog that lasts while it shrinks | Only the large simulation tested it. | `ABacklog.LastsWhileItShrinksAndEndsOnceItStandsStill` |
+| Disks that fill while a source is away | It took an impossible audit. | A case without the kills demands an equal one. |
+| A plain client's token | No change of the product could have made it pass. | It goes by the gateway's URL, with its scheme. |
+| A wrong watermark that is outwaited | It could pass or fail. | It must fail while the bug is open. Three other open bugs' tests stay races, since a stall might let them pass. |
 
 ## Passed without their fault
 
@@ -38,6 +43,7 @@ Found by reading, by a model that had not changed them.
 | --- | --- |
 | `ABacklog.IsWorkedOffThoughEachSyncTakesLong` | Nothing is acknowledged 0.9 s after the pause. |
 | `StampsOverABreakInTiming`, `AStormOfReadings`, `Stamps.HoldThoughOnePulseOfAnOutageHasAWrongTime` | Readings are unsaved when each outage ends. |
+| `Stamps.HoldThoughTimingsClockIsSetBackInAnOutage` | The source is in trouble when the outage ends, and its readings are unsaved. |
 | `ReplaysDoNotWaitForAKeeperWhoseDiskHangs` | The replays take a second longer than with sound disks, for one of the two keepers. |
 | A replaced host that starts first | It has processes before the others start. |
 | A deletion of a finishing run | A first one must give up with nothing deleted, in place of a sleep. |
@@ -48,7 +54,8 @@ Found by reading, by a model that had not changed them.
 | --- | --- | --- |
 | `test_a_source_is_killed_and_starts_again` | The player took a batch that had died with its first life for saved, once the second had sent that pulse again. So the judge expected both. | Only the last life's batches are settled. One life always dies with unsent batches, which fails without that. |
 | `test_uncounted_events_that_lose_every_copy_are_written_off` | It interrupted a generator that slow log nodes had left behind, which then waits only 5 s. Disks that are slow for 55 s show it. | It waits until the generator has caught up. |
-| A wrong watermark before a silence | A stall of 8 s made the watermark true. | A try that took 9 s is not judged, and is made again. |
+| The same test | Once, a complete frame of a lost window came after the old root's last. By reading, the new root had completed a window whose bins alone were lost. | The window must have been shown before, and its count must still be right. |
+| A wrong watermark before a silence | A stall of 8 s made the watermark true. | A try whose events were not sent within 6 s is made again. Waiting for their outcome does not count. |
 | The export of a run with lost timing | The archive had to be copied within a run of 6 s. | The run goes on until 270 pulses after the copy. |
 | `RecountTest.WaitsFor...` | A thread that fed the archive could stall. | The reader's own looks make the archive grow. |
 | A removed instrument's drain | It did not wait for the archive. | It does. |

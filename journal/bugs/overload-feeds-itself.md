@@ -37,7 +37,7 @@ alone need 6.7 s. Bytes by role and host showed three more loops.
 | --- | --- | --- |
 | Up to 23 of 41 children had a stand-in, which saved milliseconds of windows that were seconds late. | While most are overdue, a child is late only after 1 s. | `FiveLanes.InABacklogOnlyAChildThatFallsFarBehindGetsAStandIn` |
 | Every late part of a window was a frame, and so more checkpoints, all through the leader's port. | [Corrections are paced](slow-corrections-after-silence.md). | See there. |
-| A source's backlog ended where it began, at 64 batches. Third copies and archivers came back there, and the lag stayed at about 1.2 s. | It lasts while it shrinks. | Only the whole simulation. |
+| A source's backlog ended where it began, at 64 batches. Third copies and archivers came back there, and the lag stayed at about 1.2 s. | It lasts while it shrinks. | `ABacklog.LastsWhileItShrinksAndEndsOnceItStandsStill` |
 
 **Cost** In a backlog, or behind a source that always lags timing by over 250 ms, a paused node costs 1 s. Pieces have two copies for up to 2 s longer.
 

@@ -71,6 +71,23 @@ def test_a_removed_instruments_archive_is_repaired(cluster):
     cluster.wait_for_health()
 
 
+@open_bug("removed-instrument-loses-archive", race=True)
+def test_a_removed_instruments_last_run_is_archived_before_the_status_is_clean(cluster):
+    without = cluster.config.read_text()
+    guest = without[without.index("[[instrument]]") :].replace('"small"', '"guest"')
+    cluster.config.write_text(without + guest)
+    cluster.run("reload")
+    with cluster.paused(*cluster.status("archiver")):
+        cluster.generate(0.5, name="guest")
+        cluster.audited_run(1, name="guest")
+        cluster.kill_everything()
+    cluster.config.write_text(without)
+    cluster.start().wait_for_health()
+    mounts = [word for one in cluster.data.glob("archiver-*") for word in ("--archive", one)]
+    recount = halvard("recount", "guest", "--run", 1, *mounts, check=False)
+    expect(recount.returncode == 0, recount.stderr)
+
+
 def test_a_nodes_drain_and_its_undoing_follow_it_from_host_to_host(loopback_hosts):
     hosts, cluster = loopback_hosts, loopback_hosts.cluster
     hosts.describe_as_one_list([1, 2, 3, 9])

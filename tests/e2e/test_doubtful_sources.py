@@ -21,18 +21,24 @@ def test_a_wrong_watermark_before_a_silence_shuts_no_events_out(stepped):
             bank.close_through(stepped.pulse + 590)
             time.sleep(2)
             bank.send_events(stepped.pulse, [1], [500_000], last=True)
+            sent_in_time = time.monotonic() - began < 6
             bank.flush(PATIENCE)
-            if time.monotonic() - began < 9:
+            if sent_in_time:
                 return [one.fate for one in outcomes]
-            # The machine stalled until the watermark was true, which shows nothing.
+            # The machine stalled, so the watermark may have come true before the events.
             stepped.play(600, bank=False)
         return None
 
     assert wait_for(fates_within_its_time, "a try without a stall") == ["refused", "saved"]
 
 
-@open_bug("wrong-watermark-is-believed", race=True)
-@pytest.mark.parametrize("leap", [6, 60])
+@pytest.mark.parametrize(
+    "leap",
+    [
+        pytest.param(6, marks=open_bug("wrong-watermark-is-believed", race=True)),
+        pytest.param(60, marks=open_bug("wrong-watermark-is-believed")),
+    ],
+)
 def test_a_wrong_watermark_that_is_short_or_outwaited_shuts_no_events_out(stepped, leap):
     stepped.bank.close()
     outcomes = []

@@ -14,9 +14,9 @@ SMALL_DISKS = {
 }
 
 
-@pytest.mark.parametrize("in_a_run", [True, False])
+@pytest.mark.parametrize(("in_a_run", "killed"), [(True, True), (True, False), (False, True)])
 def test_disks_that_fill_while_a_source_is_away_are_freed_for_its_backlog(
-    start_cluster, monkeypatch, in_a_run
+    start_cluster, monkeypatch, in_a_run, killed
 ):
     monkeypatch.setenv("HALVARD", str(PROGRAM))
     cluster = start_cluster("small", edit=SMALL_DISKS)
@@ -57,7 +57,7 @@ def test_disks_that_fill_while_a_source_is_away_are_freed_for_its_backlog(
     play(first, first + pulses, monitor, None, tofs[:4000])
     wait_for(lambda: is_stuck(monitor), "the monitor to be held back")
     # Their successors must need none of what is deleted.
-    for role in ("worker", "root"):
+    for role in ("worker", "root") if killed else ():
         for process in cluster.status(role):
             cluster.signal(process, signal.SIGKILL)
 
@@ -68,7 +68,7 @@ def test_disks_that_fill_while_a_source_is_away_are_freed_for_its_backlog(
     if in_a_run:
         delete("--run", 1)
         # The new workers may not have rebuilt their own totals before the events went.
-        assert cluster.audited_run(1)["audit"] in ("equal", "impossible")
+        assert cluster.audited_run(1)["audit"] in ["equal", *["impossible"] * killed]
         assert cluster.bins("image", "run:1")[0].sum() == pulses * 50_000
         assert cluster.bins("monitor", "run:1")[0].sum() == pulses * 4000
     wait_for(saved_all, "both backlogs")

@@ -153,7 +153,7 @@ def test_uncounted_events_that_lose_every_copy_are_written_off(start_cluster, tm
     with cluster.paused(*victims):
         uncounted = len(generator.ledger())
         wait_for(lambda: len(generator.ledger()) > uncounted + 480, "the log to be trimmed")
-        shown_before = cluster.api("frames", last=1, stale="true")["frames"][-1]["seq"]
+        shown_before = max(frame["first_pulse"] for frame in cluster.frames(stale="true"))
         for chunk in chunks_of(cluster, streams):
             chunk.unlink()
         wait_for(lambda: "archive write-off small" in status(cluster), "the loss to show")
@@ -193,8 +193,9 @@ def test_uncounted_events_that_lose_every_copy_are_written_off(start_cluster, tm
     assert len(kept) > 30
     for frame in cluster.api("frames", last=1000)["frames"]:
         if frame["complete"] and frame["first_pulse"] in lost:
-            # Only its bins are lost, so what it had shown must have been right.
-            assert frame["seq"] <= shown_before
+            # Only its bins are lost, so what it had shown must have been right. The new root may
+            # have completed a window that the old one had begun to show.
+            assert frame["first_pulse"] <= shown_before
             window = range(frame["first_pulse"], frame["last_pulse"] + 1)
             sent = [one for one in generator.ledger() if one["pulse"] in window]
             assert frame["events"] == events_in(sent)

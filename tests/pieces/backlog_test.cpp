@@ -4,6 +4,7 @@
 #include <spdlog/spdlog.h>
 
 #include "pieces/site.hpp"
+#include "storage/pieces/backlog_watch.hpp"
 #include "storage/pieces/flight_window.hpp"
 #include "storage/pieces/messages.hpp"
 
@@ -101,6 +102,19 @@ TEST(ABacklog, IsWorkedOffThoughEachSyncTakesLong) {
   // Of the 800 that are due.
   EXPECT_GT(site.acknowledged(), 700U);
   EXPECT_EQ(site.violations(), std::vector<std::string>{});
+}
+
+TEST(ABacklog, LastsWhileItShrinksAndEndsOnceItStandsStill) {
+  constexpr size_t kBeginsAbove = 64;
+  BacklogWatch watch;
+  Instant now = Instant() + 60s;
+  EXPECT_FALSE(watch.has_backlog(kBeginsAbove, kBeginsAbove, now));
+  for (size_t waiting = kBeginsAbove + 1; waiting >= 10; --waiting) {
+    EXPECT_TRUE(watch.has_backlog(waiting, kBeginsAbove, now += 1s)) << waiting;
+  }
+  EXPECT_TRUE(watch.has_backlog(10, kBeginsAbove, now += 1s));
+  EXPECT_FALSE(watch.has_backlog(10, kBeginsAbove, now += 1s));
+  EXPECT_FALSE(watch.has_backlog(9, kBeginsAbove, now += 1s));
 }
 
 TEST(AFlightWindow, StaysSmallWhereMoreOnlyQueue) {

@@ -280,6 +280,8 @@ TEST(Stamps, HoldThoughTimingsClockIsSetBackInAnOutage) {
       beam.rig.world.run_for(1500ms);
       beam.read(readings_in_it, 1500ms);
     }
+    EXPECT_EQ(beam.unsaved(), 2U * readings_in_it);
+    EXPECT_NE(beam.core().trouble(), "") << "it was not cut off";
     beam.rig.world.heal();
     beam.rig.world.run_for(3s);
     beam.read(60, 103ms);
