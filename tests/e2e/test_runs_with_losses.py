@@ -8,7 +8,7 @@ import halvard
 import psutil
 from harness import wait_for
 from harness.program import PROGRAM
-from test_saved_stays_saved import lose_timing, quick
+from test_saved_stays_saved import entries_trimmed, lose_timing, quick, trimmed, write_timing_off
 
 
 def test_a_run_whose_timing_is_written_off_is_exported_without_events(start_cluster, tmp_path):
@@ -53,6 +53,23 @@ def test_a_run_whose_timing_is_written_off_is_exported_without_events(start_clus
             in cluster.run("recount", "small", "--run", run, check=False).stderr
         )
     assert cluster.run("run", "list", "small").stdout.count("LOST") == 2
+
+
+def test_a_written_off_run_whose_record_is_lost_is_not_listed_as_kept(start_cluster):
+    cluster = quick(start_cluster, log_limit_gb=0.03)
+    for run in (1, 2, 3):
+        cluster.generate(0.5)
+        cluster.audited_run(run)
+    # The gateways have read the records, and remember them.
+    assert cluster.run("run", "list", "small").stdout.count("kept") == 3
+    cluster.generate(8, run=False, rate="2M")
+    wait_for(
+        lambda: trimmed(cluster) > 20 and entries_trimmed(cluster, "_runs") > 1, "the log to trim"
+    )
+    write_timing_off(cluster, also_lose=["_runs"])
+
+    listed = cluster.run("run", "list", "small").stdout
+    assert "kept" not in listed and "No archive has the records" in listed
 
 
 def test_a_deletion_waits_for_the_backfills_of_a_run_that_is_finishing(start_cluster):

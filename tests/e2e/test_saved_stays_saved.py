@@ -331,13 +331,13 @@ def lose_timing(cluster, **options):
     write_timing_off(cluster, **options)
 
 
-def timing_trimmed(cluster):
+def entries_trimmed(cluster, stream):
     logs = [one for one in cluster.api("health")["processes"] if one["role"] == "log"]
-    parts = [part for one in logs for part in one["parts"] if part["name"] == "small/timing"]
+    parts = [part for one in logs for part in one["parts"] if part["name"] == f"small/{stream}"]
     return min((part["metrics"]["log_archived_entries"] for part in parts), default=0)
 
 
-def write_timing_off(cluster, but=None, also_kill=(), meanwhile=lambda: None):
+def write_timing_off(cluster, but=None, also_kill=(), also_lose=(), meanwhile=lambda: None):
     """Every archive of timing goes back to the copy `but`, or to nothing, and is written off."""
     victims = [one for role in ("archiver", *also_kill) for one in cluster.status(role)]
     with cluster.paused({"pid": cluster.up.pid}):
@@ -348,6 +348,9 @@ def write_timing_off(cluster, but=None, also_kill=(), meanwhile=lambda: None):
             shutil.rmtree(stream)
             if but:
                 shutil.copytree(but, stream)
+        for name in also_lose:
+            for stream in cluster.data.glob(f"archiver-*/streams/small/{name}"):
+                shutil.rmtree(stream)
     wait_for(lambda: "of small/timing are in no archive" in check(cluster).stdout, "the loss")
     meanwhile()
     order = ("archive", "write-off", "small", "--yes")
@@ -406,7 +409,7 @@ def test_the_instrument_carries_on_once_its_lost_settings_are_written_off(start_
         cluster.api("ticket")
         for _ in range(20):
             cluster.api("ticket", source="bank1")
-        return timing_trimmed(cluster) > stated
+        return entries_trimmed(cluster, "timing") > stated
 
     stated = cluster.api("ticket")["ticket"]
     wait_for(fill_the_log, "the log to trim the settings")
@@ -428,7 +431,7 @@ def new_ingests_and_a_stalled_archive(cluster, copy):
     """The log has trimmed the answers so far. Without `copy`, its nodes have lost theirs too."""
     kept = cluster.api("ticket")["ticket"]
     cluster.generate(8, run=False, rate="2M")
-    wait_for(lambda: timing_trimmed(cluster) > kept, "the log to trim the answer")
+    wait_for(lambda: entries_trimmed(cluster, "timing") > kept, "the log to trim the answer")
     ingests = cluster.status("ingest")
     if not copy:
         blobs = cluster.data.glob("log-*/**/????????????????.?")

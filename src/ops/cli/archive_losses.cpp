@@ -119,6 +119,14 @@ class Losses {
     for (auto& [stream, own] : harmed_runs(false)) {
       if (stream != instrument_.frame_stream()) ids.merge(own);
     }
+    const auto is_lost = [this](RunId id) { return !runs().catalogue().find_unless_lost(id); };
+    try {
+      // A gateway may remember a lost record, and would show it without the note.
+      if (std::erase_if(ids, is_lost) > 0) runs().catalogue().outdate();
+    } catch (const Error& error) {
+      fmt::print(stderr, "Until the gateways restart, they may list lost runs as kept: {}\n",
+                 error.what());
+    }
     for (RunChoice one = choice; const RunId id : ids) {
       one.run = id;
       one.note(cluster_, "written_off", {{"by", user_name()}}, nullptr);

@@ -58,6 +58,12 @@ void Operator::note(RunId run, const std::string& name, const std::string& json)
   catch_up();
 }
 
+void Operator::outdate() {
+  const Pending saving = editor_.outdate([] {});
+  await([&saving] { return !saving.waiting(); });
+  catch_up();
+}
+
 void Operator::catch_up() {
   bool caught_up = false;
   const std::shared_ptr<void> waiting = reader_.catch_up([&caught_up] { caught_up = true; });

@@ -23,6 +23,8 @@ class Operator {
   RunId newest();
   /// Saves `json`, an object, in place of any earlier note of that name.
   void note(RunId run, const std::string& name, const std::string& json);
+  /// Gateways then answer from no record that is lost.
+  void outdate();
 
  private:
   void await(const std::function<bool()>& done);

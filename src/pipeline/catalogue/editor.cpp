@@ -25,6 +25,14 @@ Pending Editor::note_imported(RunId before, std::function<void(RunId)> done) {
              [done = std::move(done)](const Entry& entry) { done(entry.imported_before); });
 }
 
+Pending Editor::outdate(std::function<void()> done) {
+  const auto raise = [](Entry& entry, bool /*lost*/) {
+    ++entry.outdatings;
+    return true;
+  };
+  return add({std::nullopt, raise}, [done = std::move(done)](const Entry& /*entry*/) { done(); });
+}
+
 Pending Editor::find_newest(std::function<void(RunId)> done) {
   return add({std::nullopt, [](Entry& /*entry*/, bool /*lost*/) { return false; }},
              [done = std::move(done)](const Entry& entry) { done(entry.newest); });
@@ -86,7 +94,8 @@ bool Editor::apply(Job& job) {
                                .branches = found->branches,
                                .newest = last.newest,
                                .imported_before = last.imported_before,
-                               .newest_if_cancelled = last.newest_if_cancelled};
+                               .newest_if_cancelled = last.newest_if_cancelled,
+                               .outdatings = last.outdatings};
   if (job.change(entry, found->lost)) {
     if (const std::optional<RunSummary>& summary = entry.record.summary) {
       const RunId begun =

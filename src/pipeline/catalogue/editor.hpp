@@ -27,6 +27,8 @@ class Editor {
   Pending edit(RunId run, Change change, std::function<void(const Record&)> done);
   /// Raises `Entry::imported_before` to at least `before`. `done` gets it once it is saved.
   Pending note_imported(RunId before, std::function<void(RunId)> done);
+  /// Has every index forget the entries that it has read, since it may hold lost ones.
+  Pending outdate(std::function<void()> done);
   /// `done` gets the highest run that has a summary.
   Pending find_newest(std::function<void(RunId)> done);
   /// Why a change cannot be saved just now, as a plain sentence. Empty if none is held up.

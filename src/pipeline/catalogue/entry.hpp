@@ -46,9 +46,12 @@ struct Entry {
   RunId imported_before = 0;
   /// The highest run that has a summary and was not cancelled, unless that is `newest`.
   std::optional<RunId> newest_if_cancelled;
+  /// Raised when a lost record could not be amended. What was read before that may be outdated.
+  uint64_t outdatings = 0;
 
   RunId newest_begun() const { return newest_if_cancelled.value_or(newest); }
-  MSGPACK_DEFINE(format, run, record, branches, newest, imported_before, newest_if_cancelled)
+  MSGPACK_DEFINE(format, run, record, branches, newest, imported_before, newest_if_cancelled,
+                 outdatings)
 };
 
 }  // namespace halvard::catalogue

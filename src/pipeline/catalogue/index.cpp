@@ -47,6 +47,11 @@ std::shared_ptr<const Entry> Index::add(Offset offset, const Bytes& head) {
   const Cached cached{std::make_shared<const Entry>(std::move(*decoded)),
                       head.size() + kEntryOverheadBytes};
   if (offset >= end_) {
+    if (cached.entry->outdatings > last_->outdatings) {
+      cache_.clear();
+      arrivals_.clear();
+      cached_bytes_ = 0;
+    }
     end_ = offset + 1;
     last_ = cached.entry;
   }

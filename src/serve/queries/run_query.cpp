@@ -129,11 +129,12 @@ std::optional<Json> RunQuery::describe_page() {
     const auto* found = run != nullptr && !run->totals_at ? &none : search(id, ids_left_ - 1);
     if (found == nullptr) return std::nullopt;
     if (run == nullptr && found->record.summary) run = &*found->record.summary;
-    if (run != nullptr) {
+    // Without its notes, a run that is at hand would pass for kept.
+    if (found->lost) {
+      lost_.push_back(id);
+    } else if (run != nullptr) {
       listed_.push_back(describe(*run, found->record));
       listed_bytes_ += encode(*run).size();
-    } else if (found->lost) {
-      lost_.push_back(id);
     }
   }
   return json_object({{"runs", std::move(listed_)},
