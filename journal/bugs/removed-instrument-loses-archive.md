@@ -21,7 +21,8 @@ description and deletions. A drained host counts as no copy, so the drain waits 
 those entries are of, so nothing is stripped, merged or given up until the instrument is put back.
 
 **Cost** Three new messages. A keeper that is away for over a minute leaves a third copy. An archiver reopens its directory
-once before it takes such a copy. A drain is still refused while the host's log node has the instrument's last pieces.
+once before it takes such a copy. A drain is still refused while the host's log node has the instrument's last pieces: see
+[removed-instrument-loses-its-last-events](removed-instrument-loses-its-last-events.md).
 
 **Test** `test_a_removed_instruments_archive_is_repaired`,
 `test_a_host_with_a_removed_instruments_data_is_drained_once_that_is_copied` and `RetiredCensusTest`.

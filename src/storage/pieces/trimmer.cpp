@@ -1,6 +1,9 @@
 #include "storage/pieces/trimmer.hpp"
 
-#include <algorithm>
+#include <fmt/format.h>
+#include <fmt/ranges.h>
+
+#include <set>
 
 #include "base/planted.hpp"
 #include "model/shares/stripe_names.hpp"
@@ -66,15 +69,24 @@ void Trimmer::take(const Address& archiver, const Releases& answer) {
 }
 
 void Trimmer::add_to(Report& report) const {
-  report.metrics["pieces_held_stripes"] = static_cast<double>(
-      std::ranges::count_if(store_.segments(), [this](const store::SegmentId& segment) {
-        return is_stripe(segment.stream) && !store_.held(segment).empty();
-      }));
-  report.metrics["pieces_stranded_stripes"] = static_cast<double>(
-      std::ranges::count_if(store_.segments(), [this](const store::SegmentId& segment) {
-        return is_stripe(segment.stream) && !store_.held(segment).empty() &&
-               archivers_of(roster_, segment.stream).empty();
-      }));
+  size_t held = 0;
+  size_t stranded = 0;
+  std::set<std::string> instruments;
+  for (const store::SegmentId& segment : store_.segments()) {
+    if (!is_stripe(segment.stream) || store_.held(segment).empty()) continue;
+    ++held;
+    if (!archivers_of(roster_, segment.stream).empty()) continue;
+    ++stranded;
+    instruments.insert(segment.stream.substr(0, segment.stream.find('/')));
+  }
+  report.metrics["pieces_held_stripes"] = static_cast<double>(held);
+  report.metrics["pieces_stranded_stripes"] = static_cast<double>(stranded);
+  if (instruments.empty()) return;
+  report.problems.push_back(fmt::format(
+      "It holds the last events of {}, which has left the facility file. They may be in no "
+      "archive, and a lost copy is not made again. Put the instrument back, stop its sources, and "
+      "remove it a minute after the status is clean.",
+      fmt::join(instruments, " and ")));
 }
 
 }  // namespace halvard::pieces
