@@ -27,5 +27,6 @@ once before it takes such a copy. A drain is still refused while the host's log 
 **Test** `test_a_removed_instruments_archive_is_repaired`,
 `test_a_host_with_a_removed_instruments_data_is_drained_once_that_is_copied` and `RetiredCensusTest`.
 
-**Still open** What was not archived when the instrument left stays in the log until it is put back, and the status is clean.
+**Still open** What was not archived when the instrument left stays in the log until it is put back, and the status is clean
+if it all came in small batches.
 Nothing was tried. `test_a_removed_instruments_last_run_is_archived_before_the_status_is_clean` is expected to fail.
