@@ -13,5 +13,19 @@ idle machine of 32 cores, three times for each commit, in turn. All six runs wer
 The lower waits are no gain. The release's own runs differ tenfold, and its third was the best of all. The slow runs
 were slow in the stages that sync, so the disk is the suspect, but it was not measured. That noise could hide a small loss.
 
-The fixes took more cores in each pair: 8, 5 and 2%. The fixes for overloads came after 7713cf1, and are not measured.
+The fixes took more cores in each pair: 8, 5 and 2%.
+
+The later fixes were measured twice in the same way. All 16 runs were exact.
+
+| figure | 8c0f843, first of 3 pairs | db91728, second | dd6e2ce, first of 5 pairs | 8c0f843, second |
+| --- | --- | --- | --- | --- |
+| Wait, p50, ms | 17.3 (16.7 to 18.8) | 16.3 (15.9 to 21.0) | 15.1 (14.8 to 15.7) | 15.0 (14.6 to 16.5) |
+| Wait, p99, ms | 385 (344 to 1,083) | 1,809 (225 to 2,772) | 85 (30 to 499) | 97 (33 to 152) |
+| Longest gap, ms | 289 (275 to 322) | 410 (385 to 515) | 229 (144 to 317) | 184 (134 to 268) |
+| The cluster's cores | 3.46 (3.38 to 3.57) | 3.50 (3.37 to 3.55) | 3.41 (3.28 to 3.44) | 3.30 (3.20 to 3.35) |
+
+The fixes cost 1 to 3% more cores. In the first measurement, where both commits were slow in the stages that sync, their tails were
+much worse. That did not recur in the second, and is unexplained: they may recover more slowly from a slow disk.
+Their worst wait was the longer in both.
+
 Costs in availability are in each bug's file under [bugs](bugs).

@@ -64,3 +64,7 @@ Found by reading, by a model that had not changed them.
 
 From seed 2,000,000, 580 narrow, 540 meddling and 540 restarting storms passed. That is too few to show the one
 narrow storm in 1,700 that healed late in [the long runs](what-storms-missed.md), which have still not been repeated at their size.
+
+A model that had not written them checked the last three changes. The written-off test's bound by window is looser than
+one by `seq`, but rightly so: a new root may complete a window that the old one began, and its events are still compared
+exactly. Its wait for the generator, and the wrong watermark's second try after a stall, change no verdict.

@@ -1,9 +1,11 @@
 """When a sensor counts as steady, for windows of six pulses that are written out here."""
 
+import json
 from types import SimpleNamespace
 
 import halvard
 import pytest
+from halvard._stream import Deadline
 from halvard._windows import first_steady
 
 
@@ -93,3 +95,21 @@ def test_the_hold_begins_anew_after_a_window_that_is_written_off():
     frames = list(windows(dict.fromkeys(range(0, 60, 6), 300), range(0, 60, 6), None))
     frames[1].complete = False
     assert first_steady(iter(frames), "t", (299, 301), 0.2, 60, False).first_pulse == 24
+
+
+def test_a_correction_of_an_old_window_does_not_end_the_wait_for_a_blank_one():
+    correction = {"seq": 11, "provisional": False, "correction": True}
+    news = iter(
+        [
+            {"frames": [correction], "seq": seq, "blank_seq": blank}
+            for seq, blank in ((11, 0), (12, 12))
+        ]
+    )
+    newest = [SimpleNamespace(seq=10)]
+    viewer = SimpleNamespace(
+        _now=lambda _: 10,
+        _await=lambda *_, **__: json.dumps(next(news)),
+        _newest_window=lambda *_: newest,
+    )
+    assert halvard.Instrument._standing_window(viewer, "t", Deadline(None)) == newest
+    assert next(news, None) is None

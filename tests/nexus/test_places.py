@@ -168,6 +168,11 @@ def never_placed(entry):
     replace(add_panel(entry), "depends_on", ".")
 
 
+def never_placed_in_three_dimensions(entry):
+    never_placed(entry)
+    field(entry["instrument/bank"], "z_pixel_offset", np.zeros((4, 16)), units="m")
+
+
 def at_no_distance(entry):
     bank = add_panel(entry)
     del bank["depends_on"]
@@ -186,6 +191,7 @@ def long_vector(entry):
         (placed_as_a_whole, "place it as a whole"),
         (long_vector, "its vector has the length 2.5"),
         (never_placed, "puts it at the sample"),
+        (never_placed_in_three_dimensions, "puts it at the sample"),
         (at_no_distance, "puts it at the sample"),
     ],
 )

@@ -144,6 +144,10 @@ def is_stamped_late(entry):
     add_log(entry, "proton_charge", SECONDS + 0.03, CHARGE, units="uAh")
 
 
+def is_stamped_late_and_unevenly(entry):
+    add_log(entry, "proton_charge", SECONDS + 0.03 + 0.015 * (EVERY % 3 > 0), CHARGE, units="uAh")
+
+
 def is_stamped_just_before_the_next_pulse(entry):
     add_log(entry, "proton_charge", SECONDS + 0.045, CHARGE, units="uAh")
 
@@ -156,6 +160,7 @@ def is_stamped_just_before_the_next_pulse(entry):
         outlasts_an_end_in_whole_seconds,
         has_a_namesake,
         is_stamped_late,
+        is_stamped_late_and_unevenly,
         is_stamped_just_before_the_next_pulse,
     ],
 )
@@ -244,7 +249,11 @@ def test_changes_may_last_one_pulse(cluster, file, name, values, options):
 
 @pytest.mark.parametrize(
     ("at", "bits", "vetoed"),
-    [([0, 10, 11, 12, 13], [0, 1, 1, 1, 0], [10, 11, 12]), ([0, 1, 10, 11], [0, 0, 1, 0], [10])],
+    [
+        ([0, 10, 11, 12, 13], [0, 1, 1, 1, 0], [10, 11, 12]),
+        ([0, 1, 10, 11], [0, 0, 1, 0], [10]),
+        (np.r_[0, 2:23], np.r_[0, [1] * 20, 0], np.r_[2:22]),
+    ],
 )
 def test_a_log_of_changes_may_repeat_a_value(cluster, file, at, bits, vetoed):
     def change(entry):

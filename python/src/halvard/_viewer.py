@@ -187,18 +187,26 @@ class Viewer:
         start = self._now(deadline)
         while True:
             news = json.loads(self._await("/frames", deadline, last=1))
-            if any(one["seq"] > start and not one["provisional"] for one in news["frames"]):
+            fresh = [one for one in news["frames"] if one["seq"] > start and not one["provisional"]]
+            if any(not one["correction"] for one in fresh):
                 return []
             if news.get("blank_seq", 0) > start:
-                break
+                return self._newest_window(sensor, news["seq"], deadline)
+            # A correction tells of the present only if it is of the newest window.
+            corrected = self._newest_window(sensor, news["seq"], deadline) if fresh else []
+            if corrected and corrected[0].seq > start:
+                return corrected
             if deadline.passed:
                 raise self._timed_out()
             time.sleep(_BLANK_POLL_SECONDS)
+
+    def _newest_window(self, sensor: str, seq: int, deadline: Deadline) -> list[Frame]:
+        """As of that frame, if it is complete and not from before a change of the sensor."""
         self.changes()
         now = {one["name"]: one for one in self.description["sensors"]}.get(sensor, {})
         since = now.get("since", {"era": 0, "pulse": 0})
         newest: dict[Start, Frame] = {}
-        for frame in self._backwards(news["seq"], deadline):
+        for frame in self._backwards(seq, deadline):
             if frame.provisional:
                 continue
             newest.setdefault(frame.start, frame)

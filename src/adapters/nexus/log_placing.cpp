@@ -106,7 +106,7 @@ LogPlacer::Positions LogPlacer::positions_of(const Node& log, const Series& seri
   for (const auto& position : ordered) pulse_times.push_back(recording_.pulses[*position].time_ns);
   const auto shift = steady_shift(series.times_ns, pulse_times, recording_.same_pulse_ns);
   // A value may be stamped at any time within its pulse's period.
-  if (shift > 0 && *shift < 2 * half_period_ns_ - kSamePulseNs) return ordered;
+  if (lie_in_periods(series.times_ns, pulse_times, 2 * half_period_ns_)) return ordered;
   const auto agree = [](const auto& time, const auto& order) { return !time || time == order; };
   if (std::ranges::equal(timed, ordered, agree)) return ordered;
   timed = by_time(series.times_ns, half_period_ns_);
@@ -155,7 +155,8 @@ PlacedLog LogPlacer::place_states(const Node& log, const Series& series,
                                   const std::function<bool(double)>& vetoes) const {
   PlacedLog placed = place(log, series);
   const size_t known = std::ranges::count_if(placed.values, [](double one) { return one >= 0; });
-  if (2 * known >= static_cast<size_t>(std::ranges::count(listed_, true))) return placed;
+  const size_t listed = std::ranges::count(listed_, true);
+  if (known >= listed) return placed;
   size_t telling = 0;
   size_t repeats = 0;
   for (size_t at = 0; at < placed.values.size(); ++at) {
@@ -163,7 +164,7 @@ PlacedLog LogPlacer::place_states(const Node& log, const Series& series,
     ++telling;
     repeats += at > 0 && placed.values[at] == placed.values[at - 1] ? 1 : 0;
   }
-  if (2 * repeats <= telling) placed.is_of_each_pulse = false;
+  if (2 * telling < listed && 2 * repeats <= telling) placed.is_of_each_pulse = false;
   return placed;
 }
 

@@ -173,9 +173,10 @@ std::vector<Position> pixel_places(const Recording& recording, const Node& detec
   if (const auto movement = find_movement(recording, detector)) throw Error("{}", *movement);
   if (detector.find("x_pixel_offset") && detector.find("depends_on")) {
     std::vector<Position> points = pixel_offsets(detector, shape);
+    const bool flat = std::ranges::all_of(points, [](const Position& one) { return one[2] == 0; });
     follow_chain(recording, detector, points);
     // With offsets in three dimensions, its own origin may be anywhere.
-    if (!detector.find("z_pixel_offset"))
+    if (flat)
       refuse_placeholder(detector, {frame.from_file(end_of_chain(recording, detector).value())});
     for (Position& point : points) point = frame.from_file(point);
     return points;

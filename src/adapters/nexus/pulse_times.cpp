@@ -155,6 +155,14 @@ size_t mend_wild_times(const std::vector<std::vector<int64_t>*>& lists) {
   return mended;
 }
 
+bool lie_in_periods(const std::vector<int64_t>& times, const std::vector<int64_t>& pulses,
+                    int64_t period_ns) {
+  return std::ranges::equal(times, pulses, [&](int64_t time, int64_t pulse) {
+    return time != kBadTime && pulse != kBadTime && time >= pulse - kSamePulseNs &&
+           time < pulse + period_ns - kSamePulseNs;
+  });
+}
+
 std::optional<int64_t> steady_shift(const std::vector<int64_t>& times,
                                     const std::vector<int64_t>& others, int64_t same_ns) {
   if (times.empty() || times.size() != others.size()) return std::nullopt;

@@ -41,6 +41,9 @@ bool are_one_rate(double one, double other);
 /// mended if most times are impossible, or there are only a few.
 size_t mend_wild_times(const std::vector<std::vector<int64_t>*>& lists);
 
+/// Whether they are as many, and each of `times` lies in the period that its fellow begins.
+bool lie_in_periods(const std::vector<int64_t>& times, const std::vector<int64_t>& pulses,
+                    int64_t period_ns);
 /// How much later each of `times` is than its fellow in `others`, if they are as many and that is
 /// always the same, and more than nothing, to within `same_ns`.
 std::optional<int64_t> steady_shift(const std::vector<int64_t>& times,

@@ -87,7 +87,10 @@ void join_by_time(Recording& recording, const Lists& lists, double stated_ns, co
   std::vector<int64_t> logged = logged_pulses(charge.times_ns, times, same_ns);
   if (stated_ns > 0 && !beat_of(logged, stated_ns, grain_ns).is_kept) logged.clear();
   // A log that only runs on another clock tells of no further pulses.
-  if (steady_shift(charge.times_ns, times, same_ns)) logged.clear();
+  if (steady_shift(charge.times_ns, times, same_ns) ||
+      lie_in_periods(charge.times_ns, times, std::llround(own_ns))) {
+    logged.clear();
+  }
   const bool lists_all = !logged.empty() || charge.values.size() == times.size();
   std::erase_if(logged, [&](int64_t time) { return has_time_near(times, time, 2 * same_ns); });
   times = distinct_pulses({&times, &logged}, same_ns);

@@ -15,7 +15,7 @@ namespace {
 
 constexpr size_t kMaxTitleLines = 200;
 constexpr size_t kShownCharacters = 40;
-constexpr std::string_view kBetweenWords = ",;:|=/()[]_";
+constexpr std::string_view kBetweenWords = ",;:|=/()[]_\t";
 
 std::string_view trim(std::string_view text) {
   constexpr std::string_view kPadding = " \t\r\"'";
@@ -192,7 +192,7 @@ void NumberTable::refuse_rival(const std::string& line, size_t line_number) cons
   std::istringstream words(spaced);
   for (std::string before, word; words >> word; before = word) {
     // Straight after a number it is some measurement's, as in "5 mm tubes".
-    if (is_number(before)) continue;
+    if (is_number(before) && before.back() != '.' && before.find('-', 1) == before.npos) continue;
     for (const auto& [heading, unit] : unstated_) {
       if (!is_among(word, unit.rivals)) continue;
       fail_at(line_number,
