@@ -55,7 +55,8 @@ def faults_fired(record, _):
 def ended_by_restart(record, life):
     """A restart of timing ends every life, with an error that says so."""
     return life["failed"].endswith(RESTART_ERRORS) and any(
-        fault["name"] == "timing_restart" and fault["start"] <= life["failed_at"] <= fault["end"]
+        fault["name"].split()[0] == "timing_restart"
+        and fault["start"] <= life["failed_at"] <= fault["end"]
         for fault in record["faults"]
     )
 

@@ -3,6 +3,7 @@
 #include "pipeline/tree/replayer.hpp"
 
 #include <gmock/gmock.h>
+#include <gtest/gtest-spi.h>
 
 #include "ingest/rig.hpp"
 #include "windows/scripted_log.hpp"
@@ -10,11 +11,21 @@
 namespace halvard::tree {
 namespace {
 
+/// It also keeps the newest reader's options.
+struct WatchedLog : ScriptedLog {
+  std::unique_ptr<log::Reader> read(log::ReadOptions options,
+                                    std::function<void(log::Delivery)> on_entry) override {
+    newest = options;
+    return ScriptedLog::read(std::move(options), std::move(on_entry));
+  }
+  log::ReadOptions newest;
+};
+
 /// Its log has the windows that begin at 0, 6 and 12, and the events of the second are deleted.
 class AReplayer : public testing::Test {
  protected:
   AReplayer() {
-    auto scripted = std::make_unique<ScriptedLog>();
+    auto scripted = std::make_unique<WatchedLog>();
     log_ = scripted.get();
     context_.log = std::move(scripted);
     world_.add_client("worker").listen([this](std::unique_ptr<Link> link) {
@@ -60,7 +71,7 @@ class AReplayer : public testing::Test {
   sim::World world_{1};
   const Instrument instrument_ = sim::ingest_instrument();
   Context context_{world_.add_client("node"), instrument_, {}};
-  ScriptedLog* log_ = nullptr;
+  WatchedLog* log_ = nullptr;
   std::unique_ptr<Link> worker_;
   std::unique_ptr<Link> far_end_;
   Replayer replayer_{context_};
@@ -91,6 +102,18 @@ TEST_F(AReplayer, GivesUpAtOnceAWindowWhoseEventsWereDeleted) {
   give_windows();
   give_events();
   EXPECT_TRUE(given_up_);
+}
+
+TEST_F(AReplayer, OpenBugGivesUpAtOnceAWindowWhoseEventsAreLost) {
+  ask({{.begin = {0}, .end = {6}}});
+  give_windows();
+  ASSERT_TRUE(log_->newest.on_gone);
+  log_->newest.on_gone("Its first entry is gone.");
+  world_.run_for(1s);
+  const bool at_once = given_up_;
+  world_.run_for(15s);
+  ASSERT_TRUE(given_up_);
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(at_once), "at_once");
 }
 
 }  // namespace
