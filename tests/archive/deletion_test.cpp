@@ -16,10 +16,12 @@ class FillableDisk : public sim::MemoryFileSystem {
 
   std::unique_ptr<store::File> open(const Path& path, Mode mode) override {
     auto file = std::make_unique<File>(MemoryFileSystem::open(path, mode), *this, path);
+    const std::lock_guard lock(open_mutex_);
     open_.insert(file.get());
     return file;
   }
   void remove(const Path& path) override {
+    const std::lock_guard lock(open_mutex_);
     for (File* file : open_) file->nameless = file->nameless || file->path == path;
     MemoryFileSystem::remove(path);
   }
@@ -31,7 +33,10 @@ class FillableDisk : public sim::MemoryFileSystem {
         : WrappedFile(std::move(inner)), disk(owner), path(std::move(name)) {}
     File(const File&) = delete;
     File& operator=(const File&) = delete;
-    ~File() override { disk.open_.erase(this); }
+    ~File() override {
+      const std::lock_guard lock(disk.open_mutex_);
+      disk.open_.erase(this);
+    }
 
     void write(uint64_t position, std::span<const uint8_t> blocks) override {
       reserve(position + blocks.size());
@@ -51,11 +56,14 @@ class FillableDisk : public sim::MemoryFileSystem {
 
   uint64_t used() const {
     uint64_t sum = total_bytes();
+    const std::lock_guard lock(open_mutex_);
     for (File* file : open_) sum += file->nameless ? file->size() : 0;
     return sum;
   }
 
   uint64_t capacity_ = uint64_t{1} << 40;
+  /// A recount lists the streams from several threads.
+  mutable std::mutex open_mutex_;
   std::set<File*> open_;
 };
 
