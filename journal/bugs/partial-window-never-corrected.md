@@ -17,9 +17,7 @@ complete and blank. One with late or left-out events is not blank.
 
 **Wrong guess.** That the rule could hold for the IDs before timing's first pulse too. Any source that was a
 little late then gave a plain start a first frame for pulse 0, which broke programs and tests. That one stretch
-stays hidden while it is blank, so if a late source has events in it, it still comes after later windows.
-Hiding it for good would keep the order, but leave those events out of every frame. Holding later frames until it is
-complete would stop them for a silent source.
+stays hidden while it is blank, and [`windows()` puts it in its place](leading-window-out-of-order.md).
 Programs also failed on the null `close_ns` of skipped windows, which is now when ingest saw them closed.
 
 **Cost.** While a source is behind, viewers see empty windows of skipped IDs, with two frames each. Frames

@@ -1,8 +1,12 @@
 """The windows of pulse IDs that timing does not declare."""
 
+import itertools
+
+import halvard
+import pytest
 from harness import wait_for
 from harness.by_hand import EVENTS_PER_PULSE, ByHand
-from harness.open_bugs import expect, open_bug
+from harness.program import PATIENCE
 
 
 def test_a_skipped_window_that_a_late_bank_fills_is_shown_in_order(cluster):
@@ -63,11 +67,30 @@ def test_a_sliding_sum_is_whole_though_skipped_ids_cut_its_windows_short(cluster
     assert cluster.bins("image", "last:1")[1]["exposure"]["seconds"] >= 1
 
 
-@open_bug("partial-window-never-corrected")
-def test_a_late_banks_events_from_before_the_first_pulse_are_shown_in_order(cluster):
+@pytest.mark.parametrize("era", [0, 1])
+def test_a_late_banks_events_from_before_the_first_pulse_are_shown_in_order(cluster, era):
+    small = halvard.connect("small", cluster.client_file, patience=PATIENCE)
+    windows = small.windows(timeout=PATIENCE)
+    expected = []
+    if era > 0:
+        with ByHand(cluster) as beam:
+            beam.play(6)
+        cluster.run("timing", "restart", "small")
+        expected.append((0, 600, 6 * EVENTS_PER_PULSE))
     with ByHand(cluster) as beam:
-        beam.declare(600, 606)
-        beam.frame(first_pulse=600, complete=False)
-        beam.count(599, 606)
-        beam.frame(first_pulse=0, complete=True)
-    expect(cluster.frames()[0]["first_pulse"] == 0, "their window came after a later one")
+        beam.declare(600, 612)
+        beam.frame(era=era, first_pulse=606, complete=False)
+        beam.count(599, 612)
+        beam.frame(era=era, first_pulse=606, complete=True)
+    expected += [
+        (era, 0, EVENTS_PER_PULSE),
+        (era, 600, 6 * EVENTS_PER_PULSE),
+        (era, 606, 6 * EVENTS_PER_PULSE),
+    ]
+    complete = [one for one in cluster.frames() if one["complete"] and one["events"]]
+    assert [(one["era"], one["first_pulse"], one["events"]) for one in complete] == expected
+    yielded = list(itertools.islice((one for one in windows if one.events), len(expected)))
+    assert [(*one.start, one.events) for one in yielded] == expected
+    for done, following in itertools.pairwise(yielded):
+        resumed = small.windows(after=done.seq, timeout=PATIENCE)
+        assert next(one for one in resumed if one.events).start == following.start

@@ -22,6 +22,7 @@ def final_in_order(
     """
     waiting: dict[Start, Frame] = {}
     rewinds = frames.rewinds
+    first: Start | None = None
     for frame in frames:
         if frames.rewinds > rewinds:
             # The cluster was restored from a copy, so what was awaited will never come.
@@ -31,11 +32,16 @@ def final_in_order(
             guessed = frame.start
             continue
         if next_start is None and (not frame.correction or frame.start == guessed):
+            next_start = first = frame.start
+        # The IDs before timing's first pulse have no frame until something is found in them.
+        if frame.first_pulse == 0 and frame.end == first == next_start:
             next_start = frame.start
         if next_start is None or frame.start < next_start:
             continue
-        # Windows are first published in order, which the dictionary keeps.
         waiting[frame.start] = frame
+        if frame.first_pulse == 0:
+            waiting = dict(sorted(waiting.items()))
+        # Windows become final in order, so nothing can come before one that is.
         while waiting and _is_final(oldest := next(iter(waiting.values()))):
             del waiting[oldest.start]
             next_start = oldest.end
