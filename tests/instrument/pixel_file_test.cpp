@@ -129,6 +129,22 @@ TEST_F(PixelFile, NoOtherUnitPassesForMetres) {
   }
 }
 
+TEST_F(PixelFile, NoPunctuationHidesAUnit) {
+  const auto read_under = [&](const std::string& comment) {
+    return difc_from("position_file", "# " + comment + "\nid,l2,two_theta\n7,4,90\n8,4,90\n");
+  };
+  for (const char* comment : {"l2-cm", "l2cm", "l2.cm", "l2{cm}", "l2\u2013cm", "l2 in\u00A0cm",
+                              "l2 in cm.Angles as usual", "cm-based", "l2 in 0.1 mm",
+                              "units of 10 mm", "bank 1 cm", "01.03.2024 cm", "at 12:30 cm"}) {
+    EXPECT_THAT([&] { read_under(comment); }, ThrowsMessage<Error>(HasSubstr("this line says")))
+        << comment;
+  }
+  for (const char* comment : {"8-mm tubes", "tubes of 8mm, 1/2 inch", "bank 2, 12.5 mm tubes",
+                              "pitch,8 mm", "pixels (8x8 mm)", "8\u00A0mm tubes, command 3"}) {
+    EXPECT_NEAR(read_under(comment)[1], 7149.653214, 1e-5) << comment;
+  }
+}
+
 TEST_F(PixelFile, AnglesAndPlacesGiveTheSameDifc) {
   const auto near = ::testing::DoubleNear(7149.653214, 1e-5);
   EXPECT_THAT(difc_from("position_file", "id,l2,two_theta\n7,4,90\n8,4,-90"),

@@ -5,7 +5,6 @@
 #include <algorithm>
 #include <charconv>
 #include <cmath>
-#include <sstream>
 #include <utility>
 
 #include "base/error.hpp"
@@ -15,7 +14,6 @@ namespace {
 
 constexpr size_t kMaxTitleLines = 200;
 constexpr size_t kShownCharacters = 40;
-constexpr std::string_view kBetweenWords = ",;:|=/()[]_\t";
 
 std::string_view trim(std::string_view text) {
   constexpr std::string_view kPadding = " \t\r\"'";
@@ -184,15 +182,37 @@ std::optional<size_t> NumberTable::column(const Names& names, const Unit& unit) 
   return found;
 }
 
-void NumberTable::refuse_rival(const std::string& line, size_t line_number) const {
-  std::string spaced;
-  for (const char letter : line) {
-    spaced += kBetweenWords.find(letter) == kBetweenWords.npos ? std::string{letter} : " | ";
+/// Whether the word after these is the unit of some one thing's size, as in "12.5 mm tubes". A
+/// date, a bank's number, the 2 of "l2" and the scale in "in 0.1 mm" are no sizes.
+bool NumberTable::is_measurement(std::span<const TableText::Word> before,
+                                 std::string_view gap) const {
+  const auto is_one_of = [](std::string_view text, const Names& marks) {
+    return std::ranges::find(marks, text) != marks.end();
+  };
+  const auto ends_in_number = [&] { return !before.empty() && is_number(before.back().text); };
+  const auto step_back = [&] {
+    gap = before.back().gap;
+    before = before.first(before.size() - 1);
+  };
+  if (!ends_in_number() || !is_one_of(gap, {"", " ", "-", "\u00A0", "\u2009", "\u202F"}))
+    return false;
+  step_back();
+  if (ends_in_number() && is_one_of(gap, {".", ",", "/"})) step_back();
+  if (before.empty()) return true;
+  if (ends_in_number() ? is_one_of(gap, {".", ",", "/", "-", ":"})
+                       : gap.empty() && !is_among(before.back().text, {"x"})) {
+    return false;
   }
-  std::istringstream words(spaced);
-  for (std::string before, word; words >> word; before = word) {
-    // Straight after a number it is some measurement's, as in "5 mm tubes".
-    if (is_number(before) && before.back() != '.' && before.find('-', 1) == before.npos) continue;
+  if (before.size() > 1 && is_among(before.back().text, {"of"})) step_back();
+  return !is_among(before.back().text, {"in", "unit", "units", "bank", "panel", "module", "run"});
+}
+
+void NumberTable::refuse_rival(const std::string& line, size_t line_number) const {
+  if (unstated_.empty()) return;
+  const std::vector<TableText::Word> words = text_.words_of(line);
+  for (size_t at = 0; at < words.size(); ++at) {
+    if (is_measurement(std::span(words).first(at), words[at].gap)) continue;
+    const std::string& word = words[at].text;
     for (const auto& [heading, unit] : unstated_) {
       if (!is_among(word, unit.rivals)) continue;
       fail_at(line_number,

@@ -3,6 +3,7 @@
 #include <cstdint>
 #include <filesystem>
 #include <optional>
+#include <span>
 #include <string>
 #include <string_view>
 #include <vector>
@@ -61,6 +62,7 @@ class NumberTable {
   void split();
   bool take_headings(const Names& key);
   size_t find_headings(const Names& key, const Names& others);
+  bool is_measurement(std::span<const TableText::Word> before, std::string_view gap) const;
   void refuse_rival(const std::string& line, size_t line_number) const;
   void check_width() const;
   [[noreturn]] void fail_at(size_t line_number, std::string_view cause) const;

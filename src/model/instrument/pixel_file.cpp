@@ -72,7 +72,8 @@ std::vector<double> read_difc_file(const Instrument& instrument, uint32_t bank, 
   const std::string& path = instrument.banks[bank].calibration.table.path;
   NumberTable table(path, id_headings(), rules, {"difc"});
   NumberTable::Unit unit{{"us/angstrom", "usangstrom", "usangstr\u00F6m", "usa", "us"},
-                         {"ns", "ms", "nanoseconds", "milliseconds", "nm"}};
+                         {"ns", "ms", "nsec", "msec", "nanosecond", "nanoseconds", "millisecond",
+                          "milliseconds", "nm"}};
   // Earlier rules saw only the ASCII letters of "µs/Å".
   if (!table.is_current()) unit.names.insert(unit.names.end(), {"s", "sa"});
   const auto difc = table.column({"difc"}, unit);
@@ -96,10 +97,35 @@ std::vector<Position> read_position_file(const Instrument& instrument, uint32_t 
   const std::string& path = instrument.banks[bank].placement.positions.path;
   NumberTable table(path, id_headings(), rules,
                     {"x", "y", "z", "l2", "distance", "twotheta", "2theta"});
-  const NumberTable::Unit metres{
-      {"m", "metre", "metres", "meter", "meters"},
-      {"mm", "cm", "um", "millimetres", "millimeters", "millimetre", "millimeter", "centimetres",
-       "centimeters", "centimetre", "centimeter", "microns", "inch", "inches", "\u043C\u043C"}};
+  const NumberTable::Unit metres{{"m", "metre", "metres", "meter", "meters"},
+                                 {"mm",
+                                  "cm",
+                                  "um",
+                                  "millimetres",
+                                  "millimeters",
+                                  "millimetre",
+                                  "millimeter",
+                                  "centimetres",
+                                  "centimeters",
+                                  "centimetre",
+                                  "centimeter",
+                                  "micron",
+                                  "microns",
+                                  "micrometre",
+                                  "micrometres",
+                                  "micrometer",
+                                  "micrometers",
+                                  "dm",
+                                  "cms",
+                                  "zentimeter",
+                                  "millim\u00E8tres",
+                                  "centim\u00E8tres",
+                                  "inch",
+                                  "inches",
+                                  "ft",
+                                  "feet",
+                                  "\u043C\u043C",
+                                  "\u0441\u043C"}};
   const auto length = [&table](size_t column) {
     const double value = table.number(column);
     if (std::abs(value) > kMaxDistanceM && table.is_current())
@@ -118,7 +144,8 @@ std::vector<Position> read_position_file(const Instrument& instrument, uint32_t 
     });
   }
   const auto l2 = table.column({"l2", "distance"}, metres);
-  const NumberTable::Unit in_degrees{{"degrees", "degree", "deg"}, {"rad", "radian", "radians"}};
+  const NumberTable::Unit in_degrees{{"degrees", "degree", "deg"},
+                                     {"rad", "rads", "radian", "radians", "mrad", "milliradians"}};
   const auto angle = table.column({"twotheta", "2theta"}, in_degrees);
   const auto azimuth = later_column(table, {"azimuth", "phi", "azimuthalangle"}, in_degrees);
   if ((x || y || z) && !table.is_version1())

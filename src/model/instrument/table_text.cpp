@@ -5,6 +5,7 @@
 #include <cctype>
 #include <fstream>
 #include <sstream>
+#include <utility>
 
 #include "base/error.hpp"
 
@@ -103,6 +104,23 @@ std::string TableText::letters_of(std::string_view text) const {
     }
   }
   return utf_to_utf<char>(letters);
+}
+
+std::vector<TableText::Word> TableText::words_of(std::string_view line) const {
+  const auto is_digit = [](char letter) { return letter >= '0' && letter <= '9'; };
+  std::vector<Word> words;
+  std::string gap;
+  for (const char32_t code : utf_to_utf<char32_t>(std::string(line))) {
+    const std::string letter = utf_to_utf<char>(std::u32string{code});
+    if (letters_of(letter).empty()) {
+      gap += letter;
+      continue;
+    }
+    if (words.empty() || !gap.empty() || is_digit(letter[0]) != is_digit(words.back().text[0]))
+      words.push_back({.gap = std::exchange(gap, {})});
+    words.back().text += letter;
+  }
+  return words;
 }
 
 }  // namespace halvard

@@ -6,6 +6,7 @@
 #include <memory>
 #include <string>
 #include <string_view>
+#include <vector>
 
 namespace halvard {
 
@@ -34,6 +35,14 @@ class TableText {
 
   /// "Two-Theta" becomes "twotheta", and "µs/Å" "usa". Other letters outside ASCII stay.
   std::string letters_of(std::string_view text) const;
+
+  struct Word {
+    /// What parts it from the word before.
+    std::string gap;
+    std::string text;
+  };
+  /// The runs of digits, and of what else `letters_of` keeps. So "l2-cm" has three.
+  std::vector<Word> words_of(std::string_view line) const;
 
  private:
   std::filesystem::path path_;
