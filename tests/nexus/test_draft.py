@@ -67,6 +67,21 @@ def test_chains_units_and_column_order_give_the_right_places(tmp_path):
     assert rows[3] == pytest.approx([9, 1.5, 0, 3 * np.cos(np.pi / 6)])
 
 
+def test_a_rotations_offset_is_added_after_it_has_turned(tmp_path):
+    def add_geometry(data):
+        bank = group(data.parent, "bank", "NXdetector")
+        bank["detector_number"] = [[1, 2]]
+        field(bank, "x_pixel_offset", [[0, 0.01]], units="m")
+        bank["depends_on"] = "turn"
+        turn = {"transformation_type": "rotation", "vector": [0, 1, 0], "depends_on": "."}
+        field(bank, "turn", 30, units="deg", offset=[0, 0, 200], offset_units="cm", **turn)
+
+    (bank,) = draft(write(tmp_path / "a.nxs", EVENTS, add_geometry), tmp_path)["bank"]
+    first = np.array(bank["first_pixel"])
+    places = sorted([first.tolist(), (first + bank["column_step"]).tolist()])
+    assert np.allclose(places, [[0, 0, 2], [0.01 * np.cos(np.pi / 6), 0, 1.995]], atol=1e-6)
+
+
 def test_many_banks_share_a_few_sources_in_the_order_of_their_ids(tmp_path):
     def add_banks(data):
         for bank in range(24):

@@ -91,6 +91,17 @@ def test_a_sparse_files_unlisted_pulses_take_time(cluster, file):
     assert (run["raw_frames"], sum(run.image)) == (listed[-1] + 1, PULSE.size)
 
 
+def test_a_sparse_file_may_drift_but_not_be_of_another_rate(cluster, file):
+    steps = np.random.default_rng(1).integers(10, 40, PULSES - 1)
+    steps[::2] *= 20
+    listed = np.r_[0, np.cumsum(steps)]
+    periods = 1 + 0.001 * np.sin(np.arange(listed[-1] + 1) / listed[-1] * 2 * np.pi)
+    beats = np.cumsum(periods)[listed]
+    run = Played(cluster, file(lambda entry: retime(entry, beats / 20)))
+    assert (run["raw_frames"], sum(run.image)) == (pytest.approx(listed[-1], 0.001), PULSE.size)
+    assert "do not fall on" in refusal(cluster, file(lambda entry: retime(entry, beats / 14)))
+
+
 def test_times_of_single_precision_serve_until_they_blur_pulses(cluster, file):
     sent = EVERY + EVERY // 4
 

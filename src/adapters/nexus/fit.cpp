@@ -25,12 +25,17 @@ constexpr double kModeratorTolerance = 0.1;
 
 void check_rate(const Instrument& instrument, const Recording& recording) {
   if (recording.keeps_beat) return;
+  if (recording.period_ns == 0) {
+    throw Error(
+        "the file's pulses lie far apart, and do not fall on those of {}, whose pulse_hz is {:g}; "
+        "its rate is another, or it drifts and lists too few pulses to show it",
+        instrument.name, instrument.pulse_hz);
+  }
   throw Error(
       "the file's pulses come at about {:.4g} Hz, and do not fall on those of {}, whose pulse_hz "
       "is "
       "{:g}; its seconds would be wrong, so replay it on an instrument of its own rate",
-      recording.period_ns > 0 ? 1e9 / recording.period_ns : 0, instrument.name,
-      instrument.pulse_hz);
+      1e9 / recording.period_ns, instrument.name, instrument.pulse_hz);
 }
 
 void check_pulses(const Instrument& instrument, const Recording& recording,

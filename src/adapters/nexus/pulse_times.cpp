@@ -86,7 +86,7 @@ bool are_one_rate(double one, double other) {
 }
 
 Beat beat_of(const std::vector<int64_t>& pulses, double period_ns, int64_t grain_ns) {
-  const std::vector<double> steps = steps_of(pulses);
+  std::vector<double> steps = steps_of(pulses);
   const double jitter_ns = period_ns / 4 + static_cast<double>(grain_ns);
   Beat beat{.period_ns = period_ns};
   // How many periods a step is, or 0 if it is no whole number of them.
@@ -109,15 +109,22 @@ Beat beat_of(const std::vector<int64_t>& pulses, double period_ns, int64_t grain
     const double drift_ns = std::abs(sum_ns - measured * period_ns);
     if (longest > 64 && drift_ns > kRateTolerance * measured * period_ns + jitter_ns) return beat;
   }
-  size_t odd = 0;
-  uint64_t stride = 0;
-  for (const double step : steps) {
-    const auto periods = static_cast<uint64_t>(periods_in(step));
-    odd += periods == 0 ? 1 : 0;
-    stride = std::gcd(stride, periods);
-  }
-  beat.is_kept = odd <= (steps.size() + kFewestPulses) / 20;
-  if (steps.size() >= kFewestPulses) beat.stride = std::max<uint64_t>(stride, 1);
+  const auto judge = [&](size_t leniency) {
+    size_t odd = 0;
+    uint64_t stride = 0;
+    for (const double step : steps) {
+      const auto periods = static_cast<uint64_t>(periods_in(step));
+      odd += periods == 0 ? 1 : 0;
+      stride = std::gcd(stride, periods);
+    }
+    beat.is_kept = odd <= (steps.size() + leniency) / 20;
+    if (steps.size() >= kFewestPulses) beat.stride = std::max<uint64_t>(stride, 1);
+  };
+  judge(kFewestPulses);
+  if (beat.is_kept) return beat;
+  // A drifting rate takes long steps off any steady beat, so only the short ones can tell.
+  std::erase_if(steps, [&](double step) { return step * kRateTolerance > period_ns / 4; });
+  if (steps.size() >= kFewestPulses) judge(0);
   return beat;
 }
 
