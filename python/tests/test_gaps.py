@@ -122,17 +122,26 @@ def test_scipp_gets_the_charge_of_each_bank(cluster):
 
 
 ADDED = """
-import halvard
+import json, operator, halvard, scipp
 one = halvard.connect("gappy").histogram("image", run=1).to_scipp("whole")
-both = one + one
-key = "proton_charge"
-print(key in both.coords and both.coords[key].value / one.coords[key].value)
+made = {}
+print(json.dumps([(each.sum().value / one.sum().value, "proton_charge" in each.coords)
+                  for each in made]))
 """
 
 
-@open_bug("scipp-sum-keeps-one-exposure")
 def test_added_runs_do_not_keep_one_runs_exposure(cluster):
-    expect(run_with_scipp(cluster, ADDED).strip() in ("False", "2.0"), "both exposures, or none")
+    sums = """[one + one, operator.iadd(one.copy(), one), one.sum("x") + one.sum("x"),
+               one["y", 0] + one["y", 0], scipp.sum(one) + one.sum(), 3 * one - one]"""
+    said = json.loads(run_with_scipp(cluster, ADDED.format(sums)))
+    assert said == [[2, False]] * 5 + [[2, True]]
+
+
+@open_bug("scipp-sum-keeps-one-exposure")
+def test_runs_that_scipps_functions_add_do_not_keep_one_runs_exposure(cluster):
+    said = json.loads(run_with_scipp(cluster, ADDED.format("[scipp.reduce([one, one]).sum()]")))
+    assert said[0][0] == 2
+    expect(not said[0][1], "no exposure")
 
 
 def test_a_client_carries_on_after_a_restore_and_says_so(cluster, gappy, tmp_path, caplog):

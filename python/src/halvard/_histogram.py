@@ -2,7 +2,6 @@
 
 from __future__ import annotations
 
-import importlib
 import json
 import struct
 from collections.abc import Callable, Mapping, Sequence
@@ -14,6 +13,7 @@ from numpy.typing import NDArray
 
 from ._errors import HalvardError
 from ._records import Exposure, Json, known_fields
+from ._scipp import array_class, scipp
 
 Quantity = Literal["tof", "wavelength", "d_spacing", "q"]
 
@@ -177,13 +177,10 @@ class Histogram:
         An image has the dimension `detector_number`, or with `bank` the dimensions `y` and `x`.
         Any other histogram has `group`, and its axis with bin edges. The exposure becomes the
         coordinates `proton_charge`, `duration` and `<monitor>_counts`. They are not aligned, so
-        arithmetic between two runs drops those that differ. If some source was not live
-        throughout, they give what each group or pixel was live for.
+        arithmetic between two runs drops those that differ, and adding drops them all. If some
+        source was not live throughout, they give what each group or pixel was live for.
         """
-        try:
-            sc: Any = importlib.import_module("scipp")
-        except ImportError as error:
-            raise HalvardError("to_scipp needs the package scipp") from error
+        sc = scipp()
         counts = self.counts if bank is None else self.bank(bank)
         exposure: dict[str, tuple[Callable[[Json], float], str]] = {
             "proton_charge": (_charge, "uAh"),
@@ -204,7 +201,7 @@ class Histogram:
                     coords[dim] = sc.arange(dim, size, unit=None)
         values = counts.astype(np.float64)
         data = sc.array(dims=dims, values=values, variances=values, unit="counts")
-        array = sc.DataArray(data, coords=coords, name=self.name)
+        array = array_class()(data, coords=coords, name=self.name)
         for name, (pick, unit) in exposure.items():
             amounts = self._divisor(pick, bank)
             array.coords[name] = (
