@@ -67,6 +67,23 @@ def test_a_sliding_sum_is_whole_though_skipped_ids_cut_its_windows_short(cluster
     assert cluster.bins("image", "last:1")[1]["exposure"]["seconds"] >= 1
 
 
+def test_a_sliding_sum_loses_its_counts_as_the_ids_go_on_without_beam(cluster):
+    def events_after(last_id, sums):
+        following = {"era": 0, "first_pulse": last_id + 1}
+        beam.bank.close_through(last_id)
+        beam.timing.close_through(last_id)
+        wait_for(lambda: cluster.api("state")["next_window"] == following, "the empty window")
+        return [cluster.bins("image", one)[0].sum() / EVENTS_PER_PULSE for one in sums]
+
+    with ByHand(cluster) as beam:
+        beam.play(120)
+        assert events_after(749, ["window", "last:2", "last:9"]) == [6, 90, 120]
+        assert events_after(839, ["window", "last:2", "last:9"]) == [0, 0, 120]
+        beam.pulse = 840
+        beam.play(12)
+        assert cluster.bins("image", "last:2")[1]["first_pulse"] == 840
+
+
 @pytest.mark.parametrize("era", [0, 1])
 def test_a_late_banks_events_from_before_the_first_pulse_are_shown_in_order(cluster, era):
     small = halvard.connect("small", cluster.client_file, patience=PATIENCE)

@@ -2,7 +2,7 @@
 
 import assert from "node:assert/strict";
 import { test } from "node:test";
-import { coverageOf, launch, open, press, shows } from "./browser";
+import { coverageOf, download, launch, open, panel, plotReads, press, shows } from "./browser";
 import { eventually } from "./cluster";
 import { KnownSources, settled, startKnownCluster } from "./known-run";
 
@@ -38,10 +38,59 @@ test("after a restart of an idle cluster, a page clears its view from the next w
   await cluster.backUp();
 
   const page = await open(t, browser, `${cluster.url}#instrument=known`);
+  const fickle = await open(t, browser, `${cluster.url}#instrument=known`);
   t.after(() => browser.close());
   await press(page, "Clear my view");
+  await press(fickle, "Clear my view");
+  await press(fickle, "Current window");
   const after = await KnownSources.join(cluster);
   after.play(210, 220);
   await after.signOff();
   await shows(coverageOf(page), /^1,050 counts.*210–219/);
+  await shows(coverageOf(fickle), /^210 counts.*218–219/);
+});
+
+test("a page that has seen only corrections clears its view from after the newest window", async (t) => {
+  const cluster = await startKnownCluster();
+  t.after(() => cluster.close());
+  const browser = await launch();
+  const sources = await KnownSources.join(cluster);
+  sources.play(200, 202);
+  sources.play(202, 220, (name) => name !== "south");
+  const first = await open(t, browser, `${cluster.url}#instrument=known`);
+  await shows(coverageOf(first), /200–219/);
+
+  // As from a gateway that has just started.
+  const page = await open(t, browser, cluster.url);
+  t.after(() => browser.close());
+  await page.route("**/frames?last=*", (route) => route.fulfill({ json: { frames: [] } }));
+  await page.goto(`${cluster.url}#instrument=known&sum=since:0`);
+  await shows(coverageOf(page), /^2,082 counts/);
+  sources.play(202, 206, (name) => name === "south");
+  await shows(coverageOf(page), /^2,086 counts/);
+  await press(page, "Clear my view");
+  assert.match(page.url(), /since:220/);
+});
+
+test("without beam the counts age, and readings are plotted and saved", async (t) => {
+  const cluster = await startKnownCluster();
+  t.after(() => cluster.close());
+  const browser = await launch();
+  const page = await open(t, browser, `${cluster.url}#instrument=known&sum=last:2`);
+  t.after(() => browser.close());
+  const sources = await KnownSources.join(cluster);
+  sources.play(200, 220);
+  await shows(coverageOf(page), /^2,100 counts/);
+  for (let end = 230; end <= 620; end += 10) {
+    sources.skip(end, 77);
+    await shows(coverageOf(page), new RegExp(`${end - 1}`));
+  }
+  await shows(coverageOf(page), /^0 counts/);
+  const trends = panel(page, "Rate and sensors");
+  await plotReads(trends.locator(".strip").last(), 0.8, /77/);
+
+  sources.play(620, 622);
+  await shows(coverageOf(page), /^210 counts/);
+  const rows = (await download(trends, "CSV")).content.toString().split("\n");
+  assert.equal(rows.filter((row) => row.startsWith(",") && row.includes(",77,")).length, 40);
 });

@@ -5,13 +5,14 @@ import { test } from "node:test";
 import type { Frame } from "../src/api/types";
 import { History, lastSecondOf } from "../src/model/history";
 
-const IN_KELVIN = { description_version: 0, sensors: [{ name: "t", unit: "K" }] };
+const IN_KELVIN = { pulse_hz: 60, description_version: 0, sensors: [{ name: "t", unit: "K" }] };
 
 function frame(first_pulse: number, last_pulse: number, fields: Partial<Frame> = {}): Frame {
   return {
     ...{ type: "frame", seq: first_pulse, run: null, era: 0, first_pulse, last_pulse },
     ...{ complete: true, correction: false, provisional: false, description_version: 0 },
-    ...{ missing: [], incomplete_sources: [], absent: [], events: 5, run_events: 0, time_ns: 1 },
+    ...{ missing: [], incomplete_sources: [], absent: [], events: 5, run_events: 0 },
+    ...{ time_ns: 1, close_ns: 1 },
     ...{ seconds: 0.1, charge_uah: 1, monitors: {}, readings: [], in_force: { t: 4 }, ...fields },
   };
 }
@@ -46,6 +47,10 @@ test("readings under a newer description wait until it is known", () => {
   history.add(frame(6, 11, { description_version: 1, in_force: { t: 4000 } }));
   assert.deepEqual(values(), [4, null]);
   const since = { era: 0, pulse: 6 };
-  history.redescribe({ description_version: 1, sensors: [{ name: "t", unit: "mK", since }] });
+  history.redescribe({
+    ...IN_KELVIN,
+    description_version: 1,
+    sensors: [{ name: "t", unit: "mK", since }],
+  });
   assert.deepEqual(values(), [null, 4000]);
 });

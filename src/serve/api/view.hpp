@@ -12,7 +12,7 @@ namespace halvard::gateway {
 /// Which windows a view sums.
 struct Span {
   enum class Kind : uint8_t {
-    /// The newest windows that hold `number` pulses.
+    /// The newest windows that hold `number` pulses, without those that skipped IDs have aged.
     kSliding,
     /// Run `number`, or with `kNoRun` the newest.
     kRun,

@@ -259,6 +259,9 @@ Json LiveState::state() {
   if (!informed_ && causes.empty()) {
     causes.emplace_back("This gateway is still catching up with the frames.");
   }
+  Json next_window;
+  if (informed_)
+    next_window = {{"era", era_of(status_.published)}, {"first_pulse", id_of(status_.published)}};
   // The viewer client reads the first two keys by their order.
   return {{"type", "state"},
           {"behind", bins_behind()},
@@ -272,7 +275,8 @@ Json LiveState::state() {
           {"mask_version", orders().ordered.mask_version},
           {"description_version", settings.revision.version},
           {"pending", std::move(pending)},
-          {"era", era_of(orders().at)}};
+          {"era", era_of(orders().at)},
+          {"next_window", std::move(next_window)}};
 }
 
 Json LiveState::overview() {

@@ -69,6 +69,16 @@ void Sum::drop_before(Pulse pulse) {
   }
 }
 
+void Sum::expire(Pulse pulse, uint64_t seq) {
+  if (span_.kind != Span::Kind::kSliding) return;
+  while (!windows_.empty()) {
+    const Pulse end = windows_.begin()->second.deltas.back()->end;
+    if (end > pulse) return;
+    drop_before(end);
+    summed_.changed = std::max(summed_.changed, seq);
+  }
+}
+
 bool Sum::has_binning(const Delta& delta) const {
   return delta.settings_version >= first_version_ && delta.settings_version <= last_version_;
 }

@@ -45,6 +45,8 @@ class Sum {
   void add(const std::shared_ptr<const Delta>& delta);
   /// A sliding sum gives up the windows that begin before `pulse`.
   void drop_before(Pulse pulse);
+  /// A sliding sum gives up the windows that end at or before `pulse`, as of the frame `seq`.
+  void expire(Pulse pulse, uint64_t seq);
   /// Says that it has been given every window before `pulse`.
   void reach(Pulse pulse);
   /// Whether only corrections can change it.

@@ -1,6 +1,7 @@
 #include "serve/pictures/sums.hpp"
 
 #include <algorithm>
+#include <cmath>
 #include <ranges>
 
 #include "model/instrument/histogram.hpp"
@@ -183,6 +184,7 @@ const Summed* Sums::of_windows(const HistogramSpec& spec, const Span& span) {
   }
   held.served = true;
   held.sum->reach(frame_state_.published);
+  held.sum->expire(expiry_of(span), frame_state_.next.value);
   const Summed& summed = held.sum->summed();
   if (summed.extent.empty() && held.sum->settled()) {
     throw Refusal(Status::kNotFound,
@@ -191,6 +193,13 @@ const Summed* Sums::of_windows(const HistogramSpec& spec, const Span& span) {
                   span.from, span.to - 1, instrument_.window_pulses);
   }
   return &summed;
+}
+
+/// Pulse IDs go on while the beam is off, in windows that have no exposure or are not shown. A skip
+/// of under a second is a part of the beat, and leaves even the newest window standing.
+Pulse Sums::expiry_of(const Span& span) const {
+  const auto ids = std::max(span.number, static_cast<uint64_t>(std::ceil(instrument_.pulse_hz)));
+  return frame_state_.published - std::min(ids, frame_state_.published.value);
 }
 
 void Sums::fill_from_memory(Sum& sum, const Span& span) {

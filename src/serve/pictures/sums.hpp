@@ -59,6 +59,7 @@ class Sums {
   void notice_restore(Offset next);
   void keep(const std::shared_ptr<const Delta>& delta);
   Held& hold(const HistogramSpec& spec, const Span& span);
+  Pulse expiry_of(const Span& span) const;
   void fill_from_memory(Sum& sum, const Span& span);
   void drop_regions_unused_for(Duration time);
   void make_room(size_t bytes);

@@ -132,6 +132,8 @@ export interface State {
   pending: PendingChange[];
   /** How often the timing system has been restarted. Pulse IDs may repeat in another era. */
   era: number;
+  /** Where the windows that have been published end. Null while the gateway catches up. */
+  next_window: { era: number; first_pulse: Pulse } | null;
 }
 
 export interface PendingChange {
@@ -159,6 +161,7 @@ export interface Frame {
   run_events: number;
   absent: string[];
   time_ns: number | null;
+  close_ns: number | null;
   seconds: number;
   charge_uah: number;
   monitors: Record<string, number>;

@@ -27,7 +27,10 @@ export function Toolbar({ session }: { session: Session }) {
     `monitor:${name}`,
     `Per ${name}`,
   ]);
-  const clear = () => session.atNextPulse((pulse, era) => adjust({ sum: `since:${pulse}`, era }));
+  const clear = () => {
+    const next = session.nextWindow();
+    if (next) adjust({ sum: `since:${next.first_pulse}`, era: next.era });
+  };
   const setSeconds = (input: HTMLInputElement) => {
     if (input.reportValidity()) adjust({ sum: `last:${input.valueAsNumber}` });
   };
@@ -56,7 +59,7 @@ export function Toolbar({ session }: { session: Session }) {
       )}
       <button
         title="Count from now, on this page only. No data is touched."
-        disabled={session.cutOff()}
+        disabled={!session.nextWindow()}
         onClick={clear}
       >
         Clear my view

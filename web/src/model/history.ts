@@ -14,6 +14,8 @@ export interface Slot {
   last: Pulse;
   /** In seconds since 1970, or null if it has no pulses. */
   time: number | null;
+  /** Where it lies in a plot against time, which a window with readings has even without pulses. */
+  plotted: number | null;
   /** Whether its pulses are only a guess, made while the timing system was late. */
   provisional: boolean;
   standing: Standing;
@@ -32,7 +34,7 @@ export interface Slot {
 
 const NOTHING: readonly string[] = [];
 
-type Sensors = Pick<Description, "sensors" | "description_version">;
+type Sensors = Pick<Description, "sensors" | "description_version" | "pulse_hz">;
 
 /** The recent windows in order of pulse. Frames may be added in any order, and more than once. */
 export class History {
@@ -74,6 +76,7 @@ export class History {
       return;
     }
     const slot = this.toSlot(frame, known);
+    slot.plotted ??= this.timeWithoutBeam(frame, index);
     if (this.isAhead(frame)) this.ahead.set(slot, frame);
     this.slots.splice(index, known ? 1 : 0, slot);
     if (!frame.provisional) this.forgetGuessesBefore(index);
@@ -100,6 +103,16 @@ export class History {
     this.slots.splice(first, index - first);
   }
 
+  /** The IDs keep to the timing system's clock, but may jump. `close_ns` is by ingest's. */
+  private timeWithoutBeam(frame: Frame, index: number): number | null {
+    if (frame.readings.length === 0 || frame.close_ns === null) return null;
+    const closed = frame.close_ns / 1e9;
+    const before = this.slots.findLast((slot, at) => at < index && slot.plotted !== null);
+    if (before?.era !== frame.era || before.plotted === null) return closed;
+    const seconds = (frame.first_pulse - before.first) / this.described.pulse_hz;
+    return Math.min(closed, before.plotted + seconds);
+  }
+
   private isAhead(frame: Frame): boolean {
     return frame.description_version > this.described.description_version;
   }
@@ -116,13 +129,15 @@ export class History {
 
   private toSlot(frame: Frame, known: Slot | undefined): Slot {
     const whole = frame.correction || known ? "corrected" : "complete";
+    const time = frame.time_ns === null ? null : frame.time_ns / 1e9;
     return {
       seq: frame.seq,
       run: frame.run,
       era: frame.era,
       first: frame.first_pulse,
       last: frame.last_pulse,
-      time: frame.time_ns === null ? null : frame.time_ns / 1e9,
+      time,
+      plotted: time,
       provisional: frame.provisional,
       standing: frame.complete ? whole : "partial",
       missing: frame.complete ? (known?.missing ?? NOTHING) : frame.missing,

@@ -33,22 +33,23 @@ export class Grouping {
 
   /** The last `seconds` before the newest window, which is at the right end of `range`. */
   static byTime(slots: Slot[], seconds: number): Grouping {
-    const end = slots.findLast((slot) => slot.time !== null)?.time ?? Date.now() / 1000;
+    const end = slots.findLast((slot) => slot.plotted !== null)?.plotted ?? Date.now() / 1000;
     const grouping = new Grouping([end - seconds, end]);
     const step = seconds / TIME_POINTS;
     let previous = -Infinity;
     let previousEnd = Infinity;
     for (const slot of slots) {
-      if (slot.time === null || slot.time < end - seconds || slot.time > end) continue;
-      const point = Math.floor(slot.time / step);
+      if (slot.plotted === null || slot.plotted < end - seconds || slot.plotted > end) continue;
+      const point = Math.floor(slot.plotted / step);
       if (point > previous) {
         // An empty group breaks the line where the instrument was idle.
-        if (slot.time - previousEnd > Math.max(step, slot.seconds, 1)) grouping.open(previousEnd);
-        grouping.open(slot.time);
+        if (slot.plotted - previousEnd > Math.max(step, slot.seconds, 1))
+          grouping.open(previousEnd);
+        grouping.open(slot.plotted);
         previous = point;
       }
       grouping.groups.at(-1)?.push(slot);
-      previousEnd = slot.time + slot.seconds;
+      previousEnd = slot.plotted + slot.seconds;
     }
     return grouping;
   }

@@ -8,7 +8,7 @@ import {
   originsOf,
   Refused,
 } from "../api/http";
-import type { Binning, Command, Description, Frame, Pulse, State, View } from "../api/types";
+import type { Binning, Command, Description, Frame, State, View } from "../api/types";
 import { list } from "./format";
 import { History, lastSecondOf, type Slot } from "./history";
 import { notify } from "./notices";
@@ -81,8 +81,6 @@ export class Session {
     return [...newest].map(([name, histogram]) => this.earlierBinning(name) ?? histogram);
   });
 
-  private onNextWindow?: (pulse: Pulse, era: number) => void;
-
   constructor(description: Description) {
     this.described = signal(description);
     this.history = new History(description);
@@ -101,12 +99,7 @@ export class Session {
           "The cluster was restored from a copy. Its newest frames and runs are gone.",
         );
       },
-      onFrame: (frame) => {
-        this.add(frame);
-        if (frame.provisional || frame.correction) return;
-        this.onNextWindow?.(frame.first_pulse, frame.era);
-        this.onNextWindow = undefined;
-      },
+      onFrame: (frame) => this.add(frame),
       onState: (state) => (this.state.value = state),
       onConnection: (connection, gateway, spare) =>
         batch(() => {
@@ -161,12 +154,13 @@ export class Session {
     return this.slots.slice(-Math.ceil((seconds * pulse_hz) / window_pulses));
   }
 
-  /** Tells which pulse comes next: at once, or when it comes if the page knows of no window. */
-  atNextPulse(tell: (pulse: Pulse, era: number) => void): void {
+  /** A state is up to half a second old, and the frames may be only corrections, or none. */
+  nextWindow(): State["next_window"] {
+    const stated = this.state.value?.next_window;
+    if (!stated || this.cutOff()) return null;
     const newest = this.history.slots.findLast(({ provisional }) => !provisional);
-    this.onNextWindow = newest ? undefined : tell;
-    if (newest) tell(newest.last + 1, newest.era);
-    else notify("good", "Your view will count from the next window.");
+    const later = newest && (newest.era - stated.era || newest.last - stated.first_pulse) >= 0;
+    return later ? { era: newest.era, first_pulse: newest.last + 1 } : stated;
   }
 
   /** Whether no gateway is heard from, so that all that the page knows is old. */
