@@ -182,13 +182,16 @@ class Site {
 
   /// Gives one archiver the order, and waits until it is done.
   DeleteReply give(const Deletion& order, size_t archiver = 0, int turns = 300) {
+    return give_all({order}, archiver, turns);
+  }
+  DeleteReply give_all(const std::vector<Deletion>& orders, size_t archiver = 0, int turns = 300) {
     const std::unique_ptr<Link> link = env_.dial(kArchivers.at(archiver));
     DeleteReply reply;
     link->on_message = [&](const Message& message) {
       reply = decode<DeleteReply>(message.body).value();
     };
     for (int turn = 0; turn < turns && !reply.done; ++turn, world.run_for(100ms)) {
-      link->send(DeleteRequest{"story", {order}});
+      link->send(DeleteRequest{"story", orders});
     }
     return reply;
   }

@@ -44,6 +44,7 @@ struct Deleter::Job {
 
   void advance(const std::optional<log::Ranges>& elsewhere) {
     if (!std::exchange(begun, true)) {
+      for (auto& [stream, ground] : *grounds) ground.stripped.clear();
       directory->ballast.release();
       try {
         save();

@@ -33,7 +33,7 @@ DeletionWalk::Step DeletionWalk::advance(const Deletions& all,
     files.remove(*extent);
     if (writes_) mark({offsets}, reach);
   } else if (!hole) {
-    visit_edge(*extent);
+    visit_edge(*extent, all);
   }
   cursor_ = offsets.end;
   return Step::kTaken;
@@ -59,20 +59,23 @@ bool DeletionWalk::can_go(const Extent& extent, const Deletions& all) {
                              });
 }
 
-void DeletionWalk::visit_edge(const Extent& extent) {
+// It takes out the events of all orders at once, since a chunk may be the edge of hundreds.
+void DeletionWalk::visit_edge(const Extent& extent, const Deletions& all) {
   StreamFiles& files = *ground_->files;
   for (const log::Entry& first : files.read(extent.offsets.begin, 1)) {
     closed_ = std::max(closed_, decode<Record>(first.head).value_or(Record()).closed);
   }
   if (!writes_) return;
-  const Deletions only{{order_}};
+  const auto has_deleted_events = [&] {
+    return !log::without({extent.offsets}, ground_->stripped).empty() &&
+           std::ranges::any_of(files.read_all(extent.offsets), [&](const log::Entry& entry) {
+             return all.covers(ground_->stream, entry);
+           });
+  };
   // A chunk may also have those events where a later one hides them.
-  const bool due =
-      extent.offsets != extent.chunk.offsets ||
-      std::ranges::any_of(files.read_all(extent.offsets), [&](const log::Entry& entry) {
-        return only.covers(ground_->stream, entry);
-      });
-  if (due) files.rewrite(extent, [&](log::Entry& entry) { only.strip(ground_->stream, entry); });
+  const bool due = extent.offsets != extent.chunk.offsets || has_deleted_events();
+  if (due) files.rewrite(extent, [&](log::Entry& entry) { all.strip(ground_->stream, entry); });
+  ground_->stripped = log::in_either(ground_->stripped, {extent.offsets});
   // The last may still grow.
   if (due || extent.offsets.end < files.end()) ground_->edges.insert(extent.chunk.key());
 }

@@ -24,6 +24,8 @@ class DeletionWalk {
     log::Ranges removed;
     /// The chunks that walks have left without those events.
     std::set<Chunk::Key> edges;
+    /// The entries that have none of the events of any deletion. It is emptied when those change.
+    log::Ranges stripped;
   };
 
   enum class Step : uint8_t { kTaken, kOver, kWaitsForPartners };
@@ -39,7 +41,7 @@ class DeletionWalk {
  private:
   void mark(const log::Ranges& holes, Pulse reach);
   bool can_go(const Extent& extent, const Deletions& all);
-  void visit_edge(const Extent& extent);
+  void visit_edge(const Extent& extent, const Deletions& all);
 
   Ground* ground_;
   Deletion order_;
