@@ -62,14 +62,17 @@ struct Cluster::Viewer {
 };
 
 Cluster::Cluster(uint64_t seed, size_t pulse_count, const Adjust& adjust, size_t max_open_windows,
-                 size_t part_bytes)
+                 size_t part_bytes, const Plan& replan)
     : random_(seed),
       instrument_(adjusted(make_instrument(random_), adjust)),
       script_(make_script(instrument_, random_, pulse_count)),
       receipts_(instrument_.sources.size()),
       world_(seed),
       logs_(world_, 3 + random_() % 2, {"archiver-0", "archiver-1", "archiver-2"},
-            [this](log::Roster& roster) { plan(roster, instrument_); }),
+            [&](log::Roster& roster) {
+              plan(roster, instrument_);
+              if (replan) replan(roster);
+            }),
       operator_(world_.add_client("operator")),
       commands_(make_command_client(operator_, ingest_addresses(instrument_))) {
   processes_["log"] = logs_.roster().logs;
@@ -124,8 +127,13 @@ void Cluster::lose_archive() {
 }
 
 void Cluster::lose_archive(const Address& archiver) {
+  replace_archive(archiver, std::make_shared<sim::MemoryFileSystem>());
+}
+
+void Cluster::replace_archive(const Address& archiver,
+                              std::shared_ptr<sim::MemoryFileSystem> disk) {
   world_.kill(archiver);
-  archive_disks_.at(archiver) = std::make_shared<sim::MemoryFileSystem>();
+  archive_disks_.at(archiver) = std::move(disk);
   world_.restart(archiver);
 }
 

@@ -16,11 +16,12 @@ namespace halvard::system {
 class Cluster {
  public:
   using Adjust = std::function<void(Instrument&)>;
+  using Plan = std::function<void(log::Roster&)>;
 
-  /// `adjust` may change the instrument that the seed draws.
+  /// `adjust` may change the instrument that the seed draws, and `replan` the roster.
   Cluster(uint64_t seed, size_t pulse_count, const Adjust& adjust = {},
           size_t max_open_windows = root::Root::kMaxOpenWindows,
-          size_t part_bytes = kWindowPartBytes);
+          size_t part_bytes = kWindowPartBytes, const Plan& replan = {});
 
   /// Changes what the roles expect, but not what the sources do.
   void expect_close_delay(Duration delay) { instrument_.close_delay = delay; }
@@ -59,6 +60,7 @@ class Cluster {
   /// Every archiver returns with an empty disk.
   void lose_archive();
   void lose_archive(const Address& archiver);
+  void replace_archive(const Address& archiver, std::shared_ptr<sim::MemoryFileSystem> disk);
   const auto& archive_disks() const { return archive_disks_; }
   /// What the mergers and roots say is wrong.
   std::vector<std::string> tree_problems();

@@ -2,21 +2,10 @@
 #include <spdlog/spdlog.h>
 
 #include "serve/recount/recount.hpp"
-#include "system/cluster.hpp"
+#include "system/keeping.hpp"
 
 namespace halvard::system {
 namespace {
-
-bool is_repaired(Cluster& cluster) {
-  for (size_t node = 0; node < cluster.logs().size(); ++node) {
-    const Report report = cluster.logs().report(node);
-    const auto complains = [](const Report& part) { return !part.problems.empty(); };
-    if (complains(report) || std::ranges::any_of(report.parts, complains)) return false;
-  }
-  return std::ranges::all_of(cluster.processes().at("archiver"), [&](const Address& archiver) {
-    return cluster.world().find<Role>(archiver)->report().problems.empty();
-  });
-}
 
 TEST(EveryDisk, IsLostInTurnUnderLoadAndEveryRunStillRecounts) {
   spdlog::set_level(spdlog::level::off);
@@ -29,7 +18,7 @@ TEST(EveryDisk, IsLostInTurnUnderLoadAndEveryRunStillRecounts) {
     world.run_for(500ms);
     lose();
     world.run_for(50ms);
-    ASSERT_TRUE(world.run_until([&] { return is_repaired(cluster); }, 20s));
+    ASSERT_TRUE(world.run_until([&] { return storage_problems(cluster).empty(); }, 20s));
     cluster.command({.kind = Command::Kind::kStopRun});
     world.run_for(300ms);
   };

@@ -5,6 +5,7 @@
 #include "model/instrument/names.hpp"
 #include "storage/pieces/messages.hpp"
 #include "system/cluster.hpp"
+#include "system/keeping.hpp"
 #include "system/meddling.hpp"
 
 namespace halvard::system {
@@ -13,6 +14,7 @@ namespace {
 constexpr size_t kPulses = 240;
 constexpr Duration kStormLength = 4s;
 constexpr int kLingeringStretch = 20;
+constexpr int kKeepingStorms = 4;
 /// Promise 4.
 constexpr Duration kCorrectedWithin = 5s;
 /// By then every share is back at its home.
@@ -28,7 +30,11 @@ class Storm {
         stretch_(stretch),
         trace_(trace) {}
 
+  /// For when something else may lose a log disk.
+  void spare_log_disks() { wiped_ = true; }
+
   void run() {
+    healed_ = std::make_shared<bool>(false);
     const Duration mean_gap = stretch_ * world_.between(40ms, 600ms);
     const Instant end = world_.now() + stretch_ * kStormLength;
     for (Duration at{}; at < stretch_ * kStormLength; at += stretch_ * world_.between({}, 1s)) {
@@ -169,7 +175,7 @@ class Storm {
   bool trace_;
   bool wiped_ = false;
   uint32_t histograms_ = 0;
-  std::shared_ptr<bool> healed_ = std::make_shared<bool>(false);
+  std::shared_ptr<bool> healed_;
 };
 
 /// Each port of some roles carries 20 to 640 kB/s until the storm ends.
@@ -197,12 +203,16 @@ void count_giving_way(Cluster& cluster, StormOutcome& outcome) {
 
 StormOutcome weather(uint64_t seed, Crowd crowd, bool trace) {
   StormOutcome outcome;
+  const bool keeping = crowd == Crowd::kKeeping;
+  const int storms = keeping ? kKeepingStorms : 1;
   const int stretch = crowd == Crowd::kLingering ? kLingeringStretch : 1;
   const bool meddling = crowd == Crowd::kMeddling || crowd == Crowd::kNarrow;
   const bool restarting = crowd == Crowd::kRestarting;
-  Cluster cluster(seed, restarting ? kPulses / 2 : kPulses * stretch,
+  sim::ChangingHosts hosts;
+  Cluster cluster(seed, restarting ? kPulses / 2 : kPulses * stretch * storms,
                   meddling ? vary(seed) : Cluster::Adjust(), root::Root::kMaxOpenWindows,
-                  restarting ? size_t{128} << (seed % 4) : kWindowPartBytes);
+                  restarting ? size_t{128} << (seed % 4) : kWindowPartBytes,
+ keeping ? Keeper::plan(hosts) : Cluster::Plan());
   if (meddling) add_gaps(cluster.script(), cluster.instrument(), seed, outcome.faults);
   if (restarting) add_era(cluster.script(), cluster.instrument(), seed, kPulses / 2);
   if (seed % 3 == 0) {
@@ -217,8 +227,14 @@ StormOutcome weather(uint64_t seed, Crowd crowd, bool trace) {
   if (restarting) cluster.restart_timing_in_time();
   if (meddling) meddle(cluster, kStormLength, outcome.faults);
   if (crowd == Crowd::kNarrow) narrow_ports(cluster, outcome);
+  std::optional<Keeper> keeper;
+  if (keeping) {
+    // Its restarts end with the storms.
+    keeper.emplace(cluster, hosts, storms * kStormLength - 1s, outcome.faults, trace);
+  }
   Storm storm(cluster, outcome, stretch, trace);
-  storm.run();
+  if (keeping) storm.spare_log_disks();
+  for (int turn = 0; turn < storms; ++turn) storm.run();
   const std::optional<Duration> taken = cluster.finish(60s);
   outcome.violations = cluster.verdict();
   if (!taken || *taken > kCorrectedWithin) {
@@ -229,6 +245,7 @@ StormOutcome weather(uint64_t seed, Crowd crowd, bool trace) {
     outcome.violations.push_back("a complaint outlived the storm: " +
                                  cluster.tree_problems().front());
   }
+  if (keeper) std::ranges::copy(keeper->verdict(), std::back_inserter(outcome.violations));
   for (const auto& [at, frame] : cluster.arrivals()) {
     if (era_of(frame.window.begin) > 0) outcome.faults["timing restart"] = 1;
     outcome.partial_frames += frame.complete ? 0 : 1;

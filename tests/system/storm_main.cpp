@@ -12,11 +12,13 @@ int main(int argc, char** argv) {
   if (option == "--lingering") crowd = Crowd::kLingering;
   if (option == "--narrow") crowd = Crowd::kNarrow;
   if (option == "--restarting") crowd = Crowd::kRestarting;
+  if (option == "--keeping") crowd = Crowd::kKeeping;
   if (crowd != Crowd::kPlain) --argc;
   if (argc < 2) {
     fmt::print(
         stderr,
-        "usage: storm_main FIRST [LAST] [--meddling | --lingering | --narrow | --restarting]\n");
+        "usage: storm_main FIRST [LAST] [--meddling | --lingering | --narrow | --restarting | "
+"--keeping]\n");
     return 2;
   }
   const bool trace = argc == 2;

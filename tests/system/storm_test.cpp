@@ -94,6 +94,22 @@ TEST(Storm, KeepsEveryPromiseThoughTimingRestartsAndWindowsAreHuge) {
   EXPECT_GT(parts, 1000);
 }
 
+TEST(Storm, KeepsTwoCopiesThoughRunsAreDeletedAndDisksAndHostsChange) {
+  spdlog::set_level(spdlog::level::off);
+  std::map<std::string, uint64_t> done;
+  for (uint64_t seed = 0; seed < 8; ++seed) {
+    const StormOutcome outcome = run_storm(seed, Crowd::kKeeping);
+    EXPECT_EQ(outcome.violations, std::vector<std::string>{})
+        << "run `storm_main " << seed << " --keeping`";
+    for (const auto& [kind, count] : outcome.faults) done[kind] += count;
+  }
+  for (const char* deed : {"delete", "change of hosts", "empty etcd", "empty log disk",
+                           "old log disk", "empty archive", "old archive", "recount",
+                           "recount of a deleted run"}) {
+    EXPECT_GT(done[deed], 0U) << deed << " never happened";
+  }
+}
+
 TEST(Storm, ASeedRepeatsItsRun) {
   EXPECT_EQ(run_storm(7).fingerprint, run_storm(7).fingerprint);
 }
