@@ -212,7 +212,7 @@ StormOutcome weather(uint64_t seed, Crowd crowd, bool trace) {
   Cluster cluster(seed, restarting ? kPulses / 2 : kPulses * stretch * storms,
                   meddling ? vary(seed) : Cluster::Adjust(), root::Root::kMaxOpenWindows,
                   restarting ? size_t{128} << (seed % 4) : kWindowPartBytes,
- keeping ? Keeper::plan(hosts) : Cluster::Plan());
+                  keeping ? Keeper::plan(hosts) : Cluster::Plan());
   if (meddling) add_gaps(cluster.script(), cluster.instrument(), seed, outcome.faults);
   if (restarting) add_era(cluster.script(), cluster.instrument(), seed, kPulses / 2);
   if (seed % 3 == 0) {

@@ -18,7 +18,7 @@ int main(int argc, char** argv) {
     fmt::print(
         stderr,
         "usage: storm_main FIRST [LAST] [--meddling | --lingering | --narrow | --restarting | "
-"--keeping]\n");
+        "--keeping]\n");
     return 2;
   }
   const bool trace = argc == 2;

@@ -103,9 +103,9 @@ TEST(Storm, KeepsTwoCopiesThoughRunsAreDeletedAndDisksAndHostsChange) {
         << "run `storm_main " << seed << " --keeping`";
     for (const auto& [kind, count] : outcome.faults) done[kind] += count;
   }
-  for (const char* deed : {"delete", "change of hosts", "empty etcd", "empty log disk",
-                           "old log disk", "empty archive", "old archive", "recount",
-                           "recount of a deleted run"}) {
+  for (const char* deed :
+       {"delete", "change of hosts", "empty etcd", "empty log disk", "old log disk",
+        "empty archive", "old archive", "recount", "recount of a deleted run"}) {
     EXPECT_GT(done[deed], 0U) << deed << " never happened";
   }
 }
