@@ -10,15 +10,15 @@ The frame was marked complete, and listed only the last.
 **Cause.** A frame must fit one entry, so it lists at most 262,144 readings. Each described source got an equal part of
 that, used or not. The promise of complete frames had been reworded to allow for it.
 
-**Fix.** The limit holds for the frame as a whole. A frame that still cannot list them all is not marked complete: it is
-served as written off, and names the source. The promise has its first wording again.
+**Fix.** The limit holds for the frame as a whole. A frame that still cannot list them all says how many it leaves out, and `GET readings` gives them all in
+pages, from their sources' streams. Python fetches those before it yields the frame. The promise has its first wording again.
 
-**Not done.** Past 262,144 readings in one window, only the export has them all. Refusing them at ingest would lose
-readings, since a stretch that timing skips may be of any length. Serving them would need a read of the log for each such frame.
-A higher limit only moves it: an entry holds 240 MiB, and each reading is in it twice.
+**Failed attempt.** At first such a frame was served as written off, so its window never became complete, and only the export had its readings.
 
-**Cost.** A client that waits for `complete` alone never sees such a window, as with a write-off. A root may hold up to
-the limit for each source.
+**Weighed, and not built.** Refusing them at ingest would lose readings, since a stretch that timing skips may be of any length. A higher limit only moves it:
+an entry holds 240 MiB, and each reading is in it twice. A gateway that put them all in the frame would hold every later frame behind a read and a message of any size.
 
-**Test.** `tests/root/composer_readings_test.cpp`, and `test_a_frame_counts_the_readings_that_it_cannot_list_and_the_export_has_them`,
-in `tests/e2e/test_gaps.py`.
+**Cost.** A program that reads the API itself must ask for the pages when `unlisted_readings` is not 0. A root may hold up to the limit for each source.
+
+**Test.** `tests/root/composer_readings_test.cpp`, `test_a_frame_lists_any_number_of_readings` in `tests/e2e/test_doubtful_sources.py`, and
+`test_the_readings_that_a_frame_cannot_list_come_in_pages_and_in_the_export` in `tests/e2e/test_gaps.py`.

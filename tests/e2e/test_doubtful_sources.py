@@ -76,29 +76,22 @@ def test_a_spool_that_has_never_joined_stays_out_of_the_next_era(stepped, tmp_pa
     assert counted == 0
 
 
-@open_bug("unlisted-readings")
 def test_a_frame_lists_any_number_of_readings(stepped):
     (source,) = (
         one for one in stepped.instrument.description["sources"] if one["kind"] == "sensors"
     )
+    first, windows = stepped.pulse, stepped.instrument.windows(timeout=PATIENCE)
     with stepped.source(source["name"], follow_timing=False) as sample:
-        for batch in range(66):
+        for batch in range(67):
             reading = {"name": "temperature", "value": batch, "pulse": stepped.pulse + batch // 11}
             sample._send({"readings": [reading] * 4000})
-    stepped.play(6)
-    frame = wait_for(
-        lambda: next(
-            (
-                one
-                for one in stepped.cluster.frames()
-                if one["readings"] and (one["complete"] or one["written_off"])
-            ),
-            None,
-        ),
-        "the frame with the readings",
-    )
-    assert len(frame["readings"]) + frame["unlisted_readings"] == 264_000
-    expect(frame["complete"], "a complete frame")
+    stepped.play(12)
+    frame = next(one for one in windows if one.readings)
+    assert (frame.first_pulse, frame.complete, frame.unlisted_readings) == (first, True, 0)
+    assert [(one.pulse, one.value) for one in frame.readings] == [
+        (first + batch // 11, batch) for batch in range(66) for _ in range(4000)
+    ]
+    assert [one.value for one in next(windows).readings] == [66] * 4000
 
 
 @open_bug("wrapped-flight-times")

@@ -254,7 +254,7 @@ def test_an_invalid_reading_is_no_value(beam):
     assert second["in_force"] == {"field": None}
 
 
-def test_a_frame_counts_the_readings_that_it_cannot_list_and_the_export_has_them(beam, tmp_path):
+def test_the_readings_that_a_frame_cannot_list_come_in_pages_and_in_the_export(beam, tmp_path):
     cluster, run = beam.cluster, beam.start_at_first(seconds=0.1)
     with Source("small", "sample", cluster.client_file, False, program=cluster.program) as sample:
         for batch in range(66):
@@ -267,9 +267,17 @@ def test_a_frame_counts_the_readings_that_it_cannot_list_and_the_export_has_them
     (frame,) = (
         one for one in frames if one["run"] == run and (one["complete"] or one["written_off"])
     )
-    assert (frame["complete"], frame["written_off"]) == (False, True)
-    assert not any(one["complete"] for one in frames if one["first_pulse"] == frame["first_pulse"])
-    assert frame["incomplete_sources"] == ["sample"]
+    assert (frame["complete"], frame["written_off"]) == (True, False)
+    assert frame["incomplete_sources"] == []
+    paged, cursor = [], 0
+    while cursor is not None:
+        page = cluster.api("readings", **{"mark": frame["mark"], "from": cursor})
+        paged += [(one["pulse"], one["value"]) for one in page["readings"]]
+        cursor = page["next"]
+    assert paged == [(beam.first + batch // 11, batch) for batch in range(66) for _ in range(4000)]
+    for mark, status in (("", "400"), ("1_1", "404")):
+        with pytest.raises(urllib.error.HTTPError, match=status):
+            cluster.api("readings", mark=mark)
     assert ([one["value"] for one in frame["readings"]], frame["unlisted_readings"]) == (
         [65],
         263_999,

@@ -61,7 +61,7 @@ struct Cluster::Viewer {
   log::Tail summaries;
 };
 
-Cluster::Cluster(uint64_t seed, size_t pulse_count, const Adjust& adjust, size_t max_open_windows,
+Cluster::Cluster(uint64_t seed, size_t pulse_count, const Adjust& adjust, size_t max_held,
                  size_t part_bytes, const Plan& replan)
     : random_(seed),
       instrument_(adjusted(make_instrument(random_), adjust)),
@@ -82,7 +82,7 @@ Cluster::Cluster(uint64_t seed, size_t pulse_count, const Adjust& adjust, size_t
     });
   }
   add_archivers();
-  add_tree(max_open_windows, part_bytes);
+  add_tree(max_held, part_bytes);
   add_sources();
   add_viewer("gateway-0");
   add_viewer("gateway-1");
@@ -137,7 +137,7 @@ void Cluster::replace_archive(const Address& archiver,
   world_.restart(archiver);
 }
 
-void Cluster::add_tree(size_t max_open_windows, size_t part_bytes) {
+void Cluster::add_tree(size_t max_held, size_t part_bytes) {
   const ProcessCounts& counts = instrument_.processes;
   for (uint32_t i = 0; i < counts.nodes; ++i)
     add_role<tree::Node>("node", node_name(i), i, part_bytes);
@@ -148,7 +148,7 @@ void Cluster::add_tree(size_t max_open_windows, size_t part_bytes) {
     add_role<tree::Merger>("merger", process_name("merger", i), i);
   }
   for (uint32_t i = 0; i < counts.roots; ++i) {
-    add_role<root::Root>("root", process_name("root", i), i, max_open_windows);
+    add_role<root::Root>("root", process_name("root", i), i, max_held);
   }
 }
 

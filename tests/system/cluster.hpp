@@ -20,8 +20,8 @@ class Cluster {
 
   /// `adjust` may change the instrument that the seed draws, and `replan` the roster.
   Cluster(uint64_t seed, size_t pulse_count, const Adjust& adjust = {},
-          size_t max_open_windows = root::Root::kMaxOpenWindows,
-          size_t part_bytes = kWindowPartBytes, const Plan& replan = {});
+          size_t max_held = OpenWindows::kMaxHeld, size_t part_bytes = kWindowPartBytes,
+          const Plan& replan = {});
 
   /// Changes what the roles expect, but not what the sources do.
   void expect_close_delay(Duration delay) { instrument_.close_delay = delay; }
@@ -76,7 +76,7 @@ class Cluster {
   void add_role(const std::string& role, const std::string& name, uint32_t index,
                 Options... options);
   void add_archivers();
-  void add_tree(size_t max_open_windows, size_t part_bytes);
+  void add_tree(size_t max_held, size_t part_bytes);
   void add_sources();
   void add_viewer(const Address& address);
   void show(Offset offset, const Commit& commit);

@@ -2,11 +2,11 @@
 // windows.
 
 #include <gmock/gmock.h>
-#include <gtest/gtest-spi.h>
 #include <spdlog/spdlog.h>
 
 #include "compute/fold/bins.hpp"
 #include "formats/tree_messages.hpp"
+#include "storage/log/messages.hpp"
 #include "system/cluster.hpp"
 
 namespace halvard::system {
@@ -98,64 +98,125 @@ TEST(AHugeEntry, IsGivenTimeToCommit) {
   EXPECT_EQ(takeovers_during_a_slow_commit(true), 0);
 }
 
-class AtTheLimitOfIncompleteWindows : public testing::Test {
+class WithMoreIncompleteWindowsThanARootHolds : public testing::Test {
  protected:
-  static constexpr size_t kLimit = 20;
+  static constexpr size_t kHeld = 20;
 
   void SetUp() override {
+    spdlog::set_level(spdlog::level::off);
     ASSERT_TRUE(cluster.start());
     cluster.command({.kind = Command::Kind::kStartRun});
     world.run_for(1s);
     world.kill("source-left");
-    world.run_for(3s);
-    expect_frames_to_wait(10s);
+    world.run_for(8s);
+    ASSERT_GT(cluster.roots_metric("incomplete_windows"), 3 * kHeld);
   }
 
-  void expect_frames_to_wait(Duration duration) {
-    const size_t frames = cluster.arrivals().size();
+  void expect_new_windows_for(std::chrono::seconds duration) {
+    const auto newest = [this] {
+      Pulse end;
+      for (const auto& [at, frame] : cluster.arrivals()) {
+        if (frame.events() > 0) end = std::max(end, frame.window.end);
+      }
+      return end;
+    };
+    const Pulse before = newest();
     const double takeovers = cluster.roots_metric("takeovers_total");
     world.run_for(duration);
-    EXPECT_EQ(cluster.arrivals().size(), frames);
+    EXPECT_GE(newest(), before + 60 * duration.count() - 12);
     EXPECT_EQ(cluster.roots_metric("takeovers_total"), takeovers);
-    EXPECT_EQ(cluster.roots_metric("incomplete_windows"), kLimit);
-    EXPECT_THAT(world.find<Role>(cluster.leader().value())->report().problems,
-                Contains(HasSubstr("new frames wait")));
+    EXPECT_EQ(cluster.roots_metric("held_incomplete_windows"), kHeld);
   }
 
-  Cluster cluster{seeds_with(true, 1).front(), size_t{60} * 15, {}, kLimit};
+  void expect_exact_after_healing() {
+    world.heal();
+    EXPECT_TRUE(cluster.await_frame_state(
+        [](const FrameState& frame_state) { return frame_state.open.size() < 3; }, 5s));
+    EXPECT_TRUE(cluster.finish(kLength));
+    EXPECT_THAT(cluster.verdict(), IsEmpty());
+  }
+
+  static constexpr auto kLength = 30s;
+  Cluster cluster{seeds_with(true, 1).front(), 60 * kLength.count(), {}, kHeld};
   sim::World& world = cluster.world();
 };
 
-TEST_F(AtTheLimitOfIncompleteWindows, FramesWaitThroughATakeoverUntilTheSourceReturns) {
+TEST_F(WithMoreIncompleteWindowsThanARootHolds, TheOtherSourcesFramesStillCome) {
+  expect_new_windows_for(10s);
+  expect_exact_after_healing();
+}
+
+TEST_F(WithMoreIncompleteWindowsThanARootHolds, TheyAreCorrectedByTheStandby) {
   const Address old_leader = cluster.leader().value();
   world.set_paused(old_leader, true);
   world.run_for(1s);
   world.set_paused(old_leader, false);
   world.run_for(1s);
   EXPECT_NE(cluster.leader(), old_leader);
-  expect_frames_to_wait(2s);
-  world.heal();
-  EXPECT_TRUE(cluster.finish(5s));
-  EXPECT_THAT(cluster.verdict(), IsEmpty());
+  expect_new_windows_for(2s);
+  expect_exact_after_healing();
 }
 
-TEST_F(AtTheLimitOfIncompleteWindows, OpenBugTheOtherSourcesFramesStillCome) {
-  const size_t frames = cluster.arrivals().size();
+TEST_F(WithMoreIncompleteWindowsThanARootHolds, TheyAreCorrectedFromACheckpoint) {
+  cluster.command({.kind = Command::Kind::kStopRun});
   world.run_for(1s);
-  EXPECT_NONFATAL_FAILURE(EXPECT_GT(cluster.arrivals().size(), frames), "frames");
+  cluster.command({.kind = Command::Kind::kStartRun});
+  world.run_for(6s);
+  for (const char* role : {"root", "gateway"}) {
+    for (const Address& address : cluster.processes().at(role)) world.kill(address);
+  }
+  expect_exact_after_healing();
 }
 
-TEST_F(AtTheLimitOfIncompleteWindows, FramesGoOnOnceTheSourceIsClosed) {
-  const Pulse held = cluster.arrivals().back().second.window.end;
+TEST_F(WithMoreIncompleteWindowsThanARootHolds, ASourceThatLeftLaterMayReturnFirst) {
+  for (const Address& later : {Address("source-right"), cluster.processes().at("source").back()}) {
+    world.kill(later);
+    world.run_for(4s);
+    const Pulse missed = cluster.arrivals().back().second.window.begin - 120;
+    world.restart(later);
+    world.run_for(3s);
+    EXPECT_TRUE(cluster.await_frame_state(
+        [&](const FrameState& frame_state) {
+          return frame_state.open.outline(missed)->missing == std::vector<std::string>{"left"};
+        },
+        2s));
+  }
+  expect_exact_after_healing();
+}
+
+TEST_F(WithMoreIncompleteWindowsThanARootHolds, NewFramesComeWhileTheOldCannotBeRead) {
+  const Offset old_end{cluster.arrivals().back().second.seq - 5};
+  int withheld = 0;
+  const auto withhold = [&](Message& message) {
+    if (message.type != log::Subscribe::kType) return;
+    const log::Subscribe asked = decode<log::Subscribe>(message.body).value();
+    if (asked.stream != cluster.instrument().frame_stream() || asked.turn == 0 ||
+        asked.from >= old_end)
+      return;
+    ++withheld;
+    message = {log::Ping::kType, encode(log::Ping())};
+  };
+  for (const Address& root : cluster.processes().at("root")) world.tamper(root, withhold);
+  world.restart("source-left");
+  world.run_for(4s);
+  expect_new_windows_for(8s);
+  EXPECT_GT(withheld, 0);
+  EXPECT_GT(cluster.roots_metric("incomplete_windows"), 5 * kHeld);
+  for (const Address& root : cluster.processes().at("root")) world.tamper(root, {});
+  // A reader asks again only over a new link.
+  for (const Address& log : cluster.processes().at("log")) {
+    world.kill(log);
+    world.restart(log);
+    world.run_for(500ms);
+  }
+  expect_exact_after_healing();
+}
+
+TEST_F(WithMoreIncompleteWindowsThanARootHolds, TheyAreCompleteOnceTheSourceIsClosed) {
   cluster.command({.kind = Command::Kind::kCloseSource, .name = "left"});
   EXPECT_TRUE(cluster.await_frame_state(
-      [&](const FrameState& frame_state) {
-        return frame_state.open.empty() && frame_state.published > held + 600;
-      },
-      5s));
-  world.heal();
-  EXPECT_TRUE(cluster.finish(5s));
-  EXPECT_THAT(cluster.verdict(), IsEmpty());
+      [](const FrameState& frame_state) { return frame_state.open.empty(); }, 5s));
+  expect_exact_after_healing();
 }
 
 }  // namespace

@@ -210,7 +210,7 @@ StormOutcome weather(uint64_t seed, Crowd crowd, bool trace) {
   const bool restarting = crowd == Crowd::kRestarting;
   sim::ChangingHosts hosts;
   Cluster cluster(seed, restarting ? kPulses / 2 : kPulses * stretch * storms,
-                  meddling ? vary(seed) : Cluster::Adjust(), root::Root::kMaxOpenWindows,
+                  meddling ? vary(seed) : Cluster::Adjust(), OpenWindows::kMaxHeld,
                   restarting ? size_t{128} << (seed % 4) : kWindowPartBytes,
                   keeping ? Keeper::plan(hosts) : Cluster::Plan());
   if (meddling) add_gaps(cluster.script(), cluster.instrument(), seed, outcome.faults);

@@ -69,6 +69,10 @@ class Reading:
     value: float
     time_ns: int
 
+    @classmethod
+    def from_json(cls, json: Json) -> Reading:
+        return cls(json["pulse"], json["name"], _number(json["value"]), json["time_ns"])
+
 
 @dataclass(frozen=True)
 class Frame:
@@ -104,7 +108,7 @@ class Frame:
     monitors: Mapping[str, int]
     readings: Sequence[Reading]
     unlisted_readings: int
-    """How many more it has than a frame can list. They are in its run's export."""
+    """How many of those so far a partial frame leaves out, for being too many."""
     in_force: Mapping[str, float]
     """Each sensor's last reading before the window."""
     histograms: Mapping[str, Histogram] = field(default_factory=dict, repr=False, compare=False)
@@ -112,6 +116,7 @@ class Frame:
     description_version: int = 0
     written_off: bool = False
     """It lacks only what has been written off, so no correction follows."""
+    mark: str = field(default="", repr=False, compare=False)
 
     @property
     def start(self) -> tuple[int, int]:
@@ -129,10 +134,7 @@ class Frame:
     @classmethod
     def from_json(cls, json: Json) -> Frame:
         items = known_fields(cls, json)
-        items["readings"] = [
-            Reading(one["pulse"], one["name"], _number(one["value"]), one["time_ns"])
-            for one in json["readings"]
-        ]
+        items["readings"] = [Reading.from_json(one) for one in json["readings"]]
         items["in_force"] = {name: _number(value) for name, value in json["in_force"].items()}
         return cls(**items)
 

@@ -14,7 +14,7 @@ from ._errors import HalvardError, RefusedError, UnavailableError, log
 from ._gateways import Gateways
 from ._histogram import Histogram
 from ._polls import Polls
-from ._records import Frame, Json, Run
+from ._records import Frame, Json, Reading, Run
 from ._stream import Deadline, Stream
 from ._windows import Start, final_in_order, first_steady
 
@@ -136,7 +136,7 @@ class Viewer:
                     raise
                 continue
             begun = True
-            yield filled
+            yield self._with_all_readings(filled, deadline)
             deadline.renew()
 
     def _are_ordered(self, histograms: Sequence[str], deadline: Deadline) -> bool:
@@ -254,6 +254,18 @@ class Viewer:
                 frame = max(real, key=lambda one: (one.start, one.seq))
                 shown = frame.start
                 yield frame
+
+    def _with_all_readings(self, frame: Frame, deadline: Deadline) -> Frame:
+        if frame.unlisted_readings == 0 or not (frame.complete or frame.written_off):
+            return frame
+        readings: list[Reading] = []
+        query = {"mark": frame.mark, "from": 0}
+        while query["from"] is not None:
+            page = json.loads(self._await("/readings", deadline.anew(), **query))
+            readings += map(Reading.from_json, page["readings"])
+            query["from"] = page["next"]
+        readings.sort(key=lambda one: one.pulse)
+        return dataclasses.replace(frame, readings=readings, unlisted_readings=0)
 
     def _with_bins(self, frame: Frame, names: Sequence[str], deadline: Deadline) -> Frame:
         if not names:

@@ -140,9 +140,10 @@ std::vector<WriteOff> LostSettings::orders() const {
     const Pulse begin =
         counted ? std::ranges::min(frontiers[source]) : frame_state_.complete_before();
     PulseRanges harmed;
-    for (const Frame* frame = frame_state_.open.find(begin); frame != nullptr;
-         frame = frame_state_.open.find(frame->window.end)) {
-      if (lacks(source, frame->window)) add_range(harmed, {frame->window.begin, frame->window.end});
+    for (const Frame* frame = frame_state_.open.outline(begin); frame != nullptr;
+         frame = frame_state_.open.outline(frame->window.end)) {
+      if (lacks(source, frame->window))
+        add_range(harmed, {std::max(begin, frame->window.begin), frame->window.end});
     }
     for (const PulseRange& pulses : harmed) found.push_back({source, pulses, user_name()});
   }

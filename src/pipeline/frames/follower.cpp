@@ -51,9 +51,15 @@ void Follower::restore(uint64_t at_most) {
         reader_.reset();
         totals_ = std::move(totals);
         frame_state_ = std::move(saved->frame_state);
+        hold_at_most(max_held_);
         follow();
         if (events_.on_restored) events_.on_restored();
       });
+}
+
+void Follower::hold_at_most(size_t frames) {
+  max_held_ = frames;
+  frame_state_.open.hold_at_most(frames);
 }
 
 void Follower::set_reading(bool reading) {

@@ -34,6 +34,8 @@ class Follower {
   const FrameState& frame_state() const { return frame_state_; }
   /// The bins of each run that is in the frame state and has any.
   const RunTotals& totals() const { return totals_; }
+  /// As for `OpenWindows`.
+  void hold_at_most(size_t frames);
   /// Saves the present state in the background, unless a save is under way.
   void checkpoint();
 
@@ -53,6 +55,7 @@ class Follower {
   const Instrument& instrument_;
   Events events_;
   bool with_bins_;
+  size_t max_held_ = OpenWindows::kMaxHeld;
   FrameState frame_state_;
   RunTotals totals_;
   std::unique_ptr<log::Reader> reader_;

@@ -107,7 +107,7 @@ void apply_frame(FrameState& frame_state, const Commit& commit, const Frame& fra
   if (first && std::ranges::count(frame.lost, kTimingSource) > 0)
     note_lost_timing(frame_state, window);
   for (const Coverage& cover : commit.covers) advance(frame_state, cover, window.end);
-  const std::vector<SourceIndex> heard = newly_heard(frame, frame_state.open.find(window.begin));
+  const std::vector<SourceIndex> heard = newly_heard(frame, frame_state.open.outline(window.begin));
   frame_state.open.update(frame);
   for (const SourceIndex source : heard) tally_late(frame_state, frame, source);
   if (window.run == kNoRun) return;

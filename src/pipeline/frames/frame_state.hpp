@@ -53,7 +53,8 @@ struct FrameState {
   Pulse complete_before() const { return open.empty() ? published : open.oldest().window.begin; }
 
   MSGPACK_DEFINE(next, frontier, published, open, guessed, settings, runs, backfills, readings,
-                 timing_next, window_at, late, write_offs, sensors, leap, sensors_known)
+                 timing_next, window_at, late, write_offs, sensors, leap, sensors_known,
+                 open.shelf())
 };
 
 }  // namespace halvard

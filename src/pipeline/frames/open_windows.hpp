@@ -1,63 +1,81 @@
 #pragma once
 
-#include <algorithm>
 #include <deque>
+#include <map>
 #include <memory>
 
 #include "formats/frame_commit.hpp"
 
 namespace halvard {
 
-/// The last frame of each published window that may yet be corrected, oldest first. There may be
-/// hours of them, and a root copies them for each checkpoint and takeover, so copies share the
-/// frames.
+/// The published windows that may yet be corrected. A silent source leaves any number of them, so
+/// only so many have their last frame here. The others are shelved: their frames are left in the
+/// frame stream. Which those are changes no answer, and may differ between copies.
 class OpenWindows {
  public:
-  bool empty() const { return frames_.empty(); }
-  size_t size() const { return frames_.size(); }
-  const Frame& oldest() const { return *frames_.front(); }
-  const Frame& newest() const { return *frames_.back(); }
+  static constexpr size_t kMaxHeld = 200'000;
 
-  /// Null unless a window that begins at `begin` is open.
-  const Frame* find(Pulse begin) const {
-    const auto found = std::ranges::lower_bound(frames_, begin, {}, begin_of);
-    return found != frames_.end() && begin_of(*found) == begin ? found->get() : nullptr;
-  }
+  /// Shelved windows that follow each other and lack the same.
+  struct Stretch {
+    /// Like a frame of one long window, with only its run and settings, and what it lacks.
+    Frame outline;
+    /// The last frame of each window is in an entry of the frame stream from `first` to `last`.
+    Offset first;
+    Offset last;
+    MSGPACK_DEFINE(outline, first, last)
+  };
+  struct Shelf {
+    /// By their first pulses.
+    std::map<Pulse, Stretch> stretches;
+    uint64_t windows = 0;
+    MSGPACK_DEFINE(stretches, windows)
+  };
 
-  bool any_of(RunId run) const {
-    return std::ranges::any_of(frames_,
-                               [run](const Shared& one) { return one->window.run == run; });
-  }
+  void hold_at_most(size_t frames) { max_held_ = frames; }
+
+  bool empty() const { return size() == 0; }
+  size_t size() const { return frames_.size() + shelf_.windows; }
+  size_t held() const { return frames_.size(); }
+  /// These two are as from `outline`.
+  const Frame& oldest() const;
+  const Frame& newest() const;
+
+  /// Null unless a window that begins at `begin` is open and not shelved.
+  const Frame* find(Pulse begin) const;
+  /// The same, but for a shelved window it is its stretch's outline.
+  const Frame* outline(Pulse begin) const;
+  /// The stretch of a shelved window, widened by those after it that are worth the same read.
+  std::optional<Stretch> shelved_from(Pulse begin) const;
+  bool any_of(RunId run) const;
 
   /// `frame` is now its window's last.
-  void update(const Frame& frame) {
-    auto place = std::ranges::lower_bound(frames_, frame.window.begin, {}, begin_of);
-    const bool open = place != frames_.end() && begin_of(*place) == frame.window.begin;
-    if (frame.is_last()) {
-      if (open) frames_.erase(place);
-      return;
-    }
-    if (!open) place = frames_.emplace(place);
-    *place = std::make_shared<const Frame>(frame);
-  }
+  void update(const Frame& frame);
+
+  /// It is encoded apart from the frames, and decoded after them.
+  Shelf& shelf() { return shelf_; }
+  const Shelf& shelf() const { return shelf_; }
 
   template <class Packer>
   void msgpack_pack(Packer& packer) const {
     packer.pack_array(static_cast<uint32_t>(frames_.size()));
     for (const Shared& frame : frames_) packer.pack(*frame);
   }
-
-  void msgpack_unpack(const msgpack::object& packed) {
-    frames_.clear();
-    for (const Frame& frame : packed.as<std::vector<Frame>>()) update(frame);
-  }
+  void msgpack_unpack(const msgpack::object& packed);
 
  private:
+  /// A root copies the windows for each checkpoint and takeover, so copies share the frames.
   using Shared = std::shared_ptr<const Frame>;
 
   static Pulse begin_of(const Shared& frame) { return frame->window.begin; }
 
+  const Stretch* stretch_of(Pulse pulse) const;
+  void shelve(const Frame& frame);
+  void unshelve(const Window& window);
+
+  size_t max_held_ = kMaxHeld;
+  /// In order of pulse.
   std::deque<Shared> frames_;
+  Shelf shelf_;
 };
 
 }  // namespace halvard

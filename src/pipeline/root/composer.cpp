@@ -69,8 +69,7 @@ void mark_lost(const Instrument& instrument, Frame& frame, SourceIndex source) {
 }
 
 Commit compose(const Instrument& instrument, const FrameState& frame_state, const Window& window,
-               const Gathered& gathered, const std::vector<Progress>& progress) {
-  const Frame* last = frame_state.open.find(window.begin);
+               const Gathered& gathered, const std::vector<Progress>& progress, const Frame* last) {
   Frame frame = last != nullptr ? *last : first_frame(instrument, window);
   frame.gaps.insert(gathered.gaps.begin(), gathered.gaps.end());
   frame.correction = last != nullptr || frame_state.guessed == window.begin;

@@ -22,10 +22,11 @@ struct Progress {
   Pulse closed;
 };
 
-/// The next frame of `window`: its last one in `frame_state`, if any, plus what was gathered since.
+/// The next frame of `window`: its `last` one, if it has had any, plus what was gathered since.
 /// Everything gathered for earlier windows must already be in `frame_state`.
 Commit compose(const Instrument& instrument, const FrameState& frame_state, const Window& window,
-               const Gathered& gathered, const std::vector<Progress>& progress);
+               const Gathered& gathered, const std::vector<Progress>& progress,
+               const Frame* last = nullptr);
 
 /// Makes the frame say that some of the source is written off.
 void mark_lost(const Instrument& instrument, Frame& frame, SourceIndex source);

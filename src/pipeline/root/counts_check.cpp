@@ -52,7 +52,7 @@ const HistogramSpec* CountsCheck::find(HistogramId id, const Frame* published) c
 }
 
 bool CountsCheck::accepts(Pulse begin, const Counts& counts) const {
-  const Frame* published = frame_state_.open.find(begin);
+  const Frame* published = frame_state_.open.outline(begin);
   // Between runs no earlier binning is remembered, and nothing is added to any totals.
   const bool between_runs = published != nullptr && published->window.run == kNoRun;
   return std::ranges::all_of(counts.histograms, [&](const HistogramCounts& histogram) {

@@ -18,8 +18,9 @@ void FrameSaver::start(log::Writer& writer, const BinsAtHand& bins_at_hand) {
   for (Summary& summary : unsaved_) {
     const Commit commit = summary.commit();
     if (!commit.frame) continue;
-    const Frame* saved = frame_state.open.find(commit.frame->window.begin);
-    if (saved != nullptr && !saved->lost.empty()) lost_[saved->window.begin] = saved->lost;
+    const Pulse begin = commit.frame->window.begin;
+    const Frame* saved = frame_state.open.outline(begin);
+    if (saved != nullptr && !saved->lost.empty()) lost_[begin] = saved->lost;
     if (!summary.body.empty()) continue;
     if (const std::optional<CommitBody> body = bins_at_hand(commit)) {
       ++inherited_;

@@ -57,7 +57,27 @@ void Gathering::resume_after(SourceIndex source, Duration delay) {
   });
 }
 
+void Gathering::put_off(Pulse begin) {
+  for (const SourceIndex source : held_.sources_in(begin)) {
+    rewind(source);
+    progress_[source].closed = lowest(source);
+    sources_[source].received.clear();
+    sources_[source].put_off = true;
+  }
+}
+
+void Gathering::resume_put_off() {
+  for (SourceIndex source = 0; source < sources_.size(); ++source) {
+    if (sources_[source].put_off) resume(source);
+  }
+}
+
 void Gathering::resume(SourceIndex source) {
+  rewind(source);
+  subscribe(source);
+}
+
+void Gathering::rewind(SourceIndex source) {
   held_.drop(source);
   std::vector<Pulse>& frontier = progress_[source].frontier;
   frontier =
@@ -67,7 +87,6 @@ void Gathering::resume(SourceIndex source) {
   if (const Pulse level = lowest(source); level == std::ranges::max(frontier)) {
     frontier.assign(std::max(context_.instrument.sources[source].shares, 1U), level);
   }
-  subscribe(source);
 }
 
 void Gathering::subscribe(SourceIndex source) {
@@ -158,7 +177,7 @@ void Gathering::take_record(Offset offset, const Record& record) {
 
 bool Gathering::accepts(const tree::Delta& delta) {
   const bool closed =
-      delta.begin < frame_state_.published && frame_state_.open.find(delta.begin) == nullptr;
+      delta.begin < frame_state_.published && frame_state_.open.outline(delta.begin) == nullptr;
   if (closed || counts_check_.accepts(delta.begin, delta.counts)) return true;
   ++refused_;
   spdlog::warn(
@@ -197,6 +216,7 @@ void Gathering::gather(SourceIndex source, tree::Delta delta, std::vector<Readin
 
 void Gathering::take_readings() {
   for (SourceIndex source = 0; source < sources_.size(); ++source) {
+    if (sources_[source].put_off) continue;
     const auto& sensors = sources_[source].sensors;
     // Readings are cheap to get, so they are not taken far ahead of the frames.
     while (sensors && progress_[source].closed <= frame_state_.published) {
@@ -239,7 +259,7 @@ void Gathering::throttle(size_t unsaved_bytes) {
     if (const auto& events = sources_[source].events) {
       const bool makes_room = leading_ && lowest(source) < frame_state_.published &&
                               unsaved_bytes < kMaxWaitingBytes / 2;
-      events->set_paused(full && !makes_room);
+      events->set_paused((full && !makes_room) || sources_[source].put_off);
     }
   }
 }

@@ -39,6 +39,10 @@ class Gathering {
   void lead();
   /// Forgets everything that is not in the frame state, and asks for it again.
   void restart();
+  /// Forgets the same of the sources that have given anything for this window, and asks for it
+  /// again only at `resume_put_off`.
+  void put_off(Pulse begin);
+  void resume_put_off();
   /// Takes the sensors' readings as far as the next window.
   void take_readings();
   /// Goes on without whatever the source has yet to give of these windows, which are its next.
@@ -75,9 +79,11 @@ class Gathering {
     /// Until then it counts as catching up.
     Instant hurrying_until;
     bool backlog = false;
+    bool put_off = false;
     Pending resuming;
   };
 
+  void rewind(SourceIndex source);
   void resume(SourceIndex source);
   void resume_after(SourceIndex source, Duration delay);
   void subscribe(SourceIndex source);

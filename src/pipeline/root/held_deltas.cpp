@@ -29,7 +29,7 @@ std::vector<HeldDeltas::Held> HeldDeltas::Store::take(Pulse begin) {
 HeldDeltas::Standing HeldDeltas::standing(const Held& held) const {
   const auto& [cover, delta] = held;
   if (delta.begin >= frame_state_.published) return Standing::kNew;
-  if (frame_state_.open.find(delta.begin) == nullptr) return Standing::kPublished;
+  if (frame_state_.open.outline(delta.begin) == nullptr) return Standing::kPublished;
   if (cover.source >= frame_state_.frontier.size()) return Standing::kNew;
   const std::vector<Pulse>& frontier = frame_state_.frontier[cover.source];
   if (frontier.empty()) return Standing::kNew;
@@ -103,6 +103,14 @@ std::optional<CommitBody> HeldDeltas::bins_of(const Commit& commit) const {
 
 std::optional<Pulse> HeldDeltas::oldest() const {
   return new_.windows.empty() ? std::nullopt : std::optional(new_.windows.begin()->first);
+}
+
+std::set<SourceIndex> HeldDeltas::sources_in(Pulse begin) const {
+  std::set<SourceIndex> sources;
+  if (const auto window = new_.windows.find(begin); window != new_.windows.end()) {
+    for (const Held& held : window->second) sources.insert(held.cover.source);
+  }
+  return sources;
 }
 
 bool HeldDeltas::follows_held(Pulse begin) const {

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <set>
+
 #include <map>
 
 #include "formats/tree_messages.hpp"
@@ -42,6 +44,8 @@ class HeldDeltas {
 
   /// These are about the new deltas alone.
   std::optional<Pulse> oldest() const;
+  /// Those of which something unpublished is held for this window.
+  std::set<SourceIndex> sources_in(Pulse begin) const;
   size_t bytes() const { return new_.bytes; }
   /// Whether a share that has a delta for this window has one for an earlier window too.
   bool follows_held(Pulse begin) const;

@@ -17,13 +17,16 @@ constexpr Duration kLongestSkip = 2s;
 
 }  // namespace
 
-Publisher::Publisher(Context& context, Gathering& gathering, Appender& appender,
-                     size_t max_open_windows)
+Publisher::Publisher(Context& context, Gathering& gathering, Appender& appender)
     : context_(context),
       gathering_(gathering),
       appender_(appender),
       frame_state_(appender.frame_state()),
-      max_open_windows_(max_open_windows),
+      open_frames_(context, frame_state_,
+                   [this] {
+                     gathering_.resume_put_off();
+                     advance();
+                   }),
       event_problems_(context.instrument),
       pace_(context.instrument.window_period()),
       published_at_(context.env.now()) {
@@ -47,11 +50,14 @@ void Publisher::write_off(const WriteOff& order) {
   advance();
 }
 
-const Window* Publisher::next_written_off(const WriteOff& order) const {
-  const Frame* next = frame_state_.open.find(gathering_.lowest(order.source));
-  const bool covered = next != nullptr && next->window.end > order.pulses.begin &&
-                       next->window.begin < order.pulses.end;
-  return covered ? &next->window : nullptr;
+const Window* Publisher::next_written_off(const WriteOff& order) {
+  const Pulse begin = gathering_.lowest(order.source);
+  const Frame* next = open_frames_.find(begin);
+  const Frame* outline = next != nullptr ? next : frame_state_.open.outline(begin);
+  if (outline == nullptr || outline->window.end <= order.pulses.begin || begin >= order.pulses.end)
+    return nullptr;
+  if (next == nullptr) open_frames_.read(begin);
+  return next != nullptr ? &next->window : nullptr;
 }
 
 void Publisher::skip_written_off() {
@@ -76,14 +82,21 @@ Instant Publisher::deadline(const TimedWindow& next) const {
                   published_at_ + context_.instrument.window_period() / 2);
 }
 
+// Where a shelved window ends is not known before its frame is read.
+bool Publisher::has_oldest_whole() const {
+  if (frame_state_.open.empty()) return false;
+  const Pulse begin = frame_state_.complete_before();
+  const Frame* last = open_frames_.find(begin);
+  return gathering_.is_complete(last != nullptr ? last->window.end : begin + 1);
+}
+
 void Publisher::advance() {
   const uint64_t turn_end = frames_ + kFramesPerTurn;
   const auto may_publish = [&] { return has_room() && frames_ < turn_end; };
   do {
     gathering_.take_readings();
-    while (may_publish() && !frame_state_.open.empty() &&
-           gathering_.is_complete(frame_state_.open.oldest().window.end)) {
-      publish(Window(frame_state_.open.oldest().window), nullptr);
+    while (may_publish() && has_oldest_whole()) {
+      if (!correct(frame_state_.complete_before())) break;
     }
   } while (may_publish() && publish_next());
   if (frames_ >= turn_end && !next_turn_.waiting()) {
@@ -130,7 +143,7 @@ bool Publisher::is_crowded(const Window& next) const {
 
 bool Publisher::publish_next() {
   const TimedWindow* next = gathering_.next_window();
-  if (next == nullptr || at_limit()) return false;
+  if (next == nullptr) return false;
   const Instant now = context_.env.now();
   const Duration waited = now - next->known_at - context_.instrument.close_delay;
   const bool complete = gathering_.is_complete(next->window.end);
@@ -152,9 +165,18 @@ bool Publisher::publish_next() {
 void Publisher::publish_corrections(Pulse before) {
   const HeldDeltas& held = gathering_.held();
   while (held.oldest().value_or(before) < before) {
-    publish(Window(frame_state_.open.find(held.oldest().value())->window), nullptr);
-    pace_.note_correction(context_.env.now());
+    if (correct(held.oldest().value())) pace_.note_correction(context_.env.now());
   }
+}
+
+bool Publisher::correct(Pulse begin) {
+  if (const Frame* last = open_frames_.find(begin)) {
+    publish(Window(last->window), nullptr);
+    return true;
+  }
+  gathering_.put_off(begin);
+  open_frames_.read(begin);
+  return false;
 }
 
 void Publisher::publish(const Window& window, const TimedWindow* first) {
@@ -171,8 +193,8 @@ void Publisher::publish(const Window& window, const TimedWindow* first) {
     if (!changes.empty()) appender_.append({.sensors = std::move(changes)});
   }
   const Gathered gathered = gathering_.take(window.begin);
-  Commit commit =
-      compose(context_.instrument, frame_state_, window, gathered, gathering_.progress());
+  Commit commit = compose(context_.instrument, frame_state_, window, gathered,
+                          gathering_.progress(), open_frames_.find(window.begin));
   if (first != nullptr) {
     commit.window_at = first->offset;
     if (commit.frame) commit.frame->stamps.raise({.ingested_ns = first->received_ns});
@@ -183,6 +205,10 @@ void Publisher::publish(const Window& window, const TimedWindow* first) {
   if (commit.frame && commit.frame->complete)
     event_problems_.see(*commit.frame, context_.env.now());
   if (commit.frame && !commit.frame->complete && !commit.hidden) ++partial_frames_;
+  if (commit.frame) {
+    commit.frame->seq = frame_state_.next.value + 1;
+    open_frames_.note(*commit.frame);
+  }
   appender_.append(std::move(commit), gathered.body);
 }
 
@@ -217,7 +243,7 @@ void Publisher::publish_provisional() {
 void Publisher::arm_timer() {
   std::optional<Instant> due;
   if (const TimedWindow* next = gathering_.next_window()) {
-    if (has_room() && !at_limit()) due = deadline(*next);
+    if (has_room()) due = deadline(*next);
   } else {
     due = provisional_due();
   }
@@ -231,6 +257,7 @@ void Publisher::add_to(Report& report) const {
   report.metrics["frames_total"] = static_cast<double>(frames_);
   report.metrics["partial_frames_total"] = static_cast<double>(partial_frames_);
   report.metrics["incomplete_windows"] = static_cast<double>(frame_state_.open.size());
+  report.metrics["held_incomplete_windows"] = static_cast<double>(frame_state_.open.held());
   report.metrics["refused_deltas_total"] = static_cast<double>(gathering_.refused());
   const bool timing_silent = provisional_frames_ > 0 && gathering_.followed();
   report.metrics["timing_silent"] = timing_silent ? 1 : 0;
@@ -244,11 +271,7 @@ void Publisher::add_to(Report& report) const {
                     frame_state_.open.size(), fmt::join(frame_state_.open.newest().missing, ", ")));
   }
   event_problems_.add_to(report, context_.env.now());
-  if (at_limit()) {
-    report.problems.emplace_back(
-        "no more windows may be incomplete, so new frames wait; bring back what is missing, or "
-        "close it with `halvard source close`");
-  }
+  open_frames_.add_to(report);
   gathering_.add_to(report);
 }
 

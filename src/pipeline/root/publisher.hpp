@@ -3,6 +3,7 @@
 #include "pipeline/root/appender.hpp"
 #include "pipeline/root/event_problems.hpp"
 #include "pipeline/root/gathering.hpp"
+#include "pipeline/root/open_frames.hpp"
 
 namespace halvard::root {
 
@@ -15,8 +16,7 @@ class Publisher {
   /// oldest goes out as it is, unless what it lacks is catching up.
   static constexpr ptrdiff_t kMaxGatheredWindows = 16;
 
-  /// With `max_open_windows` incomplete, no new one is published until the oldest completes.
-  Publisher(Context& context, Gathering& gathering, Appender& appender, size_t max_open_windows);
+  Publisher(Context& context, Gathering& gathering, Appender& appender);
 
   /// Publishes whatever is due. Call it when something has been gathered or committed.
   void advance();
@@ -25,21 +25,27 @@ class Publisher {
   /// Records the order, and carries it out once the source's shares have come to its pulses. One
   /// for the timing system is ignored until every window before them is published.
   void write_off(const WriteOff& order);
-  /// Whether new windows wait because too many are incomplete.
-  bool at_limit() const { return frame_state_.open.size() >= max_open_windows_; }
+  /// Whether corrections wait for old frames, as they would with any other root.
+  bool awaits_old_frames() const { return open_frames_.holds_back(); }
   /// False while new frames wait for the log to save earlier ones.
   bool has_room() const { return appender_.unsaved_bytes() < Gathering::kMaxWaitingBytes / 2; }
   void add_to(Report& report) const;
 
  private:
-  /// The source's next window, if it has been published and the order covers it.
-  const Window* next_written_off(const WriteOff& order) const;
+  /// The source's next window, if it has been published and the order covers it. If its frame is
+  /// not at hand, this has it read.
+  const Window* next_written_off(const WriteOff& order);
   void skip_written_off();
   Instant deadline(const TimedWindow& next) const;
+  /// Whether all that the oldest open window lacks has been gathered.
+  bool has_oldest_whole() const;
   bool is_crowded(const Window& next) const;
   bool publish_next();
   void batch_corrections();
   void publish_corrections(Pulse before);
+  /// If the window's last frame has to be read first, it returns false, and what has been gathered
+  /// for it is asked for again after that.
+  bool correct(Pulse begin);
   void publish(const Window& window, const TimedWindow* first);
   /// When a frame is to say that the timing system is late, if it owes a window.
   std::optional<Instant> provisional_due() const;
@@ -50,7 +56,7 @@ class Publisher {
   Gathering& gathering_;
   Appender& appender_;
   const FrameState& frame_state_;
-  size_t max_open_windows_;
+  OpenFrames open_frames_;
   EventProblems event_problems_;
   CorrectionPace pace_;
   Patience patience_{kPartialAfter, kLatestPartial};

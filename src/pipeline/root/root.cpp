@@ -35,15 +35,14 @@ Root::Term::Term(Root& root)
                root.prepared_->published.frame_state(),
                next_leap(root.context_.env, root.prepared_->published.frame_state()),
                [&root] { root.progress_.note_step(); }),
-      publisher(root.context_, root.prepared_->gathering, appender, root.max_open_windows_),
+      publisher(root.context_, root.prepared_->gathering, appender),
       committed_at(root.context_.env.now()) {}
 
 Root::Root(Env& env, const Instrument& instrument, const log::Roster& roster, uint32_t index,
-           size_t max_open_windows)
+           size_t max_held)
     : context_(env, instrument, roster),
       bins_log_(log::make_client(env, roster)),
       index_(index),
-      max_open_windows_(max_open_windows),
       blobs_(blobs::make_client(env, roster.logs)),
       follower_(env, *bins_log_, *blobs_, instrument,
                 {.on_applied = [this](const Commit& commit,
@@ -54,6 +53,7 @@ Root::Root(Env& env, const Instrument& instrument, const log::Roster& roster, ui
       waits_(instrument.window_period(), env.now()),
       progress_(env, instrument.window_period(), [this] { return progress(); }),
       new_links_(env, std::bind_front(&Root::admit, this)) {
+  follower_.hold_at_most(max_held);
   context_.log->prepare_to_write(summary_stream(instrument));
   bins_log_->prepare_to_write(instrument.frame_stream());
   stand_by();
@@ -125,7 +125,7 @@ void Root::on_saved(const Commit* commit) {
   if (term_ && term_->controller && commit != nullptr) {
     term_->controller->advance();
     if (commit->retired ||
-        saved.next >= checkpoint_at_ + kCheckpointInterval + saved.open.size() / 8) {
+        saved.next >= checkpoint_at_ + kCheckpointInterval + saved.open.held() / 8) {
       checkpoint_at_ = saved.next;
       follower_.checkpoint();
     }
@@ -253,7 +253,7 @@ std::optional<LeaderProgress> Root::progress() const {
       .saved = saved,
       .publishing = term_->appender.has_uncommitted(),
       .saving = !term_->saver.is_started() || frames_.writer->uncommitted_bytes() > 0,
-      .held = publisher.at_limit() || !publisher.has_room(),
+      .held = publisher.awaits_old_frames() || !publisher.has_room(),
       .idle = !prepared_->gathering.followed(),
       .largest_bytes = term_->saver.largest_bytes(),
       .lacks_etcd = term_->controller && term_->controller->lacks_etcd()};

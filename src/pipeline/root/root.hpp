@@ -15,11 +15,9 @@ namespace halvard::root {
 /// stream too.
 class Root : public Role {
  public:
-  /// With this many windows incomplete, no new one is published until the oldest completes.
-  static constexpr size_t kMaxOpenWindows = 200'000;
-
+  /// It keeps the frames of `max_held` incomplete windows in memory.
   Root(Env& env, const Instrument& instrument, const log::Roster& roster, uint32_t index,
-       size_t max_open_windows = kMaxOpenWindows);
+       size_t max_held = OpenWindows::kMaxHeld);
   Report report() const override;
 
  private:
@@ -72,7 +70,6 @@ class Root : public Role {
   /// Bins have links of their own, so that nothing waits behind them.
   std::unique_ptr<log::Client> bins_log_;
   uint32_t index_;
-  size_t max_open_windows_;
   std::unique_ptr<blobs::Client> blobs_;
   Follower follower_;
   RecentSummaries recent_;

@@ -100,20 +100,6 @@ Json describe_omissions(const Instrument& instrument, const RunSummary& run) {
   return omissions;
 }
 
-Json describe_readings(const Frame& frame) {
-  Json readings = Json::array();
-  for (const Reading& reading : frame.readings) {
-    int64_t time_ns = reading.time_ns;
-    const auto pulse = std::ranges::find(frame.window.pulses, reading.pulse, &PulseInfo::pulse);
-    if (time_ns == 0 && pulse != frame.window.pulses.end()) time_ns = pulse->time_ns;
-    readings.push_back({{"pulse", id_of(reading.pulse)},
-                        {"name", reading.name},
-                        {"value", value_of(reading)},
-                        {"time_ns", time_ns}});
-  }
-  return readings;
-}
-
 const char* state_of(const RunSummary& run, Pulse published) {
   if (run.totals_at) return "finished";
   if (run.plan.end && *run.plan.end <= published) return "stopping";
@@ -186,6 +172,20 @@ Json describe(const Instrument& first, const Revision& revision) {
           {"sensors", std::move(sensors)}};
 }
 
+Json describe(const Window& window, const std::vector<Reading>& readings) {
+  Json described = Json::array();
+  for (const Reading& reading : readings) {
+    int64_t time_ns = reading.time_ns;
+    const auto pulse = std::ranges::find(window.pulses, reading.pulse, &PulseInfo::pulse);
+    if (time_ns == 0 && pulse != window.pulses.end()) time_ns = pulse->time_ns;
+    described.push_back({{"pulse", id_of(reading.pulse)},
+                         {"name", reading.name},
+                         {"value", value_of(reading)},
+                         {"time_ns", time_ns}});
+  }
+  return described;
+}
+
 Json describe(const Instrument& instrument, const Frame& frame, bool provisional,
               int64_t served_ns) {
   const Window& window = frame.window;
@@ -197,12 +197,6 @@ Json describe(const Instrument& instrument, const Frame& frame, bool provisional
   for (const SourceIndex source : frame.incomplete_sources) {
     if (source < instrument.sources.size()) incomplete.push_back(instrument.sources[source].name);
   }
-  for (const auto& [source, gaps] : frame.gaps) {
-    if (gaps.unlisted > 0 && source < instrument.sources.size())
-      incomplete.push_back(instrument.sources[source].name);
-  }
-  // Its counts are whole, but a frame that is marked complete has all its window's readings.
-  const bool thinned = frame.complete && uncounted.unlisted > 0;
   Json in_force = Json::object();
   for (const Reading& reading : frame.in_force) in_force[reading.name] = value_of(reading);
   // The viewer client finds a frame's number by the order of the first two keys.
@@ -212,10 +206,10 @@ Json describe(const Instrument& instrument, const Frame& frame, bool provisional
           {"era", era_of(window.begin)},
           {"first_pulse", id_of(window.begin)},
           {"last_pulse", id_of(window.end - 1)},
-          {"complete", frame.complete && !thinned},
+          {"complete", frame.complete},
           {"correction", frame.correction},
           {"provisional", provisional},
-          {"written_off", frame.given_up || thinned},
+          {"written_off", frame.given_up},
           {"missing", frame.missing},
           {"incomplete_sources", std::move(incomplete)},
           {"events", all.saved},
@@ -236,7 +230,7 @@ Json describe(const Instrument& instrument, const Frame& frame, bool provisional
           {"good_pulses", exposure.good_pulses},
           {"charge_uah", exposure.charge_uah},
           {"monitors", monitor_counts(instrument, frame.tallies)},
-          {"readings", describe_readings(frame)},
+          {"readings", describe(window, frame.readings)},
           {"unlisted_readings", uncounted.unlisted},
           {"in_force", std::move(in_force)},
           {"stamps",

@@ -13,6 +13,7 @@ namespace halvard::gateway {
 Json describe(const Instrument& first, const Revision& revision);
 Json describe(const Instrument& instrument, const Frame& frame, bool provisional,
               int64_t served_ns);
+Json describe(const Window& window, const std::vector<Reading>& readings);
 Json describe(const Instrument& instrument, const HistogramSpec& spec);
 Json describe(const Instrument& instrument, const Exposure& exposure);
 /// `published` is the end of the newest window. The recount's verdict is left null.

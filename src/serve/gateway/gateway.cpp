@@ -179,6 +179,7 @@ class Gateway final : public Role, Site {
               .has_argument = true,
               .answer = by_requests<&InstrumentRequests::picture>},
         Route{.name = "orders", .answer = by_requests<&InstrumentRequests::orders>},
+        Route{.name = "readings", .answer = by_requests<&InstrumentRequests::readings>},
         Route{.name = "ticket",
               .right = Right::kSteer,
               .answer = by_requests<&InstrumentRequests::ticket>},

@@ -4,6 +4,7 @@
 #include "serve/api/orders.hpp"
 #include "serve/gateway/absent_sources.hpp"
 #include "serve/gateway/order_history.hpp"
+#include "serve/gateway/window_readings.hpp"
 
 namespace halvard::gateway {
 namespace {
@@ -185,6 +186,13 @@ Work InstrumentRequests::orders(const Request& request, Respond respond) {
   return read_order_history(env_, *log_, *commands_, *instrument_, request,
                             [respond = std::move(respond), ticket = take_ticket({.count = 1})](
                                 Response response) { respond(std::move(response)); });
+}
+
+Work InstrumentRequests::readings(const Request& request, Respond respond) {
+  if (!log_) log_ = log::make_client(env_, cluster_.roster());
+  return read_window_readings(env_, *log_, *instrument_, request,
+                              [respond = std::move(respond), ticket = take_ticket({.count = 1})](
+                                  Response response) { respond(std::move(response)); });
 }
 
 Work InstrumentRequests::ticket(const Request& request, Respond respond) {

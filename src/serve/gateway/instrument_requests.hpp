@@ -37,6 +37,7 @@ class InstrumentRequests {
   Work run(const Request& request, Respond respond);
   Work runs(const Request& request, Respond respond);
   Work orders(const Request& request, Respond respond);
+  Work readings(const Request& request, Respond respond);
   /// The caller has checked the right to steer.
   Work ticket(const Request& request, Respond respond);
   /// The caller has checked that `giver` may steer.
@@ -58,7 +59,7 @@ class InstrumentRequests {
   /// For work in the background, which may outlive this object.
   std::shared_ptr<const Instrument> instrument_;
   std::unique_ptr<CommandClient> commands_;
-  /// Null until the history of orders is first asked for.
+  /// Null until orders or readings are first asked for.
   std::unique_ptr<log::Client> log_;
   std::map<std::string, Allowance> command_rates_;
   Load load_;

@@ -13,6 +13,7 @@ struct FrameMark {
   bool operator==(const FrameMark&) const = default;
 
   static FrameMark of(Offset at, const std::optional<Commit>& commit);
+  static std::optional<FrameMark> parse(const std::string& text);
   std::string text() const;
 };
 
