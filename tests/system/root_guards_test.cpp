@@ -12,8 +12,6 @@
 namespace halvard::system {
 namespace {
 
-using testing::Contains;
-using testing::HasSubstr;
 using testing::IsEmpty;
 
 struct Damage {
