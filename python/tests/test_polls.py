@@ -2,6 +2,7 @@
 
 import json
 import threading
+from types import SimpleNamespace
 
 import pytest
 from halvard._errors import RefusedError, UnavailableError
@@ -108,8 +109,10 @@ def test_a_poll_carries_the_last_frames_mark_until_a_restore_undoes_that_frame(m
 
 
 def test_a_stale_histogram_does_not_wait_for_the_bins_of_a_summary(monkeypatch):
-    monkeypatch.setattr("halvard._viewer.Frame.from_json", dict)
+    monkeypatch.setattr(
+        "halvard._viewer.Frame.from_json", lambda json: SimpleNamespace(unlisted_readings=0, **json)
+    )
     viewer = Viewer("small", StoppedLog(3, 3))
-    assert next(viewer.summaries(after=2)) == {"seq": 3}
+    assert next(viewer.summaries(after=2)).seq == 3
     with pytest.raises(RefusedError, match="asked for frame 0"):
         viewer.histogram("image", stale=True)
