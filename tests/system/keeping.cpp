@@ -38,6 +38,7 @@ Keeper::Keeper(Cluster& cluster, sim::ChangingHosts& hosts, Duration length,
       world_.after(world_.between({}, length), [this, deed] { (this->*deed)(); });
     }
   };
+  schedule(&Keeper::change_runs, 15);
   schedule(&Keeper::delete_run, 8);
   schedule(&Keeper::drain, world_.below(5));
   schedule(&Keeper::empty_etcd, world_.below(2));
@@ -52,11 +53,19 @@ void Keeper::did(const std::string& deed, const std::string& detail) {
   fmt::print("{:8.3f} {} {}\n", to_seconds(world_.now() - cluster_.started_at()), deed, detail);
 }
 
+void Keeper::change_runs() {
+  cluster_.command({.kind = Command::Kind::kStopRun});
+  cluster_.command({.kind = Command::Kind::kStartRun});
+}
+
+// Its neighbours are always kept, so that a deletion which takes too much shows.
 void Keeper::delete_run() {
-  const auto& runs = cluster_.retired();
-  if (runs.empty()) return;
-  const RunPlan& plan =
-      std::next(runs.begin(), static_cast<ptrdiff_t>(world_.below(runs.size())))->second.plan;
+  std::vector<RunPlan> plans;
+  for (const auto& [id, run] : cluster_.retired()) {
+    if (id % 2 == 0) plans.push_back(run.plan);
+  }
+  if (plans.empty()) return;
+  const RunPlan& plan = plans[world_.below(plans.size())];
   ordered_.insert(plan.id);
   did("delete", fmt::format("run {}", plan.id));
   // Those that are not told must learn of it from their partners.

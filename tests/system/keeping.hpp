@@ -23,6 +23,7 @@ class Keeper {
 
  private:
   void did(const std::string& deed, const std::string& detail = "");
+  void change_runs();
   void delete_run();
   void give(const archive::Deletion& order, const Address& archiver);
   void drain();

@@ -14,7 +14,7 @@ namespace {
 constexpr size_t kPulses = 240;
 constexpr Duration kStormLength = 4s;
 constexpr int kLingeringStretch = 20;
-constexpr int kKeepingStorms = 4;
+constexpr int kKeepingStorms = 3;
 /// Promise 4.
 constexpr Duration kCorrectedWithin = 5s;
 /// By then every share is back at its home.
@@ -204,12 +204,13 @@ void count_giving_way(Cluster& cluster, StormOutcome& outcome) {
 StormOutcome weather(uint64_t seed, Crowd crowd, bool trace) {
   StormOutcome outcome;
   const bool keeping = crowd == Crowd::kKeeping;
-  const int storms = keeping ? kKeepingStorms : 1;
+  // In the calms between storms, runs are audited, and can then be deleted.
+  const int spells = keeping ? 2 * kKeepingStorms - 1 : 1;
   const int stretch = crowd == Crowd::kLingering ? kLingeringStretch : 1;
   const bool meddling = crowd == Crowd::kMeddling || crowd == Crowd::kNarrow;
   const bool restarting = crowd == Crowd::kRestarting;
   sim::ChangingHosts hosts;
-  Cluster cluster(seed, restarting ? kPulses / 2 : kPulses * stretch * storms,
+  Cluster cluster(seed, restarting ? kPulses / 2 : kPulses * stretch * spells,
                   meddling ? vary(seed) : Cluster::Adjust(), OpenWindows::kMaxHeld,
                   restarting ? size_t{128} << (seed % 4) : kWindowPartBytes,
                   keeping ? Keeper::plan(hosts) : Cluster::Plan());
@@ -230,11 +231,13 @@ StormOutcome weather(uint64_t seed, Crowd crowd, bool trace) {
   std::optional<Keeper> keeper;
   if (keeping) {
     // Its restarts end with the storms.
-    keeper.emplace(cluster, hosts, storms * kStormLength - 1s, outcome.faults, trace);
+    keeper.emplace(cluster, hosts, spells * kStormLength - 1s, outcome.faults, trace);
   }
   Storm storm(cluster, outcome, stretch, trace);
   if (keeping) storm.spare_log_disks();
-  for (int turn = 0; turn < storms; ++turn) storm.run();
+  for (int spell = 0; spell < spells; ++spell) {
+    spell % 2 == 0 ? storm.run() : cluster.world().run_for(kStormLength);
+  }
   const std::optional<Duration> taken = cluster.finish(60s);
   outcome.violations = cluster.verdict();
   if (!taken || *taken > kCorrectedWithin) {

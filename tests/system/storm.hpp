@@ -31,7 +31,7 @@ enum class Crowd {
   /// As plain, but timing restarts halfway at lower pulse IDs, and nodes take a few hundred bytes
   /// for a large window, so that they fold most in parts and often have to read again.
   kRestarting,
-  /// Four plain storms in a row, with the deletions, disks and hosts of a `Keeper`.
+  /// Three plain storms with calms between, and the deletions, disks and hosts of a `Keeper`.
   kKeeping,
 };
 

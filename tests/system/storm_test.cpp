@@ -97,7 +97,7 @@ TEST(Storm, KeepsEveryPromiseThoughTimingRestartsAndWindowsAreHuge) {
 TEST(Storm, KeepsTwoCopiesThoughRunsAreDeletedAndDisksAndHostsChange) {
   spdlog::set_level(spdlog::level::off);
   std::map<std::string, uint64_t> done;
-  for (uint64_t seed = 0; seed < 8; ++seed) {
+  for (uint64_t seed = 0; seed < 6; ++seed) {
     const StormOutcome outcome = run_storm(seed, Crowd::kKeeping);
     EXPECT_EQ(outcome.violations, std::vector<std::string>{})
         << "run `storm_main " << seed << " --keeping`";
