@@ -86,3 +86,33 @@ def test_after_a_restart_of_timing_an_export_has_the_timing_systems_ids(start_cl
         assert (image["first_pulse"][()], image["end_pulse"][()]) == (0, 40)
         assert entry["sources/north/not_live_pulses"][()].tolist() == [[10, 20]]
         assert tuple(entry["undeclared_events/b/pulse_id"]) == UNDECLARED
+
+
+def test_every_gap_is_exported_also_after_a_deletion(start_cluster, tmp_path):
+    cluster = start_cluster(text=INSTRUMENT)
+    cluster.run("run", "start", "x", "--at", 0)
+    cluster.run("run", "stop", "x", "--at", 800, "--no-wait")
+    timing, north = (
+        Source("x", name, cluster=cluster.client_file, program=cluster.program)
+        for name in ("timing", "north")
+    )
+    for pulse in range(804):
+        if pulse % 40 == 5:
+            north.declare_loss(pulse, pulse)
+        north.send_events(pulse, [1], [1000], last=True)
+        if not 10 <= pulse % 40 < 36:
+            timing.send_pulse(pulse, time_ns=10**18 + pulse * 50_000_000, charge_uah=1)
+    timing.sign_off()
+    north.sign_off()
+    cluster.audited_run(1)
+
+    def gaps(file):
+        cluster.run("export", "x", "--run", 1, "--no-events", "--output", file)
+        with h5py.File(file) as root:
+            return [root[f"entry/sources/{name}/not_live_pulses"][:].tolist() for name in sent]
+
+    sent = {"north": (5, 6), "timing": (10, 36)}
+    expected = [[[at + a, at + b] for at in range(0, 800, 40)] for a, b in sent.values()]
+    assert gaps(tmp_path / "before.nxs") == expected
+    cluster.run("archive", "delete", "x", "--run", 1, "--yes")
+    assert gaps(tmp_path / "after.nxs") == expected

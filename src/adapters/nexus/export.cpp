@@ -11,6 +11,7 @@
 #include "adapters/nexus/layout.hpp"
 #include "adapters/nexus/units.hpp"
 #include "base/error.hpp"
+#include "serve/recount/every_gap.hpp"
 #include "compute/fold/bins.hpp"
 #include "model/instrument/histogram.hpp"
 #include "model/instrument/pixels.hpp"
@@ -121,7 +122,7 @@ void write_file(recount::History& history, const recount::Run& run, const Node& 
     monitors.emplace(source, write_monitor(entry, instrument, instrument.sources[source],
                                            static_cast<int32_t>(monitors.size() + 1)));
   }
-  write_sources(entry, detectors, monitors, instrument, run);
+  write_sources(entry, detectors, monitors, instrument, run, recount::every_gap(history, run));
   if (with_events) write_events(entry, detectors, monitors, history, run, progress);
 }
 

@@ -47,7 +47,7 @@ void write_logs(const Node& entry, const Instrument& instrument, recount::Histor
 /// Gives each source a group, and each bank and monitor the pulses and charge that it was live for.
 void write_sources(const Node& entry, const std::vector<Node>& detectors,
                    const std::map<SourceIndex, Node>& monitors, const Instrument& instrument,
-                   const recount::Run& run);
+                   const recount::Run& run, const std::vector<RunGap>& gaps);
 /// Adds a group for each bank, with what normalises its part of a sum.
 void write_bank_exposures(const Node& banks, const Instrument& instrument,
                           const Exposure& exposure);

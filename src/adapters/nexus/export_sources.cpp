@@ -13,10 +13,10 @@ void write_pulses(const Node& group, const char* name, const PulseRanges& ranges
   group.add(name, rows, {ranges.size(), 2});
 }
 
-void write_not_live(const Node& group, const recount::Run& run, SourceIndex source) {
+void write_not_live(const Node& group, const recount::Run& run, SourceIndex source, const std::vector<RunGap>& gaps) {
   PulseRanges ranges = source < run.not_live.size() ? run.not_live[source] : PulseRanges();
   // Those are missing once the events are deleted.
-  for (const RunGap& gap : run.summary.gaps) {
+  for (const RunGap& gap : gaps) {
     if (gap.source == source) add_range(ranges, gap.pulses);
   }
   write_pulses(group, kNotLive, ranges);
@@ -49,7 +49,7 @@ void write_bank_exposures(const Node& banks, const Instrument& instrument,
 
 void write_sources(const Node& entry, const std::vector<Node>& detectors,
                    const std::map<SourceIndex, Node>& monitors, const Instrument& instrument,
-                   const recount::Run& run) {
+                   const recount::Run& run, const std::vector<RunGap>& gaps) {
   const Exposure& exposure = run.summary.exposure;
   const Node sources = entry.child(kSources);
   for (SourceIndex source = 0; source < instrument.sources.size(); ++source) {
@@ -61,7 +61,7 @@ void write_sources(const Node& entry, const std::vector<Node>& detectors,
     }
     if (run.summary.lost.contains(source))
       write_pulses(group, "lost_pulses", run.summary.lost.at(source));
-    if (spec.kind != SourceKind::kSensors) write_not_live(group, run, source);
+    if (spec.kind != SourceKind::kSensors) write_not_live(group, run, source, gaps);
     if (!spec.has_events()) continue;
     const Live live = exposure.of(source);
     write_live(group, live);

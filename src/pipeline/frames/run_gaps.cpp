@@ -11,9 +11,9 @@ auto gap_ending_at(std::vector<RunGap>& gaps, SourceIndex source, Pulse pulse) {
   return !own.empty() && own.back().pulses.end == pulse ? own.end() - 1 : gaps.end();
 }
 
-void begin_gap(std::vector<RunGap>& gaps, const RunGap& gap) {
+void begin_gap(std::vector<RunGap>& gaps, const RunGap& gap, ptrdiff_t most) {
   const auto own = std::ranges::equal_range(gaps, gap.source, {}, &RunGap::source);
-  if (std::ssize(own) >= kMaxListedGaps) {
+  if (std::ssize(own) >= most) {
     gaps.erase(std::ranges::min_element(
         own, {}, [](const RunGap& one) { return one.pulses.end - one.pulses.begin; }));
   }
@@ -22,7 +22,7 @@ void begin_gap(std::vector<RunGap>& gaps, const RunGap& gap) {
 
 }  // namespace
 
-void list_gaps(RunSummary& run, const Frame& frame, SourceIndex source) {
+void list_gaps(RunSummary& run, const Frame& frame, SourceIndex source, ptrdiff_t most) {
   std::vector<RunGap>& gaps = run.gaps;
   const Window& window = frame.window;
   const bool timing = source == kTimingSource;
@@ -40,7 +40,7 @@ void list_gaps(RunSummary& run, const Frame& frame, SourceIndex source) {
     if (const auto gap = gap_ending_at(gaps, source, range.begin); gap != gaps.end()) {
       gap->pulses.end = range.end;
     } else if (timing || !window.pulses.empty()) {
-      begin_gap(gaps, {source, range});
+      begin_gap(gaps, {source, range}, most);
     }
   }
 }

@@ -5,7 +5,8 @@
 namespace halvard {
 
 /// Brings a run's gaps and omissions up to date with one source's part in a frame. Each source's
-/// windows come once and in order.
-void list_gaps(RunSummary& run, const Frame& frame, SourceIndex source);
+/// windows come once and in order. Of more than `most`, the shortest go.
+void list_gaps(RunSummary& run, const Frame& frame, SourceIndex source,
+               ptrdiff_t most = kMaxListedGaps);
 
 }  // namespace halvard

@@ -1,0 +1,11 @@
+#pragma once
+
+#include "serve/recount/run.hpp"
+
+namespace halvard::recount {
+
+/// The totals list only each source's longest gaps. This has the others too, from the run's frames,
+/// which outlast its events. They are in no order, and may overlap.
+std::vector<RunGap> every_gap(History& history, const Run& run);
+
+}  // namespace halvard::recount
