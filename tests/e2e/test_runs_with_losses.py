@@ -8,7 +8,31 @@ import halvard
 import psutil
 from harness import wait_for
 from harness.program import PROGRAM
-from test_saved_stays_saved import entries_trimmed, lose_timing, quick, trimmed, write_timing_off
+from test_saved_stays_saved import (
+    check,
+    entries_trimmed,
+    lose_timing,
+    quick,
+    trimmed,
+    write_timing_off,
+)
+
+
+def test_a_run_that_was_counted_under_a_lost_calibration_is_listed_as_lost(start_cluster):
+    cluster = quick(start_cluster, log_limit_gb=0.03)
+    pixels = range(1, 128 * 64 + 1)
+    halvard.connect("small", cluster.client_file).load_calibration(pixels, [4321.0] * len(pixels))
+
+    def count_with_the_nodes_table():
+        cluster.generate(0.5)
+        cluster.audited_run(1)
+        wait_for(lambda: "incomplete for run 1." in check(cluster).stdout, "the run to be named")
+
+    lose_timing(cluster, meanwhile=count_with_the_nodes_table)
+    cluster.check_run(2, cluster.generate(0.5))
+    listed = cluster.run("run", "list", "small").stdout.splitlines()[1:]
+    assert ["LOST" in line for line in listed] == [False, True]
+    assert "is not complete" in cluster.run("recount", "small", "--run", 1, check=False).stderr
 
 
 def test_a_run_whose_timing_is_written_off_is_exported_without_events(start_cluster, tmp_path):

@@ -119,6 +119,7 @@ class Losses {
     for (auto& [stream, own] : harmed_runs(false)) {
       if (stream != instrument_.frame_stream()) ids.merge(own);
     }
+    std::erase_if(ids, [this](RunId id) { return !noted_.insert(id).second; });
     const auto is_lost = [this](RunId id) { return !runs().catalogue().find_unless_lost(id); };
     try {
       // A gateway may remember a lost record, and would show it without the note.
@@ -238,16 +239,21 @@ class Losses {
     return *runs_;
   }
 
-  LostSettings& settings() {
-    if (settings_) return *settings_;
+  log::Ranges lost_timing() const {
     log::Ranges lost;
     for (const Loss& loss : losses_) {
       if (loss.stream == instrument_.stream_of(kTimingSource)) lost.push_back(loss.entries);
     }
-    return settings_.emplace(env_, cluster_, history_.value(), runs().frame_state(), lost);
+    return lost;
   }
 
-  /// By the stream that users know, the runs that its losses may have told about.
+  LostSettings& settings() {
+    if (settings_) return *settings_;
+    return settings_.emplace(env_, cluster_, history_.value(), runs().frame_state(), lost_timing());
+  }
+
+  /// By the stream that users know, the runs that its losses may have told about, or that were counted
+  /// under lost settings.
   std::map<std::string, std::set<RunId>> harmed_runs(bool with_written_off) {
     const std::vector<RunPlan> plans = runs().plans();
     std::map<std::string, std::set<RunId>> harmed;
@@ -259,6 +265,8 @@ class Losses {
         if (plan.begin < told.end && plan.end.value_or(Pulse::max()) > told.begin)
           ids.insert(plan.id);
       }
+      if (loss.stream == instrument_.stream_of(kTimingSource))
+        ids.merge(recount::runs_without_settings(history_.value(), loss.entries, lost_timing()));
     }
     return harmed;
   }
@@ -329,6 +337,7 @@ class Losses {
   std::optional<recount::History> history_;
   std::optional<KnownRuns> runs_;
   std::optional<LostSettings> settings_;
+  std::set<RunId> noted_;
 };
 
 }  // namespace
@@ -355,6 +364,8 @@ int write_off_losses(const cluster::Cluster& cluster, const RunChoice& choice, b
   if (!yes) confirm("Go on without them? What is not counted yet never will be.", "written off");
   losses.note_in_runs(choice);
   losses.write_off();
+  // A run may have begun under lost settings before they were replaced.
+  losses.note_in_runs(choice);
   fmt::print("written off; runs that had not counted them finish, and list the pulses as lost\n");
   return 0;
 }

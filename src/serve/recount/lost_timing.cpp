@@ -1,6 +1,7 @@
 #include "serve/recount/lost_timing.hpp"
 
 #include "pipeline/ingest/state.hpp"
+#include "serve/recount/entries.hpp"
 
 namespace halvard::recount {
 
@@ -39,6 +40,38 @@ std::vector<WriteOff> orders_for_lost_timing(const History& history, store::Offs
   }
   orders.push_back(std::move(timing));
   return orders;
+}
+
+std::set<RunId> runs_without_settings(History& history, store::OffsetRange hole,
+                                      const log::Ranges& lost) {
+  const std::string stream = history.instrument().stream_of(kTimingSource);
+  const auto needs_hole = [&](Offset settings_at) {
+    if (log::contains(lost, settings_at)) return true;
+    const std::optional<log::Entry> entry = history.find(stream, settings_at);
+    if (!entry) return true;
+    const Settings settings = head_of<Record>(*entry, stream).settings.value_or(Settings());
+    return std::ranges::any_of(settings.revision.parts, [&](const auto& part) {
+      return part.second.table && log::contains({hole}, part.second.table->at);
+    });
+  };
+  std::set<RunId> runs;
+  std::map<Offset, bool> needs;
+  // Once nothing in force or planned needs it, nothing later does.
+  const auto take = [&](Record& record, const log::Entry& /*entry*/) {
+    for (const Window& window : record.windows) {
+      const auto [known, is_new] = needs.try_emplace(window.settings_at);
+      if (is_new) known->second = needs_hole(window.settings_at);
+      if (known->second && window.run != kNoRun) runs.insert(window.run);
+      if (!known->second && record.ordered && record.ordered->planned.empty() &&
+          record.ordered->settings_version == window.settings_version) {
+        return true;
+      }
+    }
+    return false;
+  };
+  find_entry_in<Record>(history, stream, log::gaps(lost, {hole.end, history.end(stream)}), take,
+                        Detail::kDigest);
+  return runs;
 }
 
 }  // namespace halvard::recount

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <set>
+
 #include "formats/frame_commit.hpp"
 #include "serve/recount/history.hpp"
 #include "storage/store/store.hpp"
@@ -11,5 +13,10 @@ namespace halvard::recount {
 /// no later entry can be read. `known_run` is the newest run that the roots are known to have.
 std::vector<WriteOff> orders_for_lost_timing(const History& history, store::OffsetRange hole,
                                              RunId known_run, const std::string& by);
+
+/// The runs with a later window whose settings, or a table of theirs, lay in `hole`. `lost` has all
+/// of the timing stream's holes.
+std::set<RunId> runs_without_settings(History& history, store::OffsetRange hole,
+                                      const log::Ranges& lost);
 
 }  // namespace halvard::recount
