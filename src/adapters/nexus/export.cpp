@@ -11,12 +11,12 @@
 #include "adapters/nexus/layout.hpp"
 #include "adapters/nexus/units.hpp"
 #include "base/error.hpp"
-#include "serve/recount/every_gap.hpp"
 #include "compute/fold/bins.hpp"
 #include "model/instrument/histogram.hpp"
 #include "model/instrument/pixels.hpp"
 #include "pipeline/frames/summed_sources.hpp"
 #include "platform/files.hpp"
+#include "serve/recount/every_gap.hpp"
 
 namespace halvard::nexus {
 namespace {

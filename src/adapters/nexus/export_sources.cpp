@@ -13,7 +13,8 @@ void write_pulses(const Node& group, const char* name, const PulseRanges& ranges
   group.add(name, rows, {ranges.size(), 2});
 }
 
-void write_not_live(const Node& group, const recount::Run& run, SourceIndex source, const std::vector<RunGap>& gaps) {
+void write_not_live(const Node& group, const recount::Run& run, SourceIndex source,
+                    const std::vector<RunGap>& gaps) {
   PulseRanges ranges = source < run.not_live.size() ? run.not_live[source] : PulseRanges();
   // Those are missing once the events are deleted.
   for (const RunGap& gap : gaps) {

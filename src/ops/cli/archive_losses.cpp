@@ -252,8 +252,8 @@ class Losses {
     return settings_.emplace(env_, cluster_, history_.value(), runs().frame_state(), lost_timing());
   }
 
-  /// By the stream that users know, the runs that its losses may have told about, or that were counted
-  /// under lost settings.
+  /// By the stream that users know, the runs that its losses may have told about, or that were
+  /// counted under lost settings.
   std::map<std::string, std::set<RunId>> harmed_runs(bool with_written_off) {
     const std::vector<RunPlan> plans = runs().plans();
     std::map<std::string, std::set<RunId>> harmed;
