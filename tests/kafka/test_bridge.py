@@ -1,8 +1,13 @@
 """The bridge between librdkafka's mock cluster and a real Halvard cluster."""
 
+import contextlib
+import http.client
+import http.server
 import re
 import signal
+import threading
 import time
+import urllib.parse
 
 import numpy as np
 import pytest
@@ -204,6 +209,49 @@ def test_complete_frames_are_published_as_da00(cluster, kafka):
     assert np.allclose(monitor["tof"][0], np.linspace(0, 16667, 1001))
     assert monitor["tof"][1:] == (["tof"], "us")
     assert messages["small/d_spacing"][1]["signal"][0].shape == (8, 2048)
+
+
+class FlakyGateway(http.server.BaseHTTPRequestHandler):
+    """Passes requests on. Pictures get a 429, and then 503 for longer than a client's patience."""
+
+    def do_GET(self):
+        refusals, status, body = self.server.refusals, 200, b'{"error": "away"}'
+        if "/histograms/" in self.path and (not refusals or refusals[-1] - refusals[0] < 17):
+            status = 503 if refusals else 429
+            refusals.append(time.monotonic())
+        else:
+            with contextlib.closing(http.client.HTTPConnection(self.server.behind)) as gateway:
+                gateway.request("GET", self.path)
+                answer = gateway.getresponse()
+                status, body = answer.status, answer.read()
+        with contextlib.suppress(ConnectionError):
+            self.send_response(status)
+            self.send_header("Content-Length", str(len(body)))
+            self.end_headers()
+            self.wfile.write(body)
+
+    def log_message(self, *_):
+        pass
+
+
+def test_an_outage_of_the_gateways_costs_the_publisher_no_window(cluster, kafka, request):
+    server = http.server.ThreadingHTTPServer(("127.0.0.1", 0), FlakyGateway)
+    server.behind, server.refusals = urllib.parse.urlsplit(cluster.client["gateways"][0]).netloc, []
+    threading.Thread(target=server.serve_forever, daemon=True).start()
+    request.addfinalizer(server.server_close)
+    request.addfinalizer(server.shutdown)
+    client = cluster.directory / "flaky.toml"
+    cluster.run("token", "create", "daq", "--administer", "small", "--output", client)
+    ports = "|".join(url.rstrip("/").split(":")[-1] for url in cluster.client["gateways"])
+    client.write_text(re.sub(rf"\b({ports})\b", str(server.server_port), client.read_text()))
+    more = '[publish]\ntopic = "results"\nhistograms = ["monitor"]'
+    file = bridge_file(cluster, kafka, "disorder_ms = 100\nidle_ms = 600000", True, more)
+    bridge = start(cluster, file, "--cluster", client)
+    wait_for(lambda: "Publishing" in bridge.errors(), "the publisher to start")
+    Beam(kafka, timing=True).play(42)
+    values = wait_for(lambda: len(found := kafka.read("results")) >= 3 and found, "three windows")
+    assert [read_da00(value)[2]["first_pulse"][0] for value in values[:3]] == [1, 6, 12]
+    assert server.refusals[-1] - server.refusals[0] >= 17
 
 
 def test_a_wrong_file_is_refused_with_its_line(cluster, kafka):

@@ -30,26 +30,49 @@ void check_histograms(const json& state, const Config& config) {
   }
 }
 
+void wait_after(const Error& error) {
+  spdlog::warn("Waiting for frames to publish: {}", error.what());
+  std::this_thread::sleep_for(kPublishRetryWait);
+}
+
 /// Nothing while no gateway answers.
 std::optional<json> try_get(client::Api& api, const std::string& path) {
   try {
     return api.get(path);
   } catch (const Error& error) {
-    spdlog::warn("Waiting for frames to publish: {}", error.what());
-    std::this_thread::sleep_for(kPublishRetryWait);
+    wait_after(error);
     return std::nullopt;
   }
 }
 
+/// Waits through any outage. Nothing if it is told to stop first.
+std::optional<std::string> fetch_picture(client::Api& api, const std::string& path,
+                                         const std::atomic<bool>& stop) {
+  while (!stop) {
+    try {
+      return api.fetch(path);
+    } catch (const client::Refused& refusal) {
+      if (refusal.is_final()) throw;
+      wait_after(refusal);
+    } catch (const Error& error) {
+      wait_after(error);
+    }
+  }
+  return std::nullopt;
+}
+
 std::vector<Bytes> messages_for(client::Api& api, const Instrument& instrument, const json& frame,
-                                const std::string& histogram) {
+                                const std::string& histogram, const std::atomic<bool>& stop) {
   const uint64_t first = frame.at("first_pulse");
   try {
-    const std::string picture =
-        api.fetch(fmt::format("/histograms/{}?sum=pulses:{}-{}&era={}&after={}&stale=true",
-                              histogram, first, frame.at("last_pulse").get<uint64_t>(),
-                              frame.at("era").get<Era>(), frame.at("seq").get<uint64_t>()));
-    return to_data_arrays(instrument, picture, frame.at("time_ns"));
+    const auto picture =
+        fetch_picture(api,
+                      fmt::format("/histograms/{}?sum=pulses:{}-{}&era={}&after={}&stale=true",
+                                  histogram, first, frame.at("last_pulse").get<uint64_t>(),
+                                  frame.at("era").get<Era>(), frame.at("seq").get<uint64_t>()),
+                      stop);
+    if (!picture) return {};
+    return to_data_arrays(instrument, *picture, frame.at("time_ns"));
   } catch (const Error& error) {
     spdlog::warn("{} is not published for the window at pulse {}: {}", histogram, first,
                  error.what());
@@ -107,7 +130,7 @@ void run_publisher(const cluster::Cluster& cluster, const Instrument& instrument
     for (const json& frame : answer->at("frames")) {
       if (stop || !frame.at("complete") || frame.at("time_ns").is_null()) continue;
       for (const std::string& histogram : config.publish_histograms) {
-        for (const Bytes& message : messages_for(pictures, instrument, frame, histogram)) {
+        for (const Bytes& message : messages_for(pictures, instrument, frame, histogram, stop)) {
           publisher.send(message, stop);
         }
       }

@@ -163,7 +163,7 @@ Api::File Api::call(const std::string& path, const std::string& body) {
       if (reply.status == 200) return {std::move(reply.body), std::move(reply.disposition)};
       if ((reply.status == 401 || reply.status == 403) && !body.empty() && !cause.empty())
         throw Error("{}; an earlier try may take effect", cause_of(reply));
-      if (reply.status != 0 && reply.status != 503) throw Error("{}", cause_of(reply));
+      if (reply.status != 0 && reply.status != 503) throw Refused(reply.status, cause_of(reply));
       explained = explained || reply.status != 0;
       if (reply.status != 0) cause = cause_of(reply);
       if (!explained) cause = fmt::format("no gateway answers ({})", reply.body);

@@ -5,10 +5,23 @@
 #include <memory>
 #include <string>
 
+#include "base/error.hpp"
 #include "base/time.hpp"
 #include "sdk/client/access.hpp"
 
 namespace halvard::client {
+
+/// A gateway's answer that is neither a success nor a 503.
+class Refused : public Error {
+ public:
+  Refused(unsigned status, const std::string& cause) : Error("{}", cause), status_(status) {}
+
+  /// Whether it is about the request, and not about the token or how often it asks.
+  bool is_final() const { return status_ != 401 && status_ != 403 && status_ != 429; }
+
+ private:
+  unsigned status_;
+};
 
 /// Blocking calls to one instrument's HTTP API (docs/api.md), at whichever gateway answers.
 /// Each throws an `Error` with the gateway's words if it is refused, or if `patience` runs out.
