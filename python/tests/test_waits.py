@@ -6,6 +6,7 @@ from concurrent.futures import ThreadPoolExecutor
 
 import halvard
 import pytest
+from halvard._stream import Stream
 from harness.program import PATIENCE, wait_for
 
 
@@ -16,6 +17,28 @@ def test_a_count_that_the_run_has_reached_is_not_waited_for(stepped):
     stepped.shown()
     frame = stepped.instrument.wait_for_counts(100, timeout=PATIENCE / 4)
     assert (frame.run, frame.run_events) == (run, 120)
+
+
+def test_blank_windows_slow_neither_a_poll_nor_a_wait(stepped, monkeypatch):
+    def poll_is_quick():
+        for _ in range(10):
+            for source in (stepped.bank, stepped.timing):
+                source.close_through(stepped.pulse)
+                source.flush(PATIENCE)
+            stepped.pulse += 1
+        newest, began = stepped.cluster.api("frames", last=0)["seq"], time.monotonic()
+        answer = stepped.cluster.api("frames", after=newest - 1, wait=0)
+        return not answer["frames"] and time.monotonic() - began < 1.5
+
+    stepped.instrument.start_run()
+    stepped.play(12)
+    stepped.shown()
+    wait_for(poll_is_quick, "a poll that does not wait for frames that will never come")
+    stepped.timing.sign_off()
+    polls, poll = [], Stream.poll
+    monkeypatch.setattr(Stream, "poll", lambda *given: polls.append(given) or poll(*given))
+    assert stepped.instrument.wait_for_counts(100, timeout=PATIENCE).run_events == 120
+    assert not polls
 
 
 def test_the_counts_of_the_run_before_end_no_wait(stepped):

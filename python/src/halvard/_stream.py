@@ -57,13 +57,13 @@ class Stream:
         self._on_rewind = on_rewind
         self._polled_under: float | None = None
 
-    def poll(self) -> list[Frame]:
+    def poll(self, seconds: float = _POLL) -> list[Frame]:
         """The next few, or none. Each deadline allows one poll, however short it is."""
         deadline = self._deadline
         if deadline.passed and self._polled_under == deadline.at:
             raise self._timed_out()
         self._polled_under = deadline.at
-        wait = round(max(0, min(_POLL, deadline.at - time.monotonic())), 3)
+        wait = round(max(0, min(seconds, deadline.at - time.monotonic())), 3)
         answer = self._polls.next(self.after, wait, deadline.last_try, self._mark)
         if answer is None:
             raise self._timed_out()

@@ -26,6 +26,9 @@ _RUNS_A_PAGE = 100
 _BLANK_POLL_SECONDS = 0.1
 _SHORT_STEP = 8
 _LONG_STEP = 512
+_BLANK_STEP = 65_536
+# Old frames are there already. This only keeps a gateway that lags from being asked in a spin.
+_OLD_POLL_SECONDS = 0.02
 
 
 def _histogram_path(name: str) -> str:
@@ -165,15 +168,22 @@ class Viewer:
     def _backwards(self, seq: int, deadline: Deadline) -> Iterator[Frame]:
         """The frames up to `seq`, which the log has reached, newest first."""
         step = _SHORT_STEP
+        # Any number of blank windows may lie between the newest frame and `seq`.
+        held = json.loads(self._await("/frames", deadline, last=step, stale=True))
+        for one in reversed(held["frames"] if held["seq"] >= seq else []):
+            if one["seq"] <= seq:
+                yield Frame.from_json(one)
+                seq = one["seq"] - 1
         while seq > 0:
             first = max(0, seq - step)
             stream = self._stream(first, deadline)
             frames: list[Frame] = []
             while stream.after < seq and not stream.rewinds:
-                frames += stream.poll()
-            yield from (frame for frame in reversed(frames) if frame.seq <= seq)
+                frames += stream.poll(_OLD_POLL_SECONDS)
+            frames = [frame for frame in frames if frame.seq <= seq]
+            yield from reversed(frames)
             seq = stream.after if stream.rewinds else stream.start
-            step = min(2 * step, _LONG_STEP)
+            step = min(2 * step, _LONG_STEP if frames else _BLANK_STEP)
 
     def _final_from_now(self, deadline: Deadline) -> Iterator[Frame]:
         newest = json.loads(self._await("/frames", deadline, last=1))

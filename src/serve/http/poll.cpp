@@ -44,6 +44,7 @@ class Poll {
         cursor_(feed, from, [this] { collect(); }) {
     const bool behind = !feed.located() || (from.after && *from.after < feed.newest_number());
     if (from.after > feed.newest_number()) wait = std::max(wait, kBriefWait);
+    if (behind) asked_until_ = env.now() + wait;
     deadline_ = env.after(behind ? std::max(wait, kLogPatience) : wait, [this] { finish(); });
     collect();
   }
@@ -64,9 +65,17 @@ class Poll {
       bytes_ += frame->size();
       frames_.push_back(std::move(*frame));
     }
-    if (frames_.empty()) return;
+    if (frames_.empty()) return stop_awaiting_old_frames();
     if (is_full() || cursor_.position() >= feed_.newest()) return finish();
     if (had_none) deadline_ = env_.after(kBriefWait, [this] { finish(); });
+  }
+
+  /// All that the caller lacked may turn out to be blank windows, which have no frames.
+  void stop_awaiting_old_frames() {
+    if (!asked_until_ || !feed_.located() || cursor_.in_doubt()) return;
+    if (cursor_.position() < feed_.newest()) return;
+    const Duration left = *std::exchange(asked_until_, {}) - env_.now();
+    deadline_ = env_.after(std::max(left, Duration::zero()), [this] { finish(); });
   }
 
   void finish() {
@@ -90,6 +99,8 @@ class Poll {
   Feed::Cursor cursor_;
   std::vector<Bytes> frames_;
   size_t bytes_ = 0;
+  /// When the caller's own wait ends, while the deadline is the longer one for the log.
+  std::optional<Instant> asked_until_;
   Pending deadline_;
 };
 
