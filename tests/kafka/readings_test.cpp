@@ -92,6 +92,23 @@ TEST(Readings, AreNotValuesWhileTheSensorIsDisconnected) {
   EXPECT_THAT(readings(rig.close(at(9))), ElementsAre("0 80", "2 invalid", "6 80"));
 }
 
+TEST(Readings, OfAnotherNameInKafkaLeaveNothingBehind) {
+  for (const bool connected : {true, false}) {
+    Rig rig;
+    rig.events(0, 9);
+    rig.put(kMotion, f144("SIM:T.RBV", at(1), 4));
+    rig.put(kMotion, ep01("SIM:T.RBV", at(2), connected));
+    EXPECT_EQ(readings(rig.close(at(3))).at(0), "1 4");
+    rig.config().names = {{"FURNACE", "temperature"}};
+    rig.restart();
+    rig.restart();
+    EXPECT_THAT(readings(rig.close(at(5))), ElementsAre("4 invalid"));
+    rig.put(kMotion, f144("FURNACE", at(0), 300));
+    rig.restart();
+    EXPECT_THAT(readings(rig.close(at(9))), ElementsAre("0 300"));
+  }
+}
+
 TEST(Readings, FromAFastClockDoNotMakeTheCursorGrow) {
   Rig rig;
   std::vector<std::string> found;

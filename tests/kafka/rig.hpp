@@ -59,6 +59,7 @@ class Rig {
       }
     }
   }
+  Config& config() { return config_; }
   Assembler& assembler() { return *assembler_; }
 
  private:

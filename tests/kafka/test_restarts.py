@@ -6,6 +6,7 @@ import time
 
 import numpy as np
 import pytest
+from halvard import Source
 from harness import wait_for
 
 from .beam import IDS, Beam, bridge_file, plan, said, start, time_of
@@ -71,6 +72,40 @@ def test_readings_of_sensors_that_are_not_in_force_cost_only_themselves(cluster,
     run = beam.check(cluster, 1, 0, 200)
     assert "'new' came while that was no sensor" in str(run["omissions"])
     wait_for(lambda: readings(cluster) == expected, "the other readings")
+
+
+@pytest.mark.parametrize("ending", [signal.SIGINT, signal.SIGKILL])
+def test_another_programs_readings_do_not_stay_in_force(cluster, kafka, ending):
+    file = bridge_file(cluster, kafka, PATIENT)
+    bridge, beam = start(cluster, file), Beam(kafka)
+
+    def play():
+        before = cluster.api("state")["next_window"]["first_pulse"]
+        beam.play(60)
+
+        def later():
+            return [
+                one
+                for one in cluster.frames()
+                if one["complete"] and one["last_pulse"] >= before + 30
+            ]
+
+        newest = wait_for(later, "a complete frame")[-1]
+        return {name: value for name, value in newest["in_force"].items() if value is not None}
+
+    kafka.send("motion", f144("temperature", time_of(0), 4))
+    assert play() == {"temperature": 4}
+    bridge.stop(ending)
+    bridge = start(cluster, file)
+    play()
+    assert sum(len(frame["readings"]) for frame in cluster.frames() if frame["complete"]) == 1
+
+    bridge.stop(ending)
+    with Source("small", "sample", cluster.client_file, program=cluster.program) as other:
+        other.send_reading("temperature", 300, pulse=len(beam.pulses) + 5)
+        other.send_reading("field", 1, pulse=len(beam.pulses) + 5)
+    start(cluster, file)
+    assert play() == {"temperature": 4}
 
 
 @pytest.mark.parametrize("topic", ["motion", "monitors"])

@@ -160,6 +160,12 @@ def test_a_run_has_no_readings_of_the_file_before(cluster, file):
     assert Played(cluster, file(lambda entry: None))["DASlogs/heater/value"] == []
 
 
+def test_a_run_has_no_readings_from_before_a_restart_of_timing(cluster, file):
+    Played(cluster, file(lambda entry: add_log(entry, "heater", [1], [300])))
+    cluster.run("timing", "restart", "plain")
+    assert Played(cluster, file(lambda entry: None))["DASlogs/heater/value"] == []
+
+
 def test_an_alarm_counts_without_a_new_value(cluster, file):
     def add(entry):
         log = add_log(entry, "heater", [0.1], [80])

@@ -21,7 +21,7 @@ Assembler::Assembler(const Instrument& instrument, const Config& config, Checkpo
       state_(std::move(checkpoint)),
       held_(state_.places),
       times_(progress_, period_ns_),
-      readings_(instrument, state_, held_),
+      readings_(instrument, config, state_, held_),
       runs_(instrument, config, state_, held_),
       splitter_(instrument) {}
 

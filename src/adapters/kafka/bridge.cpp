@@ -140,7 +140,8 @@ class Bridge {
       absence_ = Duration(std::abs(system_ns() - saved.answered_ns));
     }
     return resume(instrument_, config_, extents,
-                  {saved, bridge_sources_.first_free(), skip_lost_, system_ns(), handover.follows});
+                  {saved, bridge_sources_.first_free(), skip_lost_, system_ns(), handover.follows,
+                   bridge_sources_.era()});
   }
 
   /// Another bridge may take over while this one waits for the brokers.

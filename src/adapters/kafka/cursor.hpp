@@ -151,11 +151,13 @@ struct Progress {
   Anchor rate_from;
   /// A hash of each of the latest starts that were ordered.
   std::vector<uint64_t> begun;
+  /// Another program has been the sources since, so the readings in force may be its own.
+  bool readings_displaced = false;
 
   /// No pulse so far takes more events, and when they were is forgotten.
   void close_all();
   MSGPACK_DEFINE(next_pulse, last_pulse_ns, closed_ns, readings_by_name, run, sensors, anchors,
-                 open, named, earlier_anchors, validity_ns, rate_from, begun)
+                 open, named, earlier_anchors, validity_ns, rate_from, begun, readings_displaced)
 };
 
 /// The state between two steps.

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <cmath>
 #include <cstring>
+#include <utility>
 
 #include "pipeline/ingest/admission.hpp"
 
@@ -12,6 +13,9 @@ namespace {
 constexpr uint64_t kFaultBits = 0xff;
 /// The one of those that stands for `is_refused`.
 constexpr uint64_t kRefusedBit = 0x80;
+constexpr uint64_t kDisplacedBit = 0x40;
+/// The bits between these and the flags also depend on the sensor's names in Kafka.
+constexpr uint64_t kNameBits = ~uint64_t{0xffffff};
 constexpr double kInvalid = std::numeric_limits<double>::quiet_NaN();
 
 struct PackedSensor {
@@ -20,32 +24,51 @@ struct PackedSensor {
   double value = 0;
 };
 
+uint64_t hash_of(const std::string& text) {
+  return checksum(Bytes::copy_of(text).span());
+}
+
+uint64_t tag_of(const std::string& kafka_names) {
+  return (1 + (hash_of(kafka_names) % 0xffff)) << 8U;
+}
+
 bool same_value(double one, double other) {
   return one == other || (std::isnan(one) && std::isnan(other));
 }
 
 }  // namespace
 
-Readings::Readings(const Instrument& instrument, Checkpoint& checkpoint, HeldMessages& held)
+Readings::Readings(const Instrument& instrument, const Config& config, Checkpoint& checkpoint,
+                   HeldMessages& held)
     : checkpoint_(checkpoint), held_(held), applied_before_ns_(checkpoint.progress.validity_ns) {
-  const Progress& progress = checkpoint.progress;
+  Progress& progress = checkpoint.progress;
   std::map<uint64_t, PackedSensor> saved;
   const auto bytes = progress.sensors.span();
   for (size_t at = 0; at + sizeof(PackedSensor) <= bytes.size(); at += sizeof(PackedSensor)) {
     PackedSensor packed;
     std::memcpy(&packed, &bytes[at], sizeof(packed));
-    saved[packed.hash_and_faults & ~kFaultBits] = packed;
+    saved[packed.hash_and_faults & kNameBits] = packed;
   }
+  std::map<std::string, std::string> kafka_names;
+  for (const auto& [theirs, ours] : config.names) kafka_names[ours] += theirs + '\n';
+  const bool all_displaced = std::exchange(progress.readings_displaced, false);
   for (SourceIndex source = 0; source < instrument.sources.size(); ++source) {
     for (const Sensor& sensor : instrument.sources[source].sensors) {
-      const uint64_t hash = checksum(Bytes::copy_of(sensor.name).span()) & ~kFaultBits;
-      const auto& [faults, time_ns, value] = saved[hash];
+      const uint64_t bare = hash_of(sensor.name) & ~kFaultBits;
+      const uint64_t hash = bare ^ tag_of(kafka_names[sensor.name]);
+      PackedSensor packed = saved[bare & kNameBits];
+      const uint64_t had = packed.hash_and_faults & ~kFaultBits;
+      // Earlier bridges saved no tag.
+      if (had != 0 && had != bare && had != hash) packed = {.hash_and_faults = kDisplacedBit};
+      const auto& [flags, time_ns, value] = packed;
       const auto named = progress.readings_by_name.find(sensor.name);
       const LastReading last =
           named == progress.readings_by_name.end() ? LastReading{time_ns, value} : named->second;
-      sensors_[sensor.name] = {source, hash, last,
-                               static_cast<uint8_t>(faults & kFaultBits & ~kRefusedBit),
-                               (faults & kRefusedBit) != 0};
+      sensors_[sensor.name] = {
+          source, hash, last,
+          static_cast<uint8_t>(flags & kFaultBits & ~kRefusedBit & ~kDisplacedBit),
+          (flags & kRefusedBit) != 0};
+      if (all_displaced || (flags & kDisplacedBit) != 0) displaced_.insert(sensor.name);
     }
   }
 }
@@ -132,6 +155,22 @@ void Readings::release(int64_t before_ns, NumberedPulse& pulse) {
       pulse.reading_origins.push_back(value ? value->origin : validity.rbegin()->first);
     }
   }
+  restate(pulse);
+}
+
+/// A sensor that Kafka has told nothing of has no value.
+void Readings::restate(NumberedPulse& pulse) {
+  for (const Reading& reading : pulse.readings) displaced_.erase(reading.name);
+  if (pulse.readings.size() + displaced_.size() > ingest::kMaxPulseReadings) return;
+  for (const std::string& sensor : std::exchange(displaced_, {})) {
+    State& state = sensors_.at(sensor);
+    const bool usable =
+        state.faults == 0 && state.last.time_ns != 0 && !std::isnan(state.last.value);
+    pulse.readings.push_back({pulse.info.pulse, sensor, usable ? state.last.value : 0,
+                              usable ? state.last.time_ns : pulse.info.time_ns, usable});
+    pulse.reading_origins.push_back({0, -1});
+    state.is_refused = false;
+  }
 }
 
 std::optional<SourceIndex> Readings::drop(const HeldTime& message) {
@@ -163,8 +202,9 @@ void Readings::save() const {
   Progress& progress = checkpoint_.progress;
   std::vector<PackedSensor> packed;
   for (const auto& [name, state] : sensors_) {
-    if (state.last.time_ns == 0 && state.faults == 0) continue;
-    const uint64_t flags = state.faults | (state.is_refused ? kRefusedBit : 0);
+    const uint64_t flags = state.faults | (state.is_refused ? kRefusedBit : 0) |
+                           (displaced_.contains(name) ? kDisplacedBit : 0);
+    if (state.last.time_ns == 0 && flags == 0) continue;
     packed.push_back({state.hash | flags, state.last.time_ns, state.last.value});
   }
   progress.readings_by_name.clear();

@@ -1,9 +1,11 @@
 #pragma once
 
 #include <map>
+#include <set>
 #include <string>
 #include <vector>
 
+#include "adapters/kafka/config.hpp"
 #include "adapters/kafka/decode.hpp"
 #include "adapters/kafka/held_messages.hpp"
 #include "model/instrument/instrument.hpp"
@@ -18,7 +20,8 @@ inline constexpr size_t kMaxSensors = 2000;
 class Readings {
  public:
   /// It keeps its state in `checkpoint`, which `save` brings up to date.
-  Readings(const Instrument& instrument, Checkpoint& checkpoint, HeldMessages& held);
+  Readings(const Instrument& instrument, const Config& config, Checkpoint& checkpoint,
+           HeldMessages& held);
 
   bool has(const std::string& sensor) const { return sensors_.contains(sensor); }
   SourceIndex source_of(const std::string& sensor) const { return sensors_.at(sensor).source; }
@@ -46,7 +49,7 @@ class Readings {
  private:
   struct State {
     SourceIndex source = 0;
-    /// Of its name, with the low byte clear.
+    /// Of its name and its names in Kafka, with the low byte clear.
     uint64_t hash = 0;
     LastReading last;
     /// The `ValidityMessage::Cause`s for which it is not valid now.
@@ -64,6 +67,7 @@ class Readings {
     std::map<Origin, ValidityMessage> validity;
   };
 
+  void restate(NumberedPulse& pulse);
   void note_applied(Origin origin, int64_t time_ns);
 
   Checkpoint& checkpoint_;
@@ -72,6 +76,8 @@ class Readings {
   std::vector<Origin> applied_;
   int64_t applied_before_ns_;
   std::map<std::string, State> sensors_;
+  /// The sensors whose reading in force may be another program's, or that of another Kafka name.
+  std::set<std::string> displaced_;
   /// By time and sensor.
   std::map<std::pair<int64_t, std::string>, Change> waiting_;
 };

@@ -31,6 +31,7 @@ struct Resumption {
   int64_t now_ns = 0;
   /// Whether this process was reading the topics until they were replaced.
   bool was_reading = false;
+  Era era = 0;
 };
 
 /// Messages of one place that the bridge goes on without.

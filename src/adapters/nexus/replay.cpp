@@ -94,7 +94,7 @@ class Replay {
           .readings = readings_[source].opening, .closed = progress_.first_pulse, .jump = true};
       // A source that has never sent anything has no values to take back.
       const Standing& standing = sources_[source]->standing();
-      if (standing.closed == Pulse{} && standing.open.empty())
+      if (standing.era == 0 && standing.closed == Pulse{} && standing.open.empty())
         std::erase_if(batch.readings, std::not_fn(&Reading::valid));
       for (Reading& reading : batch.readings)
         reading.pulse = Pulse{progress_.first_pulse.value - 1};
