@@ -3,7 +3,6 @@
 #include "pipeline/tree/replayer.hpp"
 
 #include <gmock/gmock.h>
-#include <gtest/gtest-spi.h>
 
 #include "ingest/rig.hpp"
 #include "windows/scripted_log.hpp"
@@ -11,14 +10,14 @@
 namespace halvard::tree {
 namespace {
 
-/// It also keeps the newest reader's options.
+/// It also keeps each reader's `on_gone`.
 struct WatchedLog : ScriptedLog {
   std::unique_ptr<log::Reader> read(log::ReadOptions options,
                                     std::function<void(log::Delivery)> on_entry) override {
-    newest = options;
+    on_gone.push_back(options.on_gone);
     return ScriptedLog::read(std::move(options), std::move(on_entry));
   }
-  log::ReadOptions newest;
+  std::vector<std::function<void(const std::string&)>> on_gone;
 };
 
 /// Its log has the windows that begin at 0, 6 and 12, and the events of the second are deleted.
@@ -104,16 +103,27 @@ TEST_F(AReplayer, GivesUpAtOnceAWindowWhoseEventsWereDeleted) {
   EXPECT_TRUE(given_up_);
 }
 
-TEST_F(AReplayer, OpenBugGivesUpAtOnceAWindowWhoseEventsAreLost) {
+TEST_F(AReplayer, GivesUpAtOnceAWindowWhoseEventsAreLost) {
   ask({{.begin = {0}, .end = {6}}});
   give_windows();
-  ASSERT_TRUE(log_->newest.on_gone);
-  log_->newest.on_gone("Its first entry is gone.");
+  log_->on_gone.back()("Its first entry is gone.");
   world_.run_for(1s);
-  const bool at_once = given_up_;
+  EXPECT_TRUE(given_up_);
+}
+
+TEST_F(AReplayer, GivesUpAtOnceAWindowWhoseTimingIsLost) {
+  ask({{.begin = {0}, .end = {6}}});
+  log_->on_gone.end()[-2]("Its first entry is gone.");
+  world_.run_for(1s);
+  EXPECT_TRUE(given_up_);
+}
+
+TEST_F(AReplayer, GivesNothingUpForLostTimingThatItOnlyReadAhead) {
+  ask({{.begin = {0}, .end = {6}}});
+  give_windows();
+  log_->on_gone.end()[-2]("A later entry is gone.");
   world_.run_for(15s);
-  ASSERT_TRUE(given_up_);
-  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(at_once), "at_once");
+  EXPECT_FALSE(given_up_);
 }
 
 }  // namespace

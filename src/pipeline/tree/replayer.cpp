@@ -20,8 +20,7 @@ constexpr uint64_t kNearWindows = 128;
 constexpr uint64_t kMostSkippedWindows = 16;
 /// After this long, a pass makes way for those that are not in it.
 constexpr Duration kTurnTime = 2s;
-/// One that gets nothing for this long ends. If the log has said that an entry is gone, it is then
-/// taken to be the one that is waited for, and not one that was read ahead.
+/// One that gets nothing for this long ends.
 constexpr Duration kStallTime = 10s;
 
 bool in_order(const worker::Gaps& gaps) {
@@ -116,10 +115,13 @@ void Replayer::begin_pass() {
   pass.position = earliest->next();
   pass.moved_at = context_.env.now();
   pass.review = context_.env.after(kTurnTime, [this] { review(); });
-  AssemblerOptions options{
-      .buffer_bytes = kStepBytes,
-      .on_gone = [&pass](const std::string& sentence) { pass.gone = sentence; },
-      .background = true};
+  AssemblerOptions options{.buffer_bytes = kStepBytes,
+                           .on_gone =
+                               [this, &pass](const std::string& sentence) {
+                                 pass.gone = sentence;
+                                 wake();
+                               },
+                           .background = true};
   if (const auto& resume = earliest->replay.resume; resume && resume->cut == pass.position) {
     options.resume = resume;
   }
@@ -133,7 +135,7 @@ void Replayer::step() {
   for (size_t windows = 0; windows < kStepWindows && bytes < kStepBytes; ++windows) {
     if (!wanted_before(pass_->position + skippable)) return end_pass();
     const std::optional<WindowInput> input = pass_->assembler->take();
-    if (pass_->assembler->is_at_deletion()) {
+    if (!input && pass_->assembler->is_at_loss()) {
       give_up_next_window();
       return end_pass();
     }
@@ -190,7 +192,6 @@ void Replayer::give_up_next_window() {
 
 void Replayer::review() {
   const Duration still = context_.env.now() - pass_->moved_at;
-  if (still >= kStallTime && !pass_->gone.empty()) give_up_next_window();
   const bool others_wait = std::ranges::any_of(
       wants_, [](const Want& want) { return !want.in_pass && want.unanswered == 0; });
   const bool held_up = awaits_answers() && still >= kTurnTime / 2;

@@ -150,6 +150,13 @@ bool Assembler::has_part(const Window& window) const {
   return false;
 }
 
+bool Assembler::is_at_loss() const {
+  const TimedWindow* next = timing_.front();
+  if (next == nullptr) return timing_.is_at_loss();
+  return told_of_deletion_ ||
+         (reader_->is_at_loss() && !has_closed(next->window) && !has_part(next->window));
+}
+
 std::optional<WindowInput> Assembler::take() {
   const TimedWindow* next = timing_.front();
   if (next == nullptr || !(has_closed(next->window) || has_part(next->window))) return std::nullopt;

@@ -63,8 +63,8 @@ class Assembler {
             const AssemblerOptions& options = {});
 
   [[nodiscard]] std::optional<WindowInput> take();
-  /// Whether `take` has met a window whose events were deleted, and so will give no more.
-  bool is_at_deletion() const { return told_of_deletion_; }
+  /// Whether `take` gives no more, since what the next window needs was deleted or is lost.
+  bool is_at_loss() const;
 
  private:
   struct PulseData {
@@ -129,7 +129,7 @@ class Assembler {
   std::map<Pulse, int64_t> closed_ns_;
   bool paused_ = false;
   TimingFeed timing_;
-  std::unique_ptr<log::Reader> reader_;
+  std::unique_ptr<EventReader> reader_;
 };
 
 }  // namespace halvard

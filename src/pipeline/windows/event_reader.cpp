@@ -13,8 +13,20 @@ EventReader::EventReader(Context& context, log::ReadOptions options, Pulse from,
       from_(from),
       background_(background),
       on_record_(std::move(on_record)),
-      records_(read_records(*context.log, options_, std::bind_front(&EventReader::take, this))) {
+      records_(read(options_)) {
   context.pieces.prepare(options_.stream, options_.slice);
+}
+
+std::unique_ptr<log::Reader> EventReader::read(log::ReadOptions options) {
+  options.on_gone = [this](const std::string& sentence) {
+    next_gone_ = true;
+    tell_gone(sentence);
+  };
+  return read_records(*context_.log, std::move(options), std::bind_front(&EventReader::take, this));
+}
+
+void EventReader::tell_gone(const std::string& sentence) const {
+  options_.on_gone ? options_.on_gone(sentence) : spdlog::error("{}", sentence);
 }
 
 void EventReader::set_paused(bool paused) {
@@ -25,6 +37,7 @@ void EventReader::set_paused(bool paused) {
 
 void EventReader::take(Offset offset, Record record, std::vector<Bytes> parts) {
   const log::Slice& slice = options_.slice;
+  next_gone_ = false;
   Waiting& waiting = waiting_.emplace_back(Waiting{offset, std::move(record)});
   waiting.events = waiting.record.events * slice.shares.size() / slice.share_count;
   waiting_events_ += waiting.events;
@@ -65,11 +78,10 @@ void EventReader::fetch(Waiting& waiting) {
                  waiting.fetching.clear();
                  return deliver();
                }
-               const std::string sentence = fmt::format(
+               waiting.gone = true;
+               tell_gone(fmt::format(
                    "Events of pulse {} of stream {} are on no log node, and in no archive.",
-                   waiting.record.pulse, options_.stream);
-               if (!options_.on_gone) return spdlog::error("{}", sentence);
-               options_.on_gone(sentence);
+                   waiting.record.pulse, options_.stream));
              },
          .reader_from = from_,
          .background = background_});

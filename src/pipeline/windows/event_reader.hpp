@@ -27,6 +27,8 @@ class EventReader final : public log::Reader {
 
   void set_paused(bool paused) override;
   void set_lazy(bool lazy) override { records_->set_lazy(lazy); }
+  /// Whether the record that is due, or some of its events, are gone. `on_gone` may come earlier.
+  bool is_at_loss() const { return waiting_.empty() ? next_gone_ : waiting_.front().gone; }
 
  private:
   struct Waiting {
@@ -35,11 +37,14 @@ class EventReader final : public log::Reader {
     /// About how many of its events are for this reader.
     uint64_t events = 0;
     bool deleted = false;
+    bool gone = false;
     /// By stripe, each run of blocks with its share's place.
     std::map<uint32_t, std::vector<std::pair<size_t, Bytes>>> runs;
     std::map<uint32_t, pieces::Fetcher::Ticket> fetching;
   };
 
+  std::unique_ptr<log::Reader> read(log::ReadOptions options);
+  void tell_gone(const std::string& sentence) const;
   void take(Offset offset, Record record, std::vector<Bytes> parts);
   void fetch(Waiting& waiting);
   void deliver();
@@ -54,6 +59,8 @@ class EventReader final : public log::Reader {
   uint64_t waiting_events_ = 0;
   std::shared_ptr<void> life_ = std::make_shared<bool>();
   bool paused_ = false;
+  /// Of the record after those that wait.
+  bool next_gone_ = false;
   Pending resuming_;
   std::unique_ptr<log::Reader> records_;
 };

@@ -1,5 +1,7 @@
 #include "pipeline/windows/timing_feed.hpp"
 
+#include <spdlog/spdlog.h>
+
 #include "pipeline/ingest/saved_description.hpp"
 #include "storage/log/record_reader.hpp"
 
@@ -24,9 +26,11 @@ TimingFeed::TimingFeed(Context& context, Pulse from, std::optional<Offset> start
 void TimingFeed::restart(Pulse from, std::optional<Offset> start) {
   from_ = from;
   queue_.clear();
+  next_gone_ = settings_gone_ = false;
   settings_reader_.reset();
   fetching_tables_.reset();
-  log::ReadOptions options{context_.instrument.stream_of(kTimingSource), from, {}, true, on_gone_};
+  log::ReadOptions options{
+      context_.instrument.stream_of(kTimingSource), from, {}, true, noting(next_gone_)};
   if (start) options.from = *start;
   reader_ = read_records(
       *context_.log, std::move(options),
@@ -37,7 +41,19 @@ const TimedWindow* TimingFeed::front() const {
   return !queue_.empty() && queue_.front().settings ? &queue_.front() : nullptr;
 }
 
+bool TimingFeed::is_at_loss() const {
+  return queue_.empty() ? next_gone_ : front() == nullptr && settings_gone_;
+}
+
+std::function<void(const std::string&)> TimingFeed::noting(bool& gone) {
+  return [this, &gone](const std::string& sentence) {
+    gone = true;
+    on_gone_ ? on_gone_(sentence) : spdlog::error("{}", sentence);
+  };
+}
+
 TimedWindow TimingFeed::pop() {
+  settings_gone_ = false;
   TimedWindow first = std::move(queue_.front());
   queue_.pop_front();
   if (queue_.size() == kMaxQueued / 2) reader_->set_paused(false);
@@ -46,6 +62,7 @@ TimedWindow TimingFeed::pop() {
 }
 
 void TimingFeed::take(Offset offset, const Record& record) {
+  next_gone_ = false;
   const bool lacked_settings = !queue_.empty() && front() == nullptr;
   if (record.settings) remember(*record.settings);
   for (const Window& window : record.windows) {
@@ -84,7 +101,7 @@ void TimingFeed::resolve_settings() {
         read_records(*context_.log,
                      {.stream = context_.instrument.stream_of(kTimingSource),
                       .from = window.settings_at,
-                      .on_gone = on_gone_},
+                      .on_gone = noting(settings_gone_)},
                      [this](Offset /*offset*/, const Record& record, const auto& /*parts*/) {
                        if (!record.settings) return;
                        remember(*record.settings);
@@ -114,7 +131,7 @@ void TimingFeed::resolve_tables(Settings settings, const Parts& fetched) {
     on_change_();
   };
   fetching_tables_ = fetch_tables(*context_.log, context_.instrument.stream_of(kTimingSource),
-                                  std::move(lacking), done, on_gone_);
+                                  std::move(lacking), done, noting(settings_gone_));
 }
 
 }  // namespace halvard

@@ -38,8 +38,11 @@ class TimingFeed {
   /// The next window, or null if it is not known yet.
   const TimedWindow* front() const;
   TimedWindow pop();
+  /// Whether the next window, its settings or one of their tables is gone.
+  bool is_at_loss() const;
 
  private:
+  std::function<void(const std::string&)> noting(bool& gone);
   void take(Offset offset, const Record& record);
   void remember(const Settings& settings);
   void resolve_settings();
@@ -51,6 +54,9 @@ class TimingFeed {
   std::function<void(Offset, const Record&)> on_record_;
   std::function<void(const std::string&)> on_gone_;
   std::deque<TimedWindow> queue_;
+  /// The entry after those in the queue, and what the first of them waits for.
+  bool next_gone_ = false;
+  bool settings_gone_ = false;
   std::unique_ptr<log::Reader> reader_;
   std::unique_ptr<log::Reader> settings_reader_;
   SourceIndex source_ = kTimingSource;

@@ -60,7 +60,7 @@ class QuorumReader final : public Reader, Peers::Listener {
 
   void report_gone() {
     // The sources are asked again once the entries before the gap are delivered.
-    if ((on_gap_ && !buffer_.empty()) || std::exchange(gone_reported_, true)) return;
+    if (!buffer_.empty() || std::exchange(gone_reported_, true)) return;
     if (on_gap_) return std::exchange(on_gap_, {})(subscriptions_.sources().gap());
     const ReadOptions& options = subscriptions_.options();
     const std::string sentence = fmt::format(
